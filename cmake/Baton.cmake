@@ -1,0 +1,98 @@
+# Compiler settings, outside libraries, and the few functions that every folder's CMakeLists.txt uses.
+
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-omit-frame-pointer)
+if(BATON_SANITIZE)
+  add_compile_options(-O1 -fsanitize=${BATON_SANITIZE} -fno-sanitize-recover=all)
+  add_link_options(-fsanitize=${BATON_SANITIZE})
+endif()
+add_link_options(-Wl,--as-needed)
+
+find_program(CCACHE ccache)
+if(CCACHE)
+  set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE})
+endif()
+find_program(MOLD mold)
+if(MOLD)
+  add_link_options(-fuse-ld=mold)
+endif()
+
+find_package(Threads REQUIRED)
+find_package(PkgConfig REQUIRED)
+find_package(Protobuf REQUIRED)
+find_package(OpenSSL REQUIRED)
+find_package(Boost 1.81 REQUIRED)
+find_package(absl REQUIRED)
+find_package(fmt REQUIRED)
+find_package(spdlog REQUIRED)
+find_package(CLI11 REQUIRED)
+find_package(nlohmann_json REQUIRED)
+pkg_check_modules(GRPC REQUIRED IMPORTED_TARGET GLOBAL grpc++)
+find_program(GRPC_PLUGIN grpc_cpp_plugin REQUIRED)
+if(BATON_TESTS)
+  find_package(GTest REQUIRED)
+  include(GoogleTest)
+endif()
+
+# Adds each folder under `parent` that has a CMakeLists.txt.
+function(baton_add_subdirectories parent)
+  file(GLOB lists CONFIGURE_DEPENDS ${parent}/*/CMakeLists.txt)
+  foreach(list ${lists})
+    get_filename_component(folder ${list} DIRECTORY)
+    add_subdirectory(${folder})
+  endforeach()
+endfunction()
+
+# baton_library(name SOURCES ... USES ...): headers are included by their path under src/.
+function(baton_library name)
+  cmake_parse_arguments(ARG "" "" "SOURCES;USES" ${ARGN})
+  add_library(${name} STATIC ${ARG_SOURCES})
+  target_include_directories(${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_link_libraries(${name} PUBLIC ${ARG_USES})
+endfunction()
+
+# baton_program(name SOURCES ... USES ...): a program that is installed.
+function(baton_program name)
+  cmake_parse_arguments(ARG "" "" "SOURCES;USES" ${ARGN})
+  add_executable(${name} ${ARG_SOURCES})
+  target_link_libraries(${name} PRIVATE ${ARG_USES})
+  install(TARGETS ${name} COMPONENT programs)
+  add_dependencies(programs ${name})
+endfunction()
+add_custom_target(programs)
+
+# baton_test(name SOURCES ... USES ...): a GoogleTest program, whose cases CTest runs one by one.
+function(baton_test name)
+  cmake_parse_arguments(ARG "" "" "SOURCES;USES" ${ARGN})
+  add_executable(${name} ${ARG_SOURCES})
+  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR})
+  target_link_libraries(${name} PRIVATE ${ARG_USES} GTest::gmock GTest::gtest_main)
+  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 600)
+endfunction()
+
+# baton_proto(name FILES ... [SERVICES ...] [USES ...]): C++ for .proto files, named by their path under proto/.
+# FILES get messages, and SERVICES get gRPC stubs. The user links Protobuf itself, statically or not.
+function(baton_proto name)
+  cmake_parse_arguments(ARG "" "" "FILES;SERVICES;USES" ${ARGN})
+  set(from ${PROJECT_SOURCE_DIR}/proto)
+  set(to ${PROJECT_BINARY_DIR}/generated)
+  file(MAKE_DIRECTORY ${to})
+  set(outputs)
+  foreach(file ${ARG_FILES})
+    string(REPLACE ".proto" ".pb" stem ${to}/${file})
+    add_custom_command(OUTPUT ${stem}.cc ${stem}.h DEPENDS ${from}/${file}
+                       COMMAND protobuf::protoc -I ${from} --cpp_out ${to} ${from}/${file})
+    list(APPEND outputs ${stem}.cc ${stem}.h)
+  endforeach()
+  foreach(file ${ARG_SERVICES})
+    string(REPLACE ".proto" ".grpc.pb" stem ${to}/${file})
+    add_custom_command(OUTPUT ${stem}.cc ${stem}.h DEPENDS ${from}/${file}
+                       COMMAND protobuf::protoc -I ${from} --grpc_out ${to}
+                               --plugin=protoc-gen-grpc=${GRPC_PLUGIN} ${from}/${file})
+    list(APPEND outputs ${stem}.cc ${stem}.h)
+  endforeach()
+  add_library(${name} STATIC ${outputs})
+  target_include_directories(${name} SYSTEM PUBLIC ${to})
+  target_compile_options(${name} PRIVATE -w)
+  target_link_libraries(${name} PUBLIC ${ARG_USES})
+endfunction()

@@ -1,0 +1,24 @@
+// How an agent is set up.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "baton/v1/api.pb.h"
+#include "transport/tuning.h"
+
+namespace baton::host {
+
+struct Options {
+  v1::HostSpec spec;
+  std::vector<std::string> controllers;
+  // Must differ each time that an agent starts. All its randomness comes from this.
+  uint64_t instance = 0;
+  transport::Tuning tuning;
+  // For the whole host, and only while it has no attempt under way. 0 writes no checkpoints.
+  Rate checkpoint_rate = Rate::of(4_MiB, 1s);
+  // A test point: tell the VM of each acknowledgment before acting on it, so that it can regrow just then.
+  bool provoke_acks = false;
+};
+
+}  // namespace baton::host

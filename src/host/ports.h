@@ -1,0 +1,75 @@
+// Everything that an agent touches. A real host, a hollow one and the simulator each supply their own.
+#pragma once
+
+#include <string>
+
+#include "base/ids.h"
+#include "base/units.h"
+#include "baton/cluster.pb.h"
+#include "hypervisor/hypervisor.h"
+#include "transport/peers.h"
+
+namespace baton::host {
+
+// The agent has one thread. No port calls it back before returning.
+class Clock {
+ public:
+  virtual ~Clock() = default;
+  virtual Time now() const = 0;
+  // Calls Agent::on_wake at that time, or as soon as the events that are already waiting have been handled.
+  // Replaces the last call.
+  virtual void wake_at(Time time) = 0;
+};
+
+// One stream to one controller at a time. The agent chooses which, and when to try again.
+class Controllers {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void on_controller_message(const cluster::ControllerMessage& message) = 0;
+    virtual void on_controller_lost(const std::string& why) = 0;
+  };
+
+  virtual ~Controllers() = default;
+  // Drops any earlier stream, of which nothing more is heard. Messages may be sent at once.
+  virtual void connect(const std::string& address, Listener& listener) = 0;
+  virtual void disconnect() = 0;
+  virtual void send(cluster::HostMessage message) = 0;
+};
+
+enum class Role { kSource, kDestination };
+
+// Hears what the agent does, for logs, histories and test points. It has no say in any of it.
+class Observer {
+ public:
+  struct Subject {
+    VmName vm;
+    AttemptNumber attempt;
+    std::string migration;
+    Role role = Role::kSource;
+    HostName peer;
+  };
+
+  virtual ~Observer() = default;
+  // The attempt is now inside this phase. A test point may hold the agent here while a fault strikes.
+  virtual void on_phase(const Subject& /*subject*/, v1::Phase /*phase*/) {}
+  virtual void on_request(const Subject& /*subject*/, uint32_t /*device*/, uint64_t /*request*/) {}
+  virtual void on_ack(const Subject& /*subject*/, uint32_t /*device*/, uint64_t /*request*/, bool /*accepted*/) {}
+  // The host holds nothing more of the attempt. Only a source has a tally.
+  virtual void on_attempt_over(const Subject& /*subject*/, const v1::Tally& /*tally*/) {}
+  // Something worth a line in the log. `event` is a fixed name, such as "pause_undone"; the attempt may be 0.
+  virtual void on_note(const Subject& /*subject*/, std::string_view /*event*/, std::string_view /*detail*/) {}
+  // The store refuses this run's writes, and the agent has stopped work. The process should exit.
+  virtual void on_superseded() {}
+};
+
+struct Ports {
+  Clock& clock;
+  Controllers& controllers;
+  hypervisor::Hypervisor& hypervisor;
+  transport::Peers& peers;
+  Observer& observer;
+};
+
+}  // namespace baton::host

@@ -1,0 +1,42 @@
+// Sizes that both ends of a migration derive from a VM's spec.
+#pragma once
+
+#include <bit>
+#include <vector>
+
+#include "base/units.h"
+#include "baton/v1/spec.pb.h"
+
+namespace baton::hypervisor {
+
+inline constexpr Bytes kPage = 4_KiB;
+
+inline uint64_t page_count(const v1::VmSpec& spec) {
+  return (spec.memory_bytes() + kPage.count() - 1) / kPage.count();
+}
+
+// The group of each device, by its number. The pointers are into `spec`.
+inline std::vector<const v1::DeviceGroup*> devices_of(const v1::VmSpec& spec) {
+  std::vector<const v1::DeviceGroup*> devices;
+  for (const auto& group : spec.devices()) devices.insert(devices.end(), group.count(), &group);
+  return devices;
+}
+
+inline Bytes state_size(const v1::DeviceGroup& device) {
+  return Bytes{device.initial_bytes() + device.state_bytes() + device.final_bytes()};
+}
+
+inline Bytes state_size(const v1::VmSpec& spec) {
+  Bytes size = kPage * page_count(spec);
+  for (const auto& group : spec.devices()) size += state_size(group) * group.count();
+  return size;
+}
+
+// A device's stream passes through a ring of this size on each host. It bounds what is read and not yet taken.
+// What can be read only in the pause should fit at once, since refilling the ring costs a round trip.
+inline Bytes window_size(const v1::DeviceGroup& device, Bytes largest = 8_MiB) {
+  const Bytes wanted = std::max(state_size(device) / 8, Bytes{device.final_bytes()} * 2);
+  return std::clamp(Bytes{std::bit_ceil(wanted.count())}, 64_KiB, largest);
+}
+
+}  // namespace baton::hypervisor

@@ -1,0 +1,170 @@
+// The handover rules. The numbers in comments are those of docs/design.md.
+#include "migration/record.h"
+
+#include <algorithm>
+
+namespace baton::migration {
+namespace {
+
+using cluster::Attempt;
+using cluster::Change;
+using cluster::Ending;
+using cluster::VmRecord;
+
+void add_leftover(VmRecord& record, const std::string& host) {
+  auto& leftovers = *record.mutable_leftovers();
+  const auto earlier = std::ranges::find(leftovers, host, &cluster::Leftover::host);
+  auto& leftover = earlier == leftovers.end() ? *leftovers.Add() : *earlier;
+  leftover.set_host(host);
+  leftover.set_attempt(record.last_attempt());
+}
+
+bool drop_leftover(VmRecord& record, const HostName& host, uint64_t up_to_attempt) {
+  auto& leftovers = *record.mutable_leftovers();
+  const auto leftover = std::ranges::find(leftovers, host.value, &cluster::Leftover::host);
+  if (leftover == leftovers.end() || leftover->attempt() > up_to_attempt) return false;
+  leftovers.erase(leftover);
+  return true;
+}
+
+void end_attempt(VmRecord& record, Ending ending) {
+  ending.set_source(record.owner());
+  ending.set_destination(record.attempt().destination());
+  add_leftover(record, ending.source());
+  if (ending.has_failure()) add_leftover(record, ending.destination());
+  *record.mutable_ending() = std::move(ending);
+  record.clear_attempt();
+}
+
+bool fail_attempt(VmRecord& record, Ending ending) {
+  if (ending.failure().reason() == v1::REASON_NONE) ending.mutable_failure()->set_reason(v1::REASON_PEER_LOST);
+  end_attempt(record, std::move(ending));
+  return true;
+}
+
+bool advance(VmRecord& record, Attempt::State from, Attempt::State to) {
+  if (record.attempt().state() != from) return false;
+  record.mutable_attempt()->set_state(to);
+  return true;
+}
+
+// An attempt that was never armed has no grant to ask about.
+bool ask(VmRecord& record, Ending if_unarmed) {
+  return withdraw_attempt(record, std::move(if_unarmed)) || advance(record, Attempt::ARMED, Attempt::ASKED);
+}
+
+void raise_epoch(VmRecord& record, const HostName& owner, RunNumber run) {
+  record.set_owner(owner.value);
+  record.set_epoch(record.epoch() + 1);
+  record.set_epoch_run(run.value);
+}
+
+bool apply_to_attempt(VmRecord& record, const HostName& host, RunNumber run, const Change& change) {
+  if (!record.has_attempt() || record.attempt().number() != change.attempt()) return false;
+  const bool source = host.is(record.owner());
+  const bool destination = host.is(record.attempt().destination());
+  switch (change.kind()) {
+    case Change::ARM:
+      return source && run.is(record.attempt().source_run()) && advance(record, Attempt::OPEN, Attempt::ARMED);
+    case Change::ASK:
+      return source && ask(record, change.ending());
+    case Change::CLOSE:
+      // Rule 3. A source that asked has given up or lost its process, so it can no longer promise anything.
+      return source && record.attempt().state() != Attempt::ASKED && fail_attempt(record, change.ending());
+    case Change::REFUSE:
+      return destination && fail_attempt(record, change.ending());
+    case Change::CLAIM:
+      if (!destination || record.attempt().state() == Attempt::OPEN) return false;
+      end_attempt(record, {});
+      raise_epoch(record, host, run);
+      return true;
+    default:
+      return false;
+  }
+}
+
+bool release(VmRecord& record, const HostName& host, const Change& change) {
+  if (!drop_leftover(record, host, change.attempt())) return false;
+  const bool latest = change.attempt() == record.last_attempt() && record.has_ending();
+  if (latest && host.is(record.ending().source()) && change.ending().has_tally()) {
+    *record.mutable_ending()->mutable_tally() = change.ending().tally();
+  }
+  return true;
+}
+
+bool recover(VmRecord& record, const HostName& host, RunNumber run, const Change& change) {
+  // Rule 6: an open attempt is settled first, since its destination may be running the VM.
+  if (!host.is(record.owner()) || record.has_attempt() || record.deleting()) return false;
+  if (record.epoch() != change.epoch()) return false;
+  raise_epoch(record, host, run);
+  return true;
+}
+
+}  // namespace
+
+bool apply_change(VmRecord& record, const HostName& host, RunNumber run, const Change& change) {
+  if (change.kind() == Change::RELEASE) return release(record, host, change);
+  if (change.kind() == Change::RECOVER) return recover(record, host, run, change);
+  return apply_to_attempt(record, host, run, change);
+}
+
+bool recovered(const VmRecord& record, const HostName& host, RunNumber run, const Change& change) {
+  // An attempt may have been opened since. It cannot be armed, because that takes a process.
+  return change.kind() == Change::RECOVER && host.is(record.owner()) && record.epoch() == change.epoch() + 1 &&
+         run.is(record.epoch_run()) && record.attempt().state() == Attempt::OPEN;
+}
+
+bool removable(const VmRecord& record, const HostName& host) {
+  return record.deleting() && host.is(record.owner()) && !record.has_attempt();
+}
+
+bool names_host(const VmRecord& record, const HostName& host) {
+  return host.is(record.owner()) || host.is(record.attempt().destination()) ||
+         std::ranges::count(record.leftovers(), host.value, &cluster::Leftover::host) > 0;
+}
+
+bool open_attempt(VmRecord& record, Attempt attempt) {
+  if (record.has_attempt() || record.deleting() || attempt.destination() == record.owner()) return false;
+  record.set_last_attempt(record.last_attempt() + 1);
+  attempt.set_number(record.last_attempt());
+  attempt.set_state(Attempt::OPEN);
+  *record.mutable_attempt() = std::move(attempt);
+  record.clear_ending();
+  return true;
+}
+
+bool withdraw_attempt(VmRecord& record, Ending ending) {
+  // Rule 7: nobody but its two hosts closes an armed record.
+  if (!record.has_attempt() || record.attempt().state() != Attempt::OPEN) return false;
+  return fail_attempt(record, std::move(ending));
+}
+
+bool apply_fence(VmRecord& record, const HostName& host) {
+  const Ending fenced = failed_ending(v1::REASON_PEER_LOST, true, "host " + host.value + " was fenced");
+  bool changed = false;
+  if (record.has_attempt() && host.is(record.attempt().destination())) {
+    changed = fail_attempt(record, fenced);
+  } else if (record.has_attempt() && host.is(record.owner())) {
+    changed = ask(record, fenced);
+  }
+  return drop_leftover(record, host, record.last_attempt()) || changed;
+}
+
+bool reassign(VmRecord& record, const HostName& host) {
+  if (record.has_attempt() || host.is(record.owner())) return false;
+  const bool never_booted = record.epoch() == record.first_epoch();
+  raise_epoch(record, host, RunNumber{});
+  if (never_booted) record.set_first_epoch(record.epoch());
+  return true;
+}
+
+Ending failed_ending(v1::Reason reason, bool retry, std::string detail, std::string advice) {
+  Ending ending;
+  ending.set_retry(retry);
+  ending.mutable_failure()->set_reason(reason);
+  ending.mutable_failure()->set_detail(std::move(detail));
+  ending.mutable_failure()->set_advice(std::move(advice));
+  return ending;
+}
+
+}  // namespace baton::migration

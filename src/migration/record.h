@@ -1,0 +1,45 @@
+// The handover rules, as changes to a VM's record in the store. The caller makes each a compare-and-swap.
+//
+//                  ARM                ASK
+//   (none) --> OPEN ----> ARMED ------------> ASKED
+//      ^        |           |                   |
+//      +--------+-----------+-------------------+
+//       withdraw, CLOSE,     CLAIM or REFUSE by the destination; CLOSE by a source
+//       REFUSE               that never gave up; a fence of the destination
+//
+// Every function returns whether it changed the record.
+#pragma once
+
+#include <string>
+
+#include "base/ids.h"
+#include "baton/record.pb.h"
+
+namespace baton::migration {
+
+// A change that a host asks for. The caller has checked that `run` is the host's latest and is not fenced.
+// REMOVE changes nothing here: see removable().
+bool apply_change(cluster::VmRecord& record, const HostName& host, RunNumber run, const cluster::Change& change);
+
+// Whether this run holds the epoch that its RECOVER asked for, and so may start a process.
+bool recovered(const cluster::VmRecord& record, const HostName& host, RunNumber run, const cluster::Change& change);
+// Whether the host's REMOVE may erase the record.
+bool removable(const cluster::VmRecord& record, const HostName& host);
+// Whether the host is the owner, the destination, or has a leftover.
+bool names_host(const cluster::VmRecord& record, const HostName& host);
+
+// The rest are a controller's.
+
+// Numbers and opens the attempt, unless one is open already.
+bool open_attempt(cluster::VmRecord& record, cluster::Attempt attempt);
+// Ends an attempt that was never armed. A controller can end no other.
+bool withdraw_attempt(cluster::VmRecord& record, cluster::Ending ending);
+// Draws what follows from the host being powered off. The same transaction must check that it is still fenced.
+bool apply_fence(cluster::VmRecord& record, const HostName& host);
+// Hands a VM with no open attempt to another host, which recovers it from the journal. The same transaction
+// must check that its owner is still fenced.
+bool reassign(cluster::VmRecord& record, const HostName& host);
+
+cluster::Ending failed_ending(v1::Reason reason, bool retry, std::string detail, std::string advice = {});
+
+}  // namespace baton::migration

@@ -1,0 +1,55 @@
+// What the agent needs of the network between hosts. proto/baton/peer.proto has the frames.
+#pragma once
+
+#include <string>
+
+#include "base/ids.h"
+#include "baton/peer.pb.h"
+
+namespace baton::transport {
+
+// A link's control connection is number 0, and its channels count from 1.
+using Channel = uint32_t;
+
+inline constexpr Channel kMaxChannels = 16;
+
+// Frames on one connection arrive in order. If any connection breaks, the whole link is down for good.
+// No method calls the Listener before it returns, and one that names a link that is down does nothing.
+class Peers {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    // Hello and Welcome have passed, and `peer` is who its certificate says. Also called for a link that the
+    // peer dialled.
+    virtual void on_link_up(LinkId link, const HostName& peer, uint32_t version) = 0;
+    // `incompatible`: the two hosts share no version. Not called after hang_up.
+    virtual void on_link_down(LinkId link, const std::string& why, bool incompatible) = 0;
+    // A chunk is reported once its payload has landed, or has been thrown away for want of an `admit`.
+    virtual void on_frame(LinkId link, Channel channel, const peer::Frame& frame) = 0;
+  };
+
+  virtual ~Peers() = default;
+
+  // Called once, first.
+  virtual void listen(Listener& listener) = 0;
+  // Opens a control connection and one channel.
+  virtual LinkId dial(const HostName& peer, const std::string& address) = 0;
+  virtual void hang_up(LinkId link) = 0;
+
+  // Sends on the control connection.
+  virtual void send(LinkId link, const peer::Frame& frame) = 0;
+  // Sends on the control connection and the first channel, so that one lost packet cannot hold the frame up.
+  virtual void send_twice(LinkId link, const peer::Frame& frame) = 0;
+  // Sends a frame that holds a chunk, with the payload that it describes from the state of `frame.vm()`, or
+  // zeros if it is padding. A channel is opened when it is first used, and chunks wait for it.
+  virtual void send_chunk(LinkId link, Channel channel, peer::Frame frame) = 0;
+
+  // Lets chunks of this attempt, from this link alone, land in the VM's state. One that does not fit the VM
+  // takes the link down.
+  virtual void admit(LinkId link, const VmName& vm, AttemptNumber attempt) = 0;
+  // Once this returns, nothing more lands in that VM.
+  virtual void revoke(const VmName& vm) = 0;
+};
+
+}  // namespace baton::transport

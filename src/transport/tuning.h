@@ -1,0 +1,29 @@
+// The sizes and times by which an agent shares its link.
+#pragma once
+
+#include "base/units.h"
+#include "transport/peers.h"
+
+namespace baton::transport {
+
+// The defaults suit real bytes. Hosts whose VMs have none use far larger grains, to make fewer events.
+struct Tuning {
+  // What a host of weight 1 keeps queued at its bottleneck. Hosts share a bottleneck in proportion to this.
+  Bytes queued = 96_KiB;
+  // Delay that is put down to the hosts' own scheduling, and not to a queue.
+  Duration slack = 2ms;
+  Bytes smallest_chunk = 8_KiB;
+  Bytes largest_chunk = 1_MiB;
+  // See hypervisor::window_size. Both ends must agree on it.
+  Bytes largest_device_window = 8_MiB;
+  // A link whose window has grown past a multiple of this uses that many channels, up to `channels`.
+  Bytes window_per_channel = 512_KiB;
+  Channel channels = 8;
+  // How often an attempt is looked at when nothing has happened to it.
+  Duration tick = 50ms;
+  Duration ping_every = 250ms;
+  // A link that has been silent for this long is down.
+  Duration silence = 3s;
+};
+
+}  // namespace baton::transport
