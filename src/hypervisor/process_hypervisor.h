@@ -1,0 +1,56 @@
+// The Hypervisor of a real host: each VM is a baton-vm process, reached over a Unix socket and shared memory.
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <filesystem>
+#include <memory>
+#include <unordered_map>
+
+#include "hypervisor/hypervisor.h"
+#include "hypervisor/shared_state.h"
+
+namespace baton::hypervisor {
+
+class Janitor;
+class VmProcess;
+
+struct ProcessOptions {
+  // The baton-vm to run. It finds baton-device beside itself.
+  std::filesystem::path vm_program;
+  HostName host;
+  // Locks and sockets, in a folder for each VM.
+  std::filesystem::path run_dir;
+  // Checkpoints.
+  std::filesystem::path data_dir;
+  // Empty records nothing.
+  std::filesystem::path history;
+};
+
+// Use it only on the thread that runs `io`, which it never blocks. The VMs' processes outlive it.
+class ProcessHypervisor final : public Hypervisor {
+ public:
+  // Makes the folders. Throws std::system_error if it cannot.
+  ProcessHypervisor(boost::asio::io_context& io, ProcessOptions options);
+  ~ProcessHypervisor() override;
+
+  std::vector<VmName> adopt(Listener& listener) override;
+  void launch(const VmName& vm) override;
+  void send(const VmName& vm, vm::Command command) override;
+  void kill(const VmName& vm) override;
+  void forget(const VmName& vm) override;
+  DirtyLog& dirty_log(const VmName& vm) override;
+
+  // Not null from `precopying` or `receiving` until that attempt is over. Any thread may drop the last reference.
+  std::shared_ptr<SharedState> shared_state(const VmName& vm);
+
+ private:
+  std::shared_ptr<VmProcess> track(const VmName& vm);
+
+  boost::asio::io_context& io_;
+  const ProcessOptions options_;
+  std::shared_ptr<Janitor> janitor_;
+  Listener* listener_ = nullptr;
+  std::unordered_map<VmName, std::shared_ptr<VmProcess>> processes_;
+};
+
+}  // namespace baton::hypervisor
