@@ -8,6 +8,7 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 
 option(BATON_TESTS "Build the tests" ON)
+option(BATON_FUZZ "Build the libFuzzer targets, which needs Clang" OFF)
 set(BATON_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined")
 
 include(cmake/Baton.cmake)

@@ -6,6 +6,9 @@ if(BATON_SANITIZE)
   add_compile_options(-O1 -fsanitize=${BATON_SANITIZE} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${BATON_SANITIZE})
 endif()
+if(BATON_FUZZ)
+  add_compile_options(-fsanitize=fuzzer-no-link)
+endif()
 add_link_options(-Wl,--as-needed)
 
 find_program(CCACHE ccache)
@@ -69,6 +72,22 @@ function(baton_test name)
   target_link_libraries(${name} PRIVATE ${ARG_USES} GTest::gmock GTest::gtest_main)
   gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 600)
 endfunction()
+
+# baton_fuzzer(name SOURCES ... USES ...): a libFuzzer target, in bin/fuzz. Other builds only compile it.
+function(baton_fuzzer name)
+  cmake_parse_arguments(ARG "" "" "SOURCES;USES" ${ARGN})
+  if(BATON_FUZZ)
+    add_executable(${name} ${ARG_SOURCES})
+    target_link_options(${name} PRIVATE -fsanitize=fuzzer)
+    set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin/fuzz)
+    add_dependencies(fuzzers ${name})
+  else()
+    add_library(${name} OBJECT ${ARG_SOURCES})
+  endif()
+  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR})
+  target_link_libraries(${name} PRIVATE ${ARG_USES})
+endfunction()
+add_custom_target(fuzzers)
 
 # baton_proto(name FILES ... [SERVICES ...] [USES ...]): C++ for .proto files, named by their path under proto/.
 # FILES get messages, and SERVICES get gRPC stubs. The user links Protobuf itself, statically or not.
