@@ -1,0 +1,60 @@
+#include "base/log.h"
+
+#include <spdlog/logger.h>
+#include <spdlog/sinks/stdout_sinks.h>
+
+#include <array>
+#include <nlohmann/json.hpp>
+#include <stdexcept>
+
+namespace baton::log {
+namespace {
+
+constexpr std::array kLevels = {spdlog::level::debug, spdlog::level::info, spdlog::level::warn, spdlog::level::err};
+
+struct Log {
+  Log() { logger.set_pattern(R"({"time":"%Y-%m-%dT%H:%M:%S.%eZ","level":"%l",%v)", spdlog::pattern_time_type::utc); }
+
+  spdlog::logger logger{"baton", std::make_shared<spdlog::sinks::stderr_sink_mt>()};
+  nlohmann::ordered_json origin = nlohmann::ordered_json::object();
+};
+
+// Never destroyed, since other threads may log while the process exits.
+Log& the_log() {
+  static Log* const log = new Log;
+  return *log;
+}
+
+spdlog::level::level_enum to_spdlog(Level level) {
+  return kLevels.at(static_cast<size_t>(level));
+}
+
+}  // namespace
+
+void start(std::string_view program, std::string_view name, std::string_view level) {
+  const auto parsed = spdlog::level::from_str(std::string{level});
+  if (std::ranges::find(kLevels, parsed) == kLevels.end()) {
+    throw std::invalid_argument("unknown log level '" + std::string{level} + "': use debug, info, warning or error");
+  }
+  the_log().logger.set_level(parsed);
+  the_log().origin = {{"program", program}, {"name", name}};
+}
+
+bool enabled(Level level) {
+  return the_log().logger.should_log(to_spdlog(level));
+}
+
+void write(Level level, std::string_view message, std::span<const Field> fields) {
+  if (!enabled(level)) return;
+  nlohmann::ordered_json line = the_log().origin;
+  line["message"] = message;
+  for (const Field& field : fields) {
+    std::visit([&](auto value) { line[std::string{field.name}] = value; }, field.value);
+  }
+  // A field may quote a peer, whose text need not be UTF-8.
+  const std::string text = line.dump(-1, ' ', false, nlohmann::ordered_json::error_handler_t::replace);
+  // The pattern has already opened the object.
+  the_log().logger.log(to_spdlog(level), spdlog::string_view_t{text.data() + 1, text.size() - 1});
+}
+
+}  // namespace baton::log

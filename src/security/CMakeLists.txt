@@ -1,0 +1,7 @@
+baton_library(baton_security
+  SOURCES authority.cc certificates.cc files.cc identity.cc pem.cc
+  USES OpenSSL::Crypto CLI11::CLI11)
+
+baton_library(baton_security_grpc
+  SOURCES grpc.cc
+  USES baton_security PkgConfig::GRPC absl::strings)

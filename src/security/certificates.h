@@ -1,0 +1,33 @@
+// A certificate directory: ca.crt, tls.crt and tls.key, all PEM.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "security/identity.h"
+
+namespace baton::security {
+
+inline constexpr char kAuthorityFile[] = "ca.crt";
+inline constexpr char kCertificateFile[] = "tls.crt";
+inline constexpr char kKeyFile[] = "tls.key";
+
+struct Certificates {
+  std::string authority;
+  std::string certificate;
+  std::string key;
+  Identity identity;
+
+  bool operator==(const Certificates&) const = default;
+};
+
+// Throws std::runtime_error, saying what is missing or wrong and how to mend it.
+Certificates load_certificates(const std::filesystem::path& directory);
+
+// Each file is replaced atomically. The key is readable only by its owner.
+void save_certificates(const std::filesystem::path& directory, const Certificates& certificates);
+
+// Changes whenever one of the files does. Cheap enough to ask before each handshake.
+std::filesystem::file_time_type last_changed(const std::filesystem::path& directory);
+
+}  // namespace baton::security

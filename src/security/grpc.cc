@@ -1,0 +1,73 @@
+#include "security/grpc.h"
+
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+#include <grpcpp/create_channel.h>
+#include <grpcpp/security/tls_credentials_options.h>
+
+namespace baton::security {
+namespace {
+
+namespace tls = grpc::experimental;
+
+std::shared_ptr<tls::CertificateProviderInterface> watch(const std::filesystem::path& directory) {
+  constexpr unsigned kRefreshSeconds = 1;
+  // gRPC would only log a bad directory, and then fail every handshake.
+  load_certificates(directory);
+  return std::make_shared<tls::FileWatcherCertificateProvider>(directory / kKeyFile, directory / kCertificateFile,
+                                                               directory / kAuthorityFile, kRefreshSeconds);
+}
+
+}  // namespace
+
+std::shared_ptr<grpc::ServerCredentials> server_credentials(const std::filesystem::path& directory) {
+  if (directory.empty()) return grpc::InsecureServerCredentials();
+  tls::TlsServerCredentialsOptions options{watch(directory)};
+  options.watch_root_certs();
+  options.watch_identity_key_cert_pairs();
+  options.set_cert_request_type(GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
+  return tls::TlsServerCredentials(options);
+}
+
+std::shared_ptr<grpc::ChannelCredentials> client_credentials(const std::filesystem::path& directory) {
+  if (directory.empty()) return grpc::InsecureChannelCredentials();
+  tls::TlsChannelCredentialsOptions options;
+  options.set_certificate_provider(watch(directory));
+  options.watch_root_certs();
+  options.watch_identity_key_cert_pairs();
+  return tls::TlsCredentials(options);
+}
+
+std::shared_ptr<grpc::ChannelCredentials> static_client_credentials(const std::filesystem::path& directory) {
+  if (directory.empty()) return grpc::InsecureChannelCredentials();
+  return static_client_credentials(load_certificates(directory));
+}
+
+std::shared_ptr<grpc::ChannelCredentials> static_client_credentials(const Certificates& certificates) {
+  return grpc::SslCredentials({certificates.authority, certificates.key, certificates.certificate});
+}
+
+std::shared_ptr<grpc::Channel> connect(const std::string& address, const std::string& server_name,
+                                       const std::shared_ptr<grpc::ChannelCredentials>& credentials,
+                                       grpc::ChannelArguments arguments) {
+  arguments.SetSslTargetNameOverride(server_name);
+  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
+  // A proxy in the environment is meant for the outside world, not for the cluster.
+  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  return grpc::CreateCustomChannel(address, credentials, arguments);
+}
+
+std::optional<Identity> identity_of(const grpc::AuthContext* context) {
+  if (context == nullptr || !context->IsPeerAuthenticated()) return std::nullopt;
+  // gRPC has already printed the subject, as "CN=NAME,OU=ROLE". Parsing the certificate again costs more than a call.
+  const std::vector<grpc::string_ref> subjects = context->FindPropertyValues(GRPC_X509_SUBJECT_PROPERTY_NAME);
+  if (subjects.size() != 1) return std::nullopt;
+  std::vector<absl::string_view> fields =
+      absl::StrSplit(absl::string_view{subjects[0].data(), subjects[0].size()}, ',');
+  if (fields.size() != 2 || !absl::ConsumePrefix(&fields[0], "CN=") || !absl::ConsumePrefix(&fields[1], "OU=")) {
+    return std::nullopt;
+  }
+  return make_identity(std::string{fields[1]}, std::string{fields[0]});
+}
+
+}  // namespace baton::security

@@ -1,0 +1,36 @@
+// Mutual TLS for gRPC. An empty certificate directory means no TLS; a bad one throws std::runtime_error.
+#pragma once
+
+#include <grpcpp/channel.h>
+#include <grpcpp/security/auth_context.h>
+#include <grpcpp/security/credentials.h>
+#include <grpcpp/security/server_credentials.h>
+#include <grpcpp/support/channel_arguments.h>
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "security/certificates.h"
+
+namespace baton::security {
+
+// Each of these two has a thread that watches the directory, so new connections use replaced files within a second.
+// Make one and share it between channels.
+std::shared_ptr<grpc::ServerCredentials> server_credentials(const std::filesystem::path& directory);
+std::shared_ptr<grpc::ChannelCredentials> client_credentials(const std::filesystem::path& directory);
+
+// These have no thread, and never change.
+std::shared_ptr<grpc::ChannelCredentials> static_client_credentials(const std::filesystem::path& directory);
+std::shared_ptr<grpc::ChannelCredentials> static_client_credentials(const Certificates& certificates);
+
+// A channel with a connection of its own, to a server that must hold `server_name`, such as kControllerName.
+std::shared_ptr<grpc::Channel> connect(const std::string& address, const std::string& server_name,
+                                       const std::shared_ptr<grpc::ChannelCredentials>& credentials,
+                                       grpc::ChannelArguments arguments = {});
+
+// Nothing if the connection has no TLS, or the certificate names no role.
+std::optional<Identity> identity_of(const grpc::AuthContext* context);
+
+}  // namespace baton::security

@@ -1,0 +1,69 @@
+// OpenSSL 3.0 searches all its providers to encode each key, unless the key is of the older EC_KEY kind.
+#define OPENSSL_SUPPRESS_DEPRECATED
+
+#include "security/pem.h"
+
+#include <openssl/ec.h>
+#include <openssl/err.h>
+#include <openssl/pem.h>
+
+#include <stdexcept>
+
+namespace baton::security {
+namespace {
+
+using Buffer = std::unique_ptr<BIO, Freer<BIO_free>>;
+
+Buffer reading(std::string_view text) {
+  return Buffer{BIO_new_mem_buf(text.data(), static_cast<int>(text.size()))};
+}
+
+std::string contents(const Buffer& buffer) {
+  char* data = nullptr;
+  const long size = BIO_get_mem_data(buffer.get(), &data);
+  return {data, static_cast<size_t>(size)};
+}
+
+}  // namespace
+
+void require(bool succeeded, std::string_view doing) {
+  if (succeeded) return;
+  const char* reason = ERR_reason_error_string(ERR_peek_last_error());
+  ERR_clear_error();
+  throw std::runtime_error("cannot " + std::string{doing} + " (" + (reason ? reason : "no reason given") + ")");
+}
+
+Key generate_key() {
+  const std::unique_ptr<EC_KEY, Freer<EC_KEY_free>> pair{EC_KEY_new_by_curve_name(NID_X9_62_prime256v1)};
+  Key key{EVP_PKEY_new()};
+  require(pair && key && EC_KEY_generate_key(pair.get()) && EVP_PKEY_set1_EC_KEY(key.get(), pair.get()),
+          "generate a key");
+  return key;
+}
+
+Key parse_key(std::string_view pem) {
+  Key key{PEM_read_bio_PrivateKey(reading(pem).get(), nullptr, nullptr, nullptr)};
+  require(key != nullptr, "parse the key");
+  return key;
+}
+
+Certificate parse_certificate(std::string_view pem) {
+  Certificate certificate{PEM_read_bio_X509(reading(pem).get(), nullptr, nullptr, nullptr)};
+  require(certificate != nullptr, "parse the certificate");
+  return certificate;
+}
+
+std::string to_pem(const Key& key) {
+  const Buffer buffer{BIO_new(BIO_s_mem())};
+  const EC_KEY* pair = EVP_PKEY_get0_EC_KEY(key.get());
+  require(PEM_write_bio_ECPrivateKey(buffer.get(), pair, nullptr, nullptr, 0, nullptr, nullptr), "encode a key");
+  return contents(buffer);
+}
+
+std::string to_pem(const Certificate& certificate) {
+  const Buffer buffer{BIO_new(BIO_s_mem())};
+  require(PEM_write_bio_X509(buffer.get(), certificate.get()), "encode a certificate");
+  return contents(buffer);
+}
+
+}  // namespace baton::security

@@ -1,0 +1,31 @@
+// Owns OpenSSL's keys and certificates, and converts them to and from PEM. Failures throw std::runtime_error.
+#pragma once
+
+#include <openssl/evp.h>
+#include <openssl/x509.h>
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+namespace baton::security {
+
+template <auto Free>
+struct Freer {
+  void operator()(auto* object) const { Free(object); }
+};
+using Key = std::unique_ptr<EVP_PKEY, Freer<EVP_PKEY_free>>;
+using Certificate = std::unique_ptr<X509, Freer<X509_free>>;
+
+// Throws OpenSSL's latest error unless `succeeded`.
+void require(bool succeeded, std::string_view doing);
+
+// ECDSA P-256.
+Key generate_key();
+
+Key parse_key(std::string_view pem);
+Certificate parse_certificate(std::string_view pem);
+std::string to_pem(const Key& key);
+std::string to_pem(const Certificate& certificate);
+
+}  // namespace baton::security
