@@ -1,0 +1,64 @@
+// The calls of proto/baton/v1/api.proto, without gRPC. Whoever calls has already checked the caller's role.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <functional>
+#include <string>
+
+#include "base/ids.h"
+#include "baton/v1/api.pb.h"
+
+namespace baton::control {
+
+// Called exactly once, perhaps before the call returns, unless the controller is destroyed first.
+template <typename Response>
+using Reply = std::function<void(absl::StatusOr<Response>)>;
+
+// ROLE:NAME, for the audit trail.
+using Caller = Id<struct CallerTag, std::string>;
+using WatchId = Id<struct WatchTag, uint64_t>;
+
+// A status that refuses a call for overload has this payload: the milliseconds to wait before trying again.
+inline constexpr char kRetryAfterMs[] = "retry-after-ms";
+
+struct Parts;
+
+class Api {
+ public:
+  explicit Api(Parts& parts) : parts_(parts) {}
+
+  void get_host(v1::GetRequest request, Reply<v1::Host> reply);
+  void list_hosts(v1::ListHostsRequest request, Reply<v1::ListHostsResponse> reply);
+  void fence_host(const Caller& caller, v1::FenceHostRequest request, Reply<v1::Host> reply);
+  void undrain_hosts(const Caller& caller, v1::UndrainHostsRequest request, Reply<v1::UndrainHostsResponse> reply);
+
+  void create_vm(const Caller& caller, v1::CreateVmRequest request, Reply<v1::Vm> reply);
+  void create_vms(const Caller& caller, v1::CreateVmsRequest request, Reply<v1::CreateVmsResponse> reply);
+  void get_vm(v1::GetRequest request, Reply<v1::Vm> reply);
+  void list_vms(v1::ListVmsRequest request, Reply<v1::ListVmsResponse> reply);
+  void delete_vm(const Caller& caller, v1::ChangeRequest request, Reply<v1::Vm> reply);
+
+  void start_migration(const Caller& caller, v1::StartMigrationRequest request, Reply<v1::Migration> reply);
+  void get_migration(v1::GetRequest request, Reply<v1::Migration> reply);
+  void list_migrations(v1::ListMigrationsRequest request, Reply<v1::ListMigrationsResponse> reply);
+  void cancel_migration(const Caller& caller, v1::ChangeRequest request, Reply<v1::Migration> reply);
+  void update_migration(const Caller& caller, v1::UpdateMigrationRequest request, Reply<v1::Migration> reply);
+  // `each` hears every match until unwatch(), or until it is given an error. The caller chooses an unused id.
+  void watch_migrations(WatchId id, v1::MigrationFilter filter, Reply<v1::Migration> each);
+  void unwatch(WatchId id);
+
+  void start_drain(const Caller& caller, v1::StartDrainRequest request, Reply<v1::Drain> reply);
+  void get_drain(v1::GetRequest request, Reply<v1::Drain> reply);
+  void list_drains(v1::ListDrainsRequest request, Reply<v1::ListDrainsResponse> reply);
+  void pause_drain(const Caller& caller, v1::ChangeRequest request, Reply<v1::Drain> reply);
+  void resume_drain(const Caller& caller, v1::ChangeRequest request, Reply<v1::Drain> reply);
+  void cancel_drain(const Caller& caller, v1::ChangeRequest request, Reply<v1::Drain> reply);
+
+  void list_audit(v1::Page page, Reply<v1::ListAuditResponse> reply);
+
+ private:
+  Parts& parts_;
+};
+
+}  // namespace baton::control

@@ -1,0 +1,58 @@
+// A whole controller, with no I/O, no clock and no thread of its own. docs/control.md explains its parts.
+#pragma once
+
+#include <memory>
+
+#include "control/api.h"
+#include "control/options.h"
+#include "control/ports.h"
+
+namespace baton::control {
+
+// For health checks and metrics. The counts of the fleet are the same on every controller.
+struct Stats {
+  // It has a complete mirror of the store, and so can answer.
+  bool ready = false;
+  bool store_healthy = false;
+  bool planner = false;
+  size_t live_controllers = 0;
+  size_t sessions = 0;
+
+  size_t hosts = 0;
+  size_t unreachable_hosts = 0;
+  size_t fenced_hosts = 0;
+  size_t vms = 0;
+  size_t queued_migrations = 0;
+  size_t running_migrations = 0;
+  size_t cleaning_migrations = 0;
+  size_t handovers_in_doubt = 0;
+  size_t running_drains = 0;
+  // Over all open attempts, as their sources last reported.
+  Bytes work_left;
+};
+
+class Controller {
+ public:
+  // Once it is destroyed, no port may call it or any callback that it gave out.
+  Controller(Options options, Ports ports);
+  ~Controller();
+
+  void start();
+  void on_wake();
+
+  // A session begins with its first message, a Hello. The caller has checked that the host is who it says.
+  void on_host_message(SessionId session, const cluster::HostMessage& message);
+  void on_host_lost(SessionId session);
+  void on_gossip(const cluster::Gossip& gossip);
+
+  Api& api() { return api_; }
+  bool ready() const;
+  // Takes time in proportion to the unfinished migrations.
+  Stats stats() const;
+
+ private:
+  std::unique_ptr<Parts> parts_;
+  Api api_;
+};
+
+}  // namespace baton::control

@@ -1,0 +1,44 @@
+// Where things are in the store.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <string>
+
+#include "store/store.h"
+
+namespace baton::control::keys {
+
+// Every controller mirrors these. A key is one of the prefixes and a name.
+inline const std::string kMirrored = "state/";
+inline const std::string kHost = kMirrored + "host/";            // HostRecord
+inline const std::string kVm = kMirrored + "vm/";                // VmRecord
+inline const std::string kMigration = kMirrored + "migration/";  // MigrationRecord
+inline const std::string kDrain = kMirrored + "drain/";          // DrainRecord
+inline const std::string kReceipt = kMirrored + "receipt/";      // Receipt, by idempotency key
+inline const std::string kMember = kMirrored + "member/";        // MemberRecord
+// Empty. It is rewritten when a VM is created on the host, so that two controllers cannot fill one slot.
+inline const std::string kBooking = kMirrored + "booking/";
+// The name of the controller that plans. Its revision is that planner's term.
+inline const std::string kPlanner = kMirrored + "planner";
+
+// These are small, and are compared by value, so that a host's write needs no read first.
+inline const std::string kRun = "run/";        // by host: its latest run, or kFenced
+inline const std::string kEpoch = "epoch/";    // by VM: epoch_value()
+inline const std::string kLength = "length/";  // by VM: the inputs in its journal; absent for none
+inline const std::string kFenced = "fenced";
+
+inline std::string epoch_value(const std::string& owner, uint64_t epoch) {
+  return fmt::format("{}:{}", owner, epoch);
+}
+
+// Holds the journal::Entry that ends at `to`.
+inline std::string journal_entry(const std::string& vm, uint64_t to) {
+  return fmt::format("journal/{}/{:020}", vm, to);
+}
+
+inline store::Range journal(const std::string& vm) {
+  return {"journal/" + vm + "/", "journal/" + vm + "0"};  // '0' follows '/'
+}
+
+}  // namespace baton::control::keys

@@ -1,0 +1,24 @@
+// How a controller is set up.
+#pragma once
+
+#include <string>
+
+#include "base/units.h"
+
+namespace baton::control {
+
+struct Options {
+  std::string name;
+  // Where hosts and other controllers reach it.
+  std::string address;
+  // Must differ each time that a controller starts. All its randomness comes from this.
+  uint64_t instance = 0;
+  // Migrations under way at once, in the whole fleet.
+  uint32_t fleet_limit = 5000;
+  // How long finished migrations and drains are kept.
+  Duration keep_finished = 1h;
+  // How long idempotency keys and the audit trail are kept.
+  Duration keep_receipts = 24h;
+};
+
+}  // namespace baton::control

@@ -1,0 +1,57 @@
+// Everything that a controller touches. baton-controller and the simulator each supply their own.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+#include "base/units.h"
+#include "baton/control.pb.h"
+#include "store/store.h"
+
+namespace baton::control {
+
+// One host's stream. Never reused while a controller runs.
+using SessionId = Id<struct SessionTag, uint64_t>;
+
+// The controller has one thread. No port calls it back before returning.
+class Clock {
+ public:
+  virtual ~Clock() = default;
+  virtual Time now() const = 0;
+  // Milliseconds since 1970. Controllers' clocks should agree to a second or so; no promise rests on it.
+  virtual uint64_t wall_ms() const = 0;
+  // Calls Controller::on_wake at that time, or as soon as the events that are already waiting have been handled.
+  // Replaces the last call.
+  virtual void wake_at(Time time) = 0;
+};
+
+class Network {
+ public:
+  virtual ~Network() = default;
+  virtual void send(SessionId session, cluster::ControllerMessage message) = 0;
+  // Ends the stream after what was sent. Whatever still arrives from it is ignored.
+  virtual void hang_up(SessionId session) = 0;
+  // To Controller::on_gossip of the controller that advertises this address. It may be lost.
+  virtual void gossip(const std::string& address, const cluster::Gossip& gossip) = 0;
+};
+
+// Hears what the controller does, for logs and metrics. It has no say in any of it.
+class Observer {
+ public:
+  virtual ~Observer() = default;
+  // `event` is a fixed name, such as "attempt_withdrawn". `subject` names a host, migration, drain or controller.
+  virtual void on_note(std::string_view /*event*/, std::string_view /*subject*/, std::string_view /*detail*/) {}
+  // At the one controller that recorded it, once the source's tally is in or cannot be waited for.
+  virtual void on_migration_finished(const v1::Migration& /*migration*/) {}
+  virtual void on_transaction(store::Outcome::Kind /*kind*/, Duration /*took*/) {}
+};
+
+struct Ports {
+  Clock& clock;
+  store::Store& store;
+  Network& network;
+  Observer& observer;
+};
+
+}  // namespace baton::control
