@@ -1,0 +1,217 @@
+// The life of a byte-free VM's process: starting, inputs and their journal, timers, and the loss of its agent.
+#include "model/process.h"
+
+#include "hypervisor/shape.h"
+
+namespace baton::model {
+namespace {
+
+constexpr Duration kRepeatAppendEvery = 500ms;
+
+}  // namespace
+
+void Process::on_command(const vm::Command& command) {
+  if (state_ == State::kDead) return;
+  const AttemptNumber attempt{command.attempt()};
+  switch (command.kind_case()) {
+    case vm::Command::kStart:
+      return on_start(command.start());
+    case vm::Command::kAppended:
+      return on_appended(command.appended());
+    case vm::Command::kCheckpoint:
+      return on_checkpoint(Bytes{command.checkpoint().bytes()});
+    case vm::Command::kBeginPrecopy:
+      return on_begin_precopy(attempt, command.begin_precopy());
+    case vm::Command::kRenounce:
+      return on_renounce(attempt);
+    case vm::Command::kReceive:
+      return on_receive(attempt, command.receive());
+    default:
+      if (attempt == attempt_ && attempt.value != 0) on_attempt_command(command);
+  }
+}
+
+void Process::on_attempt_command(const vm::Command& command) {
+  if (state_ == State::kIncoming) {
+    if (command.has_load()) on_load(command.load());
+    if (command.has_verify()) on_verify(command.verify());
+    if (command.has_run()) on_run(command.run());
+    return;
+  }
+  switch (command.kind_case()) {
+    case vm::Command::kRead:
+      return on_read(command.read());
+    case vm::Command::kQuery: {
+      vm::Event answer = event();
+      add_all_statuses(*answer.mutable_devices());
+      return tell(std::move(answer));
+    }
+    case vm::Command::kThrottle:
+      return on_throttle(command.throttle());
+    case vm::Command::kPause:
+      return on_pause(from_us(command.pause().budget_us()));
+    case vm::Command::kResume:
+      return undo_pause();
+    case vm::Command::kStopCopy:
+      return on_stop_copy();
+    case vm::Command::kGiveUp:
+      return on_give_up(command.give_up());
+    case vm::Command::kReinstate:
+      return on_reinstate();
+    case vm::Command::kProvoke:
+      return on_provoke(command.provoke());
+    default:
+      return misuse("a source was sent a destination's command");
+  }
+}
+
+void Process::on_agent_lost() {
+  if (state_ == State::kEmpty || state_ == State::kIncoming) return host_.kill(name_);
+  if (state_ != State::kGivenUp && state_ != State::kDead) end_attempt();
+}
+
+void Process::on_agent_found() {
+  if (state_ == State::kDead) return;
+  vm::Event found = event();
+  *found.mutable_found() = standing();
+  tell(std::move(found));
+  append();
+}
+
+void Process::die() {
+  if (std::exchange(state_, State::kDead) == State::kDead) return;
+  if (machine_) machine_->set_speed(0);
+  observer().on_exit(name_);
+}
+
+bool Process::write(uint64_t value) {
+  if (state_ != State::kRunning) return false;
+  machine_->write(value);
+  if (outgoing_) outgoing_->memory().on_write();
+  after_input();
+  return true;
+}
+
+void Process::on_start(const vm::Start& start) {
+  if (!build(start.spec(), start.epoch())) return;
+  if (!machine_->replay(start.journal())) {
+    misuse("it was started with a journal that has a gap");
+    return fail("its journal has a gap");
+  }
+  run(start.first_boot() ? "boot" : host_.has_checkpoint(name_) ? "checkpoint" : "replay");
+  tell_running({});
+}
+
+void Process::on_appended(const journal::Appended& appended) {
+  if (!machine_ || appended.epoch() != epoch_ || !appended.owner() || appended.length() <= machine_->durable()) return;
+  if (appended.length() > machine_->snapshot().sequence) return misuse("its journal holds inputs that it never had");
+  machine_->set_durable(appended.length());
+  observer().on_confirmed(name_, appended.length());
+  append();
+}
+
+void Process::on_checkpoint(Bytes allowed) {
+  if (state_ != State::kRunning) return;
+  checkpoint_written_ += allowed;
+  if (checkpoint_written_ < hypervisor::state_size(machine_->spec())) return;
+  checkpoint_written_ = {};
+  host_.keep_checkpoint(name_);
+  vm::Event written;
+  written.set_checkpointed("");
+  tell(std::move(written));
+}
+
+bool Process::build(const v1::VmSpec& spec, uint64_t epoch) {
+  if (state_ != State::kEmpty) {
+    misuse("a process that already holds a VM was given another");
+    return false;
+  }
+  if (options().out_of_memory && options().out_of_memory(name_)) {
+    fail("cannot allocate " + to_string(hypervisor::state_size(spec)) + "; free some memory on this host");
+    return false;
+  }
+  machine_.emplace(host_.environment().scheduler, spec);
+  epoch_ = epoch;
+  return true;
+}
+
+void Process::run(const char* from) {
+  state_ = State::kRunning;
+  from_ = from;
+  resume_by_ = kNever;
+  machine_->set_speed(1 - throttle_percent_ / 100.0);
+  observer().on_run(name_, machine_->snapshot(), from);
+}
+
+void Process::after_input() {
+  observer().on_input(name_, machine_->snapshot());
+  if (repeat_append_at_ == kNever) append();
+}
+
+void Process::append() {
+  repeat_append_at_ = kNever;
+  if (machine_->all_durable()) return;
+  vm::Event request;
+  request.mutable_append()->set_epoch(epoch_);
+  *request.mutable_append()->mutable_entry() = machine_->unappended();
+  tell(std::move(request));
+  repeat_append_at_ = now() + kRepeatAppendEvery;
+  wake_at(repeat_append_at_);
+}
+
+void Process::wake_at(Time time) {
+  if (time >= wake_at_) return;
+  wake_at_ = time;
+  host_.environment().scheduler.at(time, [process = weak_from_this(), time] {
+    const auto self = process.lock();
+    if (self && self->wake_at_ == time && self->state_ != State::kDead) self->on_wake();
+  });
+}
+
+void Process::on_wake() {
+  wake_at_ = kNever;
+  if (now() >= resume_by_) undo_pause();
+  if (now() >= repeat_append_at_) append();
+  if (state_ == State::kIncoming) load();
+  regrow_on_time();
+  wake_at(std::min(resume_by_, repeat_append_at_));
+}
+
+void Process::fail(const std::string& why) {
+  vm::Event failed = event();
+  failed.set_failed(why);
+  tell(std::move(failed));
+  host_.kill(name_);
+}
+
+vm::Event Process::event() const {
+  vm::Event event;
+  event.set_attempt(attempt_.value);
+  return event;
+}
+
+vm::Standing Process::standing() const {
+  vm::Standing standing;
+  standing.set_epoch(epoch_);
+  standing.set_arrived_by(arrived_by_.value);
+  if (state_ == State::kGivenUp) standing.set_gave_up_to(attempt_.value);
+  standing.set_from(from_);
+  return standing;
+}
+
+peer::Seal Process::seal() const {
+  const Snapshot state = machine_->snapshot();
+  peer::Seal seal;
+  seal.set_step(state.step);
+  seal.set_digest(state.digest);
+  return seal;
+}
+
+void Process::tell_running(AttemptNumber attempt) {
+  vm::Event running;
+  running.set_attempt(attempt.value);
+  *running.mutable_running() = standing();
+  tell(std::move(running));
+}
+
+}  // namespace baton::model
