@@ -1,0 +1,194 @@
+// Transactions and followers of the store in memory.
+#include "tests/simulator/memory_store.h"
+
+#include <set>
+#include <span>
+
+#include "base/check.h"
+
+namespace baton::simulator {
+namespace {
+
+constexpr Duration kTimeout = 2s;
+
+bool covers(const store::Range& range, const std::string& key) {
+  return range.end.empty() ? key == range.key : key >= range.key && key < range.end;
+}
+
+// etcd refuses a transaction that writes one key twice.
+void check_writes_are_distinct(const store::Transaction& transaction) {
+  std::set<std::string_view> keys;
+  for (const store::Entry& put : transaction.puts) {
+    BATON_CHECK(keys.insert(put.key).second);
+    for (const store::Range& erase : transaction.erases) BATON_CHECK(!covers(erase, put.key));
+  }
+}
+
+}  // namespace
+
+struct MemoryStore::Caller {
+  struct Following {
+    std::string prefix;
+    store::Store::Follower* follower;
+    // How much of the log it has had; absent until its first listing.
+    std::optional<size_t> writes;
+  };
+
+  model::Scheduler& scheduler;
+  std::vector<Following> followings;
+  bool cut_off = false;
+  // News arrives in order.
+  Time last_news;
+};
+
+class MemoryStore::Connection final : public Client {
+ public:
+  Connection(MemoryStore& store, std::shared_ptr<Caller> caller) : store_(store), caller_(std::move(caller)) {}
+
+  void commit(store::Transaction transaction, std::function<void(store::Outcome)> done) override {
+    check_writes_are_distinct(transaction);
+    store_.submit(caller_, std::move(transaction), std::move(done));
+  }
+  void follow(std::string prefix, Follower& follower) override {
+    caller_->followings.push_back({std::move(prefix), &follower});
+    store_.announce_to(caller_);
+  }
+  void set_cut_off(bool cut_off) override {
+    caller_->cut_off = cut_off;
+    store_.announce_to(caller_);
+  }
+
+ private:
+  MemoryStore& store_;
+  std::shared_ptr<Caller> caller_;
+};
+
+std::unique_ptr<MemoryStore::Client> MemoryStore::connect(model::Scheduler& callers) {
+  const auto caller = std::make_shared<Caller>(Caller{.scheduler = callers});
+  std::erase_if(callers_, [](const auto& earlier) { return earlier.expired(); });
+  callers_.push_back(caller);
+  return std::make_unique<Connection>(*this, caller);
+}
+
+void MemoryStore::set_down(bool down) {
+  down_ = down;
+  if (down) return;
+  for (store::Transaction& held : std::exchange(held_by_outage_, {})) carry_out_unheard(std::move(held), latency());
+  announce();
+}
+
+void MemoryStore::submit(const std::shared_ptr<Caller>& caller, store::Transaction transaction,
+                         std::function<void(store::Outcome)> done) {
+  auto reply = [this, caller = std::weak_ptr{caller}, done = std::move(done)](Duration delay, store::Outcome outcome) {
+    if (caller.expired()) return;
+    caller.lock()->scheduler.at(scheduler_.now() + delay, [caller, done, outcome = std::move(outcome)] {
+      if (!caller.expired()) done(outcome);
+    });
+  };
+  if (caller->cut_off || random_.chance(weather.lost_requests)) return reply(random_.up_to(kTimeout), {});
+  if (random_.chance(weather.late_requests)) {
+    carry_out_unheard(std::move(transaction), random_.spread(weather.latency, weather.lateness));
+    return reply(random_.spread(weather.latency, kTimeout), {});
+  }
+  scheduler_.at(scheduler_.now() + latency(), [this, transaction = std::move(transaction), reply = std::move(reply)] {
+    if (down_) {
+      if (random_.chance(0.5)) held_by_outage_.push_back(transaction);
+      return reply(kTimeout, {});
+    }
+    store::Outcome outcome = carry_out(transaction);
+    if (random_.chance(weather.lost_replies)) return reply(random_.spread(weather.latency, kTimeout), {});
+    reply(latency(), std::move(outcome));
+  });
+}
+
+void MemoryStore::carry_out_unheard(store::Transaction transaction, Duration delay) {
+  scheduler_.at(scheduler_.now() + delay, [this, transaction = std::move(transaction)] {
+    if (!down_) carry_out(transaction);
+  });
+}
+
+store::Outcome MemoryStore::carry_out(const store::Transaction& transaction) {
+  const bool commits = std::ranges::all_of(transaction.conditions, [this](const auto& each) { return holds(each); });
+  const size_t first_write = log_.size();
+  if (commits) {
+    for (const store::Range& range : transaction.erases) {
+      for (const store::Entry& gone : read(range)) {
+        entries_.erase(gone.key);
+        log_.push_back({.entry = {.key = gone.key, .revision = revision_ + 1}, .erased = true});
+      }
+    }
+    for (const store::Entry& put : transaction.puts) {
+      log_.push_back({entries_[put.key] = {put.key, put.value, revision_ + 1}});
+    }
+  }
+  if (log_.size() > first_write) ++revision_;
+  store::Outcome outcome{commits ? store::Outcome::Kind::kCommitted : store::Outcome::Kind::kConflict, revision_};
+  for (const store::Range& range : transaction.reads)
+    std::ranges::move(read(range), std::back_inserter(outcome.entries));
+  for (const Write& write : std::span{log_}.subspan(first_write)) {
+    if (on_write) on_write(write.entry.key, write.erased ? nullptr : &write.entry);
+  }
+  announce();
+  return outcome;
+}
+
+bool MemoryStore::holds(const store::Condition& condition) const {
+  const auto found = entries_.find(condition.key);
+  if (found == entries_.end()) return !condition.value && condition.revision == 0;
+  return condition.value ? found->second.value == *condition.value : found->second.revision == condition.revision;
+}
+
+std::vector<store::Entry> MemoryStore::read(const store::Range& range) const {
+  std::vector<store::Entry> found;
+  for (auto at = entries_.lower_bound(range.key); at != entries_.end() && covers(range, at->first); ++at) {
+    found.push_back(at->second);
+  }
+  return found;
+}
+
+void MemoryStore::announce() {
+  for (const auto& caller : callers_) {
+    if (!caller.expired()) announce_to(caller.lock());
+  }
+}
+
+void MemoryStore::announce_to(const std::shared_ptr<Caller>& caller) {
+  if (down_ || caller->cut_off) return;
+  const bool lags = random_.chance(weather.lagging);
+  const Time now = scheduler_.now();
+  // News that finds the follower still behind is delivered together with the next, as by a fresh listing.
+  const bool relist = caller->last_news > now + weather.latency && random_.chance(0.5);
+  caller->last_news = std::max(caller->last_news, now + (lags ? random_.up_to(weather.lag) : latency()));
+  caller->scheduler.at(caller->last_news, [this, caller = std::weak_ptr{caller}, writes = log_.size(),
+                                           revision = revision_, relist] {
+    if (caller.expired()) return;
+    relist ? catch_up(*caller.lock(), log_.size(), revision_, true) : catch_up(*caller.lock(), writes, revision, false);
+  });
+}
+
+void MemoryStore::catch_up(Caller& caller, size_t writes, store::Revision revision, bool relist) {
+  // By index, since a follower may add another.
+  for (size_t i = 0; i < caller.followings.size(); ++i) {
+    const Caller::Following following = caller.followings[i];
+    if (following.writes > writes) continue;
+    caller.followings[i].writes = writes;
+    std::vector<Write> news;
+    for (size_t at = following.writes.value_or(0); at < writes; ++at) {
+      if (log_[at].entry.key.starts_with(following.prefix)) news.push_back(log_[at]);
+    }
+    if (relist || !following.writes) {
+      std::map<std::string, Write> newest;
+      for (const Write& write : news) newest[write.entry.key] = write;
+      news.clear();
+      for (const auto& [key, write] : newest) {
+        if (!write.erased || following.writes) news.push_back(write);
+      }
+    }
+    for (const auto& [entry, erased] : news) {
+      erased ? following.follower->on_erase(entry.key, entry.revision) : following.follower->on_put(entry);
+    }
+    following.follower->on_caught_up(revision);
+  }
+}
+
+}  // namespace baton::simulator

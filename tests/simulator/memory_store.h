@@ -1,0 +1,83 @@
+// A store in memory that takes every liberty that store/store.h allows, as often as its Weather says.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "model/environment.h"
+#include "store/store.h"
+#include "tests/simulator/random.h"
+
+namespace baton::simulator {
+
+class MemoryStore {
+ public:
+  struct Weather {
+    // For a request, a reply, or news for a follower: each takes between half of this and all of it.
+    Duration latency = 1ms;
+    // The chances that a caller is told that the outcome is unknown: of a transaction that was carried out, of
+    // one that never will be, and of one that still may be, up to `lateness` afterwards.
+    double lost_replies = 0;
+    double lost_requests = 0;
+    double late_requests = 0;
+    Duration lateness = 20s;
+    // The chance that a follower falls behind, by up to `lag`. It may then see only each key's newest value.
+    double lagging = 0;
+    Duration lag = 3s;
+  };
+
+  // One caller's connection. Once it is destroyed it calls nothing back, but what it sent may still be carried out.
+  class Client : public store::Store {
+   public:
+    // While it is cut off its transactions time out, and its followers hear nothing.
+    virtual void set_cut_off(bool cut_off) = 0;
+  };
+
+  // It must outlast its clients, and the tasks that it schedules.
+  MemoryStore(model::Scheduler& scheduler, uint64_t seed) : scheduler_(scheduler), random_(seed) {}
+
+  // Callbacks go through the caller's own scheduler, so that they wait while the caller is paused.
+  std::unique_ptr<Client> connect(model::Scheduler& callers);
+  std::unique_ptr<Client> connect() { return connect(scheduler_); }
+
+  // An outage. Some of the transactions that time out during it are carried out when it ends.
+  void set_down(bool down);
+
+  const std::map<std::string, store::Entry>& entries() const { return entries_; }
+  store::Revision revision() const { return revision_; }
+
+  Weather weather;
+  // Hears of each write at the instant that it commits. An erased key has no entry.
+  std::function<void(const std::string& key, const store::Entry* entry)> on_write;
+
+ private:
+  class Connection;
+  struct Caller;
+  struct Write {
+    store::Entry entry;
+    bool erased = false;
+  };
+
+  void submit(const std::shared_ptr<Caller>& caller, store::Transaction transaction,
+              std::function<void(store::Outcome)> done);
+  void carry_out_unheard(store::Transaction transaction, Duration delay);
+  store::Outcome carry_out(const store::Transaction& transaction);
+  bool holds(const store::Condition& condition) const;
+  std::vector<store::Entry> read(const store::Range& range) const;
+  void announce();
+  void announce_to(const std::shared_ptr<Caller>& caller);
+  void catch_up(Caller& caller, size_t writes, store::Revision revision, bool relist);
+  Duration latency() { return weather.latency / 2 + random_.up_to(weather.latency / 2); }
+
+  model::Scheduler& scheduler_;
+  Random random_;
+  std::map<std::string, store::Entry> entries_;
+  store::Revision revision_ = 1;
+  std::vector<Write> log_;
+  std::vector<std::weak_ptr<Caller>> callers_;
+  bool down_ = false;
+  std::vector<store::Transaction> held_by_outage_;
+};
+
+}  // namespace baton::simulator
