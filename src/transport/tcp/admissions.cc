@@ -1,0 +1,88 @@
+#include "transport/tcp/admissions.h"
+
+#include <fmt/format.h>
+
+#include "transport/tcp/frame.h"
+
+namespace baton::transport {
+
+void Admission::revoke() {
+  revoked_ = true;
+  const std::unique_lock lock{mutex_};
+  state_.reset();
+}
+
+void Admissions::admit(const VmName& vm, std::shared_ptr<Admission> admission) {
+  std::unique_lock lock{mutex_};
+  admission.swap(admitted_[vm]);
+  lock.unlock();
+  if (admission) admission->revoke();
+}
+
+void Admissions::revoke(const VmName& vm) {
+  std::unique_lock lock{mutex_};
+  const auto entry = admitted_.extract(vm);
+  lock.unlock();
+  if (entry) entry.mapped()->revoke();
+}
+
+std::shared_ptr<Admission> Admissions::find(LinkId link, const peer::Frame& frame) const {
+  const std::scoped_lock lock{mutex_};
+  const auto found = admitted_.find(VmName{frame.vm()});
+  if (found == admitted_.end() || !found->second->covers(link, AttemptNumber{frame.attempt()})) return nullptr;
+  return found->second;
+}
+
+void Admissions::order_corruption(const VmName& vm, AttemptNumber attempt) {
+  const std::scoped_lock lock{mutex_};
+  to_corrupt_[vm] = attempt;
+}
+
+bool Admissions::take_corruption(const peer::Frame& frame) {
+  const std::scoped_lock lock{mutex_};
+  if (to_corrupt_.empty()) return false;
+  const auto entry = to_corrupt_.extract(VmName{frame.vm()});
+  return entry && entry.mapped().is(frame.attempt());
+}
+
+Landing::Landing(Admissions& admissions, LinkId link, peer::Frame frame)
+    : admissions_(admissions), frame_(std::move(frame)), left_(frame_.chunk().bytes()) {
+  if (is_padding(frame_.chunk())) return;
+  admission_ = admissions.find(link, frame_);
+  if (!admission_) return;
+  admission_->use([this](hypervisor::SharedState& state) {
+    parts_ = state.locate(frame_.chunk());
+    if (parts_.empty()) throw ConnectionError(fmt::format("garbled frame: a chunk does not fit VM {}", frame_.vm()));
+    state.before_landing(frame_.chunk());
+  });
+}
+
+bool Landing::read_from(Stream& stream) {
+  const bool wanted = admission_ && admission_->use([&](hypervisor::SharedState& state) { land(stream, state); });
+  if (!wanted) discard(stream);
+  return left_ == 0;
+}
+
+void Landing::land(Stream& stream, hypervisor::SharedState& state) {
+  for (; part_ < parts_.size(); ++part_, offset_in_part_ = 0) {
+    while (offset_in_part_ < parts_[part_].size()) {
+      const size_t count = stream.read(parts_[part_].subspan(offset_in_part_));
+      if (count == 0) return;
+      offset_in_part_ += count;
+      left_ -= count;
+    }
+  }
+  if (!parts_.front().empty() && admissions_.take_corruption(frame_)) parts_.front().front() ^= std::byte{1};
+  state.after_landing(frame_.chunk());
+}
+
+void Landing::discard(Stream& stream) {
+  std::array<std::byte, 16384> nowhere;
+  while (left_ > 0) {
+    const size_t count = stream.read(std::span{nowhere}.first(std::min(left_, nowhere.size())));
+    if (count == 0) return;
+    left_ -= count;
+  }
+}
+
+}  // namespace baton::transport

@@ -1,0 +1,137 @@
+#include "transport/tcp/doorway.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "transport/peers.h"
+
+namespace baton::transport {
+namespace {
+
+using boost::asio::ip::tcp;
+using boost::system::error_code;
+
+// When the process is out of descriptors, the listening socket stays readable.
+constexpr Duration kAcceptRetry = 100ms;
+
+tcp::acceptor listen_on(boost::asio::io_context& io, const std::string& address) try {
+  const auto [host, port] = split_address(address);
+  tcp::acceptor acceptor{io, tcp::resolver{io}.resolve(host, port, tcp::resolver::passive).begin()->endpoint()};
+  acceptor.non_blocking(true);
+  ::fcntl(acceptor.native_handle(), F_SETFD, FD_CLOEXEC);
+  return acceptor;
+} catch (const boost::system::system_error& error) {
+  throw std::runtime_error(fmt::format("cannot listen for peers on {}: {}; give --listen a free HOST:PORT", address,
+                                       error.code().message()));
+}
+
+}  // namespace
+
+Doorway::Doorway(boost::asio::io_context& io, const TcpOptions& options, TlsContext& tls, Handlers handlers)
+    : io_(io),
+      options_(options),
+      tls_(tls),
+      handlers_(std::move(handlers)),
+      acceptor_(listen_on(io, options.listen)),
+      retry_timer_(io),
+      deadline_timer_(io) {}
+
+void Doorway::wait_for_stranger() {
+  acceptor_.async_wait(tcp::acceptor::wait_read, lifetime_.guard([this](error_code) { accept(); }));
+}
+
+// One a turn, so that a flood of handshakes cannot hold up the agent's other work.
+void Doorway::accept() {
+  Endpoint from;
+  auto size = static_cast<socklen_t>(from.capacity());
+  Descriptor descriptor{::accept4(acceptor_.native_handle(), from.data(), &size, SOCK_NONBLOCK | SOCK_CLOEXEC)};
+  if (!descriptor && errno != EAGAIN && errno != ECONNABORTED) {
+    retry_timer_.expires_after(kAcceptRetry);
+    return retry_timer_.async_wait(lifetime_.guard([this](error_code) { accept(); }));
+  }
+  wait_for_stranger();
+  if (!descriptor) return;
+
+  // The oldest goes, since a real peer needs only a few round trips.
+  if (strangers_.size() >= options_.most_strangers) {
+    refuse(strangers_.begin()->first, "too many connections are waiting to say Hello");
+  }
+  const Number number = ++last_number_;
+  auto connection = std::make_unique<Connection>(
+      io_, io_, Pump::Setup{.greeting = true},
+      Connection::Handlers{[this, number](const peer::Frame& frame) { on_frame(number, frame); },
+                           [this, number](const std::string& why) { drop(number, why); }});
+  connection->start(std::make_unique<Stream>(Socket{std::move(descriptor), options_.congestion_control},
+                                             tls_.session(TlsContext::Side::kServer)));
+  strangers_[number] = {from.address().to_string(), Time::clock::now() + options_.hello_timeout, std::move(connection)};
+  if (strangers_.size() == 1) watch_deadlines();
+}
+
+void Doorway::watch_deadlines() {
+  while (!strangers_.empty() && strangers_.begin()->second.deadline <= Time::clock::now()) {
+    refuse(strangers_.begin()->first, "no Hello came within " + to_string(options_.hello_timeout));
+  }
+  if (strangers_.empty()) return;
+  deadline_timer_.expires_at(strangers_.begin()->second.deadline);
+  deadline_timer_.async_wait(lifetime_.guard([this](error_code replaced) {
+    if (!replaced) watch_deadlines();
+  }));
+}
+
+void Doorway::on_frame(Number number, const peer::Frame& frame) {
+  Connection& connection = *strangers_.at(number).connection;
+  const std::string objection = objection_to(frame, connection.stream());
+  if (!objection.empty()) return refuse(number, objection);
+
+  const peer::Hello& hello = frame.hello();
+  const uint32_t version = best_version(hello);
+  if (version == 0) {
+    return refuse(number,
+                  fmt::format("no protocol version in common: {} speaks only {}; upgrade the older host",
+                              options_.name.value, fmt::join(options_.versions, " and ")),
+                  /*incompatible=*/true);
+  }
+  std::unique_ptr<Stream> stream = connection.take_stream();
+  strangers_.erase(number);
+  handlers_.on_hello(hello, version, std::move(stream));
+}
+
+std::string Doorway::objection_to(const peer::Frame& frame, const Stream& stream) const {
+  if (!frame.has_hello()) return "the first frame must be a Hello";
+  const peer::Hello& hello = frame.hello();
+  if (!is_valid_name(hello.source()) || !is_valid_name(hello.destination())) return "the Hello names no valid host";
+  if (const auto certified = stream.certified_peer(); certified && !certified->is(hello.source())) {
+    return fmt::format("the Hello is from {}, but the certificate is that of {}", hello.source(), certified->value);
+  }
+  if (!options_.name.is(hello.destination())) {
+    return fmt::format("the Hello is for {}, but this host is {}", hello.destination(), options_.name.value);
+  }
+  if (hello.channel() > kMaxChannels) return fmt::format("a link has at most {} channels", kMaxChannels);
+  return handlers_.objection_to(hello);
+}
+
+uint32_t Doorway::best_version(const peer::Hello& hello) const {
+  uint32_t best = 0;
+  for (const uint32_t version : options_.versions) {
+    if (std::ranges::count(hello.versions(), version) > 0) best = std::max(best, version);
+  }
+  return best;
+}
+
+void Doorway::refuse(Number number, const std::string& why, bool incompatible) {
+  peer::Frame frame;
+  frame.mutable_welcome()->set_refusal(why);
+  frame.mutable_welcome()->set_incompatible(incompatible);
+  strangers_.at(number).connection->send(Outgoing::of(frame));
+  drop(number, why);
+}
+
+void Doorway::drop(Number number, const std::string& why) {
+  const auto stranger = strangers_.extract(number);
+  handlers_.on_refused(stranger.mapped().address, why);
+}
+
+}  // namespace baton::transport

@@ -1,0 +1,34 @@
+// How a host's real connections to its peers are set up.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/units.h"
+
+namespace baton::transport {
+
+struct TcpOptions {
+  HostName name;
+  // HOST:PORT. Port 0 picks a free one.
+  std::string listen;
+  // Holds ca.crt, tls.crt and tls.key. Empty means no TLS, and peers are taken at their word.
+  std::filesystem::path certificates;
+  // The protocol versions that this host speaks.
+  std::vector<uint32_t> versions = {1, 2};
+  // Empty, or one that the kernel does not offer, leaves the system's default.
+  std::string congestion_control = "cubic";
+  // For channels 2 and up. With 0, the agent's thread carries them too.
+  size_t workers = 8;
+  // From `dial` to the Welcome.
+  Duration dial_timeout = 2s;
+  // For a connection that was accepted to say Hello, and how many may be waiting to.
+  Duration hello_timeout = 5s;
+  size_t most_strangers = 512;
+  // A source needs one link. The others are those that it has given up on, unknown to us.
+  size_t most_links_from_a_peer = 8;
+};
+
+}  // namespace baton::transport

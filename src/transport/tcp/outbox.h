@@ -1,0 +1,51 @@
+// The frames that wait to be written to one connection. Payloads stay in the VM's state until then.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+#include "hypervisor/shared_state.h"
+#include "transport/tcp/stream.h"
+
+namespace baton::transport {
+
+struct Outgoing {
+  // A frame with no payload, or with zeros for one.
+  static Outgoing of(const peer::Frame& frame);
+  // A chunk of this state. If there is none, or the chunk does not fit it, the frame goes as padding: the VM has
+  // gone, but the peer still counts the link's chunks.
+  static Outgoing of(const peer::Frame& frame, std::shared_ptr<hypervisor::SharedState> state);
+
+  // Flips a bit in what is sent, and not in the VM.
+  void corrupt();
+
+  std::string header;
+  std::vector<std::span<const std::byte>> payload;
+  // Keeps the payload mapped.
+  std::shared_ptr<hypervisor::SharedState> state;
+};
+
+class Outbox {
+ public:
+  // Of the agent's own memory. The link's window keeps a peer that reads far below this.
+  static constexpr Bytes kLimit = 16_MiB;
+
+  bool empty() const { return queue_.empty(); }
+  // Throws ConnectionError if it would pass the limit.
+  void push(Outgoing frame);
+  // Writes until nothing is left or the stream takes no more.
+  void write_to(Stream& stream);
+
+ private:
+  std::deque<Outgoing> queue_;
+  Bytes held_;
+  // How far the first has been written. Part 0 is its header.
+  size_t part_ = 0;
+  size_t offset_in_part_ = 0;
+};
+
+}  // namespace baton::transport

@@ -1,0 +1,76 @@
+// A nonblocking TCP socket with a buffer each way, so that one system call moves many frames or TLS records.
+#pragma once
+
+#include <array>
+#include <boost/asio/ip/tcp.hpp>
+#include <cstddef>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/descriptor.h"
+
+namespace baton::transport {
+
+using Endpoint = boost::asio::ip::tcp::endpoint;
+
+// Holds memory only while it holds bytes. Otherwise its block goes back to the thread, where it stays in the cache.
+class BorrowedBuffer {
+ public:
+  // Fits a core's second-level cache with room to spare.
+  static constexpr size_t kSize = 132 * 1024;
+
+  std::span<const std::byte> data() const;
+  size_t room() const { return kSize - end_; }
+  std::span<std::byte> space();
+  void filled(size_t count);
+  void consume(size_t count);
+
+ private:
+  using Block = std::array<std::byte, kSize>;
+
+  static std::vector<std::unique_ptr<Block>>& spares();
+  void give_back_if_empty();
+
+  std::unique_ptr<Block> block_;
+  size_t begin_ = 0;
+  size_t end_ = 0;
+};
+
+// Methods that reach the kernel throw ConnectionError.
+class Socket {
+ public:
+  // `congestion_control` is left at the system's default if it is empty or not available.
+  Socket(Descriptor descriptor, const std::string& congestion_control);
+
+  // Returns at once. Until the connection is made, flush sends nothing; if it fails, flush and receive say so.
+  static Socket connect(const Endpoint& endpoint, const std::string& congestion_control);
+
+  int descriptor() const { return descriptor_.get(); }
+
+  // These two touch only the buffers, and return how many bytes they copied.
+  size_t read(std::span<std::byte> into);
+  size_t write(std::span<const std::byte> from);
+  size_t write_room() const { return out_.room(); }
+
+  // Refills the input from the kernel if it is empty. False if there is still nothing to read.
+  bool receive();
+  // True if all output has gone to the kernel.
+  bool flush();
+
+ private:
+  Descriptor descriptor_;
+  BorrowedBuffer in_;
+  BorrowedBuffer out_;
+};
+
+struct HostAndPort {
+  std::string host;
+  std::string port;
+};
+
+// Of "HOST:PORT" or "[IPV6]:PORT". Without a colon the port is empty.
+HostAndPort split_address(const std::string& address);
+
+}  // namespace baton::transport

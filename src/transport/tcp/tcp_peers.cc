@@ -1,0 +1,258 @@
+#include "transport/tcp/tcp_peers.h"
+
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <bitset>
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+
+#include "base/check.h"
+
+namespace baton::transport {
+namespace {
+
+using boost::system::error_code;
+
+constexpr Channel kControl = 0;
+
+// Saves starting the resolver's thread.
+std::optional<Endpoint> numeric_endpoint(const HostAndPort& address) {
+  error_code error;
+  const auto ip = boost::asio::ip::make_address(address.host, error);
+  uint32_t port = 0;
+  if (error || !absl::SimpleAtoi(address.port, &port) || port > UINT16_MAX) return std::nullopt;
+  return Endpoint{ip, static_cast<uint16_t>(port)};
+}
+
+}  // namespace
+
+struct TcpPeers::Link {
+  LinkId id;
+  HostName peer;
+  // Hello's `link`.
+  uint64_t token = 0;
+  std::array<std::unique_ptr<Connection>, kMaxChannels + 1> connections;
+
+  // The rest is only for a link that this host dialled.
+  bool dialled = false;
+  Endpoint endpoint;
+  std::bitset<kMaxChannels + 1> welcomed;
+  std::optional<boost::asio::steady_timer> dial_timer;
+  // What the agent sent before the link was up.
+  std::vector<std::pair<Channel, Outgoing>> early;
+
+  bool up() const { return !dialled || welcomed[kControl]; }
+};
+
+TcpPeers::TcpPeers(boost::asio::io_context& io, TcpOptions options, FindState find_state, OnRefused on_refused)
+    : io_(io),
+      options_(std::move(options)),
+      find_state_(std::move(find_state)),
+      tls_(options_.certificates, options_.name),
+      workers_(options_.workers),
+      doorway_(io, options_, tls_,
+               {std::bind_front(&TcpPeers::objection_to, this), std::bind_front(&TcpPeers::on_hello, this),
+                std::move(on_refused)}),
+      resolver_(io) {}
+
+TcpPeers::~TcpPeers() = default;
+
+void TcpPeers::listen(Listener& listener) {
+  listener_ = &listener;
+  doorway_.open();
+}
+
+void TcpPeers::hang_up(LinkId link) {
+  links_.erase(link);
+}
+
+void TcpPeers::send(LinkId id, const peer::Frame& frame) {
+  if (Link* link = find(id)) send_on(*link, kControl, Outgoing::of(frame));
+}
+
+void TcpPeers::send_twice(LinkId id, const peer::Frame& frame) {
+  Link* link = find(id);
+  if (!link) return;
+  send_on(*link, kControl, Outgoing::of(frame));
+  send_on(*link, 1, Outgoing::of(frame));
+}
+
+void TcpPeers::send_chunk(LinkId id, Channel channel, peer::Frame frame) {
+  BATON_CHECK(channel != kControl && channel <= kMaxChannels && frame.has_chunk());
+  Link* link = find(id);
+  if (!link) return;
+  if (is_padding(frame.chunk())) return send_on(*link, channel, Outgoing::of(frame));
+  Outgoing outgoing = Outgoing::of(frame, find_state_(VmName{frame.vm()}));
+  if (admissions_->take_corruption(frame)) outgoing.corrupt();
+  send_on(*link, channel, std::move(outgoing));
+}
+
+void TcpPeers::admit(LinkId link, const VmName& vm, AttemptNumber attempt) {
+  if (find(link)) admissions_->admit(vm, std::make_shared<Admission>(link, attempt, find_state_(vm)));
+}
+
+void TcpPeers::revoke(const VmName& vm) {
+  admissions_->revoke(vm);
+}
+
+TcpPeers::Link* TcpPeers::find(LinkId id) {
+  const auto found = links_.find(id);
+  return found == links_.end() ? nullptr : found->second.get();
+}
+
+TcpPeers::Link& TcpPeers::add_link(const HostName& peer, uint64_t token) {
+  ++last_link_.value;
+  auto& link = links_[last_link_] = std::make_unique<Link>();
+  link->id = last_link_;
+  link->peer = peer;
+  link->token = token;
+  return *link;
+}
+
+Connection& TcpPeers::add_connection(Link& link, Channel channel) {
+  Pump::Setup setup{.greeting = link.dialled, .link = link.id};
+  if (link.dialled) setup.expected_peer = link.peer;
+  if (!link.dialled && channel != kControl) setup.admissions = admissions_;
+  boost::asio::io_context& worker = channel > 1 && !workers_.none() ? workers_.next() : io_;
+  link.connections[channel] = std::make_unique<Connection>(
+      io_, worker, std::move(setup),
+      Connection::Handlers{std::bind_front(&TcpPeers::on_frame, this, link.id, channel),
+                           [this, id = link.id](const std::string& why) { fail(id, why); }});
+  return *link.connections[channel];
+}
+
+void TcpPeers::send_on(Link& link, Channel channel, Outgoing frame) {
+  if (!link.up()) {
+    link.early.emplace_back(channel, std::move(frame));
+    return;
+  }
+  if (link.dialled && !link.connections[channel]) {
+    connect(link, channel);
+    say_hello(link, channel);
+  }
+  if (link.connections[channel]) link.connections[channel]->send(std::move(frame));
+}
+
+void TcpPeers::on_frame(LinkId id, Channel channel, const peer::Frame& frame) {
+  Link& link = *links_.at(id);
+  if (link.dialled && !link.welcomed[channel]) return on_welcome(link, channel, frame);
+  if (frame.has_hello() || frame.has_welcome()) return fail(id, "garbled frame: a second Hello or Welcome");
+  listener_->on_frame(id, channel, frame);
+}
+
+void TcpPeers::fail(LinkId id, const std::string& why, bool incompatible) {
+  if (links_.erase(id) > 0) listener_->on_link_down(id, why, incompatible);
+}
+
+void TcpPeers::fail_soon(LinkId id, std::string why) {
+  boost::asio::post(io_, lifetime_.guard([this, id, why = std::move(why)] { fail(id, why); }));
+}
+
+LinkId TcpPeers::dial(const HostName& peer, const std::string& address) {
+  Link& link = add_link(peer, tokens_());
+  const LinkId id = link.id;
+  link.dialled = true;
+  link.dial_timer.emplace(io_, options_.dial_timeout);
+  link.dial_timer->async_wait(lifetime_.guard([this, id, address](error_code) {
+    const Link* late = find(id);
+    if (late && !late->up())
+      fail(id, fmt::format("no answer from {} in {}", address, to_string(options_.dial_timeout)));
+  }));
+
+  const HostAndPort parts = split_address(address);
+  if (const auto endpoint = numeric_endpoint(parts)) {
+    on_resolved(id, *endpoint);
+    return id;
+  }
+  resolver_.async_resolve(parts.host, parts.port, lifetime_.guard([this, id, address](error_code error, auto results) {
+    if (error) return fail(id, fmt::format("cannot resolve {}: {}", address, error.message()));
+    on_resolved(id, results.begin()->endpoint());
+  }));
+  return id;
+}
+
+// Both handshakes run at once, but channel 1 says Hello only once the peer knows the link.
+void TcpPeers::on_resolved(LinkId id, const Endpoint& endpoint) {
+  Link* link = find(id);
+  if (!link) return;
+  link->endpoint = endpoint;
+  connect(*link, kControl);
+  say_hello(*link, kControl);
+  connect(*link, 1);
+}
+
+void TcpPeers::connect(Link& link, Channel channel) {
+  Connection& connection = add_connection(link, channel);
+  try {
+    connection.start(std::make_unique<Stream>(Socket::connect(link.endpoint, options_.congestion_control),
+                                              tls_.session(TlsContext::Side::kClient)));
+  } catch (const ConnectionError& error) {
+    fail_soon(link.id, error.what());
+  }
+}
+
+void TcpPeers::say_hello(Link& link, Channel channel) {
+  peer::Frame frame;
+  peer::Hello& hello = *frame.mutable_hello();
+  hello.set_source(options_.name.value);
+  hello.set_destination(link.peer.value);
+  hello.set_link(link.token);
+  hello.set_channel(channel);
+  hello.mutable_versions()->Assign(options_.versions.begin(), options_.versions.end());
+  link.connections[channel]->send(Outgoing::of(frame));
+}
+
+void TcpPeers::on_welcome(Link& link, Channel channel, const peer::Frame& frame) {
+  const peer::Welcome& welcome = frame.welcome();
+  if (!frame.has_welcome()) return fail(link.id, "garbled frame: the first must be a Welcome");
+  if (welcome.version() == 0) return fail(link.id, "refused: " + welcome.refusal(), welcome.incompatible());
+  if (std::ranges::count(options_.versions, welcome.version()) == 0) {
+    return fail(link.id, fmt::format("it chose protocol version {}, which was not offered", welcome.version()),
+                /*incompatible=*/true);
+  }
+  link.welcomed[channel] = true;
+  if (channel != kControl) return;
+
+  link.dial_timer.reset();
+  say_hello(link, 1);
+  for (auto& [on, early] : std::exchange(link.early, {})) send_on(link, on, std::move(early));
+  listener_->on_link_up(link.id, HostName{link.peer}, welcome.version());
+}
+
+TcpPeers::Link* TcpPeers::find_accepted(const peer::Hello& hello) {
+  for (const auto& [id, link] : links_) {
+    if (!link->dialled && link->token == hello.link() && link->peer.is(hello.source())) return link.get();
+  }
+  return nullptr;
+}
+
+std::string TcpPeers::objection_to(const peer::Hello& hello) {
+  const Link* link = find_accepted(hello);
+  if (!link && hello.channel() != kControl) return "the channel's link is not up; open its control connection first";
+  if (link && link->connections[hello.channel()]) return "the link already has that connection";
+  return "";
+}
+
+void TcpPeers::on_hello(const peer::Hello& hello, uint32_t version, std::unique_ptr<Stream> stream) {
+  const HostName source{hello.source()};
+  const bool is_new = hello.channel() == kControl;
+  if (is_new) make_room_for_link_from(source);
+  Link& link = is_new ? add_link(source, hello.link()) : *find_accepted(hello);
+
+  peer::Frame frame;
+  frame.mutable_welcome()->set_version(version);
+  Connection& connection = add_connection(link, hello.channel());
+  connection.send(Outgoing::of(frame));
+  connection.start(std::move(stream));
+  if (is_new) listener_->on_link_up(link.id, source, version);
+}
+
+void TcpPeers::make_room_for_link_from(const HostName& peer) {
+  const auto is_from_peer = [&](const auto& entry) { return !entry.second->dialled && entry.second->peer == peer; };
+  if (std::cmp_less(std::ranges::count_if(links_, is_from_peer), options_.most_links_from_a_peer)) return;
+  fail(std::ranges::find_if(links_, is_from_peer)->first, "the peer has opened too many newer links");
+}
+
+}  // namespace baton::transport

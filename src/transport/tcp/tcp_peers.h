@@ -1,0 +1,88 @@
+// The Peers port of a real host: links made of TCP connections, with mutual TLS.
+//
+// The control connection and channel 1 are on the agent's thread, so that a small host never changes threads.
+// Further channels are on workers, which encrypt from a VM's state and decrypt into it.
+#pragma once
+
+#include <array>
+#include <boost/asio/io_context.hpp>
+#include <functional>
+#include <map>
+#include <memory>
+#include <random>
+
+#include "base/lifetime.h"
+#include "hypervisor/shared_state.h"
+#include "transport/peers.h"
+#include "transport/tcp/admissions.h"
+#include "transport/tcp/doorway.h"
+#include "transport/tcp/options.h"
+#include "transport/tcp/workers.h"
+
+namespace baton::transport {
+
+// Use it only on the thread that runs `io`.
+class TcpPeers final : public Peers {
+ public:
+  // Null if the VM has no state to share.
+  using FindState = std::function<std::shared_ptr<hypervisor::SharedState>(const VmName&)>;
+  // A connection was turned away before it became part of a link.
+  using OnRefused = std::function<void(const std::string& address, const std::string& why)>;
+
+  // Throws std::runtime_error if it cannot listen, or cannot use its certificates.
+  TcpPeers(boost::asio::io_context& io, TcpOptions options, FindState find_state, OnRefused on_refused);
+  ~TcpPeers() override;
+
+  void listen(Listener& listener) override;
+  LinkId dial(const HostName& peer, const std::string& address) override;
+  void hang_up(LinkId link) override;
+  void send(LinkId link, const peer::Frame& frame) override;
+  void send_twice(LinkId link, const peer::Frame& frame) override;
+  void send_chunk(LinkId link, Channel channel, peer::Frame frame) override;
+  void admit(LinkId link, const VmName& vm, AttemptNumber attempt) override;
+  void revoke(const VmName& vm) override;
+
+  uint16_t port() const { return doorway_.port(); }
+  // A test point: flips one bit of the attempt's next chunk of state, sent or landed, outside TLS.
+  void corrupt_next_chunk(const VmName& vm, AttemptNumber attempt) { admissions_->order_corruption(vm, attempt); }
+
+ private:
+  struct Link;
+
+  Link* find(LinkId id);
+  Link& add_link(const HostName& peer, uint64_t token);
+  Connection& add_connection(Link& link, Channel channel);
+  void send_on(Link& link, Channel channel, Outgoing frame);
+  void on_frame(LinkId id, Channel channel, const peer::Frame& frame);
+  void fail(LinkId id, const std::string& why, bool incompatible = false);
+  void fail_soon(LinkId id, std::string why);
+
+  // A link that this host dialled.
+  void on_resolved(LinkId id, const Endpoint& endpoint);
+  void connect(Link& link, Channel channel);
+  void say_hello(Link& link, Channel channel);
+  void on_welcome(Link& link, Channel channel, const peer::Frame& frame);
+
+  // A link that the peer dialled.
+  Link* find_accepted(const peer::Hello& hello);
+  std::string objection_to(const peer::Hello& hello);
+  void on_hello(const peer::Hello& hello, uint32_t version, std::unique_ptr<Stream> stream);
+  void make_room_for_link_from(const HostName& peer);
+
+  boost::asio::io_context& io_;
+  const TcpOptions options_;
+  const FindState find_state_;
+  const std::shared_ptr<Admissions> admissions_ = std::make_shared<Admissions>();
+  TlsContext tls_;
+  Workers workers_;
+  Doorway doorway_;
+  boost::asio::ip::tcp::resolver resolver_;
+  std::mt19937_64 tokens_{std::random_device{}()};
+  Listener* listener_ = nullptr;
+  LinkId last_link_;
+  // After the workers, which wait for these to close.
+  std::map<LinkId, std::unique_ptr<Link>> links_;
+  Lifetime lifetime_;
+};
+
+}  // namespace baton::transport
