@@ -1,0 +1,10 @@
+find_package(prometheus-cpp REQUIRED)
+
+# Hollow hosts use these two ports as well.
+baton_library(baton_host_io
+  SOURCES asio_clock.cc grpc_controllers.cc
+  USES baton_base baton_services baton_security_grpc Boost::headers Threads::Threads)
+
+baton_library(baton_host_daemon
+  SOURCES flags.cc metrics.cc recorder.cc test_points.cc
+  USES baton_host_io baton_tcp_peers prometheus-cpp::pull)

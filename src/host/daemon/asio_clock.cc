@@ -1,0 +1,40 @@
+#include "host/daemon/asio_clock.h"
+
+#include <boost/asio/post.hpp>
+
+namespace baton::host {
+
+AsioClock::AsioClock(boost::asio::io_context& io, std::function<void()> on_wake)
+    : io_(io), on_wake_(std::move(on_wake)), timer_(io) {}
+
+void AsioClock::wake_at(Time time) {
+  wanted_ = time;
+  schedule();
+}
+
+void AsioClock::schedule() {
+  if (posted_) return;
+  if (wanted_ <= now()) {
+    posted_ = true;
+    boost::asio::post(io_, lifetime_.guard([this] {
+      posted_ = false;
+      wake_if_due();
+    }));
+  } else if (wanted_ < rings_at_) {
+    rings_at_ = wanted_;
+    timer_.expires_at(rings_at_);
+    timer_.async_wait(lifetime_.guard([this](boost::system::error_code replaced) {
+      if (replaced) return;
+      rings_at_ = kNever;
+      wake_if_due();
+    }));
+  }
+}
+
+void AsioClock::wake_if_due() {
+  if (wanted_ > now()) return schedule();
+  wanted_ = kNever;
+  on_wake_();
+}
+
+}  // namespace baton::host

@@ -1,0 +1,35 @@
+// The Clock port of a real host: the monotonic clock, and a timer on the agent's loop.
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <functional>
+
+#include "base/lifetime.h"
+#include "host/ports.h"
+
+namespace baton::host {
+
+class AsioClock final : public Clock {
+ public:
+  AsioClock(boost::asio::io_context& io, std::function<void()> on_wake);
+
+  Time now() const override { return Time::clock::now(); }
+  void wake_at(Time time) override;
+
+ private:
+  void schedule();
+  void wake_if_due();
+
+  boost::asio::io_context& io_;
+  const std::function<void()> on_wake_;
+  boost::asio::steady_timer timer_;
+  Time wanted_ = kNever;
+  // The agent moves its wake after nearly every event, and moving the timer costs a system call. So the timer only
+  // ever moves earlier, and is set again if it rings too soon.
+  Time rings_at_ = kNever;
+  bool posted_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace baton::host

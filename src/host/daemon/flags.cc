@@ -1,0 +1,168 @@
+#include "host/daemon/flags.h"
+
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <random>
+
+#include "transport/tcp/frame.h"
+#include "transport/tcp/socket.h"
+
+namespace baton::host {
+namespace {
+
+constexpr char kTuning[] = "Tuning";
+constexpr char kTesting[] = "Testing";
+
+CLI::Validator must_be(const std::string& what, bool (*holds)(const std::string&)) {
+  return {[=](const std::string& text) { return holds(text) ? "" : fmt::format("'{}' is not {}", text, what); }, ""};
+}
+
+CLI::Validator name_check() {
+  return must_be("a name: use up to 63 letters, digits, '-', '_' and '.'",
+                 [](const std::string& text) { return is_valid_name(text); });
+}
+
+CLI::Validator address_check() {
+  return must_be("HOST:PORT", [](const std::string& text) { return !transport::split_address(text).port.empty(); });
+}
+
+void add_size(CLI::App& app, const std::string& name, Bytes& size, const std::string& help) {
+  app.add_option_function<uint64_t>(
+         name, [&size](uint64_t count) { size = Bytes{count}; }, help)
+      ->check(CLI::Range((4_KiB).count(), (1_GiB).count()).description(""))
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false).description(""))
+      ->type_name("SIZE")
+      ->default_str(to_string(size))
+      ->group(kTuning);
+}
+
+void add_duration(CLI::App& app, const std::string& name, Duration& duration, const std::string& help) {
+  const std::map<std::string, uint64_t> microseconds = {{"us", 1}, {"ms", 1'000}, {"s", 1'000'000}};
+  app.add_option_function<uint64_t>(
+         name, [&duration](uint64_t us) { duration = from_us(us); }, help)
+      ->check(CLI::PositiveNumber.description(""))
+      ->transform(CLI::AsNumberWithUnit(microseconds, CLI::AsNumberWithUnit::UNIT_REQUIRED).description(""))
+      ->type_name("TIME")
+      ->default_str(to_string(duration))
+      ->group(kTuning);
+}
+
+bool is_wildcard(const std::string& address) {
+  const std::string host = transport::split_address(address).host;
+  return host.empty() || host == "0.0.0.0" || host == "::";
+}
+
+}  // namespace
+
+Flags::Flags(CLI::App& app) {
+  app.set_config("--config", "", "A TOML file that holds any of these flags");
+  app.allow_config_extras(CLI::config_extras_mode::error);
+  add_identity(app);
+  add_places(app);
+  security_.add_to(app);
+  app.add_option("--log-level", settings_.log_level)
+      ->check(CLI::IsMember({"debug", "info", "warning", "error"}))
+      ->capture_default_str();
+  add_tuning(app);
+  app.add_option("--history", settings_.hypervisor.history, "Append events to this file, for a checker")
+      ->type_name("FILE")
+      ->group(kTesting);
+  app.add_option("--test-points", settings_.test_points, "Let a test hold the agent at the start of a phase")
+      ->type_name("DIR")
+      ->group(kTesting);
+}
+
+void Flags::add_identity(CLI::App& app) {
+  app.add_option("--name", settings_.peers.name.value, "This host's name, as in its certificate")
+      ->required()
+      ->check(name_check());
+  app.add_option("--rack", rack_, "Hosts of one rack share its uplink")->required()->check(name_check());
+  app.add_option("--site", site_, "Hosts of one site are less than a millisecond apart");
+  app.add_option("--label", labels_, "A drain can choose hosts by these")
+      ->type_name("KEY=VALUE")
+      ->check(must_be("KEY=VALUE", [](const std::string& text) { return text.find('=', 1) != std::string::npos; }));
+  app.add_option("--slots", slots_, "How many VMs it can hold")->required();
+  app.add_option("--models", models_, "The device models that it can host")->delimiter(',')->expected(0, -1);
+  app.add_option("--protocol", protocol_, "A legacy host knows only the one-time acknowledgment")
+      ->check(CLI::IsMember({"reusable", "legacy"}))
+      ->capture_default_str();
+}
+
+void Flags::add_places(CLI::App& app) {
+  const auto add_address = [&](const std::string& name, auto& address, const std::string& help) {
+    return app.add_option(name, address, help)->type_name("HOST:PORT")->check(address_check());
+  };
+  add_address("--listen", settings_.peers.listen, "Where to listen for other hosts")->required();
+  add_address("--advertise", advertise_, "Where they reach it, if that differs");
+  add_address("--controllers", settings_.agent.controllers, "Any of the controllers")->required()->delimiter(',');
+  add_address("--metrics", settings_.metrics, "Serve Prometheus metrics here");
+  app.add_option("--data-dir", settings_.hypervisor.data_dir, "For checkpoints")->required()->type_name("DIR");
+  app.add_option("--run-dir", settings_.hypervisor.run_dir, "For locks and sockets, such as /run/baton")
+      ->required()
+      ->type_name("DIR");
+}
+
+void Flags::add_tuning(CLI::App& app) {
+  transport::Tuning& tuning = settings_.agent.tuning;
+  add_size(app, "--queued", tuning.queued, "What the host keeps queued at its bottleneck");
+  add_size(app, "--smallest-chunk", tuning.smallest_chunk, "The least state in a frame, on a slow link");
+  add_size(app, "--largest-chunk", tuning.largest_chunk, "The most, on a fast one");
+  add_size(app, "--window-per-channel", tuning.window_per_channel,
+           "A link adds a channel for each this much in flight");
+  add_duration(app, "--slack", tuning.slack, "Delay that is put down to the hosts, and not to a queue");
+  add_duration(app, "--tick", tuning.tick, "How often an idle attempt is looked at");
+  add_duration(app, "--ping-every", tuning.ping_every, "How often a link is tested");
+  add_duration(app, "--silence", tuning.silence, "A link that is silent for this long is down");
+  add_duration(app, "--dial-timeout", settings_.peers.dial_timeout, "How long another host has to answer");
+  const auto add = [&](const std::string& name, auto& value, const std::string& help) {
+    return app.add_option(name, value, help)->capture_default_str()->group(kTuning);
+  };
+  add("--channels", tuning.channels, "The most data connections on a link")
+      ->check(CLI::Range(transport::Channel{1}, transport::kMaxChannels));
+  add("--workers", settings_.peers.workers, "The most threads for channels")->check(CLI::Range(0, 64));
+  add("--congestion-control", settings_.peers.congestion_control, "TCP's algorithm, if the kernel offers it");
+  add("--checkpoint-rate", settings_.agent.checkpoint_rate.bytes_per_s, "Bytes a second; 0 writes no checkpoints")
+      ->check(CLI::NonNegativeNumber.description(""));
+}
+
+v1::HostSpec Flags::spec() const {
+  v1::HostSpec spec;
+  spec.set_name(settings_.peers.name.value);
+  spec.set_rack(rack_);
+  spec.set_site(site_);
+  for (const std::string& label : labels_) {
+    const size_t equals = label.find('=');
+    (*spec.mutable_labels())[label.substr(0, equals)] = label.substr(equals + 1);
+  }
+  spec.set_peer_address(advertise_.empty() ? settings_.peers.listen : advertise_);
+  if (is_wildcard(spec.peer_address())) {
+    throw std::runtime_error(fmt::format("no other host can dial {}; give --advertise", spec.peer_address()));
+  }
+  spec.set_vm_slots(slots_);
+  for (const std::string& model : models_) {
+    if (!model.empty()) spec.add_device_models(model);
+  }
+  spec.set_protocol(protocol_ == "legacy" ? v1::PROTOCOL_LEGACY : v1::PROTOCOL_REUSABLE);
+  return spec;
+}
+
+Settings Flags::settings() const {
+  Settings settings = settings_;
+  const transport::Tuning& tuning = settings.agent.tuning;
+  if (tuning.smallest_chunk > tuning.largest_chunk || tuning.largest_chunk > transport::kLargestPayload) {
+    throw std::runtime_error("--largest-chunk must lie between --smallest-chunk and " +
+                             to_string(transport::kLargestPayload));
+  }
+  std::random_device entropy;
+  settings.agent.spec = spec();
+  settings.agent.instance = std::uniform_int_distribution<uint64_t>{1}(entropy);
+  settings.agent.provoke_acks = !settings.test_points.empty();
+  settings.peers.certificates = security_.directory();
+  if (protocol_ == "legacy") settings.peers.versions = {v1::PROTOCOL_LEGACY};
+  settings.hypervisor.host = settings.peers.name;
+  settings.hypervisor.vm_program = std::filesystem::read_symlink("/proc/self/exe").replace_filename("baton-vm");
+  return settings;
+}
+
+}  // namespace baton::host

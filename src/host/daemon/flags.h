@@ -1,0 +1,50 @@
+// baton-host's command line and configuration file.
+#pragma once
+
+#include <CLI/App.hpp>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "host/options.h"
+#include "hypervisor/process_hypervisor.h"
+#include "security/flags.h"
+#include "transport/tcp/options.h"
+
+namespace baton::host {
+
+struct Settings {
+  Options agent;
+  transport::TcpOptions peers;
+  hypervisor::ProcessOptions hypervisor;
+  std::filesystem::path test_points;
+  std::string metrics;
+  std::string log_level = "info";
+};
+
+class Flags {
+ public:
+  // `app` writes into this object when it parses.
+  explicit Flags(CLI::App& app);
+
+  // Throws std::runtime_error if the flags do not fit together.
+  Settings settings() const;
+
+ private:
+  void add_identity(CLI::App& app);
+  void add_places(CLI::App& app);
+  void add_tuning(CLI::App& app);
+  v1::HostSpec spec() const;
+
+  Settings settings_;
+  security::Flags security_;
+  std::string rack_;
+  std::string site_;
+  std::vector<std::string> labels_;
+  std::string advertise_;
+  uint32_t slots_ = 0;
+  std::vector<std::string> models_;
+  std::string protocol_ = "reusable";
+};
+
+}  // namespace baton::host

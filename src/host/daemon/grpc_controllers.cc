@@ -1,0 +1,162 @@
+#include "host/daemon/grpc_controllers.h"
+
+#include <pthread.h>
+
+#include <boost/asio/post.hpp>
+#include <list>
+#include <mutex>
+
+#include "baton/cluster_service.grpc.pb.h"
+#include "security/grpc.h"
+
+namespace baton::host {
+namespace {
+
+// A reply may hold a VM's whole journal, or every record of a host.
+constexpr Bytes kLargestMessage = 256_MiB;
+constexpr Bytes kMostUnsent = 32_MiB;
+constexpr size_t kMostUndelivered = 256;
+
+std::shared_ptr<grpc::Channel> open_channel(const std::string& address,
+                                            const std::shared_ptr<grpc::ChannelCredentials>& credentials) {
+  grpc::ChannelArguments arguments;
+  arguments.SetMaxReceiveMessageSize(static_cast<int>(kLargestMessage.count()));
+  // The agent does its own retries and heartbeats, and these cost memory and timers for each host.
+  arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
+  arguments.SetInt(GRPC_ARG_ENABLE_CHANNELZ, 0);
+  arguments.SetInt(GRPC_ARG_HTTP2_BDP_PROBE, 0);
+  return security::connect(address, security::kControllerName, credentials, arguments);
+}
+
+}  // namespace
+
+GrpcPoller::GrpcPoller()
+    : thread_([this] {
+        void* tag = nullptr;
+        bool ok = false;
+        while (queue_.Next(&tag, &ok)) (*std::unique_ptr<Completion>{static_cast<Completion*>(tag)})(ok);
+      }) {
+  pthread_setname_np(thread_.native_handle(), "baton-grpc");
+}
+
+GrpcPoller::~GrpcPoller() {
+  queue_.Shutdown();
+}
+
+// One stream. Its reads and writes follow each other on the poller's thread, so a busy agent does not slow them.
+class GrpcControllers::Call : public std::enable_shared_from_this<Call> {
+ public:
+  Call(boost::asio::io_context& io, Listener& listener) : io_(io), listener_(&listener) {}
+
+  void start(const std::shared_ptr<grpc::Channel>& channel, grpc::CompletionQueue& queue) {
+    stream_ = cluster::Cluster::Stub{channel}.PrepareAsyncAttach(&context_, &queue);
+    stream_->StartCall(then(&Call::on_started));
+  }
+
+  void send(cluster::HostMessage message) {
+    const std::scoped_lock lock{mutex_};
+    if (over_) return;
+    unsent_bytes_ += Bytes{message.ByteSizeLong()};
+    unsent_.push_back(std::move(message));
+    if (unsent_bytes_ > kMostUnsent) return end("the controller is not reading what this host sends");
+    if (std::exchange(may_write_, false)) write();
+  }
+
+  void drop() {
+    listener_ = nullptr;
+    const std::scoped_lock lock{mutex_};
+    over_ = true;
+    context_.TryCancel();
+  }
+
+ private:
+  // Each handler runs under the lock, and none once the call is over: so no operation starts after `drop`.
+  GrpcPoller::Completion* then(void (Call::*handler)(bool)) {
+    return new GrpcPoller::Completion{[self = shared_from_this(), handler](bool ok) {
+      const std::scoped_lock lock{self->mutex_};
+      if (!self->over_) ((*self).*handler)(ok);
+    }};
+  }
+
+  void on_started(bool ok) {
+    if (!ok) return finish();
+    read();
+    on_written(true);
+  }
+
+  void write() {
+    unsent_bytes_ -= Bytes{unsent_.front().ByteSizeLong()};
+    stream_->Write(unsent_.front(), then(&Call::on_written));
+    unsent_.pop_front();
+  }
+
+  // If a write fails, so does the read, which learns why.
+  void on_written(bool ok) {
+    may_write_ = ok && unsent_.empty();
+    if (ok && !unsent_.empty()) write();
+  }
+
+  void read() { stream_->Read(&incoming_, then(&Call::on_read)); }
+
+  void on_read(bool ok) {
+    if (!ok) return finish();
+    boost::asio::post(io_, [self = shared_from_this(), message = std::move(incoming_)] { self->deliver(message); });
+    if (++undelivered_ < kMostUndelivered) read();
+  }
+
+  void deliver(const cluster::ControllerMessage& message) {
+    if (listener_) listener_->on_controller_message(message);
+    const std::scoped_lock lock{mutex_};
+    if (undelivered_-- == kMostUndelivered && !over_) read();
+  }
+
+  void finish() { stream_->Finish(&status_, then(&Call::on_finished)); }
+
+  void on_finished(bool /*ok*/) { end(status_.ok() ? "the controller closed the stream" : status_.error_message()); }
+
+  void end(std::string why) {
+    over_ = true;
+    context_.TryCancel();
+    boost::asio::post(io_, [self = shared_from_this(), why = std::move(why)] {
+      if (Listener* listener = std::exchange(self->listener_, nullptr)) listener->on_controller_lost(why);
+    });
+  }
+
+  boost::asio::io_context& io_;
+  // Touched only on the agent's thread.
+  Listener* listener_;
+
+  std::mutex mutex_;
+  grpc::ClientContext context_;
+  std::unique_ptr<grpc::ClientAsyncReaderWriter<cluster::HostMessage, cluster::ControllerMessage>> stream_;
+  std::list<cluster::HostMessage> unsent_;
+  Bytes unsent_bytes_;
+  bool may_write_ = false;
+  cluster::ControllerMessage incoming_;
+  size_t undelivered_ = 0;
+  grpc::Status status_;
+  bool over_ = false;
+};
+
+GrpcControllers::GrpcControllers(boost::asio::io_context& io, GrpcPoller& poller, Credentials credentials)
+    : io_(io), poller_(poller), credentials_(std::move(credentials)) {}
+
+GrpcControllers::~GrpcControllers() {
+  disconnect();
+}
+
+void GrpcControllers::connect(const std::string& address, Listener& listener) {
+  disconnect();
+  call_ = std::make_shared<Call>(io_, listener);
+  call_->start(open_channel(address, credentials_()), poller_.queue());
+}
+
+void GrpcControllers::disconnect() {
+  if (call_) std::exchange(call_, nullptr)->drop();
+}
+
+void GrpcControllers::send(cluster::HostMessage message) {
+  if (call_) call_->send(std::move(message));
+}
+
+}  // namespace baton::host

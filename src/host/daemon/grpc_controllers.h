@@ -1,0 +1,55 @@
+// The Controllers port of a real host: one gRPC stream, on a connection of its own.
+#pragma once
+
+#include <grpcpp/completion_queue.h>
+#include <grpcpp/security/credentials.h>
+
+#include <boost/asio/io_context.hpp>
+#include <functional>
+#include <memory>
+#include <thread>
+
+#include "host/ports.h"
+
+namespace baton::host {
+
+// One thread that completes the gRPC operations of any number of agents. gRPC's callback API would start sixteen.
+// Destroy it after the GrpcControllers that use it, and before their io_contexts.
+class GrpcPoller {
+ public:
+  // Every tag on the queue is one of these, made with `new`.
+  using Completion = std::function<void(bool ok)>;
+
+  GrpcPoller();
+  ~GrpcPoller();
+
+  grpc::CompletionQueue& queue() { return queue_; }
+
+ private:
+  grpc::CompletionQueue queue_;
+  std::jthread thread_;
+};
+
+// Use it only on the thread that runs `io`. Each `connect` dials afresh, so gRPC's own backoff plays no part.
+class GrpcControllers final : public Controllers {
+ public:
+  // Asked at each `connect`, so that certificates can be replaced.
+  using Credentials = std::function<std::shared_ptr<grpc::ChannelCredentials>()>;
+
+  GrpcControllers(boost::asio::io_context& io, GrpcPoller& poller, Credentials credentials);
+  ~GrpcControllers() override;
+
+  void connect(const std::string& address, Listener& listener) override;
+  void disconnect() override;
+  void send(cluster::HostMessage message) override;
+
+ private:
+  class Call;
+
+  boost::asio::io_context& io_;
+  GrpcPoller& poller_;
+  const Credentials credentials_;
+  std::shared_ptr<Call> call_;
+};
+
+}  // namespace baton::host

@@ -1,0 +1,139 @@
+// baton-host: one agent, with real sockets and real VM processes. The VMs outlive it.
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+#include <sys/resource.h>
+
+#include <CLI/CLI.hpp>
+#include <boost/asio/signal_set.hpp>
+#include <csignal>
+
+#include "base/log.h"
+#include "host/agent.h"
+#include "host/daemon/asio_clock.h"
+#include "host/daemon/flags.h"
+#include "host/daemon/grpc_controllers.h"
+#include "host/daemon/metrics.h"
+#include "host/daemon/recorder.h"
+#include "security/grpc.h"
+#include "transport/tcp/tcp_peers.h"
+
+namespace baton::host {
+namespace {
+
+constexpr int kStopped = 0;
+constexpr int kFailed = 1;
+
+// Each VM takes several descriptors, and so does each link.
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+// Two agents would both adopt the same VMs.
+Descriptor lock_run_dir(const std::filesystem::path& run_dir) {
+  if (std::filesystem::create_directories(run_dir)) permissions(run_dir, std::filesystem::perms::owner_all);
+  // No VM's name starts with a dot.
+  const std::filesystem::path path = run_dir / ".agent.lock";
+  Descriptor lock{::open(path.c_str(), O_CREAT | O_RDWR | O_CLOEXEC, 0600)};
+  if (!lock) throw std::system_error(errno, std::generic_category(), "cannot open " + path.string());
+  // An agent that has just been killed takes a moment to let go.
+  const Time deadline = Time::clock::now() + 2s;
+  while (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (Time::clock::now() > deadline) {
+      throw std::runtime_error(
+          fmt::format("another agent is using {}; stop it, or give another --run-dir", run_dir.string()));
+    }
+    std::this_thread::sleep_for(10ms);
+  }
+  return lock;
+}
+
+// The directory's certificates as they are now, or as they last were while they are half replaced.
+GrpcControllers::Credentials newest_credentials(const std::filesystem::path& directory) {
+  return [directory, last = security::static_client_credentials(directory)]() mutable {
+    try {
+      last = security::static_client_credentials(directory);
+    } catch (const std::runtime_error& error) {
+      log::warning("the new certificates are unusable, so the old ones stay", {{"why", error.what()}});
+    }
+    return last;
+  };
+}
+
+class Daemon {
+ public:
+  explicit Daemon(const Settings& settings)
+      : run_dir_lock_(lock_run_dir(settings.hypervisor.run_dir)),
+        metrics_(settings.metrics),
+        clock_(io_, [this] { agent_.on_wake(); }),
+        controllers_(io_, poller_, newest_credentials(settings.peers.certificates)),
+        hypervisor_(io_, settings.hypervisor),
+        peers_(io_, settings.peers, std::bind_front(&hypervisor::ProcessHypervisor::shared_state, &hypervisor_),
+               std::bind_front(&Daemon::on_peer_refused, this)),
+        recorder_(settings.peers.name, History{settings.hypervisor.history},
+                  TestPoints{settings.test_points, settings.peers.name}, metrics_,
+                  {.corrupt = std::bind_front(&transport::TcpPeers::corrupt_next_chunk, &peers_),
+                   .on_superseded = [this] { stop(kFailed); }}),
+        agent_(settings.agent, Ports{clock_, controllers_, hypervisor_, peers_, recorder_}) {}
+
+  int run() {
+    signals_.async_wait([this](boost::system::error_code, int signal) {
+      log::info("stopping, and leaving the VMs running", {{"signal", signal}});
+      stop(kStopped);
+    });
+    agent_.start();
+    log::info("serving", {{"peer_port", peers_.port()}});
+    io_.run();
+    return exit_status_;
+  }
+
+ private:
+  void stop(int exit_status) {
+    exit_status_ = exit_status;
+    io_.stop();
+  }
+
+  // A flood of strangers is counted in full, but cannot fill the log.
+  void on_peer_refused(const std::string& address, const std::string& why) {
+    metrics_.on_peer_refused();
+    if (clock_.now() < next_refusal_line_) return;
+    next_refusal_line_ = clock_.now() + 100ms;
+    log::warning("refused a connection", {{"from", address}, {"why", why}});
+  }
+
+  const Descriptor run_dir_lock_;
+  boost::asio::io_context io_{1};
+  boost::asio::signal_set signals_{io_, SIGTERM, SIGINT};
+  Metrics metrics_;
+  AsioClock clock_;
+  GrpcPoller poller_;
+  GrpcControllers controllers_;
+  hypervisor::ProcessHypervisor hypervisor_;
+  transport::TcpPeers peers_;
+  Recorder recorder_;
+  Agent agent_;
+  Time next_refusal_line_;
+  int exit_status_ = kStopped;
+};
+
+}  // namespace
+}  // namespace baton::host
+
+int main(int argc, char** argv) try {
+  using namespace baton;
+  CLI::App app{"Baton's agent: runs one host's VMs, and moves them to and from other hosts.", "baton-host"};
+  host::Flags flags{app};
+  CLI11_PARSE(app, argc, argv);
+  const host::Settings settings = flags.settings();
+
+  log::start("baton-host", settings.agent.spec.name(), settings.log_level);
+  std::signal(SIGPIPE, SIG_IGN);
+  host::raise_descriptor_limit();
+  return host::Daemon{settings}.run();
+} catch (const std::exception& error) {
+  fmt::print(stderr, "baton-host: {}\n", error.what());
+  return baton::host::kFailed;
+}

@@ -1,0 +1,101 @@
+#include "host/daemon/recorder.h"
+
+#include <vector>
+
+#include "base/log.h"
+#include "host/daemon/names.h"
+
+namespace baton::host {
+namespace {
+
+std::string label_of(const Observer::Subject& subject) {
+  return attempt_label(subject.vm, subject.attempt);
+}
+
+// Adds whatever is known of the subject to the line.
+void log_about(const Observer::Subject& subject, log::Level level, std::string_view message, log::Fields more) {
+  if (!log::enabled(level)) return;
+  const std::string attempt = label_of(subject);
+  std::vector<log::Field> fields;
+  if (!subject.vm.value.empty()) fields.emplace_back("vm", subject.vm.value);
+  if (!subject.migration.empty()) fields.emplace_back("migration", subject.migration);
+  if (subject.attempt.value != 0) fields.insert(fields.end(), {{"attempt", attempt}, {"role", name_of(subject.role)}});
+  if (!subject.peer.value.empty()) fields.emplace_back("peer", subject.peer.value);
+  fields.insert(fields.end(), more);
+  log::write(level, message, fields);
+}
+
+}  // namespace
+
+Recorder::Recorder(HostName host, History history, TestPoints test_points, Observer& metrics, Handlers handlers)
+    : host_(std::move(host)),
+      history_(std::move(history)),
+      test_points_(std::move(test_points)),
+      metrics_(metrics),
+      handlers_(std::move(handlers)) {}
+
+void Recorder::on_phase(const Subject& subject, v1::Phase phase) {
+  history_.record(Time::clock::now(), "attempt",
+                  {{"vm", subject.vm.value},
+                   {"host", host_.value},
+                   {"attempt", label_of(subject)},
+                   {"migration", subject.migration},
+                   {"role", name_of(subject.role)},
+                   {"peer", subject.peer.value},
+                   {"phase", name_of(phase)}});
+  // Nothing is logged inside a pause unless an operator asks: standard error may be a slow disk or a full pipe.
+  const bool in_pause = phase == v1::PHASE_PAUSED || phase == v1::PHASE_HANDOVER;
+  log_about(subject, in_pause ? log::Level::kDebug : log::Level::kInfo, "phase", {{"phase", name_of(phase)}});
+  metrics_.on_phase(subject, phase);
+  if (test_points_.reach(subject, phase) == TestPoints::Order::kCorrupt) handlers_.corrupt(subject.vm, subject.attempt);
+}
+
+void Recorder::on_request(const Subject& subject, uint32_t device, uint64_t request) {
+  history_.record(
+      Time::clock::now(), "request",
+      {{"vm", subject.vm.value}, {"attempt", label_of(subject)}, {"device", uint64_t{device}}, {"request", request}});
+  log_about(subject, log::Level::kDebug, "request", {{"device", device}, {"request", request}});
+  metrics_.on_request(subject, device, request);
+}
+
+void Recorder::on_ack(const Subject& subject, uint32_t device, uint64_t request, bool accepted) {
+  history_.record(Time::clock::now(), "ack",
+                  {{"vm", subject.vm.value},
+                   {"attempt", label_of(subject)},
+                   {"device", uint64_t{device}},
+                   {"request", request},
+                   {"accepted", accepted}});
+  log_about(subject, log::Level::kDebug, "acknowledgment",
+            {{"device", device}, {"request", request}, {"accepted", accepted}});
+  metrics_.on_ack(subject, device, request, accepted);
+}
+
+void Recorder::on_attempt_over(const Subject& subject, const v1::Tally& tally) {
+  history_.record(Time::clock::now(), "attempt_over",
+                  {{"vm", subject.vm.value},
+                   {"host", host_.value},
+                   {"attempt", label_of(subject)},
+                   {"migration", subject.migration},
+                   {"role", name_of(subject.role)},
+                   {"peer", subject.peer.value},
+                   {"sent_bytes", tally.sent_bytes()}});
+  log_about(subject, log::Level::kInfo, "attempt over",
+            {{"sent_bytes", tally.sent_bytes()},
+             {"pause_us", tally.pause_us()},
+             {"predicted_pause_us", tally.predicted_pause_us()},
+             {"pauses_undone", tally.pauses_undone()},
+             {"stale_acks", tally.stale_acks()}});
+  metrics_.on_attempt_over(subject, tally);
+}
+
+void Recorder::on_note(const Subject& subject, std::string_view event, std::string_view detail) {
+  log_about(subject, log::Level::kInfo, event, {{"detail", detail}});
+  metrics_.on_note(subject, event, detail);
+}
+
+void Recorder::on_superseded() {
+  log::error("this run of the host was fenced, or another agent took its name; start it again to rejoin");
+  handlers_.on_superseded();
+}
+
+}  // namespace baton::host

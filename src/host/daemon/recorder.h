@@ -1,0 +1,37 @@
+// The Observer port of a real host: writes the log and the history, counts metrics, and stops at test points.
+#pragma once
+
+#include <functional>
+
+#include "base/history.h"
+#include "host/daemon/test_points.h"
+#include "host/ports.h"
+
+namespace baton::host {
+
+class Recorder final : public Observer {
+ public:
+  struct Handlers {
+    // A test point's order: flip a bit in the attempt's next chunk.
+    std::function<void(const VmName&, AttemptNumber)> corrupt;
+    std::function<void()> on_superseded;
+  };
+
+  Recorder(HostName host, History history, TestPoints test_points, Observer& metrics, Handlers handlers);
+
+  void on_phase(const Subject& subject, v1::Phase phase) override;
+  void on_request(const Subject& subject, uint32_t device, uint64_t request) override;
+  void on_ack(const Subject& subject, uint32_t device, uint64_t request, bool accepted) override;
+  void on_attempt_over(const Subject& subject, const v1::Tally& tally) override;
+  void on_note(const Subject& subject, std::string_view event, std::string_view detail) override;
+  void on_superseded() override;
+
+ private:
+  const HostName host_;
+  const History history_;
+  const TestPoints test_points_;
+  Observer& metrics_;
+  const Handlers handlers_;
+};
+
+}  // namespace baton::host
