@@ -1,0 +1,157 @@
+// Calls the API: retries on the next controller, gathers pages, and turns statuses into exit codes.
+#include "cli/client.h"
+
+#include <absl/strings/numbers.h>
+#include <fmt/core.h>
+
+#include <optional>
+#include <thread>
+
+#include "cli/error.h"
+#include "security/grpc.h"
+
+namespace baton::cli {
+namespace {
+
+constexpr Duration kFirstTry = 2s;
+constexpr Duration kBetweenRounds = 200ms;
+constexpr size_t kLargestPage = 1000;
+
+Exit exit_for(grpc::StatusCode code) {
+  switch (code) {
+    case grpc::INVALID_ARGUMENT:
+    case grpc::OUT_OF_RANGE:
+      return Exit::kBadInput;
+    case grpc::NOT_FOUND:
+      return Exit::kNotFound;
+    case grpc::ALREADY_EXISTS:
+    case grpc::FAILED_PRECONDITION:
+    case grpc::RESOURCE_EXHAUSTED:
+    case grpc::ABORTED:
+      return Exit::kRefused;
+    case grpc::UNAVAILABLE:
+    case grpc::DEADLINE_EXCEEDED:
+    case grpc::CANCELLED:
+      return Exit::kUnreachable;
+    case grpc::UNAUTHENTICATED:
+    case grpc::PERMISSION_DENIED:
+      return Exit::kNotAllowed;
+    default:
+      return Exit::kFailed;
+  }
+}
+
+std::shared_ptr<grpc::ChannelCredentials> credentials_in(const std::string& certs) {
+  try {
+    return security::static_client_credentials(std::filesystem::path(certs));
+  } catch (const std::runtime_error& error) {
+    throw Error(Exit::kBadInput, error.what());
+  }
+}
+
+// An overloaded controller says when to come back.
+std::optional<Duration> pushback(const grpc::ClientContext& context) {
+  const auto& trailers = context.GetServerTrailingMetadata();
+  const auto hint = trailers.find("grpc-retry-pushback-ms");
+  uint64_t ms = 0;
+  if (hint == trailers.end() || !absl::SimpleAtoi({hint->second.data(), hint->second.size()}, &ms)) return std::nullopt;
+  return from_ms(ms);
+}
+
+// `fetch` makes the call that `page` is part of.
+template <typename Response, typename Item, typename Fetch>
+std::vector<Item> gather(v1::Page& page, size_t limit, google::protobuf::RepeatedPtrField<Item>* (Response::*items)(),
+                         Fetch fetch) {
+  std::vector<Item> all;
+  do {
+    page.set_size(std::min(kLargestPage, limit - all.size()));
+    Response response = fetch();
+    for (Item& item : *(response.*items)()) all.push_back(std::move(item));
+    page.set_token(response.next_page_token());
+  } while (!page.token().empty() && all.size() < limit);
+  return all;
+}
+
+}  // namespace
+
+Client::Client(const Access& access, Duration patience) : patience_(patience) {
+  const auto credentials = credentials_in(access.certs);
+  grpc::ChannelArguments arguments;
+  // Or a controller that has come back would be shunned for seconds.
+  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, static_cast<int>(to_ms(kBetweenRounds)));
+  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, static_cast<int>(to_ms(kBetweenRounds)));
+  for (const std::string& address : access.controllers) {
+    const auto channel = security::connect(address, security::kControllerName, credentials, arguments);
+    controllers_.push_back({address, v1::Baton::NewStub(channel)});
+  }
+}
+
+void Client::retry(const std::function<grpc::Status(Stub&, grpc::ClientContext&)>& attempt) {
+  const Time give_up = std::chrono::steady_clock::now() + patience_;
+  const auto left = [&] { return give_up - std::chrono::steady_clock::now(); };
+  // Short at first, so that a frozen controller costs little; then longer, so that a slow call can finish.
+  Duration allowed = kFirstTry;
+  for (size_t tries = 1;; ++tries) {
+    const Controller& controller = controllers_[current_];
+    grpc::ClientContext context;
+    context.set_deadline(std::chrono::system_clock::now() + std::min(allowed, std::max(left(), kBetweenRounds)));
+    const grpc::Status status = attempt(*controller.stub, context);
+    if (status.ok()) return;
+
+    const Exit exit = exit_for(status.error_code());
+    const std::optional<Duration> hint = pushback(context);
+    if (exit != Exit::kUnreachable && !hint) throw Error(exit, status.error_message());
+    current_ = (current_ + 1) % controllers_.size();
+    const bool round_over = tries % controllers_.size() == 0;
+    if (round_over && left() <= 0s) {
+      throw Error(Exit::kUnreachable,
+                  fmt::format("no controller answered within {}; the last try, of {}, ended with: {}. Check that "
+                              "they run, and that --controllers and --certs are this cluster's",
+                              to_string(patience_), controller.address, status.error_message()));
+    }
+    if (round_over && status.error_code() == grpc::DEADLINE_EXCEEDED) allowed *= 2;
+    if (round_over || hint) std::this_thread::sleep_for(std::min(hint.value_or(kBetweenRounds), left()));
+  }
+}
+
+std::vector<v1::Host> Client::list(v1::ListHostsRequest request, size_t limit) {
+  return gather(*request.mutable_page(), limit, &v1::ListHostsResponse::mutable_hosts,
+                [&] { return call(&Stub::ListHosts, request); });
+}
+
+std::vector<v1::Vm> Client::list(v1::ListVmsRequest request, size_t limit) {
+  return gather(*request.mutable_page(), limit, &v1::ListVmsResponse::mutable_vms,
+                [&] { return call(&Stub::ListVms, request); });
+}
+
+std::vector<v1::Migration> Client::list(v1::ListMigrationsRequest request, size_t limit) {
+  return gather(*request.mutable_page(), limit, &v1::ListMigrationsResponse::mutable_migrations,
+                [&] { return call(&Stub::ListMigrations, request); });
+}
+
+std::vector<v1::Drain> Client::list(v1::ListDrainsRequest request, size_t limit) {
+  return gather(*request.mutable_page(), limit, &v1::ListDrainsResponse::mutable_drains,
+                [&] { return call(&Stub::ListDrains, request); });
+}
+
+std::vector<v1::AuditEntry> Client::list_audit(size_t limit) {
+  v1::Page page;
+  return gather(page, limit, &v1::ListAuditResponse::mutable_entries, [&] { return call(&Stub::ListAudit, page); });
+}
+
+void Client::watch(const v1::MigrationFilter& filter, const std::function<void(const v1::Migration&)>& on_change) {
+  v1::ListMigrationsRequest probe;
+  *probe.mutable_filter() = filter;
+  for (;; std::this_thread::sleep_for(kBetweenRounds)) {
+    // A stream has no deadline, so an ordinary call first finds a controller that answers, or gives up.
+    list(probe, 1);
+    grpc::ClientContext context;
+    const auto stream = controllers_[current_].stub->WatchMigrations(&context, filter);
+    for (v1::Migration migration; stream->Read(&migration);) on_change(migration);
+    const grpc::Status status = stream->Finish();
+    const Exit exit = exit_for(status.error_code());
+    if (!status.ok() && exit != Exit::kUnreachable && exit != Exit::kRefused) throw Error(exit, status.error_message());
+  }
+}
+
+}  // namespace baton::cli

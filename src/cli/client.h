@@ -1,0 +1,70 @@
+// Calls the API on whichever controller answers.
+#pragma once
+
+#include <grpcpp/grpcpp.h>
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+#include "baton/v1/api.grpc.pb.h"
+
+namespace baton::cli {
+
+struct Access {
+  std::vector<std::string> controllers;
+  // The directory of the caller's certificate. Empty: no TLS.
+  std::string certs;
+};
+
+// A failure is thrown as an Error.
+class Client {
+ public:
+  using Stub = v1::Baton::Stub;
+  template <typename Request, typename Response>
+  using Method = grpc::Status (Stub::*)(grpc::ClientContext*, const Request&, Response*);
+
+  // A call goes on trying the controllers in turn for as long as `patience`.
+  Client(const Access& access, Duration patience);
+
+  // The request may arrive more than once, so one that changes something needs an idempotency key.
+  template <typename Request, typename Response>
+  Response call(Method<Request, Response> method, const Request& request) {
+    Response response;
+    retry([&](Stub& stub, grpc::ClientContext& context) { return (stub.*method)(&context, request, &response); });
+    return response;
+  }
+
+  template <typename Response>
+  Response get(Method<v1::GetRequest, Response> method, const std::string& name) {
+    v1::GetRequest request;
+    request.set_name(name);
+    return call(method, request);
+  }
+
+  // Each gathers pages until it has `limit` items or there are no more.
+  std::vector<v1::Host> list(v1::ListHostsRequest request, size_t limit);
+  std::vector<v1::Vm> list(v1::ListVmsRequest request, size_t limit);
+  std::vector<v1::Migration> list(v1::ListMigrationsRequest request, size_t limit);
+  std::vector<v1::Drain> list(v1::ListDrainsRequest request, size_t limit);
+  std::vector<v1::AuditEntry> list_audit(size_t limit);
+
+  // Never returns. A broken stream starts again, with every match as it is then.
+  void watch(const v1::MigrationFilter& filter, const std::function<void(const v1::Migration&)>& on_change);
+
+ private:
+  struct Controller {
+    std::string address;
+    std::unique_ptr<Stub> stub;
+  };
+
+  void retry(const std::function<grpc::Status(Stub&, grpc::ClientContext&)>& attempt);
+
+  std::vector<Controller> controllers_;
+  size_t current_ = 0;
+  Duration patience_;
+};
+
+}  // namespace baton::cli

@@ -1,0 +1,18 @@
+// Each function declares a family of commands: their flags, their help and what they do.
+#pragma once
+
+#include "cli/context.h"
+#include "cli/flags.h"
+
+namespace baton::cli {
+
+// up, down, certs and audit.
+void add_cluster_commands(CLI::App& app, Context& context);
+void add_host_commands(CLI::App& app, Context& context);
+void add_vm_commands(CLI::App& app, Context& context);
+// migrate and migration.
+void add_migration_commands(CLI::App& app, Context& context);
+void add_drain_commands(CLI::App& app, Context& context);
+void add_completion_command(CLI::App& app, Context& context);
+
+}  // namespace baton::cli

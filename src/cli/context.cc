@@ -1,0 +1,77 @@
+// Finds the cluster, and prints views once or as they change.
+#include "cli/context.h"
+
+#include <fmt/core.h>
+#include <google/protobuf/util/json_util.h>
+
+#include <random>
+#include <thread>
+
+#include "cli/screen.h"
+
+namespace baton::cli {
+
+std::string to_json(const google::protobuf::Message& message) {
+  google::protobuf::util::JsonPrintOptions options;
+  options.always_print_primitive_fields = true;
+  options.preserve_proto_field_names = true;
+  std::string json;
+  const auto status = google::protobuf::util::MessageToJsonString(message, &json, options);
+  if (!status.ok()) throw Error(Exit::kFailed, "cannot write the answer as JSON: " + status.ToString());
+  return json;
+}
+
+Client& Context::client() {
+  if (client_) return *client_;
+  Access access = flags.controllers.empty() ? LocalCluster::open(flags.dir).access() : Access{flags.controllers};
+  if (!flags.certs.empty() || flags.insecure) access.certs = flags.certs;
+  if (access.certs.empty() && !flags.insecure) {
+    throw Error(Exit::kBadInput, "--controllers needs --certs with your certificate's directory, or --insecure");
+  }
+  return client_.emplace(access, flags.timeout);
+}
+
+const std::string& Context::idempotency_key() {
+  if (flags.idempotency_key.empty()) {
+    std::random_device random;
+    flags.idempotency_key = fmt::format("{:08x}{:08x}{:08x}", random(), random(), random());
+  }
+  return flags.idempotency_key;
+}
+
+v1::ChangeRequest Context::change(const std::string& name) {
+  v1::ChangeRequest request;
+  request.set_name(name);
+  request.set_idempotency_key(idempotency_key());
+  return request;
+}
+
+void Context::print(const View& view) const {
+  cli::print(flags.json ? view.json + "\n" : view.text);
+}
+
+void Context::say(const std::string& text) const {
+  if (!flags.json) cli::print(text);
+}
+
+void Context::show(const std::function<View()>& look) const {
+  if (flags.watch) return follow(look);
+  print(look());
+}
+
+void Context::follow(const std::function<View()>& look) const {
+  constexpr Duration kLookEvery = 200ms;
+  // A log needs fewer lines than an eye does frames.
+  constexpr int kLooksPerLogLine = 5;
+  const bool in_place = !flags.json && output_is_terminal();
+  const bool quiet = flags.json && !flags.watch;
+  Screen screen(in_place);
+  for (int looks = 0;; ++looks, std::this_thread::sleep_for(kLookEvery)) {
+    const View view = look();
+    const std::string frame = flags.json ? view.json + "\n" : view.text;
+    if (view.last) return screen.finish(frame);
+    if (!quiet && (in_place || looks % kLooksPerLogLine == 0)) screen.draw(frame);
+  }
+}
+
+}  // namespace baton::cli

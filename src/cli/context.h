@@ -1,0 +1,86 @@
+// What every command shares: the global flags, the way to the cluster, and the form of the output.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cli/client.h"
+#include "cli/error.h"
+#include "cli/local_cluster.h"
+#include "cli/views.h"
+
+namespace baton::cli {
+
+// One piece of output, in both forms. The JSON is one line, without its end.
+struct View {
+  std::string text;
+  std::string json;
+  // Nothing will change after this.
+  bool last = false;
+};
+
+std::string to_json(const google::protobuf::Message& message);
+
+template <typename Resource>
+View detail_view(const Resource& resource) {
+  return {details(resource), to_json(resource)};
+}
+
+template <typename Resource>
+View list_view(const std::vector<Resource>& resources) {
+  std::string json;
+  for (const Resource& resource : resources) json += (json.empty() ? "" : ",") + to_json(resource);
+  return {table(resources), "[" + json + "]"};
+}
+
+class Context {
+ public:
+  struct Flags {
+    std::string dir = LocalCluster::default_dir();
+    std::vector<std::string> controllers;
+    std::string certs;
+    bool insecure = false;
+    Duration timeout = 15s;
+    std::string idempotency_key;
+    bool json = false;
+    bool watch = false;
+  };
+
+  Flags flags;
+  // What the program returns if the command throws nothing.
+  Exit exit = Exit::kOk;
+
+  Client& client();
+  // The same for the whole command, and so for each retry of its call.
+  const std::string& idempotency_key();
+  v1::ChangeRequest change(const std::string& name);
+
+  void print(const View& view) const;
+  // For people only: JSON output leaves it out.
+  void say(const std::string& text) const;
+  // Prints the view once or, with --watch, again whenever it changes.
+  void show(const std::function<View()>& look) const;
+  // Shows progress until the last view. JSON output has only that one, unless --watch is given.
+  void follow(const std::function<View()>& look) const;
+
+ private:
+  std::optional<Client> client_;
+};
+
+// Another controller may answer the next look, and know less. Progress still never runs backwards.
+class HighWater {
+ public:
+  template <typename Resource>
+  Resource operator()(Resource resource) {
+    highest_ = std::max(highest_, resource.percent_done());
+    resource.set_percent_done(highest_);
+    return resource;
+  }
+
+ private:
+  double highest_ = 0;
+};
+
+}  // namespace baton::cli

@@ -1,0 +1,53 @@
+// The kinds of flag that several commands take.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+#include "baton/v1/api.pb.h"
+
+namespace baton::cli {
+
+// A command whose help ends with the examples.
+CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& description,
+                      const std::vector<std::string>& examples = {});
+
+// Has the command call `run`, and returns the variable for its flags to fill first.
+template <typename Arguments, typename Run>
+Arguments& on_run(CLI::App& command, Run run) {
+  auto arguments = std::make_shared<Arguments>();
+  command.callback([arguments, run] { run(*arguments); });
+  return *arguments;
+}
+
+CLI::Option* add_duration(CLI::App& command, const std::string& name, const std::function<void(Duration)>& set,
+                          const std::string& help);
+CLI::Option* add_size(CLI::App& command, const std::string& name, const std::function<void(Bytes)>& set,
+                      const std::string& help);
+CLI::Option* add_rate(CLI::App& command, const std::string& name, const std::function<void(Rate)>& set,
+                      const std::string& help);
+
+// A string flag or argument that fills a field of a message.
+CLI::Option* add_text(CLI::App& command, const std::string& name, std::string* field, const std::string& help);
+
+// --pause-budget, --deadline and --max-throttle.
+void add_settings(CLI::App& command, v1::Settings& settings);
+// HOST..., --host, --rack and --label.
+void add_selector(CLI::App& command, v1::HostSelector& selector);
+bool is_empty(const v1::HostSelector& selector);
+// --state, with the values of the enum in lower case.
+void add_states(CLI::App& command, const google::protobuf::EnumDescriptor& kind,
+                google::protobuf::RepeatedField<int>& states);
+
+template <typename Request>
+struct Listing {
+  Request request;
+  size_t limit = SIZE_MAX;
+};
+CLI::Option* add_limit(CLI::App& command, size_t& limit);
+
+}  // namespace baton::cli

@@ -1,0 +1,88 @@
+// baton host: list, show, fence and undrain.
+#include <absl/strings/str_join.h>
+#include <fmt/core.h>
+
+#include "cli/commands.h"
+
+namespace baton::cli {
+namespace {
+
+using Stub = Client::Stub;
+
+void add_list(CLI::App& host, Context& context) {
+  using Arguments = Listing<v1::ListHostsRequest>;
+  CLI::App& command = add_command(host, "list", "List hosts", {"baton host list --rack rack-0 --watch"});
+  auto& arguments = on_run<Arguments>(command, [&](Arguments given) {
+    if (is_empty(given.request.selector())) given.request.clear_selector();
+    context.show([&] { return list_view(context.client().list(given.request, given.limit)); });
+  });
+  add_selector(command, *arguments.request.mutable_selector());
+  add_limit(command, arguments.limit);
+}
+
+void add_show(CLI::App& host, Context& context) {
+  CLI::App& command = add_command(host, "show", "Show one host", {"baton host show host-0"});
+  auto& name = on_run<std::string>(command, [&](const std::string& name) {
+    context.show([&] { return detail_view(context.client().get(&Stub::GetHost, name)); });
+  });
+  add_text(command, "HOST", &name, "Its name")->required();
+}
+
+struct FenceArguments {
+  v1::FenceHostRequest request;
+  bool powered_off = false;
+};
+
+void fence(Context& context, FenceArguments arguments) {
+  if (!arguments.powered_off) {
+    throw Error(Exit::kBadInput, fmt::format("if {} is in fact still running, fencing it makes its VMs run twice. Cut "
+                                             "its power, then give your word with --powered-off",
+                                             arguments.request.name()));
+  }
+  arguments.request.set_idempotency_key(context.idempotency_key());
+  const v1::Host host = context.client().call(&Stub::FenceHost, arguments.request);
+  context.print(
+      {fmt::format("Fenced run {} of {}. Its VMs resume elsewhere.\n", host.run(), host.spec().name()), to_json(host)});
+}
+
+void add_fence(CLI::App& host, Context& context) {
+  CLI::App& command = add_command(host, "fence", "Declare a host powered off, so that its VMs resume elsewhere",
+                                  {"baton host fence host-0 --powered-off --run 3"});
+  auto& arguments = on_run<FenceArguments>(command, [&](const FenceArguments& given) { fence(context, given); });
+  add_text(command, "HOST", arguments.request.mutable_name(), "Its name")->required();
+  command.add_flag("--powered-off", arguments.powered_off, "Your word that it is. Baton cannot check");
+  command.add_option_function<uint64_t>(
+      "--run", [&](uint64_t run) { arguments.request.set_run(run); },
+      "The run that 'baton host show' gave; refused if the host has started again since");
+}
+
+void undrain(Context& context, v1::UndrainHostsRequest request) {
+  if (is_empty(request.selector())) throw Error(Exit::kBadInput, "say which hosts: by name, --rack or --label");
+  request.set_idempotency_key(context.idempotency_key());
+  const v1::UndrainHostsResponse response = context.client().call(&Stub::UndrainHosts, request);
+  context.print({response.hosts().empty() ? "None of those hosts was drained.\n"
+                                          : "Taking VMs again: " + absl::StrJoin(response.hosts(), " ") + "\n",
+                 to_json(response)});
+}
+
+void add_undrain(CLI::App& host, Context& context) {
+  using Request = v1::UndrainHostsRequest;
+  CLI::App& command =
+      add_command(host, "undrain", "Let drained hosts take VMs again, and cancel what is left of their drains",
+                  {"baton host undrain host-0", "baton host undrain --rack rack-1"});
+  auto& request = on_run<Request>(command, [&](const Request& given) { undrain(context, given); });
+  add_selector(command, *request.mutable_selector());
+}
+
+}  // namespace
+
+void add_host_commands(CLI::App& app, Context& context) {
+  CLI::App& host = add_command(app, "host", "List, show, fence and undrain hosts", {"baton host list"});
+  host.require_subcommand(1);
+  add_list(host, context);
+  add_show(host, context);
+  add_fence(host, context);
+  add_undrain(host, context);
+}
+
+}  // namespace baton::cli

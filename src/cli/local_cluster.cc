@@ -1,0 +1,250 @@
+// Plans, starts and stops a cluster on loopback.
+#include "cli/local_cluster.h"
+
+#include <absl/strings/str_join.h>
+#include <fmt/core.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <random>
+#include <thread>
+
+#include "base/descriptor.h"
+#include "cli/error.h"
+#include "security/authority.h"
+
+namespace baton::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr auto kStateFile = "cluster.json";
+constexpr Duration kStartsWithin = 90s;
+
+// Hands out ports that nothing listens on. They lie below those that the kernel gives to outgoing connections,
+// one of which could otherwise take a port before its program does, or while it restarts.
+class FreePorts {
+ public:
+  // The first of `count` in a row.
+  uint16_t next(int count = 1) {
+    constexpr int kTries = 1000;
+    for (int tries = 0; tries < kTries; ++tries) {
+      const uint16_t first = std::uniform_int_distribution<uint16_t>(10'000, 32'000)(random_);
+      int held = 0;
+      while (held < count && hold(first + held)) ++held;
+      if (held == count) return first;
+    }
+    throw Error(Exit::kFailed, "found no free port on 127.0.0.1; is the loopback interface up?");
+  }
+
+  std::string address() { return fmt::format("127.0.0.1:{}", next()); }
+
+ private:
+  bool hold(uint16_t port) {
+    const sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    Descriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    if (::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) return false;
+    held_.push_back(std::move(socket));
+    return true;
+  }
+
+  std::random_device random_;
+  std::vector<Descriptor> held_;
+};
+
+std::vector<std::string> numbered(std::string_view stem, unsigned count) {
+  std::vector<std::string> names;
+  for (unsigned i = 0; i < count; ++i) names.push_back(fmt::format("{}-{}", stem, i));
+  return names;
+}
+
+std::string beside_this_program(std::string_view name) {
+  return fs::read_symlink("/proc/self/exe").replace_filename(name);
+}
+
+std::string last_line(const fs::path& path) {
+  std::ifstream file(path);
+  std::string last;
+  for (std::string line; std::getline(file, line);) last = line;
+  return last;
+}
+
+}  // namespace
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalCluster::Program, name, command, pid)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Session, leader, dir)
+
+LocalCluster::LocalCluster(const fs::path& dir) : dir_(fs::weakly_canonical(fs::absolute(dir))) {}
+
+fs::path LocalCluster::default_dir() {
+  if (const char* state = std::getenv("XDG_STATE_HOME")) return fs::path(state) / "baton";
+  const char* home = std::getenv("HOME");
+  return fs::path(home != nullptr ? home : ".") / ".local/state/baton";
+}
+
+bool LocalCluster::exists(const fs::path& dir) {
+  return fs::exists(dir / kStateFile);
+}
+
+LocalCluster LocalCluster::create(const fs::path& dir, const ClusterShape& shape) {
+  if (fs::exists(dir) && !fs::is_empty(dir)) {
+    throw Error(Exit::kRefused, fmt::format("{} holds other files; give --dir a new or empty directory", dir.string()));
+  }
+  fs::create_directories(dir);
+  fs::permissions(dir, fs::perms::owner_all);
+  LocalCluster cluster(dir);
+  cluster.plan(shape);
+  cluster.save();
+  return cluster;
+}
+
+void LocalCluster::plan(const ClusterShape& shape) {
+  const auto certify = [&](security::Role role, const std::string& name) -> std::string {
+    security::issue_certificates(dir_ / "certs", role, {name});
+    return security::directory_of(dir_ / "certs", {role, name});
+  };
+  const auto add = [&](std::string_view program, const std::string& name, std::vector<std::string> flags) {
+    flags.insert(flags.begin(), {beside_this_program(program), "--name", name});
+    fs::create_directory(dir_ / name);
+    programs_.push_back({name, std::move(flags)});
+  };
+  FreePorts ports;
+  certify(security::Role::kOperator, "local");
+  certify(security::Role::kViewer, "local");
+
+  const std::vector<std::string> member_names = numbered("store", shape.store_members);
+  std::vector<std::string> store;
+  std::vector<std::string> members;
+  for (const std::string& name : member_names) {
+    store.push_back(ports.address());
+    // baton-store also uses the port after its peer port.
+    members.push_back(fmt::format("{}={}:{}", name, store.back(), ports.next(2)));
+  }
+  for (const std::string& name : member_names) {
+    add("baton-store", name,
+        {"--members", absl::StrJoin(members, ","), "--data-dir", dir_ / name / "data", "--certs",
+         certify(security::Role::kStore, name)});
+  }
+
+  for (const std::string& name : numbered("controller", shape.controllers)) {
+    controllers_.push_back(ports.address());
+    const std::string web = ports.address();
+    if (web_.empty()) web_ = web;
+    add("baton-controller", name,
+        {"--listen", controllers_.back(), "--web", web, "--metrics", ports.address(), "--store",
+         absl::StrJoin(store, ","), "--certs", certify(security::Role::kController, name), "--store-certs",
+         certify(security::Role::kStoreClient, name)});
+  }
+
+  hosts_ = numbered("host", shape.hosts);
+  for (unsigned i = 0; i < shape.hosts; ++i) {
+    const std::string& name = hosts_[i];
+    const std::string protocol = i + shape.legacy_hosts < shape.hosts ? "reusable" : "legacy";
+    add("baton-host", name, {"--rack",        fmt::format("rack-{}", i % shape.racks),
+                             "--listen",      ports.address(),
+                             "--metrics",     ports.address(),
+                             "--controllers", absl::StrJoin(controllers_, ","),
+                             "--data-dir",    dir_ / name / "data",
+                             "--run-dir",     run_dir(name),
+                             "--slots",       std::to_string(shape.slots),
+                             "--models",      shape.models,
+                             "--protocol",    protocol,
+                             "--certs",       certify(security::Role::kHost, name)});
+    if (!shape.test_points) continue;
+    fs::create_directory(dir_ / "test-points");
+    programs_.back().command.insert(programs_.back().command.end(), {"--test-points", dir_ / "test-points"});
+  }
+}
+
+LocalCluster LocalCluster::open(const fs::path& dir) {
+  if (!exists(dir)) {
+    throw Error(Exit::kNotFound, fmt::format("there is no cluster in {}; start one with 'baton up', or name one with "
+                                             "--dir, or with --controllers and --certs",
+                                             dir.string()));
+  }
+  LocalCluster cluster(dir);
+  try {
+    const auto state = nlohmann::json::parse(std::ifstream(dir / kStateFile));
+    state.at("controllers").get_to(cluster.controllers_);
+    state.at("hosts").get_to(cluster.hosts_);
+    state.at("web").get_to(cluster.web_);
+    state.at("programs").get_to(cluster.programs_);
+    state.at("sessions").get_to(cluster.sessions_);
+  } catch (const nlohmann::json::exception& error) {
+    throw Error(Exit::kBadInput, fmt::format("{} is damaged: {}", (dir / kStateFile).string(), error.what()));
+  }
+  return cluster;
+}
+
+void LocalCluster::save() const {
+  const nlohmann::json state{{"controllers", controllers_},
+                             {"hosts", hosts_},
+                             {"web", web_},
+                             {"programs", programs_},
+                             {"sessions", sessions_}};
+  const fs::path draft = dir_ / "cluster.json.new";
+  std::ofstream file(draft);
+  file.exceptions(std::ios::failbit | std::ios::badbit);
+  file << state.dump(2) << std::endl;
+  fs::rename(draft, dir_ / kStateFile);
+}
+
+std::vector<std::string> LocalCluster::start() {
+  std::vector<std::string> started;
+  for (Program& program : programs_) {
+    if (Session{program.pid, dir_ / program.name}.leader_runs()) continue;
+    sessions_.push_back(start_session(program.command, dir_ / program.name));
+    program.pid = sessions_.back().leader;
+    save();
+    started.push_back(program.name);
+  }
+  wait_for_hosts();
+  return started;
+}
+
+void LocalCluster::wait_for_hosts() const {
+  Client client(access(), 500ms);
+  const Time give_up = std::chrono::steady_clock::now() + kStartsWithin;
+  std::string trouble;
+  for (; std::chrono::steady_clock::now() < give_up; std::this_thread::sleep_for(50ms)) {
+    for (const Program& program : programs_) check_running(program);
+    try {
+      const auto hosts = client.list(v1::ListHostsRequest{}, SIZE_MAX);
+      const size_t up = std::ranges::count(hosts, v1::Host::UP, &v1::Host::state);
+      if (up >= hosts_.size()) return;
+      trouble = fmt::format("only {} of {} hosts are up", up, hosts_.size());
+    } catch (const Error& error) {
+      trouble = error.what();
+    }
+  }
+  throw Error(Exit::kFailed, fmt::format("the cluster did not start within {}: {}. The logs are {}/*/log",
+                                         to_string(kStartsWithin), trouble, dir_.string()));
+}
+
+void LocalCluster::check_running(const Program& program) const {
+  if (Session{program.pid, dir_ / program.name}.leader_runs()) return;
+  const fs::path log = dir_ / program.name / "log";
+  throw Error(Exit::kFailed,
+              fmt::format("{} has exited. {} ends with: {}", program.name, log.string(), last_line(log)));
+}
+
+size_t LocalCluster::stop() {
+  const size_t ended = end_sessions(sessions_);
+  sessions_.clear();
+  save();
+  return ended;
+}
+
+void LocalCluster::remove() {
+  for (const Program& program : programs_) fs::remove_all(dir_ / program.name);
+  for (const auto* name : {"certs", "test-points", kStateFile}) fs::remove_all(dir_ / name);
+  if (fs::is_empty(dir_)) fs::remove(dir_);
+}
+
+Access LocalCluster::access() const {
+  return {controllers_, dir_ / "certs" / "operator-local"};
+}
+
+}  // namespace baton::cli

@@ -1,0 +1,72 @@
+// A whole cluster on loopback, kept in one directory:
+//
+//   cluster.json     its addresses, and each program's command line and process
+//   certs/           its authorities and certificates
+//   NAME/            a program's log, data and sockets
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "cli/client.h"
+#include "cli/processes.h"
+
+namespace baton::cli {
+
+struct ClusterShape {
+  unsigned hosts = 3;
+  // The last so many of the hosts.
+  unsigned legacy_hosts = 0;
+  unsigned racks = 1;
+  unsigned slots = 64;
+  std::string models = "a1";
+  unsigned controllers = 1;
+  unsigned store_members = 1;
+  bool test_points = false;
+};
+
+class LocalCluster {
+ public:
+  struct Program {
+    std::string name;
+    std::vector<std::string> command;
+    pid_t pid = 0;
+  };
+
+  static std::filesystem::path default_dir();
+  static bool exists(const std::filesystem::path& dir);
+  // Chooses free ports and makes certificates, in a directory that must be new or empty. Starts nothing.
+  static LocalCluster create(const std::filesystem::path& dir, const ClusterShape& shape);
+  static LocalCluster open(const std::filesystem::path& dir);
+
+  // Starts each program that is not running, and returns their names once every host is up.
+  std::vector<std::string> start();
+  // Ends every process that start() ever led to, VMs included, and returns how many there were.
+  size_t stop();
+  // Deletes all that create() and the programs wrote.
+  void remove();
+
+  Access access() const;
+  const std::filesystem::path& dir() const { return dir_; }
+  const std::string& web() const { return web_; }
+  std::filesystem::path run_dir(const std::string& host) const { return dir_ / host / "run"; }
+
+ private:
+  explicit LocalCluster(const std::filesystem::path& dir);
+
+  void plan(const ClusterShape& shape);
+  void save() const;
+  void wait_for_hosts() const;
+  void check_running(const Program& program) const;
+
+  std::filesystem::path dir_;
+  std::vector<std::string> controllers_;
+  std::vector<std::string> hosts_;
+  std::string web_;
+  std::vector<Program> programs_;
+  // Every session ever started: VMs stay in that of the agent that started them, after it has gone.
+  std::vector<Session> sessions_;
+};
+
+}  // namespace baton::cli

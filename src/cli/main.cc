@@ -1,0 +1,113 @@
+// baton: the operator's command line.
+#include <fmt/core.h>
+#include <grpc/support/log.h>
+
+#include "cli/commands.h"
+#include "cli/table.h"
+
+namespace baton::cli {
+namespace {
+
+constexpr auto kFooter = R"(Examples:
+  baton up                                    start a cluster on this machine
+  baton vm create web --count 4 --on host-0   put four VMs on one host
+  baton drain host-0                          move them all, showing progress
+  baton down
+
+Exit status:
+  0  done                                     4  refused as things stand
+  1  a migration failed, or VMs were left     5  no answer: the outcome is unknown
+  2  bad input                                6  your certificate does not allow it
+  3  not found)";
+
+void add_global_flags(CLI::App& app, Context::Flags& flags) {
+  app.set_version_flag("--version", "baton " BATON_VERSION);
+  app.set_config("--config", "", "A TOML file of these flags")->type_name("FILE");
+  app.allow_config_extras(false);
+  app.add_flag("--json", flags.json, "Print JSON, one value a line");
+  app.add_flag("-w,--watch", flags.watch, "Print a list or a resource again whenever it changes");
+  app.add_option("--dir", flags.dir, "The directory of a local cluster (default ~/.local/state/baton)")
+      ->type_name("DIR")
+      ->envname("BATON_DIR");
+  app.add_option("--controllers", flags.controllers, "Use these controllers, in turn, instead of a local cluster")
+      ->type_name("HOST:PORT")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->envname("BATON_CONTROLLERS");
+  CLI::Option* certs = app.add_option("--certs", flags.certs, "The directory of your certificate")
+                           ->type_name("DIR")
+                           ->envname("BATON_CERTS");
+  app.add_flag("--insecure", flags.insecure, "Use no TLS")->excludes(certs);
+  add_duration(
+      app, "--timeout", [&](Duration timeout) { flags.timeout = timeout; },
+      "How long to keep trying for an answer (default 15s)");
+  app.add_option("--idempotency-key", flags.idempotency_key, "A change repeated with the same key is made only once")
+      ->type_name("KEY");
+}
+
+Exit complain(Exit exit, const std::string& message) {
+  fmt::print(stderr, "baton: {}\n", printable(message));
+  return exit;
+}
+
+// The words that lead to the innermost command that was named, and that command.
+std::pair<std::string, const CLI::App*> innermost(const CLI::App& app) {
+  std::string words = app.get_name();
+  const CLI::App* command = &app;
+  while (!command->get_subcommands().empty()) {
+    command = command->get_subcommands().front();
+    words += " " + command->get_name();
+  }
+  return {words, command};
+}
+
+Exit run(int argc, char** argv) {
+  Context context;
+  CLI::App app("Baton moves running VMs, and their devices, from host to host.", "baton");
+  app.footer(kFooter)->fallthrough()->require_subcommand(1);
+  app.get_formatter()->column_width(32);
+  app.get_formatter()->label("SUBCOMMAND", "COMMAND");
+  app.group("Commands");
+  add_global_flags(app, context.flags);
+  add_cluster_commands(app, context);
+  add_host_commands(app, context);
+  add_vm_commands(app, context);
+  add_drain_commands(app, context);
+  add_migration_commands(app, context);
+  add_completion_command(app, context);
+
+  try {
+    app.parse(argc, argv);
+    return context.exit;
+  } catch (const CLI::Success& help) {
+    app.exit(help);
+    return Exit::kOk;
+  } catch (const CLI::ParseError& error) {
+    const auto [words, command] = innermost(app);
+    const std::vector<std::string> unknown = app.remaining(true);
+    if (unknown.empty() && command->get_require_subcommand_min() > 0 && error.get_name() == "RequiredError") {
+      fmt::print(stderr, "{}", app.help());
+      return Exit::kBadInput;
+    }
+    const std::string problem = unknown.empty() ? error.what() : "'" + unknown.front() + "' is not expected here";
+    return complain(Exit::kBadInput, fmt::format("{}; see '{} --help'", problem, words));
+  } catch (const Error& error) {
+    const bool changing = error.exit() == Exit::kUnreachable && !context.flags.idempotency_key.empty();
+    const std::string advice = ". To repeat the change safely, add --idempotency-key " + context.flags.idempotency_key;
+    return complain(error.exit(), error.what() + (changing ? advice : ""));
+  }
+}
+
+}  // namespace
+}  // namespace baton::cli
+
+int main(int argc, char** argv) {
+  using namespace baton::cli;
+  // gRPC would log each failed try; the error that ends the command says it once.
+  if (std::getenv("GRPC_VERBOSITY") == nullptr) gpr_set_log_function([](gpr_log_func_args*) {});
+  try {
+    return static_cast<int>(run(argc, argv));
+  } catch (const std::exception& error) {
+    return static_cast<int>(complain(Exit::kFailed, error.what()));
+  }
+}

@@ -1,0 +1,281 @@
+// baton vm: create, list, show and delete; and write and read, as a guest's client.
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "cli/commands.h"
+#include "cli/guest.h"
+#include "cli/workload_file.h"
+
+namespace baton::cli {
+namespace {
+
+using Stub = Client::Stub;
+
+constexpr Duration kLookEvery = 50ms;
+
+// Looks until `settled` says so, and throws if that takes too long.
+void wait_until(const std::string& what, const std::function<bool()>& settled) {
+  constexpr Duration kPatience = 2min;
+  const Time give_up = std::chrono::steady_clock::now() + kPatience;
+  for (; !settled(); std::this_thread::sleep_for(kLookEvery)) {
+    if (std::chrono::steady_clock::now() < give_up) continue;
+    throw Error(Exit::kFailed, fmt::format("{} after {}; 'baton vm show' says why", what, to_string(kPatience)));
+  }
+}
+
+struct CreateArguments {
+  std::string file;
+  VmGroup group;
+  v1::DeviceGroup devices;
+  v1::Regrowth regrowth;
+  bool no_wait = false;
+
+  // The defaults of docs/workloads.md.
+  CreateArguments() {
+    group.spec.set_memory_bytes((64_MiB).count());
+    group.spec.mutable_behaviour()->set_hot_fraction(0.1);
+    devices.set_model("a1");
+    devices.set_initial_bytes((1_MiB).count());
+    devices.set_final_bytes((4_KiB).count());
+    regrowth.set_chance(1);
+    regrowth.set_every_ms(1000);
+  }
+};
+
+std::vector<VmGroup> groups_of(CreateArguments arguments) {
+  if (!arguments.file.empty()) {
+    std::vector<VmGroup> groups = read_vm_groups(arguments.file);
+    for (VmGroup& group : groups) {
+      if (!arguments.group.on.empty()) group.on = arguments.group.on;
+    }
+    return groups;
+  }
+  if (arguments.group.name.empty()) throw Error(Exit::kBadInput, "give the VM a name, or describe VMs with --file");
+  if (arguments.regrowth.bytes() != 0) {
+    *arguments.devices.mutable_behaviour()->add_regrow() = arguments.regrowth;
+    arguments.devices.set_can_regrow(true);
+  }
+  if (arguments.devices.count() != 0) *arguments.group.spec.add_devices() = arguments.devices;
+  return {arguments.group};
+}
+
+std::vector<v1::CreateVmRequest> requests_of(Context& context, const std::vector<VmGroup>& groups) {
+  std::vector<v1::Host> fleet;
+  std::vector<v1::CreateVmRequest> requests;
+  for (const VmGroup& group : groups) {
+    if (!group.on.empty() && fleet.empty()) fleet = context.client().list(v1::ListHostsRequest{}, SIZE_MAX);
+    const std::vector<std::string> hosts = hosts_meant_by(group.on, fleet);
+    if (!group.on.empty() && hosts.empty()) {
+      throw Error(Exit::kNotFound, fmt::format("no host is named {0} or {0}-NUMBER; see 'baton host list', and choose "
+                                               "with --on",
+                                               group.on));
+    }
+    for (v1::CreateVmRequest& request : requests_for(group, hosts)) {
+      request.set_idempotency_key(fmt::format("{}-{}", context.idempotency_key(), requests.size()));
+      requests.push_back(std::move(request));
+    }
+  }
+  return requests;
+}
+
+void create(Context& context, const CreateArguments& arguments) {
+  constexpr size_t kBatch = 200;
+  const std::vector<v1::CreateVmRequest> requests = requests_of(context, groups_of(arguments));
+  for (size_t first = 0; first < requests.size(); first += kBatch) {
+    const auto batch = std::span(requests).subspan(first, std::min(kBatch, requests.size() - first));
+    v1::CreateVmsRequest request;
+    request.mutable_vms()->Add(batch.begin(), batch.end());
+    context.client().call(&Stub::CreateVms, request);
+  }
+  std::vector<v1::Vm> vms;
+  for (const v1::CreateVmRequest& request : requests) {
+    v1::Vm& vm = vms.emplace_back();
+    wait_until(request.name() + " is still starting", [&] {
+      vm = context.client().get(&Stub::GetVm, request.name());
+      return arguments.no_wait || vm.state() != v1::Vm::STARTING;
+    });
+  }
+  context.print(list_view(vms));
+}
+
+double to_fractional_ms(Duration duration) {
+  return to_seconds(duration) * 1000;
+}
+
+void add_guest_flags(CLI::App& command, v1::VmSpec& spec) {
+  v1::GuestBehaviour& guest = *spec.mutable_behaviour();
+  add_size(
+      command, "--memory", [&](Bytes size) { spec.set_memory_bytes(size.count()); }, "Default 64MiB");
+  add_rate(
+      command, "--dirty", [&](Rate rate) { guest.set_dirty_bytes_per_s(rate.bytes_per_s); },
+      "How fast the guest writes to its memory");
+  command.add_flag_callback(
+      "--packed", [&] { guest.set_packed(true); }, "Devices share the VM's process");
+}
+
+void add_device_flags(CLI::App& command, v1::DeviceGroup& devices, v1::Regrowth& regrowth) {
+  CLI::Option* count = command.add_option_function<uint32_t>(
+      "--devices", [&](uint32_t number) { devices.set_count(number); }, "How many devices, all alike");
+  add_text(command, "--model", devices.mutable_model(), "Their model (default a1)")->needs(count);
+  const auto set_initial = [&](Bytes size) { devices.set_initial_bytes(size.count()); };
+  const auto set_bulk = [&](Bytes size) { devices.set_state_bytes(size.count()); };
+  const auto set_load = [&](Duration time) { devices.mutable_behaviour()->set_load_ms(to_fractional_ms(time)); };
+  add_size(command, "--initial", set_initial, "Initial state of each (default 1MiB)")->needs(count);
+  add_size(command, "--bulk", set_bulk, "Bulk state of each")->needs(count);
+  add_duration(command, "--load", set_load, "How long a destination takes to load initial state")->needs(count);
+
+  const auto set_size = [&](Bytes size) { regrowth.set_bytes(size.count()); };
+  const auto set_every = [&](Duration time) { regrowth.set_every_ms(to_fractional_ms(time)); };
+  const auto set_times = [&](uint32_t times) { regrowth.set_times(times); };
+  CLI::Option* regrow =
+      add_size(command, "--regrow", set_size, "Initial state that becomes pending again")->needs(count);
+  add_duration(command, "--regrow-every", set_every, "How often (default 1s)")->needs(regrow);
+  command.add_option_function<uint32_t>("--regrow-times", set_times, "At most, in one migration")->needs(regrow);
+}
+
+void add_create(CLI::App& vm, Context& context) {
+  CLI::App& command = add_command(vm, "create", "Create VMs, and wait until they run",
+                                  {"baton vm create web --count 4 --on host-0 --memory 256MiB --dirty 4MiB/s",
+                                   "baton vm create trainer --devices 8 --load 80ms --regrow 512KiB --regrow-times 2",
+                                   "baton vm create --file workloads/smoke.toml --on host-0"});
+  auto& arguments = on_run<CreateArguments>(command, [&](const CreateArguments& given) { create(context, given); });
+  add_text(command, "NAME", &arguments.group.name, "Its name");
+  command.add_option("--count", arguments.group.count, "Create NAME-0, NAME-1, ...")
+      ->check(CLI::Range(1U, kMostVmsInGroup).description(""));
+  add_guest_flags(command, arguments.group.spec);
+  add_device_flags(command, arguments.devices, arguments.regrowth);
+  CLI::Option* file =
+      command.add_option("-f,--file", arguments.file, "Instead of all those: a workload's [[vms]] tables")
+          ->type_name("FILE");
+  for (CLI::Option* other : command.get_options()) {
+    if (other != file && other != command.get_help_ptr()) file->excludes(other);
+  }
+  add_text(command, "--on", &arguments.group.on, "A host, or the hosts NAME-0, NAME-1, ... (default: any)");
+  command.add_flag("--no-wait", arguments.no_wait, "Return as soon as they are accepted");
+}
+
+void add_list(CLI::App& vm, Context& context) {
+  using Arguments = Listing<v1::ListVmsRequest>;
+  CLI::App& command =
+      add_command(vm, "list", "List VMs", {"baton vm list --host host-0", "baton vm list --state in_doubt"});
+  auto& arguments = on_run<Arguments>(command, [&](const Arguments& given) {
+    context.show([&] { return list_view(context.client().list(given.request, given.limit)); });
+  });
+  add_text(command, "--host", arguments.request.mutable_host(), "Only those of this host");
+  add_states(command, *v1::Vm::State_descriptor(), *arguments.request.mutable_states());
+  add_limit(command, arguments.limit);
+}
+
+void add_show(CLI::App& vm, Context& context) {
+  CLI::App& command = add_command(vm, "show", "Show one VM", {"baton vm show web-0"});
+  auto& name = on_run<std::string>(command, [&](const std::string& name) {
+    context.show([&] { return detail_view(context.client().get(&Stub::GetVm, name)); });
+  });
+  add_text(command, "VM", &name, "Its name")->required();
+}
+
+bool is_gone(Context& context, const std::string& name) {
+  try {
+    return context.client().get(&Stub::GetVm, name).state() != v1::Vm::DELETING;
+  } catch (const Error& error) {
+    if (error.exit() != Exit::kNotFound) throw;
+    return true;
+  }
+}
+
+struct DeleteArguments {
+  std::vector<std::string> names;
+  bool no_wait = false;
+};
+
+void delete_vms(Context& context, const DeleteArguments& arguments) {
+  std::vector<v1::Vm> vms;
+  for (const std::string& name : arguments.names) {
+    v1::ChangeRequest request = context.change(name);
+    request.mutable_idempotency_key()->append(fmt::format("-{}", vms.size()));
+    vms.push_back(context.client().call(&Stub::DeleteVm, request));
+  }
+  for (const std::string& name : arguments.names) {
+    wait_until(name + " is still being deleted", [&] { return arguments.no_wait || is_gone(context, name); });
+  }
+  context.print({fmt::format("{} {}.\n", arguments.no_wait ? "Deleting" : "Deleted", counted(vms.size(), "VM")),
+                 list_view(vms).json});
+}
+
+void add_delete(CLI::App& vm, Context& context) {
+  CLI::App& command = add_command(vm, "delete", "Stop VMs and forget them", {"baton vm delete web-0 web-1"});
+  auto& arguments = on_run<DeleteArguments>(command, [&](const DeleteArguments& given) { delete_vms(context, given); });
+  command.add_option("VM", arguments.names, "Their names")->type_name("")->required();
+  command.add_flag("--no-wait", arguments.no_wait, "Return before their hosts have stopped them");
+}
+
+struct SlotArguments {
+  std::string vm;
+  uint32_t slot = 0;
+  uint64_t value = 0;
+  std::string run_dir;
+};
+
+// Follows the VM from host to host: a refusal means that the request was certainly not applied.
+std::string ask(Context& context, const SlotArguments& arguments, const std::string& request) {
+  const Duration patience = context.flags.timeout;
+  if (!arguments.run_dir.empty()) return ask_guest(arguments.run_dir + "/" + arguments.vm, request, patience);
+  const LocalCluster cluster = LocalCluster::open(context.flags.dir);
+  const Time give_up = std::chrono::steady_clock::now() + patience;
+  for (;; std::this_thread::sleep_for(kLookEvery)) {
+    const v1::Vm vm = context.client().get(&Stub::GetVm, arguments.vm);
+    try {
+      return ask_guest(cluster.run_dir(vm.host()) / vm.name(), request, patience);
+    } catch (const Error& error) {
+      if (error.exit() != Exit::kRefused || std::chrono::steady_clock::now() > give_up) throw;
+    }
+  }
+}
+
+void add_slot_flags(CLI::App& command, SlotArguments& arguments) {
+  add_text(command, "VM", &arguments.vm, "Its name")->required();
+  command.add_option("SLOT", arguments.slot, "From 0 to 255")->required();
+  command.add_option("--run-dir", arguments.run_dir, "Its agent's, on a host that is not part of a local cluster")
+      ->type_name("DIR");
+}
+
+View slot_view(const SlotArguments& arguments, uint64_t value, const std::string& text) {
+  // A string, as in the API's JSON: many readers round a 64-bit number.
+  return {text,
+          nlohmann::json{{"vm", arguments.vm}, {"slot", arguments.slot}, {"value", std::to_string(value)}}.dump()};
+}
+
+void add_write(CLI::App& vm, Context& context) {
+  CLI::App& command =
+      add_command(vm, "write", "Put a number in a slot of a local guest's memory", {"baton vm write web-0 7 12345"});
+  auto& arguments = on_run<SlotArguments>(command, [&](const SlotArguments& given) {
+    ask(context, given, fmt::format("write {} {}", given.slot, given.value));
+    context.print(slot_view(given, given.value, "Confirmed.\n"));
+  });
+  add_slot_flags(command, arguments);
+  command.add_option("VALUE", arguments.value, "Up to 64 bits")->required();
+}
+
+void add_read(CLI::App& vm, Context& context) {
+  CLI::App& command = add_command(vm, "read", "Read a slot of a local guest's memory", {"baton vm read web-0 7"});
+  auto& arguments = on_run<SlotArguments>(command, [&](const SlotArguments& given) {
+    context.show([&] {
+      const uint64_t value = std::stoull(ask(context, given, fmt::format("read {}", given.slot)));
+      return slot_view(given, value, fmt::format("{}\n", value));
+    });
+  });
+  add_slot_flags(command, arguments);
+}
+
+}  // namespace
+
+void add_vm_commands(CLI::App& app, Context& context) {
+  CLI::App& vm = add_command(app, "vm", "Create, list, show and delete VMs; write to and read from a guest",
+                             {"baton vm create web --count 4", "baton vm list"});
+  vm.require_subcommand(1);
+  for (const auto add : {add_create, add_list, add_show, add_delete, add_write, add_read}) add(vm, context);
+}
+
+}  // namespace baton::cli
