@@ -1,0 +1,73 @@
+"""The command line of scripts/workload."""
+
+import argparse
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+from . import REPOSITORY, CannotRun
+from .load import load
+from .plan import Plan
+
+
+def _arguments():
+    parser = argparse.ArgumentParser(
+        prog="scripts/workload",
+        description="Runs a workload (docs/workloads.md) on real processes and checks every promise.",
+        epilog="Exit status: 0 all held; 1 a promise or expectation did not; 2 the file is invalid or cannot run here.",
+    )
+    parser.add_argument("file", type=Path)
+    parser.add_argument("--out", type=Path, required=True, help="where summary.json, history.jsonl and logs/ go")
+    parser.add_argument("--seed", type=int, help="instead of the file's")
+    parser.add_argument(
+        "--set",
+        action="extend",
+        nargs="+",
+        default=[],
+        metavar="KEY=VALUE",
+        help="changes a key, such as network.queue_ms=50, vms.0.count=20 or hosts.old.link_mbit=100",
+    )
+    return parser.parse_args()
+
+
+def _programs():
+    if directory := os.environ.get("BATON_BIN"):
+        return Path(directory).resolve()
+    if subprocess.run([REPOSITORY / "scripts/build"]).returncode != 0:
+        raise CannotRun("scripts/build failed; its messages are above")
+    return REPOSITORY / "build/bin"
+
+
+def _clear(out):
+    """An earlier run's results must never be taken for this one's."""
+    try:
+        shutil.rmtree(out / "logs", ignore_errors=True)
+        (out / "logs").mkdir(parents=True)
+        for name in ("summary.json", "history.jsonl"):
+            (out / name).unlink(missing_ok=True)
+    except OSError as error:
+        raise CannotRun(f"--out: {error}") from error
+
+
+def main():
+    arguments = _arguments()
+    plan = Plan(load(arguments.file, arguments.seed, arguments.set))
+    _clear(arguments.out)
+    programs = _programs()
+    # The runner starts programs while gRPC's threads run, and none of them uses its gRPC.
+    os.environ["GRPC_ENABLE_FORK_SUPPORT"] = "0"
+    from .launch import launch  # Only now: importing it needs protoc, which the build installs.
+
+    return launch(plan, programs, arguments.out.resolve())
+
+
+if __name__ == "__main__":
+    try:
+        sys.exit(main())
+    except CannotRun as error:
+        print(error, file=sys.stderr)
+        sys.exit(2)
+    except KeyboardInterrupt:
+        sys.exit(130)

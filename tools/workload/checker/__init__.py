@@ -1,0 +1,35 @@
+"""Judges a run. It is a pure function of the plan and the history, and shares no code with the service.
+
+Each rule is a generator of violations, in words. `timeline` first joins the events up into pauses, migrations, drains
+and faults.
+"""
+
+from . import clients, expectations, figures, gate, outcomes, ownership
+from .timeline import Timeline
+
+_RULES = (
+    ("run", expectations.ran_to_its_end),
+    ("promise 1", gate.open_at_every_switchover),
+    ("promise 1", gate.only_latest_answers_accepted),
+    ("promise 2", ownership.one_runner_at_a_time),
+    ("promise 2", ownership.state_is_identical),
+    ("promise 2", ownership.all_audited),
+    ("promise 3", outcomes.deadlines_kept),
+    ("promise 3", outcomes.failed_vms_stay),
+    ("promise 4", outcomes.completed_only_once_running),
+    ("promise 4", outcomes.failed_only_once_clean),
+    ("promise 5", outcomes.pauses_within_budget),
+    ("promise 6", clients.confirmed_writes_kept),
+    ("promise 6", clients.accepted_requests_kept),
+    ("expect", expectations.migrations_end_as_expected),
+    ("expect", expectations.drains_move_all_that_can_move),
+    ("expect", expectations.barred_hosts_receive_nothing),
+    ("guest lost", expectations.guests_lose_little),
+)
+
+
+def summarize(plan, events):
+    """The contents of summary.json (docs/records.md). `events` are in order of time."""
+    timeline = Timeline(plan, events)
+    violations = [f"{label}: {violation}" for label, rule in _RULES for violation in rule(timeline)]
+    return {"ok": not violations, "violations": violations, **figures.compute(timeline)}

@@ -1,0 +1,86 @@
+"""What docs/workloads.md asks beyond the promises: each `expect`, finished drains, and little time lost to guests."""
+
+import collections
+import itertools
+
+from .. import schema
+from .figures import percentile
+
+_MOST_GUEST_LOST_MS = 1000
+# For an attempt that was being opened as the drain was asked for.
+_BARRING_S = 1.0
+
+
+def ran_to_its_end(timeline):
+    yield from (trouble["what"] for trouble in timeline.events["trouble"])
+    if not timeline.ran_to_its_end and not timeline.events["trouble"]:
+        yield "the history stops before the end of the run"
+
+
+def migrations_end_as_expected(timeline):
+    for migration in timeline.reported:
+        group, report = migration.vm.group, migration.report
+        if migration.may_end_either_way:
+            continue
+        if migration.completed:
+            if group.expect == "abort":
+                yield f"{migration} completed, but should have been aborted"
+            continue
+        if problem := _unexpected_failure(group, report["reason"]):
+            yield f"{migration} failed with {report['reason']} ({report['detail']}), but {problem}"
+        took_s = migration.ended - migration.started
+        if 0 < group.abort_within_s < took_s and not migration.delays:
+            yield f"{migration} was aborted after {took_s:.1f} s, not within {group.abort_within_s:g}"
+
+
+def _unexpected_failure(group, reason):
+    if group.expect == "complete":
+        return "should have completed"
+    if group.reasons and reason not in group.reasons:
+        return f"the reason should have been {' or '.join(group.reasons)}"
+    return "nobody cancelled it" if reason == "cancelled" else None
+
+
+def drains_move_all_that_can_move(timeline):
+    for drain in timeline.drains.values():
+        if not drain.over or drain.undrained <= drain.over["t"]:
+            continue
+        if drain.over["state"] != "finished":
+            yield f"{drain.name} ended as {drain.over['state']}, which nobody asked for"
+        tries = collections.defaultdict(list)
+        for migration in sorted(timeline.reported, key=lambda migration: migration.ended):
+            if migration.report["drain"] == drain.name:
+                tries[migration.vm.name].append(migration)
+        for earlier, later in itertools.chain.from_iterable(map(itertools.pairwise, tries.values())):
+            if earlier.report["reason"] in schema.FINAL_REASONS and not earlier.may_end_either_way:
+                yield f"{drain.name} tried {later.vm.name} again after {earlier.report['reason']}"
+        for vm in timeline.plan.vms.values():
+            # A hollow VM's move is known only from its report, which may be seen after the drain's end.
+            if timeline.host_of(vm, timeline.last if vm.hollow and tries[vm.name] else drain.over["t"]) in drain.hosts:
+                if problem := _why_it_should_have_moved(drain, vm, tries[vm.name]):
+                    yield f"{drain.name} finished with {vm.name} still on its hosts, {problem}"
+
+
+def _why_it_should_have_moved(drain, vm, tries):
+    if vm.name not in drain.over["blocked"]:
+        return None if drain.over["unlisted"] else "and not listed as blocked"
+    reason = drain.over["blocked"][vm.name]
+    if tries and tries[-1].report["reason"] == reason:
+        if not tries[-1].may_end_either_way or reason in schema.FINAL_REASONS:
+            return None  # That migration is judged in its own right.
+    problem = _unexpected_failure(vm.group, reason)
+    return problem and f"blocked by {reason}, but {problem}"
+
+
+def barred_hosts_receive_nothing(timeline):
+    for drain in timeline.drains.values():
+        for attempt in timeline.attempts.values():
+            barred = attempt.destination in drain.hosts and drain.asked + _BARRING_S < attempt.began < drain.undrained
+            if barred and not any(fault.overlaps(drain.asked, attempt.began) for fault in timeline.faults):
+                yield f"{attempt.label} began towards {attempt.destination}, which {drain.name} had barred"
+
+
+def guests_lose_little(timeline):
+    lost_ms = percentile([migration.guest_lost_ms for migration in timeline.counted_for_guest_loss()], 99)
+    if lost_ms is not None and lost_ms > _MOST_GUEST_LOST_MS:
+        yield f"guests lost {lost_ms:.0f} ms (p99) a migration to pauses and throttling, over {_MOST_GUEST_LOST_MS}"

@@ -1,0 +1,118 @@
+"""The figures of summary.json (docs/records.md)."""
+
+import collections
+import itertools
+import math
+
+from .. import schema
+from . import floor
+
+
+def percentile(values, rank):
+    """By nearest rank, so it is always a value that was measured. None if there are none."""
+    return sorted(values)[math.ceil(len(values) * rank / 100) - 1] if values else None
+
+
+def compute(timeline):
+    completed = [migration for migration in timeline.reported if migration.completed]
+    failed = [migration for migration in timeline.reported if not migration.completed]
+    pauses = [pause for pause in timeline.pauses if pause.run]
+    unfaulted = [pause for pause in pauses if not (pause.attempt and pause.attempt.migration.own_faults)]
+    busy_s = max((migration.ended for migration in completed), default=timeline.zero) - timeline.zero
+    hollow_stale_acks = sum(each.report["stale_acks"] for each in timeline.reported if each.vm.hollow)
+    return {
+        "completed": len(completed),
+        "failed": dict(collections.Counter(str(migration.report["reason"]) for migration in failed)),
+        "peak_at_once": _peak_at_once(timeline),
+        "completed_per_hour": _ratio(len(completed) * 3600, busy_s),
+        **_worst_drain(timeline),
+        "pause_ms": _spread(pause.ms for pause in pauses),
+        "pause_without_fault_ms": _spread(pause.ms for pause in unfaulted),
+        "pauses_undone": sum(pause.undone for pause in pauses),
+        "guest_lost_ms": _spread(migration.guest_lost_ms for migration in timeline.counted_for_guest_loss()),
+        "migration_s": _spread(migration.ended - migration.started for migration in completed),
+        "abort_s": _spread(migration.ended - migration.started for migration in failed),
+        "outage_after_heal_s": _spread(_outages_after_heal(timeline)),
+        "api_ms": _spread(_api_latencies(timeline)),
+        "stale_acks": sum(not ack["accepted"] for ack in timeline.events["ack"]) + hollow_stale_acks,
+        "faults": len(timeline.faults),
+        "faults_missed": len(timeline.events["missed"]),
+        **_cost(timeline, completed),
+        "peak_rss_mib": {"agent": _peak_rss(timeline, "host"), "controller": _peak_rss(timeline, "controller")},
+    }
+
+
+def _rounded(value):
+    return None if value is None else round(value, 4)
+
+
+def _ratio(amount, base):
+    return _rounded(amount / base) if amount and base else None
+
+
+def _spread(values):
+    values = sorted(values)
+    return {name: _rounded(percentile(values, rank)) for name, rank in (("p50", 50), ("p99", 99), ("max", 100))}
+
+
+def _worst_drain(timeline):
+    drains = [floor.drain_and_floor_s(timeline, drain) for drain in timeline.drains.values()]
+    drain_s, floor_s = max(drains, key=lambda each: (_ratio(*each) or 0, each[0] or 0), default=(None, None))
+    return {"drain_s": _rounded(drain_s), "floor_s": _rounded(floor_s), "drain_over_floor": _ratio(drain_s, floor_s)}
+
+
+def _peak_at_once(timeline):
+    spans = [
+        (attempt.streaming_from, attempt.streaming_until or timeline.last)
+        for attempt in timeline.attempts.values()
+        if attempt.streaming_from
+    ]
+    spans += [(each.started, each.ended) for each in timeline.reported if each.vm.hollow and each.report["attempts"]]
+    changes = sorted(change for start, end in spans if start < end for change in ((start, 1), (end, -1)))
+    return max(itertools.accumulate(step for _, step in changes), default=0)
+
+
+def _outages_after_heal(timeline):
+    """For each time that a VM was still down when the last fault on its hosts healed: how much longer it was."""
+    crashes = [fault for fault in timeline.faults if fault.kind in schema.CRASHES]
+    pauses = {id(pause.stop): pause for pause in timeline.pauses}
+    for vm, life in timeline.lives.items():
+        for before, run in itertools.pairwise(life):
+            if run["ev"] != "run":
+                continue
+            if before["ev"] == "stop":
+                down = before["t"]
+                attempt = pauses[id(before)].attempt if id(before) in pauses else None
+            else:
+                hits = (each.began for each in crashes if before["host"] in each.hosts and each.began >= before["t"])
+                down, attempt = min(hits, default=run["t"]), None
+            other = attempt.destination if attempt else run["host"]
+            heals = [
+                fault.healed
+                for fault in timeline.faults
+                if down <= fault.healed <= run["t_all"] and fault.hits(vm, before["host"], other)
+            ]
+            if heals:
+                yield run["t_all"] - max(heals)
+
+
+def _api_latencies(timeline):
+    """Those of the workload's api_clients, if it has any; else the operator's own."""
+    client = "reader" if timeline.workload.api_clients else "operator"
+    return (ms for calls in timeline.events["api_calls"] if calls["client"] == client for ms in calls["ms"])
+
+
+def _cost(timeline, completed):
+    state = {migration.name: timeline.nonzero_bytes(migration.vm, migration.started) for migration in completed}
+    real_state = sum(state[migration.name] for migration in completed if not migration.vm.hollow)
+    sent = sum(attempt.sent_bytes for attempt in timeline.attempts.values())
+    sent += sum(migration.report["sent_bytes"] for migration in timeline.reported if migration.vm.hollow)
+    cpu_s = sum(usage["migrating_cpu_s"] for usage in timeline.events["usage"])
+    return {
+        "sent_over_state": _ratio(sent, sum(state.values())),
+        "cpu_s_per_gib": _ratio(cpu_s, real_state / (1 << 30)),
+    }
+
+
+def _peak_rss(timeline, role):
+    return max((usage["peak_rss_mib"] for usage in timeline.events["usage"] if usage["role"] == role), default=None)

@@ -1,0 +1,72 @@
+"""Promises 3 to 5: migrations end in time, are reported truthfully, and keep their pauses within the budget."""
+
+# After the deadline: for a pause that had just begun, and for cleaning up and reporting.
+_LAST_PAUSE_S = 1.0
+_LAST_REPORT_S = 5.0
+# For a new budget to get from the API to the source.
+_RETUNE_TRIP_S = 1.0
+
+
+def deadlines_kept(timeline):
+    for migration in timeline.reported:
+        deadline = migration.started + timeline.workload.deadline_s
+        late_pause = any(pause.stop["t"] > deadline + _LAST_PAUSE_S for pause in migration.pauses)
+        if not migration.delays and (late_pause or migration.ended > deadline + _LAST_REPORT_S):
+            yield f"{migration} went on for {migration.ended - migration.started:.1f} s, past its deadline"
+
+
+def failed_vms_stay(timeline):
+    for migration in timeline.reported:
+        if migration.completed:
+            continue
+        if not migration.report["reason"]:
+            yield f"{migration} failed without a reason"
+        life = [event for event in timeline.lives[migration.vm.name] if event["t"] <= migration.ended]
+        if migration.own_faults or not life:
+            continue
+        if any(pause.run and pause.run["from"] == "migration" for pause in migration.pauses):
+            yield f"{migration} was reported failed, but its destination ran the VM"
+        elif any(not pause.run or pause.run["t"] > migration.ended for pause in migration.pauses):
+            yield f"{migration} was reported failed {timeline.at(migration.ended)}, while the VM was still paused"
+
+
+def completed_only_once_running(timeline):
+    for migration in timeline.reported:
+        if migration.completed and not migration.vm.hollow:
+            destination = migration.report["destination"]
+            if not any(
+                arrival.host == destination and migration.started <= arrival.t <= migration.ended
+                for arrival in timeline.arrivals[migration.vm.name]
+            ):
+                yield f"{migration} was reported completed {timeline.at(migration.ended)}, before {destination} ran it"
+
+
+def failed_only_once_clean(timeline):
+    for migration in timeline.reported:
+        if migration.report["leftovers"]:
+            yield f"{migration} was reported failed, but left {', '.join(migration.report['leftovers'])}"
+
+
+def pauses_within_budget(timeline):
+    for pause in timeline.pauses:
+        what = f"{pause.stop['vm']} paused on {pause.stop['host']} {timeline.at(pause.stop['t'])}"
+        migration = pause.attempt and pause.attempt.migration
+        if not pause.run:
+            if timeline.ran_to_its_end:
+                yield f"{what} and never ran again"
+        elif not (migration and any(fault.began <= pause.run["t_all"] for fault in migration.own_faults)):
+            budget_ms = _budget_ms(timeline, migration, pause)
+            if pause.ms > budget_ms:
+                yield f"{what} for {pause.ms:.1f} ms, over its budget of {budget_ms:g}"
+
+
+def _budget_ms(timeline, migration, pause):
+    """The largest that the source could have been going by."""
+    budgets = [timeline.workload.pause_budget_ms]
+    for retune in migration.retunes if migration else ():
+        held_up = any(fault.overlaps(retune["t_call"], pause.stop["t"]) for fault in migration.delays)
+        if retune["t"] + _RETUNE_TRIP_S < pause.stop["t"] and not held_up:
+            budgets = [retune["pause_budget_ms"]]
+        elif retune["t_call"] < pause.run["t_all"]:
+            budgets.append(retune["pause_budget_ms"])
+    return max(budgets)

@@ -1,0 +1,54 @@
+"""Promise 2: at most one host runs a VM, and it goes on from exactly the state that it had."""
+
+import itertools
+
+from .. import schema
+
+
+def one_runner_at_a_time(timeline):
+    """A paused host still runs its VMs, since it will wake unaware. Only a stop or a crash ends a run."""
+    crashes = [fault for fault in timeline.faults if fault.kind in schema.CRASHES]
+    for vm, life in timeline.lives.items():
+        for before, event in itertools.pairwise(life):
+            what = f"{vm} {'ran' if event['ev'] == 'run' else 'stopped'} on {event['host']} {timeline.at(event['t'])}"
+            crashed = any(before["host"] in each.hosts and before["t"] <= each.began <= event["t"] for each in crashes)
+            if event["ev"] == "stop":
+                if before["ev"] != "run" or before["host"] != event["host"]:
+                    yield f"{what}, where it was not running"
+            elif before["ev"] == "run" and not crashed:
+                yield f"{what}, but had not stopped on {before['host']}"
+            elif before["ev"] == "stop" and event["t"] < before["t_all"]:
+                yield f"{what}, before all of it had stopped on {before['host']}"
+        runs = [event for event in life if event["ev"] == "run"]
+        for before, run in itertools.pairwise(runs):
+            if run["epoch"] < before["epoch"] + (run["host"] != before["host"]):
+                yield f"{vm} ran on {run['host']} in epoch {run['epoch']}, after epoch {before['epoch']} on {before['host']}"
+
+
+def state_is_identical(timeline):
+    for vm, life in timeline.lives.items():
+        for before, run in itertools.pairwise(life):
+            if run["ev"] != "run":
+                continue
+            what = f"{vm} ran on {run['host']} from {run['from']} {timeline.at(run['t'])} with {_state(run)}"
+            caught_up = run["from"] == "resume" and "expected" in run
+            if run["from"] == "boot":
+                yield f"{what}, blank, although it had run before"
+            elif caught_up or run["from"] in ("checkpoint", "replay"):
+                if run["digest"] != run.get("expected"):
+                    yield f"{what}, but the reference has {run.get('expected')}"
+            elif before["ev"] != "stop" or _state(before) != _state(run):
+                yield f"{what}, but its last event was a {before['ev']} with {_state(before)}"
+    for audit in timeline.events["audit"]:
+        if audit["digest"] != audit.get("expected"):
+            yield f"{audit['vm']} ended on {audit['host']} with {_state(audit)}, but the reference has {audit.get('expected')}"
+
+
+def all_audited(timeline):
+    if timeline.ran_to_its_end:
+        audited = {audit["vm"] for audit in timeline.events["audit"]}
+        yield from (f"{vm.name} was not running at the end" for vm in timeline.plan.real_vms if vm.name not in audited)
+
+
+def _state(event):
+    return f"digest {event['digest']} at step {event['step']}"

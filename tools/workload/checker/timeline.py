@@ -1,0 +1,259 @@
+"""A history joined up into the things that rules speak of: faults, attempts, pauses, migrations and drains."""
+
+import collections
+import math
+from dataclasses import dataclass, field
+
+from .. import schema
+
+
+@dataclass
+class Fault:
+    kind: str
+    hosts: list
+    vm: str | None
+    began: float
+    healed: float = math.inf
+
+    def overlaps(self, start, end):
+        return self.began <= end and start <= self.healed
+
+    def hits(self, vm, source, destination):
+        """Whether it is on the hosts or links of a migration between those two."""
+        if self.kind == "corrupt":
+            return vm == self.vm
+        if self.kind in schema.PAIR_FAULTS:
+            return {source, destination} == set(self.hosts)
+        return source in self.hosts or destination in self.hosts
+
+
+@dataclass
+class Attempt:
+    label: str
+    migration: "Migration"
+    source: str
+    destination: str
+    began: float
+    # While it had a destination VM and an open stream.
+    streaming_from: float | None = None
+    streaming_until: float | None = None
+    sent_bytes: int = 0
+
+
+@dataclass
+class Pause:
+    stop: dict
+    attempt: Attempt | None
+    # The `run` that ended it.
+    run: dict | None = None
+
+    @property
+    def ms(self):
+        return (self.run["t_all"] - self.stop["t"]) * 1000
+
+    @property
+    def undone(self):
+        return self.run["from"] == "resume"
+
+
+@dataclass
+class Migration:
+    name: str
+    vm: object = None
+    report: dict | None = None
+    attempts: list = field(default_factory=list)
+    pauses: list = field(default_factory=list)
+    throttled_ms: float = 0
+    retunes: list = field(default_factory=list)
+    cancelled: bool = False
+    # The faults during its life, and those of them that hit its own hosts or links.
+    delays: list = field(default_factory=list)
+    own_faults: list = field(default_factory=list)
+
+    def __str__(self):
+        return f"{self.name} of {self.vm.name}"
+
+    @property
+    def started(self):
+        """When it left the queue: the service's word, unless a host was already at work on it."""
+        return min([attempt.began for attempt in self.attempts] + ([self.report["t_started"]] if self.report else []))
+
+    @property
+    def ended(self):
+        return self.report["t"] if self.report else math.inf
+
+    @property
+    def completed(self):
+        return bool(self.report) and self.report["state"] == "completed"
+
+    @property
+    def may_end_either_way(self):
+        return self.cancelled or bool(self.retunes or self.own_faults)
+
+    @property
+    def guest_lost_ms(self):
+        return self.throttled_ms + sum(pause.ms for pause in self.pauses if pause.run)
+
+
+@dataclass
+class Drain:
+    name: str
+    hosts: set
+    asked: float
+    at_s: float
+    # Its `drain_over` event.
+    over: dict | None = None
+    # When the first of its hosts was undrained.
+    undrained: float = math.inf
+
+
+@dataclass
+class Arrival:
+    """A VM began to run on a host. For a hollow VM, this is its report."""
+
+    t: float
+    host: str
+
+
+class Timeline:
+    def __init__(self, plan, events):
+        self.plan = plan
+        self.workload = plan.workload
+        self.events = collections.defaultdict(list)
+        self.attempts = {}
+        self.pauses = []
+        self.drains = {}
+        # By VM: its `run` and `stop` events.
+        self.lives = collections.defaultdict(list)
+        self.arrivals = collections.defaultdict(list)
+        self._sizes = collections.defaultdict(list)
+        self._faults = {}
+        self._migrations = {}
+        self._latest_attempt = {}
+        self._open_pause = {}
+        for event in events:
+            self.events[event["ev"]].append(event)
+            if handler := getattr(self, f"_on_{event['ev']}", None):
+                handler(event)
+        self.zero = self.events["start"][0]["t"] if self.events["start"] else 0
+        self.last = events[-1]["t"] if events else 0
+        self.ran_to_its_end = bool(self.events["end"])
+        self.faults = list(self._faults.values())
+        self.migrations = [migration for migration in self._migrations.values() if migration.vm]
+        self.reported = [migration for migration in self.migrations if migration.report]
+        for migration in self.migrations:
+            self._find_excuses(migration)
+
+    def at(self, t):
+        """For a violation's text."""
+        return f"at {t - self.zero:.3f} s (t={t:.3f})"
+
+    def host_of(self, vm, t):
+        """Where it last began to run."""
+        return next((each.host for each in reversed(self.arrivals[vm.name]) if each.t <= t), vm.host.name)
+
+    def counted_for_guest_loss(self):
+        return [
+            each
+            for each in self.reported
+            if each.vm.group.expect == "complete"
+            and not (each.vm.group.needs_throttle or each.own_faults or each.vm.hollow)
+        ]
+
+    def nonzero_bytes(self, vm, t):
+        """As its process last said; failing that, as it booted."""
+        sizes = (size["nonzero_bytes"] for size in reversed(self._sizes[vm.name]) if size["t"] <= t)
+        return next(sizes, vm.nonzero_bytes)
+
+    def _migration(self, name, vm=None):
+        migration = self._migrations.setdefault(name, Migration(name))
+        migration.vm = migration.vm or self.plan.vms.get(vm)
+        return migration
+
+    def _find_excuses(self, migration):
+        pairs = {(attempt.source, attempt.destination) for attempt in migration.attempts}
+        if report := migration.report:
+            pairs.add((report["source"], report["destination"]))
+            drain = self.drains.get(report["drain"])
+            migration.cancelled |= bool(drain) and drain.undrained <= migration.ended
+        started, ended = migration.started, migration.ended
+        migration.delays = [fault for fault in self.faults if fault.overlaps(started, ended)]
+        migration.own_faults = [
+            fault for fault in migration.delays if any(fault.hits(migration.vm.name, *pair) for pair in pairs)
+        ]
+
+    def _on_fault(self, event):
+        self._faults[event["id"]] = Fault(event["kind"], event["hosts"], event.get("vm"), event["t"])
+        if event["kind"] in ("kill", *schema.CRASHES):
+            for attempt in self._latest_attempt.values():
+                if attempt.source in event["hosts"] or attempt.destination in event["hosts"]:
+                    attempt.streaming_until = attempt.streaming_until or event["t"]
+
+    def _on_heal(self, event):
+        self._faults[event["id"]].healed = event["t"]
+
+    def _on_attempt(self, event):
+        label = event["attempt"]
+        if label not in self.attempts:
+            migration = self._migration(event["migration"], event["vm"])
+            ends = (event["host"], event["peer"]) if event["role"] == "source" else (event["peer"], event["host"])
+            self.attempts[label] = Attempt(label, migration, *ends, event["t"])
+            migration.attempts.append(self.attempts[label])
+        attempt = self.attempts[label]
+        if event["phase"] == "cleanup":
+            attempt.streaming_until = attempt.streaming_until or event["t"]
+        elif event["role"] == "source":
+            self._latest_attempt[event["vm"]] = attempt
+            if event["phase"] == "precopy":
+                attempt.streaming_from = attempt.streaming_from or event["t"]
+
+    def _on_attempt_over(self, event):
+        if attempt := self.attempts.get(event["attempt"]):
+            attempt.streaming_until = attempt.streaming_until or event["t"]
+            if event["host"] == attempt.source:
+                attempt.sent_bytes += event["sent_bytes"]
+
+    def _on_throttled(self, event):
+        if attempt := self.attempts.get(event["attempt"]):
+            attempt.migration.throttled_ms += event["lost_ms"]
+
+    def _on_stop(self, event):
+        self.lives[event["vm"]].append(event)
+        if event["vm"] not in self._open_pause:
+            pause = self._open_pause[event["vm"]] = Pause(event, self._latest_attempt.get(event["vm"]))
+            self.pauses.append(pause)
+            if pause.attempt:
+                pause.attempt.migration.pauses.append(pause)
+
+    def _on_run(self, event):
+        self.lives[event["vm"]].append(event)
+        self.arrivals[event["vm"]].append(Arrival(event["t_all"], event["host"]))
+        if pause := self._open_pause.pop(event["vm"], None):
+            pause.run = event
+
+    def _on_report(self, event):
+        migration = self._migration(event["migration"], event["vm"])
+        migration.report = event
+        if migration.vm.hollow and migration.completed:
+            self.arrivals[event["vm"]].append(Arrival(event["t"], event["destination"]))
+
+    def _on_size(self, event):
+        self._sizes[event["vm"]].append(event)
+
+    def _on_cancel(self, event):
+        self._migration(event["migration"]).cancelled |= event["accepted"]
+
+    def _on_retune(self, event):
+        if event["accepted"]:
+            self._migration(event["migration"]).retunes.append(event)
+
+    def _on_drain(self, event):
+        self.drains[event["drain"]] = Drain(event["drain"], set(event["hosts"]), event["t"], event["at_s"])
+
+    def _on_drain_over(self, event):
+        self.drains[event["drain"]].over = event
+
+    def _on_undrain(self, event):
+        for drain in self.drains.values():
+            if drain.hosts.intersection(event["hosts"]):
+                drain.undrained = min(drain.undrained, event["t"])

@@ -1,0 +1,134 @@
+"""The operator: asks for a workload's actions, each at its time, and records what was asked and accepted."""
+
+import asyncio
+import bisect
+import itertools
+import math
+import time
+
+from .. import schema
+from ..messages import pb, progress_pb, reason_name
+from ..plan import zipf_weights
+from .api import Refused
+
+_POLL_S = 0.1
+# Refusals that a correct service may give to a well-formed call that comes at a bad moment.
+_BAD_MOMENT = ("FAILED_PRECONDITION", "ALREADY_EXISTS", "RESOURCE_EXHAUSTED")
+
+
+class Operator:
+    def __init__(self, plan, api, reports, history, survey):
+        """`survey(hosts)` records the size of every VM that is on those hosts."""
+        self._plan = plan
+        self._api = api
+        self._reports = reports
+        self._history = history
+        self._survey = survey
+        self._settings = progress_pb.Settings(
+            pause_budget_ms=int(plan.workload.pause_budget_ms), deadline_ms=math.ceil(plan.workload.deadline_s * 1000)
+        )
+        self._asking_for = set()
+        self._tasks = None
+        # By name, as last seen.
+        self.unfinished_drains = {}
+
+    async def act(self, clock):
+        """Returns once every action is finished, and every migration reported."""
+        async with asyncio.TaskGroup() as self._tasks:
+            for number, action in sorted(enumerate(self._plan.workload.actions), key=lambda each: each[1].at_s):
+                await clock.until(action.at_s)
+                draws = self._plan.random("action", number)
+                match action:
+                    case schema.Drain():
+                        await self._drain(action)
+                    case schema.Undrain():
+                        await self._undrain(action)
+                    case schema.Migrate():
+                        self._tasks.create_task(self._migrate(action, draws, clock))
+                    case schema.Cancel():
+                        await asyncio.gather(*map(self._cancel, self._some_running(action.cancel, draws)))
+                    case schema.Retune():
+                        chosen = self._some_running(action.retune, draws)
+                        await asyncio.gather(*(self._retune(name, action.pause_budget_ms) for name in chosen))
+        await self._reports.refresh()
+        while not self._reports.settled:
+            await asyncio.sleep(0.02)
+
+    async def _drain(self, action):
+        hosts = [host.name for host in self._plan.hosts_of(action.drain, action.hosts)]
+        request = pb.StartDrainRequest(
+            selector=pb.HostSelector(hosts=hosts),
+            limits=pb.DrainLimits(parallel=action.parallel, at_once=action.at_once and action.parallel > 0),
+            settings=self._settings,
+        )
+        await self._survey(hosts)
+        asked = time.monotonic()
+        drain = await self._api.call("StartDrain", request, timeout_s=5)
+        self._history.record("drain", t=asked, drain=drain.name, hosts=hosts, at_s=action.at_s)
+        self._tasks.create_task(self._follow(drain))
+
+    async def _follow(self, drain):
+        while drain.state not in (pb.Drain.FINISHED, pb.Drain.CANCELLED):
+            self.unfinished_drains[drain.name] = drain
+            await asyncio.sleep(_POLL_S)
+            drain = await self._api.call("GetDrain", pb.GetRequest(name=drain.name))
+        self.unfinished_drains.pop(drain.name, None)
+        self._history.record(
+            "drain_over",
+            drain=drain.name,
+            state=pb.Drain.State.Name(drain.state).lower(),
+            blocked={blocker.vm: reason_name(blocker.failure) for blocker in drain.blockers},
+            unlisted=max(0, drain.vms_blocked - len(drain.blockers)),
+        )
+
+    async def _undrain(self, action):
+        hosts = [host.name for host in self._plan.hosts_of(action.undrain, action.hosts)]
+        self._history.record("undrain", hosts=hosts)
+        await self._api.call("UndrainHosts", pb.UndrainHostsRequest(selector=pb.HostSelector(hosts=hosts)), 5)
+
+    async def _migrate(self, action, draws, clock):
+        vms = [vm.name for vm in self._plan.vms_of(action.migrate)]
+        popularity = list(itertools.accumulate(zipf_weights(len(vms), action.vm_skew)))
+        choices = self._plan.random("choices", draws.random())  # How many are drawn depends on timing.
+        at_s = action.at_s
+        while vms and action.per_hour:
+            at_s += draws.expovariate(action.per_hour / 3600)
+            if at_s >= action.at_s + action.for_s:
+                break
+            await clock.until(at_s)
+            if vm := self._idle_vm(vms, popularity, choices):
+                self._asking_for.add(vm)
+                self._tasks.create_task(self._start_migration(vm))
+        await clock.until(action.at_s + action.for_s)
+
+    def _idle_vm(self, vms, popularity, draws):
+        busy = self._asking_for | {migration.vm for migration in self._reports.unfinished.values()}
+        drawn = (vms[bisect.bisect(popularity, draws.random() * popularity[-1])] for _ in range(100))
+        return next((vm for vm in itertools.chain(drawn, vms) if vm not in busy), None)
+
+    async def _start_migration(self, vm):
+        await self._ask("migrate", "StartMigration", pb.StartMigrationRequest(vm=vm, settings=self._settings), vm=vm)
+        self._asking_for.remove(vm)
+
+    def _some_running(self, share, draws):
+        running = sorted(name for name, each in self._reports.unfinished.items() if each.state == pb.Migration.RUNNING)
+        return draws.sample(running, math.ceil(round(share * len(running), 9)))
+
+    async def _cancel(self, name):
+        await self._ask("cancel", "CancelMigration", pb.ChangeRequest(name=name), migration=name)
+
+    async def _retune(self, name, budget_ms):
+        request = pb.UpdateMigrationRequest(name=name, settings=progress_pb.Settings(pause_budget_ms=int(budget_ms)))
+        await self._ask("retune", "UpdateMigration", request, migration=name, pause_budget_ms=budget_ms)
+
+    async def _ask(self, event, method, request, **fields):
+        fields["t_call"] = time.monotonic()
+        try:
+            migration = await self._api.call(method, request)
+        except Refused as refusal:
+            if refusal.code not in _BAD_MOMENT:
+                raise
+            self._history.record(event, accepted=False, refusal=str(refusal), **fields)
+            return
+        self._history.record(event, accepted=True, **{**fields, "migration": migration.name})
+        self._reports.on_migration(migration)

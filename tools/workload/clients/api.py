@@ -1,0 +1,99 @@
+"""The public API as a careful client uses it: a call whose outcome is unknown is repeated on the next controller."""
+
+import asyncio
+import time
+import uuid
+from pathlib import Path
+
+import grpc
+
+from ..messages import pb
+
+_UNKNOWN_OUTCOME = {
+    grpc.StatusCode.UNAVAILABLE,
+    grpc.StatusCode.DEADLINE_EXCEEDED,
+    grpc.StatusCode.CANCELLED,
+    grpc.StatusCode.ABORTED,
+}
+_OPTIONS = [
+    ("grpc.enable_http_proxy", 0),
+    ("grpc.use_local_subchannel_pool", 1),
+    ("grpc.initial_reconnect_backoff_ms", 100),
+    ("grpc.max_reconnect_backoff_ms", 500),
+    ("grpc.max_receive_message_length", 64 << 20),
+]
+_SERVICE = pb.DESCRIPTOR.services_by_name["Baton"]
+
+
+class Refused(Exception):
+    def __init__(self, method, error):
+        super().__init__(f"{method} was refused with {error.code().name}: {error.details()}")
+        self.code = error.code().name
+
+
+class Controller:
+    """A connection to one controller."""
+
+    def __init__(self, endpoint, credentials):
+        if credentials:
+            files = [(Path(credentials) / name).read_bytes() for name in ("ca.crt", "tls.key", "tls.crt")]
+            options = [*_OPTIONS, ("grpc.ssl_target_name_override", "baton-controller")]
+            channel = grpc.aio.secure_channel(endpoint, grpc.ssl_channel_credentials(*files), options)
+        else:
+            channel = grpc.aio.insecure_channel(endpoint, _OPTIONS)
+        self.channel = channel
+        self.methods = {
+            method.name: (channel.unary_stream if method.name.startswith("Watch") else channel.unary_unary)(
+                f"/{_SERVICE.full_name}/{method.name}",
+                request_serializer=lambda request: request.SerializeToString(),
+                response_deserializer=getattr(pb, method.output_type.name).FromString,
+            )
+            for method in _SERVICE.methods
+        }
+
+
+class Api:
+    def __init__(self, endpoints, credentials, first=0):
+        self.controllers = [Controller(endpoint, credentials) for endpoint in endpoints]
+        # Of each call, from its first try to its answer.
+        self.latencies_ms = []
+        self._current = first % len(endpoints)
+
+    async def call(self, method, request, timeout_s=2.0):
+        """Tries until it is answered; the run's own limit bounds that. Raises Refused."""
+        if "idempotency_key" in request.DESCRIPTOR.fields_by_name:
+            request.idempotency_key = uuid.uuid4().hex
+        began = time.monotonic()
+        while True:
+            for _ in self.controllers:
+                tried = self._current
+                try:
+                    response = await self.controllers[tried].methods[method](request, timeout=timeout_s)
+                    self.latencies_ms.append(round((time.monotonic() - began) * 1000, 2))
+                    return response
+                except grpc.aio.AioRpcError as error:
+                    if error.code() not in _UNKNOWN_OUTCOME and not _overloaded(error):
+                        raise Refused(method, error) from None
+                    if error.code() == grpc.StatusCode.DEADLINE_EXCEEDED:
+                        timeout_s *= 1.25  # It may just be slow.
+                    self._current = (tried + 1) % len(self.controllers)
+            await asyncio.sleep(0.05)
+
+    async def list(self, method, request):
+        """Every page's items."""
+        items = []
+        request.page.size = 1000
+        while True:
+            response = await self.call(method, request, timeout_s=5)
+            items += getattr(response, method.removeprefix("List").lower())
+            if not response.next_page_token:
+                return items
+            request.page.token = response.next_page_token
+
+    async def close(self):
+        for controller in self.controllers:
+            await controller.channel.close()
+
+
+def _overloaded(error):
+    return any("retry" in key for key, _ in error.trailing_metadata() or ())

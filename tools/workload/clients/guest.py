@@ -1,0 +1,39 @@
+"""One call on a guest's socket."""
+
+import asyncio
+import json
+
+
+class NotRunning(Exception):
+    """The call certainly had no effect."""
+
+
+class OutcomeUnknown(Exception):
+    pass
+
+
+async def call(run_root, host, vm, request):
+    """Returns what follows `ok`. Each call has its own connection, so that failing to connect proves something."""
+    try:
+        reader, writer = await asyncio.open_unix_connection(f"{run_root}/{host}/{vm}/guest.sock")
+    except OSError as error:
+        raise NotRunning from error
+    try:
+        writer.write(f"{request}\n".encode())
+        reply = (await reader.readline()).decode()
+    except OSError as error:
+        raise OutcomeUnknown from error
+    finally:
+        writer.close()
+    if reply.startswith("ok") and reply.endswith("\n"):
+        return reply[2:].strip()
+    raise NotRunning if reply.startswith("error not-running") else OutcomeUnknown
+
+
+async def stat(run_root, host, vm, timeout_s):
+    """What the VM's process on that host says of itself; None if there is none, or it does not answer."""
+    try:
+        async with asyncio.timeout(timeout_s):
+            return json.loads(await call(run_root, host, vm, "stat"))
+    except (NotRunning, OutcomeUnknown, TimeoutError):
+        return None

@@ -1,0 +1,70 @@
+"""The workload's `api_clients`: each makes 10 get and list calls a second on its own connection, Zipf over VMs."""
+
+import asyncio
+import bisect
+import itertools
+import math
+import random
+import time
+
+from ..history import History
+from ..messages import pb
+from ..plan import zipf_weights
+from .api import Api, Refused
+from .worker import Worker, serve, sleep_unless
+
+_CALLS_S = 10
+_CLIENTS_PER_WORKER = 15
+
+
+async def start(plan, paths, endpoints, credentials):
+    clients = range(plan.workload.api_clients)
+    count = math.ceil(len(clients) / _CLIENTS_PER_WORKER)
+    settings = {"seed": plan.workload.seed, "history_path": paths.history, "credentials": credentials}
+    vms = [(vm.name, vm.host.name) for vm in plan.vms.values()] if count else []
+    plan.random("popularity").shuffle(vms)
+    return [
+        await Worker.start(__name__, clients=list(clients[i::count]), vms=vms, endpoints=endpoints, **settings)
+        for i in range(count)
+    ]
+
+
+def _calls(draws, vms, popularity):
+    while not vms:
+        yield "ListVms", pb.ListVmsRequest()
+    while True:
+        vm, host = vms[bisect.bisect(popularity, draws.random() * popularity[-1])]
+        yield draws.choice(
+            [
+                ("GetVm", pb.GetRequest(name=vm)),
+                ("GetVm", pb.GetRequest(name=vm)),
+                ("ListVms", pb.ListVmsRequest(host=host)),
+                ("ListMigrations", pb.ListMigrationsRequest(filter=pb.MigrationFilter(vm=vm))),
+            ]
+        )
+
+
+async def _client(finishing, api, calls, history, due):
+    while not await sleep_unless(finishing, due - time.monotonic()):
+        try:
+            await api.call(*next(calls), timeout_s=1)
+        except Refused as refusal:
+            history.record("trouble", what=f"an API client's {refusal}")
+        due = max(due + 1 / _CALLS_S, time.monotonic())
+    history.record("api_calls", client="reader", ms=api.latencies_ms)
+    await api.close()
+
+
+async def _main(finishing, clients, vms, seed, endpoints, credentials, history_path):
+    history = History(history_path)
+    popularity = list(itertools.accumulate(zipf_weights(len(vms), 1)))
+    async with asyncio.TaskGroup() as tasks:
+        for number in clients:
+            draws = random.Random(f"{seed} api client {number}")
+            api = Api(endpoints, credentials, first=number)
+            first_due = time.monotonic() + draws.random() / _CALLS_S
+            tasks.create_task(_client(finishing, api, _calls(draws, vms, popularity), history, first_due))
+
+
+if __name__ == "__main__":
+    serve(_main)

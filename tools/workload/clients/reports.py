@@ -1,0 +1,83 @@
+"""Watches every migration, and writes `report` at the first sight of its end."""
+
+import asyncio
+import contextlib
+import time
+
+import grpc
+
+from ..messages import pb, reason_name
+
+_ENDS = {pb.Migration.COMPLETED: "completed", pb.Migration.FAILED: "failed"}
+# A controller that lost its power never closes the stream, so each watch is begun afresh this often.
+_WATCH_S = 30
+
+
+class Reports:
+    def __init__(self, api, history, find_leftovers):
+        self._api = api
+        self._history = history
+        self._find_leftovers = find_leftovers
+        self._ended = {}
+        self._inspections = 0
+        self._tasks = None
+        # By name, as last seen.
+        self.unfinished = {}
+
+    @property
+    def settled(self):
+        return not self.unfinished and not self._inspections
+
+    async def watch(self):
+        """On every controller at once, so that a fault of one delays no report."""
+        async with asyncio.TaskGroup() as self._tasks:
+            for controller in self._api.controllers:
+                self._tasks.create_task(self._watch(controller))
+
+    async def refresh(self):
+        """Afterwards, no migration that existed before is unknown."""
+        for migration in await self._api.list("ListMigrations", pb.ListMigrationsRequest()):
+            self.on_migration(migration)
+
+    def on_migration(self, migration):
+        if migration.state not in _ENDS:
+            known = self.unfinished.get(migration.name, migration)
+            if migration.name not in self._ended and migration.state >= known.state:
+                self.unfinished[migration.name] = migration
+        elif migration.name not in self._ended:
+            self._ended[migration.name] = migration.state
+            self.unfinished.pop(migration.name, None)
+            self._inspections += 1
+            self._tasks.create_task(self._report(migration, time.monotonic()))
+        elif self._ended[migration.name] != migration.state:
+            self._history.record("trouble", what=f"{migration.name} was reported both completed and failed")
+
+    async def _watch(self, controller):
+        while True:
+            with contextlib.suppress(grpc.aio.AioRpcError):
+                async for migration in controller.methods["WatchMigrations"](pb.MigrationFilter(), timeout=_WATCH_S):
+                    self.on_migration(migration)
+            await asyncio.sleep(0.05)
+
+    async def _report(self, migration, seen):
+        failed = migration.state == pb.Migration.FAILED
+        left_queue_ms = migration.started_at or migration.finished_at
+        since_1970 = time.time() - time.monotonic()
+        self._history.record(
+            "report",
+            t=seen,
+            vm=migration.vm,
+            migration=migration.name,
+            state=_ENDS[migration.state],
+            reason=reason_name(migration.failure) if failed else None,
+            source=migration.source,
+            destination=migration.destination,
+            leftovers=await self._find_leftovers(migration) if failed else [],
+            detail=migration.failure.detail,
+            drain=migration.drain,
+            t_started=min(seen, left_queue_ms / 1000 - since_1970) if left_queue_ms else seen,
+            attempts=migration.attempts,
+            sent_bytes=migration.tally.sent_bytes,
+            stale_acks=migration.tally.stale_acks,
+        )
+        self._inspections -= 1

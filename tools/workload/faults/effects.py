@@ -1,0 +1,174 @@
+"""What each kind of fault does. Faults may overlap: a node runs again only when none holds it any more."""
+
+import asyncio
+import collections
+import shutil
+import time
+from dataclasses import dataclass, field
+
+from .. import schema
+from ..messages import pb
+
+
+@dataclass
+class Surroundings:
+    fleet: object
+    tracker: object
+    api: object
+    # By node: held while its disk is being worked on.
+    disk_locks: dict = field(default_factory=lambda: collections.defaultdict(asyncio.Lock))
+
+
+class Effect:
+    def __init__(self, fault, shot, surroundings, snapshots):
+        self._fault = fault
+        self._shot = shot
+        self._around = surroundings
+        self._snapshots = snapshots
+        # What the history says of it.
+        self.hosts = [node.name for node in shot.nodes]
+        self.details = {}
+        self.lasts_s = fault.for_s
+
+    def strike(self):
+        """Quick, since an agent may be waiting. Returns the time at which it had taken effect."""
+        for node in self._shot.nodes:
+            node.faults[self._fault.kind] += 1
+        return self._strike() or time.monotonic()
+
+    async def settle(self):
+        """The slow part, if any, which happens while the fault lasts."""
+
+    async def undo(self):
+        for node in self._shot.nodes:
+            node.faults[self._fault.kind] -= 1
+            if not any(node.faults[kind] for kind in ("kill", "pause", *schema.CRASHES)):
+                node.start()
+
+
+class Kill(Effect):
+    def _strike(self):
+        for node in self._shot.nodes:
+            if node.role == "host":
+                node.kill_program()
+                self._around.tracker.agent_lost(node.name)
+            else:
+                node.kill(node.freeze())  # A store member is etcd and its supervisor.
+
+    async def settle(self):
+        for node in self._shot.nodes:
+            await (node.program_gone() if node.role == "host" else node.all_gone())
+            self._around.tracker.agent_lost(node.name)
+
+
+class Pause(Effect):
+    def _strike(self):
+        for node in self._shot.nodes:
+            node.freeze()
+
+    async def undo(self):
+        for node in self._shot.nodes:
+            if node.faults["pause"] == 1:
+                node.thaw()
+        await super().undo()
+
+
+class Crash(Effect):
+    def _strike(self):
+        frozen = [(node, node.freeze()) for node in self._shot.nodes]
+        if self._fault.kind == "power_loss":
+            for node in self._shot.nodes:
+                node.disk.cut_power()
+        # Nothing of theirs will run again, and nobody else can have noticed yet.
+        dead = time.monotonic()
+        for node, processes in frozen:
+            node.kill(processes)
+        return dead
+
+    async def settle(self):
+        for node in self._shot.nodes:
+            await node.all_gone()
+            self._around.tracker.host_lost(node.name)
+            if node.run_dir:
+                shutil.rmtree(node.run_dir)
+                node.run_dir.mkdir(mode=0o700)
+            async with self._around.disk_locks[node]:
+                await asyncio.to_thread(self._change, node.disk)
+
+    def _change(self, disk):
+        disk.restore_power()
+
+
+class LoseDisk(Crash):
+    _older_copy = None
+
+    def _strike(self):
+        if self._fault.kind == "old_disk":
+            self._older_copy, self.details["age_s"] = self._snapshots.claim(self._shot.nodes[0])
+        return super()._strike()
+
+    def _change(self, disk):
+        disk.restore_power()
+        disk.replace_contents(self._older_copy)
+
+
+class Destroy(Crash):
+    async def undo(self):
+        for node in self._shot.nodes:
+            if node.role == "host":
+                await self._around.api.call("FenceHost", pb.FenceHostRequest(name=node.name))
+
+
+class LinkFault(Effect):
+    def _strike(self):
+        self._undoings = [self._break(self._around.fleet.network, node) for node in self._shot.nodes]
+
+    async def undo(self):
+        for undoing in self._undoings:
+            undoing()
+        await super().undo()
+
+
+class CutOff(LinkFault):
+    def _break(self, network, node):
+        return network.drop(node.name, towards=None, coming_from=None)
+
+
+class SlowLink(LinkFault):
+    def _break(self, network, node):
+        return network.slow(node.name, self._fault.mbit)
+
+
+class CutPeer(LinkFault):
+    """The peers of a controller or a store member are the others of its kind."""
+
+    def _break(self, network, node):
+        if node.role == "host":
+            self.hosts = [self._shot.source, self._shot.destination]
+            name, peers = self._shot.source, [self._shot.destination]
+        else:
+            name, peers = node.name, [peer.name for peer in self._around.fleet.with_role(node.role) if peer is not node]
+        return network.drop(name, towards=peers if self._fault.kind == "cut_peer" else (), coming_from=peers)
+
+
+class Corrupt(Effect):
+    def _strike(self):
+        self.hosts = [self._shot.source, self._shot.destination]
+        self.lasts_s = 0
+        self._shot.held.release("corrupt")
+
+
+EFFECTS = {
+    "kill": Kill,
+    "crash": Crash,
+    "power_loss": Crash,
+    "pause": Pause,
+    "cut_off": CutOff,
+    "cut_peer": CutPeer,
+    "cut_replies": CutPeer,
+    "slow_link": SlowLink,
+    "old_disk": LoseDisk,
+    "empty_disk": LoseDisk,
+    "destroy": Destroy,
+    "corrupt": Corrupt,
+}

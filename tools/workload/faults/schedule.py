@@ -1,0 +1,82 @@
+"""Fires each fault when it is due, records it, and undoes it."""
+
+import asyncio
+import itertools
+
+from . import aim
+from .effects import EFFECTS, Surroundings
+from .points import Points
+from .snapshots import Snapshots
+
+# Its target may be gone for good.
+_LONGEST_WAIT_FOR_A_TARGET_S = 30
+
+
+class Faults:
+    def __init__(self, fleet, tracker, api, history):
+        self._fleet = fleet
+        self._tracker = tracker
+        self._history = history
+        self._surroundings = Surroundings(fleet, tracker, api)
+        self._ids = itertools.count(1)
+        self._tasks = None
+        self.points = Points(fleet.paths.test_points)
+
+    async def inflict(self, clock, actions):
+        """Returns once all are healed. `actions` is the task that ends when the actions are finished."""
+        async with asyncio.TaskGroup() as self._tasks:
+            for number, fault in enumerate(self._fleet.plan.workload.faults):
+                if fault.at_s < self._fleet.plan.workload.limit_s:
+                    self._tasks.create_task(self._repeat(number, fault, clock, actions))
+
+    async def _repeat(self, number, fault, clock, actions):
+        draws = self._fleet.plan.random("fault", number)
+        nodes = aim.candidates(fault, self._fleet) if fault.kind == "old_disk" else []
+        snapshots = Snapshots(fault, nodes, self._fleet.paths.snapshots / str(number))
+        keeping = self._tasks.create_task(snapshots.keep(clock))
+
+        async def take_aim(due):
+            await clock.until(due)
+            return await aim.Aim(fault, draws, self._fleet, self._tracker, self.points).take()
+
+        due = fault.at_s
+        for fired in itertools.count(1):
+            # The first firing happens even after the actions are finished, unless it needs a migration to strike.
+            regardless = fired == 1 and not aim.needs_migration(fault)
+            aiming = self._tasks.create_task(take_aim(due))
+            await asyncio.wait([aiming, actions], return_when=asyncio.FIRST_COMPLETED)
+            if regardless:
+                await asyncio.wait([aiming], timeout=max(0, due - clock.now()) + _LONGEST_WAIT_FOR_A_TARGET_S)
+            if aiming.cancel():
+                if fired == 1:
+                    self._history.record("missed", fault=number, kind=fault.kind, target=fault.target)
+                break
+            self._strike(fault, aiming.result(), snapshots)
+            if not fault.every_s or fired == fault.times or actions.done():
+                break
+            due = max(due + fault.every_s, clock.now())
+        keeping.cancel()
+
+    def _strike(self, fault, shot, snapshots):
+        effect = EFFECTS[fault.kind](fault, shot, self._surroundings, snapshots)
+        struck = effect.strike()
+        fields = {"kind": fault.kind, "hosts": effect.hosts, "phase": self._phase_hit(shot), "id": next(self._ids)}
+        if shot.held:
+            shot.held.release()
+        aimed = {"target": fault.target, "aimed_at": fault.phase, "vm": shot.vm, "attempt": shot.attempt}
+        self._history.record("fault", t=struck, **fields, **aimed, **effect.details)
+        self._tasks.create_task(self._heal(effect, fields))
+
+    def _phase_hit(self, shot):
+        if shot.held:
+            return shot.held.phase
+        if not shot.attempt:
+            return "any"
+        self._tracker.catch_up()
+        attempt = next(each for each in self._tracker.attempts_of[shot.vm] if each.label == shot.attempt)
+        return attempt.phases[shot.witness]
+
+    async def _heal(self, effect, fields):
+        await asyncio.gather(effect.settle(), asyncio.sleep(effect.lasts_s))
+        self._history.record("heal", **fields)
+        await effect.undo()

@@ -1,0 +1,32 @@
+"""Asks etcd's members which of them leads."""
+
+import asyncio
+import http.client
+import ssl
+
+
+async def roles(fleet):
+    """By node: "leader" or "follower", for each member that answers and has a leader."""
+    members = [node for node in fleet.with_role("store") if not node.faults.total()]
+    answers = await asyncio.gather(*(asyncio.to_thread(_role, fleet, node.name) for node in members))
+    return {node: role for node, role in zip(members, answers) if role}
+
+
+def _role(fleet, name):
+    if credentials := fleet.credentials("store-client", "workload"):
+        context = ssl.create_default_context(cafile=credentials / "ca.crt")
+        context.load_cert_chain(credentials / "tls.crt", credentials / "tls.key")
+        context.check_hostname = False  # Its certificate names the store, not its address.
+        connection = http.client.HTTPSConnection(fleet.endpoint(name), timeout=1, context=context)
+    else:
+        connection = http.client.HTTPConnection(fleet.endpoint(name), timeout=1)
+    try:
+        connection.request("GET", "/metrics")
+        metrics = connection.getresponse().read().splitlines()
+    except (OSError, http.client.HTTPException):
+        return None
+    finally:
+        connection.close()
+    if b"etcd_server_has_leader 1" not in metrics or b"etcd_server_is_learner 1" in metrics:
+        return None
+    return "leader" if b"etcd_server_is_leader 1" in metrics else "follower"

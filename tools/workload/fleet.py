@@ -1,0 +1,118 @@
+"""The service's own processes: their certificates, addresses, disks and command lines."""
+
+import itertools
+import os
+from dataclasses import dataclass
+from pathlib import Path
+
+from .machine import linux
+from .machine.disk import Disk, LoopDisk
+from .machine.node import Node
+
+_FIRST_PORT = 7000
+
+
+@dataclass(frozen=True)
+class Paths:
+    programs: Path
+    logs: Path
+    certificates: Path
+    disks: Path
+    # Holds each host's run directory, by its name.
+    run: Path
+    # Events, as they are written.
+    history: Path
+    test_points: Path
+    snapshots: Path
+
+
+class Fleet:
+    def __init__(self, plan, paths, network):
+        self.plan = plan
+        self.paths = paths
+        self.network = network
+        self.nodes = {}
+        # A store member takes three ports, so every node is given three.
+        names = plan.store_members + plan.controllers + [host.name for host in plan.real_hosts]
+        self._ports = dict(zip(names, itertools.count(_FIRST_PORT, 3)))
+
+    def endpoint(self, name):
+        return f"{self.network.address(name)}:{self._ports[name]}"
+
+    def with_role(self, role):
+        return [node for node in self.nodes.values() if node.role == role]
+
+    def credentials(self, role, name):
+        """The directory of that identity's certificate, or None without TLS."""
+        return self.paths.certificates / f"{role}-{name}" if self.plan.workload.tls else None
+
+    def make_certificates(self):
+        if not self.plan.workload.tls:
+            return
+        for role, names in (
+            ("operator", ["workload"]),
+            ("store", self.plan.store_members),
+            ("store-client", [*self.plan.controllers, "workload"]),
+            ("controller", self.plan.controllers),
+            ("host", [host.name for host in self.plan.real_hosts]),
+        ):
+            if names:
+                linux.run_tool(
+                    self.paths.programs / "baton", "certs", "--dir", self.paths.certificates, "--role", role, *names
+                )
+
+    def add_store_member(self, name):
+        members = ",".join(f"{each}={self.endpoint(each)}:{self._ports[each] + 1}" for each in self.plan.store_members)
+        disk = self._disk(name, "store", "store_all")
+        return self._add(name, "store", disk, ["--members", members, "--data-dir", disk.data])
+
+    def add_controller(self, name):
+        flags = ["--listen", self.endpoint(name), "--store", ",".join(map(self.endpoint, self.plan.store_members))]
+        if self.plan.workload.tls:
+            flags += ["--store-certs", self.credentials("store-client", name)]
+        return self._add(name, "controller", Disk(self.paths.disks / name), flags)
+
+    def add_host(self, host):
+        disk = self._disk(host.name, "any", "source", "destination", host.group.group)
+        run_dir = self.paths.run / host.name
+        run_dir.mkdir(mode=0o700, parents=True, exist_ok=True)
+        flags = {
+            "--rack": host.rack,
+            "--listen": self.endpoint(host.name),
+            "--controllers": ",".join(map(self.endpoint, self.plan.controllers)),
+            "--data-dir": disk.data,
+            "--run-dir": run_dir,
+            "--slots": host.group.vm_slots,
+            "--models": ",".join(host.group.device_models),
+            "--protocol": host.group.protocol,
+            "--history": self.paths.history,
+        }
+        if _needs_test_points(self.plan.workload):
+            flags["--test-points"] = self.paths.test_points
+        return self._add(host.name, "host", disk, itertools.chain(*flags.items()), run_dir)
+
+    def stop(self):
+        frozen = [(node, node.freeze()) for node in self.nodes.values()]
+        for node, processes in frozen:
+            node.kill(processes)
+
+    def _disk(self, name, *targets):
+        """A filesystem of its own, if a power loss may be aimed at it."""
+        if any(fault.kind == "power_loss" and fault.target in targets for fault in self.plan.workload.faults):
+            state_bytes = sum(vm.memory_bytes + vm.nonzero_bytes for vm in self.plan.real_vms)
+            return LoopDisk(self.paths.disks / name, (16 << 30) + 2 * state_bytes)
+        return Disk(self.paths.disks / name)
+
+    def _add(self, name, role, disk, flags, run_dir=None):
+        command = [self.paths.programs / f"baton-{role}", "--name", name, *flags]
+        command += ["--certs", self.credentials(role, name)] if self.plan.workload.tls else ["--insecure"]
+        if level := os.environ.get("BATON_LOG_LEVEL"):
+            command += ["--log-level", level]
+        log = self.paths.logs / f"{name}.log"
+        self.nodes[name] = Node(name, role, command, network=self.network, log=log, disk=disk, run_dir=run_dir)
+        return self.nodes[name]
+
+
+def _needs_test_points(workload):
+    rules = [rule for vms in workload.vms for devices in vms.devices for rule in devices.regrow]
+    return bool(workload.faults) or any(rule.on == "ack_in_flight" for rule in rules)

@@ -1,0 +1,48 @@
+"""The file that every process of a run appends its events to (docs/records.md): writing, following, and sorting it."""
+
+import json
+import os
+import re
+import time
+
+
+def _line(event):
+    return json.dumps(event, separators=(",", ":")) + "\n"
+
+
+class History:
+    def __init__(self, path):
+        self.path = path
+        self._file = os.open(path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
+
+    def record(self, ev, t=None, **fields):
+        """One write, so that events of different processes never mix."""
+        os.write(self._file, _line({"t": time.monotonic() if t is None else t, "ev": ev, **fields}).encode())
+
+
+class Tail:
+    """Follows some kinds of event, without paying to parse the rest."""
+
+    def __init__(self, path, kinds):
+        self._file = open(path, "rb", buffering=0)
+        self._wanted = re.compile(rb'"ev":"(?:%b)"' % "|".join(kinds).encode())
+        self._partial = b""
+
+    def read(self):
+        text, _, self._partial = (self._partial + self._file.readall()).rpartition(b"\n")
+        text += b"\n"
+        return [
+            json.loads(text[text.rfind(b"\n", 0, match.start()) + 1 : text.index(b"\n", match.end())])
+            for match in self._wanted.finditer(text)
+        ]
+
+
+def read(path):
+    """Every event, in order of time."""
+    with open(path, "rb") as file:
+        return sorted((json.loads(line) for line in file if line.endswith(b"\n")), key=lambda event: event["t"])
+
+
+def write(path, events):
+    with open(path, "w") as file:
+        file.writelines(map(_line, events))

@@ -1,0 +1,79 @@
+"""Sets a run up on this machine, and turns its history into the two files that it leaves behind."""
+
+import asyncio
+import os
+
+from . import CannotRun, history, reference, report, schema
+from .fleet import Fleet, Paths
+from .machine import linux, sandbox, tenants
+from .machine.network import Fabric, Loopback
+from .run import Run
+
+_PROGRAMS = ("baton", "baton-store", "baton-controller", "baton-host", "baton-vm", "baton-device", "baton-reference")
+
+
+def launch(plan, programs, out):
+    """Returns the exit status."""
+    _check_machine(plan, programs)
+    isolated = _needs_namespaces(plan)
+    return sandbox.run(lambda scratch: _run(plan, _paths(programs, out, scratch), isolated, out), isolated)
+
+
+def _needs_namespaces(plan):
+    return (
+        any(host.group.link_mbit or plan.workload.network.rack_uplink_mbit for host in plan.real_hosts)
+        # Its loop mounts need a mount namespace.
+        or any(fault.kind in (*schema.NETWORK_FAULTS, "power_loss") for fault in plan.workload.faults)
+    )
+
+
+def _check_machine(plan, programs):
+    if len(plan.real_hosts) < len(plan.hosts):
+        raise CannotRun("hosts.hollow: this build has no hollow hosts")
+    if missing := [name for name in _PROGRAMS if not os.access(programs / name, os.X_OK)]:
+        raise CannotRun(f"{programs} lacks {', '.join(missing)}; run scripts/build")
+    state = sum(vm.nonzero_bytes for vm in plan.real_vms)
+    if state > (available := linux.available_memory()):
+        raise CannotRun(
+            f"the VMs need {state >> 20} MiB of memory, and this machine has {available >> 20} MiB to spare"
+        )
+
+
+def _paths(programs, out, scratch):
+    paths = Paths(
+        programs=programs,
+        logs=out / "logs",
+        certificates=scratch.memory / "certs",
+        disks=scratch.disk,
+        run=scratch.memory / "run",
+        history=scratch.memory / "history",
+        test_points=scratch.memory / "points",
+        snapshots=scratch.memory / "snapshots",
+    )
+    paths.test_points.mkdir()
+    return paths
+
+
+def _run(plan, paths, isolated, out):
+    network = Fabric(plan) if isolated else Loopback()
+    fleet = Fleet(plan, paths, network)
+    fleet.make_certificates()
+    for name in plan.store_members:
+        fleet.add_store_member(name)
+    for name in plan.controllers:
+        fleet.add_controller(name)
+    for host in plan.real_hosts:
+        fleet.add_host(host)
+    senders = tenants.start(network, plan.workload.network.tenant_share) if isolated else []
+
+    async def execute():
+        await Run(fleet).execute()
+        for node in fleet.nodes.values():
+            await node.all_gone()  # The reference VMs need the memory.
+
+    asyncio.run(execute())
+    for sender in senders:
+        sender.kill()
+    events = history.read(paths.history)
+    reference.add_expected(plan, events, paths.programs)
+    return report.conclude(plan, events, out)

@@ -1,0 +1,113 @@
+"""Reads a workload file, applies the command line's overrides, and checks that its keys agree with each other."""
+
+import math
+import re
+import tomllib
+
+from . import CannotRun, schema
+from .schema import Invalid
+
+
+def load(path, seed=None, overrides=()):
+    try:
+        with open(path, "rb") as file:
+            document = tomllib.load(file)
+    except (OSError, ValueError) as error:
+        raise CannotRun(f"cannot read the workload {path}: {error}") from error
+    for override in overrides:
+        _apply(document, override)
+    if seed is not None:
+        document["seed"] = seed
+    return from_document(document)
+
+
+def from_document(document):
+    workload = schema.parse(schema.Workload, document)
+    if not workload.hosts:
+        raise Invalid("hosts", "needs at least one group")
+    hosts = _by_name(workload.hosts, "hosts")
+    vms = _by_name(workload.vms, "vms")
+    _check_vms(workload.vms, hosts)
+    for i, action in enumerate(workload.actions):
+        for verb, groups in (("drain", hosts), ("undrain", hosts), ("migrate", vms)):
+            if hasattr(action, verb):
+                _check_group(getattr(action, verb), groups, f"actions.{i}.{verb}")
+    _check_faults(workload, hosts)
+    return workload
+
+
+def _apply(document, override):
+    """KEY=VALUE. The key is dotted; a list's item is picked by its index or its `group`."""
+    path, equals, text = override.partition("=")
+    if not equals:
+        raise Invalid(override, "--set takes KEY=VALUE, such as vms.0.count=20")
+    try:
+        value = tomllib.loads(f"value = {text}")["value"]
+    except tomllib.TOMLDecodeError:
+        value = text
+    *parents, last = re.sub(r"\[([^]]*)\]", r".\1", path.strip()).split(".")
+    place = document
+    for step in parents:
+        index = _index(place, step, path)
+        place = place.setdefault(index, {}) if isinstance(place, dict) else place[index]
+    place[_index(place, last, path)] = value
+
+
+def _index(place, step, path):
+    if isinstance(place, dict):
+        return step
+    if isinstance(place, list):
+        for i, item in enumerate(place):
+            if step == str(i) or (isinstance(item, dict) and item.get("group") == step):
+                return i
+    raise Invalid(path, f"--set finds no {step!r} there")
+
+
+def _by_name(groups, path):
+    named = {}
+    for i, group in enumerate(groups):
+        if named.setdefault(group.group, group) is not group:
+            raise Invalid(f"{path}.{i}.group", f"{group.group!r} is used twice")
+    return named
+
+
+def _check_group(name, groups, path):
+    if name not in groups:
+        raise Invalid(path, f"{name!r} is not one of: {', '.join(groups)}")
+
+
+def _check_vms(groups, hosts):
+    free = {name: group.count * group.vm_slots for name, group in hosts.items()}
+    for i, group in enumerate(groups):
+        _check_group(group.on, hosts, f"vms.{i}.on")
+        free[group.on] -= group.count
+        if free[group.on] < 0:
+            raise Invalid(f"vms.{i}.count", f"the hosts {group.on!r} are {-free[group.on]} vm_slots short")
+        for j, device in enumerate(group.devices):
+            path = f"vms.{i}.devices.{j}"
+            if device.count and device.model not in hosts[group.on].device_models:
+                raise Invalid(f"{path}.model", f"{device.model!r} is not in the device_models of {group.on!r}")
+            for name in ("regrow", "shrink"):
+                for k, rule in enumerate(getattr(device, name)):
+                    if getattr(rule, "on", "timer") == "timer" and rule.every_ms == 0 and rule.times != 1:
+                        raise Invalid(f"{path}.{name}.{k}.every_ms", "must be above 0, unless times is 1")
+
+
+def _check_faults(workload, hosts):
+    targets = ["any", "source", "destination", *schema.CONTROL_TARGETS, *hosts]
+    destroyed_members = 0
+    for i, fault in enumerate(workload.faults):
+        _check_group(fault.target, targets, f"faults.{i}.target")
+        if fault.kind == "corrupt" and fault.target in schema.CONTROL_TARGETS:
+            raise Invalid(f"faults.{i}.target", "the kind 'corrupt' strikes a migration, so it needs a host")
+        if fault.kind not in schema.DISK_LOSSES or fault.target not in ("store", "store_all"):
+            continue
+        lost = workload.store_members if fault.target == "store_all" else 1
+        if fault.kind == "destroy":
+            destroyed_members += (fault.times or math.inf) if fault.every_s else 1
+        if 2 * max(lost, destroyed_members) > workload.store_members:
+            raise Invalid(
+                f"faults.{i}.target",
+                f"the kind {fault.kind!r} would lose the disks of a majority of the {workload.store_members} "
+                "store_members",
+            )

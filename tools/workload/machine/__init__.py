@@ -1,0 +1,1 @@
+"""Makes one Linux machine act as many: namespaces, shaped links, disks, and groups of processes."""

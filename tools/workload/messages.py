@@ -1,0 +1,42 @@
+"""The public API's messages, generated into build/ from proto/ when they have changed."""
+
+import hashlib
+import importlib
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+
+from . import REPOSITORY, CannotRun
+
+
+def _generate():
+    sources = sorted((REPOSITORY / "proto/baton/v1").glob("*.proto"))
+    version = hashlib.sha256(b"".join(source.read_bytes() for source in sources)).hexdigest()[:16]
+    directory = REPOSITORY / "build/python" / version
+    if directory.exists():
+        return directory
+    try:
+        directory.parent.mkdir(parents=True, exist_ok=True)
+        draft = tempfile.mkdtemp(dir=directory.parent)
+        subprocess.run(["protoc", f"-I{REPOSITORY / 'proto'}", f"--python_out={draft}", *sources], check=True)
+    except (OSError, subprocess.CalledProcessError) as error:
+        raise CannotRun(f"cannot generate the API's messages with protoc: {error}; run scripts/build") from error
+    os.chmod(draft, 0o755)
+    try:
+        os.rename(draft, directory)
+    except OSError:  # Another run got there first.
+        shutil.rmtree(draft)
+    return directory
+
+
+sys.path.append(str(_generate()))
+pb = importlib.import_module("baton.v1.api_pb2")
+progress_pb = importlib.import_module("baton.v1.progress_pb2")
+spec_pb = importlib.import_module("baton.v1.spec_pb2")
+
+
+def reason_name(failure):
+    """As docs/workloads.md spells it; None if there is no failure."""
+    return progress_pb.Reason.Name(failure.reason).removeprefix("REASON_").lower() if failure.reason else None

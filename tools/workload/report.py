@@ -1,0 +1,50 @@
+"""Writes history.jsonl and summary.json, and says in a few lines how the run went."""
+
+import json
+
+from . import history
+from .checker import summarize
+
+_VIOLATIONS_SHOWN = 12
+
+
+def conclude(plan, events, out):
+    """Returns the exit status."""
+    history.write(out / "history.jsonl", events)
+    summary = summarize(plan, events)
+    (out / "summary.json").write_text(json.dumps(summary, indent=2) + "\n")
+    print(f"{plan.workload.name}, seed {plan.workload.seed}: {'ok' if summary['ok'] else 'FAILED'} (see {out})")
+    for label, text in _lines(summary):
+        if text:
+            print(f"  {label:<12}{text}")
+    return 0 if summary["ok"] else 1
+
+
+def _lines(summary):
+    failed = ", ".join(f"{count} {reason}" for reason, count in summary["failed"].items() if count) or "none"
+    yield "migrations", f"{summary['completed']} completed, {summary['peak_at_once']} at once; failed: {failed}"
+    yield "drain", _say(summary, drain_s="{:.2f} s", floor_s="floor {:.2f} s", drain_over_floor="{:.3f} times that")
+    yield "pause", _spread(summary["pause_ms"], "ms")
+    yield "guest lost", _spread(summary["guest_lost_ms"], "ms")
+    yield "migration", _spread(summary["migration_s"], "s")
+    yield "abort", _spread(summary["abort_s"], "s")
+    yield "API", _spread(summary["api_ms"], "ms")
+    yield "races", _say(summary, stale_acks="{} stale acknowledgments", pauses_undone="{} pauses undone")
+    yield "cost", _say(summary, sent_over_state="sent {:.2f} times the state", cpu_s_per_gib="{:.2f} CPU s a GiB")
+    yield "memory", _say(summary["peak_rss_mib"], agent="agent {:.0f} MiB", controller="controller {:.0f} MiB")
+    yield "faults", _say(summary, faults="{} struck", faults_missed="{} found nothing to strike")
+    yield "outage", _spread(summary["outage_after_heal_s"], "s after the heal")
+    for violation in summary["violations"][:_VIOLATIONS_SHOWN]:
+        yield "violation", violation
+    if (more := len(summary["violations"]) - _VIOLATIONS_SHOWN) > 0:
+        yield "", f"and {more} more"
+
+
+def _say(figures, **forms):
+    return ", ".join(form.format(figures[name]) for name, form in forms.items() if figures[name])
+
+
+def _spread(spread, unit):
+    if spread and spread["max"] is not None:
+        return ", ".join(f"{name} {value:.2f}" for name, value in spread.items()) + f" {unit}"
+    return None

@@ -1,0 +1,188 @@
+"""One run from start to end: start the fleet, boot the VMs, act, inflict the faults, and have a last look."""
+
+import asyncio
+import functools
+import time
+
+from . import inspection, leftovers
+from .clients import readers, writers
+from .clients.actions import Operator
+from .clients.api import Api, Refused
+from .clients.reports import Reports
+from .faults.schedule import Faults
+from .history import History
+from .messages import pb
+from .specs import vm_spec
+from .tracker import Tracker
+from .usage import ProgramDied, Usage
+
+_POLL_S = 0.05
+_VMS_PER_CALL = 250
+_NOT_RUNNING = [state for state in pb.Vm.State.values() if state != pb.Vm.RUNNING]
+
+
+class OutOfTime(Exception):
+    pass
+
+
+class Clock:
+    """Seconds since all VMs ran, which is what at_s and limit_s count."""
+
+    def __init__(self):
+        self.zero = time.monotonic()
+
+    def now(self):
+        return time.monotonic() - self.zero
+
+    async def until(self, at_s):
+        await asyncio.sleep(max(0, at_s - self.now()))
+
+
+class Run:
+    def __init__(self, fleet):
+        self._fleet = fleet
+        self._plan = fleet.plan
+        self._history = History(fleet.paths.history)
+        self._tracker = Tracker(fleet.paths.history)
+        self._usage = Usage(fleet, self._tracker, self._history)
+        self._endpoints = [fleet.endpoint(name) for name in self._plan.controllers]
+        self._credentials = fleet.credentials("operator", "workload")
+        self._api = Api(self._endpoints, self._credentials)
+        look = functools.partial(leftovers.find, fleet, self._tracker, self._api)
+        self._reports = Reports(self._api, self._history, look)
+        self._survey = functools.partial(inspection.survey, self._tracker, fleet.paths, self._history)
+        self._operator = Operator(self._plan, self._api, self._reports, self._history, self._survey)
+        self._faults = Faults(fleet, self._tracker, self._api, self._history)
+        self._workers = []
+        self._waiting_for = ""
+
+    async def execute(self):
+        """Whatever the service does wrong ends up in the history, for the checker."""
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                watchers = (self._tracker.follow, self._usage.watch, self._reports.watch, self._faults.points.serve)
+                background = [tasks.create_task(watcher()) for watcher in watchers]
+                await self._stages()
+                for task in background:
+                    task.cancel()
+        except* (OutOfTime, ProgramDied, Refused) as errors:
+            for error in _leaves(errors):
+                self._history.record("trouble", what=str(error))
+        finally:
+            self._usage.record()
+            self._history.record("api_calls", client="operator", ms=self._api.latencies_ms)
+            for worker in self._workers:
+                worker.kill()
+            self._fleet.stop()
+            await self._api.close()
+
+    async def _stages(self):
+        # These two limits only keep a broken service from hanging the run.
+        state_gib = sum(vm.nonzero_bytes for vm in self._plan.real_vms) / (1 << 30)
+        patience_s = 60 + 10 * state_gib + (len(self._plan.hosts) + len(self._plan.vms)) / 200
+        await self._within(patience_s, "starting", self._start())
+        await self._within(self._plan.workload.limit_s, "limit_s", self._act())
+        await self._within(patience_s, "the last look", self._finish())
+
+    async def _within(self, seconds, stage, work):
+        try:
+            async with asyncio.timeout(seconds):
+                await work
+        except TimeoutError:
+            unfinished = [*self._operator.unfinished_drains.values(), *self._reports.unfinished.values()]
+            named = "".join(f"; {each.name} is unfinished: {each.waiting_for}" for each in unfinished[:5])
+            raise OutOfTime(f"{stage} ran out after {seconds:.0f} s, waiting for {self._waiting_for}{named}") from None
+
+    async def _start(self):
+        self._waiting_for = "the store and a controller to answer"
+        for node in self._fleet.with_role("store") + self._fleet.with_role("controller"):
+            node.start()
+        await self._api.call("ListHosts", pb.ListHostsRequest())
+        for node in self._fleet.with_role("host"):
+            node.start()
+        await self._all_hosts_up()
+        self._waiting_for = "the VMs to be created"
+        await self._create_vms()
+        await self._all_vms_running()
+        if any(hasattr(action, "migrate") for action in self._plan.workload.actions):
+            await self._survey(self._plan.hosts)
+        self._workers += await writers.start(self._plan, self._fleet.paths)
+        self._workers += await readers.start(self._plan, self._fleet.paths, self._endpoints, self._credentials)
+
+    async def _all_hosts_up(self):
+        missing = set(self._plan.hosts)
+        while missing:
+            self._waiting_for = f"{len(missing)} hosts to join, such as {min(missing)}"
+            await asyncio.sleep(_POLL_S + len(missing) / 20_000)
+            hosts = await self._api.list("ListHosts", pb.ListHostsRequest())
+            missing -= {host.spec.name for host in hosts if host.state == pb.Host.UP}
+
+    async def _create_vms(self):
+        vms = list(self._plan.vms.values())
+        starts = iter(range(0, len(vms), _VMS_PER_CALL))
+
+        async def create_batches():
+            for start in starts:
+                requests = [
+                    pb.CreateVmRequest(
+                        name=vm.name,
+                        spec=vm_spec(vm, self._plan.workload.seed),
+                        host=vm.host.name,
+                        idempotency_key=f"create-{vm.name}",
+                    )
+                    for vm in vms[start : start + _VMS_PER_CALL]
+                ]
+                await self._api.call("CreateVms", pb.CreateVmsRequest(vms=requests), timeout_s=30)
+
+        await asyncio.gather(*(create_batches() for _ in range(4)))
+
+    async def _all_vms_running(self):
+        """By their own processes' word, and then by the service's."""
+        while True:
+            if stopped := [vm.name for vm in self._plan.real_vms if vm.name not in self._tracker.running]:
+                self._waiting_for = f"{len(stopped)} VMs to run, such as {stopped[0]}"
+            else:
+                request = pb.ListVmsRequest(states=_NOT_RUNNING, page=pb.Page(size=1))
+                if not (others := (await self._api.call("ListVms", request)).vms):
+                    return
+                state = pb.Vm.State.Name(others[0].state)
+                self._waiting_for = f"the API to say that {others[0].name} runs: it is {state} {others[0].waiting_for}"
+            await asyncio.sleep(_POLL_S)
+
+    async def _act(self):
+        clock = Clock()
+        self._api.latencies_ms.clear()
+        self._history.record("start", t=clock.zero, workload=self._plan.workload.name, seed=self._plan.workload.seed)
+        self._waiting_for = "the actions and faults to finish"
+        async with asyncio.TaskGroup() as tasks:
+            actions = tasks.create_task(self._operator.act(clock))
+            tasks.create_task(self._faults.inflict(clock, actions))
+        await self._all_vms_running()
+
+    async def _finish(self):
+        self._waiting_for = "the clients' last reads"
+        await asyncio.gather(*(worker.finish() for worker in self._workers))
+        self._waiting_for = "the VMs' audits"
+        await inspection.audit(self._tracker, self._fleet.paths, self._history)
+        while held := await self._hosts_that_hold_something():
+            self._waiting_for = f"{held[0]} to let go of a migration that has ended"
+            await asyncio.sleep(_POLL_S)
+        await self._compare_owners()
+        self._history.record("end")
+
+    async def _hosts_that_hold_something(self):
+        hosts = await self._api.list("ListHosts", pb.ListHostsRequest())
+        reserving = [host.spec.name for host in hosts if host.reserved_slots and host.state != pb.Host.FENCED]
+        return reserving + [host for host, attempts in self._tracker.open_on.items() if attempts]
+
+    async def _compare_owners(self):
+        owners = {vm.name: vm.host for vm in await self._api.list("ListVms", pb.ListVmsRequest())}
+        for name in self._plan.vms:
+            if name not in owners:
+                self._history.record("trouble", what=f"the API has lost {name}")
+            elif (host := self._tracker.host_of.get(name, owners[name])) != owners[name]:
+                self._history.record("trouble", what=f"{name} runs on {host}, but the API says on {owners[name]}")
+
+
+def _leaves(error):
+    return [leaf for each in error.exceptions for leaf in _leaves(each)] if hasattr(error, "exceptions") else [error]

@@ -1,0 +1,231 @@
+"""The keys of a workload file (docs/workloads.md), with their types, ranges and defaults."""
+
+import dataclasses
+import math
+import re
+import typing
+from dataclasses import MISSING, dataclass
+
+from . import CannotRun
+
+NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,47}")
+PHASES = ("setup", "precopy", "paused", "handover", "cleanup")
+CRASHES = ("crash", "power_loss", "old_disk", "empty_disk", "destroy")
+PAIR_FAULTS = ("cut_peer", "cut_replies", "corrupt")
+NETWORK_FAULTS = ("cut_off", "cut_peer", "cut_replies", "slow_link")
+DISK_LOSSES = ("old_disk", "empty_disk", "destroy")
+CONTROL_TARGETS = ("controller", "store", "store_all")
+FINAL_REASONS = ("stalled", "pause_budget", "legacy_regrowth", "incompatible")
+REASONS = (*FINAL_REASONS, "deadline", "peer_lost", "checksum", "no_capacity", "cancelled")
+
+
+class Invalid(CannotRun):
+    def __init__(self, path, problem):
+        super().__init__(f"invalid workload: {path}: {problem}")
+
+
+def key(default=MISSING, **limits):
+    """Limits are `least` (0 unless given), `above`, `most`, `below`, `one_of` and `pattern`."""
+    return dataclasses.field(default=default, metadata=limits)
+
+
+table = dataclass(frozen=True, kw_only=True)
+
+
+@table
+class Network:
+    queue_ms: float = key(20, above=0)
+    rack_uplink_mbit: float = 0
+    tenant_share: float = key(0.0, below=1)
+
+
+@table
+class HostGroup:
+    group: str = key(pattern=NAME)
+    count: int = key(1, least=1)
+    racks: int = key(1, least=1)
+    link_mbit: float = 0
+    vm_slots: int = 64
+    protocol: str = key("reusable", one_of=("reusable", "legacy"))
+    device_models: tuple[str, ...] = key(("a1",), pattern=NAME)
+    hollow: bool = False
+
+
+@table
+class Regrow:
+    mib: float = 1.0
+    on: str = key("timer", one_of=("timer", "ack_in_flight", "pause"))
+    chance: float = key(1.0, most=1)
+    times: int = 0
+    first_ms: float = 0
+    every_ms: float = 1000
+    stagger_ms: float = 0
+    jitter_ms: float = 0
+    driven_by: str = key("guest", one_of=("guest", "device"))
+
+
+@table
+class Shrink:
+    mib: float = 1.0
+    part: str = key("bulk", one_of=("bulk", "initial"))
+    first_ms: float = 0
+    every_ms: float = 1000
+    times: int = 1
+
+
+@table
+class DeviceGroup:
+    count: int = 1
+    model: str = key("a1", pattern=NAME)
+    initial_mib: float = 1.0
+    load_ms: float = 0
+    load_mib_s: float = 0
+    state_mib: float = 0.0
+    dirty_mib_s: float = 0.0
+    final_kib: float = 4
+    regrow: tuple[Regrow, ...] = ()
+    shrink: tuple[Shrink, ...] = ()
+
+
+@table
+class VmGroup:
+    group: str = key(pattern=NAME)
+    count: int = 1
+    on: str = key()
+    host_skew: float = 0.0
+    memory_mib: float = key(64, above=0)
+    size_spread: float = key(1.0, least=1)
+    zero_fraction: float = key(0.0, most=1)
+    dirty_mib_s: float = 0.0
+    hot_fraction: float = key(0.1, most=1)
+    page_skew: float = 0.0
+    client_writes_s: float = 0.0
+    packed: bool = False
+    expect: str = key("complete", one_of=("complete", "abort", "either"))
+    reasons: tuple[str, ...] = key((), one_of=REASONS)
+    needs_throttle: bool = False
+    abort_within_s: float = 0
+    devices: tuple[DeviceGroup, ...] = ()
+
+
+@table
+class Action:
+    at_s: float = 0
+
+
+@table
+class Drain(Action):
+    drain: str = key()
+    hosts: int = 0
+    parallel: int = 0
+    at_once: bool = False
+
+
+@table
+class Undrain(Action):
+    undrain: str = key()
+    hosts: int = 0
+
+
+@table
+class Migrate(Action):
+    migrate: str = key()
+    per_hour: float = 6000
+    for_s: float = 60
+    vm_skew: float = 0.0
+
+
+@table
+class Cancel(Action):
+    cancel: float = key(most=1)
+
+
+@table
+class Retune(Action):
+    retune: float = key(most=1)
+    pause_budget_ms: float = key(100, least=1)
+
+
+VERBS = {"drain": Drain, "undrain": Undrain, "migrate": Migrate, "cancel": Cancel, "retune": Retune}
+
+
+@table
+class Fault:
+    kind: str = key(one_of=("kill", "pause", "cut_off", "slow_link", *PAIR_FAULTS, *CRASHES))
+    target: str = "any"
+    phase: str = key("any", one_of=("any", *PHASES))
+    at_s: float = 0
+    every_s: float = 0
+    times: int = 0
+    for_s: float = 2
+    mbit: float = key(10, above=0)
+    age_s: float = 5
+
+
+@table
+class Workload:
+    name: str = key()
+    seed: int = key(1, least=-math.inf)
+    pause_budget_ms: float = key(300, least=1)
+    deadline_s: float = key(120, above=0)
+    limit_s: float = key(600, above=0)
+    controllers: int = key(1, least=1)
+    store_members: int = key(1, least=1)
+    tls: bool = True
+    api_clients: int = 0
+    network: Network = Network()
+    hosts: tuple[HostGroup, ...] = key()
+    vms: tuple[VmGroup, ...] = ()
+    actions: tuple[Action, ...] = ()
+    faults: tuple[Fault, ...] = ()
+
+
+def parse(kind, value, path="", limits=None):
+    """Turns what the TOML parser gave into `kind`, or raises Invalid naming the key."""
+    if dataclasses.is_dataclass(kind):
+        return _parse_table(kind, value, path)
+    if typing.get_origin(kind) is tuple:
+        if not isinstance(value, list):
+            raise Invalid(path, f"must be a list, not {value!r}")
+        return tuple(parse(kind.__args__[0], item, f"{path}.{i}", limits) for i, item in enumerate(value))
+    return _parse_scalar(kind, value, path, limits or {})
+
+
+def _parse_table(kind, value, path):
+    if not isinstance(value, dict):
+        raise Invalid(path, f"must be a table, not {value!r}")
+    prefix = f"{path}." if path else ""
+    if kind is Action:
+        verbs = [verb for verb in VERBS if verb in value]
+        if len(verbs) != 1:
+            raise Invalid(path, f"needs exactly one of {', '.join(VERBS)}, but its keys are: {', '.join(value)}")
+        kind = VERBS[verbs[0]]
+    fields = {field.name: field for field in dataclasses.fields(kind)}
+    for name in value:
+        if name not in fields:
+            raise Invalid(prefix + name, f"unknown key; here there may be {', '.join(fields)}")
+    for name, field in fields.items():
+        if field.default is MISSING and name not in value:
+            raise Invalid(prefix + name, "is required")
+    return kind(**{name: parse(fields[name].type, value[name], prefix + name, fields[name].metadata) for name in value})
+
+
+def _parse_scalar(kind, value, path, limits):
+    wanted = {str: "a string", bool: "true or false", int: "a whole number", float: "a number"}[kind]
+    if type(value) is not kind and (kind, type(value)) != (float, int):
+        raise Invalid(path, f"must be {wanted}, not {value!r}")
+    if "one_of" in limits and value not in limits["one_of"]:
+        raise Invalid(path, f"must be one of {', '.join(limits['one_of'])}, not {value!r}")
+    if "pattern" in limits and not limits["pattern"].fullmatch(value):
+        raise Invalid(path, f"must be a short name of letters, digits, '-', '_' and '.', not {value!r}")
+    if kind in (int, float):
+        for holds, rule in (
+            (math.isfinite(value), "finite"),
+            (value > limits.get("above", -math.inf), f"above {limits.get('above')}"),
+            (value >= limits.get("least", 0), f"at least {limits.get('least', 0)}"),
+            (value <= limits.get("most", math.inf), f"at most {limits.get('most')}"),
+            (value < limits.get("below", math.inf), f"below {limits.get('below')}"),
+        ):
+            if not holds:
+                raise Invalid(path, f"must be {rule}, not {value}")
+    return value
