@@ -1,0 +1,55 @@
+// baton-host's command line.
+#include "host/daemon/flags.h"
+
+#include <gmock/gmock.h>
+
+#include <CLI/CLI.hpp>
+#include <fstream>
+
+#include "tests/support/scratch.h"
+
+namespace baton::host {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+Settings parse(const std::string& more) {
+  CLI::App app;
+  Flags flags{app};
+  app.parse("--name a --rack r --listen 10.0.0.1:7000 --controllers x:1,y:2 --data-dir d --run-dir r --slots 4 " + more);
+  return flags.settings();
+}
+
+void expect_refusal(const std::string& more, const std::string& reason) {
+  EXPECT_THAT([&] { parse(more); }, ThrowsMessage<std::runtime_error>(HasSubstr(reason)));
+}
+
+TEST(HostFlags, DescribeTheHost) {
+  const Settings settings = parse("--insecure --models a1,b2 --label pool=x=y --protocol legacy");
+  EXPECT_EQ(settings.agent.spec.peer_address(), "10.0.0.1:7000");
+  EXPECT_THAT(settings.agent.spec.device_models(), ElementsAre("a1", "b2"));
+  EXPECT_EQ(settings.agent.spec.labels().at("pool"), "x=y");
+  EXPECT_THAT(settings.agent.controllers, ElementsAre("x:1", "y:2"));
+  EXPECT_THAT(settings.peers.versions, ElementsAre(1));
+}
+
+TEST(HostFlags, TakeUnitsAndAConfigurationFile) {
+  const Scratch scratch;
+  std::ofstream{scratch.path() / "host.toml"} << "insecure = true\nqueued = \"64KiB\"\nmodels = [\"a1\", \"b2\"]\n";
+  const Settings settings = parse("--silence 1500ms --config " + (scratch.path() / "host.toml").string());
+  EXPECT_EQ(settings.agent.tuning.queued, 64_KiB);
+  EXPECT_EQ(settings.agent.tuning.silence, 1500ms);
+  EXPECT_THAT(settings.agent.spec.device_models(), ElementsAre("a1", "b2"));
+}
+
+TEST(HostFlags, SayWhatIsWrong) {
+  expect_refusal("", "--certs");
+  expect_refusal("--insecure --label pool", "KEY=VALUE");
+  expect_refusal("--insecure --advertise 0.0.0.0:7000", "no other host can dial");
+  expect_refusal("--insecure --largest-chunk 64MiB", "--largest-chunk must lie between");
+}
+
+}  // namespace
+}  // namespace baton::host
