@@ -83,7 +83,7 @@ void Flags::add_identity(CLI::App& app) {
       ->type_name("KEY=VALUE")
       ->check(must_be("KEY=VALUE", [](const std::string& text) { return text.find('=', 1) != std::string::npos; }));
   app.add_option("--slots", slots_, "How many VMs it can hold")->required();
-  app.add_option("--models", models_, "The device models that it can host")->delimiter(',')->expected(0, -1);
+  app.add_option("--models", models_, "The device models that it can host")->delimiter(',');
   app.add_option("--protocol", protocol_, "A legacy host knows only the one-time acknowledgment")
       ->check(CLI::IsMember({"reusable", "legacy"}))
       ->capture_default_str();

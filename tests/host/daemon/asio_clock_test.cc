@@ -8,7 +8,7 @@
 namespace baton::host {
 namespace {
 
-struct RealClock : testing::Test {
+struct RealClock : ::testing::Test {
   boost::asio::io_context io;
   std::vector<Time> wakes;
   AsioClock clock{io, [this] { wakes.push_back(clock.now()); }};

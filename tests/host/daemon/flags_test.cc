@@ -11,14 +11,15 @@
 namespace baton::host {
 namespace {
 
-using testing::ElementsAre;
-using testing::HasSubstr;
-using testing::ThrowsMessage;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
 
 Settings parse(const std::string& more) {
   CLI::App app;
   Flags flags{app};
-  app.parse("--name a --rack r --listen 10.0.0.1:7000 --controllers x:1,y:2 --data-dir d --run-dir r --slots 4 " + more);
+  app.parse("--name a --rack r --listen 10.0.0.1:7000 --controllers x:1,y:2 --data-dir d --run-dir r --slots 4 " +
+            more);
   return flags.settings();
 }
 
@@ -36,7 +37,7 @@ TEST(HostFlags, DescribeTheHost) {
 }
 
 TEST(HostFlags, TakeUnitsAndAConfigurationFile) {
-  const Scratch scratch;
+  const testing::Scratch scratch;
   std::ofstream{scratch.path() / "host.toml"} << "insecure = true\nqueued = \"64KiB\"\nmodels = [\"a1\", \"b2\"]\n";
   const Settings settings = parse("--silence 1500ms --config " + (scratch.path() / "host.toml").string());
   EXPECT_EQ(settings.agent.tuning.queued, 64_KiB);

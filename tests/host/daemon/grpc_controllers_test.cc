@@ -24,7 +24,7 @@ struct Echo final : cluster::Cluster::Service {
   }
 };
 
-class ControllerStream : public testing::Test, public Controllers::Listener {
+class ControllerStream : public ::testing::Test, public Controllers::Listener {
  protected:
   ControllerStream() {
     int port = 0;
@@ -73,7 +73,7 @@ TEST_F(ControllerStream, SaysWhyTheControllerEndedIt) {
   controllers.connect(address, *this);
   controllers.send({});
   run_until([&] { return !losses.empty(); });
-  EXPECT_THAT(losses, testing::ElementsAre("say hello"));
+  EXPECT_THAT(losses, ::testing::ElementsAre("say hello"));
 }
 
 TEST_F(ControllerStream, FailsAtADeadAddressAndThenConnectsToALiveOne) {
@@ -92,8 +92,8 @@ TEST_F(ControllerStream, ReportsNothingMoreOfAStreamThatWasReplaced) {
   controllers.connect(address, *this);
   say_hello(2);
   run_until([&] { return !runs.empty(); });
-  EXPECT_THAT(runs, testing::ElementsAre(2));
-  EXPECT_THAT(losses, testing::IsEmpty());
+  EXPECT_THAT(runs, ::testing::ElementsAre(2));
+  EXPECT_THAT(losses, ::testing::IsEmpty());
 }
 
 }  // namespace

@@ -9,8 +9,8 @@ namespace baton::transport {
 namespace {
 
 using namespace std::string_literals;
-using testing::HasSubstr;
-using testing::ThrowsMessage;
+using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
 
 std::vector<peer::Frame> decode(std::string_view bytes, size_t piece = SIZE_MAX) {
   HeaderDecoder decoder{kLargestHeader};

@@ -6,10 +6,9 @@
 namespace baton::transport {
 namespace {
 
-using testing::Each;
-using testing::HasSubstr;
-using testing::IsEmpty;
-using testing::UnorderedElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using ::testing::UnorderedElementsAre;
 
 const VmName kVm{"vm"};
 
@@ -80,7 +79,7 @@ TEST_F(Dial, GivesUpOnAHostThatNeverAnswers) {
 }
 
 // With TLS and without. `a` has 16 MiB of random memory, and `b` has as much of zeros.
-class Link : public Loopback, public testing::WithParamInterface<bool> {
+class Link : public Loopback, public ::testing::WithParamInterface<bool> {
  protected:
   static constexpr size_t kPages = 4096;
 
@@ -98,16 +97,18 @@ class Link : public Loopback, public testing::WithParamInterface<bool> {
   void await_frames(const TestHost& host, size_t count) {
     run_until([&] { return host.frames.size() >= count; });
   }
+  bool nothing_landed() const { return b.memory->bytes == Memory{kPages}.bytes; }
   int bits_that_differ() const {
     return std::transform_reduce(a.memory->bytes.begin(), a.memory->bytes.end(), b.memory->bytes.begin(), 0,
-                                 std::plus{}, [](auto x, auto y) { return std::popcount(std::to_integer<uint8_t>(x ^ y)); });
+                                 std::plus{},
+                                 [](auto x, auto y) { return std::popcount(std::to_integer<uint8_t>(x ^ y)); });
   }
 
   TestHost& a = add("a");
   TestHost& b = add("b");
   const LinkId link = link_up(a, b);
 };
-INSTANTIATE_TEST_SUITE_P(, Link, testing::Bool(), [](const auto& info) { return info.param ? "Tls" : "Plain"; });
+INSTANTIATE_TEST_SUITE_P(, Link, ::testing::Bool(), [](const auto& info) { return info.param ? "Tls" : "Plain"; });
 
 TEST_P(Link, KeepsFramesInOrderBothWays) {
   for (uint64_t stamp = 0; stamp < 20'000; ++stamp) {
@@ -174,7 +175,7 @@ TEST_P(Link, ReportsButThrowsAwayChunksOfAnotherAttemptOrLinkAndPadding) {
   a.peers.send_chunk(link, 1, chunk({0, 64}, /*attempt=*/2));
   a.peers.send_chunk(link_up(a, b), 1, chunk({0, 64}));
   await_frames(b, 3);
-  EXPECT_THAT(b.memory->bytes, Each(std::byte{0}));
+  EXPECT_TRUE(nothing_landed());
 }
 
 TEST_P(Link, SendsPaddingForAVmThatHasGone) {
@@ -194,7 +195,7 @@ TEST_P(Link, LandsNothingOnceRevokeHasReturned) {
   EXPECT_EQ(b.memory.use_count(), 1);
   std::ranges::fill(b.memory->bytes, std::byte{0});
   await_frames(b, 256);
-  EXPECT_THAT(b.memory->bytes, Each(std::byte{0}));
+  EXPECT_TRUE(nothing_landed());
 }
 
 TEST_P(Link, GoesDownOnAChunkThatDoesNotFitTheVm) {

@@ -8,10 +8,10 @@ namespace baton::transport {
 namespace {
 
 using security::Role;
-using testing::Contains;
-using testing::HasSubstr;
-using testing::IsEmpty;
-using testing::ThrowsMessage;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using ::testing::ThrowsMessage;
 
 // `b` is the target. It has a link from a bystander, which must come through every test unharmed.
 class Refusal : public Loopback {
@@ -32,8 +32,9 @@ class Refusal : public Loopback {
   }
 
   void expect_dropped(RogueConnection& rogue, const std::string& reason) {
-    run_until([&] { return !rogue.ended.empty(); });
-    EXPECT_THAT(b.refusals, Contains(HasSubstr(reason)));
+    run_until([&] { return !rogue.ended.empty() && !b.refusals.empty(); });
+    EXPECT_THAT(b.refusals, ElementsAre(HasSubstr(reason)));
+    b.refusals.clear();
   }
   void expect_told(RogueConnection& rogue, const std::string& reason) {
     expect_dropped(rogue, reason);
@@ -172,7 +173,7 @@ TEST_F(Strangers, AreDroppedIfTheyAreSlowToSayHello) {
   add_plain_rogue(b);
   add_rogue(b, certify(Role::kHost, "a")).send(lengths(100, 0) + "a start");
   run_until([&] { return b.refusals.size() == 2; });
-  EXPECT_THAT(b.refusals, testing::Each(HasSubstr("no Hello came")));
+  EXPECT_THAT(b.refusals, ::testing::Each(HasSubstr("no Hello came")));
 }
 
 TEST_F(Strangers, CannotKeepARealPeerOutByCrowdingTheDoor) {

@@ -49,7 +49,9 @@ struct TestHost final : Peers::Listener {
 
   TestHost(boost::asio::io_context& io, const TcpOptions& options);
 
-  void on_link_up(LinkId link, const HostName& peer, uint32_t version) override { ups.push_back({link, peer, version}); }
+  void on_link_up(LinkId link, const HostName& peer, uint32_t version) override {
+    ups.push_back({link, peer, version});
+  }
   void on_link_down(LinkId link, const std::string& why, bool incompatible) override {
     downs.push_back({link, why, incompatible});
   }
@@ -90,7 +92,7 @@ class RogueConnection {
   std::string unsent_;
 };
 
-class Loopback : public testing::Test {
+class Loopback : public ::testing::Test {
  protected:
   // Issues a certificate, and returns its directory.
   std::filesystem::path certify(security::Role role, const std::string& name, const std::string& authority = "ours");
@@ -110,7 +112,7 @@ class Loopback : public testing::Test {
   boost::asio::io_context io_{1};
 
  private:
-  Scratch scratch_;
+  testing::Scratch scratch_;
   std::vector<std::unique_ptr<TestHost>> hosts_;
   std::vector<std::unique_ptr<RogueConnection>> rogues_;
 };
