@@ -89,11 +89,14 @@ function(baton_fuzzer name)
 endfunction()
 add_custom_target(fuzzers)
 
-# baton_proto(name FILES ... [SERVICES ...] [USES ...]): C++ for .proto files, named by their path under proto/.
+# baton_proto(name FILES ... [SERVICES ...] [USES ...] [FROM dir]): C++ for .proto files under proto/, or under FROM.
 # FILES get messages, and SERVICES get gRPC stubs. The user links Protobuf itself, statically or not.
 function(baton_proto name)
-  cmake_parse_arguments(ARG "" "" "FILES;SERVICES;USES" ${ARGN})
+  cmake_parse_arguments(ARG "" "FROM" "FILES;SERVICES;USES" ${ARGN})
   set(from ${PROJECT_SOURCE_DIR}/proto)
+  if(ARG_FROM)
+    set(from ${ARG_FROM})
+  endif()
   set(to ${PROJECT_BINARY_DIR}/generated)
   file(MAKE_DIRECTORY ${to})
   set(outputs)

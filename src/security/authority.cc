@@ -138,10 +138,11 @@ void issue_certificates(const std::filesystem::path& directory, Role role, const
   }
 }
 
-std::string issue_for_etcd(const Certificates& member, const std::string& ip) {
+std::string issue_for_etcd(const Certificates& member, const std::string& ip, const std::vector<std::string>& names) {
   const Key key = generate_key();
   // It is good only for as long as the member's own certificate is.
-  const Profile profile{"store", kEtcdCommonName, kAuthorityLifetime, "IP:" + ip + ",DNS:" + kStoreName};
+  Profile profile{"store", kEtcdCommonName, kAuthorityLifetime, "IP:" + ip};
+  for (const std::string& name : names) profile.server_names += ",DNS:" + name;
   const Certificate issuer = parse_certificate(member.certificate);
   return to_pem(sign(profile, key, issuer.get(), parse_key(member.key))) + member.certificate + to_pem(key);
 }

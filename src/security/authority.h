@@ -37,8 +37,8 @@ void issue_certificates(const std::filesystem::path& directory, Role role, const
                         std::chrono::days lifetime = kDefaultLifetime);
 
 // etcd knows its peers only by address, and Baton's certificates hold none. So a store member's certificate may sign
-// one more, for its own `ip`. Returns that certificate, the member's, and the new key, as one PEM text.
-std::string issue_for_etcd(const Certificates& member, const std::string& ip);
+// one more, for its own `ip` and some DNS `names`. Returns that certificate, the member's, and the new key, as PEM.
+std::string issue_for_etcd(const Certificates& member, const std::string& ip, const std::vector<std::string>& names);
 
 // The common name in such a certificate. No client of the store has it, since it is not a valid name.
 inline constexpr char kEtcdCommonName[] = "baton store member";

@@ -1,0 +1,21 @@
+# etcd's own .proto files, without the options that only its Go code generators understand.
+set(ETCD_SOURCES /usr/share/gocode/src/go.etcd.io CACHE PATH "Where golang-etcd-server-dev puts etcd's sources")
+set(etcd_protos etcd/auth/authpb/auth.proto etcd/mvcc/mvccpb/kv.proto etcd/etcdserver/etcdserverpb/rpc.proto
+                etcd/raft/raftpb/raft.proto etcd/wal/walpb/record.proto)
+foreach(file ${etcd_protos})
+  file(READ ${ETCD_SOURCES}/${file} text)
+  string(REGEX REPLACE "import \"(gogoproto|google/api)/[^;]*;|option \\(gogoproto[^;]*;" "" text "${text}")
+  string(REGEX REPLACE "option \\(google.api.http\\)[^;]*;|\\[\\(gogoproto[^]]*]" "" text "${text}")
+  file(CONFIGURE OUTPUT ${CMAKE_CURRENT_BINARY_DIR}/${file} CONTENT "${text}" @ONLY)
+endforeach()
+baton_proto(baton_etcd_api
+  FROM ${CMAKE_CURRENT_BINARY_DIR}
+  FILES ${etcd_protos}
+  SERVICES etcd/etcdserver/etcdserverpb/rpc.proto
+  USES protobuf::libprotobuf PkgConfig::GRPC)
+
+baton_library(baton_store
+  SOURCES batch.cc calls.cc committer.cc etcd_store.cc mirror.cc router.cc
+  USES baton_etcd_api baton_log baton_security_grpc absl::flat_hash_map Boost::headers)
+
+add_subdirectory(member)

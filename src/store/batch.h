@@ -1,0 +1,39 @@
+// Packs independent transactions into one etcd transaction, so that they share a Raft entry and an fsync.
+#pragma once
+
+#include <boost/icl/interval_set.hpp>
+#include <string>
+
+#include "base/units.h"
+#include "etcd/etcdserver/etcdserverpb/rpc.pb.h"
+#include "store/store.h"
+
+namespace baton::store {
+
+// The keys that some transactions read and write.
+class Footprint {
+ public:
+  void add(const Transaction& transaction);
+
+  // True if the outcome could depend on whether `transaction` comes before or after them. Such a transaction cannot
+  // share their batch: etcd tests every nested condition before it applies any write.
+  bool conflicts_with(const Transaction& transaction) const;
+
+ private:
+  boost::icl::interval_set<std::string> read_;
+  boost::icl::interval_set<std::string> written_;
+};
+
+// Roughly what it adds to a request.
+Bytes size_of(const Transaction& transaction);
+
+// etcd takes any request with a nested transaction for a write, so a batch always goes through Raft. It raises the
+// revision only if it changes a key.
+void add_to_batch(const Transaction& transaction, etcdserverpb::TxnRequest& batch);
+
+// Moves the entries out of `response`.
+Outcome take_outcome(etcdserverpb::TxnResponse& response, int position);
+
+Entry take_entry(mvccpb::KeyValue& pair);
+
+}  // namespace baton::store

@@ -1,0 +1,101 @@
+#include "store/committer.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace baton::store {
+namespace {
+
+constexpr size_t kBatchesInFlight = 3;
+constexpr Bytes kBatchSize = 256_KiB;
+// Bounds the cost of looking past transactions that wait for one hot key.
+constexpr size_t kMostPassedOver = 512;
+// Long enough to wait out an election.
+constexpr Duration kQueueTimeout = 2s;
+constexpr Duration kCallTimeout = 3s;
+
+}  // namespace
+
+void Committer::enqueue(Transaction transaction, std::function<void(Outcome)> done) {
+  queue_.push_back({std::move(transaction), std::move(done), std::chrono::steady_clock::now() + kQueueTimeout});
+}
+
+void Committer::flush() {
+  while (router_.route() && in_flight_.size() < kBatchesInFlight) {
+    Batch batch = take_batch();
+    if (batch.transactions.empty()) return;
+    send(std::move(batch));
+  }
+}
+
+void Committer::on_tick(Time now) {
+  while (!queue_.empty() && queue_.front().expires_at <= now) {
+    const auto done = std::move(queue_.front().done);
+    queue_.pop_front();
+    done(Outcome{});
+  }
+  flush();
+}
+
+void Committer::on_new_route() {
+  for (const Batch& batch : in_flight_) batch.call->TryCancel();
+  flush();
+}
+
+Committer::Batch Committer::take_batch() {
+  Batch batch;
+  Bytes size;
+  Footprint passed_over;
+  size_t passes = 0;
+  for (auto next = queue_.begin(); next != queue_.end() && size < kBatchSize && passes < kMostPassedOver;) {
+    const auto pending = next++;
+    const Transaction& transaction = pending->transaction;
+    const auto conflicts = [&](const Batch& other) { return other.footprint.conflicts_with(transaction); };
+    if (passed_over.conflicts_with(transaction) || conflicts(batch) || std::ranges::any_of(in_flight_, conflicts)) {
+      passed_over.add(transaction);
+      ++passes;
+      continue;
+    }
+    if (pending->suspect && !batch.transactions.empty()) break;
+    size += size_of(transaction);
+    batch.footprint.add(transaction);
+    batch.transactions.splice(batch.transactions.end(), queue_, pending);
+    if (pending->suspect) break;
+  }
+  return batch;
+}
+
+void Committer::send(Batch batch) {
+  etcdserverpb::TxnRequest request;
+  for (const Pending& pending : batch.transactions) add_to_batch(pending.transaction, request);
+  const auto sent = in_flight_.insert(in_flight_.end(), std::move(batch));
+  sent->call = calls_.unary(router_.kv(), &etcdserverpb::KV::Stub::AsyncTxn, request, kCallTimeout,
+                            [this, sent](const grpc::Status& status, etcdserverpb::TxnResponse& response) {
+                              Batch answered = std::move(*sent);
+                              in_flight_.erase(sent);
+                              on_response(std::move(answered), status, response);
+                              flush();
+                            });
+}
+
+void Committer::on_response(Batch batch, const grpc::Status& status, etcdserverpb::TxnResponse& response) {
+  const size_t count = batch.transactions.size();
+  // etcd says this before it proposes anything. Sent one by one, only the malformed transaction fails.
+  if (status.error_code() == grpc::StatusCode::INVALID_ARGUMENT && count > 1) {
+    for (Pending& pending : batch.transactions) pending.suspect = true;
+    queue_.splice(queue_.begin(), batch.transactions);
+    return;
+  }
+  if (status.error_code() == grpc::StatusCode::UNAVAILABLE) router_.on_unavailable(status.error_message());
+  const bool answered = status.ok() && std::cmp_equal(response.responses_size(), count);
+  if (!answered) {
+    log::warning("store transactions have an unknown outcome", {{"count", count}, {"error", status.error_message()}});
+  }
+  int position = 0;
+  for (const Pending& pending : batch.transactions) {
+    pending.done(answered ? take_outcome(response, position++) : Outcome{});
+  }
+}
+
+}  // namespace baton::store

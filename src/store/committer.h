@@ -1,0 +1,48 @@
+// Queues transactions and sends them to etcd in batches, a few batches at a time.
+// Transactions that conflict are sent in the order in which they came, each after the last has been answered.
+#pragma once
+
+#include <list>
+
+#include "store/batch.h"
+#include "store/router.h"
+
+namespace baton::store {
+
+class Committer {
+ public:
+  Committer(Calls& calls, Router& router) : calls_(calls), router_(router) {}
+
+  void enqueue(Transaction transaction, std::function<void(Outcome)> done);
+  // Sends what can be sent.
+  void flush();
+
+  void on_tick(Time now);
+  void on_new_route();
+
+ private:
+  struct Pending {
+    Transaction transaction;
+    std::function<void(Outcome)> done;
+    Time expires_at;
+    // etcd refused a batch that held it.
+    bool suspect = false;
+  };
+  struct Batch {
+    std::list<Pending> transactions;
+    Footprint footprint;
+    Calls::Handle call;
+  };
+
+  Batch take_batch();
+  void send(Batch batch);
+  void on_response(Batch batch, const grpc::Status& status, etcdserverpb::TxnResponse& response);
+
+  Calls& calls_;
+  Router& router_;
+  // Bounded by time: nothing waits here for longer than kQueueTimeout.
+  std::list<Pending> queue_;
+  std::list<Batch> in_flight_;
+};
+
+}  // namespace baton::store

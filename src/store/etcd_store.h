@@ -1,0 +1,38 @@
+// The store, on a cluster of etcd. It also keeps etcd's history compacted.
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <filesystem>
+#include <memory>
+
+#include "base/units.h"
+#include "store/store.h"
+
+namespace baton::store {
+
+// Use it, and destroy it, on the thread that runs the io_context or after that has stopped.
+class EtcdStore final : public Store {
+ public:
+  struct Options {
+    // Each is HOST:PORT.
+    std::vector<std::string> members;
+    // A store-client's directory. Empty: no TLS.
+    std::filesystem::path certificates;
+    // A follower that falls further behind than this may need a new listing.
+    Duration history = 30s;
+  };
+
+  // Throws std::runtime_error if the certificates cannot be used.
+  EtcdStore(boost::asio::io_context& io, const Options& options);
+  ~EtcdStore() override;
+
+  void commit(Transaction transaction, std::function<void(Outcome)> done) override;
+  // Every follower is soon caught up to the revision of any Outcome, whichever keys were written.
+  void follow(std::string prefix, Follower& follower) override;
+
+ private:
+  class Client;
+  std::shared_ptr<Client> client_;
+};
+
+}  // namespace baton::store

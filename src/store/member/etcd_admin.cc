@@ -1,0 +1,76 @@
+#include "store/member/etcd_admin.h"
+
+#include <stdexcept>
+
+#include "base/units.h"
+#include "security/grpc.h"
+
+namespace baton::member {
+namespace {
+
+constexpr Duration kQuestionTimeout = 500ms;
+constexpr Duration kChangeTimeout = 1500ms;
+
+struct Within : grpc::ClientContext {
+  explicit Within(Duration timeout) { set_deadline(std::chrono::system_clock::now() + timeout); }
+  grpc::ClientContext* get() { return this; }
+};
+
+void require(const grpc::Status& status, const std::string& doing) {
+  if (!status.ok()) throw std::runtime_error("cannot " + doing + ": " + status.error_message());
+}
+
+bool is_at(const etcdserverpb::Member& member, const std::string& peer_url) {
+  return member.peerurls_size() == 1 && member.peerurls(0) == peer_url;
+}
+
+}  // namespace
+
+std::shared_ptr<grpc::Channel> eager_channel(const std::string& address, const std::string& server_name,
+                                             const std::shared_ptr<grpc::ChannelCredentials>& credentials) {
+  grpc::ChannelArguments arguments;
+  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
+  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 100);
+  return security::connect(address, server_name, credentials, arguments);
+}
+
+EtcdAdmin::EtcdAdmin(const std::string& address, const std::shared_ptr<grpc::ChannelCredentials>& credentials)
+    : channel_(eager_channel(address, kAdminName, credentials)) {}
+
+std::optional<bool> EtcdAdmin::has_leader() {
+  Within context{kQuestionTimeout};
+  // gRPC reconnects promptly only while a call is waiting.
+  context.set_wait_for_ready(true);
+  etcdserverpb::StatusResponse status;
+  if (!maintenance_.Status(&context, {}, &status).ok()) return std::nullopt;
+  return status.leader() != 0;
+}
+
+size_t EtcdAdmin::count_members() {
+  etcdserverpb::MemberListResponse list;
+  cluster_.MemberList(Within{kQuestionTimeout}.get(), {}, &list);
+  return list.members_size();
+}
+
+std::vector<std::string> EtcdAdmin::replace_member(const std::string& peer_url) {
+  etcdserverpb::MemberListResponse list;
+  require(cluster_.MemberList(Within{kChangeTimeout}.get(), {}, &list), "list the members");
+  for (const etcdserverpb::Member& member : list.members()) {
+    if (!is_at(member, peer_url)) continue;
+    etcdserverpb::MemberRemoveRequest remove;
+    remove.set_id(member.id());
+    etcdserverpb::MemberRemoveResponse removed;
+    require(cluster_.MemberRemove(Within{kChangeTimeout}.get(), remove, &removed), "remove this member's old identity");
+  }
+  etcdserverpb::MemberAddRequest add;
+  add.add_peerurls(peer_url);
+  etcdserverpb::MemberAddResponse added;
+  require(cluster_.MemberAdd(Within{kChangeTimeout}.get(), add, &added), "add this member");
+  std::vector<std::string> others;
+  for (const etcdserverpb::Member& member : added.members()) {
+    if (!is_at(member, peer_url)) others.insert(others.end(), member.peerurls().begin(), member.peerurls().end());
+  }
+  return others;
+}
+
+}  // namespace baton::member

@@ -1,0 +1,41 @@
+// The calls that a supervisor makes to one etcd, its own or another member's. Each blocks for a bounded time.
+#pragma once
+
+#include <grpcpp/channel.h>
+#include <grpcpp/security/credentials.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "etcd/etcdserver/etcdserverpb/rpc.grpc.pb.h"
+
+namespace baton::member {
+
+// Supervisors know an etcd by this DNS name, which it holds even while it is closed to clients.
+inline constexpr char kAdminName[] = "baton-store-admin";
+
+// A channel that notices quickly when its server comes up.
+std::shared_ptr<grpc::Channel> eager_channel(const std::string& address, const std::string& server_name,
+                                             const std::shared_ptr<grpc::ChannelCredentials>& credentials);
+
+class EtcdAdmin {
+ public:
+  EtcdAdmin(const std::string& address, const std::shared_ptr<grpc::ChannelCredentials>& credentials);
+
+  // Nothing if it does not answer. A new etcd answers only once it has caught up.
+  std::optional<bool> has_leader();
+  // 0 if it does not answer.
+  size_t count_members();
+
+  // Removes the member at `peer_url`, if any, and adds a new one there. Returns the other members' URLs.
+  // Throws std::runtime_error; either step may still have happened.
+  std::vector<std::string> replace_member(const std::string& peer_url);
+
+ private:
+  std::shared_ptr<grpc::Channel> channel_;
+  etcdserverpb::Cluster::Stub cluster_{channel_};
+  etcdserverpb::Maintenance::Stub maintenance_{channel_};
+};
+
+}  // namespace baton::member

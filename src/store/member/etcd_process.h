@@ -1,0 +1,50 @@
+// etcd as a child process that dies with its parent, and the settings that it runs with.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+#include "store/member/disk.h"
+#include "store/member/members.h"
+
+namespace baton::member {
+
+struct EtcdSettings {
+  std::filesystem::path program = "/usr/bin/etcd";
+  // A store member's directory. Empty: no TLS.
+  std::filesystem::path certificates;
+  // A leader is replaced after one to two times this.
+  uint32_t election_timeout_ms = 500;
+  bool verbose = false;
+
+  std::string url(const std::string& address) const {
+    return (certificates.empty() ? "http://" : "https://") + address;
+  }
+};
+
+// With no `peer_urls`, etcd makes a cluster of itself alone, from whatever data is live.
+std::vector<std::string> etcd_command(const EtcdSettings& settings, const Address& self, const Disk& disk,
+                                      const std::vector<std::string>& peer_urls);
+
+class EtcdProcess {
+ public:
+  // Call on the main thread: the child is killed when the thread that started it ends. Throws std::system_error.
+  EtcdProcess(std::vector<std::string> command, int inherited_descriptor);
+  EtcdProcess(const EtcdProcess&) = delete;
+  EtcdProcess& operator=(const EtcdProcess&) = delete;
+  ~EtcdProcess();
+
+  bool running();
+  // Gives a leader a moment to hand over.
+  void shut_down();
+
+ private:
+  // 0 once it has been reaped.
+  pid_t pid_ = 0;
+};
+
+}  // namespace baton::member

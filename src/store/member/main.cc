@@ -1,0 +1,72 @@
+// baton-store: runs one member of the store.
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "base/log.h"
+#include "security/certificates.h"
+#include "security/flags.h"
+#include "store/member/supervisor.h"
+
+namespace baton::member {
+namespace {
+
+volatile std::sig_atomic_t stop_requested = 0;
+
+struct Options {
+  std::string name;
+  std::vector<std::string> members;
+  std::string data_directory;
+  std::string log_level = "info";
+  security::Flags security;
+  EtcdSettings etcd;
+
+  void add_to(CLI::App& app) {
+    app.set_config("--config", "", "A TOML file with any of these options");
+    app.add_option("--name", name, "Which of the members this is")->required();
+    app.add_option("--members", members, "Every member, the same on each. A member also listens on PEERPORT + 1")
+        ->required()
+        ->delimiter(',')
+        ->type_name("NAME=IP:CLIENTPORT:PEERPORT");
+    app.add_option("--data-dir", data_directory, "This member's disk")->required()->type_name("DIR");
+    app.add_option("--etcd", etcd.program, "The etcd 3.4 program")->capture_default_str();
+    app.add_option("--election-timeout-ms", etcd.election_timeout_ms, "At least ten round trips between members")
+        ->capture_default_str()
+        ->check(CLI::Range(100, 50'000));
+    app.add_option("--log-level", log_level, "debug, info, warning or error")->capture_default_str();
+    security.add_to(app);
+  }
+};
+
+void run(Options options) {
+  log::start("baton-store", options.name, options.log_level);
+  EtcdSettings& etcd = options.etcd;
+  etcd.verbose = log::enabled(log::Level::kDebug);
+  etcd.certificates = options.security.directory();
+  if (!etcd.certificates.empty() &&
+      security::load_certificates(etcd.certificates).identity.role != security::Role::kStore) {
+    throw std::runtime_error("--certs must have the role store: make them with `baton certs --role store`");
+  }
+  if (::access(etcd.program.c_str(), X_OK) != 0) {
+    throw std::runtime_error("cannot run " + etcd.program.string() + ": install etcd-server, or give --etcd");
+  }
+  for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { stop_requested = 1; });
+  Supervisor supervisor{parse_members(options.name, options.members), options.data_directory, etcd};
+  supervisor.run([] { return stop_requested != 0; });
+}
+
+}  // namespace
+}  // namespace baton::member
+
+int main(int argc, char** argv) try {
+  CLI::App app{"Runs one member of Baton's store (etcd), and rebuilds it before it votes."};
+  baton::member::Options options;
+  options.add_to(app);
+  CLI11_PARSE(app, argc, argv);
+  baton::member::run(std::move(options));
+  return 0;
+} catch (const std::exception& error) {
+  baton::log::error("cannot start", {{"error", error.what()}});
+  return 1;
+}

@@ -1,0 +1,72 @@
+#include "store/member/reports.h"
+
+#include <grpcpp/server_builder.h>
+
+#include "security/grpc.h"
+#include "store/member/etcd_admin.h"
+
+namespace baton::member {
+
+Reports::Reports(const Members& members, const std::filesystem::path& certificates,
+                 std::shared_ptr<grpc::ChannelCredentials> credentials)
+    : secure_(!certificates.empty()), credentials_(std::move(credentials)) {
+  for (const Address& other : members.others) peers_.push_back({other.for_reports(), nullptr});
+  grpc::ServerBuilder builder;
+  builder.AddListeningPort(members.self.for_reports(), security::server_credentials(certificates));
+  builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
+  builder.SetMaxReceiveMessageSize(1024);
+  builder.RegisterService(this);
+  server_ = builder.BuildAndStart();
+  if (!server_) throw std::runtime_error("cannot listen on " + members.self.for_reports() + ": is the port in use?");
+}
+
+void Reports::publish(std::optional<Report> report) {
+  const std::lock_guard lock{mutex_};
+  report_ = std::move(report);
+}
+
+grpc::Status Reports::GetReport(grpc::ServerContext* context, const GetReportRequest*, Report* report) {
+  const std::optional<security::Identity> caller = security::identity_of(context->auth_context().get());
+  if (secure_ && (!caller || caller->role != security::Role::kStore)) {
+    return {grpc::StatusCode::PERMISSION_DENIED, "only the store's members may ask"};
+  }
+  const std::lock_guard lock{mutex_};
+  if (!report_) return {grpc::StatusCode::UNAVAILABLE, "reading its disk"};
+  *report = *report_;
+  return grpc::Status::OK;
+}
+
+void Reports::connect(Peer& peer) {
+  peer.stub = Member::NewStub(eager_channel(peer.address, security::kStoreName, credentials_));
+}
+
+Survey Reports::survey() {
+  struct Call {
+    grpc::ClientContext context;
+    std::unique_ptr<grpc::ClientAsyncResponseReader<Report>> reader;
+    Report report;
+    grpc::Status status;
+  };
+  grpc::CompletionQueue queue;
+  std::vector<Call> calls(peers_.size());
+  for (size_t i = 0; i < calls.size(); ++i) {
+    Call& call = calls[i];
+    if (!peers_[i].stub) connect(peers_[i]);
+    call.context.set_deadline(std::chrono::system_clock::now() + 1s);
+    call.reader = peers_[i].stub->AsyncGetReport(&call.context, {}, &queue);
+    call.reader->Finish(&call.report, &call.status, &call);
+  }
+  queue.Shutdown();
+  void* tag = nullptr;
+  for (bool succeeded = false; queue.Next(&tag, &succeeded);) continue;
+
+  Survey survey;
+  for (size_t i = 0; i < calls.size(); ++i) {
+    survey.push_back(calls[i].status.ok() ? std::optional{calls[i].report} : std::nullopt);
+    // Between surveys nothing drives a broken channel's attempts to reconnect.
+    if (!calls[i].status.ok()) peers_[i].stub.reset();
+  }
+  return survey;
+}
+
+}  // namespace baton::member

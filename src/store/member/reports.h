@@ -1,0 +1,45 @@
+// Serves this member's report to the other members, and collects theirs.
+#pragma once
+
+#include <grpcpp/security/credentials.h>
+#include <grpcpp/server.h>
+
+#include <filesystem>
+#include <mutex>
+
+#include "baton/store_member.grpc.pb.h"
+#include "store/member/members.h"
+#include "store/member/rules.h"
+
+namespace baton::member {
+
+class Reports final : private Member::Service {
+ public:
+  // Throws std::runtime_error if it cannot listen.
+  Reports(const Members& members, const std::filesystem::path& certificates,
+          std::shared_ptr<grpc::ChannelCredentials> credentials);
+
+  // With nothing, this member seems not to answer.
+  void publish(std::optional<Report> report);
+
+  // Asks all the others at once, and waits a second at most.
+  Survey survey();
+
+ private:
+  struct Peer {
+    std::string address;
+    std::unique_ptr<Member::Stub> stub;
+  };
+
+  grpc::Status GetReport(grpc::ServerContext* context, const GetReportRequest* request, Report* report) override;
+  void connect(Peer& peer);
+
+  const bool secure_;
+  std::shared_ptr<grpc::ChannelCredentials> credentials_;
+  std::vector<Peer> peers_;
+  std::mutex mutex_;
+  std::optional<Report> report_;
+  std::unique_ptr<grpc::Server> server_;
+};
+
+}  // namespace baton::member

@@ -1,0 +1,33 @@
+// What a member should do next, given what the others report. No I/O. docs/store.md says why these rules are safe.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/units.h"
+#include "baton/store_member.pb.h"
+
+namespace baton::member {
+
+// One place for each other member, empty if it did not answer.
+using Survey = std::vector<std::optional<Report>>;
+
+// For a waiting member. It founds the store anew only if every member is waiting and none has a better log.
+bool should_found(const Report& self, const Survey& others);
+
+// A founder says that it is one, and then looks again. Of two that do so at once, at least one sees the other.
+bool unchanged(const Survey& before, const Survey& after);
+
+// For a waiting member: which other to join through, if it is time to. `waited` is how long there has been one.
+std::optional<size_t> join_through(const Report& self, const Survey& others, Duration waited);
+
+// For a member whose etcd has had no leader for `leaderless`: whether to stop it, so that the store can be founded
+// anew. Stopping is always safe, but only helps if every member can take part.
+bool should_stop(const Report& self, const Survey& others, Duration leaderless);
+
+// Clients are let in only when a quorum of the present members is as large as a quorum of them all.
+constexpr bool redundant_enough(size_t present, size_t all) {
+  return present != 0 && present / 2 >= all / 2;
+}
+
+}  // namespace baton::member

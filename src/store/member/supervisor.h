@@ -1,0 +1,57 @@
+// Runs one member of the store. Its disk may be old or empty and still look valid, so etcd never just restarts:
+// it either joins the others as a new member, or, holding the best log of all, founds the store anew.
+//
+//   WAITING --- another member has a leader ----> JOINING ---+
+//      |                                                     +-- caught up --> SERVING -- etcd stops --> WAITING
+//      +------- all wait, and our log is best --> FOUNDING --+
+#pragma once
+
+#include <absl/random/random.h>
+
+#include <functional>
+
+#include "store/member/etcd_admin.h"
+#include "store/member/etcd_process.h"
+#include "store/member/reports.h"
+
+namespace baton::member {
+
+class Supervisor {
+ public:
+  Supervisor(Members members, const std::filesystem::path& data_directory, EtcdSettings settings);
+
+  void run(const std::function<bool()>& stop_requested);
+
+ private:
+  void step();
+  void enter(Report::State state);
+
+  void begin_waiting();
+  void wait();
+  void found(const Survey& survey);
+  void join(const Address& through);
+
+  void start_etcd(const std::vector<std::string>& peer_urls);
+  void watch_etcd();
+  void follow_certificates();
+  void certify_etcd();
+
+  const Members members_;
+  const EtcdSettings settings_;
+  Disk disk_;
+  std::shared_ptr<grpc::ChannelCredentials> credentials_;
+  Reports reports_;
+  absl::BitGen random_;
+
+  // Nothing until the disk has been read.
+  std::optional<Report> report_;
+  // While waiting, when no other member last had a leader. Otherwise, when this one last had one.
+  Time since_;
+  Time complain_at_;
+  std::optional<EtcdProcess> etcd_;
+  std::optional<EtcdAdmin> admin_;
+  bool open_to_clients_ = false;
+  std::filesystem::file_time_type certificates_changed_;
+};
+
+}  // namespace baton::member

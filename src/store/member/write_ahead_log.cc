@@ -1,0 +1,134 @@
+// A log is a series of segment files. A segment is a series of frames: 8 bytes of length, a walpb.Record, and padding
+// to a multiple of 8. Each record has the CRC-32C of the data of every record so far.
+#include "store/member/write_ahead_log.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <boost/crc.hpp>
+#include <boost/endian/buffers.hpp>
+#include <fstream>
+#include <system_error>
+#include <vector>
+
+#include "base/descriptor.h"
+#include "etcd/raft/raftpb/raft.pb.h"
+#include "etcd/wal/walpb/record.pb.h"
+
+namespace baton::member {
+namespace {
+
+namespace fs = std::filesystem;
+
+enum RecordType { kEntry = 2, kState = 3, kChecksum = 4, kSnapshot = 5 };
+
+// The low 56 bits are the record's size. The high byte is 0x80 plus the padding, if there is any.
+using FrameHeader = boost::endian::little_uint64_buf_t;
+constexpr int kSizeBits = 56;
+constexpr uint64_t kLargestRecord = 16 << 20;
+
+constexpr uint64_t padding_after(uint64_t size) {
+  return -size % 8;
+}
+
+uint32_t extend_checksum(uint32_t checksum, const std::string& data) {
+  // Boost holds its remainder before the final inversion, and takes it in the opposite bit order.
+  uint32_t remainder = 0;
+  for (int bit = 0; bit < 32; ++bit) remainder |= (~checksum >> bit & 1) << (31 - bit);
+  boost::crc_optimal<32, 0x1EDC6F41, 0xFFFFFFFF, 0xFFFFFFFF, true, true> crc{remainder};
+  crc.process_bytes(data.data(), data.size());
+  return crc.checksum();
+}
+
+struct Tail {
+  fs::path segment;
+  // These two are as of the end of the last good frame.
+  uint64_t offset = 0;
+  uint32_t checksum = 0;
+  Position last_entry;
+  Position last_snapshot;
+  raftpb::HardState state;
+
+  // A follower that is sent a snapshot has no entries up to it.
+  Position position() const { return std::max(last_entry, last_snapshot); }
+};
+
+void apply(const walpb::Record& record, Tail& tail) {
+  if (raftpb::Entry entry; record.type() == kEntry && entry.ParseFromString(record.data())) {
+    tail.last_entry = {entry.term(), entry.index()};
+  } else if (walpb::Snapshot snapshot; record.type() == kSnapshot && snapshot.ParseFromString(record.data())) {
+    tail.last_snapshot = {snapshot.term(), snapshot.index()};
+  } else if (record.type() == kState) {
+    tail.state.ParseFromString(record.data());
+  }
+}
+
+void read_segment(const fs::path& segment, Tail& tail) {
+  tail.segment = segment;
+  tail.offset = 0;
+  std::ifstream file{segment, std::ios::binary};
+  FrameHeader header{};
+  std::string frame;
+  walpb::Record record;
+  while (file.read(reinterpret_cast<char*>(&header), sizeof header)) {
+    const uint64_t size = header.value() & ((uint64_t{1} << kSizeBits) - 1);
+    if (size == 0 || size > kLargestRecord) return;
+    frame.resize(size + padding_after(size));
+    if (!file.read(frame.data(), std::ssize(frame)) || !record.ParseFromArray(frame.data(), static_cast<int>(size))) {
+      return;
+    }
+    if (record.type() != kChecksum && record.crc() != extend_checksum(tail.checksum, record.data())) return;
+    tail.checksum = record.crc();
+    tail.offset += sizeof header + frame.size();
+    apply(record, tail);
+  }
+}
+
+Tail read_tail(const fs::path& etcd_directory) {
+  std::vector<fs::path> segments;
+  std::error_code missing;
+  for (const fs::directory_entry& file : fs::directory_iterator{etcd_directory / "member/wal", missing}) {
+    if (file.path().extension() == ".wal") segments.push_back(file);
+  }
+  std::ranges::sort(segments);
+  // The last segment is enough, unless it is so new that it holds no entry.
+  Tail tail;
+  for (size_t first = segments.size(); first-- > 0 && tail.last_entry == Position{};) {
+    tail = {};
+    for (size_t i = first; i < segments.size(); ++i) read_segment(segments[i], tail);
+  }
+  return tail;
+}
+
+std::string to_frame(const walpb::Record& record) {
+  const std::string body = record.SerializeAsString();
+  const uint64_t padding = padding_after(body.size());
+  const FrameHeader header{body.size() | (padding == 0 ? 0 : (0x80 | padding) << kSizeBits)};
+  return std::string{reinterpret_cast<const char*>(&header), sizeof header} + body + std::string(padding, '\0');
+}
+
+}  // namespace
+
+Position last_position(const fs::path& etcd_directory) {
+  return read_tail(etcd_directory).position();
+}
+
+void commit_whole_log(const fs::path& etcd_directory) {
+  Tail tail = read_tail(etcd_directory);
+  tail.state.set_term(std::max(tail.state.term(), tail.position().term));
+  tail.state.set_commit(tail.position().index);
+  walpb::Record record;
+  record.set_type(kState);
+  record.set_data(tail.state.SerializeAsString());
+  record.set_crc(extend_checksum(tail.checksum, record.data()));
+  const std::string frame = to_frame(record);
+
+  const auto end = static_cast<off_t>(tail.offset);
+  const Descriptor file{::open(tail.segment.c_str(), O_WRONLY | O_CLOEXEC)};
+  if (!file || ::ftruncate(file.get(), end) != 0 ||
+      ::pwrite(file.get(), frame.data(), frame.size(), end) != std::ssize(frame) || ::fsync(file.get()) != 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot write " + tail.segment.string());
+  }
+}
+
+}  // namespace baton::member

@@ -1,0 +1,26 @@
+// Reads the end of a stopped etcd's write-ahead log, which etcd has no way to report without also voting.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <filesystem>
+
+namespace baton::member {
+
+// Of a log's last entry. By Raft's rules, the highest log among all members holds every entry that was committed.
+struct Position {
+  uint64_t term = 0;
+  uint64_t index = 0;
+
+  auto operator<=>(const Position&) const = default;
+};
+
+// Zero if there is no log. Like etcd, this takes a torn record for the end.
+Position last_position(const std::filesystem::path& etcd_directory);
+
+// Marks every entry as committed, as winning an election would. etcd's --force-new-cluster drops the entries that
+// the log does not mark so, and the mark lags: a write may have been confirmed to a client before it is made.
+// Throws std::system_error.
+void commit_whole_log(const std::filesystem::path& etcd_directory);
+
+}  // namespace baton::member

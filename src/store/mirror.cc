@@ -1,0 +1,183 @@
+#include "store/mirror.h"
+
+#include "base/log.h"
+#include "store/batch.h"
+
+namespace baton::store {
+namespace {
+
+// etcd 3.4 walks the rest of its index for every page, so pages are large.
+constexpr int64_t kKeysInPage = 10'000;
+constexpr Duration kPageTimeout = 20s;
+// How long a watch may deliver nothing while it is behind. It doubles each time, in case etcd is only slow.
+constexpr Duration kSilence = 1s;
+constexpr int kMostDoublings = 4;
+
+// To etcd, this is both the first key and, as the end of a range, no end.
+const std::string kNoBound(1, '\0');
+
+std::string end_of(std::string prefix) {
+  while (prefix.ends_with('\xff')) prefix.pop_back();
+  if (prefix.empty()) return kNoBound;
+  ++prefix.back();
+  return prefix;
+}
+
+}  // namespace
+
+struct Mirror::Watch {
+  Calls::Handle context = std::make_shared<grpc::ClientContext>();
+  std::unique_ptr<grpc::ClientAsyncReaderWriter<etcdserverpb::WatchRequest, etcdserverpb::WatchResponse>> stream;
+  etcdserverpb::WatchResponse response;
+};
+
+void Mirror::follow(std::string prefix, Store::Follower& follower) {
+  subscriptions_.push_back({std::move(prefix), &follower, {}});
+  needs_listing_ = true;
+  interrupt();
+}
+
+void Mirror::on_tick(Time now) {
+  if (needs_listing_ || !call_ || revision_ >= router_.revision()) current_at_ = now;
+  if (now - current_at_ > kSilence * (1 << silences_)) {
+    log::warning("the store's watch has gone silent", {{"at", revision_}, {"store_at", router_.revision()}});
+    silences_ = std::min(silences_ + 1, kMostDoublings);
+    current_at_ = now;
+    interrupt();
+  }
+  resume();
+}
+
+void Mirror::on_new_route() {
+  interrupt();
+  resume();
+}
+
+void Mirror::resume() {
+  if (call_ || subscriptions_.empty() || !router_.route()) return;
+  if (needs_listing_) return list(0, subscriptions_[0].prefix, 0);
+  watch();
+}
+
+void Mirror::interrupt() {
+  if (call_) std::exchange(call_, nullptr)->TryCancel();
+  ++round_;
+}
+
+void Mirror::repair(std::string_view why) {
+  log::warning("listing the store again", {{"why", why}, {"at", revision_}});
+  needs_listing_ = true;
+  interrupt();
+  resume();
+}
+
+// The first page, with no revision, picks one for all the rest.
+void Mirror::list(size_t subscription, const std::string& from, Revision revision) {
+  etcdserverpb::RangeRequest request;
+  request.set_key(from.empty() ? kNoBound : from);
+  request.set_range_end(end_of(subscriptions_[subscription].prefix));
+  request.set_limit(kKeysInPage);
+  request.set_revision(static_cast<int64_t>(revision));
+  call_ = calls_.unary(router_.kv(), &etcdserverpb::KV::Stub::AsyncRange, request, kPageTimeout,
+                       [=, this, round = round_](const grpc::Status& status, etcdserverpb::RangeResponse& page) {
+                         if (round != round_) return;
+                         const Revision listed_at = revision != 0 ? revision : page.header().revision();
+                         // A stale read must not take followers backwards.
+                         if (!status.ok() || listed_at < revision_) return interrupt();
+                         on_page(subscription, listed_at, page);
+                       });
+}
+
+void Mirror::on_page(size_t index, Revision revision, etcdserverpb::RangeResponse& page) {
+  const uint64_t round = round_;
+  Subscription& subscription = subscriptions_[index];
+  const std::string next = page.more() ? page.kvs().rbegin()->key() + '\0' : "";
+  revision_ = revision;
+  for (mvccpb::KeyValue& pair : *page.mutable_kvs()) {
+    const Entry entry = take_entry(pair);
+    const Known before = std::exchange(subscription.keys[entry.key], {entry.revision, revision});
+    if (before.revision != entry.revision) subscription.follower->on_put(entry);
+  }
+  if (!page.more()) erase_unlisted(subscription, revision);
+  if (round != round_) return;
+  if (page.more()) return list(index, next, revision);
+  if (index + 1 < subscriptions_.size()) return list(index + 1, subscriptions_[index + 1].prefix, revision);
+  needs_listing_ = false;
+  watch();
+  announce();
+}
+
+void Mirror::erase_unlisted(Subscription& subscription, Revision revision) {
+  for (auto next = subscription.keys.begin(); next != subscription.keys.end();) {
+    const auto key = next++;
+    if (key->second.listed_at == revision) continue;
+    subscription.follower->on_erase(subscription.keys.extract(key).key(), revision);
+  }
+}
+
+void Mirror::watch() {
+  etcdserverpb::WatchRequest request;
+  request.mutable_create_request()->set_key(kNoBound);
+  request.mutable_create_request()->set_range_end(kNoBound);
+  // From the revision that is already here, not the next: if etcd has compacted at exactly a watch's first revision,
+  // it leaves out that revision's erasures without a word.
+  request.mutable_create_request()->set_start_revision(static_cast<int64_t>(revision_));
+  const auto watch = std::make_shared<Watch>();
+  call_ = watch->context;
+  watch->stream = router_.watch().PrepareAsyncWatch(call_.get(), &calls_.queue());
+  watch->stream->StartCall(calls_.tag(call_, [this, watch, request](bool started) {
+    if (watch->context != call_) return;
+    if (!started) return interrupt();
+    // If this fails, so does the read.
+    watch->stream->Write(request, calls_.tag(call_, [watch](bool) {}));
+    read(watch);
+  }));
+}
+
+void Mirror::read(const std::shared_ptr<Watch>& watch) {
+  watch->stream->Read(&watch->response, calls_.tag(call_, [this, watch](bool succeeded) {
+    if (watch->context != call_) return;
+    if (!succeeded) return interrupt();
+    on_events(watch->response);
+    if (watch->context == call_) read(watch);
+  }));
+}
+
+// etcd never splits a revision between two responses.
+void Mirror::on_events(etcdserverpb::WatchResponse& response) {
+  if (response.canceled()) return repair("the watch was compacted");
+  const Revision before = revision_;
+  for (mvccpb::Event& event : *response.mutable_events()) {
+    const Revision revision = event.kv().mod_revision();
+    if (revision <= before) continue;
+    if (revision > revision_ + 1) return repair("the watch skipped a revision");
+    revision_ = revision;
+    deliver(event);
+  }
+  if (revision_ == before) return;
+  current_at_ = std::chrono::steady_clock::now();
+  silences_ = 0;
+  announce();
+}
+
+void Mirror::deliver(mvccpb::Event& event) {
+  const Entry entry = take_entry(*event.mutable_kv());
+  for (size_t i = 0; i < subscriptions_.size(); ++i) {
+    Subscription& subscription = subscriptions_[i];
+    if (!entry.key.starts_with(subscription.prefix)) continue;
+    if (event.type() == mvccpb::Event::PUT) {
+      subscription.keys[entry.key].revision = entry.revision;
+      subscription.follower->on_put(entry);
+    } else if (subscription.keys.erase(entry.key) != 0) {
+      subscription.follower->on_erase(entry.key, entry.revision);
+    }
+  }
+}
+
+void Mirror::announce() {
+  for (size_t i = 0; i < subscriptions_.size() && !needs_listing_; ++i) {
+    subscriptions_[i].follower->on_caught_up(revision_);
+  }
+}
+
+}  // namespace baton::store

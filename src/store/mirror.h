@@ -1,0 +1,68 @@
+// Keeps followers up to date with a listing and then a watch.
+//
+// The one watch covers every key, whatever the followers' prefixes. Each revision changes some key, so revisions
+// arrive without gaps: a lost event shows at once, and followers catch up even when the writes are not theirs.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+
+#include "store/router.h"
+
+namespace baton::store {
+
+class Mirror {
+ public:
+  Mirror(Calls& calls, Router& router) : calls_(calls), router_(router) {}
+
+  void follow(std::string prefix, Store::Follower& follower);
+
+  void on_tick(Time now);
+  void on_new_route();
+
+ private:
+  struct Known {
+    Revision revision = 0;
+    // Of the latest listing that had the key.
+    Revision listed_at = 0;
+  };
+  struct Subscription {
+    std::string prefix;
+    Store::Follower* follower;
+    absl::flat_hash_map<std::string, Known> keys;
+  };
+  struct Watch;
+
+  // Starts a listing or a watch, unless one is under way.
+  void resume();
+  void interrupt();
+  void repair(std::string_view why);
+
+  void list(size_t subscription, const std::string& from, Revision revision);
+  void on_page(size_t subscription, Revision revision, etcdserverpb::RangeResponse& page);
+  static void erase_unlisted(Subscription& subscription, Revision revision);
+
+  void watch();
+  void read(const std::shared_ptr<Watch>& watch);
+  void on_events(etcdserverpb::WatchResponse& response);
+  void deliver(mvccpb::Event& event);
+  void announce();
+
+  Calls& calls_;
+  Router& router_;
+  // A follower may add another from within a callback.
+  std::deque<Subscription> subscriptions_;
+  bool needs_listing_ = false;
+  // Followers have seen nothing later. Unless a listing is needed, they have seen everything up to it.
+  Revision revision_ = 0;
+  // The listing or watch under way. Answers to any other call are ignored.
+  Calls::Handle call_;
+  // Rises with each interruption.
+  uint64_t round_ = 0;
+  // When the watch last delivered something, or had nothing to deliver.
+  Time current_at_;
+  int silences_ = 0;
+};
+
+}  // namespace baton::store

@@ -1,0 +1,72 @@
+// Asks every member of etcd who leads, and picks the member that requests should go to.
+#pragma once
+
+#include <grpcpp/security/credentials.h>
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "etcd/etcdserver/etcdserverpb/rpc.grpc.pb.h"
+#include "store/calls.h"
+#include "store/store.h"
+
+namespace baton::store {
+
+struct Route {
+  size_t member = 0;
+  // A request that was sent in an earlier term has probably been dropped, and etcd would take seconds to say so.
+  uint64_t term = 0;
+
+  bool operator==(const Route&) const = default;
+};
+
+class Router {
+ public:
+  Router(Calls& calls, const std::vector<std::string>& addresses, const std::filesystem::path& certificates,
+         std::function<void()> on_new_route);
+
+  // Call often: this sets how soon a new leader is found.
+  void probe();
+
+  // Sends nothing more to the present member until it answers a probe.
+  void on_unavailable(const std::string& error);
+
+  // Nothing while there is no leader.
+  const std::optional<Route>& route() const { return route_; }
+  // These two need a route.
+  etcdserverpb::KV::Stub& kv() { return *members_.at(route_.value().member).kv; }
+  etcdserverpb::Watch::Stub& watch() { return *members_.at(route_.value().member).watch; }
+
+  // The highest that any member has shown.
+  Revision revision() const { return revision_; }
+
+ private:
+  struct Member {
+    std::string address;
+    std::unique_ptr<etcdserverpb::KV::Stub> kv;
+    std::unique_ptr<etcdserverpb::Watch::Stub> watch;
+    std::unique_ptr<etcdserverpb::Maintenance::Stub> maintenance;
+    bool probing = false;
+    // What it said last. All are 0 if it did not answer.
+    uint64_t id = 0;
+    uint64_t leader = 0;
+    uint64_t term = 0;
+  };
+
+  void connect(Member& member);
+  void on_status(Member& member, const grpc::Status& status, const etcdserverpb::StatusResponse& response);
+  void reroute(const std::string& error);
+  std::optional<Route> choose(Time now);
+
+  Calls& calls_;
+  std::shared_ptr<grpc::ChannelCredentials> credentials_;
+  std::function<void()> on_new_route_;
+  std::vector<Member> members_;
+  std::optional<Route> route_;
+  Time leader_seen_at_ = std::chrono::steady_clock::now();
+  Revision revision_ = 0;
+};
+
+}  // namespace baton::store

@@ -1,0 +1,8 @@
+baton_library(store_test_support SOURCES client.cc cluster.cc USES baton_store baton_store_member)
+target_include_directories(store_test_support PUBLIC ${PROJECT_SOURCE_DIR})
+target_compile_definitions(store_test_support PRIVATE BATON_STORE_PROGRAM="$<TARGET_FILE:baton-store>")
+add_dependencies(store_test_support baton-store)
+
+baton_test(store_test
+  SOURCES etcd_store_test.cc member_faults_test.cc
+  USES store_test_support)

@@ -1,0 +1,55 @@
+// Real baton-store processes on loopback, and the things that can happen to them.
+#pragma once
+
+#include <grpcpp/channel.h>
+#include <sys/types.h>
+
+#include <optional>
+
+#include "store/etcd_store.h"
+#include "store/member/members.h"
+#include "tests/support/scratch.h"
+
+namespace baton::store {
+
+class Cluster {
+ public:
+  // Starts them all.
+  explicit Cluster(size_t size);
+  ~Cluster();
+
+  size_t size() const { return members_.size(); }
+  const member::Address& address(size_t member) const { return members_[member]; }
+  std::filesystem::path certificates() const { return scratch_.path() / "certs"; }
+  std::filesystem::path disk(size_t member) const { return scratch_.path() / members_[member].name; }
+  EtcdStore::Options options() const;
+
+  void start(size_t member);
+  void start_all();
+  // These reach both the supervisor and its etcd.
+  void signal(size_t member, int signal) const;
+  void kill(size_t member);
+  void kill_all();
+  void kill_supervisor_only(size_t member);
+
+  // Works on a running member, as a snapshot of its volume would.
+  void copy_disk(size_t member);
+  void restore_disk(size_t member);
+  void empty_disk(size_t member);
+
+  // Nothing if it does not answer clients.
+  std::optional<bool> leads(size_t member) const;
+  bool all_serve() const;
+  std::optional<size_t> leader() const;
+  bool has_compacted(Revision revision) const;
+
+ private:
+  std::shared_ptr<grpc::Channel> connect(size_t member) const;
+
+  testing::Scratch scratch_;
+  std::vector<member::Address> members_;
+  // Each is also a process group. 0: stopped.
+  std::vector<pid_t> pids_;
+};
+
+}  // namespace baton::store
