@@ -1,0 +1,26 @@
+"""What the figures of summary.json are called in tables and plots."""
+
+TITLES = {
+    "drain_s": "Time, s",
+    "destination_start_s": "of which start-up, s",
+    "drain_over_floor": "Drain over floor",
+    "pause_ms.p50": "Pause p50, ms",
+    "pause_ms.p99": "Pause p99, ms",
+    "pause_ms.max": "Longest pause, ms",
+    "migration_s.p99": "Migration p99, s",
+    "migration_s.max": "Longest migration, s",
+    "outage_after_heal_s.p99": "Outage after healing p99, s",
+    "faults": "Faults",
+    "peak_at_once": "At once",
+    "sent_over_state": "Sent over state",
+    "cpu_s_per_gib": "CPU, s a GiB",
+    "peak_rss_mib.agent": "Agent, MiB",
+    "peak_rss_mib.controller": "Controller, MiB",
+}
+
+AGAINST_QEMU = ("drain_s", "pause_ms.max", "cpu_s_per_gib")
+COSTS = ("drain_over_floor", "pause_ms.p99", "cpu_s_per_gib", "peak_rss_mib.agent")
+
+
+def show(value):
+    return f"{value:.0f}" if value >= 100 else f"{value:.3g}"

@@ -1,0 +1,157 @@
+"""Writes results.md and its plots."""
+
+from statistics import median
+
+from . import cases, plots
+from .contenders import QEMU, THIS_TREE
+from .figures import AGAINST_QEMU, COSTS, TITLES, show
+
+_INTRODUCTION = """# Results
+
+`scripts/bench` writes this page from [every run's figures](results/runs.jsonl). Contenders run in turn on one machine,
+with TLS on and the same new seeds. A cell holds each run's figure. A run counts if it broke no promise
+([workloads.md](workloads.md)), and a target is met only if every run counts and the worst meets it."""
+
+_TAIL = (
+    "faults",
+    "drain_over_floor",
+    "pause_ms.p50",
+    "pause_ms.p99",
+    "pause_ms.max",
+    "migration_s.p99",
+)
+
+
+def write(results, folder):
+    (folder / "results").mkdir(parents=True, exist_ok=True)
+    migrations = {
+        count: cases.with_migrations(count) for count in cases.MIGRATION_COUNTS
+    }
+    devices = {count: cases.with_devices(count) for count in cases.DEVICE_COUNTS}
+
+    def section(title, measured, parts):
+        is_measured = any(results.contenders(case) for case in measured)
+        return [f"## {title}", *(parts() if is_measured else ["Not measured."])]
+
+    def picture(name, figure):
+        figure.savefig(folder / "results" / f"{name}.png", dpi=110)
+        return f"![{name}](results/{name}.png)"
+
+    def growth(name, series):
+        return [
+            picture(name, plots.growth(results, series, name)),
+            _table(results, series.values(), COSTS),
+        ]
+
+    def targets():
+        verdicts = (
+            _against_target(results, case)
+            for case in cases.TARGETS
+            if results.contenders(case)
+        )
+        return [picture("targets", plots.targets(results)), *verdicts]
+
+    def qemu():
+        table = _table(
+            results,
+            [cases.ONE_VM],
+            ("drain_s", "destination_start_s", *AGAINST_QEMU[1:]),
+        )
+        return [
+            picture("qemu", plots.against_qemu(results)),
+            table,
+            _against_qemu(results),
+        ]
+
+    def faults():
+        return [_table(results, [cases.TARGETS[0], cases.WITH_FAULTS], _TAIL)]
+
+    paragraphs = [
+        _INTRODUCTION,
+        *section("Drains", cases.TARGETS, targets),
+        *section("One VM, against QEMU", [cases.ONE_VM], qemu),
+        *section("2,000 migrations under faults", [cases.WITH_FAULTS], faults),
+        *section(
+            "From 20 to 2,000 migrations",
+            migrations.values(),
+            lambda: growth("migrations", migrations),
+        ),
+        *section(
+            "From 1 to 16 devices", devices.values(), lambda: growth("devices", devices)
+        ),
+    ]
+    (folder / "results.md").write_text("\n\n".join(paragraphs) + "\n")
+
+
+def _table(results, measured, figures):
+    rows = [
+        [
+            "Case",
+            "Contender",
+            "Cores",
+            "Runs that count",
+            *(TITLES[figure] for figure in figures),
+        ]
+    ]
+    rows.append(["---"] * len(rows[0]))
+    for case in measured:
+        for contender in results.contenders(case):
+            runs = results.runs(case, contender)
+            counted = f"{sum(run['ok'] for run in runs)} of {len(runs)}"
+            cells = [
+                ", ".join(map(show, results.values(case, contender, figure)))
+                for figure in figures
+            ]
+            rows.append(
+                [
+                    case.name,
+                    f"{contender} ({runs[0]['version']})",
+                    str(runs[0]["cores"]),
+                    counted,
+                    *cells,
+                ]
+            )
+    return "\n".join("| " + " | ".join(row) + " |" for row in rows)
+
+
+def _verdict(results, case, figure, limit, worst=max):
+    values = results.values(case, THIS_TREE, figure)
+    if not values:
+        return f"- {TITLES[figure]}: not measured."
+    counts = all(run["ok"] for run in results.runs(case, THIS_TREE))
+    met = counts and worst(*values, limit) == limit
+    return f"- {TITLES[figure]}: {show(worst(values))} against {show(limit)}, {'met' if met else '**missed**'}."
+
+
+def _against_target(results, case):
+    verdicts = [
+        _verdict(results, case, figure, limit) for figure, limit in case.at_most.items()
+    ]
+    verdicts += [
+        _verdict(results, case, figure, limit, worst=min)
+        for figure, limit in case.at_least.items()
+    ]
+    table = _table(results, [case], ("drain_s", *case.at_most, *case.at_least))
+    return "\n\n".join([f"### {case.name}", table, "\n".join(verdicts)])
+
+
+def _against_qemu(results):
+    case = cases.ONE_VM
+    qemus = [name for name in results.contenders(case) if name.startswith(QEMU)]
+    times = {
+        name: values
+        for name in qemus
+        if (values := results.values(case, name, "drain_s"))
+    }
+    if not times:
+        return "QEMU completed no run."
+    best = min(times, key=lambda name: median(times[name]))
+    verdicts = [
+        _verdict(results, case, figure, max(results.values(case, best, figure)))
+        for figure in AGAINST_QEMU
+    ]
+    return (
+        "Both times include starting the destination, and both CPU figures include the guest. QEMU's CPU leaves out\n"
+        f"its start-up. Worst run against worst run, for the fastest set-up ({best}):\n\n"
+        + "\n".join(verdicts)
+    )

@@ -1,0 +1,52 @@
+"""Every run's figures, one JSON object a line."""
+
+import json
+
+
+class Results:
+    def __init__(self, path):
+        self._path = path
+        self._runs = (
+            [json.loads(line) for line in path.read_text().splitlines()]
+            if path.exists()
+            else []
+        )
+
+    def forget(self, case, contender):
+        self._runs = [
+            run
+            for run in self._runs
+            if (run["case"], run["contender"]) != (case.name, contender.name)
+        ]
+
+    def add(self, case, contender, seed, cores, summary):
+        run = {
+            "case": case.name,
+            "contender": contender.name,
+            "version": contender.version,
+            "seed": seed,
+        }
+        self._runs.append(run | {"cores": cores} | summary)
+        self._path.parent.mkdir(parents=True, exist_ok=True)
+        self._path.write_text("".join(json.dumps(run) + "\n" for run in self._runs))
+
+    def contenders(self, case):
+        return list(
+            dict.fromkeys(
+                run["contender"] for run in self._runs if run["case"] == case.name
+            )
+        )
+
+    def runs(self, case, contender):
+        return [
+            run
+            for run in self._runs
+            if (run["case"], run["contender"]) == (case.name, contender)
+        ]
+
+    def values(self, case, contender, figure):
+        """Of the runs that have this figure, which is a dotted path."""
+        values = self.runs(case, contender)
+        for key in figure.split("."):
+            values = [value[key] for value in values if value.get(key) is not None]
+        return values
