@@ -1,4 +1,4 @@
-"""Adds `expected` to the events that need it: the digest of a VM that took the same steps and inputs and never moved."""
+"""Adds `expected` to some events: the digest of a VM that took the same steps and inputs and never moved."""
 
 import base64
 import collections
@@ -12,11 +12,11 @@ from .specs import vm_spec
 
 
 def add_expected(plan, events, programs):
-    questions = list(_questions(events))
-    if not questions:
+    asked = list(questions(events))
+    if not asked:
         return
     largest = max(vm.memory_bytes + vm.nonzero_bytes for vm in plan.real_vms)
-    workers = max(1, min(os.cpu_count(), linux.available_memory() // largest, len(questions)))
+    workers = max(1, min(os.cpu_count(), linux.available_memory() // largest, len(asked)))
 
     def answer(share):
         lines = [_line(plan, event, inputs) for event, inputs in share]
@@ -25,10 +25,10 @@ def add_expected(plan, events, programs):
             event["expected"] = digest
 
     with ThreadPoolExecutor(workers) as pool:
-        list(pool.map(answer, [questions[i::workers] for i in range(workers)]))
+        list(pool.map(answer, [asked[i::workers] for i in range(workers)]))
 
 
-def _questions(events):
+def questions(events):
     """Each event to check, with the inputs that its VM had taken. A recovery forgets those that were not durable."""
     inputs = collections.defaultdict(list)
     stopped_at = {}

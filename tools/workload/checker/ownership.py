@@ -22,7 +22,7 @@ def one_runner_at_a_time(timeline):
         runs = [event for event in life if event["ev"] == "run"]
         for before, run in itertools.pairwise(runs):
             if run["epoch"] < before["epoch"] + (run["host"] != before["host"]):
-                yield f"{vm} ran on {run['host']} in epoch {run['epoch']}, after epoch {before['epoch']} on {before['host']}"
+                yield f"{vm} ran on {run['host']} in epoch {run['epoch']}, after a run in epoch {before['epoch']}"
 
 
 def state_is_identical(timeline):
@@ -41,7 +41,7 @@ def state_is_identical(timeline):
                 yield f"{what}, but its last event was a {before['ev']} with {_state(before)}"
     for audit in timeline.events["audit"]:
         if audit["digest"] != audit.get("expected"):
-            yield f"{audit['vm']} ended on {audit['host']} with {_state(audit)}, but the reference has {audit.get('expected')}"
+            yield f"{audit['vm']} ended with {_state(audit)}, but the reference has {audit.get('expected')}"
 
 
 def all_audited(timeline):

@@ -1,0 +1,214 @@
+"""Each of the checker's rules fires: a small faultless history is spoiled in one way at a time."""
+
+import pytest
+
+from workload import reference
+from workload.checker import summarize
+from workload.load import from_document
+from workload.plan import MIB, Plan
+
+VM = {"vm": "vm-0"}
+ATTEMPT = {**VM, "attempt": "vm-0#1"}
+DEVICE = {**ATTEMPT, "device": 0}
+SOURCE = {**ATTEMPT, "host": "old-0", "migration": "m1", "role": "source", "peer": "new-0"}
+REPORT = {**VM, "migration": "m1", "source": "old-0", "destination": "new-0", "drain": "d1", "t_started": 1.05}
+
+
+class Story:
+    """One VM is drained from old-0 to new-0. Its events have names, so that a test can change them."""
+
+    def __init__(self, **vm_keys):
+        self.document = {
+            "name": "story",
+            "deadline_s": 20,
+            "hosts": [{"group": "old", "link_mbit": 80}, {"group": "new", "count": 2, "link_mbit": 80}],
+            "vms": [{"group": "vm", "on": "old", "devices": [{"load_ms": 100}], **vm_keys}],
+        }
+        self.events = {}
+        self.run("boot", -1, "old-0", "boot", step=0, digest="0", epoch=1)
+        self.add("start", 0)
+        self.add("write", 0.5, **VM, slot=3, value=7, confirmed=True)
+        self.add("size", 0.9, **VM, host="old-0", nonzero_bytes=10_000_000)
+        self.add("drain", 1, drain="d1", hosts=["old-0"], at_s=1)
+        self.add("attempt", 1.1, **SOURCE, phase="precopy")
+        self.add("declare", 1.2, **VM, host="old-0", device=0, generation=1)
+        self.add("request", 1.3, **DEVICE, request=1)
+        self.add("loaded", 1.4, **DEVICE, host="new-0", generation=1)
+        self.add("ack", 1.5, **DEVICE, request=1, accepted=True)
+        self.add("stop", 2.4, **VM, host="old-0", step=9, digest="a", t_all=2.41)
+        self.add("switchover", 2.42, **ATTEMPT, host="old-0", destination="new-0", protocol="reusable")
+        self.run("run", 2.49, "new-0", "migration")
+        self.add("attempt_over", 2.6, **SOURCE, sent_bytes=12_000_000)
+        self.add("report", 2.7, **REPORT, state="completed", reason=None, leftovers=[], detail="")
+        self.add("drain_over", 40, drain="d1", state="finished", blocked={}, unlisted=0)
+        self.add("read", 41, **VM, slot=3, value=7)
+        self.add("audit", 42, **VM, host="new-0", step=20, digest="b", expected="b")
+        self.add("end", 43)
+
+    def add(self, name, t, **fields):
+        """The name is the event's kind, and perhaps a space and more."""
+        self.events[name] = {"t": t, "ev": name.split()[0], **fields}
+        return self
+
+    def run(self, name, t, host, origin, **fields):
+        fields = {"ev": "run", "from": origin, "step": 9, "digest": "a", "epoch": 2, "sequence": 0, **fields}
+        return self.add(name, t, **VM, host=host, t_all=t + 0.01, **fields)
+
+    def change(self, name, **fields):
+        self.events[name].update(fields)
+        return self
+
+    def without(self, *names):
+        for name in names:
+            del self.events[name]
+        return self
+
+    def fault(self, kind, hosts, began, healed):
+        fields = {"kind": kind, "hosts": hosts, "id": len(self.events)}
+        return self.add(f"fault {kind}", began, **fields).add(f"heal {kind}", healed, **fields)
+
+    def pausing(self, ms):
+        return self.change("stop", t=2.5 - ms / 1000)
+
+    def failing(self, reason):
+        self.without("stop", "switchover", "run").change("report", state="failed", reason=reason)
+        return self.change("drain_over", blocked={"vm-0": reason})
+
+    def summary(self):
+        events = sorted(self.events.values(), key=lambda event: event["t"])
+        return summarize(Plan(from_document(self.document)), events)
+
+
+def regrowing(story):
+    return story.add("declare again", 2.405, **VM, host="old-0", device=0, generation=2)
+
+
+def legacy(story):
+    return regrowing(story).change("switchover", protocol="legacy")
+
+
+def retuned(story, t, budget_ms):
+    return story.add("retune", t, t_call=t - 0.01, migration="m1", accepted=True, pause_budget_ms=budget_ms)
+
+
+def recovering(story, **fields):
+    return story.fault("crash", ["new-0"], 5, 7).run("again", 7.49, "new-0", "replay", epoch=3, **fields)
+
+
+def unconfirmed(story):
+    return story.add("write unconfirmed", 3, **VM, slot=3, value=8, confirmed=False)
+
+
+BROKEN = {
+    "had declared generation 2": regrowing(Story()),
+    "destination had loaded None": Story().change("loaded", t=2.43),
+    "had declared nothing": Story().without("declare"),
+    "no answer to its latest request (2)": Story().add("request again", 1.6, **DEVICE, request=2),
+    "when the latest was 2": Story().add("request again", 1.45, **DEVICE, request=2),
+    "promise 1": legacy(Story()),
+    "had not stopped on old-0": Story().without("stop"),
+    "had not stopped on new-0": Story().fault("pause", ["new-0"], 3, 9).run("again", 5, "new-1", "replay", epoch=3),
+    "before all of it had stopped": Story().change("stop", t_all=2.495),
+    "where it was not running": Story().change("stop", host="new-1"),
+    "in epoch 1": Story().change("run", epoch=1),
+    "its last event was a stop with digest a": Story().change("run", digest="x"),
+    "with digest a at step 8": Story().change("run", step=8),
+    "the reference has y": recovering(Story(), digest="x", expected="y"),
+    "the reference has None": recovering(Story()),
+    "blank": recovering(Story()).change("again", **{"from": "boot"}),
+    "the reference has c": Story().change("audit", expected="c"),
+    "not running at the end": Story().without("audit"),
+    "past its deadline": Story(expect="abort").failing("deadline").change("report", t=30),
+    "without a reason": Story(expect="abort").failing(None),
+    "its destination ran the VM": Story(expect="abort").change("report", state="failed", reason="stalled"),
+    "before new-0 ran it": Story().change("report", t=2.495),
+    "left throttling": Story(expect="abort").failing("stalled").change("report", leftovers=["throttling"]),
+    "over its budget of 300": Story().pausing(301),
+    "for 400.0 ms": Story().pausing(400).fault("kill", ["controller0"], 2, 3).fault("crash", ["new-1"], 2, 3),
+    "for 500.0 ms": Story().pausing(500).fault("cut_peer", ["old-0", "new-1"], 2, 3),
+    "for 600.0 ms": Story().pausing(600).fault("cut_off", ["old-0"], 2.6, 3),
+    "over its budget of 50": retuned(Story(), 1.2, 50),
+    "never ran again": Story().without("run"),
+    "read 0": Story().change("read", value=0),
+    "not 8": unconfirmed(Story()).add("read early", 4, **VM, slot=3, value=8),
+    "could not be read at the end": Story().without("read"),
+    "m2 was accepted": Story().add("migrate", 5, **VM, migration="m2", accepted=True),
+    "should have completed": Story().failing("stalled").fault("kill", ["store0"], 2, 3),
+    "should have been aborted": Story(expect="abort"),
+    "should have been pause_budget": Story(expect="either", reasons=["pause_budget"]).failing("stalled"),
+    "not within 1": Story(expect="abort", abort_within_s=1).failing("stalled"),
+    "not listed as blocked": Story(expect="abort").failing("stalled").change("drain_over", blocked={}),
+    "blocked by peer_lost": Story().failing("peer_lost").fault("crash", ["new-0"], 2, 3),
+    "which d2 had barred": Story().add("drain 2", 0.01, drain="d2", hosts=["new-0"], at_s=0),
+    "guests lost 1050 ms": Story().add("throttled", 2, **ATTEMPT, lost_ms=950),
+    "limit_s ran out": Story().without("end").add("trouble", 43, what="limit_s ran out"),
+    "stops before the end": Story().without("end"),
+}
+
+SOUND = {
+    "a plain drain": Story(),
+    "a stale answer that is ignored": Story().add("ack stale", 1.6, **DEVICE, request=0, accepted=False),
+    "a legacy source that is refused": legacy(Story(expect="abort"))
+    .run("run", 2.49, "old-0", "resume", epoch=1)
+    .change("report", state="failed", reason="legacy_regrowth")
+    .change("drain_over", blocked={"vm-0": "legacy_regrowth"}),
+    "a recovery that matches the reference": recovering(Story(), digest="x", expected="x"),
+    "a long pause with a fault on its own link": Story().pausing(900).fault("cut_peer", ["old-0", "new-0"], 2, 3),
+    "a long pause with a raised budget": retuned(Story(), 1.2, 800).pausing(700),
+    "a pause just after the budget was lowered": retuned(Story(), 2.39, 50),
+    "an unconfirmed write that was lost": unconfirmed(Story()),
+    "an unconfirmed write that was kept": unconfirmed(Story()).change("read", value=8),
+    "an expected abort": Story(expect="abort", reasons=["stalled"], abort_within_s=2).failing("stalled"),
+    "throttling that was needed": Story(needs_throttle=True).add("throttled", 2, **ATTEMPT, lost_ms=5000),
+}
+
+
+@pytest.mark.parametrize("words", BROKEN)
+def test_a_broken_promise_is_named(words):
+    summary = BROKEN[words].summary()
+    assert not summary["ok"]
+    assert any(words in violation for violation in summary["violations"]), summary["violations"]
+
+
+@pytest.mark.parametrize("name", SOUND)
+def test_a_sound_history_passes(name):
+    assert SOUND[name].summary()["violations"] == []
+
+
+def test_figures_come_from_the_processes_own_events():
+    summary = recovering(Story(), expected="a").summary()
+    assert (summary["drain_s"], summary["floor_s"], summary["drain_over_floor"]) == (1.5, 1, 1.5)
+    assert summary["pause_ms"] == {"p50": 100, "p99": 100, "max": 100}
+    assert (summary["completed"], summary["peak_at_once"], summary["sent_over_state"]) == (1, 1, 1.2)
+    assert summary["outage_after_heal_s"]["max"] == 0.5
+    assert summary["abort_s"]["p50"] is None
+
+
+@pytest.mark.parametrize(
+    "change, floor_s",
+    [
+        (lambda document: document.update(network={"rack_uplink_mbit": 80, "tenant_share": 0.5}), 2),
+        (lambda document: document["hosts"][1].update(link_mbit=10), 4),
+        (lambda document: document["vms"][0]["devices"][0].update(load_ms=1000, load_mib_s=0.25), 5),
+    ],
+    ids=["an uplink that tenants share", "the links into all destinations", "a slow device"],
+)
+def test_the_floor_is_set_by(change, floor_s):
+    story = Story()
+    change(story.document)
+    assert story.summary()["floor_s"] == floor_s
+
+
+def test_the_floor_counts_the_nonzero_bytes_of_the_spec_when_a_vm_did_not_answer():
+    summary = Story(memory_mib=20, zero_fraction=0.5).without("size").summary()
+    assert summary["floor_s"] == pytest.approx((11 * MIB + 4096) / 10e6, abs=1e-4)
+
+
+def test_the_reference_forgets_inputs_that_a_recovery_lost():
+    def taken(sequence, text):
+        return {"ev": "input", **VM, "sequence": sequence, "input": text}
+
+    recovery = {"ev": "run", **VM, "from": "replay", "sequence": 1, "step": 5}
+    audit = {"ev": "audit", **VM, "sequence": 2}
+    events = [taken(1, "kept"), taken(2, "lost"), taken(3, "lost too"), recovery, taken(2, "new"), audit]
+    assert list(reference.questions(events)) == [(recovery, ["kept"]), (audit, ["kept", "new"])]

@@ -1,0 +1,106 @@
+"""Reading workload files, and expanding them into hosts and VMs."""
+
+import collections
+import re
+
+import pytest
+
+from workload import REPOSITORY, CannotRun
+from workload.load import load
+from workload.plan import MIB, Plan
+from workload.specs import vm_spec
+
+WORKLOADS = REPOSITORY / "workloads"
+
+
+def smoke(*overrides, seed=None):
+    return load(WORKLOADS / "smoke.toml", seed, overrides)
+
+
+@pytest.mark.parametrize("path", sorted(WORKLOADS.glob("*.toml")), ids=lambda path: path.stem)
+def test_every_workload_in_the_repository_is_valid(path):
+    assert load(path).name == path.stem
+
+
+@pytest.mark.parametrize(
+    "override, named",
+    [
+        ("pause_budget_ms=0", "pause_budget_ms"),
+        ("limit_s=nan", "limit_s"),
+        ("tls=1", "tls"),
+        ("controllers=true", "controllers"),
+        ("colour=3", "colour"),
+        ("network.tenant_share=1", "network.tenant_share"),
+        ("hosts=[]", "hosts"),
+        ("hosts=[{count=2}]", "hosts.0.group"),
+        ("hosts.new.group=old", "hosts.1.group"),
+        ("hosts.old.count=1.5", "hosts.0.count"),
+        ("hosts.old.vm_slots=4", "vms.1.count"),
+        ("hosts.7.count=1", "hosts.7.count"),
+        ("vms.0.on=nowhere", "vms.0.on"),
+        ("vms.0.reasons=['bored']", "vms.0.reasons.0"),
+        ("vms.0.devices.0.model=z9", "vms.0.devices.0.model"),
+        ("vms.0.devices.0.regrow.0.chance=1.5", "vms.0.devices.0.regrow.0.chance"),
+        ("vms.0.devices.0.regrow.0.every_ms=0", "vms.0.devices.0.regrow.0.every_ms"),
+        ("actions.0.cancel=0.5", "actions.0"),
+        ("actions=[{migrate='old'}]", "actions.0.migrate"),
+        ("faults=[{kind='flood'}]", "faults.0.kind"),
+        ("faults=[{kind='kill', target='nobody'}]", "faults.0.target"),
+        ("faults=[{kind='empty_disk', target='store'}]", "faults.0.target"),
+    ],
+)
+def test_an_invalid_file_is_refused_naming_the_key(override, named):
+    with pytest.raises(CannotRun, match=re.escape(f" {named}: ")):
+        smoke(override)
+
+
+def test_a_minority_of_the_store_may_lose_its_disks_but_no_more():
+    smoke("store_members=3", "faults=[{kind='old_disk', target='store', every_s=5}, {kind='destroy', target='store'}]")
+    with pytest.raises(CannotRun, match="majority"):
+        smoke("store_members=3", "faults=[{kind='old_disk', target='store_all'}]")
+    with pytest.raises(CannotRun, match="majority"):
+        smoke("store_members=3", "faults=[{kind='destroy', target='store', every_s=5, times=2}]")
+
+
+def test_overrides_pick_items_by_index_or_group_and_make_missing_tables():
+    workload = smoke("vms.plain.count=3", "vms[0].devices[0].load_ms=2.5", "network.queue_ms=50", seed=9)
+    assert workload.vms[1].count == 3
+    assert workload.vms[0].devices[0].load_ms == 2.5
+    assert (workload.network.queue_ms, workload.seed) == (50, 9)
+
+
+def test_hosts_are_dealt_over_their_own_racks():
+    plan = Plan(smoke("hosts.new.count=3", "hosts.new.racks=2"))
+    assert [host.rack for host in plan.hosts.values()] == ["old-rack-0", "new-rack-0", "new-rack-1", "new-rack-0"]
+
+
+@pytest.mark.parametrize("skew, slots, spread", [(0, 64, [6, 6, 6, 6]), (1, 64, [11, 6, 4, 3]), (3, 10, [10, 10, 3, 1])])
+def test_vms_are_spread_by_zipf_slots_permitting(skew, slots, spread):
+    plan = Plan(
+        smoke(
+            "hosts.old.count=4",
+            f"hosts.old.vm_slots={slots}",
+            f"vms=[{{group='v', on='old', count=24, host_skew={skew}}}]",
+        )
+    )
+    counts = collections.Counter(vm.host.name for vm in plan.vms.values())
+    assert [counts[f"old-{i}"] for i in range(4)] == spread
+
+
+def test_size_spread_scales_sizes_and_dirty_rates_but_not_loading_or_final_state():
+    plan = Plan(smoke("vms.accel.size_spread=4", "vms.accel.devices.0.load_mib_s=7"))
+    vm = plan.vms["accel-0"]
+    spec = vm_spec(vm, seed=1)
+    device = spec.devices[0]
+    assert 0.25 <= vm.scale <= 4 and vm.scale != 1
+    scaled = (spec.memory_bytes, spec.behaviour.dirty_bytes_per_s, device.state_bytes, device.behaviour.regrow[0].bytes)
+    assert scaled == pytest.approx([mib * MIB * vm.scale for mib in (64, 4, 4, 0.5)], rel=1e-3)
+    assert (device.final_bytes, device.behaviour.load_bytes_per_s, device.can_regrow) == (4096, 7 * MIB, True)
+
+
+def test_the_seed_alone_decides_the_plan_and_every_guest_has_its_own():
+    def specs(seed):
+        return [vm_spec(vm, seed) for vm in Plan(smoke("vms.0.size_spread=2", seed=seed)).vms.values()]
+
+    assert specs(1) == specs(1)
+    assert len({spec.behaviour.seed for spec in specs(1) + specs(2)}) == 10
