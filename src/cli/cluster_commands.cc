@@ -65,7 +65,6 @@ void add_up(CLI::App& app, Context& context) {
   add_count("--store-members", shape.store_members, "How many etcd members", 5);
   command.add_option("--models", shape.models, "The device models that hosts have")->capture_default_str();
   command.add_option("--legacy-hosts", shape.legacy_hosts, "The last so many hosts speak only the legacy protocol");
-  command.add_flag("--test-points", shape.test_points, "Let tests stop an agent as it enters a phase");
 }
 
 void add_down(CLI::App& app, Context& context) {

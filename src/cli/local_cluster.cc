@@ -152,9 +152,6 @@ void LocalCluster::plan(const ClusterShape& shape) {
                              "--models",      shape.models,
                              "--protocol",    protocol,
                              "--certs",       certify(security::Role::kHost, name)});
-    if (!shape.test_points) continue;
-    fs::create_directory(dir_ / "test-points");
-    programs_.back().command.insert(programs_.back().command.end(), {"--test-points", dir_ / "test-points"});
   }
 }
 
@@ -239,7 +236,8 @@ size_t LocalCluster::stop() {
 
 void LocalCluster::remove() {
   for (const Program& program : programs_) fs::remove_all(dir_ / program.name);
-  for (const auto* name : {"certs", "test-points", kStateFile}) fs::remove_all(dir_ / name);
+  fs::remove_all(dir_ / "certs");
+  fs::remove(dir_ / kStateFile);
   if (fs::is_empty(dir_)) fs::remove(dir_);
 }
 

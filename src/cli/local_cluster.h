@@ -23,7 +23,6 @@ struct ClusterShape {
   std::string models = "a1";
   unsigned controllers = 1;
   unsigned store_members = 1;
-  bool test_points = false;
 };
 
 class LocalCluster {

@@ -20,6 +20,27 @@ Exit status:
   2  bad input                                6  your certificate does not allow it
   3  not found)";
 
+// Help without CLI11's notes on which flags need or exclude which; the errors say so where it matters.
+class PlainHelp : public CLI::Formatter {
+ public:
+  PlainHelp() {
+    column_width(28);
+    label("SUBCOMMAND", "COMMAND");
+  }
+
+  std::string make_option_opts(const CLI::Option* option) const override {
+    const bool has_value = option->get_type_size() != 0 && !option->get_type_name().empty();
+    return has_value ? " " + option->get_type_name() : "";
+  }
+
+  std::string make_option_desc(const CLI::Option* option) const override {
+    std::string text = option->get_description();
+    if (!option->get_default_str().empty()) text += " (default " + option->get_default_str() + ")";
+    if (!option->get_envname().empty()) text += " [$" + option->get_envname() + "]";
+    return text;
+  }
+};
+
 void add_global_flags(CLI::App& app, Context::Flags& flags) {
   app.set_version_flag("--version", "baton " BATON_VERSION);
   app.set_config("--config", "", "A TOML file of these flags")->type_name("FILE");
@@ -65,9 +86,7 @@ Exit run(int argc, char** argv) {
   Context context;
   CLI::App app("Baton moves running VMs, and their devices, from host to host.", "baton");
   app.footer(kFooter)->fallthrough()->require_subcommand(1);
-  app.get_formatter()->column_width(32);
-  app.get_formatter()->label("SUBCOMMAND", "COMMAND");
-  app.group("Commands");
+  app.formatter(std::make_shared<PlainHelp>())->group("Commands");
   add_global_flags(app, context.flags);
   add_cluster_commands(app, context);
   add_host_commands(app, context);

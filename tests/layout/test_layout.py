@@ -1,0 +1,47 @@
+"""The rules about which part of src/ may know about which."""
+
+import graphlib
+import re
+from pathlib import Path
+
+SRC = Path(__file__).resolve().parents[2] / "src"
+FOLDERS = {folder.name for folder in SRC.iterdir() if folder.is_dir()}
+# They pretend to be VMs, so they know what a real service could not.
+SIMULATED = {"sim", "model", "hollow"}
+
+
+def sources(*folders):
+    return [path for folder in folders for path in (SRC / folder).rglob("*") if path.suffix in (".h", ".cc")]
+
+
+def includes(folder):
+    return {name for path in sources(folder) for name in re.findall(r'^#include [<"](.+)[>"]', path.read_text(), re.M)}
+
+
+def uses(folder):
+    return {name.split("/")[0] for name in includes(folder)} & FOLDERS - {folder}
+
+
+def test_dependencies_between_folders_point_one_way():
+    graph = {folder: uses(folder) for folder in FOLDERS}
+    assert "switchover" in graph["migration"]
+    graphlib.TopologicalSorter(graph).prepare()  # Raises CycleError, which names the folders.
+
+
+def test_the_acknowledgment_library_needs_only_the_standard_library():
+    outside = {name for name in includes("switchover") if not re.fullmatch(r"[a-z_]+|switchover/.+", name)}
+    assert not outside
+
+
+def test_the_service_includes_nothing_simulated():
+    assert not {(folder, used) for folder in FOLDERS - SIMULATED for used in uses(folder) & SIMULATED}
+
+
+def test_the_service_never_reads_how_a_vm_will_behave():
+    def readers(*folders):
+        pattern = re.compile(r"behaviour\(|GuestBehaviour|DeviceBehaviour")
+        return {str(path.relative_to(SRC)) for path in sources(*folders) if pattern.search(path.read_text())}
+
+    assert readers("sim")
+    # The command line builds specs, and the controller checks that they are well formed.
+    assert readers(*FOLDERS - SIMULATED - {"cli"}) <= {"control/validation.cc"}

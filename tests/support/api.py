@@ -1,0 +1,49 @@
+"""A bare gRPC client, which repeats nothing and hides nothing."""
+
+from pathlib import Path
+
+import grpc
+import pytest
+from workload.messages import pb
+
+from .cluster import PATIENCE_S
+
+_METHODS = pb.DESCRIPTOR.services_by_name["Baton"].methods_by_name
+
+
+def channel(cluster, certificates=None, controller=0):
+    files = [Path(certificates or cluster.operator, name).read_bytes() for name in ("ca.crt", "tls.key", "tls.crt")]
+    options = [
+        ("grpc.ssl_target_name_override", "baton-controller"),
+        ("grpc.use_local_subchannel_pool", 1),
+        ("grpc.enable_http_proxy", 0),
+    ]
+    return grpc.secure_channel(cluster.controllers[controller], grpc.ssl_channel_credentials(*files), options)
+
+
+class Api:
+    """`api.GetVm(name="web")` builds the request from its fields, and makes the call."""
+
+    def __init__(self, *arguments, **options):
+        self.channel = channel(*arguments, **options)
+
+    def __getattr__(self, name):
+        request, response = (getattr(pb, kind.name) for kind in (_METHODS[name].input_type, _METHODS[name].output_type))
+        connect = self.channel.unary_stream if name.startswith("Watch") else self.channel.unary_unary
+        method = connect(f"/baton.v1.Baton/{name}", request.SerializeToString, response.FromString)
+        return lambda **fields: method(request(**fields), timeout=PATIENCE_S)
+
+    def refusal(self, name, **fields):
+        """The name of the status of a call that must fail, and its message."""
+        with pytest.raises(grpc.RpcError) as refused:
+            getattr(self, name)(**fields)
+        return refused.value.code().name, refused.value.details()
+
+    def everything(self):
+        """All that a call could change, without what changes by itself."""
+        return {
+            "hosts": [(host.spec.name, host.state, host.barred, host.vms) for host in self.ListHosts().hosts],
+            "vms": [(vm.name, vm.spec, vm.host, vm.epoch, vm.migration) for vm in self.ListVms().vms],
+            "migrations": [(each.name, each.state, each.settings) for each in self.ListMigrations().migrations],
+            "drains": [(drain.name, drain.state) for drain in self.ListDrains().drains],
+        }

@@ -1,0 +1,153 @@
+"""A real cluster, started by `baton up`, and the ways that a test acts on it."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+PROGRAMS = Path(os.environ.get("BATON_BIN", REPOSITORY / "build/bin"))
+# Only a test that is about to fail waits this long.
+PATIENCE_S = 120
+
+# Flags for `baton vm create`. The second VM's device loads for so long that its migration stays in precopy.
+SMALL = ("--memory", "4MiB")
+SLOW = (*SMALL, "--devices", "1", "--load", "10m")
+
+
+def environment(**settings):
+    """This process's, without whatever cluster its user has chosen."""
+    return {name: value for name, value in os.environ.items() if not name.startswith("BATON_")} | settings
+
+
+def baton(*arguments, status=0, env=None, **options):
+    """Runs the command line, and checks its exit status unless that is None."""
+    command = [PROGRAMS / "baton", *map(str, arguments)]
+    done = subprocess.run(
+        command, capture_output=True, text=True, timeout=2 * PATIENCE_S, env=environment(**env or {}), **options
+    )
+    assert status in (None, done.returncode), f"{arguments} exited with {done.returncode}:\n{done.stdout}{done.stderr}"
+    return done
+
+
+def eventually(look, what):
+    """Returns the first true result of `look`."""
+    give_up = time.monotonic() + PATIENCE_S
+    while not (result := look()):
+        assert time.monotonic() < give_up, f"gave up waiting for {what}"
+        time.sleep(0.05)
+    return result
+
+
+class Cluster:
+    def __init__(self, *flags):
+        self.dir = Path(tempfile.mkdtemp(prefix="baton-test-")).resolve()
+        self.flags = flags
+        self.operator = self.dir / "certs/operator-local"
+        self.viewer = self.dir / "certs/viewer-local"
+
+    def __enter__(self):
+        with contextlib.ExitStack() as undo:
+            undo.push(self)
+            self.controllers = self.json("up", *self.flags)["controllers"]
+            undo.pop_all()
+        return self
+
+    def __exit__(self, *_):
+        # pytest shows what is printed here if the test has failed.
+        for log in sorted(self.dir.glob("*/log")):
+            print(f"--- {log}", *log.read_text(errors="replace").splitlines()[-30:], sep="\n")
+        if (self.dir / "cluster.json").exists():
+            self.run("down")
+        shutil.rmtree(self.dir, ignore_errors=True)
+
+    def run(self, *arguments, **options):
+        return baton("--dir", self.dir, *arguments, **options)
+
+    def json(self, *arguments, **options):
+        return json.loads(self.run("--json", *arguments, **options).stdout)
+
+    @contextlib.contextmanager
+    def background(self, *arguments, stdout=subprocess.PIPE, **env):
+        command = [PROGRAMS / "baton", "--dir", self.dir, *arguments]
+        with subprocess.Popen(command, stdout=stdout, text=True, env=environment(**env)) as process:
+            try:
+                yield process
+            finally:
+                process.kill()
+
+    def host_of(self, vm):
+        return self.json("vm", "show", vm)["host"]
+
+    def start_slow_migration(self, vm, *flags):
+        """Creates a VM on host-0, and returns its migration to host-1 once the device's answer is all that is missing."""
+        self.run("vm", "create", vm, "--on", "host-0", *SLOW)
+        name = self.json("migrate", vm, "--to", "host-1", "--deadline", "1h", "--no-wait", *flags)["name"]
+
+        def waiting():
+            migration = self.json("migration", "show", name)
+            devices = migration.get("progress", {}).get("devices", [])
+            return devices and int(devices[0]["unloaded_bytes"]) > 0 and migration
+
+        return eventually(waiting, f"{vm}'s device to be loading")
+
+    def program(self, name):
+        """Its `command` and `pid`."""
+        return next(program for program in self._state()["programs"] if program["name"] == name)
+
+    def flag(self, name, flag):
+        """The value that a program was started with."""
+        command = self.program(name)["command"]
+        return command[command.index(flag) + 1]
+
+    def restart(self, name, *more_flags):
+        """Stops one program as systemd would, and starts it again."""
+        self.kill(name, signal.SIGTERM)
+        state = self._state()
+        next(program for program in state["programs"] if program["name"] == name)["command"] += more_flags
+        (self.dir / "cluster.json").write_text(json.dumps(state))
+        self.run("up")
+
+    def kill(self, name, signal_number=signal.SIGKILL):
+        """Ends one program, but not the processes that it has started."""
+        pid = self.program(name)["pid"]
+        os.kill(pid, signal_number)
+        eventually(lambda: pid not in self.processes(name), f"{name} to exit")
+
+    def crash(self, name):
+        """Ends a program and all that it has started."""
+        self._signal_all(name, signal.SIGKILL)
+        eventually(lambda: not self.processes(name), f"{name}'s processes to exit")
+
+    @contextlib.contextmanager
+    def paused(self, name):
+        self._signal_all(name, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            self._signal_all(name, signal.SIGCONT)
+
+    def processes(self, name=""):
+        """The command line of each process of one program, or of the whole cluster, by pid."""
+        found = {}
+        for process in Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(OSError):
+                if (process / "cwd").readlink().is_relative_to(self.dir / name):
+                    found[int(process.name)] = (process / "cmdline").read_text().split("\0")
+        return found
+
+    def vm_processes(self, name=""):
+        return {pid for pid, command in self.processes(name).items() if "--vm" in command}
+
+    def _signal_all(self, name, signal_number):
+        for pid in self.processes(name):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal_number)
+
+    def _state(self):
+        return json.loads((self.dir / "cluster.json").read_text())
