@@ -1,0 +1,46 @@
+// What `baton migration explain` says in each situation.
+#include "cli/explain.h"
+
+#include <gmock/gmock.h>
+#include <google/protobuf/text_format.h>
+
+namespace baton::cli {
+namespace {
+
+using ::testing::AllOf;
+using ::testing::HasSubstr;
+using ::testing::Not;
+
+std::string explained(const std::string& fields) {
+  const std::string common = R"(name: "m1" vm: "web" source: "old" destination: "new"
+                                settings { pause_budget_ms: 300 deadline_ms: 120000 })";
+  v1::Migration migration;
+  EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(common + fields, &migration));
+  return explain(migration).text();
+}
+
+TEST(Explain, NamesOnlyTheDevicesThatAreUnanswered) {
+  EXPECT_THAT(explained("state: RUNNING progress { devices { request: 1 answered: true } devices { request: 4 } }"),
+              AllOf(HasSubstr("device 1 has no answer to request 4"), Not(HasSubstr("device 0"))));
+}
+
+TEST(Explain, SuggestsALargerBudgetOnlyIfThePauseWouldNotFit) {
+  EXPECT_THAT(explained("state: RUNNING progress { predicted_pause_us: 800000 }"),
+              AllOf(HasSubstr("would take 800 ms"), HasSubstr("baton migration set m1 --pause-budget")));
+  EXPECT_THAT(explained("state: RUNNING progress { predicted_pause_us: 8000 }"), Not(HasSubstr("--pause-budget")));
+}
+
+TEST(Explain, AFailureGivesItsReasonWhereTheVmIsAndWhatWouldHelp) {
+  EXPECT_EQ(explained(R"(state: FAILED failure { reason: REASON_STALLED detail: "it regrows" advice: "calm it" })"),
+            "web did not move, and stays on old.\n"
+            "  - stalled: it regrows\n"
+            "What would help:\n"
+            "  - calm it\n");
+}
+
+TEST(Explain, AHandoverInDoubtPointsAtTheDestination) {
+  EXPECT_THAT(explained("state: RUNNING in_doubt: true"), HasSubstr("baton host fence new --powered-off"));
+}
+
+}  // namespace
+}  // namespace baton::cli

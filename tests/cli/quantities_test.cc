@@ -1,0 +1,42 @@
+// Sizes, rates and durations on the command line.
+#include "cli/quantities.h"
+
+#include <gtest/gtest.h>
+
+#include "cli/error.h"
+
+namespace baton::cli {
+namespace {
+
+TEST(Quantities, SizesTakeBinaryAndDecimalUnitsAndFractions) {
+  EXPECT_EQ(parse_size("2GiB"), 2_GiB);
+  EXPECT_EQ(parse_size("0.5MiB"), 512_KiB);
+  EXPECT_EQ(parse_size("1.5MB"), Bytes{1'500'000});
+  EXPECT_EQ(parse_size("0"), Bytes{});
+}
+
+TEST(Quantities, RatesAreSizesPerSecond) {
+  EXPECT_EQ(parse_rate("4MiB/s").in(1s), 4_MiB);
+  EXPECT_THROW(parse_rate("4MiB"), Error);
+}
+
+TEST(Quantities, DurationsCombineUnits) {
+  EXPECT_EQ(parse_duration("300ms"), 300ms);
+  EXPECT_EQ(parse_duration("1h30m"), 90min);
+  EXPECT_EQ(parse_duration("0"), 0s);
+}
+
+TEST(Quantities, ANumberWithoutAUnitIsRefused) {
+  EXPECT_THROW(parse_size("64"), Error);
+  EXPECT_THROW(parse_duration("300"), Error);
+}
+
+TEST(Quantities, NegativeAndAbsurdValuesAreRefused) {
+  for (const auto* size : {"", "MiB", "-1MiB", "nanB", "infB", "1e30GiB", "1 MiB"}) {
+    EXPECT_THROW(parse_size(size), Error) << size;
+  }
+  for (const auto* duration : {"", "-1s", "inf", "9999h"}) EXPECT_THROW(parse_duration(duration), Error) << duration;
+}
+
+}  // namespace
+}  // namespace baton::cli

@@ -1,0 +1,95 @@
+"""What the command line does without a cluster: help, mistakes, certificates and completion."""
+
+import json
+import re
+import shlex
+import stat
+import subprocess
+
+import pytest
+from support.cluster import PROGRAMS, baton, environment
+
+NOBODY = ("--controllers", "127.0.0.1:1", "--insecure", "--timeout", "0")
+
+
+def help_pages(*command):
+    page = baton(*command, "--help").stdout
+    yield command, page
+    for inner in re.findall(r"^  (\S+)", "".join(re.findall(r"Commands:\n(.*?)\n\n", page, re.S)), re.M):
+        yield from help_pages(*command, inner)
+
+
+def test_every_command_has_examples_that_it_accepts(tmp_path):
+    pages = dict(help_pages())
+    assert ("migration", "explain") in pages
+    for command, page in pages.items():
+        assert "Examples:" in page, command
+        # The others would really start a cluster, or write certificates.
+        for example in re.findall(r"^  baton ((?:host|vm|drain|migrat|audit).*?)(?:  |$)", page, re.M):
+            done = baton(*NOBODY, "--dir", tmp_path, *shlex.split(example), status=None, cwd=PROGRAMS.parents[1])
+            assert "--help" not in done.stderr and done.returncode in (3, 5), (example, done.stderr)
+
+
+@pytest.mark.parametrize(
+    "arguments, message",
+    [
+        ("frobnicate", "'frobnicate' is not expected"),
+        ("migrate web --deadline 30", "'30' is not a duration"),
+        ("vm create web --memory lots", "'lots' is not a size"),
+        ("vm create web --load 1s", "--devices"),
+        ("vm create --file missing.toml", "missing.toml"),
+        ("vm list --state asleep", "running"),
+        ("drain", "say which hosts"),
+        ("drain --label gpu", "KEY=VALUE"),
+        ("drain list --parallel 2", "--parallel"),
+        ("host fence host-0", "--powered-off"),
+        ("migration set web", "say what to change"),
+    ],
+)
+def test_a_mistake_exits_2_and_says_what_is_wanted(arguments, message):
+    done = baton(*NOBODY, *arguments.split(), status=2)
+    assert message in done.stderr and not done.stdout
+
+
+def test_tls_is_never_off_by_oversight():
+    assert "--certs" in baton("--controllers", "127.0.0.1:1", "host", "list", status=2).stderr
+
+
+def test_without_a_cluster_it_says_how_to_start_one(tmp_path):
+    assert "baton up" in baton("host", "list", env={"XDG_STATE_HOME": str(tmp_path)}, status=3).stderr
+
+
+def test_an_unanswered_change_exits_5_with_the_key_to_repeat_it_by():
+    assert re.search(r"--idempotency-key \w{24}", baton(*NOBODY, "drain", "host-0", status=5).stderr)
+
+
+def test_up_refuses_a_directory_that_holds_other_files(tmp_path):
+    (tmp_path / "precious").touch()
+    baton("up", "--dir", tmp_path, status=4)
+    baton("down", "--dir", tmp_path, status=3)
+    assert [path.name for path in tmp_path.iterdir()] == ["precious"]
+
+
+def test_certs_reads_names_from_standard_input_and_keeps_keys_private(tmp_path):
+    issued = json.loads(baton("certs", "--json", "--dir", tmp_path, "--role", "host", input="a\nb\n").stdout)
+    assert issued == [str(tmp_path / "host-a"), str(tmp_path / "host-b")]
+    assert stat.S_IMODE((tmp_path / "host-b/tls.key").stat().st_mode) == 0o600
+
+
+def test_certs_refuses_a_name_that_would_leave_its_directory(tmp_path):
+    baton("certs", "--dir", tmp_path, "--role", "host", "a", "../../b", status=2)
+    assert not list(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize(
+    "line, words",
+    [
+        ("baton migr", "migrate migration"),
+        ("baton migration e", "explain"),
+        ("baton drain --per", "--per-host --per-rack"),
+    ],
+)
+def test_bash_completes_commands_and_flags(line, words):
+    script = 'source <(baton completion); COMP_LINE=$0 COMP_POINT=${#0} _baton baton; echo "${COMPREPLY[@]}"'
+    done = subprocess.run(["/bin/bash", "-c", script, line], env=environment(PATH=str(PROGRAMS)), capture_output=True)
+    assert sorted(done.stdout.decode().split()) == words.split()

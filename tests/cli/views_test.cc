@@ -1,0 +1,41 @@
+// How resources are laid out for people.
+#include "cli/views.h"
+
+#include <gmock/gmock.h>
+
+#include "cli/table.h"
+
+namespace baton::cli {
+namespace {
+
+using ::testing::HasSubstr;
+
+TEST(Table, ColumnsAreAsWideAsTheirWidestCellAndEmptyCellsShow) {
+  Table table({"NAME", "HOST", "NOTE"});
+  table.add({"database-0", "", "slow"});
+  EXPECT_EQ(table.text(),
+            "NAME        HOST  NOTE\n"
+            "database-0  -     slow\n");
+}
+
+TEST(Views, AHostCannotSendControlCharactersToATerminal) {
+  v1::Host host;
+  (*host.mutable_spec()->mutable_labels())["k"] = "\x1b[2J\r\n";
+  EXPECT_THAT(details(host), HasSubstr("k=?[2J??\n"));
+}
+
+TEST(Views, ProgressSaysAHundredPercentOnlyWhenItIsDone) {
+  v1::Drain drain;
+  drain.set_percent_done(99.9);
+  EXPECT_THAT(progress(drain), HasSubstr("#.]  99%"));
+}
+
+TEST(Views, AHandoverInDoubtStandsOutInAList) {
+  std::vector<v1::Migration> migrations(1);
+  migrations[0].set_state(v1::Migration::RUNNING);
+  migrations[0].set_in_doubt(true);
+  EXPECT_THAT(table(migrations), HasSubstr("in_doubt"));
+}
+
+}  // namespace
+}  // namespace baton::cli

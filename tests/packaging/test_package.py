@@ -1,0 +1,71 @@
+"""Builds the Debian package, unpacks it, and uses what is inside."""
+
+import configparser
+import re
+import subprocess
+
+import pytest
+from support.cluster import REPOSITORY
+
+SERVICES = ("host", "controller", "store")
+
+
+def run(*command, **options):
+    return subprocess.run(command, capture_output=True, text=True, timeout=600, **options)
+
+
+@pytest.fixture(scope="module")
+def root(tmp_path_factory):
+    """The package's files, with its control files in DEBIAN/."""
+    folder = tmp_path_factory.mktemp("package")
+    built = run("cpack", "--config", REPOSITORY / "build/CPackConfig.cmake", "-B", folder)
+    assert built.returncode == 0, built.stdout + built.stderr
+    [package] = folder.glob("baton_*.deb")
+    run("dpkg-deb", "--raw-extract", package, folder / "root", check=True)
+    return folder / "root"
+
+
+def test_it_depends_on_its_libraries_and_marks_every_configuration_file(root):
+    assert re.search(r"^Depends:.*libgrpc\+\+", (root / "DEBIAN/control").read_text(), re.M)
+    shipped = {f"/{path.relative_to(root)}" for path in (root / "etc/baton").iterdir()}
+    assert set((root / "DEBIAN/conffiles").read_text().split()) == shipped
+
+
+def test_systemd_finds_nothing_wrong_with_the_units(root, tmp_path):
+    for service in SERVICES:
+        unit = tmp_path / f"baton-{service}.service"
+        unit.write_text((root / "lib/systemd/system" / unit.name).read_text().replace("/usr/bin/", f"{root}/usr/bin/"))
+        checked = run("systemd-analyze", "verify", "--man=no", "--recursive-errors=no", unit)
+        assert (checked.returncode, checked.stderr) == (0, "")
+
+
+def test_restarting_the_agent_spares_its_vms_and_their_sockets(root):
+    unit = configparser.ConfigParser()
+    unit.read(root / "lib/systemd/system/baton-host.service")
+    service = unit["Service"]
+    assert (service["KillMode"], service["RuntimeDirectoryPreserve"]) == ("process", "yes")
+    assert f'run-dir = "/run/{service["RuntimeDirectory"]}"' in (root / "etc/baton/host.toml").read_text()
+
+
+@pytest.mark.parametrize("service", SERVICES)
+def test_each_program_accepts_its_configuration_and_asks_only_for_certificates(root, tmp_path, service):
+    config = tmp_path / "config.toml"
+    config.write_text(
+        re.sub(r'"/(etc|var|run)/', rf'"{tmp_path}/\1/', (root / f"etc/baton/{service}.toml").read_text())
+    )
+    started = run(root / f"usr/bin/baton-{service}", "--config", config)
+    assert started.returncode != 0 and f"{tmp_path}/etc/baton/" in started.stderr and "baton certs" in started.stderr
+
+
+def test_its_programs_alone_drain_a_host(root, tmp_path):
+    def baton(*arguments):
+        done = run(root / "usr/bin/baton", "--dir", tmp_path / "cluster", *arguments)
+        assert done.returncode == 0, done.stdout + done.stderr
+        return done.stdout
+
+    try:
+        baton("up", "--hosts", "2")
+        baton("vm", "create", "web", "--on", "host-0", "--memory", "4MiB", "--devices", "1")
+        assert "1 of 1 VM" in baton("drain", "host-0")
+    finally:
+        baton("down")
