@@ -57,6 +57,8 @@ struct Options {
   // For a process to take its first command, and for a dead one to be reaped.
   Duration launch_time = 5ms;
   Duration exit_time = 2ms;
+  // If set, all that the agent hears goes through this, so that the agent can be held up while its VMs run on.
+  Scheduler* agents_scheduler = nullptr;
   // If set, it may garble each status before the agent sees it, as a faulty driver would.
   std::function<void(const VmName&, vm::DeviceStatus&)> distort;
   // If set, it says whether a process that is about to start or receive a VM finds no memory for it.

@@ -43,8 +43,8 @@ void Hypervisor::kill(const VmName& vm) {
   if (slot == slots_.end() || slot->second.process->state() == Process::State::kDead) return;
   slot->second.process->die();
   // After its last events.
-  const Time reaped = environment_.scheduler.now() + environment_.options.latency + environment_.options.exit_time;
-  environment_.scheduler.at(reaped, [this, vm, process = std::weak_ptr{slot->second.process}] { reap(vm, process); });
+  after(environment_.options.latency + environment_.options.exit_time,
+        [this, vm, process = std::weak_ptr{slot->second.process}] { reap(vm, process); });
 }
 
 hypervisor::DirtyLog& Hypervisor::dirty_log(const VmName& vm) {
@@ -85,10 +85,9 @@ void Hypervisor::crash() {
 
 void Hypervisor::tell_agent(const VmName& vm, vm::Event event) {
   if (agent_ == nullptr || unconnected_.contains(vm)) return;
-  environment_.scheduler.at(environment_.scheduler.now() + environment_.options.latency,
-                            [this, vm, event = std::move(event), session = session_] {
-                              if (session == session_) agent_->on_vm_event(vm, event);
-                            });
+  after(environment_.options.latency, [this, vm, event = std::move(event), session = session_] {
+    if (session == session_) agent_->on_vm_event(vm, event);
+  });
 }
 
 void Hypervisor::tell_process(const Slot& slot, std::function<void(Process&)> task) {
@@ -96,6 +95,11 @@ void Hypervisor::tell_process(const Slot& slot, std::function<void(Process&)> ta
   environment_.scheduler.at(arrival, [process = std::weak_ptr{slot.process}, task = std::move(task)] {
     if (const auto alive = process.lock()) task(*alive);
   });
+}
+
+void Hypervisor::after(Duration delay, std::function<void()> agents_task) {
+  Scheduler* const agents = environment_.options.agents_scheduler;
+  (agents ? *agents : environment_.scheduler).at(environment_.scheduler.now() + delay, std::move(agents_task));
 }
 
 void Hypervisor::reap(const VmName& vm, const std::weak_ptr<Process>& process) {

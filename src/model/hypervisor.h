@@ -54,6 +54,7 @@ class Hypervisor final : public hypervisor::Hypervisor, private Process::Host {
 
   // Runs the task after everything that is already on its way to that process.
   void tell_process(const Slot& slot, std::function<void(Process&)> task);
+  void after(Duration delay, std::function<void()> agents_task);
   void reap(const VmName& vm, const std::weak_ptr<Process>& process);
 
   Environment environment_;

@@ -36,6 +36,7 @@ void Process::on_attempt_command(const vm::Command& command) {
     if (command.has_load()) on_load(command.load());
     if (command.has_verify()) on_verify(command.verify());
     if (command.has_run()) on_run(command.run());
+    if (command.has_catch_up()) on_catch_up();
     return;
   }
   switch (command.kind_case()) {

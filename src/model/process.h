@@ -70,6 +70,7 @@ class Process : public std::enable_shared_from_this<Process> {
 
   void on_receive(AttemptNumber attempt, const vm::Receive& receive);
   void on_load(const vm::Load& load);
+  void on_catch_up();
   void on_verify(const peer::Finish& finish);
   void on_run(const peer::Seal& grant);
   void offer(uint32_t device, uint64_t offset);

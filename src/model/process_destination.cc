@@ -24,6 +24,12 @@ void Process::on_load(const vm::Load& landed) {
   load();
 }
 
+void Process::on_catch_up() {
+  vm::Event answer = event();
+  answer.mutable_caught_up();
+  tell(std::move(answer));
+}
+
 void Process::on_verify(const peer::Finish& finish) {
   for (uint32_t device = 0; const uint64_t end : finish.stream_ends()) offer(device++, end);
   incoming_->finish = finish;
