@@ -12,6 +12,7 @@ ATTEMPT = {**VM, "attempt": "vm-0#1"}
 DEVICE = {**ATTEMPT, "device": 0}
 SOURCE = {**ATTEMPT, "host": "old-0", "migration": "m1", "role": "source", "peer": "new-0"}
 REPORT = {**VM, "migration": "m1", "source": "old-0", "destination": "new-0", "drain": "d1", "t_started": 1.05}
+REPORT["source_pause_ms"] = 101
 
 
 class Story:
@@ -111,7 +112,7 @@ BROKEN = {
     "before all of it had stopped": Story().change("stop", t_all=2.495),
     "where it was not running": Story().change("stop", host="new-1"),
     "in epoch 1": Story().change("run", epoch=1),
-    "its last event was a stop with digest a": Story().change("run", digest="x"),
+    "it had stopped with digest a": Story().change("run", digest="x"),
     "with digest a at step 8": Story().change("run", step=8),
     "the reference has y": recovering(Story(), digest="x", expected="y"),
     "the reference has None": recovering(Story()),
@@ -153,6 +154,11 @@ SOUND = {
     .change("report", state="failed", reason="legacy_regrowth")
     .change("drain_over", blocked={"vm-0": "legacy_regrowth"}),
     "a recovery that matches the reference": recovering(Story(), digest="x", expected="x"),
+    "a source that resumes after its destination died unrecorded": Story(expect="either")
+    .fault("crash", ["new-0"], 2.55, 2.6)
+    .run("again", 2.65, "old-0", "resume", epoch=1)
+    .run("later", 30, "new-1", "replay", expected="a")
+    .fault("destroy", ["old-0"], 20, 25),
     "a long pause with a fault on its own link": Story().pausing(900).fault("cut_peer", ["old-0", "new-0"], 2, 3),
     "a long pause with a raised budget": retuned(Story(), 1.2, 800).pausing(700),
     "a pause just after the budget was lowered": retuned(Story(), 2.39, 50),

@@ -74,7 +74,9 @@ def test_hosts_are_dealt_over_their_own_racks():
     assert [host.rack for host in plan.hosts.values()] == ["old-rack-0", "new-rack-0", "new-rack-1", "new-rack-0"]
 
 
-@pytest.mark.parametrize("skew, slots, spread", [(0, 64, [6, 6, 6, 6]), (1, 64, [11, 6, 4, 3]), (3, 10, [10, 10, 3, 1])])
+@pytest.mark.parametrize(
+    "skew, slots, spread", [(0, 64, [6, 6, 6, 6]), (1, 64, [11, 6, 4, 3]), (3, 10, [10, 10, 3, 1])]
+)
 def test_vms_are_spread_by_zipf_slots_permitting(skew, slots, spread):
     plan = Plan(
         smoke(

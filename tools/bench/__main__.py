@@ -21,12 +21,8 @@ def parse_arguments():
         metavar="PART",
         help=f"any of {', '.join(cases.PARTS)}; default: all",
     )
-    parser.add_argument(
-        "--runs", type=int, default=3, help="of each case; 0 only redraws (default: 3)"
-    )
-    parser.add_argument(
-        "--against", metavar="COMMIT", help="also build that commit, and run it in turn"
-    )
+    parser.add_argument("--runs", type=int, default=3, help="of each case; 0 only redraws (default: 3)")
+    parser.add_argument("--against", metavar="COMMIT", help="also build that commit, and run it in turn")
     parser.add_argument(
         "--first-seed",
         type=int,
@@ -41,9 +37,7 @@ def parse_arguments():
     )
     arguments = parser.parse_args()
     if unknown := set(arguments.parts) - set(cases.PARTS):
-        parser.error(
-            f"there is no part {unknown.pop()}; choose from {', '.join(cases.PARTS)}"
-        )
+        parser.error(f"there is no part {unknown.pop()}; choose from {', '.join(cases.PARTS)}")
     return arguments
 
 
@@ -63,19 +57,10 @@ def measure(case, contenders, seeds, results):
 
 
 def describe(summary):
-    figures = {
-        name: summary.get(name)
-        for name in ("drain_s", "drain_over_floor", "cpu_s_per_gib")
-    }
+    figures = {name: summary.get(name) for name in ("drain_s", "drain_over_floor", "cpu_s_per_gib")}
     figures["pause_ms.max"] = (summary.get("pause_ms") or {}).get("max")
-    words = [
-        f"{TITLES[name]}: {show(value)}"
-        for name, value in figures.items()
-        if value is not None
-    ]
-    return "; ".join(
-        words if summary["ok"] else [*words, f"DOES NOT COUNT: {summary['violations']}"]
-    )
+    words = [f"{TITLES[name]}: {show(value)}" for name, value in figures.items() if value is not None]
+    return "; ".join(words if summary["ok"] else [*words, f"DOES NOT COUNT: {summary['violations']}"])
 
 
 def main():
@@ -89,11 +74,7 @@ def main():
             *([Baton.at_commit(arguments.against)] if arguments.against else []),
         ]
         for part in arguments.parts or cases.PARTS:
-            qemus = (
-                [Qemu(channels) for channels in cases.QEMU_CHANNELS]
-                if part == "one-vm"
-                else []
-            )
+            qemus = [Qemu(channels) for channels in cases.QEMU_CHANNELS] if part == "one-vm" else []
             for case in cases.PARTS[part]:
                 counted += measure(case, batons + qemus, seeds, results)
     report.write(results, arguments.out)

@@ -30,11 +30,7 @@ class Case:
 
 def _to_toml(value):
     if isinstance(value, dict):
-        return (
-            "{"
-            + ", ".join(f"{key} = {_to_toml(item)}" for key, item in value.items())
-            + "}"
-        )
+        return "{" + ", ".join(f"{key} = {_to_toml(item)}" for key, item in value.items()) + "}"
     if isinstance(value, list):
         return "[" + ", ".join(map(_to_toml, value)) + "]"
     return json.dumps(value)
@@ -49,10 +45,7 @@ def _target(workload, at_most, **more):
 
 
 def _with_faults():
-    faults = [
-        fault | {"target": "new"} if fault["target"] == "b" else fault
-        for fault in _read("faults")["faults"]
-    ]
+    faults = [fault | {"target": "new"} if fault["target"] == "b" else fault for fault in _read("faults")["faults"]]
     return Case("drain-2000-faults", "drain-2000", {"faults": faults})
 
 
@@ -71,10 +64,7 @@ def with_devices(count):
     """drain.toml, with each VM's device state divided among so many devices."""
     devices = _read("drain")["vms"][0]["devices"][0]
     scale = devices["count"] / count
-    scaled = {
-        key: devices[key] * scale
-        for key in ("initial_mib", "state_mib", "dirty_mib_s", "final_kib")
-    }
+    scaled = {key: devices[key] * scale for key in ("initial_mib", "state_mib", "dirty_mib_s", "final_kib")}
     regrow = [rule | {"mib": rule["mib"] * scale} for rule in devices["regrow"]]
     return Case(
         f"devices-{count}",

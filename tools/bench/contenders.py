@@ -14,9 +14,7 @@ QEMU = "QEMU"
 
 
 def _output(*command, **options):
-    return subprocess.run(
-        command, stdout=subprocess.PIPE, text=True, **options
-    ).stdout.strip()
+    return subprocess.run(command, stdout=subprocess.PIPE, text=True, **options).stdout.strip()
 
 
 def _git(*arguments):
@@ -104,8 +102,5 @@ class Qemu:
             "drain_s": (result["dest_startup_ms"] + result["total_ms"]) / 1000,
             "destination_start_s": result["dest_startup_ms"] / 1000,
             "pause_ms": {"max": result["downtime_ms"]},
-            "cpu_s_per_gib": (
-                result["cpu_s_source"] + result["cpu_s_dest"] + result["cpu_s_guest"]
-            )
-            / self._GIB,
+            "cpu_s_per_gib": (result["cpu_s_source"] + result["cpu_s_dest"] + result["cpu_s_guest"]) / self._GIB,
         }

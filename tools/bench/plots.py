@@ -12,9 +12,7 @@ from .figures import AGAINST_QEMU, COSTS, TITLES
 _COLOURS = {THIS_TREE: "#1f6feb", OTHER_COMMIT: "#9aa4b2"}
 _QEMU_COLOUR = "#e3903c"
 
-matplotlib.rcParams.update(
-    {"axes.spines.top": False, "axes.spines.right": False, "font.size": 9}
-)
+matplotlib.rcParams.update({"axes.spines.top": False, "axes.spines.right": False, "font.size": 9})
 
 
 def _panels(count, height=2.6):
@@ -54,9 +52,7 @@ def targets(results):
                     0.34,
                 )
             ceiling = case.at_most.get(name) or case.at_most["pause_ms.max"]
-            axes.vlines(
-                ceiling, row - 0.42, row + 0.42, color="#cf222e", label="Target"
-            )
+            axes.vlines(ceiling, row - 0.42, row + 0.42, color="#cf222e", label="Target")
         axes.set(
             title=TITLES[name],
             yticks=range(len(TARGETS)),
@@ -82,11 +78,7 @@ def growth(results, cases, label):
     figure, panels = _panels(len(COSTS))
     for axes, name in zip(panels, COSTS):
         for contender, colour in _COLOURS.items():
-            measured = {
-                n: values
-                for n, case in cases.items()
-                if (values := results.values(case, contender, name))
-            }
+            measured = {n: values for n, case in cases.items() if (values := results.values(case, contender, name))}
             if measured:
                 axes.plot(
                     list(measured),

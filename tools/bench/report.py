@@ -24,9 +24,7 @@ _TAIL = (
 
 def write(results, folder):
     (folder / "results").mkdir(parents=True, exist_ok=True)
-    migrations = {
-        count: cases.with_migrations(count) for count in cases.MIGRATION_COUNTS
-    }
+    migrations = {count: cases.with_migrations(count) for count in cases.MIGRATION_COUNTS}
     devices = {count: cases.with_devices(count) for count in cases.DEVICE_COUNTS}
 
     def section(title, measured, parts):
@@ -44,11 +42,7 @@ def write(results, folder):
         ]
 
     def targets():
-        verdicts = (
-            _against_target(results, case)
-            for case in cases.TARGETS
-            if results.contenders(case)
-        )
+        verdicts = (_against_target(results, case) for case in cases.TARGETS if results.contenders(case))
         return [picture("targets", plots.targets(results)), *verdicts]
 
     def qemu():
@@ -76,9 +70,7 @@ def write(results, folder):
             migrations.values(),
             lambda: growth("migrations", migrations),
         ),
-        *section(
-            "From 1 to 16 devices", devices.values(), lambda: growth("devices", devices)
-        ),
+        *section("From 1 to 16 devices", devices.values(), lambda: growth("devices", devices)),
     ]
     (folder / "results.md").write_text("\n\n".join(paragraphs) + "\n")
 
@@ -98,10 +90,7 @@ def _table(results, measured, figures):
         for contender in results.contenders(case):
             runs = results.runs(case, contender)
             counted = f"{sum(run['ok'] for run in runs)} of {len(runs)}"
-            cells = [
-                ", ".join(map(show, results.values(case, contender, figure)))
-                for figure in figures
-            ]
+            cells = [", ".join(map(show, results.values(case, contender, figure))) for figure in figures]
             rows.append(
                 [
                     case.name,
@@ -124,13 +113,8 @@ def _verdict(results, case, figure, limit, worst=max):
 
 
 def _against_target(results, case):
-    verdicts = [
-        _verdict(results, case, figure, limit) for figure, limit in case.at_most.items()
-    ]
-    verdicts += [
-        _verdict(results, case, figure, limit, worst=min)
-        for figure, limit in case.at_least.items()
-    ]
+    verdicts = [_verdict(results, case, figure, limit) for figure, limit in case.at_most.items()]
+    verdicts += [_verdict(results, case, figure, limit, worst=min) for figure, limit in case.at_least.items()]
     table = _table(results, [case], ("drain_s", *case.at_most, *case.at_least))
     return "\n\n".join([f"### {case.name}", table, "\n".join(verdicts)])
 
@@ -138,20 +122,12 @@ def _against_target(results, case):
 def _against_qemu(results):
     case = cases.ONE_VM
     qemus = [name for name in results.contenders(case) if name.startswith(QEMU)]
-    times = {
-        name: values
-        for name in qemus
-        if (values := results.values(case, name, "drain_s"))
-    }
+    times = {name: values for name in qemus if (values := results.values(case, name, "drain_s"))}
     if not times:
         return "QEMU completed no run."
     best = min(times, key=lambda name: median(times[name]))
-    verdicts = [
-        _verdict(results, case, figure, max(results.values(case, best, figure)))
-        for figure in AGAINST_QEMU
-    ]
+    verdicts = [_verdict(results, case, figure, max(results.values(case, best, figure))) for figure in AGAINST_QEMU]
     return (
         "Both times include starting the destination, and both CPU figures include the guest. QEMU's CPU leaves out\n"
-        f"its start-up. Worst run against worst run, for the fastest set-up ({best}):\n\n"
-        + "\n".join(verdicts)
+        f"its start-up. Worst run against worst run, for the fastest set-up ({best}):\n\n" + "\n".join(verdicts)
     )

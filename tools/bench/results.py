@@ -6,18 +6,10 @@ import json
 class Results:
     def __init__(self, path):
         self._path = path
-        self._runs = (
-            [json.loads(line) for line in path.read_text().splitlines()]
-            if path.exists()
-            else []
-        )
+        self._runs = [json.loads(line) for line in path.read_text().splitlines()] if path.exists() else []
 
     def forget(self, case, contender):
-        self._runs = [
-            run
-            for run in self._runs
-            if (run["case"], run["contender"]) != (case.name, contender.name)
-        ]
+        self._runs = [run for run in self._runs if (run["case"], run["contender"]) != (case.name, contender.name)]
 
     def add(self, case, contender, seed, cores, summary):
         run = {
@@ -31,18 +23,10 @@ class Results:
         self._path.write_text("".join(json.dumps(run) + "\n" for run in self._runs))
 
     def contenders(self, case):
-        return list(
-            dict.fromkeys(
-                run["contender"] for run in self._runs if run["case"] == case.name
-            )
-        )
+        return list(dict.fromkeys(run["contender"] for run in self._runs if run["case"] == case.name))
 
     def runs(self, case, contender):
-        return [
-            run
-            for run in self._runs
-            if (run["case"], run["contender"]) == (case.name, contender)
-        ]
+        return [run for run in self._runs if (run["case"], run["contender"]) == (case.name, contender)]
 
     def values(self, case, contender, figure):
         """Of the runs that have this figure, which is a dotted path."""

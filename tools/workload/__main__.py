@@ -10,6 +10,7 @@ from pathlib import Path
 from . import REPOSITORY, CannotRun
 from .load import load
 from .plan import Plan
+from .split import share
 
 
 def _arguments():
@@ -29,6 +30,17 @@ def _arguments():
         metavar="KEY=VALUE",
         help="changes a key, such as network.queue_ms=50, vms.0.count=20 or hosts.old.link_mbit=100",
     )
+    split = parser.add_argument_group("on several machines (docs/runner.md)")
+    step = split.add_mutually_exclusive_group()
+    step.add_argument("--make-certs", action="store_true", help="only write every node's certificate into --out")
+    step.add_argument("--share", type=int, metavar="N", help="run the share of machine N of --machines")
+    step.add_argument("--merge", type=Path, nargs="+", metavar="DIR", help="judge the shares' --out folders")
+    split.add_argument("--machines", type=lambda text: text.split(","), default=[], metavar="ADDRESS,...")
+    split.add_argument("--certs", type=Path, metavar="DIR", help="what --make-certs wrote")
+    split.add_argument("--data", type=Path, metavar="DIR", help="this share's disks, if it is to survive a restart")
+    split.add_argument("--site", help="of this share's hosts")
+    split.add_argument("--faults", type=Path, metavar="FILE", help="for --merge: what was done to the machines")
+    split.add_argument("--clock-error-ms", type=float, default=50, help="for --merge: how far clocks may differ")
     return parser.parse_args()
 
 
@@ -54,13 +66,19 @@ def _clear(out):
 def main():
     arguments = _arguments()
     plan = Plan(load(arguments.file, arguments.seed, arguments.set))
-    _clear(arguments.out)
-    programs = _programs()
     # The runner starts programs while gRPC's threads run, and none of them uses its gRPC.
     os.environ["GRPC_ENABLE_FORK_SUPPORT"] = "0"
-    from .launch import launch  # Only now: importing it needs protoc, which the build installs.
+    if arguments.make_certs:
+        return share.make_certificates(plan, _programs(), arguments.out)
+    if arguments.share is not None:
+        return share.launch(plan, _programs(), arguments)
+    _clear(arguments.out)
+    programs = _programs()
+    # Only now: importing these needs protoc, which the build installs.
+    from .launch import launch
+    from .split.merge import merge
 
-    return launch(plan, programs, arguments.out.resolve())
+    return merge(plan, programs, arguments) if arguments.merge else launch(plan, programs, arguments.out.resolve())
 
 
 if __name__ == "__main__":

@@ -2,7 +2,7 @@
 
 import itertools
 import os
-from dataclasses import dataclass
+from dataclasses import dataclass, fields
 from pathlib import Path
 
 from .machine import linux
@@ -25,13 +25,19 @@ class Paths:
     test_points: Path
     snapshots: Path
 
+    @classmethod
+    def under(cls, scratch, programs, **elsewhere):
+        places = {field.name: scratch / field.name for field in fields(cls)}
+        return cls(**{**places, "programs": programs, **elsewhere})
+
 
 class Fleet:
-    def __init__(self, plan, paths, network):
+    def __init__(self, plan, paths, network, site=None):
         self.plan = plan
         self.paths = paths
         self.network = network
         self.nodes = {}
+        self._site = site
         # A store member takes three ports, so every node is given three.
         names = plan.store_members + plan.controllers + [host.name for host in plan.real_hosts]
         self._ports = dict(zip(names, itertools.count(_FIRST_PORT, 3)))
@@ -61,18 +67,28 @@ class Fleet:
                     self.paths.programs / "baton", "certs", "--dir", self.paths.certificates, "--role", role, *names
                 )
 
-    def add_store_member(self, name):
+    def add(self, names):
+        """The nodes that run on this machine."""
+        for name in names:
+            if name in self.plan.store_members:
+                self._add_store_member(name)
+            elif name in self.plan.controllers:
+                self._add_controller(name)
+            else:
+                self._add_host(self.plan.hosts[name])
+
+    def _add_store_member(self, name):
         members = ",".join(f"{each}={self.endpoint(each)}:{self._ports[each] + 1}" for each in self.plan.store_members)
         disk = self._disk(name, "store", "store_all")
-        return self._add(name, "store", disk, ["--members", members, "--data-dir", disk.data])
+        self._add(name, "store", disk, ["--members", members, "--data-dir", disk.data])
 
-    def add_controller(self, name):
+    def _add_controller(self, name):
         flags = ["--listen", self.endpoint(name), "--store", ",".join(map(self.endpoint, self.plan.store_members))]
         if self.plan.workload.tls:
             flags += ["--store-certs", self.credentials("store-client", name)]
-        return self._add(name, "controller", Disk(self.paths.disks / name), flags)
+        self._add(name, "controller", Disk(self.paths.disks / name), flags)
 
-    def add_host(self, host):
+    def _add_host(self, host):
         disk = self._disk(host.name, "any", "source", "destination", host.group.group)
         run_dir = self.paths.run / host.name
         run_dir.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -87,9 +103,11 @@ class Fleet:
             "--protocol": host.group.protocol,
             "--history": self.paths.history,
         }
+        if self._site:
+            flags["--site"] = self._site
         if _needs_test_points(self.plan.workload):
             flags["--test-points"] = self.paths.test_points
-        return self._add(host.name, "host", disk, itertools.chain(*flags.items()), run_dir)
+        self._add(host.name, "host", disk, itertools.chain(*flags.items()), run_dir)
 
     def stop(self):
         frozen = [(node, node.freeze()) for node in self.nodes.values()]
@@ -110,7 +128,6 @@ class Fleet:
             command += ["--log-level", level]
         log = self.paths.logs / f"{name}.log"
         self.nodes[name] = Node(name, role, command, network=self.network, log=log, disk=disk, run_dir=run_dir)
-        return self.nodes[name]
 
 
 def _needs_test_points(workload):

@@ -23,8 +23,9 @@ class History:
 class Tail:
     """Follows some kinds of event, without paying to parse the rest."""
 
-    def __init__(self, path, kinds):
+    def __init__(self, path, kinds, offset=0):
         self._file = open(path, "rb", buffering=0)
+        self._file.seek(offset)
         self._wanted = re.compile(rb'"ev":"(?:%b)"' % "|".join(kinds).encode())
         self._partial = b""
 
@@ -45,4 +46,4 @@ def read(path):
 
 def write(path, events):
     with open(path, "w") as file:
-        file.writelines(map(_line, events))
+        file.writelines(map(_line, sorted(events, key=lambda event: event["t"])))

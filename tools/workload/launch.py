@@ -16,7 +16,11 @@ def launch(plan, programs, out):
     """Returns the exit status."""
     _check_machine(plan, programs)
     isolated = _needs_namespaces(plan)
-    return sandbox.run(lambda scratch: _run(plan, _paths(programs, out, scratch), isolated, out), isolated)
+
+    def work(scratch):
+        return _run(plan, Paths.under(scratch.memory, programs, logs=out / "logs", disks=scratch.disk), isolated, out)
+
+    return sandbox.run(work, isolated)
 
 
 def _needs_namespaces(plan):
@@ -39,31 +43,11 @@ def _check_machine(plan, programs):
         )
 
 
-def _paths(programs, out, scratch):
-    paths = Paths(
-        programs=programs,
-        logs=out / "logs",
-        certificates=scratch.memory / "certs",
-        disks=scratch.disk,
-        run=scratch.memory / "run",
-        history=scratch.memory / "history",
-        test_points=scratch.memory / "points",
-        snapshots=scratch.memory / "snapshots",
-    )
-    paths.test_points.mkdir()
-    return paths
-
-
 def _run(plan, paths, isolated, out):
     network = Fabric(plan) if isolated else Loopback()
     fleet = Fleet(plan, paths, network)
     fleet.make_certificates()
-    for name in plan.store_members:
-        fleet.add_store_member(name)
-    for name in plan.controllers:
-        fleet.add_controller(name)
-    for host in plan.real_hosts:
-        fleet.add_host(host)
+    fleet.add(plan.store_members + plan.controllers + [host.name for host in plan.real_hosts])
     senders = tenants.start(network, plan.workload.network.tenant_share) if isolated else []
 
     async def execute():

@@ -57,12 +57,14 @@ class Run:
         self._waiting_for = ""
 
     async def execute(self):
-        """Whatever the service does wrong ends up in the history, for the checker."""
+        """False if it was cut short. Whatever the service does wrong ends up in the history, for the checker."""
+        finished = False
         try:
             async with asyncio.TaskGroup() as tasks:
                 watchers = (self._tracker.follow, self._usage.watch, self._reports.watch, self._faults.points.serve)
                 background = [tasks.create_task(watcher()) for watcher in watchers]
                 await self._stages()
+                finished = True
                 for task in background:
                     task.cancel()
         except* (OutOfTime, ProgramDied, Refused) as errors:
@@ -75,6 +77,7 @@ class Run:
                 worker.kill()
             self._fleet.stop()
             await self._api.close()
+        return finished
 
     async def _stages(self):
         # These two limits only keep a broken service from hanging the run.
@@ -106,7 +109,8 @@ class Run:
         await self._all_vms_running()
         if any(hasattr(action, "migrate") for action in self._plan.workload.actions):
             await self._survey(self._plan.hosts)
-        self._workers += await writers.start(self._plan, self._fleet.paths)
+        if self._fleet.with_role("host"):
+            self._workers += await writers.start(self._plan, self._fleet.paths)
         self._workers += await readers.start(self._plan, self._fleet.paths, self._endpoints, self._credentials)
 
     async def _all_hosts_up(self):
@@ -138,8 +142,9 @@ class Run:
 
     async def _all_vms_running(self):
         """By their own processes' word, and then by the service's."""
+        in_sight = [vm.name for vm in self._plan.real_vms if vm.host.name in self._fleet.nodes]
         while True:
-            if stopped := [vm.name for vm in self._plan.real_vms if vm.name not in self._tracker.running]:
+            if stopped := [vm for vm in in_sight if vm not in self._tracker.running]:
                 self._waiting_for = f"{len(stopped)} VMs to run, such as {stopped[0]}"
             else:
                 request = pb.ListVmsRequest(states=_NOT_RUNNING, page=pb.Page(size=1))

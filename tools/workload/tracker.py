@@ -24,8 +24,8 @@ class Attempt:
 
 
 class Tracker:
-    def __init__(self, history_path):
-        self._tail = Tail(history_path, ("run", "stop", "attempt", "attempt_over"))
+    def __init__(self, history_path, offset=0):
+        self._tail = Tail(history_path, ("run", "stop", "attempt", "attempt_over"), offset)
         self._attempts = {}
         # For each VM, the host that last began to run it.
         self.host_of = {}

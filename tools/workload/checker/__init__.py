@@ -12,6 +12,7 @@ _RULES = (
     ("promise 1", gate.open_at_every_switchover),
     ("promise 1", gate.only_latest_answers_accepted),
     ("promise 2", ownership.one_runner_at_a_time),
+    ("promise 2", ownership.epochs_rise),
     ("promise 2", ownership.state_is_identical),
     ("promise 2", ownership.all_audited),
     ("promise 3", outcomes.deadlines_kept),
@@ -29,7 +30,7 @@ _RULES = (
 
 
 def summarize(plan, events):
-    """The contents of summary.json (docs/records.md). `events` are in order of time."""
+    """The contents of summary.json (docs/records.md). `events` are in the order in which they happened."""
     timeline = Timeline(plan, events)
     violations = [f"{label}: {violation}" for label, rule in _RULES for violation in rule(timeline)]
     return {"ok": not violations, "violations": violations, **figures.compute(timeline)}

@@ -1,7 +1,6 @@
 """Promise 6: nothing that was confirmed to a client, of a guest or of the API, is lost."""
 
 import collections
-import heapq
 
 
 def confirmed_writes_kept(timeline):
@@ -12,7 +11,7 @@ def confirmed_writes_kept(timeline):
     """
     possible = collections.defaultdict(lambda: {0})
     unread = set()
-    for event in heapq.merge(timeline.events["write"], timeline.events["read"], key=lambda event: event["t"]):
+    for event in timeline.calls:
         slot, value = (event["vm"], event["slot"]), event["value"]
         if event["ev"] == "write":
             possible[slot] = {value} if event["confirmed"] else {value, *possible[slot]}

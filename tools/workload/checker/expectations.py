@@ -56,7 +56,8 @@ def drains_move_all_that_can_move(timeline):
                 yield f"{drain.name} tried {later.vm.name} again after {earlier.report['reason']}"
         for vm in timeline.plan.vms.values():
             # A hollow VM's move is known only from its report, which may be seen after the drain's end.
-            if timeline.host_of(vm, timeline.last if vm.hollow and tries[vm.name] else drain.over["t"]) in drain.hosts:
+            moment = timeline.last if vm.hollow and tries[vm.name] else drain.over["t"] + timeline.clock_error_s
+            if timeline.host_of(vm, moment) in drain.hosts:
                 if problem := _why_it_should_have_moved(drain, vm, tries[vm.name]):
                     yield f"{drain.name} finished with {vm.name} still on its hosts, {problem}"
 

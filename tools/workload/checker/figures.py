@@ -28,6 +28,8 @@ def compute(timeline):
         **_worst_drain(timeline),
         "pause_ms": _spread(pause.ms for pause in pauses),
         "pause_without_fault_ms": _spread(pause.ms for pause in unfaulted),
+        # On one clock, and so the figure to trust across machines. It includes the trip of the destination's reply.
+        "pause_at_source_ms": _spread(each.report["source_pause_ms"] for each in completed if not each.vm.hollow),
         "pauses_undone": sum(pause.undone for pause in pauses),
         "guest_lost_ms": _spread(migration.guest_lost_ms for migration in timeline.counted_for_guest_loss()),
         "migration_s": _spread(migration.ended - migration.started for migration in completed),

@@ -9,17 +9,19 @@ def open_at_every_switchover(timeline):
     loads = _index(timeline.events["loaded"], "attempt", "device")
     requests = _index(timeline.events["request"], "attempt", "device")
     acks = _index(timeline.events["ack"], "attempt", "device")
+    pauses = _index([{**pause.stop, "run": pause.run} for pause in timeline.pauses], "vm", "host")
     for switchover in timeline.events["switchover"]:
         vm, attempt, t = switchover["vm"], switchover["attempt"], switchover["t"]
-        ended_by = next((each for each in timeline.lives[vm] if each["ev"] == "run" and each["t"] > t), None)
+        ended_by = next((stop["run"] for stop in reversed(pauses[vm, switchover["host"]]) if stop["t"] <= t), None)
         moved = bool(ended_by) and ended_by["from"] == "migration"
         # A legacy source cannot know of regrowth, and tries regardless. The destination must then refuse.
         if switchover["protocol"] == "legacy" and not moved:
             continue
+        last_chance = max(t, ended_by["t"]) if moved else t
         for device in range(timeline.plan.vms[vm].device_count):
             where = f"{attempt} switched over {timeline.at(t)}, but device {device}"
-            declared = _highest(declares[vm, switchover["host"], device], "generation", ended_by["t"] if moved else t)
-            loaded = _highest(loads[attempt, device], "generation", t)
+            declared = _highest(declares[vm, switchover["host"], device], "generation", last_chance)
+            loaded = _highest(loads[attempt, device], "generation", t + timeline.clock_error_s)
             if declared is None:
                 yield f"{where} had declared nothing"
             elif loaded is None or loaded < declared:

@@ -21,12 +21,12 @@ def failed_vms_stay(timeline):
             continue
         if not migration.report["reason"]:
             yield f"{migration} failed without a reason"
-        life = [event for event in timeline.lives[migration.vm.name] if event["t"] <= migration.ended]
-        if migration.own_faults or not life:
+        if migration.own_faults:
             continue
+        latest = migration.ended + timeline.clock_error_s
         if any(pause.run and pause.run["from"] == "migration" for pause in migration.pauses):
             yield f"{migration} was reported failed, but its destination ran the VM"
-        elif any(not pause.run or pause.run["t"] > migration.ended for pause in migration.pauses):
+        elif any(not pause.run or pause.run["t"] > latest for pause in migration.pauses):
             yield f"{migration} was reported failed {timeline.at(migration.ended)}, while the VM was still paused"
 
 
@@ -34,8 +34,9 @@ def completed_only_once_running(timeline):
     for migration in timeline.reported:
         if migration.completed and not migration.vm.hollow:
             destination = migration.report["destination"]
+            earliest, latest = migration.started - timeline.clock_error_s, migration.ended + timeline.clock_error_s
             if not any(
-                arrival.host == destination and migration.started <= arrival.t <= migration.ended
+                arrival.host == destination and earliest <= arrival.t <= latest
                 for arrival in timeline.arrivals[migration.vm.name]
             ):
                 yield f"{migration} was reported completed {timeline.at(migration.ended)}, before {destination} ran it"
@@ -56,7 +57,7 @@ def pauses_within_budget(timeline):
                 yield f"{what} and never ran again"
         elif not (migration and any(fault.began <= pause.run["t_all"] for fault in migration.own_faults)):
             budget_ms = _budget_ms(timeline, migration, pause)
-            if pause.ms > budget_ms:
+            if pause.ms - timeline.clock_error_s * 1000 > budget_ms:
                 yield f"{what} for {pause.ms:.1f} ms, over its budget of {budget_ms:g}"
 
 

@@ -11,24 +11,34 @@ def one_runner_at_a_time(timeline):
     for vm, life in timeline.lives.items():
         for before, event in itertools.pairwise(life):
             what = f"{vm} {'ran' if event['ev'] == 'run' else 'stopped'} on {event['host']} {timeline.at(event['t'])}"
-            crashed = any(before["host"] in each.hosts and before["t"] <= each.began <= event["t"] for each in crashes)
+            latest = event["t"] + timeline.clock_error_s
+            crashed = any(before["host"] in each.hosts and before["t"] <= each.began <= latest for each in crashes)
             if event["ev"] == "stop":
                 if before["ev"] != "run" or before["host"] != event["host"]:
                     yield f"{what}, where it was not running"
             elif before["ev"] == "run" and not crashed:
                 yield f"{what}, but had not stopped on {before['host']}"
-            elif before["ev"] == "stop" and event["t"] < before["t_all"]:
+            elif before["ev"] == "stop" and latest < before["t_all"]:
                 yield f"{what}, before all of it had stopped on {before['host']}"
+
+
+def epochs_rise(timeline):
+    """A destination that crashes before the store knows of its run does not use up that epoch."""
+    for vm, life in timeline.lives.items():
         runs = [event for event in life if event["ev"] == "run"]
-        for before, run in itertools.pairwise(runs):
+        cut_short = {id(run) for run, after in itertools.pairwise(life) if run["ev"] == after["ev"] == "run"}
+        counted = [run for run in runs if not (id(run) in cut_short and run["from"] == "migration")]
+        for before, run in itertools.pairwise(counted):
             if run["epoch"] < before["epoch"] + (run["host"] != before["host"]):
                 yield f"{vm} ran on {run['host']} in epoch {run['epoch']}, after a run in epoch {before['epoch']}"
 
 
 def state_is_identical(timeline):
     for vm, life in timeline.lives.items():
-        for before, run in itertools.pairwise(life):
-            if run["ev"] != "run":
+        stop = None
+        for run in life[1:]:
+            if run["ev"] == "stop":
+                stop = run
                 continue
             what = f"{vm} ran on {run['host']} from {run['from']} {timeline.at(run['t'])} with {_state(run)}"
             caught_up = run["from"] == "resume" and "expected" in run
@@ -37,8 +47,10 @@ def state_is_identical(timeline):
             elif caught_up or run["from"] in ("checkpoint", "replay"):
                 if run["digest"] != run.get("expected"):
                     yield f"{what}, but the reference has {run.get('expected')}"
-            elif before["ev"] != "stop" or _state(before) != _state(run):
-                yield f"{what}, but its last event was a {before['ev']} with {_state(before)}"
+            elif not stop or _state(stop) != _state(run):
+                yield f"{what}, but it had stopped with {_state(stop) if stop else 'nothing'}"
+            # After a migration the source keeps its copy, in case the destination dies before the store knows.
+            stop = stop if run["from"] == "migration" else None
     for audit in timeline.events["audit"]:
         if audit["digest"] != audit.get("expected"):
             yield f"{audit['vm']} ended with {_state(audit)}, but the reference has {audit.get('expected')}"

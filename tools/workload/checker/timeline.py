@@ -126,6 +126,8 @@ class Timeline:
         # By VM: its `run` and `stop` events.
         self.lives = collections.defaultdict(list)
         self.arrivals = collections.defaultdict(list)
+        # The guests' clients' `write` and `read` events.
+        self.calls = []
         self._sizes = collections.defaultdict(list)
         self._faults = {}
         self._migrations = {}
@@ -137,6 +139,8 @@ class Timeline:
                 handler(event)
         self.zero = self.events["start"][0]["t"] if self.events["start"] else 0
         self.last = events[-1]["t"] if events else 0
+        # How far apart the clocks of two events may be.
+        self.clock_error_s = sum(merged["clock_error_s"] for merged in self.events["merged"])
         self.ran_to_its_end = bool(self.events["end"])
         self.faults = list(self._faults.values())
         self.migrations = [migration for migration in self._migrations.values() if migration.vm]
@@ -176,7 +180,7 @@ class Timeline:
             pairs.add((report["source"], report["destination"]))
             drain = self.drains.get(report["drain"])
             migration.cancelled |= bool(drain) and drain.undrained <= migration.ended
-        started, ended = migration.started, migration.ended
+        started, ended = migration.started - self.clock_error_s, migration.ended + self.clock_error_s
         migration.delays = [fault for fault in self.faults if fault.overlaps(started, ended)]
         migration.own_faults = [
             fault for fault in migration.delays if any(fault.hits(migration.vm.name, *pair) for pair in pairs)
@@ -236,6 +240,11 @@ class Timeline:
         migration.report = event
         if migration.vm.hollow and migration.completed:
             self.arrivals[event["vm"]].append(Arrival(event["t"], event["destination"]))
+
+    def _on_write(self, event):
+        self.calls.append(event)
+
+    _on_read = _on_write
 
     def _on_size(self, event):
         self._sizes[event["vm"]].append(event)

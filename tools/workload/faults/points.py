@@ -34,6 +34,7 @@ class Points:
         self._placed = set()
 
     async def serve(self):
+        self._directory.mkdir(exist_ok=True)
         server = await asyncio.start_unix_server(self._on_agent, self._directory / "runner.sock")
         await server.serve_forever()
 

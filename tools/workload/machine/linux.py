@@ -58,6 +58,13 @@ def available_memory():
         return next(int(line.split()[1]) for line in file if line.startswith("MemAvailable")) * 1024
 
 
+def cpu_ticks():
+    """The whole machine's, so far: busy, and in all."""
+    with open("/proc/stat") as file:
+        ticks = [int(field) for field in file.readline().split()[1:9]]
+    return sum(ticks) - ticks[3] - ticks[4], sum(ticks)
+
+
 def run_tool(*command, lines=()):
     try:
         result = subprocess.run(command, input="".join(f"{line}\n" for line in lines), text=True, capture_output=True)

@@ -1,0 +1,121 @@
+"""One machine's share of a workload. It may be killed at any moment, and started again with the same flags."""
+
+import asyncio
+import os
+import signal
+import time
+
+from .. import CannotRun, inspection
+from ..clients import writers
+from ..clients.worker import sleep_unless
+from ..fleet import Fleet, Paths
+from ..history import History
+from ..machine import linux, sandbox
+from ..tracker import Tracker
+from ..usage import ProgramDied, Usage
+from .layout import Layout
+
+EVENTS = "events.jsonl"
+_LAST_LOOK_S = 120
+
+
+def make_certificates(plan, programs, directory):
+    Fleet(plan, Paths.under(directory, programs, certificates=directory), None).make_certificates()
+    return 0
+
+
+def launch(plan, programs, arguments):
+    _check(plan, arguments)
+    layout = Layout(plan, arguments.machines)
+    out = arguments.out.resolve()
+    (out / "logs").mkdir(parents=True, exist_ok=True)
+
+    def work(scratch):
+        paths = Paths.under(
+            scratch.memory,
+            programs,
+            logs=out / "logs",
+            history=out / EVENTS,
+            disks=arguments.data or scratch.disk,
+            certificates=arguments.certs,
+        )
+        history = _begin_history(paths.history, arguments.share, layout.nodes_of(arguments.share))
+        fleet = Fleet(plan, paths, layout, arguments.site)
+        if arguments.share == 0:
+            return asyncio.run(_drive(fleet))
+        fleet.add(layout.nodes_of(arguments.share))
+        return asyncio.run(_serve(fleet, history, out))
+
+    return sandbox.run(work, isolated=False)
+
+
+def _check(plan, arguments):
+    workload = plan.workload
+    if not 0 <= arguments.share < len(arguments.machines):
+        raise CannotRun(f"--share must be below {len(arguments.machines)}, the number of --machines")
+    if workload.tls and not arguments.certs:
+        raise CannotRun("--share needs --certs: make them once with --make-certs, and copy them to every machine")
+    for key, used in (
+        ("faults", workload.faults),
+        ("network.rack_uplink_mbit", workload.network.rack_uplink_mbit),
+        ("hosts.link_mbit", any(group.link_mbit for group in workload.hosts)),
+        ("hosts.hollow", any(group.hollow for group in workload.hosts)),
+    ):
+        if used:
+            raise CannotRun(f"{key} works on one machine only; across machines, caps and faults come from outside")
+
+
+def _begin_history(path, share, nodes):
+    with open(path, "a") as file:
+        file.write("\n")  # The last life may have ended in the middle of a line.
+    history = History(path)
+    history.record("share", share=share, nodes=nodes, since_1970=time.time() - time.monotonic())
+    return history
+
+
+async def _drive(fleet):
+    from ..run import Run  # Only this share needs gRPC.
+
+    return 0 if await Run(fleet).execute() else 1
+
+
+async def _serve(fleet, history, out):
+    """SIGUSR1 asks for the last look. A share with a controller or store member then serves on, for the others."""
+    finishing = asyncio.Event()
+    asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, finishing.set)
+    (out / "pid").write_text(f"{os.getpid()}\n")
+    life_began = os.path.getsize(history.path)
+    tracker = Tracker(history.path, life_began)
+    usage = Usage(fleet, tracker, history)
+    for node in fleet.nodes.values():
+        node.start()
+    workers = await writers.start(fleet.plan, fleet.paths, share_from=life_began) if fleet.with_role("host") else []
+    status = 0
+    try:
+        async with asyncio.TaskGroup() as tasks:
+            watchers = [tasks.create_task(tracker.follow()), tasks.create_task(usage.watch())]
+            load = await _machine_load(finishing)
+            async with asyncio.timeout(_LAST_LOOK_S):
+                await asyncio.gather(*(worker.finish() for worker in workers))
+                await inspection.audit(tracker, fleet.paths, history)
+            usage.record()
+            history.record("machine", nodes=list(fleet.nodes), **load)
+            if len(fleet.with_role("host")) == len(fleet.nodes):
+                for watcher in watchers:
+                    watcher.cancel()
+    except* (ProgramDied, TimeoutError) as errors:
+        history.record("trouble", what=str(errors.exceptions[0]) or f"the last look in {out} ran out of time")
+        status = 1
+    fleet.stop()
+    return status
+
+
+async def _machine_load(finishing):
+    """The busiest second, and the least memory to spare, until it is time to finish."""
+    peak_cpu, least_memory = 0, linux.available_memory()
+    busy, total = linux.cpu_ticks()
+    while not await sleep_unless(finishing, 1):
+        before, (busy, total) = (busy, total), linux.cpu_ticks()
+        peak_cpu = max(peak_cpu, (busy - before[0]) / max(1, total - before[1]))
+        least_memory = min(least_memory, linux.available_memory())
+    return {"cores": os.cpu_count(), "peak_cpu_percent": round(100 * peak_cpu), "least_free_mib": least_memory >> 20}
