@@ -1,0 +1,44 @@
+// What has landed at a destination, and how far its devices have got with it.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "base/units.h"
+#include "baton/peer.pb.h"
+#include "baton/vm.pb.h"
+
+namespace baton::migration {
+
+class Arrivals {
+ public:
+  Arrivals(const v1::VmSpec& spec, Bytes largest_device_window);
+
+  // False if the chunk overlaps another or lies beyond its device's window, which is a protocol error.
+  [[nodiscard]] bool on_chunk(const peer::Chunk& chunk);
+  void on_taken(uint32_t device, uint64_t offset);
+  // Fills in what the VM's process should hear of now. False if there is too little to wake it for.
+  bool take_news(vm::Load& load);
+
+  // Whether a Finish could describe this attempt, and whether all that it describes is here.
+  bool consistent_with(const peer::Finish& finish) const;
+  bool complete(const peer::Finish& finish) const;
+  uint32_t devices() const { return static_cast<uint32_t>(streams_.size()); }
+
+ private:
+  struct Stream {
+    Bytes window;
+    uint64_t taken = 0;
+    // The VM's process knows of everything below `told`, and there is no gap below `landed`.
+    uint64_t told = 0;
+    uint64_t landed = 0;
+    // From start to end, of chunks that passed others.
+    std::map<uint64_t, uint64_t> ahead;
+  };
+
+  std::vector<Stream> streams_;
+  uint64_t memory_chunks_ = 0;
+  Bytes untold_memory_;
+};
+
+}  // namespace baton::migration

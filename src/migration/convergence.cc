@@ -1,0 +1,143 @@
+// Every abort says what was seen, with the figures, and what would help.
+#include "migration/convergence.h"
+
+#include <fmt/core.h>
+
+#include "migration/record.h"
+
+namespace baton::migration {
+namespace {
+
+constexpr Duration kProbeEvery = 1s;
+
+cluster::Ending blaming(cluster::Ending ending, const std::vector<uint32_t>& devices) {
+  ending.mutable_failure()->mutable_devices()->Assign(devices.begin(), devices.end());
+  return ending;
+}
+
+cluster::Ending explain_pause_budget(const Situation& situation) {
+  const Bytes fixed = situation.devices.stop_copy();
+  const Duration pause = situation.predict_pause(situation.time_to_send(fixed));
+  std::vector<uint32_t> largest;
+  const auto& devices = situation.devices.all();
+  for (uint32_t number = 0; number < devices.size(); ++number) {
+    if (!fixed.none() && devices[number].stop_copy >= fixed / (2 * devices.size())) largest.push_back(number);
+  }
+  return blaming(
+      failed_ending(
+          v1::REASON_PAUSE_BUDGET, false,
+          fmt::format("{} can be read only once the devices stop; at {}, with a round trip of {}, the pause "
+                      "would take {}, and the budget is {}",
+                      to_string(fixed), to_string(situation.flow.pause_rate), to_string(situation.flow.round_trip),
+                      to_string(pause), to_string(situation.limits.pause_budget)),
+          fmt::format("allow a pause of {}, or use a faster link", to_string(scaled(pause, 1.5)))),
+      largest);
+}
+
+}  // namespace
+
+bool Convergence::advance(const Situation& situation, Demand& demand, Actions& actions) {
+  const bool ready = rounds_.advance(situation, demand, actions);
+  if (situation.flow.round_landed && !situation.could_fit()) probe(situation, demand, actions);
+
+  // With nothing left to do, it is waiting for the store or for its turn.
+  if (ready && situation.devices.waiting().empty()) detector_ = {};
+  const bool yielding = rounds_.resting(situation.now) && !situation.past_half_time() && !rounds_.throttling_failed() &&
+                        situation.limits.max_throttle_percent > 0;
+  detector_.observe(situation, situation.devices.regrowths() + rounds_.unfit_rounds(),
+                    yielding || !situation.could_fit());
+
+  const uint32_t calming = calming_.advance(situation, detector_.stagnant(), actions);
+  set_throttle(situation.now, std::max(rounds_.throttle(), calming), actions);
+  demand.lead = 4 * situation.devices.longest_load(situation.now);
+  return ready;
+}
+
+// The rate on record may date from a busier time, or from too few bytes.
+void Convergence::probe(const Situation& situation, Demand& demand, Actions& actions) {
+  if (probes_ > 0 && situation.now - probed_at_ < kProbeEvery) return;
+  ++probes_;
+  if (situation.now - situation.flow.quiet_at < kProbeEvery / 2) ++quiet_probes_;
+  probed_at_ = situation.now;
+  demand.probe_until = situation.now + std::min(situation.limits.pause_budget / 2, kProbeEvery / 5);
+  actions.note("probed");
+}
+
+void Convergence::set_throttle(Time now, uint32_t percent, Actions& actions) {
+  guest_lost_ += scaled(now - std::exchange(throttle_counted_to_, now), throttle_ / 100.0);
+  if (std::exchange(throttle_, percent) == percent) return;
+  actions.to_vm(attempt_).set_throttle(percent);
+  actions.note("throttled", fmt::format("{}%", percent));
+}
+
+bool Convergence::nothing_could_fit(const Situation& situation) const {
+  if (probes_ < 2 || situation.could_fit() || situation.now - probed_at_ < kProbeEvery / 2) return false;
+  // On a path that others use, it may only be a matter of waiting for them.
+  const Duration at_best = situation.flow.best_rate.time_for(situation.devices.stop_copy());
+  return quiet_probes_ >= 3 || (situation.past_half_time() && !situation.fits(at_best / 2));
+}
+
+std::optional<cluster::Ending> Convergence::verdict(const Situation& situation) const {
+  if (nothing_could_fit(situation)) return explain_pause_budget(situation);
+  if (detector_.stalled(situation)) return explain_stall(situation);
+  // Cleaning up takes a moment, and belongs inside the deadline.
+  if (situation.age < situation.limits.deadline - std::min<Duration>(situation.limits.deadline / 50, 250ms)) {
+    return std::nullopt;
+  }
+  if (probes_ > 0 && !situation.could_fit()) return explain_pause_budget(situation);
+  const std::string why = obstacle(situation);
+  return blaming(failed_ending(v1::REASON_DEADLINE, false,
+                               fmt::format("time ran out after {}: {}", to_string(situation.age),
+                                           why.empty() ? "it was ready, and waiting for the store or its turn" : why),
+                               "allow a longer deadline, or run fewer migrations at once"),
+                 situation.devices.waiting());
+}
+
+cluster::Ending Convergence::explain_stall(const Situation& situation) const {
+  const bool tried = calming_.useless() || rounds_.throttling_failed();
+  const std::string_view throttling = situation.limits.max_throttle_percent == 0 ? "throttling is not allowed"
+                                      : tried                                    ? "slowing the guest did not help"
+                                                                                 : "slowing the guest was not enough";
+  const auto regrowing = situation.devices.regrown_since(situation.now - detector_.stagnant());
+  if (regrowing.empty() || (rounds_.unfit_rounds() > 0 && !situation.fits())) {
+    return failed_ending(v1::REASON_STALLED, false,
+                         fmt::format("the guest dirties at least {} and the link carries {}, so {} is always left; {}",
+                                     to_string(rounds_.dirty_rate()), to_string(situation.flow.pause_rate),
+                                     to_string(situation.left()), throttling),
+                         fmt::format("allow a pause of {} or more throttling, or use a faster link",
+                                     to_string(scaled(situation.predicted_pause(), 1.5))));
+  }
+  const Duration interval =
+      calming_.interval() > Duration::zero() ? calming_.interval() : situation.age / situation.devices.regrowths();
+  const bool several = regrowing.size() > 1;
+  return blaming(
+      failed_ending(v1::REASON_STALLED, false,
+                    fmt::format("{} {} every {} and {} {} to load; {}", name_devices(regrowing),
+                                several ? "regrow in turn" : "regrows", to_string(interval), several ? "take" : "takes",
+                                to_string(situation.devices.longest_load(situation.now)), throttling),
+                    "stop whatever keeps reconfiguring those devices, then migrate again"),
+      regrowing);
+}
+
+std::string Convergence::obstacle(const Situation& situation) const {
+  const std::string left = to_string(situation.left());
+  if (const auto failing = situation.devices.unbelievable(); !failing.empty()) {
+    return fmt::format("the last query of {} failed", name_devices(failing));
+  }
+  if (situation.flow.held_back || rounds_.resting(situation.now)) {
+    return fmt::format("waiting for its share of the link, with {} left", left);
+  }
+  if (situation.flow.round <= 1 && !situation.flow.round_sent)
+    return fmt::format("copying its state, with {} left", left);
+  if (const auto waiting = situation.devices.waiting(); !waiting.empty()) {
+    return fmt::format(
+        "the destination is still loading initial state for {}; loads take up to {}, and there have "
+        "been {} regrowths",
+        name_devices(waiting), to_string(situation.devices.longest_load(situation.now)), situation.devices.regrowths());
+  }
+  if (situation.fits()) return {};
+  return fmt::format("the {} that is left would take a pause of {}, and the budget is {}", left,
+                     to_string(situation.predicted_pause()), to_string(situation.limits.pause_budget));
+}
+
+}  // namespace baton::migration

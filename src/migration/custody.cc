@@ -1,0 +1,181 @@
+// How custody takes in events and talks to the store. custody_rules.cc decides what follows from them.
+#include "migration/custody.h"
+
+#include "migration/record.h"
+
+namespace baton::migration {
+namespace {
+
+// A request that has had no effect is repeated this often: its outcome was unknown, or a view of it was lost.
+constexpr Duration kRequestAgain = 700ms;
+
+bool same_request(const cluster::Change& one, const cluster::Change& other) {
+  return one.kind() == other.kind() && one.attempt() == other.attempt() && one.epoch() == other.epoch();
+}
+
+}  // namespace
+
+Custody::Custody(const HostFacts& host, bool adopted)
+    : host_(host), process_(adopted ? Process::kSilent : Process::kNone) {}
+
+void Custody::on_view(Time now, const cluster::RecordView& view) {
+  if (view.revision() <= view_.revision()) return;
+  view_ = view;
+  confirmed_ = false;
+  queue_left_at_ = now - from_ms(view.migration_age_ms());
+}
+
+void Custody::on_reply(Time now, const cluster::ChangeReply& reply, Actions& actions) {
+  on_view(now, reply.view());
+  if (reply.view().revision() >= view_.revision()) confirmed_ = true;
+  if (reply.change().kind() == Change::LOOK) wants_look_ = false;
+  if (reply.change().kind() != Change::RECOVER || recovering_ != reply.change().epoch()) return;
+  recovering_.reset();
+  requested_.reset();
+  const cluster::VmRecord& answered = reply.view().record();
+  const bool current = record().epoch() == answered.epoch() && answered.epoch() > newest_epoch_started_;
+  if (!has_process() && current && recovered(answered, host_.name, host_.run, reply.change())) start(reply, actions);
+}
+
+void Custody::start(const cluster::ChangeReply& reply, Actions& actions) {
+  process_ = Process::kSilent;
+  newest_epoch_started_ = record().epoch();
+  actions.add(action::Launch{});
+  vm::Start& start = *actions.to_vm({}).mutable_start();
+  *start.mutable_spec() = record().spec();
+  *start.mutable_journal() = reply.journal();
+  start.set_epoch(record().epoch());
+  start.set_first_boot(record().epoch() == record().first_epoch() + 1);
+  if (!start.first_boot()) actions.note("recovering");
+}
+
+void Custody::on_attached(bool listed) {
+  requested_.reset();
+  wants_look_ |= !listed;
+}
+
+void Custody::on_vm_event(Time now, const vm::Event& event, Actions& actions) {
+  if (process_ == Process::kDying) return;
+  if (event.has_found() || event.has_running()) {
+    if (event.has_found()) actions.note(event.found().gave_up_to() ? "adopted_given_up" : "adopted");
+    renounced_ = std::max(renounced_, standing_.gave_up_to());
+    standing_ = event.has_found() ? event.found() : event.running();
+    process_ = Process::kHeld;
+    failed_starts_ = 0;
+    trouble_.clear();
+  }
+  if (event.has_gave_up()) standing_.set_gave_up_to(event.attempt());
+  if (event.has_renounced()) renounced_ = std::max(renounced_, event.attempt());
+  if (event.has_append()) held_append_ = event.append();
+  if (event.has_failed()) {
+    trouble_ = event.failed();
+    actions.note("process_failed", trouble_);
+  }
+  if (source_ && source_->attempt().is(event.attempt())) source_->on_vm_event(now, event, actions);
+  if (destination_) destination_->on_vm_event(event, actions);
+}
+
+void Custody::on_vm_exit(Time now, Actions& actions) {
+  if (process_ == Process::kSilent && !trouble_.empty()) {
+    no_start_before_ = now + 250ms * (1 << std::min(failed_starts_++, 7U));
+  }
+  if (process_ != Process::kDying) actions.note("process_lost", trouble_);
+  if (source_) source_->on_process_lost(actions);
+  if (destination_) destination_->on_process_lost(trouble_, actions);
+  end_attempt(actions);
+  process_ = Process::kNone;
+  standing_.Clear();
+  renouncing_ = renounced_ = 0;
+  held_append_.reset();
+}
+
+void Custody::end_attempt(Actions& actions) {
+  if (source_) ending_ = source_->ending();
+  if (destination_) ending_ = destination_->ending();
+  // One that failed before the grant has said so itself.
+  if (destination_ || (source_ && source_->granted())) actions.add(action::Entered{v1::PHASE_CLEANUP});
+  source_.reset();
+  destination_.reset();
+}
+
+Time Custody::advance(Time now, const Flow& flow, Actions& actions) {
+  const Time attempt_due = advance_attempt(now, flow, actions);
+  const bool had_attempt = source_ || destination_;
+  Wish wish = reconcile(now, actions);
+  if (!wish) wish = release(actions);
+  if (!wish && wants_look_) wish = change(Change::LOOK, 0);
+
+  // A destination runs before the record says so, and the journal would refuse it until then.
+  if (held_append_ && host_.attached && owns()) actions.add(action::ToJournal{*std::exchange(held_append_, {})});
+
+  const bool attempt_began = !had_attempt && (source_ || destination_);
+  const Time start_due = !has_process() && now < no_start_before_ ? no_start_before_ : kNever;
+  return std::min({attempt_began ? now : attempt_due, request(now, wish, actions), start_due});
+}
+
+Time Custody::advance_attempt(Time now, const Flow& flow, Actions& actions) {
+  Time due = kNever;
+  if (source_) {
+    const bool open = record_holds(source_->attempt());
+    open ? source_->on_record(record().attempt(), actions) : source_->on_record_closed(actions);
+    due = source_->advance(now, flow, actions);
+    if (source_->over() || (source_->granted() && !open)) end_attempt(actions);
+  }
+  if (destination_) {
+    const bool open = record_holds(destination_->attempt());
+    if (!open || record().attempt().state() == cluster::Attempt::ASKED) {
+      // Rule 5: a destination that is asked and holds no grant refuses.
+      destination_->drop(failed_ending(v1::REASON_PEER_LOST, true, "no grant arrived from the source"), actions);
+    }
+    due = destination_->advance(now, actions);
+    if (destination_->ending()) kill({}, actions);
+    if (destination_->ending() || (!open && process_ == Process::kHeld)) end_attempt(actions);
+  }
+
+  const bool settled = !has_process() || (process_ == Process::kHeld && standing_.gave_up_to() == 0);
+  if (owes_over_ && !source_ && !destination_ && settled) {
+    owes_over_ = false;
+    actions.add(action::Over{ending_ ? ending_->tally() : v1::Tally{}});
+  }
+  return due;
+}
+
+Time Custody::request(Time now, const Wish& wish, Actions& actions) {
+  if (!wish || !host_.attached) {
+    requested_.reset();
+    return kNever;
+  }
+  if (!requested_ || !same_request(*requested_, *wish) || now >= request_again_at_) {
+    requested_ = wish;
+    request_again_at_ = now + std::max<Duration>(kRequestAgain, 4 * host_.tick);
+    actions.add(action::ToStore{*wish});
+  }
+  return request_again_at_;
+}
+
+cluster::Change Custody::change(Change::Kind kind, uint64_t attempt) const {
+  Change change;
+  change.set_kind(kind);
+  change.set_attempt(attempt);
+  if (kind != Change::CLOSE && kind != Change::ASK && kind != Change::REFUSE && kind != Change::RELEASE) return change;
+  if (ending_ && attempt == joined_) *change.mutable_ending() = *ending_;
+  if (kind != Change::RELEASE && !change.ending().has_failure()) {
+    change.mutable_ending()->MergeFrom(
+        failed_ending(v1::REASON_PEER_LOST, true, "host " + host_.name.value + " restarted during the attempt"));
+  }
+  return change;
+}
+
+bool Custody::owns() const {
+  return process_ == Process::kHeld && host_.name.is(record().owner()) && record().epoch() == standing_.epoch();
+}
+
+bool Custody::at_rest() const {
+  return owns() && standing_.gave_up_to() == 0 && !record().has_attempt();
+}
+
+bool Custody::finished() const {
+  return !has_process() && !owes_over_ && !names_host(record(), host_.name);
+}
+
+}  // namespace baton::migration

@@ -1,0 +1,160 @@
+// A host's side of the handover rules, numbered as in docs/design.md. Each function acts on the process where
+// that is safe, and returns the change to the record that it wishes for, if any.
+#include <fmt/core.h>
+
+#include "migration/custody.h"
+#include "migration/record.h"
+
+namespace baton::migration {
+namespace {
+
+std::optional<cluster::Ending> reason_to_refuse(const HostFacts& host, const v1::VmSpec& spec) {
+  for (const v1::DeviceGroup& group : spec.devices()) {
+    if (group.count() == 0 || std::ranges::count(host.spec.device_models(), group.model()) > 0) continue;
+    return failed_ending(v1::REASON_INCOMPATIBLE, true,
+                         fmt::format("{} has no devices of model {}", host.name.value, group.model()),
+                         "add a host that has them");
+  }
+  if (host.processes < host.spec.vm_slots()) return std::nullopt;
+  return failed_ending(v1::REASON_NO_CAPACITY, true,
+                       fmt::format("all {} slots of {} are taken", host.spec.vm_slots(), host.name.value),
+                       "add a host, or free a slot");
+}
+
+}  // namespace
+
+Custody::Wish Custody::reconcile(Time now, Actions& actions) {
+  if (process_ == Process::kNone) return without_process(now, actions);
+  if (process_ == Process::kHeld) return with_process(now, actions);
+  if (process_ == Process::kSilent && record().deleting()) kill("the VM is being deleted", actions);
+  return std::nullopt;
+}
+
+Custody::Wish Custody::without_process(Time now, Actions& actions) {
+  const cluster::Attempt& attempt = record().attempt();
+  if (!recovering_) {
+    if (host_.name.is(attempt.destination())) return receive(actions);
+    if (!host_.name.is(record().owner())) return std::nullopt;
+    // Rules 3 and 6: the lost process may have given up, so this host may neither close the record nor trust it.
+    if (record().has_attempt()) return change(Change::ASK, attempt.number());
+    if (record().deleting()) return change(Change::REMOVE, 0);
+    if (now < no_start_before_) return std::nullopt;
+    recovering_ = record().epoch();
+  }
+  Change recover = change(Change::RECOVER, 0);
+  recover.set_epoch(*recovering_);
+  return recover;
+}
+
+Custody::Wish Custody::receive(Actions& actions) {
+  const cluster::Attempt& attempt = record().attempt();
+  // Rule 6: an attempt outlives neither its destination's agent nor its copy there.
+  const bool fresh = host_.run.is(attempt.destination_run()) && attempt.number() > joined_ &&
+                     attempt.state() == cluster::Attempt::OPEN;
+  if (!fresh) return change(Change::REFUSE, attempt.number());
+
+  joined_ = attempt.number();
+  ending_ = reason_to_refuse(host_, record().spec());
+  if (ending_) {
+    actions.note("turned_away", ending_->failure().detail());
+    return change(Change::REFUSE, attempt.number());
+  }
+  process_ = Process::kIncoming;
+  trouble_.clear();
+  destination_ = std::make_unique<Destination>(host_, record());
+  owes_over_ = true;
+  actions.add(action::Began{destination_->attempt(), attempt.migration(), false, HostName{record().owner()}});
+  actions.add(action::Entered{v1::PHASE_SETUP});
+  actions.add(action::Launch{});
+  vm::Receive& receive = *actions.to_vm(destination_->attempt()).mutable_receive();
+  *receive.mutable_spec() = record().spec();
+  receive.set_epoch(record().epoch() + 1);
+  return std::nullopt;
+}
+
+Custody::Wish Custody::with_process(Time now, Actions& actions) {
+  if (!view_.has_record()) {
+    if (!confirmed_) return change(Change::LOOK, 0);
+    kill("the VM no longer exists", actions);
+    return std::nullopt;
+  }
+  const uint64_t arrived_by = standing_.arrived_by();
+  const bool view_is_older_than_process = record().last_attempt() < std::max(arrived_by, standing_.gave_up_to()) ||
+                                          (arrived_by == 0 && record().epoch() < standing_.epoch());
+  if (view_is_older_than_process) return change(Change::LOOK, 0);
+
+  // Rule 5: the destination runs the VM at once, and then records itself as owner.
+  if (arrived_by != 0 && record_holds(AttemptNumber{arrived_by})) return change(Change::CLAIM, arrived_by);
+  if (owns()) return as_owner(now, actions);
+  kill(standing_.gave_up_to() != 0 ? "" : "another process has the right to run the VM", actions);
+  return std::nullopt;
+}
+
+Custody::Wish Custody::as_owner(Time now, Actions& actions) {
+  const cluster::Attempt& attempt = record().attempt();
+  if (const uint64_t gave_up_to = standing_.gave_up_to(); gave_up_to != 0) {
+    // Rule 5: no timeout resumes it. Only the record's word that the destination refused does.
+    if (record_holds(AttemptNumber{gave_up_to})) {
+      return !source_ || source_->wants_to_ask(now) ? Wish{change(Change::ASK, gave_up_to)} : std::nullopt;
+    }
+    if (std::exchange(reinstated_, gave_up_to) != gave_up_to) {
+      actions.note("reinstated");
+      actions.to_vm(AttemptNumber{gave_up_to}).mutable_reinstate();
+    }
+    return std::nullopt;
+  }
+  if (source_) return source_->wants_arm() ? Wish{change(Change::ARM, source_->attempt().value)} : std::nullopt;
+  if (!record().has_attempt()) {
+    if (record().deleting()) kill("the VM is being deleted", actions);
+    return std::nullopt;
+  }
+
+  const bool fresh =
+      host_.run.is(attempt.source_run()) && attempt.number() > joined_ && attempt.state() == cluster::Attempt::OPEN;
+  if (!fresh) {
+    // Rule 3: the live process never gave up to this attempt. Once it promises never to, the source may close it.
+    return renounce(attempt.number(), actions) ? Wish{change(Change::CLOSE, attempt.number())} : std::nullopt;
+  }
+  joined_ = attempt.number();
+  ending_.reset();
+  source_ = std::make_unique<Source>(host_, record(), queue_left_at_);
+  owes_over_ = true;
+  actions.add(action::Began{source_->attempt(), attempt.migration(), true, HostName{attempt.destination()}});
+  actions.add(action::Entered{v1::PHASE_SETUP});
+  return std::nullopt;
+}
+
+// Promise 4: a host says that it is clean only once the process is gone, or has put the attempt behind it.
+Custody::Wish Custody::release(Actions& actions) {
+  const auto leftover = std::ranges::find(record().leftovers(), host_.name.value, &cluster::Leftover::host);
+  if (leftover == record().leftovers().end()) return std::nullopt;
+  const uint64_t attempt = leftover->attempt();
+  bool clean = !has_process();
+  if (source_ || destination_) {
+    clean = joined_ > attempt;
+  } else if (owns() && standing_.gave_up_to() == 0) {
+    clean = renounce(attempt, actions);
+  }
+  return clean ? Wish{change(Change::RELEASE, attempt)} : std::nullopt;
+}
+
+// True once the process has promised.
+bool Custody::renounce(uint64_t attempt, Actions& actions) {
+  if (renounced_ >= attempt) return true;
+  if (renouncing_ < attempt) {
+    renouncing_ = attempt;
+    actions.to_vm(AttemptNumber{attempt}).mutable_renounce();
+  }
+  return false;
+}
+
+// With no `why`, it is the ordinary end of an attempt.
+void Custody::kill(std::string_view why, Actions& actions) {
+  if (process_ == Process::kNone || process_ == Process::kDying) return;
+  if (!why.empty()) actions.note("process_ended", std::string(why));
+  process_ = Process::kDying;
+  actions.add(action::Kill{});
+  actions.add(action::Forget{});
+}
+
+}  // namespace baton::migration

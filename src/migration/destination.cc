@@ -1,0 +1,200 @@
+// Nothing that a source sends is trusted: a frame out of place drops the copy, and harms nothing else.
+#include "migration/destination.h"
+
+#include <fmt/core.h>
+
+#include "migration/record.h"
+
+namespace baton::migration {
+namespace {
+
+bool same(const peer::Seal& one, const peer::Seal& other) {
+  return one.step() == other.step() && one.digest() == other.digest();
+}
+
+}  // namespace
+
+Destination::Destination(const HostFacts& host, const cluster::VmRecord& record)
+    : host_(host),
+      attempt_(record.attempt().number()),
+      source_(record.owner()),
+      arrivals_(record.spec(), host.largest_device_window),
+      responder_(attempt_.value, arrivals_.devices()),
+      legacy_(arrivals_.devices()) {}
+
+void Destination::on_link_up(uint32_t version) {
+  dialect_ = dialect_of(host_.spec.protocol(), version);
+}
+
+void Destination::on_link_down(const std::string& why, Actions& actions) {
+  drop(failed_ending(v1::REASON_PEER_LOST, true, fmt::format("the link from {} went down: {}", source_.value, why),
+                     "check that host and the network to it"),
+       actions);
+}
+
+void Destination::on_frame(const peer::Frame& frame, Actions& actions) {
+  if (frame.has_offer()) return;
+  if (frame.has_grant()) return on_grant(frame.grant(), actions);
+  if (frame.has_abort()) {
+    cluster::Ending ending;
+    *ending.mutable_failure() = frame.abort().failure();
+    ending.set_retry(frame.abort().retry());
+    return drop(std::move(ending), actions);
+  }
+  if (frame.has_turn_over()) return turn_.reset();
+  if (stage_ >= Stage::kStarting || (stage_ == Stage::kReceiving && take_frame(frame, actions))) return;
+  // Padding may trail the last of the state on another channel.
+  if (frame.has_chunk() && !frame.chunk().has_device() && frame.chunk().pages().empty()) return;
+  const std::string what = fmt::format("{} sent a frame of kind {} that is out of place or out of bounds",
+                                       source_.value, static_cast<int>(frame.kind_case()));
+  actions.note("protocol_error", what);
+  drop(failed_ending(v1::REASON_PEER_LOST, true, what), actions);
+}
+
+bool Destination::take_frame(const peer::Frame& frame, Actions& actions) {
+  const bool reusable = dialect_ == Dialect::kReusable;
+  switch (frame.kind_case()) {
+    case peer::Frame::kChunk:
+      return arrivals_.on_chunk(frame.chunk()) && (!finish_ || arrivals_.consistent_with(*finish_));
+    case peer::Frame::kRequest: {
+      const peer::Request& request = frame.request();
+      return reusable && responder_.on_request({frame.attempt(), request.device(), request.number(), request.offset()});
+    }
+    case peer::Frame::kMarker:
+      return !reusable && legacy_.on_marker(frame.marker().device(), frame.marker().offset());
+    case peer::Frame::kTurnRequest:
+      turn_ = Turn{frame.turn_request()};
+      ++catching_up_;
+      actions.to_vm(attempt_).mutable_catch_up();
+      return true;
+    case peer::Frame::kFinish:
+      if (finish_ || !arrivals_.consistent_with(frame.finish())) return false;
+      finish_ = frame.finish();
+      actions.add(action::Entered{v1::PHASE_PAUSED});
+      return true;
+    default:
+      return false;
+  }
+}
+
+void Destination::on_vm_event(const vm::Event& event, Actions& actions) {
+  if (stage_ == Stage::kDropped) return;
+  if (event.has_receiving() && stage_ == Stage::kLaunching) stage_ = Stage::kReady;
+  if (event.has_loading()) on_loading(event.loading(), actions);
+  if (event.has_caught_up() && catching_up_ > 0) --catching_up_;
+  if (event.has_verified()) on_verified(event.verified(), actions);
+  if (event.has_running() && stage_ == Stage::kStarting) {
+    stage_ = Stage::kRunning;
+    actions.to_peer(attempt_).mutable_running();
+  }
+}
+
+void Destination::on_loading(const vm::Loading& loading, Actions& actions) {
+  peer::Loading report;
+  for (const vm::Loading::Device& device : loading.devices()) {
+    arrivals_.on_taken(device.device(), device.taken());
+    responder_.on_loaded(device.device(), device.loaded());
+    legacy_.on_loaded(device.device(), device.loaded());
+    if (device.has_newest_batch()) legacy_.on_batch(device.device(), device.newest_batch());
+    peer::Loading::Device& entry = *report.add_devices();
+    entry.set_device(device.device());
+    entry.set_taken(device.taken());
+    entry.set_loaded(device.loaded());
+  }
+  if (stage_ == Stage::kReceiving) *actions.to_peer(attempt_).mutable_loading() = std::move(report);
+}
+
+void Destination::on_verified(const peer::Seal& seal, Actions& actions) {
+  answer(actions);
+  if (stage_ != Stage::kVerifying) return;
+  if (!same(seal, finish_->seal())) {
+    actions.note("checksum_mismatch");
+    return drop(failed_ending(v1::REASON_CHECKSUM, true,
+                              fmt::format("{} holds state with digest {:016x}, and {} had {:016x}", host_.name.value,
+                                          seal.digest(), source_.value, finish_->seal().digest()),
+                              "check both hosts' memory and network cards"),
+                actions);
+  }
+  stage_ = Stage::kPrepared;
+  *actions.to_peer(attempt_, /*twice=*/true).mutable_prepared() = seal;
+}
+
+// The point of no return: once the process has been told to run, only its death lets this host refuse.
+void Destination::on_grant(const peer::Seal& seal, Actions& actions) {
+  if (stage_ == Stage::kRunning) actions.to_peer(attempt_).mutable_running();
+  if (stage_ != Stage::kPrepared || !same(seal, finish_->seal())) return;
+  stage_ = Stage::kStarting;
+  actions.add(action::Entered{v1::PHASE_HANDOVER});
+  *actions.to_vm(attempt_).mutable_run() = seal;
+}
+
+std::optional<Destination::TurnWish> Destination::turn_wish() const {
+  if (!turn_ || catching_up_ > 0 || stage_ != Stage::kReceiving) return std::nullopt;
+  return TurnWish{turn_->request.number(), from_us(turn_->request.transfer_us())};
+}
+
+void Destination::on_turn(Time now, Actions& actions) {
+  if (!turn_) return;
+  turn_->expires = now + from_us(turn_->request.budget_us());
+  actions.to_peer(attempt_).mutable_turn()->set_number(turn_->request.number());
+}
+
+Time Destination::advance(Time now, Actions& actions) {
+  if (stage_ == Stage::kReady && dialect_) {
+    stage_ = Stage::kReceiving;
+    actions.add(action::Admit{});
+    actions.to_peer(attempt_).mutable_accept();
+    actions.add(action::Entered{v1::PHASE_PRECOPY});
+  }
+  answer(actions);
+  if (stage_ != Stage::kReceiving) return kNever;
+
+  if (vm::Load load; arrivals_.take_news(load)) *actions.to_vm(attempt_).mutable_load() = std::move(load);
+  if (finish_ && arrivals_.complete(*finish_)) {
+    stage_ = Stage::kVerifying;
+    // What is verified must be what runs.
+    actions.add(action::Revoke{});
+    *actions.to_vm(attempt_).mutable_verify() = *finish_;
+  }
+  if (turn_ && now >= turn_->expires) turn_.reset();
+  return turn_ ? turn_->expires : kNever;
+}
+
+void Destination::answer(Actions& actions) {
+  if (stage_ != Stage::kReceiving && stage_ != Stage::kVerifying) return;
+  for (const switchover::Request& request : responder_.take_answers()) {
+    peer::Request& ack = *actions.to_peer(attempt_).mutable_ack();
+    ack.set_device(request.device);
+    ack.set_number(request.number);
+    ack.set_offset(request.offset);
+  }
+  if (dialect_ == Dialect::kReusable) return;
+  if (legacy_.take_acknowledgment()) actions.to_peer(attempt_).mutable_legacy_ack();
+  if (dialect_ == Dialect::kLegacy) return;
+  if (const auto regrown = legacy_.regrown(); !regrown.empty()) drop(legacy_regrowth_ending(regrown, source_), actions);
+}
+
+void Destination::on_process_lost(const std::string& trouble, Actions& actions) {
+  // Whatever it did, it does no longer, and it never wrote to the journal.
+  if (stage_ == Stage::kStarting || stage_ == Stage::kRunning) stage_ = Stage::kPrepared;
+  const bool for_lack_of_room = stage_ < Stage::kReceiving;
+  drop(failed_ending(for_lack_of_room ? v1::REASON_NO_CAPACITY : v1::REASON_PEER_LOST, true,
+                     fmt::format("the VM's process on {} ended: {}", host_.name.value,
+                                 trouble.empty() ? "it gave no reason" : trouble)),
+       actions);
+}
+
+void Destination::drop(cluster::Ending ending, Actions& actions) {
+  if (stage_ >= Stage::kStarting) return;
+  stage_ = Stage::kDropped;
+  actions.add(action::Revoke{});
+  if (dialect_) {
+    peer::Abort& abort = *actions.to_peer(attempt_).mutable_abort();
+    *abort.mutable_failure() = ending.failure();
+    abort.set_retry(ending.retry());
+  }
+  actions.note("copy_dropped", ending.failure().detail());
+  ending_ = std::move(ending);
+}
+
+}  // namespace baton::migration

@@ -1,0 +1,79 @@
+// The destination's part in one attempt. proto/baton/peer.proto has the sequence; Custody deals with the store.
+//
+//   launching -> ready -> receiving -> verifying -> prepared -> starting -> running
+//                                                            |
+//                                                 the point of no return
+//
+// Up to the grant, the destination may drop its copy at any time.
+#pragma once
+
+#include <optional>
+
+#include "migration/actions.h"
+#include "migration/arrivals.h"
+#include "migration/host_facts.h"
+#include "migration/readiness.h"
+#include "switchover/responder.h"
+
+namespace baton::migration {
+
+class Destination {
+ public:
+  // The source wants to pause, and would need this host's link for about `transfer`.
+  struct TurnWish {
+    uint64_t number = 0;
+    Duration transfer{};
+  };
+
+  Destination(const HostFacts& host, const cluster::VmRecord& record);
+
+  // The link that the source's first offer came on.
+  void on_link_up(uint32_t version);
+  void on_link_down(const std::string& why, Actions& actions);
+  void on_frame(const peer::Frame& frame, Actions& actions);
+  void on_vm_event(const vm::Event& event, Actions& actions);
+  void on_turn(Time now, Actions& actions);
+  // Gives the copy up for good, unless it has been granted.
+  void drop(cluster::Ending ending, Actions& actions);
+  void on_process_lost(const std::string& trouble, Actions& actions);
+  // Call after any of the above, and at the time that it returns.
+  Time advance(Time now, Actions& actions);
+
+  AttemptNumber attempt() const { return attempt_; }
+  // Set from when the turn could be used until it is over.
+  std::optional<TurnWish> turn_wish() const;
+  // Set once the copy has been dropped.
+  const std::optional<cluster::Ending>& ending() const { return ending_; }
+
+ private:
+  enum class Stage { kLaunching, kReady, kReceiving, kVerifying, kPrepared, kStarting, kRunning, kDropped };
+
+  struct Turn {
+    peer::TurnRequest request;
+    Time expires = kNever;
+  };
+
+  bool take_frame(const peer::Frame& frame, Actions& actions);
+  void on_loading(const vm::Loading& loading, Actions& actions);
+  void on_verified(const peer::Seal& seal, Actions& actions);
+  void on_grant(const peer::Seal& seal, Actions& actions);
+  void answer(Actions& actions);
+
+  const HostFacts& host_;
+  AttemptNumber attempt_;
+  HostName source_;
+  Stage stage_ = Stage::kLaunching;
+  // From the first offer.
+  std::optional<Dialect> dialect_;
+
+  Arrivals arrivals_;
+  switchover::Responder responder_;
+  switchover::LegacyResponder legacy_;
+  std::optional<Turn> turn_;
+  // The catch-up commands that the VM's process has yet to answer.
+  uint32_t catching_up_ = 0;
+  std::optional<peer::Finish> finish_;
+  std::optional<cluster::Ending> ending_;
+};
+
+}  // namespace baton::migration

@@ -1,0 +1,124 @@
+// Keeps the figures that the gate and the stall detector work from.
+#include "migration/device_watch.h"
+
+#include <fmt/format.h>
+
+#include "migration/flow.h"
+
+namespace baton::migration {
+namespace {
+
+// A device that regrows faster than it loads has an ever longer queue. Past this, its newest batches are merged.
+constexpr size_t kMaxBatches = 256;
+
+Time load_began(const DeviceWatch::Device& device) {
+  return std::max(device.loading.front().read_at, device.last_loaded_at);
+}
+
+}  // namespace
+
+void DeviceWatch::on_status(Time now, const vm::DeviceStatus& status) {
+  Device& device = devices_.at(status.device());
+  device.offset = status.offset();
+  if (status.regrew()) {
+    device.declared = true;
+    ++device.regrowths;
+    ++regrowths_;
+    device.last_regrowth_at = last_regrowth_at_ = now;
+  }
+  device.believable = is_believable(status);
+  if (!device.believable) return;
+  device.initial = Bytes{status.initial_bytes()};
+  device.dirty = Bytes{status.dirty_bytes()};
+  device.stop_copy = Bytes{status.stop_copy_bytes()};
+  if (device.declared && device.initial.none()) {
+    device.declared = false;
+    if (device.loading.size() == kMaxBatches) device.loading.pop_back();
+    if (device.offset > device.loaded) device.loading.push_back({device.offset, now});
+    if (device.offset == 0) device.load_time = Duration::zero();
+  }
+}
+
+bool DeviceWatch::on_loading(Time now, const peer::Loading& loading) {
+  for (const auto& report : loading.devices()) {
+    if (report.device() >= devices_.size()) return false;
+    Device& device = devices_[report.device()];
+    if (report.taken() > device.offset || report.loaded() > report.taken()) return false;
+    device.taken = std::max(device.taken, report.taken());
+    device.loaded = std::max(device.loaded, report.loaded());
+    const auto is_loaded = [&](const Batch& batch) { return batch.end <= device.loaded; };
+    if (device.loading.empty() || !is_loaded(device.loading.front())) continue;
+    const Duration took = now - load_began(device);
+    device.load_time = took / static_cast<int64_t>(std::erase_if(device.loading, is_loaded));
+    device.last_loaded_at = now;
+  }
+  return true;
+}
+
+Bytes DeviceWatch::copyable() const {
+  Bytes total;
+  for (const Device& device : devices_) total += device.initial + device.dirty;
+  return total;
+}
+
+Bytes DeviceWatch::stop_copy() const {
+  Bytes total;
+  for (const Device& device : devices_) total += device.stop_copy;
+  return total;
+}
+
+Bytes DeviceWatch::unloaded() const {
+  Bytes total;
+  for (const Device& device : devices_) total += device.unloaded();
+  return total;
+}
+
+template <typename Predicate>
+std::vector<uint32_t> DeviceWatch::those(Predicate predicate) const {
+  std::vector<uint32_t> numbers;
+  for (uint32_t number = 0; number < devices_.size(); ++number) {
+    if (predicate(devices_[number])) numbers.push_back(number);
+  }
+  return numbers;
+}
+
+std::vector<uint32_t> DeviceWatch::waiting() const {
+  return those([](const Device& device) { return device.waiting(); });
+}
+
+std::vector<uint32_t> DeviceWatch::unbelievable() const {
+  return those([](const Device& device) { return !device.believable; });
+}
+
+std::vector<uint32_t> DeviceWatch::regrown_since(Time time) const {
+  return those([&](const Device& device) { return device.regrowths > 0 && device.last_regrowth_at >= time; });
+}
+
+std::optional<Duration> DeviceWatch::expected_wait(Time now) const {
+  Duration longest{};
+  for (const Device& device : devices_) {
+    if (!device.waiting()) continue;
+    if (!device.load_time) return std::nullopt;
+    Duration wait = *device.load_time * static_cast<int64_t>(device.loading.size() + (device.declared ? 1 : 0));
+    if (!device.loading.empty()) wait -= std::min(*device.load_time, now - load_began(device));
+    longest = std::max(longest, wait);
+  }
+  return longest;
+}
+
+Duration DeviceWatch::longest_load(Time now) const {
+  Duration longest{};
+  for (const Device& device : devices_) {
+    longest = std::max(longest, device.load_time.value_or(Duration::zero()));
+    if (!device.loading.empty()) longest = std::max(longest, now - load_began(device));
+  }
+  return longest;
+}
+
+std::string name_devices(const std::vector<uint32_t>& devices) {
+  if (devices.empty()) return "no device";
+  if (devices.size() == 1) return fmt::format("device {}", devices.front());
+  return fmt::format("devices {} and {}", fmt::join(devices.begin(), devices.end() - 1, ", "), devices.back());
+}
+
+}  // namespace baton::migration

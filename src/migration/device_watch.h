@@ -1,0 +1,78 @@
+// What a source has observed of its VM's devices: what each has left, how long it takes to load, when it regrows.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/units.h"
+#include "baton/peer.pb.h"
+#include "baton/vm.pb.h"
+
+namespace baton::migration {
+
+class DeviceWatch {
+ public:
+  // Initial state that has been read, and that the destination has not yet loaded.
+  struct Batch {
+    uint64_t end = 0;
+    Time read_at{};
+  };
+
+  struct Device {
+    uint64_t offset = 0;
+    uint64_t taken = 0;
+    uint64_t loaded = 0;
+    Bytes initial;
+    Bytes dirty;
+    Bytes stop_copy;
+    bool believable = true;
+    // It has declared initial state that is not all read.
+    bool declared = true;
+    std::vector<Batch> loading;
+    Time last_loaded_at{};
+    // Of its latest batch; empty until it has loaded one.
+    std::optional<Duration> load_time;
+    uint32_t regrowths = 0;
+    Time last_regrowth_at{};
+
+    bool waiting() const { return declared || !loading.empty(); }
+    Bytes unloaded() const { return Bytes{offset} - Bytes{loaded}; }
+  };
+
+  explicit DeviceWatch(uint32_t devices) : devices_(devices) {}
+
+  void on_status(Time now, const vm::DeviceStatus& status);
+  // False if it claims more than was sent, which is a protocol error.
+  [[nodiscard]] bool on_loading(Time now, const peer::Loading& loading);
+
+  const std::vector<Device>& all() const { return devices_; }
+  // What another round could send, and what only a pause can.
+  Bytes copyable() const;
+  Bytes stop_copy() const;
+  Bytes unloaded() const;
+
+  // Devices whose initial state is not all loaded; whose last query failed; that have regrown since then.
+  std::vector<uint32_t> waiting() const;
+  std::vector<uint32_t> unbelievable() const;
+  std::vector<uint32_t> regrown_since(Time time) const;
+  // Until all declared initial state is loaded, sending aside. Empty while a device has never loaded any.
+  std::optional<Duration> expected_wait(Time now) const;
+  // The longest that a batch has taken, or is taking.
+  Duration longest_load(Time now) const;
+
+  uint32_t regrowths() const { return regrowths_; }
+  Time last_regrowth_at() const { return last_regrowth_at_; }
+
+ private:
+  template <typename Predicate>
+  std::vector<uint32_t> those(Predicate predicate) const;
+
+  std::vector<Device> devices_;
+  uint32_t regrowths_ = 0;
+  Time last_regrowth_at_{};
+};
+
+// For people: "device 3", "devices 3, 7 and 9".
+std::string name_devices(const std::vector<uint32_t>& devices);
+
+}  // namespace baton::migration

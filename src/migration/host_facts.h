@@ -1,0 +1,26 @@
+// What the state machines know of the host that they run on.
+#pragma once
+
+#include "base/ids.h"
+#include "base/units.h"
+#include "baton/v1/api.pb.h"
+
+namespace baton::migration {
+
+struct HostFacts {
+  HostName name;
+  // 0 until a controller has registered it.
+  RunNumber run;
+  v1::HostSpec spec;
+  // VM processes of any kind. Each takes a slot.
+  uint32_t processes = 0;
+  // A controller is listening.
+  bool attached = false;
+
+  uint64_t seed = 0;
+  Duration tick{};
+  Bytes largest_device_window;
+  bool provoke_acks = false;
+};
+
+}  // namespace baton::migration

@@ -1,0 +1,46 @@
+// Everything that a source's decisions rest on, at one instant, and the pause that it predicts from that.
+#pragma once
+
+#include "base/units.h"
+#include "migration/device_watch.h"
+#include "migration/flow.h"
+
+namespace baton::migration {
+
+struct Limits {
+  Duration pause_budget{};
+  Duration deadline{};
+  uint32_t max_throttle_percent = 0;
+};
+
+struct Situation {
+  Time now;
+  // Since the migration left the queue.
+  Duration age;
+  const Limits& limits;
+  const Flow& flow;
+  const DeviceWatch& devices;
+
+  // What another round would send, and all that a pause begun now would.
+  Bytes copyable() const { return flow.memory_left + devices.copyable(); }
+  Bytes left() const { return copyable() + devices.stop_copy() + devices.unloaded(); }
+  Duration time_to_send(Bytes bytes) const { return flow.pause_rate.time_for(bytes); }
+
+  // The last bytes and the grant each travel one way, and `prepared` the other. A queue may lie all on the way
+  // out, so that is up to two round trips. Stopping, loading and starting the parts is the rest.
+  Duration predict_pause(Duration transfer) const { return transfer + 2 * flow.round_trip + kStopAndStart; }
+  Duration predicted_pause() const { return predict_pause(time_to_send(left())); }
+  // A pause that overruns is undone, and after stop-copy that costs the whole attempt. So leave slack.
+  bool fits(Duration pause) const { return pause <= scaled(limits.pause_budget, 0.75); }
+  bool fits() const { return fits(predicted_pause()); }
+  // No round can shrink what only a stopped device gives up.
+  bool could_fit() const { return fits(predict_pause(time_to_send(devices.stop_copy()))); }
+
+  // A livelock must be reported within half the deadline, and a storm that passes before then is not one.
+  // So nothing is given up on sooner than just short of half.
+  bool past_half_time() const { return age >= scaled(limits.deadline, 0.47); }
+
+  static constexpr Duration kStopAndStart = 2ms;
+};
+
+}  // namespace baton::migration

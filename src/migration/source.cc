@@ -1,0 +1,286 @@
+// How a source takes in events. source_steps.cc has what it does of its own accord.
+#include "migration/source.h"
+
+#include <fmt/core.h>
+
+#include "hypervisor/shape.h"
+#include "migration/record.h"
+
+namespace baton::migration {
+namespace {
+
+// A tenant notices each undone pause, so a migration gets this many, ever further apart.
+constexpr uint32_t kMaxUndonePauses = 8;
+
+Limits limits_of(const v1::Settings& settings) {
+  return {from_ms(settings.pause_budget_ms()), from_ms(settings.deadline_ms()), settings.max_throttle_percent()};
+}
+
+}  // namespace
+
+Source::Source(const HostFacts& host, const cluster::VmRecord& record, Time queue_left_at)
+    : host_(host),
+      attempt_(record.attempt().number()),
+      migration_(record.attempt().migration()),
+      destination_(record.attempt().destination()),
+      state_size_(hypervisor::state_size(record.spec())),
+      queue_left_at_(queue_left_at),
+      undone_earlier_(record.attempt().earlier().pauses_undone()),
+      limits_(limits_of(record.attempt().settings())),
+      devices_(static_cast<uint32_t>(hypervisor::devices_of(record.spec()).size())),
+      convergence_(attempt_, host.seed + attempt_.value * 2654435761U) {}
+
+void Source::on_link_up(uint32_t version) {
+  if (readiness_) return;
+  readiness_.emplace(attempt_, static_cast<uint32_t>(devices_.all().size()), dialect_of(host_.spec.protocol(), version),
+                     host_.provoke_acks);
+}
+
+void Source::on_link_down(const std::string& why, bool incompatible, Actions& actions) {
+  abandoned_ = true;
+  end(failed_ending(incompatible ? v1::REASON_INCOMPATIBLE : v1::REASON_PEER_LOST, true,
+                    fmt::format("the link to {} went down: {}", destination_.value, why),
+                    incompatible ? "upgrade the older of the two hosts" : "check that host and the network to it"),
+      actions);
+}
+
+void Source::on_frame(Time now, const peer::Frame& frame, Actions& actions) {
+  switch (frame.kind_case()) {
+    case peer::Frame::kAccept:
+      return on_accept(actions);
+    case peer::Frame::kLoading:
+      if (streaming() && !devices_.on_loading(now, frame.loading())) {
+        protocol_error("progress beyond what was sent", actions);
+      }
+      return;
+    case peer::Frame::kAck:
+    case peer::Frame::kLegacyAck:
+      if (streaming() && !readiness_->on_answer(now - queue_left_at_, frame, actions)) {
+        protocol_error("an answer to a request that was never made", actions);
+      }
+      return;
+    case peer::Frame::kTurn:
+      if (turn_ && turn_->number == frame.turn().number()) turn_->granted_at = now;
+      return;
+    case peer::Frame::kPrepared:
+      return on_prepared(frame.prepared(), actions);
+    case peer::Frame::kRunning:
+      if (granted() && !std::exchange(destination_runs_, true)) tally_.set_pause_us(to_us(now - paused_at_));
+      return;
+    case peer::Frame::kAbort: {
+      abandoned_ = true;
+      cluster::Ending ending;
+      *ending.mutable_failure() = frame.abort().failure();
+      ending.set_retry(frame.abort().retry());
+      return end(std::move(ending), actions);
+    }
+    default:
+      return protocol_error("a frame that only a source may send", actions);
+  }
+}
+
+void Source::on_accept(Actions& actions) {
+  if (stage_ != Stage::kOffering || !readiness_) return;
+  stage_ = Stage::kStarting;
+  vm::BeginPrecopy& begin = *actions.to_vm(attempt_).mutable_begin_precopy();
+  begin.set_migration(migration_);
+  begin.set_destination(destination_.value);
+  begin.set_protocol(readiness_->dialect() == Dialect::kLegacy ? "legacy" : "reusable");
+}
+
+void Source::on_prepared(const peer::Seal& seal, Actions& actions) {
+  if (stage_ != Stage::kFinishing) return;
+  if (seal.step() != stopped_->seal().step() || seal.digest() != stopped_->seal().digest()) {
+    return end(failed_ending(v1::REASON_CHECKSUM, true, "the destination prepared a different state"), actions);
+  }
+  stage_ = Stage::kGivingUp;
+  vm::GiveUp& give_up = *actions.to_vm(attempt_).mutable_give_up();
+  *give_up.mutable_seal() = seal;
+  give_up.set_reserve_us(to_us(std::max(limits_.pause_budget / 6, flow_.round_trip + Situation::kStopAndStart)));
+}
+
+void Source::on_vm_event(Time now, const vm::Event& event, Actions& actions) {
+  switch (event.kind_case()) {
+    case vm::Event::kPrecopying:
+      if (stage_ != Stage::kStarting) return;
+      stage_ = Stage::kPrecopy;
+      demand_.round = 1;
+      actions.add(action::Entered{v1::PHASE_PRECOPY});
+      return on_devices(now, event.precopying(), actions);
+    case vm::Event::kDevices:
+      return on_devices(now, event.devices(), actions);
+    case vm::Event::kProvoked:
+      if (streaming() && !readiness_->on_provoked(now - queue_left_at_, actions)) {
+        protocol_error("an answer to a request that was never made", actions);
+      }
+      return;
+    case vm::Event::kPaused:
+      if (stage_ != Stage::kPausing) return;
+      stage_ = Stage::kChecking;
+      actions.add(action::Entered{v1::PHASE_PAUSED});
+      on_devices(now, event.paused(), actions);
+      regrew_in_pause_ = devices_.regrown_since(paused_at_);
+      return;
+    case vm::Event::kStopped:
+      if (stage_ == Stage::kStopping) stopped_ = event.stopped();
+      return;
+    case vm::Event::kResumed:
+      return on_resumed(now, event.resumed(), actions);
+    case vm::Event::kGaveUp:
+      return on_gave_up(now, actions);
+    case vm::Event::kRenounced:
+      if (stage_ == Stage::kRenouncing) stage_ = Stage::kOver;
+      return;
+    default:
+      return;
+  }
+}
+
+void Source::on_devices(Time now, const vm::Devices& devices, Actions& actions) {
+  if (!streaming()) return;
+  for (const vm::DeviceStatus& status : devices.devices()) {
+    devices_.on_status(now, status);
+    readiness_->on_status(now - queue_left_at_, status, actions);
+  }
+  // Only a query, of the answers that are not to a read, covers every device.
+  const bool everyone = static_cast<size_t>(devices.devices_size()) == devices_.all().size();
+  if (everyone && std::ranges::none_of(devices.devices(), &vm::DeviceStatus::read)) convergence_.on_measured(now);
+}
+
+void Source::on_resumed(Time now, const vm::Resumed& resumed, Actions& actions) {
+  if (stage_ < Stage::kPausing || stage_ > Stage::kGivingUp) return;
+  const bool by_watchdog = stage_ != Stage::kResuming;
+  stage_ = Stage::kPrecopy;
+  demand_ = Demand{.urgency = Urgency::kLaterRound, .round = demand_.round, .lead = demand_.lead};
+  tally_.set_pauses_undone(tally_.pauses_undone() + 1);
+  tally_.set_guest_lost_us(tally_.guest_lost_us() + to_us(now - paused_at_));
+  const uint32_t undone = undone_earlier_ + tally_.pauses_undone();
+  no_pause_before_ = now + std::min<Duration>(25ms * (1 << std::min(undone, 6U)), limits_.deadline / 40);
+  give_turn_back(actions);
+
+  const std::string cause =
+      by_watchdog || regrew_in_pause_.empty()
+          ? fmt::format("the switchover would not fit the budget of {}", to_string(limits_.pause_budget))
+          : fmt::format("{} regrew as the pause began, and loading takes {}", name_devices(regrew_in_pause_),
+                        to_string(devices_.longest_load(now)));
+  actions.note(by_watchdog ? "pause_overran" : "pause_undone", cause);
+  if (const auto voided = legacy_verdict()) return end(*voided, actions);
+
+  const bool out_of_time = undone >= 3 && !by_watchdog && situation(now + devices_.longest_load(now)).past_half_time();
+  const bool too_many = undone >= kMaxUndonePauses || out_of_time;
+  if (!too_many && !resumed.attempt_over() && !abandoned_) return;
+  cluster::Ending ending =
+      failed_ending(v1::REASON_PAUSE_BUDGET, !too_many, fmt::format("{} pauses had to be undone: {}", undone, cause),
+                    "allow a longer pause");
+  ending.mutable_failure()->mutable_devices()->Assign(regrew_in_pause_.begin(), regrew_in_pause_.end());
+  end(std::move(ending), actions);
+}
+
+// The point of no return: from here on, only the destination decides.
+void Source::on_gave_up(Time now, Actions& actions) {
+  if (stage_ != Stage::kGivingUp) return;
+  stage_ = Stage::kGranted;
+  demand_ = {};
+  granted_at_ = repeat_at_ = now;
+  repeat_after_ = std::max<Duration>(flow_.round_trip, 2ms);
+  actions.add(action::Entered{v1::PHASE_HANDOVER});
+}
+
+void Source::on_record(const cluster::Attempt& attempt, Actions& actions) {
+  limits_ = limits_of(attempt.settings());
+  armed_ = attempt.state() == cluster::Attempt::ARMED;
+  if (attempt.cancel()) end(failed_ending(v1::REASON_CANCELLED, false, "an operator cancelled it"), actions);
+}
+
+void Source::on_record_closed(Actions& actions) {
+  abandoned_ = true;
+  end(failed_ending(v1::REASON_PEER_LOST, true, "the attempt was withdrawn"), actions);
+}
+
+void Source::on_process_lost(Actions& actions) {
+  end(failed_ending(v1::REASON_PEER_LOST, true, "the VM's process on the source died"), actions);
+}
+
+void Source::protocol_error(std::string_view what, Actions& actions) {
+  actions.note("protocol_error", std::string(what));
+  end(failed_ending(v1::REASON_PEER_LOST, true, fmt::format("{} sent {}", destination_.value, what)), actions);
+}
+
+void Source::end(cluster::Ending ending, Actions& actions) {
+  // Once the VM has been told to give up, its answer decides.
+  if (stage_ >= Stage::kGivingUp) return;
+  if (stage_ >= Stage::kPausing) tally_.set_pauses_undone(tally_.pauses_undone() + 1);
+  stage_ = Stage::kRenouncing;
+  demand_ = {};
+  actions.to_vm(attempt_).mutable_renounce();
+  if (readiness_) {
+    peer::Abort& abort = *actions.to_peer(attempt_).mutable_abort();
+    *abort.mutable_failure() = ending.failure();
+    abort.set_retry(ending.retry());
+  }
+  actions.note("attempt_failed", ending.failure().detail());
+  actions.add(action::Entered{v1::PHASE_CLEANUP});
+  ending_ = std::move(ending);
+}
+
+cluster::Ending Source::ending() const {
+  cluster::Ending ending = ending_.value_or(cluster::Ending{});
+  *ending.mutable_tally() = tally();
+  return ending;
+}
+
+v1::Tally Source::tally() const {
+  v1::Tally tally = tally_;
+  tally.set_regrowths(devices_.regrowths());
+  tally.set_stale_acks(readiness_ ? readiness_->stale_acks() : 0);
+  tally.set_guest_lost_us(tally.guest_lost_us() + to_us(convergence_.guest_lost()));
+  return tally;
+}
+
+Bytes Source::unsent() const {
+  if (stage_ < Stage::kPrecopy || (stage_ == Stage::kPrecopy && flow_.round == 0)) return state_size_;
+  if (stage_ > Stage::kPrecopy || flow_.round > 1 || flow_.round_sent) return {};
+  return flow_.memory_left + devices_.copyable();
+}
+
+v1::Progress Source::report(Time now) {
+  const Situation situation = this->situation(now);
+  v1::Progress progress;
+  progress.set_attempt(attempt_.value);
+  progress.set_at_ms(to_ms(situation.age));
+  progress.set_phase(stage_ < Stage::kPrecopy    ? v1::PHASE_SETUP
+                     : stage_ < Stage::kPausing  ? v1::PHASE_PRECOPY
+                     : stage_ < Stage::kGranted  ? v1::PHASE_PAUSED
+                     : stage_ == Stage::kGranted ? v1::PHASE_HANDOVER
+                                                 : v1::PHASE_CLEANUP);
+  progress.set_waiting_for(waiting_for(situation));
+  progress.set_total_bytes(state_size_.count());
+  progress.set_left_bytes((stage_ < Stage::kPrecopy ? state_size_ : situation.left()).count());
+  progress.set_memory_bytes_left(flow_.memory_left.count());
+  progress.set_bytes_per_s(flow_.pause_rate.in(1s).count());
+  progress.set_predicted_pause_us(streaming() ? to_us(situation.predicted_pause()) : 0);
+  progress.set_throttle_percent(streaming() ? convergence_.throttle() : 0);
+  *progress.mutable_tally() = tally();
+  for (const DeviceWatch::Device& device : devices_.all()) {
+    v1::DeviceProgress& entry = *progress.add_devices();
+    entry.set_initial_bytes_left(device.initial.count());
+    entry.set_dirty_bytes_left(device.dirty.count());
+    entry.set_stop_copy_bytes(device.stop_copy.count());
+    entry.set_unloaded_bytes(device.unloaded().count());
+    entry.set_load_us(to_us(device.load_time.value_or(Duration::zero())));
+  }
+  if (readiness_) readiness_->report(progress);
+  return progress;
+}
+
+std::string Source::waiting_for(const Situation& situation) const {
+  if (stage_ < Stage::kPrecopy) return fmt::format("waiting for {} to make room for the VM", destination_.value);
+  if (stage_ > Stage::kGranted) return "cleaning up on the source";
+  if (granted()) return fmt::format("waiting for {} to record whether it runs the VM", destination_.value);
+  if (stage_ > Stage::kPrecopy) return "the VM is paused, and its last state is on its way";
+  if (std::string obstacle = convergence_.obstacle(situation); !obstacle.empty()) return obstacle;
+  if (!armed_) return "waiting for the store to record the attempt before the first pause";
+  return "waiting for its turn to pause";
+}
+
+}  // namespace baton::migration

@@ -1,0 +1,133 @@
+// The source's part in one attempt. proto/baton/peer.proto has the sequence; Custody deals with the store.
+//
+//   offering -> starting -> precopy -> pausing -> checking -> stopping -> finishing -> giving up -> granted
+//                              ^                     |                                     |
+//                              +------ resuming <----+                          the point of no return
+//
+// Up to giving up, the source may end the attempt at any time: renouncing -> over.
+#pragma once
+
+#include <optional>
+
+#include "migration/convergence.h"
+#include "migration/host_facts.h"
+#include "migration/readiness.h"
+
+namespace baton::migration {
+
+class Source {
+ public:
+  // `queue_left_at` is when the migration left the queue, on this host's clock.
+  Source(const HostFacts& host, const cluster::VmRecord& record, Time queue_left_at);
+
+  void on_link_up(uint32_t version);
+  void on_link_down(const std::string& why, bool incompatible, Actions& actions);
+  void on_frame(Time now, const peer::Frame& frame, Actions& actions);
+  void on_vm_event(Time now, const vm::Event& event, Actions& actions);
+  // The record, while it holds this attempt; and once it no longer does.
+  void on_record(const cluster::Attempt& attempt, Actions& actions);
+  void on_record_closed(Actions& actions);
+  void on_process_lost(Actions& actions);
+  // Call after any of the above, when the flow changes, and at the time that it returns.
+  Time advance(Time now, const Flow& flow, Actions& actions);
+
+  AttemptNumber attempt() const { return attempt_; }
+  Time queue_left_at() const { return queue_left_at_; }
+  const Demand& demand() const { return demand_; }
+  bool wants_arm() const { return wants_arm_ && !armed_ && !ending_; }
+  // It has given up, and cannot count on the destination having heard.
+  bool wants_to_ask(Time now) const;
+  bool granted() const { return stage_ == Stage::kGranted; }
+  // The VM runs here, and has promised never to give up to this attempt.
+  bool over() const { return stage_ == Stage::kOver; }
+  cluster::Ending ending() const;
+  v1::Tally tally() const;
+
+  // What it has yet to send for the first time.
+  Bytes unsent() const;
+  Duration longest_load(Time now) const { return devices_.longest_load(now); }
+  v1::Progress report(Time now);
+
+ private:
+  enum class Stage {
+    kOffering,
+    kStarting,
+    kPrecopy,
+    kPausing,
+    kChecking,
+    kResuming,
+    kStopping,
+    kFinishing,
+    kGivingUp,
+    kGranted,
+    kRenouncing,
+    kOver,
+  };
+
+  struct Turn {
+    uint64_t number = 0;
+    std::optional<Time> granted_at;
+  };
+
+  Situation situation(Time now) const { return {now, now - queue_left_at_, limits_, flow_, devices_}; }
+  bool streaming() const { return stage_ > Stage::kStarting && stage_ < Stage::kGranted; }
+
+  void on_accept(Actions& actions);
+  void on_devices(Time now, const vm::Devices& devices, Actions& actions);
+  void on_resumed(Time now, const vm::Resumed& resumed, Actions& actions);
+  void on_prepared(const peer::Seal& seal, Actions& actions);
+  void on_gave_up(Time now, Actions& actions);
+
+  Time offer(const Situation& situation, Actions& actions);
+  Time precopy(const Situation& situation, Actions& actions);
+  Time take_turn(const Situation& situation, bool gate_open, Actions& actions);
+  Time check_again(const Situation& situation, Actions& actions);
+  void finish(Actions& actions);
+  Time repeat_grant(Time now, Actions& actions);
+
+  void give_turn_back(Actions& actions);
+  void end(cluster::Ending ending, Actions& actions);
+  void protocol_error(std::string_view what, Actions& actions);
+  std::optional<cluster::Ending> legacy_verdict() const;
+  std::string waiting_for(const Situation& situation) const;
+
+  const HostFacts& host_;
+  AttemptNumber attempt_;
+  std::string migration_;
+  HostName destination_;
+  Bytes state_size_;
+  Time queue_left_at_;
+  uint32_t undone_earlier_;
+  Limits limits_;
+
+  Stage stage_ = Stage::kOffering;
+  DeviceWatch devices_;
+  // From when the link's version is known.
+  std::optional<Readiness> readiness_;
+  Convergence convergence_;
+  Demand demand_;
+  Flow flow_;
+
+  bool wants_arm_ = false;
+  bool armed_ = false;
+  // The link is down, or the destination or the record has said that the attempt is off.
+  bool abandoned_ = false;
+  std::optional<cluster::Ending> ending_;
+
+  // For offers, and then for grants.
+  Time repeat_at_{};
+  Duration repeat_after_{};
+
+  uint64_t turns_ = 0;
+  std::optional<Turn> turn_;
+  Time no_pause_before_{};
+  Time paused_at_{};
+  std::vector<uint32_t> regrew_in_pause_;
+  bool waited_in_pause_ = false;
+  std::optional<vm::Stopped> stopped_;
+  Time granted_at_{};
+  bool destination_runs_ = false;
+  v1::Tally tally_;
+};
+
+}  // namespace baton::migration

@@ -1,0 +1,173 @@
+// What a source does of its own accord in each stage. The gate is here: it is checked in precopy(), before the
+// guest is paused, and in check_again(), once no device can regrow.
+#include <fmt/core.h>
+
+#include "migration/record.h"
+#include "migration/source.h"
+
+namespace baton::migration {
+namespace {
+
+// Undoing a pause costs about a millisecond and waiting in it costs a load. So wait only once undoing has failed.
+constexpr uint32_t kUndoneBeforeWaiting = 2;
+
+}  // namespace
+
+Time Source::advance(Time now, const Flow& flow, Actions& actions) {
+  if (streaming()) {
+    flow_ = flow;
+    tally_.set_sent_bytes(flow.sent.count());
+  }
+  switch (stage_) {
+    case Stage::kOffering:
+      return offer(situation(now), actions);
+    case Stage::kPrecopy:
+      return precopy(situation(now), actions);
+    case Stage::kChecking:
+      return check_again(situation(now), actions);
+    case Stage::kStopping:
+      finish(actions);
+      return kNever;
+    case Stage::kGranted:
+      return repeat_grant(now, actions);
+    default:
+      // The VM's process answers, or its watchdog does.
+      return kNever;
+  }
+}
+
+// The destination hears of the attempt from its own controller, so an offer may come too early.
+Time Source::offer(const Situation& situation, Actions& actions) {
+  if (situation.age >= situation.limits.deadline) {
+    end(failed_ending(v1::REASON_PEER_LOST, false, fmt::format("{} never accepted the VM", destination_.value),
+                      "check that host, and its connection to a controller"),
+        actions);
+    return kNever;
+  }
+  if (!readiness_) return situation.now + host_.tick;
+  if (situation.now >= repeat_at_) {
+    actions.to_peer(attempt_).mutable_offer();
+    repeat_after_ = std::clamp<Duration>(2 * repeat_after_, host_.tick / 16, 2 * host_.tick);
+    repeat_at_ = situation.now + repeat_after_;
+  }
+  return repeat_at_;
+}
+
+Time Source::precopy(const Situation& situation, Actions& actions) {
+  const Time next_tick = situation.now + host_.tick;
+  if (flow_.round == 0) return next_tick;
+  const bool converged = convergence_.advance(situation, demand_, actions);
+  std::optional<cluster::Ending> verdict = legacy_verdict();
+  if (!verdict) verdict = convergence_.verdict(situation);
+  if (verdict) {
+    end(std::move(*verdict), actions);
+    return kNever;
+  }
+
+  // An armed record can be closed only by its two hosts, so arm late; but not so late that the pause waits for it.
+  const bool nearly_sent = flow_.round_sent || situation.time_to_send(situation.copyable()) < 10 * host_.tick;
+  wants_arm_ |= converged || (nearly_sent && devices_.expected_wait(situation.now).has_value());
+
+  const bool all_else_ready = converged && armed_ && situation.now >= no_pause_before_;
+  if (all_else_ready && devices_.waiting().empty()) readiness_->on_all_else_ready(actions);
+  const bool gate_open = all_else_ready && readiness_->open();
+  return std::min(next_tick, take_turn(situation, gate_open, actions));
+}
+
+Time Source::take_turn(const Situation& situation, bool gate_open, Actions& actions) {
+  const Duration transfer = situation.time_to_send(situation.left());
+  if (!turn_) {
+    if (!gate_open) return situation.now < no_pause_before_ ? no_pause_before_ : kNever;
+    turn_ = Turn{.number = ++turns_};
+    demand_.pause_transfer = transfer;
+    peer::TurnRequest& request = *actions.to_peer(attempt_).mutable_turn_request();
+    request.set_number(turn_->number);
+    request.set_transfer_us(to_us(transfer));
+    request.set_budget_us(to_us(limits_.pause_budget + host_.tick));
+    return kNever;
+  }
+  if (!turn_->granted_at) return kNever;
+  if (situation.now - *turn_->granted_at >= host_.tick) {
+    give_turn_back(actions);
+    return situation.now;
+  }
+  if (!gate_open || !flow_.room_to_pause) return situation.now + host_.tick / 16;
+
+  stage_ = Stage::kPausing;
+  paused_at_ = situation.now;
+  regrew_in_pause_.clear();
+  tally_.set_predicted_pause_us(to_us(situation.predicted_pause()));
+  demand_.urgency = Urgency::kPaused;
+  demand_.pause_transfer = transfer;
+  actions.to_vm(attempt_).mutable_pause()->set_budget_us(to_us(limits_.pause_budget));
+  return kNever;
+}
+
+void Source::give_turn_back(Actions& actions) {
+  if (std::exchange(turn_, std::nullopt)) actions.to_peer(attempt_).mutable_turn_over();
+}
+
+Time Source::check_again(const Situation& situation, Actions& actions) {
+  const Duration pause = situation.now - paused_at_ + situation.predicted_pause();
+  // The first check left a quarter of the budget spare. Some of that may go now, rather than the whole pause.
+  const bool fits = situation.fits(scaled(pause, 0.9)) && devices_.unbelievable().empty();
+  if (fits && readiness_->open()) {
+    stage_ = Stage::kStopping;
+    stopped_.reset();
+    ++demand_.round;
+    demand_.to_the_end = true;
+    actions.to_vm(attempt_).mutable_stop_copy();
+    return kNever;
+  }
+
+  const std::optional<Duration> wait = devices_.expected_wait(situation.now);
+  const bool may_wait =
+      readiness_->dialect() == Dialect::kReusable && undone_earlier_ + tally_.pauses_undone() >= kUndoneBeforeWaiting;
+  if (fits && may_wait && wait && situation.fits(pause + *wait + flow_.round_trip)) {
+    if (!std::exchange(waited_in_pause_, true)) actions.note("waited_in_pause");
+    return situation.now + host_.tick / 8;
+  }
+  stage_ = Stage::kResuming;
+  actions.to_vm(attempt_).mutable_resume();
+  return kNever;
+}
+
+void Source::finish(Actions& actions) {
+  if (!stopped_ || flow_.round != demand_.round || !flow_.round_sent) return;
+  if (!flow_.memory_left.none()) {
+    ++demand_.round;
+    return;
+  }
+  stage_ = Stage::kFinishing;
+  demand_.pause_transfer = {};
+  peer::Finish& finish = *actions.to_peer(attempt_).mutable_finish();
+  *finish.mutable_seal() = stopped_->seal();
+  finish.set_machine_state(stopped_->machine_state());
+  finish.set_memory_chunks(flow_.memory_chunks);
+  for (const DeviceWatch::Device& device : devices_.all()) finish.add_stream_ends(device.offset);
+}
+
+// One lost packet costs TCP 200 ms unless another follows it.
+Time Source::repeat_grant(Time now, Actions& actions) {
+  if (abandoned_ || destination_runs_) return now + host_.tick;
+  if (now >= repeat_at_) {
+    *actions.to_peer(attempt_, /*twice=*/true).mutable_grant() = stopped_->seal();
+    repeat_at_ = now + repeat_after_;
+    repeat_after_ = std::min(scaled(repeat_after_, 1.5), host_.tick);
+  }
+  return repeat_at_;
+}
+
+bool Source::wants_to_ask(Time now) const {
+  // A destination that runs the VM will say so unasked. Asking then only shows operators who is waited for.
+  const Duration patience = destination_runs_ ? 2s : std::max(limits_.pause_budget / 2, 4 * flow_.round_trip);
+  return granted() && (abandoned_ || now - granted_at_ >= patience);
+}
+
+std::optional<cluster::Ending> Source::legacy_verdict() const {
+  const std::vector<uint32_t> regrown = readiness_->voided_by();
+  if (regrown.empty()) return std::nullopt;
+  return legacy_regrowth_ending(regrown, destination_);
+}
+
+}  // namespace baton::migration
