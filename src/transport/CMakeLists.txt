@@ -1,1 +1,6 @@
 add_subdirectory(tcp)
+
+# Sharing a link, with no I/O.
+baton_library(baton_scheduler
+  SOURCES outflow.cc path.cc scheduler.cc
+  USES baton_migration)

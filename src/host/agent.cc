@@ -1,0 +1,228 @@
+// Events come in here. Each handler passes its event on, and ends with settle().
+#include "host/agent.h"
+
+namespace baton::host {
+namespace {
+
+migration::HostFacts facts_of(const Options& options) {
+  return {.name = HostName{options.spec.name()},
+          .spec = options.spec,
+          .seed = options.instance,
+          .tick = options.tuning.tick,
+          .largest_device_window = options.tuning.largest_device_window,
+          .provoke_acks = options.provoke_acks};
+}
+
+const vm::Devices* statuses_in(const vm::Event& event) {
+  if (event.has_precopying()) return &event.precopying();
+  if (event.has_paused()) return &event.paused();
+  return event.has_devices() ? &event.devices() : nullptr;
+}
+
+}  // namespace
+
+Agent::Agent(Options options, Ports ports)
+    : options_(std::move(options)),
+      ports_(ports),
+      facts_(facts_of(options_)),
+      session_(options_, ports_.controllers, *this),
+      scheduler_(options_.tuning, ports_.peers, ports_.hypervisor),
+      turns_(options_.tuning.slack),
+      links_(options_.tuning, ports_.peers, scheduler_) {}
+
+void Agent::start() {
+  for (const VmName& name : ports_.hypervisor.adopt(*this)) {
+    vm_named(name, /*adopted=*/true);
+    ++facts_.processes;
+  }
+  ports_.peers.listen(*this);
+  if (options_.checkpoint_rate.known()) checkpoint_due_ = now();
+  settle();
+}
+
+void Agent::on_wake() {
+  wake_at_ = kNever;
+  if (superseded_) return;
+  const Time now = this->now();
+  for (auto timer = timers_.begin(); timer != timers_.end() && timer->first <= now; ++timer) {
+    touch(vms_.at(timer->second));
+  }
+  if (now >= links_.due()) {
+    for (const LinkId link : links_.tend(now)) {
+      ports_.peers.hang_up(link);
+      lose_link(link, "nothing was heard for " + to_string(options_.tuning.silence), false);
+    }
+  }
+  if (now >= checkpoint_due_) pace_checkpoints(now);
+  settle();
+}
+
+void Agent::on_controller_message(const cluster::ControllerMessage& message) {
+  if (superseded_) return;
+  session_.on_message(now(), message);
+  facts_.run = session_.run();
+  switch (message.kind_case()) {
+    case cluster::ControllerMessage::kWelcome:
+      heartbeat_due_ = now();
+      ports_.observer.on_note({}, "attached", "as run " + std::to_string(facts_.run.value));
+      break;
+    case cluster::ControllerMessage::kHeartbeat: {
+      const float weight = message.heartbeat().weight();
+      scheduler_.set_weight(weight > 0 && weight < 1 ? weight : 1);
+      break;
+    }
+    case cluster::ControllerMessage::kRecords:
+      on_records(message.records());
+      break;
+    case cluster::ControllerMessage::kChange: {
+      Vm& vm = vm_named(VmName{message.change().view().vm()});
+      vm.custody.on_reply(now(), message.change(), actions_);
+      touch(vm);
+      break;
+    }
+    case cluster::ControllerMessage::kAppend: {
+      vm::Command command;
+      *command.mutable_appended() = message.append().appended();
+      ports_.hypervisor.send(VmName{message.append().vm()}, std::move(command));
+      break;
+    }
+    case cluster::ControllerMessage::kSuperseded:
+      return on_superseded(message.superseded());
+    default:
+      break;
+  }
+  settle();
+}
+
+void Agent::on_records(const cluster::Records& records) {
+  std::set<VmName> listed;
+  for (const cluster::RecordView& view : records.views()) {
+    Vm& vm = vm_named(VmName{view.vm()});
+    vm.custody.on_view(now(), view);
+    touch(vm);
+    if (records.everything()) listed.insert(vm.subject.vm);
+  }
+  if (!records.everything()) return;
+  for (auto& [name, vm] : vms_) {
+    vm.custody.on_attached(listed.contains(name));
+    vm.news = true;
+    touch(vm);
+  }
+}
+
+void Agent::on_superseded(const cluster::Superseded& superseded) {
+  superseded_ = true;
+  ports_.controllers.disconnect();
+  // The operator's word that this host is off was wrong, and its VMs may already run elsewhere.
+  if (superseded.fenced()) {
+    for (const auto& [name, vm] : vms_) {
+      if (vm.custody.has_process()) ports_.hypervisor.kill(name);
+    }
+  }
+  ports_.observer.on_note({}, "superseded", superseded.fenced() ? "this run was fenced" : "a later run is registered");
+  ports_.observer.on_superseded();
+}
+
+void Agent::on_controller_lost(const std::string& why) {
+  if (superseded_) return;
+  if (session_.attached()) ports_.observer.on_note({}, "controller_lost", why);
+  session_.on_lost(now());
+  settle();
+}
+
+void Agent::on_vm_event(const VmName& name, const vm::Event& event) {
+  if (superseded_) return;
+  Vm& vm = vm_named(name);
+  const migration::Source* source = vm.custody.source();
+  if (const vm::Devices* statuses = statuses_in(event); statuses && source && source->attempt().is(event.attempt())) {
+    if (event.has_precopying() && vm.link) {
+      scheduler_.add(name, source->attempt(), vm.custody.record().spec(), *vm.link, source->queue_left_at());
+    }
+    if (transport::Outflow* outflow = scheduler_.outflow(name)) outflow->on_devices(*statuses);
+  }
+  if (event.has_checkpointed() && name == checkpointing_) {
+    checkpoint_open_ = false;
+    if (!event.checkpointed().empty()) ports_.observer.on_note({.vm = name}, "checkpoint_failed", event.checkpointed());
+  }
+  vm.news |= event.has_running() || event.has_found() || event.has_failed();
+  vm.custody.on_vm_event(now(), event, actions_);
+  touch(vm);
+  settle();
+}
+
+void Agent::on_vm_exit(const VmName& name) {
+  if (superseded_) return;
+  Vm& vm = vm_named(name);
+  --facts_.processes;
+  scheduler_.remove(name);
+  vm.custody.on_vm_exit(now(), actions_);
+  touch(vm);
+  settle();
+}
+
+void Agent::on_link_up(LinkId link, const HostName& peer, uint32_t version) {
+  if (superseded_) return;
+  links_.on_up(now(), link, peer, version);
+  for (auto& [name, vm] : vms_) {
+    if (vm.link == link) touch(vm);
+  }
+  settle();
+}
+
+void Agent::on_link_down(LinkId link, const std::string& why, bool incompatible) {
+  if (superseded_) return;
+  lose_link(link, why, incompatible);
+  settle();
+}
+
+void Agent::lose_link(LinkId link, const std::string& why, bool incompatible) {
+  links_.remove(link);
+  for (auto& [name, vm] : vms_) {
+    if (vm.link != link) continue;
+    if (migration::Source* source = vm.custody.source()) source->on_link_down(why, incompatible, actions_);
+    if (migration::Destination* destination = vm.custody.destination()) destination->on_link_down(why, actions_);
+    touch(vm);
+  }
+}
+
+void Agent::on_frame(LinkId link, transport::Channel channel, const peer::Frame& frame) {
+  if (superseded_ || !links_.find(link)) return;
+  if (!links_.on_frame(now(), link, channel, frame)) {
+    const std::string why = "the peer sent a frame that makes no sense on this link";
+    ports_.observer.on_note({.peer = links_.find(link)->peer}, "protocol_error", why);
+    ports_.peers.hang_up(link);
+    lose_link(link, why, false);
+  } else if (!frame.vm().empty()) {
+    route_frame(link, frame);
+  }
+  settle();
+}
+
+// A frame reaches an attempt only from the link that the attempt uses. A destination takes that to be the first
+// on which the record's source offers the record's attempt. Frames of attempts that are over are dropped.
+void Agent::route_frame(LinkId id, const peer::Frame& frame) {
+  const auto found = vms_.find(VmName{frame.vm()});
+  if (found == vms_.end() || !found->second.subject.attempt.is(frame.attempt())) return;
+  Vm& vm = found->second;
+  if (migration::Destination* destination = vm.custody.destination()) {
+    const Links::Link& link = *links_.find(id);
+    if (!vm.link && frame.has_offer() && !link.dialled() && link.peer == vm.subject.peer) {
+      vm.link = id;
+      destination->on_link_up(link.version);
+    }
+    if (vm.link == id) destination->on_frame(frame, actions_);
+  } else if (migration::Source* source = vm.custody.source(); source && vm.link == id) {
+    transport::Outflow* outflow = scheduler_.outflow(found->first);
+    if (outflow && frame.has_loading()) outflow->on_loading(frame.loading());
+    source->on_frame(now(), frame, actions_);
+  }
+  touch(vm);
+}
+
+Agent::Vm& Agent::vm_named(const VmName& name, bool adopted) {
+  const auto [found, added] = vms_.try_emplace(name, facts_, adopted);
+  if (added) found->second.subject.vm = name;
+  return found->second;
+}
+
+}  // namespace baton::host

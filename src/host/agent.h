@@ -1,0 +1,108 @@
+// A host's agent: passes events to each VM's state machines, and carries out what they ask through the ports.
+// It has no I/O or clock of its own, so real hosts, hollow hosts and the simulator all run this code.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "host/links.h"
+#include "host/options.h"
+#include "host/ports.h"
+#include "host/session.h"
+#include "migration/custody.h"
+#include "transport/pause_turns.h"
+#include "transport/scheduler.h"
+
+namespace baton::host {
+
+class Agent : private Controllers::Listener,
+              private hypervisor::Hypervisor::Listener,
+              private transport::Peers::Listener {
+ public:
+  struct Stats {
+    bool attached = false;
+    uint32_t processes = 0;
+    uint32_t sending = 0;
+    uint32_t receiving = 0;
+    // The VM has been given up, and the record does not yet say who has it.
+    uint32_t in_doubt = 0;
+    Bytes unsent;
+    Rate link_rate;
+  };
+
+  Agent(Options options, Ports ports);
+  Agent(const Agent&) = delete;
+  Agent& operator=(const Agent&) = delete;
+
+  // Adopts the VMs that an earlier agent left, and calls a controller.
+  void start();
+  // See Clock::wake_at.
+  void on_wake();
+  Stats stats() const;
+
+ private:
+  struct Vm {
+    Vm(const migration::HostFacts& host, bool adopted) : custody(host, adopted) {}
+
+    migration::Custody custody;
+    // Of its latest attempt.
+    Observer::Subject subject;
+    std::optional<LinkId> link;
+    Time due = kNever;
+    bool touched = false;
+    bool counted_as_unsent = false;
+    // The next heartbeat should say how its process began.
+    bool news = false;
+  };
+
+  void on_controller_message(const cluster::ControllerMessage& message) override;
+  void on_controller_lost(const std::string& why) override;
+  void on_vm_event(const VmName& name, const vm::Event& event) override;
+  void on_vm_exit(const VmName& name) override;
+  void on_link_up(LinkId link, const HostName& peer, uint32_t version) override;
+  void on_link_down(LinkId link, const std::string& why, bool incompatible) override;
+  void on_frame(LinkId link, transport::Channel channel, const peer::Frame& frame) override;
+
+  void on_records(const cluster::Records& records);
+  void on_superseded(const cluster::Superseded& superseded);
+  void route_frame(LinkId id, const peer::Frame& frame);
+  void lose_link(LinkId link, const std::string& why, bool incompatible);
+
+  Vm& vm_named(const VmName& name, bool adopted = false);
+  // Carries out what the VM's state machines have just asked, and has `settle` look at it again.
+  void touch(Vm& vm);
+  void settle();
+  void advance(Vm& vm, Time now);
+  void follow_attempt(Vm& vm);
+  void part_from_link(Vm& vm);
+  void carry_out(Vm& vm);
+  struct Performer;
+
+  void send_heartbeat(Time now);
+  void pace_checkpoints(Time now);
+  Time now() const { return ports_.clock.now(); }
+
+  Options options_;
+  Ports ports_;
+  migration::HostFacts facts_;
+  Session session_;
+  transport::Scheduler scheduler_;
+  transport::PauseTurns turns_;
+  Links links_;
+
+  std::map<VmName, Vm> vms_;
+  migration::Actions actions_;
+  std::vector<VmName> touched_;
+  std::set<std::pair<Time, VmName>> timers_;
+  Time wake_at_ = kNever;
+  bool superseded_ = false;
+
+  Time heartbeat_due_ = kNever;
+  Time reported_at_{};
+  // The VM that is writing a checkpoint, or that last did.
+  VmName checkpointing_;
+  bool checkpoint_open_ = false;
+  Time checkpoint_due_ = kNever;
+};
+
+}  // namespace baton::host

@@ -1,0 +1,152 @@
+// Actions go out here: the agent lets its state machines run until they are quiet, and does what they ask.
+#include "host/agent.h"
+
+namespace baton::host {
+
+namespace action = migration::action;
+
+struct Agent::Performer {
+  Agent& agent;
+  Vm& vm;
+  const VmName& name = vm.subject.vm;
+  const Ports& ports = agent.ports_;
+
+  void operator()(action::Launch /*launch*/) const {
+    ++agent.facts_.processes;
+    ports.hypervisor.launch(name);
+  }
+  void operator()(action::Kill /*kill*/) const { ports.hypervisor.kill(name); }
+  void operator()(action::Forget /*forget*/) const { ports.hypervisor.forget(name); }
+  void operator()(action::ToVm& action) const { ports.hypervisor.send(name, std::move(action.command)); }
+
+  void operator()(action::ToPeer& action) const {
+    if (!vm.link) return;
+    action.frame.set_vm(name.value);
+    action.twice ? ports.peers.send_twice(*vm.link, action.frame) : ports.peers.send(*vm.link, action.frame);
+  }
+  void operator()(action::Admit /*admit*/) const { ports.peers.admit(vm.link.value(), name, vm.subject.attempt); }
+  void operator()(action::Revoke /*revoke*/) const { ports.peers.revoke(name); }
+
+  void operator()(action::ToStore& action) const {
+    cluster::HostMessage message;
+    message.mutable_change()->set_vm(name.value);
+    *message.mutable_change()->mutable_change() = std::move(action.change);
+    agent.session_.send(std::move(message));
+  }
+  void operator()(action::ToJournal& action) const {
+    cluster::HostMessage message;
+    message.mutable_append()->set_vm(name.value);
+    *message.mutable_append()->mutable_append() = std::move(action.append);
+    agent.session_.send(std::move(message));
+  }
+
+  void operator()(const action::Began& began) const {
+    agent.part_from_link(vm);
+    vm.subject = {name, began.attempt, began.migration, began.as_source ? Role::kSource : Role::kDestination,
+                  began.peer};
+    if (!began.as_source) return;
+    const cluster::Attempt& attempt = vm.custody.record().attempt();
+    vm.link = agent.links_.join(agent.now(), began.peer, attempt.destination_address(), attempt.same_site());
+  }
+  void operator()(const action::Entered& entered) const { ports.observer.on_phase(vm.subject, entered.phase); }
+  void operator()(const action::Requested& requested) const {
+    ports.observer.on_request(vm.subject, requested.device, requested.request);
+  }
+  void operator()(const action::Acknowledged& ack) const {
+    ports.observer.on_ack(vm.subject, ack.device, ack.request, ack.accepted);
+  }
+  void operator()(const action::Note& note) const { ports.observer.on_note(vm.subject, note.event, note.detail); }
+  void operator()(const action::Over& over) const { ports.observer.on_attempt_over(vm.subject, over.tally); }
+};
+
+void Agent::carry_out(Vm& vm) {
+  for (migration::Action& action : actions_.take()) std::visit(Performer{*this, vm}, action);
+}
+
+void Agent::touch(Vm& vm) {
+  carry_out(vm);
+  if (!std::exchange(vm.touched, true)) touched_.push_back(vm.subject.vm);
+}
+
+void Agent::settle() {
+  const Time session_due = session_.advance(now());
+  facts_.attached = session_.attached();
+  // Sending can end a round, which can begin the next. Whatever is left after a few goes waits for on_wake.
+  constexpr int kGoes = 4;
+  Time pump_due = kNever;
+  for (int go = 0; go < kGoes; ++go) {
+    for (const VmName& name : std::exchange(touched_, {})) advance(vms_.at(name), now());
+    for (const VmName& name : turns_.grant()) {
+      Vm& vm = vms_.at(name);
+      vm.custody.destination()->on_turn(now(), actions_);
+      touch(vm);
+    }
+    pump_due = scheduler_.pump(now());
+    for (const VmName& name : scheduler_.take_stirred()) {
+      if (const auto found = vms_.find(name); found != vms_.end()) touch(found->second);
+    }
+    if (touched_.empty() && pump_due > now()) break;
+  }
+  if (now() >= heartbeat_due_) send_heartbeat(now());
+
+  const Time vm_due = !touched_.empty() ? now() : timers_.empty() ? kNever : timers_.begin()->first;
+  const Time due = std::min({session_due, pump_due, vm_due, links_.due(), heartbeat_due_, checkpoint_due_});
+  if (due < wake_at_) ports_.clock.wake_at(wake_at_ = due);
+}
+
+void Agent::advance(Vm& vm, Time now) {
+  const VmName name = vm.subject.vm;
+  vm.touched = false;
+  migration::Flow flow;
+  if (migration::Source* source = vm.custody.source()) {
+    const Links::Link* link = vm.link ? links_.find(*vm.link) : nullptr;
+    if (link && link->version != 0) source->on_link_up(link->version);
+    if (transport::Outflow* outflow = scheduler_.outflow(name)) outflow->on_demand(source->demand());
+    flow = scheduler_.describe(now, name);
+  }
+  const Time due = vm.custody.advance(now, flow, actions_);
+  carry_out(vm);
+  follow_attempt(vm);
+
+  const bool finished = vm.custody.finished() && !vm.touched;
+  if (due != vm.due || finished) timers_.erase({vm.due, name});
+  if (finished) {
+    vms_.erase(name);
+  } else if (std::exchange(vm.due, due) != due && due != kNever) {
+    timers_.insert({due, name});
+  }
+}
+
+// Keeps the scheduler, the turns and the link in step with the VM's part in an attempt.
+void Agent::follow_attempt(Vm& vm) {
+  const VmName& name = vm.subject.vm;
+  const migration::Source* source = vm.custody.source();
+  const migration::Destination* destination = vm.custody.destination();
+
+  if (transport::Outflow* outflow = scheduler_.outflow(name)) {
+    if (!source || source->demand().round == 0) {
+      scheduler_.remove(name);
+    } else {
+      // A new round may turn out to be empty, in which case no chunk's arrival would bring the source back here.
+      if (source->demand().round != outflow->demand().round) touch(vm);
+      outflow->on_demand(source->demand());
+    }
+  }
+  if (const auto wish = destination ? destination->turn_wish() : std::nullopt) {
+    turns_.wish(name, wish->number, wish->transfer);
+  } else {
+    turns_.drop(name);
+  }
+  if (!source && !destination) part_from_link(vm);
+
+  // A drain opens the next attempt when it hears of this.
+  const bool unsent = source && !source->unsent().none();
+  if (std::exchange(vm.counted_as_unsent, unsent) && !unsent) heartbeat_due_ = std::min(heartbeat_due_, now());
+}
+
+void Agent::part_from_link(Vm& vm) {
+  scheduler_.remove(vm.subject.vm);
+  if (vm.link) links_.leave(now(), *std::exchange(vm.link, std::nullopt));
+}
+
+}  // namespace baton::host

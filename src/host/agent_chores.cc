@@ -1,0 +1,81 @@
+// What an agent does by the clock: heartbeats, and background checkpoints.
+#include "host/agent.h"
+
+namespace baton::host {
+namespace {
+
+constexpr Duration kProgressEvery = 500ms;
+constexpr Duration kCheckpointSlice = 250ms;
+// Between one VM's checkpoint and the next one's, and after the agent starts or an attempt ends.
+constexpr Duration kCheckpointRest = 2s;
+
+}  // namespace
+
+Agent::Stats Agent::stats() const {
+  Stats stats{.attached = session_.attached(), .processes = facts_.processes, .link_rate = scheduler_.rate()};
+  for (const auto& [name, vm] : vms_) {
+    if (vm.custody.destination()) ++stats.receiving;
+    if (vm.custody.given_up()) ++stats.in_doubt;
+    if (const migration::Source* source = vm.custody.source()) {
+      ++stats.sending;
+      stats.unsent += source->unsent();
+    }
+  }
+  return stats;
+}
+
+void Agent::send_heartbeat(Time now) {
+  if (!session_.attached()) {
+    heartbeat_due_ = kNever;
+    return;
+  }
+  const Duration progress_every = std::max(kProgressEvery, 4 * options_.tuning.tick);
+  const bool with_progress = now - reported_at_ >= progress_every;
+  if (with_progress) reported_at_ = now;
+
+  cluster::HostMessage message;
+  cluster::HostHeartbeat& heartbeat = *message.mutable_heartbeat();
+  cluster::Backlog& backlog = *heartbeat.mutable_backlog();
+  for (auto& [name, vm] : vms_) {
+    migration::Source* source = vm.custody.source();
+    if (source) {
+      backlog.set_attempts(backlog.attempts() + 1);
+      backlog.set_unsent_attempts(backlog.unsent_attempts() + (source->unsent().none() ? 0 : 1));
+      backlog.set_unsent_bytes(backlog.unsent_bytes() + source->unsent().count());
+      backlog.set_longest_load_ms(std::max(backlog.longest_load_ms(), to_ms(source->longest_load(now))));
+    }
+    if (!vm.news && !(source && with_progress)) continue;
+    cluster::HostHeartbeat::VmReport& report = *heartbeat.add_vms();
+    report.set_vm(name.value);
+    if (source && with_progress) *report.mutable_progress() = source->report(now);
+    if (!std::exchange(vm.news, false)) continue;
+    report.set_started_from(vm.custody.started_from());
+    report.set_trouble(vm.custody.trouble());
+  }
+  backlog.set_bytes_per_s(scheduler_.rate().in(1s).count());
+  heartbeat_due_ = now + (backlog.attempts() > 0 ? std::min(progress_every, session_.heartbeat_every())
+                                                 : session_.heartbeat_every());
+  session_.send(std::move(message));
+}
+
+// One VM at a time, in turn, and none while the host migrates: bulk writes to a disk slow everything near it.
+void Agent::pace_checkpoints(Time now) {
+  checkpoint_due_ = now + kCheckpointRest;
+  const Stats stats = this->stats();
+  if (vms_.empty() || stats.sending + stats.receiving > 0) return;
+
+  auto turn = vms_.find(checkpointing_);
+  if (!checkpoint_open_ || turn == vms_.end() || !turn->second.custody.at_rest()) {
+    turn = vms_.upper_bound(checkpointing_);
+    if (turn == vms_.end()) turn = vms_.begin();
+    checkpointing_ = turn->first;
+    checkpoint_open_ = true;
+    return;
+  }
+  vm::Command command;
+  command.mutable_checkpoint()->set_bytes(options_.checkpoint_rate.in(kCheckpointSlice).count());
+  ports_.hypervisor.send(checkpointing_, std::move(command));
+  checkpoint_due_ = now + kCheckpointSlice;
+}
+
+}  // namespace baton::host

@@ -1,0 +1,108 @@
+// Whether a peer is alive is settled here, by pings, and never by how long an acknowledgment takes.
+#include "host/links.h"
+
+namespace baton::host {
+
+LinkId Links::join(Time now, const HostName& peer, const std::string& address, bool same_site) {
+  // A link that has missed pings is probably to a host that has since restarted.
+  const auto usable = [&](const auto& entry) {
+    const Link& link = entry.second;
+    return link.peer == peer && link.address == address && now - link.heard_at < tuning_.silence / 3;
+  };
+  auto found = std::ranges::find_if(links_, usable);
+  if (found == links_.end()) {
+    const LinkId id = peers_.dial(peer, address);
+    found = links_.emplace(id, Link{.peer = peer, .address = address, .heard_at = now}).first;
+    scheduler_.add_link(id, same_site);
+  }
+  ++found->second.attempts;
+  return found->first;
+}
+
+void Links::leave(Time now, LinkId id) {
+  const auto found = links_.find(id);
+  if (found == links_.end() || !found->second.dialled()) return;
+  --found->second.attempts;
+  found->second.unused_since = now;
+}
+
+const Links::Link* Links::find(LinkId id) const {
+  const auto found = links_.find(id);
+  return found == links_.end() ? nullptr : &found->second;
+}
+
+void Links::on_up(Time now, LinkId id, const HostName& peer, uint32_t version) {
+  Link& link = links_[id];
+  link.peer = peer;
+  link.version = version;
+  link.heard_at = now;
+  if (link.dialled()) ping(now, id);
+}
+
+bool Links::on_frame(Time now, LinkId id, transport::Channel channel, const peer::Frame& frame) {
+  Link& link = links_.at(id);
+  link.heard_at = now;
+  peer::Frame reply;
+  switch (frame.kind_case()) {
+    case peer::Frame::kPing:
+      *reply.mutable_pong() = frame.ping();
+      peers_.send(id, reply);
+      return !link.dialled();
+    case peer::Frame::kPong: {
+      const Time pinged_at{Duration{static_cast<int64_t>(frame.pong().stamp())}};
+      if (!link.dialled() || pinged_at > now || pinged_at < Time{}) return false;
+      scheduler_.on_pong(now, id, pinged_at);
+      return true;
+    }
+    case peer::Frame::kReceived:
+      return link.dialled() && scheduler_.on_received(now, id, frame.received());
+    case peer::Frame::kChunk:
+      if (link.dialled() || channel == 0 || channel > transport::kMaxChannels) return false;
+      if (link.chunks_received.size() <= channel) link.chunks_received.resize(channel + 1);
+      reply.mutable_received()->set_channel(channel);
+      reply.mutable_received()->set_chunks(++link.chunks_received[channel]);
+      peers_.send(id, reply);
+      return true;
+    case peer::Frame::kHello:
+    case peer::Frame::kWelcome:
+    case peer::Frame::KIND_NOT_SET:
+      return false;
+    default:
+      return true;
+  }
+}
+
+void Links::remove(LinkId id) {
+  scheduler_.remove_link(id);
+  links_.erase(id);
+}
+
+std::vector<LinkId> Links::tend(Time now) {
+  // If this host was itself stopped, the silence was its own.
+  const bool overslept = now - std::exchange(tended_at_, now) > tuning_.silence / 2;
+  std::vector<LinkId> silent;
+  std::vector<LinkId> unused;
+  for (auto& [id, link] : links_) {
+    if (overslept) link.heard_at = std::max(link.heard_at, now - tuning_.silence / 2);
+    if (now - link.heard_at > tuning_.silence) {
+      silent.push_back(id);
+    } else if (link.dialled() && link.attempts == 0 && now - link.unused_since > tuning_.silence) {
+      unused.push_back(id);
+    } else if (link.dialled() && link.version != 0) {
+      ping(now, id);
+    }
+  }
+  for (const LinkId id : unused) {
+    peers_.hang_up(id);
+    remove(id);
+  }
+  return silent;
+}
+
+void Links::ping(Time now, LinkId id) {
+  peer::Frame frame;
+  frame.mutable_ping()->set_stamp(static_cast<uint64_t>(now.time_since_epoch().count()));
+  peers_.send(id, frame);
+}
+
+}  // namespace baton::host

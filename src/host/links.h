@@ -1,0 +1,58 @@
+// An agent's links to other hosts: dials them, shares them among attempts, and notices when one has gone silent.
+// It answers the frames that are about a link rather than an attempt.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "transport/scheduler.h"
+
+namespace baton::host {
+
+class Links {
+ public:
+  struct Link {
+    HostName peer;
+    // Empty if the peer dialled it.
+    std::string address;
+    // 0 until it is up.
+    uint32_t version = 0;
+    uint32_t attempts = 0;
+    Time heard_at{};
+    Time unused_since{};
+    // By channel.
+    std::vector<uint64_t> chunks_received;
+
+    bool dialled() const { return !address.empty(); }
+  };
+
+  Links(const transport::Tuning& tuning, transport::Peers& peers, transport::Scheduler& scheduler)
+      : tuning_(tuning), peers_(peers), scheduler_(scheduler) {}
+
+  // A link to that destination, which may not be up yet. Each call needs a `leave`.
+  LinkId join(Time now, const HostName& peer, const std::string& address, bool same_site);
+  void leave(Time now, LinkId id);
+  // Null if it is down.
+  const Link* find(LinkId id) const;
+
+  void on_up(Time now, LinkId id, const HostName& peer, uint32_t version);
+  // False on a protocol error.
+  [[nodiscard]] bool on_frame(Time now, LinkId id, transport::Channel channel, const peer::Frame& frame);
+  void remove(LinkId id);
+
+  // Pings, hangs up on unused links, and returns those that have been silent for too long. Call at `due()`.
+  std::vector<LinkId> tend(Time now);
+  Time due() const { return links_.empty() ? kNever : tended_at_ + tuning_.ping_every; }
+
+ private:
+  void ping(Time now, LinkId id);
+
+  const transport::Tuning& tuning_;
+  transport::Peers& peers_;
+  transport::Scheduler& scheduler_;
+  std::map<LinkId, Link> links_;
+  Time tended_at_{};
+};
+
+}  // namespace baton::host

@@ -1,0 +1,68 @@
+// Backoff scales with the heartbeat that controllers ask for, which they lengthen as the fleet grows.
+#include "host/session.h"
+
+namespace baton::host {
+
+Session::Session(const Options& options, Controllers& controllers, Controllers::Listener& listener)
+    : options_(options),
+      controllers_(controllers),
+      listener_(listener),
+      random_(static_cast<uint32_t>(options.instance % 2147483646) + 1),
+      next_address_(random_() >> 8) {}
+
+void Session::on_message(Time now, const cluster::ControllerMessage& message) {
+  if (message.has_redirect()) {
+    on_lost(now);
+    redirect_ = message.redirect().address();
+    // Controllers that disagree on who serves the rack would otherwise pass the host back and forth at full speed.
+    if (failures_ <= 1) due_ = now;
+    return;
+  }
+  if (message.has_welcome()) {
+    const cluster::Welcome& welcome = message.welcome();
+    state_ = State::kAttached;
+    run_ = RunNumber{welcome.run()};
+    heartbeat_every_ = std::max<Duration>(from_ms(welcome.heartbeat_ms()), 10ms);
+    silence_ = std::max<Duration>(from_ms(welcome.silence_ms()), 2 * heartbeat_every_);
+    failures_ = timeouts_ = 0;
+  }
+  if (attached()) due_ = now + silence_;
+}
+
+void Session::on_lost(Time now) {
+  controllers_.disconnect();
+  state_ = State::kWaiting;
+  const Duration longest = heartbeat_every_ / 16 * (1 << std::min(failures_++, 4U));
+  due_ = now + scaled(longest, static_cast<double>(random_() % 1000) / 1000);
+}
+
+Time Session::advance(Time now) {
+  if (now >= due_ && state_ != State::kWaiting) {
+    ++timeouts_;
+    on_lost(now);
+  }
+  if (now >= due_) call(now);
+  return due_;
+}
+
+void Session::call(Time now) {
+  std::string address = std::exchange(redirect_, {});
+  if (address.empty()) address = options_.controllers[next_address_++ % options_.controllers.size()];
+  state_ = State::kCalling;
+  // A host that has never been welcomed does not know how big a crowd it is calling with.
+  due_ = now + silence_ * (run_.value == 0 ? 1 << std::min(timeouts_, 3U) : 1);
+  controllers_.connect(address, listener_);
+
+  cluster::HostMessage message;
+  cluster::Hello& hello = *message.mutable_hello();
+  *hello.mutable_spec() = options_.spec;
+  hello.set_run(run_.value);
+  hello.set_instance(options_.instance);
+  controllers_.send(std::move(message));
+}
+
+void Session::send(cluster::HostMessage message) {
+  if (attached()) controllers_.send(std::move(message));
+}
+
+}  // namespace baton::host

@@ -1,0 +1,51 @@
+// Keeps an agent attached to some controller: whom to call, when to give up on them, and when to call again.
+#pragma once
+
+#include <random>
+
+#include "host/options.h"
+#include "host/ports.h"
+
+namespace baton::host {
+
+class Session {
+ public:
+  Session(const Options& options, Controllers& controllers, Controllers::Listener& listener);
+
+  // Sees every message first.
+  void on_message(Time now, const cluster::ControllerMessage& message);
+  void on_lost(Time now);
+  // Connects, or hangs up on a silent controller. Call again at the time that it returns.
+  Time advance(Time now);
+
+  // Dropped unless attached: whatever matters is sent again.
+  void send(cluster::HostMessage message);
+
+  bool attached() const { return state_ == State::kAttached; }
+  RunNumber run() const { return run_; }
+  Duration heartbeat_every() const { return heartbeat_every_; }
+
+ private:
+  enum class State { kWaiting, kCalling, kAttached };
+
+  void call(Time now);
+
+  const Options& options_;
+  Controllers& controllers_;
+  Controllers::Listener& listener_;
+  std::minstd_rand random_;
+
+  State state_ = State::kWaiting;
+  // When to call, or else to stop waiting for the controller.
+  Time due_{};
+  size_t next_address_;
+  std::string redirect_;
+  uint32_t failures_ = 0;
+  uint32_t timeouts_ = 0;
+
+  RunNumber run_;
+  Duration heartbeat_every_ = 500ms;
+  Duration silence_ = 2s;
+};
+
+}  // namespace baton::host

@@ -1,0 +1,169 @@
+// Chunks may take any channel. A device's carry their offset. A page is sent once a round, and a round begins only
+// when the last one's pages have landed, so an old copy of a page can never pass a newer one.
+#include "transport/outflow.h"
+
+#include "hypervisor/shape.h"
+
+namespace baton::transport {
+
+Outflow::Outflow(const v1::VmSpec& spec, Bytes largest_device_window, hypervisor::DirtyLog& memory) : memory_(memory) {
+  for (const v1::DeviceGroup* device : hypervisor::devices_of(spec)) {
+    streams_.push_back({.window = hypervisor::window_size(*device, largest_device_window)});
+  }
+}
+
+void Outflow::on_demand(const migration::Demand& demand) {
+  const bool changed = demand.round != demand_.round || demand.to_the_end != demand_.to_the_end;
+  demand_ = demand;
+  if (changed) refresh();
+}
+
+void Outflow::on_devices(const vm::Devices& devices) {
+  for (const vm::DeviceStatus& status : devices.devices()) on_status(status);
+  refresh();
+}
+
+void Outflow::on_status(const vm::DeviceStatus& status) {
+  Stream& stream = streams_.at(status.device());
+  const bool grew = std::exchange(stream.read, status.offset()) != status.offset();
+  const bool believable = migration::is_believable(status);
+  if (stream.initial_pending && grew) stream.initial_end = stream.read;
+  stream.ended = status.ended();
+  stream.unread = believable ? Bytes{status.initial_bytes() + status.dirty_bytes()} : Bytes{};
+  stream.initial_pending = believable && status.initial_bytes() > 0;
+  if (believable && !stream.initial_pending && !stream.first_batch_end) stream.first_batch_end = stream.read;
+  if (!status.read()) return;
+
+  // Estimates can be too high. A device that had room and gave nothing is not asked again until it says more.
+  if (!grew && !status.regrew()) stream.initial_pending = false;
+  if (std::exchange(stream.reading, std::nullopt) != Scope::kEverything) return;
+  if (!stream.round_end) stream.round_end = stream.read + stream.unread.count();
+  if (grew && !stream.unread.none() && stream.read < *stream.round_end) return;
+  stream.in_round = false;
+  stream.round_end = stream.read;
+}
+
+void Outflow::on_loading(const peer::Loading& loading) {
+  for (const peer::Loading::Device& device : loading.devices()) {
+    if (device.device() >= streams_.size()) continue;
+    Stream& stream = streams_[device.device()];
+    stream.taken = std::clamp(device.taken(), stream.taken, stream.sent);
+  }
+  refresh();
+}
+
+void Outflow::on_landed(std::optional<uint32_t> device, Bytes bytes) {
+  if (device) {
+    streams_[*device].landed += bytes.count();
+  } else if (--memory_in_flight_ == 0 && round_ < demand_.round) {
+    refresh();
+  }
+}
+
+void Outflow::refresh() {
+  if (round_ < demand_.round && memory_in_flight_ == 0) {
+    if (round_ > 0) memory_.begin_round();
+    round_ = demand_.round;
+    dirtied_at_ = {};
+    for (Stream& stream : streams_) {
+      stream.in_round = true;
+      stream.round_end.reset();
+    }
+  }
+  for (const Scope scope : {Scope::kFirstBatches, Scope::kInitial, Scope::kEverything}) {
+    const auto busy = [&](const Stream& stream) {
+      return sendable(stream, scope) > 0 || wants_read(stream, scope) || (stream.reading && *stream.reading <= scope);
+    };
+    const bool memory = scope == Scope::kEverything && !memory_.round_left().none();
+    work_[static_cast<size_t>(scope)] = demand_.round > 0 && (memory || std::ranges::any_of(streams_, busy));
+  }
+}
+
+bool Outflow::wants_read(const Stream& stream, Scope scope) const {
+  const Bytes room = Bytes{stream.taken} + stream.window - Bytes{stream.read};
+  if (stream.reading || room.none()) return false;
+  if (scope == Scope::kEverything && demand_.to_the_end) return !stream.ended;
+  // Few large reads cost less than many small ones.
+  if (room < stream.window / 2) return false;
+  if (stream.initial_pending && (!stream.first_batch_end || scope != Scope::kFirstBatches)) return true;
+  return scope == Scope::kEverything && stream.in_round;
+}
+
+uint64_t Outflow::sendable(const Stream& stream, Scope scope) const {
+  uint64_t end = scope == Scope::kEverything ? stream.read : stream.initial_end;
+  if (scope == Scope::kFirstBatches) end = stream.first_batch_end.value_or(end);
+  return end - std::min(end, stream.sent);
+}
+
+bool Outflow::plan_read(Scope scope, vm::Read& read) {
+  for (uint32_t number = 0; number < streams_.size(); ++number) {
+    Stream& stream = streams_[number];
+    if (!wants_read(stream, scope)) continue;
+    const bool bulk = scope == Scope::kEverything && (stream.in_round || demand_.to_the_end);
+    stream.reading = bulk ? scope : std::min(scope, Scope::kInitial);
+    vm::Read::Device& device = *read.add_devices();
+    device.set_device(number);
+    device.set_limit(stream.taken + stream.window.count());
+    device.set_initial_only(!bulk);
+  }
+  if (read.devices().empty()) return false;
+  refresh();
+  return true;
+}
+
+// Devices go in turn, and before memory: theirs is the longer way, and memory gets dirty again sooner.
+bool Outflow::next_chunk(Scope scope, Bytes most, peer::Chunk& chunk) {
+  for (size_t tried = 0; tried < streams_.size() && !chunk.has_device(); ++tried) {
+    next_stream_ = (next_stream_ + 1) % streams_.size();
+    Stream& stream = streams_[next_stream_];
+    const uint64_t bytes = std::min(sendable(stream, scope), most.count());
+    if (bytes == 0) continue;
+    chunk.set_device(static_cast<uint32_t>(next_stream_));
+    chunk.set_offset(stream.sent);
+    chunk.set_bytes(bytes);
+    stream.sent += bytes;
+  }
+  if (!chunk.has_device()) {
+    if (scope != Scope::kEverything || memory_.round_left().none()) return false;
+    memory_.take(most, chunk);
+    if (chunk.bytes() > 0) {
+      ++memory_chunks_;
+      ++memory_in_flight_;
+    }
+  }
+  sent_ += Bytes{chunk.bytes()};
+  begun_ |= scope == Scope::kEverything;
+  refresh();
+  return chunk.bytes() > 0;
+}
+
+Bytes Outflow::round_left() const {
+  Bytes left = memory_.round_left();
+  for (const Stream& stream : streams_) left += stream.unread;
+  return left;
+}
+
+bool Outflow::round_sent() const {
+  const auto done = [&](const Stream& stream) {
+    return demand_.to_the_end ? stream.ended && stream.sent == stream.read
+                              : !stream.in_round && stream.sent >= stream.round_end;
+  };
+  return round_ > 0 && memory_.round_left().none() && std::ranges::all_of(streams_, done);
+}
+
+void Outflow::describe(Time now, Duration tick, migration::Flow& flow) {
+  flow.round = round_;
+  flow.round_sent = round_sent();
+  const auto landed = [](const Stream& stream) { return stream.landed >= stream.round_end; };
+  flow.round_landed = flow.round_sent && memory_in_flight_ == 0 && std::ranges::all_of(streams_, landed);
+  // Counting costs a pass over the bitmap, and matters only once the round is out.
+  if (flow.round_sent || dirtied_at_ == Time{} || now - dirtied_at_ >= tick) {
+    dirtied_ = memory_.dirtied();
+    dirtied_at_ = now;
+  }
+  flow.memory_left = memory_.round_left() + dirtied_;
+  flow.sent = sent_;
+  flow.memory_chunks = memory_chunks_;
+}
+
+}  // namespace baton::transport

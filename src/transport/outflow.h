@@ -1,0 +1,88 @@
+// The bytes of one attempt on their way out: what to read from which device, and what goes into the next chunk.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "hypervisor/hypervisor.h"
+#include "migration/flow.h"
+
+namespace baton::transport {
+
+class Outflow {
+ public:
+  // How much of an attempt's state the scheduler is willing to send just now.
+  enum class Scope {
+    // Initial state that the destination has never had.
+    kFirstBatches,
+    kInitial,
+    kEverything,
+  };
+
+  Outflow(const v1::VmSpec& spec, Bytes largest_device_window, hypervisor::DirtyLog& memory);
+
+  void on_demand(const migration::Demand& demand);
+  void on_devices(const vm::Devices& devices);
+  void on_loading(const peer::Loading& loading);
+  // A chunk of that device, or else of memory, has arrived.
+  void on_landed(std::optional<uint32_t> device, Bytes bytes);
+
+  // Whether it has bytes to send, or could read some. A device that has no room at the destination has neither.
+  bool has_work(Scope scope) const { return work_[static_cast<size_t>(scope)]; }
+  // Asks devices for whatever fits their windows. False if there is nothing to ask.
+  bool plan_read(Scope scope, vm::Read& read);
+  // False if nothing is ready.
+  bool next_chunk(Scope scope, Bytes most, peer::Chunk& chunk);
+
+  const migration::Demand& demand() const { return demand_; }
+  // Whether any of its bulk state has gone, and roughly how much of the round has not.
+  bool begun() const { return begun_; }
+  Bytes round_left() const;
+  // Fills in the fields that are about the attempt rather than its path.
+  void describe(Time now, Duration tick, migration::Flow& flow);
+
+ private:
+  // taken <= sent <= read <= taken + window. So a byte stays in the source's ring until the destination is done
+  // with its own, and a slow device holds up only its own stream.
+  struct Stream {
+    Bytes window;
+    uint64_t taken = 0;
+    uint64_t landed = 0;
+    uint64_t sent = 0;
+    uint64_t read = 0;
+    // What has been read up to here is initial state, or stands in front of some.
+    uint64_t initial_end = 0;
+    std::optional<uint64_t> first_batch_end;
+    // This round reads it up to about here. Empty until the round's first read says how much is dirty.
+    std::optional<uint64_t> round_end;
+    Bytes unread;
+    bool in_round = false;
+    bool initial_pending = false;
+    bool ended = false;
+    // The kind of read that is out, if any.
+    std::optional<Scope> reading;
+  };
+
+  void on_status(const vm::DeviceStatus& status);
+  void refresh();
+  bool wants_read(const Stream& stream, Scope scope) const;
+  uint64_t sendable(const Stream& stream, Scope scope) const;
+  bool round_sent() const;
+
+  hypervisor::DirtyLog& memory_;
+  std::vector<Stream> streams_;
+  migration::Demand demand_;
+  uint64_t round_ = 0;
+  std::array<bool, 3> work_{};
+  bool begun_ = false;
+  size_t next_stream_ = 0;
+
+  Bytes sent_;
+  uint64_t memory_chunks_ = 0;
+  uint64_t memory_in_flight_ = 0;
+  Bytes dirtied_;
+  Time dirtied_at_{};
+};
+
+}  // namespace baton::transport

@@ -1,0 +1,110 @@
+// The window's arithmetic. journal/sharing-a-link.md has the measurements behind it.
+#include "transport/path.h"
+
+#include "hypervisor/shape.h"
+
+namespace baton::transport {
+namespace {
+
+// A link that is dialled while queues stand would take them for distance, add its own share on top, and teach the
+// next link a longer delay still. Within a site the distance is known to be less than this.
+constexpr Duration kAcrossASite = 500us;
+// Bounds what a link holds in buffers: enough for 25 Gbit/s over 20 ms.
+constexpr uint64_t kMaxChunksInWindow = 96;
+
+}  // namespace
+
+Path::Path(const Tuning& tuning, bool same_site)
+    : tuning_(tuning), same_site_(same_site), lanes_(1), meter_(50 * tuning.slack) {}
+
+Duration Path::base() const {
+  if (shortest_trip_ == Duration::max()) return {};
+  return same_site_ ? std::min(shortest_trip_, kAcrossASite) : shortest_trip_;
+}
+
+void Path::set_share(Time now, Bytes share, Rate expected) {
+  // What was learned of the path before an idle spell may no longer hold.
+  if (in_flight_.none() && now - last_busy_ > 10 * (base() + tuning_.slack)) {
+    const Rate rate = meter_.rate().known() ? std::min(expected, meter_.rate()) : expected;
+    window_ = std::min(rate.in(base() + tuning_.slack), tuning_.queued * 4).real();
+    share_ = {};
+  }
+  window_ = std::max(window_ + share.real() - share_.real(), share.real());
+  share_ = share;
+}
+
+Channel Path::channels() const {
+  return std::clamp(static_cast<Channel>(window_ / tuning_.window_per_channel.real()), Channel{1},
+                    std::clamp(tuning_.channels, Channel{1}, kMaxChannels));
+}
+
+Bytes Path::chunk_size() const {
+  const Bytes wanted{static_cast<uint64_t>(window_) / (2 * channels())};
+  const Bytes size = std::clamp(wanted, tuning_.smallest_chunk, tuning_.largest_chunk);
+  return hypervisor::kPage * std::max<uint64_t>(size.count() / hypervisor::kPage.count(), 1);
+}
+
+Channel Path::on_sent(Parcel parcel) {
+  const Channel count = channels();
+  if (lanes_.size() < count) lanes_.resize(count);
+  const auto lane = std::ranges::min_element(lanes_.begin(), lanes_.begin() + count, {}, &Lane::in_flight);
+  in_flight_ += parcel.bytes;
+  lane->in_flight += parcel.bytes;
+  parcel.saturated = in_flight_.real() >= window_ / 2;
+  last_busy_ = parcel.sent_at;
+  lane->parcels.push_back(parcel);
+  return static_cast<Channel>(lane - lanes_.begin()) + 1;
+}
+
+std::optional<std::vector<Path::Parcel>> Path::on_received(Time now, const peer::Received& received) {
+  if (received.channel() == 0 || received.channel() > lanes_.size()) return std::nullopt;
+  Lane& lane = lanes_[received.channel() - 1];
+  if (received.chunks() > lane.received + lane.parcels.size()) return std::nullopt;
+  std::vector<Parcel> parcels;
+  for (; lane.received < received.chunks(); ++lane.received) {
+    const Parcel& parcel = parcels.emplace_back(lane.parcels.front());
+    lane.parcels.pop_front();
+    lane.in_flight -= parcel.bytes;
+    in_flight_ -= parcel.bytes;
+    meter_.on_delivered(now, parcel.sent_at, parcel.bytes, parcel.saturated);
+    // A channel's first chunks also waited for its handshake.
+    if (received.channel() == 1 || lane.received > 1) adjust_window(parcel, now - parcel.sent_at);
+  }
+  last_busy_ = now;
+  return parcels;
+}
+
+void Path::adjust_window(const Parcel& parcel, Duration trip) {
+  shortest_trip_ = std::min(shortest_trip_, trip);
+  const double spare = to_seconds(base() + tuning_.slack) / to_seconds(std::max<Duration>(trip, 1us));
+  const double target = window_ * std::min(spare, 3.0) + share_.real();
+  if (target > window_ && !parcel.saturated) return;
+  // Half of the way in each round trip.
+  window_ += (target - window_) * std::min(parcel.bytes.real() / std::max(window_, 1.0), 1.0) / 2;
+  window_ = std::min(window_, (tuning_.largest_chunk * kMaxChunksInWindow).real());
+}
+
+std::optional<Duration> Path::on_pong(Time now, Time pinged_at) {
+  const Duration trip = now - pinged_at;
+  shortest_trip_ = std::min(shortest_trip_, trip);
+  pongs_.insert(pongs_.begin(), trip);
+  pongs_.resize(std::min<size_t>(pongs_.size(), 3));
+  if (!in_flight_.none() || last_busy_ > pinged_at) return std::nullopt;
+  return trip - base();
+}
+
+// The median, since one lost packet says little about the next.
+Duration Path::round_trip() const {
+  if (pongs_.empty()) return {};
+  std::vector<Duration> sorted = pongs_;
+  std::ranges::sort(sorted);
+  return sorted[(sorted.size() - 1) / 2];
+}
+
+bool Path::lagging(Time now) const {
+  const Duration overdue = 2 * base() + 20 * tuning_.slack;
+  return std::ranges::any_of(
+      lanes_, [&](const Lane& lane) { return !lane.parcels.empty() && now - lane.parcels.front().sent_at > overdue; });
+}
+
+}  // namespace baton::transport
