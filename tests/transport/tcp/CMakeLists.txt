@@ -1,3 +1,7 @@
 baton_test(tcp_peers_test
   SOURCES frame_test.cc link_test.cc refusal_test.cc rig.cc
   USES baton_tcp_peers)
+
+add_executable(link_speed link_speed.cc)
+target_include_directories(link_speed PRIVATE ${PROJECT_SOURCE_DIR})
+target_link_libraries(link_speed PRIVATE baton_tcp_peers)
