@@ -1,0 +1,3 @@
+baton_test(migration_test
+  SOURCES destination_test.cc record_test.cc script.cc source_test.cc
+  USES baton_migration)

@@ -1,0 +1,119 @@
+// The destination's races, each as a script with its expected transcript.
+#include "tests/migration/script.h"
+
+namespace baton::migration {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr auto kFinish = "finish { seal { step: 9 digest: 42 } stream_ends: 100 }";
+constexpr auto kGrant = "grant { step: 9 digest: 42 }";
+
+class DestinationTest : public testing::Test {
+ protected:
+  // Each of these goes on from the one before.
+  void reach_receiving(uint32_t version = v1::PROTOCOL_REUSABLE) {
+    ASSERT_THAT(host.attempt_is("OPEN"), ElementsAre("launch", "vm receive"));
+    ASSERT_THAT(host.link_up(version), IsEmpty());
+    ASSERT_THAT(host.vm("receiving {}"), ElementsAre("peer accept"));
+  }
+  void reach_verifying() {
+    reach_receiving();
+    host.attempt_is("ARMED");
+    ASSERT_THAT(host.peer(kFinish), IsEmpty());
+    ASSERT_THAT(host.peer("chunk { device: 0 bytes: 100 }"), ElementsAre("vm load", "vm verify"));
+  }
+  void reach_prepared() {
+    reach_verifying();
+    ASSERT_THAT(host.vm("verified { step: 9 digest: 42 }"), ElementsAre("peer prepared"));
+  }
+
+  Script host{"b"};
+};
+
+TEST_F(DestinationTest, AnswersWhenTheDeviceHasLoadedAndNotWhenBytesArrive) {
+  reach_receiving();
+  host.peer("chunk { device: 0 bytes: 100 }");
+  EXPECT_THAT(host.peer("request { number: 1 offset: 100 }"), IsEmpty());
+  EXPECT_THAT(host.vm("loading { devices { taken: 100 } }"), ElementsAre("peer loading"));
+  EXPECT_THAT(host.vm("loading { devices { taken: 100 loaded: 100 } }"), ElementsAre("peer loading", "peer ack"));
+}
+
+TEST_F(DestinationTest, LoadsAStreamOnlyUpToItsFirstGap) {
+  reach_receiving();
+  EXPECT_THAT(host.peer("chunk { device: 0 offset: 60 bytes: 40 }"), IsEmpty());
+  EXPECT_THAT(host.peer("chunk { device: 0 offset: 0 bytes: 60 }"), ElementsAre("vm load"));
+}
+
+TEST_F(DestinationTest, DropsItsCopyOnAChunkBeyondTheWindow) {
+  reach_receiving();
+  EXPECT_THAT(host.peer("chunk { device: 0 offset: 9999999 bytes: 1 }"), ElementsAre("peer abort", "kill"));
+}
+
+TEST_F(DestinationTest, RunsOnTheGrantAndOnlyThenClaimsAndAppends) {
+  reach_prepared();
+  EXPECT_THAT(host.peer(kGrant), ElementsAre("vm run"));
+  EXPECT_THAT(host.peer(kGrant), IsEmpty());
+  EXPECT_THAT(host.vm("running { epoch: 6 arrived_by: 3 }"), ElementsAre("peer running", "store CLAIM"));
+  EXPECT_THAT(host.vm("append { epoch: 6 }"), IsEmpty());
+  EXPECT_THAT(host.record_is("owner: 'b' epoch: 6"), ElementsAre("journal"));
+}
+
+TEST_F(DestinationTest, IgnoresAGrantForAnotherState) {
+  reach_prepared();
+  EXPECT_THAT(host.peer("grant { step: 9 digest: 43 }"), IsEmpty());
+}
+
+TEST_F(DestinationTest, RefusesStateWhoseChecksumDiffers) {
+  reach_verifying();
+  EXPECT_THAT(host.vm("verified { step: 9 digest: 43 }"), ElementsAre("peer abort", "kill"));
+  EXPECT_THAT(host.vm_exits(), ElementsAre("store REFUSE"));
+  EXPECT_EQ(host.ending().failure().reason(), v1::REASON_CHECKSUM);
+}
+
+TEST_F(DestinationTest, AskedWithNoGrantRefusesOnlyOnceItsCopyIsGone) {
+  reach_prepared();
+  EXPECT_THAT(host.attempt_is("ASKED"), ElementsAre("peer abort", "kill"));
+  EXPECT_THAT(host.peer(kGrant), IsEmpty());
+  EXPECT_THAT(host.vm_exits(), ElementsAre("store REFUSE"));
+}
+
+TEST_F(DestinationTest, AskedAfterTheGrantStillClaims) {
+  reach_prepared();
+  host.peer(kGrant);
+  EXPECT_THAT(host.attempt_is("ASKED"), IsEmpty());
+  EXPECT_THAT(host.link_down(), IsEmpty());
+  EXPECT_THAT(host.vm("running { epoch: 6 arrived_by: 3 }"), ElementsAre("peer running", "store CLAIM"));
+}
+
+TEST_F(DestinationTest, RefusesALegacySourceWhoseStateRegrewBehindItsMarker) {
+  reach_receiving(v1::PROTOCOL_LEGACY);
+  host.peer("marker { offset: 100 }");
+  EXPECT_THAT(host.vm("loading { devices { taken: 100 loaded: 100 newest_batch: 0 } }"),
+              ElementsAre("peer loading", "peer legacy_ack"));
+  EXPECT_THAT(host.vm("loading { devices { taken: 160 loaded: 100 newest_batch: 100 } }"),
+              ElementsAre("peer loading", "peer abort", "kill"));
+  host.vm_exits();
+  EXPECT_EQ(host.ending().failure().reason(), v1::REASON_LEGACY_REGROWTH);
+}
+
+TEST_F(DestinationTest, HasTheLastWordOnItsOwnCapacity) {
+  host.facts().processes = 1;
+  EXPECT_THAT(host.attempt_is("OPEN"), ElementsAre("store REFUSE"));
+  EXPECT_EQ(host.ending().failure().reason(), v1::REASON_NO_CAPACITY);
+}
+
+TEST(RestartedDestination, RefusesAnAttemptOfItsEarlierRun) {
+  Script host("b", /*adopted=*/false, /*run=*/2);
+  EXPECT_THAT(host.attempt_is("OPEN"), ElementsAre("store REFUSE"));
+}
+
+TEST(RestartedDestination, WaitsForAnAdoptedProcessAndClaimsIfItHasRun) {
+  Script host("b", /*adopted=*/true, /*run=*/2);
+  EXPECT_THAT(host.attempt_is("ASKED"), IsEmpty());
+  EXPECT_THAT(host.vm("found { epoch: 6 arrived_by: 3 }"), ElementsAre("store CLAIM"));
+}
+
+}  // namespace
+}  // namespace baton::migration

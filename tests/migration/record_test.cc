@@ -1,0 +1,77 @@
+// Who may change a VM's record, and when.
+#include "migration/record.h"
+
+#include "tests/migration/script.h"
+
+namespace baton::migration {
+namespace {
+
+class RecordTest : public testing::Test {
+ protected:
+  RecordTest() { open_attempt(record, parse<cluster::Attempt>("source_run: 1 destination: 'b' destination_run: 1")); }
+
+  bool change(const std::string& host, const std::string& text, uint64_t run = 1) {
+    return apply_change(record, HostName{host}, RunNumber{run}, parse<cluster::Change>(text));
+  }
+
+  cluster::VmRecord record = parse<cluster::VmRecord>("owner: 'a' epoch: 5 last_attempt: 2");
+};
+
+TEST_F(RecordTest, AClaimMovesTheVmAndLeavesTheSourceToCleanUp) {
+  EXPECT_FALSE(change("b", "kind: CLAIM attempt: 3"));
+  EXPECT_TRUE(change("a", "kind: ARM attempt: 3"));
+  EXPECT_TRUE(change("b", "kind: CLAIM attempt: 3"));
+  EXPECT_EQ(record.owner(), "b");
+  EXPECT_EQ(record.epoch(), 6);
+  EXPECT_TRUE(names_host(record, HostName{"a"}));
+  EXPECT_TRUE(change("a", "kind: RELEASE attempt: 3"));
+  EXPECT_FALSE(names_host(record, HostName{"a"}));
+}
+
+TEST_F(RecordTest, AControllerCannotWithdrawAnArmedAttempt) {
+  change("a", "kind: ARM attempt: 3");
+  EXPECT_FALSE(withdraw_attempt(record, {}));
+}
+
+TEST_F(RecordTest, AnArmThatOutlivesItsAttemptDoesNothing) {
+  withdraw_attempt(record, {});
+  open_attempt(record, parse<cluster::Attempt>("source_run: 1 destination: 'c'"));
+  EXPECT_FALSE(change("a", "kind: ARM attempt: 3"));
+}
+
+TEST_F(RecordTest, ASourceThatAskedCanNeitherCloseNorRecover) {
+  change("a", "kind: ARM attempt: 3");
+  change("a", "kind: ASK attempt: 3");
+  EXPECT_FALSE(change("a", "kind: CLOSE attempt: 3"));
+  EXPECT_FALSE(change("a", "kind: RECOVER epoch: 5"));
+}
+
+TEST_F(RecordTest, AThirdHostChangesNothing) {
+  change("a", "kind: ARM attempt: 3");
+  for (const std::string kind : {"ARM", "CLOSE", "ASK", "CLAIM", "REFUSE", "RELEASE", "RECOVER"}) {
+    EXPECT_FALSE(change("c", "kind: " + kind + " attempt: 3 epoch: 5")) << kind;
+  }
+}
+
+TEST_F(RecordTest, ARepeatedRecoverRaisesTheEpochOnceAndOnlyForItsOwnRun) {
+  withdraw_attempt(record, {});
+  const auto recover = parse<cluster::Change>("kind: RECOVER epoch: 5");
+  EXPECT_TRUE(change("a", "kind: RECOVER epoch: 5", 2));
+  EXPECT_FALSE(change("a", "kind: RECOVER epoch: 5", 2));
+  EXPECT_TRUE(recovered(record, HostName{"a"}, RunNumber{2}, recover));
+  EXPECT_FALSE(recovered(record, HostName{"a"}, RunNumber{3}, recover));
+}
+
+TEST_F(RecordTest, FencingTheSourceOnlyAsksAndFencingTheDestinationRefuses) {
+  change("a", "kind: ARM attempt: 3");
+  EXPECT_TRUE(apply_fence(record, HostName{"a"}));
+  EXPECT_EQ(record.attempt().state(), cluster::Attempt::ASKED);
+  EXPECT_FALSE(reassign(record, HostName{"c"}));
+
+  EXPECT_TRUE(apply_fence(record, HostName{"b"}));
+  EXPECT_TRUE(record.ending().has_failure());
+  EXPECT_TRUE(reassign(record, HostName{"c"}));
+}
+
+}  // namespace
+}  // namespace baton::migration

@@ -1,0 +1,100 @@
+// A transcript names each command, frame and change by its kind. What is only told to observers is left out.
+#include "tests/migration/script.h"
+
+namespace baton::migration {
+namespace {
+
+std::string kind_of(const google::protobuf::Message& message) {
+  return message.GetReflection()->GetOneofFieldDescriptor(message, message.GetDescriptor()->oneof_decl(0))->name();
+}
+
+std::string describe(const Action& action) {
+  if (const auto* to_vm = std::get_if<action::ToVm>(&action)) return "vm " + kind_of(to_vm->command);
+  if (const auto* to_peer = std::get_if<action::ToPeer>(&action)) return "peer " + kind_of(to_peer->frame);
+  if (const auto* to_store = std::get_if<action::ToStore>(&action)) {
+    return "store " + cluster::Change::Kind_Name(to_store->change.kind());
+  }
+  if (std::holds_alternative<action::ToJournal>(action)) return "journal";
+  if (std::holds_alternative<action::Launch>(action)) return "launch";
+  return std::holds_alternative<action::Kill>(action) ? "kill" : "";
+}
+
+}  // namespace
+
+Script::Script(const std::string& host, bool adopted, uint64_t run)
+    : facts_{.name = HostName{host},
+             .run = RunNumber{run},
+             .spec = parse<v1::HostSpec>("vm_slots: 1 device_models: 'a1' protocol: PROTOCOL_REUSABLE"),
+             .attached = true,
+             .tick = 50ms,
+             .largest_device_window = 1_MiB},
+      custody_(facts_, adopted) {}
+
+Transcript Script::attempt_is(const std::string& state, const std::string& more) {
+  return record_is("owner: 'a' epoch: 5 attempt { number: 3 state: " + state +
+                   " source_run: 1 destination: 'b' destination_run: 1 "
+                   "settings { pause_budget_ms: 300 deadline_ms: 60000 } " +
+                   more + "}");
+}
+
+Transcript Script::record_is(const std::string& fields) {
+  auto view = parse<cluster::RecordView>(
+      "record { last_attempt: 3 spec { memory_bytes: 4096 devices { count: 1 model: 'a1' } } " + fields + "}");
+  view.set_revision(++revision_);
+  custody_.on_view(now_, view);
+  return advance();
+}
+
+Transcript Script::vm(const std::string& event) {
+  custody_.on_vm_event(now_, parse<vm::Event>("attempt: 3 " + event), actions_);
+  return advance();
+}
+
+Transcript Script::vm_exits() {
+  custody_.on_vm_exit(now_, actions_);
+  return advance();
+}
+
+Transcript Script::peer(const std::string& frame) {
+  const auto parsed = parse<peer::Frame>("attempt: 3 " + frame);
+  if (custody_.source()) custody_.source()->on_frame(now_, parsed, actions_);
+  if (custody_.destination()) custody_.destination()->on_frame(parsed, actions_);
+  return advance();
+}
+
+Transcript Script::link_up(uint32_t version) {
+  if (custody_.source()) custody_.source()->on_link_up(version);
+  if (custody_.destination()) custody_.destination()->on_link_up(version);
+  return advance();
+}
+
+Transcript Script::link_down() {
+  if (custody_.source()) custody_.source()->on_link_down("reset", false, actions_);
+  if (custody_.destination()) custody_.destination()->on_link_down("reset", actions_);
+  return advance();
+}
+
+Transcript Script::wait(Duration time) {
+  now_ += time;
+  return advance();
+}
+
+Transcript Script::round_lands() {
+  flow_.round = custody_.source()->demand().round;
+  flow_.round_sent = flow_.round_landed = true;
+  return advance();
+}
+
+Transcript Script::advance() {
+  now_ += 100us;
+  custody_.advance(now_, flow_, actions_);
+  Transcript transcript;
+  for (const Action& action : actions_.take()) {
+    if (std::string line = describe(action); !line.empty()) transcript.push_back(std::move(line));
+    const auto* to_store = std::get_if<action::ToStore>(&action);
+    if (to_store && to_store->change.ending().has_failure()) ending_ = to_store->change.ending();
+  }
+  return transcript;
+}
+
+}  // namespace baton::migration

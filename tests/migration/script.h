@@ -1,0 +1,57 @@
+// Plays events to one host's state machines, and returns what they ask for as a short transcript.
+#pragma once
+
+#include <gmock/gmock.h>
+#include <google/protobuf/text_format.h>
+#include <gtest/gtest.h>
+
+#include "migration/custody.h"
+
+namespace baton::migration {
+
+using Transcript = std::vector<std::string>;
+
+template <typename Message>
+Message parse(const std::string& text) {
+  Message message;
+  EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &message)) << text;
+  return message;
+}
+
+// The VM has one device. Host "a" owns it at epoch 5, and attempt 3 would move it to host "b". Both are in run 1.
+// Messages are in Protobuf's text format, and belong to that attempt.
+class Script {
+ public:
+  explicit Script(const std::string& host, bool adopted = false, uint64_t run = 1);
+
+  // The record with that attempt in the given state, and any other fields of the attempt.
+  Transcript attempt_is(const std::string& state, const std::string& more = "");
+  // The record with no attempt open.
+  Transcript record_is(const std::string& fields);
+  Transcript vm(const std::string& event);
+  Transcript vm_exits();
+  Transcript peer(const std::string& frame);
+  Transcript link_up(uint32_t version = v1::PROTOCOL_REUSABLE);
+  Transcript link_down();
+  Transcript wait(Duration time);
+  // Everything that the source has asked to be sent so far has arrived.
+  Transcript round_lands();
+
+  Custody& custody() { return custody_; }
+  HostFacts& facts() { return facts_; }
+  // The ending in the latest change that had one.
+  const cluster::Ending& ending() const { return ending_; }
+
+ private:
+  Transcript advance();
+
+  HostFacts facts_;
+  Custody custody_;
+  Actions actions_;
+  Flow flow_{.pause_rate = {1e8}, .best_rate = {1e8}, .round_trip = 1ms};
+  Time now_ = Time{} + 1h;
+  uint64_t revision_ = 0;
+  cluster::Ending ending_;
+};
+
+}  // namespace baton::migration

@@ -1,0 +1,166 @@
+// The source's races, each as a script with its expected transcript.
+#include "tests/migration/script.h"
+
+namespace baton::migration {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Not;
+
+constexpr auto kQuiet = "{ devices { offset: 100 } }";
+constexpr auto kRegrown = "{ devices { offset: 100 initial_bytes: 60 regrew: true } }";
+constexpr auto kSeal = "{ step: 9 digest: 42 }";
+
+class SourceTest : public testing::Test {
+ protected:
+  // Each of these goes on from the one before.
+  void reach_all_loaded(uint32_t version = v1::PROTOCOL_REUSABLE) {
+    host.vm("found { epoch: 5 }");
+    host.attempt_is("OPEN");
+    ASSERT_THAT(host.link_up(version), ElementsAre("peer offer"));
+    ASSERT_THAT(host.peer("accept {}"), ElementsAre("vm begin_precopy"));
+    host.vm("precopying { devices { initial_bytes: 100 } }");
+    host.vm("devices { devices { offset: 100 read: true } }");
+    host.peer("loading { devices { taken: 100 loaded: 100 } }");
+    ASSERT_THAT(host.round_lands(), ElementsAre("vm query", "store ARM"));
+    ASSERT_THAT(host.vm(std::string("devices") + kQuiet), IsEmpty());
+  }
+  void reach_pausing() {
+    reach_all_loaded();
+    ASSERT_THAT(host.attempt_is("ARMED"), IsEmpty());
+    ASSERT_THAT(host.peer("ack { number: 1 offset: 100 }"), ElementsAre("peer turn_request"));
+    ASSERT_THAT(host.peer("turn { number: 1 }"), ElementsAre("vm pause"));
+  }
+  void reach_finishing() {
+    reach_pausing();
+    ASSERT_THAT(host.vm(std::string("paused") + kQuiet), ElementsAre("vm stop_copy"));
+    host.vm(std::string("stopped { seal") + kSeal + "}");
+    ASSERT_THAT(host.round_lands(), ElementsAre("peer finish"));
+  }
+  void reach_granted() {
+    reach_finishing();
+    ASSERT_THAT(host.peer(std::string("prepared") + kSeal), ElementsAre("vm give_up"));
+    ASSERT_THAT(host.vm(std::string("gave_up") + kSeal), ElementsAre("peer grant"));
+  }
+
+  Script host{"a", /*adopted=*/true};
+};
+
+TEST_F(SourceTest, KeepsItsCopyUntilTheRecordNamesTheDestination) {
+  reach_granted();
+  EXPECT_THAT(host.peer("running {}"), IsEmpty());
+  EXPECT_THAT(host.record_is("owner: 'b' epoch: 6 leftovers { attempt: 3 host: 'a' }"), ElementsAre("kill"));
+  EXPECT_THAT(host.vm_exits(), ElementsAre("store RELEASE"));
+}
+
+TEST_F(SourceTest, DoesNotPauseBeforeTheRecordIsArmed) {
+  reach_all_loaded();
+  EXPECT_THAT(host.peer("ack { number: 1 offset: 100 }"), IsEmpty());
+  EXPECT_THAT(host.attempt_is("ARMED"), ElementsAre("peer turn_request"));
+}
+
+TEST_F(SourceTest, StaysInPrecopyWhenADeviceRegrowsWithItsAnswerInFlight) {
+  reach_all_loaded();
+  host.attempt_is("ARMED");
+  host.vm(std::string("devices") + kRegrown);
+  EXPECT_THAT(host.peer("ack { number: 1 offset: 100 }"), IsEmpty());
+  EXPECT_THAT(host.vm("devices { devices { offset: 160 read: true } }"), ElementsAre("peer request"));
+  EXPECT_THAT(host.peer("ack { number: 2 offset: 160 }"), ElementsAre("peer turn_request"));
+  EXPECT_EQ(host.custody().source()->tally().stale_acks(), 1);
+}
+
+TEST_F(SourceTest, ResumesWhenADeviceRegrowsBetweenTheDecisionAndTheStop) {
+  reach_pausing();
+  EXPECT_THAT(host.vm(std::string("paused") + kRegrown), ElementsAre("vm resume"));
+  EXPECT_THAT(host.vm("resumed {}"), ElementsAre("peer turn_over"));
+  EXPECT_EQ(host.custody().source()->tally().pauses_undone(), 1);
+}
+
+TEST_F(SourceTest, ResumesWhenAQueryFailsInThePause) {
+  reach_pausing();
+  EXPECT_THAT(host.vm("paused { devices { offset: 100 failed: true } }"), ElementsAre("vm resume"));
+}
+
+TEST_F(SourceTest, ResumesWhenAnEstimateIsAbsurdInThePause) {
+  reach_pausing();
+  EXPECT_THAT(host.vm("paused { devices { offset: 100 dirty_bytes: 0xffffffffffffffff } }"), ElementsAre("vm resume"));
+}
+
+TEST_F(SourceTest, EndsTheAttemptOnAnAnswerThatWasNeverAskedFor) {
+  reach_all_loaded();
+  EXPECT_THAT(host.peer("ack { number: 2 offset: 100 }"), ElementsAre("vm renounce", "peer abort"));
+}
+
+TEST_F(SourceTest, ClosesACancelledAttemptOnlyOnceTheProcessHasRenouncedIt) {
+  reach_finishing();
+  EXPECT_THAT(host.attempt_is("ARMED", "cancel: true"), ElementsAre("vm renounce", "peer abort"));
+  EXPECT_THAT(host.peer(std::string("prepared") + kSeal), IsEmpty());
+  EXPECT_THAT(host.vm("renounced {}"), Contains("store CLOSE"));
+  EXPECT_EQ(host.ending().failure().reason(), v1::REASON_CANCELLED);
+}
+
+TEST_F(SourceTest, DoesNotGiveUpToAStateThatIsNotItsOwn) {
+  reach_finishing();
+  EXPECT_THAT(host.peer("prepared { step: 9 digest: 43 }"), ElementsAre("vm renounce", "peer abort"));
+}
+
+TEST_F(SourceTest, SendsNoGrantWhenTheWatchdogResumedFirst) {
+  reach_finishing();
+  host.peer(std::string("prepared") + kSeal);
+  EXPECT_THAT(host.vm("resumed { attempt_over: true }"), ElementsAre("peer turn_over", "vm renounce", "peer abort"));
+}
+
+TEST_F(SourceTest, AfterTheGrantAsksAndNeverResumesOnItsOwn) {
+  reach_granted();
+  EXPECT_THAT(host.wait(5ms), ElementsAre("peer grant"));
+  EXPECT_THAT(host.link_down(), ElementsAre("store ASK"));
+  EXPECT_THAT(host.attempt_is("ASKED", "cancel: true"), IsEmpty());
+  EXPECT_THAT(host.wait(1h), ElementsAre("store ASK"));
+  EXPECT_THAT(host.record_is("owner: 'a' epoch: 5"), ElementsAre("vm reinstate"));
+}
+
+TEST_F(SourceTest, HoldsALegacyPeersMarkersUntilAllElseIsReady) {
+  reach_all_loaded(v1::PROTOCOL_LEGACY);
+  EXPECT_THAT(host.attempt_is("ARMED"), ElementsAre("peer marker"));
+  EXPECT_THAT(host.peer("legacy_ack {}"), ElementsAre("peer turn_request"));
+}
+
+TEST_F(SourceTest, AsksForANewAttemptWhenStateRegrowsAfterALegacyPeersMarkers) {
+  reach_all_loaded(v1::PROTOCOL_LEGACY);
+  host.attempt_is("ARMED");
+  EXPECT_THAT(host.vm(std::string("devices") + kRegrown), Contains("vm renounce"));
+  host.vm("renounced {}");
+  EXPECT_EQ(host.ending().failure().reason(), v1::REASON_LEGACY_REGROWTH);
+  EXPECT_TRUE(host.ending().retry());
+}
+
+TEST(RestartedSource, ClosesTheRecordIfItsProcessNeverGaveUp) {
+  Script host("a", /*adopted=*/true, /*run=*/2);
+  EXPECT_THAT(host.attempt_is("ARMED"), IsEmpty());
+  EXPECT_THAT(host.vm("found { epoch: 5 }"), ElementsAre("vm renounce"));
+  EXPECT_THAT(host.vm("renounced {}"), ElementsAre("store CLOSE"));
+}
+
+TEST(RestartedSource, AsksIfItsProcessGaveUp) {
+  Script host("a", /*adopted=*/true, /*run=*/2);
+  host.attempt_is("ARMED");
+  EXPECT_THAT(host.vm("found { epoch: 5 gave_up_to: 3 }"), ElementsAre("store ASK"));
+}
+
+TEST(RestartedSource, DoesNotTakeAViewFromBeforeTheAttemptForARefusal) {
+  Script host("a", /*adopted=*/true, /*run=*/2);
+  host.record_is("owner: 'a' epoch: 5");
+  EXPECT_THAT(host.vm("found { epoch: 5 gave_up_to: 4 }"), ElementsAre("store LOOK"));
+}
+
+TEST(RestartedSource, WithNoProcessSettlesTheRecordBeforeItRecovers) {
+  Script host("a", /*adopted=*/false, /*run=*/2);
+  EXPECT_THAT(host.attempt_is("ARMED"), ElementsAre("store ASK"));
+  EXPECT_THAT(host.wait(1h), Not(Contains("launch")));
+  EXPECT_THAT(host.record_is("owner: 'a' epoch: 5"), ElementsAre("store RECOVER"));
+}
+
+}  // namespace
+}  // namespace baton::migration
