@@ -39,7 +39,9 @@ Channel Path::channels() const {
 }
 
 Bytes Path::chunk_size() const {
-  const Bytes wanted{static_cast<uint64_t>(window_) / (2 * channels())};
+  // On a long path most of the window is distance. A chunk must still pass the bottleneck within the slack.
+  const double near = to_seconds(tuning_.slack) / to_seconds(base() + tuning_.slack);
+  const Bytes wanted{static_cast<uint64_t>(window_ * near / (2 * std::max(channels() * near, 1.0)))};
   const Bytes size = std::clamp(wanted, tuning_.smallest_chunk, tuning_.largest_chunk);
   return hypervisor::kPage * std::max<uint64_t>(size.count() / hypervisor::kPage.count(), 1);
 }
