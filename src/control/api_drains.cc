@@ -1,0 +1,114 @@
+// The API's calls on drains. A drain is one record, which also bars its hosts.
+#include "control/keys.h"
+#include "control/paging.h"
+#include "control/parts.h"
+#include "control/selection.h"
+#include "control/validation.h"
+
+namespace baton::control {
+namespace {
+
+constexpr size_t kMostUnfinished = 1000;
+
+absl::StatusOr<v1::Drain> drain_named(const Parts& parts, const std::string& name) {
+  const Drain* drain = parts.context.fleet.drain(name);
+  if (!drain) return not_found("drain", name);
+  return parts.views.of(*drain);
+}
+
+v1::Drain describe(const v1::StartDrainRequest& request, const Names& hosts) {
+  v1::Drain drain;
+  *drain.mutable_selector() = request.selector();
+  *drain.mutable_limits() = request.limits();
+  *drain.mutable_settings() = with_defaults(request.settings());
+  drain.set_priority(request.priority());
+  drain.set_hosts(hosts.size());
+  return drain;
+}
+
+absl::StatusOr<Calls::Write> plan_start(Context& context, const v1::StartDrainRequest& request) {
+  const absl::StatusOr<Names> hosts = select_hosts(request.selector(), context.fleet);
+  if (!hosts.ok()) return hosts.status();
+  size_t unfinished = 0;
+  for (const auto& [name, drain] : context.fleet.drains()) unfinished += !is_over(drain.stored());
+  if (unfinished >= kMostUnfinished) return overloaded("unfinished drains");
+
+  cluster::DrainRecord record;
+  v1::Drain& drain = *record.mutable_drain() = describe(request, *hosts);
+  drain.set_name(context.new_name("d"));
+  drain.set_created_at(context.wall_ms());
+  record.mutable_hosts()->Add(hosts->begin(), hosts->end());
+  Calls::Write write{.names = {drain.name()}};
+  swap_in(write.transaction, keys::kDrain + drain.name(), 0, record);
+  return write;
+}
+
+absl::StatusOr<Calls::Write> plan_state(const Parts& parts, const std::string& name, v1::Drain::State state) {
+  const Drain* drain = parts.context.fleet.drain(name);
+  if (!drain) return not_found("drain", name);
+  Calls::Write write{.names = {name}};
+  if (drain->stored().state() == state) return write;
+  if (is_over(drain->stored())) return refused("drain {} is already over; start another", name);
+  cluster::DrainRecord record = state == v1::Drain::CANCELLED ? parts.views.ended(*drain, state) : drain->record;
+  record.mutable_drain()->set_state(state);
+  swap_in(write.transaction, keys::kDrain + name, drain->revision, record);
+  return write;
+}
+
+void set_state(Parts& parts, Calls::Request call, const std::string& name, v1::Drain::State state,
+               Reply<v1::Drain> reply) {
+  parts.calls.change(
+      std::move(call), std::move(reply), [&parts, name, state] { return plan_state(parts, name, state); },
+      [&parts](const auto& names) { return drain_named(parts, names[0]); });
+}
+
+}  // namespace
+
+void Api::start_drain(const Caller& caller, v1::StartDrainRequest request, Reply<v1::Drain> reply) {
+  absl::Status status = validate(request.selector());
+  status.Update(validate(request.settings()));
+  if (!status.ok()) return reply(status);
+  if (request.dry_run()) {
+    return parts_.calls.read(std::move(reply), [this, request]() -> absl::StatusOr<v1::Drain> {
+      const absl::StatusOr<Names> hosts = select_hosts(request.selector(), parts_.context.fleet);
+      if (!hosts.ok()) return hosts.status();
+      return parts_.views.rehearsal(describe(request, *hosts), *hosts);
+    });
+  }
+  parts_.calls.change(
+      {caller, "StartDrain", request}, std::move(reply),
+      [this, request] { return plan_start(parts_.context, request); },
+      [this](const auto& names) { return drain_named(parts_, names[0]); });
+}
+
+void Api::get_drain(v1::GetRequest request, Reply<v1::Drain> reply) {
+  parts_.calls.read(std::move(reply), [this, request] { return drain_named(parts_, request.name()); });
+}
+
+void Api::list_drains(v1::ListDrainsRequest request, Reply<v1::ListDrainsResponse> reply) {
+  parts_.calls.read(std::move(reply), [this, request] {
+    const Fleet& fleet = parts_.context.fleet;
+    v1::ListDrainsResponse response;
+    response.set_next_page_token(fill_page(fleet.drains(), request.page(), [&](const std::string& name) {
+      const Drain& drain = *fleet.drain(name);
+      if (!request.states().empty() && std::ranges::count(request.states(), drain.stored().state()) == 0) return false;
+      *response.add_drains() = parts_.views.of(drain);
+      return true;
+    }));
+    return response;
+  });
+}
+
+void Api::pause_drain(const Caller& caller, v1::ChangeRequest request, Reply<v1::Drain> reply) {
+  set_state(parts_, {caller, "PauseDrain", request}, request.name(), v1::Drain::PAUSED, std::move(reply));
+}
+
+void Api::resume_drain(const Caller& caller, v1::ChangeRequest request, Reply<v1::Drain> reply) {
+  set_state(parts_, {caller, "ResumeDrain", request}, request.name(), v1::Drain::RUNNING, std::move(reply));
+}
+
+void Api::cancel_drain(const Caller& caller, v1::ChangeRequest request, Reply<v1::Drain> reply) {
+  set_state(parts_, {caller, "CancelDrain", request}, request.name(), v1::Drain::CANCELLED, std::move(reply));
+}
+
+}  // namespace baton::control

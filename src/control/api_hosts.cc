@@ -1,0 +1,120 @@
+// The API's calls on hosts, and the audit trail.
+#include <absl/strings/numbers.h>
+
+#include "control/keys.h"
+#include "control/paging.h"
+#include "control/parts.h"
+#include "control/selection.h"
+#include "control/validation.h"
+
+namespace baton::control {
+namespace {
+
+absl::StatusOr<v1::Host> host_named(const Parts& parts, const std::string& name) {
+  const Host* host = parts.context.fleet.host(name);
+  if (!host) return not_found("host", name);
+  return parts.views.of(*host);
+}
+
+// The planner draws the consequences, so they follow even if this controller dies now.
+absl::StatusOr<Calls::Write> plan_fence(const Fleet& fleet, const v1::FenceHostRequest& request) {
+  const Host* host = fleet.host(request.name());
+  if (!host) return not_found("host", request.name());
+  if (request.run() != 0 && request.run() != host->record.run()) {
+    return refused("host {} is on run {}, not {}; check that it is really powered off", host->name, host->record.run(),
+                   request.run());
+  }
+  cluster::HostRecord record = host->record;
+  record.set_fenced(true);
+  Calls::Write write{.transaction = {.puts = {{keys::kRun + host->name, keys::kFenced}}}, .names = {host->name}};
+  swap_in(write.transaction, keys::kHost + host->name, host->revision, record);
+  return write;
+}
+
+absl::StatusOr<Calls::Write> plan_undrain(const Parts& parts, const v1::HostSelector& selector) {
+  const absl::StatusOr<Names> hosts = select_hosts(selector, parts.context.fleet);
+  if (!hosts.ok()) return hosts.status();
+  Calls::Write write{.names = {hosts->begin(), hosts->end()}};
+  for (const auto& [name, drain] : parts.context.fleet.drains()) {
+    std::vector<std::string> kept;
+    std::ranges::set_difference(drain.hosts, *hosts, std::back_inserter(kept));
+    if (kept.size() == drain.hosts.size()) continue;
+    const bool ends = kept.empty() && !is_over(drain.stored());
+    cluster::DrainRecord record = ends ? parts.views.ended(drain, v1::Drain::CANCELLED) : drain.record;
+    record.mutable_hosts()->Assign(kept.begin(), kept.end());
+    if (!is_over(record.drain())) record.mutable_drain()->set_hosts(kept.size());
+    swap_in(write.transaction, keys::kDrain + name, drain.revision, record);
+  }
+  return write;
+}
+
+// The token is the time and key of the last entry shown.
+absl::StatusOr<v1::ListAuditResponse> audit_page(const Fleet& fleet, const v1::Page& page) {
+  const Fleet::Timeline& receipts = fleet.receipts_by_age();
+  auto next = receipts.end();
+  if (!page.token().empty()) {
+    const size_t space = page.token().find(' ');
+    uint64_t at = 0;
+    if (space == std::string::npos || !absl::SimpleAtoi(page.token().substr(0, space), &at)) {
+      return absl::InvalidArgumentError("the page token is not one that ListAudit gave out");
+    }
+    next = receipts.lower_bound({at, page.token().substr(space + 1)});
+  }
+  v1::ListAuditResponse response;
+  for (size_t left = page_size(page); left > 0 && next != receipts.begin(); --left) {
+    *response.add_entries() = fleet.receipts().at((--next)->second).record.entry();
+  }
+  if (next != receipts.begin()) response.set_next_page_token(fmt::format("{} {}", next->first, next->second));
+  return response;
+}
+
+}  // namespace
+
+void Api::get_host(v1::GetRequest request, Reply<v1::Host> reply) {
+  parts_.calls.read(std::move(reply), [this, request] { return host_named(parts_, request.name()); });
+}
+
+void Api::list_hosts(v1::ListHostsRequest request, Reply<v1::ListHostsResponse> reply) {
+  parts_.calls.read(std::move(reply), [this, request] {
+    const Fleet& fleet = parts_.context.fleet;
+    v1::ListHostsResponse response;
+    const auto add = [&](const std::string& name) {
+      const Host* host = fleet.host(name);
+      if (host) *response.add_hosts() = parts_.views.of(*host);
+      return host != nullptr;
+    };
+    response.set_next_page_token(request.selector().ByteSizeLong() == 0
+                                     ? fill_page(fleet.hosts(), request.page(), add)
+                                     : fill_page(matching_hosts(request.selector(), fleet), request.page(), add));
+    return response;
+  });
+}
+
+void Api::fence_host(const Caller& caller, v1::FenceHostRequest request, Reply<v1::Host> reply) {
+  // "The latest run" is the one at the first look. If another begins meanwhile, that one is not powered off.
+  auto plan = [this, request]() mutable {
+    const Host* host = parts_.context.fleet.host(request.name());
+    if (host && request.run() == 0) request.set_run(host->record.run());
+    return plan_fence(parts_.context.fleet, request);
+  };
+  parts_.calls.change({caller, "FenceHost", request}, std::move(reply), std::move(plan),
+                      [this](const auto& names) { return host_named(parts_, names[0]); });
+}
+
+void Api::undrain_hosts(const Caller& caller, v1::UndrainHostsRequest request, Reply<v1::UndrainHostsResponse> reply) {
+  if (absl::Status status = validate(request.selector()); !status.ok()) return reply(status);
+  parts_.calls.change(
+      {caller, "UndrainHosts", request}, std::move(reply),
+      [this, request] { return plan_undrain(parts_, request.selector()); },
+      [](const auto& names) {
+        v1::UndrainHostsResponse response;
+        *response.mutable_hosts() = names;
+        return response;
+      });
+}
+
+void Api::list_audit(v1::Page page, Reply<v1::ListAuditResponse> reply) {
+  parts_.calls.read(std::move(reply), [this, page] { return audit_page(parts_.context.fleet, page); });
+}
+
+}  // namespace baton::control

@@ -1,0 +1,148 @@
+// The API's calls on migrations. They record what is wanted, and the planner acts on it.
+#include "control/keys.h"
+#include "control/paging.h"
+#include "control/parts.h"
+#include "control/selection.h"
+#include "control/validation.h"
+
+namespace baton::control {
+namespace {
+
+absl::StatusOr<v1::Migration> migration_named(const Parts& parts, const std::string& name) {
+  const Migration* migration = parts.context.fleet.migration(name);
+  if (!migration) return not_found("migration", name);
+  return parts.views.of(*migration);
+}
+
+absl::StatusOr<Calls::Write> plan_start(Parts& parts, const v1::StartMigrationRequest& request) {
+  const Fleet& fleet = parts.context.fleet;
+  const Vm* vm = fleet.vm(request.vm());
+  if (!vm) return not_found("VM", request.vm());
+  if (vm->record.deleting()) return refused("VM {} is being deleted", vm->name);
+  if (!vm->record.migration().empty()) {
+    return refused("VM {} is already migrating; wait for migration {} or cancel it", vm->name, vm->record.migration());
+  }
+  if (fleet.unfinished_migrations().size() >= size_t{10} * parts.context.options.fleet_limit + 1000) {
+    return overloaded("migrations in its queue");
+  }
+  cluster::MigrationRecord migration = new_migration(parts.context, *vm, with_defaults(request.settings()));
+  if (!request.destination().empty()) {
+    if (request.destination() == vm->record.owner()) {
+      return refused("VM {} is already on host {}; choose another", vm->name, vm->record.owner());
+    }
+    const Need need = Need::to_migrate(*vm);
+    const auto destination = usable_host(request.destination(), need, fleet, parts.placement);
+    if (!destination.ok()) return destination.status();
+    migration.set_pinned(true);
+    migration.mutable_migration()->set_destination(request.destination());
+  }
+
+  const std::string& name = migration.migration().name();
+  cluster::VmRecord record = vm->record;
+  record.set_migration(name);
+  Calls::Write write{.names = {name}};
+  swap_in(write.transaction, keys::kMigration + name, 0, migration);
+  swap_in(write.transaction, vm->record, vm->revision, record);
+  return write;
+}
+
+// Changes an unfinished migration and, in the same write, its open attempt.
+absl::StatusOr<Calls::Write> plan_amend(
+    const Fleet& fleet, const std::string& name,
+    const std::function<absl::Status(cluster::MigrationRecord&, const Vm&)>& amend) {
+  const Migration* migration = fleet.migration(name);
+  if (!migration) return not_found("migration", name);
+  const Vm* vm = fleet.vm(migration->stored().vm());
+  const bool moved = vm && vm->record.owner() == migration->stored().destination();
+  if (is_finished(migration->stored()) || !vm || moved) return refused("migration {} has already finished", name);
+  cluster::MigrationRecord amended = migration->record;
+  if (absl::Status status = amend(amended, *vm); !status.ok()) return status;
+
+  cluster::VmRecord record = vm->record;
+  brief_attempt(amended, record);
+  Calls::Write write{.names = {name}};
+  swap_in(write.transaction, keys::kMigration + name, migration->revision, amended);
+  swap_in(write.transaction, vm->record, vm->revision, record);
+  return write;
+}
+
+// The planner may not have recorded it yet.
+bool is_failing(const cluster::MigrationRecord& migration, const cluster::VmRecord& vm) {
+  const bool ended_for_good = migration.attempt() != 0 && vm.has_ending() && !vm.ending().retry();
+  return migration.migration().state() == v1::Migration::CLEANING_UP || migration.cancel() || ended_for_good;
+}
+
+}  // namespace
+
+void Api::start_migration(const Caller& caller, v1::StartMigrationRequest request, Reply<v1::Migration> reply) {
+  if (absl::Status status = validate(request.settings()); !status.ok()) return reply(status);
+  parts_.calls.change(
+      {caller, "StartMigration", request}, std::move(reply), [this, request] { return plan_start(parts_, request); },
+      [this](const auto& names) { return migration_named(parts_, names[0]); });
+}
+
+void Api::get_migration(v1::GetRequest request, Reply<v1::Migration> reply) {
+  parts_.calls.read(std::move(reply), [this, request] {
+    absl::StatusOr<v1::Migration> view = migration_named(parts_, request.name());
+    const Reports::OfMigration& report = parts_.reports.of_migration(request.name());
+    if (view.ok() && report.progress.attempt() != 0) {
+      *view->mutable_progress() = report.progress;
+      *view->mutable_timeline() = report.timeline;
+    }
+    return view;
+  });
+}
+
+void Api::list_migrations(v1::ListMigrationsRequest request, Reply<v1::ListMigrationsResponse> reply) {
+  parts_.calls.read(std::move(reply), [this, request] {
+    const Fleet& fleet = parts_.context.fleet;
+    v1::ListMigrationsResponse response;
+    const auto add = [&](const std::string& name) {
+      const Migration& migration = *fleet.migration(name);
+      if (!matches(request.filter(), migration.stored())) return false;
+      *response.add_migrations() = parts_.views.of(migration);
+      return true;
+    };
+    const Names* names = candidates(request.filter(), fleet);
+    response.set_next_page_token(names ? fill_page(*names, request.page(), add)
+                                       : fill_page(fleet.migrations(), request.page(), add));
+    return response;
+  });
+}
+
+void Api::cancel_migration(const Caller& caller, v1::ChangeRequest request, Reply<v1::Migration> reply) {
+  const auto cancel = [](cluster::MigrationRecord& migration, const Vm&) {
+    migration.set_cancel(true);
+    return absl::OkStatus();
+  };
+  parts_.calls.change(
+      {caller, "CancelMigration", request}, std::move(reply),
+      [this, request, cancel] { return plan_amend(parts_.context.fleet, request.name(), cancel); },
+      [this](const auto& names) { return migration_named(parts_, names[0]); });
+}
+
+void Api::update_migration(const Caller& caller, v1::UpdateMigrationRequest request, Reply<v1::Migration> reply) {
+  if (absl::Status status = validate(request.settings()); !status.ok()) return reply(status);
+  const auto retune = [request](cluster::MigrationRecord& migration, const Vm& vm) {
+    if (is_failing(migration, vm.record)) {
+      return refused("migration {} is cleaning up; once it has failed, start another", request.name());
+    }
+    migration.mutable_migration()->mutable_settings()->MergeFrom(request.settings());
+    migration.set_retuned(true);
+    return absl::OkStatus();
+  };
+  parts_.calls.change(
+      {caller, "UpdateMigration", request}, std::move(reply),
+      [this, request, retune] { return plan_amend(parts_.context.fleet, request.name(), retune); },
+      [this](const auto& names) { return migration_named(parts_, names[0]); });
+}
+
+void Api::watch_migrations(WatchId id, v1::MigrationFilter filter, Reply<v1::Migration> each) {
+  parts_.watches.add(id, std::move(filter), std::move(each));
+}
+
+void Api::unwatch(WatchId id) {
+  parts_.watches.remove(id);
+}
+
+}  // namespace baton::control

@@ -1,0 +1,177 @@
+// The API's calls on VMs.
+#include <deque>
+
+#include "control/keys.h"
+#include "control/paging.h"
+#include "control/parts.h"
+#include "control/selection.h"
+#include "control/validation.h"
+
+namespace baton::control {
+namespace {
+
+constexpr int kMostInOneCall = 1000;
+
+absl::StatusOr<v1::Vm> vm_named(const Parts& parts, const std::string& name) {
+  const Vm* vm = parts.context.fleet.vm(name);
+  if (!vm) return not_found("VM", name);
+  v1::Vm view = parts.views.of(*vm);
+  view.set_started_from(parts.reports.of_vm(name).started_from);
+  return view;
+}
+
+absl::StatusOr<const Host*> first_host(const Parts& parts, const v1::CreateVmRequest& request) {
+  const Need need = Need::to_boot(request.spec());
+  if (!request.host().empty()) return usable_host(request.host(), need, parts.context.fleet, parts.placement);
+  const Placement::Choice choice = parts.placement.choose({.need = need});
+  if (!choice.host) return refusal_of(choice.reason, need);
+  return choice.host;
+}
+
+absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest& request) {
+  const Fleet& fleet = parts.context.fleet;
+  if (fleet.vm(request.name())) {
+    return absl::AlreadyExistsError(fmt::format("there is already a VM named {}; choose another name", request.name()));
+  }
+  const absl::StatusOr<const Host*> chosen = first_host(parts, request);
+  if (!chosen.ok()) return chosen.status();
+  const Host& host = **chosen;
+
+  cluster::VmRecord record;
+  record.set_name(request.name());
+  *record.mutable_spec() = request.spec();
+  record.set_owner(host.name);
+  record.set_epoch(std::max(fleet.caught_up(), fleet.shown()));
+  record.set_first_epoch(record.epoch());
+  record.set_last_attempt(record.epoch());
+
+  // Our own creations are counted by their holds, so only another controller's need conflict with this one.
+  const std::string us = fmt::format("{}:{}", parts.context.options.name, parts.context.options.instance);
+  store::Condition booking{.key = keys::kBooking + host.name, .revision = host.booking.revision};
+  if (host.booking.value == us) booking.value = us;
+  Calls::Write write{.transaction = {.conditions = {booking}, .puts = {{booking.key, us}}},
+                     .names = {request.name()},
+                     .afterwards = [&parts, name = request.name()] { parts.placement.release(name); }};
+  swap_in(write.transaction, keys::kVm + request.name(), 0, record);
+  parts.placement.hold(request.name(), host, Bytes{}, nullptr);
+  return write;
+}
+
+// The owner stops the VM's process, and then removes the record.
+absl::StatusOr<Calls::Write> plan_delete(const Fleet& fleet, const std::string& name) {
+  const Vm* vm = fleet.vm(name);
+  if (!vm) return not_found("VM", name);
+  if (!vm->record.migration().empty()) {
+    return refused("VM {} is migrating; wait for migration {} or cancel it", name, vm->record.migration());
+  }
+  cluster::VmRecord record = vm->record;
+  record.set_deleting(true);
+  Calls::Write write{.names = {name}};
+  swap_in(write.transaction, vm->record, vm->revision, record);
+  return write;
+}
+
+// Creates the VMs of one host one after another, so that they do not conflict, and different hosts' side by side.
+class Batch : public std::enable_shared_from_this<Batch> {
+ public:
+  Batch(Api& api, Caller caller, v1::CreateVmsRequest request, Reply<v1::CreateVmsResponse> reply)
+      : api_(api), caller_(std::move(caller)), request_(std::move(request)), reply_(std::move(reply)) {}
+
+  void start() {
+    for (int i = 0; i < request_.vms_size(); ++i) {
+      const std::string& host = request_.vms(i).host();
+      lanes_[host.empty() ? fmt::format("/{}", i) : host].push_back(i);
+    }
+    unanswered_ = request_.vms_size();
+    for (auto& [host, lane] : lanes_) create_next(lane);
+  }
+
+ private:
+  void create_next(std::deque<int>& lane) {
+    if (lane.empty()) return;
+    const int index = lane.front();
+    lane.pop_front();
+    api_.create_vm(caller_, request_.vms(index), [self = shared_from_this(), &lane, index](const auto& vm) {
+      self->on_created(index, vm.status());
+      self->create_next(lane);
+    });
+  }
+
+  void on_created(int index, const absl::Status& status) {
+    if (!status.ok()) failures_[index] = status;
+    if (--unanswered_ > 0) return;
+    failures_.empty() ? reply_(v1::CreateVmsResponse{}) : reply_(failures_.begin()->second);
+  }
+
+  Api& api_;
+  const Caller caller_;
+  const v1::CreateVmsRequest request_;
+  const Reply<v1::CreateVmsResponse> reply_;
+  std::map<std::string, std::deque<int>> lanes_;
+  std::map<int, absl::Status> failures_;
+  int unanswered_ = 0;
+};
+
+}  // namespace
+
+void Api::create_vm(const Caller& caller, v1::CreateVmRequest request, Reply<v1::Vm> reply) {
+  absl::Status status = validate_name("VM", request.name());
+  status.Update(validate(request.spec()));
+  if (!status.ok()) return reply(status);
+  parts_.calls.change(
+      {caller, "CreateVm", request}, std::move(reply), [this, request] { return plan_create(parts_, request); },
+      [this](const auto& names) { return vm_named(parts_, names[0]); });
+}
+
+void Api::create_vms(const Caller& caller, v1::CreateVmsRequest request, Reply<v1::CreateVmsResponse> reply) {
+  if (request.vms().empty()) return reply(v1::CreateVmsResponse{});
+  if (request.vms_size() > kMostInOneCall) {
+    return reply(absl::InvalidArgumentError(fmt::format("at most {} VMs can be created in one call", kMostInOneCall)));
+  }
+  std::make_shared<Batch>(*this, caller, std::move(request), std::move(reply))->start();
+}
+
+void Api::get_vm(v1::GetRequest request, Reply<v1::Vm> reply) {
+  parts_.calls.read(std::move(reply), [this, request] { return vm_named(parts_, request.name()); });
+}
+
+void Api::list_vms(v1::ListVmsRequest request, Reply<v1::ListVmsResponse> reply) {
+  parts_.calls.read(std::move(reply), [this, request]() -> absl::StatusOr<v1::ListVmsResponse> {
+    const Fleet& fleet = parts_.context.fleet;
+    v1::ListVmsResponse response;
+    const auto add = [&](const std::string& name) {
+      const Vm& vm = *fleet.vm(name);
+      if (!request.states().empty() && std::ranges::count(request.states(), parts_.views.state_of(vm)) == 0)
+        return false;
+      *response.add_vms() = parts_.views.of(vm);
+      return true;
+    };
+    if (request.host().empty()) {
+      response.set_next_page_token(fill_page(fleet.vms(), request.page(), add));
+      return response;
+    }
+    const Host* host = fleet.host(request.host());
+    if (!host) return not_found("host", request.host());
+    Names owned;
+    for (const Vm* vm : host->vms) {
+      if (vm->owner == host) owned.insert(vm->name);
+    }
+    response.set_next_page_token(fill_page(owned, request.page(), add));
+    return response;
+  });
+}
+
+void Api::delete_vm(const Caller& caller, v1::ChangeRequest request, Reply<v1::Vm> reply) {
+  parts_.calls.change(
+      {caller, "DeleteVm", request}, std::move(reply),
+      [this, request] { return plan_delete(parts_.context.fleet, request.name()); },
+      [this](const auto& names) {
+        v1::Vm gone;
+        gone.set_name(names[0]);
+        gone.set_state(v1::Vm::DELETING);
+        const Vm* vm = parts_.context.fleet.vm(names[0]);
+        return vm && vm->record.deleting() ? parts_.views.of(*vm) : gone;
+      });
+}
+
+}  // namespace baton::control

@@ -1,0 +1,47 @@
+// Waits until the mirror holds everything that any controller had confirmed when the wait began.
+// One empty transaction serves all who are waiting.
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "control/membership.h"
+
+namespace baton::control {
+
+class Barrier : public Fleet::Listener {
+ public:
+  Barrier(Context& context, const Membership& membership);
+
+  // `done` gets false if that could not be made sure of within a few seconds.
+  void await(std::function<void(bool)> done);
+
+ private:
+  struct Waiter {
+    uint64_t number = 0;
+    Time since;
+    std::function<void(bool)> done;
+  };
+  // The waiters numbered below `before` may go once the mirror has reached `revision`.
+  struct Mark {
+    uint64_t before = 0;
+    Revision revision = 0;
+  };
+
+  void on_caught_up() override;
+  void advance();
+  void ask_store();
+
+  Context& context_;
+  const Membership& membership_;
+  Alarm alarm_;
+  std::deque<Waiter> waiters_;
+  std::deque<Mark> marks_;
+  uint64_t next_ = 0;
+  // The waiters below each of these have an answer from the store, and may go.
+  uint64_t marked_ = 0;
+  uint64_t passed_ = 0;
+  Time ask_after_ = Time::min();
+};
+
+}  // namespace baton::control

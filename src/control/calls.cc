@@ -1,0 +1,108 @@
+// Admission, idempotency and the audit trail.
+#include "control/calls.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/cord.h>
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
+#include <xxhash.h>
+
+#include "control/keys.h"
+#include "control/validation.h"
+
+namespace baton::control {
+namespace {
+
+constexpr size_t kMostInFlight = 20'000;
+constexpr size_t kLongestKey = 200;
+constexpr Duration kKeepTrying = 8s;
+
+std::string subject_of(const std::vector<std::string>& names) {
+  if (names.size() <= 1) return names.empty() ? "" : names.front();
+  return fmt::format("{} and {} more", names.front(), names.size() - 1);
+}
+
+}  // namespace
+
+absl::Status overloaded(std::string_view what) {
+  absl::Status status = absl::ResourceExhaustedError(
+      fmt::format("this controller has too many {}; try again in 500 ms, or ask another", what));
+  status.SetPayload(kRetryAfterMs, absl::Cord("500"));
+  return status;
+}
+
+absl::Status not_found(std::string_view kind, const std::string& name) {
+  if (absl::Status status = validate_name(kind, name); !status.ok()) return status;
+  return absl::NotFoundError(fmt::format("there is no {} named {}; see `baton {} list`", kind, name,
+                                         absl::AsciiStrToLower(std::string(kind))));
+}
+
+uint64_t Calls::fingerprint_of(const google::protobuf::MessageLite& message) {
+  std::string bytes;
+  {
+    google::protobuf::io::StringOutputStream stream(&bytes);
+    google::protobuf::io::CodedOutputStream coded(&stream);
+    coded.SetSerializationDeterministic(true);
+    message.SerializeToCodedStream(&coded);
+  }
+  return XXH3_64bits(bytes.data(), bytes.size());
+}
+
+void Calls::when_fresh(std::function<void(const absl::Status&)> then) {
+  if (in_flight_ >= kMostInFlight) return then(overloaded("calls under way"));
+  ++in_flight_;
+  barrier_.await([this, then = std::move(then)](bool fresh) {
+    --in_flight_;
+    then(fresh ? absl::OkStatus()
+               : absl::UnavailableError("this controller cannot reach the store; repeat the call, on any controller"));
+  });
+}
+
+void Calls::run(Request request, Plan plan, Reply<cluster::Receipt> done) {
+  if (request.key.size() > kLongestKey) {
+    return done(absl::InvalidArgumentError(fmt::format("an idempotency key may be {} bytes at most", kLongestKey)));
+  }
+  if (request.key.empty()) request.key = context_.new_name(context_.options.name);
+  try_change(std::make_shared<Change>(
+      Change{std::move(request), std::move(plan), std::move(done), context_.now() + kKeepTrying}));
+}
+
+void Calls::try_change(const std::shared_ptr<Change>& change) {
+  when_fresh([this, change](const absl::Status& status) {
+    if (!status.ok()) return change->done(status);
+    const Request& request = change->request;
+    if (const Receipt* receipt = find(context_.fleet.receipts(), request.key)) {
+      const cluster::Receipt& record = receipt->record;
+      if (record.entry().call() == request.call && record.fingerprint() == request.fingerprint) {
+        return change->done(record);
+      }
+      return change->done(absl::InvalidArgumentError(
+          fmt::format("this idempotency key was used for a different {}; use a new one", record.entry().call())));
+    }
+    absl::StatusOr<Write> write = change->plan();
+    write.ok() ? commit(change, *std::move(write)) : change->done(write.status());
+  });
+}
+
+void Calls::commit(const std::shared_ptr<Change>& change, Write write) {
+  cluster::Receipt receipt;
+  receipt.mutable_entry()->set_at(context_.wall_ms());
+  receipt.mutable_entry()->set_caller(change->request.caller.value);
+  receipt.mutable_entry()->set_call(change->request.call);
+  receipt.mutable_entry()->set_subject(subject_of(write.names));
+  receipt.set_fingerprint(change->request.fingerprint);
+  receipt.mutable_names()->Add(write.names.begin(), write.names.end());
+  swap_in(write.transaction, keys::kReceipt + change->request.key, 0, receipt);
+
+  ++in_flight_;
+  context_.commit(std::move(write.transaction), [this, change, receipt, afterwards = std::move(write.afterwards)](
+                                                    const store::Outcome& outcome) {
+    --in_flight_;
+    if (afterwards) afterwards();
+    if (committed(outcome)) return change->done(receipt);
+    if (context_.now() < change->give_up) return try_change(change);
+    change->done(absl::UnavailableError("the store did not confirm the change; repeat the call with the same key"));
+  });
+}
+
+}  // namespace baton::control

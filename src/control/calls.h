@@ -1,0 +1,85 @@
+// How every API call is carried out. A read waits for a fresh mirror. A change does too, and is then one transaction
+// that includes its receipt, so that it takes effect once however often it is sent.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <memory>
+
+#include "control/api.h"
+#include "control/barrier.h"
+
+namespace baton::control {
+
+class Calls {
+ public:
+  struct Request {
+    Request(Caller caller, std::string call, const auto& message)
+        : caller(std::move(caller)),
+          call(std::move(call)),
+          key(message.idempotency_key()),
+          fingerprint(fingerprint_of(message)) {}
+
+    Caller caller;
+    std::string call;
+    std::string key;
+    uint64_t fingerprint;
+  };
+  struct Write {
+    store::Transaction transaction;
+    // What it makes or changes.
+    std::vector<std::string> names;
+    // Called once the outcome is in.
+    std::function<void()> afterwards;
+  };
+  // Decides from the mirror. It is called again after a conflict.
+  using Plan = std::function<absl::StatusOr<Write>()>;
+
+  Calls(Context& context, Barrier& barrier) : context_(context), barrier_(barrier) {}
+
+  void when_fresh(std::function<void(const absl::Status&)> then);
+
+  template <typename Response>
+  void read(Reply<Response> reply, auto answer) {
+    when_fresh([reply = std::move(reply), answer = std::move(answer)](const absl::Status& status) {
+      status.ok() ? reply(answer()) : reply(status);
+    });
+  }
+
+  // `answer` makes the response from the receipt's names, whether the change was made now or by an earlier call.
+  template <typename Response>
+  void change(Request request, Reply<Response> reply, Plan plan, auto answer) {
+    run(std::move(request), std::move(plan),
+        [reply = std::move(reply), answer = std::move(answer)](const absl::StatusOr<cluster::Receipt>& receipt) {
+          receipt.ok() ? reply(answer(receipt->names())) : reply(receipt.status());
+        });
+  }
+
+ private:
+  struct Change {
+    Request request;
+    Plan plan;
+    Reply<cluster::Receipt> done;
+    Time give_up;
+  };
+
+  static uint64_t fingerprint_of(const google::protobuf::MessageLite& message);
+  void run(Request request, Plan plan, Reply<cluster::Receipt> done);
+  void try_change(const std::shared_ptr<Change>& change);
+  void commit(const std::shared_ptr<Change>& change, Write write);
+
+  Context& context_;
+  Barrier& barrier_;
+  size_t in_flight_ = 0;
+};
+
+absl::Status overloaded(std::string_view what);
+// `kind` is "VM", "host" and so on.
+absl::Status not_found(std::string_view kind, const std::string& name);
+
+template <typename... Args>
+absl::Status refused(fmt::format_string<Args...> format, Args&&... args) {
+  return absl::FailedPreconditionError(fmt::format(format, std::forward<Args>(args)...));
+}
+
+}  // namespace baton::control

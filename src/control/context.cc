@@ -1,0 +1,98 @@
+// Carries transactions to the store, and their results into the mirror.
+#include "control/context.h"
+
+#include <algorithm>
+
+#include "control/keys.h"
+
+namespace baton::control {
+namespace {
+
+// A controller writes a few times a second even when it is idle.
+constexpr Duration kHealthyWithin = 1500ms;
+
+// What a transaction would change in the mirror.
+store::Transaction mirrored_writes(const store::Transaction& transaction) {
+  const auto mirrored = [](const auto& write) { return write.key.starts_with(keys::kMirrored); };
+  store::Transaction writes;
+  std::ranges::copy_if(transaction.puts, std::back_inserter(writes.puts), mirrored);
+  std::ranges::copy_if(transaction.erases, std::back_inserter(writes.erases), mirrored);
+  return writes;
+}
+
+}  // namespace
+
+Context::Context(Options options, Ports ports)
+    : options(std::move(options)),
+      network(ports.network),
+      observer(ports.observer),
+      timers(ports.clock),
+      store_(ports.store),
+      random_(this->options.instance),
+      names_made_(random_()) {}
+
+std::string Context::new_name(std::string_view prefix) {
+  return fmt::format("{}-{:011x}{:05x}", prefix, wall_ms(), names_made_++ & 0xfffff);
+}
+
+Duration Context::jittered(Duration delay) {
+  return delay / 2 + scaled(delay / 2, static_cast<double>(random_() % 1024) / 1024);
+}
+
+void Context::follow_store() {
+  store_.follow(keys::kMirrored, fleet);
+}
+
+void Context::commit(store::Transaction transaction, std::function<void(const store::Outcome&)> done) {
+  auto on_outcome = [this, sent = now(), writes = mirrored_writes(transaction),
+                     done = std::move(done)](const store::Outcome& outcome) mutable {
+    observer.on_transaction(outcome.kind, now() - sent);
+    if (unknown(outcome)) return done(outcome);
+    if (!healthy()) healthy_since_ = now();
+    answered_ = std::max(answered_, sent);
+    if (committed(outcome)) {
+      for (const auto& erased : writes.erases) fleet.on_erase(erased.key, outcome.revision);
+      for (auto& put : writes.puts) {
+        put.revision = outcome.revision;
+        fleet.absorb(put, outcome.revision);
+      }
+    }
+    for (const auto& entry : outcome.entries) fleet.absorb(entry, outcome.revision);
+    done(outcome);
+  };
+  store_.commit(std::move(transaction), std::move(on_outcome));
+}
+
+bool Context::healthy() const {
+  return answered_ > now() - kHealthyWithin;
+}
+
+Duration Context::healthy_for() const {
+  return healthy() ? now() - healthy_since_ : Duration::zero();
+}
+
+const store::Entry* found(const store::Outcome& outcome, const std::string& key) {
+  const auto entry = std::ranges::find(outcome.entries, key, &store::Entry::key);
+  return entry == outcome.entries.end() ? nullptr : &*entry;
+}
+
+void swap_in(store::Transaction& transaction, const std::string& key, Revision revision,
+             const google::protobuf::MessageLite& value) {
+  transaction.conditions.push_back({.key = key, .revision = revision});
+  transaction.puts.push_back({key, value.SerializeAsString()});
+}
+
+void swap_in(store::Transaction& transaction, const cluster::VmRecord& before, Revision revision,
+             const cluster::VmRecord& after) {
+  swap_in(transaction, keys::kVm + after.name(), revision, after);
+  if (after.epoch() == before.epoch()) return;
+  transaction.puts.push_back({keys::kEpoch + after.name(), keys::epoch_value(after.owner(), after.epoch())});
+}
+
+void erase_vm(store::Transaction& transaction, const std::string& vm, Revision revision) {
+  transaction.conditions.push_back({.key = keys::kVm + vm, .revision = revision});
+  for (const auto& prefix : {keys::kVm, keys::kEpoch, keys::kLength}) transaction.erases.push_back({prefix + vm});
+  transaction.erases.push_back(keys::journal(vm));
+}
+
+}  // namespace baton::control

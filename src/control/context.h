@@ -1,0 +1,67 @@
+// What every part of a controller shares: the ports, the timers, the mirror, and the way to the store.
+#pragma once
+
+#include <functional>
+#include <random>
+
+#include "control/fleet.h"
+#include "control/options.h"
+#include "control/ports.h"
+#include "control/timers.h"
+
+namespace baton::control {
+
+class Context {
+ public:
+  Context(Options options, Ports ports);
+
+  Time now() const { return timers.now(); }
+  uint64_t wall_ms() const { return timers.wall_ms(); }
+  // Names sort by when they were made. The caller's transaction must check that the name is free.
+  std::string new_name(std::string_view prefix);
+  // Between a half and the whole of `delay`.
+  Duration jittered(Duration delay);
+
+  void follow_store();
+  // The mirror has taken in what the transaction wrote and read before `done` is called.
+  void commit(store::Transaction transaction, std::function<void(const store::Outcome&)> done);
+  // How long this controller's transactions have been getting prompt answers; zero if they are not.
+  // A pause of the controller itself ends that too.
+  Duration healthy_for() const;
+  bool healthy() const;
+
+  const Options options;
+  Network& network;
+  Observer& observer;
+  Timers timers;
+  Fleet fleet;
+
+ private:
+  store::Store& store_;
+  std::mt19937_64 random_;
+  uint64_t names_made_;
+  // When the newest transaction that got an answer was sent.
+  Time answered_ = Time::min();
+  Time healthy_since_ = kNever;
+};
+
+// Null if the transaction did not find the key.
+const store::Entry* found(const store::Outcome& outcome, const std::string& key);
+
+inline bool committed(const store::Outcome& outcome) {
+  return outcome.kind == store::Outcome::Kind::kCommitted;
+}
+inline bool unknown(const store::Outcome& outcome) {
+  return outcome.kind == store::Outcome::Kind::kUnknown;
+}
+
+// Adds a compare-and-swap of one key, where revision 0 means that it is absent.
+void swap_in(store::Transaction& transaction, const std::string& key, Revision revision,
+             const google::protobuf::MessageLite& value);
+// Adds a compare-and-swap of a VM's record, and keeps the key that guards its journal in step.
+void swap_in(store::Transaction& transaction, const cluster::VmRecord& before, Revision revision,
+             const cluster::VmRecord& after);
+// Adds the erasure of all that the store holds of a VM.
+void erase_vm(store::Transaction& transaction, const std::string& vm, Revision revision);
+
+}  // namespace baton::control

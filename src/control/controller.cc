@@ -1,0 +1,127 @@
+// Puts the parts together.
+#include "control/controller.h"
+
+#include "control/parts.h"
+
+namespace baton::control {
+namespace {
+
+// An alarm rings at least ten times a second, so a longer gap means that the process was stopped.
+constexpr Duration kPause = 1s;
+
+}  // namespace
+
+Parts::Parts(Options options, Ports ports)
+    : context(std::move(options), ports),
+      membership(context, [this] { on_membership_changed(); }),
+      barrier(context, membership),
+      reports(context),
+      placement(context.fleet),
+      views(context, reports, placement),
+      sessions(context, membership, barrier, *this),
+      reachability(context, membership, sessions),
+      gossiper(context, membership, sessions),
+      planner(context, membership, placement, [this](const Host& host) { drainer.reconsider(host); }),
+      drainer(context, {membership, reports, views, placement, planner,
+                        [this](const std::string& host, float weight) { set_weight(host, weight); }}),
+      janitor(context, membership),
+      calls(context, barrier),
+      watches(context, calls, views),
+      last_event(context.now()) {}
+
+void Parts::on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbeat) {
+  const bool changed = reports.on_heartbeat(host, heartbeat);
+  if (changed) drainer.reconsider(host);
+  if (changed || !heartbeat.vms().empty()) {
+    gossiper.pass_on(host, heartbeat, changed && host.bars > 0 && !membership.planning());
+  }
+}
+
+void Parts::on_gossip(const cluster::Gossip& gossip) {
+  membership.on_gossip(gossip);
+  for (const auto& report : gossip.reports()) {
+    const Host* host = context.fleet.host(report.host());
+    if (host && reports.on_heartbeat(*host, report.heartbeat())) drainer.reconsider(*host);
+  }
+  for (const auto& guest : gossip.guests()) reachability.on_vouched_for(guest);
+  for (const auto& weight : gossip.weights()) sessions.set_weight(weight.host(), weight.weight());
+}
+
+void Parts::on_membership_changed() {
+  sessions.on_shards_changed();
+  reachability.on_shards_changed();
+  planner.on_planner_changed();
+  drainer.on_planner_changed();
+}
+
+void Parts::set_weight(const std::string& host, float weight) {
+  sessions.attached(host) ? sessions.set_weight(host, weight) : gossiper.pass_on_weight(host, weight);
+}
+
+void Parts::notice_pause() {
+  const Duration gap = context.now() - std::exchange(last_event, context.now());
+  if (gap < kPause) return;
+  context.observer.on_note("controller_woke", context.options.name, "it had not run for " + to_string(gap));
+  sessions.on_woken();
+}
+
+Controller::Controller(Options options, Ports ports)
+    : parts_(std::make_unique<Parts>(std::move(options), ports)), api_(*parts_) {}
+
+Controller::~Controller() = default;
+
+void Controller::start() {
+  parts_->context.follow_store();
+  parts_->membership.start();
+  parts_->gossiper.start();
+  parts_->janitor.start();
+}
+
+void Controller::on_wake() {
+  parts_->notice_pause();
+  parts_->context.timers.on_wake();
+}
+
+void Controller::on_host_message(SessionId session, const cluster::HostMessage& message) {
+  parts_->notice_pause();
+  parts_->sessions.on_message(session, message);
+}
+
+void Controller::on_host_lost(SessionId session) {
+  parts_->sessions.on_lost(session);
+}
+
+void Controller::on_gossip(const cluster::Gossip& gossip) {
+  parts_->on_gossip(gossip);
+}
+
+bool Controller::ready() const {
+  return parts_->context.fleet.ready();
+}
+
+Stats Controller::stats() const {
+  const Fleet& fleet = parts_->context.fleet;
+  Stats stats{.ready = fleet.ready(),
+              .store_healthy = parts_->context.healthy(),
+              .planner = parts_->membership.planning(),
+              .live_controllers = parts_->membership.live(),
+              .sessions = parts_->sessions.size(),
+              .hosts = fleet.hosts().size(),
+              .unreachable_hosts = fleet.unreachable_hosts().size(),
+              .fenced_hosts = fleet.fenced_hosts().size(),
+              .vms = fleet.vms().size(),
+              .running_migrations = fleet.running_migrations()};
+  for (const auto& name : fleet.unfinished_migrations()) {
+    const v1::Migration& migration = fleet.migration(name)->stored();
+    stats.queued_migrations += migration.state() == v1::Migration::QUEUED;
+    stats.cleaning_migrations += migration.state() == v1::Migration::CLEANING_UP;
+    const Vm* vm = fleet.vm(migration.vm());
+    if (!vm || !vm->record.has_attempt()) continue;
+    stats.handovers_in_doubt += parts_->views.state_of(*vm) == v1::Vm::IN_DOUBT;
+    stats.work_left += Bytes{parts_->reports.of_migration(name).progress.left_bytes()};
+  }
+  for (const auto& [name, drain] : fleet.drains()) stats.running_drains += drain.stored().state() == v1::Drain::RUNNING;
+  return stats;
+}
+
+}  // namespace baton::control

@@ -1,0 +1,271 @@
+// Fences, withdrawals, retries and endings. Every change to the VM's record goes through migration/record.h.
+#include "control/course.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "migration/record.h"
+
+namespace baton::control {
+namespace {
+
+using migration::failed_ending;
+
+constexpr uint32_t kMostChecksumFailures = 4;
+constexpr int kMostShunned = 8;
+// The source enforces the deadline. This is for one that is alive and does not.
+constexpr Duration kWellPastDeadline = 15s;
+constexpr Duration kLookForRoomEvery = 250ms;
+
+class Steering {
+ public:
+  Steering(Course& course, Context& context, const Placement& placement)
+      : course_(course), vm_(course.vm), context_(context), fleet_(context.fleet), placement_(placement) {}
+
+  void apply_fences() {
+    for (const auto& name : hosts_named(vm_)) {
+      if (is_fenced(name) && migration::apply_fence(vm_, HostName{name})) course_.fenced.push_back(name);
+    }
+    // Fencing one host of an attempt can end it, which leaves the other with a leftover.
+    for (const auto& name : hosts_named(vm_)) {
+      if (is_fenced(name) && migration::apply_fence(vm_, HostName{name})) course_.fenced.push_back(name);
+    }
+  }
+
+  void steer_migration(bool may_start) {
+    if (is_dropped_by_its_drain()) record().set_cancel(true);
+    if (vm_.has_attempt()) withdraw_if_hopeless();
+    if (vm_.has_attempt()) return brief_attempt(record(), vm_);
+    if (record().attempt() != 0 && !record().judged()) judge_ending();
+    if (is_finished(migration())) return;
+    if (migration().state() != v1::Migration::CLEANING_UP) try_next_attempt(may_start);
+    if (migration().state() != v1::Migration::CLEANING_UP) return;
+    count_latest_attempt();
+    if (unclean_hosts(record(), vm_).empty()) finish(v1::Migration::FAILED);
+  }
+
+  void rehome_if_owner_is_fenced() {
+    if (!is_fenced(vm_.owner()) || vm_.has_attempt()) return;
+    course_.fenced.push_back(vm_.owner());
+    if (vm_.deleting()) {
+      course_.erase_vm = true;
+      return;
+    }
+    course_.placed =
+        placement_.choose({.need = Need::to_recover(*fleet_.vm(vm_.name())), .excluded = hosts_named(vm_)}).host;
+    if (!course_.placed) return revisit_in(kLookForRoomEvery);
+    migration::reassign(vm_, HostName{course_.placed->name});
+    course_.notes.emplace_back("vm_reassigned", "to " + vm_.owner());
+  }
+
+ private:
+  cluster::MigrationRecord& record() { return *course_.migration; }
+  v1::Migration& migration() { return *record().mutable_migration(); }
+  Duration deadline() { return from_ms(migration().settings().deadline_ms()); }
+  Duration age() { return from_ms(context_.wall_ms() - std::min(context_.wall_ms(), migration().started_at())); }
+  bool is_fenced(const std::string& host) const { return fleet_.fenced_hosts().contains(host); }
+  void revisit_in(Duration delay) { course_.revisit = std::min(course_.revisit.value_or(delay), delay); }
+
+  bool is_dropped_by_its_drain() {
+    const Drain* drain = fleet_.drain(migration().drain());
+    return drain && (drain->stored().state() == v1::Drain::CANCELLED || !drain->hosts.contains(migration().source()));
+  }
+
+  std::optional<cluster::Ending> lost(const std::string& name, uint64_t run) const {
+    const Host* host = fleet_.host(name);
+    if (!host || (host->up() && host->record.run() <= run)) return std::nullopt;
+    return failed_ending(v1::REASON_PEER_LOST, true,
+                         fmt::format("host {} {}", name, host->up() ? "restarted" : "became unreachable"),
+                         "check that host and its network");
+  }
+
+  void withdraw_if_hopeless() {
+    const cluster::Attempt& attempt = vm_.attempt();
+    if (attempt.state() != cluster::Attempt::OPEN) return;
+    std::optional<cluster::Ending> ending = lost(vm_.owner(), attempt.source_run());
+    if (!ending) ending = lost(attempt.destination(), attempt.destination_run());
+    const Host* destination = fleet_.host(attempt.destination());
+    if (!ending && destination && destination->bars > 0 && !record().pinned()) {
+      ending = failed_ending(v1::REASON_NO_CAPACITY, true, fmt::format("host {} is being drained", destination->name));
+    }
+    if (!ending && age() >= deadline() + kWellPastDeadline) ending = out_of_time();
+    if (!ending) return revisit_in(deadline() + kWellPastDeadline - age());
+    course_.notes.emplace_back("attempt_withdrawn", ending->failure().detail());
+    migration::withdraw_attempt(vm_, std::move(*ending));
+  }
+
+  cluster::Ending out_of_time() {
+    return failed_ending(v1::REASON_DEADLINE, false, fmt::format("it had not moved after {}", to_string(deadline())),
+                         "allow a longer deadline");
+  }
+
+  void count_latest_attempt() {
+    if (record().attempt() != vm_.last_attempt() || !vm_.ending().has_tally()) return;
+    *migration().mutable_tally() = combined(record().earlier(), vm_.ending().tally());
+  }
+
+  void judge_ending() {
+    const cluster::Ending& ending = vm_.ending();
+    record().set_judged(true);
+    count_latest_attempt();
+    if (!ending.has_failure()) {
+      migration().clear_failure();
+      return finish(v1::Migration::COMPLETED);
+    }
+    *migration().mutable_failure() = ending.failure();
+    course_.notes.emplace_back("attempt_failed", ending.failure().detail());
+    const v1::Reason reason = ending.failure().reason();
+    if (reason == v1::REASON_CHECKSUM) record().set_checksum_failures(record().checksum_failures() + 1);
+    const bool legacy = reason == v1::REASON_LEGACY_REGROWTH;
+    if (!ending.retry() || record().checksum_failures() >= kMostChecksumFailures ||
+        (legacy && age() >= deadline() / 2)) {
+      return migration().set_state(v1::Migration::CLEANING_UP);
+    }
+
+    if (reason == v1::REASON_PEER_LOST || reason == v1::REASON_NO_CAPACITY || reason == v1::REASON_INCOMPATIBLE) {
+      record().add_shunned(ending.destination());
+      if (record().shunned_size() > kMostShunned) record().mutable_shunned()->DeleteSubrange(0, 1);
+    }
+    const Duration longest = legacy ? 500ms : 2s;
+    const Duration backoff = std::min<Duration>(50ms * (1 << std::min(migration().attempts() - 1, 6u)), longest);
+    record().set_retry_at(context_.wall_ms() + to_ms(context_.jittered(backoff)));
+  }
+
+  void give_up(const v1::Failure& failure) {
+    *migration().mutable_failure() = failure;
+    migration().set_state(v1::Migration::CLEANING_UP);
+  }
+
+  // Whether the migration must end before another attempt.
+  std::optional<v1::Failure> reason_to_stop() {
+    if (record().cancel()) return failed_ending(v1::REASON_CANCELLED, false, "an operator cancelled it").failure();
+    const bool lost_destination = record().pinned() && is_fenced(migration().destination());
+    if (lost_destination || is_fenced(vm_.owner()) || vm_.owner() != migration().source()) {
+      const std::string& host = lost_destination ? migration().destination() : migration().source();
+      return failed_ending(v1::REASON_PEER_LOST, false, fmt::format("host {} was fenced", host)).failure();
+    }
+    if (migration().state() == v1::Migration::QUEUED) return std::nullopt;
+    if (age() >= deadline()) return migration().has_failure() ? migration().failure() : out_of_time().failure();
+    revisit_in(deadline() - age());
+    return std::nullopt;
+  }
+
+  void try_next_attempt(bool may_start) {
+    if (const auto failure = reason_to_stop()) return give_up(*failure);
+    if (context_.wall_ms() < record().retry_at()) return revisit_in(from_ms(record().retry_at() - context_.wall_ms()));
+    const Host* source = fleet_.host(vm_.owner());
+    const bool source_clean = std::ranges::count(vm_.leftovers(), vm_.owner(), &cluster::Leftover::host) == 0;
+    if (!source || !source->up() || !source_clean || vm_.epoch_run() == 0) return;
+    if (migration().state() == v1::Migration::QUEUED && !may_start) return revisit_in(kLookForRoomEvery);
+
+    const Need need = Need::to_migrate(*fleet_.vm(vm_.name()));
+    const Placement::Choice choice = choose_destination(*source, need);
+    if (choice.host) return open_attempt(*source, *choice.host);
+    if (choice.reason == v1::REASON_NONE) return revisit_in(kLookForRoomEvery);
+    // If the last destination was lost and there is no other, that is the cause worth reporting.
+    if (migration().failure().reason() == v1::REASON_PEER_LOST) return give_up(v1::Failure{migration().failure()});
+    give_up(no_place(choice.reason, need, record().pinned() ? migration().destination() : ""));
+  }
+
+  Placement::Choice choose_destination(const Host& source, const Need& need) {
+    const std::vector<std::string> involved = hosts_named(vm_);
+    if (!record().pinned()) {
+      return placement_.choose({need,
+                                fleet_.vm(vm_.name())->size,
+                                &source,
+                                involved,
+                                {record().shunned().begin(), record().shunned().end()}});
+    }
+    const Host* destination = fleet_.host(migration().destination());
+    if (!destination || std::ranges::count(involved, destination->name) > 0) return {};
+    return placement_.consider(*destination, need);
+  }
+
+  void open_attempt(const Host& source, const Host& destination) {
+    if (migration().state() == v1::Migration::QUEUED) migration().set_started_at(context_.wall_ms());
+    count_latest_attempt();
+    *record().mutable_earlier() = migration().tally();
+
+    cluster::Attempt attempt;
+    attempt.set_migration(migration().name());
+    attempt.set_source_run(source.record.run());
+    attempt.set_destination(destination.name);
+    attempt.set_destination_run(destination.record.run());
+    attempt.set_destination_address(destination.spec().peer_address());
+    attempt.set_same_site(source.spec().site() == destination.spec().site());
+    *attempt.mutable_settings() = migration().settings();
+    attempt.set_started_at(migration().started_at());
+    *attempt.mutable_earlier() = record().earlier();
+    if (!migration::open_attempt(vm_, std::move(attempt))) return;
+
+    migration().set_state(v1::Migration::RUNNING);
+    migration().set_destination(destination.name);
+    migration().set_attempts(migration().attempts() + 1);
+    record().set_attempt(vm_.last_attempt());
+    record().set_judged(false);
+    course_.placed = &destination;
+    course_.notes.emplace_back("attempt_opened", fmt::format("from {} to {}", source.name, destination.name));
+  }
+
+  void finish(v1::Migration::State state) {
+    migration().set_state(state);
+    migration().set_finished_at(context_.wall_ms());
+    vm_.clear_migration();
+    course_.notes.emplace_back(state == v1::Migration::COMPLETED ? "migration_completed" : "migration_failed",
+                               migration().failure().detail());
+  }
+
+  Course& course_;
+  cluster::VmRecord& vm_;
+  Context& context_;
+  const Fleet& fleet_;
+  const Placement& placement_;
+};
+
+}  // namespace
+
+void advance(Course& course, Context& context, const Placement& placement, bool may_start) {
+  Steering steering(course, context, placement);
+  steering.apply_fences();
+  if (course.migration) steering.steer_migration(may_start);
+  steering.rehome_if_owner_is_fenced();
+}
+
+cluster::MigrationRecord new_migration(Context& context, const Vm& vm, const v1::Settings& settings) {
+  cluster::MigrationRecord record;
+  v1::Migration& migration = *record.mutable_migration();
+  migration.set_name(context.new_name("m"));
+  migration.set_vm(vm.name);
+  migration.set_source(vm.record.owner());
+  *migration.mutable_settings() = settings;
+  migration.set_created_at(context.wall_ms());
+  return record;
+}
+
+void brief_attempt(const cluster::MigrationRecord& migration, cluster::VmRecord& vm) {
+  if (!vm.has_attempt()) return;
+  vm.mutable_attempt()->set_cancel(migration.cancel());
+  *vm.mutable_attempt()->mutable_settings() = migration.migration().settings();
+}
+
+std::vector<std::string> unclean_hosts(const cluster::MigrationRecord& migration, const cluster::VmRecord& vm) {
+  const uint64_t attempts = migration.migration().attempts();
+  std::vector<std::string> hosts;
+  for (const auto& leftover : vm.leftovers()) {
+    if (attempts > 0 && leftover.attempt() + attempts > migration.attempt()) hosts.push_back(leftover.host());
+  }
+  return hosts;
+}
+
+v1::Tally combined(const v1::Tally& earlier, const v1::Tally& latest) {
+  v1::Tally sum = latest;
+  sum.set_sent_bytes(earlier.sent_bytes() + latest.sent_bytes());
+  sum.set_regrowths(earlier.regrowths() + latest.regrowths());
+  sum.set_stale_acks(earlier.stale_acks() + latest.stale_acks());
+  sum.set_pauses_undone(earlier.pauses_undone() + latest.pauses_undone());
+  sum.set_guest_lost_us(earlier.guest_lost_us() + latest.guest_lost_us());
+  return sum;
+}
+
+}  // namespace baton::control

@@ -1,0 +1,44 @@
+// The course of one VM: what the planner should write next, given its record, its migration and its hosts.
+// It is level-triggered, so a new planner carries on from the store alone.
+//
+//   QUEUED --> RUNNING ---------------------------> COMPLETED
+//     |         |  ^ another attempt
+//     |         v--+
+//     +------> CLEANING_UP --(no leftovers)-------> FAILED
+#pragma once
+
+#include <optional>
+
+#include "control/context.h"
+#include "control/placement.h"
+
+namespace baton::control {
+
+struct Course {
+  cluster::VmRecord vm;
+  // Its unfinished migration.
+  std::optional<cluster::MigrationRecord> migration;
+
+  // The rest are results.
+  bool erase_vm = false;
+  // The write holds only while these hosts are still fenced.
+  std::vector<std::string> fenced;
+  // The host on which it takes a slot.
+  const Host* placed = nullptr;
+  // It should be looked at again after this long, even if nothing changes.
+  std::optional<Duration> revisit;
+  // For the log.
+  std::vector<std::pair<std::string_view, std::string>> notes;
+};
+
+// `may_start` is false while the fleet's limit keeps migrations in the queue.
+void advance(Course& course, Context& context, const Placement& placement, bool may_start);
+
+cluster::MigrationRecord new_migration(Context& context, const Vm& vm, const v1::Settings& settings);
+// Passes a migration's cancellation and settings on to its open attempt.
+void brief_attempt(const cluster::MigrationRecord& migration, cluster::VmRecord& vm);
+// The hosts that have yet to clean up after this migration.
+std::vector<std::string> unclean_hosts(const cluster::MigrationRecord& migration, const cluster::VmRecord& vm);
+v1::Tally combined(const v1::Tally& earlier, const v1::Tally& latest);
+
+}  // namespace baton::control

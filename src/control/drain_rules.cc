@@ -1,0 +1,48 @@
+// Works a VM's standing out from the drain's earlier migrations of it, so that nothing more need be stored.
+#include "control/drain_rules.h"
+
+namespace baton::control {
+namespace {
+
+constexpr uint64_t kBackoffMs = 200;
+constexpr uint64_t kLongestBackoffMs = 5000;
+
+// How many migrations may fail for this reason before the VM is blocked.
+int tries_allowed(v1::Reason reason) {
+  switch (reason) {
+    case v1::REASON_STALLED:
+    case v1::REASON_PAUSE_BUDGET:
+    case v1::REASON_LEGACY_REGROWTH:
+    case v1::REASON_INCOMPATIBLE:
+      return 1;
+    case v1::REASON_DEADLINE:
+      return 2;
+    default:
+      return 5;
+  }
+}
+
+}  // namespace
+
+Standing standing_of(const Vm& vm, const Drain& drain, const Fleet& fleet, const Placement& placement) {
+  Standing standing;
+  std::map<v1::Reason, int> failures;
+  uint64_t tries = 0;
+  const v1::Failure* latest = nullptr;
+  for (const auto& name : fleet.migrations_of_vm(vm.name)) {
+    const cluster::MigrationRecord& record = fleet.migration(name)->record;
+    const v1::Migration& migration = record.migration();
+    if (migration.drain() != drain.name || migration.state() != v1::Migration::FAILED) continue;
+    standing.retry_at = migration.finished_at() + std::min(kBackoffMs * ++tries, kLongestBackoffMs);
+    // What an operator did to one migration says nothing about the VM.
+    latest = record.cancel() || record.retuned() ? nullptr : &migration.failure();
+    if (latest && ++failures[latest->reason()] >= tries_allowed(latest->reason())) return {.blocked_by = latest};
+  }
+  if (latest && latest->reason() == v1::REASON_NO_CAPACITY) {
+    const Placement::Wish wish{Need::to_migrate(vm), vm.size, vm.owner, hosts_named(vm.record)};
+    if (!placement.choose(wish).host) standing.blocked_by = latest;
+  }
+  return standing;
+}
+
+}  // namespace baton::control

@@ -1,0 +1,19 @@
+// Where a VM stands in a drain: which failures block it, and which are tried again.
+#pragma once
+
+#include "control/fleet.h"
+#include "control/placement.h"
+
+namespace baton::control {
+
+struct Standing {
+  // Null unless the drain has given up on it.
+  const v1::Failure* blocked_by = nullptr;
+  // Otherwise it may be tried from this time on, in milliseconds since 1970.
+  uint64_t retry_at = 0;
+};
+
+// For a VM that is on one of the drain's hosts and is not migrating.
+Standing standing_of(const Vm& vm, const Drain& drain, const Fleet& fleet, const Placement& placement);
+
+}  // namespace baton::control

@@ -1,0 +1,233 @@
+// Surveys the hosts that something has happened to, then starts what their links and the limits allow.
+#include "control/drainer.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <queue>
+
+#include "control/drain_rules.h"
+#include "control/keys.h"
+
+namespace baton::control {
+namespace {
+
+constexpr Duration kTick = 250ms;
+// The first writes go out while the rest are planned.
+constexpr size_t kStartsInOneTurn = 128;
+// Planning visits every draining host, so a larger drain is planned less often.
+constexpr Duration kRestForEachHost = 5us;
+constexpr double kLeastWeight = 0.05;
+
+bool below(size_t count, uint32_t limit) {
+  return limit == 0 || count < limit;
+}
+
+}  // namespace
+
+Drainer::Drainer(Context& context, Helpers helpers)
+    : context_(context),
+      helpers_(std::move(helpers)),
+      plan_(context.timers, [this] { plan(); }),
+      tick_(context.timers, [this] { tick(); }) {
+  context.fleet.add_listener(*this);
+}
+
+void Drainer::on_planner_changed() {
+  for (const auto& [name, drain] : context_.fleet.drains()) on_drain(drain);
+}
+
+void Drainer::on_drain(const Drain& drain) {
+  jobs_.erase(drain.name);
+  if (!helpers_.membership.planning()) return;
+  plan_soon();
+  if (drain.stored().state() != v1::Drain::RUNNING) return;
+  Job& job = jobs_[drain.name];
+  for (const auto& host : drain.hosts) job.sources[host].host = &context_.fleet.hosts().at(host);
+  weights_due_ = true;
+  tick_.ring_within(kTick);
+}
+
+void Drainer::on_migration(const Migration& migration) {
+  if (const Host* source = context_.fleet.host(migration.stored().source())) reconsider(*source);
+}
+
+void Drainer::reconsider(const Host& host) {
+  for (auto& [name, job] : jobs_) {
+    const auto source = job.sources.find(host.name);
+    if (source == job.sources.end()) continue;
+    source->second.stale = true;
+    plan_soon();
+  }
+}
+
+void Drainer::plan_soon() {
+  plan_.ring_by(next_plan_);
+}
+
+void Drainer::tick() {
+  if (jobs_.empty()) return;
+  tick_.ring_within(kTick);
+  for (auto& [name, job] : jobs_) {
+    for (auto& [host, source] : job.sources) source.stale |= source.waiting;
+  }
+  weights_due_ = true;
+  plan_soon();
+}
+
+void Drainer::plan() {
+  std::erase_if(jobs_, [&](const auto& job) { return !context_.fleet.drain(job.first); });
+  std::vector<const Drain*> drains;
+  next_plan_ = context_.now();
+  for (auto& [name, job] : jobs_) {
+    drains.push_back(context_.fleet.drain(name));
+    next_plan_ += kRestForEachHost * job.sources.size();
+    for (auto& [host, source] : job.sources) {
+      if (source.stale) survey(source, *drains.back());
+    }
+  }
+  publish_demand();
+  if (std::exchange(weights_due_, false)) publish_weights();
+
+  std::ranges::stable_sort(drains, std::greater{}, [](const Drain* drain) { return drain->stored().priority(); });
+  for (const Drain* drain : drains) {
+    start_migrations(jobs_.at(drain->name), *drain);
+    finish_if_done(jobs_.at(drain->name), *drain);
+  }
+}
+
+void Drainer::survey(Source& source, const Drain& drain) {
+  const Fleet& fleet = context_.fleet;
+  const Host& host = *source.host;
+  source = {.host = &host, .stale = false};
+  std::vector<std::pair<Revision, Bytes>> open;
+  for (const Vm* vm : host.vms) {
+    const cluster::VmRecord& record = vm->record;
+    if (record.attempt().destination() == host.name) ++source.remaining;
+    if (vm->owner != &host || record.deleting()) continue;
+    const bool starting = record.migration().empty() && helpers_.planner.is_writing(vm->name);
+    if (starting || !record.migration().empty()) {
+      const Migration* migration = fleet.migration(record.migration());
+      ++source.remaining;
+      source.running += !migration || (migration->stored().drain() == drain.name &&
+                                       migration->stored().state() == v1::Migration::RUNNING);
+      if (starting || record.has_attempt()) open.emplace_back(starting ? ~Revision{0} : vm->revision, vm->size);
+      continue;
+    }
+    const Standing standing = standing_of(*vm, drain, fleet, helpers_.placement);
+    const bool resting = standing.retry_at > context_.wall_ms();
+    source.waiting |= standing.blocked_by ? standing.blocked_by->reason() == v1::REASON_NO_CAPACITY : resting;
+    if (standing.blocked_by) continue;
+    ++source.remaining;
+    source.queued_bytes += vm->size;
+    ++source.demand[Need::to_migrate(*vm)];
+    if (!resting) source.queue.push_back(vm);
+  }
+  std::ranges::stable_sort(source.queue, {}, &Vm::size);
+
+  std::ranges::sort(open, std::greater{});
+  std::vector<Bytes> sizes;
+  for (const auto& [revision, size] : open) sizes.push_back(size);
+  const Reports::OfHost& report = helpers_.reports.of_host(host.name);
+  source.pipeline = Pipeline(report.backlog, sizes, host.attempts_ended - report.attempts_ended);
+}
+
+void Drainer::publish_demand() {
+  demand_.clear();
+  for (const auto& [name, job] : jobs_) {
+    for (const auto& [host, source] : job.sources) {
+      for (const auto& [need, count] : source.demand) demand_[need] += count;
+    }
+  }
+  helpers_.placement.set_demand(demand_);
+}
+
+void Drainer::publish_weights() {
+  Bytes most{1};
+  for (const auto& [name, job] : jobs_) {
+    for (const auto& [host, source] : job.sources) most = std::max(most, source.bytes_left());
+  }
+  for (const auto& [name, job] : jobs_) {
+    for (const auto& [host, source] : job.sources) {
+      const bool sending =
+          source.running > 0 || (job.sources.size() <= context_.options.fleet_limit && source.remaining);
+      if (!sending) continue;
+      helpers_.set_weight(host, static_cast<float>(std::max(source.bytes_left().real() / most.real(), kLeastWeight)));
+    }
+  }
+}
+
+void Drainer::start_migrations(Job& job, const Drain& drain) {
+  const v1::DrainLimits& limits = drain.stored().limits();
+  // Next is the host with the most bytes left for each migration that it would then have.
+  const auto lower = [](const Source* left, const Source* right) {
+    const auto urgency = [](const Source* source) { return source->bytes_left() / (source->running + 1); };
+    return urgency(left) != urgency(right) ? urgency(left) < urgency(right) : left->host->name > right->host->name;
+  };
+  std::priority_queue<Source*, std::vector<Source*>, decltype(lower)> turns(lower);
+  size_t running = 0;
+  std::map<std::string, size_t> running_in_rack;
+  for (auto& [name, source] : job.sources) {
+    running += source.running;
+    if (limits.per_rack() > 0) running_in_rack[source.host->spec().rack()] += source.running;
+    // A stale source was changed by a drain with a higher priority, just now.
+    if (!source.queue.empty() && source.host->up() && !source.stale) turns.push(&source);
+  }
+
+  for (size_t tried = 0; !turns.empty() && below(running, limits.parallel()) && helpers_.planner.may_start();) {
+    if (tried == kStartsInOneTurn) return plan_soon();
+    Source& source = *turns.top();
+    turns.pop();
+    size_t& in_rack = running_in_rack[source.host->spec().rack()];
+    if (!below(source.running, limits.per_host()) || !below(in_rack, limits.per_rack())) continue;
+    const Duration deadline = from_ms(drain.stored().settings().deadline_ms());
+    if (!limits.at_once() && !source.pipeline.has_room_for(source.queue.back()->size, deadline)) continue;
+    ++tried;
+    if (start_next(source, drain)) ++running, ++in_rack;
+    if (!source.queue.empty()) turns.push(&source);
+  }
+}
+
+bool Drainer::start_next(Source& source, const Drain& drain) {
+  const Vm& vm = *source.queue.back();
+  source.queue.pop_back();
+  if (!helpers_.planner.start(vm, drain)) {
+    source.waiting = true;
+    return false;
+  }
+  ++source.running;
+  source.queued_bytes -= vm.size;
+  source.pipeline.add(vm.size);
+  const Need need = Need::to_migrate(vm);
+  --source.demand[need];
+  --demand_[need];
+  helpers_.placement.set_demand(demand_);
+  for (auto& [name, job] : jobs_) {
+    const auto shared = job.sources.find(source.host->name);
+    if (name != drain.name && shared != job.sources.end()) shared->second.stale = true;
+  }
+  return true;
+}
+
+void Drainer::finish_if_done(Job& job, const Drain& drain) {
+  const Fleet& fleet = context_.fleet;
+  const auto busy = [](const auto& entry) { return entry.second.remaining > 0 || entry.second.stale; };
+  if (job.finishing || std::ranges::any_of(job.sources, busy)) return;
+  // A VM that has left is no longer its old host's, a moment before its migration is recorded as complete.
+  for (const auto& name : fleet.unfinished_migrations()) {
+    if (drain.hosts.contains(fleet.migration(name)->stored().source())) return;
+  }
+
+  job.finishing = true;
+  store::Transaction transaction{.conditions = {helpers_.membership.term()}};
+  const cluster::DrainRecord record = helpers_.views.ended(drain, v1::Drain::FINISHED);
+  swap_in(transaction, keys::kDrain + drain.name, drain.revision, record);
+  const std::string summary =
+      fmt::format("{} moved, {} blocked", record.drain().vms_moved(), record.drain().vms_blocked());
+  context_.commit(std::move(transaction), [this, name = drain.name, summary](const store::Outcome& outcome) {
+    if (committed(outcome)) context_.observer.on_note("drain_finished", name, summary);
+    if (const auto job = jobs_.find(name); job != jobs_.end()) job->second.finishing = false;
+  });
+}
+
+}  // namespace baton::control

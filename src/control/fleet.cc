@@ -1,0 +1,217 @@
+// Applies the store's changes to the mirror and its indexes.
+#include "control/fleet.h"
+
+#include <algorithm>
+
+#include "control/keys.h"
+#include "hypervisor/shape.h"
+
+namespace baton::control {
+namespace {
+
+template <typename Set>
+void set_member(Set& set, const typename Set::value_type& member, bool present) {
+  if (present) {
+    set.insert(member);
+  } else {
+    set.erase(member);
+  }
+}
+
+template <typename Row>
+bool is_news(const std::map<std::string, Row>& table, const std::string& name, const std::string* value,
+             Revision revision) {
+  const Row* row = find(table, name);
+  return row ? row->revision < revision : value != nullptr;
+}
+
+template <typename Row>
+Row& fill(std::map<std::string, Row>& table, const std::string& name, const std::string& value, Revision revision) {
+  Row& row = table[name];
+  row.name = name;
+  row.record.ParseFromString(value);
+  row.revision = revision;
+  return row;
+}
+
+}  // namespace
+
+std::vector<std::string> hosts_named(const cluster::VmRecord& record) {
+  std::vector<std::string> hosts;
+  const auto add = [&](const std::string& host) {
+    if (!host.empty() && std::ranges::count(hosts, host) == 0) hosts.push_back(host);
+  };
+  add(record.owner());
+  add(record.attempt().destination());
+  for (const auto& leftover : record.leftovers()) add(leftover.host());
+  return hosts;
+}
+
+const Names& Index::operator[](const std::string& group) const {
+  static const Names kNone;
+  const Names* names = find(groups_, group);
+  return names ? *names : kNone;
+}
+
+void Index::set(const std::string& group, const std::string& name, bool member) {
+  if (group.empty()) return;
+  Names& names = groups_[group];
+  set_member(names, name, member);
+  if (names.empty()) groups_.erase(group);
+}
+
+void Fleet::on_put(const store::Entry& entry) {
+  const Revision* erased = find(erased_, entry.key);
+  if (!erased || *erased < entry.revision) apply(entry.key, &entry.value, entry.revision);
+}
+
+void Fleet::on_erase(const std::string& key, Revision revision) {
+  if (revision > caught_up_) erased_[key] = std::max(erased_[key], revision);
+  apply(key, nullptr, revision);
+}
+
+void Fleet::on_caught_up(Revision revision) {
+  ready_ = true;
+  caught_up_ = std::max(caught_up_, revision);
+  std::erase_if(erased_, [&](const auto& erasure) { return erasure.second <= caught_up_; });
+  for (Listener* listener : listeners_) listener->on_caught_up();
+}
+
+void Fleet::absorb(const store::Entry& entry, Revision as_of) {
+  // Once the watch is past `as_of`, it may have erased the key.
+  if (as_of >= caught_up_) on_put(entry);
+}
+
+const Host* Fleet::host(const std::string& name) const {
+  const Host* host = find(hosts_, name);
+  return host && host->registered() ? host : nullptr;
+}
+
+void Fleet::apply(const std::string& key, const std::string* value, Revision revision) {
+  const std::string prefix = key.substr(0, key.find('/', keys::kMirrored.size()) + 1);
+  const std::string name = key.substr(prefix.size());
+  if (prefix == keys::kMember) return apply_member(name, value, revision);
+  if (!key.starts_with(keys::kMirrored)) return;
+  shown_ = std::max(shown_, revision);
+  if (prefix == keys::kVm) return apply_vm(name, value, revision);
+  if (prefix == keys::kMigration) return apply_migration(name, value, revision);
+  if (prefix == keys::kHost) return apply_host(name, value, revision);
+  if (prefix == keys::kDrain) return apply_drain(name, value, revision);
+  if (prefix == keys::kReceipt) return apply_receipt(name, value, revision);
+  if (prefix != keys::kBooking && key != keys::kPlanner) return;
+  store::Entry& entry = key == keys::kPlanner ? planner_ : host_entry(name).booking;
+  if (value && revision > entry.revision) entry = {key, *value, revision};
+}
+
+Host& Fleet::host_entry(const std::string& name) {
+  const auto [entry, added] = hosts_.try_emplace(name);
+  if (added) entry->second.name = name;
+  return entry->second;
+}
+
+void Fleet::apply_host(const std::string& name, const std::string* value, Revision revision) {
+  if (!value || !is_news(hosts_, name, value, revision)) return;
+  hosts_by_rack_.set(host_entry(name).spec().rack(), name, false);
+  const Host& host = fill(hosts_, name, *value, revision);
+  hosts_by_rack_.set(host.spec().rack(), name, true);
+  set_member(fenced_, name, host.record.fenced());
+  set_member(unreachable_, name, host.record.unreachable() && !host.record.fenced());
+  for (Listener* listener : listeners_) listener->on_host(host);
+}
+
+void Fleet::apply_vm(const std::string& name, const std::string* value, Revision revision) {
+  if (!is_news(vms_, name, value, revision)) return;
+  Vm* vm = &vms_[name];
+  index(*vm, false);
+  cluster::VmRecord before;
+  before.Swap(&vm->record);
+  if (value) {
+    fill(vms_, name, *value, revision);
+    vm->size = hypervisor::state_size(vm->record.spec());
+    vm->owner = &host_entry(vm->record.owner());
+    index(*vm, true);
+  } else {
+    vms_.erase(name);
+    vm = nullptr;
+  }
+  if (before.has_attempt() && (!vm || vm->record.attempt().number() != before.attempt().number())) {
+    ++host_entry(before.owner()).attempts_ended;
+  }
+  for (Listener* listener : listeners_) listener->on_vm(before, vm, revision);
+
+  auto hosts = hosts_named(before);
+  if (vm) std::ranges::copy(hosts_named(vm->record), std::back_inserter(hosts));
+  for (const auto& host : hosts) {
+    for (Listener* listener : listeners_) listener->on_host_load(host_entry(host));
+  }
+}
+
+void Fleet::index(const Vm& vm, bool present) {
+  const int step = present ? 1 : -1;
+  for (const auto& name : hosts_named(vm.record)) {
+    Host& host = host_entry(name);
+    const bool owner = name == vm.record.owner();
+    set_member(host.vms, &vm, present);
+    if (owner) host.owned += step;
+    if (!owner || vm.record.has_attempt() || vm.record.deleting()) host.unsettled += step;
+    if (name == vm.record.attempt().destination()) {
+      host.incoming = present ? host.incoming + vm.size : host.incoming - vm.size;
+    }
+  }
+}
+
+void Fleet::apply_migration(const std::string& name, const std::string* value, Revision revision) {
+  if (!is_news(migrations_, name, value, revision)) return;
+  if (const Migration* before = migration(name)) index(*before, false);
+  if (!value) return void(migrations_.erase(name));
+  const Migration& migration = fill(migrations_, name, *value, revision);
+  index(migration, true);
+  for (Listener* listener : listeners_) listener->on_migration(migration);
+}
+
+void Fleet::index(const Migration& migration, bool present) {
+  const v1::Migration& stored = migration.stored();
+  migrations_by_vm_.set(stored.vm(), migration.name, present);
+  migrations_by_host_.set(stored.source(), migration.name, present);
+  migrations_by_host_.set(stored.destination(), migration.name, present);
+  migrations_by_drain_.set(stored.drain(), migration.name, present);
+  if (stored.state() == v1::Migration::RUNNING) running_ += present ? 1 : -1;
+  if (is_finished(stored)) {
+    set_member(finished_, {stored.finished_at(), migration.name}, present);
+  } else {
+    set_member(unfinished_, migration.name, present);
+  }
+}
+
+void Fleet::apply_drain(const std::string& name, const std::string* value, Revision revision) {
+  if (!is_news(drains_, name, value, revision)) return;
+  const Names before = std::move(drains_[name].hosts);
+  Drain& drain = fill(drains_, name, value ? *value : "", revision);
+  drain.hosts = {drain.record.hosts().begin(), drain.record.hosts().end()};
+
+  std::vector<std::string> changed;
+  std::ranges::set_symmetric_difference(before, drain.hosts, std::back_inserter(changed));
+  for (const auto& host_name : changed) {
+    Host& host = host_entry(host_name);
+    host.bars += drain.hosts.contains(host_name) ? 1 : -1;
+    for (Listener* listener : listeners_) listener->on_host(host);
+  }
+  if (!value) return void(drains_.erase(name));
+  for (Listener* listener : listeners_) listener->on_drain(drain);
+}
+
+void Fleet::apply_receipt(const std::string& name, const std::string* value, Revision revision) {
+  if (!is_news(receipts_, name, value, revision)) return;
+  if (const Receipt* before = find(receipts_, name)) receipts_by_age_.erase({before->record.entry().at(), name});
+  if (!value) return void(receipts_.erase(name));
+  receipts_by_age_.emplace(fill(receipts_, name, *value, revision).record.entry().at(), name);
+}
+
+void Fleet::apply_member(const std::string& name, const std::string* value, Revision revision) {
+  if (!is_news(members_, name, value, revision)) return;
+  if (!value) return void(members_.erase(name));
+  const Member& member = fill(members_, name, *value, revision);
+  for (Listener* listener : listeners_) listener->on_member(member);
+}
+
+}  // namespace baton::control

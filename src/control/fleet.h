@@ -1,0 +1,208 @@
+// The controller's mirror of the store, with the indexes that make cost follow change.
+// It may lag, so whatever is decided from it is written by compare-and-swap.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+#include "baton/control.pb.h"
+#include "store/store.h"
+
+namespace baton::control {
+
+using store::Revision;
+using Names = std::set<std::string>;
+
+struct ByName {
+  bool operator()(const auto* left, const auto* right) const { return left->name < right->name; }
+};
+
+struct Host;
+
+struct Vm {
+  std::string name;
+  cluster::VmRecord record;
+  Revision revision = 0;
+  Bytes size;
+  const Host* owner = nullptr;
+};
+
+// A host is never removed. It may be known from a VM's record before its own arrives.
+struct Host {
+  std::string name;
+  cluster::HostRecord record;
+  Revision revision = 0;
+  store::Entry booking;
+  // How many drains bar it.
+  uint32_t bars = 0;
+  // Each VM whose record names it takes a slot. `unsettled` counts those that may give theirs up.
+  std::set<const Vm*, ByName> vms;
+  uint32_t owned = 0;
+  uint32_t unsettled = 0;
+  Bytes incoming;
+  // How many attempts it has stopped being the source of, since this controller started.
+  uint64_t attempts_ended = 0;
+
+  const v1::HostSpec& spec() const { return record.spec(); }
+  bool registered() const { return revision != 0; }
+  bool up() const { return registered() && !record.fenced() && !record.unreachable(); }
+};
+
+struct Migration {
+  std::string name;
+  cluster::MigrationRecord record;
+  Revision revision = 0;
+
+  const v1::Migration& stored() const { return record.migration(); }
+};
+
+struct Drain {
+  std::string name;
+  cluster::DrainRecord record;
+  Revision revision = 0;
+  Names hosts;
+
+  const v1::Drain& stored() const { return record.drain(); }
+};
+
+struct Receipt {
+  std::string name;
+  cluster::Receipt record;
+  Revision revision = 0;
+};
+
+struct Member {
+  std::string name;
+  cluster::MemberRecord record;
+  Revision revision = 0;
+};
+
+inline bool is_finished(const v1::Migration& migration) {
+  return migration.state() == v1::Migration::COMPLETED || migration.state() == v1::Migration::FAILED;
+}
+
+inline bool is_over(const v1::Drain& drain) {
+  return drain.state() == v1::Drain::FINISHED || drain.state() == v1::Drain::CANCELLED;
+}
+
+// Each host that the record names, once.
+std::vector<std::string> hosts_named(const cluster::VmRecord& record);
+
+template <typename Value>
+const Value* find(const std::map<std::string, Value>& table, const std::string& name) {
+  const auto found = table.find(name);
+  return found == table.end() ? nullptr : &found->second;
+}
+
+// Names, grouped by another name.
+class Index {
+ public:
+  const Names& operator[](const std::string& group) const;
+  void set(const std::string& group, const std::string& name, bool member);
+
+ private:
+  std::map<std::string, Names> groups_;
+};
+
+class Fleet : public store::Store::Follower {
+ public:
+  // A listener only takes note, and acts from an alarm: the rest of a transaction may not have arrived yet.
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    // Its record changed, or whether it is barred.
+    virtual void on_host(const Host& /*host*/) {}
+    // What it holds changed.
+    virtual void on_host_load(const Host& /*host*/) {}
+    // `before` is empty for a new VM, and `vm` is null for one that is gone.
+    virtual void on_vm(const cluster::VmRecord& /*before*/, const Vm* /*vm*/, Revision /*revision*/) {}
+    virtual void on_migration(const Migration& /*migration*/) {}
+    virtual void on_drain(const Drain& /*drain*/) {}
+    virtual void on_member(const Member& /*member*/) {}
+    virtual void on_caught_up() {}
+  };
+  // Oldest first.
+  using Timeline = std::set<std::pair<uint64_t, std::string>>;
+
+  void add_listener(Listener& listener) { listeners_.push_back(&listener); }
+
+  void on_put(const store::Entry& entry) override;
+  void on_erase(const std::string& key, Revision revision) override;
+  void on_caught_up(Revision revision) override;
+  // Takes in what one of this controller's transactions found at `as_of`, without waiting for the watch.
+  void absorb(const store::Entry& entry, Revision as_of);
+
+  bool ready() const { return ready_; }
+  Revision caught_up() const { return caught_up_; }
+  // The newest change that a client or a host could have been shown.
+  Revision shown() const { return shown_; }
+
+  // Null if there is none.
+  const Host* host(const std::string& name) const;
+  const Vm* vm(const std::string& name) const { return find(vms_, name); }
+  const Migration* migration(const std::string& name) const { return find(migrations_, name); }
+  const Drain* drain(const std::string& name) const { return find(drains_, name); }
+
+  const std::map<std::string, Host>& hosts() const { return hosts_; }
+  const std::map<std::string, Vm>& vms() const { return vms_; }
+  const std::map<std::string, Migration>& migrations() const { return migrations_; }
+  const std::map<std::string, Drain>& drains() const { return drains_; }
+  const std::map<std::string, Receipt>& receipts() const { return receipts_; }
+  const std::map<std::string, Member>& members() const { return members_; }
+  const store::Entry& planner() const { return planner_; }
+
+  const Names& hosts_in_rack(const std::string& rack) const { return hosts_by_rack_[rack]; }
+  const Names& unreachable_hosts() const { return unreachable_; }
+  const Names& fenced_hosts() const { return fenced_; }
+  const Names& migrations_of_vm(const std::string& vm) const { return migrations_by_vm_[vm]; }
+  const Names& migrations_of_host(const std::string& host) const { return migrations_by_host_[host]; }
+  const Names& migrations_of_drain(const std::string& drain) const { return migrations_by_drain_[drain]; }
+  const Names& unfinished_migrations() const { return unfinished_; }
+  size_t running_migrations() const { return running_; }
+  const Timeline& finished_migrations() const { return finished_; }
+  const Timeline& receipts_by_age() const { return receipts_by_age_; }
+
+ private:
+  // A null `value` erases.
+  void apply(const std::string& key, const std::string* value, Revision revision);
+  void apply_host(const std::string& name, const std::string* value, Revision revision);
+  void apply_vm(const std::string& name, const std::string* value, Revision revision);
+  void apply_migration(const std::string& name, const std::string* value, Revision revision);
+  void apply_drain(const std::string& name, const std::string* value, Revision revision);
+  void apply_receipt(const std::string& name, const std::string* value, Revision revision);
+  void apply_member(const std::string& name, const std::string* value, Revision revision);
+  void index(const Vm& vm, bool present);
+  void index(const Migration& migration, bool present);
+  Host& host_entry(const std::string& name);
+
+  std::vector<Listener*> listeners_;
+  bool ready_ = false;
+  Revision caught_up_ = 0;
+  Revision shown_ = 0;
+  // Erasures that the watch has yet to reach, so that it cannot bring a key back.
+  std::map<std::string, Revision> erased_;
+
+  std::map<std::string, Host> hosts_;
+  std::map<std::string, Vm> vms_;
+  std::map<std::string, Migration> migrations_;
+  std::map<std::string, Drain> drains_;
+  std::map<std::string, Receipt> receipts_;
+  std::map<std::string, Member> members_;
+  store::Entry planner_;
+
+  Index hosts_by_rack_;
+  Names unreachable_;
+  Names fenced_;
+  Index migrations_by_vm_;
+  Index migrations_by_host_;
+  Index migrations_by_drain_;
+  Names unfinished_;
+  size_t running_ = 0;
+  Timeline finished_;
+  Timeline receipts_by_age_;
+};
+
+}  // namespace baton::control

@@ -1,0 +1,54 @@
+// Batches gossip.
+#include "control/gossiper.h"
+
+namespace baton::control {
+namespace {
+
+constexpr Duration kEvery = 100ms;
+constexpr Duration kAtMostEvery = 5ms;
+constexpr Duration kGuestsEvery = 1s;
+// After an outage of the whole store, whoever notices its return first should not be sent every host.
+constexpr Duration kSteadyAfter = 1s;
+
+}  // namespace
+
+Gossiper::Gossiper(Context& context, const Membership& membership, const Sessions& sessions)
+    : context_(context), membership_(membership), sessions_(sessions), alarm_(context.timers, [this] { send(); }) {}
+
+void Gossiper::pass_on(const Host& host, const cluster::HostHeartbeat& heartbeat, bool urgent) {
+  if (membership_.colleagues().empty()) return;
+  auto& report = *unsent_.add_reports();
+  report.set_host(host.name);
+  *report.mutable_heartbeat() = heartbeat;
+  if (urgent) hurry();
+}
+
+void Gossiper::pass_on_weight(const std::string& host, float weight) {
+  auto& entry = *unsent_.add_weights();
+  entry.set_host(host);
+  entry.set_weight(weight);
+  hurry();
+}
+
+void Gossiper::hurry() {
+  alarm_.ring_by(sent_ + kAtMostEvery);
+}
+
+void Gossiper::send() {
+  sent_ = context_.now();
+  alarm_.ring_within(kEvery);
+  cluster::Gossip gossip;
+  gossip.Swap(&unsent_);
+  gossip.set_from(context_.options.name);
+  gossip.set_healthy(context_.fleet.ready() && context_.healthy_for() >= kSteadyAfter);
+  gossip.set_shown_revision(context_.fleet.shown());
+  if (sent_ >= guests_due_) {
+    guests_due_ = sent_ + kGuestsEvery;
+    for (const auto& guest : sessions_.guests()) gossip.add_guests(guest);
+  }
+  for (const auto& [name, colleague] : membership_.colleagues()) {
+    if (colleague.live) context_.network.gossip(colleague.address, gossip);
+  }
+}
+
+}  // namespace baton::control

@@ -1,0 +1,165 @@
+// Turns a host's request into one compare-and-swap, and its outcome into the reply.
+#include "control/host_writes.h"
+
+#include <absl/strings/numbers.h>
+
+#include "control/keys.h"
+#include "migration/record.h"
+
+namespace baton::control {
+namespace {
+
+constexpr int kMostTries = 8;
+constexpr int kInstancesKept = 8;
+
+store::Condition is_latest_run(const HostWrites::Author& author) {
+  return {.key = keys::kRun + author.host.value, .value = std::to_string(author.run.value)};
+}
+
+// The transaction must have read the host's run.
+std::optional<cluster::ControllerMessage> refusal(const HostWrites::Author& author, const store::Outcome& outcome) {
+  const store::Entry* run = found(outcome, keys::kRun + author.host.value);
+  if (run && run->value == std::to_string(author.run.value)) return std::nullopt;
+  return superseded(run && run->value == keys::kFenced);
+}
+
+cluster::ControllerMessage append_reply(const std::string& vm, uint64_t epoch, bool owner, uint64_t length) {
+  cluster::ControllerMessage message;
+  message.mutable_append()->set_vm(vm);
+  auto& appended = *message.mutable_append()->mutable_appended();
+  appended.set_epoch(epoch);
+  appended.set_owner(owner);
+  appended.set_length(length);
+  return message;
+}
+
+}  // namespace
+
+cluster::RecordView record_view(const std::string& vm, const cluster::VmRecord* record, Revision revision,
+                                uint64_t wall_ms) {
+  cluster::RecordView view;
+  view.set_vm(vm);
+  view.set_revision(revision);
+  if (!record) return view;
+  *view.mutable_record() = *record;
+  if (record->has_attempt()) view.set_migration_age_ms(wall_ms - std::min(wall_ms, record->attempt().started_at()));
+  return view;
+}
+
+cluster::ControllerMessage superseded(bool fenced) {
+  cluster::ControllerMessage message;
+  message.mutable_superseded()->set_fenced(fenced);
+  return message;
+}
+
+void HostWrites::register_run(const cluster::Hello& hello, std::function<void()> done) {
+  const std::string& name = hello.spec().name();
+  const Host* host = context_.fleet.host(name);
+  cluster::HostRecord record = host ? host->record : cluster::HostRecord{};
+  *record.mutable_spec() = hello.spec();
+  record.set_run(record.run() + 1);
+  record.set_fenced(false);
+  record.set_unreachable(false);
+  record.add_instances(hello.instance());
+  if (record.instances_size() > kInstancesKept) record.mutable_instances()->erase(record.instances().begin());
+
+  store::Transaction transaction{.puts = {{keys::kRun + name, std::to_string(record.run())}},
+                                 .reads = {{keys::kHost + name}}};
+  swap_in(transaction, keys::kHost + name, host ? host->revision : 0, record);
+  context_.commit(std::move(transaction), [done = std::move(done)](const store::Outcome&) { done(); });
+}
+
+void HostWrites::change(Author author, cluster::ChangeRequest request, Done done) {
+  const Vm* vm = context_.fleet.vm(request.vm());
+  try_change({std::move(author), std::move(request), std::move(done)},
+             vm ? vm->record : cluster::VmRecord::default_instance(), vm ? vm->revision : 0);
+}
+
+void HostWrites::try_change(Change change, const cluster::VmRecord& record, Revision revision) {
+  const std::string& vm = change.request.vm();
+  const cluster::Change& wanted = change.request.change();
+  const Author& author = change.author;
+  store::Transaction transaction{.conditions = {is_latest_run(author)},
+                                 .reads = {{keys::kRun + author.host.value}, {keys::kVm + vm}}};
+  if (wanted.kind() == cluster::Change::RECOVER) transaction.reads.push_back(keys::journal(vm));
+
+  cluster::VmRecord after = record;
+  if (wanted.kind() == cluster::Change::REMOVE && migration::removable(record, author.host)) {
+    erase_vm(transaction, vm, revision);
+  } else if (revision != 0 && migration::apply_change(after, author.host, author.run, wanted)) {
+    swap_in(transaction, record, revision, after);
+  } else {
+    transaction.conditions.push_back({.key = keys::kVm + vm, .revision = revision});
+  }
+  context_.commit(std::move(transaction), [this, change = std::move(change)](const store::Outcome& outcome) mutable {
+    on_change_outcome(std::move(change), outcome);
+  });
+}
+
+void HostWrites::on_change_outcome(Change change, const store::Outcome& outcome) {
+  if (unknown(outcome)) return change.done(std::nullopt);
+  if (auto refused = refusal(change.author, outcome)) return change.done(std::move(refused));
+  const std::string& vm = change.request.vm();
+  const store::Entry* entry = found(outcome, keys::kVm + vm);
+  cluster::VmRecord record;
+  if (entry) record.ParseFromString(entry->value);
+  if (!committed(outcome)) {
+    if (++change.tries == kMostTries) return change.done(std::nullopt);
+    return try_change(std::move(change), record, entry ? entry->revision : 0);
+  }
+
+  cluster::ControllerMessage message;
+  cluster::ChangeReply& reply = *message.mutable_change();
+  *reply.mutable_change() = change.request.change();
+  reply.mutable_change()->clear_ending();
+  *reply.mutable_view() =
+      record_view(vm, entry ? &record : nullptr, entry ? entry->revision : outcome.revision, context_.wall_ms());
+  if (migration::recovered(record, change.author.host, change.author.run, reply.change())) {
+    const std::string journal = keys::journal(vm).key;
+    for (const auto& read : outcome.entries) {
+      if (read.key.starts_with(journal)) reply.add_journal()->ParseFromString(read.value);
+    }
+  }
+  change.done(std::move(message));
+}
+
+void HostWrites::append(Author author, const cluster::AppendRequest& request, Done done) {
+  const std::string& vm = request.vm();
+  const uint64_t epoch = request.append().epoch();
+  const journal::Entry& entry = request.append().entry();
+  const bool writes = entry.to() > entry.from() || (entry.compacts() && entry.to() == entry.from() && entry.to() > 0);
+  if (!writes) return explain_refused_append(std::move(author), vm, epoch, std::move(done));
+
+  store::Condition length{.key = keys::kLength + vm};
+  if (entry.from() > 0) length.value = std::to_string(entry.from());
+  const std::string key = keys::journal_entry(vm, entry.to());
+  store::Transaction transaction{
+      .conditions = {is_latest_run(author), {keys::kEpoch + vm, keys::epoch_value(author.host.value, epoch)}, length},
+      .puts = {{keys::kLength + vm, std::to_string(entry.to())}, {key, entry.SerializeAsString()}}};
+  if (entry.compacts()) transaction.erases.push_back({keys::journal(vm).key, key});
+
+  context_.commit(std::move(transaction), [this, author = std::move(author), vm, epoch, to = entry.to(),
+                                           done = std::move(done)](const store::Outcome& outcome) {
+    if (unknown(outcome)) return done(std::nullopt);
+    if (committed(outcome)) return done(append_reply(vm, epoch, true, to));
+    explain_refused_append(author, vm, epoch, done);
+  });
+}
+
+// A second transaction, so that the usual append reads nothing.
+void HostWrites::explain_refused_append(Author author, std::string vm, uint64_t epoch, Done done) {
+  store::Transaction transaction{
+      .reads = {{keys::kRun + author.host.value}, {keys::kEpoch + vm}, {keys::kLength + vm}}};
+  context_.commit(std::move(transaction), [author = std::move(author), vm = std::move(vm), epoch,
+                                           done = std::move(done)](const store::Outcome& outcome) {
+    if (unknown(outcome)) return done(std::nullopt);
+    if (auto refused = refusal(author, outcome)) return done(std::move(refused));
+    const store::Entry* holder = found(outcome, keys::kEpoch + vm);
+    const store::Entry* stored_length = found(outcome, keys::kLength + vm);
+    uint64_t length = 0;
+    if (stored_length && !absl::SimpleAtoi(stored_length->value, &length)) return done(std::nullopt);
+    done(append_reply(vm, epoch, holder && holder->value == keys::epoch_value(author.host.value, epoch), length));
+  });
+}
+
+}  // namespace baton::control

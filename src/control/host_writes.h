@@ -1,0 +1,48 @@
+// The transactions that hosts ask for. Each checks, as it commits, that the host's run is the latest and not fenced.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "control/context.h"
+
+namespace baton::control {
+
+class HostWrites {
+ public:
+  struct Author {
+    HostName host;
+    RunNumber run;
+  };
+  // Gets the reply or a Superseded; or nothing if the outcome is unknown.
+  using Done = std::function<void(std::optional<cluster::ControllerMessage>)>;
+
+  explicit HostWrites(Context& context) : context_(context) {}
+
+  // Registers the run after the one in the mirror. `done` learns the result from the mirror too.
+  void register_run(const cluster::Hello& hello, std::function<void()> done);
+  void change(Author author, cluster::ChangeRequest request, Done done);
+  void append(Author author, const cluster::AppendRequest& request, Done done);
+
+ private:
+  struct Change {
+    Author author;
+    cluster::ChangeRequest request;
+    Done done;
+    int tries = 0;
+  };
+
+  // `record` is what the store is believed to hold at `revision`, where 0 means no such VM.
+  void try_change(Change change, const cluster::VmRecord& record, Revision revision);
+  void on_change_outcome(Change change, const store::Outcome& outcome);
+  void explain_refused_append(Author author, std::string vm, uint64_t epoch, Done done);
+
+  Context& context_;
+};
+
+// A null `record` means that there was no such VM.
+cluster::RecordView record_view(const std::string& vm, const cluster::VmRecord* record, Revision revision,
+                                uint64_t wall_ms);
+cluster::ControllerMessage superseded(bool fenced);
+
+}  // namespace baton::control

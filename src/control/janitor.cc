@@ -1,0 +1,64 @@
+// Sweeps a bounded amount each second, oldest first.
+#include "control/janitor.h"
+
+#include "control/keys.h"
+
+namespace baton::control {
+namespace {
+
+constexpr Duration kSweepEvery = 1s;
+constexpr size_t kErasuresInOneSweep = 500;
+constexpr size_t kMostFinishedMigrations = 200'000;
+constexpr size_t kMostReceipts = 400'000;
+
+}  // namespace
+
+Janitor::Janitor(Context& context, const Membership& membership)
+    : context_(context), membership_(membership), alarm_(context.timers, [this] { sweep(); }) {}
+
+void Janitor::sweep() {
+  alarm_.ring_within(kSweepEvery);
+  if (!membership_.planning() || in_flight_ > 0) return;
+  sweep_drains();
+  sweep_migrations();
+  sweep_receipts();
+}
+
+void Janitor::sweep_migrations() {
+  const Fleet& fleet = context_.fleet;
+  size_t kept = fleet.finished_migrations().size();
+  for (const auto& [finished_at, name] : fleet.finished_migrations()) {
+    if (kept-- <= kMostFinishedMigrations && !is_older(finished_at, context_.options.keep_finished)) return;
+    const Migration& migration = *fleet.migration(name);
+    // A drain's counts and blockers are worked out from its migrations.
+    const Drain* drain = fleet.drain(migration.stored().drain());
+    if (drain && !is_over(drain->stored())) continue;
+    if (!erase(keys::kMigration + name, migration.revision)) return;
+  }
+}
+
+void Janitor::sweep_receipts() {
+  const Fleet& fleet = context_.fleet;
+  size_t kept = fleet.receipts().size();
+  for (const auto& [at, name] : fleet.receipts_by_age()) {
+    if (kept-- <= kMostReceipts && !is_older(at, context_.options.keep_receipts)) return;
+    if (!erase(keys::kReceipt + name, fleet.receipts().at(name).revision)) return;
+  }
+}
+
+void Janitor::sweep_drains() {
+  for (const auto& [name, drain] : context_.fleet.drains()) {
+    if (!is_over(drain.stored()) || !drain.hosts.empty()) continue;
+    if (!is_older(drain.stored().finished_at(), context_.options.keep_finished)) continue;
+    if (!erase(keys::kDrain + name, drain.revision)) return;
+  }
+}
+
+bool Janitor::erase(const std::string& key, Revision revision) {
+  ++in_flight_;
+  context_.commit({.conditions = {{.key = key, .revision = revision}}, .erases = {{key}}},
+                  [this](const store::Outcome&) { --in_flight_; });
+  return in_flight_ < kErasuresInOneSweep;
+}
+
+}  // namespace baton::control

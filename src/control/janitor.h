@@ -1,0 +1,29 @@
+// Erases finished migrations, drains that bar no host, and receipts, once they are old or too many.
+#pragma once
+
+#include "control/membership.h"
+
+namespace baton::control {
+
+class Janitor {
+ public:
+  Janitor(Context& context, const Membership& membership);
+
+  void start() { alarm_.ring_soon(); }
+
+ private:
+  void sweep();
+  void sweep_migrations();
+  void sweep_receipts();
+  void sweep_drains();
+  bool is_older(uint64_t at, Duration age) const { return at + to_ms(age) < context_.wall_ms(); }
+  // Returns whether there is room for another.
+  bool erase(const std::string& key, Revision revision);
+
+  Context& context_;
+  const Membership& membership_;
+  size_t in_flight_ = 0;
+  Alarm alarm_;
+};
+
+}  // namespace baton::control

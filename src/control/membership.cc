@@ -1,0 +1,145 @@
+// Beats, counts the others' missed beats, and takes over from a dead planner.
+#include "control/membership.h"
+
+#include <fmt/ranges.h>
+#include <xxhash.h>
+
+#include "control/keys.h"
+
+namespace baton::control {
+namespace {
+
+constexpr Duration kBeat = 300ms;
+constexpr uint32_t kDeadAfterBeats = 8;
+// Sooner if its gossip has stopped too.
+constexpr uint32_t kDeadAndSilentAfterBeats = 4;
+constexpr uint32_t kForgottenAfterBeats = 2000;
+// Hosts are sent only to a controller that has been heard this recently.
+constexpr Duration kJustHeard = 350ms;
+
+// Rendezvous hashing: a rack goes to the controller that ranks highest for it, so a change moves few racks.
+uint64_t rank(const std::string& controller, const std::string& rack) {
+  return XXH3_64bits_withSeed(rack.data(), rack.size(), XXH3_64bits(controller.data(), controller.size()));
+}
+
+}  // namespace
+
+Membership::Membership(Context& context, std::function<void()> on_change)
+    : context_(context),
+      on_change_(std::move(on_change)),
+      beat_(context.timers, [this] { beat(); }),
+      review_(context.timers, [this] { review(); }) {
+  context.fleet.add_listener(*this);
+}
+
+void Membership::on_gossip(const cluster::Gossip& gossip) {
+  const auto colleague = colleagues_.find(gossip.from());
+  if (colleague == colleagues_.end()) return;
+  colleague->second.heard = context_.now();
+  colleague->second.healthy = gossip.healthy();
+  colleague->second.shown = std::max(colleague->second.shown, gossip.shown_revision());
+}
+
+bool Membership::serves(const std::string& rack) const {
+  const uint64_t ours = rank(context_.options.name, rack);
+  return std::ranges::none_of(live_, [&](const auto& name) { return rank(name, rack) > ours; });
+}
+
+bool Membership::is_well(const Colleague& colleague) const {
+  return colleague.live && colleague.healthy && colleague.heard > context_.now() - kJustHeard;
+}
+
+const Membership::Colleague* Membership::better_home(const std::string& rack) const {
+  const Colleague* best = nullptr;
+  uint64_t best_rank = context_.healthy() ? rank(context_.options.name, rack) : 0;
+  for (const auto& [name, colleague] : colleagues_) {
+    if (!is_well(colleague) || rank(name, rack) <= best_rank) continue;
+    best = &colleague;
+    best_rank = rank(name, rack);
+  }
+  return best;
+}
+
+bool Membership::nothing_newer_elsewhere(Time since) const {
+  return std::ranges::all_of(colleagues_, [&](const auto& entry) {
+    const Colleague& colleague = entry.second;
+    return !colleague.live || (colleague.heard >= since && colleague.shown <= context_.fleet.caught_up());
+  });
+}
+
+store::Condition Membership::term() const {
+  return {.key = keys::kPlanner, .revision = term_};
+}
+
+void Membership::on_member(const Member& member) {
+  if (member.name == context_.options.name) {
+    for (auto& [name, colleague] : colleagues_) ++colleague.beats_missed;
+  } else {
+    Colleague& colleague = colleagues_[member.name];
+    colleague.address = member.record.address();
+    colleague.beats_missed = 0;
+  }
+  review_.ring_soon();
+}
+
+void Membership::on_caught_up() {
+  const bool elected = term_ != 0 && context_.fleet.planner().revision == term_;
+  if (live_.empty() || elected != planning_) review_.ring_soon();
+}
+
+void Membership::beat() {
+  beat_.ring_within(kBeat);
+  if (context_.now() < beat_overdue_) return;
+  beat_overdue_ = context_.now() + 3 * kBeat;
+  cluster::MemberRecord record;
+  record.set_address(context_.options.address);
+  record.set_ready(context_.fleet.ready());
+  context_.commit({.puts = {{keys::kMember + context_.options.name, record.SerializeAsString()}}},
+                  [this](const store::Outcome&) { beat_overdue_ = Time::min(); });
+}
+
+void Membership::review() {
+  const Fleet& fleet = context_.fleet;
+  if (!fleet.ready()) return;
+  std::erase_if(colleagues_, [&](const auto& entry) { return !fleet.members().contains(entry.first); });
+  std::vector<std::string> live{context_.options.name};
+  for (auto& [name, colleague] : colleagues_) {
+    const Member& member = fleet.members().at(name);
+    const bool silent = colleague.heard < context_.now() - kDeadAndSilentAfterBeats * kBeat;
+    const uint32_t allowed = silent ? kDeadAndSilentAfterBeats : kDeadAfterBeats;
+    colleague.live = member.record.ready() && colleague.beats_missed <= allowed;
+    if (colleague.live) live.push_back(name);
+    if (planning_ && colleague.beats_missed > kForgottenAfterBeats) {
+      const std::string key = keys::kMember + name;
+      context_.commit({.conditions = {{.key = key, .revision = member.revision}}, .erases = {{key}}}, [](auto&) {});
+    }
+  }
+
+  // A planner starts once its mirror holds all that its predecessor wrote.
+  const bool elected = term_ != 0 && fleet.planner().revision == term_;
+  const bool planning = elected && fleet.caught_up() >= term_;
+  const Colleague* other = find(colleagues_, fleet.planner().value);
+  if (!elected && !(other && other->live)) claim_planner();
+
+  if (live == live_ && planning == planning_) return;
+  live_ = std::move(live);
+  planning_ = planning;
+  context_.observer.on_note("controllers_changed", context_.options.name,
+                            fmt::format("live: {}; planner: {}", fmt::join(live_, ", "), fleet.planner().value));
+  on_change_();
+}
+
+void Membership::claim_planner() {
+  if (std::exchange(claiming_, true)) return;
+  context_.commit({.conditions = {{.key = keys::kPlanner, .revision = context_.fleet.planner().revision}},
+                   .puts = {{keys::kPlanner, context_.options.name}},
+                   .reads = {{keys::kPlanner}}},
+                  [this](const store::Outcome& outcome) {
+                    claiming_ = false;
+                    if (!committed(outcome)) return;
+                    term_ = outcome.revision;
+                    review_.ring_soon();
+                  });
+}
+
+}  // namespace baton::control

@@ -1,0 +1,68 @@
+// Which controllers are alive, which serves each rack, and which is the planner.
+//
+// Each rewrites its member record a few times a second. One is dead when several of our own rewrites have gone by
+// without one of its, so no one dies while the store is down or we ourselves are paused.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "control/context.h"
+
+namespace baton::control {
+
+class Membership : public Fleet::Listener {
+ public:
+  struct Colleague {
+    std::string address;
+    bool live = false;
+    uint32_t beats_missed = 0;
+    // From its latest gossip.
+    Time heard = Time::min();
+    bool healthy = false;
+    Revision shown = 0;
+  };
+
+  // Called from an alarm, after the live controllers or the planner have changed.
+  Membership(Context& context, std::function<void()> on_change);
+
+  void start() { beat_.ring_soon(); }
+  void on_gossip(const cluster::Gossip& gossip);
+
+  const std::map<std::string, Colleague>& colleagues() const { return colleagues_; }
+  size_t live() const { return live_.size(); }
+  bool serves(const std::string& rack) const;
+  // Where a host of this rack would be better off. Null if that is here, or if nobody else is known to be well now.
+  const Colleague* better_home(const std::string& rack) const;
+  // Whether every live colleague has said, since `since`, that it knows of nothing that our mirror lacks.
+  bool nothing_newer_elsewhere(Time since) const;
+
+  bool planning() const { return planning_; }
+  // Makes a transaction fail if another planner has taken over.
+  store::Condition term() const;
+
+ private:
+  void on_member(const Member& member) override;
+  void on_caught_up() override;
+  void beat();
+  void review();
+  void claim_planner();
+  bool is_well(const Colleague& colleague) const;
+
+  Context& context_;
+  std::function<void()> on_change_;
+  std::map<std::string, Colleague> colleagues_;
+  // With ourselves.
+  std::vector<std::string> live_;
+  Alarm beat_;
+  Alarm review_;
+  // The next beat waits for the last one's answer until then.
+  Time beat_overdue_ = Time::min();
+
+  Revision term_ = 0;
+  bool claiming_ = false;
+  bool planning_ = false;
+};
+
+}  // namespace baton::control

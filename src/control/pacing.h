@@ -1,0 +1,30 @@
+// How many attempts a draining host should have open: enough that its link never idles, and no more,
+// since an attempt's deadline runs, and its state gets dirty again, while it waits.
+#pragma once
+
+#include <vector>
+
+#include "base/units.h"
+#include "baton/cluster.pb.h"
+
+namespace baton::control {
+
+class Pipeline {
+ public:
+  Pipeline() = default;
+  // `open` holds the size of each attempt that is open from the host, newest first. Those that the backlog cannot
+  // have counted are taken to be wholly unsent. `ended` attempts have ended since it was reported.
+  Pipeline(const cluster::Backlog& backlog, const std::vector<Bytes>& open, uint64_t ended);
+
+  bool has_room_for(Bytes size, Duration deadline) const;
+  void add(Bytes size);
+  Bytes unsent_bytes() const { return unsent_bytes_; }
+
+ private:
+  size_t unsent_attempts_ = 0;
+  Bytes unsent_bytes_;
+  Rate rate_;
+  Duration longest_load_{};
+};
+
+}  // namespace baton::control

@@ -1,0 +1,36 @@
+// Fills one page of a list. The token is the last name that was looked at, so a page costs the same anywhere.
+#pragma once
+
+#include <algorithm>
+#include <string>
+
+#include "baton/v1/api.pb.h"
+
+namespace baton::control {
+
+inline size_t page_size(const v1::Page& page) {
+  return page.size() == 0 ? 100 : std::min(page.size(), 1000u);
+}
+
+// `sorted` is a set of names, or a map by name. `add` is given each name and returns whether it matched.
+// Returns the next page's token. A page may be short, since only so many are looked at.
+std::string fill_page(const auto& sorted, const v1::Page& page, auto add) {
+  constexpr size_t kMostLookedAt = 10'000;
+  const auto name_of = [](const auto& entry) -> const std::string& {
+    if constexpr (requires { entry.first; }) {
+      return entry.first;
+    } else {
+      return entry;
+    }
+  };
+  size_t added = 0;
+  size_t looked_at = 0;
+  for (auto entry = sorted.upper_bound(page.token()); entry != sorted.end(); ++entry) {
+    added += add(name_of(*entry));
+    if (added < page_size(page) && ++looked_at < kMostLookedAt) continue;
+    return std::next(entry) == sorted.end() ? "" : name_of(*entry);
+  }
+  return "";
+}
+
+}  // namespace baton::control

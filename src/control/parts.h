@@ -1,0 +1,48 @@
+// The parts of a controller, and how news passes between them.
+#pragma once
+
+#include "control/drainer.h"
+#include "control/gossiper.h"
+#include "control/janitor.h"
+#include "control/reachability.h"
+#include "control/watches.h"
+
+namespace baton::control {
+
+struct Parts : Sessions::Listener {
+  Parts(Options options, Ports ports);
+
+  void on_attached(const Host& host) override { reachability.on_session_changed(host); }
+  void on_detached(const Host& host) override { reachability.on_session_changed(host); }
+  void on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbeat) override;
+  void on_gossip(const cluster::Gossip& gossip);
+  void on_membership_changed();
+  void set_weight(const std::string& host, float weight);
+  // Every event begins here.
+  void notice_pause();
+
+  Context context;
+  Membership membership;
+  Barrier barrier;
+  Reports reports;
+  Placement placement;
+  Views views;
+
+  // For the hosts of this controller's racks.
+  Sessions sessions;
+  Reachability reachability;
+  Gossiper gossiper;
+
+  // Idle unless this controller is the planner.
+  Planner planner;
+  Drainer drainer;
+  Janitor janitor;
+
+  // For the API.
+  Calls calls;
+  Watches watches;
+
+  Time last_event;
+};
+
+}  // namespace baton::control

@@ -1,0 +1,141 @@
+// Chooses a host for a VM, from an index that is kept as the fleet changes.
+//
+// Link capacities are unknown, so it balances the bytes that are on their way to each rack and each host.
+// A slower path keeps its bytes pending for longer, and so is given fewer.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <tuple>
+#include <vector>
+
+#include "control/fleet.h"
+
+namespace baton::control {
+
+std::string pool_label(const v1::HostSpec& host);
+
+// What a VM requires of a host.
+struct Need {
+  Names models;
+  // Two legacy hosts cannot move a device that can regrow.
+  bool reusable = false;
+  // A VM stays among hosts with the same value of the label "pool". A new one may go anywhere.
+  std::optional<std::string> pool;
+
+  static Need to_boot(const v1::VmSpec& spec);
+  static Need to_recover(const Vm& vm);
+  static Need to_migrate(const Vm& vm);
+  bool met_by(const v1::HostSpec& host) const;
+  auto operator<=>(const Need&) const = default;
+};
+
+// How many VMs with each need are waiting for a destination.
+using Demand = std::map<Need, size_t>;
+
+class Placement : public Fleet::Listener {
+ public:
+  struct Wish {
+    Need need;
+    Bytes size;
+    // Where the VM is, if it is to migrate.
+    const Host* source = nullptr;
+    // Never these.
+    std::vector<std::string> excluded;
+    // These only if nothing else will do.
+    std::vector<std::string> shunned;
+  };
+  struct Choice {
+    const Host* host = nullptr;
+    // With no host: why. REASON_NONE means that room may yet be freed, or an unreachable host return.
+    v1::Reason reason = v1::REASON_NONE;
+  };
+
+  explicit Placement(Fleet& fleet);
+
+  Choice choose(const Wish& wish) const;
+  // The same verdict, on one host.
+  Choice consider(const Host& host, const Need& need) const;
+  // The VMs of these hosts that would fit nowhere if the hosts were drained.
+  std::vector<std::pair<const Vm*, v1::Reason>> rehearse(const Names& hosts) const;
+
+  // Takes a slot until the mirror shows the VM there, or until it is released.
+  void hold(const std::string& vm, const Host& host, Bytes incoming, const Host* source);
+  void release(const std::string& vm);
+  // Hosts that only these VMs can use are kept for them.
+  void set_demand(Demand demand) { demand_ = std::move(demand); }
+
+ private:
+  // Lowest first: bytes on their way, slots taken, and how recently it was chosen.
+  using HostRank = std::tuple<Bytes, size_t, uint64_t, std::string>;
+  using RackRank = std::tuple<double, uint64_t, std::string>;
+  // Hosts that offer the same.
+  struct Kind {
+    v1::HostSpec offer;
+    // Those that are neither barred nor fenced, and those of them on which a slot may come free.
+    size_t hosts = 0;
+    size_t hopeful = 0;
+    size_t free_slots = 0;
+    // Only hosts that can take a VM now.
+    std::map<std::string, std::set<HostRank>> racks;
+    std::set<RackRank> rack_order;
+  };
+  struct Rack {
+    size_t hosts = 0;
+    Bytes incoming;
+    uint64_t chosen = 0;
+    RackRank rank;
+
+    double load(Bytes more) const;
+  };
+  // A host as it was last counted.
+  struct Seat {
+    Kind* kind = nullptr;
+    std::string rack;
+    size_t free_slots = 0;
+    bool hopeful = false;
+    HostRank rank;
+    size_t held_slots = 0;
+    Bytes held_bytes;
+    uint64_t chosen = 0;
+    // Where its latest VMs were sent, newest last.
+    std::vector<const Host*> sent_to;
+  };
+  struct Hold {
+    const Host* host;
+    Bytes incoming;
+  };
+  struct Candidate {
+    const Host* host = nullptr;
+    // Lowest first: shunned, kept for others, legacy, the rack's load, the host's.
+    std::tuple<bool, bool, bool, double, Bytes> cost;
+  };
+
+  void on_host(const Host& host) override { recount(host); }
+  void on_host_load(const Host& host) override { recount(host); }
+  void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
+  void recount(const Host& host);
+  void count(const Seat& seat, bool present);
+  Kind& kind_of(const v1::HostSpec& spec);
+
+  Candidate best_in(const Kind& kind, const Wish& wish) const;
+  Candidate best_in(const std::set<HostRank>& hosts, const Wish& wish) const;
+  bool kept_for_others(const Kind& kind, const Need& need) const;
+  bool is_narrower(const Need& narrow, const Need& wide) const;
+  v1::Reason why_nowhere(const Wish& wish) const;
+  const std::vector<const Host*>& recent_destinations(const Wish& wish) const;
+
+  const Fleet& fleet_;
+  std::map<std::tuple<Names, bool, std::string>, Kind> kinds_;
+  std::map<std::string, Rack> racks_;
+  std::map<std::string, Seat> seats_;
+  std::map<std::string, Hold> holds_;
+  Demand demand_;
+  uint64_t choices_ = 0;
+};
+
+// Says in words why a VM with this need fits nowhere, or not on `host`.
+v1::Failure no_place(v1::Reason reason, const Need& need, const std::string& host = {});
+
+}  // namespace baton::control

@@ -1,0 +1,191 @@
+// Reviews each VM that something has happened to, with one write in flight for each.
+#include "control/planner.h"
+
+#include "control/keys.h"
+
+namespace baton::control {
+namespace {
+
+constexpr size_t kReviewsInOneTurn = 200;
+constexpr size_t kMostWritesInFlight = 4096;
+
+bool same(const google::protobuf::MessageLite& left, const google::protobuf::MessageLite& right) {
+  return left.SerializeAsString() == right.SerializeAsString();
+}
+
+}  // namespace
+
+Planner::Planner(Context& context, const Membership& membership, Placement& placement,
+                 std::function<void(const Host&)> on_written)
+    : context_(context),
+      membership_(membership),
+      placement_(placement),
+      on_written_(std::move(on_written)),
+      alarm_(context.timers, [this] { work(); }) {
+  context.fleet.add_listener(*this);
+}
+
+void Planner::on_planner_changed() {
+  const Fleet& fleet = context_.fleet;
+  if (!membership_.planning()) {
+    revisits_.clear();
+    untallied_.clear();
+    return;
+  }
+  for (const auto& name : fleet.unfinished_migrations()) review_soon(fleet.migration(name)->stored().vm());
+  for (const auto& name : fleet.fenced_hosts()) on_host(*fleet.host(name));
+}
+
+void Planner::on_host(const Host& host) {
+  for (const Vm* vm : host.vms) {
+    if (host.record.fenced() || !vm->record.migration().empty()) review_soon(vm->name);
+  }
+}
+
+void Planner::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision /*revision*/) {
+  if (vm) return review_soon(vm->name);
+  revisits_.erase(before.name());
+  untallied_.erase(before.name());
+}
+
+void Planner::on_migration(const Migration& migration) {
+  review_soon(migration.stored().vm());
+}
+
+void Planner::on_drain(const Drain& drain) {
+  if (!membership_.planning()) return;
+  for (const auto& name : context_.fleet.migrations_of_drain(drain.name)) {
+    const v1::Migration& migration = context_.fleet.migration(name)->stored();
+    if (!is_finished(migration)) review_soon(migration.vm());
+  }
+}
+
+void Planner::review_soon(const std::string& vm) {
+  if (!membership_.planning() || !queued_.insert(vm).second) return;
+  queue_.push_back(vm);
+  alarm_.ring_soon();
+}
+
+void Planner::review_after(const std::string& vm, Duration delay) {
+  revisits_.try_emplace(vm, context_.timers, [this, vm] { review_soon(vm); }).first->second.ring_within(delay);
+}
+
+void Planner::work() {
+  for (size_t done = 0; !queue_.empty() && writing_.size() < kMostWritesInFlight; ++done) {
+    if (done == kReviewsInOneTurn) return alarm_.ring_soon();
+    const std::string name = std::move(queue_.front());
+    queue_.pop_front();
+    queued_.erase(name);
+    const Vm* vm = context_.fleet.vm(name);
+    if (vm && membership_.planning() && !is_writing(name)) review(*vm);
+  }
+}
+
+bool Planner::may_start() const {
+  return writing_.size() < kMostWritesInFlight &&
+         context_.fleet.running_migrations() + starting_.size() < context_.options.fleet_limit;
+}
+
+void Planner::review(const Vm& vm) {
+  const Fleet& fleet = context_.fleet;
+  revisits_.erase(vm.name);
+  count_late_tally(vm);
+  const Migration* migration = fleet.migration(vm.record.migration());
+  if (vm.record.migration().empty() && fleet.fenced_hosts().empty()) return;
+  // The two records are written together, and the mirror may have only one of them yet.
+  if (!vm.record.migration().empty()) {
+    if (!migration || is_finished(migration->stored())) return;
+    const uint64_t attempt = migration->record.attempt();
+    if (attempt == 0 ? vm.record.has_attempt() : attempt != vm.record.last_attempt()) return;
+  }
+
+  Course course{.vm = vm.record};
+  if (migration) course.migration = migration->record;
+  advance(course, context_, placement_, may_start());
+  if (course.revisit) review_after(vm.name, *course.revisit);
+  if (!course.erase_vm && same(course.vm, vm.record) && (!migration || same(*course.migration, migration->record))) {
+    return;
+  }
+  store::Transaction transaction;
+  if (migration) {
+    swap_in(transaction, keys::kMigration + migration->name, migration->revision, *course.migration);
+    transaction.reads.push_back({keys::kMigration + migration->name});
+  }
+  write(vm, std::move(course), std::move(transaction));
+}
+
+bool Planner::start(const Vm& vm, const Drain& drain) {
+  if (is_writing(vm.name) || !vm.record.migration().empty() || !vm.owner->up()) return false;
+  Course course{.vm = vm.record, .migration = new_migration(context_, vm, drain.stored().settings())};
+  v1::Migration& migration = *course.migration->mutable_migration();
+  migration.set_drain(drain.name);
+  course.vm.set_migration(migration.name());
+  advance(course, context_, placement_, true);
+  if (migration.state() == v1::Migration::QUEUED) return false;
+
+  store::Transaction transaction{.conditions = {{.key = keys::kDrain + drain.name, .revision = drain.revision}}};
+  swap_in(transaction, keys::kMigration + migration.name(), 0, *course.migration);
+  write(vm, std::move(course), std::move(transaction));
+  return true;
+}
+
+void Planner::write(const Vm& vm, Course course, store::Transaction transaction) {
+  transaction.conditions.push_back(membership_.term());
+  for (const auto& host : course.fenced) transaction.conditions.push_back({keys::kRun + host, keys::kFenced});
+  if (course.erase_vm) {
+    erase_vm(transaction, vm.name, vm.revision);
+  } else if (same(course.vm, vm.record)) {
+    transaction.conditions.push_back({.key = keys::kVm + vm.name, .revision = vm.revision});
+  } else {
+    swap_in(transaction, vm.record, vm.revision, course.vm);
+  }
+
+  const bool opens = course.placed && course.vm.has_attempt();
+  if (course.placed) placement_.hold(vm.name, *course.placed, opens ? vm.size : Bytes{}, opens ? vm.owner : nullptr);
+  if (opens && course.migration->migration().attempts() == 1) starting_.insert(vm.name);
+  writing_.insert(vm.name);
+  context_.commit(std::move(transaction),
+                  [this, name = vm.name, owner = vm.owner, course = std::move(course)](const store::Outcome& outcome) {
+                    on_outcome(name, course, outcome);
+                    on_written_(*owner);
+                  });
+}
+
+void Planner::on_outcome(const std::string& vm, const Course& course, const store::Outcome& outcome) {
+  writing_.erase(vm);
+  starting_.erase(vm);
+  if (course.placed) placement_.release(vm);
+  alarm_.ring_soon();
+  // After a conflict the watch brings what was missed, and with it a review. This is for when it does not.
+  if (!committed(outcome)) return review_after(vm, unknown(outcome) ? 100ms : 10ms);
+  review_soon(vm);
+
+  const std::string subject = course.migration ? course.migration->migration().name() + " " + vm : vm;
+  for (const auto& [event, detail] : course.notes) context_.observer.on_note(event, subject, detail);
+  if (!course.migration || !is_finished(course.migration->migration())) return;
+  const v1::Migration& migration = course.migration->migration();
+  if (migration.state() == v1::Migration::FAILED) return context_.observer.on_migration_finished(migration);
+  untallied_[vm] = migration.name();
+}
+
+// A migration completes when its destination claims the VM. The source's tally comes later, with its release.
+void Planner::count_late_tally(const Vm& vm) {
+  const std::string* name = find(untallied_, vm.name);
+  if (!name) return;
+  const Migration* migration = context_.fleet.migration(*name);
+  const bool latest = migration && migration->record.attempt() == vm.record.last_attempt();
+  const auto& leftovers = vm.record.leftovers();
+  if (latest && std::ranges::count(leftovers, migration->stored().source(), &cluster::Leftover::host) > 0) return;
+  untallied_.erase(vm.name);
+  if (!migration) return;
+
+  cluster::MigrationRecord record = migration->record;
+  if (latest) *record.mutable_migration()->mutable_tally() = combined(record.earlier(), vm.record.ending().tally());
+  context_.observer.on_migration_finished(record.migration());
+  if (same(record, migration->record)) return;
+  store::Transaction transaction;
+  swap_in(transaction, keys::kMigration + migration->name, migration->revision, record);
+  context_.commit(std::move(transaction), [](const store::Outcome&) {});
+}
+
+}  // namespace baton::control

@@ -1,0 +1,57 @@
+// Keeps every VM on its course (course.h). Only the elected planner does, so slots and limits are counted in one
+// place. Each of its writes names its term, so one that wakes from a pause can change nothing.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "control/course.h"
+#include "control/membership.h"
+
+namespace baton::control {
+
+class Planner : public Fleet::Listener {
+ public:
+  // `on_written` hears of a host when a write to one of its VMs has come to an end, in whatever way.
+  Planner(Context& context, const Membership& membership, Placement& placement,
+          std::function<void(const Host&)> on_written);
+
+  void on_planner_changed();
+
+  // Creates a migration and opens its first attempt in one write, or records that the VM fits nowhere.
+  // Returns false, having done nothing, if the VM must wait.
+  bool start(const Vm& vm, const Drain& drain);
+  // Whether the fleet's limit, and the bound on writes in flight, allow another start.
+  bool may_start() const;
+  bool is_writing(const std::string& vm) const { return writing_.contains(vm); }
+
+ private:
+  void on_host(const Host& host) override;
+  void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
+  void on_migration(const Migration& migration) override;
+  void on_drain(const Drain& drain) override;
+
+  void review_soon(const std::string& vm);
+  void review_after(const std::string& vm, Duration delay);
+  void work();
+  void review(const Vm& vm);
+  void count_late_tally(const Vm& vm);
+  void write(const Vm& vm, Course course, store::Transaction transaction);
+  void on_outcome(const std::string& vm, const Course& course, const store::Outcome& outcome);
+
+  Context& context_;
+  const Membership& membership_;
+  Placement& placement_;
+  std::function<void(const Host&)> on_written_;
+  std::deque<std::string> queue_;
+  Names queued_;
+  std::map<std::string, Alarm> revisits_;
+  // VMs with a write in flight, and those of them whose migration leaves the queue by it.
+  Names writing_;
+  Names starting_;
+  // By VM: the completed migration whose source has yet to send its tally.
+  std::map<std::string, std::string> untallied_;
+  Alarm alarm_;
+};
+
+}  // namespace baton::control

@@ -1,0 +1,83 @@
+// Only a rack's own controller calls a host unreachable. Whoever has its session takes that back.
+#include "control/reachability.h"
+
+#include "control/keys.h"
+
+namespace baton::control {
+namespace {
+
+constexpr Duration kReviewEvery = 250ms;
+// Guests are vouched for every second, and a dead controller is noticed sooner than this.
+constexpr Duration kVouchLasts = 4s;
+constexpr size_t kMostWritesInFlight = 500;
+
+}  // namespace
+
+Reachability::Reachability(Context& context, const Membership& membership, const Sessions& sessions)
+    : context_(context), membership_(membership), sessions_(sessions), alarm_(context.timers, [this] { review(); }) {
+  context.fleet.add_listener(*this);
+}
+
+Duration Reachability::silence() const {
+  return Pulse::for_fleet(context_.fleet.hosts().size()).silence;
+}
+
+void Reachability::on_session_changed(const Host& host) {
+  doubts_.erase(host.name);
+  suspect(host, silence());
+}
+
+void Reachability::on_host(const Host& host) {
+  if (context_.fleet.ready()) suspect(host, time_to_find_us());
+}
+
+void Reachability::on_shards_changed() {
+  for (const auto& [name, host] : context_.fleet.hosts()) suspect(host, time_to_find_us());
+}
+
+void Reachability::on_vouched_for(const std::string& host) {
+  const auto doubt = doubts_.find(host);
+  if (doubt == doubts_.end() || sessions_.attached(host)) return;
+  doubt->second = std::max(doubt->second, context_.now() + kVouchLasts);
+}
+
+void Reachability::suspect(const Host& host, Duration grace) {
+  const bool attached = sessions_.attached(host.name);
+  if (attached && host.record.unreachable()) {
+    doubts_[host.name] = context_.now();
+    alarm_.ring_soon();
+  } else if (!attached && host.up() && membership_.serves(host.spec().rack())) {
+    doubts_[host.name] = context_.now() + grace;
+    alarm_.ring_within(kReviewEvery);
+  } else {
+    doubts_.erase(host.name);
+  }
+}
+
+void Reachability::review() {
+  if (doubts_.empty()) return;
+  alarm_.ring_within(kReviewEvery);
+  // Hosts are not welcomed while the store is out of reach.
+  const bool may_accuse = context_.healthy_for() >= time_to_find_us();
+  for (auto& [name, due] : doubts_) {
+    if (due > context_.now() || writes_in_flight_ == kMostWritesInFlight) continue;
+    const bool attached = sessions_.attached(name);
+    if (!attached && !may_accuse) continue;
+    due = context_.now() + 1s;  // Success removes the doubt, by way of on_host.
+    record(*context_.fleet.host(name), !attached);
+  }
+}
+
+void Reachability::record(const Host& host, bool unreachable) {
+  cluster::HostRecord record = host.record;
+  record.set_unreachable(unreachable);
+  store::Transaction transaction{.reads = {{keys::kHost + host.name}}};
+  swap_in(transaction, keys::kHost + host.name, host.revision, record);
+  ++writes_in_flight_;
+  context_.commit(std::move(transaction), [this, &host, unreachable](const store::Outcome& outcome) {
+    --writes_in_flight_;
+    if (committed(outcome)) context_.observer.on_note(unreachable ? "host_unreachable" : "host_back", host.name, "");
+  });
+}
+
+}  // namespace baton::control

@@ -1,0 +1,39 @@
+// Records in the store which hosts are unreachable. It is slow to say so, since that withdraws their attempts,
+// and a host that cannot find a working controller is not lost.
+#pragma once
+
+#include <map>
+
+#include "control/sessions.h"
+
+namespace baton::control {
+
+class Reachability : public Fleet::Listener {
+ public:
+  Reachability(Context& context, const Membership& membership, const Sessions& sessions);
+
+  // Its session here began or ended.
+  void on_session_changed(const Host& host);
+  // Another controller has it as a guest.
+  void on_vouched_for(const std::string& host);
+  void on_shards_changed();
+
+ private:
+  void on_host(const Host& host) override;
+  void suspect(const Host& host, Duration grace);
+  void review();
+  void record(const Host& host, bool unreachable);
+  Duration silence() const;
+  // Long enough for a host to notice that its controller is gone, try another that is too, and arrive.
+  Duration time_to_find_us() const { return 2 * silence() + 2s; }
+
+  Context& context_;
+  const Membership& membership_;
+  const Sessions& sessions_;
+  // Hosts whose record may be wrong, and when to put it right.
+  std::map<std::string, Time> doubts_;
+  size_t writes_in_flight_ = 0;
+  Alarm alarm_;
+};
+
+}  // namespace baton::control

@@ -1,0 +1,100 @@
+// Keeps each host's backlog, and a bounded timeline for each migration.
+#include "control/reports.h"
+
+namespace baton::control {
+namespace {
+
+constexpr int kMostSamples = 240;
+constexpr int kMostEvents = 400;
+constexpr size_t kMostPastMigrations = 2000;
+constexpr Duration kLongestBoot = 20s;
+
+template <typename Report>
+const Report& or_empty(const std::map<std::string, Report>& reports, const std::string& name) {
+  static const Report kEmpty{};
+  const Report* report = find(reports, name);
+  return report ? *report : kEmpty;
+}
+
+// Drops every other sample, so that a long migration keeps its whole shape.
+void thin(google::protobuf::RepeatedPtrField<v1::Migration::Sample>& samples) {
+  const int kept = (samples.size() + 1) / 2;
+  for (int i = 1; i < kept; ++i) samples.SwapElements(i, 2 * i);
+  samples.DeleteSubrange(kept, samples.size() - kept);
+}
+
+}  // namespace
+
+Reports::Reports(Context& context) : context_(context) {
+  context.fleet.add_listener(*this);
+}
+
+bool Reports::on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbeat) {
+  for (const auto& report : heartbeat.vms()) {
+    const Vm* vm = context_.fleet.vm(report.vm());
+    if (!vm || !host.vms.contains(vm)) continue;  // A host speaks only of its own.
+    if (!report.started_from().empty()) vms_[vm->name] = {.started_from = report.started_from()};
+    if (!report.trouble().empty()) vms_[vm->name].trouble = report.trouble();
+    const cluster::Attempt& attempt = vm->record.attempt();
+    if (report.has_progress() && vm->record.has_attempt() && report.progress().attempt() == attempt.number()) {
+      on_progress(attempt.migration(), report.progress());
+    }
+  }
+
+  OfHost& last = hosts_[host.name];
+  const bool changed = last.backlog.SerializeAsString() != heartbeat.backlog().SerializeAsString();
+  last = {heartbeat.backlog(), host.attempts_ended};
+  if (last.backlog.bytes_per_s() > 0) last_rate_ = {static_cast<double>(last.backlog.bytes_per_s())};
+  return changed;
+}
+
+void Reports::on_progress(const std::string& migration, const v1::Progress& progress) {
+  OfMigration& report = migrations_[migration];
+  if (progress.attempt() == report.progress.attempt() && progress.at_ms() < report.progress.at_ms()) return;
+  report.progress = progress;
+  if (progress.total_bytes() > 0) {
+    const double left = Bytes{progress.left_bytes()}.real() / Bytes{progress.total_bytes()}.real();
+    report.percent_done = std::clamp(100 * (1 - left), report.percent_done, 99.0);
+  }
+
+  auto& samples = *report.timeline.mutable_samples();
+  if (samples.size() >= kMostSamples) thin(samples);
+  auto& sample = *samples.Add();
+  sample.set_at_ms(progress.at_ms());
+  sample.set_left_bytes(progress.left_bytes());
+
+  auto& events = *report.timeline.mutable_events();
+  events.MergeFrom(progress.events());
+  if (events.size() > kMostEvents) events.DeleteSubrange(0, events.size() - kMostEvents);
+}
+
+void Reports::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision /*revision*/) {
+  if (!vm) return void(vms_.erase(before.name()));
+  const bool first_boot = !before.name().empty() && before.epoch_run() == 0 && vm->record.epoch_run() != 0;
+  if (first_boot && !vms_.contains(vm->name)) vms_[vm->name].booting_until = context_.now() + kLongestBoot;
+
+  if (before.migration() == vm->record.migration() || !migrations_.contains(before.migration())) return;
+  past_.push_back(before.migration());
+  if (past_.size() <= kMostPastMigrations) return;
+  migrations_.erase(past_.front());
+  past_.pop_front();
+}
+
+const Reports::OfHost& Reports::of_host(const std::string& name) const {
+  return or_empty(hosts_, name);
+}
+
+const Reports::OfVm& Reports::of_vm(const std::string& name) const {
+  return or_empty(vms_, name);
+}
+
+const Reports::OfMigration& Reports::of_migration(const std::string& name) const {
+  return or_empty(migrations_, name);
+}
+
+Rate Reports::link_rate(const std::string& host) const {
+  const Rate own{static_cast<double>(of_host(host).backlog.bytes_per_s())};
+  return own.known() ? own : last_rate_;
+}
+
+}  // namespace baton::control

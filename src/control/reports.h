@@ -1,0 +1,55 @@
+// What hosts say in their heartbeats. It never reaches the store, so a controller that restarts begins without it.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "control/context.h"
+
+namespace baton::control {
+
+class Reports : public Fleet::Listener {
+ public:
+  struct OfHost {
+    cluster::Backlog backlog;
+    // Host::attempts_ended when the backlog arrived.
+    uint64_t attempts_ended = 0;
+  };
+  struct OfVm {
+    std::string started_from;
+    std::string trouble;
+    // Its first process is expected until then.
+    Time booting_until = Time::min();
+  };
+  struct OfMigration {
+    v1::Progress progress;
+    v1::Migration::Timeline timeline;
+    double percent_done = 0;
+  };
+
+  explicit Reports(Context& context);
+
+  // Returns whether the host's backlog differs from its last.
+  bool on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbeat);
+
+  // Each is empty if nothing has been heard.
+  const OfHost& of_host(const std::string& name) const;
+  const OfVm& of_vm(const std::string& name) const;
+  const OfMigration& of_migration(const std::string& name) const;
+  // The host's own rate, or else the last that any host reported.
+  Rate link_rate(const std::string& host) const;
+
+ private:
+  void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
+  void on_progress(const std::string& migration, const v1::Progress& progress);
+
+  Context& context_;
+  std::map<std::string, OfHost> hosts_;
+  std::map<std::string, OfVm> vms_;
+  std::map<std::string, OfMigration> migrations_;
+  // Migrations that are over and still have a report, oldest first.
+  std::deque<std::string> past_;
+  Rate last_rate_;
+};
+
+}  // namespace baton::control

@@ -1,0 +1,147 @@
+// baton-controller: serves the API, the hosts and the other controllers on one port.
+#include <grpcpp/ext/proto_server_reflection_plugin.h>
+#include <grpcpp/grpcpp.h>
+#include <grpcpp/health_check_service_interface.h>
+#include <sys/resource.h>
+
+#include <CLI/CLI.hpp>
+#include <boost/asio/signal_set.hpp>
+#include <random>
+
+#include "base/log.h"
+#include "control/server/api_service.h"
+#include "control/server/grpc_network.h"
+#include "security/flags.h"
+#include "security/grpc.h"
+#include "store/etcd_store.h"
+
+namespace baton::control {
+namespace {
+
+struct Flags {
+  Options options;
+  std::string listen;
+  std::vector<std::string> store;
+  std::string store_certs;
+  std::string web;
+  std::string metrics;
+  std::string log_level = "info";
+  uint32_t keep_finished_s = 3600;
+  security::Flags security;
+
+  void add_to(CLI::App& app) {
+    app.set_config("--config", "", "A TOML file with any of these options");
+    app.add_option("--name", options.name, "Unique among the controllers")->required();
+    app.add_option("--listen", listen, "For the API, hosts and other controllers")->required()->type_name("HOST:PORT");
+    app.add_option("--advertise", options.address, "Where others reach it, if not at --listen")->type_name("HOST:PORT");
+    app.add_option("--store", store, "The store's members")->required()->delimiter(',')->type_name("HOST:PORT");
+    app.add_option("--store-certs", store_certs, "A store-client's certificate directory")->type_name("DIR");
+    app.add_option("--web", web, "Where to serve the web page")->type_name("HOST:PORT");
+    app.add_option("--metrics", metrics, "Where to serve Prometheus metrics")->type_name("HOST:PORT");
+    app.add_option("--fleet-limit", options.fleet_limit, "Migrations under way at once, in the whole fleet")
+        ->capture_default_str()
+        ->check(CLI::PositiveNumber);
+    app.add_option("--keep-finished-s", keep_finished_s, "How long finished migrations are kept")
+        ->capture_default_str();
+    app.add_option("--log-level", log_level, "debug, info, warning or error")->capture_default_str();
+    security.add_to(app);
+  }
+
+  void complete() {
+    if (!is_valid_name(options.name))
+      throw std::runtime_error("--name may hold only letters, digits, '-', '_' and '.'");
+    if (!security.directory().empty() && store_certs.empty()) {
+      throw std::runtime_error("give --store-certs DIR (make one with `baton certs --role store-client`)");
+    }
+    if (options.address.empty()) options.address = listen;
+    options.keep_finished = std::chrono::seconds{keep_finished_s};
+    std::random_device entropy;
+    options.instance = uint64_t{entropy()} << 32 | entropy();
+  }
+};
+
+class Logger : public Observer {
+ public:
+  void on_note(std::string_view event, std::string_view subject, std::string_view detail) override {
+    log::info(event, {{"subject", subject}, {"detail", detail}});
+  }
+};
+
+// Each host has a connection of its own.
+void allow_many_descriptors() {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+std::unique_ptr<grpc::Server> listen(const Flags& flags, std::initializer_list<grpc::Service*> services) {
+  grpc::EnableDefaultHealthCheckService(true);
+  grpc::reflection::InitProtoReflectionServerBuilderPlugin();
+  grpc::ServerBuilder builder;
+  builder.AddListeningPort(flags.listen, security::server_credentials(flags.security.directory()));
+  for (grpc::Service* service : services) builder.RegisterService(service);
+  builder.SetMaxReceiveMessageSize(8 << 20);
+  builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
+  builder.AddChannelArgument(GRPC_ARG_MAX_CONCURRENT_STREAMS, 4096);
+  builder.AddChannelArgument(GRPC_ARG_SERVER_HANDSHAKE_TIMEOUT_MS, 10'000);
+  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, 60'000);
+  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_PERMIT_WITHOUT_CALLS, 1);
+  builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0);
+  // Its pings would double the packets that heartbeats cost.
+  builder.AddChannelArgument(GRPC_ARG_HTTP2_BDP_PROBE, 0);
+  builder.AddChannelArgument(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, 1 << 20);
+  std::unique_ptr<grpc::Server> server = builder.BuildAndStart();
+  if (!server) throw std::runtime_error("cannot listen on " + flags.listen + ": is the port in use?");
+  return server;
+}
+
+[[noreturn]] void run(const Flags& flags) {
+  allow_many_descriptors();
+  std::optional<Controller> controller;
+  grpc::HealthCheckServiceInterface* health = nullptr;
+  bool serving = false;
+  CoreThread core([&] {
+    controller->on_wake();
+    if (!controller->ready() || std::exchange(serving, true)) return;
+    health->SetServingStatus(true);
+    log::info("serving", {{"address", flags.listen}});
+  });
+  const Doorkeeper doorkeeper(!flags.security.directory().empty());
+  store::EtcdStore store(core.io(), {.members = flags.store, .certificates = flags.store_certs});
+  GrpcNetwork network(core, doorkeeper, security::client_credentials(flags.security.directory()));
+  Logger logger;
+  controller.emplace(flags.options, Ports{core, store, network, logger});
+  network.deliver_to(*controller);
+
+  ApiService api(core, controller->api(), doorkeeper);
+  ColleagueService colleagues(core, *controller, doorkeeper);
+  const std::unique_ptr<grpc::Server> server = listen(flags, {&api, &network, &colleagues});
+  health = server->GetHealthCheckService();
+  health->SetServingStatus(v1::Baton::service_full_name(), false);
+  health->SetServingStatus(false);
+
+  boost::asio::signal_set signals(core.io(), SIGINT, SIGTERM);
+  signals.async_wait([&](const boost::system::error_code&, int) { core.io().stop(); });
+  controller->start();
+  core.io().run();
+  // All that matters is in the store, and its hosts find another controller soonest if their connections just close.
+  log::info("stopping");
+  std::_Exit(0);
+}
+
+}  // namespace
+}  // namespace baton::control
+
+int main(int argc, char** argv) try {
+  CLI::App app{"Runs one of Baton's controllers, which decide what moves where and when."};
+  baton::control::Flags flags;
+  flags.add_to(app);
+  CLI11_PARSE(app, argc, argv);
+  baton::log::start("baton-controller", flags.options.name, flags.log_level);
+  flags.complete();
+  baton::control::run(flags);
+} catch (const std::exception& error) {
+  baton::log::error("cannot start", {{"error", error.what()}});
+  return 1;
+}

@@ -1,0 +1,261 @@
+// Greets hosts, relays their writes, and pushes them the records that name them.
+#include "control/sessions.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "control/validation.h"
+
+namespace baton::control {
+namespace {
+
+constexpr size_t kMostWritesInFlight = 4096;
+constexpr Duration kRedirectAgainAfter = 10s;
+constexpr Duration kRebalanceEvery = 100ms;
+// Each costs another controller a TLS handshake.
+constexpr size_t kRedirectsAtOnce = 100;
+// How long the store must have been out of this controller's reach before it sends its own hosts away.
+constexpr Duration kGiveUpHostsAfter = 1500ms;
+constexpr Duration kWeightLasts = 5s;
+
+}  // namespace
+
+Pulse Pulse::for_fleet(size_t hosts) {
+  const Duration heartbeat = std::clamp(from_ms(hosts / 2), Duration{500ms}, Duration{3s});
+  return {heartbeat, 800ms + scaled(heartbeat, 2.4)};
+}
+
+Sessions::Session::Session(Sessions& sessions, SessionId id)
+    : id(id), alarm(sessions.context_.timers, [&sessions, this] { sessions.on_pulse(*this); }) {}
+
+Sessions::Sessions(Context& context, const Membership& membership, Barrier& barrier, Listener& listener)
+    : context_(context),
+      membership_(membership),
+      barrier_(barrier),
+      listener_(listener),
+      writes_(context),
+      flush_(context.timers, [this] { send_records(); }),
+      rebalance_(context.timers, [this] { send_guests_home(); }) {
+  context.fleet.add_listener(*this);
+}
+
+Sessions::Session* Sessions::session(SessionId id) {
+  const auto found = sessions_.find(id);
+  return found == sessions_.end() ? nullptr : &found->second;
+}
+
+Sessions::Session* Sessions::session_of(const std::string& host) {
+  const auto found = by_host_.find(host);
+  return found == by_host_.end() ? nullptr : found->second;
+}
+
+void Sessions::on_message(SessionId id, const cluster::HostMessage& message) {
+  Session* from = session(id);
+  if (!from && message.has_hello()) return on_hello(id, message.hello());
+  if (!from) return context_.network.hang_up(id);
+  from->heard = context_.now();
+  if (!from->host) return;  // A host asks again after its Welcome.
+  if (message.has_heartbeat()) return listener_.on_heartbeat(*from->host, message.heartbeat());
+  if (from->writes_in_flight == kMostWritesInFlight) return;
+
+  const HostWrites::Author author{HostName{from->host->name}, from->run};
+  if (message.has_change() && is_valid_name(message.change().vm())) {
+    writes_.change(author, message.change(), relay_to(*from));
+  } else if (message.has_append() && is_valid_name(message.append().vm())) {
+    writes_.append(author, message.append(), relay_to(*from));
+  }
+}
+
+HostWrites::Done Sessions::relay_to(Session& session) {
+  ++session.writes_in_flight;
+  return [this, id = session.id](std::optional<cluster::ControllerMessage> reply) {
+    Session* to = this->session(id);
+    if (!to) return;
+    --to->writes_in_flight;
+    if (!reply) return;
+    const bool last = reply->has_superseded();
+    context_.network.send(id, std::move(*reply));
+    if (last) close(*to);
+  };
+}
+
+void Sessions::on_hello(SessionId id, const cluster::Hello& hello) {
+  if (const absl::Status status = validate(hello.spec()); !status.ok()) {
+    context_.observer.on_note("host_refused", hello.spec().name().substr(0, 64), std::string(status.message()));
+    return context_.network.hang_up(id);
+  }
+  if (!context_.fleet.ready() || context_.now() < hellos_from_) return context_.network.hang_up(id);
+  Session& session = sessions_.try_emplace(id, *this, id).first->second;
+  session.hello = hello;
+  if (!redirect(session)) admit_when_fresh(id, true);
+}
+
+void Sessions::admit_when_fresh(SessionId id, bool may_register) {
+  barrier_.await([this, id, may_register](bool fresh) {
+    Session* waiting = session(id);
+    if (waiting && fresh) admit(*waiting, may_register);
+    if (waiting && !fresh) close(*waiting);
+  });
+}
+
+// A Hello registers at most once. If it were tried again later, a dead agent's could supersede its successor.
+void Sessions::admit(Session& session, bool may_register) {
+  const cluster::Hello& hello = session.hello;
+  const Host* host = context_.fleet.host(hello.spec().name());
+  const auto& instances = (host ? host->record : cluster::HostRecord::default_instance()).instances();
+  if (hello.run() == 0 && std::ranges::count(instances, hello.instance()) == 0) {
+    if (!may_register) return close(session);
+    return writes_.register_run(hello, [this, id = session.id] { admit_when_fresh(id, false); });
+  }
+  if (!host || instances.empty() || hello.run() > host->record.run()) return close(session);
+
+  const bool latest = hello.run() == 0 ? *instances.rbegin() == hello.instance() : hello.run() == host->record.run();
+  if (latest && !host->record.fenced()) return welcome(session, *host);
+  context_.network.send(session.id, superseded(host->record.fenced()));
+  close(session);
+}
+
+void Sessions::welcome(Session& session, const Host& host) {
+  if (Session* earlier = session_of(host.name)) close(*earlier);
+  session.host = &host;
+  session.run = RunNumber{host.record.run()};
+  session.pulse = Pulse::for_fleet(context_.fleet.hosts().size());
+  session.heard = context_.now();
+  session.alarm.ring_within(context_.jittered(session.pulse.heartbeat));
+  by_host_[host.name] = &session;
+  if (!membership_.serves(host.spec().rack())) guests_.insert(host.name);
+
+  cluster::ControllerMessage greeting;
+  greeting.mutable_welcome()->set_run(session.run.value);
+  greeting.mutable_welcome()->set_heartbeat_ms(to_ms(session.pulse.heartbeat));
+  greeting.mutable_welcome()->set_silence_ms(to_ms(session.pulse.silence));
+  context_.network.send(session.id, std::move(greeting));
+
+  cluster::ControllerMessage records;
+  records.mutable_records()->set_everything(true);
+  for (const Vm* vm : host.vms) {
+    *records.mutable_records()->add_views() = record_view(vm->name, &vm->record, vm->revision, context_.wall_ms());
+  }
+  context_.network.send(session.id, std::move(records));
+  listener_.on_attached(host);
+}
+
+bool Sessions::redirect(Session& session) {
+  const v1::HostSpec& spec = session.hello.spec();
+  const Membership::Colleague* home = membership_.better_home(spec.rack());
+  if (!home) return false;
+  const auto [last, first] = redirected_.try_emplace(spec.name(), context_.now());
+  if (!first && context_.healthy() && context_.now() < last->second + kRedirectAgainAfter) return false;
+  last->second = context_.now();
+
+  cluster::ControllerMessage message;
+  message.mutable_redirect()->set_address(home->address);
+  context_.network.send(session.id, std::move(message));
+  close(session);
+  return true;
+}
+
+void Sessions::on_lost(SessionId id) {
+  const auto node = sessions_.extract(id);
+  if (!node || !node.mapped().host) return;
+  const Host& host = *node.mapped().host;
+  by_host_.erase(host.name);
+  guests_.erase(host.name);
+  listener_.on_detached(host);
+}
+
+void Sessions::close(Session& session) {
+  context_.network.hang_up(session.id);
+  on_lost(session.id);
+}
+
+void Sessions::on_woken() {
+  // Long enough to learn which of the streams that were opened meanwhile have been given up.
+  hellos_from_ = context_.now() + 200ms;
+  std::vector<Session*> unwelcomed;
+  for (auto& [id, session] : sessions_) {
+    session.heard = context_.now();
+    if (!session.host) unwelcomed.push_back(&session);
+  }
+  for (Session* session : unwelcomed) close(*session);
+  last_healthy_ = context_.now();
+}
+
+void Sessions::on_shards_changed() {
+  guests_.clear();
+  for (const auto& [name, session] : by_host_) {
+    if (!membership_.serves(session->host->spec().rack())) guests_.insert(name);
+  }
+  rebalance_.ring_soon();
+}
+
+void Sessions::send_guests_home() {
+  rebalance_.ring_within(kRebalanceEvery);
+  if (context_.healthy()) last_healthy_ = context_.now();
+  std::vector<Session*> leaving;
+  if (context_.now() > last_healthy_ + kGiveUpHostsAfter) {
+    for (const auto& [name, session] : by_host_) leaving.push_back(session);
+  } else if (context_.healthy()) {
+    for (const auto& name : guests_) leaving.push_back(by_host_.at(name));
+  }
+  size_t sent = 0;
+  for (Session* session : leaving) {
+    if (redirect(*session) && ++sent == kRedirectsAtOnce) break;
+  }
+}
+
+void Sessions::on_host(const Host& host) {
+  Session* session = session_of(host.name);
+  if (!session || (session->run.is(host.record.run()) && !host.record.fenced())) return;
+  context_.network.send(session->id, superseded(host.record.fenced()));
+  close(*session);
+}
+
+void Sessions::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) {
+  if (by_host_.empty()) return;
+  Names hosts;
+  for (auto& host : hosts_named(before)) hosts.insert(std::move(host));
+  for (auto& host : hosts_named(vm ? vm->record : before)) hosts.insert(std::move(host));
+  for (const auto& host : hosts) {
+    Session* session = session_of(host);
+    if (!session) continue;
+    if (session->unsent.views().empty()) with_unsent_.push_back(session->id);
+    *session->unsent.add_views() =
+        record_view(vm ? vm->name : before.name(), vm ? &vm->record : nullptr, revision, context_.wall_ms());
+    flush_.ring_soon();
+  }
+}
+
+void Sessions::send_records() {
+  for (const SessionId id : std::exchange(with_unsent_, {})) {
+    Session* to = session(id);
+    if (!to) continue;
+    cluster::ControllerMessage message;
+    message.mutable_records()->Swap(&to->unsent);
+    context_.network.send(id, std::move(message));
+  }
+}
+
+void Sessions::set_weight(const std::string& host, float weight) {
+  Session* session = session_of(host);
+  if (!session) return;
+  session->weight_lapses = context_.now() + kWeightLasts;
+  if (std::abs(weight - session->weight) < 0.02f * weight) return;
+  session->weight = weight;
+  send_heartbeat(*session);
+}
+
+void Sessions::on_pulse(Session& session) {
+  if (context_.now() > session.heard + session.pulse.silence) return close(session);
+  if (context_.now() > session.weight_lapses) session.weight = 0;
+  send_heartbeat(session);
+  session.alarm.ring_within(session.pulse.heartbeat);
+}
+
+void Sessions::send_heartbeat(const Session& session) {
+  cluster::ControllerMessage message;
+  message.mutable_heartbeat()->set_weight(session.weight);
+  context_.network.send(session.id, std::move(message));
+}
+
+}  // namespace baton::control

@@ -1,0 +1,100 @@
+// The controller's end of each host's stream (proto/baton/cluster.proto).
+//
+// A rack's hosts belong with one controller, but any may serve any host. One that serves a host of another's rack
+// has it as a guest, and sends it home once that controller is known to be well.
+#pragma once
+
+#include <map>
+
+#include "control/barrier.h"
+#include "control/host_writes.h"
+
+namespace baton::control {
+
+// Heartbeats slow down as the fleet grows, so that their cost stays bounded.
+struct Pulse {
+  Duration heartbeat;
+  Duration silence;
+
+  static Pulse for_fleet(size_t hosts);
+};
+
+class Sessions : public Fleet::Listener {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void on_attached(const Host& host) = 0;
+    virtual void on_detached(const Host& host) = 0;
+    virtual void on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbeat) = 0;
+  };
+
+  Sessions(Context& context, const Membership& membership, Barrier& barrier, Listener& listener);
+
+  void on_message(SessionId id, const cluster::HostMessage& message);
+  void on_lost(SessionId id);
+  void on_shards_changed();
+  // This process was not running for a while, so its hosts' silence means nothing and their Hellos may be stale.
+  void on_woken();
+  // It lapses unless it is set again.
+  void set_weight(const std::string& host, float weight);
+
+  bool attached(const std::string& host) const { return by_host_.contains(host); }
+  const Names& guests() const { return guests_; }
+  size_t size() const { return by_host_.size(); }
+
+ private:
+  struct Session {
+    Session(Sessions& sessions, SessionId id);
+
+    const SessionId id;
+    cluster::Hello hello;
+    // Null until it is welcomed.
+    const Host* host = nullptr;
+    RunNumber run;
+    Pulse pulse;
+    Time heard;
+    Alarm alarm;
+    size_t writes_in_flight = 0;
+    cluster::Records unsent;
+    // As the host was last told.
+    float weight = 0;
+    Time weight_lapses;
+  };
+
+  void on_host(const Host& host) override;
+  void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
+
+  void on_hello(SessionId id, const cluster::Hello& hello);
+  // Carries on with the session once the mirror is fresh.
+  void admit_when_fresh(SessionId id, bool may_register);
+  void admit(Session& session, bool may_register);
+  void welcome(Session& session, const Host& host);
+  HostWrites::Done relay_to(Session& session);
+  void on_pulse(Session& session);
+  void send_heartbeat(const Session& session);
+  void send_records();
+  void send_guests_home();
+  bool redirect(Session& session);
+  void close(Session& session);
+  Session* session(SessionId id);
+  Session* session_of(const std::string& host);
+
+  Context& context_;
+  const Membership& membership_;
+  Barrier& barrier_;
+  Listener& listener_;
+  HostWrites writes_;
+  std::map<SessionId, Session> sessions_;
+  std::map<std::string, Session*> by_host_;
+  Names guests_;
+  // When each host was last sent elsewhere. If it comes straight back, it cannot get there.
+  std::map<std::string, Time> redirected_;
+  std::vector<SessionId> with_unsent_;
+  Time hellos_from_ = Time::min();
+  Time last_healthy_;
+  Alarm flush_;
+  Alarm rebalance_;
+};
+
+}  // namespace baton::control

@@ -1,0 +1,20 @@
+// Checks what clients and hosts send, before anything is looked up. Every refusal is INVALID_ARGUMENT.
+#pragma once
+
+#include <absl/status/status.h>
+
+#include "baton/v1/api.pb.h"
+
+namespace baton::control {
+
+// `what` is "VM", "host" and so on.
+absl::Status validate_name(std::string_view what, const std::string& name);
+absl::Status validate(const v1::HostSpec& spec);
+absl::Status validate(const v1::VmSpec& spec);
+absl::Status validate(const v1::Settings& settings);
+absl::Status validate(const v1::HostSelector& selector);
+
+// `settings`, with a default in each field that it lacks.
+v1::Settings with_defaults(const v1::Settings& settings);
+
+}  // namespace baton::control

@@ -1,0 +1,101 @@
+// Hosts, VMs and migrations as the API shows them, with what each is waiting for in plain words.
+#include "control/views.h"
+
+#include <fmt/ranges.h>
+
+#include "control/course.h"
+
+namespace baton::control {
+
+v1::Host Views::of(const Host& host) const {
+  v1::Host view;
+  *view.mutable_spec() = host.spec();
+  view.set_state(host.record.fenced() ? v1::Host::FENCED : host.up() ? v1::Host::UP : v1::Host::UNREACHABLE);
+  view.set_run(host.record.run());
+  view.set_barred(host.bars > 0);
+  view.set_vms(host.owned);
+  view.set_reserved_slots(host.vms.size() - host.owned);
+  return view;
+}
+
+// An armed attempt whose source is gone may have been granted, whether or not the source got to ask.
+bool Views::in_doubt(const Vm& vm) const {
+  const cluster::Attempt::State state = vm.record.attempt().state();
+  return state == cluster::Attempt::ASKED || (state == cluster::Attempt::ARMED && !vm.owner->up());
+}
+
+std::string Views::doubt_of(const Vm& vm) const {
+  const bool asked = vm.record.attempt().state() == cluster::Attempt::ASKED;
+  return fmt::format("host {0} to say whether it runs the VM; if it is powered off for good, `baton host fence {0}`",
+                     asked ? vm.record.attempt().destination() : vm.record.owner());
+}
+
+v1::Vm::State Views::state_of(const Vm& vm) const {
+  if (vm.record.deleting()) return v1::Vm::DELETING;
+  if (in_doubt(vm)) return v1::Vm::IN_DOUBT;
+  if (!vm.owner->up()) return v1::Vm::UNKNOWN;
+  if (vm.record.epoch_run() == 0) return v1::Vm::STARTING;
+  if (!vm.record.migration().empty()) return v1::Vm::MIGRATING;
+  const Reports::OfVm& report = reports_.of_vm(vm.name);
+  const bool booting = report.started_from.empty() && !report.trouble.empty();
+  return booting || context_.now() < report.booting_until ? v1::Vm::STARTING : v1::Vm::RUNNING;
+}
+
+v1::Vm Views::of(const Vm& vm) const {
+  v1::Vm view;
+  view.set_name(vm.name);
+  *view.mutable_spec() = vm.record.spec();
+  view.set_state(state_of(vm));
+  view.set_host(vm.record.owner());
+  view.set_epoch(vm.record.epoch());
+  view.set_migration(vm.record.migration());
+  if (in_doubt(vm)) {
+    view.set_waiting_for(doubt_of(vm));
+  } else if (vm.owner->record.fenced()) {
+    view.set_waiting_for(fmt::format("room on another host, since {} is fenced", vm.owner->name));
+  } else if (!vm.owner->up()) {
+    view.set_waiting_for(
+        fmt::format("host {0} to return; if it is powered off for good, `baton host fence {0}`", vm.owner->name));
+  } else {
+    view.set_waiting_for(reports_.of_vm(vm.name).trouble);
+  }
+  return view;
+}
+
+std::string Views::wait_of(const Migration& migration, const Vm& vm) const {
+  if (in_doubt(vm)) return doubt_of(vm);
+  const auto unclean = unclean_hosts(migration.record, vm.record);
+  if (migration.stored().state() == v1::Migration::CLEANING_UP) {
+    return fmt::format("{} to clean up, or to be fenced", fmt::join(unclean, " and "));
+  }
+  if (!vm.owner->up()) return fmt::format("host {}, which is unreachable", vm.owner->name);
+  if (vm.record.has_attempt()) {
+    const v1::Progress& progress = reports_.of_migration(migration.name).progress;
+    if (migration.record.cancel()) return "its hosts to stop, since it was cancelled";
+    return progress.attempt() == vm.record.attempt().number() ? progress.waiting_for() : "its hosts to begin";
+  }
+  if (vm.record.epoch_run() == 0) return "the VM to boot";
+  if (migration.stored().attempts() > 0) return "its next attempt, and a destination with room";
+  if (fleet_.running_migrations() >= context_.options.fleet_limit) {
+    return fmt::format("one of the fleet's {} running migrations to end", fleet_.running_migrations());
+  }
+  return "a destination with room";
+}
+
+v1::Migration Views::of(const Migration& migration) const {
+  v1::Migration view = migration.stored();
+  const Reports::OfMigration& report = reports_.of_migration(migration.name);
+  view.set_percent_done(view.state() == v1::Migration::COMPLETED ? 100 : report.percent_done);
+  // A source's tally is stored when its attempt is over. Until then its last report stands in.
+  const bool reported = report.progress.has_tally() && report.progress.attempt() == migration.record.attempt();
+  if (reported && view.tally().sent_bytes() <= migration.record.earlier().sent_bytes()) {
+    *view.mutable_tally() = combined(migration.record.earlier(), report.progress.tally());
+  }
+  const Vm* vm = fleet_.vm(view.vm());
+  if (is_finished(view) || !vm) return view;
+  view.set_in_doubt(in_doubt(*vm));
+  view.set_waiting_for(wait_of(migration, *vm));
+  return view;
+}
+
+}  // namespace baton::control

@@ -1,0 +1,44 @@
+// Turns records and reports into what the API shows.
+#pragma once
+
+#include <map>
+
+#include "control/placement.h"
+#include "control/reports.h"
+
+namespace baton::control {
+
+class Views {
+ public:
+  Views(const Context& context, const Reports& reports, const Placement& placement)
+      : context_(context), fleet_(context.fleet), reports_(reports), placement_(placement) {}
+
+  v1::Host of(const Host& host) const;
+  v1::Vm of(const Vm& vm) const;
+  v1::Migration of(const Migration& migration) const;
+  v1::Drain of(const Drain& drain) const;
+
+  v1::Vm::State state_of(const Vm& vm) const;
+  // The answer to a dry run of this drain.
+  v1::Drain rehearsal(v1::Drain drain, const Names& hosts) const;
+  // The drain's last record, with its counts as they are now.
+  cluster::DrainRecord ended(const Drain& drain, v1::Drain::State state) const;
+
+ private:
+  struct Census;
+
+  bool in_doubt(const Vm& vm) const;
+  std::string doubt_of(const Vm& vm) const;
+  std::string wait_of(const Migration& migration, const Vm& vm) const;
+  void count_host(const Host& host, const Drain& drain, Census& census) const;
+  std::string wait_of(const Drain& drain, const Census& census) const;
+
+  const Context& context_;
+  const Fleet& fleet_;
+  const Reports& reports_;
+  const Placement& placement_;
+  // The most that was ever shown for each drain that is not over, so that it never falls.
+  mutable std::map<std::string, double> percent_shown_;
+};
+
+}  // namespace baton::control

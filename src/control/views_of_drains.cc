@@ -1,0 +1,120 @@
+// A drain as the API shows it: its counts, its blockers, and how long it has left.
+#include <fmt/core.h>
+
+#include "control/drain_rules.h"
+#include "control/views.h"
+
+namespace baton::control {
+namespace {
+
+constexpr int kMostBlockers = 1000;
+
+void add_blocker(v1::Drain& view, const Vm& vm, const v1::Failure& failure) {
+  view.set_vms_blocked(view.vms_blocked() + 1);
+  if (view.blockers_size() == kMostBlockers) return;
+  auto& blocker = *view.add_blockers();
+  blocker.set_vm(vm.name);
+  blocker.set_host(vm.record.owner());
+  *blocker.mutable_failure() = failure;
+}
+
+// The slowest host sets the time.
+void allow_for(v1::Drain& view, Bytes left, Rate rate) {
+  if (!rate.known() || left.none()) return;
+  view.set_seconds_left(std::max(view.seconds_left(), to_seconds(rate.time_for(left))));
+}
+
+}  // namespace
+
+struct Views::Census {
+  v1::Drain view;
+  double total_bytes = 0;
+  double left_bytes = 0;
+  const Host* unreachable = nullptr;
+};
+
+void Views::count_host(const Host& host, const Drain& drain, Census& census) const {
+  v1::Drain& view = census.view;
+  double left = 0;
+  for (const Vm* vm : host.vms) {
+    if (vm->owner != &host || vm->record.deleting()) continue;
+    view.set_vms_total(view.vms_total() + 1);
+    census.total_bytes += vm->size.real();
+    if (!host.up()) census.unreachable = &host;
+    if (!vm->record.migration().empty()) {
+      view.set_vms_moving(view.vms_moving() + 1);
+      left += vm->size.real() * (1 - reports_.of_migration(vm->record.migration()).percent_done / 100);
+    } else if (const v1::Failure* failure = standing_of(*vm, drain, fleet_, placement_).blocked_by) {
+      add_blocker(view, *vm, *failure);
+    } else {
+      left += vm->size.real();
+    }
+  }
+  census.left_bytes += left;
+  allow_for(view, Bytes{static_cast<uint64_t>(left)}, reports_.link_rate(host.name));
+
+  for (const auto& name : fleet_.migrations_of_host(host.name)) {
+    const v1::Migration& migration = fleet_.migration(name)->stored();
+    const Vm* vm = fleet_.vm(migration.vm());
+    if (migration.source() != host.name || migration.state() == v1::Migration::FAILED) continue;
+    const bool completed = migration.state() == v1::Migration::COMPLETED;
+    if (completed && migration.drain() != drain.name && migration.finished_at() < view.created_at()) continue;
+    // One that is still on any of the drain's hosts has been counted there.
+    if (vm && drain.hosts.contains(vm->record.owner())) continue;
+    view.set_vms_total(view.vms_total() + 1);
+    completed ? view.set_vms_moved(view.vms_moved() + 1) : view.set_vms_moving(view.vms_moving() + 1);
+    if (vm) census.total_bytes += vm->size.real();
+  }
+}
+
+std::string Views::wait_of(const Drain& drain, const Census& census) const {
+  const v1::Drain& view = census.view;
+  if (view.state() == v1::Drain::PAUSED) return fmt::format("an operator: `baton drain resume {}`", drain.name);
+  if (census.unreachable) return fmt::format("host {} to return, or to be fenced", census.unreachable->name);
+  if (view.vms_moving() > 0 || view.vms_moved() + view.vms_blocked() == view.vms_total()) return "";
+  if (fleet_.running_migrations() >= context_.options.fleet_limit) return "other migrations: the fleet is at its limit";
+  return "a destination with room";
+}
+
+v1::Drain Views::of(const Drain& drain) const {
+  if (is_over(drain.stored())) {
+    percent_shown_.erase(drain.name);
+    return drain.stored();
+  }
+  Census census{.view = drain.stored()};
+  for (const auto& host : drain.hosts) count_host(fleet_.hosts().at(host), drain, census);
+  double& percent = percent_shown_[drain.name];
+  if (census.total_bytes > 0) percent = std::clamp(100 * (1 - census.left_bytes / census.total_bytes), percent, 99.9);
+  census.view.set_percent_done(percent);
+  census.view.set_waiting_for(wait_of(drain, census));
+  return std::move(census.view);
+}
+
+cluster::DrainRecord Views::ended(const Drain& drain, v1::Drain::State state) const {
+  cluster::DrainRecord record = drain.record;
+  v1::Drain& view = *record.mutable_drain() = of(drain);
+  view.set_state(state);
+  view.set_finished_at(context_.wall_ms());
+  view.set_vms_moving(0);
+  view.clear_seconds_left();
+  view.clear_waiting_for();
+  if (state == v1::Drain::FINISHED) view.set_percent_done(100);
+  return record;
+}
+
+v1::Drain Views::rehearsal(v1::Drain drain, const Names& hosts) const {
+  drain.set_state(v1::Drain::DRY_RUN);
+  for (const auto& [vm, reason] : placement_.rehearse(hosts)) {
+    add_blocker(drain, *vm, no_place(reason, Need::to_migrate(*vm)));
+  }
+  for (const auto& name : hosts) {
+    const Host& host = *fleet_.host(name);
+    Bytes bytes;
+    for (const Vm* vm : host.vms) bytes += vm->owner == &host ? vm->size : Bytes{};
+    drain.set_vms_total(drain.vms_total() + host.owned);
+    allow_for(drain, bytes, reports_.link_rate(name));
+  }
+  return drain;
+}
+
+}  // namespace baton::control

@@ -1,0 +1,68 @@
+// Matches migrations against filters.
+#include "control/watches.h"
+
+#include <algorithm>
+
+namespace baton::control {
+namespace {
+
+constexpr size_t kMostWatches = 500;
+
+}  // namespace
+
+bool matches(const v1::MigrationFilter& filter, const v1::Migration& migration) {
+  const auto fits = [](const std::string& wanted, const std::string& value) {
+    return wanted.empty() || wanted == value;
+  };
+  return fits(filter.name(), migration.name()) && fits(filter.vm(), migration.vm()) &&
+         fits(filter.drain(), migration.drain()) &&
+         (fits(filter.host(), migration.source()) || fits(filter.host(), migration.destination())) &&
+         (filter.states().empty() || std::ranges::count(filter.states(), migration.state()) > 0);
+}
+
+const Names* candidates(const v1::MigrationFilter& filter, const Fleet& fleet) {
+  if (!filter.name().empty()) {
+    const Migration* named = fleet.migration(filter.name());
+    return &fleet.migrations_of_vm(named ? named->stored().vm() : "");
+  }
+  if (!filter.vm().empty()) return &fleet.migrations_of_vm(filter.vm());
+  if (!filter.host().empty()) return &fleet.migrations_of_host(filter.host());
+  const auto unfinished = [](int state) { return state < v1::Migration::COMPLETED; };
+  if (!filter.states().empty() && std::ranges::all_of(filter.states(), unfinished))
+    return &fleet.unfinished_migrations();
+  return filter.drain().empty() ? nullptr : &fleet.migrations_of_drain(filter.drain());
+}
+
+Watches::Watches(Context& context, Calls& calls, const Views& views)
+    : fleet_(context.fleet), calls_(calls), views_(views) {
+  context.fleet.add_listener(*this);
+}
+
+void Watches::add(WatchId id, v1::MigrationFilter filter, Reply<v1::Migration> each) {
+  if (watches_.size() >= kMostWatches) return each(overloaded("watches"));
+  watches_[id] = {std::move(filter), std::move(each)};
+  calls_.when_fresh([this, id](const absl::Status& status) { begin(id, status); });
+}
+
+void Watches::begin(WatchId id, const absl::Status& status) {
+  const auto entry = watches_.find(id);
+  if (entry == watches_.end()) return;
+  if (!status.ok()) return watches_.extract(entry).mapped().each(status);
+  Watch& watch = entry->second;
+  watch.begun = true;
+  if (const Names* names = candidates(watch.filter, fleet_)) {
+    for (const auto& name : *names) tell(watch, *fleet_.migration(name));
+  } else {
+    for (const auto& [name, migration] : fleet_.migrations()) tell(watch, migration);
+  }
+}
+
+void Watches::on_migration(const Migration& migration) {
+  for (const auto& [id, watch] : watches_) tell(watch, migration);
+}
+
+void Watches::tell(const Watch& watch, const Migration& migration) const {
+  if (watch.begun && matches(watch.filter, migration.stored())) watch.each(views_.of(migration));
+}
+
+}  // namespace baton::control

@@ -1,0 +1,41 @@
+// Tells WatchMigrations callers of each change that matches their filter.
+#pragma once
+
+#include <map>
+
+#include "control/api.h"
+#include "control/calls.h"
+#include "control/views.h"
+
+namespace baton::control {
+
+bool matches(const v1::MigrationFilter& filter, const v1::Migration& migration);
+// The smallest index that holds every match; null if only the whole table does.
+const Names* candidates(const v1::MigrationFilter& filter, const Fleet& fleet);
+
+class Watches : public Fleet::Listener {
+ public:
+  Watches(Context& context, Calls& calls, const Views& views);
+
+  void add(WatchId id, v1::MigrationFilter filter, Reply<v1::Migration> each);
+  void remove(WatchId id) { watches_.erase(id); }
+
+ private:
+  struct Watch {
+    v1::MigrationFilter filter;
+    Reply<v1::Migration> each;
+    // It has been sent what there was when it began.
+    bool begun = false;
+  };
+
+  void on_migration(const Migration& migration) override;
+  void begin(WatchId id, const absl::Status& status);
+  void tell(const Watch& watch, const Migration& migration) const;
+
+  const Fleet& fleet_;
+  Calls& calls_;
+  const Views& views_;
+  std::map<WatchId, Watch> watches_;
+};
+
+}  // namespace baton::control
