@@ -12,7 +12,7 @@ TestPoints::TestPoints(std::filesystem::path directory, HostName host)
     : directory_(std::move(directory)), host_(std::move(host)) {}
 
 TestPoints::Order TestPoints::reach(const Observer::Subject& subject, v1::Phase phase) const {
-  if (directory_.empty()) return Order::kGo;
+  if (directory_.empty()) return Order::kNotHeld;
   for (const std::string_view whom : {name_of(subject.role), std::string_view{host_.value}}) {
     const std::string token = fmt::format("{}-{}", whom, name_of(phase));
     if (::unlink((directory_ / token).c_str()) != 0) continue;
@@ -21,7 +21,7 @@ TestPoints::Order TestPoints::reach(const Observer::Subject& subject, v1::Phase 
                                subject.vm.value, attempt_label(subject.vm, subject.attempt), subject.peer.value));
     return answer == "corrupt" ? Order::kCorrupt : Order::kGo;
   }
-  return Order::kGo;
+  return Order::kNotHeld;
 }
 
 // Empty if the runner is not there, or is silent.

@@ -13,7 +13,7 @@ namespace baton::host {
 
 class TestPoints {
  public:
-  enum class Order { kGo, kCorrupt };
+  enum class Order { kNotHeld, kGo, kCorrupt };
 
   // With an empty directory, which is the default, the agent is never held.
   TestPoints(std::filesystem::path directory, HostName host);
