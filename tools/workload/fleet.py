@@ -1,10 +1,12 @@
 """The service's own processes: their certificates, addresses, disks and command lines."""
 
 import itertools
+import json
 import os
 from dataclasses import dataclass, fields
 from pathlib import Path
 
+from . import hollow
 from .machine import linux
 from .machine.disk import Disk, LoopDisk
 from .machine.node import Node
@@ -38,8 +40,12 @@ class Fleet:
         self.network = network
         self.nodes = {}
         self._site = site
+        # They are not nodes, since they have no processes of their own.
+        self.hollow_hosts = {}
+        self._hollow_network = hollow.HollowNetwork(plan, self.hollow_hosts)
         # A store member takes three ports, so every node is given three.
         names = plan.store_members + plan.controllers + [host.name for host in plan.real_hosts]
+        names += plan.hollow_shares
         self._ports = dict(zip(names, itertools.count(_FIRST_PORT, 3)))
 
     def endpoint(self, name):
@@ -47,6 +53,12 @@ class Fleet:
 
     def with_role(self, role):
         return [node for node in self.nodes.values() if node.role == role]
+
+    def host(self, name):
+        return self.hollow_hosts.get(name) or self.nodes[name]
+
+    def network_of(self, node):
+        return self._hollow_network if node.name in self.hollow_hosts else self.network
 
     def credentials(self, role, name):
         """The directory of that identity's certificate, or None without TLS."""
@@ -60,7 +72,7 @@ class Fleet:
             ("store", self.plan.store_members),
             ("store-client", [*self.plan.controllers, "workload"]),
             ("controller", self.plan.controllers),
-            ("host", [host.name for host in self.plan.real_hosts]),
+            ("host", [host.name for host in self.plan.real_hosts] + list(self.plan.hollow_shares)),
         ):
             if names:
                 linux.run_tool(
@@ -74,6 +86,8 @@ class Fleet:
                 self._add_store_member(name)
             elif name in self.plan.controllers:
                 self._add_controller(name)
+            elif name in self.plan.hollow_shares:
+                self._add_hollow_process(name)
             else:
                 self._add_host(self.plan.hosts[name])
 
@@ -109,6 +123,24 @@ class Fleet:
             flags["--test-points"] = self.paths.test_points
         self._add(host.name, "host", disk, itertools.chain(*flags.items()), run_dir)
 
+    def _add_hollow_process(self, name):
+        hosts = self.plan.hollow_shares[name]
+        disk = Disk(self.paths.disks / name)
+        (disk.data / "hosts.json").write_text(json.dumps(hollow.describe(self.plan, hosts)))
+        self.paths.run.mkdir(exist_ok=True)
+        orders = hollow.Orders(self.paths.run / f"{name}.sock")
+        self.hollow_hosts.update((host.name, hollow.HollowHost(host.name, orders)) for host in hosts)
+        flags = {
+            "--listen": self.endpoint(name),
+            "--controllers": ",".join(map(self.endpoint, self.plan.controllers)),
+            "--hosts": disk.data / "hosts.json",
+            "--orders": orders.path,
+            "--history": self.paths.history,
+        }
+        if self.plan.workload.faults:
+            flags["--test-points"] = self.paths.test_points
+        self._add(name, "hollow", disk, itertools.chain(*flags.items()))
+
     def stop(self):
         frozen = [(node, node.freeze()) for node in self.nodes.values()]
         for node, processes in frozen:
@@ -123,7 +155,8 @@ class Fleet:
 
     def _add(self, name, role, disk, flags, run_dir=None):
         command = [self.paths.programs / f"baton-{role}", "--name", name, *flags]
-        command += ["--certs", self.credentials(role, name)] if self.plan.workload.tls else ["--insecure"]
+        certificates = self.credentials("host" if role == "hollow" else role, name)
+        command += ["--certs", certificates] if certificates else ["--insecure"]
         if level := os.environ.get("BATON_LOG_LEVEL"):
             command += ["--log-level", level]
         log = self.paths.logs / f"{name}.log"

@@ -27,14 +27,17 @@ def _needs_namespaces(plan):
     return (
         any(host.group.link_mbit or plan.workload.network.rack_uplink_mbit for host in plan.real_hosts)
         # Its loop mounts need a mount namespace.
-        or any(fault.kind in (*schema.NETWORK_FAULTS, "power_loss") for fault in plan.workload.faults)
+        or any(
+            fault.kind in (*schema.NETWORK_FAULTS, "power_loss")
+            for fault in plan.workload.faults
+            if plan.real_hosts or fault.target in schema.CONTROL_TARGETS
+        )
     )
 
 
 def _check_machine(plan, programs):
-    if len(plan.real_hosts) < len(plan.hosts):
-        raise CannotRun("hosts.hollow: this build has no hollow hosts")
-    if missing := [name for name in _PROGRAMS if not os.access(programs / name, os.X_OK)]:
+    needed = _PROGRAMS + ("baton-hollow",) * bool(plan.hollow_shares)
+    if missing := [name for name in needed if not os.access(programs / name, os.X_OK)]:
         raise CannotRun(f"{programs} lacks {', '.join(missing)}; run scripts/build")
     state = sum(vm.nonzero_bytes for vm in plan.real_vms)
     if state > (available := linux.available_memory()):
@@ -48,6 +51,7 @@ def _run(plan, paths, isolated, out):
     fleet = Fleet(plan, paths, network)
     fleet.make_certificates()
     fleet.add(plan.store_members + plan.controllers + [host.name for host in plan.real_hosts])
+    fleet.add(plan.hollow_shares)
     senders = tenants.start(network, plan.workload.network.tenant_share) if isolated else []
 
     async def execute():

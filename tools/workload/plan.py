@@ -5,7 +5,7 @@ import heapq
 import random
 from dataclasses import dataclass
 
-from . import schema
+from . import hollow, schema
 
 MIB = 1 << 20
 PAGE = 4096
@@ -76,6 +76,7 @@ class Plan:
                 self.vms[vm.name] = vm
         self.real_hosts = [host for host in self.hosts.values() if not host.group.hollow]
         self.real_vms = [vm for vm in self.vms.values() if not vm.hollow]
+        self.hollow_shares = hollow.deal(self)
 
     def random(self, *purpose):
         """A stream for each purpose, so that one part's draws never shift another's."""

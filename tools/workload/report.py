@@ -34,6 +34,10 @@ def _lines(summary):
     yield "memory", _say(summary["peak_rss_mib"], agent="agent {:.0f} MiB", controller="controller {:.0f} MiB")
     yield "faults", _say(summary, faults="{} struck", faults_missed="{} found nothing to strike")
     yield "outage", _spread(summary["outage_after_heal_s"], "s after the heal")
+    if control := summary.get("control_plane"):
+        yield "controller", _spread(control["controller_cores"], "cores", "peak")
+        yield "store", _spread(control["store_puts_s"], "puts a second", "peak")
+        yield "takeover", _say(control, served_again_s="a lost controller's hosts were served again within {:.1f} s")
     for violation in summary["violations"][:_VIOLATIONS_SHOWN]:
         yield "violation", violation
     if (more := len(summary["violations"]) - _VIOLATIONS_SHOWN) > 0:
@@ -44,7 +48,7 @@ def _say(figures, **forms):
     return ", ".join(form.format(figures[name]) for name, form in forms.items() if figures[name])
 
 
-def _spread(spread, unit):
-    if spread and spread["max"] is not None:
+def _spread(spread, unit, highest="max"):
+    if spread and spread[highest] is not None:
         return ", ".join(f"{name} {value:.2f}" for name, value in spread.items()) + f" {unit}"
     return None

@@ -4,7 +4,7 @@ import asyncio
 import functools
 import time
 
-from . import inspection, leftovers
+from . import control_load, inspection, leftovers
 from .clients import readers, writers
 from .clients.actions import Operator
 from .clients.api import Api, Refused
@@ -63,6 +63,7 @@ class Run:
             async with asyncio.TaskGroup() as tasks:
                 watchers = (self._tracker.follow, self._usage.watch, self._reports.watch, self._faults.points.serve)
                 background = [tasks.create_task(watcher()) for watcher in watchers]
+                background.append(tasks.create_task(control_load.sample(self._fleet, self._history)))
                 await self._stages()
                 finished = True
                 for task in background:
@@ -101,7 +102,7 @@ class Run:
         for node in self._fleet.with_role("store") + self._fleet.with_role("controller"):
             node.start()
         await self._api.call("ListHosts", pb.ListHostsRequest())
-        for node in self._fleet.with_role("host"):
+        for node in self._fleet.with_role("host") + self._fleet.with_role("hollow"):
             node.start()
         await self._all_hosts_up()
         self._waiting_for = "the VMs to be created"

@@ -41,6 +41,7 @@ class Usage:
                 "usage",
                 node=name,
                 role=node.role,
+                endpoint=self._fleet.endpoint(name),
                 peak_rss_mib=round(self._peak_rss_mib[name], 1),
                 migrating_cpu_s=round(self._cpu_s[name], 4),
                 cpu_s=round(node.cpu_s(Census()), 3),

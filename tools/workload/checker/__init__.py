@@ -4,7 +4,7 @@ Each rule is a generator of violations, in words. `timeline` first joins the eve
 and faults.
 """
 
-from . import clients, expectations, figures, gate, outcomes, ownership
+from . import clients, expectations, figures, gate, hollow, outcomes, ownership
 from .timeline import Timeline
 
 _RULES = (
@@ -15,9 +15,11 @@ _RULES = (
     ("promise 2", ownership.epochs_rise),
     ("promise 2", ownership.state_is_identical),
     ("promise 2", ownership.all_audited),
+    ("promise 2", hollow.one_identical_runner_at_a_time),
     ("promise 3", outcomes.deadlines_kept),
     ("promise 3", outcomes.failed_vms_stay),
     ("promise 4", outcomes.completed_only_once_running),
+    ("promise 4", hollow.completed_only_once_running),
     ("promise 4", outcomes.failed_only_once_clean),
     ("promise 5", outcomes.pauses_within_budget),
     ("promise 6", clients.confirmed_writes_kept),

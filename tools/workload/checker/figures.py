@@ -5,7 +5,7 @@ import itertools
 import math
 
 from .. import schema
-from . import floor
+from . import control_plane, floor
 
 
 def percentile(values, rank):
@@ -41,6 +41,7 @@ def compute(timeline):
         "faults_missed": len(timeline.events["missed"]),
         **_cost(timeline, completed),
         "peak_rss_mib": {"agent": _peak_rss(timeline, "host"), "controller": _peak_rss(timeline, "controller")},
+        "control_plane": control_plane.compute(timeline),
     }
 
 
@@ -69,7 +70,6 @@ def _peak_at_once(timeline):
         for attempt in timeline.attempts.values()
         if attempt.streaming_from
     ]
-    spans += [(each.started, each.ended) for each in timeline.reported if each.vm.hollow and each.report["attempts"]]
     changes = sorted(change for start, end in spans if start < end for change in ((start, 1), (end, -1)))
     return max(itertools.accumulate(step for _, step in changes), default=0)
 
@@ -108,7 +108,6 @@ def _cost(timeline, completed):
     state = {migration.name: timeline.nonzero_bytes(migration.vm, migration.started) for migration in completed}
     real_state = sum(state[migration.name] for migration in completed if not migration.vm.hollow)
     sent = sum(attempt.sent_bytes for attempt in timeline.attempts.values())
-    sent += sum(migration.report["sent_bytes"] for migration in timeline.reported if migration.vm.hollow)
     cpu_s = sum(usage["migrating_cpu_s"] for usage in timeline.events["usage"])
     return {
         "sent_over_state": _ratio(sent, sum(state.values())),

@@ -51,7 +51,7 @@ class Aim:
             # The store's leader is found first, so that no agent is held meanwhile.
             nodes = await self._choose_nodes() if self._on_control else None
             shot = await self._find_migration()
-            shot.nodes = nodes or [self._fleet.nodes[shot.witness]]
+            shot.nodes = nodes or [self._fleet.host(shot.witness)]
             if self._fault.target == "store_all" or all(map(self._can_hit, shot.nodes)):
                 return shot
             if shot.held:
@@ -116,7 +116,7 @@ class Aim:
         choices = [
             (host, attempt)
             for host, attempts in self._tracker.open_on.items()
-            if self._on_control or (host in self._hosts and self._can_hit(self._fleet.nodes[host]))
+            if self._on_control or (host in self._hosts and self._can_hit(self._fleet.host(host)))
             for attempt in attempts.values()
             if attempt.phases[host] in wanted and (not self._role or getattr(attempt, self._role) == host)
         ]
@@ -131,5 +131,5 @@ def candidates(fault, fleet):
     if fault.target in schema.CONTROL_TARGETS:
         return fleet.with_role(fault.target.removesuffix("_all"))
     anywhere = fault.target in ("any", "source", "destination")
-    hosts = fleet.with_role("host")
+    hosts = [*fleet.with_role("host"), *fleet.hollow_hosts.values()]
     return [node for node in hosts if anywhere or fleet.plan.hosts[node.name].group.group == fault.target]

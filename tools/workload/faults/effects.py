@@ -121,7 +121,7 @@ class Destroy(Crash):
 
 class LinkFault(Effect):
     def _strike(self):
-        self._undoings = [self._break(self._around.fleet.network, node) for node in self._shot.nodes]
+        self._undoings = [self._break(self._around.fleet.network_of(node), node) for node in self._shot.nodes]
 
     async def undo(self):
         for undoing in self._undoings:

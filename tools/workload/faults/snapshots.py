@@ -12,7 +12,7 @@ from ..machine import disk
 class Snapshots:
     def __init__(self, fault, nodes, directory):
         self._fault = fault
-        self._nodes = nodes
+        self._nodes = [node for node in nodes if node.disk.data]
         self._directory = directory
         # By node, oldest first: (when, where).
         self._taken = collections.defaultdict(list)

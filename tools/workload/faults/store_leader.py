@@ -12,7 +12,8 @@ async def roles(fleet):
     return {node: role for node, role in zip(members, answers) if role}
 
 
-def _role(fleet, name):
+def metrics(fleet, name):
+    """The lines of that member's metrics page; none if it does not answer."""
     if credentials := fleet.credentials("store-client", "workload"):
         context = ssl.create_default_context(cafile=credentials / "ca.crt")
         context.load_cert_chain(credentials / "tls.crt", credentials / "tls.key")
@@ -22,11 +23,15 @@ def _role(fleet, name):
         connection = http.client.HTTPConnection(fleet.endpoint(name), timeout=1)
     try:
         connection.request("GET", "/metrics")
-        metrics = connection.getresponse().read().splitlines()
+        return connection.getresponse().read().splitlines()
     except (OSError, http.client.HTTPException):
-        return None
+        return []
     finally:
         connection.close()
-    if b"etcd_server_has_leader 1" not in metrics or b"etcd_server_is_learner 1" in metrics:
+
+
+def _role(fleet, name):
+    lines = metrics(fleet, name)
+    if b"etcd_server_has_leader 1" not in lines or b"etcd_server_is_learner 1" in lines:
         return None
-    return "leader" if b"etcd_server_is_leader 1" in metrics else "follower"
+    return "leader" if b"etcd_server_is_leader 1" in lines else "follower"

@@ -2,9 +2,9 @@
 
     node --link-- rack --uplink-- core (the runner's own namespace)
 
-Each is a namespace, and each line a veth pair with one FIFO queue each way. Racks and the core route. Controllers and
-store members share a rack with no caps. Every interface has the same hardware address and no ARP, so the only
-packets are the fleet's own.
+Each is a namespace, and each line a veth pair with one FIFO queue each way. Racks and the core route. Controllers,
+store members and the processes of hollow hosts share a rack with no caps. Every interface has the same hardware
+address and no ARP, so the only packets are the fleet's own.
 """
 
 import collections
@@ -75,7 +75,7 @@ class Fabric:
         self._links = {}
         self.core = Namespace()
         self.racks = []
-        self._add_rack(0, [(name, 0) for name in plan.controllers + plan.store_members])
+        self._add_rack(0, [(name, 0) for name in (*plan.controllers, *plan.store_members, *plan.hollow_shares)])
         members = collections.defaultdict(list)
         for host in plan.real_hosts:
             members[host.rack].append((host.name, host.group.link_mbit))

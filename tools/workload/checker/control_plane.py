@@ -1,0 +1,68 @@
+"""The figures of a run with hollow hosts: what the control plane cost, and how soon it replaced a controller."""
+
+import collections
+import itertools
+import statistics
+
+from .. import schema
+
+_SOON_AFTER_S = 10
+
+
+def compute(timeline):
+    if not timeline.plan.hollow_shares:
+        return None
+    loads = timeline.events["load"]
+    cores = {
+        role: _rates(timeline, [load for load in loads if load["role"] == role], "cpu_s").values()
+        for role in ("controller", "store", "hollow")
+    }
+    return {
+        "served_again_s": _rounded(max(_served_again_s(timeline), default=None)),
+        **{f"{role}_cores": _busiest(rates) for role, rates in cores.items()},
+        "store_puts_s": _steadiest(_rates(timeline, timeline.events["store_writes"], "puts").values()),
+        "store_commits_s": _steadiest(_rates(timeline, timeline.events["store_writes"], "commits").values()),
+    }
+
+
+def _served_again_s(timeline):
+    """For each hollow host whose controller was struck: until it was welcomed anywhere, if it had to be."""
+    endpoints = {usage["node"]: usage.get("endpoint") for usage in timeline.events["usage"]}
+    welcomes = collections.defaultdict(list)
+    for welcome in timeline.events["attached"]:
+        welcomes[welcome["host"]].append(welcome)
+    for fault in timeline.faults:
+        struck = {endpoints.get(name) for name in fault.hosts if name in timeline.plan.controllers}
+        for before, after in itertools.chain.from_iterable(
+            map(itertools.pairwise, welcomes.values() if struck else ())
+        ):
+            if before["controller"] in struck and before["t"] <= fault.began < after["t"]:
+                # One that outlasted a short pause may move much later, for some other reason.
+                if fault.kind in ("kill", *schema.CRASHES) or after["t"] < fault.healed + _SOON_AFTER_S:
+                    yield after["t"] - fault.began
+
+
+def _rates(timeline, samples, counter):
+    """By node: the counter's rise a second between samples, from when all VMs ran. A restart resets it."""
+    rates, last = collections.defaultdict(list), {}
+    for sample in samples:
+        before, last[sample["node"]] = last.get(sample["node"]), sample
+        if before and before["t"] >= timeline.zero and sample[counter] >= before[counter]:
+            rates[sample["node"]].append((sample[counter] - before[counter]) / (sample["t"] - before["t"]))
+    return rates
+
+
+def _busiest(nodes):
+    return {
+        "mean": _rounded(max(map(statistics.mean, nodes), default=None)),
+        "peak": _rounded(max(map(max, nodes), default=None)),
+    }
+
+
+def _steadiest(members):
+    """Every member applies every write, so one that was never down tells it best."""
+    return _busiest([min(members, key=lambda rates: (-len(rates), max(rates)))] if members else [])
+
+
+def _rounded(value):
+    return None if value is None else round(value, 2)

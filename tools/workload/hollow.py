@@ -1,0 +1,169 @@
+"""Hollow hosts (docs/hollow-hosts.md): dealing them out to processes, and making one of them suffer a fault."""
+
+import asyncio
+import collections
+import json
+import math
+import socket
+
+# One thread runs them all. With more, redialling after a controller's death holds up their migrations.
+HOSTS_PER_PROCESS = 2000
+
+
+def deal(plan):
+    """The hosts of each process, by its name. A rack stays whole unless it is too large, and busy groups are spread."""
+    racks = collections.defaultdict(list)
+    for host in plan.hosts.values():
+        if host.group.hollow:
+            racks[host.rack].append(host)
+    pieces = [
+        rack[start : start + HOSTS_PER_PROCESS]
+        for rack in racks.values()
+        for start in range(0, len(rack), HOSTS_PER_PROCESS)
+    ]
+    # Even a small fleet has two, so that it uses a trunk.
+    count = min(len(pieces), max(2, math.ceil(sum(map(len, pieces)) / HOSTS_PER_PROCESS)))
+    shares = [[] for _ in range(count)]
+    for piece in pieces:
+        min(shares, key=len).extend(piece)
+    return {f"hollow{i}": share for i, share in enumerate(shares)}
+
+
+def describe(plan, hosts):
+    """A Share of proto/baton/hollow.proto. The parts of a rack that was split each get their part of its uplink."""
+    network = plan.workload.network
+    whole = collections.Counter(host.rack for host in plan.hosts.values())
+    here = collections.Counter(host.rack for host in hosts)
+    uplink_mbit = network.rack_uplink_mbit * (1 - network.tenant_share)
+    return {
+        "uplink_mbit": {rack: uplink_mbit * count / whole[rack] for rack, count in here.items()},
+        "hosts": [{"spec": _spec(host), "link_mbit": host.group.link_mbit} for host in hosts],
+    }
+
+
+def _spec(host):
+    return {
+        "name": host.name,
+        "rack": host.rack,
+        "vm_slots": host.group.vm_slots,
+        "device_models": list(host.group.device_models),
+        "protocol": f"PROTOCOL_{host.group.protocol.upper()}",
+    }
+
+
+class Orders:
+    """A connection to one process. Giving an order never waits, since the process may be held at a test point."""
+
+    def __init__(self, path):
+        self.path = path
+        self._socket = None
+        self._unanswered = 0
+
+    def give(self, **order):
+        if not self._socket:
+            self._socket = socket.socket(socket.AF_UNIX)
+            self._socket.connect(str(self.path))
+            self._socket.setblocking(False)
+        self._read_answers()
+        self._socket.sendall(json.dumps(order).encode() + b"\n")
+        self._unanswered += 1
+
+    async def obeyed(self):
+        while self._read_answers():
+            await asyncio.sleep(0.005)
+
+    def _read_answers(self):
+        """Returns how many are still to come."""
+        try:
+            answers = self._socket.recv(1 << 16).splitlines() if self._unanswered else []
+        except BlockingIOError:
+            answers = []
+        if refusals := set(answers) - {b"ok"}:
+            raise RuntimeError(f"{self.path} refused an order: {refusals}")
+        self._unanswered -= len(answers)
+        return self._unanswered
+
+
+class NoDisk:
+    """A hollow host writes no checkpoints, so a fault of its disk is just a crash."""
+
+    data = None
+
+    def cut_power(self):
+        pass
+
+    def restore_power(self):
+        pass
+
+    def replace_contents(self, copy):
+        pass
+
+
+class HollowHost:
+    """What a fault needs of a Node."""
+
+    role = "host"
+    run_dir = None
+    disk = NoDisk()
+
+    def __init__(self, name, orders):
+        self.name = name
+        self.faults = collections.Counter()
+        self._orders = orders
+
+    def start(self):
+        self.order("START")
+
+    def freeze(self):
+        self.order("PAUSE")
+
+    def thaw(self):
+        self.order("CONTINUE")
+
+    def kill_program(self):
+        self.order("KILL")
+
+    def kill(self, frozen):
+        self.order("CRASH")
+
+    async def program_gone(self):
+        await self._orders.obeyed()
+
+    all_gone = program_gone
+
+    def order(self, action, **fields):
+        self._orders.give(host=self.name, action=action, **fields)
+
+
+class HollowNetwork:
+    """The links of hollow hosts. Its methods are those of a Fabric, and likewise return their undoing."""
+
+    def __init__(self, plan, hosts):
+        self._plan = plan
+        self._hosts = hosts
+        self._slowed_to = collections.defaultdict(list)
+
+    def drop(self, node, towards=(), coming_from=()):
+        if towards is None:
+            cuts = [(node, "")]
+        else:
+            cuts = [(node, peer) for peer in towards] + [(peer, node) for peer in coming_from]
+
+        def order_all(action):
+            for sender, receiver in cuts:
+                self._hosts[sender].order(action, peer=receiver)
+
+        order_all("CUT")
+        return lambda: order_all("MEND")
+
+    def slow(self, node, mbit):
+        slowed_to = self._slowed_to[node]
+
+        def change(how):
+            how(mbit)
+            self._hosts[node].order(
+                "SET_LINK", link_mbit=min(slowed_to, default=self._plan.hosts[node].group.link_mbit)
+            )
+
+        change(slowed_to.append)
+        return lambda: change(slowed_to.remove)
