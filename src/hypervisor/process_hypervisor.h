@@ -11,7 +11,7 @@
 
 namespace baton::hypervisor {
 
-class Janitor;
+struct Workers;
 class VmProcess;
 
 struct ProcessOptions {
@@ -48,7 +48,7 @@ class ProcessHypervisor final : public Hypervisor {
 
   boost::asio::io_context& io_;
   const ProcessOptions options_;
-  std::shared_ptr<Janitor> janitor_;
+  std::shared_ptr<Workers> workers_;
   Listener* listener_ = nullptr;
   std::unordered_map<VmName, std::shared_ptr<VmProcess>> processes_;
 };

@@ -1,0 +1,49 @@
+// Memory that several processes map: an anonymous file, allocated in huge pages if it is large.
+#pragma once
+
+#include <cstddef>
+#include <span>
+
+#include "base/descriptor.h"
+#include "base/units.h"
+
+namespace baton::hypervisor {
+
+// Any thread may use it. It starts as zeros, which take no memory until they are touched.
+class MemoryFile {
+ public:
+  // A large file is allocated in units of this size, each by whichever thread of whichever process needs it first.
+  static constexpr Bytes kUnit = 4_MiB;
+
+  // Both throw std::system_error.
+  MemoryFile(const char* name, Bytes size);
+  MemoryFile(Descriptor file, Bytes size);
+  MemoryFile(const MemoryFile&) = delete;
+  MemoryFile& operator=(const MemoryFile&) = delete;
+  ~MemoryFile();
+
+  int fd() const { return file_.get(); }
+  Bytes size() const { return size_; }
+  bool large() const { return size_ >= 64_MiB; }
+  std::span<std::byte> bytes(uint64_t offset, uint64_t length) const;
+  std::span<uint64_t> words(uint64_t offset, uint64_t count) const;
+
+  // Readies a range that is about to be written, which is faster than taking a fault for each page.
+  void allocate(uint64_t offset, uint64_t length) const;
+  // Allocates one unit of a large file, unless another thread has begun to. Returns whether it is now ready.
+  bool try_allocate_unit(uint64_t unit) const;
+  // Returns a range of whole pages to the system. It reads as zeros again.
+  void release(uint64_t offset, uint64_t length) const;
+  // Copies a range out, without allocating the parts that were never touched.
+  void read(uint64_t offset, std::span<std::byte> into) const;
+
+ private:
+  uint64_t file_size() const;
+  void map();
+
+  Descriptor file_;
+  Bytes size_;
+  std::byte* base_ = nullptr;
+};
+
+}  // namespace baton::hypervisor

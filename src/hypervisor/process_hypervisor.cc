@@ -1,0 +1,92 @@
+// Keeps a VmProcess for each VM on the host.
+#include "hypervisor/process_hypervisor.h"
+
+#include <sys/prctl.h>
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/use_future.hpp>
+
+#include "base/check.h"
+#include "hypervisor/checkpoint_files.h"
+#include "hypervisor/vm_process.h"
+
+namespace baton::hypervisor {
+namespace {
+
+void wait_for_jobs(boost::asio::thread_pool& worker) {
+  boost::asio::post(worker, boost::asio::use_future).wait();
+}
+
+}  // namespace
+
+ProcessHypervisor::ProcessHypervisor(boost::asio::io_context& io, ProcessOptions options)
+    : io_(io), options_(std::move(options)), workers_(std::make_shared<Workers>()) {
+  make_private_folder(options_.run_dir);
+  make_private_folder(options_.data_dir);
+  // The devices of a VM that was killed become this process's to reap, since a container may have no other that does.
+  ::prctl(PR_SET_CHILD_SUBREAPER, 1);
+}
+
+// A SharedState can keep the workers alive for longer than `io`, which their jobs use.
+ProcessHypervisor::~ProcessHypervisor() {
+  processes_.clear();
+  wait_for_jobs(workers_->launcher);
+  wait_for_jobs(workers_->cleaner);
+}
+
+std::vector<VmName> ProcessHypervisor::adopt(Listener& listener) {
+  listener_ = &listener;
+  std::vector<VmName> found;
+  for (const auto& entry : std::filesystem::directory_iterator(options_.run_dir)) {
+    const VmName vm{entry.path().filename().string()};
+    const RunFolder folder(entry.path());
+    if (is_valid_name(vm.value) && folder.has_lock_file() && !folder.try_remove()) found.push_back(vm);
+  }
+  for (const VmName& vm : found) track(vm)->adopt();
+  return found;
+}
+
+void ProcessHypervisor::launch(const VmName& vm) {
+  track(vm)->launch({.path = options_.vm_program,
+                     .arguments = {"--vm", vm.value, "--host", options_.host.value, "--run-dir", options_.run_dir,
+                                   "--data-dir", options_.data_dir, "--history", options_.history},
+                     .own_process_group = true});
+}
+
+std::shared_ptr<VmProcess> ProcessHypervisor::track(const VmName& vm) {
+  BATON_CHECK(listener_ && is_valid_name(vm.value) && !processes_.contains(vm));
+  VmProcess::Callbacks callbacks;
+  callbacks.on_event = [this, vm](const vm::Event& event) { listener_->on_vm_event(vm, event); };
+  callbacks.on_exit = [this, vm] {
+    processes_.erase(vm);
+    listener_->on_vm_exit(vm);
+  };
+  const RunFolder folder(options_.run_dir / vm.value);
+  return processes_[vm] = std::make_shared<VmProcess>(io_, workers_, folder, std::move(callbacks));
+}
+
+void ProcessHypervisor::send(const VmName& vm, vm::Command command) {
+  if (const auto found = processes_.find(vm); found != processes_.end()) found->second->send(command);
+}
+
+void ProcessHypervisor::kill(const VmName& vm) {
+  if (const auto found = processes_.find(vm); found != processes_.end()) found->second->kill();
+}
+
+void ProcessHypervisor::forget(const VmName& vm) {
+  boost::asio::post(workers_->cleaner, [files = CheckpointFiles(options_.data_dir, vm)] {
+    ::unlink(files.whole.c_str());
+    ::unlink(files.partial.c_str());
+  });
+}
+
+DirtyLog& ProcessHypervisor::dirty_log(const VmName& vm) {
+  return processes_.at(vm)->dirty_log();
+}
+
+std::shared_ptr<SharedState> ProcessHypervisor::shared_state(const VmName& vm) {
+  const auto found = processes_.find(vm);
+  return found == processes_.end() ? nullptr : found->second->shared_state();
+}
+
+}  // namespace baton::hypervisor

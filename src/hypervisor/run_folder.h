@@ -1,0 +1,43 @@
+// A VM's folder of sockets, and the kernel lock that keeps a host from starting a second VM of that name.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <optional>
+
+#include "base/descriptor.h"
+
+namespace baton::hypervisor {
+
+inline constexpr const char* kAgentSocket = "agent.sock";
+inline constexpr const char* kGuestSocket = "guest.sock";
+
+// Makes a folder that only its owner can enter, and any parents. Throws std::system_error.
+void make_private_folder(const std::filesystem::path& path);
+
+class RunFolder {
+ public:
+  explicit RunFolder(std::filesystem::path path) : path_(std::move(path)) {}
+
+  const std::filesystem::path& path() const { return path_; }
+
+  // The lock lasts until every copy of the descriptor is closed, in every process. Empty if it cannot be had.
+  Descriptor try_lock() const;
+  bool has_lock_file() const;
+  // Removes the folder, unless a process holds its lock. Returns whether it is gone.
+  bool try_remove() const;
+
+  // The lock's file names the VM's process.
+  static void note_pid(const Descriptor& lock, pid_t pid);
+  std::optional<pid_t> noted_pid() const;
+
+  // Neither blocks. The first throws std::system_error, and the second is empty if nothing listens.
+  Descriptor listen(const char* socket) const;
+  Descriptor connect(const char* socket) const;
+
+ private:
+  std::filesystem::path path_;
+};
+
+}  // namespace baton::hypervisor

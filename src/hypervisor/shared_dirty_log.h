@@ -1,0 +1,36 @@
+// The DirtyLog of a VM's process: rounds taken from the bitmaps that the two share.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "hypervisor/hypervisor.h"
+#include "hypervisor/shared_layout.h"
+
+namespace baton::hypervisor {
+
+class SharedDirtyLog final : public DirtyLog {
+ public:
+  // A log with nothing in it.
+  SharedDirtyLog() = default;
+  // Begins the first round.
+  explicit SharedDirtyLog(std::shared_ptr<const SharedLayout> layout);
+
+  Bytes round_left() const override;
+  Bytes dirtied() const override;
+  void begin_round() override;
+  void take(Bytes most, peer::Chunk& chunk) override;
+
+ private:
+  uint64_t take_from_word(uint64_t most_pages, peer::Chunk& chunk);
+
+  std::shared_ptr<const SharedLayout> layout_;
+  std::vector<uint64_t> round_;
+  uint64_t pages_left_ = 0;
+  // A round makes two passes. The first leaves out the neighbours of pages that are being written, since they
+  // are the likeliest to be written next.
+  size_t next_word_ = 0;
+  bool first_pass_ = true;
+};
+
+}  // namespace baton::hypervisor

@@ -1,0 +1,243 @@
+// Launches or adopts a VM's process, talks to it, and notices when it and its devices are gone.
+#include "hypervisor/vm_process.h"
+
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/post.hpp>
+#include <csignal>
+
+#include "hypervisor/system_error.h"
+
+namespace baton::hypervisor {
+namespace {
+
+namespace asio = boost::asio;
+using Watch = asio::posix::stream_descriptor;
+
+constexpr Duration kLongestRetryDelay = 50ms;
+
+Descriptor open_pidfd(pid_t pid) {
+  return Descriptor{static_cast<int>(::syscall(SYS_pidfd_open, pid, 0))};
+}
+
+// The lock is taken and the socket listens before the process exists, so a later agent never finds it half made.
+pid_t start_in(const RunFolder& folder, Program program, const Descriptor& socket) {
+  make_private_folder(folder.path());
+  const Descriptor lock = folder.try_lock();
+  if (!lock) throw_system_error("cannot lock " + folder.path().string() + "; is the VM already on this host?");
+  const Descriptor listener = folder.listen(kAgentSocket);
+  program.descriptors = {socket.get(), lock.get(), listener.get()};
+  const pid_t pid = spawn(program);
+  RunFolder::note_pid(lock, pid);
+  return pid;
+}
+
+// Returns whether none of the group is left.
+bool reap(pid_t group) {
+  pid_t reaped = 0;
+  do {
+    reaped = ::waitpid(-group, nullptr, WNOHANG);
+  } while (reaped > 0);
+  return reaped < 0;
+}
+
+bool ends_sharing(const vm::Event& event) {
+  return event.has_running() || event.has_renounced() || event.resumed().attempt_over();
+}
+
+bool is_urgent(const vm::Command& command) {
+  return command.has_pause() || command.has_give_up() || command.has_run();
+}
+
+}  // namespace
+
+// A completion handler that does nothing once this object is gone.
+auto VmProcess::handler(void (VmProcess::*method)()) {
+  return [weak = weak_from_this(), method](const boost::system::error_code& error = {}) {
+    if (const auto self = weak.lock(); self && !error) (self.get()->*method)();
+  };
+}
+
+// Runs a job on a worker, and then hands its result to a method on the agent's thread.
+template <typename Job, typename Result>
+void VmProcess::delegate(asio::thread_pool& worker, Job job, void (VmProcess::*then)(Result)) {
+  asio::post(worker, [weak = weak_from_this(), agent = asio::make_work_guard(io_), job = std::move(job), then] {
+    asio::post(agent.get_executor(), [weak, then, result = job()] {
+      if (const auto self = weak.lock()) (self.get()->*then)(result);
+    });
+  });
+}
+
+VmProcess::VmProcess(asio::io_context& io, std::shared_ptr<Workers> workers, RunFolder folder, Callbacks callbacks)
+    : io_(io),
+      workers_(std::move(workers)),
+      folder_(std::move(folder)),
+      callbacks_(std::move(callbacks)),
+      socket_(io),
+      pidfd_(io),
+      retry_(io) {}
+
+VmProcess::~VmProcess() {
+  if (socket_.is_open()) socket_.release();
+}
+
+void VmProcess::launch(Program program) {
+  Descriptor theirs;
+  try {
+    auto ends = socket_pair();
+    theirs = std::move(ends.second);
+    connect(std::move(ends.first));
+  } catch (const std::exception& error) {
+    const Launched failure{.error = error.what()};
+    return delegate(
+        workers_->launcher, [failure] { return failure; }, &VmProcess::on_launched);
+  }
+  auto job = [folder = folder_, program = std::move(program), theirs = std::move(theirs)]() -> Launched {
+    try {
+      return {.pid = start_in(folder, program, theirs)};
+    } catch (const std::exception& error) {
+      return {.error = error.what()};
+    }
+  };
+  delegate(workers_->launcher, std::move(job), &VmProcess::on_launched);
+}
+
+void VmProcess::on_launched(Launched launched) {
+  if (launched.pid == 0) {
+    fail(launched.error);
+    return on_process_exit();
+  }
+  child_group_ = launched.pid;
+  Descriptor pidfd = open_pidfd(launched.pid);
+  if (pidfd) return watch(std::move(pidfd));
+  ::kill(launched.pid, SIGKILL);
+  fail("cannot watch the VM's process; raise the agent's limit on descriptors");
+  on_process_exit();
+}
+
+void VmProcess::adopt() {
+  // Only the VM's process listens. So if it can still be dialled, the pid was still its own when it was opened.
+  const std::optional<pid_t> pid = folder_.noted_pid();
+  Descriptor pidfd = pid ? open_pidfd(*pid) : Descriptor{};
+  Descriptor socket = folder_.connect(kAgentSocket);
+  if (!pidfd || !socket) return clean_up();
+  connect(std::move(socket));
+  watch(std::move(pidfd));
+}
+
+void VmProcess::fail(const std::string& reason) {
+  vm::Event event;
+  event.set_failed(reason);
+  callbacks_.on_event(event);
+}
+
+void VmProcess::connect(Descriptor socket) {
+  channel_.emplace(std::move(socket));
+  socket_.assign(channel_->fd());
+  await_events();
+}
+
+void VmProcess::watch(Descriptor pidfd) {
+  pidfd_.assign(pidfd.release());
+  pidfd_.async_wait(Watch::wait_read, handler(&VmProcess::on_process_exit));
+  if (killed_) kill();
+}
+
+// Its devices die with it.
+void VmProcess::kill() {
+  killed_ = true;
+  if (pidfd_.is_open()) ::syscall(SYS_pidfd_send_signal, pidfd_.native_handle(), SIGKILL, nullptr, 0);
+}
+
+// Commands wait for the end of the agent's present turn, so that the process wakes once for all of them.
+void VmProcess::send(const vm::Command& command) {
+  if (!channel_ || killed_) return;
+  channel_->queue(command);
+  if (is_urgent(command)) {
+    flush();
+  } else if (!std::exchange(flush_due_, true)) {
+    asio::post(io_, handler(&VmProcess::on_flush_due));
+  }
+}
+
+void VmProcess::flush() {
+  channel_->flush();
+  if (channel_->backed_up() && !std::exchange(flush_due_, true)) {
+    socket_.async_wait(Watch::wait_write, handler(&VmProcess::on_flush_due));
+  }
+}
+
+void VmProcess::on_flush_due() {
+  flush_due_ = false;
+  if (channel_) flush();
+}
+
+void VmProcess::await_events() {
+  socket_.async_wait(Watch::wait_read, handler(&VmProcess::on_readable));
+}
+
+void VmProcess::on_readable() {
+  if (!channel_) return;
+  channel_->receive();
+  deliver_events();
+  if (channel_->open()) await_events();
+}
+
+void VmProcess::deliver_events() {
+  for (vm::Event event; channel_->take(event);) {
+    try {
+      if (event.has_sharing()) share(event);
+    } catch (const std::system_error& error) {
+      // A source's VM runs on, and its attempt times out. A destination's has nothing to lose.
+      if (event.has_precopying()) continue;
+      kill();
+      event.set_failed(error.what());
+    }
+    callbacks_.on_event(event);
+    if (ends_sharing(event) && event.attempt() >= shared_attempt_) unshare();
+  }
+}
+
+void VmProcess::share(const vm::Event& event) {
+  unshare();
+  // Whoever unmaps the last mapping pays for freeing the memory, which can take a second.
+  const auto free_on_cleaner = [workers = workers_](MappedState* state) {
+    asio::post(workers->cleaner, [doomed = std::unique_ptr<MappedState>(state)] {});
+  };
+  state_ = {new MappedState(event.sharing(), channel_->take_descriptor()), free_on_cleaner};
+  shared_attempt_ = event.attempt();
+  if (event.has_precopying()) dirty_log_ = SharedDirtyLog({state_, &state_->layout()});
+}
+
+void VmProcess::unshare() {
+  dirty_log_ = {};
+  state_.reset();
+}
+
+void VmProcess::on_process_exit() {
+  if (channel_) {
+    // Its last words may say why.
+    while (channel_->receive() && channel_->open()) deliver_events();
+    if (socket_.is_open()) socket_.release();
+    channel_.reset();
+  }
+  unshare();
+  clean_up();
+}
+
+// Every device holds the lock too, so the folder can be removed only when they are all gone.
+void VmProcess::clean_up() {
+  auto job = [folder = folder_, group = child_group_] { return (!group || reap(*group)) && folder.try_remove(); };
+  delegate(workers_->cleaner, std::move(job), &VmProcess::on_cleaned_up);
+}
+
+void VmProcess::on_cleaned_up(bool gone) {
+  if (gone) return callbacks_.on_exit();
+  retry_delay_ = std::min(retry_delay_ * 2, kLongestRetryDelay);
+  retry_.expires_after(retry_delay_);
+  retry_.async_wait(handler(&VmProcess::clean_up));
+}
+
+}  // namespace baton::hypervisor
