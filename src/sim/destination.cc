@@ -1,0 +1,134 @@
+// Carries out a destination's commands (proto/baton/vm.proto).
+#include "sim/destination.h"
+
+#include "sim/hash.h"
+
+namespace baton::sim {
+namespace {
+
+constexpr int kAllocatingThreads = 4;
+
+}  // namespace
+
+Destination::Destination(Machine& machine, AgentLink& agent, uint64_t attempt)
+    : machine_(machine),
+      agent_(agent),
+      attempt_(attempt),
+      preallocator_(machine.state().shared().file(), machine.state().memory().boot_size(), kAllocatingThreads),
+      landed_(machine.devices().size()),
+      told_(machine.devices().size()) {
+  wire::DeviceRequest request;
+  request.set_mode(wire::RESUMING);
+  request.set_attempt(attempt);
+  machine_.post_to_all(request);
+  vm::Event event;
+  event.mutable_receiving();
+  agent_.share(attempt_, std::move(event), machine_.state().shared());
+}
+
+void Destination::on_command(const vm::Command& command) {
+  if (command.attempt() != attempt_) return;
+  if (command.has_run()) return on_run(command.run());
+  if (finished_) return;
+  if (command.has_load()) return on_load(command.load());
+  if (command.has_verify()) return on_verify(command.verify());
+  if (command.has_catch_up()) {
+    machine_.state().memory().hash_landed();
+    vm::Event event;
+    event.mutable_caught_up();
+    agent_.tell(attempt_, std::move(event));
+  }
+}
+
+void Destination::on_load(const vm::Load& load) {
+  for (const vm::Load::Device& device : load.devices()) note_landed(device.device(), device.offset());
+  memory_landed_ = memory_landed_ || load.memory();
+}
+
+void Destination::note_landed(uint32_t device, uint64_t offset) {
+  if (device >= landed_.size()) throw CorruptState("the source sent a device that the VM does not have");
+  landed_[device] = std::max(landed_[device], offset);
+}
+
+void Destination::on_verify(const peer::Finish& finish) {
+  wire::Handover point;
+  if (!unpack(finish.machine_state(), point) || !machine_.state().folder().accepts(point.fold()) ||
+      point.step() < point.fold().step() || point.step() > kLastStep || point.durable() > point.fold().sequence()) {
+    throw CorruptState("the VM's registers and inputs were damaged on their way here");
+  }
+  machine_.place(point);
+  for (int device = 0; device < finish.stream_ends_size(); ++device) note_landed(device, finish.stream_ends(device));
+  memory_landed_ = finished_ = true;
+}
+
+void Destination::on_run(const peer::Seal& seal) {
+  if (!verified_ || seal.step() != verified_->step() || seal.digest() != verified_->digest()) {
+    throw CorruptState("the grant is not for the state that this host verified");
+  }
+  machine_.run("migration", wire::RUNNING);
+}
+
+void Destination::on_time() {
+  // The devices load while memory is hashed here.
+  ask_devices();
+  machine_.devices().flush();
+  report_loading();
+  if (std::exchange(memory_landed_, false)) {
+    agent_.flush();
+    machine_.state().memory().hash_landed();
+  }
+  if (finished_ && !verified_) try_to_verify();
+}
+
+// When an idle device will have loaded the batch that it holds.
+Time Destination::loaded_at(uint32_t device) const {
+  const int64_t at = machine_.devices().last_reply(device).loaded_at_ns();
+  return at == 0 || machine_.devices().busy(device) ? kNever : Time{Duration{at}};
+}
+
+// A device that is at work or loading a batch is left alone, and then told of everything that landed meanwhile.
+void Destination::ask_devices() {
+  wire::DeviceRequest request;
+  request.set_mode(wire::RESUMING);
+  for (uint32_t device = 0; device < landed_.size(); ++device) {
+    const Time loaded = loaded_at(device);
+    if (machine_.devices().busy(device) || (loaded == kNever ? told_[device] == landed_[device] : now() < loaded))
+      continue;
+    told_[device] = landed_[device];
+    request.set_landed(landed_[device]);
+    machine_.devices().post(device, request);
+  }
+}
+
+void Destination::report_loading() {
+  for (uint32_t device = 0; device < landed_.size(); ++device) {
+    if (const wire::DeviceReply& reply = machine_.devices().last_reply(device); reply.garbled()) {
+      throw CorruptState("the stream of device " + std::to_string(device) + " is garbled near byte " +
+                         std::to_string(reply.loading().taken()));
+    }
+  }
+  vm::Event event;
+  *event.mutable_loading() = machine_.devices().take_loading();
+  if (!event.loading().devices().empty()) agent_.tell(attempt_, std::move(event));
+}
+
+void Destination::try_to_verify() {
+  for (uint32_t device = 0; device < landed_.size(); ++device) {
+    const uint64_t loaded = machine_.devices().last_reply(device).loading().loaded();
+    if (machine_.devices().busy(device) || loaded < landed_[device]) return;
+  }
+  verified_.emplace();
+  verified_->set_step(machine_.clock().step());
+  verified_->set_digest(machine_.digest());
+  vm::Event event;
+  *event.mutable_verified() = *verified_;
+  agent_.tell(attempt_, std::move(event));
+}
+
+Time Destination::next_wake() const {
+  Time wake = kNever;
+  for (uint32_t device = 0; device < landed_.size(); ++device) wake = std::min(wake, loaded_at(device));
+  return wake;
+}
+
+}  // namespace baton::sim

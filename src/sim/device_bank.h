@@ -1,0 +1,56 @@
+// A VM's devices, as its process reaches them: each over a socket, or by a call if they are packed.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "sim/device.h"
+#include "sim/poller.h"
+#include "sim/vm_state.h"
+
+namespace baton::sim {
+
+// Requests to different devices are worked on at once. Any method throws if a device has died.
+class DeviceBank {
+ public:
+  // Starts the devices' processes.
+  DeviceBank(const Identity& identity, const v1::VmSpec& spec, VmState& state);
+
+  uint32_t size() const { return static_cast<uint32_t>(ports_.size()); }
+
+  void post(uint32_t device, const wire::DeviceRequest& request);
+  void flush();
+  // Blocks until every request has been answered.
+  void await_replies();
+  void watch(Poller& poller) const;
+  void on_wake(const Poller& poller);
+
+  bool busy(uint32_t device) const { return ports_[device].unanswered > 0; }
+  const wire::DeviceReply& last_reply(uint32_t device) const { return ports_[device].last_reply; }
+  // From the last replies: the sum of the digests, and when the last device entered its mode.
+  uint64_t digest() const;
+  Time all_since() const;
+
+  // What the replies since the last call have reported, in order.
+  vm::Devices take_statuses() { return std::exchange(statuses_, {}); }
+  vm::Loading take_loading() { return std::exchange(loading_, {}); }
+
+ private:
+  struct Port {
+    // One of these.
+    std::unique_ptr<Device> packed;
+    std::optional<hypervisor::Channel> channel;
+
+    int unanswered = 0;
+    wire::DeviceReply last_reply;
+  };
+
+  void on_reply(Port& port, wire::DeviceReply reply);
+
+  std::vector<Port> ports_;
+  vm::Devices statuses_;
+  vm::Loading loading_;
+};
+
+}  // namespace baton::sim

@@ -1,0 +1,167 @@
+// Paces the guest, applies inputs, and starts and stops everything.
+#include "sim/machine.h"
+
+#include "base/check.h"
+#include "hypervisor/shape.h"
+#include "sim/hash.h"
+
+namespace baton::sim {
+namespace {
+
+// A recovered VM may have forgotten its last regrowths, but its epoch is higher, so generations still rise.
+constexpr uint64_t kGenerationsAnEpoch = 1'000'000'000;
+
+// Writes are made in batches of about this size: large enough that a slow guest sleeps, small enough that the
+// last batch adds little to a pause.
+constexpr Bytes kBatch = 256_KiB;
+constexpr Bytes kLargestBatch = 16_MiB;
+constexpr Duration kShortestSleep = 2ms;
+// While the agent reads the dirty bitmap, the guest is kept at most this far behind.
+constexpr Duration kLongestTrackedSleep = 50ms;
+
+Rate device_write_rate(VmState& state, bool packed) {
+  Rate rate;
+  for (const DeviceState& device : state.devices()) {
+    rate = packed ? Rate{rate.bytes_per_s + device.write_rate().bytes_per_s} : std::max(rate, device.write_rate());
+  }
+  return rate;
+}
+
+}  // namespace
+
+Machine::Machine(const Identity& identity, v1::VmSpec spec, uint64_t epoch)
+    : identity_(identity),
+      spec_(std::move(spec)),
+      epoch_(epoch),
+      state_(spec_, Keeping::kBytes),
+      devices_(identity, spec_, state_),
+      device_write_rate_(device_write_rate(state_, spec_.behaviour().packed())),
+      clock_(std::max(state_.memory().write_rate(), device_write_rate_).time_for(kLargestBatch)),
+      generation_(epoch * kGenerationsAnEpoch) {}
+
+void Machine::place(const wire::Handover& point) {
+  fold_ = point.fold();
+  clock_.set_step(point.step());
+  state_.memory().assume(point.step());
+  journal_.emplace(fold_, epoch_, point.durable(), now());
+}
+
+wire::Handover Machine::handover() const {
+  wire::Handover point;
+  point.set_step(clock_.step());
+  *point.mutable_fold() = fold_;
+  point.set_durable(journal_->durable());
+  return point;
+}
+
+void Machine::run(std::string_view from, wire::Mode mode) {
+  BATON_CHECK(!running());
+  const Time began = now();
+  clock_.start(began);
+  mode_ = mode;
+  wire::DeviceRequest start = request();
+  for (uint32_t device = 0; device < devices_.size(); ++device) {
+    *start.mutable_fold() = fold_.devices(static_cast<int>(device));
+    devices_.post(device, start);
+  }
+  devices_.await_replies();
+  identity_.history.record(began, "run",
+                           {identity_.vm(),
+                            identity_.host(),
+                            {"step", clock_.step()},
+                            {"digest", to_hex(digest())},
+                            {"from", from},
+                            {"t_all", std::max(began, devices_.all_since())},
+                            {"sequence", fold_.sequence()},
+                            {"epoch", epoch_}});
+  if (mode == wire::RUNNING) state_.memory().track(false);
+}
+
+Time Machine::stop() {
+  BATON_CHECK(running());
+  const Time began = now();
+  clock_.tick(began);
+  clock_.stop();
+  set_mode(wire::PRE_COPY_P2P, true);
+  devices_.flush();
+  state_.memory().advance(clock_.step());
+  devices_.await_replies();
+  identity_.history.record(began, "stop",
+                           {identity_.vm(),
+                            identity_.host(),
+                            {"step", clock_.step()},
+                            {"digest", to_hex(digest())},
+                            {"t_all", std::max(began, devices_.all_since())}});
+  return began;
+}
+
+wire::DeviceRequest Machine::request() const {
+  wire::DeviceRequest request;
+  request.set_mode(mode_);
+  request.set_step(clock_.step());
+  request.set_generation(generation_);
+  return request;
+}
+
+void Machine::post_to_all(const wire::DeviceRequest& request) {
+  for (uint32_t device = 0; device < devices_.size(); ++device) devices_.post(device, request);
+}
+
+void Machine::set_mode(wire::Mode mode, bool report) {
+  if (mode == wire::RUNNING || mode_ == wire::RUNNING) state_.memory().track(mode != wire::RUNNING);
+  mode_ = mode;
+  wire::DeviceRequest change = request();
+  change.set_report(report);
+  post_to_all(change);
+}
+
+void Machine::apply(wire::Input input) {
+  BATON_CHECK(running());
+  input.set_step(clock_.step());
+  identity_.history.record(now(), "input",
+                           {identity_.vm(),
+                            identity_.host(),
+                            {"sequence", fold_.sequence() + 1},
+                            {"step", input.step()},
+                            {"input", to_text(input)}});
+  state_.folder().add(fold_, input);
+  journal_->on_input(input, now());
+  if (input.kind() == wire::Input::CHECKPOINT) return;
+  if (input.kind() == wire::Input::WRITE) return state_.memory().write_slots(fold_);
+
+  if (input.kind() == wire::Input::REGROW) ++generation_;
+  wire::DeviceRequest change = request();
+  *change.mutable_fold() = fold_.devices(static_cast<int>(input.target()));
+  change.set_report(true);
+  devices_.post(input.target(), change);
+}
+
+void Machine::catch_up() {
+  if (!running()) return;
+  clock_.tick(now());
+  state_.memory().advance(clock_.step());
+  if (!device_write_rate_.known() || clock_.time() < devices_due_) return;
+  devices_due_ = clock_.time() + std::max(device_write_rate_.time_for(kBatch), kShortestSleep);
+  // Waiting for the last batch keeps the guest from running away from a device that cannot keep up.
+  devices_.await_replies();
+  post_to_all(request());
+}
+
+void Machine::settle() {
+  catch_up();
+  post_to_all(request());
+  devices_.await_replies();
+}
+
+Time Machine::next_wake() const {
+  Time wake = device_write_rate_.known() ? clock_.when(devices_due_) : kNever;
+  if (const Rate rate = state_.memory().write_rate(); rate.known()) {
+    Duration sleep = rate.time_for(kBatch);
+    if (mode_ == wire::PRE_COPY)
+      sleep = std::min(sleep, std::max(kLongestTrackedSleep, rate.time_for(hypervisor::kPage)));
+    wake = std::min(wake, clock_.when(clock_.time() + std::max(sleep, kShortestSleep)));
+  }
+  return wake;
+}
+
+}  // namespace baton::sim

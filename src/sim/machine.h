@@ -1,0 +1,72 @@
+// A VM's guest and devices, made to run and stop together. It records each of those moments in the history.
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "sim/device_bank.h"
+#include "sim/guest_clock.h"
+#include "sim/journal.h"
+#include "sim/vm_state.h"
+
+namespace baton::sim {
+
+// The guest has no thread. Whenever the process wakes, it makes the writes that have fallen due.
+class Machine {
+ public:
+  // Its state is all zeros, and it does not run.
+  Machine(const Identity& identity, v1::VmSpec spec, uint64_t epoch);
+
+  const Identity& identity() const { return identity_; }
+  const v1::VmSpec& spec() const { return spec_; }
+  uint64_t epoch() const { return epoch_; }
+  VmState& state() { return state_; }
+  DeviceBank& devices() { return devices_; }
+  GuestClock& clock() { return clock_; }
+  const wire::Fold& fold() const { return fold_; }
+  // Once it is placed.
+  JournalWriter& journal() { return *journal_; }
+  bool running() const { return clock_.running(); }
+  // The kept digest, as of the devices' last replies.
+  uint64_t digest() { return state_.memory().region().digest() + devices_.digest(); }
+
+  // Says which point of the VM's life the state holds.
+  void place(const wire::Handover& point);
+  wire::Handover handover() const;
+
+  // Each of these two returns once every device has done so. stop() returns when the first part did.
+  void run(std::string_view from, wire::Mode mode);
+  Time stop();
+
+  // What every request to a device starts as.
+  wire::DeviceRequest request() const;
+  void post_to_all(const wire::DeviceRequest& request);
+  // Starts or ends dirty tracking, or moves a stopped VM's devices on. It does not wait for them.
+  void set_mode(wire::Mode mode, bool report);
+
+  // While it runs.
+  void apply(wire::Input input);
+  void catch_up();
+  // The same, and returns once the devices have caught up too.
+  void settle();
+  Time next_wake() const;
+
+ private:
+  const Identity& identity_;
+  const v1::VmSpec spec_;
+  const uint64_t epoch_;
+  VmState state_;
+  DeviceBank devices_;
+  // How fast the guest makes work for the busiest process that holds devices.
+  const Rate device_write_rate_;
+  GuestClock clock_;
+
+  wire::Mode mode_ = wire::STOP;
+  wire::Fold fold_;
+  std::optional<JournalWriter> journal_;
+  uint64_t generation_;
+  // The guest's time when the devices are next told to catch up.
+  Duration devices_due_{};
+};
+
+}  // namespace baton::sim

@@ -1,0 +1,280 @@
+// Carries out a source's commands (proto/baton/vm.proto), and enforces handover rules 3 and 4 whatever the agent does.
+#include "sim/source.h"
+
+#include "sim/hash.h"
+
+namespace baton::sim {
+namespace {
+
+// Guests that have only just arrived have better things to do than free memory.
+constexpr Duration kArrivalGrace = 200ms;
+// So that little of the record is lost if the process is killed.
+constexpr Duration kMostUnrecordedLoss = 100ms;
+
+// Resuming needs every device's process to be scheduled, which takes a while on a busy host.
+Duration time_to_resume(Duration budget) {
+  return std::min(budget / 3, 15ms + budget / 10);
+}
+
+}  // namespace
+
+Source::Source(Machine& machine, AgentLink& agent, vm::Standing standing)
+    : machine_(machine),
+      agent_(agent),
+      standing_(std::move(standing)),
+      renounced_(standing_.arrived_by()),
+      release_windows_at_(standing_.arrived_by() != 0 ? now() + kArrivalGrace : kNever) {}
+
+void Source::on_command(const vm::Command& command) {
+  // Any amount of time may have passed since the last command, if the process was stopped.
+  check_watchdog();
+  if (command.has_begin_precopy()) return on_begin_precopy(command.attempt(), command.begin_precopy());
+  if (command.has_renounce()) return on_renounce(command.attempt());
+  if (phase_ == Phase::kIdle || command.attempt() != attempt_) return;
+  switch (command.kind_case()) {
+    case vm::Command::kRead:
+      return on_read(command.read());
+    case vm::Command::kQuery:
+      return on_query();
+    case vm::Command::kThrottle:
+      return on_throttle(command.throttle());
+    case vm::Command::kProvoke:
+      return on_provoke(command.provoke());
+    case vm::Command::kPause:
+      return on_pause(from_us(command.pause().budget_us()));
+    case vm::Command::kResume:
+      return pause_can_be_undone() ? resume() : void();
+    case vm::Command::kStopCopy:
+      return on_stop_copy();
+    case vm::Command::kGiveUp:
+      return on_give_up(command.give_up());
+    case vm::Command::kReinstate:
+      return on_reinstate();
+    default:
+      return;
+  }
+}
+
+void Source::on_begin_precopy(uint64_t attempt, const vm::BeginPrecopy& begin) {
+  if (given_up() || attempt <= std::max(attempt_, renounced_)) return;
+  end_attempt();
+  attempt_ = attempt;
+  begin_ = begin;
+  phase_ = Phase::kPrecopy;
+  release_windows_at_ = kNever;
+  if (migration_ && migration_->name == begin.migration()) {
+    migration_->schedule.skip_to(elapsed());
+  } else {
+    migration_ = {begin.migration(), Schedule(machine_.spec(), machine_.epoch()), now(), machine_.clock().time()};
+  }
+  machine_.set_mode(wire::PRE_COPY, true);
+  machine_.devices().await_replies();
+  vm::Event event;
+  *event.mutable_precopying() = machine_.devices().take_statuses();
+  agent_.share(attempt_, std::move(event), machine_.state().shared());
+}
+
+void Source::on_read(const vm::Read& read) {
+  wire::DeviceRequest request = machine_.request();
+  for (const vm::Read::Device& device : read.devices()) {
+    *request.mutable_read() = device;
+    if (device.device() < machine_.devices().size()) machine_.devices().post(device.device(), request);
+  }
+}
+
+void Source::on_query() {
+  machine_.devices().await_replies();
+  report_devices();
+  wire::DeviceRequest request = machine_.request();
+  request.set_report(true);
+  machine_.post_to_all(request);
+  machine_.devices().await_replies();
+  vm::Event event;
+  *event.mutable_devices() = machine_.devices().take_statuses();
+  tell(std::move(event));
+}
+
+void Source::on_throttle(uint32_t percent) {
+  machine_.clock().throttle(percent);
+  record_throttling();
+}
+
+void Source::on_provoke(const vm::Provoke& provoke) {
+  if (phase_ == Phase::kPrecopy) {
+    for (const uint32_t device : provoke.devices()) {
+      apply(migration_->schedule.fire(v1::Regrowth::ACK_IN_FLIGHT, device, elapsed()));
+    }
+  }
+  machine_.devices().await_replies();
+  vm::Event event;
+  event.mutable_provoked();
+  tell(std::move(event));
+}
+
+void Source::on_pause(Duration budget) {
+  if (phase_ != Phase::kPrecopy) return;
+  for (uint32_t device = 0; device < machine_.devices().size(); ++device) {
+    apply(migration_->schedule.fire(v1::Regrowth::PAUSE, device, elapsed()));
+  }
+  // What the devices are still busy with is no part of the pause.
+  machine_.devices().await_replies();
+  report_devices();
+
+  budget_ends_ = machine_.stop() + budget;
+  watchdog_ = budget_ends_ - time_to_resume(budget);
+  phase_ = Phase::kPaused;
+  record_throttling();
+  vm::Event event;
+  *event.mutable_paused() = machine_.devices().take_statuses();
+  tell(std::move(event));
+}
+
+void Source::on_stop_copy() {
+  if (phase_ != Phase::kPaused) return;
+  const Identity& identity = machine_.identity();
+  identity.history.record(now(), "switchover",
+                          {identity.vm(),
+                           identity.host(),
+                           {"attempt", identity.label(attempt_)},
+                           {"destination", begin_.destination()},
+                           {"protocol", begin_.protocol()}});
+  phase_ = Phase::kStopCopy;
+  machine_.set_mode(wire::STOP_COPY, false);
+  seal_.set_step(machine_.clock().step());
+  seal_.set_digest(machine_.digest());
+  vm::Event event;
+  *event.mutable_stopped()->mutable_seal() = seal_;
+  event.mutable_stopped()->set_machine_state(pack(machine_.handover()));
+  tell(std::move(event));
+}
+
+void Source::on_give_up(const vm::GiveUp& give_up) {
+  if (given_up()) return tell_gave_up();
+  if (!pause_can_be_undone()) return;
+  const bool sealed =
+      phase_ == Phase::kStopCopy && give_up.seal().step() == seal_.step() && give_up.seal().digest() == seal_.digest();
+  if (!sealed || now() + from_us(give_up.reserve_us()) > budget_ends_) return resume();
+
+  // THE POINT OF NO RETURN. From here only the record of a refusal lets this copy run again.
+  phase_ = Phase::kGivenUp;
+  standing_.set_gave_up_to(attempt_);
+  tell_gave_up();
+  agent_.flush();
+  machine_.set_mode(wire::STOP, false);
+}
+
+void Source::on_renounce(uint64_t attempt) {
+  if (given_up() && attempt >= attempt_) return tell_gave_up();
+  if (attempt >= attempt_) end_attempt();
+  renounced_ = std::max(renounced_, attempt);
+  vm::Event event;
+  event.mutable_renounced();
+  agent_.tell(attempt, std::move(event));
+}
+
+void Source::on_reinstate() {
+  if (!given_up()) return;
+  end_attempt();
+  standing_.set_gave_up_to(0);
+  vm::Event event;
+  *event.mutable_running() = standing_;
+  tell(std::move(event));
+}
+
+void Source::on_agent_lost() {
+  if (!given_up()) end_attempt();
+}
+
+void Source::resume() {
+  vm::Event event;
+  event.mutable_resumed()->set_attempt_over(phase_ == Phase::kStopCopy);
+  if (phase_ == Phase::kStopCopy) {
+    end_attempt();
+  } else {
+    machine_.run("resume", wire::PRE_COPY);
+    phase_ = Phase::kPrecopy;
+  }
+  tell(std::move(event));
+}
+
+// Leaves the VM running, with nothing of the attempt left.
+void Source::end_attempt() {
+  if (phase_ == Phase::kIdle) return;
+  if (machine_.running()) {
+    machine_.set_mode(wire::RUNNING, false);
+    machine_.devices().await_replies();
+  } else {
+    machine_.run("resume", wire::RUNNING);
+    standing_.set_from("resume");
+  }
+  on_throttle(0);
+  machine_.devices().take_statuses();
+  phase_ = Phase::kIdle;
+  renounced_ = std::max(renounced_, attempt_);
+  machine_.state().shared().release_windows();
+}
+
+void Source::check_watchdog() {
+  if (pause_can_be_undone() && now() >= watchdog_) resume();
+}
+
+void Source::on_time() {
+  check_watchdog();
+  machine_.catch_up();
+  if (phase_ == Phase::kPrecopy) apply(migration_->schedule.fire_timers(elapsed()));
+  if (machine_.clock().lost() >= kMostUnrecordedLoss) record_throttling();
+  if (release_windows_at_ != kNever && now() >= release_windows_at_) {
+    release_windows_at_ = kNever;
+    machine_.state().shared().release_windows();
+  }
+}
+
+Time Source::next_wake() const {
+  if (pause_can_be_undone()) return watchdog_;
+  Time wake = std::min(machine_.next_wake(), release_windows_at_);
+  if (phase_ != Phase::kPrecopy) return wake;
+  const Elapsed due = migration_->schedule.next_due();
+  if (due.host != Duration::max()) wake = std::min(wake, migration_->began + due.host);
+  if (due.guest != Duration::max())
+    wake = std::min(wake, machine_.clock().when(migration_->began_for_guest + due.guest));
+  return wake;
+}
+
+Elapsed Source::elapsed() const {
+  return {now() - migration_->began, machine_.clock().time() - migration_->began_for_guest};
+}
+
+void Source::apply(const std::vector<wire::Input>& inputs) {
+  for (const wire::Input& input : inputs) machine_.apply(input);
+}
+
+void Source::record_throttling() {
+  const Duration lost = machine_.clock().take_lost();
+  if (lost == Duration::zero()) return;
+  const Identity& identity = machine_.identity();
+  identity.history.record(
+      now(), "throttled",
+      {identity.vm(), identity.host(), {"attempt", identity.label(attempt_)}, {"lost_ms", to_seconds(lost) * 1000}});
+}
+
+void Source::report_devices() {
+  vm::Devices statuses = machine_.devices().take_statuses();
+  if (statuses.devices().empty()) return;
+  vm::Event event;
+  *event.mutable_devices() = std::move(statuses);
+  agent_.tell(attempt_, std::move(event));
+}
+
+// The agent hears of things in the order in which they happened.
+void Source::tell(vm::Event event) {
+  report_devices();
+  agent_.tell(attempt_, std::move(event));
+}
+
+void Source::tell_gave_up() {
+  vm::Event event;
+  *event.mutable_gave_up() = seal_;
+  tell(std::move(event));
+}
+
+}  // namespace baton::sim

@@ -1,0 +1,83 @@
+// A VM process's side of leaving its host: precopy, the pause and its watchdog, and giving up the right to resume.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "sim/agent_link.h"
+#include "sim/machine.h"
+#include "sim/schedule.h"
+
+namespace baton::sim {
+
+// Every process that has run its VM has one.
+class Source {
+ public:
+  // The machine has just begun to run, in the way that `standing` says.
+  Source(Machine& machine, AgentLink& agent, vm::Standing standing);
+
+  const vm::Standing& standing() const { return standing_; }
+  bool given_up() const { return phase_ == Phase::kGivenUp; }
+  bool tracking() const { return phase_ != Phase::kIdle; }
+
+  void on_command(const vm::Command& command);
+  void on_agent_lost();
+  // Call it after each wake.
+  void on_time();
+  Time next_wake() const;
+  // Passes on what the devices have reported.
+  void report_devices();
+
+ private:
+  enum class Phase { kIdle, kPrecopy, kPaused, kStopCopy, kGivenUp };
+
+  // Its timers survive a retry.
+  struct Migration {
+    std::string name;
+    Schedule schedule;
+    Time began;
+    Duration began_for_guest;
+  };
+
+  void on_begin_precopy(uint64_t attempt, const vm::BeginPrecopy& begin);
+  void on_read(const vm::Read& read);
+  void on_query();
+  void on_throttle(uint32_t percent);
+  void on_provoke(const vm::Provoke& provoke);
+  void on_pause(Duration budget);
+  void on_stop_copy();
+  void on_give_up(const vm::GiveUp& give_up);
+  void on_renounce(uint64_t attempt);
+  void on_reinstate();
+
+  bool pause_can_be_undone() const { return phase_ == Phase::kPaused || phase_ == Phase::kStopCopy; }
+  void check_watchdog();
+  void resume();
+  void end_attempt();
+  Elapsed elapsed() const;
+  void apply(const std::vector<wire::Input>& inputs);
+  void record_throttling();
+  void tell(vm::Event event);
+  void tell_gave_up();
+
+  Machine& machine_;
+  AgentLink& agent_;
+  vm::Standing standing_;
+
+  Phase phase_ = Phase::kIdle;
+  // The present attempt, or the last.
+  uint64_t attempt_ = 0;
+  // It will never give up to this attempt or an earlier one.
+  uint64_t renounced_;
+  vm::BeginPrecopy begin_;
+  std::optional<Migration> migration_;
+
+  // Of a pause.
+  Time budget_ends_;
+  Time watchdog_;
+  peer::Seal seal_;
+
+  Time release_windows_at_;
+};
+
+}  // namespace baton::sim

@@ -1,0 +1,53 @@
+// The life of a VM's process: empty, then started or receiving, then running, until it is killed.
+#pragma once
+
+#include <optional>
+
+#include "sim/agent_link.h"
+#include "sim/checkpoint.h"
+#include "sim/destination.h"
+#include "sim/guest_socket.h"
+#include "sim/source.h"
+
+namespace baton::sim {
+
+class VmLoop {
+ public:
+  VmLoop(const Identity& identity, AgentLink& agent);
+
+  // Returns if the process loses its agent before it has run its VM. Throws if it cannot go on.
+  void run();
+  // The attempt that it was told to receive, until it runs; otherwise 0.
+  uint64_t arriving_by() const { return arriving_by_; }
+
+ private:
+  void sleep();
+  void on_command(const vm::Command& command);
+  void on_start(const vm::Start& start);
+  void on_receive(uint64_t attempt, const vm::Receive& receive);
+  void on_first_run(std::string_view from, uint64_t arrived_by);
+  void on_new_agent();
+  bool may_append() const;
+  void append_to_journal();
+
+  void on_checkpoint(Bytes allowance);
+  void finish_checkpoint();
+  void tell_checkpointed(const std::string& error);
+
+  const Identity& identity_;
+  AgentLink& agent_;
+  const hypervisor::CheckpointFiles checkpoint_files_;
+  Poller poller_;
+  GuestSocket guest_;
+
+  uint64_t arriving_by_ = 0;
+  std::optional<Machine> machine_;
+  // At most one of these.
+  std::optional<Destination> destination_;
+  std::optional<Source> source_;
+
+  std::optional<CheckpointWriter> checkpoint_;
+  std::optional<Time> last_checkpoint_;
+};
+
+}  // namespace baton::sim
