@@ -1,0 +1,177 @@
+// A VM's process keeps the handover rules by itself, however late or dead its agent is.
+#include <csignal>
+
+#include "tests/sim/two_hosts.h"
+
+namespace baton::sim::testing {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using vm::Event;
+
+using Handover = TwoHosts;
+
+TEST_F(Handover, AnUndonePauseCarriesOnWithTheSameStreams) {
+  Mover mover = begin();
+  mover.load_initial_state();
+  mover.pause();
+  EXPECT_EQ(source.ask_guest("write 1 1"), "error not-running");
+  source.send(1, "resume {}");
+  EXPECT_FALSE(source.await(Event::kResumed).resumed().attempt_over());
+  EXPECT_EQ(events("run").back()["from"], "resume");
+  EXPECT_EQ(events("run").back()["digest"], events("stop").back()["digest"]);
+
+  mover.complete();
+  EXPECT_EQ(events("loaded").size(), 3);
+  EXPECT_EQ(destination.ask_guest("read 1"), "ok 0");
+  EXPECT_TRUE(destination.matches_reference(spec));
+}
+
+TEST_F(Handover, TheWatchdogResumesAVmWhoseAgentSaysNothing) {
+  begin().pause(30ms);
+  EXPECT_FALSE(source.await(Event::kResumed).resumed().attempt_over());
+  source.send(1, "stop_copy {}");
+  source.send(1, "query {}");
+  source.await(Event::kDevices);
+  EXPECT_TRUE(events("switchover").empty());
+  EXPECT_EQ(source.stat()["state"], "running");
+}
+
+TEST_F(Handover, AProcessThatWakesAfterTheBudgetDoesNotGiveUp) {
+  Mover mover = begin();
+  mover.pause(3s);
+  const peer::Seal seal = mover.stop_copy().seal();
+  ::kill(-source.pid(), SIGSTOP);
+  mover.give_up(seal, 0s);
+  world.run_for(3s);
+  ::kill(-source.pid(), SIGCONT);
+  EXPECT_TRUE(source.await(Event::kResumed).resumed().attempt_over());
+  source.send(1, "renounce {}");
+  source.await(Event::kRenounced);
+  EXPECT_FALSE(source.take(Event::kGaveUp));
+}
+
+TEST_F(Handover, ItResumesRatherThanGiveUpWithTooLittleBudgetLeft) {
+  Mover mover = begin();
+  mover.give_up(mover.prepare(), kAmpleBudget);
+  EXPECT_TRUE(source.await(Event::kResumed).resumed().attempt_over());
+  EXPECT_EQ(source.stat()["tracking"], false);
+  EXPECT_TRUE(source.matches_reference(spec));
+}
+
+TEST_F(Handover, ItResumesRatherThanGiveUpToAnotherSeal) {
+  Mover mover = begin();
+  peer::Seal seal = mover.prepare();
+  seal.set_digest(seal.digest() + 1);
+  mover.give_up(seal);
+  EXPECT_TRUE(source.await(Event::kResumed).resumed().attempt_over());
+}
+
+TEST_F(Handover, ARenouncedAttemptCannotBeGivenUpToOrBegunAgain) {
+  Mover mover = begin();
+  const peer::Seal seal = mover.prepare();
+  source.send(1, "renounce {}");
+  mover.give_up(seal);
+  source.send(2, "renounce {}");
+  source.send(2, "begin_precopy {}");
+  source.send(1, "renounce {}");
+  for (const uint64_t attempt : {1, 2, 1}) EXPECT_EQ(source.await(Event::kRenounced).attempt(), attempt);
+  EXPECT_FALSE(source.take(Event::kGaveUp));
+  EXPECT_FALSE(source.take(Event::kPrecopying));
+  EXPECT_EQ(source.stat()["state"], "running");
+}
+
+TEST_F(Handover, OnceItHasGivenUpOnlyReinstatingResumesIt) {
+  Mover mover = begin();
+  mover.give_up(mover.prepare());
+  source.await(Event::kGaveUp);
+  source.send(1, "resume {}");
+  source.send(2, "begin_precopy {}");
+  source.send(1, "renounce {}");
+  EXPECT_EQ(source.await(Event::kGaveUp).attempt(), 1);
+
+  source.lose_agent();
+  EXPECT_THAT(source.start_agent(), ElementsAre(kVm));
+  EXPECT_EQ(source.await(Event::kFound).found().gave_up_to(), 1);
+  EXPECT_EQ(source.stat()["state"], "paused");
+
+  source.send(1, "reinstate {}");
+  EXPECT_EQ(source.await(Event::kRunning).running().gave_up_to(), 0);
+  EXPECT_TRUE(source.matches_reference(spec));
+  destination.crash();
+  Mover(world, source, destination, spec, 2).complete();
+  EXPECT_TRUE(destination.matches_reference(spec));
+}
+
+TEST_F(Handover, ADestinationExitsRatherThanRunAnotherSeal) {
+  Mover mover = begin();
+  peer::Seal seal = mover.prepare();
+  seal.set_step(seal.step() + 1);
+  mover.grant(seal);
+  destination.await_exit();
+  EXPECT_EQ(events("run").size(), 1);
+}
+
+using LostAgent = TwoHosts;
+
+TEST_F(LostAgent, APausedSourceResumes) {
+  Mover mover = begin();
+  const peer::Seal seal = mover.prepare();
+  source.lose_agent();
+  await_events("run", 2);
+
+  source.start_agent();
+  EXPECT_EQ(source.await(Event::kFound).found().gave_up_to(), 0);
+  mover.give_up(seal);
+  source.send(1, "renounce {}");
+  source.await(Event::kRenounced);
+  EXPECT_EQ(source.ask_guest("write 1 1"), "ok");
+  EXPECT_TRUE(source.matches_reference(spec));
+}
+
+TEST_F(LostAgent, ADestinationThatHasNotRunExits) {
+  begin().prepare();
+  destination.lose_agent();
+  destination.start_agent();
+  destination.await_exit();
+  EXPECT_FALSE(destination.take(Event::kFound));
+  EXPECT_TRUE(std::filesystem::is_empty(destination.options().run_dir));
+}
+
+TEST_F(LostAgent, ADestinationObeysAGrantThatOutlivedItsAgent) {
+  Mover mover = begin();
+  const peer::Seal seal = mover.prepare();
+  const pid_t group = destination.pid();
+  ::kill(-group, SIGSTOP);
+  mover.grant(seal);
+  destination.lose_agent();
+  destination.start_agent();
+  ::kill(-group, SIGCONT);
+  const vm::Standing found = destination.await(Event::kFound).found();
+  EXPECT_EQ(found.arrived_by(), 1);
+  EXPECT_EQ(found.epoch(), 2);
+}
+
+using Processes = TwoHosts;
+
+TEST_F(Processes, AreAllGoneOnceAVmHasExitedEvenIfTheyWereStopped) {
+  source.start(spec);
+  const pid_t group = source.pid();
+  ::kill(-group, SIGSTOP);
+  source.crash();
+  EXPECT_EQ(::kill(-group, 0), -1);
+  EXPECT_TRUE(std::filesystem::is_empty(source.options().run_dir));
+}
+
+TEST_F(Processes, OfOneNameCannotStartTwiceOnAHost) {
+  TestHost second_agent(world, "old");
+  source.start(spec);
+  second_agent.launch();
+  EXPECT_THAT(second_agent.await(Event::kFailed).failed(), HasSubstr("already on this host"));
+  EXPECT_TRUE(source.matches_reference(spec));
+  source.crash();
+}
+
+}  // namespace
+}  // namespace baton::sim::testing
