@@ -85,6 +85,7 @@ class Daemon {
       stop(kStopped);
     });
     agent_.start();
+    if (metrics_.served()) keep_metrics_fresh();
     log::info("serving", {{"peer_port", peers_.port()}});
     io_.run();
     return exit_status_;
@@ -94,6 +95,13 @@ class Daemon {
   void stop(int exit_status) {
     exit_status_ = exit_status;
     io_.stop();
+  }
+
+  // A scrape comes on another thread, which may not ask the agent.
+  void keep_metrics_fresh() {
+    metrics_.update(agent_.stats());
+    metrics_timer_.expires_after(1s);
+    metrics_timer_.async_wait([this](boost::system::error_code) { keep_metrics_fresh(); });
   }
 
   // A flood of strangers is counted in full, but cannot fill the log.
@@ -108,6 +116,7 @@ class Daemon {
   boost::asio::io_context io_{1};
   boost::asio::signal_set signals_{io_, SIGTERM, SIGINT};
   Metrics metrics_;
+  boost::asio::steady_timer metrics_timer_{io_};
   AsioClock clock_;
   GrpcPoller poller_;
   GrpcControllers controllers_;

@@ -12,6 +12,11 @@ prometheus::Family<prometheus::Counter>& counters(prometheus::Registry& registry
   return prometheus::BuildCounter().Name(name).Help(help).Register(registry);
 }
 
+prometheus::Family<prometheus::Gauge>& gauges(prometheus::Registry& registry, const std::string& name,
+                                              const std::string& help) {
+  return prometheus::BuildGauge().Name(name).Help(help).Register(registry);
+}
+
 prometheus::Histogram& pause_histogram(prometheus::Registry& registry) {
   return prometheus::BuildHistogram()
       .Name("baton_host_pause_seconds")
@@ -23,8 +28,7 @@ prometheus::Histogram& pause_histogram(prometheus::Registry& registry) {
 }  // namespace
 
 Metrics::Metrics(const std::string& address)
-    : attempts_(
-          prometheus::BuildGauge().Name("baton_host_attempts").Help("Attempts under way here.").Register(*registry_)),
+    : attempts_(gauges(*registry_, "baton_host_attempts", "Attempts under way here.")),
       events_(
           counters(*registry_, "baton_host_events_total", "Things that the agent thought worth a line in its log.")),
       requests_(counters(*registry_, "baton_host_requests_total", "Requests for an acknowledgment.").Add({})),
@@ -68,6 +72,17 @@ void Metrics::on_attempt_over(const Subject& subject, const v1::Tally& tally) {
 
 void Metrics::on_note(const Subject& /*subject*/, std::string_view event, std::string_view /*detail*/) {
   events_.Add({{"event", std::string{event}}}).Increment();
+}
+
+void Metrics::update(const Agent::Stats& stats) {
+  const auto set = [this](const std::string& name, const std::string& help, double value) {
+    gauges(*registry_, name, help).Add({}).Set(value);
+  };
+  set("baton_host_attached", "1 while it has a stream to a controller.", stats.attached ? 1 : 0);
+  set("baton_host_vm_processes", "VM processes here, running or not.", stats.processes);
+  set("baton_host_handovers_in_doubt", "VMs given up whose record does not yet say who has them.", stats.in_doubt);
+  set("baton_host_unsent_bytes", "State that is still to be sent for the first time.", stats.unsent.real());
+  set("baton_host_link_bytes_per_second", "What the link carried when it was last busy.", stats.link_rate.bytes_per_s);
 }
 
 prometheus::Gauge& Metrics::attempts_in(Role role, v1::Phase phase) {

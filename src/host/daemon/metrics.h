@@ -12,6 +12,7 @@
 #include <optional>
 #include <string>
 
+#include "host/agent.h"
 #include "host/ports.h"
 
 namespace baton::host {
@@ -27,6 +28,9 @@ class Metrics final : public Observer {
   void on_attempt_over(const Subject& subject, const v1::Tally& tally) override;
   void on_note(const Subject& subject, std::string_view event, std::string_view detail) override;
   void on_peer_refused() { peers_refused_.Increment(); }
+  void update(const Agent::Stats& stats);
+
+  bool served() const { return exposer_.has_value(); }
 
  private:
   prometheus::Gauge& attempts_in(Role role, v1::Phase phase);
