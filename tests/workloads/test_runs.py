@@ -1,0 +1,154 @@
+"""Whole workloads, through scripts/workload and on real processes."""
+
+import contextlib
+import json
+import os
+import random
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from workload import REPOSITORY
+from workload.machine import linux
+
+HERE = Path(__file__).parent
+SMOKE = REPOSITORY / "workloads/smoke.toml"
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="link caps and faults need root")
+
+
+@pytest.fixture
+def start(tmp_path):
+    """Starts scripts/workload. Its processes can be told by the TMPDIR in their environment."""
+    environment = {"BATON_BIN": str(REPOSITORY / "build/bin"), **os.environ, "TMPDIR": str(tmp_path / "tmp")}
+    (tmp_path / "tmp").mkdir()
+    started = []
+
+    def launch(workload, *flags, out="out"):
+        command = [REPOSITORY / "scripts/workload", workload, "--out", tmp_path / out, *flags]
+        started.append(subprocess.Popen(command, env=environment, text=True, stderr=subprocess.PIPE, process_group=0))
+        return started[-1]
+
+    yield launch
+    for runner in started:
+        runner.terminate()
+        runner.wait()
+
+
+def finish(runner):
+    errors = runner.communicate()[1]
+    if runner.returncode == 2 and ("need root" in errors or "on this machine" in errors):
+        pytest.skip(errors)
+    assert runner.returncode == 0, errors
+
+
+def records(out):
+    events = [json.loads(line) for line in (out / "history.jsonl").read_text().splitlines()]
+    return json.loads((out / "summary.json").read_text()), events
+
+
+def processes(tmp_path):
+    """Their command lines, by pid."""
+    found = {}
+    for pid in linux.pids():
+        with contextlib.suppress(OSError):
+            if f"TMPDIR={tmp_path}/".encode() in Path(f"/proc/{pid}/environ").read_bytes():
+                found[pid] = linux.read_proc(pid, "cmdline")
+    return found
+
+
+def eventually(condition, seconds=90):
+    give_up = time.monotonic() + seconds
+    while not condition():
+        assert time.monotonic() < give_up
+        time.sleep(0.05)
+
+
+def test_smoke_drains_a_host_and_leaves_the_fixed_records(start, tmp_path):
+    finish(start(SMOKE))
+    summary, events = records(tmp_path / "out")
+    assert (summary["ok"], summary["completed"], summary["failed"]) == (True, 5, {})
+    assert summary["drain_s"] >= summary["floor_s"] == 0.08
+    assert summary["sent_over_state"] >= 0.95
+    assert [event["t"] for event in events] == sorted(event["t"] for event in events)
+    fixed = {"run", "stop", "declare", "loaded", "request", "ack", "switchover", "report", "write", "read", "audit"}
+    assert fixed <= {event["ev"] for event in events}
+    assert not processes(tmp_path) and not any((tmp_path / "tmp").iterdir())
+
+
+def test_an_unmet_expectation_exits_1(start, tmp_path):
+    assert start(SMOKE, "--set", "vms.plain.expect=abort", "tls=false").wait() == 1
+    (violation,) = records(tmp_path / "out")[0]["violations"]
+    assert "plain-0 completed" in violation
+
+
+def test_an_invalid_file_exits_2_naming_the_key(start):
+    runner = start(SMOKE, "--set", "vms.0.zero_fraction=2")
+    assert "vms.0.zero_fraction" in runner.communicate()[1]
+    assert runner.returncode == 2
+
+
+@needs_root
+def test_stale_answers_are_ignored_and_a_spoiled_pause_is_undone(start, tmp_path):
+    finish(start(REPOSITORY / "workloads/ack-race.toml"))
+    summary, _ = records(tmp_path / "out")
+    assert summary["stale_acks"] >= 100
+    assert summary["pauses_undone"] >= 1
+
+
+@needs_root
+def test_every_promise_holds_under_every_kind_of_fault(start, tmp_path):
+    finish(start(HERE / "every-fault.toml"))
+    summary, events = records(tmp_path / "out")
+    faults = [event for event in events if event["ev"] == "fault"]
+    assert len({fault["kind"] for fault in faults}) == 12
+    assert summary["faults_missed"] == 0
+    assert sum(event["ev"] == "heal" for event in events) == len(faults)
+    assert all(fault["phase"] == fault["aimed_at"] for fault in faults if fault["aimed_at"] not in ("any", "precopy"))
+
+
+@pytest.mark.parametrize("how", [signal.SIGINT, signal.SIGKILL], ids=["Ctrl-C", "SIGKILL"])
+@pytest.mark.parametrize("kind", ["pause", pytest.param("power_loss", marks=needs_root)])
+def test_an_interrupted_run_leaves_nothing_behind(start, tmp_path, kind, how):
+    runner = start(SMOKE, "--set", "actions.0.at_s=25", f"faults=[{{kind='{kind}', for_s=20}}]")
+    eventually(lambda: runner.poll() or any("baton-device" in line for line in processes(tmp_path).values()))
+    if runner.poll():
+        finish(runner)
+    time.sleep(1)
+    os.killpg(runner.pid, how)
+    runner.wait()
+
+    def loop_devices():
+        return [path for path in Path("/sys/block").glob("*/loop/backing_file") if str(tmp_path) in path.read_text()]
+
+    eventually(lambda: not (processes(tmp_path) or any((tmp_path / "tmp").iterdir()) or loop_devices()), 30)
+    assert str(tmp_path) not in Path("/proc/mounts").read_text()
+
+
+def test_a_split_workload_survives_a_share_being_killed(start, tmp_path):
+    network = f"127.{random.randrange(128, 255)}.{random.randrange(256)}"
+    machines = ",".join(f"{network}.{number + 1}" for number in range(5))
+    changes = ["--set", "actions.0.at_s=4", "limit_s=90", "deadline_s=60"]
+
+    def share(number):
+        flags = ["--machines", machines, "--certs", tmp_path / "certs", "--data", tmp_path / f"disk{number}"]
+        return start(SMOKE, *changes, *flags, "--share", str(number), out=f"share{number}")
+
+    finish(start(SMOKE, "--make-certs", out="certs"))
+    shares = [share(number) for number in range(5)]
+    old_0 = tmp_path / "share2/events.jsonl"
+    eventually(lambda: old_0.exists() and old_0.read_text().count('"confirmed":true') > 50)
+    shares[2].kill()
+    eventually(lambda: not any("\0old-0\0" in line for line in processes(tmp_path).values()))
+    shares[2] = share(2)
+    finish(shares[0])
+    for number in range(1, 5):
+        os.kill(int((tmp_path / f"share{number}/pid").read_text()), signal.SIGUSR1)
+    for hosts_only in shares[2:]:
+        finish(hosts_only)
+    finish(start(SMOKE, *changes, "--merge", *(tmp_path / f"share{number}" for number in range(5))))
+    summary, events = records(tmp_path / "out")
+    assert (summary["completed"], summary["faults"]) == (5, 1)
+    assert any(event["ev"] == "run" and event["from"] in ("checkpoint", "replay") for event in events)
