@@ -8,8 +8,8 @@ namespace {
 
 // An unanswered question is asked again, since the store may have a new leader by now.
 constexpr Duration kAskAgain = 250ms;
-// Gossip that arrives this long after a wait began is taken to have been sent after it.
-constexpr Duration kGossipTrip = 200ms;
+// The store's answer is the better one, since a controller that has only just joined is not yet among those asked.
+constexpr Duration kWaitForStore = 200ms;
 constexpr Duration kGiveUp = 3s;
 constexpr Duration kCheckEvery = 50ms;
 
@@ -36,8 +36,8 @@ void Barrier::advance() {
   }
   while (!waiters_.empty()) {
     const Time since = waiters_.front().since;
-    const bool vouched = membership_.live() > 0 && context_.now() > since + kGossipTrip &&
-                         membership_.nothing_newer_elsewhere(since + kGossipTrip);
+    const bool vouched =
+        membership_.live() > 0 && context_.now() > since + kWaitForStore && membership_.nothing_newer_elsewhere(since);
     const bool fresh = waiters_.front().number < passed_ || vouched;
     if (!fresh && context_.now() < since + kGiveUp) break;
     const auto done = std::move(waiters_.front().done);

@@ -17,6 +17,10 @@ constexpr size_t kMostInFlight = 20'000;
 constexpr size_t kLongestKey = 200;
 constexpr Duration kKeepTrying = 8s;
 
+absl::Status unconfirmed() {
+  return absl::UnavailableError("the store did not confirm the change; repeat the call with the same key");
+}
+
 std::string subject_of(const std::vector<std::string>& names) {
   if (names.size() <= 1) return names.empty() ? "" : names.front();
   return fmt::format("{} and {} more", names.front(), names.size() - 1);
@@ -80,7 +84,9 @@ void Calls::try_change(const std::shared_ptr<Change>& change) {
           fmt::format("this idempotency key was used for a different {}; use a new one", record.entry().call())));
     }
     absl::StatusOr<Write> write = change->plan();
-    write.ok() ? commit(change, *std::move(write)) : change->done(write.status());
+    if (write.ok()) return commit(change, *std::move(write));
+    // The obstacle may be this very change, whose receipt has yet to reach the mirror.
+    change->done(change->outcome_unknown ? unconfirmed() : write.status());
   });
 }
 
@@ -95,14 +101,14 @@ void Calls::commit(const std::shared_ptr<Change>& change, Write write) {
   swap_in(write.transaction, keys::kReceipt + change->request.key, 0, receipt);
 
   ++in_flight_;
-  context_.commit(std::move(write.transaction), [this, change, receipt, afterwards = std::move(write.afterwards)](
-                                                    const store::Outcome& outcome) {
-    --in_flight_;
-    if (afterwards) afterwards();
-    if (committed(outcome)) return change->done(receipt);
-    if (context_.now() < change->give_up) return try_change(change);
-    change->done(absl::UnavailableError("the store did not confirm the change; repeat the call with the same key"));
-  });
+  context_.commit(std::move(write.transaction),
+                  [this, change, receipt, afterwards = std::move(write.afterwards)](const store::Outcome& outcome) {
+                    --in_flight_;
+                    if (afterwards) afterwards();
+                    if (committed(outcome)) return change->done(receipt);
+                    change->outcome_unknown |= unknown(outcome);
+                    context_.now() < change->give_up ? try_change(change) : change->done(unconfirmed());
+                  });
 }
 
 }  // namespace baton::control

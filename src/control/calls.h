@@ -61,6 +61,8 @@ class Calls {
     Plan plan;
     Reply<cluster::Receipt> done;
     Time give_up;
+    // One of its writes may have committed, or may yet.
+    bool outcome_unknown = false;
   };
 
   static uint64_t fingerprint_of(const google::protobuf::MessageLite& message);

@@ -42,12 +42,17 @@ void Gossiper::send() {
   gossip.set_from(context_.options.name);
   gossip.set_healthy(context_.fleet.ready() && context_.healthy_for() >= kSteadyAfter);
   gossip.set_shown_revision(context_.fleet.shown());
+  gossip.set_stamp(membership_.stamp());
   if (sent_ >= guests_due_) {
     guests_due_ = sent_ + kGuestsEvery;
     for (const auto& guest : sessions_.guests()) gossip.add_guests(guest);
   }
   for (const auto& [name, colleague] : membership_.colleagues()) {
-    if (colleague.live) context_.network.gossip(colleague.address, gossip);
+    if (!colleague.live) continue;
+    gossip.clear_echo();
+    // Without a mirror, we do not know what the process before this one showed.
+    if (colleague.stamp && context_.fleet.ready()) gossip.set_echo(*colleague.stamp);
+    context_.network.gossip(colleague.address, gossip);
   }
 }
 

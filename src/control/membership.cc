@@ -16,6 +16,7 @@ constexpr uint32_t kDeadAndSilentAfterBeats = 4;
 constexpr uint32_t kForgottenAfterBeats = 2000;
 // Hosts are sent only to a controller that has been heard this recently.
 constexpr Duration kJustHeard = 350ms;
+constexpr Duration kOldestEcho = 10s;
 
 // Rendezvous hashing: a rack goes to the controller that ranks highest for it, so a change moves few racks.
 uint64_t rank(const std::string& controller, const std::string& rack) {
@@ -38,6 +39,15 @@ void Membership::on_gossip(const cluster::Gossip& gossip) {
   colleague->second.heard = context_.now();
   colleague->second.healthy = gossip.healthy();
   colleague->second.shown = std::max(colleague->second.shown, gossip.shown_revision());
+  colleague->second.stamp = gossip.stamp();
+  const uint64_t age_ns = stamp() - gossip.echo();
+  if (gossip.has_echo() && age_ns < static_cast<uint64_t>(kOldestEcho.count())) {
+    colleague->second.shown_after = context_.now() - Duration{age_ns};
+  }
+}
+
+uint64_t Membership::stamp() const {
+  return context_.options.instance + static_cast<uint64_t>(context_.now().time_since_epoch().count());
 }
 
 bool Membership::serves(const std::string& rack) const {
@@ -63,7 +73,7 @@ const Membership::Colleague* Membership::better_home(const std::string& rack) co
 bool Membership::nothing_newer_elsewhere(Time since) const {
   return std::ranges::all_of(colleagues_, [&](const auto& entry) {
     const Colleague& colleague = entry.second;
-    return !colleague.live || (colleague.heard >= since && colleague.shown <= context_.fleet.caught_up());
+    return colleague.shown_after >= since && colleague.shown <= context_.fleet.caught_up();
   });
 }
 

@@ -22,6 +22,9 @@ class Membership : public Fleet::Listener {
     Time heard = Time::min();
     bool healthy = false;
     Revision shown = 0;
+    std::optional<uint64_t> stamp;
+    // It had shown no more than `shown` at some moment after this.
+    Time shown_after = Time::min();
   };
 
   // Called from an alarm, after the live controllers or the planner have changed.
@@ -35,7 +38,10 @@ class Membership : public Fleet::Listener {
   bool serves(const std::string& rack) const;
   // Where a host of this rack would be better off. Null if that is here, or if nobody else is known to be well now.
   const Colleague* better_home(const std::string& rack) const;
-  // Whether every live colleague has said, since `since`, that it knows of nothing that our mirror lacks.
+  // For our gossip. An echo of it tells us when it was sent; one from an earlier process of ours is out of range.
+  uint64_t stamp() const;
+  // Whether every colleague has said, since `since`, that it knows of nothing that our mirror lacks. One that looks
+  // dead must say so too: it may only look so because our mirror is behind.
   bool nothing_newer_elsewhere(Time since) const;
 
   bool planning() const { return planning_; }
