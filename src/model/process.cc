@@ -100,6 +100,8 @@ void Process::on_start(const vm::Start& start) {
     return fail("its journal has a gap");
   }
   run(start.first_boot() ? "boot" : host_.has_checkpoint(name_) ? "checkpoint" : "replay");
+  // Reads are now answered from all that the journal holds, even if its writers never heard so.
+  observer().on_confirmed(name_, machine_->durable());
   tell_running({});
 }
 

@@ -1,3 +1,11 @@
 baton_library(baton_memory_store SOURCES memory_store.cc USES baton_model)
 target_include_directories(baton_memory_store PUBLIC ${PROJECT_SOURCE_DIR})
 baton_test(memory_store_test SOURCES memory_store_test.cc USES baton_memory_store)
+
+baton_library(baton_simulator
+  SOURCES alone.cc campaign.cc controller.cc copy_checker.cc faults.cc gate_checker.cc host.cc migration_checker.cc network.cc
+          operator.cc peer_links.cc records.cc scenario.cc storm.cc trial.cc world.cc
+  USES baton_agent baton_control baton_memory_store)
+
+add_executable(baton-simulate main.cc)
+target_link_libraries(baton-simulate PRIVATE baton_simulator CLI11::CLI11)

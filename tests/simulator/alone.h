@@ -1,0 +1,29 @@
+// One migration between two hosts, with no fault and nothing else going on: for studies of convergence.
+#pragma once
+
+#include "tests/simulator/world.h"
+
+namespace baton::simulator {
+
+struct Alone {
+  v1::VmSpec spec;
+  Rate link;
+  v1::Settings settings;
+  v1::Protocol source = v1::PROTOCOL_REUSABLE;
+  v1::Protocol destination = v1::PROTOCOL_REUSABLE;
+  Network::Shape network;
+  // A large VM needs coarse grains, or it makes a great many events.
+  transport::Tuning tuning;
+  uint64_t seed = 1;
+};
+
+struct AloneResult {
+  // As the store has it in the end, with its times, its tally and any failure.
+  v1::Migration migration;
+  std::optional<std::string> violation;
+};
+
+// Every promise is checked, as in a trial.
+AloneResult migrate_alone(const Alone& alone, Tracing tracing = {});
+
+}  // namespace baton::simulator

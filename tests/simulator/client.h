@@ -1,0 +1,89 @@
+// A client of the API that does as api.proto says: after an unknown outcome it repeats the call, on any controller.
+#pragma once
+
+#include "tests/simulator/world.h"
+
+namespace baton::simulator {
+
+class Client {
+ public:
+  explicit Client(World& world) : world_(world) {}
+
+  // `done` hears the first definite answer.
+  template <typename Request, typename Response>
+  void change(
+      void (control::Api::*method)(const control::Caller&, Request, control::Reply<Response>), Request request,
+      std::type_identity_t<control::Reply<Response>> done = [](const auto&) {}) {
+    request.set_idempotency_key(fmt::format("key-{}", ++keys_));
+    world_.log.trace("client", "{} {}", Request::descriptor()->name(), request.ShortDebugString());
+    call<Response>([=](control::Api& api, auto reply) { (api.*method)(kCaller, request, std::move(reply)); },
+                   std::move(done), request.idempotency_key());
+  }
+
+  template <typename Response>
+  void get(void (control::Api::*method)(v1::GetRequest, control::Reply<Response>), const std::string& name,
+           std::type_identity_t<control::Reply<Response>> done) {
+    v1::GetRequest request;
+    request.set_name(name);
+    call<Response>([=](control::Api& api, auto reply) { (api.*method)(request, std::move(reply)); }, std::move(done));
+  }
+
+  size_t unanswered() const { return unanswered_; }
+  // The keys of calls that were refused at their first try. After a later refusal, an earlier try may yet take effect.
+  const std::vector<std::string>& refused_keys() const { return refused_keys_; }
+
+ private:
+  static inline const control::Caller kCaller{"operator:simulator"};
+  static constexpr Duration kPatience = 3s;
+  static constexpr Duration kBackoff = 200ms;
+
+  template <typename Response>
+  struct Call {
+    std::function<void(control::Api&, control::Reply<Response>)> make;
+    control::Reply<Response> done;
+    std::string key;
+    // Only the answer to the latest try is heard. Earlier ones may still take effect.
+    uint64_t tries = 0;
+  };
+
+  static bool is_definite(const absl::Status& status) {
+    return !absl::IsUnavailable(status) && !absl::IsDeadlineExceeded(status) && !absl::IsAborted(status) &&
+           !status.GetPayload(control::kRetryAfterMs);
+  }
+
+  template <typename Response>
+  void call(decltype(Call<Response>::make) make, control::Reply<Response> done, std::string key = {}) {
+    ++unanswered_;
+    try_once(std::make_shared<Call<Response>>(Call<Response>{std::move(make), std::move(done), std::move(key)}));
+  }
+
+  template <typename Response>
+  void try_once(const std::shared_ptr<Call<Response>>& call) {
+    const uint64_t number = ++call->tries;
+    const auto try_again = [this, call, number] {
+      if (call->tries == number) try_once(call);
+    };
+    const auto reply = [this, call, number, try_again](absl::StatusOr<Response> response) {
+      if (!is_definite(response.status())) return world_.after(kBackoff, try_again);
+      if (call->tries != number) return;
+      ++call->tries;
+      --unanswered_;
+      if (!response.ok() && number == 1) refused_keys_.push_back(call->key);
+      if (!response.ok()) world_.log.trace("client", "refused: {}", response.status().ToString());
+      world_.after({}, [call, response = std::move(response)] { call->done(response); });
+    };
+    world_.after(kPatience, try_again);
+    Controller& controller = world_.random.pick(world_.controllers);
+    controller.executor().at(world_.now(), [&controller, call, reply] {
+      if (!controller.run()) return reply(absl::UnavailableError("the controller is down"));
+      call->make(controller.run()->core().api(), reply);
+    });
+  }
+
+  World& world_;
+  uint64_t keys_ = 0;
+  size_t unanswered_ = 0;
+  std::vector<std::string> refused_keys_;
+};
+
+}  // namespace baton::simulator

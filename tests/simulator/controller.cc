@@ -1,0 +1,152 @@
+// A controller's ports, and the streams between it and its hosts.
+#include "tests/simulator/controller.h"
+
+namespace baton::simulator {
+namespace {
+
+// Some day in 2026, in milliseconds since 1970.
+constexpr uint64_t kWallAtStart = 1'780'000'000'000;
+constexpr Duration kLargestSkew = 500ms;
+
+}  // namespace
+
+ControllerRun::ControllerRun(const ControllerSurroundings& around, Node& node, uint64_t instance, Duration skew)
+    : around_(around),
+      node_(node),
+      skew_(skew),
+      alarm_(node.executor, [this] { core_.on_wake(); }),
+      store_(around.store.connect(node.executor)),
+      core_({.name = node.name, .address = node.name, .instance = instance}, {*this, *store_, *this, *this}) {}
+
+void ControllerRun::abandon() {
+  for (const auto& [id, session] : sessions_) session.pipe->lose_tail();
+  while (node_.powered && !sessions_.empty()) hang_up(sessions_.begin()->first);
+}
+
+control::SessionId ControllerRun::accept(std::shared_ptr<Stream> stream) {
+  auto pipe = around_.network.pipe(node_, stream->host);
+  sessions_[control::SessionId{++last_session_.value}] = {std::move(stream), std::move(pipe)};
+  return last_session_;
+}
+
+void ControllerRun::on_message(control::SessionId session, const cluster::HostMessage& message) {
+  if (!sessions_.contains(session)) return;
+  around_.log.trace_message(sessions_.at(session).stream->host.name, node_.name, message);
+  core_.on_host_message(session, message);
+}
+
+void ControllerRun::on_closed(control::SessionId session) {
+  if (sessions_.erase(session) > 0) core_.on_host_lost(session);
+}
+
+uint64_t ControllerRun::wall_ms() const {
+  return kWallAtStart + to_ms(now().time_since_epoch() + skew_);
+}
+
+void ControllerRun::send(control::SessionId session, cluster::ControllerMessage message) {
+  const auto found = sessions_.find(session);
+  if (found == sessions_.end()) return;
+  found->second.pipe->send(
+      [&log = around_.log, &from = node_.name, stream = found->second.stream, message = std::move(message)] {
+        if (!stream->listener) return;
+        log.trace_message(from, stream->host.name, message);
+        stream->listener->on_controller_message(message);
+      });
+}
+
+void ControllerRun::hang_up(control::SessionId session) {
+  const auto closing = sessions_.extract(session);
+  if (!closing) return;
+  closing.mapped().pipe->send([stream = closing.mapped().stream] { stream->lose("closed by the controller"); });
+}
+
+void ControllerRun::gossip(const std::string& address, const cluster::Gossip& gossip) {
+  Listing<ControllerRun>& listing = around_.directory.at(address);
+  if (around_.network.is_cut(node_, *listing.node)) return;
+  around_.network.pipe(node_, *listing.node)->send([receiver = listing.server, gossip] {
+    if (const auto alive = receiver.lock()) alive->core_.on_gossip(gossip);
+  });
+}
+
+void ControllerRun::on_note(std::string_view event, std::string_view subject, std::string_view detail) {
+  around_.log.reach("controller", event);
+  around_.log.trace(node_.name, "{} {} {}", event, subject, detail);
+}
+
+Controller::Controller(ControllerSurroundings around, std::string name, uint64_t seed)
+    : around_(around),
+      random_(seed),
+      executor_(around.queue),
+      node_{.name = std::move(name), .executor = executor_, .rate = Rate::of(1_GiB, 1s)} {
+  around_.directory[node_.name].node = &node_;
+}
+
+void Controller::stop(bool power_lost) {
+  ++stops_;
+  if (power_lost) node_.powered = false;
+  if (run_) std::exchange(run_, nullptr)->abandon();
+}
+
+void Controller::start() {
+  --stops_;
+  executor_.at(executor_.now(), [this] {
+    if (stops_ > 0 || run_) return;
+    node_.powered = true;
+    const uint64_t instance = random_.bits();
+    run_ = std::make_shared<ControllerRun>(around_, node_, instance, random_.up_to(kLargestSkew));
+    around_.directory[node_.name].server = run_;
+    run_->store().set_cut_off(store_cuts_ > 0);
+    run_->core().start();
+  });
+}
+
+void Controller::cut_from_store(bool cut) {
+  store_cuts_ += cut ? 1 : -1;
+  if (run_) run_->store().set_cut_off(store_cuts_ > 0);
+}
+
+void ControllerStream::connect(const std::string& address, Listener& listener) {
+  disconnect();
+  Listing<ControllerRun>& listing = directory_.at(address);
+  stream_ = std::make_shared<Stream>(Stream{.host = node_, .listener = &listener});
+  pipe_ = network_.pipe(node_, *listing.node);
+  pipe_->send([&network = network_, &listing, stream = stream_] {
+    stream->controller = listing.server;
+    if (const auto controller = listing.server.lock()) {
+      stream->session = controller->accept(stream);
+    } else {
+      network.pipe(*listing.node, stream->host)->send([stream] { stream->lose("connection refused"); });
+    }
+  });
+}
+
+void ControllerStream::disconnect() {
+  if (!stream_) return;
+  stream_->listener = nullptr;
+  pipe_->lose_tail();
+  if (node_.powered) {
+    pipe_->send([stream = stream_] {
+      if (const auto controller = stream->controller.lock()) controller->on_closed(stream->session);
+    });
+  }
+  stream_.reset();
+}
+
+void ControllerStream::send(cluster::HostMessage message) {
+  if (!stream_) return;
+  pipe_->send([stream = stream_, message = std::move(message)] {
+    if (const auto controller = stream->controller.lock()) controller->on_message(stream->session, message);
+  });
+}
+
+void ControllerStream::reset() {
+  node_.executor.at(node_.executor.now(), [this, stream = stream_] {
+    // A stream that still has its listener is this port's, so the port is still there.
+    if (!stream || !stream->listener) return;
+    Listener& listener = *stream->listener;
+    disconnect();
+    listener.on_controller_lost("connection reset");
+  });
+}
+
+}  // namespace baton::simulator

@@ -1,0 +1,44 @@
+// When each machine was faulty, which decides what a checker excuses.
+#pragma once
+
+#include <vector>
+
+#include "base/ids.h"
+#include "base/units.h"
+
+namespace baton::simulator {
+
+class FaultHistory {
+ public:
+  // Stands for the controllers and the store.
+  static inline const HostName kControlPlane{};
+
+  // Returns the fault's number.
+  size_t begin(const HostName& host) {
+    faults_.push_back({.host = host});
+    return faults_.size() - 1;
+  }
+  void end(size_t fault, Time time) { faults_[fault].end = time; }
+
+  bool hit(const HostName& host, Time since) const {
+    return std::ranges::any_of(faults_, [&](const Fault& fault) { return fault.host == host && fault.felt(since); });
+  }
+  bool hit_anything(Time since) const {
+    return std::ranges::any_of(faults_, [&](const Fault& fault) { return fault.felt(since); });
+  }
+
+ private:
+  // A fault is felt for this long after it heals: packets wait to be resent, and peers to be missed or dialled again.
+  static constexpr Duration kAftermath = 4s;
+
+  struct Fault {
+    HostName host;
+    Time end = kNever;
+
+    bool felt(Time since) const { return end >= since - kAftermath; }
+  };
+
+  std::vector<Fault> faults_;
+};
+
+}  // namespace baton::simulator

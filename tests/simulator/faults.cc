@@ -1,0 +1,252 @@
+// The kinds of fault: those of docs/workloads.md, and some that real processes cannot be given on demand.
+#include "tests/simulator/faults.h"
+
+#include <array>
+
+namespace baton::simulator {
+namespace {
+
+using Undo = FaultKind::Undo;
+using Hits = FaultKind::Hits;
+
+Undo undone_by(std::function<void()> undo) {
+  return [undo = std::move(undo)](const std::function<void()>& healed) {
+    undo();
+    healed();
+  };
+}
+
+Undo over_at_once() {
+  return undone_by([] {});
+}
+
+Undo counted(int& count) {
+  ++count;
+  return undone_by([&count] { --count; });
+}
+
+Undo held(const std::vector<Executor*>& executors) {
+  for (Executor* executor : executors) executor->hold();
+  return undone_by([executors] {
+    for (Executor* executor : executors) executor->release();
+  });
+}
+
+using Ways = std::vector<std::pair<Node*, Node*>>;
+
+Undo cut(Network& network, const Ways& ways) {
+  for (const auto& [from, to] : ways) network.cut(*from, *to);
+  return undone_by([&network, ways] {
+    for (const auto& [from, to] : ways) network.heal(*from, *to);
+  });
+}
+
+// Both ways, between the node and each of those machines.
+template <typename Machines>
+Ways around(Node& node, Machines& machines, Ways ways = {}) {
+  for (auto& machine : machines) {
+    ways.emplace_back(&node, &machine.node());
+    ways.emplace_back(&machine.node(), &node);
+  }
+  return ways;
+}
+
+Undo restart_later(Host& host) {
+  return undone_by([&host] { host.start_agent(); });
+}
+
+Undo kill(const Target& at) {
+  at.host.stop_agent();
+  return restart_later(at.host);
+}
+
+Undo crash(const Target& at) {
+  at.host.crash(false);
+  return restart_later(at.host);
+}
+
+Undo power_loss(const Target& at) {
+  at.host.crash(true);
+  return restart_later(at.host);
+}
+
+Undo empty_disk(const Target& at) {
+  at.host.vms().wipe_disk();
+  return crash(at);
+}
+
+// The host is fenced, and some time later a new machine takes its name.
+Undo destroy(const Target& at) {
+  at.host.vms().wipe_disk();
+  at.host.crash(true);
+  return [at](const std::function<void()>& healed) {
+    at.people.fence(at.host.name(), [at, healed] {
+      at.world.after(at.world.random.spread(10ms, 10s), [at, healed] { restart_later(at.host)(healed); });
+    });
+  };
+}
+
+Undo destroy_both(const Target& at) {
+  const Undo first = destroy(at);
+  const Undo second = destroy({at.world, at.people, at.peer, at.host, at.vm, at.controller});
+  return [first, second](const std::function<void()>& healed) {
+    const auto one_healed = [left = std::make_shared<int>(2), healed] {
+      if (--*left == 0) healed();
+    };
+    first(one_healed);
+    second(one_healed);
+  };
+}
+
+Undo kill_vm(const Target& at) {
+  at.host.kill_vm(at.vm);
+  return over_at_once();
+}
+
+// Which of its processes wakes first is up to the kernel.
+Undo pause(const Target& at) {
+  std::vector executors{&at.host.agent_executor(), &at.host.vm_executor()};
+  if (at.world.random.chance(0.5)) std::swap(executors[0], executors[1]);
+  return held(executors);
+}
+
+Undo pause_agent(const Target& at) {
+  return held({&at.host.agent_executor()});
+}
+
+Undo pause_vms(const Target& at) {
+  return held({&at.host.vm_executor()});
+}
+
+Undo cut_off(const Target& at) {
+  return cut(at.world.network, around(at.host.node(), at.world.hosts, around(at.host.node(), at.world.controllers)));
+}
+
+Undo cut_peer(const Target& at) {
+  return cut(at.world.network, {{&at.host.node(), &at.peer.node()}, {&at.peer.node(), &at.host.node()}});
+}
+
+Undo cut_one_way(const Target& at) {
+  return cut(at.world.network, {{&at.host.node(), &at.peer.node()}});
+}
+
+Undo cut_from_controllers(const Target& at) {
+  Ways ways = around(at.host.node(), at.world.controllers);
+  if (at.world.random.chance(0.5)) std::erase_if(ways, [&](const auto&) { return at.world.random.chance(0.5); });
+  return cut(at.world.network, ways);
+}
+
+Undo reset(const Target& at) {
+  at.host.reset_connections();
+  return over_at_once();
+}
+
+// By a power of two, which can be undone exactly.
+Undo slow_link(const Target& at) {
+  double& rate = at.host.node().rate.bytes_per_s;
+  const double factor = rate < 2e6 ? 1 : at.world.random.one_of({4, 16, 64});
+  rate /= factor;
+  return undone_by([&rate, factor] { rate *= factor; });
+}
+
+Undo lose_packets(const Target& at) {
+  at.host.node().loss += 0.125;
+  return undone_by([at] { at.host.node().loss -= 0.125; });
+}
+
+// The attempt that it spoils may begin later, so that is noted as a fault of its own.
+Undo corrupt(const Target& at) {
+  at.host.corrupt_next_chunk([at] { at.world.faults.end(at.world.faults.begin(at.host.name()), at.world.now()); });
+  return undone_by([at] { at.host.corrupt_next_chunk(nullptr); });
+}
+
+Undo garble_estimates(const Target& at) {
+  return counted(at.host.garbling);
+}
+
+Undo run_out_of_memory(const Target& at) {
+  return counted(at.host.short_of_memory);
+}
+
+Undo crash_controller(const Target& at) {
+  at.controller.stop(at.world.random.chance(0.5));
+  return undone_by([at] { at.controller.start(); });
+}
+
+Undo pause_controller(const Target& at) {
+  return held({&at.controller.executor()});
+}
+
+Undo cut_off_controller(const Target& at) {
+  Node& node = at.controller.node();
+  Ways ways = around(node, at.world.controllers);
+  return cut(at.world.network, at.world.random.chance(0.7) ? around(node, at.world.hosts, ways) : ways);
+}
+
+Undo cut_controller_from_store(const Target& at) {
+  at.controller.cut_from_store(true);
+  return undone_by([at] { at.controller.cut_from_store(false); });
+}
+
+Undo store_outage(const Target& at) {
+  at.world.store.set_down(true);
+  return undone_by([at] { at.world.store.set_down(false); });
+}
+
+Undo control_plane_power_loss(const Target& at) {
+  for (Controller& controller : at.world.controllers) controller.stop(true);
+  at.world.store.set_down(true);
+  return undone_by([at] {
+    at.world.store.set_down(false);
+    for (Controller& controller : at.world.controllers) controller.start();
+  });
+}
+
+Undo store_weather(const Target& at) {
+  MemoryStore::Weather& weather = at.world.store.weather;
+  const auto some = [&at] { return at.world.random.one_of({0.0, 0.05, 0.3}); };
+  weather = {.latency = weather.latency,
+             .lost_replies = some(),
+             .lost_requests = some(),
+             .late_requests = some(),
+             .lagging = some()};
+  return undone_by([&weather] { weather = {.latency = weather.latency}; });
+}
+
+constexpr std::array kKinds = std::to_array<FaultKind>({
+    {"kill", Hits::kHost, kill},
+    {"crash", Hits::kHost, crash},
+    {"power_loss", Hits::kHost, power_loss},
+    {"empty_disk", Hits::kHost, empty_disk},
+    {"destroy", Hits::kHost, destroy},
+    {"destroy_both", Hits::kHostAndPeer, destroy_both},
+    {"kill_vm", Hits::kHost, kill_vm},
+    {"pause", Hits::kHost, pause},
+    {"pause_agent", Hits::kHost, pause_agent},
+    {"pause_vms", Hits::kHost, pause_vms},
+    {"cut_off", Hits::kHost, cut_off},
+    {"cut_peer", Hits::kHostAndPeer, cut_peer},
+    {"cut_one_way", Hits::kHostAndPeer, cut_one_way},
+    {"cut_from_controllers", Hits::kHost, cut_from_controllers},
+    {"reset", Hits::kHost, reset},
+    {"slow_link", Hits::kHost, slow_link},
+    {"lose_packets", Hits::kHost, lose_packets},
+    {"corrupt", Hits::kHost, corrupt},
+    {"garble_estimates", Hits::kHost, garble_estimates},
+    {"run_out_of_memory", Hits::kHost, run_out_of_memory},
+    {"crash_controller", Hits::kControlPlane, crash_controller},
+    {"pause_controller", Hits::kControlPlane, pause_controller},
+    {"cut_off_controller", Hits::kControlPlane, cut_off_controller},
+    {"cut_controller_from_store", Hits::kControlPlane, cut_controller_from_store},
+    {"store_outage", Hits::kControlPlane, store_outage},
+    {"store_weather", Hits::kControlPlane, store_weather},
+    {"control_plane_power_loss", Hits::kControlPlane, control_plane_power_loss},
+});
+
+}  // namespace
+
+std::span<const FaultKind> fault_kinds() {
+  return kKinds;
+}
+
+}  // namespace baton::simulator

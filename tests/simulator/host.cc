@@ -1,0 +1,199 @@
+// A host's ports, its faults, and the telling of what happens on it.
+#include "tests/simulator/host.h"
+
+#include "host/agent.h"
+
+namespace baton::simulator {
+
+// One agent process, and the ports that die with it.
+struct Host::Run final : host::Clock {
+  Run(Host& host, host::Observer& observer)
+      : executor(host.agent_executor_),
+        alarm(executor, [this] { agent.on_wake(); }),
+        controllers(host.around_.network, host.around_.controllers, host.node_),
+        peers(std::make_shared<PeerLinks>(PeerLinks::Surroundings{host.around_.network, host.around_.hosts,
+                                                                  host.around_.log, host.node_, host.vms_,
+                                                                  host.options_.spec.protocol()})),
+        agent(host.options_, {*this, controllers, host.vms_, *peers, observer}) {}
+
+  Time now() const override { return executor.now(); }
+  void wake_at(Time time) override { alarm.set(time); }
+
+  Executor& executor;
+  Alarm alarm;
+  ControllerStream controllers;
+  std::shared_ptr<PeerLinks> peers;
+  host::Agent agent;
+};
+
+Host::Host(Surroundings around, host::Options agent, model::Options vms, Rate link, uint64_t seed)
+    : around_(around),
+      options_(std::move(agent)),
+      name_(options_.spec.name()),
+      random_(seed),
+      agent_executor_(around.queue),
+      vm_executor_(around.queue),
+      node_{.name = name_.value, .executor = agent_executor_, .rate = link},
+      vms_(vm_executor_, *this, with_faults(std::move(vms))) {
+  around_.hosts[node_.name].node = &node_;
+}
+
+Host::~Host() = default;
+
+void Host::stop_agent() {
+  ++stops_;
+  if (!run_) return;
+  if (!absence_) absence_ = around_.faults.begin(name_);
+  run_->controllers.disconnect();
+  run_->peers->abandon();
+  run_.reset();
+  attempts_.clear();
+  vms_.lose_agent();
+}
+
+void Host::crash(bool power_lost) {
+  if (power_lost) node_.powered = false;
+  striking_ = true;
+  stop_agent();
+  vms_.crash();
+  striking_ = false;
+}
+
+void Host::start_agent() {
+  --stops_;
+  agent_executor_.at(agent_executor_.now(), [this] {
+    if (stops_ > 0 || run_) return;
+    around_.log.trace(name_.value, "agent starts");
+    node_.powered = true;
+    options_.instance = random_.bits();
+    host::Observer& observer = *this;
+    run_ = std::make_unique<Run>(*this, observer);
+    run_->agent.start();
+  });
+}
+
+void Host::kill_vm(const VmName& vm) {
+  striking_ = true;
+  vms_.kill(vm);
+  striking_ = false;
+}
+
+void Host::reset_connections() {
+  if (!run_) return;
+  if (random_.chance(0.8)) run_->peers->reset();
+  if (random_.chance(0.5)) run_->controllers.reset();
+}
+
+void Host::corrupt_next_chunk(std::function<void()> when_done) {
+  if (run_) run_->peers->on_corrupting = std::move(when_done);
+}
+
+model::Options Host::with_faults(model::Options options) {
+  options.largest_device_window = options_.tuning.largest_device_window;
+  options.agents_scheduler = &agent_executor_;
+  options.distort = [this](const VmName&, vm::DeviceStatus& status) { garble(status); };
+  options.out_of_memory = [this](const VmName&) { return short_of_memory > 0 && random_.chance(0.7); };
+  return options;
+}
+
+// A device that says that it has no initial state left must be telling the truth, unless its query failed.
+void Host::garble(vm::DeviceStatus& status) {
+  if (garbling == 0 || random_.chance(0.4)) return;
+  const auto absurd = random_.one_of<uint64_t>({~uint64_t{0}, uint64_t{1} << 63, uint64_t{1} << 50, uint64_t{1} << 40});
+  switch (random_.below(5)) {
+    case 0:
+      return status.set_initial_bytes(absurd);
+    case 1:
+      return status.set_dirty_bytes(random_.one_of<uint64_t>({0, absurd}));
+    case 2:
+      return status.set_stop_copy_bytes(random_.one_of<uint64_t>({0, absurd}));
+    default:
+      status.set_failed(true);
+      status.set_initial_bytes(0);
+      status.set_dirty_bytes(0);
+      status.set_stop_copy_bytes(0);
+  }
+}
+
+void Host::on_run(const VmName& vm, const model::Snapshot& state, std::string_view from) {
+  around_.log.reach("run", from);
+  around_.log.trace(name_.value, "{} RUNS from {} at step {}, input {}", vm.value, from, state.step, state.sequence);
+  around_.witnesses.tell(&Witness::on_run, Place{name_, vm}, state, from);
+}
+
+void Host::on_stop(const VmName& vm, const model::Snapshot& state, AttemptNumber attempt) {
+  around_.log.trace(name_.value, "{} STOPS at step {}", attempt_label(vm, attempt), state.step);
+  around_.witnesses.tell(&Witness::on_stop, Place{name_, vm}, state, attempt);
+}
+
+void Host::on_exit(const VmName& vm) {
+  around_.log.trace(name_.value, "{} exits", vm.value);
+  around_.witnesses.tell(&Witness::on_exit, Place{name_, vm}, striking_);
+}
+
+void Host::on_input(const VmName& vm, const model::Snapshot& after) {
+  around_.witnesses.tell(&Witness::on_input, Place{name_, vm}, after);
+}
+
+void Host::on_confirmed(const VmName& vm, uint64_t sequence) {
+  around_.log.trace(name_.value, "{} confirms input {}", vm.value, sequence);
+  around_.witnesses.tell(&Witness::on_confirmed, Place{name_, vm}, sequence);
+}
+
+void Host::on_declare(const VmName& vm, uint32_t device, uint64_t generation) {
+  around_.log.trace(name_.value, "{} device {} declares generation {}", vm.value, device, generation);
+  around_.witnesses.tell(&Witness::on_declare, Place{name_, vm}, device, generation);
+}
+
+void Host::on_loaded(const VmName& vm, AttemptNumber attempt, uint32_t device, uint64_t generation) {
+  around_.log.trace(name_.value, "{} device {} loaded generation {}", attempt_label(vm, attempt), device, generation);
+  around_.witnesses.tell(&Witness::on_loaded, Place{name_, vm}, attempt, device, generation);
+}
+
+void Host::on_switchover(const VmName& vm, AttemptNumber attempt) {
+  around_.log.trace(name_.value, "{} enters stop-copy", attempt_label(vm, attempt));
+  around_.witnesses.tell(&Witness::on_switchover, Place{name_, vm}, attempt);
+}
+
+void Host::on_misuse(const VmName& vm, std::string_view what) {
+  around_.log.violate("misuse", "{} on {}: {}", vm.value, name_.value, what);
+}
+
+void Host::on_phase(const Subject& subject, v1::Phase phase) {
+  attempts_.emplace(subject.vm, subject.attempt);
+  around_.log.trace(name_.value, "{} {} as {} ({})", attempt_label(subject.vm, subject.attempt), v1::Phase_Name(phase),
+                    subject.role == host::Role::kSource ? "source" : "destination", subject.migration);
+  around_.witnesses.tell(&Witness::on_phase, name_, subject, phase);
+}
+
+void Host::on_request(const Subject& subject, uint32_t device, uint64_t request) {
+  around_.witnesses.tell(&Witness::on_request, subject, device, request);
+}
+
+void Host::on_ack(const Subject& subject, uint32_t device, uint64_t request, bool accepted) {
+  if (!accepted) around_.log.reach("host", "stale_ack");
+  around_.log.trace(name_.value, "{} device {} {} ack {}", attempt_label(subject.vm, subject.attempt), device,
+                    accepted ? "fresh" : "stale", request);
+  around_.witnesses.tell(&Witness::on_ack, subject, device, request, accepted);
+}
+
+void Host::on_attempt_over(const Subject& subject, const v1::Tally& /*tally*/) {
+  attempts_.erase({subject.vm, subject.attempt});
+  around_.log.trace(name_.value, "{} is over", attempt_label(subject.vm, subject.attempt));
+}
+
+void Host::on_note(const Subject& subject, std::string_view event, std::string_view detail) {
+  if (event == "attached" && absence_) around_.faults.end(*std::exchange(absence_, {}), around_.queue.now());
+  around_.log.reach("host", event);
+  around_.log.trace(name_.value, "{} {} {}", attempt_label(subject.vm, subject.attempt), event, detail);
+}
+
+// The agent exits, and is started again a second later, as by systemd.
+void Host::on_superseded() {
+  around_.log.reach("host", "superseded");
+  around_.log.trace(name_.value, "agent is superseded");
+  around_.queue.at(around_.queue.now(), [this] { stop_agent(); });
+  around_.queue.at(around_.queue.now() + 1s, [this] { start_agent(); });
+}
+
+}  // namespace baton::simulator

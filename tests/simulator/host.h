@@ -1,0 +1,89 @@
+// A simulated host: the production agent and its byte-free VMs, on a machine that can fail.
+#pragma once
+
+#include <set>
+
+#include "host/options.h"
+#include "tests/simulator/controller.h"
+#include "tests/simulator/fault_history.h"
+#include "tests/simulator/peer_links.h"
+#include "tests/simulator/witness.h"
+
+namespace baton::simulator {
+
+class Host final : private model::Observer, private host::Observer {
+ public:
+  struct Surroundings {
+    model::EventQueue& queue;
+    Network& network;
+    Directory<PeerLinks>& hosts;
+    Directory<ControllerRun>& controllers;
+    Witnesses& witnesses;
+    FaultHistory& faults;
+    Log& log;
+  };
+
+  Host(Surroundings around, host::Options agent, model::Options vms, Rate link, uint64_t seed);
+  ~Host() override;
+
+  const HostName& name() const { return name_; }
+  bool is_legacy() const { return options_.spec.protocol() == v1::PROTOCOL_LEGACY; }
+  Node& node() { return node_; }
+  Executor& agent_executor() { return agent_executor_; }
+  Executor& vm_executor() { return vm_executor_; }
+  model::Hypervisor& vms() { return vms_; }
+  // Whether its agent has begun this attempt, and has not said that it is over.
+  bool holds(const VmName& vm, AttemptNumber attempt) const { return attempts_.contains({vm, attempt}); }
+  bool holds_any_attempt() const { return !attempts_.empty(); }
+
+  // It begins stopped. Stops and crashes add up: the agent starts when each has been undone.
+  void stop_agent();
+  void crash(bool power_lost);
+  void start_agent();
+  void kill_vm(const VmName& vm);
+  void reset_connections();
+  void corrupt_next_chunk(std::function<void()> when_done);
+  // While these are above zero, devices garble their estimates, and new processes may find no memory.
+  int garbling = 0;
+  int short_of_memory = 0;
+
+ private:
+  struct Run;
+
+  model::Options with_faults(model::Options options);
+  void garble(vm::DeviceStatus& status);
+
+  void on_run(const VmName& vm, const model::Snapshot& state, std::string_view from) override;
+  void on_stop(const VmName& vm, const model::Snapshot& state, AttemptNumber attempt) override;
+  void on_exit(const VmName& vm) override;
+  void on_input(const VmName& vm, const model::Snapshot& after) override;
+  void on_confirmed(const VmName& vm, uint64_t sequence) override;
+  void on_declare(const VmName& vm, uint32_t device, uint64_t generation) override;
+  void on_loaded(const VmName& vm, AttemptNumber attempt, uint32_t device, uint64_t generation) override;
+  void on_switchover(const VmName& vm, AttemptNumber attempt) override;
+  void on_misuse(const VmName& vm, std::string_view what) override;
+
+  void on_phase(const Subject& subject, v1::Phase phase) override;
+  void on_request(const Subject& subject, uint32_t device, uint64_t request) override;
+  void on_ack(const Subject& subject, uint32_t device, uint64_t request, bool accepted) override;
+  void on_attempt_over(const Subject& subject, const v1::Tally& tally) override;
+  void on_note(const Subject& subject, std::string_view event, std::string_view detail) override;
+  void on_superseded() override;
+
+  Surroundings around_;
+  host::Options options_;
+  HostName name_;
+  Random random_;
+  Executor agent_executor_;
+  Executor vm_executor_;
+  Node node_;
+  model::Hypervisor vms_;
+  int stops_ = 1;
+  // The loss of an agent counts as a fault until a controller has welcomed the next.
+  std::optional<size_t> absence_;
+  bool striking_ = false;
+  std::set<std::pair<VmName, AttemptNumber>> attempts_;
+  std::unique_ptr<Run> run_;
+};
+
+}  // namespace baton::simulator

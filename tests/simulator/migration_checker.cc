@@ -1,0 +1,168 @@
+// Compares what the store says of each migration with what its hosts did, and when.
+#include "tests/simulator/migration_checker.h"
+
+namespace baton::simulator {
+namespace {
+
+constexpr Duration kSweepEvery = 100ms;
+// For cleaning up and reporting once the deadline has passed, and for the skew between controllers' clocks.
+constexpr Duration kReportSlack = 2s;
+
+// A delay in the control plane, or a lack of other hosts, can bring these about.
+bool may_follow_from_delay(v1::Reason reason) {
+  return reason == v1::REASON_DEADLINE || reason == v1::REASON_NO_CAPACITY || reason == v1::REASON_INCOMPATIBLE;
+}
+
+}  // namespace
+
+MigrationChecker::Counts& MigrationChecker::Counts::operator+=(const Counts& other) {
+  finished += other.finished;
+  completed += other.completed;
+  with_faults += other.with_faults;
+  with_own_faults += other.with_own_faults;
+  return *this;
+}
+
+MigrationChecker::MigrationChecker(World& world) : world_(world) {
+  world.witnesses.add(*this);
+  world.repeat([] { return kSweepEvery; },
+               [this] {
+                 sweep();
+                 return true;
+               });
+}
+
+void MigrationChecker::on_stop(const Place& place, const model::Snapshot& /*state*/, AttemptNumber attempt) {
+  pauses_[place.vm] = {attempt, world_.now()};
+  const cluster::Attempt& recorded = world_.records.vms.at(place.vm.value).attempt();
+  if (recorded.number() == attempt.value && recorded.state() == cluster::Attempt::OPEN) {
+    world_.log.violate("rule 1", "{} paused before its record was armed", attempt_label(place.vm, attempt));
+  }
+}
+
+void MigrationChecker::on_run(const Place& place, const model::Snapshot& /*state*/, std::string_view from) {
+  const auto pause = pauses_.extract(place.vm);
+  if (!pause) return;
+  check_pause(place.vm, pause.mapped());
+  if (from == "migration") attempts_.at({place.vm, pause.mapped().attempt}).ran = true;
+}
+
+// A VM that is deleted while it is paused never runs again.
+void MigrationChecker::on_exit(const Place& place, bool /*by_fault*/) {
+  const auto record = world_.records.vms.find(place.vm.value);
+  if (record == world_.records.vms.end() || record->second.deleting()) pauses_.erase(place.vm);
+}
+
+void MigrationChecker::on_vm_record(const cluster::VmRecord& /*before*/, const cluster::VmRecord& after) {
+  if (!after.has_attempt()) return;
+  const cluster::Attempt& recorded = after.attempt();
+  const AttemptNumber number{recorded.number()};
+  const auto [attempt, is_new] =
+      attempts_.try_emplace({VmName{after.name()}, number},
+                            Attempt{recorded.migration(), HostName{after.owner()}, HostName{recorded.destination()}});
+  if (is_new) migrations_[recorded.migration()].attempts.push_back(number);
+  attempt->second.budget = std::max(attempt->second.budget, from_ms(recorded.settings().pause_budget_ms()));
+}
+
+void MigrationChecker::on_migration(const v1::Migration& before, const v1::Migration& after) {
+  Migration& migration = migrations_[after.name()];
+  migration.vm = VmName{after.vm()};
+  migration.deadline = std::max(migration.deadline, from_ms(after.settings().deadline_ms()));
+  if (!migration.started && after.state() != v1::Migration::QUEUED) migration.started = world_.now();
+  if (!before.name().empty() && before.settings().SerializeAsString() != after.settings().SerializeAsString()) {
+    migration.retuned = true;
+    if (before.state() == v1::Migration::CLEANING_UP || is_finished(before)) {
+      world_.log.violate("promise 4", "{} accepted new settings after it had begun to clean up", after.name());
+    }
+  }
+  if (is_finished(before)) {
+    if (after.state() != before.state()) world_.log.violate("promise 6", "{} changed its outcome", after.name());
+  } else if (is_finished(after)) {
+    unfinished_.erase(after.name());
+    check_finished(after, migration);
+  } else {
+    unfinished_.insert(after.name());
+  }
+}
+
+void MigrationChecker::sweep() {
+  for (const auto& [vm, pause] : pauses_) check_pause(vm, pause);
+  for (const std::string& name : unfinished_) check_deadline(name, migrations_.at(name));
+  // A host that acts on an old record could take an attempt up again after its migration has failed.
+  for (Host& host : world_.hosts) {
+    for (const auto& [vm, record] : world_.records.vms) {
+      const model::Process* process = host.vms().find(VmName{vm});
+      if (!process || process->attempt().value == 0) continue;
+      const std::string& name = attempts_.at({VmName{vm}, process->attempt()}).migration;
+      if (world_.records.migrations.at(name).state() == v1::Migration::FAILED) check_clean(name, migrations_.at(name));
+    }
+  }
+}
+
+void MigrationChecker::check_pause(const VmName& vm, const Pause& pause) {
+  const Attempt& attempt = attempts_.at({vm, pause.attempt});
+  const Duration length = world_.now() - pause.began;
+  if (length <= attempt.budget) return;
+  if (world_.faults.hit(attempt.source, pause.began) || world_.faults.hit(attempt.destination, pause.began)) return;
+  world_.log.violate("promise 5", "{} has paused for {} against a budget of {}", attempt_label(vm, pause.attempt),
+                     to_string(length), to_string(attempt.budget));
+}
+
+void MigrationChecker::check_deadline(const std::string& name, const Migration& migration) {
+  if (!migration.started || world_.now() <= *migration.started + migration.deadline + kReportSlack) return;
+  if (!world_.faults.hit_anything(*migration.started)) {
+    world_.log.violate("promise 3", "{} is unfinished after its deadline of {}", name, to_string(migration.deadline));
+  }
+}
+
+void MigrationChecker::check_finished(const v1::Migration& report, const Migration& migration) {
+  const bool completed = report.state() == v1::Migration::COMPLETED;
+  ++counts_.finished;
+  counts_.completed += completed ? 1 : 0;
+  counts_.with_faults += world_.faults.hit_anything(*migration.started) ? 1 : 0;
+  counts_.with_own_faults += own_hosts_hit(report, migration) ? 1 : 0;
+  if (!completed) {
+    check_clean(report.name(), migration);
+    return check_excused(report, migration);
+  }
+  const Attempt* last = migration.attempts.empty() ? nullptr : &attempts_.at({migration.vm, migration.attempts.back()});
+  if (!last || !last->ran || !last->destination.is(report.destination())) {
+    world_.log.violate("promise 4", "{} is complete, but {} has not run it", report.name(), report.destination());
+  }
+}
+
+void MigrationChecker::check_clean(const std::string& name, const Migration& migration) {
+  for (const AttemptNumber number : migration.attempts) {
+    for (Host& host : world_.hosts) {
+      const model::Process* process = host.vms().find(migration.vm);
+      if (!host.holds(migration.vm, number) && !(process && process->attempt() == number)) continue;
+      world_.log.violate("promise 4", "{} has failed, but {} still holds {}", name, host.name().value,
+                         attempt_label(migration.vm, number));
+    }
+  }
+}
+
+void MigrationChecker::check_excused(const v1::Migration& report, const Migration& migration) {
+  const v1::Failure& failure = report.failure();
+  if (failure.reason() == v1::REASON_NONE || failure.detail().empty()) {
+    return world_.log.violate("promise 3", "{} failed without saying why", report.name());
+  }
+  if (failure.reason() == v1::REASON_CANCELLED || own_hosts_hit(report, migration)) return;
+  const bool delayed = world_.faults.hit_anything(*migration.started) && may_follow_from_delay(failure.reason());
+  const bool blames_a_fault = failure.reason() == v1::REASON_PEER_LOST || failure.reason() == v1::REASON_CHECKSUM;
+  const bool was_easy = easy_.contains(migration.vm) && !migration.retuned && !migration.attempts.empty();
+  if ((blames_a_fault && !migration.attempts.empty()) || (was_easy && !delayed)) {
+    world_.log.violate("expectation", "{} of {} failed with no fault of its own: {} {}", report.name(), report.vm(),
+                       v1::Reason_Name(failure.reason()), failure.detail());
+  }
+}
+
+bool MigrationChecker::own_hosts_hit(const v1::Migration& report, const Migration& migration) const {
+  const auto hit = [&](const HostName& host) { return world_.faults.hit(host, *migration.started); };
+  return hit(HostName{report.source()}) || std::ranges::any_of(migration.attempts, [&](AttemptNumber number) {
+           const Attempt& attempt = attempts_.at({migration.vm, number});
+           return hit(attempt.source) || hit(attempt.destination);
+         });
+}
+
+}  // namespace baton::simulator

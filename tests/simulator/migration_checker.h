@@ -1,0 +1,71 @@
+// Promises 3, 4 and 5: a migration keeps its deadline and its pause budget, and is reported truthfully.
+// A report counts from the instant that the store commits it, since a client may read it from then on.
+#pragma once
+
+#include "tests/simulator/world.h"
+
+namespace baton::simulator {
+
+class MigrationChecker final : public Witness {
+ public:
+  struct Counts {
+    uint64_t finished = 0;
+    uint64_t completed = 0;
+    // Some fault was felt while it ran; a fault of its own hosts or links was.
+    uint64_t with_faults = 0;
+    uint64_t with_own_faults = 0;
+
+    Counts& operator+=(const Counts& other);
+  };
+
+  explicit MigrationChecker(World& world);
+
+  // This VM can move between any two hosts with time to spare, so only its own hosts' faults excuse a failure.
+  void expect_to_complete(const VmName& vm) { easy_.insert(vm); }
+  const Counts& counts() const { return counts_; }
+
+  void on_stop(const Place& place, const model::Snapshot& state, AttemptNumber attempt) override;
+  void on_run(const Place& place, const model::Snapshot& state, std::string_view from) override;
+  void on_exit(const Place& place, bool by_fault) override;
+  void on_vm_record(const cluster::VmRecord& before, const cluster::VmRecord& after) override;
+  void on_migration(const v1::Migration& before, const v1::Migration& after) override;
+
+ private:
+  struct Attempt {
+    std::string migration;
+    HostName source;
+    HostName destination;
+    // The most generous that it has had, since a host may not have heard of a change.
+    Duration budget{};
+    bool ran = false;
+  };
+  struct Migration {
+    VmName vm;
+    std::optional<Time> started;
+    Duration deadline{};
+    bool retuned = false;
+    std::vector<AttemptNumber> attempts;
+  };
+  struct Pause {
+    AttemptNumber attempt;
+    Time began;
+  };
+
+  void sweep();
+  void check_pause(const VmName& vm, const Pause& pause);
+  void check_deadline(const std::string& name, const Migration& migration);
+  void check_finished(const v1::Migration& report, const Migration& migration);
+  void check_clean(const std::string& name, const Migration& migration);
+  void check_excused(const v1::Migration& report, const Migration& migration);
+  bool own_hosts_hit(const v1::Migration& report, const Migration& migration) const;
+
+  World& world_;
+  std::set<VmName> easy_;
+  std::map<std::pair<VmName, AttemptNumber>, Attempt> attempts_;
+  std::map<std::string, Migration> migrations_;
+  std::set<std::string> unfinished_;
+  std::map<VmName, Pause> pauses_;
+  Counts counts_;
+};
+
+}  // namespace baton::simulator

@@ -1,0 +1,185 @@
+// Requests to the API, and writes to guests.
+#include "tests/simulator/operator.h"
+
+namespace baton::simulator {
+namespace {
+
+using control::Api;
+
+v1::ChangeRequest change_of(const std::string& name) {
+  v1::ChangeRequest request;
+  request.set_name(name);
+  return request;
+}
+
+}  // namespace
+
+void Operator::create_vms() {
+  for (const Scenario::Vm& vm : scenario_.vms) create(vm);
+}
+
+void Operator::work_until(Time end) {
+  const auto keep_doing = [this, end](Duration mean_gap, std::function<void()> task) {
+    world_.repeat([this, mean_gap] { return world_.random.up_to(mean_gap * 2); },
+                  [this, end, task = std::move(task)] {
+                    if (world_.now() < end) task();
+                    return world_.now() < end;
+                  });
+  };
+  keep_doing(scenario_.request_every, [this] { ask_something(); });
+  for (const Scenario::Vm& vm : scenario_.vms) {
+    if (vm.write_every) keep_doing(*vm.write_every, [this, &vm] { write_to(vm.name); });
+  }
+}
+
+void Operator::migrate(const VmName& vm, const std::string& destination) {
+  v1::StartMigrationRequest request;
+  request.set_vm(vm.value);
+  request.set_destination(destination);
+  *request.mutable_settings() = scenario_.settings;
+  client_.change(&Api::start_migration, request, [this](const absl::StatusOr<v1::Migration>& started) {
+    if (!started.ok()) return;
+    const std::string& name = started->name();
+    if (!world_.records.migrations.contains(name)) world_.log.violate("promise 6", "{} is not in the store", name);
+    client_.get(&Api::get_migration, name, [this, name](const absl::StatusOr<v1::Migration>& found) {
+      if (!found.ok())
+        world_.log.violate("promise 6", "{} was confirmed, but then {}", name, found.status().ToString());
+    });
+  });
+}
+
+void Operator::undrain_all() {
+  v1::UndrainHostsRequest request;
+  for (const Host& host : world_.hosts) request.mutable_selector()->add_hosts(host.name().value);
+  client_.change(&Api::undrain_hosts, request);
+}
+
+void Operator::fence(const HostName& host, std::function<void()> done) {
+  v1::FenceHostRequest request;
+  request.set_name(host.value);
+  request.set_run(world_.records.hosts.at(host.value).run());
+  client_.change(&Api::fence_host, request, [this, host, done = std::move(done)](const auto& fenced) {
+    if (fenced.ok()) return done();
+    world_.after(500ms, [this, host, done] { fence(host, done); });
+  });
+}
+
+void Operator::check_requests() {
+  const auto& receipts = world_.records.receipts;
+  for (const std::string& key : client_.refused_keys()) {
+    if (receipts.contains(key)) world_.log.violate("promise 6", "the call with {} was refused, but took effect", key);
+  }
+  std::set<std::string> asked_for;
+  for (const auto& [key, receipt] : receipts) {
+    if (receipt.entry().call() == "StartMigration") asked_for.insert(receipt.names(0));
+  }
+  for (const auto& [name, migration] : world_.records.migrations) {
+    if (migration.drain().empty() && !asked_for.contains(name)) {
+      world_.log.violate("promise 6", "{} comes of a call that took effect twice", name);
+    }
+  }
+}
+
+void Operator::create(const Scenario::Vm& vm) {
+  replacing_.insert(vm.name);
+  v1::CreateVmRequest request;
+  request.set_name(vm.name.value);
+  *request.mutable_spec() = vm.spec;
+  request.set_host(vm.first_host);
+  client_.change(&Api::create_vm, request, [this, &vm](const absl::StatusOr<v1::Vm>& created) {
+    // There may be no room for now.
+    if (!created.ok()) return world_.after(500ms, [this, &vm] { create_once_gone(vm); });
+    replacing_.erase(vm.name);
+    if (!world_.records.vms.contains(vm.name.value)) {
+      world_.log.violate("promise 6", "{} is not in the store", vm.name.value);
+    }
+  });
+}
+
+void Operator::ask_something() {
+  const double draw = world_.random.share();
+  if (draw < 0.9) return migrate_any();
+  if (draw < 0.975) return cancel_or_retune();
+  if (draw < 0.995) return drain();
+  replace_vm();
+}
+
+// Mostly one that is idle; but any request may be stale by the time that it arrives.
+void Operator::migrate_any() {
+  const VmName& vm = world_.random.pick(scenario_.vms).name;
+  const auto record = world_.records.vms.find(vm.value);
+  const bool busy = record == world_.records.vms.end() || !record->second.migration().empty();
+  if (busy && world_.random.chance(0.95)) return;
+  migrate(vm, world_.random.chance(0.2) ? world_.random.pick(world_.hosts).name().value : "");
+}
+
+void Operator::cancel_or_retune() {
+  if (world_.records.vms.empty()) return;
+  const std::string& name = world_.random.pick(world_.records.vms).second.migration();
+  if (name.empty()) return;
+  if (world_.random.chance(0.5)) return client_.change(&Api::cancel_migration, change_of(name));
+  v1::UpdateMigrationRequest request;
+  request.set_name(name);
+  v1::Settings& settings = *request.mutable_settings();
+  if (world_.random.chance(0.7)) settings.set_pause_budget_ms(world_.random.one_of({1, 10, 100, 1000}));
+  if (world_.random.chance(0.3)) settings.set_deadline_ms(world_.random.one_of({300, 3000, 20'000}));
+  if (world_.random.chance(0.3)) settings.set_max_throttle_percent(world_.random.one_of({0, 50}));
+  client_.change(&Api::update_migration, request);
+}
+
+void Operator::drain() {
+  v1::StartDrainRequest request;
+  request.mutable_selector()->add_hosts(world_.random.pick(world_.hosts).name().value);
+  request.mutable_limits()->set_parallel(world_.random.between(0, 4));
+  request.mutable_limits()->set_at_once(request.limits().parallel() > 0 && world_.random.chance(0.5));
+  *request.mutable_settings() = scenario_.settings;
+  client_.change(&Api::start_drain, request,
+                 [this, hosts = request.selector()](const absl::StatusOr<v1::Drain>& drain) {
+                   if (!drain.ok()) return;
+                   const std::string& name = drain->name();
+                   if (!world_.records.drains.contains(name))
+                     world_.log.violate("promise 6", "{} is not in the store", name);
+                   if (world_.random.chance(0.3))
+                     world_.after(world_.random.up_to(1s), [this, name] { steer_drain(name); });
+                   v1::UndrainHostsRequest undrain;
+                   *undrain.mutable_selector() = hosts;
+                   if (world_.random.chance(0.1)) return;
+                   world_.after(world_.random.spread(500ms, 8s),
+                                [this, undrain] { client_.change(&Api::undrain_hosts, undrain); });
+                 });
+}
+
+void Operator::steer_drain(const std::string& name) {
+  if (world_.random.chance(0.5)) return client_.change(&Api::cancel_drain, change_of(name));
+  client_.change(&Api::pause_drain, change_of(name), [this, name](const auto&) {
+    world_.after(world_.random.up_to(2s), [this, name] { client_.change(&Api::resume_drain, change_of(name)); });
+  });
+}
+
+void Operator::replace_vm() {
+  const Scenario::Vm& vm = world_.random.pick(scenario_.vms);
+  if (!replacing_.insert(vm.name).second) return;
+  client_.change(&Api::delete_vm, change_of(vm.name.value), [this, &vm](const absl::StatusOr<v1::Vm>& deleted) {
+    if (deleted.ok()) return create_once_gone(vm);
+    replacing_.erase(vm.name);
+  });
+}
+
+void Operator::create_once_gone(const Scenario::Vm& vm) {
+  world_.repeat([] { return 50ms; },
+                [this, &vm] {
+                  const bool gone = !world_.records.vms.contains(vm.name.value);
+                  if (gone) create(vm);
+                  return !gone;
+                });
+}
+
+// A client does not know where the VM is, so it tries every host.
+void Operator::write_to(const VmName& vm) {
+  for (Host& host : world_.hosts) {
+    if (!host.vms().find(vm)) continue;
+    host.vm_executor().at(world_.now(), [&host, &vm, value = world_.random.bits()] { host.vms().write(vm, value); });
+  }
+}
+
+}  // namespace baton::simulator

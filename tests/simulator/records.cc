@@ -1,0 +1,84 @@
+// Decodes each write to the store, and says what changed.
+#include "tests/simulator/records.h"
+
+#include "base/check.h"
+#include "control/keys.h"
+
+namespace baton::simulator {
+namespace {
+
+template <typename Message>
+Message decode(const store::Entry& entry) {
+  Message message;
+  BATON_CHECK(message.ParseFromString(entry.value));
+  return message;
+}
+
+std::string attempt_state(const cluster::VmRecord& record) {
+  return record.has_attempt() ? cluster::Attempt::State_Name(record.attempt().state()) : "NONE";
+}
+
+// Such as "ASKED to MOVED". Empty if neither the attempt nor the epoch changed.
+std::string name_of_change(const cluster::VmRecord& before, const cluster::VmRecord& after) {
+  if (before.has_attempt() && before.attempt().number() != after.attempt().number()) {
+    return attempt_state(before) + (after.ending().has_failure() ? " to FAILED" : " to MOVED");
+  }
+  if (attempt_state(before) != attempt_state(after)) return attempt_state(before) + " to " + attempt_state(after);
+  if (before.name().empty() || before.epoch() == after.epoch()) return "";
+  return before.owner() == after.owner() ? "recovered" : "reassigned";
+}
+
+}  // namespace
+
+Records::Records(MemoryStore& store, const Witnesses& witnesses, Log& log) : witnesses_(witnesses), log_(log) {
+  store.on_write = [this](const std::string& key, const store::Entry* entry) { on_write(key, entry); };
+}
+
+void Records::on_write(std::string_view key, const store::Entry* entry) {
+  const std::string name{key.substr(key.rfind('/') + 1)};
+  if (key.starts_with(control::keys::kVm)) {
+    if (!entry) {
+      log_.reach("record", "removed");
+      log_.trace("store", "{} is removed", name);
+      vms.erase(name);
+      return;
+    }
+    const auto before = std::exchange(vms[name], decode<cluster::VmRecord>(*entry));
+    on_vm(before, vms[name]);
+  } else if (entry && key.starts_with(control::keys::kMigration)) {
+    const auto before = std::exchange(migrations[name], decode<cluster::MigrationRecord>(*entry).migration());
+    on_migration(before, migrations[name]);
+  } else if (entry && key.starts_with(control::keys::kHost)) {
+    const auto& host = hosts[name] = decode<cluster::HostRecord>(*entry);
+    log_.trace("store", "{} run {}{}{}", name, host.run(), host.fenced() ? ", fenced" : "",
+               host.unreachable() ? ", unreachable" : "");
+  } else if (entry && key.starts_with(control::keys::kReceipt)) {
+    receipts[name] = decode<cluster::Receipt>(*entry);
+  } else if (entry && key.starts_with(control::keys::kDrain)) {
+    const auto& drain = drains[name] = decode<cluster::DrainRecord>(*entry).drain();
+    log_.reach("drain", v1::Drain::State_Name(drain.state()));
+    log_.trace("store", "{} {}", name, v1::Drain::State_Name(drain.state()));
+  }
+}
+
+void Records::on_vm(const cluster::VmRecord& before, const cluster::VmRecord& after) {
+  const std::string change = name_of_change(before, after);
+  if (!change.empty()) log_.reach("record", change);
+  log_.trace("store", "{}#{} {}: owner {} epoch {} destination {} leftovers {}{}{} {}", after.name(),
+             after.last_attempt(), change, after.owner(), after.epoch(), after.attempt().destination(),
+             after.leftovers_size(), after.attempt().cancel() ? " cancel" : "", after.deleting() ? " deleting" : "",
+             change.empty() ? "" : after.ending().failure().detail());
+  witnesses_.tell(&Witness::on_vm_record, before, after);
+}
+
+void Records::on_migration(const v1::Migration& before, const v1::Migration& after) {
+  if (before.state() != after.state() && after.state() == v1::Migration::FAILED) {
+    log_.reach("failed", v1::Reason_Name(after.failure().reason()));
+  }
+  log_.trace("store", "{} of {} {} after {} attempts {}", after.name(), after.vm(),
+             v1::Migration::State_Name(after.state()), after.attempts(),
+             after.has_failure() ? v1::Reason_Name(after.failure().reason()) + " " + after.failure().detail() : "");
+  witnesses_.tell(&Witness::on_migration, before, after);
+}
+
+}  // namespace baton::simulator

@@ -1,0 +1,37 @@
+// What the store holds at this instant, decoded: the truth that checkers compare with, and that no controller sees.
+#pragma once
+
+#include <map>
+
+#include "tests/simulator/log.h"
+#include "tests/simulator/memory_store.h"
+#include "tests/simulator/witness.h"
+
+namespace baton::simulator {
+
+inline bool is_finished(const v1::Migration& migration) {
+  return migration.state() == v1::Migration::COMPLETED || migration.state() == v1::Migration::FAILED;
+}
+
+class Records {
+ public:
+  Records(MemoryStore& store, const Witnesses& witnesses, Log& log);
+
+  // Each by name.
+  std::map<std::string, cluster::VmRecord> vms;
+  std::map<std::string, cluster::HostRecord> hosts;
+  std::map<std::string, v1::Migration> migrations;
+  std::map<std::string, v1::Drain> drains;
+  // By idempotency key.
+  std::map<std::string, cluster::Receipt> receipts;
+
+ private:
+  void on_write(std::string_view key, const store::Entry* entry);
+  void on_vm(const cluster::VmRecord& before, const cluster::VmRecord& after);
+  void on_migration(const v1::Migration& before, const v1::Migration& after);
+
+  const Witnesses& witnesses_;
+  Log& log_;
+};
+
+}  // namespace baton::simulator

@@ -1,0 +1,141 @@
+// Draws fleets and VMs. They are small, since it is the order of events that matters, and not their number.
+#include "tests/simulator/scenario.h"
+
+namespace baton::simulator {
+namespace {
+
+constexpr double kMbit = 1e6 / 8;
+
+enum class Temper { kCalm, kRacing, kRestless, kWriter, kLivelocked, kSpoiled, kTooBig };
+
+Fleet draw_fleet(Random& random) {
+  Fleet fleet;
+  const double legacy_share = random.one_of({0.0, 0.0, 0.3, 0.6});
+  const double usual_mbit = random.spread(100, 2000);
+  for (uint32_t count = random.between(3, 6); fleet.hosts.size() < count;) {
+    // The first two are never legacy, so that every VM has somewhere to go.
+    const bool legacy = fleet.hosts.size() >= 2 && random.chance(legacy_share);
+    fleet.hosts.push_back({.link = {usual_mbit * random.one_of({1.0, 1.0, 0.5, 4.0}) * kMbit},
+                           .protocol = legacy ? v1::PROTOCOL_LEGACY : v1::PROTOCOL_REUSABLE,
+                           .slots = fleet.hosts.size() < 2 ? 64 : random.one_of({64U, 64U, 2U})});
+  }
+  fleet.racks = random.between(1, 3);
+  fleet.controllers = random.between(1, 3);
+  fleet.network = {.delay = random.spread(20us, random.chance(0.2) ? 10ms : 400us),
+                   .jitter = random.spread(5us, 1ms),
+                   .queue = random.one_of<Duration>({5ms, 20ms, 50ms})};
+  fleet.store_latency = random.spread(200us, 20ms);
+  fleet.vms.latency = random.spread(20us, 1ms);
+  fleet.vms.launch_time = random.spread(1ms, 100ms);
+  fleet.vms.exit_time = random.spread(1ms, 200ms);
+  if (random.chance(0.3)) fleet.tuning.window_per_channel = 32_KiB;
+  if (random.chance(0.3)) fleet.tuning.largest_device_window = 64_KiB;
+  return fleet;
+}
+
+v1::Regrowth& add_regrowth(Random& random, v1::DeviceGroup& group, v1::Regrowth::Trigger on, uint32_t times) {
+  group.set_can_regrow(true);
+  v1::Regrowth& regrowth = *group.mutable_behaviour()->add_regrow();
+  regrowth.set_bytes(random.spread(1_KiB, 128_KiB).count());
+  regrowth.set_on(on);
+  regrowth.set_chance(1);
+  regrowth.set_times(times);
+  regrowth.set_first_ms(random.spread(1, 500));
+  regrowth.set_every_ms(random.spread(10, 1000));
+  regrowth.set_stagger_ms(random.spread(1, 100));
+  regrowth.set_jitter_ms(random.spread(1, 100));
+  regrowth.set_device_driven(random.chance(0.5));
+  return regrowth;
+}
+
+void add_shrink(Random& random, v1::DeviceGroup& group) {
+  v1::Shrink& shrink = *group.mutable_behaviour()->add_shrink();
+  shrink.set_bytes(random.spread(4_KiB, 1_MiB).count());
+  shrink.set_initial(random.chance(0.5));
+  shrink.set_first_ms(random.spread(1, 300));
+  shrink.set_every_ms(random.spread(10, 1000));
+  shrink.set_times(random.between(1, 3));
+}
+
+void add_devices(Random& random, v1::VmSpec& spec) {
+  v1::DeviceGroup& group = *spec.add_devices();
+  group.set_count(random.between(1, 3));
+  group.set_model("a1");
+  group.set_initial_bytes(random.chance(0.1) ? 0 : random.spread(1_KiB, 200_KiB).count());
+  group.set_state_bytes(random.chance(0.4) ? 0 : random.spread(4_KiB, 300_KiB).count());
+  group.set_final_bytes(random.chance(0.1) ? 0 : random.spread(Bytes{100}, 16_KiB).count());
+  v1::DeviceBehaviour& behaviour = *group.mutable_behaviour();
+  if (random.chance(0.8)) behaviour.set_load_ms(random.spread(1, 600));
+  if (random.chance(0.3)) behaviour.set_load_bytes_per_s(random.spread(1e6, 1e8));
+  if (random.chance(0.5) && group.state_bytes() > 0) behaviour.set_dirty_bytes_per_s(random.spread(1e3, 1e5));
+  if (random.chance(0.2)) add_shrink(random, group);
+}
+
+void give_temper(Random& random, Temper temper, v1::VmSpec& spec) {
+  v1::DeviceGroup& group = *spec.mutable_devices(0);
+  switch (temper) {
+    case Temper::kCalm:
+      return;
+    case Temper::kRacing:
+      add_regrowth(random, group, v1::Regrowth::ACK_IN_FLIGHT, random.between(1, 3)).set_chance(0.6);
+      if (random.chance(0.6)) add_regrowth(random, group, v1::Regrowth::PAUSE, random.between(1, 2));
+      return;
+    case Temper::kRestless:
+      add_regrowth(random, group, v1::Regrowth::TIMER, random.one_of({0U, 2U, 5U}));
+      return;
+    case Temper::kWriter:
+      spec.set_memory_bytes(random.spread(2_MiB, 8_MiB).count());
+      spec.mutable_behaviour()->set_hot_fraction(0.8);
+      spec.mutable_behaviour()->set_dirty_bytes_per_s(random.spread(1e7, 1e9));
+      return;
+    case Temper::kLivelocked:
+      group.mutable_behaviour()->set_load_ms(600);
+      add_regrowth(random, group, v1::Regrowth::TIMER, 0).set_every_ms(400);
+      return;
+    case Temper::kSpoiled:
+      group.mutable_behaviour()->set_load_ms(500);
+      add_regrowth(random, group, v1::Regrowth::PAUSE, 0);
+      return;
+    case Temper::kTooBig:
+      group.set_final_bytes(random.spread(1_MiB, 64_MiB).count());
+      return;
+  }
+}
+
+Temper draw_temper(Random& random) {
+  if (random.chance(0.85)) return random.one_of({Temper::kCalm, Temper::kCalm, Temper::kRacing, Temper::kRestless});
+  return random.one_of({Temper::kWriter, Temper::kLivelocked, Temper::kSpoiled, Temper::kTooBig});
+}
+
+Scenario::Vm draw_vm(Random& random, size_t number) {
+  Scenario::Vm vm{.name = VmName{fmt::format("vm-{}", number)}};
+  vm.spec.set_memory_bytes(random.spread(16_KiB, 2_MiB).count());
+  v1::GuestBehaviour& guest = *vm.spec.mutable_behaviour();
+  guest.set_seed(random.bits());
+  guest.set_zero_fraction(random.one_of({0.0, 0.0, 0.5, 0.9}));
+  guest.set_hot_fraction(random.spread(0.02, 0.3));
+  guest.set_page_skew(random.one_of({0.0, 0.0, 1.0}));
+  if (random.chance(0.7)) guest.set_dirty_bytes_per_s(random.spread(1e4, 2e6));
+  if (random.chance(0.7)) vm.write_every = random.spread(50ms, 2s);
+  for (uint32_t groups = random.one_of({0U, 1U, 1U, 1U, 2U}); groups > 0; --groups) add_devices(random, vm.spec);
+  const Temper temper = vm.spec.devices().empty() ? Temper::kCalm : draw_temper(random);
+  if (!vm.spec.devices().empty()) give_temper(random, temper, vm.spec);
+  vm.easy = temper == Temper::kCalm;
+  return vm;
+}
+
+}  // namespace
+
+Scenario draw_scenario(uint64_t seed) {
+  Random random(~seed);
+  Scenario scenario{.fleet = draw_fleet(random)};
+  for (uint32_t count = random.between(3, 10); scenario.vms.size() < count;) {
+    scenario.vms.push_back(draw_vm(random, scenario.vms.size()));
+  }
+  scenario.settings.set_deadline_ms(random.one_of({10'000, 15'000, 30'000}));
+  scenario.storm = random.spread(8s, 30s);
+  scenario.request_every = random.spread(30ms, 300ms);
+  return scenario;
+}
+
+}  // namespace baton::simulator

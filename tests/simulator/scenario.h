@@ -1,0 +1,30 @@
+// What a seed stands for: a fleet, its VMs, and how long and how hard they are tried.
+#pragma once
+
+#include "tests/simulator/world.h"
+
+namespace baton::simulator {
+
+struct Scenario {
+  struct Vm {
+    VmName name;
+    v1::VmSpec spec;
+    // Empty: the service chooses.
+    std::string first_host;
+    // It can move between any two hosts, with time to spare.
+    bool easy = false;
+    // The mean gap between its client's writes; absent if it has no client.
+    std::optional<Duration> write_every;
+  };
+
+  Fleet fleet;
+  std::vector<Vm> vms;
+  v1::Settings settings;
+  // For how long operators ask for things, and faults strike.
+  Duration storm{};
+  Duration request_every{};
+};
+
+Scenario draw_scenario(uint64_t seed);
+
+}  // namespace baton::simulator

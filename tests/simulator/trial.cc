@@ -1,0 +1,139 @@
+// The stages of a trial, and what progress means in each.
+#include "tests/simulator/trial.h"
+
+#include "tests/simulator/copy_checker.h"
+#include "tests/simulator/gate_checker.h"
+#include "tests/simulator/storm.h"
+
+namespace baton::simulator {
+namespace {
+
+// From when the last fault has healed.
+constexpr Duration kTimeToRunAgain = 15s;
+// A drain may try each of a host's VMs in turn, up to its deadline.
+constexpr Duration kTimeToSettle = 400s;
+
+// What is still wrong, if anything.
+using Complaint = std::optional<std::string>;
+
+class Trial {
+ public:
+  Trial(uint64_t seed, Tracing tracing) : scenario_(draw_scenario(seed)), world_(scenario_.fleet, seed, tracing) {
+    for (const Scenario::Vm& vm : scenario_.vms) {
+      if (vm.easy) migrations_.expect_to_complete(vm.name);
+    }
+  }
+
+  TrialResult run() {
+    boot();
+    const Time end = world_.now() + scenario_.storm;
+    people_.work_until(end);
+    storm_.rage_until(end);
+    world_.run_for(scenario_.storm);
+    settle();
+    move_once_more();
+    return {world_.log.violation(), migrations_.counts(), world_.log.coverage(), world_.events(), world_.fingerprint()};
+  }
+
+ private:
+  void boot() {
+    demand(10s, [this] { return complain_if(world_.records.hosts.size() < world_.hosts.size(), "hosts must join"); });
+    people_.create_vms();
+    demand(10s, [this] { return unsettled(); });
+  }
+
+  void settle() {
+    demand(kTimeToSettle, [this] { return complain_if(!storm_.healed(), "a fence is not answered"); });
+    world_.log.trace("trial", "every fault has healed");
+    // With every host barred, a fenced host's VMs would have nowhere to go.
+    if (world_.random.chance(0.5)) people_.undrain_all();
+    demand(kTimeToRunAgain, [this] { return not_running(); });
+    demand(kTimeToSettle, [this] { return unfinished(); });
+    people_.undrain_all();
+    demand(kTimeToSettle, [this] { return unsettled(); });
+    people_.check_requests();
+  }
+
+  // The checker of migrations sees to it that these complete.
+  void move_once_more() {
+    world_.run_for(5s);
+    demand(kTimeToSettle, [this] { return unsettled(); });
+    world_.log.trace("trial", "every easy VM must move once more");
+    for (const Scenario::Vm& vm : scenario_.vms) {
+      if (!vm.easy || world_.log.violation()) continue;
+      const std::string from = world_.records.vms.at(vm.name.value).owner();
+      people_.migrate(vm.name);
+      demand(kTimeToSettle, [this] { return unsettled(); });
+      demand({},
+             [&] { return complain_if(copies_.running_on(vm.name) == HostName{from}, vm.name.value + " is stuck"); });
+    }
+  }
+
+  void demand(Duration limit, const std::function<Complaint()>& complaint) {
+    if (world_.run_until([&] { return !complaint(); }, limit) || world_.log.violation()) return;
+    world_.log.violate("progress", "after {}, {}", to_string(limit), *complaint());
+  }
+
+  static Complaint complain_if(bool wrong, std::string text) {
+    return wrong ? Complaint{std::move(text)} : std::nullopt;
+  }
+
+  Complaint not_running() const {
+    for (const auto& [name, record] : world_.records.vms) {
+      if (!record.deleting() && !copies_.running_on(VmName{name})) return name + " is not running";
+    }
+    return std::nullopt;
+  }
+
+  Complaint unfinished() const {
+    for (const auto& [name, drain] : world_.records.drains) {
+      if (drain.state() == v1::Drain::RUNNING) return name + " is unfinished";
+    }
+    for (const auto& [name, migration] : world_.records.migrations) {
+      if (!is_finished(migration)) return name + " is unfinished";
+    }
+    return std::nullopt;
+  }
+
+  Complaint unsettled() {
+    if (!people_.idle()) return "a request is not answered";
+    for (const Scenario::Vm& vm : scenario_.vms) {
+      if (auto complaint = unsettled(vm.name)) return vm.name.value + " " + *complaint;
+    }
+    for (const Host& host : world_.hosts) {
+      if (host.holds_any_attempt()) return host.name().value + " still holds an attempt";
+    }
+    return unfinished();
+  }
+
+  Complaint unsettled(const VmName& vm) {
+    if (!world_.records.vms.contains(vm.value)) return "is lost";
+    const cluster::VmRecord& record = world_.records.vms.at(vm.value);
+    if (record.has_attempt() || !record.migration().empty()) return "is still migrating";
+    if (!record.leftovers().empty()) return "has leftovers on " + record.leftovers(0).host();
+    if (copies_.running_on(vm) != HostName{record.owner()}) return "is not running on its owner";
+    if (copies_.confirmed(vm) < copies_.applied(vm)) return "has inputs that are not confirmed";
+    for (Host& host : world_.hosts) {
+      const model::Process* process = host.vms().find(vm);
+      if (process && !host.name().is(record.owner())) return "still has a process on " + host.name().value;
+      if (process && process->attempt().value != 0) return "is still tracked";
+    }
+    return std::nullopt;
+  }
+
+  Scenario scenario_;
+  World world_;
+  GateChecker gates_{world_};
+  CopyChecker copies_{world_};
+  MigrationChecker migrations_{world_};
+  Operator people_{world_, scenario_};
+  Storm storm_{world_, people_};
+};
+
+}  // namespace
+
+TrialResult run_trial(uint64_t seed, Tracing tracing) {
+  return Trial(seed, tracing).run();
+}
+
+}  // namespace baton::simulator

@@ -1,0 +1,19 @@
+// One seed's run: a storm of requests and faults with every promise checked, then calm, in which all must settle.
+#pragma once
+
+#include "tests/simulator/migration_checker.h"
+
+namespace baton::simulator {
+
+struct TrialResult {
+  std::optional<std::string> violation;
+  MigrationChecker::Counts migrations;
+  Coverage coverage;
+  uint64_t events = 0;
+  // The same on every run of the seed.
+  uint64_t fingerprint = 0;
+};
+
+TrialResult run_trial(uint64_t seed, Tracing tracing = {});
+
+}  // namespace baton::simulator

@@ -1,0 +1,68 @@
+// A whole simulated fleet: hosts, controllers, a store and a network, all on one thread and one clock.
+#pragma once
+
+#include <deque>
+
+#include "tests/simulator/host.h"
+#include "tests/simulator/records.h"
+
+namespace baton::simulator {
+
+struct Fleet {
+  struct HostPlan {
+    Rate link;
+    v1::Protocol protocol = v1::PROTOCOL_REUSABLE;
+    uint32_t slots = 64;
+  };
+
+  // Named host-0, host-1 and so on; they host devices of every model in `device_models`.
+  std::vector<HostPlan> hosts;
+  std::vector<std::string> device_models{"a1"};
+  uint32_t racks = 1;
+  uint32_t controllers = 1;
+  Network::Shape network;
+  Duration store_latency = 1ms;
+  transport::Tuning tuning;
+  model::Options vms;
+};
+
+class World {
+ public:
+  // Its machines start at once.
+  World(const Fleet& fleet, uint64_t seed, Tracing tracing = {});
+
+  Time now() const { return queue.now(); }
+  void after(Duration delay, std::function<void()> task) { queue.at(now() + delay, std::move(task)); }
+  // Runs the task now and then at that interval, for as long as it returns true.
+  void repeat(std::function<Duration()> interval, std::function<bool()> task);
+  Host& host(const HostName& name);
+
+  // Both stop early if a promise is broken. `run_until` looks at `done` every few simulated milliseconds.
+  void run_for(Duration time);
+  bool run_until(const std::function<bool()>& done, Duration limit);
+  // A hash of when every event so far happened.
+  uint64_t fingerprint() const { return fingerprint_; }
+  uint64_t events() const { return events_; }
+
+  model::EventQueue queue;
+  Random random;
+  Log log;
+  Witnesses witnesses;
+  FaultHistory faults;
+  Network network;
+  MemoryStore store;
+  Records records;
+
+ private:
+  Directory<PeerLinks> host_directory_;
+  Directory<ControllerRun> controller_directory_;
+  uint64_t fingerprint_ = 0;
+  uint64_t events_ = 0;
+
+ public:
+  // Last, so that they are destroyed before all that they use.
+  std::deque<Controller> controllers;
+  std::deque<Host> hosts;
+};
+
+}  // namespace baton::simulator
