@@ -190,9 +190,8 @@ void VmProcess::deliver_events() {
     try {
       if (event.has_sharing()) share(event);
     } catch (const std::system_error& error) {
-      // A source's VM runs on, and its attempt times out. A destination's has nothing to lose.
-      if (event.has_precopying()) continue;
-      kill();
+      // The attempt fails. A source's VM runs on.
+      if (event.has_receiving()) kill();
       event.set_failed(error.what());
     }
     callbacks_.on_event(event);

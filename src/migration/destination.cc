@@ -83,6 +83,10 @@ void Destination::on_vm_event(const vm::Event& event, Actions& actions) {
   if (event.has_loading()) on_loading(event.loading(), actions);
   if (event.has_caught_up() && catching_up_ > 0) --catching_up_;
   if (event.has_verified()) on_verified(event.verified(), actions);
+  if (event.corrupt()) {
+    drop(failed_ending(v1::REASON_CHECKSUM, true, event.failed(), "check both hosts' memory and network cards"),
+         actions);
+  }
   if (event.has_running() && stage_ == Stage::kStarting) {
     stage_ = Stage::kRunning;
     actions.to_peer(attempt_).mutable_running();

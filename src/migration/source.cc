@@ -128,6 +128,8 @@ void Source::on_vm_event(Time now, const vm::Event& event, Actions& actions) {
       return on_resumed(now, event.resumed(), actions);
     case vm::Event::kGaveUp:
       return on_gave_up(now, actions);
+    case vm::Event::kFailed:
+      return end(failed_ending(v1::REASON_PEER_LOST, true, "on the source, " + event.failed()), actions);
     case vm::Event::kRenounced:
       if (stage_ == Stage::kRenouncing) stage_ = Stage::kOver;
       return;

@@ -83,6 +83,11 @@ bool Folder::accepts(const wire::Fold& fold, const Input& input) const {
   return input.target() < (input.kind() == Input::WRITE ? kSlots : devices_.size());
 }
 
+bool Folder::accepts(const wire::Handover& point) const {
+  return accepts(point.fold()) && point.fold().step() <= point.step() && point.step() <= kLastStep &&
+         point.durable() <= point.fold().sequence();
+}
+
 void Folder::add(wire::Fold& fold, const Input& input) const {
   BATON_CHECK(accepts(fold, input));
   fold.set_sequence(fold.sequence() + 1);

@@ -22,6 +22,7 @@ class Folder {
   // Whatever is read from a disk, the store or a peer must pass these before it is used.
   bool accepts(const wire::Fold& fold) const;
   bool accepts(const wire::Fold& fold, const wire::Input& input) const;
+  bool accepts(const wire::Handover& point) const;
 
   void add(wire::Fold& fold, const wire::Input& input) const;
 
