@@ -1,1 +1,7 @@
 baton_fuzzer(fuzz_peer_frames SOURCES peer_frames.cc USES baton_frames)
+baton_fuzzer(fuzz_vm_inputs SOURCES vm_inputs.cc USES baton_sim protobuf::libprotobuf)
+# These use a header that comes with Clang.
+if(BATON_FUZZ)
+  baton_fuzzer(fuzz_checkpoint SOURCES checkpoint.cc USES baton_sim protobuf::libprotobuf)
+  baton_fuzzer(fuzz_device_stream SOURCES device_stream.cc USES baton_sim protobuf::libprotobuf)
+endif()

@@ -1,5 +1,12 @@
+baton_library(sim_test_support SOURCES specs.cc USES baton_sim protobuf::libprotobuf)
+target_include_directories(sim_test_support PUBLIC ${PROJECT_SOURCE_DIR})
+
+baton_test(sim_test
+  SOURCES journal_test.cc schedule_test.cc state_test.cc stream_test.cc
+  USES sim_test_support)
+
 baton_test(sim_process_test
-  SOURCES handover_test.cc history_file.cc migration_test.cc mover.cc recovery_test.cc specs.cc test_host.cc
-  USES baton_process_hypervisor baton_sim)
+  SOURCES handover_test.cc history_file.cc migration_test.cc mover.cc recovery_test.cc test_host.cc
+  USES baton_process_hypervisor sim_test_support)
 target_compile_definitions(sim_process_test PRIVATE BATON_VM_PROGRAM="$<TARGET_FILE:baton-vm>")
 add_dependencies(sim_process_test baton-vm)

@@ -1,0 +1,110 @@
+// What the agent makes of the memory that a VM shares with it: rounds of dirty pages, and places for chunks.
+#include <gmock/gmock.h>
+
+#include "hypervisor/mapped_state.h"
+#include "hypervisor/shape.h"
+#include "hypervisor/shared_dirty_log.h"
+
+namespace baton::hypervisor {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::SizeIs;
+
+class SharedMemory : public ::testing::Test {
+ protected:
+  static vm::Sharing sharing() {
+    vm::Sharing sharing;
+    sharing.set_pages(200);
+    sharing.add_window_sizes(4096);
+    return sharing;
+  }
+
+  void write(uint64_t page) { vm->dirty_count() += static_cast<int64_t>(vm->dirty().set({page, 1})); }
+
+  static std::vector<uint64_t> take(DirtyLog& log, uint64_t pages) {
+    peer::Chunk chunk;
+    log.take(kPage * pages, chunk);
+    return {chunk.pages().begin(), chunk.pages().end()};
+  }
+
+  static peer::Chunk chunk_of(std::initializer_list<uint64_t> pages, Bytes size) {
+    peer::Chunk chunk;
+    chunk.mutable_pages()->Add(pages.begin(), pages.end());
+    chunk.set_bytes(size.count());
+    return chunk;
+  }
+
+  const std::shared_ptr<SharedLayout> vm = std::make_shared<SharedLayout>(sharing());
+  MappedState agent{sharing(), Descriptor{::dup(vm->file().fd())}};
+};
+
+TEST_F(SharedMemory, TheFirstRoundIsThePopulatedPagesInRuns) {
+  vm->populated().set({0, 100});
+  vm->populated().set({199, 1});
+  SharedDirtyLog log(vm);
+  EXPECT_EQ(log.round_left(), kPage * 101);
+  EXPECT_THAT(take(log, 70), ElementsAre(0, 70));
+  EXPECT_THAT(take(log, 70), ElementsAre(70, 30, 199, 1));
+  EXPECT_THAT(take(log, 70), IsEmpty());
+}
+
+TEST_F(SharedMemory, APageWrittenAgainWaitsForTheNextRoundAndItsNeighboursGoLast) {
+  vm->populated().set({0, 128});
+  SharedDirtyLog log(vm);
+  write(5);
+  write(5);
+  EXPECT_EQ(log.dirtied(), kPage);
+  EXPECT_THAT(take(log, 200), ElementsAre(64, 64, 0, 5, 6, 58));
+  EXPECT_EQ(log.round_left(), Bytes{});
+
+  log.begin_round();
+  EXPECT_EQ(log.dirtied(), Bytes{});
+  EXPECT_THAT(take(log, 200), ElementsAre(5, 1));
+}
+
+TEST_F(SharedMemory, ANewRoundKeepsWhatWasLeftOfTheLast) {
+  vm->populated().set({0, 10});
+  SharedDirtyLog log(vm);
+  take(log, 4);
+  write(0);
+  write(9);
+  log.begin_round();
+  EXPECT_EQ(log.round_left(), kPage * 7);
+  EXPECT_THAT(take(log, 200), ElementsAre(0, 1, 4, 6));
+}
+
+TEST_F(SharedMemory, WhatLandsReachesTheVmAndIsMarked) {
+  const peer::Chunk chunk = chunk_of({63, 2}, 8_KiB);
+  agent.before_landing(chunk);
+  agent.locate(chunk).at(0).back() = std::byte{7};
+  agent.after_landing(chunk);
+  EXPECT_EQ(vm->file().bytes(65 * kPage.count() - 1, 1)[0], std::byte{7});
+  EXPECT_EQ(vm->landed().word(0), uint64_t{1} << 63);
+  EXPECT_EQ(vm->landed().word(1), 1);
+}
+
+TEST_F(SharedMemory, AChunkThatDoesNotFitHasNoPlace) {
+  for (const peer::Chunk& chunk : {chunk_of({199, 2}, 8_KiB), chunk_of({200, 1}, 4_KiB), chunk_of({1}, 4_KiB),
+                                   chunk_of({1, 1}, 8_KiB), chunk_of({1, UINT64_MAX, 1, 2}, 4_KiB)}) {
+    EXPECT_THAT(agent.locate(chunk), IsEmpty()) << chunk.ShortDebugString();
+    agent.after_landing(chunk);
+  }
+  for (size_t word = 0; word < vm->landed().words(); ++word) EXPECT_EQ(vm->landed().word(word), 0);
+}
+
+TEST_F(SharedMemory, ADevicesChunkWrapsRoundItsWindow) {
+  peer::Chunk chunk = chunk_of({}, 4_KiB);
+  chunk.set_device(0);
+  chunk.set_offset(3 * 4096 + 4000);
+  EXPECT_THAT(agent.locate(chunk), ElementsAre(SizeIs(96), SizeIs(4000)));
+  chunk.set_bytes(4097);
+  EXPECT_THAT(agent.locate(chunk), IsEmpty());
+  chunk.set_bytes(1);
+  chunk.set_device(1);
+  EXPECT_THAT(agent.locate(chunk), IsEmpty());
+}
+
+}  // namespace
+}  // namespace baton::hypervisor
