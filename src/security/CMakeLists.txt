@@ -4,4 +4,4 @@ baton_library(baton_security
 
 baton_library(baton_security_grpc
   SOURCES grpc.cc
-  USES baton_security PkgConfig::GRPC absl::strings)
+  USES baton_security PkgConfig::GRPC absl::strings absl::synchronization)

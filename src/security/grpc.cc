@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
+#include <absl/synchronization/mutex.h>
 #include <grpcpp/create_channel.h>
 #include <grpcpp/security/tls_credentials_options.h>
 
@@ -9,6 +10,13 @@ namespace baton::security {
 namespace {
 
 namespace tls = grpc::experimental;
+
+// Debian builds Abseil with a deadlock detector that takes one global lock inside each of gRPC's many mutexes.
+// Every program that uses gRPC links this file.
+[[maybe_unused]] const bool kDetectorIsOff = [] {
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
+  return true;
+}();
 
 std::shared_ptr<tls::CertificateProviderInterface> watch(const std::filesystem::path& directory) {
   constexpr unsigned kRefreshSeconds = 1;
