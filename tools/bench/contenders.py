@@ -96,11 +96,13 @@ class Qemu:
         result = json.loads(printed or '{"status": "crashed"}')
         if result["status"] != "completed":
             return {"ok": False, "violations": [result["status"]]}
+        migrating_cpu_s = result["cpu_s_source"] + result["cpu_s_dest"] + result["cpu_s_guest"]
         return {
             "ok": True,
-            # Baton's time includes starting the destination, and so this does.
+            # Baton's time and CPU include starting the destination and allocating its memory, and so these do.
             "drain_s": (result["dest_startup_ms"] + result["total_ms"]) / 1000,
             "destination_start_s": result["dest_startup_ms"] / 1000,
             "pause_ms": {"max": result["downtime_ms"]},
-            "cpu_s_per_gib": (result["cpu_s_source"] + result["cpu_s_dest"] + result["cpu_s_guest"]) / self._GIB,
+            "cpu_s_per_gib": (result["cpu_s_dest_startup"] + migrating_cpu_s) / self._GIB,
+            "destination_start_cpu_s_per_gib": result["cpu_s_dest_startup"] / self._GIB,
         }

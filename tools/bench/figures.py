@@ -14,6 +14,7 @@ TITLES = {
     "peak_at_once": "At once",
     "sent_over_state": "Sent over state",
     "cpu_s_per_gib": "CPU, s a GiB",
+    "destination_start_cpu_s_per_gib": "of which start-up",
     "peak_rss_mib.agent": "Agent, MiB",
     "peak_rss_mib.controller": "Controller, MiB",
 }

@@ -12,6 +12,7 @@ _INTRODUCTION = """# Results
 with TLS on and the same new seeds. A cell holds each run's figure. A run counts if it broke no promise
 ([workloads.md](workloads.md)), and a target is met only if every run counts and the worst meets it."""
 
+_WITH_START_UP = ("drain_s", "destination_start_s", "pause_ms.max", "cpu_s_per_gib", "destination_start_cpu_s_per_gib")
 _TAIL = (
     "faults",
     "drain_over_floor",
@@ -49,7 +50,7 @@ def write(results, folder):
         table = _table(
             results,
             [cases.ONE_VM],
-            ("drain_s", "destination_start_s", *AGAINST_QEMU[1:]),
+            _WITH_START_UP,
         )
         return [
             picture("qemu", plots.against_qemu(results)),
@@ -128,6 +129,7 @@ def _against_qemu(results):
     best = min(times, key=lambda name: median(times[name]))
     verdicts = [_verdict(results, case, figure, max(results.values(case, best, figure))) for figure in AGAINST_QEMU]
     return (
-        "Both times include starting the destination, and both CPU figures include the guest. QEMU's CPU leaves out\n"
-        f"its start-up. Worst run against worst run, for the fastest set-up ({best}):\n\n" + "\n".join(verdicts)
+        "Time and CPU include starting the destination and allocating its memory, which QEMU does first and Baton\n"
+        f"does meanwhile. CPU includes the guest. Worst run against worst run of the fastest QEMU ({best}):\n\n"
+        + "\n".join(verdicts)
     )
