@@ -1,0 +1,246 @@
+// Drains: pacing, limits, placement, blockers, and what operators can do to them.
+#include <fmt/core.h>
+
+#include "tests/control/rig.h"
+
+namespace baton::control {
+namespace {
+
+using v1::Drain;
+
+const std::string kOld = "selector { racks: 'old' } ";
+const std::string kAllAtOnce = kOld + "limits { at_once: true }";
+
+class DrainTest : public Rig {
+ protected:
+  void SetUp() override {
+    start_controllers(2);
+    add_host("a", {.rack = "old", .models = {"a1", "b2"}});
+    add_host("b", {.rack = "old"});
+  }
+
+  void add_destinations(int racks, int hosts_each) {
+    for (int i = 0; i < racks * hosts_each; ++i)
+      add_host(fmt::format("n{}", i), {.rack = fmt::format("new{}", i % racks)});
+  }
+  size_t open_from(const std::string& source) const {
+    return std::ranges::count(open_attempts(), source, &cluster::VmRecord::owner);
+  }
+  void report(const std::string& source, const std::string& backlog) {
+    host(source).backlog = parsed<cluster::Backlog>(backlog);
+    wait(150ms);
+  }
+};
+
+TEST_F(DrainTest, ItEmptiesItsHostsAndBarsThemUntilTheyAreUndrained) {
+  add_destinations(2, 2);
+  add_vms(10, "a");
+  add_vms(3, "b");
+  const std::string name = start_drain(kOld);
+  complete_all();
+  EXPECT_EQ(drain(name).state(), Drain::FINISHED);
+  EXPECT_EQ(drain(name).vms_moved(), 13);
+  EXPECT_EQ(drain(name).vms_total(), 13);
+  EXPECT_THAT(call(&Api::start_migration, "vm: 'a-vm0' destination: 'b'"),
+              Fails(absl::StatusCode::kFailedPrecondition));
+  call(&Api::undrain_hosts, kOld).value();
+  EXPECT_TRUE(call(&Api::start_migration, "vm: 'a-vm0' destination: 'b'").ok());
+}
+
+TEST_F(DrainTest, AHostOpensMoreAttemptsOnlyAsItsBacklogFalls) {
+  add_destinations(2, 2);
+  add_vms(30, "a", vm_spec(10_MiB));
+  start_drain(kOld);
+  wait(1s);
+  EXPECT_EQ(open_from("a"), 6);
+  report("a", "attempts: 6 unsent_attempts: 6 unsent_bytes: 50000000 bytes_per_s: 10000000");
+  EXPECT_EQ(open_from("a"), 6);
+  report("a", "attempts: 6 unsent_attempts: 4 unsent_bytes: 35000000 bytes_per_s: 10000000");
+  EXPECT_EQ(open_from("a"), 8);
+  // Two seconds, and one and a half loads, at 10 MB/s is 110 MB.
+  report("a", "attempts: 8 unsent_attempts: 6 unsent_bytes: 55000000 bytes_per_s: 10000000 longest_load_ms: 6000");
+  EXPECT_EQ(open_from("a"), 14);
+}
+
+TEST_F(DrainTest, VmsThatWouldOutwaitTheirDeadlineGoOneAtATime) {
+  add_destinations(1, 2);
+  add_vms(4, "a", vm_spec(1_GiB));
+  start_drain(kOld);
+  report("a", "attempts: 1 unsent_attempts: 1 unsent_bytes: 900000000 bytes_per_s: 15000000");
+  EXPECT_EQ(open_from("a"), 1);
+  report("a", "attempts: 1 unsent_attempts: 1 unsent_bytes: 5000000 bytes_per_s: 15000000");
+  EXPECT_EQ(open_from("a"), 2);
+}
+
+TEST_F(DrainTest, UnderACapTheBusiestHostsBiggestVmGoesFirst) {
+  add_destinations(1, 1);
+  add_vms(3, "a", vm_spec(1_MiB));
+  add_vms(2, "b", vm_spec(4_MiB));
+  add_vm("big", "b", vm_spec(5_MiB));
+  start_drain(kOld + "limits { parallel: 1 }");
+  ASSERT_EQ(open_attempts().size(), 1);
+  EXPECT_EQ(open_attempts()[0].name(), "big");
+}
+
+TEST_F(DrainTest, LimitsForEachHostAndRackHold) {
+  add_destinations(1, 1);
+  add_vms(8, "a");
+  add_vms(2, "b");
+  start_drain(kOld + "limits { per_host: 2 per_rack: 3 at_once: true }");
+  wait(1s);
+  EXPECT_EQ(open_from("a"), 2);
+  EXPECT_EQ(open_from("b"), 1);
+}
+
+TEST_F(DrainTest, EachHostsWeightIsItsShareOfTheBusiestOnesBytes) {
+  add_destinations(1, 1);
+  add_vms(8, "a");
+  add_vms(2, "b");
+  start_drain(kOld);
+  EXPECT_FLOAT_EQ(host("a").weight, 1);
+  EXPECT_FLOAT_EQ(host("b").weight, 0.25);
+}
+
+TEST_F(DrainTest, BytesAreSpreadOverRacksAndHosts) {
+  add_destinations(3, 2);
+  add_vms(30, "a");
+  add_vms(30, "b");
+  start_drain(kAllAtOnce);
+  std::map<std::string, int> arriving;
+  for (const auto& open : open_attempts()) ++arriving[open.attempt().destination()];
+  ASSERT_EQ(arriving.size(), 6);
+  for (const auto& [name, count] : arriving) EXPECT_NEAR(count, 10, 1) << name;
+}
+
+TEST_F(DrainTest, ARareModelsOnlySlotsAreKeptForTheVmsThatNeedThem) {
+  add_host("rare", {.rack = "x", .slots = 2, .models = {"a1", "b2"}});
+  add_host("usual", {.rack = "y", .slots = 4});
+  add_vms(4, "b", vm_spec(8_MiB));
+  add_vms(2, "a", vm_spec(1_MiB, "b2"));
+  const std::string name = start_drain(kOld);
+  complete_all();
+  EXPECT_EQ(drain(name).vms_moved(), 6);
+}
+
+TEST_F(DrainTest, TwoLegacyHostsAreNeverPairedForADeviceThatCanRegrow) {
+  add_host("from", {.rack = "legacy", .protocol = v1::PROTOCOL_LEGACY});
+  add_host("to", {.rack = "x", .protocol = v1::PROTOCOL_LEGACY});
+  add_vm("regrows", "from", vm_spec(1_MiB, "a1", true));
+  add_vm("steady", "from");
+  const std::string name = start_drain("selector { racks: 'legacy' racks: 'old' }");
+  complete_all();
+  EXPECT_EQ(record("steady").owner(), "to");
+  ASSERT_EQ(drain(name).blockers_size(), 1);
+  EXPECT_EQ(drain(name).blockers(0).vm(), "regrows");
+  EXPECT_EQ(drain(name).blockers(0).failure().reason(), v1::REASON_INCOMPATIBLE);
+}
+
+TEST_F(DrainTest, AReusableDestinationIsPreferred) {
+  add_host("legacy", {.rack = "x", .protocol = v1::PROTOCOL_LEGACY});
+  add_host("reusable", {.rack = "y", .slots = 3});
+  add_vms(4, "a");
+  start_drain(kOld);
+  complete_all();
+  EXPECT_EQ(call(&Api::get_host, named("reusable"))->vms(), 3);
+}
+
+TEST_F(DrainTest, OverlappingDrainsDoNotOverbookAndListWhatFitsNowhere) {
+  add_host("small", {.rack = "x", .slots = 3});
+  add_vms(5, "a");
+  EXPECT_EQ(call(&Api::start_drain, kOld + "dry_run: true")->vms_blocked(), 2);
+  EXPECT_FALSE(call(&Api::get_host, named("a"))->barred());
+
+  const std::string first = start_drain(kAllAtOnce);
+  const std::string second = start_drain(kAllAtOnce);
+  EXPECT_EQ(open_attempts().size(), 3);
+  complete_all();
+  wait(1s);
+  for (const auto& name : {first, second}) {
+    ASSERT_EQ(drain(name).state(), Drain::FINISHED);
+    ASSERT_EQ(drain(name).vms_blocked(), 2);
+    EXPECT_EQ(drain(name).blockers(0).failure().reason(), v1::REASON_NO_CAPACITY);
+  }
+}
+
+TEST_F(DrainTest, ItWaitsForRoomThatIsOnlyOnAnUnreachableHost) {
+  add_destinations(1, 1);
+  add_vm("vm", "a");
+  host("n0").go_silent();
+  wait(10s);
+  const std::string name = start_drain(kOld);
+  wait(10s);
+  EXPECT_EQ(drain(name).state(), Drain::RUNNING);
+  host("n0").restart();
+  wait(1s);
+  complete_all();
+  EXPECT_EQ(drain(name).vms_moved(), 1);
+}
+
+TEST_F(DrainTest, AStalledVmIsBlockedAndACancelledOneIsTriedAgain) {
+  add_destinations(1, 1);
+  add_vms(2, "a");
+  const std::string name = start_drain(kOld);
+  fail("a-vm0", v1::REASON_STALLED, false);
+  call(&Api::cancel_migration, named(record("a-vm1").migration())).value();
+  fail("a-vm1", v1::REASON_CANCELLED, false);
+  wait(1s);
+  complete_all();
+  const Drain over = drain(name);
+  EXPECT_EQ(over.state(), Drain::FINISHED);
+  EXPECT_EQ(over.vms_moved(), 1);
+  ASSERT_EQ(over.blockers_size(), 1);
+  EXPECT_EQ(over.blockers(0).vm(), "a-vm0");
+}
+
+TEST_F(DrainTest, ASecondDrainTurnsAwayVmsThatAreHeadedForItsHosts) {
+  add_destinations(2, 1);
+  add_vms(6, "a");
+  start_drain(kOld);
+  start_drain("selector { hosts: 'n0' }");
+  wait(200ms);
+  ASSERT_EQ(open_attempts().size(), 6);
+  for (const auto& open : open_attempts()) EXPECT_EQ(open.attempt().destination(), "n1");
+}
+
+TEST_F(DrainTest, AVmThatArrivesAllTheSameIsDrainedToo) {
+  add_destinations(1, 1);
+  add_vm("vm", "n0");
+  migrate("vm", "destination: 'a'");
+  arm("vm");
+  const std::string name = start_drain(kOld);
+  EXPECT_EQ(drain(name).state(), Drain::RUNNING);
+  complete_all();
+  EXPECT_EQ(drain(name).state(), Drain::FINISHED);
+  EXPECT_EQ(record("vm").owner(), "n0");
+}
+
+TEST_F(DrainTest, PauseStartsNoMoreAndCancelStopsWhatRuns) {
+  add_destinations(1, 1);
+  add_vms(3, "a");
+  const std::string name = start_drain(kOld + "limits { parallel: 1 }");
+  call(&Api::pause_drain, named(name)).value();
+  complete_all();
+  EXPECT_EQ(drain(name).vms_moved(), 1);
+  call(&Api::resume_drain, named(name)).value();
+  wait(50ms);
+  call(&Api::cancel_drain, named(name)).value();
+  wait(50ms);
+  ASSERT_EQ(open_attempts().size(), 1);
+  EXPECT_TRUE(open_attempts()[0].attempt().cancel());
+  EXPECT_THAT(call(&Api::resume_drain, named(name)), Fails(absl::StatusCode::kFailedPrecondition));
+}
+
+TEST_F(Rig, TheDrainWithTheHigherPriorityGetsTheFleetsNextTurn) {
+  start_controller({.fleet_limit = 1});
+  for (const char* name : {"a", "b", "c"}) add_host(name);
+  add_vms(2, "a");
+  add_vms(1, "b");
+  call(&Api::start_drain, "selector { hosts: 'a' }").value();
+  start_drain("selector { hosts: 'b' } priority: 1");
+  wait(200ms);
+  complete(open_attempts().at(0).name());
+  EXPECT_EQ(open_attempts().at(0).owner(), "b");
+}
+
+}  // namespace
+}  // namespace baton::control

@@ -1,0 +1,222 @@
+// The course of one migration: retries, cleanup, withdrawal and fencing.
+#include "tests/control/rig.h"
+
+namespace baton::control {
+namespace {
+
+using cluster::Attempt;
+using cluster::Change;
+using testing::HasSubstr;
+using v1::Migration;
+
+class MigrationTest : public Rig {
+ protected:
+  void SetUp() override {
+    start_controller();
+    for (const char* name : {"a", "b", "c"}) add_host(name);
+    add_vm("vm", "a");
+    wait(7s);  // A controller that has just started calls nobody unreachable.
+  }
+
+  std::string destination() const { return record("vm").attempt().destination(); }
+  void fence(const std::string& name) {
+    call(&Api::fence_host, named(name)).value();
+    wait(100ms);
+  }
+  // Fails each attempt as soon as it is open, until the migration is over.
+  Migration fail_until_over(const std::string& name, v1::Reason reason) {
+    for (int i = 0; i < 2000 && migration(name).state() != Migration::FAILED; ++i) {
+      record("vm").has_attempt() ? fail("vm", reason, true) : wait(50ms);
+    }
+    return migration(name);
+  }
+};
+
+TEST_F(MigrationTest, BothHostsAreToldOfAnAttemptWithEverythingFilledIn) {
+  migrate("vm", "destination: 'b' settings { deadline_ms: 5000 }");
+  for (const char* name : {"a", "b"}) {
+    const Attempt attempt = host(name).views.at("vm").record().attempt();
+    EXPECT_EQ(attempt.destination_address(), "b:1");
+    EXPECT_EQ(attempt.source_run(), 1);
+    EXPECT_EQ(attempt.destination_run(), 1);
+    EXPECT_EQ(attempt.settings().deadline_ms(), 5000);
+    EXPECT_EQ(attempt.settings().pause_budget_ms(), 300);
+  }
+  EXPECT_TRUE(host("c").views.empty());
+}
+
+TEST_F(MigrationTest, ItCompletesOnTheClaimAndTakesTheSourcesTallyLater) {
+  const std::string name = migrate("vm");
+  host("a").releases = false;
+  arm("vm");
+  EXPECT_EQ(migration(name).state(), Migration::RUNNING);
+  complete("vm");
+  EXPECT_EQ(migration(name).state(), Migration::COMPLETED);
+  host("a").change("vm", Change::RELEASE, parsed<cluster::Ending>("tally { sent_bytes: 42 }"));
+  wait(50ms);
+  EXPECT_EQ(migration(name).tally().sent_bytes(), 42);
+}
+
+TEST_F(MigrationTest, ItFailsOnlyOnceBothHostsAreClean) {
+  const std::string name = migrate("vm", "destination: 'b'");
+  host("b").releases = false;
+  fail("vm", v1::REASON_STALLED, false);
+  wait(5s);
+  EXPECT_EQ(migration(name).state(), Migration::CLEANING_UP);
+  EXPECT_THAT(migration(name).waiting_for(), HasSubstr("b to clean up"));
+  EXPECT_EQ(call(&Api::get_host, named("b"))->reserved_slots(), 1);
+  EXPECT_THAT(call(&Api::update_migration, named(name) + "settings { pause_budget_ms: 100 }"),
+              Fails(absl::StatusCode::kFailedPrecondition));
+  host("b").release_leftovers();
+  wait(50ms);
+  EXPECT_EQ(migration(name).state(), Migration::FAILED);
+  EXPECT_EQ(migration(name).failure().reason(), v1::REASON_STALLED);
+}
+
+TEST_F(MigrationTest, AnEarlierMigrationsLeftoverDoesNotHoldUpAFailure) {
+  migrate("vm", "destination: 'b'");
+  host("a").releases = false;
+  complete("vm");
+  const std::string name = migrate("vm");
+  EXPECT_EQ(destination(), "c");
+  fail("vm", v1::REASON_STALLED, false);
+  wait(50ms);
+  EXPECT_EQ(migration(name).state(), Migration::FAILED);
+}
+
+TEST_F(MigrationTest, AnUnreachableDestinationDoesNotPinTheVm) {
+  const std::string name = migrate("vm");
+  const std::string first = destination();
+  host(first).go_silent();
+  wait(6s);
+  EXPECT_EQ(call(&Api::get_host, named(first))->state(), v1::Host::UNREACHABLE);
+  ASSERT_TRUE(record("vm").has_attempt());
+  EXPECT_NE(destination(), first);
+  complete("vm");
+  EXPECT_EQ(migration(name).state(), Migration::COMPLETED);
+  EXPECT_EQ(migration(name).attempts(), 2);
+}
+
+TEST_F(MigrationTest, ARestartedHostsUnarmedAttemptIsReplaced) {
+  migrate("vm");
+  host("a").restart();
+  wait(500ms);
+  EXPECT_EQ(record("vm").attempt().source_run(), 2);
+}
+
+TEST_F(MigrationTest, NothingButAFenceClosesAnArmedAttempt) {
+  const std::string name = migrate("vm", "destination: 'b' settings { deadline_ms: 1000 }");
+  arm("vm");
+  host("a").go_silent();
+  host("b").go_silent();
+  call(&Api::cancel_migration, named(name)).value();
+  wait(60s);
+  EXPECT_EQ(record("vm").attempt().state(), Attempt::ARMED);
+  EXPECT_TRUE(migration(name).in_doubt());
+
+  fence("a");
+  EXPECT_EQ(record("vm").attempt().state(), Attempt::ASKED);
+  EXPECT_THAT(migration(name).waiting_for(), HasSubstr("baton host fence b"));
+  fence("b");
+  EXPECT_EQ(record("vm").owner(), "c");
+  EXPECT_EQ(migration(name).state(), Migration::FAILED);
+}
+
+TEST_F(MigrationTest, ADestinationMayStillClaimFromAFencedSource) {
+  const std::string name = migrate("vm", "destination: 'b'");
+  arm("vm");
+  fence("a");
+  host("b").change("vm", Change::CLAIM);
+  wait(100ms);
+  EXPECT_EQ(migration(name).state(), Migration::COMPLETED);
+  EXPECT_TRUE(record("vm").leftovers().empty());
+}
+
+TEST_F(MigrationTest, AFencedHostIsToldSoAndMayReturnAsANewRun) {
+  fence("a");
+  ASSERT_TRUE(host("a").superseded);
+  EXPECT_TRUE(host("a").superseded->fenced());
+  EXPECT_NE(record("vm").owner(), "a");
+  host("a").restart();
+  wait(500ms);
+  EXPECT_EQ(call(&Api::get_host, named("a"))->state(), v1::Host::UP);
+  EXPECT_THAT(call(&Api::fence_host, named("a") + "run: 1"), Fails(absl::StatusCode::kFailedPrecondition));
+}
+
+TEST_F(MigrationTest, CancelAndNewSettingsReachTheAttempt) {
+  const std::string name = migrate("vm");
+  call(&Api::update_migration, named(name) + "settings { pause_budget_ms: 100 }").value();
+  EXPECT_EQ(record("vm").attempt().settings().pause_budget_ms(), 100);
+  EXPECT_EQ(record("vm").attempt().settings().deadline_ms(), 120'000);
+  call(&Api::cancel_migration, named(name)).value();
+  EXPECT_TRUE(record("vm").attempt().cancel());
+  fail("vm", v1::REASON_PEER_LOST, true);
+  wait(100ms);
+  EXPECT_EQ(migration(name).state(), Migration::FAILED);
+  EXPECT_EQ(migration(name).failure().reason(), v1::REASON_CANCELLED);
+}
+
+TEST_F(MigrationTest, AChecksumFailureIsRetriedAFewTimes) {
+  const Migration over = fail_until_over(migrate("vm"), v1::REASON_CHECKSUM);
+  EXPECT_EQ(over.failure().reason(), v1::REASON_CHECKSUM);
+  EXPECT_EQ(over.attempts(), 4);
+}
+
+TEST_F(MigrationTest, LegacyRegrowthIsRetriedForHalfTheDeadline) {
+  const Migration over = fail_until_over(migrate("vm", "settings { deadline_ms: 20000 }"), v1::REASON_LEGACY_REGROWTH);
+  EXPECT_EQ(over.failure().reason(), v1::REASON_LEGACY_REGROWTH);
+  EXPECT_NEAR(over.finished_at() - over.started_at(), 10'350, 350);
+  EXPECT_GT(over.attempts(), 20);
+}
+
+TEST_F(MigrationTest, ALostPeerIsRetriedUntilTheDeadline) {
+  const Migration over = fail_until_over(migrate("vm", "settings { deadline_ms: 20000 }"), v1::REASON_PEER_LOST);
+  EXPECT_EQ(over.failure().reason(), v1::REASON_PEER_LOST);
+  EXPECT_NEAR(over.finished_at() - over.started_at(), 20'050, 50);
+}
+
+TEST_F(MigrationTest, AnAttemptThatItsSourceIgnoresIsWithdrawnWellPastTheDeadline) {
+  const std::string name = migrate("vm", "settings { deadline_ms: 1000 }");
+  wait(20s);
+  EXPECT_EQ(migration(name).state(), Migration::FAILED);
+  EXPECT_EQ(migration(name).failure().reason(), v1::REASON_DEADLINE);
+}
+
+TEST_F(MigrationTest, OnlyTheOwnersEpochAppendsAndRecoveryReadsTheJournal) {
+  const auto append = [&](const char* name, uint64_t epoch, const std::string& entry) {
+    host(name).send(parsed<cluster::HostMessage>("append { vm: 'vm' append { epoch: " + std::to_string(epoch) +
+                                                 " entry { " + entry + " } } }"));
+    wait(20ms);
+    return std::pair{host(name).last_append.owner(), host(name).last_append.length()};
+  };
+  using Answer = std::pair<bool, uint64_t>;
+  const uint64_t epoch = record("vm").epoch();
+  EXPECT_EQ(append("a", epoch, "to: 2 content: 'first'"), Answer(true, 2));
+  EXPECT_EQ(append("a", epoch, "to: 1 content: 'repeated'"), Answer(true, 2));
+  EXPECT_EQ(append("b", epoch, "from: 2 to: 3 content: 'not the owner'"), Answer(false, 2));
+  EXPECT_EQ(append("a", epoch, "from: 2 to: 9 content: 'all' compacts: true"), Answer(true, 9));
+  EXPECT_EQ(append("a", epoch, "from: 9 to: 10 content: 'last'"), Answer(true, 10));
+
+  host("a").change("vm", Change::RECOVER);
+  wait(20ms);
+  ASSERT_EQ(host("a").last_change.journal_size(), 2);
+  EXPECT_EQ(host("a").last_change.journal(0).content(), "all");
+  EXPECT_EQ(host("a").last_change.journal(1).content(), "last");
+  EXPECT_EQ(append("a", epoch, "from: 10 to: 11 content: 'old epoch'"), Answer(false, 10));
+}
+
+TEST_F(Rig, TheFleetsLimitKeepsMigrationsQueuedWithoutSpendingTheirDeadline) {
+  start_controller({.fleet_limit = 1});
+  add_host("a");
+  add_host("b");
+  add_vms(2, "a");
+  migrate("a-vm0");
+  const std::string second = migrate("a-vm1", "settings { deadline_ms: 1000 }");
+  wait(5s);
+  EXPECT_EQ(migration(second).state(), Migration::QUEUED);
+  complete_all();
+  EXPECT_EQ(migration(second).state(), Migration::COMPLETED);
+}
+
+}  // namespace
+}  // namespace baton::control

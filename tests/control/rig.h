@@ -1,0 +1,175 @@
+// Real controllers on a store in memory and a virtual clock, with hosts that do only what a test tells them.
+#pragma once
+
+#include <gmock/gmock.h>
+#include <google/protobuf/text_format.h>
+
+#include <list>
+#include <map>
+#include <optional>
+
+#include "control/controller.h"
+#include "model/event_queue.h"
+#include "tests/simulator/memory_store.h"
+
+namespace baton::control {
+
+class Rig;
+
+// One run of one controller.
+class Node : public model::Scheduler, Clock, Network, Observer {
+ public:
+  Node(Rig& rig, Options options);
+
+  // Its tasks wait while it is paused, and are dropped once it is dead.
+  Time now() const override;
+  void at(Time time, std::function<void()> task) override;
+  void pause() { paused_ = true; }
+  void resume();
+  void kill();
+  bool dead() const { return dead_; }
+
+  Rig& rig;
+  const std::string name;
+  const std::unique_ptr<simulator::MemoryStore::Client> store;
+  Controller controller;
+
+ private:
+  uint64_t wall_ms() const override { return to_ms(now().time_since_epoch()); }
+  void wake_at(Time time) override;
+  void send(SessionId session, cluster::ControllerMessage message) override;
+  void hang_up(SessionId session) override;
+  void gossip(const std::string& address, const cluster::Gossip& gossip) override;
+
+  bool paused_ = false;
+  bool dead_ = false;
+  std::vector<std::function<void()>> held_;
+  uint64_t wakes_ = 0;
+};
+
+// It stays attached, boots its VMs and releases its leftovers. Everything else is up to the test.
+class PuppetHost {
+ public:
+  PuppetHost(Rig& rig, v1::HostSpec spec);
+
+  void send(const cluster::HostMessage& message);
+  // For the VM's latest attempt.
+  void change(const std::string& vm, cluster::Change::Kind kind, const cluster::Ending& ending = {});
+  void go_silent() { silent_ = true; }
+  void restart();
+  void release_leftovers();
+
+  void on_message(const cluster::ControllerMessage& message);
+  void on_lost();
+
+  const v1::HostSpec spec;
+  bool releases = true;
+  cluster::Backlog backlog;
+  std::vector<cluster::HostHeartbeat::VmReport> reports;
+
+  Node* node = nullptr;
+  SessionId session;
+  uint64_t run = 0;
+  bool attached = false;
+  float weight = 0;
+  std::map<std::string, cluster::RecordView> views;
+  std::optional<cluster::Superseded> superseded;
+  cluster::ChangeReply last_change;
+  journal::Appended last_append;
+
+ private:
+  void call(Node& controller);
+  void beat();
+  void on_view(const cluster::RecordView& view);
+
+  Rig& rig_;
+  uint64_t instance_ = 1;
+  size_t calls_ = 0;
+  bool silent_ = false;
+  Time heard_;
+};
+
+struct HostPlan {
+  std::string rack = "r0";
+  uint32_t slots = 64;
+  std::vector<std::string> models = {"a1"};
+  v1::Protocol protocol = v1::PROTOCOL_REUSABLE;
+  std::map<std::string, std::string> labels;
+};
+
+v1::VmSpec vm_spec(Bytes memory = 1_MiB, const std::string& model = "a1", bool can_regrow = false);
+
+// A message from its text form.
+template <typename Message>
+Message parsed(const std::string& text) {
+  Message message;
+  EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &message)) << text;
+  return message;
+}
+
+MATCHER_P(Fails, code, "") {
+  *result_listener << arg.status();
+  return arg.status().code() == code;
+}
+
+class Rig : public testing::Test {
+ public:
+  void wait(Duration time) { queue.run_until(queue.now() + time); }
+
+  Node& start_controller(Options options = {});
+  void start_controllers(int count);
+  Node& planner();
+  Node& other_than(const Node& node);
+  PuppetHost& add_host(const std::string& name, const HostPlan& plan = {});
+  PuppetHost& host(const std::string& name) { return hosts.at(name); }
+
+  // Makes a call through `asked`, with a request in text form, and waits for the answer.
+  template <typename Request, typename Response>
+  absl::StatusOr<Response> call(void (Api::*method)(Request, Reply<Response>), const std::string& request) {
+    return await<Response>([&](auto reply) { (asked->controller.api().*method)(parsed<Request>(request), reply); });
+  }
+  template <typename Request, typename Response>
+  absl::StatusOr<Response> call(void (Api::*method)(const Caller&, Request, Reply<Response>),
+                                const std::string& request) {
+    return await<Response>(
+        [&](auto reply) { (asked->controller.api().*method)(kCaller, parsed<Request>(request), reply); });
+  }
+
+  // Each of these waits for the cluster to settle. Those that return a name fail the test on an error.
+  void add_vm(const std::string& name, const std::string& host, const v1::VmSpec& spec = vm_spec());
+  void add_vms(int count, const std::string& host, const v1::VmSpec& spec = vm_spec());
+  std::string migrate(const std::string& vm, const std::string& more = "");
+  std::string start_drain(const std::string& request);
+  void arm(const std::string& vm);
+  void complete(const std::string& vm);
+  void fail(const std::string& vm, v1::Reason reason, bool retry);
+  // Completes every attempt, until no more are opened.
+  void complete_all();
+
+  v1::Migration migration(const std::string& name) { return call(&Api::get_migration, named(name)).value(); }
+  v1::Drain drain(const std::string& name) { return call(&Api::get_drain, named(name)).value(); }
+  static std::string named(const std::string& name) { return "name: '" + name + "' "; }
+  // These two read the store itself.
+  cluster::VmRecord record(const std::string& vm) const;
+  std::vector<cluster::VmRecord> open_attempts() const;
+
+  inline static const Caller kCaller{"operator:alice"};
+  model::EventQueue queue;
+  simulator::MemoryStore store{queue, 1};
+  std::list<Node> nodes;
+  std::map<std::string, PuppetHost> hosts;
+  std::map<SessionId, PuppetHost*> sessions;
+  Node* asked = nullptr;
+
+ private:
+  template <typename Response>
+  absl::StatusOr<Response> await(auto start) {
+    const auto result = std::make_shared<std::optional<absl::StatusOr<Response>>>();
+    start(Reply<Response>([result](absl::StatusOr<Response> answer) { *result = std::move(answer); }));
+    for (const Time limit = queue.now() + 30s; !*result && queue.run_one(limit);) {
+    }
+    return result->value_or(absl::DeadlineExceededError("no answer"));
+  }
+};
+
+}  // namespace baton::control

@@ -1,0 +1,154 @@
+// Several controllers: who serves which host, and what happens when one of them, or the store, fails.
+#include <fmt/core.h>
+
+#include "control/keys.h"
+#include "tests/control/rig.h"
+
+namespace baton::control {
+namespace {
+
+class ShardTest : public Rig {
+ protected:
+  void SetUp() override {
+    start_controllers(3);
+    for (int i = 0; i < 24; ++i) add_host(fmt::format("h{}", i), {.rack = fmt::format("r{}", i / 2)});
+    add_vms(4, "h0");
+    wait(7s);
+    store.on_write = [this](const std::string& key, const store::Entry*) {
+      host_writes_ += key.starts_with(keys::kHost);
+    };
+  }
+
+  // Fails the test unless each rack's hosts are all attached to one controller.
+  std::set<std::string> controllers_in_use() {
+    std::map<std::string, std::set<std::string>> by_rack;
+    std::set<std::string> all;
+    for (const auto& [name, host] : hosts) {
+      EXPECT_TRUE(host.attached) << name;
+      if (host.attached) by_rack[host.spec.rack()].insert(*all.insert(host.node->name).first);
+    }
+    for (const auto& [rack, controllers] : by_rack) EXPECT_EQ(controllers.size(), 1) << rack;
+    return all;
+  }
+
+  // A host's record changes when it is called unreachable.
+  int host_writes_ = 0;
+};
+
+TEST_F(ShardTest, ADeadControllersRacksAreTakenOverAndGivenBackWhenItReturns) {
+  EXPECT_EQ(controllers_in_use().size(), 3);
+  nodes.back().kill();
+  wait(1s);
+  for (const auto& [name, host] : hosts) EXPECT_TRUE(host.attached) << name;
+  wait(20s);
+  EXPECT_EQ(controllers_in_use().size(), 2);
+  start_controller({.name = "c2"});
+  wait(5s);
+  EXPECT_EQ(controllers_in_use().size(), 3);
+  EXPECT_EQ(host_writes_, 0);
+}
+
+TEST_F(ShardTest, AnotherControllerCarriesOnADeadPlannersDrain) {
+  const std::string name = start_drain("selector { hosts: 'h0' } limits { parallel: 1 }");
+  asked = &other_than(planner());
+  planner().kill();
+  wait(3s);
+  complete_all();
+  EXPECT_EQ(drain(name).state(), v1::Drain::FINISHED);
+  EXPECT_EQ(drain(name).vms_moved(), 4);
+}
+
+TEST_F(ShardTest, APlannerThatWakesFromAPauseDoesNoHarm) {
+  Node& sleeper = planner();
+  asked = &other_than(sleeper);
+  const std::string name = migrate("h0-vm0");
+  sleeper.pause();
+  start_drain("selector { hosts: 'h0' } limits { parallel: 1 }");
+  wait(20s);
+  EXPECT_EQ(open_attempts().size(), 2);
+  sleeper.resume();
+  wait(20s);
+  EXPECT_FALSE(sleeper.controller.stats().planner);
+  EXPECT_EQ(open_attempts().size(), 2);
+  EXPECT_EQ(migration(name).attempts(), 1);
+  EXPECT_EQ(controllers_in_use().size(), 3);
+  EXPECT_EQ(host_writes_, 0);
+}
+
+TEST_F(ShardTest, AnOutageOfTheStoreIsOnlyADelay) {
+  const std::string name = migrate("h0-vm0");
+  const Node* const before = &planner();
+  store.set_down(true);
+  wait(20s);
+  EXPECT_EQ(migration(name).state(), v1::Migration::RUNNING);
+  EXPECT_THAT(call(&Api::start_migration, "vm: 'h0-vm1'"), Fails(absl::StatusCode::kUnavailable));
+  store.set_down(false);
+  wait(20s);
+  complete("h0-vm0");
+  EXPECT_EQ(migration(name).attempts(), 1);
+  EXPECT_EQ(&planner(), before);
+  EXPECT_EQ(host_writes_, 0);
+}
+
+TEST_F(ShardTest, AControllerThatCannotReachTheStoreSendsItsHostsAwayAndServesNothingStale) {
+  Node& alone = nodes.front();
+  asked = &other_than(alone);
+  alone.store->set_cut_off(true);
+  wait(5s);
+  EXPECT_FALSE(controllers_in_use().contains(alone.name));
+  const std::string name = migrate("h0-vm0");
+  asked = &alone;
+  EXPECT_THAT(call(&Api::get_migration, named(name)), Fails(absl::StatusCode::kUnavailable));
+  EXPECT_EQ(host_writes_, 0);
+}
+
+TEST_F(ShardTest, AClientReadsItsOwnWritesThroughAControllerThatLags) {
+  store.weather.lagging = 0.5;
+  store.weather.lag = 1s;
+  for (int i = 0; i < 30; ++i) {
+    const std::string name = named(fmt::format("new{}", i));
+    call(&Api::create_vm, name + "spec { memory_bytes: 1 }").value();
+    asked = &other_than(*asked);
+    EXPECT_TRUE(call(&Api::get_vm, name).ok());
+  }
+}
+
+TEST_F(ShardTest, AFenceIsCarriedThroughEvenIfItsControllerDies) {
+  asked = &planner();
+  call(&Api::fence_host, named("h0")).value();
+  planner().kill();
+  wait(5s);
+  for (int i = 0; i < 4; ++i) EXPECT_NE(record(fmt::format("h0-vm{}", i)).owner(), "h0");
+}
+
+TEST_F(ShardTest, AFencedRunsWriteIsRefusedByAControllerThatHasNotHeardOfTheFence) {
+  migrate("h0-vm0");
+  arm("h0-vm0");
+  PuppetHost& destination = host(record("h0-vm0").attempt().destination());
+  const auto meddler = store.connect();
+  meddler->commit({.puts = {{keys::kRun + destination.spec.name(), keys::kFenced}}}, [](const store::Outcome&) {});
+  wait(10ms);
+  destination.change("h0-vm0", cluster::Change::CLAIM);
+  wait(50ms);
+  EXPECT_EQ(record("h0-vm0").owner(), "h0");
+  EXPECT_TRUE(destination.superseded);
+}
+
+TEST_F(ShardTest, EveryControllerShowsAMigrationsProgress) {
+  const std::string name = migrate("h0-vm0");
+  for (const int left : {25, 60}) {
+    host("h0").reports.push_back(parsed<cluster::HostHeartbeat::VmReport>(
+        fmt::format("vm: 'h0-vm0' progress {{ attempt: {} total_bytes: 100 left_bytes: {} }}",
+                    record("h0-vm0").last_attempt(), left)));
+    wait(300ms);
+  }
+  for (Node& node : nodes) {
+    asked = &node;
+    EXPECT_EQ(migration(name).progress().left_bytes(), 60);
+    EXPECT_EQ(migration(name).timeline().samples_size(), 2);
+    EXPECT_EQ(migration(name).percent_done(), 75);
+  }
+}
+
+}  // namespace
+}  // namespace baton::control
