@@ -180,7 +180,9 @@ void Planner::count_late_tally(const Vm& vm) {
   if (!migration) return;
 
   cluster::MigrationRecord record = migration->record;
-  if (latest) *record.mutable_migration()->mutable_tally() = combined(record.earlier(), vm.record.ending().tally());
+  if (latest && vm.record.ending().has_tally()) {
+    *record.mutable_migration()->mutable_tally() = combined(record.earlier(), vm.record.ending().tally());
+  }
   context_.observer.on_migration_finished(record.migration());
   if (same(record, migration->record)) return;
   store::Transaction transaction;

@@ -117,13 +117,11 @@ TEST_F(ApiTest, EachVmOfABatchSucceedsOrFailsAlone) {
 }
 
 TEST_F(ApiTest, AVmIsStartingUntilItsHostSaysThatItRuns) {
-  wait(200ms);
-  call(&Api::create_vm, "name: 'new' host: 'a' spec { memory_bytes: 1 }").value();
-  wait(10ms);
-  const auto reports = std::exchange(host("a").reports, {});
+  host("a").sends_reports = false;
+  add_vm("new", "a");
   wait(1s);
   EXPECT_EQ(call(&Api::get_vm, named("new"))->state(), v1::Vm::STARTING);
-  host("a").reports = reports;
+  host("a").sends_reports = true;
   wait(300ms);
   for (Node& node : nodes) {
     asked = &node;

@@ -76,7 +76,9 @@ void PuppetHost::beat() {
   cluster::HostMessage message;
   *message.mutable_heartbeat()->mutable_backlog() = backlog;
   if (!attached) return;
-  for (const auto& report : std::exchange(reports, {})) *message.mutable_heartbeat()->add_vms() = report;
+  if (sends_reports) {
+    for (const auto& report : std::exchange(reports, {})) *message.mutable_heartbeat()->add_vms() = report;
+  }
   send(message);
 }
 

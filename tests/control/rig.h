@@ -64,6 +64,7 @@ class PuppetHost {
 
   const v1::HostSpec spec;
   bool releases = true;
+  bool sends_reports = true;
   cluster::Backlog backlog;
   std::vector<cluster::HostHeartbeat::VmReport> reports;
 
