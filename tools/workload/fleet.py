@@ -100,7 +100,7 @@ class Fleet:
         flags = ["--listen", self.endpoint(name), "--store", ",".join(map(self.endpoint, self.plan.store_members))]
         if self.plan.workload.tls:
             flags += ["--store-certs", self.credentials("store-client", name)]
-        self._add(name, "controller", Disk(self.paths.disks / name), flags)
+        self._add(name, "controller", self._disk(name, "controller"), flags)
 
     def _add_host(self, host):
         disk = self._disk(host.name, "any", "source", "destination", host.group.group)
