@@ -1,4 +1,4 @@
-// The commands about a cluster as a whole: up, down, certs and audit.
+// The commands about a cluster as a whole: up, down, certs, web and audit.
 #include <absl/strings/str_join.h>
 #include <fmt/core.h>
 
@@ -10,6 +10,7 @@
 #include "cli/commands.h"
 #include "cli/table.h"
 #include "security/authority.h"
+#include "security/pass.h"
 
 namespace baton::cli {
 namespace {
@@ -40,7 +41,7 @@ void up(Context& context, const ClusterShape& shape, bool shape_given) {
       {"Started", started.empty() ? "nothing: it is all running" : absl::StrJoin(started, " ")},
       {"Directory", cluster.dir()},
       {"Controllers", absl::StrJoin(access.controllers, ",")},
-      {"Web page", "https://" + cluster.web()},
+      {"Web page", "run 'baton web' for a link"},
   });
   const nlohmann::ordered_json json{{"started", started},
                                     {"dir", cluster.dir()},
@@ -124,6 +125,34 @@ void add_certs(CLI::App& app, Context& context) {
   command.add_option("NAME", arguments.names, "Without any, they are read from standard input")->type_name("");
 }
 
+struct WebArguments {
+  std::string address;
+  int hours = 12;
+};
+
+void web(const Context& context, const WebArguments& arguments) {
+  const Context::Flags& flags = context.flags;
+  const auto local = [&] { return LocalCluster::open(flags.dir); };
+  std::string link =
+      (flags.insecure ? "http://" : "https://") + (arguments.address.empty() ? local().web() : arguments.address) + "/";
+  if (!flags.insecure) {
+    const auto holder = security::load_certificates(flags.certs.empty() ? local().access().certs : flags.certs);
+    link += "#pass=" + security::make_pass(holder, std::chrono::system_clock::now() + arguments.hours * 1h);
+  }
+  context.print({link + "\n", nlohmann::json{{"link", link}}.dump()});
+}
+
+void add_web(CLI::App& app, Context& context) {
+  CLI::App& command = add_command(app, "web", "Print a link to the web page. Whoever has it can look, but not act",
+                                  {"xdg-open $(baton web)", "baton web --certs pki/viewer-bob --at localhost:7443"});
+  auto& arguments = on_run<WebArguments>(command, [&](const WebArguments& given) { web(context, given); });
+  command.add_option("--at", arguments.address, "A controller's --web address. Default: this machine's cluster")
+      ->type_name("HOST:PORT");
+  command.add_option("--hours", arguments.hours, "How long the link works")
+      ->capture_default_str()
+      ->check(CLI::Range(1, static_cast<int>(security::kLongestPass / 1h)));
+}
+
 void add_audit(CLI::App& app, Context& context) {
   CLI::App& command = add_command(app, "audit", "Show who asked for what, newest first", {"baton audit --limit 10"});
   auto& limit = on_run<size_t>(
@@ -137,6 +166,7 @@ void add_cluster_commands(CLI::App& app, Context& context) {
   add_up(app, context);
   add_down(app, context);
   add_certs(app, context);
+  add_web(app, context);
   add_audit(app, context);
 }
 

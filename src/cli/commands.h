@@ -6,7 +6,7 @@
 
 namespace baton::cli {
 
-// up, down, certs and audit.
+// up, down, certs, web and audit.
 void add_cluster_commands(CLI::App& app, Context& context);
 void add_host_commands(CLI::App& app, Context& context);
 void add_vm_commands(CLI::App& app, Context& context);

@@ -1,6 +1,6 @@
 baton_library(baton_security
-  SOURCES authority.cc certificates.cc files.cc identity.cc pem.cc
-  USES OpenSSL::Crypto CLI11::CLI11)
+  SOURCES authority.cc certificates.cc files.cc identity.cc pass.cc pem.cc
+  USES OpenSSL::Crypto absl::strings CLI11::CLI11)
 
 baton_library(baton_security_grpc
   SOURCES grpc.cc

@@ -10,12 +10,13 @@
 #include <stdexcept>
 
 namespace baton::security {
-namespace {
-
-using Buffer = std::unique_ptr<BIO, Freer<BIO_free>>;
 
 Buffer reading(std::string_view text) {
   return Buffer{BIO_new_mem_buf(text.data(), static_cast<int>(text.size()))};
+}
+
+Buffer writing() {
+  return Buffer{BIO_new(BIO_s_mem())};
 }
 
 std::string contents(const Buffer& buffer) {
@@ -23,8 +24,6 @@ std::string contents(const Buffer& buffer) {
   const long size = BIO_get_mem_data(buffer.get(), &data);
   return {data, static_cast<size_t>(size)};
 }
-
-}  // namespace
 
 void require(bool succeeded, std::string_view doing) {
   if (succeeded) return;
@@ -54,14 +53,14 @@ Certificate parse_certificate(std::string_view pem) {
 }
 
 std::string to_pem(const Key& key) {
-  const Buffer buffer{BIO_new(BIO_s_mem())};
+  const Buffer buffer = writing();
   const EC_KEY* pair = EVP_PKEY_get0_EC_KEY(key.get());
   require(PEM_write_bio_ECPrivateKey(buffer.get(), pair, nullptr, nullptr, 0, nullptr, nullptr), "encode a key");
   return contents(buffer);
 }
 
 std::string to_pem(const Certificate& certificate) {
-  const Buffer buffer{BIO_new(BIO_s_mem())};
+  const Buffer buffer = writing();
   require(PEM_write_bio_X509(buffer.get(), certificate.get()), "encode a certificate");
   return contents(buffer);
 }

@@ -16,6 +16,12 @@ struct Freer {
 };
 using Key = std::unique_ptr<EVP_PKEY, Freer<EVP_PKEY_free>>;
 using Certificate = std::unique_ptr<X509, Freer<X509_free>>;
+using Buffer = std::unique_ptr<BIO, Freer<BIO_free>>;
+
+// `text` must outlive the buffer.
+Buffer reading(std::string_view text);
+Buffer writing();
+std::string contents(const Buffer& buffer);
 
 // Throws OpenSSL's latest error unless `succeeded`.
 void require(bool succeeded, std::string_view doing);

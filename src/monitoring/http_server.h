@@ -1,0 +1,41 @@
+// Answers HTTP GET requests, over TLS, on a thread of its own. Nothing that a client does costs more than a bounded
+// amount: connections, the size of a request and the time to send one all have limits.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+
+namespace baton::monitoring {
+
+struct Request {
+  // The path, and any query.
+  std::string target;
+  // It came with the pass of a viewer or an operator, or there is no TLS.
+  bool may_look = false;
+};
+
+struct Response {
+  unsigned status = 200;
+  std::string content_type = "application/json";
+  std::string body;
+};
+
+// May be called from any thread, while the server exists. The response is then made on the server's thread.
+using Respond = std::function<void(std::function<Response()>)>;
+
+class HttpServer {
+ public:
+  using Handler = std::function<void(const Request&, Respond)>;
+
+  // With no `certificates`, there is no TLS. Throws std::runtime_error if it cannot listen on IP:PORT.
+  HttpServer(const std::string& address, const std::filesystem::path& certificates, Handler handler);
+  ~HttpServer();
+
+ private:
+  class Listener;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace baton::monitoring

@@ -1,0 +1,116 @@
+#include "monitoring/metrics.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
+
+namespace baton::monitoring {
+namespace {
+
+// "pause_budget"
+std::string label_of(int reason) {
+  const std::string& name = v1::Reason_Name(v1::Reason_IsValid(reason) ? reason : v1::REASON_NONE);
+  return absl::AsciiStrToLower(absl::StripPrefix(name, "REASON_"));
+}
+
+}  // namespace
+
+Metrics::Metrics(const std::string& address)
+    : events_(counters("baton_controller_events_total", "Things that the controller thought worth a line in its log.")),
+      failed_(counters("baton_migrations_failed_total", "Migrations that left their VM where it was.")),
+      completed_(counters("baton_migrations_completed_total", "Migrations that moved their VM.").Add({})),
+      over_budget_(counters("baton_pauses_over_budget_total", "Switchovers whose pause exceeded its budget.").Add({})),
+      stale_acks_(counters("baton_stale_acks_total", "Acknowledgments ignored by finished migrations.").Add({})),
+      regrowths_(counters("baton_regrowths_total", "Regrowths of a device during finished migrations.").Add({})),
+      pauses_undone_(counters("baton_pauses_undone_total", "Pauses undone by finished migrations.").Add({})),
+      pause_(histogram("baton_pause_seconds", "The pause of each switchover, as its source saw it.",
+                       {0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.3, 1})),
+      prediction_error_(histogram("baton_pause_prediction_error_ratio", "Each such pause divided by its prediction.",
+                                  {0.1, 0.25, 0.5, 0.75, 1, 1.25, 1.5, 2, 4, 10})),
+      transaction_time_(histogram("baton_store_transaction_seconds", "The time until a transaction's outcome.",
+                                  {0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1, 2, 5})) {
+  // A series that is there from the start shows its first change as one.
+  for (int reason = v1::REASON_STALLED; reason <= v1::Reason_MAX; ++reason) failed_.Add({{"reason", label_of(reason)}});
+  Counters& transactions = counters("baton_store_transactions_total", "Transactions sent to the store.");
+  for (const char* outcome : {"committed", "conflict", "unknown"}) {
+    transactions_.push_back(&transactions.Add({{"outcome", outcome}}));
+  }
+  if (address.empty()) return;
+  try {
+    const std::vector<std::string> options = {"listening_ports",    address, "num_threads", "2",
+                                              "request_timeout_ms", "2000"};
+    exposer_.emplace(options).RegisterCollectable(registry_);
+  } catch (const std::exception&) {
+    throw std::runtime_error("cannot serve metrics on " + address + "; give --metrics a free IP:PORT");
+  }
+}
+
+void Metrics::update(const control::Stats& stats) {
+  set("baton_controller_ready", "1 once it has read the whole store.", stats.ready);
+  set("baton_controller_planner", "1 at the controller that opens attempts and runs drains.", stats.planner);
+  set("baton_controller_sessions", "Hosts that are attached to this controller.", stats.sessions);
+  set("baton_store_healthy", "1 while this controller can write to the store.", stats.store_healthy);
+  // Until then it knows only a part of the fleet.
+  if (!stats.ready) return;
+  set("baton_controllers", "Live controllers.", stats.live_controllers);
+  set("baton_vms", "VMs in the fleet.", stats.vms);
+  set("baton_drains_running", "Drains that are neither paused nor over.", stats.running_drains);
+  set("baton_handovers_in_doubt", "VMs given up, with no word from their destination.", stats.handovers_in_doubt);
+  set("baton_work_left_bytes", "State that open attempts have yet to move.", stats.work_left.real());
+
+  const auto hosts = [&](const char* state, size_t count) {
+    set("baton_hosts", "Hosts in the fleet.", count, {{"state", state}});
+  };
+  hosts("up", stats.hosts - stats.unreachable_hosts - stats.fenced_hosts);
+  hosts("unreachable", stats.unreachable_hosts);
+  hosts("fenced", stats.fenced_hosts);
+
+  const auto migrations = [&](const char* state, size_t count) {
+    set("baton_migrations", "Unfinished migrations.", count, {{"state", state}});
+  };
+  migrations("queued", stats.queued_migrations);
+  migrations("running", stats.running_migrations);
+  migrations("cleaning_up", stats.cleaning_migrations);
+}
+
+void Metrics::on_note(std::string_view event, std::string_view /*subject*/, std::string_view /*detail*/) {
+  events_.Add({{"event", std::string{event}}}).Increment();
+}
+
+void Metrics::on_migration_finished(const v1::Migration& migration) {
+  const v1::Tally& tally = migration.tally();
+  stale_acks_.Increment(tally.stale_acks());
+  regrowths_.Increment(tally.regrowths());
+  pauses_undone_.Increment(tally.pauses_undone());
+  if (migration.state() != v1::Migration::COMPLETED) {
+    return failed_.Add({{"reason", label_of(migration.failure().reason())}}).Increment();
+  }
+  completed_.Increment();
+  // A source that died before it reported leaves no figures.
+  if (tally.pause_us() == 0) return;
+  const Duration pause = from_us(tally.pause_us());
+  pause_.Observe(to_seconds(pause));
+  if (pause > from_ms(migration.settings().pause_budget_ms())) over_budget_.Increment();
+  if (tally.predicted_pause_us() == 0) return;
+  prediction_error_.Observe(to_seconds(pause) / to_seconds(from_us(tally.predicted_pause_us())));
+}
+
+void Metrics::on_transaction(store::Outcome::Kind kind, Duration took) {
+  transactions_.at(static_cast<size_t>(kind))->Increment();
+  transaction_time_.Observe(to_seconds(took));
+}
+
+Metrics::Counters& Metrics::counters(const std::string& name, const std::string& help) {
+  return prometheus::BuildCounter().Name(name).Help(help).Register(*registry_);
+}
+
+prometheus::Histogram& Metrics::histogram(const std::string& name, const std::string& help,
+                                          std::vector<double> bounds) {
+  return prometheus::BuildHistogram().Name(name).Help(help).Register(*registry_).Add({}, std::move(bounds));
+}
+
+// The registry hands back the family that already has the name.
+void Metrics::set(const std::string& name, const std::string& help, double value, const prometheus::Labels& labels) {
+  prometheus::BuildGauge().Name(name).Help(help).Register(*registry_).Add(labels).Set(value);
+}
+
+}  // namespace baton::monitoring

@@ -1,0 +1,155 @@
+#include "monitoring/web_page.h"
+
+#include <absl/strings/str_split.h>
+#include <google/protobuf/util/json_util.h>
+
+#include <boost/asio/post.hpp>
+#include <map>
+#include <nlohmann/json.hpp>
+
+namespace baton::monitoring {
+namespace {
+
+// No answer grows with the fleet.
+constexpr uint32_t kRows = 50;
+constexpr uint32_t kPauses = 1000;
+
+// Names are plain, so nothing needs unescaping.
+using Query = std::map<std::string, std::string>;
+
+const std::map<std::string_view, std::string_view> kFiles = {
+#include "page_files.inc"
+};
+
+const std::map<std::string, std::string> kContentTypes = {
+    {".css", "text/css"},
+    {".html", "text/html; charset=utf-8"},
+    {".js", "text/javascript"},
+    {".svg", "image/svg+xml"},
+};
+
+Response refusal(unsigned status, std::string_view why) {
+  using nlohmann::json;
+  return {.status = status, .body = json{{"error", why}}.dump(-1, ' ', false, json::error_handler_t::replace)};
+}
+
+Response refusal(const absl::Status& status) {
+  const unsigned code = absl::IsNotFound(status) ? 404 : absl::IsInvalidArgument(status) ? 400 : 503;
+  return refusal(code, std::string{status.message()});
+}
+
+Response file_at(const std::string& path) {
+  const auto file = kFiles.find(path == "/" ? "/index.html" : path);
+  if (file == kFiles.end()) return refusal(404, "there is no such page");
+  return {.content_type = kContentTypes.at(std::filesystem::path{file->first}.extension()),
+          .body = std::string{file->second}};
+}
+
+std::string to_json(const google::protobuf::Message& message) {
+  google::protobuf::util::JsonPrintOptions options;
+  options.always_print_primitive_fields = true;
+  options.preserve_proto_field_names = true;
+  std::string json;
+  google::protobuf::util::MessageToJsonString(message, &json, options).IgnoreError();
+  return json;
+}
+
+std::string summary_json(const control::Stats& stats) {
+  return nlohmann::json{{"ready", stats.ready},
+                        {"store_healthy", stats.store_healthy},
+                        {"hosts", stats.hosts},
+                        {"unreachable_hosts", stats.unreachable_hosts},
+                        {"vms", stats.vms},
+                        {"queued_migrations", stats.queued_migrations},
+                        {"running_migrations", stats.running_migrations},
+                        {"handovers_in_doubt", stats.handovers_in_doubt},
+                        {"work_left_bytes", stats.work_left.count()}}
+      .dump();
+}
+
+std::string pauses_json(const v1::ListMigrationsResponse& list) {
+  auto pauses = nlohmann::json::array();
+  for (const v1::Migration& migration : list.migrations()) {
+    if (migration.tally().pause_us() == 0) continue;
+    pauses.push_back({{"name", migration.name()},
+                      {"at", migration.finished_at()},
+                      {"pause_us", migration.tally().pause_us()},
+                      {"budget_ms", migration.settings().pause_budget_ms()}});
+  }
+  return pauses.dump();
+}
+
+template <typename Message, typename Render = decltype(&to_json)>
+control::Reply<Message> reply_with(Respond respond, Render render = to_json) {
+  return [respond, render](absl::StatusOr<Message> result) {
+    respond([result = std::move(result), render] {
+      return result.ok() ? Response{.body = render(*result)} : refusal(result.status());
+    });
+  };
+}
+
+v1::GetRequest get_request(Query& query) {
+  v1::GetRequest request;
+  request.set_name(query["name"]);
+  return request;
+}
+
+v1::ListDrainsRequest drains_request(Query& query) {
+  v1::ListDrainsRequest request;
+  request.mutable_page()->set_size(kRows);
+  if (v1::Drain::State state{}; v1::Drain::State_Parse(query["state"], &state)) request.add_states(state);
+  return request;
+}
+
+v1::ListMigrationsRequest migrations_request(const std::string& drain, const std::string& state_name, uint32_t size) {
+  v1::ListMigrationsRequest request;
+  request.mutable_page()->set_size(size);
+  request.mutable_filter()->set_drain(drain);
+  v1::Migration::State state{};
+  if (v1::Migration::State_Parse(state_name, &state)) request.mutable_filter()->add_states(state);
+  return request;
+}
+
+void answer(control::Controller& controller, const std::string& path, Query query, const Respond& respond) {
+  control::Api& api = controller.api();
+  if (path == "/api/summary") {
+    respond([stats = controller.stats()] { return Response{.body = summary_json(stats)}; });
+  } else if (path == "/api/drains") {
+    api.list_drains(drains_request(query), reply_with<v1::ListDrainsResponse>(respond));
+  } else if (path == "/api/drain") {
+    api.get_drain(get_request(query), reply_with<v1::Drain>(respond));
+  } else if (path == "/api/migrations") {
+    api.list_migrations(migrations_request(query["drain"], query["state"], kRows),
+                        reply_with<v1::ListMigrationsResponse>(respond));
+  } else if (path == "/api/migration") {
+    api.get_migration(get_request(query), reply_with<v1::Migration>(respond));
+  } else if (path == "/api/pauses") {
+    api.list_migrations(migrations_request(query["drain"], "COMPLETED", kPauses),
+                        reply_with<v1::ListMigrationsResponse>(respond, pauses_json));
+  } else {
+    respond([] { return refusal(404, "there is no such data"); });
+  }
+}
+
+Query parse_query(const std::string& text) {
+  Query query;
+  for (const absl::string_view pair : absl::StrSplit(text, '&')) query.insert(absl::StrSplit(pair, '='));
+  return query;
+}
+
+}  // namespace
+
+WebPage::WebPage(const std::string& address, const std::filesystem::path& certificates, boost::asio::io_context& io,
+                 control::Controller& controller)
+    : server_(address, certificates, [&io, &controller](const Request& request, const Respond& respond) {
+        const std::pair<std::string, std::string> target = absl::StrSplit(request.target, '?');
+        if (!target.first.starts_with("/api/")) return respond([target] { return file_at(target.first); });
+        if (!request.may_look) {
+          return respond([] { return refusal(401, "this needs a viewer's or an operator's pass: run `baton web`"); });
+        }
+        boost::asio::post(io, [&controller, path = target.first, query = parse_query(target.second), respond] {
+          answer(controller, path, query, respond);
+        });
+      }) {}
+
+}  // namespace baton::monitoring

@@ -1,0 +1,29 @@
+// Serves the files in web/, which anyone may have, and the data that they show, which needs a pass.
+//
+//   /api/summary                       the counts of the fleet
+//   /api/drains?state=RUNNING          as ListDrains and ListMigrations, with one short page
+//   /api/migrations?state=FAILED&drain=NAME
+//   /api/drain?name=NAME               as GetDrain and GetMigration
+//   /api/migration?name=NAME
+//   /api/pauses?drain=NAME             the pauses of one long page of completed migrations
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+
+#include "control/controller.h"
+#include "monitoring/http_server.h"
+
+namespace baton::monitoring {
+
+// It calls `controller` on the thread that runs `io`, and does all other work on its own. Neither may run again once
+// this is destroyed.
+class WebPage {
+ public:
+  WebPage(const std::string& address, const std::filesystem::path& certificates, boost::asio::io_context& io,
+          control::Controller& controller);
+
+ private:
+  HttpServer server_;
+};
+
+}  // namespace baton::monitoring

@@ -1,0 +1,140 @@
+// The three views: the fleet, one drain and one migration. Each takes a function that fetches data, and gives elements.
+import { pausesChart, workLeftChart } from "./charts.js";
+import { figures, html, link, note, progress, section, state, table } from "./elements.js";
+import { bytes, count, duration, words } from "./format.js";
+import { lanesChart } from "./lanes.js";
+
+const alarming = (number) => (number > 0 ? "bad" : "");
+const hasFailure = ({ failure }) => failure && failure.reason !== "REASON_NONE";
+const why = ({ failure }) => `${words(failure.reason)}: ${failure.detail}`;
+const stateOf = (migration) => state(migration.in_doubt ? "IN_DOUBT" : migration.state);
+const newestFirst = (a, b) => b.created_at - a.created_at;
+
+function timeLeft(drain) {
+  if (drain.state !== "RUNNING") return "–";
+  return drain.seconds_left === undefined ? "unknown" : duration(1000 * drain.seconds_left);
+}
+
+function selection({ hosts, racks, labels }) {
+  const parts = [...hosts, ...racks.map((rack) => `rack ${rack}`), ...Object.entries(labels).map((pair) => pair.join("="))];
+  return parts.slice(0, 3).join(", ") + (parts.length > 3 ? ` and ${count(parts.length - 3)} more` : "");
+}
+
+function drainsSection(drains) {
+  const columns = {
+    Drain: (drain) => link("drain", drain.name),
+    Of: (drain) => selection(drain.selector),
+    State: (drain) => state(drain.state),
+    Done: (drain) => progress(drain.percent_done),
+    Moved: (drain) => `${count(drain.vms_moved)} of ${count(drain.vms_total)}`,
+    Blocked: (drain) => html("span", { class: alarming(drain.vms_blocked) }, count(drain.vms_blocked)),
+    "Time left": timeLeft,
+    "Held up by": (drain) => drain.waiting_for || (drain.blockers[0] && `${drain.blockers[0].vm}, ${why(drain.blockers[0])}`),
+  };
+  return section("Drains", drains.length > 0 ? table(drains, columns) : note("None. Start one with: baton drain HOST"));
+}
+
+async function migrationsSection(get, title, filter) {
+  const { migrations, next_page_token: more } = await get("migrations", filter);
+  const columns = {
+    VM: (migration) => link("migration", migration.name, migration.vm),
+    Path: (migration) => `${migration.source} → ${migration.destination || "?"}`,
+    State: stateOf,
+    Done: (migration) => progress(migration.percent_done),
+    Why: (migration) => migration.waiting_for || (hasFailure(migration) && why(migration)),
+  };
+  const rest = more && note("There are more: see baton migration list.");
+  return migrations.length > 0 && section(title, table(migrations, columns), rest);
+}
+
+// Of one drain or, with no name, of the fleet.
+function activity(get, drain = "") {
+  return Promise.all([
+    get("pauses", { drain }).then((pauses) => section("Pauses against the budget", pausesChart(pauses))),
+    migrationsSection(get, "Migrations under way", { drain, state: "RUNNING" }),
+    migrationsSection(get, "Cleaning up", { drain, state: "CLEANING_UP" }),
+    migrationsSection(get, "Failed", { drain, state: "FAILED" }),
+  ]);
+}
+
+export async function fleetView(get) {
+  const lists = ["RUNNING", "PAUSED", "FINISHED", "CANCELLED"].map((state) => get("drains", { state }));
+  const [summary, sections, ...pages] = await Promise.all([get("summary"), activity(get), ...lists]);
+  const [running, paused, ...over] = pages.map((page) => page.drains);
+  const counts = figures([
+    ["Hosts", count(summary.hosts)],
+    ["Unreachable", count(summary.unreachable_hosts), alarming(summary.unreachable_hosts)],
+    ["VMs", count(summary.vms)],
+    ["Migrating", count(summary.running_migrations)],
+    ["Queued", count(summary.queued_migrations)],
+    ["Work left", bytes(summary.work_left_bytes)],
+    ["In doubt", count(summary.handovers_in_doubt), alarming(summary.handovers_in_doubt)],
+    ["Store", ...(summary.store_healthy ? ["healthy", "good"] : ["out of reach", "bad"])],
+  ]);
+  const recent = over.flat().sort(newestFirst).slice(0, 10);
+  return [section("", counts), drainsSection([...running, ...paused, ...recent]), ...sections];
+}
+
+export async function drainView(get, name) {
+  const [drain, sections] = await Promise.all([get("drain", { name }), activity(get, name)]);
+  const counts = figures([
+    ["Done", progress(drain.percent_done)],
+    ["Time left", timeLeft(drain)],
+    ["Hosts", count(drain.hosts)],
+    ["Moved", `${count(drain.vms_moved)} of ${count(drain.vms_total)}`],
+    ["Moving", count(drain.vms_moving)],
+    ["Blocked", count(drain.vms_blocked), alarming(drain.vms_blocked)],
+  ]);
+  const blockers = table(drain.blockers, {
+    VM: (blocker) => blocker.vm,
+    Host: (blocker) => blocker.host,
+    Why: (blocker) => [why(blocker), note(blocker.failure.advice)],
+  });
+  return [
+    html("h1", {}, `Drain of ${selection(drain.selector)} `, state(drain.state)),
+    section("", counts, note(drain.waiting_for, "waiting")),
+    drain.blockers.length > 0 && section("Blocked", blockers),
+    ...sections,
+  ];
+}
+
+function migrationFigures({ state, progress: now, tally = {}, settings, attempts, drain }) {
+  const budget = duration(settings.pause_budget_ms);
+  const running = state === "RUNNING" && now;
+  const total = (name) => Math.max(tally[name] ?? 0, now?.tally?.[name] ?? 0);
+  const pause = tally.pause_us / 1000;
+  return figures([
+    running && ["Phase", words(now.phase)],
+    running && ["Time", `${duration(now.at_ms)} of ${duration(settings.deadline_ms)}`],
+    running && ["Predicted pause", `${duration(now.predicted_pause_us / 1000)} of ${budget}`],
+    running && now.throttle_percent > 0 && ["Throttle", `${now.throttle_percent}%`, "waiting"],
+    state === "COMPLETED" && ["Pause", `${duration(pause)} of ${budget}`, alarming(pause - settings.pause_budget_ms)],
+    ["Sent", bytes(total("sent_bytes"))],
+    ["Regrowths", count(total("regrowths"))],
+    ["Stale answers", count(total("stale_acks"))],
+    ["Pauses undone", count(total("pauses_undone"))],
+    ["Attempts", count(attempts)],
+    drain && ["Drain", link("drain", drain)],
+  ]);
+}
+
+function timelineSections({ timeline, progress: now }) {
+  if (!timeline?.samples.length) return [note("This controller has no timeline of it. A timeline is kept only in memory.")];
+  const times = [...timeline.samples, ...timeline.events].map((point) => Number(point.at_ms));
+  const span = [Math.min(...times), Math.max(...times)];
+  const devices = now?.devices ?? [];
+  return [
+    section("Work left", workLeftChart(timeline.samples, span)),
+    devices.length + timeline.events.length > 0 && section("Devices", lanesChart(timeline.events, devices, span)),
+  ];
+}
+
+export async function migrationView(get, name) {
+  const migration = await get("migration", { name });
+  const failure = hasFailure(migration) && [note(why(migration), "bad"), note(migration.failure.advice)];
+  return [
+    html("h1", {}, `${migration.vm}: ${migration.source} → ${migration.destination || "?"} `, stateOf(migration)),
+    section("", migrationFigures(migration), note(migration.waiting_for, "waiting"), failure),
+    ...timelineSections(migration),
+  ];
+}
