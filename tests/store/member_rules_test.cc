@@ -1,0 +1,85 @@
+// The rules by which members found, join and stop the store.
+#include <gtest/gtest.h>
+
+#include "store/member/members.h"
+#include "store/member/rules.h"
+
+namespace baton::member {
+namespace {
+
+Report report(const std::string& name, Report::State state, bool has_leader = false) {
+  Report report;
+  report.set_name(name);
+  report.set_state(state);
+  report.set_has_leader(has_leader);
+  return report;
+}
+
+Report waiting(const std::string& name, uint64_t term = 0, uint64_t index = 0) {
+  Report waiting = report(name, Report::WAITING);
+  waiting.set_last_term(term);
+  waiting.set_last_index(index);
+  return waiting;
+}
+
+const Report kLed = report("led", Report::SERVING, true);
+const Report kLeaderless = report("leaderless", Report::SERVING);
+const Report kJoining = report("joining", Report::JOINING);
+
+TEST(MemberRules, TheLogWithTheHighestTermFoundsTheStoreHoweverShort) {
+  EXPECT_TRUE(should_found(waiting("c", 3, 10), {waiting("a", 2, 99), waiting("b", 3, 9)}));
+  EXPECT_FALSE(should_found(waiting("a", 2, 99), {waiting("b", 3, 9), waiting("c", 3, 10)}));
+}
+
+TEST(MemberRules, OfEqualLogsExactlyOneFounds) {
+  EXPECT_TRUE(should_found(waiting("a"), {waiting("b"), waiting("c")}));
+  EXPECT_FALSE(should_found(waiting("b"), {waiting("a"), waiting("c")}));
+}
+
+TEST(MemberRules, NobodyFoundsUntilEveryLogHasBeenSeenAtRest) {
+  EXPECT_FALSE(should_found(waiting("a", 9, 9), {waiting("b"), std::nullopt}));
+  EXPECT_FALSE(should_found(waiting("a", 9, 9), {waiting("b"), kLeaderless}));
+}
+
+TEST(MemberRules, AFounderBacksOffIfAnyMemberHasStirred) {
+  Report restarted = waiting("b");
+  restarted.set_stint(1);
+  EXPECT_TRUE(unchanged({waiting("b")}, {waiting("b")}));
+  EXPECT_FALSE(unchanged({waiting("b")}, {restarted}));
+  EXPECT_FALSE(unchanged({waiting("b")}, {std::nullopt}));
+}
+
+TEST(MemberRules, MembersJoinOneAtATimeButAStuckOneHoldsNobodyForLong) {
+  EXPECT_EQ(join_through(waiting("a"), {waiting("b"), kLed}, 0s), 1);
+  EXPECT_EQ(join_through(waiting("b"), {waiting("a"), kLed}, 0s), std::nullopt);
+  EXPECT_EQ(join_through(waiting("a"), {kJoining, kLed}, 0s), std::nullopt);
+  EXPECT_EQ(join_through(waiting("b"), {waiting("a"), kLed}, 1min), 1);
+  EXPECT_EQ(join_through(waiting("a"), {kLeaderless, kLeaderless}, 1min), std::nullopt);
+}
+
+TEST(MemberRules, ARunningMemberStopsOnlyWhenThatLetsTheStoreBeFounded) {
+  EXPECT_TRUE(should_stop(kLeaderless, {waiting("a"), waiting("b")}, 0s));
+  EXPECT_FALSE(should_stop(kLeaderless, {waiting("a"), kLeaderless}, 1s));
+  EXPECT_TRUE(should_stop(kLeaderless, {waiting("a"), kLeaderless}, 1min));
+  EXPECT_FALSE(should_stop(kLeaderless, {waiting("a"), std::nullopt}, 1h));
+  EXPECT_FALSE(should_stop(kLeaderless, {waiting("a"), kJoining}, 1min));
+}
+
+TEST(MemberRules, ClientsWaitUntilAWriteNeedsAsManyDisksAsUsual) {
+  EXPECT_TRUE(redundant_enough(1, 1));
+  EXPECT_FALSE(redundant_enough(1, 3));
+  EXPECT_TRUE(redundant_enough(2, 3));
+  EXPECT_FALSE(redundant_enough(3, 5));
+  EXPECT_TRUE(redundant_enough(4, 5));
+}
+
+TEST(Members, AListThatCannotWorkIsRefused) {
+  EXPECT_EQ(parse_members("b", {"a=10.0.0.1:1:2", "b=10.0.0.2:1:2"}).self.for_reports(), "10.0.0.2:3");
+  for (const char* other : {"b", "b=name:1:2", "b=10.0.0.2:1:65535", "a=10.0.0.2:1:2", "b=10.0.0.1:3:4"}) {
+    EXPECT_THROW(parse_members("a", {"a=10.0.0.1:1:2", other}), std::invalid_argument) << other;
+  }
+  EXPECT_THROW(parse_members("z", {"a=10.0.0.1:1:2"}), std::invalid_argument);
+}
+
+}  // namespace
+}  // namespace baton::member

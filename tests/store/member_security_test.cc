@@ -1,0 +1,106 @@
+// Who may reach each of a member's three ports.
+#include <gtest/gtest.h>
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/read_until.hpp>
+#include <boost/asio/ssl.hpp>
+
+#include "baton/store_member.grpc.pb.h"
+#include "etcd/etcdserver/etcdserverpb/rpc.grpc.pb.h"
+#include "security/authority.h"
+#include "security/grpc.h"
+#include "tests/store/client.h"
+#include "tests/store/cluster.h"
+
+namespace baton::store {
+namespace {
+
+namespace asio = boost::asio;
+using security::Certificates;
+using security::Role;
+
+class MemberSecurityTest : public ::testing::Test {
+ protected:
+  MemberSecurityTest() { client_.commit({}); }
+
+  // It trusts the store, whoever issued it.
+  Certificates issue(Role role, std::chrono::days lifetime = security::kDefaultLifetime) const {
+    Certificates issued = security::Authority::open(cluster_.certificates(), role).issue({role, "x"}, lifetime);
+    issued.authority = security::load_certificates(cluster_.options().certificates).authority;
+    return issued;
+  }
+
+  bool can_read(const std::shared_ptr<grpc::ChannelCredentials>& credentials) const {
+    etcdserverpb::KV::Stub etcd{security::connect(address_.for_clients(), security::kStoreName, credentials)};
+    etcdserverpb::RangeRequest request;
+    request.set_key("a");
+    grpc::ClientContext context;
+    etcdserverpb::RangeResponse response;
+    return etcd.Range(&context, request, &response).ok();
+  }
+
+  bool can_read(const Certificates& caller) const { return can_read(security::static_client_credentials(caller)); }
+
+  bool can_reach_raft(const std::string& chain, const std::string& key) const {
+    asio::io_context io;
+    asio::ssl::context tls{asio::ssl::context::tls_client};
+    tls.use_certificate_chain(asio::buffer(chain));
+    tls.use_private_key(asio::buffer(key), asio::ssl::context::pem);
+    asio::ssl::stream<asio::ip::tcp::socket> stream{io, tls};
+    stream.next_layer().connect({asio::ip::make_address(address_.ip), address_.peer_port});
+    boost::system::error_code error;
+    std::string response;
+    stream.handshake(asio::ssl::stream_base::client, error);
+    if (!error) asio::write(stream, asio::buffer(std::string_view{"GET /members HTTP/1.0\r\n\r\n"}), error);
+    if (!error) asio::read_until(stream, asio::dynamic_buffer(response), "\r\n", error);
+    return response.starts_with("HTTP/1.0 200");
+  }
+
+  grpc::StatusCode ask_for_report(const Certificates& caller) const {
+    member::Member::Stub supervisor{
+        security::connect(address_.for_reports(), security::kStoreName, security::static_client_credentials(caller))};
+    grpc::ClientContext context;
+    member::Report report;
+    return supervisor.GetReport(&context, {}, &report).error_code();
+  }
+
+  Cluster cluster_{1};
+  const member::Address& address_ = cluster_.address(0);
+  Client client_{cluster_.options()};
+};
+
+TEST_F(MemberSecurityTest, OnlyTheStoresAuthorityOpensEtcd) {
+  EXPECT_TRUE(can_read(issue(Role::kStoreClient)));
+  for (const Role role : {Role::kViewer, Role::kOperator, Role::kHost, Role::kController}) {
+    EXPECT_FALSE(can_read(issue(role))) << to_string(role);
+  }
+  EXPECT_FALSE(can_read(issue(Role::kStoreClient, std::chrono::days{-1})));
+  EXPECT_FALSE(can_read(grpc::SslCredentials({issue(Role::kViewer).authority})));
+  EXPECT_FALSE(can_read(grpc::InsecureChannelCredentials()));
+}
+
+TEST_F(MemberSecurityTest, AClientOfTheStoreCannotSpeakRaft) {
+  const std::string member = security::issue_for_etcd(issue(Role::kStore), address_.ip, {});
+  EXPECT_TRUE(can_reach_raft(member, member));
+  const Certificates client = issue(Role::kStoreClient);
+  EXPECT_FALSE(can_reach_raft(client.certificate, client.key));
+  const std::string forged = security::issue_for_etcd(client, address_.ip, {});
+  EXPECT_FALSE(can_reach_raft(forged, forged));
+}
+
+TEST_F(MemberSecurityTest, OnlyMembersGetReports) {
+  EXPECT_EQ(ask_for_report(issue(Role::kStore)), grpc::StatusCode::OK);
+  EXPECT_EQ(ask_for_report(issue(Role::kStoreClient)), grpc::StatusCode::PERMISSION_DENIED);
+  EXPECT_EQ(ask_for_report(issue(Role::kOperator)), grpc::StatusCode::UNAVAILABLE);
+}
+
+TEST_F(MemberSecurityTest, EtcdPicksUpAReplacedCertificate) {
+  const Certificates caller = issue(Role::kStoreClient);
+  security::issue_certificates(cluster_.certificates(), Role::kStore, {address_.name}, std::chrono::days{-1});
+  EXPECT_TRUE(client_.run_until([&] { return !can_read(caller); }, 100ms));
+  security::issue_certificates(cluster_.certificates(), Role::kStore, {address_.name});
+  EXPECT_TRUE(client_.run_until([&] { return can_read(caller); }, 100ms));
+}
+
+}  // namespace
+}  // namespace baton::store
