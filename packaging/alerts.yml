@@ -1,0 +1,59 @@
+# Prometheus alert rules for Baton. docs/monitoring.md says how to scrape it, and docs/runbook.md what to do.
+# Every controller reports the same counts of the fleet, hence max(). Each migration is counted by one, hence sum().
+groups:
+  - name: baton
+    rules:
+      - alert: BatonHandoverInDoubt
+        expr: max(baton_handovers_in_doubt) > 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "VMs that may be running nowhere: {{ $value }}. `baton vm list` shows whom each waits for."
+
+      - alert: BatonStoreUnavailable
+        expr: max(baton_store_healthy) == 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "No controller can write to the store, so guests' writes and migrations are waiting."
+
+      - alert: BatonNoPlanner
+        expr: absent(baton_controller_planner == 1)
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "No controller is planning, so no migration can start."
+
+      - alert: BatonPauseOverBudget
+        expr: sum(increase(baton_pauses_over_budget_total[15m])) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "A guest was paused for longer than its budget. Look for a fault on that migration's hosts or links."
+
+      - alert: BatonChecksumMismatch
+        expr: sum(increase(baton_migrations_failed_total{reason="checksum"}[1h])) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "State kept arriving corrupt. The VM stayed on its source; suspect one of the two hosts' memory."
+
+      - alert: BatonMigrationsFailing
+        expr: |
+          sum by (reason) (increase(baton_migrations_failed_total{reason!="cancelled"}[15m]))
+            > scalar(clamp_min(sum(increase(baton_migrations_completed_total[15m])) / 10, 2))
+        labels: { severity: ticket }
+        annotations:
+          summary: "Many migrations fail with {{ $labels.reason }}. `baton migration explain` says what would help."
+
+      - alert: BatonDrainStuck
+        expr: max(baton_drains_running) > 0 and sum(increase(baton_migrations_completed_total[10m])) == 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A drain is running, but no VM has moved. `baton drain show` says what holds it up."
+
+      - alert: BatonHostsUnreachable
+        expr: max(baton_hosts{state="unreachable"}) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Unreachable hosts: {{ $value }}. Fence one only once it is certainly powered off."

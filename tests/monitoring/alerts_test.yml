@@ -1,0 +1,45 @@
+# For `promtool test rules`: each alert stays quiet through what is normal, and fires for what is not.
+rule_files: [../../packaging/alerts.yml]
+evaluation_interval: 15s
+
+tests:
+  - name: a healthy fleet in the middle of a drain, with one controller cut off from the store
+    interval: 1m
+    input_series:
+      - { series: 'baton_store_healthy{instance="a"}', values: "1x60" }
+      - { series: 'baton_store_healthy{instance="b"}', values: "0x60" }
+      - { series: 'baton_controller_planner{instance="a"}', values: "1x60" }
+      - { series: 'baton_controller_planner{instance="b"}', values: "0x60" }
+      - { series: baton_drains_running, values: "1x60" }
+      - { series: baton_handovers_in_doubt, values: "0x60" }
+      - { series: baton_pauses_over_budget_total, values: "3x60" }
+      - { series: baton_migrations_completed_total, values: "0+100x60" }
+      - { series: 'baton_migrations_failed_total{reason="stalled"}', values: "0+1x60" }
+      - { series: 'baton_migrations_failed_total{reason="cancelled"}', values: "0+50x60" }
+      - { series: 'baton_hosts{state="unreachable"}', values: "0x56 1x4" }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 60m, exp_samples: [] }
+
+  - name: everything has gone wrong
+    interval: 1m
+    input_series:
+      - { series: baton_store_healthy, values: "0x60" }
+      - { series: baton_controller_planner, values: "0x60" }
+      - { series: baton_drains_running, values: "1x60" }
+      - { series: baton_handovers_in_doubt, values: "1x60" }
+      - { series: baton_pauses_over_budget_total, values: "0x55 1x5" }
+      - { series: baton_migrations_completed_total, values: "7x60" }
+      - { series: 'baton_migrations_failed_total{reason="checksum"}', values: "0+1x60" }
+      - { series: 'baton_hosts{state="unreachable"}', values: "1x60" }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 60m
+        exp_samples:
+          - { labels: '{alertname="BatonHandoverInDoubt"}', value: 1 }
+          - { labels: '{alertname="BatonStoreUnavailable"}', value: 1 }
+          - { labels: '{alertname="BatonNoPlanner"}', value: 1 }
+          - { labels: '{alertname="BatonPauseOverBudget"}', value: 1 }
+          - { labels: '{alertname="BatonChecksumMismatch"}', value: 1 }
+          - { labels: '{alertname="BatonMigrationsFailing"}', value: 1 }
+          - { labels: '{alertname="BatonDrainStuck"}', value: 1 }
+          - { labels: '{alertname="BatonHostsUnreachable"}', value: 1 }
