@@ -5,6 +5,7 @@ import { svg } from "./elements.js";
 
 const LANE = 20;
 const TOP = 26;
+const MARKS_IN_LANE = 40;
 
 const MARKS = {
   REGREW: { legend: "regrew", class: "solid waiting", d: "m-4 -8h8l-4 7z" },
@@ -54,13 +55,15 @@ function legend() {
   return [marks, band("waiting", place(4) - 12, place(4) + 6, 10), text(4, "latest request unanswered")];
 }
 
-// `devices` is their progress now, which a finished migration no longer has.
-export function lanesChart(events, devices, span) {
+// `devices` is their progress now. The chart goes back from `end` only as far as its marks can be told apart.
+export function lanesChart(allEvents, devices, end) {
+  const count = devices.length;
+  const events = allEvents.slice(-MARKS_IN_LANE * count);
+  const span = [Number(events[0]?.at_ms ?? 0), end];
   const x = scale(span, [LEFT, RIGHT]);
-  const count = Math.max(devices.length, ...events.map((event) => event.device + 1));
-  const lanes = Array.from({ length: count }, (_, device) => {
+  const lanes = devices.map(({ answered }, device) => {
     const own = events.filter((event) => event.device === device);
-    return { own, spans: unanswered(own, devices[device]?.answered ?? true, span) };
+    return { own, spans: unanswered(own, answered, span) };
   });
   const draw = (row, label, tone, spans) => {
     const y = LANE * (row + 0.5);

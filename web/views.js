@@ -120,12 +120,11 @@ function migrationFigures({ state, progress: now, tally = {}, settings, attempts
 
 function timelineSections({ timeline, progress: now }) {
   if (!timeline?.samples.length) return [note("This controller has no timeline of it. A timeline is kept only in memory.")];
-  const times = [...timeline.samples, ...timeline.events].map((point) => Number(point.at_ms));
-  const span = [Math.min(...times), Math.max(...times)];
-  const devices = now?.devices ?? [];
+  const { samples, events } = timeline;
+  const end = Math.max(...[...samples, ...events].map((point) => point.at_ms));
   return [
-    section("Work left", workLeftChart(timeline.samples, span)),
-    devices.length + timeline.events.length > 0 && section("Devices", lanesChart(timeline.events, devices, span)),
+    section("Work left", workLeftChart(samples, [0, end])),
+    now.devices.length > 0 && section("Devices", lanesChart(events, now.devices, end)),
   ];
 }
 

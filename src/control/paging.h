@@ -23,14 +23,17 @@ std::string fill_page(const auto& sorted, const v1::Page& page, auto add) {
       return entry;
     }
   };
-  size_t added = 0;
-  size_t looked_at = 0;
-  for (auto entry = sorted.upper_bound(page.token()); entry != sorted.end(); ++entry) {
-    added += add(name_of(*entry));
-    if (added < page_size(page) && ++looked_at < kMostLookedAt) continue;
-    return std::next(entry) == sorted.end() ? "" : name_of(*entry);
-  }
-  return "";
+  const auto fill = [&](auto entry, auto end) -> std::string {
+    for (size_t added = 0, looked_at = 0; entry != end; ++entry) {
+      added += add(name_of(*entry));
+      if (added < page_size(page) && ++looked_at < kMostLookedAt) continue;
+      return std::next(entry) == end ? "" : name_of(*entry);
+    }
+    return "";
+  };
+  if (!page.reverse()) return fill(sorted.upper_bound(page.token()), sorted.end());
+  const auto after_first = page.token().empty() ? sorted.end() : sorted.lower_bound(page.token());
+  return fill(std::make_reverse_iterator(after_first), sorted.rend());
 }
 
 }  // namespace baton::control

@@ -15,7 +15,7 @@
 
 namespace baton::monitoring {
 
-class Metrics final : public control::Observer {
+class Metrics : public control::Observer {
  public:
   // Serves /metrics at IP:PORT, unless that is empty. Throws std::runtime_error if it cannot.
   explicit Metrics(const std::string& address);

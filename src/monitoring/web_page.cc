@@ -97,6 +97,7 @@ v1::GetRequest get_request(Query& query) {
 v1::ListDrainsRequest drains_request(Query& query) {
   v1::ListDrainsRequest request;
   request.mutable_page()->set_size(kRows);
+  request.mutable_page()->set_reverse(true);
   if (v1::Drain::State state{}; v1::Drain::State_Parse(query["state"], &state)) request.add_states(state);
   return request;
 }
@@ -104,6 +105,7 @@ v1::ListDrainsRequest drains_request(Query& query) {
 v1::ListMigrationsRequest migrations_request(const std::string& drain, const std::string& state_name, uint32_t size) {
   v1::ListMigrationsRequest request;
   request.mutable_page()->set_size(size);
+  request.mutable_page()->set_reverse(true);
   request.mutable_filter()->set_drain(drain);
   v1::Migration::State state{};
   if (v1::Migration::State_Parse(state_name, &state)) request.mutable_filter()->add_states(state);

@@ -1,11 +1,11 @@
 // Serves the files in web/, which anyone may have, and the data that they show, which needs a pass.
 //
 //   /api/summary                       the counts of the fleet
-//   /api/drains?state=RUNNING          as ListDrains and ListMigrations, with one short page
+//   /api/drains?state=RUNNING          as ListDrains and ListMigrations, but only the newest few
 //   /api/migrations?state=FAILED&drain=NAME
 //   /api/drain?name=NAME               as GetDrain and GetMigration
 //   /api/migration?name=NAME
-//   /api/pauses?drain=NAME             the pauses of one long page of completed migrations
+//   /api/pauses?drain=NAME             the pauses of the newest completed migrations
 #pragma once
 
 #include <boost/asio/io_context.hpp>

@@ -11,6 +11,8 @@
 #include "base/log.h"
 #include "control/server/api_service.h"
 #include "control/server/grpc_network.h"
+#include "monitoring/metrics.h"
+#include "monitoring/web_page.h"
 #include "security/flags.h"
 #include "security/grpc.h"
 #include "store/etcd_store.h"
@@ -60,12 +62,21 @@ struct Flags {
   }
 };
 
-class Logger : public Observer {
+class Recorder final : public monitoring::Metrics {
  public:
+  using Metrics::Metrics;
+
   void on_note(std::string_view event, std::string_view subject, std::string_view detail) override {
     log::info(event, {{"subject", subject}, {"detail", detail}});
+    Metrics::on_note(event, subject, detail);
   }
 };
+
+void keep_updating(monitoring::Metrics& metrics, const Controller& controller, boost::asio::steady_timer& timer) {
+  metrics.update(controller.stats());
+  timer.expires_after(1s);
+  timer.async_wait([&](const boost::system::error_code&) { keep_updating(metrics, controller, timer); });
+}
 
 // Each host has a connection of its own.
 void allow_many_descriptors() {
@@ -110,8 +121,8 @@ std::unique_ptr<grpc::Server> listen(const Flags& flags, std::initializer_list<g
   const Doorkeeper doorkeeper(!flags.security.directory().empty());
   store::EtcdStore store(core.io(), {.members = flags.store, .certificates = flags.store_certs});
   GrpcNetwork network(core, doorkeeper, security::client_credentials(flags.security.directory()));
-  Logger logger;
-  controller.emplace(flags.options, Ports{core, store, network, logger});
+  Recorder recorder(flags.metrics);
+  controller.emplace(flags.options, Ports{core, store, network, recorder});
   network.deliver_to(*controller);
 
   ApiService api(core, controller->api(), doorkeeper);
@@ -120,6 +131,11 @@ std::unique_ptr<grpc::Server> listen(const Flags& flags, std::initializer_list<g
   health = server->GetHealthCheckService();
   health->SetServingStatus(v1::Baton::service_full_name(), false);
   health->SetServingStatus(false);
+
+  std::optional<monitoring::WebPage> page;
+  if (!flags.web.empty()) page.emplace(flags.web, flags.security.directory(), core.io(), *controller);
+  boost::asio::steady_timer metrics_timer(core.io());
+  if (!flags.metrics.empty()) keep_updating(recorder, *controller, metrics_timer);
 
   boost::asio::signal_set signals(core.io(), SIGINT, SIGTERM);
   signals.async_wait([&](const boost::system::error_code&, int) { core.io().stop(); });

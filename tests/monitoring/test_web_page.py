@@ -1,0 +1,113 @@
+"""The web page of a real cluster, in a real Chromium. With BATON_SCREENSHOTS=DIR, each view is saved there."""
+
+import base64
+import hashlib
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
+from support.cluster import SMALL, eventually
+
+
+class Page:
+    def __init__(self, browser):
+        self.browser = browser
+
+    def open(self, link, expected):
+        """Returns its text, once that includes `expected`."""
+        self.browser.get(link)
+        return self.wait_for(expected)
+
+    def wait_for(self, expected):
+        return eventually(lambda: expected in (text := self.each("body", "innerText")[0]) and text, repr(expected))
+
+    def each(self, selector, expression="tagName"):
+        """Looks in one step, since the page may replace an element at any time."""
+        script = f"return [...document.querySelectorAll(arguments[0])].map(e => e.{expression})"
+        return self.browser.execute_script(script, selector)
+
+    def click(self, selector):
+        assert self.each(selector, "click()")
+
+    def screenshot(self, name):
+        if directory := os.environ.get("BATON_SCREENSHOTS"):
+            self.browser.set_window_size(1200, 2000)
+            picture = self.browser.find_element("tag name", "body").screenshot_as_png
+            Path(directory, f"{name}.png").write_bytes(picture)
+
+
+def key_pin(certificates):
+    command = ["openssl", "pkey", "-in", certificates / "tls.key", "-pubout", "-outform", "der"]
+    return base64.b64encode(hashlib.sha256(subprocess.check_output(command)).digest()).decode()
+
+
+@pytest.fixture
+def page(eventful):
+    options = webdriver.ChromeOptions()
+    pin = key_pin(eventful.dir / "certs/controller-controller-0")
+    for flag in ("headless", "no-sandbox", "no-proxy-server", f"ignore-certificate-errors-spki-list={pin}"):
+        options.add_argument(f"--{flag}")
+    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as browser:
+        yield Page(browser)
+        assert not [line for line in browser.get_log("browser") if line["source"] != "network"]
+
+
+@pytest.fixture
+def link(eventful):
+    return eventful.json("web", "--certs", eventful.viewer)["link"]
+
+
+def test_without_a_pass_it_shows_nothing_and_says_how_to_get_one(page, link):
+    assert "host-0" not in page.open(link.split("#")[0], "baton web")
+
+
+def test_the_pass_leaves_the_address_and_survives_a_reload(page, link):
+    page.open(link, "Drains")
+    assert "pass" not in page.browser.current_url
+    page.browser.refresh()
+    page.wait_for("Drains")
+
+
+def test_the_fleet_view_shows_drains_and_pauses_against_the_budget(page, link):
+    text = page.open(link, "Drains")
+    assert "4 of 5" in text and "trainer-0, stalled" in text
+    assert len(page.each("svg circle")) == 4 and len(page.each("svg .limit")) == 1
+    page.screenshot("fleet")
+
+
+def test_a_drain_says_what_blocks_it_and_what_would_help(page, link, eventful):
+    page.open(link, "Drains")
+    page.click("a[href^='#drain=']")
+    failure = eventful.finished["blockers"][0]["failure"]
+    text = page.wait_for("Drain of host-0")
+    assert failure["detail"] in text and failure["advice"] in text
+    page.screenshot("drain")
+
+
+def test_a_livelock_shows_as_lanes_that_are_never_all_answered(page, link, eventful):
+    page.open(link, "Migrations under way")
+    page.click(f"a[href='#migration={eventful.livelock}']")
+    page.wait_for("Devices")
+    for device in range(12):
+        marks = " ".join(page.each(f"[data-device='{device}'] title", "textContent"))
+        assert "regrew" in marks and "request" in marks and "fresh answer" in marks
+        assert len(page.each(f"[data-device='{device}'] .span")) > 1
+    assert len(page.each("#gate .span")) == 1
+    assert page.each("polyline", "points.length")[0] > 3
+    page.screenshot("livelock")
+
+
+def test_it_follows_the_cluster_without_a_reload(page, link, eventful):
+    page.open(link, "VMs\n5")
+    eventful.run("vm", "create", "extra", *SMALL)
+    page.wait_for("VMs\n6")
+    eventful.run("vm", "delete", "extra")
+
+
+def test_markup_in_an_address_is_shown_as_text(page, link):
+    page.open(link + "&migration=<img id=injected src=x>", "Cannot show this")
+    assert not page.each("#injected")
