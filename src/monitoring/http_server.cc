@@ -68,9 +68,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void read() {
     parser_.emplace().header_limit(kLargestRequest);
-    parser_->body_limit(0);
     const auto done = [self = shared_from_this()](error_code error, size_t) { self->on_request(error); };
-    secure_ ? http::async_read(*secure_, buffer_, *parser_, done) : http::async_read(socket_, buffer_, *parser_, done);
+    secure_ ? http::async_read_header(*secure_, buffer_, *parser_, done)
+            : http::async_read_header(socket_, buffer_, *parser_, done);
   }
 
   void on_request(error_code error) {
@@ -78,6 +78,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (error) return write({400, "text/plain", "Cannot read the request: " + error.message() + "\n"}, false);
     const auto& request = parser_->get();
     if (request.method() != http::verb::get) return write({405, "text/plain", "Only GET is allowed.\n"}, false);
+    if (!parser_->is_done()) return write({400, "text/plain", "A request may not have a body.\n"}, false);
     handler_({std::string{request.target()}, may_look(request[http::field::authorization])},
              [self = shared_from_this(), keep = request.keep_alive()](std::function<Response()> make) mutable {
                // The last owner must be on the server's thread.

@@ -50,8 +50,7 @@ std::string to_json(const google::protobuf::Message& message) {
   options.always_print_primitive_fields = true;
   options.preserve_proto_field_names = true;
   std::string json;
-  google::protobuf::util::MessageToJsonString(message, &json, options).IgnoreError();
-  return json;
+  return google::protobuf::util::MessageToJsonString(message, &json, options).ok() ? json : "{}";
 }
 
 std::string summary_json(const control::Stats& stats) {
