@@ -47,8 +47,8 @@ void Gossiper::send() {
     guests_due_ = sent_ + kGuestsEvery;
     for (const auto& guest : sessions_.guests()) gossip.add_guests(guest);
   }
+  // One that looks dead may only have lost the store, and needs to hear where to send its hosts.
   for (const auto& [name, colleague] : membership_.colleagues()) {
-    if (!colleague.live) continue;
     gossip.clear_echo();
     // Without a mirror, we do not know what the process before this one showed.
     if (colleague.stamp && context_.fleet.ready()) gossip.set_echo(*colleague.stamp);
