@@ -100,7 +100,7 @@ std::span<uint64_t> MemoryFile::words(uint64_t offset, uint64_t count) const {
 
 void MemoryFile::allocate(uint64_t offset, uint64_t length) const {
   constexpr uint64_t kWorthACall = 8 * kSmallPage;
-  constexpr int kMostWaits = 200;
+  constexpr int kMostWaits = 300;
   if (!large()) {
     const uint64_t lead = offset % kSmallPage;
     if (length >= kWorthACall) ::madvise(base_ + offset - lead, length + lead, MADV_POPULATE_WRITE);

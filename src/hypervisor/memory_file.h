@@ -13,7 +13,7 @@ namespace baton::hypervisor {
 class MemoryFile {
  public:
   // A large file is allocated in units of this size, each by whichever thread of whichever process needs it first.
-  static constexpr Bytes kUnit = 4_MiB;
+  static constexpr Bytes kUnit = 8_MiB;
 
   // Both throw std::system_error.
   MemoryFile(const char* name, Bytes size);
@@ -24,7 +24,7 @@ class MemoryFile {
 
   int fd() const { return file_.get(); }
   Bytes size() const { return size_; }
-  bool large() const { return size_ >= 64_MiB; }
+  bool large() const { return size_ >= 256_MiB; }
   std::span<std::byte> bytes(uint64_t offset, uint64_t length) const;
   std::span<uint64_t> words(uint64_t offset, uint64_t count) const;
 

@@ -6,7 +6,8 @@
 namespace baton::sim {
 namespace {
 
-constexpr int kAllocatingThreads = 4;
+// Memory that a virtual host has not used lately comes at only 0.5 GB/s a thread.
+constexpr int kAllocatingThreads = 8;
 
 }  // namespace
 

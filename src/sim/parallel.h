@@ -20,7 +20,7 @@ void in_parallel(Run run, Bytes item_size, Visit visit) {
   const uint64_t wanted = (item_size * run.count).count() / kWorthAThread.count();
   if (wanted < 2) return visit(run);
 
-  const uint64_t piece = std::max<uint64_t>(2 * hypervisor::MemoryFile::kUnit.count() / item_size.count(), 1);
+  const uint64_t piece = std::max<uint64_t>(hypervisor::MemoryFile::kUnit.count() / item_size.count(), 1);
   std::atomic<uint64_t> next = run.first;
   const auto work = [&] {
     for (uint64_t first = next.fetch_add(piece); first < run.end(); first = next.fetch_add(piece)) {

@@ -26,9 +26,8 @@ const std::vector<Variant> kVariants{
     {"WithAllZeroMemory", [](v1::VmSpec& spec) { spec.mutable_behaviour()->set_zero_fraction(1); }},
     {"InHugePages",
      [](v1::VmSpec& spec) {
-       spec.set_memory_bytes((100_MiB).count());
-       spec.mutable_devices(0)->set_count(1);
-       spec.mutable_devices(0)->set_state_bytes((70_MiB).count());
+       spec.set_memory_bytes((300_MiB).count());
+       spec.mutable_behaviour()->set_zero_fraction(0.7);
      }},
     {"WritingFasterThanAHostCan", [](v1::VmSpec& spec) { spec.mutable_behaviour()->set_dirty_bytes_per_s(1e11); }},
     {"Regrowing", [](v1::VmSpec& spec) { repeat(add_regrowth(spec, 70_KiB), 2, 20); }},
