@@ -6,3 +6,6 @@
 | After a write of unknown outcome, a controller planned the call again, met its own migration in the mirror before the receipt, and refused a call that had taken effect | The simulator | After an unknown outcome it says UNAVAILABLE, never a refusal |
 | A source that ran out of time while offering blamed a live destination with `peer_lost` | The simulator | The reason is `deadline` |
 | A controller that had lost the store kept its hosts: the others took it for dead and stopped gossiping to it, so it knew of nowhere to send them | `ShardTest.AControllerThatCannotReachTheStore...` | Gossip goes to every member, live or not |
+| Once a controller had refused a connection, the command line could fail to reach it for over 90 s: calls on a failed gRPC channel end at once, so nothing drove its next handshake | `baton up` in the end-to-end tests, on a loaded machine | A new channel for each try |
+| `baton up` returned before a restarted host was back, because its last run still looked up | A test that broke the host's key, and expected `up` to fail | Wait for a later run |
+| `baton migration explain` said that every migration took 0 ms: times since 1970 were clamped before they were subtracted | Reading the demo's output | Subtract first |

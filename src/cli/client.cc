@@ -74,16 +74,15 @@ std::vector<Item> gather(v1::Page& page, size_t limit, google::protobuf::Repeate
 
 }  // namespace
 
-Client::Client(const Access& access, Duration patience) : patience_(patience) {
-  const auto credentials = credentials_in(access.certs);
-  grpc::ChannelArguments arguments;
-  // Or a controller that has come back would be shunned for seconds.
-  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, static_cast<int>(to_ms(kBetweenRounds)));
-  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, static_cast<int>(to_ms(kBetweenRounds)));
-  for (const std::string& address : access.controllers) {
-    const auto channel = security::connect(address, security::kControllerName, credentials, arguments);
-    controllers_.push_back({address, v1::Baton::NewStub(channel)});
-  }
+Client::Client(const Access& access, Duration patience)
+    : controllers_(access.controllers), credentials_(credentials_in(access.certs)), patience_(patience) {
+  dial(0);
+}
+
+// Always a new channel. On one that has failed, calls end at once, and so never drive its next handshake.
+void Client::dial(size_t controller) {
+  current_ = controller;
+  stub_ = v1::Baton::NewStub(security::connect(controllers_.at(current_), security::kControllerName, credentials_));
 }
 
 void Client::retry(const std::function<grpc::Status(Stub&, grpc::ClientContext&)>& attempt) {
@@ -92,22 +91,22 @@ void Client::retry(const std::function<grpc::Status(Stub&, grpc::ClientContext&)
   // Short at first, so that a frozen controller costs little; then longer, so that a slow call can finish.
   Duration allowed = kFirstTry;
   for (size_t tries = 1;; ++tries) {
-    const Controller& controller = controllers_[current_];
+    const std::string& address = controllers_[current_];
     grpc::ClientContext context;
-    context.set_deadline(std::chrono::system_clock::now() + std::min(allowed, std::max(left(), kBetweenRounds)));
-    const grpc::Status status = attempt(*controller.stub, context);
+    context.set_deadline(std::chrono::system_clock::now() + std::min(allowed, std::max(left(), kFirstTry)));
+    const grpc::Status status = attempt(*stub_, context);
     if (status.ok()) return;
 
     const Exit exit = exit_for(status.error_code());
     const std::optional<Duration> hint = pushback(context);
     if (exit != Exit::kUnreachable && !hint) throw Error(exit, status.error_message());
-    current_ = (current_ + 1) % controllers_.size();
+    dial((current_ + 1) % controllers_.size());
     const bool round_over = tries % controllers_.size() == 0;
     if (round_over && left() <= 0s) {
       throw Error(Exit::kUnreachable,
                   fmt::format("no controller answered within {}; the last try, of {}, ended with: {}. Check that "
                               "they run, and that --controllers and --certs are this cluster's",
-                              to_string(patience_), controller.address, status.error_message()));
+                              to_string(patience_), address, status.error_message()));
     }
     if (round_over && status.error_code() == grpc::DEADLINE_EXCEEDED) allowed *= 2;
     if (round_over || hint) std::this_thread::sleep_for(std::min(hint.value_or(kBetweenRounds), left()));
@@ -146,7 +145,7 @@ void Client::watch(const v1::MigrationFilter& filter, const std::function<void(c
     // A stream has no deadline, so an ordinary call first finds a controller that answers, or gives up.
     list(probe, 1);
     grpc::ClientContext context;
-    const auto stream = controllers_[current_].stub->WatchMigrations(&context, filter);
+    const auto stream = stub_->WatchMigrations(&context, filter);
     for (v1::Migration migration; stream->Read(&migration);) on_change(migration);
     const grpc::Status status = stream->Finish();
     const Exit exit = exit_for(status.error_code());

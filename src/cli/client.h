@@ -55,16 +55,14 @@ class Client {
   void watch(const v1::MigrationFilter& filter, const std::function<void(const v1::Migration&)>& on_change);
 
  private:
-  struct Controller {
-    std::string address;
-    std::unique_ptr<Stub> stub;
-  };
-
+  void dial(size_t controller);
   void retry(const std::function<grpc::Status(Stub&, grpc::ClientContext&)>& attempt);
 
-  std::vector<Controller> controllers_;
-  size_t current_ = 0;
+  std::vector<std::string> controllers_;
+  std::shared_ptr<grpc::ChannelCredentials> credentials_;
   Duration patience_;
+  size_t current_ = 0;
+  std::unique_ptr<Stub> stub_;
 };
 
 }  // namespace baton::cli

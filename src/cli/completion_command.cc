@@ -37,7 +37,7 @@ Words names_listed_by(Context& context) {
 
 Words values_of(const CLI::Option& option, Context& context) {
   const std::string name = option.get_name();
-  context.flags.timeout = 500ms;
+  context.flags.timeout = 0s;
   try {
     if (name == "HOST" || name == "--host" || name == "--to" || name == "--on") {
       return names_listed_by<v1::ListHostsRequest>(context);

@@ -76,9 +76,9 @@ void add_progress(Explanation& explanation, const v1::Migration& migration) {
 
 Explanation explain_completed(const v1::Migration& migration) {
   const v1::Tally& tally = migration.tally();
+  const Duration took = from_ms(std::max(migration.finished_at(), migration.started_at()) - migration.started_at());
   Explanation explanation{fmt::format("{} moved from {} to {} in {}.", migration.vm(), migration.source(),
-                                      migration.destination(),
-                                      to_string(from_ms(migration.finished_at()) - from_ms(migration.started_at())))};
+                                      migration.destination(), to_string(took))};
   // The figures come from the source, which may not have reported them.
   if (tally.pause_us() != 0) {
     explanation.reasons.push_back(

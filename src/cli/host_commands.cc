@@ -60,9 +60,7 @@ void undrain(Context& context, v1::UndrainHostsRequest request) {
   if (is_empty(request.selector())) throw Error(Exit::kBadInput, "say which hosts: by name, --rack or --label");
   request.set_idempotency_key(context.idempotency_key());
   const v1::UndrainHostsResponse response = context.client().call(&Stub::UndrainHosts, request);
-  context.print({response.hosts().empty() ? "None of those hosts was drained.\n"
-                                          : "Taking VMs again: " + absl::StrJoin(response.hosts(), " ") + "\n",
-                 to_json(response)});
+  context.print({"May take VMs: " + absl::StrJoin(response.hosts(), " ") + "\n", to_json(response)});
 }
 
 void add_undrain(CLI::App& host, Context& context) {

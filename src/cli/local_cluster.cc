@@ -138,9 +138,9 @@ void LocalCluster::plan(const ClusterShape& shape) {
          certify(security::Role::kStoreClient, name)});
   }
 
-  hosts_ = numbered("host", shape.hosts);
   for (unsigned i = 0; i < shape.hosts; ++i) {
-    const std::string& name = hosts_[i];
+    const std::string name = fmt::format("host-{}", i);
+    runs_[name] = 0;
     const std::string protocol = i + shape.legacy_hosts < shape.hosts ? "reusable" : "legacy";
     add("baton-host", name, {"--rack",        fmt::format("rack-{}", i % shape.racks),
                              "--listen",      ports.address(),
@@ -165,7 +165,7 @@ LocalCluster LocalCluster::open(const fs::path& dir) {
   try {
     const auto state = nlohmann::json::parse(std::ifstream(dir / kStateFile));
     state.at("controllers").get_to(cluster.controllers_);
-    state.at("hosts").get_to(cluster.hosts_);
+    state.at("runs").get_to(cluster.runs_);
     state.at("web").get_to(cluster.web_);
     state.at("programs").get_to(cluster.programs_);
     state.at("sessions").get_to(cluster.sessions_);
@@ -176,11 +176,8 @@ LocalCluster LocalCluster::open(const fs::path& dir) {
 }
 
 void LocalCluster::save() const {
-  const nlohmann::json state{{"controllers", controllers_},
-                             {"hosts", hosts_},
-                             {"web", web_},
-                             {"programs", programs_},
-                             {"sessions", sessions_}};
+  const nlohmann::json state{
+      {"controllers", controllers_}, {"runs", runs_}, {"web", web_}, {"programs", programs_}, {"sessions", sessions_}};
   const fs::path draft = dir_ / "cluster.json.new";
   std::ofstream file(draft);
   file.exceptions(std::ios::failbit | std::ios::badbit);
@@ -197,21 +194,31 @@ std::vector<std::string> LocalCluster::start() {
     save();
     started.push_back(program.name);
   }
-  wait_for_hosts();
+  wait_for_hosts(started);
   return started;
 }
 
-void LocalCluster::wait_for_hosts() const {
-  Client client(access(), 500ms);
+void LocalCluster::wait_for_hosts(const std::vector<std::string>& started) {
+  const auto is_up = [&](const v1::Host& host) {
+    const std::string& name = host.spec().name();
+    const bool earlier_run = std::ranges::count(started, name) != 0 && host.run() <= runs_.at(name);
+    return host.state() == v1::Host::UP && !earlier_run;
+  };
+  Client client(access(), 0s);
   const Time give_up = std::chrono::steady_clock::now() + kStartsWithin;
   std::string trouble;
   for (; std::chrono::steady_clock::now() < give_up; std::this_thread::sleep_for(50ms)) {
     for (const Program& program : programs_) check_running(program);
     try {
-      const auto hosts = client.list(v1::ListHostsRequest{}, SIZE_MAX);
-      const size_t up = std::ranges::count(hosts, v1::Host::UP, &v1::Host::state);
-      if (up >= hosts_.size()) return;
-      trouble = fmt::format("only {} of {} hosts are up", up, hosts_.size());
+      std::map<std::string, uint64_t> up;
+      for (const v1::Host& host : client.list(v1::ListHostsRequest{}, SIZE_MAX)) {
+        if (runs_.contains(host.spec().name()) && is_up(host)) up[host.spec().name()] = host.run();
+      }
+      if (up.size() == runs_.size()) {
+        runs_ = up;
+        return save();
+      }
+      trouble = fmt::format("only {} of {} hosts are up", up.size(), runs_.size());
     } catch (const Error& error) {
       trouble = error.what();
     }

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -56,13 +57,14 @@ class LocalCluster {
 
   void plan(const ClusterShape& shape);
   void save() const;
-  void wait_for_hosts() const;
+  void wait_for_hosts(const std::vector<std::string>& started);
   void check_running(const Program& program) const;
 
   std::filesystem::path dir_;
   std::vector<std::string> controllers_;
-  std::vector<std::string> hosts_;
   std::string web_;
+  // Each host's run when it was last seen up. A host that has just died looks up for a while, with that run.
+  std::map<std::string, uint64_t> runs_;
   std::vector<Program> programs_;
   // Every session ever started: VMs stay in that of the agent that started them, after it has gone.
   std::vector<Session> sessions_;

@@ -81,7 +81,7 @@ std::vector<v1::CreateVmRequest> requests_of(Context& context, const std::vector
 }
 
 void create(Context& context, const CreateArguments& arguments) {
-  constexpr size_t kBatch = 200;
+  constexpr size_t kBatch = 100;
   const std::vector<v1::CreateVmRequest> requests = requests_of(context, groups_of(arguments));
   for (size_t first = 0; first < requests.size(); first += kBatch) {
     const auto batch = std::span(requests).subspan(first, std::min(kBatch, requests.size() - first));

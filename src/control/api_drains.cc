@@ -38,7 +38,7 @@ absl::StatusOr<Calls::Write> plan_start(Context& context, const v1::StartDrainRe
   drain.set_name(context.new_name("d"));
   drain.set_created_at(context.wall_ms());
   record.mutable_hosts()->Add(hosts->begin(), hosts->end());
-  Calls::Write write{.names = {drain.name()}};
+  Calls::Write write{.names = {drain.name()}, .about = {hosts->begin(), hosts->end()}};
   swap_in(write.transaction, keys::kDrain + drain.name(), 0, record);
   return write;
 }

@@ -40,7 +40,7 @@ absl::StatusOr<Calls::Write> plan_start(Parts& parts, const v1::StartMigrationRe
   const std::string& name = migration.migration().name();
   cluster::VmRecord record = vm->record;
   record.set_migration(name);
-  Calls::Write write{.names = {name}};
+  Calls::Write write{.names = {name}, .about = {vm->name}};
   swap_in(write.transaction, keys::kMigration + name, 0, migration);
   swap_in(write.transaction, vm->record, vm->revision, record);
   return write;
@@ -60,7 +60,7 @@ absl::StatusOr<Calls::Write> plan_amend(
 
   cluster::VmRecord record = vm->record;
   brief_attempt(amended, record);
-  Calls::Write write{.names = {name}};
+  Calls::Write write{.names = {name}, .about = {vm->name}};
   swap_in(write.transaction, keys::kMigration + name, migration->revision, amended);
   swap_in(write.transaction, vm->record, vm->revision, record);
   return write;

@@ -29,6 +29,8 @@ class Calls {
     store::Transaction transaction;
     // What it makes or changes.
     std::vector<std::string> names;
+    // For the audit trail, which outlives migrations and drains: their VM, or their hosts.
+    std::vector<std::string> about;
     // Called once the outcome is in.
     std::function<void()> afterwards;
   };

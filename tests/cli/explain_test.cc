@@ -38,6 +38,11 @@ TEST(Explain, AFailureGivesItsReasonWhereTheVmIsAndWhatWouldHelp) {
             "  - calm it\n");
 }
 
+TEST(Explain, ASuccessSaysHowLongItTook) {
+  EXPECT_EQ(explained("state: COMPLETED started_at: 1800000000000 finished_at: 1800000002500"),
+            "web moved from old to new in 2.5 s.\n");
+}
+
 TEST(Explain, AHandoverInDoubtPointsAtTheDestination) {
   EXPECT_THAT(explained("state: RUNNING in_doubt: true"), HasSubstr("baton host fence new --powered-off"));
 }

@@ -2,8 +2,10 @@
 
 import json
 import re
+from concurrent.futures import ThreadPoolExecutor
 
-from support.cluster import REPOSITORY, SMALL
+from support.api import Api
+from support.cluster import REPOSITORY, SMALL, eventually
 
 
 def test_vms_are_created_from_a_workload_file(cluster):
@@ -22,15 +24,18 @@ def test_a_deleted_vm_leaves_no_process_and_its_name_starts_afresh(cluster):
     assert cluster.run("vm", "read", "web", 0).stdout == "0\n"
 
 
-def test_a_list_is_aligned_and_gathers_every_page(start_cluster):
-    cluster = start_cluster("--hosts", "1", "--slots", "1100")
-    with cluster.paused("host-0"):  # So that they take no processes.
-        cluster.run("vm", "create", "web", "--count", 1010, *SMALL, "--on", "host-0", "--no-wait")
-        heading, *rows = cluster.run("vm", "list").stdout.splitlines()
-        assert len(cluster.json("vm", "list", "--limit", 3)) == 3
-        cluster.crash("host-0")
-    assert len({row.split()[0] for row in rows}) == len(rows) == 1010
-    assert {row.index("host-0") for row in rows} == {heading.index("HOST")}
+def test_a_list_is_aligned_and_can_be_limited(cluster):
+    cluster.run("vm", "create", "web", "--count", 11, *SMALL, "--on", "host-0")
+    heading, *rows = cluster.run("vm", "list").stdout.splitlines()
+    assert [row.index("host-0") for row in rows] == [heading.index("HOST")] * 11
+    assert len(cluster.json("vm", "list", "--limit", 3)) == 3
+
+
+def test_a_list_gathers_every_page(cluster):
+    api = Api(cluster)
+    with ThreadPoolExecutor(16) as pool:
+        list(pool.map(lambda _: api.UndrainHosts(selector={"hosts": ["host-0"]}), range(1010)))
+    assert len(cluster.json("audit", "--limit", 5000)) == 1010
 
 
 def test_a_migrated_guest_remembers_what_it_confirmed(shared_cluster):
@@ -39,7 +44,7 @@ def test_a_migrated_guest_remembers_what_it_confirmed(shared_cluster):
     cluster.run("vm", "write", "moved", 3, 42)
     assert "moved from host-0 to host-2" in cluster.run("migrate", "moved", "--to", "host-2").stdout
     assert cluster.json("vm", "read", "moved", 3) == {"vm": "moved", "slot": 3, "value": "42"}
-    assert cluster.json("vm", "show", "moved")["started_from"] == "migration"
+    eventually(lambda: cluster.json("vm", "show", "moved")["started_from"] == "migration", "the next heartbeat")
 
 
 def test_a_failed_migration_exits_1_and_says_why(shared_cluster):

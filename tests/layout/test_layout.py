@@ -14,27 +14,28 @@ def sources(*folders):
     return [path for folder in folders for path in (SRC / folder).rglob("*") if path.suffix in (".h", ".cc")]
 
 
-def includes(folder):
-    return {name for path in sources(folder) for name in re.findall(r'^#include [<"](.+)[>"]', path.read_text(), re.M)}
+def includes(paths):
+    return {name for path in paths for name in re.findall(r'^#include [<"](.+)[>"]', path.read_text(), re.M)}
 
 
-def uses(folder):
-    return {name.split("/")[0] for name in includes(folder)} & FOLDERS - {folder}
+def uses(paths):
+    return {name.split("/")[0] for name in includes(paths)} & FOLDERS
 
 
 def test_dependencies_between_folders_point_one_way():
-    graph = {folder: uses(folder) for folder in FOLDERS}
+    # A program's main.cc joins the parts, and nothing depends on it.
+    graph = {folder: uses(path for path in sources(folder) if path.name != "main.cc") - {folder} for folder in FOLDERS}
     assert "switchover" in graph["migration"]
     graphlib.TopologicalSorter(graph).prepare()  # Raises CycleError, which names the folders.
 
 
 def test_the_acknowledgment_library_needs_only_the_standard_library():
-    outside = {name for name in includes("switchover") if not re.fullmatch(r"[a-z_]+|switchover/.+", name)}
+    outside = {name for name in includes(sources("switchover")) if not re.fullmatch(r"[a-z_]+|switchover/.+", name)}
     assert not outside
 
 
 def test_the_service_includes_nothing_simulated():
-    assert not {(folder, used) for folder in FOLDERS - SIMULATED for used in uses(folder) & SIMULATED}
+    assert not uses(sources(*FOLDERS - SIMULATED)) & SIMULATED
 
 
 def test_the_service_never_reads_how_a_vm_will_behave():

@@ -33,7 +33,7 @@ class Api:
         method = connect(f"/baton.v1.Baton/{name}", request.SerializeToString, response.FromString)
         return lambda **fields: method(request(**fields), timeout=PATIENCE_S)
 
-    def refusal(self, name, **fields):
+    def refusal(self, name, /, **fields):
         """The name of the status of a call that must fail, and its message."""
         with pytest.raises(grpc.RpcError) as refused:
             getattr(self, name)(**fields)
