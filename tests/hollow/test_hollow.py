@@ -1,0 +1,59 @@
+"""Hollow hosts in the workload runner: how they are dealt out, how they are checked, and one whole run."""
+
+import json
+import os
+import subprocess
+from pathlib import Path
+
+from workload import REPOSITORY, hollow
+from workload.checker import summarize
+from workload.load import from_document
+from workload.plan import Plan
+
+
+def plan_of(network=None, **group):
+    hosts = [{"group": "h", "hollow": True, **group}]
+    vms = [{"group": "vm", "on": "h"}]
+    return Plan(from_document({"name": "test", "network": network or {}, "hosts": hosts, "vms": vms}))
+
+
+def test_racks_stay_whole():
+    shares = plan_of(count=9000, racks=90).hollow_shares.values()
+    assert sum(len({host.rack for host in share}) for share in shares) == 90
+    assert max(map(len, shares)) <= hollow.HOSTS_PER_PROCESS
+
+
+def test_a_rack_that_is_too_large_is_split_and_so_is_its_uplink():
+    plan = plan_of({"rack_uplink_mbit": 1000}, count=2 * hollow.HOSTS_PER_PROCESS)
+    uplinks = [hollow.describe(plan, share)["uplink_mbit"] for share in plan.hollow_shares.values()]
+    assert uplinks == [{"h-rack-0": 500}, {"h-rack-0": 500}]
+
+
+def violations(*lives):
+    events = [{"t": t, "vm": "vm-0", "digest": 1, "from": "migration", **event} for t, event in enumerate(lives)]
+    events[0]["from"] = "boot"
+    events.append({"t": 9, "ev": "end"})
+    return summarize(plan_of(count=2), events)["violations"]
+
+
+def test_the_checker_catches_a_hollow_vm_that_runs_twice_or_changes_or_is_lost():
+    run, stop = {"ev": "hollow_run", "host": "h-0"}, {"ev": "hollow_stop", "host": "h-0"}
+    arrive = {"ev": "hollow_run", "host": "h-1"}
+    assert violations(run, stop, arrive) == []
+    assert "had not stopped" in violations(run, arrive)[0]
+    assert "another digest" in violations(run, stop, {**arrive, "digest": 2})[0]
+    assert "not running at the end" in violations(run, stop)[0]
+
+
+def test_a_mixed_fleet_drains_through_faults_and_no_vm_changes_pool(tmp_path):
+    command = [REPOSITORY / "scripts/workload", Path(__file__).with_name("small-fleet.toml"), "--out", tmp_path]
+    environment = {"BATON_BIN": str(REPOSITORY / "build/bin"), **os.environ}
+    run = subprocess.run(command, env=environment, capture_output=True, text=True)
+    assert run.returncode == 0, run.stdout + run.stderr
+
+    summary = json.loads((tmp_path / "summary.json").read_text())
+    assert summary["faults"] == 6 and summary["stale_acks"] > 0
+    events = map(json.loads, (tmp_path / "history.jsonl").read_text().splitlines())
+    moves = [event for event in events if event["ev"] == "report" and event["state"] == "completed"]
+    groups = {(move["vm"].split("-")[0], move["destination"].split("-")[0]) for move in moves}
+    assert groups == {("leaving", "rest"), ("real", "new")}
