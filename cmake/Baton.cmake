@@ -37,6 +37,13 @@ if(BATON_TESTS)
   include(GoogleTest)
 endif()
 
+# For programs with thousands of TLS connections, where glibc's allocator took a quarter of the time.
+add_library(baton_allocator INTERFACE)
+if(NOT BATON_SANITIZE)
+  find_library(JEMALLOC jemalloc REQUIRED)
+  target_link_libraries(baton_allocator INTERFACE -Wl,--push-state,--no-as-needed ${JEMALLOC} -Wl,--pop-state)
+endif()
+
 # Adds each folder under `parent` that has a CMakeLists.txt.
 function(baton_add_subdirectories parent)
   file(GLOB lists CONFIGURE_DEPENDS ${parent}/*/CMakeLists.txt)

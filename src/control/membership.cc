@@ -60,8 +60,11 @@ bool Membership::is_well(const Colleague& colleague) const {
 }
 
 const Membership::Colleague* Membership::better_home(const std::string& rack) const {
+  return ranking_above(context_.healthy() ? rank(context_.options.name, rack) : 0, rack);
+}
+
+const Membership::Colleague* Membership::ranking_above(uint64_t best_rank, const std::string& rack) const {
   const Colleague* best = nullptr;
-  uint64_t best_rank = context_.healthy() ? rank(context_.options.name, rack) : 0;
   for (const auto& [name, colleague] : colleagues_) {
     if (!is_well(colleague) || rank(name, rack) <= best_rank) continue;
     best = &colleague;

@@ -38,6 +38,8 @@ class Membership : public Fleet::Listener {
   bool serves(const std::string& rack) const;
   // Where a host of this rack would be better off. Null if that is here, or if nobody else is known to be well now.
   const Colleague* better_home(const std::string& rack) const;
+  // Where it would be best off without us. Null if nobody else is known to be well now.
+  const Colleague* best_colleague(const std::string& rack) const { return ranking_above(0, rack); }
   // For our gossip. An echo of it tells us when it was sent; one from an earlier process of ours is out of range.
   uint64_t stamp() const;
   // Whether every colleague has said, since `since`, that it knows of nothing that our mirror lacks. One that looks
@@ -55,6 +57,7 @@ class Membership : public Fleet::Listener {
   void review();
   void claim_planner();
   bool is_well(const Colleague& colleague) const;
+  const Colleague* ranking_above(uint64_t best_rank, const std::string& rack) const;
 
   Context& context_;
   std::function<void()> on_change_;

@@ -18,13 +18,14 @@ Reachability::Reachability(Context& context, const Membership& membership, const
   context.fleet.add_listener(*this);
 }
 
-Duration Reachability::silence() const {
-  return Pulse::for_fleet(context_.fleet.hosts().size()).silence;
+Duration Reachability::time_to_call_again() const {
+  const Pulse pulse = Pulse::for_fleet(context_.fleet.hosts().size());
+  return pulse.silence + pulse.spread;
 }
 
 void Reachability::on_session_changed(const Host& host) {
   doubts_.erase(host.name);
-  suspect(host, silence());
+  suspect(host, time_to_call_again());
 }
 
 void Reachability::on_host(const Host& host) {

@@ -23,9 +23,9 @@ class Reachability : public Fleet::Listener {
   void suspect(const Host& host, Duration grace);
   void review();
   void record(const Host& host, bool unreachable);
-  Duration silence() const;
+  Duration time_to_call_again() const;
   // Long enough for a host to notice that its controller is gone, try another that is too, and arrive.
-  Duration time_to_find_us() const { return 2 * silence() + 2s; }
+  Duration time_to_find_us() const { return 2 * time_to_call_again() + 2s; }
 
   Context& context_;
   const Membership& membership_;

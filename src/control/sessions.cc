@@ -12,8 +12,9 @@ namespace {
 constexpr size_t kMostWritesInFlight = 4096;
 constexpr Duration kRedirectAgainAfter = 10s;
 constexpr Duration kRebalanceEvery = 100ms;
-// Each costs another controller a TLS handshake.
-constexpr size_t kRedirectsAtOnce = 100;
+// Each costs another controller a TLS handshake, which takes milliseconds of CPU. Guests are in no hurry.
+constexpr size_t kRedirectsAtOnce = 200;
+constexpr size_t kGuestsAtOnce = 20;
 // How long the store must have been out of this controller's reach before it sends its own hosts away.
 constexpr Duration kGiveUpHostsAfter = 1500ms;
 constexpr Duration kWeightLasts = 5s;
@@ -21,8 +22,8 @@ constexpr Duration kWeightLasts = 5s;
 }  // namespace
 
 Pulse Pulse::for_fleet(size_t hosts) {
-  const Duration heartbeat = std::clamp(from_ms(hosts / 2), Duration{500ms}, Duration{3s});
-  return {heartbeat, 800ms + scaled(heartbeat, 2.4)};
+  const Duration heartbeat = std::clamp(from_ms(hosts / 2), Duration{500ms}, Duration{2s});
+  return {heartbeat, 1200ms + scaled(heartbeat, 1.6), std::min<Duration>(from_us(hosts * 200), 4s)};
 }
 
 Sessions::Session::Session(Sessions& sessions, SessionId id)
@@ -200,7 +201,7 @@ void Sessions::send_guests_home() {
   }
   size_t sent = 0;
   for (Session* session : leaving) {
-    if (redirect(*session) && ++sent == kRedirectsAtOnce) break;
+    if (redirect(*session) && ++sent == (context_.healthy() ? kGuestsAtOnce : kRedirectsAtOnce)) break;
   }
 }
 
@@ -248,13 +249,19 @@ void Sessions::set_weight(const std::string& host, float weight) {
 void Sessions::on_pulse(Session& session) {
   if (context_.now() > session.heard + session.pulse.silence) return close(session);
   if (context_.now() > session.weight_lapses) session.weight = 0;
+  session.pulse = Pulse::for_fleet(context_.fleet.hosts().size());
   send_heartbeat(session);
   session.alarm.ring_within(session.pulse.heartbeat);
 }
 
 void Sessions::send_heartbeat(const Session& session) {
   cluster::ControllerMessage message;
-  message.mutable_heartbeat()->set_weight(session.weight);
+  cluster::ControllerHeartbeat& heartbeat = *message.mutable_heartbeat();
+  heartbeat.set_weight(session.weight);
+  heartbeat.set_heartbeat_ms(to_ms(session.pulse.heartbeat));
+  heartbeat.set_silence_ms(to_ms(session.pulse.silence));
+  heartbeat.set_spread_ms(to_ms(session.pulse.spread));
+  if (const auto* next = membership_.best_colleague(session.host->spec().rack())) heartbeat.set_fallback(next->address);
   context_.network.send(session.id, std::move(message));
 }
 

@@ -15,6 +15,8 @@ namespace baton::control {
 struct Pulse {
   Duration heartbeat;
   Duration silence;
+  // A host that has lost its controller waits up to this long, so that the others are not stampeded.
+  Duration spread;
 
   static Pulse for_fleet(size_t hosts);
 };

@@ -6,4 +6,4 @@ baton_library(baton_hollow_network
 
 baton_program(baton-hollow
   SOURCES hollow_host.cc main.cc orders.cc witness.cc
-  USES baton_hollow_network baton_agent baton_host_daemon)
+  USES baton_hollow_network baton_agent baton_host_daemon baton_allocator)

@@ -13,7 +13,7 @@ Session::Session(const Options& options, Controllers& controllers, Controllers::
 void Session::on_message(Time now, const cluster::ControllerMessage& message) {
   if (message.has_redirect()) {
     on_lost(now);
-    redirect_ = message.redirect().address();
+    preferred_ = message.redirect().address();
     // Controllers that disagree on who serves the rack would otherwise pass the host back and forth at full speed.
     if (failures_ <= 1) due_ = now;
     return;
@@ -22,23 +22,35 @@ void Session::on_message(Time now, const cluster::ControllerMessage& message) {
     const cluster::Welcome& welcome = message.welcome();
     state_ = State::kAttached;
     run_ = RunNumber{welcome.run()};
-    heartbeat_every_ = std::max<Duration>(from_ms(welcome.heartbeat_ms()), 10ms);
-    silence_ = std::max<Duration>(from_ms(welcome.silence_ms()), 2 * heartbeat_every_);
+    keep_pace(welcome.heartbeat_ms(), welcome.silence_ms());
     failures_ = timeouts_ = 0;
+  }
+  if (const cluster::ControllerHeartbeat& heartbeat = message.heartbeat(); heartbeat.heartbeat_ms() > 0) {
+    keep_pace(heartbeat.heartbeat_ms(), heartbeat.silence_ms());
+    spread_ = from_ms(heartbeat.spread_ms());
+    preferred_ = heartbeat.fallback();
   }
   if (attached()) due_ = now + silence_;
 }
 
+void Session::keep_pace(uint32_t heartbeat_ms, uint32_t silence_ms) {
+  heartbeat_every_ = std::max<Duration>(from_ms(heartbeat_ms), 10ms);
+  silence_ = std::max<Duration>(from_ms(silence_ms), 2 * heartbeat_every_);
+}
+
 void Session::on_lost(Time now) {
   controllers_.disconnect();
+  // A lost controller's hosts all call at once. And a call that timed out may have met such a crowd, which
+  // would never thin if each gave up on a half-done handshake and at once began another.
+  const Duration crowd = attached() ? spread_ : spread_ * ((1 << std::min(timeouts_, 3U)) - 1);
   state_ = State::kWaiting;
-  const Duration longest = heartbeat_every_ / 16 * (1 << std::min(failures_++, 4U));
+  const Duration longest = std::max(crowd, heartbeat_every_ / 16 * (1 << std::min(failures_++, 4U)));
   due_ = now + scaled(longest, static_cast<double>(random_() % 1000) / 1000);
 }
 
 Time Session::advance(Time now) {
   if (now >= due_ && state_ != State::kWaiting) {
-    ++timeouts_;
+    if (!attached()) ++timeouts_;
     on_lost(now);
   }
   if (now >= due_) call(now);
@@ -46,8 +58,11 @@ Time Session::advance(Time now) {
 }
 
 void Session::call(Time now) {
-  std::string address = std::exchange(redirect_, {});
-  if (address.empty()) address = options_.controllers[next_address_++ % options_.controllers.size()];
+  const auto in_turn = [&] { return options_.controllers[next_address_++ % options_.controllers.size()]; };
+  std::string address = preferred_.empty() ? in_turn() : std::exchange(preferred_, {});
+  // Calling a paused controller again would cost a whole silence.
+  if (address == address_) address = in_turn();
+  address_ = address;
   state_ = State::kCalling;
   // A host that has never been welcomed does not know how big a crowd it is calling with.
   due_ = now + silence_ * (run_.value == 0 ? 1 << std::min(timeouts_, 3U) : 1);

@@ -28,6 +28,7 @@ class Session {
  private:
   enum class State { kWaiting, kCalling, kAttached };
 
+  void keep_pace(uint32_t heartbeat_ms, uint32_t silence_ms);
   void call(Time now);
 
   const Options& options_;
@@ -39,13 +40,17 @@ class Session {
   // When to call, or else to stop waiting for the controller.
   Time due_{};
   size_t next_address_;
-  std::string redirect_;
+  // The controller that it is calling, or is attached to.
+  std::string address_;
+  // The next to call: where it was redirected, or else the fallback that its controller named.
+  std::string preferred_;
   uint32_t failures_ = 0;
   uint32_t timeouts_ = 0;
 
   RunNumber run_;
   Duration heartbeat_every_ = 500ms;
   Duration silence_ = 2s;
+  Duration spread_{};
 };
 
 }  // namespace baton::host

@@ -1,4 +1,4 @@
 baton_program(baton-controller
   SOURCES api_service.cc doorkeeper.cc grpc_network.cc main.cc
   USES baton_control baton_monitoring baton_services baton_store baton_log baton_security_grpc
-       grpc++_reflection Boost::headers)
+       baton_allocator grpc++_reflection Boost::headers)

@@ -8,26 +8,27 @@
 #include <functional>
 #include <memory>
 #include <thread>
+#include <vector>
 
 #include "host/ports.h"
 
 namespace baton::host {
 
-// One thread that completes the gRPC operations of any number of agents. gRPC's callback API would start sixteen.
-// Destroy it after the GrpcControllers that use it, and before their io_contexts.
+// Completes the gRPC operations, handshakes included, of any number of agents. gRPC's callback API would start
+// sixteen threads. Destroy it after the GrpcControllers that use it, and before their io_contexts.
 class GrpcPoller {
  public:
   // Every tag on the queue is one of these, made with `new`.
   using Completion = std::function<void(bool ok)>;
 
-  GrpcPoller();
+  explicit GrpcPoller(size_t threads = 1);
   ~GrpcPoller();
 
   grpc::CompletionQueue& queue() { return queue_; }
 
  private:
   grpc::CompletionQueue queue_;
-  std::jthread thread_;
+  std::vector<std::jthread> threads_;
 };
 
 // Use it only on the thread that runs `io`. Each `connect` dials afresh, so gRPC's own backoff plays no part.
