@@ -42,10 +42,9 @@ class Cluster {
   bool all_serve() const;
   std::optional<size_t> leader() const;
   bool has_compacted(Revision revision) const;
-
- private:
   std::shared_ptr<grpc::Channel> connect(size_t member) const;
 
+ private:
   testing::Scratch scratch_;
   std::vector<member::Address> members_;
   // Each is also a process group. 0: stopped.

@@ -135,5 +135,17 @@ TEST_P(MemberFaultsTest, KillsLandInTheMiddleOfRebuilds) {
   }
 }
 
+TEST(Founder, ConfirmsNoWriteThatOnlyItsOwnDiskWouldHold) {
+  Cluster cluster{3};
+  Client client{cluster.options()};
+  ASSERT_TRUE(client.run_until([&] { return std::filesystem::exists(cluster.disk(0) / "live"); }, 1ms));
+  cluster.kill(1);
+  cluster.kill(2);
+  client.run_for(2s);
+  EXPECT_EQ(client.commit_all({{.puts = {{"a", "1"}}}})[0].kind, Outcome::Kind::kUnknown);
+  cluster.start_all();
+  EXPECT_EQ(client.commit({.puts = {{"a", "1"}}}).kind, Outcome::Kind::kCommitted);
+}
+
 }  // namespace
 }  // namespace baton::store

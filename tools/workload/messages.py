@@ -12,7 +12,7 @@ from . import REPOSITORY, CannotRun
 
 
 def _generate():
-    sources = sorted((REPOSITORY / "proto/baton/v1").glob("*.proto"))
+    sources = sorted((REPOSITORY / "proto").rglob("*.proto"))
     version = hashlib.sha256(b"".join(source.read_bytes() for source in sources)).hexdigest()[:16]
     directory = REPOSITORY / "build/python" / version
     if directory.exists():

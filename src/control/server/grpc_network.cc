@@ -2,6 +2,7 @@
 #include "control/server/grpc_network.h"
 
 #include "control/server/outbox.h"
+#include "control/validation.h"
 #include "security/grpc.h"
 
 namespace baton::control {
@@ -41,12 +42,20 @@ class GrpcNetwork::HostStream final : public Outbox<HostReactor, cluster::Contro
 
   void OnReadDone(bool ok) override {
     if (!ok) return end(grpc::Status::OK);
-    if (incoming_.has_hello() && !host_.empty() && incoming_.hello().spec().name() != host_) {
-      return end({grpc::StatusCode::PERMISSION_DENIED, "this certificate is host " + host_ + "'s, and no other's"});
-    }
+    if (const absl::Status status = check(incoming_); !status.ok()) return end(to_grpc(status));
+    greeted_ = true;
     const bool hold = ++unheard_ >= kMostUnheard;
     core_.run([self = self(), message = std::move(incoming_), hold] { self->deliver(message, hold); });
     if (!hold) read_next();
+  }
+
+  // The core would only hang up, and the host would not learn why.
+  absl::Status check(const cluster::HostMessage& message) const {
+    if (!message.has_hello()) return greeted_ ? absl::OkStatus() : absl::InvalidArgumentError("begin with a Hello");
+    if (!host_.empty() && message.hello().spec().name() != host_) {
+      return absl::PermissionDeniedError("this certificate is host " + host_ + "'s, and no other's");
+    }
+    return validate(message.hello().spec());
   }
 
   void deliver(const cluster::HostMessage& message, bool held) {
@@ -71,6 +80,7 @@ class GrpcNetwork::HostStream final : public Outbox<HostReactor, cluster::Contro
   const SessionId id_;
   const std::string host_;
   cluster::HostMessage incoming_;
+  bool greeted_ = false;
   std::atomic<int> unheard_ = 0;
   std::optional<boost::asio::steady_timer> hello_timer_;
 };
