@@ -9,3 +9,5 @@
 | Once a controller had refused a connection, the command line could fail to reach it for over 90 s: calls on a failed gRPC channel end at once, so nothing drove its next handshake | `baton up` in the end-to-end tests, on a loaded machine | A new channel for each try |
 | `baton up` returned before a restarted host was back, because its last run still looked up | A test that broke the host's key, and expected `up` to fail | Wait for a later run |
 | `baton migration explain` said that every migration took 0 ms: times since 1970 were clamped before they were subtracted | Reading the demo's output | Subtract first |
+| Controllers that started together took the planner's role from each other every few milliseconds, until their second beat: each saw the other as not yet ready | The log of `baton up --controller-count 2` | A controller beats only once it is ready, and claims only after its beat is stored |
+| Gossip to a controller that had started later could stay down for good: its calls failed fast, so gRPC left the reconnection's handshake to a 5 s poller | `tests/api/test_idempotency.py` on a loaded machine | Gossip waits for the channel, up to its 1 s deadline |

@@ -72,7 +72,6 @@ Controller::~Controller() = default;
 
 void Controller::start() {
   parts_->context.follow_store();
-  parts_->membership.start();
   parts_->gossiper.start();
   parts_->janitor.start();
 }

@@ -24,12 +24,11 @@ class Steering {
       : course_(course), vm_(course.vm), context_(context), fleet_(context.fleet), placement_(placement) {}
 
   void apply_fences() {
-    for (const auto& name : hosts_named(vm_)) {
-      if (is_fenced(name) && migration::apply_fence(vm_, HostName{name})) course_.fenced.push_back(name);
-    }
-    // Fencing one host of an attempt can end it, which leaves the other with a leftover.
-    for (const auto& name : hosts_named(vm_)) {
-      if (is_fenced(name) && migration::apply_fence(vm_, HostName{name})) course_.fenced.push_back(name);
+    // Twice, since fencing one host of an attempt can end it, which leaves the other with a leftover.
+    for (int pass = 0; pass < 2; ++pass) {
+      for (const auto& name : hosts_named(vm_)) {
+        if (is_fenced(name) && migration::apply_fence(vm_, HostName{name})) course_.fenced.push_back(name);
+      }
     }
   }
 

@@ -149,6 +149,7 @@ void Drainer::publish_weights() {
   }
   for (const auto& [name, job] : jobs_) {
     for (const auto& [host, source] : job.sources) {
+      // A host should have its weight before its first attempt, unless most hosts will not be sending for a long time.
       const bool sending =
           source.running > 0 || (job.sources.size() <= context_.options.fleet_limit && source.remaining);
       if (!sending) continue;

@@ -96,6 +96,7 @@ void Membership::on_member(const Member& member) {
 }
 
 void Membership::on_caught_up() {
+  if (live_.empty()) beat_.ring_soon();
   const bool elected = term_ != 0 && context_.fleet.planner().revision == term_;
   if (live_.empty() || elected != planning_) review_.ring_soon();
 }
@@ -106,9 +107,11 @@ void Membership::beat() {
   beat_overdue_ = context_.now() + 3 * kBeat;
   cluster::MemberRecord record;
   record.set_address(context_.options.address);
-  record.set_ready(context_.fleet.ready());
   context_.commit({.puts = {{keys::kMember + context_.options.name, record.SerializeAsString()}}},
-                  [this](const store::Outcome&) { beat_overdue_ = Time::min(); });
+                  [this](const store::Outcome& outcome) {
+                    beat_overdue_ = Time::min();
+                    announced_ |= committed(outcome);
+                  });
 }
 
 void Membership::review() {
@@ -120,7 +123,7 @@ void Membership::review() {
     const Member& member = fleet.members().at(name);
     const bool silent = colleague.heard < context_.now() - kDeadAndSilentAfterBeats * kBeat;
     const uint32_t allowed = silent ? kDeadAndSilentAfterBeats : kDeadAfterBeats;
-    colleague.live = member.record.ready() && colleague.beats_missed <= allowed;
+    colleague.live = colleague.beats_missed <= allowed;
     if (colleague.live) live.push_back(name);
     if (planning_ && colleague.beats_missed > kForgottenAfterBeats) {
       const std::string key = keys::kMember + name;
@@ -132,7 +135,9 @@ void Membership::review() {
   const bool elected = term_ != 0 && fleet.planner().revision == term_;
   const bool planning = elected && fleet.caught_up() >= term_;
   const Colleague* other = find(colleagues_, fleet.planner().value);
-  if (!elected && !(other && other->live)) claim_planner();
+  // The others must be able to see that we are alive, and we must have seen whether the holder is.
+  const bool may_claim = announced_ && fleet.caught_up() >= fleet.planner().revision;
+  if (may_claim && !elected && !(other && other->live)) claim_planner();
 
   if (live == live_ && planning == planning_) return;
   live_ = std::move(live);

@@ -30,7 +30,6 @@ class Membership : public Fleet::Listener {
   // Called from an alarm, after the live controllers or the planner have changed.
   Membership(Context& context, std::function<void()> on_change);
 
-  void start() { beat_.ring_soon(); }
   void on_gossip(const cluster::Gossip& gossip);
 
   const std::map<std::string, Colleague>& colleagues() const { return colleagues_; }
@@ -68,6 +67,7 @@ class Membership : public Fleet::Listener {
   Alarm review_;
   // The next beat waits for the last one's answer until then.
   Time beat_overdue_ = Time::min();
+  bool announced_ = false;
 
   Revision term_ = 0;
   bool claiming_ = false;

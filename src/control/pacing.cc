@@ -9,8 +9,8 @@ constexpr size_t kFewestUnsent = 6;
 constexpr size_t kMostUnsent = 64;
 // How long it may take from a backlog's report until a new attempt is sending, with a controller lost on the way.
 constexpr Duration kLeadTime = 2s;
-// Until a link has been measured, it is taken to be slow.
-constexpr Rate kUnmeasured = Rate::of(10_MiB, 1s);
+// Until a link has been measured, which takes a fraction of a second, it is taken to be slow.
+constexpr Rate kUnmeasured = Rate::of(2_MiB, 1s);
 // The share of a deadline that may go on waiting for the link and sending everything once.
 constexpr double kDeadlineShare = 1.0 / 3;
 
@@ -24,12 +24,14 @@ Pipeline::Pipeline(const cluster::Backlog& backlog, const std::vector<Bytes>& op
     unsent_attempts_ = std::min<size_t>(backlog.unsent_attempts(), reported);
     unsent_bytes_ = Bytes{backlog.unsent_bytes()};
   }
+  // The first measurements of a link can be far too high, so the pipeline at most doubles with each report.
+  most_unsent_ = std::clamp(2 * unsent_attempts_, kFewestUnsent, kMostUnsent);
   for (size_t i = 0; i + reported < open.size(); ++i) add(open[i]);
 }
 
 bool Pipeline::has_room_for(Bytes size, Duration deadline) const {
   if (unsent_attempts_ == 0) return true;
-  if (unsent_attempts_ >= kMostUnsent) return false;
+  if (unsent_attempts_ >= most_unsent_) return false;
   const Rate rate = rate_.known() ? rate_ : kUnmeasured;
   const Duration allowance = scaled(deadline, kDeadlineShare);
   const Duration queued = rate.time_for(unsent_bytes_);

@@ -22,6 +22,7 @@ class Pipeline {
 
  private:
   size_t unsent_attempts_ = 0;
+  size_t most_unsent_ = 0;
   Bytes unsent_bytes_;
   Rate rate_;
   Duration longest_load_{};

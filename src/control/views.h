@@ -26,10 +26,16 @@ class Views {
 
  private:
   struct Census;
+  struct Shown {
+    v1::Drain view;
+    Revision revision = 0;
+    Time stale_at;
+  };
 
   bool in_doubt(const Vm& vm) const;
   std::string doubt_of(const Vm& vm) const;
   std::string wait_of(const Migration& migration, const Vm& vm) const;
+  const v1::Drain& recount(const Drain& drain) const;
   void count_host(const Host& host, const Drain& drain, Census& census) const;
   std::string wait_of(const Drain& drain, const Census& census) const;
 
@@ -37,8 +43,8 @@ class Views {
   const Fleet& fleet_;
   const Reports& reports_;
   const Placement& placement_;
-  // The most that was ever shown for each drain that is not over, so that it never falls.
-  mutable std::map<std::string, double> percent_shown_;
+  // For each drain that is not over: so that its progress never falls, and a large one is not counted for every call.
+  mutable std::map<std::string, Shown> shown_;
 };
 
 }  // namespace baton::control

@@ -8,6 +8,8 @@ namespace baton::control {
 namespace {
 
 constexpr int kMostBlockers = 1000;
+// Counting a host takes about a twentieth of this.
+constexpr Duration kFreshForEachHost = 200us;
 
 void add_blocker(v1::Drain& view, const Vm& vm, const v1::Failure& failure) {
   view.set_vms_blocked(view.vms_blocked() + 1);
@@ -76,23 +78,29 @@ std::string Views::wait_of(const Drain& drain, const Census& census) const {
   return "a destination with room";
 }
 
-v1::Drain Views::of(const Drain& drain) const {
-  if (is_over(drain.stored())) {
-    percent_shown_.erase(drain.name);
-    return drain.stored();
-  }
+const v1::Drain& Views::recount(const Drain& drain) const {
   Census census{.view = drain.stored()};
   for (const auto& host : drain.hosts) count_host(fleet_.hosts().at(host), drain, census);
-  double& percent = percent_shown_[drain.name];
-  if (census.total_bytes > 0) percent = std::clamp(100 * (1 - census.left_bytes / census.total_bytes), percent, 99.9);
-  census.view.set_percent_done(percent);
+  Shown& shown = shown_[drain.name];
+  const double percent = census.total_bytes > 0 ? 100 * (1 - census.left_bytes / census.total_bytes) : 0;
+  census.view.set_percent_done(std::clamp(percent, shown.view.percent_done(), 99.9));
   census.view.set_waiting_for(wait_of(drain, census));
-  return std::move(census.view);
+  shown = {std::move(census.view), drain.revision, context_.now() + kFreshForEachHost * std::ssize(drain.hosts)};
+  return shown.view;
+}
+
+v1::Drain Views::of(const Drain& drain) const {
+  if (is_over(drain.stored())) {
+    shown_.erase(drain.name);
+    return drain.stored();
+  }
+  const Shown* shown = find(shown_, drain.name);
+  return shown && shown->revision == drain.revision && context_.now() < shown->stale_at ? shown->view : recount(drain);
 }
 
 cluster::DrainRecord Views::ended(const Drain& drain, v1::Drain::State state) const {
   cluster::DrainRecord record = drain.record;
-  v1::Drain& view = *record.mutable_drain() = of(drain);
+  v1::Drain& view = *record.mutable_drain() = recount(drain);
   view.set_state(state);
   view.set_finished_at(context_.wall_ms());
   view.set_vms_moving(0);

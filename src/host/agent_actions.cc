@@ -142,6 +142,8 @@ void Agent::follow_attempt(Vm& vm) {
   // A drain opens the next attempt when it hears of this.
   const bool unsent = source && !source->unsent().none();
   if (std::exchange(vm.counted_as_unsent, unsent) && !unsent) heartbeat_due_ = std::min(heartbeat_due_, now());
+  // It opens few until it hears how fast the link is.
+  if (unsent && !scheduler_.rate().known()) heartbeat_due_ = std::min(heartbeat_due_, now() + 3 * options_.tuning.tick);
 }
 
 void Agent::part_from_link(Vm& vm) {

@@ -163,7 +163,7 @@ TEST_F(ApiTest, TheAuditTrailSaysWhoAskedForWhatNewestFirst) {
   ASSERT_EQ(first.entries_size(), 1);
   EXPECT_EQ(first.entries(0).caller(), "operator:alice");
   EXPECT_EQ(first.entries(0).call(), "StartMigration");
-  EXPECT_EQ(first.entries(0).subject(), name);
+  EXPECT_EQ(first.entries(0).subject(), name + " of vm");
   const auto rest = call(&Api::list_audit, fmt::format("token: '{}'", first.next_page_token())).value();
   ASSERT_EQ(rest.entries_size(), 1);
   EXPECT_EQ(rest.entries(0).call(), "CreateVm");

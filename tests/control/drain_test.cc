@@ -60,6 +60,8 @@ TEST_F(DrainTest, AHostOpensMoreAttemptsOnlyAsItsBacklogFalls) {
   // Two seconds, and one and a half loads, at 10 MB/s is 110 MB.
   report("a", "attempts: 8 unsent_attempts: 6 unsent_bytes: 55000000 bytes_per_s: 10000000 longest_load_ms: 6000");
   EXPECT_EQ(open_from("a"), 14);
+  report("a", "attempts: 14 unsent_attempts: 5 unsent_bytes: 50000000 bytes_per_s: 9000000000");
+  EXPECT_EQ(open_from("a"), 19);
 }
 
 TEST_F(DrainTest, VmsThatWouldOutwaitTheirDeadlineGoOneAtATime) {

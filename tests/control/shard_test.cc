@@ -48,6 +48,13 @@ TEST_F(ShardTest, ADeadControllersRacksAreTakenOverAndGivenBackWhenItReturns) {
   EXPECT_EQ(host_writes_, 0);
 }
 
+TEST_F(Rig, ControllersThatStartTogetherElectAPlannerOnce) {
+  int elections = 0;
+  store.on_write = [&](const std::string& key, const store::Entry*) { elections += key == keys::kPlanner; };
+  start_controllers(4);
+  EXPECT_EQ(elections, 1);
+}
+
 TEST_F(ShardTest, AnotherControllerCarriesOnADeadPlannersDrain) {
   const std::string name = start_drain("selector { hosts: 'h0' } limits { parallel: 1 }");
   asked = &other_than(planner());

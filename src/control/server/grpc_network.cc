@@ -127,6 +127,8 @@ void GrpcNetwork::gossip(const std::string& address, const cluster::Gossip& goss
   const auto call = std::make_shared<Call>();
   call->gossip = gossip;
   call->context.set_deadline(std::chrono::system_clock::now() + kGossipGoesStale);
+  // gRPC drives a reconnection promptly only while a call is waiting for it.
+  call->context.set_wait_for_ready(true);
   core_.hand_off([&route, call] {
     route.stub->async()->Tell(&call->context, &call->gossip, &call->told,
                               [&route, call](const grpc::Status&) { --route.in_flight; });
