@@ -9,6 +9,7 @@
 #include <csignal>
 
 #include "base/log.h"
+#include "base/scheduling.h"
 #include "host/agent.h"
 #include "host/daemon/asio_clock.h"
 #include "host/daemon/flags.h"
@@ -141,6 +142,8 @@ int main(int argc, char** argv) try {
   log::start("baton-host", settings.agent.spec.name(), settings.log_level);
   std::signal(SIGPIPE, SIG_IGN);
   host::raise_descriptor_limit();
+  // The VMs inherit this too.
+  ask_for_short_turns();
   return host::Daemon{settings}.run();
 } catch (const std::exception& error) {
   fmt::print(stderr, "baton-host: {}\n", error.what());

@@ -1,0 +1,28 @@
+# Asking the scheduler for short turns
+
+**The problem.** A pause is a chain of about twenty wake-ups: agent, VM, devices, the other agent, and back. Stopping
+and starting the devices took 0.3 ms each at the median of `drain.toml`, but 3 to 4 ms at p99 on a busy machine. That is
+the length of some other task's turn.
+
+**Options.** A real-time class or a negative nice value needs privilege, and takes CPU from everything else. Since Linux
+6.12 any task may ask for a shorter turn with `sched_setattr`; it then runs sooner on waking, with the same share.
+
+`ack-race.toml` on 4 cores beside 8 spinning processes, on a machine that was busy with other work too. Runs alternated.
+The longest pause, in ms:
+
+| Seed | Default | 200 µs turns for VMs and devices | For the agent too |
+| --- | --- | --- | --- |
+| 1 | 37.8 | 25.6 | |
+| 2 | 59.2 | 30.9 | |
+| 3 | 35.1 | 27.0 | |
+| 4 | 40.2 | | 25.6 |
+| 5 | 40.5 | | 32.5 |
+| 6 | 40.0 | | 30.0 |
+
+Drain time did not change beyond the noise (3.95 to 4.32 s against 3.75 to 4.27 s).
+
+**Chosen:** the agent asks once, and its VMs inherit that. These runs cannot tell the two variants apart, and this one is
+a single call.
+
+**A wrong guess.** I expected the gain in stopping and starting the devices. Stopping stayed within the noise, so most of
+it comes from the wake-ups during the transfer.
