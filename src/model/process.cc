@@ -180,9 +180,10 @@ void Process::on_wake() {
   wake_at(std::min(resume_by_, repeat_append_at_));
 }
 
-void Process::fail(const std::string& why) {
+void Process::fail(const std::string& why, bool corrupt) {
   vm::Event failed = event();
   failed.set_failed(why);
+  failed.set_corrupt(corrupt);
   tell(std::move(failed));
   host_.kill(name_);
 }

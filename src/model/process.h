@@ -83,7 +83,7 @@ class Process : public std::enable_shared_from_this<Process> {
   void append();
   void wake_at(Time time);
   void on_wake();
-  void fail(const std::string& why);
+  void fail(const std::string& why, bool corrupt = false);
   void misuse(std::string_view what) const { observer().on_misuse(name_, what); }
   vm::Event event() const;
   vm::Standing standing() const;

@@ -7,6 +7,12 @@ void Process::land(const peer::Chunk& chunk, const Payload& payload) {
   if (state_ == State::kDead) return;
   if (state_ != State::kIncoming) return misuse("a chunk landed in a VM that is not arriving");
   if (!incoming_->land(chunk, payload)) misuse("a chunk landed on state that was newer, or was still needed");
+  // A device notices at once when the mark of a batch is garbled. Any other damage shows only in the digest.
+  const bool marks_a_batch = !payload.batches.empty() && payload.batches.back().begin >= chunk.offset();
+  if (marks_a_batch &&
+      payload.token != token_of(attempt_, chunk.device(), chunk.offset(), chunk.offset() + chunk.bytes())) {
+    fail("the stream of a device is garbled", /*corrupt=*/true);
+  }
 }
 
 void Process::on_receive(AttemptNumber attempt, const vm::Receive& receive) {

@@ -62,7 +62,7 @@ void Schedule::skip_timers() {
 std::vector<Schedule::Firing> Schedule::fire(v1::Regrowth::Trigger trigger, uint32_t device) {
   std::vector<Firing> firings;
   for (Rule& rule : rules_) {
-    if (rule.trigger != trigger || rule.firing.device != device || rule.spent()) continue;
+    if (rule.trigger != trigger || rule.firing.device != device || rule.spent() || elapsed(rule) < rule.first) continue;
     if (rule.try_firing()) firings.push_back(rule.firing);
   }
   return firings;

@@ -39,7 +39,7 @@ AloneResult migrate_alone(const Alone& alone, Tracing tracing) {
   const auto& recorded = world.records.migrations;
 
   world.run_until([&] { return world.records.hosts.size() == 2; }, kTimeToBoot);
-  people.create_vms();
+  people.keep_vms();
   world.run_until([&] { return copies.running_on(vm).has_value(); }, kTimeToBoot);
   people.migrate(vm);
   world.run_until([&] { return people.idle(); }, kTimeToBoot);

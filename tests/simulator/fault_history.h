@@ -28,8 +28,8 @@ class FaultHistory {
   }
 
  private:
-  // A fault is felt for this long after it heals: packets wait to be resent, and peers to be missed or dialled again.
-  static constexpr Duration kAftermath = 4s;
+  // A fault is felt for this long after it heals: packets wait to be resent, and peers to be dialled again.
+  static constexpr Duration kAftermath = 2s;
 
   struct Fault {
     HostName host;

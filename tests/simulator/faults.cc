@@ -75,12 +75,18 @@ Undo empty_disk(const Target& at) {
   return crash(at);
 }
 
-// The host is fenced, and some time later a new machine takes its name.
+// The host is fenced. Some time later a new machine may take its name, and must if it is one of the first two.
 Undo destroy(const Target& at) {
   at.host.vms().wipe_disk();
   at.host.crash(true);
   return [at](const std::function<void()>& healed) {
     at.people.fence(at.host.name(), [at, healed] {
+      const bool needed = &at.host == &at.world.hosts[0] || &at.host == &at.world.hosts[1];
+      if (!needed && at.world.random.chance(0.1)) {
+        at.host.retire();
+        at.people.keep_fenced(at.host.name());
+        return healed();
+      }
       at.world.after(at.world.random.spread(10ms, 10s), [at, healed] { restart_later(at.host)(healed); });
     });
   };

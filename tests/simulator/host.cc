@@ -72,6 +72,15 @@ void Host::start_agent() {
   });
 }
 
+void Host::retire() {
+  around_.log.reach("fault", "host gone for good");
+  end_absence();
+}
+
+void Host::end_absence() {
+  if (absence_) around_.faults.end(*std::exchange(absence_, {}), around_.queue.now());
+}
+
 void Host::kill_vm(const VmName& vm) {
   striking_ = true;
   vms_.kill(vm);
@@ -183,7 +192,7 @@ void Host::on_attempt_over(const Subject& subject, const v1::Tally& /*tally*/) {
 }
 
 void Host::on_note(const Subject& subject, std::string_view event, std::string_view detail) {
-  if (event == "attached" && absence_) around_.faults.end(*std::exchange(absence_, {}), around_.queue.now());
+  if (event == "attached") end_absence();
   around_.log.reach("host", event);
   around_.log.trace(name_.value, "{} {} {}", attempt_label(subject.vm, subject.attempt), event, detail);
 }

@@ -40,6 +40,8 @@ class Host final : private model::Observer, private host::Observer {
   void stop_agent();
   void crash(bool power_lost);
   void start_agent();
+  // It has crashed and been fenced, and will never be started: that is no longer a fault.
+  void retire();
   void kill_vm(const VmName& vm);
   void reset_connections();
   void corrupt_next_chunk(std::function<void()> when_done);
@@ -51,6 +53,7 @@ class Host final : private model::Observer, private host::Observer {
   struct Run;
 
   model::Options with_faults(model::Options options);
+  void end_absence();
   void garble(vm::DeviceStatus& status);
 
   void on_run(const VmName& vm, const model::Snapshot& state, std::string_view from) override;

@@ -34,6 +34,12 @@ MigrationChecker::MigrationChecker(World& world) : world_(world) {
 
 void MigrationChecker::on_stop(const Place& place, const model::Snapshot& /*state*/, AttemptNumber attempt) {
   pauses_[place.vm] = {attempt, world_.now()};
+  const std::string& name = attempts_.at({place.vm, attempt}).migration;
+  const Migration& migration = migrations_.at(name);
+  // The source keeps the deadline by itself, whatever becomes of the controllers.
+  if (is_overdue(migration) && !world_.faults.hit(place.host, *migration.started)) {
+    world_.log.violate("promise 3", "{} paused its VM after its deadline of {}", name, to_string(migration.deadline));
+  }
   const cluster::Attempt& recorded = world_.records.vms.at(place.vm.value).attempt();
   if (recorded.number() == attempt.value && recorded.state() == cluster::Attempt::OPEN) {
     world_.log.violate("rule 1", "{} paused before its record was armed", attempt_label(place.vm, attempt));
@@ -108,9 +114,12 @@ void MigrationChecker::check_pause(const VmName& vm, const Pause& pause) {
                      to_string(length), to_string(attempt.budget));
 }
 
+bool MigrationChecker::is_overdue(const Migration& migration) const {
+  return migration.started && world_.now() > *migration.started + migration.deadline + kReportSlack;
+}
+
 void MigrationChecker::check_deadline(const std::string& name, const Migration& migration) {
-  if (!migration.started || world_.now() <= *migration.started + migration.deadline + kReportSlack) return;
-  if (!world_.faults.hit_anything(*migration.started)) {
+  if (is_overdue(migration) && !world_.faults.hit_anything(*migration.started)) {
     world_.log.violate("promise 3", "{} is unfinished after its deadline of {}", name, to_string(migration.deadline));
   }
 }
@@ -148,6 +157,9 @@ void MigrationChecker::check_excused(const v1::Migration& report, const Migratio
     return world_.log.violate("promise 3", "{} failed without saying why", report.name());
   }
   if (failure.reason() == v1::REASON_CANCELLED || own_hosts_hit(report, migration)) return;
+  // One that runs out of time gives the reason of its last attempt, which a cut-off controller may have withdrawn.
+  const bool timed_out = report.finished_at() >= report.started_at() + report.settings().deadline_ms();
+  if (timed_out && world_.faults.hit(FaultHistory::kControlPlane, *migration.started)) return;
   const bool delayed = world_.faults.hit_anything(*migration.started) && may_follow_from_delay(failure.reason());
   const bool blames_a_fault = failure.reason() == v1::REASON_PEER_LOST || failure.reason() == v1::REASON_CHECKSUM;
   const bool was_easy = easy_.contains(migration.vm) && !migration.retuned && !migration.attempts.empty();

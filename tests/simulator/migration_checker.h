@@ -57,6 +57,7 @@ class MigrationChecker final : public Witness {
   void check_finished(const v1::Migration& report, const Migration& migration);
   void check_clean(const std::string& name, const Migration& migration);
   void check_excused(const v1::Migration& report, const Migration& migration);
+  bool is_overdue(const Migration& migration) const;
   bool own_hosts_hit(const v1::Migration& report, const Migration& migration) const;
 
   World& world_;

@@ -14,11 +14,16 @@ v1::ChangeRequest change_of(const std::string& name) {
 
 }  // namespace
 
-void Operator::create_vms() {
-  for (const Scenario::Vm& vm : scenario_.vms) create(vm);
+void Operator::keep_vms() {
+  world_.repeat([] { return 200ms; },
+                [this] {
+                  for (const Scenario::Vm& vm : scenario_.vms) create_if_missing(vm);
+                  return true;
+                });
 }
 
 void Operator::work_until(Time end) {
+  for (const Scenario::Vm& vm : scenario_.vms) kept_.insert(vm.name);
   const auto keep_doing = [this, end](Duration mean_gap, std::function<void()> task) {
     world_.repeat([this, mean_gap] { return world_.random.up_to(mean_gap * 2); },
                   [this, end, task = std::move(task)] {
@@ -64,6 +69,18 @@ void Operator::fence(const HostName& host, std::function<void()> done) {
   });
 }
 
+void Operator::keep_fenced(const HostName& host) {
+  world_.after(1s, [this, host] {
+    if (world_.records.hosts.at(host.value).fenced()) return keep_fenced(host);
+    world_.log.reach("operator", "fenced again");
+    const size_t fault = world_.faults.begin(host);
+    fence(host, [this, host, fault] {
+      world_.faults.end(fault, world_.now());
+      keep_fenced(host);
+    });
+  });
+}
+
 void Operator::check_requests() {
   const auto& receipts = world_.records.receipts;
   for (const std::string& key : client_.refused_keys()) {
@@ -80,20 +97,14 @@ void Operator::check_requests() {
   }
 }
 
-void Operator::create(const Scenario::Vm& vm) {
-  replacing_.insert(vm.name);
+void Operator::create_if_missing(const Scenario::Vm& vm) {
+  if (world_.records.vms.contains(vm.name.value) || !creating_.insert(vm.name).second) return;
+  if (kept_.contains(vm.name)) return world_.log.violate("promise 6", "{} has vanished", vm.name.value);
   v1::CreateVmRequest request;
   request.set_name(vm.name.value);
   *request.mutable_spec() = vm.spec;
   request.set_host(vm.first_host);
-  client_.change(&Api::create_vm, request, [this, &vm](const absl::StatusOr<v1::Vm>& created) {
-    // There may be no room for now.
-    if (!created.ok()) return world_.after(500ms, [this, &vm] { create_once_gone(vm); });
-    replacing_.erase(vm.name);
-    if (!world_.records.vms.contains(vm.name.value)) {
-      world_.log.violate("promise 6", "{} is not in the store", vm.name.value);
-    }
-  });
+  client_.change(&Api::create_vm, request, [this, &vm](const auto&) { creating_.erase(vm.name); });
 }
 
 void Operator::ask_something() {
@@ -101,7 +112,7 @@ void Operator::ask_something() {
   if (draw < 0.9) return migrate_any();
   if (draw < 0.975) return cancel_or_retune();
   if (draw < 0.995) return drain();
-  replace_vm();
+  delete_vm();
 }
 
 // Mostly one that is idle; but any request may be stale by the time that it arrives.
@@ -130,7 +141,7 @@ void Operator::cancel_or_retune() {
 void Operator::drain() {
   v1::StartDrainRequest request;
   request.mutable_selector()->add_hosts(world_.random.pick(world_.hosts).name().value);
-  request.mutable_limits()->set_parallel(world_.random.between(0, 4));
+  request.mutable_limits()->set_parallel(world_.random.one_of({0, 0, 1, 2, 4, 60}));
   request.mutable_limits()->set_at_once(request.limits().parallel() > 0 && world_.random.chance(0.5));
   *request.mutable_settings() = scenario_.settings;
   client_.change(&Api::start_drain, request,
@@ -156,22 +167,10 @@ void Operator::steer_drain(const std::string& name) {
   });
 }
 
-void Operator::replace_vm() {
-  const Scenario::Vm& vm = world_.random.pick(scenario_.vms);
-  if (!replacing_.insert(vm.name).second) return;
-  client_.change(&Api::delete_vm, change_of(vm.name.value), [this, &vm](const absl::StatusOr<v1::Vm>& deleted) {
-    if (deleted.ok()) return create_once_gone(vm);
-    replacing_.erase(vm.name);
-  });
-}
-
-void Operator::create_once_gone(const Scenario::Vm& vm) {
-  world_.repeat([] { return 50ms; },
-                [this, &vm] {
-                  const bool gone = !world_.records.vms.contains(vm.name.value);
-                  if (gone) create(vm);
-                  return !gone;
-                });
+void Operator::delete_vm() {
+  const VmName& vm = world_.random.pick(scenario_.vms).name;
+  kept_.erase(vm);
+  client_.change(&Api::delete_vm, change_of(vm.value));
 }
 
 // A client does not know where the VM is, so it tries every host.

@@ -55,9 +55,8 @@ void Records::on_write(std::string_view key, const store::Entry* entry) {
   } else if (entry && key.starts_with(control::keys::kReceipt)) {
     receipts[name] = decode<cluster::Receipt>(*entry);
   } else if (entry && key.starts_with(control::keys::kDrain)) {
-    const auto& drain = drains[name] = decode<cluster::DrainRecord>(*entry).drain();
-    log_.reach("drain", v1::Drain::State_Name(drain.state()));
-    log_.trace("store", "{} {}", name, v1::Drain::State_Name(drain.state()));
+    const auto before = std::exchange(drains[name], decode<cluster::DrainRecord>(*entry));
+    on_drain(before, drains[name]);
   }
 }
 
@@ -79,6 +78,13 @@ void Records::on_migration(const v1::Migration& before, const v1::Migration& aft
              v1::Migration::State_Name(after.state()), after.attempts(),
              after.has_failure() ? v1::Reason_Name(after.failure().reason()) + " " + after.failure().detail() : "");
   witnesses_.tell(&Witness::on_migration, before, after);
+}
+
+void Records::on_drain(const cluster::DrainRecord& before, const cluster::DrainRecord& after) {
+  const std::string& state = v1::Drain::State_Name(after.drain().state());
+  log_.reach("drain", state);
+  log_.trace("store", "{} {}, barring [{}]", after.drain().name(), state, fmt::join(after.hosts(), ", "));
+  witnesses_.tell(&Witness::on_drain, before, after);
 }
 
 }  // namespace baton::simulator

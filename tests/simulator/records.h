@@ -21,7 +21,7 @@ class Records {
   std::map<std::string, cluster::VmRecord> vms;
   std::map<std::string, cluster::HostRecord> hosts;
   std::map<std::string, v1::Migration> migrations;
-  std::map<std::string, v1::Drain> drains;
+  std::map<std::string, cluster::DrainRecord> drains;
   // By idempotency key.
   std::map<std::string, cluster::Receipt> receipts;
 
@@ -29,6 +29,7 @@ class Records {
   void on_write(std::string_view key, const store::Entry* entry);
   void on_vm(const cluster::VmRecord& before, const cluster::VmRecord& after);
   void on_migration(const v1::Migration& before, const v1::Migration& after);
+  void on_drain(const cluster::DrainRecord& before, const cluster::DrainRecord& after);
 
   const Witnesses& witnesses_;
   Log& log_;

@@ -40,9 +40,9 @@ v1::Regrowth& add_regrowth(Random& random, v1::DeviceGroup& group, v1::Regrowth:
   regrowth.set_on(on);
   regrowth.set_chance(1);
   regrowth.set_times(times);
-  regrowth.set_first_ms(random.spread(1, 500));
+  if (on == v1::Regrowth::TIMER) regrowth.set_first_ms(random.spread(1, 500));
   regrowth.set_every_ms(random.spread(10, 1000));
-  regrowth.set_stagger_ms(random.spread(1, 100));
+  if (on == v1::Regrowth::TIMER) regrowth.set_stagger_ms(random.spread(1, 100));
   regrowth.set_jitter_ms(random.spread(1, 100));
   regrowth.set_device_driven(random.chance(0.5));
   return regrowth;
@@ -129,12 +129,15 @@ Scenario::Vm draw_vm(Random& random, size_t number) {
 Scenario draw_scenario(uint64_t seed) {
   Random random(~seed);
   Scenario scenario{.fleet = draw_fleet(random)};
-  for (uint32_t count = random.between(3, 10); scenario.vms.size() < count;) {
+  // In a crowd, migrations compete for links, for turns to pause and for slots.
+  const bool crowd = random.chance(0.04);
+  for (uint32_t count = crowd ? random.between(20, 60) : random.between(3, 10); scenario.vms.size() < count;) {
     scenario.vms.push_back(draw_vm(random, scenario.vms.size()));
   }
   scenario.settings.set_deadline_ms(random.one_of({10'000, 15'000, 30'000}));
+  scenario.settings.set_pause_budget_ms(random.one_of({300, 300, 300, 150}));
   scenario.storm = random.spread(8s, 30s);
-  scenario.request_every = random.spread(30ms, 300ms);
+  scenario.request_every = crowd ? random.spread(5ms, 50ms) : random.spread(30ms, 300ms);
   return scenario;
 }
 

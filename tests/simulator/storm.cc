@@ -12,13 +12,20 @@ constexpr size_t kMostAtOnce = 5;
 Storm::Storm(World& world, Operator& people)
     : world_(world),
       people_(people),
-      aimed_(world.random.spread(0.005, 0.1)),
+      aimed_(world.random.spread(0.002, 0.15)),
       follow_up_(world.random.one_of({0.1, 0.4, 0.6})),
       longest_(world.random.one_of<Duration>({500ms, 4s, 15s})) {
   const double share = world.random.one_of({0.1, 0.3, 1.0});
   kinds_.push_back(&fault_kinds()[world.random.below(fault_kinds().size())]);
   for (const FaultKind& kind : fault_kinds()) {
     if (world.random.chance(share)) kinds_.push_back(&kind);
+  }
+  // A fault of its own hosts excuses a migration so much that some storms have none.
+  if (world.random.chance(0.15)) {
+    kinds_.clear();
+    for (const FaultKind& kind : fault_kinds()) {
+      if (kind.hits == FaultKind::Hits::kControlPlane) kinds_.push_back(&kind);
+    }
   }
   world.witnesses.add(*this);
 }

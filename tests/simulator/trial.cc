@@ -2,6 +2,7 @@
 #include "tests/simulator/trial.h"
 
 #include "tests/simulator/copy_checker.h"
+#include "tests/simulator/drain_checker.h"
 #include "tests/simulator/gate_checker.h"
 #include "tests/simulator/storm.h"
 
@@ -38,7 +39,7 @@ class Trial {
  private:
   void boot() {
     demand(10s, [this] { return complain_if(world_.records.hosts.size() < world_.hosts.size(), "hosts must join"); });
-    people_.create_vms();
+    people_.keep_vms();
     demand(10s, [this] { return unsettled(); });
   }
 
@@ -87,7 +88,7 @@ class Trial {
 
   Complaint unfinished() const {
     for (const auto& [name, drain] : world_.records.drains) {
-      if (drain.state() == v1::Drain::RUNNING) return name + " is unfinished";
+      if (drain.drain().state() == v1::Drain::RUNNING) return name + " is unfinished";
     }
     for (const auto& [name, migration] : world_.records.migrations) {
       if (!is_finished(migration)) return name + " is unfinished";
@@ -107,8 +108,9 @@ class Trial {
   }
 
   Complaint unsettled(const VmName& vm) {
-    if (!world_.records.vms.contains(vm.value)) return "is lost";
+    if (!world_.records.vms.contains(vm.value)) return "does not exist";
     const cluster::VmRecord& record = world_.records.vms.at(vm.value);
+    if (record.deleting()) return "is still being deleted";
     if (record.has_attempt() || !record.migration().empty()) return "is still migrating";
     if (!record.leftovers().empty()) return "has leftovers on " + record.leftovers(0).host();
     if (copies_.running_on(vm) != HostName{record.owner()}) return "is not running on its owner";
@@ -126,6 +128,7 @@ class Trial {
   GateChecker gates_{world_};
   CopyChecker copies_{world_};
   MigrationChecker migrations_{world_};
+  DrainChecker drains_{world_};
   Operator people_{world_, scenario_};
   Storm storm_{world_, people_};
 };

@@ -42,6 +42,7 @@ class Witness {
   // The store has committed a write. A record that is new was empty before.
   virtual void on_vm_record(const cluster::VmRecord& /*before*/, const cluster::VmRecord& /*after*/) {}
   virtual void on_migration(const v1::Migration& /*before*/, const v1::Migration& /*after*/) {}
+  virtual void on_drain(const cluster::DrainRecord& /*before*/, const cluster::DrainRecord& /*after*/) {}
 };
 
 class Witnesses {

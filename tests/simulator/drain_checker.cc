@@ -1,0 +1,34 @@
+// Compares each drain's record with where the VMs are.
+#include "tests/simulator/drain_checker.h"
+
+namespace baton::simulator {
+namespace {
+
+bool has_emptied(const cluster::DrainRecord& record, const std::string& host) {
+  return record.drain().state() == v1::Drain::FINISHED && std::ranges::count(record.hosts(), host) > 0;
+}
+
+bool is_blocked(const cluster::DrainRecord& record, const std::string& vm) {
+  return std::ranges::count(record.drain().blockers(), vm, &v1::Drain::Blocker::vm) > 0;
+}
+
+}  // namespace
+
+void DrainChecker::on_drain(const cluster::DrainRecord& before, const cluster::DrainRecord& after) {
+  if (before.drain().state() == v1::Drain::FINISHED) return;
+  for (const auto& [name, vm] : world_.records.vms) {
+    if (vm.deleting() || !has_emptied(after, vm.owner()) || is_blocked(after, name)) continue;
+    world_.log.violate("drain", "{} is finished, but {} is still on {} and is not listed as blocked",
+                       after.drain().name(), name, vm.owner());
+  }
+}
+
+void DrainChecker::on_vm_record(const cluster::VmRecord& before, const cluster::VmRecord& after) {
+  if (before.owner() == after.owner()) return;
+  for (const auto& [name, drain] : world_.records.drains) {
+    if (!has_emptied(drain, after.owner())) continue;
+    world_.log.violate("drain", "{} has come to {}, which {} has emptied", after.name(), after.owner(), name);
+  }
+}
+
+}  // namespace baton::simulator

@@ -1,0 +1,19 @@
+// A drain that says that it is finished has moved each VM or listed it as blocked, and its hosts then stay empty.
+#pragma once
+
+#include "tests/simulator/world.h"
+
+namespace baton::simulator {
+
+class DrainChecker final : public Witness {
+ public:
+  explicit DrainChecker(World& world) : world_(world) { world.witnesses.add(*this); }
+
+  void on_drain(const cluster::DrainRecord& before, const cluster::DrainRecord& after) override;
+  void on_vm_record(const cluster::VmRecord& before, const cluster::VmRecord& after) override;
+
+ private:
+  World& world_;
+};
+
+}  // namespace baton::simulator
