@@ -11,3 +11,5 @@
 | `baton migration explain` said that every migration took 0 ms: times since 1970 were clamped before they were subtracted | Reading the demo's output | Subtract first |
 | Controllers that started together took the planner's role from each other every few milliseconds, until their second beat: each saw the other as not yet ready | The log of `baton up --controller-count 2` | A controller beats only once it is ready, and claims only after its beat is stored |
 | Gossip to a controller that had started later could stay down for good: its calls failed fast, so gRPC left the reconnection's handshake to a 5 s poller | `tests/api/test_idempotency.py` on a loaded machine | Gossip waits for the channel, up to its 1 s deadline |
+| A drain finished while a VM was on its way to one of its hosts: a creation, a recovery or an attempt planned before the drain began could commit after it | The simulator, 7 of 2,820 seeds | Every placement is conditional on no drain having begun since; a drain surveys its hosts afresh before it finishes |
+| With a budget of 10 ms, a grant waited behind the same host's other migrations and the pause overran | The simulator, 1 of 2,820 seeds | The reserve for the grant covers what the host has in flight |

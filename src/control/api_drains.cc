@@ -40,6 +40,7 @@ absl::StatusOr<Calls::Write> plan_start(Context& context, const v1::StartDrainRe
   record.mutable_hosts()->Add(hosts->begin(), hosts->end());
   Calls::Write write{.names = {drain.name()}, .about = {hosts->begin(), hosts->end()}};
   swap_in(write.transaction, keys::kDrain + drain.name(), 0, record);
+  write.transaction.puts.push_back({keys::kNewestDrain, drain.name()});
   return write;
 }
 

@@ -49,7 +49,7 @@ absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest
   const std::string us = fmt::format("{}:{}", parts.context.options.name, parts.context.options.instance);
   store::Condition booking{.key = keys::kBooking + host.name, .revision = host.booking.revision};
   if (host.booking.value == us) booking.value = us;
-  Calls::Write write{.transaction = {.conditions = {booking}, .puts = {{booking.key, us}}},
+  Calls::Write write{.transaction = {.conditions = {booking, fleet.no_new_bars()}, .puts = {{booking.key, us}}},
                      .names = {request.name()},
                      .afterwards = [&parts, name = request.name()] { parts.placement.release(name); }};
   swap_in(write.transaction, keys::kVm + request.name(), 0, record);

@@ -214,6 +214,10 @@ void Drainer::finish_if_done(Job& job, const Drain& drain) {
   const Fleet& fleet = context_.fleet;
   const auto busy = [](const auto& entry) { return entry.second.remaining > 0 || entry.second.stale; };
   if (job.finishing || std::ranges::any_of(job.sources, busy)) return;
+  // A VM may have been given to one of its hosts just before the drain began. That calls for no survey by itself.
+  if (fleet.caught_up() < drain.revision) return;
+  for (auto& [host, source] : job.sources) survey(source, drain);
+  if (std::ranges::any_of(job.sources, busy)) return plan_soon();
   // A VM that has left is no longer its old host's, a moment before its migration is recorded as complete.
   for (const auto& name : fleet.unfinished_migrations()) {
     if (drain.hosts.contains(fleet.migration(name)->stored().source())) return;

@@ -87,6 +87,11 @@ const Host* Fleet::host(const std::string& name) const {
   return host && host->registered() ? host : nullptr;
 }
 
+store::Condition Fleet::no_new_bars() const {
+  // An outcome can bring a drain ahead of the watch, and so ahead of an earlier drain.
+  return {.key = keys::kNewestDrain, .revision = std::min(newest_drain_, caught_up_)};
+}
+
 void Fleet::apply(const std::string& key, const std::string* value, Revision revision) {
   const std::string prefix = key.substr(0, key.find('/', keys::kMirrored.size()) + 1);
   const std::string name = key.substr(prefix.size());
@@ -98,6 +103,7 @@ void Fleet::apply(const std::string& key, const std::string* value, Revision rev
   if (prefix == keys::kHost) return apply_host(name, value, revision);
   if (prefix == keys::kDrain) return apply_drain(name, value, revision);
   if (prefix == keys::kReceipt) return apply_receipt(name, value, revision);
+  if (key == keys::kNewestDrain) newest_drain_ = std::max(newest_drain_, revision);
   if (prefix != keys::kBooking && key != keys::kPlanner) return;
   store::Entry& entry = key == keys::kPlanner ? planner_ : host_entry(name).booking;
   if (value && revision > entry.revision) entry = {key, *value, revision};

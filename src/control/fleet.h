@@ -153,6 +153,9 @@ class Fleet : public store::Store::Follower {
   const std::map<std::string, Receipt>& receipts() const { return receipts_; }
   const std::map<std::string, Member>& members() const { return members_; }
   const store::Entry& planner() const { return planner_; }
+  // Makes a transaction fail if a drain has begun that the mirror lacks. Each that gives a host a VM needs this,
+  // or it could land after a drain of that host has found it empty.
+  store::Condition no_new_bars() const;
 
   const Names& hosts_in_rack(const std::string& rack) const { return hosts_by_rack_[rack]; }
   const Names& unreachable_hosts() const { return unreachable_; }
@@ -192,6 +195,7 @@ class Fleet : public store::Store::Follower {
   std::map<std::string, Receipt> receipts_;
   std::map<std::string, Member> members_;
   store::Entry planner_;
+  Revision newest_drain_ = 0;
 
   Index hosts_by_rack_;
   Names unreachable_;

@@ -21,6 +21,8 @@ inline const std::string kMember = kMirrored + "member/";        // MemberRecord
 inline const std::string kBooking = kMirrored + "booking/";
 // The name of the controller that plans. Its revision is that planner's term.
 inline const std::string kPlanner = kMirrored + "planner";
+// The name of the drain that began last. See Fleet::no_new_bars.
+inline const std::string kNewestDrain = kMirrored + "newest-drain";
 
 // These are small, and are compared by value, so that a host's write needs no read first.
 inline const std::string kRun = "run/";        // by host: its latest run, or kFenced

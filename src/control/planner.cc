@@ -131,6 +131,7 @@ bool Planner::start(const Vm& vm, const Drain& drain) {
 
 void Planner::write(const Vm& vm, Course course, store::Transaction transaction) {
   transaction.conditions.push_back(membership_.term());
+  if (course.placed) transaction.conditions.push_back(context_.fleet.no_new_bars());
   for (const auto& host : course.fenced) transaction.conditions.push_back({keys::kRun + host, keys::kFenced});
   if (course.erase_vm) {
     erase_vm(transaction, vm.name, vm.revision);

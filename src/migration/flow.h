@@ -46,6 +46,8 @@ struct Flow {
   Rate pause_rate;
   Rate best_rate;
   Duration round_trip{};
+  // How long the bytes that this host has in flight, to any destination, could hold up a frame sent now.
+  Duration own_queue{};
   // When the path was last found to have no queue while this link was idle: nobody was competing for it.
   Time quiet_at{};
   // It has something to send, and others go first.

@@ -96,7 +96,9 @@ void Source::on_prepared(const peer::Seal& seal, Actions& actions) {
   stage_ = Stage::kGivingUp;
   vm::GiveUp& give_up = *actions.to_vm(attempt_).mutable_give_up();
   *give_up.mutable_seal() = seal;
-  give_up.set_reserve_us(to_us(std::max(limits_.pause_budget / 6, flow_.round_trip + Situation::kStopAndStart)));
+  // Other attempts took the link back when this one's last bytes left, so the grant may meet a queue that no ping has.
+  const Duration trip = std::max(flow_.round_trip, flow_.own_queue) + Situation::kStopAndStart;
+  give_up.set_reserve_us(to_us(std::max(limits_.pause_budget / 6, trip)));
 }
 
 void Source::on_vm_event(Time now, const vm::Event& event, Actions& actions) {

@@ -31,6 +31,7 @@ class Path {
   // Called while it is being served. `expected` is a guess at its rate, for when it has been idle.
   void set_share(Time now, Bytes share, Rate expected);
   bool has_room() const { return in_flight_.real() < window_; }
+  Bytes in_flight() const { return in_flight_; }
   Bytes chunk_size() const;
   // Returns the channel to send it on.
   Channel on_sent(Parcel parcel);

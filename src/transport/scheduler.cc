@@ -201,6 +201,9 @@ migration::Flow Scheduler::describe(Time now, const VmName& vm) {
   flow.round_trip = path.round_trip();
   flow.quiet_at = entry->route->quiet_at;
   flow.held_back = entry->held_back;
+  for (const auto& [id, route] : routes_) {
+    if (!route.path.lagging(now)) flow.own_queue += link.time_for(route.path.in_flight());
+  }
 
   Duration taken{};
   for (const auto& other : entries_) {

@@ -160,6 +160,8 @@ void MigrationChecker::check_excused(const v1::Migration& report, const Migratio
   // One that runs out of time gives the reason of its last attempt, which a cut-off controller may have withdrawn.
   const bool timed_out = report.finished_at() >= report.started_at() + report.settings().deadline_ms();
   if (timed_out && world_.faults.hit(FaultHistory::kControlPlane, *migration.started)) return;
+  const auto bars_a_host = [](const auto& drain) { return !drain.second.hosts().empty(); };
+  if (failure.reason() == v1::REASON_NO_CAPACITY && std::ranges::any_of(world_.records.drains, bars_a_host)) return;
   const bool delayed = world_.faults.hit_anything(*migration.started) && may_follow_from_delay(failure.reason());
   const bool blames_a_fault = failure.reason() == v1::REASON_PEER_LOST || failure.reason() == v1::REASON_CHECKSUM;
   const bool was_easy = easy_.contains(migration.vm) && !migration.retuned && !migration.attempts.empty();
