@@ -193,6 +193,7 @@ void Host::on_attempt_over(const Subject& subject, const v1::Tally& /*tally*/) {
 
 void Host::on_note(const Subject& subject, std::string_view event, std::string_view detail) {
   if (event == "attached") end_absence();
+  if (event == "protocol_error") around_.log.violate("misuse", "{} met a protocol error: {}", name_.value, detail);
   around_.log.reach("host", event);
   around_.log.trace(name_.value, "{} {} {}", attempt_label(subject.vm, subject.attempt), event, detail);
 }

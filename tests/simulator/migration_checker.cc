@@ -126,10 +126,12 @@ void MigrationChecker::check_deadline(const std::string& name, const Migration& 
 
 void MigrationChecker::check_finished(const v1::Migration& report, const Migration& migration) {
   const bool completed = report.state() == v1::Migration::COMPLETED;
-  ++counts_.finished;
-  counts_.completed += completed ? 1 : 0;
-  counts_.with_faults += world_.faults.hit_anything(*migration.started) ? 1 : 0;
-  counts_.with_own_faults += own_hosts_hit(report, migration) ? 1 : 0;
+  if (!migration.attempts.empty()) {
+    counts_ += {.finished = 1,
+                .completed = completed,
+                .with_faults = world_.faults.hit_anything(*migration.started),
+                .with_own_faults = own_hosts_hit(report, migration)};
+  }
   if (!completed) {
     check_clean(report.name(), migration);
     return check_excused(report, migration);

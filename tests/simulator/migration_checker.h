@@ -8,6 +8,7 @@ namespace baton::simulator {
 
 class MigrationChecker final : public Witness {
  public:
+  // Of the migrations that made at least one attempt.
   struct Counts {
     uint64_t finished = 0;
     uint64_t completed = 0;

@@ -86,14 +86,14 @@ void give_temper(Random& random, Temper temper, v1::VmSpec& spec) {
     case Temper::kWriter:
       spec.set_memory_bytes(random.spread(2_MiB, 8_MiB).count());
       spec.mutable_behaviour()->set_hot_fraction(0.8);
-      spec.mutable_behaviour()->set_dirty_bytes_per_s(random.spread(1e7, 1e9));
+      spec.mutable_behaviour()->set_dirty_bytes_per_s(random.spread(1e7, 1e11));
       return;
     case Temper::kLivelocked:
       group.mutable_behaviour()->set_load_ms(600);
       add_regrowth(random, group, v1::Regrowth::TIMER, 0).set_every_ms(400);
       return;
     case Temper::kSpoiled:
-      group.mutable_behaviour()->set_load_ms(500);
+      group.mutable_behaviour()->set_load_ms(random.one_of({20, 500}));
       add_regrowth(random, group, v1::Regrowth::PAUSE, 0);
       return;
     case Temper::kTooBig:
