@@ -49,7 +49,7 @@ bool Convergence::advance(const Situation& situation, Demand& demand, Actions& a
 
   const uint32_t calming = calming_.advance(situation, detector_.stagnant(), actions);
   set_throttle(situation.now, std::max(rounds_.throttle(), calming), actions);
-  demand.lead = 4 * situation.devices.longest_load(situation.now);
+  demand.lead = situation.devices.lead(situation.now);
   return ready;
 }
 

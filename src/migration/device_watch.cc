@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include "hypervisor/shape.h"
 #include "migration/flow.h"
 
 namespace baton::migration {
@@ -16,6 +17,10 @@ Time load_began(const DeviceWatch::Device& device) {
 }
 
 }  // namespace
+
+DeviceWatch::DeviceWatch(const v1::VmSpec& spec) {
+  for (const v1::DeviceGroup* group : hypervisor::devices_of(spec)) devices_.push_back({group->can_regrow()});
+}
 
 void DeviceWatch::on_status(Time now, const vm::DeviceStatus& status) {
   Device& device = devices_.at(status.device());
@@ -111,6 +116,20 @@ Duration DeviceWatch::longest_load(Time now) const {
   for (const Device& device : devices_) {
     longest = std::max(longest, device.load_time.value_or(Duration::zero()));
     if (!device.loading.empty()) longest = std::max(longest, now - load_began(device));
+  }
+  return longest;
+}
+
+// Time for a load and a few regrowths. A first load that has not ended may be far from ending.
+Duration DeviceWatch::lead(Time now) const {
+  Duration longest{};
+  for (const Device& device : devices_) {
+    if (!device.can_regrow) continue;
+    if (device.load_time) {
+      longest = std::max(longest, 4 * *device.load_time);
+    } else if (!device.loading.empty()) {
+      longest = std::max(longest, 20 * (now - load_began(device)));
+    }
   }
   return longest;
 }

@@ -19,6 +19,7 @@ class DeviceWatch {
   };
 
   struct Device {
+    bool can_regrow = false;
     uint64_t offset = 0;
     uint64_t taken = 0;
     uint64_t loaded = 0;
@@ -39,7 +40,7 @@ class DeviceWatch {
     Bytes unloaded() const { return Bytes{offset} - Bytes{loaded}; }
   };
 
-  explicit DeviceWatch(uint32_t devices) : devices_(devices) {}
+  explicit DeviceWatch(const v1::VmSpec& spec);
 
   void on_status(Time now, const vm::DeviceStatus& status);
   // False if it claims more than was sent, which is a protocol error.
@@ -59,6 +60,8 @@ class DeviceWatch {
   std::optional<Duration> expected_wait(Time now) const;
   // The longest that a batch has taken, or is taking.
   Duration longest_load(Time now) const;
+  // See Demand::lead.
+  Duration lead(Time now) const;
 
   uint32_t regrowths() const { return regrowths_; }
   Time last_regrowth_at() const { return last_regrowth_at_; }

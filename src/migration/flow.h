@@ -27,7 +27,7 @@ struct Demand {
   bool to_the_end = false;
   // Send padding until then.
   Time probe_until{};
-  // How long before its first round the attempt needs its regrown state sent. Sooner is waste: it may regrow again.
+  // How long before its first round ends the attempt needs the state that can regrow sent. Sooner is waste.
   Duration lead{};
   // For a pause that is under way or about to be: how long it should need the link.
   Duration pause_transfer{};

@@ -27,7 +27,7 @@ Source::Source(const HostFacts& host, const cluster::VmRecord& record, Time queu
       queue_left_at_(queue_left_at),
       undone_earlier_(record.attempt().earlier().pauses_undone()),
       limits_(limits_of(record.attempt().settings())),
-      devices_(static_cast<uint32_t>(hypervisor::devices_of(record.spec()).size())),
+      devices_(record.spec()),
       convergence_(attempt_, host.seed + attempt_.value * 2654435761U) {}
 
 void Source::on_link_up(uint32_t version) {

@@ -7,8 +7,10 @@
 namespace baton::transport {
 
 Outflow::Outflow(const v1::VmSpec& spec, Bytes largest_device_window, hypervisor::DirtyLog& memory) : memory_(memory) {
-  for (const v1::DeviceGroup* device : hypervisor::devices_of(spec)) {
-    streams_.push_back({.window = hypervisor::window_size(*device, largest_device_window)});
+  const v1::DeviceGroup* previous = nullptr;
+  for (const v1::DeviceGroup* group : hypervisor::devices_of(spec)) {
+    const bool first_of_group = std::exchange(previous, group) != group;
+    streams_.push_back({hypervisor::window_size(*group, largest_device_window), first_of_group || !group->can_regrow()});
   }
 }
 
@@ -70,7 +72,7 @@ void Outflow::refresh() {
       stream.round_end.reset();
     }
   }
-  for (const Scope scope : {Scope::kFirstBatches, Scope::kInitial, Scope::kEverything}) {
+  for (const Scope scope : {Scope::kScouts, Scope::kInitial, Scope::kEverything}) {
     const auto busy = [&](const Stream& stream) {
       return sendable(stream, scope) > 0 || wants_read(stream, scope) || (stream.reading && *stream.reading <= scope);
     };
@@ -85,13 +87,13 @@ bool Outflow::wants_read(const Stream& stream, Scope scope) const {
   if (scope == Scope::kEverything && demand_.to_the_end) return !stream.ended;
   // Few large reads cost less than many small ones.
   if (room < stream.window / 2) return false;
-  if (stream.initial_pending && (!stream.first_batch_end || scope != Scope::kFirstBatches)) return true;
+  if (stream.initial_pending && (scope != Scope::kScouts || (stream.scout && !stream.first_batch_end))) return true;
   return scope == Scope::kEverything && stream.in_round;
 }
 
 uint64_t Outflow::sendable(const Stream& stream, Scope scope) const {
   uint64_t end = scope == Scope::kEverything ? stream.read : stream.initial_end;
-  if (scope == Scope::kFirstBatches) end = stream.first_batch_end.value_or(end);
+  if (scope == Scope::kScouts) end = stream.scout ? stream.first_batch_end.value_or(end) : 0;
   return end - std::min(end, stream.sent);
 }
 

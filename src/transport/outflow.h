@@ -14,8 +14,9 @@ class Outflow {
  public:
   // How much of an attempt's state the scheduler is willing to send just now.
   enum class Scope {
-    // Initial state that the destination has never had.
-    kFirstBatches,
+    // The first initial state of the devices that cannot regrow, and of one device in each group that can. That
+    // one shows how long the group takes to load, and so how late the others' can be sent.
+    kScouts,
     kInitial,
     kEverything,
   };
@@ -47,6 +48,7 @@ class Outflow {
   // with its own, and a slow device holds up only its own stream.
   struct Stream {
     Bytes window;
+    bool scout = false;
     uint64_t taken = 0;
     uint64_t landed = 0;
     uint64_t sent = 0;

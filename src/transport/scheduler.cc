@@ -112,10 +112,10 @@ std::vector<Scheduler::Claim> Scheduler::claims(Time now) {
     const migration::Demand& demand = outflow.demand();
     entry->held_back = false;
     entry->route->serving = 0;
-    // Regrown state may regrow again, so it waits until the attempt's turn is near.
+    // State that may regrow waits until the attempt's turn is near: what is replaced before it is read costs nothing.
     const bool near = outflow.begun() || rate.time_for(ahead) <= demand.lead + 250 * tuning_.slack;
     if (demand.urgency == Urgency::kFirstRound) ahead += outflow.round_left();
-    const Scope initial = near ? Scope::kInitial : Scope::kFirstBatches;
+    const Scope initial = near ? Scope::kInitial : Scope::kScouts;
 
     if (demand.urgency != Urgency::kPaused && now < demand.probe_until) {
       claims.push_back({entry.get(), Urgency::kProbe, Scope::kEverything});
