@@ -10,7 +10,7 @@ using migration::Urgency;
 using Scope = Outflow::Scope;
 
 // With a few destinations at once, one that is busy with another source does not leave this link idle.
-constexpr size_t kNarrowest = 3;
+constexpr size_t kNarrowest = 2;
 constexpr size_t kWidest = 24;
 // A second attempt fills the link while the first waits for its devices.
 constexpr uint32_t kAttemptsOnARoute = 2;
