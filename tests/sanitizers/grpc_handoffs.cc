@@ -1,0 +1,48 @@
+// Tells ThreadSanitizer of the orderings that it cannot see inside Debian's gRPC: an operation starts before it
+// completes, and the mutexes by which work passes to gRPC's own threads are mutexes. Suppressing those reports
+// instead would also hide races in our callbacks. Each function here stands in front of gRPC's of the same name.
+#include <dlfcn.h>
+#include <grpc/grpc.h>
+#include <grpc/support/sync.h>
+#include <sanitizer/tsan_interface.h>
+
+namespace {
+
+char any_operation;
+
+template <auto Function>
+auto real(const char* name) {
+  static const auto function = reinterpret_cast<decltype(Function)>(::dlsym(RTLD_NEXT, name));
+  return function;
+}
+
+}  // namespace
+
+grpc_call_error grpc_call_start_batch(grpc_call* call, const grpc_op* ops, size_t nops, void* tag, void* reserved) {
+  __tsan_release(&any_operation);
+  return real<grpc_call_start_batch>(__func__)(call, ops, nops, tag, reserved);
+}
+
+grpc_event grpc_completion_queue_next(grpc_completion_queue* cq, gpr_timespec deadline, void* reserved) {
+  __tsan_release(&any_operation);
+  const grpc_event event = real<grpc_completion_queue_next>(__func__)(cq, deadline, reserved);
+  __tsan_acquire(&any_operation);
+  return event;
+}
+
+void gpr_mu_lock(gpr_mu* mu) {
+  real<gpr_mu_lock>(__func__)(mu);
+  __tsan_acquire(mu);
+}
+
+void gpr_mu_unlock(gpr_mu* mu) {
+  __tsan_release(mu);
+  real<gpr_mu_unlock>(__func__)(mu);
+}
+
+int gpr_cv_wait(gpr_cv* cv, gpr_mu* mu, gpr_timespec abs_deadline) {
+  __tsan_release(mu);
+  const int timed_out = real<gpr_cv_wait>(__func__)(cv, mu, abs_deadline);
+  __tsan_acquire(mu);
+  return timed_out;
+}
