@@ -7,6 +7,7 @@ endforeach()
 install(FILES sysusers.conf RENAME baton.conf DESTINATION lib/sysusers.d COMPONENT package EXCLUDE_FROM_ALL)
 install(FILES completion.bash RENAME baton
         DESTINATION share/bash-completion/completions COMPONENT package EXCLUDE_FROM_ALL)
+install(FILES alerts.yml DESTINATION share/baton COMPONENT package EXCLUDE_FROM_ALL)
 install(DIRECTORY ../proto/baton/v1 DESTINATION share/baton/proto/baton COMPONENT package EXCLUDE_FROM_ALL)
 install(FILES alerts.yml DESTINATION share/baton COMPONENT package EXCLUDE_FROM_ALL)
 install(DIRECTORY ../docs/ DESTINATION share/doc/baton COMPONENT package EXCLUDE_FROM_ALL)

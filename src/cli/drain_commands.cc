@@ -84,10 +84,12 @@ void add_start_flags(CLI::App& command, StartArguments& arguments) {
 
 void add_list(CLI::App& drain, Context& context) {
   using Arguments = Listing<v1::ListDrainsRequest>;
-  CLI::App& command = add_command(drain, "list", "List drains", {"baton drain list --state running,paused"});
+  CLI::App& command =
+      add_command(drain, "list", "List drains, newest first", {"baton drain list --state running,paused"});
   auto& arguments = on_run<Arguments>(command, [&](const Arguments& given) {
     context.show([&] { return list_view(context.client().list(given.request, given.limit)); });
   });
+  arguments.request.mutable_page()->set_reverse(true);
   add_states(command, *v1::Drain::State_descriptor(), *arguments.request.mutable_states());
   add_limit(command, arguments.limit);
 }

@@ -93,20 +93,17 @@ Explanation explain_completed(const v1::Migration& migration) {
 Explanation explain_failed(const v1::Migration& migration) {
   Explanation explanation{fmt::format("{} did not move, and stays on {}.", migration.vm(), migration.source())};
   add_failure(explanation, "", migration.failure());
-  if (!is_over(migration)) explanation.reasons.push_back("it is still cleaning up: " + migration.waiting_for());
+  if (!is_over(migration)) explanation.reasons.push_back(migration.waiting_for());
   add_tally(explanation, migration.tally());
   return explanation;
 }
 
 Explanation explain_in_doubt(const v1::Migration& migration) {
-  const std::string& destination = migration.destination();
-  return {
-      fmt::format("{} has given {} up, and {} has not said whether it runs it.", migration.source(), migration.vm(),
-                  destination),
-      {fmt::format("only {0} can decide: if {1} resumed the VM now, it might run twice", destination,
-                   migration.source())},
-      {fmt::format("bring {} back, and it settles this by itself", destination),
-       fmt::format("or, once you are sure that it is powered off: baton host fence {} --powered-off", destination)}};
+  return {fmt::format("The handover of {} from {} to {} is in doubt.", migration.vm(), migration.source(),
+                      migration.destination()),
+          {migration.waiting_for(), "nobody else may decide: a wrong guess would run the VM twice"},
+          {"bring that host back, and it settles this by itself",
+           "or cut its power and fence it, as 'A handover in doubt' in docs/runbook.md describes"}};
 }
 
 Explanation explain_unfinished(const v1::Migration& migration) {

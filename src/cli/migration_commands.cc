@@ -59,11 +59,12 @@ void add_filter(CLI::App& command, v1::MigrationFilter& filter) {
 void add_list(CLI::App& migration, Context& context) {
   using Arguments = Listing<v1::ListMigrationsRequest>;
   CLI::App& command =
-      add_command(migration, "list", "List migrations",
+      add_command(migration, "list", "List migrations, newest first",
                   {"baton migration list --state queued,running --watch", "baton migration list --vm web-0"});
   auto& arguments = on_run<Arguments>(command, [&](const Arguments& given) {
     context.show([&] { return list_view(context.client().list(given.request, given.limit)); });
   });
+  arguments.request.mutable_page()->set_reverse(true);
   add_filter(command, *arguments.request.mutable_filter());
   add_limit(command, arguments.limit);
 }
@@ -76,9 +77,10 @@ std::string resolve(Context& context, const std::string& name) {
     if (error.exit() != Exit::kNotFound) throw;
     v1::ListMigrationsRequest request;
     request.mutable_filter()->set_vm(name);
-    const std::vector<v1::Migration> migrations = context.client().list(request, SIZE_MAX);
-    if (migrations.empty()) throw;
-    return std::ranges::max_element(migrations, {}, &v1::Migration::created_at)->name();
+    request.mutable_page()->set_reverse(true);
+    const std::vector<v1::Migration> newest = context.client().list(request, 1);
+    if (newest.empty()) throw;
+    return newest.front().name();
   }
 }
 

@@ -26,8 +26,9 @@ bool Views::in_doubt(const Vm& vm) const {
 
 std::string Views::doubt_of(const Vm& vm) const {
   const bool asked = vm.record.attempt().state() == cluster::Attempt::ASKED;
-  return fmt::format("host {0} to say whether it runs the VM; if it is powered off for good, `baton host fence {0}`",
-                     asked ? vm.record.attempt().destination() : vm.record.owner());
+  return fmt::format(
+      "waiting for host {0} to say whether it runs the VM; if it is powered off for good, `baton host fence {0}`",
+      asked ? vm.record.attempt().destination() : vm.record.owner());
 }
 
 v1::Vm::State Views::state_of(const Vm& vm) const {
@@ -52,10 +53,10 @@ v1::Vm Views::of(const Vm& vm) const {
   if (in_doubt(vm)) {
     view.set_waiting_for(doubt_of(vm));
   } else if (vm.owner->record.fenced()) {
-    view.set_waiting_for(fmt::format("room on another host, since {} is fenced", vm.owner->name));
+    view.set_waiting_for(fmt::format("waiting for room on another host, since {} is fenced", vm.owner->name));
   } else if (!vm.owner->up()) {
-    view.set_waiting_for(
-        fmt::format("host {0} to return; if it is powered off for good, `baton host fence {0}`", vm.owner->name));
+    view.set_waiting_for(fmt::format(
+        "waiting for host {0} to return; if it is powered off for good, `baton host fence {0}`", vm.owner->name));
   } else {
     view.set_waiting_for(reports_.of_vm(vm.name).trouble);
   }
@@ -66,20 +67,21 @@ std::string Views::wait_of(const Migration& migration, const Vm& vm) const {
   if (in_doubt(vm)) return doubt_of(vm);
   const auto unclean = unclean_hosts(migration.record, vm.record);
   if (migration.stored().state() == v1::Migration::CLEANING_UP) {
-    return fmt::format("{} to clean up, or to be fenced", fmt::join(unclean, " and "));
+    return fmt::format("waiting for {} to clean up, or to be fenced", fmt::join(unclean, " and "));
   }
-  if (!vm.owner->up()) return fmt::format("host {}, which is unreachable", vm.owner->name);
+  if (!vm.owner->up()) return fmt::format("waiting for host {}, which is unreachable", vm.owner->name);
   if (vm.record.has_attempt()) {
     const v1::Progress& progress = reports_.of_migration(migration.name).progress;
-    if (migration.record.cancel()) return "its hosts to stop, since it was cancelled";
-    return progress.attempt() == vm.record.attempt().number() ? progress.waiting_for() : "its hosts to begin";
+    if (migration.record.cancel()) return "waiting for its hosts to stop, since it was cancelled";
+    return progress.attempt() == vm.record.attempt().number() ? progress.waiting_for()
+                                                              : "waiting for its hosts to begin";
   }
-  if (vm.record.epoch_run() == 0) return "the VM to boot";
-  if (migration.stored().attempts() > 0) return "its next attempt, and a destination with room";
+  if (vm.record.epoch_run() == 0) return "waiting for the VM to boot";
+  if (migration.stored().attempts() > 0) return "waiting for its next attempt, and a destination with room";
   if (fleet_.running_migrations() >= context_.options.fleet_limit) {
-    return fmt::format("one of the fleet's {} running migrations to end", fleet_.running_migrations());
+    return fmt::format("waiting for one of the fleet's {} running migrations to end", fleet_.running_migrations());
   }
-  return "a destination with room";
+  return "waiting for a destination with room";
 }
 
 v1::Migration Views::of(const Migration& migration) const {

@@ -71,11 +71,14 @@ void Views::count_host(const Host& host, const Drain& drain, Census& census) con
 
 std::string Views::wait_of(const Drain& drain, const Census& census) const {
   const v1::Drain& view = census.view;
-  if (view.state() == v1::Drain::PAUSED) return fmt::format("an operator: `baton drain resume {}`", drain.name);
-  if (census.unreachable) return fmt::format("host {} to return, or to be fenced", census.unreachable->name);
+  if (view.state() == v1::Drain::PAUSED)
+    return fmt::format("waiting for an operator: `baton drain resume {}`", drain.name);
+  if (census.unreachable)
+    return fmt::format("waiting for host {} to return, or to be fenced", census.unreachable->name);
   if (view.vms_moving() > 0 || view.vms_moved() + view.vms_blocked() == view.vms_total()) return "";
-  if (fleet_.running_migrations() >= context_.options.fleet_limit) return "other migrations: the fleet is at its limit";
-  return "a destination with room";
+  if (fleet_.running_migrations() >= context_.options.fleet_limit)
+    return "waiting for other migrations: the fleet is at its limit";
+  return "waiting for a destination with room";
 }
 
 const v1::Drain& Views::recount(const Drain& drain) const {

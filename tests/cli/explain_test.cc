@@ -43,8 +43,9 @@ TEST(Explain, ASuccessSaysHowLongItTook) {
             "web moved from old to new in 2.5 s.\n");
 }
 
-TEST(Explain, AHandoverInDoubtPointsAtTheDestination) {
-  EXPECT_THAT(explained("state: RUNNING in_doubt: true"), HasSubstr("baton host fence new --powered-off"));
+TEST(Explain, AHandoverInDoubtSaysWhomItWaitsFor) {
+  EXPECT_THAT(explained("state: RUNNING in_doubt: true waiting_for: 'waiting for new'"),
+              AllOf(HasSubstr("is in doubt"), HasSubstr("waiting for new"), HasSubstr("fence")));
 }
 
 }  // namespace

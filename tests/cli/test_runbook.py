@@ -1,0 +1,99 @@
+"""Brings about each situation of docs/runbook.md, and runs that entry's commands as they are written."""
+
+import re
+import shutil
+import socket
+
+from support.cluster import PATIENCE_S, REPOSITORY, SLOW, SMALL, eventually
+
+
+def steps(cluster, entry, **names):
+    """A function for each block of commands. It runs them, and returns what they print."""
+    text = (REPOSITORY / "docs/runbook.md").read_text().split(f"\n## {entry}\n")[1].split("\n## ")[0]
+
+    def step(block):
+        commands = [[names.get(word, word) for word in line.split()[1:]] for line in block.splitlines()]
+        return lambda: "".join(cluster.run(*command).stdout for command in commands)
+
+    return [step(block) for block in re.findall(r"```sh\n(.*?)```", text, re.S)]
+
+
+def create_remembering_vm(cluster):
+    cluster.run("vm", "create", "web", "--on", "host-0", *SMALL)
+    cluster.run("vm", "write", "web", 1, 11)
+
+
+def remembers(cluster):
+    return cluster.run("vm", "read", "web", 1, "--timeout", "2m").stdout == "11\n"
+
+
+def test_a_stuck_drain(cluster):
+    cluster.run("vm", "create", "web", "--on", "host-0", *SLOW)
+    drain = cluster.json("drain", "host-0", "--no-wait")["name"]
+    look, retune, drain_again, call_off = steps(cluster, "A stuck drain", DRAIN=drain, VM="web", HOST="host-0")
+    eventually(lambda: "has no answer" in cluster.run("migration", "explain", "web", status=None).stdout, "precopy")
+
+    assert "a slow load is not a stall" in look()
+    assert "pause budget 2000 ms, deadline 30 min" in retune()
+    call_off()
+    assert cluster.json("drain", "show", drain)["state"] == "CANCELLED"
+    assert not cluster.json("host", "show", "host-0")["barred"]
+
+    eventually(lambda: cluster.run("vm", "delete", "web", status=None).returncode == 0, "the migration to end")
+    create_remembering_vm(cluster)
+    drain_again()
+    assert cluster.host_of("web") != "host-0"
+
+
+def test_a_handover_in_doubt(cluster):
+    look, fence = steps(cluster, "A handover in doubt", VM="web", HOST="host-1")
+    points = cluster.dir / "points"
+    points.mkdir()
+    (points / "source-handover").touch()
+    cluster.restart("host-0", "--test-points", str(points))
+    create_remembering_vm(cluster)
+
+    # The destination freezes after it has said `prepared`, and before the grant.
+    with socket.create_server(str(points / "runner.sock"), family=socket.AF_UNIX) as server:
+        server.settimeout(PATIENCE_S)
+        cluster.run("migrate", "web", "--to", "host-1", "--pause-budget", "1m", "--no-wait")
+        with server.accept()[0] as source, cluster.paused("host-1"):
+            source.sendall(b"go\n")
+            eventually(lambda: cluster.json("vm", "list", "--state", "in_doubt"), "the doubt")
+            assert look().count("waiting for host host-1") == 2
+            cluster.crash("host-1")
+
+    fence()
+    assert remembers(cluster) and cluster.host_of("web") == "host-0"
+    eventually(lambda: cluster.json("vm", "show", "web")["started_from"] == "resume", "word of the paused copy")
+
+
+def test_a_dead_host(cluster):
+    create_remembering_vm(cluster)
+    run = cluster.json("host", "show", "host-0")["run"]
+    look, fence = steps(cluster, "A dead host", HOST="host-0", RUN=run)
+    cluster.crash("host-0")
+    eventually(lambda: "unreachable" in look(), "the host to be missed")
+
+    fence()
+    assert remembers(cluster) and cluster.host_of("web") != "host-0"
+    cluster.run("up")
+    assert cluster.json("host", "show", "host-0")["state"] == "UP" and not cluster.vm_processes("host-0")
+
+
+def test_replacing_an_etcd_member(start_cluster):
+    cluster = start_cluster("--store-members", "3")
+    [check] = steps(cluster, "Replacing an etcd member")
+    create_remembering_vm(cluster)
+    for member in ("store-0", "store-1", "store-2"):
+        cluster.crash(member)
+        shutil.rmtree(cluster.dir / member / "data")
+        log = cluster.dir / member / "log"
+        log.unlink()
+        cluster.run("up")
+        eventually(lambda: '"message":"serving"' in log.read_text(), f"{member} to serve")
+        assert "host-0" in check()
+
+    cluster.crash("host-0")  # So that the write has to come from the new members.
+    cluster.run("up")
+    assert remembers(cluster)
