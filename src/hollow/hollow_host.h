@@ -5,6 +5,7 @@
 #include <random>
 
 #include "hollow/links.h"
+#include "hollow/switchboard.h"
 #include "hollow/witness.h"
 #include "host/daemon/grpc_controllers.h"
 
@@ -15,6 +16,7 @@ struct Commons {
   boost::asio::io_context& io;
   Timeline& timeline;
   Trunks& trunks;
+  Switchboard& switchboard;
   host::GrpcPoller& poller;
   const History& history;
   std::vector<std::string> controllers;

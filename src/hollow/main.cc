@@ -24,7 +24,6 @@ struct Settings {
   std::string orders;
   std::string history;
   std::string test_points;
-  double starts_per_s = 250;
   std::string log_level = "info";
   security::Flags security;
 
@@ -35,7 +34,6 @@ struct Settings {
     app.add_option("--controllers", controllers, "HOST:PORT,...")->delimiter(',')->required();
     app.add_option("--hosts", hosts, "A Share of baton/hollow.proto, as JSON")->check(CLI::ExistingFile)->required();
     security.add_to(app);
-    app.add_option("--starts-per-s", starts_per_s, "How fast its hosts boot")->check(CLI::PositiveNumber);
     app.add_option("--orders", orders, "Take faults on this Unix socket");
     app.add_option("--history", history, "Append events to this file, for a checker");
     app.add_option("--test-points", test_points, "Stop in the phases for which this directory holds a token");
@@ -69,20 +67,21 @@ class Process {
         commons_{.io = io_,
                  .timeline = timeline_,
                  .trunks = trunks_,
+                 .switchboard = switchboard_,
                  .poller = poller_,
                  .history = history_,
                  .controllers = settings.controllers,
                  .test_points = settings.test_points,
-                 .random = std::mt19937_64{uint64_t{std::random_device{}()} << 32 | std::random_device{}()}},
-        between_starts_(from_seconds(1 / settings.starts_per_s)) {
+                 .random = std::mt19937_64{uint64_t{std::random_device{}()} << 32 | std::random_device{}()}} {
     add_hosts(read_share(settings.hosts), settings.security.directory());
     if (!settings.orders.empty()) serve_orders(io_, settings.orders, std::bind_front(&Process::obey, this));
   }
 
   // Until the process is killed: like its VMs, it has nothing to save.
   void run() {
+    constexpr Duration kBetweenStarts = 4ms;
     Time start = lane_.now();
-    for (auto& [name, host] : hosts_) lane_.at(start += between_starts_, [&host = host] { host.start(); });
+    for (auto& [name, host] : hosts_) lane_.at(start += kBetweenStarts, [&host = host] { host.start(); });
     watch_lag();
     log::info("serving", {{"hosts", hosts_.size()}, {"address", trunks_.address()}});
     io_.run();
@@ -135,8 +134,8 @@ class Process {
   host::GrpcPoller poller_{3};
   const History history_;
   Trunks trunks_;
+  Switchboard switchboard_;
   Commons commons_;
-  const Duration between_starts_;
   std::map<std::string, Cable> uplinks_;
   std::unordered_map<std::string, HollowHost> hosts_;
 };

@@ -135,7 +135,6 @@ class Fleet:
             "--controllers": ",".join(map(self.endpoint, self.plan.controllers)),
             "--hosts": disk.data / "hosts.json",
             "--orders": orders.path,
-            "--starts-per-s": min(250, hollow.STARTS_PER_S / len(self.plan.hollow_shares)),
             "--history": self.paths.history,
         }
         if self.plan.workload.faults:

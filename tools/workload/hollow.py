@@ -8,8 +8,6 @@ import socket
 
 # One thread runs them all. With more, redialling after a controller's death holds up their migrations.
 HOSTS_PER_PROCESS = 2000
-# In the whole fleet. Each start costs both ends of a TLS handshake or two, all on this one machine.
-STARTS_PER_S = 800
 
 
 def deal(plan):
