@@ -1,4 +1,6 @@
+baton_library(baton_turnstile SOURCES turnstile.cc USES baton_base Boost::headers Threads::Threads)
+
 baton_program(baton-controller
   SOURCES api_service.cc doorkeeper.cc grpc_network.cc main.cc
   USES baton_control baton_monitoring baton_services baton_store baton_log baton_security_grpc
-       baton_allocator grpc++_reflection Boost::headers)
+       baton_turnstile baton_allocator grpc++_reflection Boost::headers)

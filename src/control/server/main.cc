@@ -11,6 +11,7 @@
 #include "base/log.h"
 #include "control/server/api_service.h"
 #include "control/server/grpc_network.h"
+#include "control/server/turnstile.h"
 #include "monitoring/metrics.h"
 #include "monitoring/web_page.h"
 #include "security/flags.h"
@@ -86,14 +87,20 @@ void allow_many_descriptors() {
   ::setrlimit(RLIMIT_NOFILE, &limit);
 }
 
-std::unique_ptr<grpc::Server> listen(const Flags& flags, std::initializer_list<grpc::Service*> services) {
+struct GrpcServer {
+  std::unique_ptr<grpc::experimental::ExternalConnectionAcceptor> acceptor;
+  std::unique_ptr<grpc::Server> server;
+};
+
+GrpcServer serve(const Flags& flags, std::initializer_list<grpc::Service*> services) {
   grpc::EnableDefaultHealthCheckService(true);
   grpc::reflection::InitProtoReflectionServerBuilderPlugin();
   grpc::ServerBuilder builder;
-  builder.AddListeningPort(flags.listen, security::server_credentials(flags.security.directory()));
+  auto acceptor = builder.experimental().AddExternalConnectionAcceptor(
+      grpc::ServerBuilder::experimental_type::ExternalConnectionType::FROM_FD,
+      security::server_credentials(flags.security.directory()));
   for (grpc::Service* service : services) builder.RegisterService(service);
   builder.SetMaxReceiveMessageSize(8 << 20);
-  builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
   builder.AddChannelArgument(GRPC_ARG_MAX_CONCURRENT_STREAMS, 4096);
   builder.AddChannelArgument(GRPC_ARG_SERVER_HANDSHAKE_TIMEOUT_MS, 10'000);
   builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, 60'000);
@@ -102,9 +109,27 @@ std::unique_ptr<grpc::Server> listen(const Flags& flags, std::initializer_list<g
   // Its pings would double the packets that heartbeats cost.
   builder.AddChannelArgument(GRPC_ARG_HTTP2_BDP_PROBE, 0);
   builder.AddChannelArgument(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, 1 << 20);
-  std::unique_ptr<grpc::Server> server = builder.BuildAndStart();
-  if (!server) throw std::runtime_error("cannot listen on " + flags.listen + ": is the port in use?");
-  return server;
+  return {std::move(acceptor), builder.BuildAndStart()};
+}
+
+// A call to ourselves waits in the same queue as the handshakes, so its answer says that they have moved on.
+Turnstile::Server behind_turnstile(const Flags& flags, const GrpcServer& server) {
+  const auto credentials = security::client_credentials(flags.security.directory());
+  const std::shared_ptr ourselves =
+      cluster::Colleague::NewStub(security::connect(flags.listen, security::kControllerName, credentials));
+  return {.admit =
+              [&server](Descriptor connection) {
+                grpc::experimental::ExternalConnectionAcceptor::NewConnectionParameters parameters;
+                parameters.fd = connection.release();
+                server.acceptor->HandleNewConnection(&parameters);
+              },
+          .catch_up =
+              [ourselves] {
+                grpc::ClientContext context;
+                context.set_deadline(std::chrono::system_clock::now() + 250ms);
+                cluster::Told told;
+                ourselves->Tell(&context, {}, &told);
+              }};
 }
 
 [[noreturn]] void run(const Flags& flags) {
@@ -127,10 +152,12 @@ std::unique_ptr<grpc::Server> listen(const Flags& flags, std::initializer_list<g
 
   ApiService api(core, controller->api(), doorkeeper);
   ColleagueService colleagues(core, *controller, doorkeeper);
-  const std::unique_ptr<grpc::Server> server = listen(flags, {&api, &network, &colleagues});
-  health = server->GetHealthCheckService();
+  const GrpcServer front = serve(flags, {&api, &network, &colleagues});
+  health = front.server->GetHealthCheckService();
   health->SetServingStatus(v1::Baton::service_full_name(), false);
   health->SetServingStatus(false);
+  Turnstile turnstile(flags.listen);
+  turnstile.open(behind_turnstile(flags, front));
 
   std::optional<monitoring::WebPage> page;
   if (!flags.web.empty()) page.emplace(flags.web, flags.security.directory(), core.io(), *controller);

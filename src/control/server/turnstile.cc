@@ -1,0 +1,72 @@
+#include "control/server/turnstile.h"
+
+#include <fmt/core.h>
+#include <poll.h>
+
+#include "base/units.h"
+
+namespace baton::control {
+namespace {
+
+using boost::asio::ip::tcp;
+
+constexpr size_t kMostWaiting = 2048;
+constexpr Duration kIdleWait = 100ms;
+
+bool happens(int descriptor, short events, Duration within) {
+  pollfd watch{.fd = descriptor, .events = events};
+  return ::poll(&watch, 1, static_cast<int>(to_ms(within))) > 0;
+}
+
+}  // namespace
+
+Turnstile::Turnstile(const std::string& address) try {
+  const size_t colon = address.rfind(':');
+  std::string host = address.substr(0, colon);
+  std::erase_if(host, [](char letter) { return letter == '[' || letter == ']'; });
+  const tcp::endpoint endpoint = *tcp::resolver{io_}.resolve(host, address.substr(colon + 1)).begin();
+  acceptor_ = tcp::acceptor{io_, endpoint};
+  acceptor_.non_blocking(true);
+  // Accepted sockets inherit it.
+  acceptor_.set_option(tcp::no_delay{true});
+} catch (const boost::system::system_error& error) {
+  throw std::runtime_error(
+      fmt::format("cannot listen on {} ({}): is the port in use?", address, error.code().message()));
+}
+
+void Turnstile::open(Server server) {
+  thread_ = std::jthread{[this, server = std::move(server)](const std::stop_token& stop) {
+    for (size_t admitted = 0; !stop.stop_requested();) {
+      take_arrivals();
+      Descriptor connection = next_in_line();
+      if (!connection) continue;
+      server.admit(std::move(connection));
+      if (++admitted % kAdmittedAtOnce == 0) server.catch_up();
+    }
+  }};
+}
+
+void Turnstile::take_arrivals() {
+  if (!happens(acceptor_.native_handle(), POLLIN, waiting_.empty() ? kIdleWait : 0ms)) return;
+  for (size_t taken = 0; taken < kMostWaiting; ++taken) {
+    Descriptor connection{::accept4(acceptor_.native_handle(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)};
+    if (!connection) {
+      if (errno == EMFILE && waiting_.empty()) std::this_thread::sleep_for(kIdleWait);
+      return;
+    }
+    if (waiting_.size() == kMostWaiting) waiting_.pop_front();
+    waiting_.push_back(std::move(connection));
+  }
+}
+
+// The newest first. In order of arrival, everyone would wait until they were just about to give up.
+Descriptor Turnstile::next_in_line() {
+  while (!waiting_.empty()) {
+    Descriptor connection = std::move(waiting_.back());
+    waiting_.pop_back();
+    if (!happens(connection.get(), POLLRDHUP, 0ms)) return connection;
+  }
+  return {};
+}
+
+}  // namespace baton::control

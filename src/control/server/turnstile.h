@@ -1,0 +1,46 @@
+// Lets connections in no faster than gRPC's threads get through their TLS handshakes.
+//
+// Left to itself, gRPC begins a handshake with everyone at once. In a crowd, each then takes so long that its caller
+// has given up, and the streams that are open, the store's among them, starve meanwhile.
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <deque>
+#include <functional>
+#include <thread>
+
+#include "base/descriptor.h"
+
+namespace baton::control {
+
+class Turnstile {
+ public:
+  struct Server {
+    // Takes over a connected socket.
+    std::function<void(Descriptor)> admit;
+    // Returns once the server has worked off most of what it was given.
+    std::function<void()> catch_up;
+  };
+
+  static constexpr size_t kAdmittedAtOnce = 8;
+
+  // Throws std::runtime_error if it cannot listen on HOST:PORT. Callers wait until `open`.
+  explicit Turnstile(const std::string& address);
+
+  uint16_t port() const { return acceptor_.local_endpoint().port(); }
+  // The server is called on a thread of the turnstile's own.
+  void open(Server server);
+
+ private:
+  void take_arrivals();
+  Descriptor next_in_line();
+
+  boost::asio::io_context io_;
+  boost::asio::ip::tcp::acceptor acceptor_{io_};
+  // Newest last.
+  std::deque<Descriptor> waiting_;
+  std::jthread thread_;
+};
+
+}  // namespace baton::control
