@@ -13,3 +13,5 @@
 | Gossip to a controller that had started later could stay down for good: its calls failed fast, so gRPC left the reconnection's handshake to a 5 s poller | `tests/api/test_idempotency.py` on a loaded machine | Gossip waits for the channel, up to its 1 s deadline |
 | A drain finished while a VM was on its way to one of its hosts: a creation, a recovery or an attempt planned before the drain began could commit after it | The simulator, 7 of 2,820 seeds | Every placement is conditional on no drain having begun since; a drain surveys its hosts afresh before it finishes |
 | With a budget of 10 ms, a grant waited behind the same host's other migrations and the pause overran | The simulator, 1 of 2,820 seeds | The reserve for the grant covers what the host has in flight |
+| With 10,000 hosts on a busy machine, controllers began every TLS handshake at once; callers gave up and called again, and for 50 s almost nobody got in | `fleet.toml` at a quarter of its size | Spread and back off the calls, name a fallback controller, and admit connections through a turnstile (`journal/reconnection-storms.md`) |
+| A byte-free VM reported its state a microsecond after its clock had restarted, so 3 in 1,119 arrived with another digest | The checker of hollow VMs | Report first, then start the clock |

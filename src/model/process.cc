@@ -142,8 +142,9 @@ void Process::run(const char* from) {
   state_ = State::kRunning;
   from_ = from;
   resume_by_ = kNever;
-  machine_->set_speed(1 - throttle_percent_ / 100.0);
+  // Before the guest's clock starts, since a real clock would move on between the two.
   observer().on_run(name_, machine_->snapshot(), from);
+  machine_->set_speed(1 - throttle_percent_ / 100.0);
 }
 
 void Process::after_input() {
