@@ -15,3 +15,4 @@
 | With a budget of 10 ms, a grant waited behind the same host's other migrations and the pause overran | The simulator, 1 of 2,820 seeds | The reserve for the grant covers what the host has in flight |
 | With 10,000 hosts on a busy machine, controllers began every TLS handshake at once; callers gave up and called again, and for 50 s almost nobody got in | `fleet.toml` at a quarter of its size | Spread and back off the calls, name a fallback controller, and admit connections through a turnstile (`journal/reconnection-storms.md`) |
 | A byte-free VM reported its state a microsecond after its clock had restarted, so 3 in 1,119 arrived with another digest | The checker of hollow VMs | Report first, then start the clock |
+| An agent that died between starting a VM's process and noting its pid left a VM that could boot but never be adopted | Reading the launch path for crash points; a test now covers it | The process notes its own pid before it takes a command, and adoption tries again while the lock is held |

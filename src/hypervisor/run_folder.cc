@@ -60,9 +60,9 @@ bool RunFolder::try_remove() const {
   return true;
 }
 
-void RunFolder::note_pid(const Descriptor& lock, pid_t pid) {
-  const std::string line = std::to_string(pid) + '\n';
-  if (::pwrite(lock.get(), line.data(), line.size(), 0) < 0) throw_system_error("cannot write to the VM's lock file");
+void RunFolder::note_own_pid(int lock) {
+  const std::string line = std::to_string(::getpid()) + '\n';
+  if (::pwrite(lock, line.data(), line.size(), 0) < 0) throw_system_error("cannot write to the VM's lock file");
 }
 
 std::optional<pid_t> RunFolder::noted_pid() const {

@@ -28,8 +28,8 @@ class RunFolder {
   // Removes the folder, unless a process holds its lock. Returns whether it is gone.
   bool try_remove() const;
 
-  // The lock's file names the VM's process.
-  static void note_pid(const Descriptor& lock, pid_t pid);
+  // A VM's process writes its pid in the lock's file before it takes any command.
+  static void note_own_pid(int lock);
   std::optional<pid_t> noted_pid() const;
 
   // Neither blocks. The first throws std::system_error, and the second is empty if nothing listens.

@@ -29,9 +29,7 @@ pid_t start_in(const RunFolder& folder, Program program, const Descriptor& socke
   if (!lock) throw_system_error("cannot lock " + folder.path().string() + "; is the VM already on this host?");
   const Descriptor listener = folder.listen(kAgentSocket);
   program.descriptors = {socket.get(), lock.get(), listener.get()};
-  const pid_t pid = spawn(program);
-  RunFolder::note_pid(lock, pid);
-  return pid;
+  return spawn(program);
 }
 
 // Returns whether none of the group is left.
@@ -90,9 +88,9 @@ void VmProcess::launch(Program program) {
     theirs = std::move(ends.second);
     connect(std::move(ends.first));
   } catch (const std::exception& error) {
-    const Launched failure{.error = error.what()};
+    Launched failure{.error = error.what()};
     return delegate(
-        workers_->launcher, [failure] { return failure; }, &VmProcess::on_launched);
+        workers_->launcher, [failure = std::move(failure)] { return failure; }, &VmProcess::on_launched);
   }
   auto job = [folder = folder_, program = std::move(program), theirs = std::move(theirs)]() -> Launched {
     try {
@@ -122,7 +120,9 @@ void VmProcess::adopt() {
   const std::optional<pid_t> pid = folder_.noted_pid();
   Descriptor pidfd = pid ? open_pidfd(*pid) : Descriptor{};
   Descriptor socket = folder_.connect(kAgentSocket);
-  if (!pidfd || !socket) return clean_up();
+  // If not, it is either dying or has only just been started.
+  adopting_ = !pidfd || !socket;
+  if (adopting_) return clean_up();
   connect(std::move(socket));
   watch(std::move(pidfd));
 }
@@ -236,7 +236,7 @@ void VmProcess::on_cleaned_up(bool gone) {
   if (gone) return callbacks_.on_exit();
   retry_delay_ = std::min(retry_delay_ * 2, kLongestRetryDelay);
   retry_.expires_after(retry_delay_);
-  retry_.async_wait(handler(&VmProcess::clean_up));
+  retry_.async_wait(handler(adopting_ ? &VmProcess::adopt : &VmProcess::clean_up));
 }
 
 }  // namespace baton::hypervisor

@@ -77,6 +77,7 @@ class VmProcess : public std::enable_shared_from_this<VmProcess> {
   boost::asio::posix::stream_descriptor pidfd_;
   // The process group to reap, if this agent started it.
   std::optional<pid_t> child_group_;
+  bool adopting_ = false;
   bool killed_ = false;
   boost::asio::steady_timer retry_;
   Duration retry_delay_ = 500us;

@@ -39,7 +39,6 @@ void Device::enter(const wire::DeviceRequest& request) {
     case wire::RUNNING:
       writer_.reset();
       reader_.reset();
-      preallocator_.reset();
       break;
     case wire::PRE_COPY:
       if (mode_ == wire::PRE_COPY_P2P) break;

@@ -42,6 +42,7 @@ class Device {
 
   // On a destination.
   std::optional<StreamReader> reader_;
+  // Left to finish by itself, since waiting for its thread would stretch the pause.
   std::optional<Preallocator> preallocator_;
 };
 

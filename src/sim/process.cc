@@ -1,4 +1,4 @@
-// Parses the command line, and prepares the process.
+// Parses the command line, and sets up signals.
 #include "sim/process.h"
 
 #include <getopt.h>
@@ -30,8 +30,7 @@ Arguments parse_arguments(int argc, char** argv) {
   return arguments;
 }
 
-void prepare_process() {
-  // A VM outlives its agent, that agent's terminal, and a disk that refuses a checkpoint.
+void ignore_harmless_signals() {
   for (const int signal : {SIGHUP, SIGPIPE, SIGXFSZ}) std::signal(signal, SIG_IGN);
 }
 

@@ -24,8 +24,8 @@ struct Arguments {
 // Exits with a message if they are wrong, which means that a person ran the program.
 Arguments parse_arguments(int argc, char** argv);
 
-// Sets up signals and scheduling.
-void prepare_process();
+// A VM outlives its agent, that agent's terminal, and a disk that refuses a checkpoint. Its devices inherit this.
+void ignore_harmless_signals();
 
 // Who this process is, for the events that it records.
 struct Identity {

@@ -1,14 +1,17 @@
 // baton-vm: one simulated VM. Its agent starts it empty, and proto/baton/vm.proto says what it can be told.
+#include "hypervisor/run_folder.h"
+#include "hypervisor/spawn.h"
 #include "sim/vm_loop.h"
 
 int main(int argc, char** argv) {
   using namespace baton::sim;
   Arguments arguments = parse_arguments(argc, argv);
-  prepare_process();
+  ignore_harmless_signals();
   AgentLink agent;
   std::optional<Identity> identity;
   std::optional<VmLoop> loop;
   try {
+    baton::hypervisor::RunFolder::note_own_pid(baton::hypervisor::kLockFd);
     loop.emplace(identity.emplace(std::move(arguments)), agent).run();
     return 0;
   } catch (const std::exception& error) {

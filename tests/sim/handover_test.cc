@@ -1,5 +1,6 @@
 // A VM's process keeps the handover rules by itself, however late or dead its agent is.
 #include <csignal>
+#include <fstream>
 
 #include "tests/sim/two_hosts.h"
 
@@ -151,6 +152,18 @@ TEST_F(LostAgent, ADestinationObeysAGrantThatOutlivedItsAgent) {
   const vm::Standing found = destination.await(Event::kFound).found();
   EXPECT_EQ(found.arrived_by(), 1);
   EXPECT_EQ(found.epoch(), 2);
+}
+
+TEST_F(LostAgent, AProcessIsAdoptedEvenIfItHadNotYetNamedItself) {
+  source.start(spec);
+  const pid_t pid = source.pid();
+  const std::filesystem::path lock = source.options().run_dir / kVm.value / "lock";
+  source.lose_agent();
+  std::filesystem::resize_file(lock, 0);
+  EXPECT_THAT(source.start_agent(), ElementsAre(kVm));
+  world.run_for(10ms);
+  std::ofstream(lock) << pid;
+  EXPECT_EQ(source.await(Event::kFound).found().epoch(), 1);
 }
 
 using Processes = TwoHosts;

@@ -146,7 +146,7 @@ peer::Seal Mover::prepare() {
   copy_devices();
   pause();
   const vm::Stopped stopped = stop_copy();
-  const peer::Seal verified = finish(stopped);
+  peer::Seal verified = finish(stopped);
   EXPECT_EQ(verified.ShortDebugString(), stopped.seal().ShortDebugString());
   return verified;
 }

@@ -34,7 +34,7 @@ class Recovery : public TwoHosts {
   // Returns where it came from.
   std::string recover(TestHost& host) {
     host.crash();
-    const std::string from = host.start(spec, false).from();
+    std::string from = host.start(spec, false).from();
     const nlohmann::json run = events("run").back();
     EXPECT_EQ(run["digest"], expected_digest(world.history, spec, run["step"], run["sequence"]));
     EXPECT_TRUE(host.matches_reference(spec));
