@@ -11,7 +11,8 @@ add_executable(baton-simulate main.cc)
 target_link_libraries(baton-simulate PRIVATE baton_simulator CLI11::CLI11)
 
 baton_test(simulator_test SOURCES simulator_test.cc USES baton_simulator)
-target_compile_definitions(simulator_test PRIVATE BATON_SANITIZED=$<BOOL:${BATON_SANITIZE}>)
+string(COMPARE NOTEQUAL "${BATON_SANITIZE}" "" sanitized)
+target_compile_definitions(simulator_test PRIVATE BATON_SANITIZED=${sanitized})
 # Addresses and hash seeds differ between processes, and must make no difference.
 add_test(NAME Simulator.TwoProcessesAgree
          COMMAND sh -c [[one=$("$@") && two=$("$@") && test "$one" = "$two"]] - $<TARGET_FILE:baton-simulate>
