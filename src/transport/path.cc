@@ -70,10 +70,21 @@ std::optional<std::vector<Path::Parcel>> Path::on_received(Time now, const peer:
     in_flight_ -= parcel.bytes;
     meter_.on_delivered(now, parcel.sent_at, parcel.bytes, parcel.saturated);
     // A channel's first chunks also waited for its handshake.
-    if (received.channel() == 1 || lane.received > 1) adjust_window(parcel, now - parcel.sent_at);
+    if (received.channel() != 1 && lane.received <= 1) continue;
+    lane.trip = now - parcel.sent_at;
+    adjust_window(parcel, quickest_trip(now, lane));
   }
   last_busy_ = now;
   return parcels;
+}
+
+// A queue in the network delays every channel, and a thread that is busy or descheduled delays only its own.
+Duration Path::quickest_trip(Time now, const Lane& latest) const {
+  Duration quickest = latest.trip;
+  for (const Lane& lane : lanes_) {
+    if (!lane.parcels.empty()) quickest = std::min(quickest, std::max(lane.trip, now - lane.parcels.front().sent_at));
+  }
+  return quickest;
 }
 
 void Path::adjust_window(const Parcel& parcel, Duration trip) {

@@ -50,10 +50,13 @@ class Path {
     std::deque<Parcel> parcels;
     Bytes in_flight;
     uint64_t received = 0;
+    // Of the last chunk to arrive.
+    Duration trip = Duration::max();
   };
 
   Duration base() const;
   Channel channels() const;
+  Duration quickest_trip(Time now, const Lane& latest) const;
   void adjust_window(const Parcel& parcel, Duration trip);
 
   const Tuning& tuning_;
