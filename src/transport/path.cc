@@ -49,7 +49,9 @@ Bytes Path::chunk_size() const {
 Channel Path::on_sent(Parcel parcel) {
   const Channel count = channels();
   if (lanes_.size() < count) lanes_.resize(count);
-  const auto lane = std::ranges::min_element(lanes_.begin(), lanes_.begin() + count, {}, &Lane::in_flight);
+  // Channel 1 shares a thread with the agent, which has better things to do once there are several others.
+  const auto first = lanes_.begin() + (count > 3 ? 1 : 0);
+  const auto lane = std::ranges::min_element(first, lanes_.begin() + count, {}, &Lane::in_flight);
   in_flight_ += parcel.bytes;
   lane->in_flight += parcel.bytes;
   parcel.saturated = in_flight_.real() >= window_ / 2;
