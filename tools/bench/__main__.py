@@ -5,12 +5,17 @@ import os
 import random
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 from . import ROOT, cases, report
 from .contenders import Baton, Qemu
 from .figures import TITLES, show
 from .results import Results
+
+# A virtual machine may hand free memory back to its host after a few seconds, and then touches it ten times slower.
+# Without a rest, a contender would be fast or slow according to how much the last one had just freed.
+REST_S = 10
 
 
 def parse_arguments():
@@ -47,6 +52,7 @@ def measure(case, contenders, seeds, results):
         results.forget(case, contender)
     for seed in seeds:
         for contender in contenders:
+            time.sleep(REST_S)
             summary = contender.run(case, seed)
             results.add(case, contender, seed, len(os.sched_getaffinity(0)), summary)
             print(
