@@ -16,3 +16,6 @@
 | With 10,000 hosts on a busy machine, controllers began every TLS handshake at once; callers gave up and called again, and for 50 s almost nobody got in | `fleet.toml` at a quarter of its size | Spread and back off the calls, name a fallback controller, and admit connections through a turnstile (`journal/reconnection-storms.md`) |
 | A byte-free VM reported its state a microsecond after its clock had restarted, so 3 in 1,119 arrived with another digest | The checker of hollow VMs | Report first, then start the clock |
 | An agent that died between starting a VM's process and noting its pid left a VM that could boot but never be adopted | Reading the launch path for crash points; a test now covers it | The process notes its own pid before it takes a command, and adoption tries again while the lock is held |
+| After the store's leader died, the client went on sending to it until the next probe, failing a batch every millisecond | The log of the test that kills all members | A failed batch drops the route at once, so transactions wait for the next leader |
+| A web request with a body got no answer before its connection closed | `test_a_bad_request_is_refused` | Read only the header, and refuse if more is to come |
+| A host's session that began with no Hello, or a malformed one, ended with status OK and no reason | Writing the test of 1,000 hostile requests | The stream ends with INVALID_ARGUMENT, and says what is wrong |

@@ -65,6 +65,13 @@ TEST(MemberRules, ARunningMemberStopsOnlyWhenThatLetsTheStoreBeFounded) {
   EXPECT_FALSE(should_stop(kLeaderless, {waiting("a"), kJoining}, 1min));
 }
 
+TEST(MemberRules, AJoinerMayCopyForAsLongAsItTakesButDoesNotHoldUpAStoreWithNoLeader) {
+  EXPECT_FALSE(should_stop(kJoining, {waiting("a"), kLed}, 1h));
+  EXPECT_FALSE(should_stop(kJoining, {waiting("a"), kLeaderless}, 1s));
+  EXPECT_TRUE(should_stop(kJoining, {waiting("a"), kLeaderless}, 1min));
+  EXPECT_TRUE(should_stop(kJoining, {waiting("a"), waiting("b")}, 0s));
+}
+
 TEST(MemberRules, ClientsWaitUntilAWriteNeedsAsManyDisksAsUsual) {
   EXPECT_TRUE(redundant_enough(1, 1));
   EXPECT_FALSE(redundant_enough(1, 3));

@@ -11,11 +11,15 @@ namespace {
 constexpr Duration kTurnPatience = 3s;
 // Enough for several elections.
 constexpr Duration kElectionPatience = 4s;
-// Enough to copy a full database.
-constexpr Duration kStartPatience = 120s;
+// A new member may be the vote that the others lack, and etcd is slow to start on a busy machine.
+constexpr Duration kJoinPatience = 15s;
 
 size_t count(const Survey& others, Report::State state) {
   return std::ranges::count_if(others, [&](const auto& other) { return other && other->state() == state; });
+}
+
+bool has_leader(const std::optional<Report>& other) {
+  return other && other->has_leader();
 }
 
 bool outranks(const Report& one, const Report& other) {
@@ -43,18 +47,20 @@ std::optional<size_t> join_through(const Report& self, const Survey& others, Dur
            (other->state() == Report::JOINING || (other->state() == Report::WAITING && other->name() < self.name()));
   });
   if (behind_another && waited < kTurnPatience) return std::nullopt;
-  const auto led = std::ranges::find_if(others, [](const auto& other) { return other && other->has_leader(); });
+  const auto led = std::ranges::find_if(others, has_leader);
   return led == others.end() ? std::nullopt : std::optional<size_t>{led - others.begin()};
 }
 
+bool any_has_leader(const Survey& others) {
+  return std::ranges::any_of(others, has_leader);
+}
+
 bool should_stop(const Report& self, const Survey& others, Duration leaderless) {
+  const bool all_answer = std::ranges::all_of(others, [](const auto& other) { return other.has_value(); });
+  if (self.state() == Report::FOUNDING || !all_answer || any_has_leader(others)) return false;
   const size_t waiting = count(others, Report::WAITING);
-  if (self.state() != Report::SERVING) {
-    return leaderless > kStartPatience || (self.state() == Report::JOINING && waiting == others.size());
-  }
-  const bool hopeful = std::ranges::any_of(
-      others, [](const auto& other) { return !other || other->has_leader() || other->state() == Report::JOINING; });
-  if (hopeful || waiting == 0) return false;
+  if (self.state() == Report::JOINING) return waiting == others.size() || leaderless > kJoinPatience;
+  if (waiting == 0 || count(others, Report::JOINING) > 0) return false;
   const size_t all = others.size() + 1;
   return all - waiting <= all / 2 || leaderless > kElectionPatience;
 }

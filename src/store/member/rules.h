@@ -21,7 +21,9 @@ bool unchanged(const Survey& before, const Survey& after);
 // For a waiting member: which other to join through, if it is time to. `waited` is how long there has been one.
 std::optional<size_t> join_through(const Report& self, const Survey& others, Duration waited);
 
-// For a member whose etcd has had no leader for `leaderless`: whether to stop it, so that the store can be founded
+bool any_has_leader(const Survey& others);
+
+// For a running member, when none has had a leader for `leaderless`: whether to stop, so that the store can be founded
 // anew. Stopping is always safe, but only helps if every member can take part.
 bool should_stop(const Report& self, const Survey& others, Duration leaderless);
 

@@ -1,6 +1,5 @@
 #include "store/member/supervisor.h"
 
-#include <algorithm>
 #include <thread>
 
 #include "base/log.h"
@@ -74,7 +73,7 @@ void Supervisor::begin_waiting() {
 void Supervisor::wait() {
   const Survey survey = reports_.survey();
   if (should_found(*report_, survey)) return found(survey);
-  if (std::ranges::none_of(survey, [](const auto& other) { return other && other->has_leader(); })) since_ = now();
+  if (!any_has_leader(survey)) since_ = now();
   if (const auto through = join_through(*report_, survey, now() - since_)) return join(members_.others[*through]);
   if (now() < complain_at_) return;
   complain_at_ = now() + kComplainEvery;
@@ -125,9 +124,10 @@ void Supervisor::watch_etcd() {
   }
   follow_certificates();
 
-  if (report_->has_leader()) {
+  const Survey survey = report_->has_leader() ? Survey{} : reports_.survey();
+  if (report_->has_leader() || any_has_leader(survey)) {
     since_ = now();
-  } else if (should_stop(*report_, reports_.survey(), now() - since_)) {
+  } else if (should_stop(*report_, survey, now() - since_)) {
     log::warning("stopping etcd, which has no quorum");
     begin_waiting();
   }

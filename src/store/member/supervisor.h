@@ -45,7 +45,7 @@ class Supervisor {
 
   // Nothing until the disk has been read.
   std::optional<Report> report_;
-  // While waiting, when no other member last had a leader. Otherwise, when this one last had one.
+  // While waiting, when no other member last had a leader. Otherwise, when any member last had one.
   Time since_;
   Time complain_at_;
   std::optional<EtcdProcess> etcd_;

@@ -1,0 +1,46 @@
+# Rebuilding a member of the store
+
+**The problem.** A member with a rolled-back disk looks valid and may outvote the members that have a confirmed write.
+With a quorum elsewhere the cure is plain: remove it and add it anew. The hard case is when no quorum is left.
+
+## Options
+
+**Start the two best logs, and add the third anew** (the design's sketch). Not built, for a reason found on paper. Every
+restart gives a member a new identity, so the second-best disk may hold an identity that the best log has removed, or may
+be half rebuilt. The two then never form a quorum. That takes only a power cut during one rebuild plus one old disk, and
+the store would stay down until someone repaired it by hand.
+
+**Found the store anew from the best log alone** (chosen). It needs nothing of any other disk, and the first start, one
+member and five members all take the same path. It has two traps:
+
+1. `--force-new-cluster` drops the entries past the log's commit mark, and that mark lags what clients have been told. So
+   the founder first appends a mark that covers its whole log. Without that step, the tests lost confirmed writes at the
+   first try, both with three members killed and with three losing power. One member alone passed.
+2. Until others join, the founder is a quorum by itself. Starting it on a private port and then again on the real one
+   would cost another start and election. Instead its certificate lacks the name that clients check, until the quorum has
+   its usual size; etcd reads the file for each connection. Without that, the test of it fails.
+
+Founding as soon as a majority is waiting would spare operators a wait for the last member. Built as a mutant, it fails
+the old-disk test at once.
+
+etcd reports its log's position only once it is running, and then it may vote. So `write_ahead_log.cc` reads the last
+segment itself, with etcd's own message definitions. That ties `baton-store` to etcd 3.4's file format.
+
+## Measured
+
+Three members, 50 writers, load average about 13 on 32 cores. Milliseconds until every writer had a new write confirmed:
+
+| Fault | Nearly empty | 300,000 keys |
+| --- | --- | --- |
+| Leader killed | 860, 519, 822, 512, 1223 | 522, 516, 517, 717, 515 |
+| Leader frozen | 511, 842, 840, 567, 836 | 511, 814, 855, 612, 750 |
+| All killed and started | 1421, 1167, 1212, 1550, 1510 | 3866, 3315, 3212, 3232, 3887 |
+
+The target for the last row was 2 s; the large store misses it, since the second member must copy the database before
+anything is confirmed. In the small one, 0.5 to 1 s is the founder waiting out an election timeout. I had expected etcd to
+skip that for a cluster of one, as it does on a first start.
+
+800 random kills of one member or all, up to a second apart, on three and five members at a load average near 90, lost
+nothing and never left the store stuck. Five members took up to about 15 s to all serve again at that load. One surprise:
+etcd derives a member's identity from its address and the time in seconds, so adding a member twice within one second is
+refused ("member not found"). The supervisor just tries again.

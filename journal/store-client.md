@@ -1,0 +1,32 @@
+# Talking to etcd
+
+## Batching
+
+Controllers make thousands of one-VM transactions at once. Both ways were built: one etcd transaction each, up to 256 in
+flight; and batches of nested transactions, three in flight. Each writer does compare-and-swap on its own key without a
+break, and a follower watches. Three members, TLS, transactions a second; two runs each, in turn, at a load average of 72
+to 95 on 32 cores:
+
+| Writers | One each | Batched | Batched, load average 13 |
+| --- | --- | --- | --- |
+| 1 | 354, 450 | 471, 355 | 595 |
+| 10 | 1,402, 1,583 | 3,547, 2,460 | 4,760 |
+| 100 | 3,600, 2,346 | 18,000, 10,367 | 16,767 |
+| 1,000 | 2,610, 2,002 | 33,938, 7,882 | 27,131 |
+| 5,000 | 2,576, 1,859 | 28,809, 12,258 | 26,769 |
+
+The unbatched figure is unfair at the top, since that build still checked each transaction against 256 others for
+conflicts. With 10 and 100 writers batching is still 1.5 to 5 times as fast. Nesting has a second use: etcd takes any
+request with a nested transaction for a write, so a read goes through Raft with no dummy key and no new revision.
+
+## Noticing a lost watch event
+
+A watch on a prefix cannot tell a lost event from a write elsewhere. etcd's progress notices would fill the gaps, but in
+3.4.23 the answer to a progress request is the store's present revision, sent on a side channel, so it can overtake
+events that are still queued. A read barrier built on that would be wrong.
+
+So the client watches every key, and filters. Every revision changes some key, so a gap is a loss. The price is that each
+controller receives the guests' journal writes too. Part of one revision could still go missing unnoticed; the one known
+way is a watch that starts exactly at the compacted revision, so the client starts one revision early.
+
+Listing 300,000 keys in pages of 10,000 took 2.4 s.
