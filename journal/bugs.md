@@ -19,3 +19,4 @@
 | After the store's leader died, the client went on sending to it until the next probe, failing a batch every millisecond | The log of the test that kills all members | A failed batch drops the route at once, so transactions wait for the next leader |
 | A web request with a body got no answer before its connection closed | `test_a_bad_request_is_refused` | Read only the header, and refuse if more is to come |
 | A host's session that began with no Hello, or a malformed one, ended with status OK and no reason | Writing the test of 1,000 hostile requests | The stream ends with INVALID_ARGUMENT, and says what is wrong |
+| When its probes of etcd timed out, a controller threw its connections away. In a storm of handshakes, and out of descriptors, it could make no new one for 80 s | 40,000 hollow hosts attaching, at a load average of 100 | Keep the old connection, try a spare beside it, and keep the route while nothing is better |

@@ -30,3 +30,10 @@ controller receives the guests' journal writes too. Part of one revision could s
 way is a watch that starts exactly at the compacted revision, so the client starts one revision early.
 
 Listing 300,000 keys in pages of 10,000 took 2.4 s.
+
+## A wrong guess about silence
+
+At first a probe that timed out replaced its connection, since TCP is slow to notice that a partition has healed. But when
+40,000 hosts attached at once on an overloaded machine, the probes timed out because the controller's own gRPC threads
+were busy. The new connections queued behind 10,000 handshakes, descriptors ran out, and the controller had no store for
+80 s while etcd sat idle. Now the old connection stays, a spare is tried beside it, and whichever answers first is kept.

@@ -6,7 +6,9 @@ export const WIDTH = 1100;
 export const LEFT = 76;
 export const RIGHT = WIDTH - 130;
 
-export const scale = ([from, to], [first, last]) => (value) => first + ((value - from) / (to - from || 1)) * (last - first);
+export function scale([from, to], [first, last]) {
+  return (value) => first + ((value - from) / (to - from || 1)) * (last - first);
+}
 
 export const chart = (label, height, ...children) =>
   svg("svg", { viewBox: `0 0 ${WIDTH} ${height}`, role: "img", "aria-label": label }, children);
@@ -43,13 +45,14 @@ export function workLeftChart(samples, span) {
   const y = scale([0, most], [bottom, 8]);
   const points = samples.map((sample) => `${x(sample.at_ms)},${y(sample.left_bytes)}`).join(" ");
   const last = samples.at(-1);
+  const outline = `${x(samples[0].at_ms)},${bottom} ${points} ${x(last.at_ms)},${bottom}`;
   const step = stepFor(most, 4, 1024 ** Math.floor(Math.log2(most) / 10));
   return chart(
     "Work left over time",
     bottom + 20,
     timeAxis(span, bottom),
     multiples(step, 0, most).map((value) => level(y(value), bytes(value))),
-    svg("polygon", { class: "area work", points: `${x(samples[0].at_ms)},${bottom} ${points} ${x(last.at_ms)},${bottom}` }),
+    svg("polygon", { class: "area work", points: outline }),
     svg("polyline", { class: "line work", points }),
     svg("text", { class: "work", x: RIGHT + 10, y: y(last.left_bytes) + 4 }, `${bytes(last.left_bytes)} left`),
   );
@@ -74,8 +77,9 @@ export function pausesChart(pauses) {
   const sorted = pauses.map((pause) => pause.pause_us / 1000).sort((a, b) => a - b);
   const quantile = (q) => duration(sorted[Math.ceil(q * sorted.length) - 1]);
   const over = pauses.filter((pause) => share(pause) > 1).length;
+  const spread = `median ${quantile(0.5)}, p99 ${quantile(0.99)}, longest ${quantile(1)}`;
   return [
-    html("p", {}, `Of ${pauses.length}: median ${quantile(0.5)}, p99 ${quantile(0.99)}, longest ${quantile(1)}; ${over} over budget.`),
+    html("p", {}, `Of the last ${pauses.length}: ${spread}; ${over} over budget.`),
     chart(
       "Pauses as a share of their budget",
       bottom + 20,

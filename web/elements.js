@@ -26,7 +26,8 @@ export const progress = (percent) => [html("progress", { max: 100, value: percen
 
 // Each item is [label, value, tone].
 export function figures(items) {
-  const figure = ([label, value, tone = ""]) => html("div", {}, html("dt", {}, label), html("dd", { class: tone }, value));
+  const figure = ([label, value, tone = ""]) =>
+    html("div", {}, html("dt", {}, label), html("dd", { class: tone }, value));
   return html("dl", {}, items.filter(Boolean).map(figure));
 }
 

@@ -81,7 +81,8 @@ export function lanesChart(allEvents, devices, end) {
     return svg("g", { "data-device": device }, draw(device, `device ${device}`, "waiting", spans), marks);
   };
   const bottom = LANE * (count + 1.5);
-  const gate = svg("g", { id: "gate" }, draw(count + 0.3, "gate shut", "bad", union(lanes.flatMap((lane) => lane.spans))));
+  const shut = union(lanes.flatMap((lane) => lane.spans));
+  const gate = svg("g", { id: "gate" }, draw(count + 0.3, "gate shut", "bad", shut));
   const body = svg("g", { transform: `translate(0 ${TOP})` }, timeAxis(span, bottom), lanes.map(drawDevice), gate);
   return chart("Requests and answers of each device", TOP + bottom + 20, legend(), body);
 }

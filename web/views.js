@@ -16,7 +16,8 @@ function timeLeft(drain) {
 }
 
 function selection({ hosts, racks, labels }) {
-  const parts = [...hosts, ...racks.map((rack) => `rack ${rack}`), ...Object.entries(labels).map((pair) => pair.join("="))];
+  const pairs = Object.entries(labels).map((pair) => pair.join("="));
+  const parts = [...hosts, ...racks.map((rack) => `rack ${rack}`), ...pairs];
   return parts.slice(0, 3).join(", ") + (parts.length > 3 ? ` and ${count(parts.length - 3)} more` : "");
 }
 
@@ -29,7 +30,7 @@ function drainsSection(drains) {
     Moved: (drain) => `${count(drain.vms_moved)} of ${count(drain.vms_total)}`,
     Blocked: (drain) => html("span", { class: alarming(drain.vms_blocked) }, count(drain.vms_blocked)),
     "Time left": timeLeft,
-    "Held up by": (drain) => drain.waiting_for || (drain.blockers[0] && `${drain.blockers[0].vm}, ${why(drain.blockers[0])}`),
+    "Held up by": ({ waiting_for, blockers: [first] }) => waiting_for || (first && `${first.vm}, ${why(first)}`),
   };
   return section("Drains", drains.length > 0 ? table(drains, columns) : note("None. Start one with: baton drain HOST"));
 }
@@ -119,7 +120,7 @@ function migrationFigures({ state, progress: now, tally = {}, settings, attempts
 }
 
 function timelineSections({ timeline, progress: now }) {
-  if (!timeline?.samples.length) return [note("This controller has no timeline of it. A timeline is kept only in memory.")];
+  if (!timeline?.samples.length) return [note("This controller has no timeline of it: they are kept only in memory.")];
   const { samples, events } = timeline;
   const end = Math.max(...[...samples, ...events].map((point) => point.at_ms));
   return [

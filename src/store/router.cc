@@ -10,42 +10,69 @@ constexpr Duration kProbeTimeout = 1500ms;
 // Longer than an election. Followers that still name a leader after this can reach it, though we cannot.
 constexpr Duration kDetourAfter = 1s;
 
+bool timed_out(const grpc::Status& status) {
+  return status.error_code() == grpc::StatusCode::DEADLINE_EXCEEDED;
+}
+
 }  // namespace
 
 Router::Router(Calls& calls, const std::vector<std::string>& addresses, const std::filesystem::path& certificates,
                std::function<void()> on_new_route)
     : calls_(calls), credentials_(security::client_credentials(certificates)), on_new_route_(std::move(on_new_route)) {
-  for (const std::string& address : addresses) connect(members_.emplace_back(Member{.address = address}));
+  for (const std::string& address : addresses) members_.push_back({.address = address, .connection = connect(address)});
 }
 
-void Router::connect(Member& member) {
+std::shared_ptr<Router::Connection> Router::connect(const std::string& address) const {
   grpc::ChannelArguments arguments;
   arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
   arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 100);
   arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
   arguments.SetMaxReceiveMessageSize(-1);
-  const auto channel = security::connect(member.address, security::kStoreName, credentials_, arguments);
-  member.kv = etcdserverpb::KV::NewStub(channel);
-  member.watch = etcdserverpb::Watch::NewStub(channel);
-  member.maintenance = etcdserverpb::Maintenance::NewStub(channel);
+  const auto channel = security::connect(address, security::kStoreName, credentials_, arguments);
+  return std::make_shared<Connection>(Connection{etcdserverpb::KV::NewStub(channel),
+                                                 etcdserverpb::Watch::NewStub(channel),
+                                                 etcdserverpb::Maintenance::NewStub(channel)});
 }
 
 void Router::probe() {
   for (Member& member : members_) {
-    if (std::exchange(member.probing, true)) continue;
-    calls_.unary(*member.maintenance, &etcdserverpb::Maintenance::Stub::AsyncStatus, {}, kProbeTimeout,
-                 [this, &member](const auto& status, const auto& response) { on_status(member, status, response); });
+    probe(member, member.connection);
+    if (member.spare) probe(member, member.spare);
+  }
+}
+
+void Router::probe(Member& member, const std::shared_ptr<Connection>& connection) {
+  if (std::exchange(connection->probing, true)) return;
+  calls_.unary(*connection->maintenance, &etcdserverpb::Maintenance::Stub::AsyncStatus, {}, kProbeTimeout,
+               [this, &member, connection](const grpc::Status& status, const etcdserverpb::StatusResponse& response) {
+                 connection->probing = false;
+                 if (connection == member.spare) on_spare_status(member, status);
+                 if (connection == member.connection) on_status(member, status, response);
+               });
+}
+
+// TCP backs off while a connection is silent, so a new one notices sooner that the member is back. But the silence
+// may be this process's own overload, when a new connection is the hardest thing to get. So both are tried.
+void Router::on_spare_status(Member& member, const grpc::Status& status) {
+  if (status.ok()) {
+    member.connection = std::exchange(member.spare, nullptr);
+    // The route is then chosen anew, which gives up on the requests that are stuck in the old connection.
+    if (route_ && &members_[route_->member] == &member) route_.reset();
+  } else if (timed_out(status)) {
+    member.spare = connect(member.address);
   }
 }
 
 void Router::on_status(Member& member, const grpc::Status& status, const etcdserverpb::StatusResponse& response) {
-  member.probing = false;
   member.id = response.header().member_id();
   member.leader = response.leader();
   member.term = response.raftterm();
   revision_ = std::max<Revision>(revision_, response.header().revision());
-  // A silent connection backs off its retransmissions, so a new one notices sooner that the member is back.
-  if (status.error_code() == grpc::StatusCode::DEADLINE_EXCEEDED) connect(member);
+  if (!timed_out(status)) {
+    member.spare = nullptr;
+  } else if (!member.spare) {
+    member.spare = connect(member.address);
+  }
   reroute(status.error_message());
 }
 
@@ -80,6 +107,8 @@ std::optional<Route> Router::choose(Time now) {
     }
     if (!follower || route_ == Route{i, term}) follower = Route{i, term};
   }
+  // With nothing better, a member that is only slow keeps the requests that it has.
+  if (!follower && route_ && members_[route_->member].spare && term <= route_->term) return route_;
   return now - leader_seen_at_ > kDetourAfter ? follower : std::nullopt;
 }
 

@@ -36,26 +36,33 @@ class Router {
   // Nothing while there is no leader.
   const std::optional<Route>& route() const { return route_; }
   // These two need a route.
-  etcdserverpb::KV::Stub& kv() { return *members_.at(route_.value().member).kv; }
-  etcdserverpb::Watch::Stub& watch() { return *members_.at(route_.value().member).watch; }
+  etcdserverpb::KV::Stub& kv() { return *members_.at(route_.value().member).connection->kv; }
+  etcdserverpb::Watch::Stub& watch() { return *members_.at(route_.value().member).connection->watch; }
 
   // The highest that any member has shown.
   Revision revision() const { return revision_; }
 
  private:
-  struct Member {
-    std::string address;
+  struct Connection {
     std::unique_ptr<etcdserverpb::KV::Stub> kv;
     std::unique_ptr<etcdserverpb::Watch::Stub> watch;
     std::unique_ptr<etcdserverpb::Maintenance::Stub> maintenance;
     bool probing = false;
+  };
+  struct Member {
+    std::string address;
+    std::shared_ptr<Connection> connection;
+    // Exists while `connection` is silent.
+    std::shared_ptr<Connection> spare;
     // What it said last. All are 0 if it did not answer.
     uint64_t id = 0;
     uint64_t leader = 0;
     uint64_t term = 0;
   };
 
-  void connect(Member& member);
+  std::shared_ptr<Connection> connect(const std::string& address) const;
+  void probe(Member& member, const std::shared_ptr<Connection>& connection);
+  void on_spare_status(Member& member, const grpc::Status& status);
   void on_status(Member& member, const grpc::Status& status, const etcdserverpb::StatusResponse& response);
   void reroute(const std::string& error);
   std::optional<Route> choose(Time now);

@@ -1,5 +1,8 @@
 // The Store contract, against a real etcd.
 #include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include <csignal>
 
 #include "tests/store/client.h"
 #include "tests/store/cluster.h"
@@ -80,6 +83,18 @@ TEST_F(EtcdStoreTest, AMalformedTransactionDoesNotFailItsBatch) {
 TEST_F(EtcdStoreTest, WithNoStoreTheOutcomeIsUnknown) {
   cluster_.kill_all();
   EXPECT_EQ(client_.commit_all({put("a")})[0].kind, kUnknown);
+}
+
+TEST_F(EtcdStoreTest, AConnectionThatWasSilentIsUsedAgainWhenNoNewOneCanBeMade) {
+  rlimit usual{};
+  ASSERT_EQ(::getrlimit(RLIMIT_NOFILE, &usual), 0);
+  const rlimit no_more_descriptors{0, usual.rlim_max};
+  ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &no_more_descriptors), 0);
+  cluster_.signal(0, SIGSTOP);
+  client_.run_for(4s);
+  cluster_.signal(0, SIGCONT);
+  EXPECT_TRUE(client_.run_until([&] { return client_.commit_all({put("a")})[0].kind == kCommitted; }));
+  ::setrlimit(RLIMIT_NOFILE, &usual);
 }
 
 TEST_F(EtcdStoreTest, AFollowerSeesItsPrefixOnly) {
