@@ -107,7 +107,8 @@ def actions(draws):
 
 def faults(draws, members):
     pick = draws.choice
-    aims = [(pick(HOST_KINDS), pick(["source", "destination"] * 2 + ["any", "a", "b"])) for _ in range(10)]
+    count = pick([10, 30])
+    aims = [(pick(HOST_KINDS), pick(["source", "destination"] * 2 + ["any", "a", "b"])) for _ in range(count)]
     aims += [(pick(HOST_KINDS[:8]), pick(["controller", "store", "store_all"])) for _ in range(pick([0, 1, 3]))]
     aims += [(pick(["old_disk", "empty_disk"]), "store")] * (members > 1) * pick([0, 1])
     chosen = [

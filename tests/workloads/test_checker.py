@@ -12,7 +12,7 @@ ATTEMPT = {**VM, "attempt": "vm-0#1"}
 DEVICE = {**ATTEMPT, "device": 0}
 SOURCE = {**ATTEMPT, "host": "old-0", "migration": "m1", "role": "source", "peer": "new-0"}
 REPORT = {**VM, "migration": "m1", "source": "old-0", "destination": "new-0", "drain": "d1", "t_started": 1.05}
-REPORT["source_pause_ms"] = 101
+REPORT.update(attempts=1, source_pause_ms=101)
 
 
 class Story:
@@ -96,6 +96,11 @@ def recovering(story, **fields):
     return story.fault("crash", ["new-0"], 5, 7).run("again", 7.49, "new-0", "replay", epoch=3, **fields)
 
 
+def fenced(story):
+    story.failing("peer_lost").fault("destroy", ["old-0"], 2, 39).change("drain_over", blocked={})
+    return story.run("again", 40.1, "new-0", "replay", expected="a")
+
+
 def unconfirmed(story):
     return story.add("write unconfirmed", 3, **VM, slot=3, value=8, confirmed=False)
 
@@ -139,6 +144,7 @@ BROKEN = {
     "should have been pause_budget": Story(expect="either", reasons=["pause_budget"]).failing("stalled"),
     "not within 1": Story(expect="abort", abort_within_s=1).failing("stalled"),
     "not listed as blocked": Story(expect="abort").failing("stalled").change("drain_over", blocked={}),
+    "vm-0 still on its hosts": fenced(Story()).change("heal destroy", t=40.05),
     "blocked by peer_lost": Story().failing("peer_lost").fault("crash", ["new-0"], 2, 3),
     "which d2 had barred": Story().add("drain 2", 0.01, drain="d2", hosts=["new-0"], at_s=0),
     "guests lost 1050 ms": Story().add("throttled", 2, **ATTEMPT, lost_ms=950),
@@ -164,6 +170,7 @@ SOUND = {
     "a pause just after the budget was lowered": retuned(Story(), 2.39, 50),
     "an unconfirmed write that was lost": unconfirmed(Story()),
     "an unconfirmed write that was kept": unconfirmed(Story()).change("read", value=8),
+    "a drain that a fence finishes, just before the VM runs elsewhere": fenced(Story()),
     "an expected abort": Story(expect="abort", reasons=["stalled"], abort_within_s=2).failing("stalled"),
     "throttling that was needed": Story(needs_throttle=True).add("throttled", 2, **ATTEMPT, lost_ms=5000),
 }

@@ -118,13 +118,14 @@ def test_a_rack_shares_its_uplink_but_not_for_traffic_inside_it(isolated):
 def test_tenants_use_their_share_of_an_uplink_both_ways(isolated):
     def measure(_):
         network = fabric(0, rack_uplink_mbit=100, tenant_share=0.3)
-        tenants.start(network, 0.3)
+        senders = tenants.start(network, 0.3)
 
         def counters():
             line = next(line for line in open("/proc/self/net/dev") if f"{network.racks[1].port}:" in line)
             return [int(line.partition(":")[2].split()[column]) for column in (0, 8)]
 
         while not all(count > 100_000 for count in counters()):
+            assert all(sender.poll() is None for sender in senders)
             time.sleep(0.05)
         before, began = counters(), time.monotonic()
         time.sleep(1)

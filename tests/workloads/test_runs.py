@@ -1,6 +1,7 @@
 """Whole workloads, through scripts/workload and on real processes."""
 
 import contextlib
+import itertools
 import json
 import os
 import random
@@ -11,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from workload import REPOSITORY
+from workload import REPOSITORY, schema
 from workload.machine import linux
 
 HERE = Path(__file__).parent
@@ -107,6 +108,21 @@ def test_every_promise_holds_under_every_kind_of_fault(start, tmp_path):
     assert summary["faults_missed"] == 0
     assert sum(event["ev"] == "heal" for event in events) == len(faults)
     assert all(fault["phase"] == fault["aimed_at"] for fault in faults if fault["aimed_at"] not in ("any", "precopy"))
+
+
+@needs_root
+def test_every_promise_holds_in_every_cell_of_the_table_of_fault_by_phase(start, tmp_path):
+    kinds = ("kill", "pause", "corrupt", *schema.NETWORK_FAULTS, *schema.CRASHES)
+    cells = list(itertools.product(schema.PHASES, ("source", "destination"), kinds))
+    faults = ", ".join(
+        f"{{kind='{kind}', target='{target}', phase='{phase}', at_s={0.3 * number}, for_s=1, age_s=2}}"
+        for number, (phase, target, kind) in enumerate(cells)
+    )
+    changes = ["hosts.b.count=20", "actions=[{migrate='vm', per_hour=25000, for_s=45}]", f"faults=[{faults}]"]
+    finish(start(HERE / "every-fault.toml", "--set", *changes))
+    events = records(tmp_path / "out")[1]
+    struck = {(each["aimed_at"], each["target"], each["kind"]) for each in events if each["ev"] == "fault"}
+    assert struck == set(cells)
 
 
 @pytest.mark.parametrize("how", [signal.SIGINT, signal.SIGKILL], ids=["Ctrl-C", "SIGKILL"])

@@ -60,8 +60,7 @@ def _run(plan, paths, isolated, out):
             await node.all_gone()  # The reference VMs need the memory.
 
     asyncio.run(execute())
-    for sender in senders:
-        sender.kill()
+    tenants.stop(senders)
     events = history.read(paths.history)
     reference.add_expected(plan, events, paths.programs)
     return report.conclude(plan, events, out)

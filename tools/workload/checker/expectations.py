@@ -29,7 +29,7 @@ def migrations_end_as_expected(timeline):
         if problem := _unexpected_failure(group, report["reason"]):
             yield f"{migration} failed with {report['reason']} ({report['detail']}), but {problem}"
         took_s = migration.ended - migration.started
-        if 0 < group.abort_within_s < took_s and not migration.delays:
+        if 0 < group.abort_within_s < took_s and report["attempts"] and not migration.delays:
             yield f"{migration} was aborted after {took_s:.1f} s, not within {group.abort_within_s:g}"
 
 
@@ -55,9 +55,7 @@ def drains_move_all_that_can_move(timeline):
             if earlier.report["reason"] in schema.FINAL_REASONS and not earlier.may_end_either_way:
                 yield f"{drain.name} tried {later.vm.name} again after {earlier.report['reason']}"
         for vm in timeline.plan.vms.values():
-            # A hollow VM's move is known only from its report, which may be seen after the drain's end.
-            moment = timeline.last if vm.hollow and tries[vm.name] else drain.over["t"] + timeline.clock_error_s
-            if timeline.host_of(vm, moment) in drain.hosts:
+            if timeline.host_of(vm, timeline.drained_at(drain, vm)) in drain.hosts:
                 if problem := _why_it_should_have_moved(drain, vm, tries[vm.name]):
                     yield f"{drain.name} finished with {vm.name} still on its hosts, {problem}"
 

@@ -28,11 +28,9 @@ def drain_and_floor_s(timeline, drain):
 def _moves(timeline, drain):
     """Each VM's last step from the drained hosts to any other."""
     hosts = timeline.plan.hosts
-    ends = [migration.ended for migration in timeline.reported if migration.report["drain"] == drain.name]
-    until = max([drain.over["t"] if drain.over else math.inf, *ends])
     for name, arrivals in timeline.arrivals.items():
         vm, move = timeline.plan.vms[name], None
-        place = vm.host.name
+        place, until = vm.host.name, timeline.drained_at(drain, vm)
         # One that arrived only after the request had no bytes there at the request.
         was_there = timeline.host_of(vm, drain.asked) in drain.hosts
         for arrival in arrivals:

@@ -11,7 +11,11 @@ def deadlines_kept(timeline):
     for migration in timeline.reported:
         deadline = migration.started + timeline.workload.deadline_s
         late_pause = any(pause.stop["t"] > deadline + _LAST_PAUSE_S for pause in migration.pauses)
-        if not migration.delays and (late_pause or migration.ended > deadline + _LAST_REPORT_S):
+        if (
+            migration.report["attempts"]
+            and not migration.delays
+            and (late_pause or migration.ended > deadline + _LAST_REPORT_S)
+        ):
             yield f"{migration} went on for {migration.ended - migration.started:.1f} s, past its deadline"
 
 

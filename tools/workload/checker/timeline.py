@@ -14,9 +14,11 @@ class Fault:
     vm: str | None
     began: float
     healed: float = math.inf
+    # When the service accepted the fence that heals a `destroy`.
+    fenced: float = -math.inf
 
     def overlaps(self, start, end):
-        return self.began <= end and start <= self.healed
+        return self.began <= end and start <= max(self.healed, self.fenced)
 
     def hits(self, vm, source, destination):
         """Whether it is on the hosts or links of a migration between those two."""
@@ -156,6 +158,21 @@ class Timeline:
         """Where it last began to run."""
         return next((each.host for each in reversed(self.arrivals[vm.name]) if each.t <= t), vm.host.name)
 
+    def drained_at(self, drain, vm):
+        """When the VM had to be off the drain's hosts.
+
+        A fence empties a host at once, but its VMs take a moment to run elsewhere. A hollow VM's move is known only
+        from its report, which may be seen after the drain's end.
+        """
+        if not drain.over:
+            return math.inf
+        over = drain.over["t"] + self.clock_error_s
+        host = self.host_of(vm, over)
+        fenced = any(each.kind == "destroy" and host in each.hosts and each.healed <= over for each in self.faults)
+        if host in drain.hosts and (fenced or (vm.hollow and vm.name not in drain.over["blocked"])):
+            return next((arrival.t for arrival in self.arrivals[vm.name] if arrival.t > over), over)
+        return over
+
     def counted_for_guest_loss(self):
         return [
             each
@@ -195,6 +212,11 @@ class Timeline:
 
     def _on_heal(self, event):
         self._faults[event["id"]].healed = event["t"]
+
+    def _on_fenced(self, event):
+        for fault in self._faults.values():
+            if fault.kind == "destroy" and event["host"] in fault.hosts:
+                fault.fenced = event["t"]
 
     def _on_attempt(self, event):
         label = event["attempt"]

@@ -12,6 +12,8 @@ from ..plan import zipf_weights
 from .api import Refused
 
 _POLL_S = 0.1
+# The API takes no more, and no run lasts that long.
+_LONGEST_DEADLINE_S = 7 * 24 * 3600
 # Refusals that a correct service may give to a well-formed call that comes at a bad moment.
 _BAD_MOMENT = ("FAILED_PRECONDITION", "ALREADY_EXISTS", "RESOURCE_EXHAUSTED")
 
@@ -25,7 +27,8 @@ class Operator:
         self._history = history
         self._survey = survey
         self._settings = progress_pb.Settings(
-            pause_budget_ms=int(plan.workload.pause_budget_ms), deadline_ms=math.ceil(plan.workload.deadline_s * 1000)
+            pause_budget_ms=int(plan.workload.pause_budget_ms),
+            deadline_ms=math.ceil(min(plan.workload.deadline_s, _LONGEST_DEADLINE_S) * 1000),
         )
         self._asking_for = set()
         self._tasks = None
@@ -46,9 +49,9 @@ class Operator:
                     case schema.Migrate():
                         self._tasks.create_task(self._migrate(action, draws, clock))
                     case schema.Cancel():
-                        await asyncio.gather(*map(self._cancel, self._some_running(action.cancel, draws)))
+                        await asyncio.gather(*map(self._cancel, await self._some_running(action.cancel, draws)))
                     case schema.Retune():
-                        chosen = self._some_running(action.retune, draws)
+                        chosen = await self._some_running(action.retune, draws)
                         await asyncio.gather(*(self._retune(name, action.pause_budget_ms) for name in chosen))
         await self._reports.refresh()
         while not self._reports.settled:
@@ -110,9 +113,10 @@ class Operator:
         await self._ask("migrate", "StartMigration", pb.StartMigrationRequest(vm=vm, settings=self._settings), vm=vm)
         self._asking_for.remove(vm)
 
-    def _some_running(self, share, draws):
-        running = sorted(name for name, each in self._reports.unfinished.items() if each.state == pb.Migration.RUNNING)
-        return draws.sample(running, math.ceil(round(share * len(running), 9)))
+    async def _some_running(self, share, draws):
+        request = pb.ListMigrationsRequest(filter=pb.MigrationFilter(states=[pb.Migration.RUNNING]))
+        running = sorted(await self._api.list("ListMigrations", request), key=lambda migration: migration.vm)
+        return [migration.name for migration in draws.sample(running, math.ceil(round(share * len(running), 9)))]
 
     async def _cancel(self, name):
         await self._ask("cancel", "CancelMigration", pb.ChangeRequest(name=name), migration=name)

@@ -61,7 +61,8 @@ class Reports:
 
     async def _report(self, migration, seen):
         failed = migration.state == pb.Migration.FAILED
-        left_queue_ms = migration.started_at or migration.finished_at
+        # One that ends in the queue never leaves it, and is timed from its creation.
+        left_queue_ms = migration.started_at or migration.created_at
         since_1970 = time.time() - time.monotonic()
         self._history.record(
             "report",

@@ -52,7 +52,8 @@ class Aim:
             nodes = await self._choose_nodes() if self._on_control else None
             shot = await self._find_migration()
             shot.nodes = nodes or [self._fleet.host(shot.witness)]
-            if self._fault.target == "store_all" or all(map(self._can_hit, shot.nodes)):
+            on_target = self._on_control or not self._hosts.isdisjoint((shot.source, shot.destination))
+            if on_target and (self._fault.target == "store_all" or all(map(self._can_hit, shot.nodes))):
                 return shot
             if shot.held:
                 shot.held.release()
@@ -88,8 +89,7 @@ class Aim:
         with self._points.waiting(tokens) as caught:
             try:
                 while not caught.done():
-                    whom = self._hosts if self._hosts and self._fault.target not in ("any", role) else [role]
-                    tokens.update(f"{each}-{phase}" for each in whom for phase in self._phases(began))
+                    tokens.update(self._tokens(role, time.monotonic() - began))
                     self._points.place_tokens()
                     await asyncio.wait([caught], timeout=_POLL_S)
                     if in_passing and not caught.done() and (shot := self._running_migration()):
@@ -102,13 +102,15 @@ class Aim:
         ends = (held.host, held.peer) if held.role == "source" else (held.peer, held.host)
         return Shot([], held.vm, held.attempt, *ends, held.host, held)
 
-    def _phases(self, began):
+    def _tokens(self, role, waited_s):
         phase = "precopy" if self._fault.phase == "any" else self._fault.phase
+        whom = [role] if self._on_control or self._fault.target in ("any", role) else self._hosts
+        tokens = [f"{each}-{phase}" for each in whom]
         if self._fault.kind != "corrupt" or phase == "setup":
-            return [phase]
-        if phase != "precopy":
-            return ["paused"]  # The last phase in which state travels.
-        return ["precopy", "paused"] if time.monotonic() > began + _WAIT_FOR_PRECOPY_S else ["precopy"]
+            return tokens
+        # The last state travels when the source has paused: a destination hears of the pause only after that.
+        last_chance = ["source-paused"]
+        return last_chance if phase != "precopy" else tokens + last_chance * (waited_s > _WAIT_FOR_PRECOPY_S)
 
     def _running_migration(self):
         self._tracker.catch_up()

@@ -15,6 +15,7 @@ class Surroundings:
     fleet: object
     tracker: object
     api: object
+    history: object
     # By node: held while its disk is being worked on.
     disk_locks: dict = field(default_factory=lambda: collections.defaultdict(asyncio.Lock))
 
@@ -117,6 +118,7 @@ class Destroy(Crash):
         for node in self._shot.nodes:
             if node.role == "host":
                 await self._around.api.call("FenceHost", pb.FenceHostRequest(name=node.name))
+                self._around.history.record("fenced", host=node.name)
 
 
 class LinkFault(Effect):

@@ -17,7 +17,7 @@ class Faults:
         self._fleet = fleet
         self._tracker = tracker
         self._history = history
-        self._surroundings = Surroundings(fleet, tracker, api)
+        self._surroundings = Surroundings(fleet, tracker, api, history)
         self._ids = itertools.count(1)
         self._tasks = None
         self.points = Points(fleet.paths.test_points)

@@ -6,6 +6,7 @@ import subprocess
 import sys
 import time
 
+from .. import REPOSITORY, CannotRun
 from ..plan import bytes_per_s
 from .network import CORE_SINK
 
@@ -25,9 +26,16 @@ def start(fabric, share):
         if share and rack.uplink_mbit:
             with _socket(rack.namespace, CORE_SINK) as up, _socket(fabric.core, rack.sink) as down:
                 sockets = [up.fileno(), down.fileno()]
-                arguments = map(str, [bytes_per_s(rack.uplink_mbit) * share, *sockets])
-                senders.append(subprocess.Popen([sys.executable, "-m", __name__, *arguments], pass_fds=sockets))
+                command = [sys.executable, "-m", __name__, bytes_per_s(rack.uplink_mbit) * share, *sockets]
+                senders.append(subprocess.Popen(map(str, command), pass_fds=sockets, cwd=REPOSITORY / "tools"))
     return senders
+
+
+def stop(senders):
+    for sender in senders:
+        if sender.poll() is not None:
+            raise CannotRun("the tenants' traffic stopped before the run's end, so the run would not count")
+        sender.kill()
 
 
 def _socket(namespace, sink):
