@@ -26,7 +26,7 @@ Agent::Agent(Options options, Ports ports)
       ports_(ports),
       facts_(facts_of(options_)),
       session_(options_, ports_.controllers, *this),
-      scheduler_(options_.tuning, ports_.peers, ports_.hypervisor),
+      scheduler_(options_.tuning, options_.instance, ports_.peers, ports_.hypervisor),
       turns_(options_.tuning.slack),
       links_(options_.tuning, ports_.peers, scheduler_) {}
 

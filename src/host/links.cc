@@ -36,7 +36,7 @@ void Links::on_up(Time now, LinkId id, const HostName& peer, uint32_t version) {
   link.peer = peer;
   link.version = version;
   link.heard_at = now;
-  if (link.dialled()) ping(now, id);
+  if (link.dialled()) scheduler_.ping(now, id);
 }
 
 bool Links::on_frame(Time now, LinkId id, transport::Channel channel, const peer::Frame& frame) {
@@ -89,7 +89,7 @@ std::vector<LinkId> Links::tend(Time now) {
     } else if (link.dialled() && link.attempts == 0 && now - link.unused_since > tuning_.silence) {
       unused.push_back(id);
     } else if (link.dialled() && link.version != 0) {
-      ping(now, id);
+      scheduler_.ping(now, id);
     }
   }
   for (const LinkId id : unused) {
@@ -97,12 +97,6 @@ std::vector<LinkId> Links::tend(Time now) {
     remove(id);
   }
   return silent;
-}
-
-void Links::ping(Time now, LinkId id) {
-  peer::Frame frame;
-  frame.mutable_ping()->set_stamp(static_cast<uint64_t>(now.time_since_epoch().count()));
-  peers_.send(id, frame);
 }
 
 }  // namespace baton::host

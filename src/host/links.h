@@ -46,8 +46,6 @@ class Links {
   Time due() const { return links_.empty() ? kNever : tended_at_ + tuning_.ping_every; }
 
  private:
-  void ping(Time now, LinkId id);
-
   const transport::Tuning& tuning_;
   transport::Peers& peers_;
   transport::Scheduler& scheduler_;

@@ -8,8 +8,6 @@
 namespace baton::migration {
 namespace {
 
-constexpr Duration kProbeEvery = 1s;
-
 cluster::Ending blaming(cluster::Ending ending, const std::vector<uint32_t>& devices) {
   ending.mutable_failure()->mutable_devices()->Assign(devices.begin(), devices.end());
   return ending;
@@ -36,31 +34,22 @@ cluster::Ending explain_pause_budget(const Situation& situation) {
 
 }  // namespace
 
-bool Convergence::advance(const Situation& situation, Demand& demand, Actions& actions) {
-  const bool ready = rounds_.advance(situation, demand, actions);
-  if (situation.flow.round_landed && !situation.could_fit()) probe(situation, demand, actions);
+bool Convergence::advance(const Situation& situation, bool may_pause, Demand& demand, Actions& actions) {
+  const bool converged = rounds_.advance(situation, demand, actions);
+  const bool heavy = situation.flow.round_sent && situation.is_heavy(rounds_.irreducible(situation));
+  const WaySeeker::Need need{rounds_.wants_way(situation), heavy && may_pause, rounds_.sending(),
+                             rounds_.take_failure()};
+  seeker_.advance(situation, need, demand, actions);
+  const bool ready = converged && (!heavy || situation.flow.way_measured);
 
   // With nothing left to do, it is waiting for the store or for its turn.
-  if (ready && situation.devices.waiting().empty()) detector_ = {};
-  const bool yielding = rounds_.resting(situation.now) && !situation.past_half_time() && !rounds_.throttling_failed() &&
-                        situation.limits.max_throttle_percent > 0;
-  detector_.observe(situation, situation.devices.regrowths() + rounds_.unfit_rounds(),
-                    yielding || !situation.could_fit());
+  if (converged && situation.devices.waiting().empty()) detector_ = {};
+  detector_.observe(situation, situation.devices.regrowths() + rounds_.unfit_rounds(), !situation.could_fit());
 
   const uint32_t calming = calming_.advance(situation, detector_.stagnant(), actions);
   set_throttle(situation.now, std::max(rounds_.throttle(), calming), actions);
   demand.lead = situation.devices.lead(situation.now);
   return ready;
-}
-
-// The rate on record may date from a busier time, or from too few bytes.
-void Convergence::probe(const Situation& situation, Demand& demand, Actions& actions) {
-  if (probes_ > 0 && situation.now - probed_at_ < kProbeEvery) return;
-  ++probes_;
-  if (situation.now - situation.flow.quiet_at < kProbeEvery / 2) ++quiet_probes_;
-  probed_at_ = situation.now;
-  demand.probe_until = situation.now + std::min(situation.limits.pause_budget / 2, kProbeEvery / 5);
-  actions.note("probed");
 }
 
 void Convergence::set_throttle(Time now, uint32_t percent, Actions& actions) {
@@ -70,21 +59,14 @@ void Convergence::set_throttle(Time now, uint32_t percent, Actions& actions) {
   actions.note("throttled", fmt::format("{}%", percent));
 }
 
-bool Convergence::nothing_could_fit(const Situation& situation) const {
-  if (probes_ < 2 || situation.could_fit() || situation.now - probed_at_ < kProbeEvery / 2) return false;
-  // On a path that others use, it may only be a matter of waiting for them.
-  const Duration at_best = situation.flow.best_rate.time_for(situation.devices.stop_copy());
-  return quiet_probes_ >= 3 || (situation.past_half_time() && !situation.fits(at_best / 2));
-}
-
 std::optional<cluster::Ending> Convergence::verdict(const Situation& situation) const {
-  if (nothing_could_fit(situation)) return explain_pause_budget(situation);
+  if (seeker_.nothing_could_fit(situation)) return explain_pause_budget(situation);
   if (detector_.stalled(situation)) return explain_stall(situation);
   // Cleaning up takes a moment, and belongs inside the deadline.
   if (situation.age < situation.limits.deadline - std::min<Duration>(situation.limits.deadline / 50, 250ms)) {
     return std::nullopt;
   }
-  if (probes_ > 0 && !situation.could_fit()) return explain_pause_budget(situation);
+  if (seeker_.has_misfit() && !situation.could_fit()) return explain_pause_budget(situation);
   const std::string why = obstacle(situation);
   return blaming(failed_ending(v1::REASON_DEADLINE, false,
                                fmt::format("time ran out after {}: {}", to_string(situation.age),
@@ -124,7 +106,7 @@ std::string Convergence::obstacle(const Situation& situation) const {
   if (const auto failing = situation.devices.unbelievable(); !failing.empty()) {
     return fmt::format("the last query of {} failed", name_devices(failing));
   }
-  if (situation.flow.held_back || rounds_.resting(situation.now)) {
+  if (situation.flow.held_back) {
     return fmt::format("waiting for its share of the link, with {} left", left);
   }
   if (situation.flow.round <= 1 && !situation.flow.round_sent)

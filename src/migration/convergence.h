@@ -4,15 +4,16 @@
 #include "migration/calming.h"
 #include "migration/rounds.h"
 #include "migration/stall_detector.h"
+#include "migration/way_seeker.h"
 
 namespace baton::migration {
 
 class Convergence {
  public:
-  Convergence(AttemptNumber attempt, uint64_t seed) : attempt_(attempt), rounds_(attempt, seed) {}
+  Convergence(AttemptNumber attempt, uint64_t seed) : attempt_(attempt), rounds_(attempt), seeker_(seed) {}
 
-  // True when, answers aside, it is time to pause.
-  bool advance(const Situation& situation, Demand& demand, Actions& actions);
+  // True when, answers aside, it is time to pause. `may_pause`: the source has nothing else to wait for.
+  bool advance(const Situation& situation, bool may_pause, Demand& demand, Actions& actions);
   void on_measured(Time now) { rounds_.on_measured(now); }
 
   // Why to give up now, if it is time to.
@@ -24,20 +25,14 @@ class Convergence {
   Duration guest_lost() const { return guest_lost_; }
 
  private:
-  void probe(const Situation& situation, Demand& demand, Actions& actions);
   void set_throttle(Time now, uint32_t percent, Actions& actions);
-  bool nothing_could_fit(const Situation& situation) const;
   cluster::Ending explain_stall(const Situation& situation) const;
 
   AttemptNumber attempt_;
   Rounds rounds_;
+  WaySeeker seeker_;
   Calming calming_;
   StallDetector detector_;
-
-  Time probed_at_{};
-  // Those begun while nobody else was using the path.
-  uint32_t quiet_probes_ = 0;
-  uint32_t probes_ = 0;
 
   uint32_t throttle_ = 0;
   Time throttle_counted_to_{};

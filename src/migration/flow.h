@@ -9,12 +9,10 @@ namespace baton::migration {
 // A link serves these in order, and attempts of equal urgency in the order that they began.
 enum class Urgency {
   kPaused,
-  // Padding, sent as a pause would be, to learn what a pause would get.
-  kProbe,
-  // The scheduler gives this to initial state by itself, since loading it overlaps everything else.
+  // The scheduler gives these two by itself: to the attempt that has the right of way; and to initial state, since
+  // loading it overlaps everything else.
+  kRightOfWay,
   kInitial,
-  // It does not converge on an ordinary share, so it gets the host's whole link.
-  kBoosted,
   kLaterRound,
   kFirstRound,
 };
@@ -25,8 +23,10 @@ struct Demand {
   uint64_t round = 0;
   // The devices have stopped: read each stream to its end.
   bool to_the_end = false;
-  // Send padding until then.
-  Time probe_until{};
+  // Not 0: an ordinary share will not do, so send nothing but initial state until the attempt has the right of way
+  // (transport/right_of_way.h). A new ticket gives it up, and queues for it again.
+  uint64_t way_ticket = 0;
+  Duration patience{};
   // How long before its first round ends the attempt needs the state that can regrow sent. Sooner is waste.
   Duration lead{};
   // For a pause that is under way or about to be: how long it should need the link.
@@ -42,14 +42,18 @@ struct Flow {
   Bytes sent;
   uint64_t memory_chunks = 0;
 
-  // What a pause can count on now, and the most that this host's link has been seen to carry.
+  // What a pause would get: without the right of way; with it, if need be; and at the very best.
+  Rate ordinary_rate;
   Rate pause_rate;
   Rate best_rate;
+  bool has_way = false;
+  // `pause_rate` is what the right of way is yielding at this moment.
+  bool way_measured = false;
+  // How often the attempt gave the right of way up, and it turned out that no other host had had it too.
+  uint32_t uncontested_holds = 0;
   Duration round_trip{};
   // How long the bytes that this host has in flight, to any destination, could hold up a frame sent now.
   Duration own_queue{};
-  // When the path was last found to have no queue while this link was idle: nobody was competing for it.
-  Time quiet_at{};
   // It has something to send, and others go first.
   bool held_back = false;
   // The host's link can carry this pause beside those under way.

@@ -1,5 +1,5 @@
-// The steps against a guest that outwrites its link, in order: the host's whole link; a rest, so that those who
-// share the bottleneck go one at a time; and throttling, once the path is known to be free or time is running out.
+// The steps against a guest that outwrites its share, in order: the right of way, which is the whole bottleneck;
+// then throttling, once rounds have failed with nobody else in the way.
 #include "migration/rounds.h"
 
 namespace baton::migration {
@@ -9,16 +9,18 @@ namespace {
 constexpr Duration kUpkeep = 200ms;
 // Figures younger than this are good enough to pause on. The gate is checked again anyway.
 constexpr Duration kFresh = 50ms;
-// Long enough for a ping to find out whether the path is quiet.
-constexpr Duration kShortestRest = 600ms;
+// Two hosts that collided may both give up at once, and each think that it was alone.
+constexpr uint32_t kFailuresBeforeThrottling = 2;
 
 }  // namespace
 
 bool Rounds::advance(const Situation& situation, Demand& demand, Actions& actions) {
   const bool landed = situation.flow.round == demand.round && situation.flow.round_landed;
   if (round_ && !round_->landed) {
-    round_->held_back |= situation.flow.held_back;
-    if (!landed) return false;
+    if (!landed) {
+      watch_round(situation, actions);
+      return false;
+    }
     round_->landed = true;
     measured_at_ = {};
   }
@@ -28,16 +30,25 @@ bool Rounds::advance(const Situation& situation, Demand& demand, Actions& action
   }
   if (measuring_) return false;
   if (round_) judge_round(situation, actions);
-  if (wants_round(situation)) {
-    begin_round(situation, demand);
-    return false;
-  }
-  return landed && situation.fits() && situation.devices.unbelievable().empty();
+  throttle_ = situation.answers_are_near() ? std::min(throttle_, situation.limits.max_throttle_percent) : 0;
+  if (!wants_round(situation)) return landed && situation.fits() && situation.devices.unbelievable().empty();
+  if (!just_failed_ && (!outwritten_ || situation.flow.has_way)) begin_round(situation, demand, actions);
+  return false;
 }
 
 void Rounds::on_measured(Time now) {
   measuring_ = false;
   measured_at_ = now;
+}
+
+// A round that is not going to shrink anything shows it early, and the rest of it would be waste.
+void Rounds::watch_round(const Situation& situation, Actions& actions) {
+  const Bytes sent = situation.flow.sent - round_->sent_before;
+  if (outwritten_ || situation.flow.round <= 1 || sent < round_->size / 8) return;
+  const Bytes gained = round_->size - situation.copyable();
+  if (gained >= sent / 2 || !situation.is_heavy(situation.copyable())) return;
+  outwritten_ = true;
+  actions.note("outwritten");
 }
 
 bool Rounds::needs_fresh_figures(const Situation& situation) const {
@@ -55,65 +66,65 @@ void Rounds::judge_round(const Situation& situation, Actions& actions) {
   last_round_took_ = situation.now - round.began;
   dirty_rate_ = Rate::of(left_after_round_, last_round_took_);
   const double yield = left_after_round_.real() / std::max(round.size.real(), 1.0);
-  shrinking_ = yield < 0.75;
+  outwritten_ |= yield >= 0.75 && situation.is_heavy(left_after_round_);
+  // Until the guest has been given the whole link, nothing says that its rounds cannot shrink.
+  shrinking_ = yield < 0.75 || (outwritten_ && !round.had_way);
   if (situation.fits()) return;
   ++unfit_rounds_;
-  if (yield > 0.85 && !round.held_back) escalate(situation, actions);
+  if (yield <= 0.85 || !round.had_way) return;
+  if (throttle_ > 0) return escalate(situation, actions);
+
+  just_failed_ = true;
+  holds_at_failure_ = situation.flow.uncontested_holds;
+  // With no remedy left it only waits for the guest to calm down, and must not keep the link from others.
+  if (failures_alone_ >= kFailuresBeforeThrottling) rest_until_ = situation.now + 4 * last_round_took_;
 }
 
 void Rounds::escalate(const Situation& situation, Actions& actions) {
-  if (!boosted_) {
-    boosted_ = true;
-    actions.note("boosted");
-    return;
-  }
   const uint32_t ceiling = throttling_failed_ ? 0 : situation.limits.max_throttle_percent;
-  const bool path_is_free = rests_ > 0 && situation.flow.quiet_at > rest_began_;
-  const bool out_of_patience = rests_ > 0 && situation.age >= situation.limits.deadline / 3;
-  if (ceiling == 0 || (throttle_ == 0 && !path_is_free && !out_of_patience)) {
-    const Duration longest = last_round_took_ * (int64_t{2} << std::min(rests_++, 4U));
-    const double draw = static_cast<double>(random_() % 1000) / 1000;
-    rest_began_ = situation.now;
-    rest_until_ = situation.now + kShortestRest + scaled(std::min(longest, situation.limits.deadline / 10), draw);
-    actions.note("rested");
-  } else if (throttle_ < ceiling) {
+  if (throttle_ < ceiling) {
     // A hot set that is wholly dirty hides how fast the guest writes. Steep steps lose it less time than gentle
     // ones, because they end sooner.
     throttle_ = std::min(ceiling, 100 - std::max((100 - throttle_) / 4, 1U));
-  } else if (++rounds_at_ceiling_ >= 2) {
+  } else if (throttle_ > 0 && ++rounds_at_ceiling_ >= 2) {
     throttle_ = 0;
     throttling_failed_ = true;
     actions.note("throttling_failed");
   }
 }
 
-bool Rounds::wants_round(const Situation& situation) {
-  throttle_ = std::min(throttle_, situation.limits.max_throttle_percent);
-  const Duration transfer = situation.time_to_send(situation.copyable());
-  const std::optional<Duration> wait = situation.devices.expected_wait(situation.now);
+bool Rounds::wants_way(const Situation& situation) const {
+  return outwritten_ && (round_ || wants_round(situation));
+}
+
+Bytes Rounds::irreducible(const Situation& situation) const {
+  return situation.devices.stop_copy() + (shrinking_ ? Bytes{} : situation.copyable());
+}
+
+bool Rounds::wants_round(const Situation& situation) const {
   // What is sent long before the answers come, or for a pause that cannot fit, only gets dirty again.
-  if (!wait || *wait > 3 * transfer + kUpkeep || !situation.could_fit()) {
-    throttle_ = 0;
-    return false;
-  }
-  if (situation.copyable().none()) return false;
-  if (resting(situation.now)) {
-    if (situation.flow.quiet_at <= rest_began_ || throttling_failed_) return false;
-    if (situation.limits.max_throttle_percent == 0) return false;
-    rest_until_ = {};
-  }
+  if (!situation.answers_are_near() || !situation.could_fit()) return false;
+  if (situation.copyable().none() || situation.now < rest_until_) return false;
   if (!situation.fits()) return true;
 
   // The budget is a ceiling. Go on while the rest is a real part of the pause, and a round still shrinks it.
+  const Duration transfer = situation.time_to_send(situation.copyable());
   if (transfer <= std::max<Duration>(situation.flow.round_trip / 2, 500us)) return false;
+  if (situation.copyable() <= situation.devices.stop_copy() / 8) return false;
   if (!shrinking_ && situation.copyable() < left_after_round_ * 2) return false;
   return situation.devices.waiting().empty() || situation.now - landed_at_ >= std::max(kUpkeep, 3 * last_round_took_);
 }
 
-void Rounds::begin_round(const Situation& situation, Demand& demand) {
-  round_ = Round{situation.now, situation.copyable()};
+void Rounds::begin_round(const Situation& situation, Demand& demand, Actions& actions) {
+  if (const auto before = std::exchange(holds_at_failure_, std::nullopt)) {
+    // A path that never sounds free must not put throttling off for good.
+    const bool alone = situation.flow.uncontested_holds > *before || situation.age >= situation.limits.deadline / 3;
+    const bool time_is_short = situation.limits.deadline - situation.age < 10 * last_round_took_;
+    if (alone && (++failures_alone_ >= kFailuresBeforeThrottling || time_is_short)) escalate(situation, actions);
+  }
+  round_ = Round{situation.now, situation.copyable(), situation.flow.sent, situation.flow.has_way};
   ++demand.round;
-  demand.urgency = boosted_ ? Urgency::kBoosted : Urgency::kLaterRound;
+  demand.urgency = Urgency::kLaterRound;
 }
 
 }  // namespace baton::migration

@@ -2,8 +2,6 @@
 // that writes faster than its share of the link carries.
 #pragma once
 
-#include <random>
-
 #include "migration/actions.h"
 #include "migration/situation.h"
 
@@ -11,8 +9,7 @@ namespace baton::migration {
 
 class Rounds {
  public:
-  Rounds(AttemptNumber attempt, uint64_t seed)
-      : attempt_(attempt), random_(static_cast<uint32_t>(seed % 2147483646) + 1) {}
+  explicit Rounds(AttemptNumber attempt) : attempt_(attempt) {}
 
   // Raises `demand.round`, or queries the devices, as needed. True when more precopy would not pay, and the rest
   // fits the budget by fresh figures.
@@ -20,11 +17,17 @@ class Rounds {
   // Every device has answered a query.
   void on_measured(Time now);
 
+  // The guest outwrites an ordinary share, so there are no more rounds without the right of way.
+  bool wants_way(const Situation& situation) const;
+  // True once, after a round has failed even so: somebody else may have had the right of way too.
+  bool take_failure() { return std::exchange(just_failed_, false); }
+  bool sending() const { return round_.has_value(); }
+  // What is left that more rounds will not remove.
+  Bytes irreducible(const Situation& situation) const;
+
   // The share of its time, in percent, that the guest must lose for the rounds to shrink.
   uint32_t throttle() const { return throttle_; }
   bool throttling_failed() const { return throttling_failed_; }
-  // It is leaving the link to others for a while.
-  bool resting(Time now) const { return now < rest_until_; }
   // How many rounds have ended without the rest fitting, and what the guest was writing in the last.
   uint32_t unfit_rounds() const { return unfit_rounds_; }
   Rate dirty_rate() const { return dirty_rate_; }
@@ -33,19 +36,19 @@ class Rounds {
   struct Round {
     Time began{};
     Bytes size;
-    // Other attempts went first for part of it, so it says little about convergence.
-    bool held_back = false;
+    Bytes sent_before;
+    bool had_way = false;
     bool landed = false;
   };
 
+  void watch_round(const Situation& situation, Actions& actions);
   bool needs_fresh_figures(const Situation& situation) const;
   void judge_round(const Situation& situation, Actions& actions);
   void escalate(const Situation& situation, Actions& actions);
-  bool wants_round(const Situation& situation);
-  void begin_round(const Situation& situation, Demand& demand);
+  bool wants_round(const Situation& situation) const;
+  void begin_round(const Situation& situation, Demand& demand, Actions& actions);
 
   AttemptNumber attempt_;
-  std::minstd_rand random_;
 
   // The one being sent, until it has been judged.
   std::optional<Round> round_ = Round{};
@@ -59,9 +62,11 @@ class Rounds {
   bool measuring_ = false;
   Time measured_at_{};
 
-  bool boosted_ = false;
-  uint32_t rests_ = 0;
-  Time rest_began_{};
+  bool outwritten_ = false;
+  bool just_failed_ = false;
+  // Flow::uncontested_holds when a round last failed with the right of way, until the next round.
+  std::optional<uint32_t> holds_at_failure_;
+  uint32_t failures_alone_ = 0;
   Time rest_until_{};
   uint32_t throttle_ = 0;
   uint32_t rounds_at_ceiling_ = 0;

@@ -11,6 +11,8 @@ struct Limits {
   Duration pause_budget{};
   Duration deadline{};
   uint32_t max_throttle_percent = 0;
+  // An earlier attempt of this migration got as far as a pause, and was lost.
+  bool wary = false;
 };
 
 struct Situation {
@@ -31,10 +33,20 @@ struct Situation {
   Duration predict_pause(Duration transfer) const { return transfer + 2 * flow.round_trip + kStopAndStart; }
   Duration predicted_pause() const { return predict_pause(time_to_send(left())); }
   // A pause that overruns is undone, and after stop-copy that costs the whole attempt. So leave slack.
-  bool fits(Duration pause) const { return pause <= scaled(limits.pause_budget, 0.75); }
+  bool fits(Duration pause) const { return pause <= scaled(limits.pause_budget, 0.8); }
   bool fits() const { return fits(predicted_pause()); }
   // No round can shrink what only a stopped device gives up.
   bool could_fit() const { return fits(predict_pause(time_to_send(devices.stop_copy()))); }
+
+  // On an ordinary share, a few pauses of this size at once would overrun.
+  bool is_heavy(Bytes bytes) const {
+    return flow.ordinary_rate.time_for(bytes) > limits.pause_budget / (limits.wary ? 8 : 4);
+  }
+  // Memory that is sent now will not have to wait long for the devices.
+  bool answers_are_near() const {
+    const std::optional<Duration> wait = devices.expected_wait(now);
+    return wait && *wait <= 3 * time_to_send(copyable()) + 200ms;
+  }
 
   // A livelock must be reported within half the deadline, and a storm that passes before then is not one.
   // So nothing is given up on sooner than just short of half.

@@ -28,7 +28,7 @@ Source::Source(const HostFacts& host, const cluster::VmRecord& record, Time queu
       undone_earlier_(record.attempt().earlier().pauses_undone()),
       limits_(limits_of(record.attempt().settings())),
       devices_(record.spec()),
-      convergence_(attempt_, host.seed + attempt_.value * 2654435761U) {}
+      convergence_(attempt_, host.seed + std::hash<std::string>{}(migration_)) {}
 
 void Source::on_link_up(uint32_t version) {
   if (readiness_) return;
@@ -192,6 +192,7 @@ void Source::on_gave_up(Time now, Actions& actions) {
 
 void Source::on_record(const cluster::Attempt& attempt, Actions& actions) {
   limits_ = limits_of(attempt.settings());
+  limits_.wary = undone_earlier_ > 0;
   armed_ = attempt.state() == cluster::Attempt::ARMED;
   if (attempt.cancel()) end(failed_ending(v1::REASON_CANCELLED, false, "an operator cancelled it"), actions);
 }

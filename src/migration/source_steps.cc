@@ -57,7 +57,8 @@ Time Source::offer(const Situation& situation, Actions& actions) {
 Time Source::precopy(const Situation& situation, Actions& actions) {
   const Time next_tick = situation.now + host_.tick;
   if (flow_.round == 0) return next_tick;
-  const bool converged = convergence_.advance(situation, demand_, actions);
+  const bool may_pause = armed_ && situation.now >= no_pause_before_;
+  const bool converged = convergence_.advance(situation, may_pause, demand_, actions);
   std::optional<cluster::Ending> verdict = legacy_verdict();
   if (!verdict) verdict = convergence_.verdict(situation);
   if (verdict) {
@@ -69,7 +70,7 @@ Time Source::precopy(const Situation& situation, Actions& actions) {
   const bool nearly_sent = flow_.round_sent || situation.time_to_send(situation.copyable()) < 10 * host_.tick;
   wants_arm_ |= converged || (nearly_sent && devices_.expected_wait(situation.now).has_value());
 
-  const bool all_else_ready = converged && armed_ && situation.now >= no_pause_before_;
+  const bool all_else_ready = converged && may_pause;
   if (all_else_ready && devices_.waiting().empty()) readiness_->on_all_else_ready(actions);
   const bool gate_open = all_else_ready && readiness_->open();
   return std::min(next_tick, take_turn(situation, gate_open, actions));
@@ -110,8 +111,8 @@ void Source::give_turn_back(Actions& actions) {
 
 Time Source::check_again(const Situation& situation, Actions& actions) {
   const Duration pause = situation.now - paused_at_ + situation.predicted_pause();
-  // The first check left a quarter of the budget spare. Some of that may go now, rather than the whole pause.
-  const bool fits = situation.fits(scaled(pause, 0.9)) && devices_.unbelievable().empty();
+  // The first check left a fifth of the budget spare. Some of that may go now, rather than the whole pause.
+  const bool fits = situation.fits(scaled(pause, 0.96)) && devices_.unbelievable().empty();
   if (fits && readiness_->open()) {
     stage_ = Stage::kStopping;
     stopped_.reset();
@@ -141,6 +142,7 @@ void Source::finish(Actions& actions) {
   }
   stage_ = Stage::kFinishing;
   demand_.pause_transfer = {};
+  demand_.way_ticket = 0;
   peer::Finish& finish = *actions.to_peer(attempt_).mutable_finish();
   *finish.mutable_seal() = stopped_->seal();
   finish.set_machine_state(stopped_->machine_state());

@@ -10,7 +10,8 @@ Outflow::Outflow(const v1::VmSpec& spec, Bytes largest_device_window, hypervisor
   const v1::DeviceGroup* previous = nullptr;
   for (const v1::DeviceGroup* group : hypervisor::devices_of(spec)) {
     const bool first_of_group = std::exchange(previous, group) != group;
-    streams_.push_back({hypervisor::window_size(*group, largest_device_window), first_of_group || !group->can_regrow()});
+    streams_.push_back(
+        {hypervisor::window_size(*group, largest_device_window), first_of_group || !group->can_regrow()});
   }
 }
 

@@ -22,14 +22,17 @@ Duration Path::base() const {
   return same_site_ ? std::min(shortest_trip_, kAcrossASite) : shortest_trip_;
 }
 
-void Path::set_share(Time now, Bytes share, Rate expected) {
-  // What was learned of the path before an idle spell may no longer hold.
-  if (in_flight_.none() && now - last_busy_ > 10 * (base() + tuning_.slack)) {
+void Path::set_share(Time now, const Share& share, Rate expected) {
+  // What was learned of the path before an idle spell, or with the right of way, may no longer hold.
+  const bool was_idle = in_flight_.none() && now - last_busy_ > 10 * (base() + tuning_.slack);
+  if (was_idle || (share_.right_of_way && !share.right_of_way)) {
     const Rate rate = meter_.rate().known() ? std::min(expected, meter_.rate()) : expected;
-    window_ = std::min(rate.in(base() + tuning_.slack), tuning_.queued * 4).real();
-    share_ = {};
+    window_ = (std::min(rate.in(base() + tuning_.slack), tuning_.queued * 4) + share.bytes).real();
+    last_trip_ = Duration::max();
+    last_busy_ = now;
   }
-  window_ = std::max(window_ + share.real() - share_.real(), share.real());
+  if (share.urgent && !share_.urgent) window_ = std::max(window_, share.bytes.real());
+  if (share.right_of_way) had_way_at_ = now;
   share_ = share;
 }
 
@@ -40,7 +43,8 @@ Channel Path::channels() const {
 
 Bytes Path::chunk_size() const {
   // On a long path most of the window is distance. A chunk must still pass the bottleneck within the slack.
-  const double near = to_seconds(tuning_.slack) / to_seconds(base() + tuning_.slack);
+  const double near =
+      to_seconds(tuning_.slack) / to_seconds(base() + (share_.right_of_way ? share_.ceiling : tuning_.slack));
   const Bytes wanted{static_cast<uint64_t>(window_ * near / (2 * std::max(channels() * near, 1.0)))};
   const Bytes size = std::clamp(wanted, tuning_.smallest_chunk, tuning_.largest_chunk);
   return hypervisor::kPage * std::max<uint64_t>(size.count() / hypervisor::kPage.count(), 1);
@@ -55,6 +59,7 @@ Channel Path::on_sent(Parcel parcel) {
   in_flight_ += parcel.bytes;
   lane->in_flight += parcel.bytes;
   parcel.saturated = in_flight_.real() >= window_ / 2;
+  parcel.right_of_way = share_.right_of_way;
   last_busy_ = parcel.sent_at;
   lane->parcels.push_back(parcel);
   return static_cast<Channel>(lane - lanes_.begin()) + 1;
@@ -70,7 +75,7 @@ std::optional<std::vector<Path::Parcel>> Path::on_received(Time now, const peer:
     lane.parcels.pop_front();
     lane.in_flight -= parcel.bytes;
     in_flight_ -= parcel.bytes;
-    meter_.on_delivered(now, parcel.sent_at, parcel.bytes, parcel.saturated);
+    if (!parcel.right_of_way) meter_.on_delivered(now, parcel.sent_at, parcel.bytes, parcel.saturated);
     // A channel's first chunks also waited for its handshake.
     if (received.channel() != 1 && lane.received <= 1) continue;
     lane.trip = now - parcel.sent_at;
@@ -91,20 +96,25 @@ Duration Path::quickest_trip(Time now, const Lane& latest) const {
 
 void Path::adjust_window(const Parcel& parcel, Duration trip) {
   shortest_trip_ = std::min(shortest_trip_, trip);
-  const double spare = to_seconds(base() + tuning_.slack) / to_seconds(std::max<Duration>(trip, 1us));
-  const double target = window_ * std::min(spare, 3.0) + share_.real();
+  // One late chunk is more likely a host that was slow to run than a queue.
+  const double delay = to_seconds(std::max<Duration>(std::min(trip, std::exchange(last_trip_, trip)), 1us));
+  const double headroom = to_seconds(base() + share_.ceiling) / delay;
+  const double at_ceiling = window_ * std::min(headroom < 1 && !share_.urgent ? headroom * headroom : headroom, 3.0);
+  const double at_share = window_ * to_seconds(base() + tuning_.slack) / delay + share_.bytes.real();
+  const double target = share_.right_of_way ? at_ceiling : std::min(at_ceiling, at_share);
   if (target > window_ && !parcel.saturated) return;
   // Half of the way in each round trip.
   window_ += (target - window_) * std::min(parcel.bytes.real() / std::max(window_, 1.0), 1.0) / 2;
-  window_ = std::min(window_, (tuning_.largest_chunk * kMaxChunksInWindow).real());
+  window_ = std::clamp(window_, tuning_.smallest_chunk.real() / 2, (tuning_.largest_chunk * kMaxChunksInWindow).real());
 }
 
-std::optional<Duration> Path::on_pong(Time now, Time pinged_at) {
+Duration Path::on_pong(Time now, Time pinged_at) {
   const Duration trip = now - pinged_at;
   shortest_trip_ = std::min(shortest_trip_, trip);
-  pongs_.insert(pongs_.begin(), trip);
-  pongs_.resize(std::min<size_t>(pongs_.size(), 3));
-  if (!in_flight_.none() || last_busy_ > pinged_at) return std::nullopt;
+  if (pinged_at > had_way_at_ + share_.ceiling || pongs_.empty()) {
+    pongs_.insert(pongs_.begin(), trip);
+    pongs_.resize(std::min<size_t>(pongs_.size(), 3));
+  }
   return trip - base();
 }
 

@@ -3,7 +3,7 @@
 // Nobody tells a host where its bottleneck is, or how wide. So each path keeps a set number of bytes, its share,
 // queued there, wherever it is: the window settles at rate * (base delay + slack) + share, as FAST TCP's does.
 // That keeps the bottleneck busy and its queue short, and paths that meet there get rates in proportion to
-// their shares.
+// their shares. Whatever the shares add up to, a path also backs off when the queue is longer than its ceiling.
 #pragma once
 
 #include <deque>
@@ -17,19 +17,31 @@ namespace baton::transport {
 
 class Path {
  public:
+  struct Share {
+    Bytes bytes;
+    Duration ceiling{};
+    // It need not grow into its share.
+    bool urgent = false;
+    // It keeps the queue at its ceiling, whatever that takes.
+    bool right_of_way = false;
+  };
+
   struct Parcel {
-    // Which attempt's it is; 0 for padding.
+    // Which attempt's it is.
     uint64_t flow = 0;
     std::optional<uint32_t> device;
+    bool padding = false;
     Bytes bytes;
     Time sent_at{};
+    // These two are set by on_sent.
     bool saturated = false;
+    bool right_of_way = false;
   };
 
   Path(const Tuning& tuning, bool same_site);
 
   // Called while it is being served. `expected` is a guess at its rate, for when it has been idle.
-  void set_share(Time now, Bytes share, Rate expected);
+  void set_share(Time now, const Share& share, Rate expected);
   bool has_room() const { return in_flight_.real() < window_; }
   Bytes in_flight() const { return in_flight_; }
   Bytes chunk_size() const;
@@ -37,13 +49,15 @@ class Path {
   Channel on_sent(Parcel parcel);
   // Returns the parcels that this covers. Nothing if it counts more than were sent, which is a protocol error.
   std::optional<std::vector<Parcel>> on_received(Time now, const peer::Received& received);
-  // Returns the time that the ping spent in queues, if none of this path's own bytes can have been among the causes.
-  std::optional<Duration> on_pong(Time now, Time pinged_at);
+  // Returns the time that the ping spent in queues.
+  Duration on_pong(Time now, Time pinged_at);
 
   // Its oldest chunk is long overdue, so nothing else should wait for it.
   bool lagging(Time now) const;
   Rate rate() const { return meter_.rate(); }
+  // With the queues of ordinary traffic, and with none.
   Duration round_trip() const;
+  Duration base() const;
 
  private:
   struct Lane {
@@ -54,7 +68,6 @@ class Path {
     Duration trip = Duration::max();
   };
 
-  Duration base() const;
   Channel channels() const;
   Duration quickest_trip(Time now, const Lane& latest) const;
   void adjust_window(const Parcel& parcel, Duration trip);
@@ -65,9 +78,12 @@ class Path {
   Bytes in_flight_;
   Time last_busy_{};
   double window_ = 0;
-  Bytes share_;
+  Share share_;
+  Time had_way_at_{};
 
+  // Of ordinary traffic.
   RateMeter meter_;
+  Duration last_trip_ = Duration::max();
   Duration shortest_trip_ = Duration::max();
   // The last three, newest first.
   std::vector<Duration> pongs_;

@@ -21,9 +21,10 @@ class RateMeter {
     const double kept = std::exp(-busy / memory_);
     bytes_ = bytes_ * kept + bytes.real();
     seconds_ = seconds_ * kept + busy;
-    if (seconds_ >= memory_ / 4) best_ = std::max(best_, rate());
+    if (settled()) best_ = std::max(best_, rate());
   }
 
+  bool settled() const { return seconds_ >= memory_ / 4; }
   Rate rate() const { return {bytes_ / std::max(seconds_, memory_ / 200)}; }
   Rate best() const { return best_.known() ? best_ : rate(); }
 

@@ -11,12 +11,13 @@
 #include "hypervisor/hypervisor.h"
 #include "transport/outflow.h"
 #include "transport/path.h"
+#include "transport/right_of_way.h"
 
 namespace baton::transport {
 
 class Scheduler {
  public:
-  Scheduler(const Tuning& tuning, Peers& peers, hypervisor::Hypervisor& hypervisor);
+  Scheduler(const Tuning& tuning, uint64_t seed, Peers& peers, hypervisor::Hypervisor& hypervisor);
 
   void add_link(LinkId link, bool same_site);
   // Removes its attempts too.
@@ -29,13 +30,14 @@ class Scheduler {
 
   // False on a protocol error.
   [[nodiscard]] bool on_received(Time now, LinkId link, const peer::Received& received);
+  void ping(Time now, LinkId link);
   void on_pong(Time now, LinkId link, Time pinged_at);
   // See cluster::ControllerHeartbeat.
   void set_weight(double weight) { weight_ = weight; }
 
   // Sends and reads whatever is due. Call after anything has changed, and at the time that it returns.
   Time pump(Time now);
-  // The VMs whose round may have been sent, or landed, since the last call.
+  // The VMs whose flow has changed in a way that their source should see, since the last call.
   std::vector<VmName> take_stirred() { return std::exchange(stirred_, {}); }
   migration::Flow describe(Time now, const VmName& vm);
   Rate rate() const { return meter_.rate(); }
@@ -43,10 +45,12 @@ class Scheduler {
  private:
   struct Route {
     Path path;
-    Time quiet_at{};
-    // In the present pump: how many attempts it serves, and the most urgent of them.
+    // It was found idle from end to end while attempts waited for it, so it is served beside the usual few.
+    bool spare = false;
+    // In the present pump: how many attempts it serves, the most urgent of them, and whether any is held back.
     uint32_t serving = 0;
     migration::Urgency urgency{};
+    bool wanted = false;
   };
 
   struct Entry {
@@ -58,6 +62,8 @@ class Scheduler {
     Time since{};
     Outflow outflow;
     bool held_back = false;
+    uint32_t uncontested_holds = 0;
+    Time last_contended{};
   };
 
   // What an attempt asks of the link just now.
@@ -67,13 +73,29 @@ class Scheduler {
     Outflow::Scope scope{};
   };
 
+  // The attempt on whose behalf `way_` is not idle.
+  struct Contender {
+    uint64_t serial = 0;
+    uint64_t ticket = 0;
+    // Seen paused, so that the end of its demand is a success.
+    bool paused = false;
+    // Of this hold alone, once the window has had time to grow.
+    RateMeter meter;
+  };
+
   Entry* find(const VmName& vm);
-  std::vector<Claim> claims(Time now);
+  Entry* find(uint64_t serial);
+  bool holds_way(const Entry& entry) const;
+  void tend_way(Time now);
+  void look_for_spare_routes(Time now);
+  std::vector<Claim> claims();
   size_t choose(Time now, std::vector<Claim>& claims);
-  Bytes share(const Route& route, size_t routes) const;
+  Path::Share share(const Claim& claim, size_t routes) const;
   void serve(Time now, const Claim& claim);
+  Rate link_rate() const;
 
   const Tuning& tuning_;
+  Ceilings ceilings_;
   Peers& peers_;
   hypervisor::Hypervisor& hypervisor_;
 
@@ -83,10 +105,16 @@ class Scheduler {
   uint64_t serials_ = 0;
   std::vector<VmName> stirred_;
 
+  // Of ordinary traffic.
   RateMeter meter_;
   double weight_ = 1;
-  // How many destinations are served at once.
-  size_t width_;
+  Time widened_at_{};
+  Time look_for_spare_at_ = kNever;
+
+  RightOfWay way_;
+  std::optional<Contender> contender_;
+  // What the right of way has lately been worth.
+  Rate way_rate_;
 };
 
 }  // namespace baton::transport

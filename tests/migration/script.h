@@ -48,7 +48,7 @@ class Script {
   HostFacts facts_;
   Custody custody_;
   Actions actions_;
-  Flow flow_{.pause_rate = {1e8}, .best_rate = {1e8}, .round_trip = 1ms};
+  Flow flow_{.ordinary_rate = {1e8}, .pause_rate = {1e8}, .best_rate = {1e8}, .round_trip = 1ms};
   Time now_ = Time{} + 1h;
   uint64_t revision_ = 0;
   cluster::Ending ending_;

@@ -55,7 +55,7 @@ class Bottleneck {
 
   void fill(size_t index) {
     Path& path = senders_[index].path;
-    path.set_share(now_, senders_[index].share, {});
+    path.set_share(now_, {senders_[index].share, 15ms}, {});
     while (path.has_room()) {
       const Bytes bytes = path.chunk_size();
       free_at_ = std::max(free_at_, now_) + rate_.time_for(bytes);

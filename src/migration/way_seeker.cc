@@ -1,0 +1,67 @@
+// Hosts that collide give up at random times, and one whose rate is rising holds on. So one of them is left.
+#include "migration/way_seeker.h"
+
+namespace baton::migration {
+namespace {
+
+// Long enough to measure the right of way and get a turn to pause.
+constexpr Duration kShortestWait = 120ms;
+constexpr uint32_t kMisfitsToBeSure = 4;
+
+}  // namespace
+
+void WaySeeker::advance(const Situation& situation, const Need& need, Demand& demand, Actions& actions) {
+  if (waited_in_vain(situation, need.sending)) {
+    if (!situation.could_fit()) count_misfit(situation);
+    not_before_ = situation.now + 2 * kShortestWait;
+    actions.note("right_of_way_unused");
+  }
+
+  // Whether the pause could ever fit is worth knowing early. Otherwise, only ask when the gate could open.
+  const bool timely = situation.devices.waiting().empty() || !situation.could_fit();
+  const bool kept = demand.way_ticket != 0 && (need.sending || (need.for_pause && situation.answers_are_near()));
+  const bool wanted = need.for_rounds || (need.for_pause && timely) || kept;
+  if (!wanted || need.round_failed || situation.now < not_before_) {
+    demand.way_ticket = 0;
+  } else if (demand.way_ticket == 0) {
+    demand.way_ticket = ++tickets_;
+    demand.patience = situation.limits.deadline / 10;
+    actions.note("right_of_way_sought");
+  }
+}
+
+bool WaySeeker::waited_in_vain(const Situation& situation, bool sending) {
+  if (!situation.flow.has_way || sending) {
+    wait_.reset();
+    return false;
+  }
+  const Duration shortest = kShortestWait + 8 * situation.flow.round_trip;
+  if (!wait_) wait_ = Wait{situation.now + scaled(shortest, 1 + static_cast<double>((random_() >> 8) % 100) / 50)};
+  if (situation.flow.way_measured && situation.flow.pause_rate.bytes_per_s > 1.2 * wait_->rate.bytes_per_s) {
+    wait_->rate = situation.flow.pause_rate;
+    wait_->gives_up_at = std::max(wait_->gives_up_at, situation.now + shortest / 2);
+  }
+  if (situation.now < wait_->gives_up_at) return false;
+  wait_.reset();
+  return true;
+}
+
+void WaySeeker::count_misfit(const Situation& situation) {
+  const double ratio = situation.flow.pause_rate.bytes_per_s / std::max(best_misfit_.bytes_per_s, 1.0);
+  best_misfit_ = std::max(best_misfit_, situation.flow.pause_rate);
+  ++misfits_;
+  if (ratio > 1.15) alike_misfits_ = 0;
+  if (ratio > 0.85) ++alike_misfits_;
+}
+
+bool WaySeeker::nothing_could_fit(const Situation& situation) const {
+  const Duration at_best = std::max(best_misfit_, situation.flow.best_rate).time_for(situation.devices.stop_copy());
+  if (misfits_ < kMisfitsToBeSure || situation.flow.has_way || situation.could_fit()) return false;
+  // While others have the right of way too, it may only be a matter of waiting for them.
+  const bool alone = alike_misfits_ >= kMisfitsToBeSure && situation.flow.uncontested_holds + 1 >= misfits_;
+  if (alone && !situation.fits(at_best / 2)) return true;
+  return alike_misfits_ >= kMisfitsToBeSure && situation.past_half_time() &&
+         !situation.fits(situation.predict_pause(at_best));
+}
+
+}  // namespace baton::migration

@@ -1,0 +1,53 @@
+// When an attempt asks for the right of way (transport/right_of_way.h), when it gives it up, and what it has learned
+// of the pause that the right of way would allow.
+#pragma once
+
+#include <random>
+
+#include "migration/actions.h"
+#include "migration/situation.h"
+
+namespace baton::migration {
+
+class WaySeeker {
+ public:
+  struct Need {
+    // Rounds that cannot shrink on an ordinary share; a pause that is too heavy for one.
+    bool for_rounds = false;
+    bool for_pause = false;
+    // A round is being sent; one has just failed in spite of the right of way.
+    bool sending = false;
+    bool round_failed = false;
+  };
+
+  explicit WaySeeker(uint64_t seed) : random_(static_cast<uint32_t>(seed % 2147483646) + 1) {}
+
+  // Sets the demand's ticket.
+  void advance(const Situation& situation, const Need& need, Demand& demand, Actions& actions);
+
+  // The right of way has been too little for what only a pause can send: ever; and so that there is no doubt.
+  bool has_misfit() const { return misfits_ > 0; }
+  bool nothing_could_fit(const Situation& situation) const;
+
+ private:
+  // The attempt has the right of way, and nothing to send but padding.
+  struct Wait {
+    Time gives_up_at{};
+    Rate rate;
+  };
+
+  bool waited_in_vain(const Situation& situation, bool sending);
+  void count_misfit(const Situation& situation);
+
+  std::minstd_rand random_;
+  uint64_t tickets_ = 0;
+  std::optional<Wait> wait_;
+  Time not_before_{};
+
+  uint32_t misfits_ = 0;
+  // In a row, at about the best rate of any. Hosts that collide measure something different each time.
+  uint32_t alike_misfits_ = 0;
+  Rate best_misfit_;
+};
+
+}  // namespace baton::migration

@@ -1,0 +1,168 @@
+// Each pump lists what the attempts ask for, chooses whom to serve, gives their paths a share, and fills them.
+#include "transport/scheduler.h"
+
+namespace baton::transport {
+namespace {
+
+using migration::Urgency;
+using Scope = Outflow::Scope;
+
+// With two destinations at once, one that is busy with another source does not leave this link idle.
+constexpr size_t kUsualRoutes = 2;
+// A second attempt fills the link while the first waits for its devices.
+constexpr uint32_t kAttemptsOnARoute = 2;
+
+}  // namespace
+
+Time Scheduler::pump(Time now) {
+  tend_way(now);
+  std::vector<Claim> chosen = claims();
+  const size_t asked = chosen.size();
+  const size_t routes = std::max<size_t>(choose(now, chosen), 1);
+  look_for_spare_routes(now);
+  const Rate expected{meter_.rate().bytes_per_s / static_cast<double>(routes)};
+  Time due = std::min(way_.due(), look_for_spare_at_);
+  for (const Claim& claim : chosen) {
+    Route& route = *claim.entry->route;
+    if (claim.urgency == route.urgency) route.path.set_share(now, share(claim, routes), expected);
+    serve(now, claim);
+    // Its place can go to another.
+    if (!holds_way(*claim.entry) && !claim.entry->outflow.has_work(claim.scope)) due = now;
+  }
+  // Those who are held back must get their chance if a path falls silent.
+  return chosen.size() < asked ? std::min(due, now + 20 * tuning_.slack) : due;
+}
+
+void Scheduler::tend_way(Time now) {
+  using State = RightOfWay::State;
+  Entry* entry = contender_ ? find(contender_->serial) : nullptr;
+  if (way_.state() == State::kListening || way_.state() == State::kHolding) {
+    contender_->paused |= entry && entry->outflow.demand().urgency == Urgency::kPaused;
+    if (!entry || entry->outflow.demand().way_ticket != contender_->ticket) {
+      // One collision must not erase what is known, and a link that has become slower must in the end.
+      if (contender_->meter.settled())
+        way_rate_ = std::max(contender_->meter.rate(), Rate{way_rate_.bytes_per_s * 0.8});
+      way_.release(now, contender_->paused || !entry);
+    }
+  }
+  if (way_.state() == State::kIdle) {
+    entry = nullptr;
+    contender_.reset();
+    for (const auto& other : entries_) {
+      if (other->outflow.demand().way_ticket == 0) continue;
+      if (!entry || other->last_contended < entry->last_contended) entry = other.get();
+    }
+    if (!entry) return;
+    entry->last_contended = now;
+    contender_ = Contender{entry->serial, entry->outflow.demand().way_ticket, false, RateMeter{40 * tuning_.slack}};
+    way_.contend(now, entry->outflow.demand().patience);
+    stirred_.push_back(entry->vm);
+  }
+  if (way_.advance(now) && entry) ping(now, entry->link);
+}
+
+void Scheduler::look_for_spare_routes(Time now) {
+  const bool due = now >= look_for_spare_at_;
+  if (due) look_for_spare_at_ = kNever;
+  for (auto& [link, route] : routes_) {
+    if (due && route.wanted && route.serving == 0) ping(now, link);
+    // What it was carrying is free again.
+    if (route.spare && route.serving == 0 && !route.wanted) {
+      route.spare = false;
+      look_for_spare_at_ = std::min(look_for_spare_at_, now + 3 * tuning_.slack);
+    }
+  }
+}
+
+std::vector<Scheduler::Claim> Scheduler::claims() {
+  for (auto& [link, route] : routes_) {
+    route.serving = 0;
+    route.wanted = false;
+  }
+  std::vector<Claim> claims;
+  Bytes ahead;
+  for (const auto& entry : entries_) {
+    const Outflow& outflow = entry->outflow;
+    const migration::Demand& demand = outflow.demand();
+    // State that may regrow waits until the attempt's turn is near: what is replaced before it is read costs nothing.
+    const bool near = outflow.begun() || link_rate().time_for(ahead) <= demand.lead + 250 * tuning_.slack;
+    if (demand.urgency == Urgency::kFirstRound) ahead += outflow.round_left();
+    const Scope initial = near ? Scope::kInitial : Scope::kScouts;
+    const bool paused = demand.urgency == Urgency::kPaused;
+    entry->held_back = demand.way_ticket != 0 && !paused && !holds_way(*entry);
+
+    if (holds_way(*entry)) {
+      claims.push_back({entry.get(), paused ? Urgency::kPaused : Urgency::kRightOfWay, Scope::kEverything});
+    } else if (!paused && outflow.has_work(initial)) {
+      claims.push_back({entry.get(), Urgency::kInitial, initial});
+    } else if (!entry->held_back && outflow.has_work(Scope::kEverything)) {
+      claims.push_back({entry.get(), demand.urgency, Scope::kEverything});
+    }
+  }
+  std::ranges::stable_sort(claims, {}, &Claim::urgency);
+  return claims;
+}
+
+// Keeps the claims that are to be served, and returns how many paths that are not lagging they use.
+size_t Scheduler::choose(Time now, std::vector<Claim>& claims) {
+  // On a crowded path, fewer chunks in flight is the only way left to a shorter queue.
+  const bool crowded = link_rate().in(ceilings_.ordinary) < tuning_.smallest_chunk * kUsualRoutes;
+  size_t usual = 0;
+  size_t routes = 0;
+  bool link_is_taken = false;
+  std::erase_if(claims, [&](const Claim& claim) {
+    Route& route = *claim.entry->route;
+    const bool room =
+        route.serving > 0 ? route.serving < kAttemptsOnARoute : route.spare || usual < (crowded ? 1 : kUsualRoutes);
+    if (claim.urgency > Urgency::kRightOfWay && (link_is_taken || !room)) {
+      claim.entry->held_back = route.wanted = true;
+      return true;
+    }
+    const bool lagging = route.path.lagging(now);
+    if (route.serving++ == 0) {
+      route.urgency = claim.urgency;
+      routes += lagging ? 0 : 1;
+      usual += lagging || route.spare ? 0 : 1;
+    }
+    link_is_taken |= !lagging && claim.urgency <= Urgency::kRightOfWay;
+    return false;
+  });
+  return routes;
+}
+
+Path::Share Scheduler::share(const Claim& claim, size_t routes) const {
+  const bool urgent = claim.urgency <= Urgency::kRightOfWay;
+  // Where shares add up to more than fits under the ceiling, the hosts with the most left to send go first.
+  const Duration ceiling =
+      urgent ? ceilings_.right_of_way : ceilings_.lightest + scaled(ceilings_.ordinary - ceilings_.lightest, weight_);
+  const Bytes wanted{static_cast<uint64_t>(tuning_.queued.real() * (urgent ? 2 : weight_))};
+  const Bytes affordable =
+      meter_.rate().known() ? meter_.rate().in(scaled(ceiling, urgent ? 0.5 : 1)) : tuning_.queued / 4;
+  return {std::min(wanted, affordable) / routes + Bytes{1}, ceiling, urgent, holds_way(*claim.entry)};
+}
+
+void Scheduler::serve(Time now, const Claim& claim) {
+  Entry& entry = *claim.entry;
+  Path& path = entry.route->path;
+  if (vm::Command command; entry.outflow.plan_read(claim.scope, *command.mutable_read())) {
+    command.set_attempt(entry.attempt.value);
+    hypervisor_.send(entry.vm, std::move(command));
+  }
+  const bool had_work = entry.outflow.has_work(Scope::kEverything);
+  while (path.has_room()) {
+    peer::Frame frame;
+    peer::Chunk& chunk = *frame.mutable_chunk();
+    const bool padding = !entry.outflow.next_chunk(claim.scope, path.chunk_size(), chunk);
+    // With the right of way, padding keeps the queue long and measures what the pause will get.
+    if (padding && (claim.urgency != Urgency::kRightOfWay || entry.outflow.has_work(claim.scope))) break;
+    if (padding) chunk.set_bytes(path.chunk_size().count());
+    frame.set_vm(entry.vm.value);
+    frame.set_attempt(entry.attempt.value);
+    const auto device = chunk.has_device() ? std::optional{chunk.device()} : std::nullopt;
+    const Channel channel = path.on_sent({entry.serial, device, padding, Bytes{chunk.bytes()}, now});
+    peers_.send_chunk(entry.link, channel, std::move(frame));
+  }
+  if (had_work && !entry.outflow.has_work(Scope::kEverything)) stirred_.push_back(entry.vm);
+}
+
+}  // namespace baton::transport
