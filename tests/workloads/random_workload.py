@@ -25,6 +25,12 @@ def workload(seed):
     ]
     if legacy:
         pick(hosts)["protocol"] = "legacy"
+    vms = [vm_group(draws, name, legacy) for name in "xy"]
+    if (hollow := draws.random()) < 0.15:
+        hosts = [{**group, "hollow": True} for group in hosts]
+    elif hollow < 0.3:
+        hosts.append({"group": "c", "count": 6, "racks": 3, "link_mbit": 200, "hollow": True})
+        vms[1]["on"] = "c"
     return {
         "name": f"random-{seed}",
         "seed": seed,
@@ -36,7 +42,7 @@ def workload(seed):
         "api_clients": pick([0, 0, 2]),
         "network": {"queue_ms": pick([5, 20, 100]), "rack_uplink_mbit": pick([0, 400]), "tenant_share": pick([0, 0.2])},
         "hosts": hosts,
-        "vms": [vm_group(draws, name, legacy) for name in ("x", "y")],
+        "vms": vms,
         "actions": actions(draws),
         "faults": faults(draws, members),
     }

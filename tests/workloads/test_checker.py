@@ -12,7 +12,6 @@ ATTEMPT = {**VM, "attempt": "vm-0#1"}
 DEVICE = {**ATTEMPT, "device": 0}
 SOURCE = {**ATTEMPT, "host": "old-0", "migration": "m1", "role": "source", "peer": "new-0"}
 REPORT = {**VM, "migration": "m1", "source": "old-0", "destination": "new-0", "drain": "d1", "t_started": 1.05}
-REPORT.update(attempts=1, source_pause_ms=101)
 
 
 class Story:
@@ -40,7 +39,7 @@ class Story:
         self.add("switchover", 2.42, **ATTEMPT, host="old-0", destination="new-0", protocol="reusable")
         self.run("run", 2.49, "new-0", "migration")
         self.add("attempt_over", 2.6, **SOURCE, sent_bytes=12_000_000)
-        self.add("report", 2.7, **REPORT, state="completed", reason=None, leftovers=[], detail="")
+        self.add("report", 2.7, **REPORT, attempts=1, state="completed", reason=None, leftovers=[], detail="")
         self.add("drain_over", 40, drain="d1", state="finished", blocked={}, unlisted=0)
         self.add("read", 41, **VM, slot=3, value=7)
         self.add("audit", 42, **VM, host="new-0", step=20, digest="b", expected="b")

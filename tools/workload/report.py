@@ -1,5 +1,6 @@
 """Writes history.jsonl and summary.json, and says in a few lines how the run went."""
 
+import contextlib
 import json
 
 from . import history
@@ -13,10 +14,11 @@ def conclude(plan, events, out):
     history.write(out / "history.jsonl", events)
     summary = summarize(plan, events)
     (out / "summary.json").write_text(json.dumps(summary, indent=2) + "\n")
-    print(f"{plan.workload.name}, seed {plan.workload.seed}: {'ok' if summary['ok'] else 'FAILED'} (see {out})")
-    for label, text in _lines(summary):
-        if text:
-            print(f"  {label:<12}{text}")
+    with contextlib.suppress(BrokenPipeError):  # Whether anyone reads this must not change the verdict.
+        print(f"{plan.workload.name}, seed {plan.workload.seed}: {'ok' if summary['ok'] else 'FAILED'} (see {out})")
+        for label, text in _lines(summary):
+            if text:
+                print(f"  {label:<12}{text}")
     return 0 if summary["ok"] else 1
 
 

@@ -78,7 +78,8 @@ void Recorder::on_attempt_over(const Subject& subject, const v1::Tally& tally) {
                    {"migration", subject.migration},
                    {"role", name_of(subject.role)},
                    {"peer", subject.peer.value},
-                   {"sent_bytes", tally.sent_bytes()}});
+                   {"sent_bytes", tally.sent_bytes()},
+                   {"pause_us", tally.pause_us()}});
   log_about(subject, log::Level::kInfo, "attempt over",
             {{"sent_bytes", tally.sent_bytes()},
              {"pause_us", tally.pause_us()},

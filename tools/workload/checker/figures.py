@@ -18,6 +18,7 @@ def compute(timeline):
     failed = [migration for migration in timeline.reported if not migration.completed]
     pauses = [pause for pause in timeline.pauses if pause.run]
     unfaulted = [pause for pause in pauses if not (pause.attempt and pause.attempt.migration.own_faults)]
+    source_pauses_us = [over.get("pause_us") for over in timeline.events["attempt_over"]]
     busy_s = max((migration.ended for migration in completed), default=timeline.zero) - timeline.zero
     hollow_stale_acks = sum(each.report["stale_acks"] for each in timeline.reported if each.vm.hollow)
     return {
@@ -29,7 +30,7 @@ def compute(timeline):
         "pause_ms": _spread(pause.ms for pause in pauses),
         "pause_without_fault_ms": _spread(pause.ms for pause in unfaulted),
         # On one clock, and so the figure to trust across machines. It includes the trip of the destination's reply.
-        "pause_at_source_ms": _spread(each.report["source_pause_ms"] for each in completed if not each.vm.hollow),
+        "pause_at_source_ms": _spread(pause_us / 1000 for pause_us in source_pauses_us if pause_us),
         "pauses_undone": sum(pause.undone for pause in pauses),
         "guest_lost_ms": _spread(migration.guest_lost_ms for migration in timeline.counted_for_guest_loss()),
         "migration_s": _spread(migration.ended - migration.started for migration in completed),

@@ -80,6 +80,5 @@ class Reports:
             attempts=migration.attempts,
             sent_bytes=migration.tally.sent_bytes,
             stale_acks=migration.tally.stale_acks,
-            source_pause_ms=migration.tally.pause_us / 1000,
         )
         self._inspections -= 1
