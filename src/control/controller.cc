@@ -16,7 +16,7 @@ Parts::Parts(Options options, Ports ports)
       membership(context, [this] { on_membership_changed(); }),
       barrier(context, membership),
       reports(context),
-      placement(context.fleet),
+      placement(context.fleet, reports),
       views(context, reports, placement),
       sessions(context, membership, barrier, *this),
       reachability(context, membership, sessions),
@@ -29,10 +29,16 @@ Parts::Parts(Options options, Ports ports)
       watches(context, calls, views),
       last_event(context.now()) {}
 
-void Parts::on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbeat) {
+bool Parts::hear(const Host& host, const cluster::HostHeartbeat& heartbeat) {
   const bool changed = reports.on_heartbeat(host, heartbeat);
+  placement.on_heartbeat(host, heartbeat);
   if (changed) drainer.reconsider(host);
-  if (changed || !heartbeat.vms().empty()) {
+  return changed;
+}
+
+void Parts::on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbeat) {
+  const bool changed = hear(host, heartbeat);
+  if (changed || !heartbeat.vms().empty() || heartbeat.has_received_bytes_per_s()) {
     gossiper.pass_on(host, heartbeat, changed && host.bars > 0 && !membership.planning());
   }
 }
@@ -40,8 +46,7 @@ void Parts::on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbe
 void Parts::on_gossip(const cluster::Gossip& gossip) {
   membership.on_gossip(gossip);
   for (const auto& report : gossip.reports()) {
-    const Host* host = context.fleet.host(report.host());
-    if (host && reports.on_heartbeat(*host, report.heartbeat())) drainer.reconsider(*host);
+    if (const Host* host = context.fleet.host(report.host())) hear(*host, report.heartbeat());
   }
   for (const auto& guest : gossip.guests()) reachability.on_vouched_for(guest);
   for (const auto& weight : gossip.weights()) sessions.set_weight(weight.host(), weight.weight());

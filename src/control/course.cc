@@ -51,8 +51,9 @@ class Steering {
       course_.erase_vm = true;
       return;
     }
-    course_.placed =
-        placement_.choose({.need = Need::to_recover(*fleet_.vm(vm_.name())), .excluded = hosts_named(vm_)}).host;
+    Placement::Wish wish{.need = Need::to_recover(*fleet_.vm(vm_.name())), .excluded = hosts_named(vm_)};
+    if (course_.migration && record().pinned()) wish.shunned = {migration().destination()};
+    course_.placed = placement_.choose(wish).host;
     if (!course_.placed) return revisit_in(kLookForRoomEvery);
     migration::reassign(vm_, HostName{course_.placed->name});
     course_.notes.emplace_back("vm_reassigned", "to " + vm_.owner());
@@ -151,6 +152,10 @@ class Steering {
   }
 
   void try_next_attempt(bool may_start) {
+    // One that has not begun follows its VM, if a fence has that resume elsewhere.
+    const bool follows = migration().state() == v1::Migration::QUEUED && !record().cancel();
+    if (follows && is_fenced(vm_.owner())) return;
+    if (follows && vm_.owner() != migration().destination()) migration().set_source(vm_.owner());
     if (const auto failure = reason_to_stop()) return give_up(*failure);
     if (context_.wall_ms() < record().retry_at()) return revisit_in(from_ms(record().retry_at() - context_.wall_ms()));
     const Host* source = fleet_.host(vm_.owner());

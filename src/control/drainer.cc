@@ -123,7 +123,7 @@ void Drainer::survey(Source& source, const Drain& drain) {
     ++source.demand[Need::to_migrate(*vm)];
     if (!resting) source.queue.push_back(vm);
   }
-  std::ranges::stable_sort(source.queue, {}, &Vm::size);
+  order_departures(source.queue, host, helpers_.reports);
 
   std::ranges::sort(open, std::greater{});
   std::vector<Bytes> sizes;

@@ -1,7 +1,6 @@
 // Runs the drains, at the planner: which VM leaves next and when, and each host's share of the bottlenecks.
 //
-// The busiest host sets how long a drain takes. So its VMs start first and it gets the largest weight, and every
-// host sends its big VMs first, which leaves short ones for the end.
+// The busiest host sets how long a drain takes. So its VMs start first, and it gets the largest weight.
 #pragma once
 
 #include <functional>
@@ -37,7 +36,7 @@ class Drainer : public Fleet::Listener {
     bool stale = true;
     // It should be surveyed again at the next tick, since one of its VMs waits for time to pass or for room.
     bool waiting = false;
-    // The VMs that may start, largest last.
+    // The VMs that may start, the next one last.
     std::vector<const Vm*> queue;
     Bytes queued_bytes;
     Demand demand;

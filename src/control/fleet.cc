@@ -1,7 +1,10 @@
 // Applies the store's changes to the mirror and its indexes.
 #include "control/fleet.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
+#include <cmath>
 
 #include "control/keys.h"
 #include "hypervisor/shape.h"
@@ -32,6 +35,20 @@ Row& fill(std::map<std::string, Row>& table, const std::string& name, const std:
   row.record.ParseFromString(value);
   row.revision = revision;
   return row;
+}
+
+Likeness likeness_of(const v1::VmSpec& spec) {
+  const auto proportion = [&](uint64_t bytes) {
+    return bytes == 0 ? INT64_MIN : std::lround(4 * std::log2(Bytes{bytes}.real() / Bytes{spec.memory_bytes()}.real()));
+  };
+  uint64_t hash = 0;
+  for (const auto& group : spec.devices()) {
+    const int64_t traits[] = {group.count(), group.can_regrow(), proportion(group.initial_bytes()),
+                              proportion(group.state_bytes())};
+    hash = XXH3_64bits_withSeed(traits, sizeof traits, hash);
+    hash = XXH3_64bits_withSeed(group.model().data(), group.model().size(), hash);
+  }
+  return Likeness{hash};
 }
 
 }  // namespace
@@ -134,6 +151,7 @@ void Fleet::apply_vm(const std::string& name, const std::string* value, Revision
   if (value) {
     fill(vms_, name, *value, revision);
     vm->size = hypervisor::state_size(vm->record.spec());
+    vm->likeness = likeness_of(vm->record.spec());
     vm->owner = &host_entry(vm->record.owner());
     index(*vm, true);
   } else {
@@ -160,9 +178,6 @@ void Fleet::index(const Vm& vm, bool present) {
     set_member(host.vms, &vm, present);
     if (owner) host.owned += step;
     if (!owner || vm.record.has_attempt() || vm.record.deleting()) host.unsettled += step;
-    if (name == vm.record.attempt().destination()) {
-      host.incoming = present ? host.incoming + vm.size : host.incoming - vm.size;
-    }
   }
 }
 

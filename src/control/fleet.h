@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/ids.h"
 #include "base/units.h"
 #include "baton/control.pb.h"
 #include "store/store.h"
@@ -22,11 +23,15 @@ struct ByName {
 
 struct Host;
 
+// Equal for VMs that have the same devices in the same proportions, whatever their size.
+using Likeness = Id<struct LikenessTag, uint64_t>;
+
 struct Vm {
   std::string name;
   cluster::VmRecord record;
   Revision revision = 0;
   Bytes size;
+  Likeness likeness;
   const Host* owner = nullptr;
 };
 
@@ -42,7 +47,6 @@ struct Host {
   std::set<const Vm*, ByName> vms;
   uint32_t owned = 0;
   uint32_t unsettled = 0;
-  Bytes incoming;
   // How many attempts it has stopped being the source of, since this controller started.
   uint64_t attempts_ended = 0;
 

@@ -1,20 +1,43 @@
-// The rule for opening one more attempt from a host.
+// The order of a host's queue, and the rule for opening one more attempt.
 #include "control/pacing.h"
+
+#include <algorithm>
+#include <bit>
+#include <set>
 
 namespace baton::control {
 namespace {
 
-// A host sends to about three attempts at a time, and the next few should be set up by the time that one is done.
+// A host sends to a few attempts at a time, and the next few should be set up by the time that one is done.
 constexpr size_t kFewestUnsent = 6;
+constexpr size_t kFewestWaiting = 3;
 constexpr size_t kMostUnsent = 64;
-// How long it may take from a backlog's report until a new attempt is sending, with a controller lost on the way.
-constexpr Duration kLeadTime = 2s;
+// How long it may take from a backlog's report until a new attempt is sending.
+constexpr Duration kLeadTime = 1s;
+// Shorter loads make no difference to the order.
+constexpr Duration kSlowLoad = 1s;
 // Until a link has been measured, which takes a fraction of a second, it is taken to be slow.
 constexpr Rate kUnmeasured = Rate::of(2_MiB, 1s);
 // The share of a deadline that may go on waiting for the link and sending everything once.
 constexpr double kDeadlineShare = 1.0 / 3;
 
 }  // namespace
+
+void order_departures(std::vector<const Vm*>& queue, const Host& host, const Reports& reports) {
+  std::set<Likeness> scouted;
+  for (const Vm* vm : host.vms) {
+    if (vm->owner == &host && vm->record.has_attempt()) scouted.insert(vm->likeness);
+  }
+  std::ranges::stable_sort(queue, std::greater{}, &Vm::size);
+  std::map<const Vm*, int> haste;
+  for (const Vm* vm : queue) {
+    const std::optional<Duration> load = reports.load_time(*vm);
+    const bool scout = !load && scouted.insert(vm->likeness).second;
+    haste[vm] = scout ? INT_MAX : std::bit_width(static_cast<uint64_t>(load.value_or(0s) / kSlowLoad));
+  }
+  std::ranges::stable_sort(queue, std::greater{}, [&](const Vm* vm) { return haste.at(vm); });
+  std::ranges::reverse(queue);
+}
 
 Pipeline::Pipeline(const cluster::Backlog& backlog, const std::vector<Bytes>& open, uint64_t ended)
     : rate_{static_cast<double>(backlog.bytes_per_s())}, longest_load_(from_ms(backlog.longest_load_ms())) {
@@ -24,6 +47,9 @@ Pipeline::Pipeline(const cluster::Backlog& backlog, const std::vector<Bytes>& op
     unsent_attempts_ = std::min<size_t>(backlog.unsent_attempts(), reported);
     unsent_bytes_ = Bytes{backlog.unsent_bytes()};
   }
+  // A host whose destinations are slower than it is sends to more of them at once.
+  const size_t waiting = std::min<size_t>(backlog.waiting_attempts(), unsent_attempts_);
+  fewest_unsent_ = std::max(kFewestUnsent, unsent_attempts_ - waiting + kFewestWaiting);
   // The first measurements of a link can be far too high, so the pipeline at most doubles with each report.
   most_unsent_ = std::clamp(2 * unsent_attempts_, kFewestUnsent, kMostUnsent);
   for (size_t i = 0; i + reported < open.size(); ++i) add(open[i]);
@@ -35,9 +61,9 @@ bool Pipeline::has_room_for(Bytes size, Duration deadline) const {
   const Rate rate = rate_.known() ? rate_ : kUnmeasured;
   const Duration allowance = scaled(deadline, kDeadlineShare);
   const Duration queued = rate.time_for(unsent_bytes_);
-  const bool about_to_idle = queued < std::min(kLeadTime / 2, allowance / 4);
+  const bool about_to_idle = queued < std::min(kLeadTime, allowance / 4);
   if (!about_to_idle && queued + rate.time_for(size) > allowance) return false;
-  if (unsent_attempts_ < kFewestUnsent) return true;
+  if (unsent_attempts_ < fewest_unsent_) return true;
   // A slow device loads while the attempts before it are sent, if it is opened early enough.
   return rate_.known() && queued < kLeadTime + scaled(longest_load_, 1.5);
 }

@@ -1,13 +1,16 @@
-// How many attempts a draining host should have open: enough that its link never idles, and no more,
-// since an attempt's deadline runs, and its state gets dirty again, while it waits.
+// In what order a draining host's VMs leave, and how many attempts it should have open: enough that its link never
+// idles, and no more, since an attempt's deadline runs, and its state gets dirty again, while it waits.
 #pragma once
 
 #include <vector>
 
-#include "base/units.h"
-#include "baton/cluster.pb.h"
+#include "control/reports.h"
 
 namespace baton::control {
+
+// Puts the VM that should leave next last. Those whose devices load slowly go first, since other VMs can use the link
+// meanwhile; then big ones, which leaves short ones for the end. One of each untried likeness goes before them all.
+void order_departures(std::vector<const Vm*>& queue, const Host& host, const Reports& reports);
 
 class Pipeline {
  public:
@@ -22,6 +25,7 @@ class Pipeline {
 
  private:
   size_t unsent_attempts_ = 0;
+  size_t fewest_unsent_ = 0;
   size_t most_unsent_ = 0;
   Bytes unsent_bytes_;
   Rate rate_;

@@ -69,8 +69,8 @@ Placement::Candidate Placement::best_in(const Kind& kind, const Wish& wish) cons
     const auto repeats =
         std::ranges::count(recent_destinations(wish), rack, [](const Host* host) { return host->spec().rack(); });
     const bool shunned = std::get<0>(candidate.cost);
-    const double load = racks_.at(rack).load(wish.size * (1 + repeats));
-    candidate.cost = {shunned, kept, legacy, load, std::get<Bytes>(candidate.cost)};
+    const double load = std::get<double>(rank) + (wish.size * (1 + repeats)).real() / racks_.at(rack).width;
+    candidate.cost = {shunned, kept, legacy, load, std::get<4>(candidate.cost)};
     if (!best.host || candidate.cost < best.cost) best = candidate;
     if (!shunned && ++compared == kLookAt) break;
   }
@@ -80,11 +80,12 @@ Placement::Candidate Placement::best_in(const Kind& kind, const Wish& wish) cons
 Placement::Candidate Placement::best_in(const std::set<HostRank>& hosts, const Wish& wish) const {
   Candidate best;
   int compared = 0;
-  for (const auto& [incoming, taken, chosen, name] : hosts) {
+  for (const auto& [present_load, taken, chosen, name] : hosts) {
     if (contains(wish.excluded, name)) continue;
     const Host* host = fleet_.host(name);
     const bool shunned = contains(wish.shunned, name);
-    const Bytes load = incoming + wish.size * std::ranges::count(recent_destinations(wish), host);
+    const auto repeats = std::ranges::count(recent_destinations(wish), host);
+    const double load = present_load + (wish.size * (1 + repeats)).real() / seats_.at(name).width;
     const Candidate candidate{host, {shunned, false, false, 0, load}};
     if (!best.host || candidate.cost < best.cost) best = candidate;
     if (!shunned && ++compared == kLookAt) break;

@@ -1,7 +1,7 @@
 // Chooses a host for a VM, from an index that is kept as the fleet changes.
 //
-// Link capacities are unknown, so it balances the bytes that are on their way to each rack and each host.
-// A slower path keeps its bytes pending for longer, and so is given fewer.
+// The load of a rack or a host is how long the bytes that are on their way to it will take. Balancing that keeps
+// every link busy, and has them all finish together.
 #pragma once
 
 #include <map>
@@ -10,7 +10,8 @@
 #include <tuple>
 #include <vector>
 
-#include "control/fleet.h"
+#include "control/intakes.h"
+#include "control/reports.h"
 
 namespace baton::control {
 
@@ -52,7 +53,10 @@ class Placement : public Fleet::Listener {
     v1::Reason reason = v1::REASON_NONE;
   };
 
-  explicit Placement(Fleet& fleet);
+  Placement(Fleet& fleet, const Reports& reports);
+
+  // After `reports` has heard it.
+  void on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbeat);
 
   Choice choose(const Wish& wish) const;
   // The same verdict, on one host.
@@ -67,8 +71,8 @@ class Placement : public Fleet::Listener {
   void set_demand(Demand demand) { demand_ = std::move(demand); }
 
  private:
-  // Lowest first: bytes on their way, slots taken, and how recently it was chosen.
-  using HostRank = std::tuple<Bytes, size_t, uint64_t, std::string>;
+  // Lowest first: its load, slots taken, and how recently it was chosen.
+  using HostRank = std::tuple<double, size_t, uint64_t, std::string>;
   using RackRank = std::tuple<double, uint64_t, std::string>;
   // Hosts that offer the same.
   struct Kind {
@@ -85,9 +89,8 @@ class Placement : public Fleet::Listener {
     size_t hosts = 0;
     Bytes incoming;
     uint64_t chosen = 0;
+    double width = 1;
     RackRank rank;
-
-    double load(Bytes more) const;
   };
   // A host as it was last counted.
   struct Seat {
@@ -95,6 +98,8 @@ class Placement : public Fleet::Listener {
     std::string rack;
     size_t free_slots = 0;
     bool hopeful = false;
+    Bytes incoming;
+    double width = 1;
     HostRank rank;
     size_t held_slots = 0;
     Bytes held_bytes;
@@ -109,13 +114,14 @@ class Placement : public Fleet::Listener {
   struct Candidate {
     const Host* host = nullptr;
     // Lowest first: shunned, kept for others, legacy, the rack's load, the host's.
-    std::tuple<bool, bool, bool, double, Bytes> cost;
+    std::tuple<bool, bool, bool, double, double> cost;
   };
 
   void on_host(const Host& host) override { recount(host); }
   void on_host_load(const Host& host) override { recount(host); }
   void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
   void recount(const Host& host);
+  Bytes bytes_on_their_way(const Host& host) const;
   void count(const Seat& seat, bool present);
   Kind& kind_of(const v1::HostSpec& spec);
 
@@ -127,6 +133,8 @@ class Placement : public Fleet::Listener {
   const std::vector<const Host*>& recent_destinations(const Wish& wish) const;
 
   const Fleet& fleet_;
+  const Reports& reports_;
+  Intakes intakes_;
   std::map<std::tuple<Names, bool, std::string>, Kind> kinds_;
   std::map<std::string, Rack> racks_;
   std::map<std::string, Seat> seats_;

@@ -1,6 +1,4 @@
 // Keeps placement's index in step with the mirror, at a cost that does not grow with the fleet.
-#include <cmath>
-
 #include "control/placement.h"
 
 namespace baton::control {
@@ -11,8 +9,31 @@ constexpr size_t kDestinationsRemembered = 2;
 
 }  // namespace
 
-Placement::Placement(Fleet& fleet) : fleet_(fleet) {
+Placement::Placement(Fleet& fleet, const Reports& reports) : fleet_(fleet), reports_(reports) {
   fleet.add_listener(*this);
+}
+
+void Placement::on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbeat) {
+  for (const auto& report : heartbeat.vms()) {
+    const Vm* vm = report.has_progress() ? fleet_.vm(report.vm()) : nullptr;
+    if (const Host* destination = vm ? fleet_.host(vm->record.attempt().destination()) : nullptr) recount(*destination);
+  }
+  if (!heartbeat.has_received_bytes_per_s()) return;
+  const std::string& rack = host.spec().rack();
+  const Rate rate = Rate::of(Bytes{heartbeat.received_bytes_per_s()}, 1s);
+  if (intakes_.on_report(host.name, rack, racks_[rack].hosts, rate)) recount(host);
+}
+
+Bytes Placement::bytes_on_their_way(const Host& host) const {
+  Bytes bytes;
+  if (host.unsettled == 0) return bytes;
+  for (const Vm* vm : host.vms) {
+    const cluster::Attempt& attempt = vm->record.attempt();
+    if (attempt.destination() != host.name) continue;
+    const v1::Progress& progress = reports_.of_migration(attempt.migration()).progress;
+    bytes += progress.attempt() == attempt.number() ? std::min(Bytes{progress.left_bytes()}, vm->size) : vm->size;
+  }
+  return bytes;
 }
 
 void Placement::hold(const std::string& vm, const Host& host, Bytes incoming, const Host* source) {
@@ -60,7 +81,9 @@ void Placement::recount(const Host& host) {
   seat.rack = host.spec().rack();
   seat.free_slots = eligible && host.up() ? room : 0;
   seat.hopeful = eligible && (room > 0 || host.unsettled > 0 || seat.held_slots > 0);
-  seat.rank = {host.incoming + seat.held_bytes, taken, seat.chosen, host.name};
+  seat.incoming = bytes_on_their_way(host) + seat.held_bytes;
+  seat.width = intakes_.host_width(host.name);
+  seat.rank = {seat.incoming.real() / seat.width, taken, seat.chosen, host.name};
   count(seat, true);
 }
 
@@ -79,17 +102,13 @@ void Placement::count(const Seat& seat, bool present) {
 
   Rack& rack = racks_[seat.rack];
   adjust(rack.hosts, size_t{1});
-  adjust(rack.incoming, std::get<Bytes>(seat.rank));
-  const RackRank before = std::exchange(rack.rank, {rack.load(Bytes{}), rack.chosen, seat.rack});
+  adjust(rack.incoming, seat.incoming);
+  rack.width = intakes_.rack_width(seat.rack, rack.hosts);
+  const RackRank before = std::exchange(rack.rank, {rack.incoming.real() / rack.width, rack.chosen, seat.rack});
   for (auto& [offer, each] : kinds_) {
     each.rack_order.erase(before);
     if (each.racks.contains(seat.rack)) each.rack_order.insert(rack.rank);
   }
-}
-
-// A rack is limited by its uplink or by its hosts' links, and we cannot tell which: so somewhere between the two.
-double Placement::Rack::load(Bytes more) const {
-  return (incoming + more).real() / std::pow(static_cast<double>(std::max<size_t>(hosts, 1)), 0.75);
 }
 
 }  // namespace baton::control

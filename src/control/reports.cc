@@ -7,6 +7,7 @@ namespace {
 constexpr int kMostSamples = 240;
 constexpr int kMostEvents = 400;
 constexpr size_t kMostPastMigrations = 2000;
+constexpr size_t kMostLikenesses = 10'000;
 constexpr Duration kLongestBoot = 20s;
 
 template <typename Report>
@@ -38,6 +39,7 @@ bool Reports::on_heartbeat(const Host& host, const cluster::HostHeartbeat& heart
     const cluster::Attempt& attempt = vm->record.attempt();
     if (report.has_progress() && vm->record.has_attempt() && report.progress().attempt() == attempt.number()) {
       on_progress(attempt.migration(), report.progress());
+      if (report.longest_load_ms() > 0) on_load_time(*vm, from_ms(report.longest_load_ms()));
     }
   }
 
@@ -46,6 +48,17 @@ bool Reports::on_heartbeat(const Host& host, const cluster::HostHeartbeat& heart
   last = {heartbeat.backlog(), host.attempts_ended};
   if (last.backlog.bytes_per_s() > 0) last_rate_ = {static_cast<double>(last.backlog.bytes_per_s())};
   return changed;
+}
+
+void Reports::on_load_time(const Vm& vm, Duration time) {
+  if (load_times_.size() == kMostLikenesses) load_times_.clear();
+  Duration& longest = load_times_[vm.likeness];
+  longest = std::max(time, scaled(longest, 0.99));
+}
+
+std::optional<Duration> Reports::load_time(const Vm& vm) const {
+  const auto time = load_times_.find(vm.likeness);
+  return time == load_times_.end() ? std::nullopt : std::optional{time->second};
 }
 
 void Reports::on_progress(const std::string& migration, const v1::Progress& progress) {

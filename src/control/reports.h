@@ -38,9 +38,12 @@ class Reports : public Fleet::Listener {
   const OfMigration& of_migration(const std::string& name) const;
   // The host's own rate, or else the last that any host reported.
   Rate link_rate(const std::string& host) const;
+  // How long the devices of VMs like this one have taken to load; nothing if none has been tried.
+  std::optional<Duration> load_time(const Vm& vm) const;
 
  private:
   void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
+  void on_load_time(const Vm& vm, Duration time);
   void on_progress(const std::string& migration, const v1::Progress& progress);
 
   Context& context_;
@@ -50,6 +53,7 @@ class Reports : public Fleet::Listener {
   // Migrations that are over and still have a report, oldest first.
   std::deque<std::string> past_;
   Rate last_rate_;
+  std::map<Likeness, Duration> load_times_;
 };
 
 }  // namespace baton::control

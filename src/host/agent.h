@@ -99,6 +99,9 @@ class Agent : private Controllers::Listener,
 
   Time heartbeat_due_ = kNever;
   Time reported_at_{};
+  // Since then, and whether anything had arrived in the period before.
+  Bytes received_;
+  bool receiving_ = false;
   // The VM that is writing a checkpoint, or that last did.
   VmName checkpointing_;
   bool checkpoint_open_ = false;

@@ -31,11 +31,14 @@ void Agent::send_heartbeat(Time now) {
   }
   const Duration progress_every = std::max(kProgressEvery, 4 * options_.tuning.tick);
   const bool with_progress = now - reported_at_ >= progress_every;
-  if (with_progress) reported_at_ = now;
 
   cluster::HostMessage message;
   cluster::HostHeartbeat& heartbeat = *message.mutable_heartbeat();
   cluster::Backlog& backlog = *heartbeat.mutable_backlog();
+  if (with_progress) {
+    const Rate rate = Rate::of(std::exchange(received_, {}), now - std::exchange(reported_at_, now));
+    if (std::exchange(receiving_, rate.known()) || receiving_) heartbeat.set_received_bytes_per_s(rate.in(1s).count());
+  }
   for (auto& [name, vm] : vms_) {
     migration::Source* source = vm.custody.source();
     if (source) {
@@ -47,11 +50,15 @@ void Agent::send_heartbeat(Time now) {
     if (!vm.news && !(source && with_progress)) continue;
     cluster::HostHeartbeat::VmReport& report = *heartbeat.add_vms();
     report.set_vm(name.value);
-    if (source && with_progress) *report.mutable_progress() = source->report(now);
+    if (source && with_progress) {
+      *report.mutable_progress() = source->report(now);
+      report.set_longest_load_ms(to_ms(source->longest_load(now)));
+    }
     if (!std::exchange(vm.news, false)) continue;
     report.set_started_from(vm.custody.started_from());
     report.set_trouble(vm.custody.trouble());
   }
+  backlog.set_waiting_attempts(scheduler_.waiting());
   backlog.set_bytes_per_s(scheduler_.rate().in(1s).count());
   heartbeat_due_ = now + (backlog.attempts() > 0 ? std::min(progress_every, session_.heartbeat_every())
                                                  : session_.heartbeat_every());

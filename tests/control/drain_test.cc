@@ -53,15 +53,48 @@ TEST_F(DrainTest, AHostOpensMoreAttemptsOnlyAsItsBacklogFalls) {
   start_drain(kOld);
   wait(1s);
   EXPECT_EQ(open_from("a"), 6);
-  report("a", "attempts: 6 unsent_attempts: 6 unsent_bytes: 50000000 bytes_per_s: 10000000");
+  const std::string rate = " bytes_per_s: 10000000 ";
+  report("a", "attempts: 6 unsent_attempts: 6 waiting_attempts: 4 unsent_bytes: 50000000" + rate);
   EXPECT_EQ(open_from("a"), 6);
-  report("a", "attempts: 6 unsent_attempts: 4 unsent_bytes: 35000000 bytes_per_s: 10000000");
+  report("a", "attempts: 6 unsent_attempts: 4 waiting_attempts: 2 unsent_bytes: 35000000" + rate);
   EXPECT_EQ(open_from("a"), 8);
-  // Two seconds, and one and a half loads, at 10 MB/s is 110 MB.
-  report("a", "attempts: 8 unsent_attempts: 6 unsent_bytes: 55000000 bytes_per_s: 10000000 longest_load_ms: 6000");
-  EXPECT_EQ(open_from("a"), 14);
-  report("a", "attempts: 14 unsent_attempts: 5 unsent_bytes: 50000000 bytes_per_s: 9000000000");
-  EXPECT_EQ(open_from("a"), 19);
+  // A second, and one and a half loads, at 10 MB/s is 100 MB.
+  report("a", "attempts: 8 unsent_attempts: 6 waiting_attempts: 4 unsent_bytes: 55000000 longest_load_ms: 6000" + rate);
+  EXPECT_EQ(open_from("a"), 13);
+  // An absurd rate at most doubles the pipeline.
+  report("a", "attempts: 13 unsent_attempts: 5 waiting_attempts: 3 unsent_bytes: 50000000 bytes_per_s: 9000000000");
+  EXPECT_EQ(open_from("a"), 18);
+}
+
+TEST_F(DrainTest, AHostThatIsSendingToAllItsAttemptsGetsMore) {
+  add_destinations(2, 2);
+  add_vms(12, "a", vm_spec(10_MiB));
+  start_drain(kOld);
+  report("a", "attempts: 6 unsent_attempts: 6 unsent_bytes: 50000000 bytes_per_s: 10000000");
+  EXPECT_EQ(open_from("a"), 9);
+}
+
+TEST_F(DrainTest, OneVmOfEachKindIsTriedFirstAndThenThoseThatLoadSlowly) {
+  add_host("n", {.rack = "new", .models = {"a1", "b2"}});
+  add_vms(4, "a", vm_spec(8_MiB));
+  for (const char* name : {"slow0", "slow1"}) add_vm(name, "a", vm_spec(1_MiB, "b2"));
+  start_drain(kOld + "limits { parallel: 2 }");
+  ASSERT_TRUE(record("slow0").has_attempt());
+  host("a").reports.push_back(parsed<cluster::HostHeartbeat::VmReport>(
+      fmt::format("vm: 'slow0' longest_load_ms: 4000 progress {{ attempt: {} }}", record("slow0").last_attempt())));
+  wait(300ms);
+  complete("slow0");
+  EXPECT_TRUE(record("slow1").has_attempt());
+}
+
+TEST_F(DrainTest, ADestinationThatHasReceivedFasterIsGivenMore) {
+  add_destinations(2, 1);
+  add_vms(20, "a");
+  host("n0").received_bytes_per_s = 40'000'000;
+  host("n1").received_bytes_per_s = 10'000'000;
+  wait(1s);
+  start_drain(kAllAtOnce);
+  EXPECT_NEAR(call(&Api::get_host, named("n0"))->reserved_slots(), 16, 1);
 }
 
 TEST_F(DrainTest, VmsThatWouldOutwaitTheirDeadlineGoOneAtATime) {

@@ -143,6 +143,16 @@ TEST_F(MigrationTest, AFencedHostIsToldSoAndMayReturnAsANewRun) {
   EXPECT_THAT(call(&Api::fence_host, named("a") + "run: 1"), Fails(absl::StatusCode::kFailedPrecondition));
 }
 
+TEST_F(MigrationTest, OneThatIsQueuedOnADeadHostFollowsItsVmAfterTheFence) {
+  host("a").go_silent();
+  wait(6s);
+  const std::string name = migrate("vm", "destination: 'b'");
+  fence("a");
+  complete_all();
+  EXPECT_EQ(migration(name).state(), Migration::COMPLETED);
+  EXPECT_EQ(migration(name).source(), "c");
+}
+
 TEST_F(MigrationTest, CancelAndNewSettingsReachTheAttempt) {
   const std::string name = migrate("vm");
   call(&Api::update_migration, named(name) + "settings { pause_budget_ms: 100 }").value();

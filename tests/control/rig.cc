@@ -75,6 +75,7 @@ void PuppetHost::beat() {
   if (!node) call(*std::next(rig_.nodes.begin(), static_cast<int>(calls_++ % rig_.nodes.size())));
   cluster::HostMessage message;
   *message.mutable_heartbeat()->mutable_backlog() = backlog;
+  if (received_bytes_per_s > 0) message.mutable_heartbeat()->set_received_bytes_per_s(received_bytes_per_s);
   if (!attached) return;
   if (sends_reports) {
     for (const auto& report : std::exchange(reports, {})) *message.mutable_heartbeat()->add_vms() = report;

@@ -66,6 +66,7 @@ class PuppetHost {
   bool releases = true;
   bool sends_reports = true;
   cluster::Backlog backlog;
+  uint64_t received_bytes_per_s = 0;
   std::vector<cluster::HostHeartbeat::VmReport> reports;
 
   Node* node = nullptr;

@@ -1,0 +1,56 @@
+// Peaks fade only while bytes are arriving, so what one drain learns is there for the next.
+#include "control/intakes.h"
+
+#include <cmath>
+
+#include "control/fleet.h"
+
+namespace baton::control {
+namespace {
+
+// With each report. Hosts report about twice a second.
+constexpr double kFading = 0.005;
+// The best is reported on by every host.
+constexpr double kBestFading = 0.0001;
+constexpr double kNarrowest = 0.02;
+
+// A rack is limited by its uplink or by its hosts' links. Until we know which: somewhere between the two.
+double assumed_width(size_t hosts_in_rack) {
+  return std::pow(static_cast<double>(std::max<size_t>(hosts_in_rack, 1)), 0.75);
+}
+
+}  // namespace
+
+void Intakes::Peak::raise(double sample, double fading) {
+  rate = std::max(sample, rate * (1 - fading));
+}
+
+double Intakes::Peak::share_of(const Peak& best) const {
+  return rate == 0 ? 1 : std::clamp(rate / best.rate, kNarrowest, 1.0);
+}
+
+bool Intakes::on_report(const std::string& host_name, const std::string& rack_name, size_t hosts_in_rack, Rate rate) {
+  if (!rate.known() && !hosts_.contains(host_name)) return false;
+  Gauge& host = hosts_[host_name];
+  Gauge& rack = racks_[rack_name];
+  rack.latest = std::max(0.0, rack.latest + rate.bytes_per_s - std::exchange(host.latest, rate.bytes_per_s));
+  if (!rate.known() || !std::exchange(host.warm, true)) return false;
+
+  host.peak.raise(host.latest, kFading);
+  rack.peak.raise(rack.latest / assumed_width(hosts_in_rack), kFading / assumed_width(hosts_in_rack));
+  best_host_.raise(host.peak.rate, kBestFading);
+  best_rack_.raise(rack.peak.rate, kBestFading);
+  return true;
+}
+
+double Intakes::host_width(const std::string& host) const {
+  const Gauge* gauge = find(hosts_, host);
+  return gauge ? gauge->peak.share_of(best_host_) : 1;
+}
+
+double Intakes::rack_width(const std::string& rack, size_t hosts_in_rack) const {
+  const Gauge* gauge = find(racks_, rack);
+  return assumed_width(hosts_in_rack) * (gauge ? gauge->peak.share_of(best_rack_) : 1);
+}
+
+}  // namespace baton::control

@@ -1,0 +1,44 @@
+// Learns how fast each host and each rack can receive, from the most that it has been seen to.
+//
+// That is too low for one that was never kept busy. The mistake is cheap: it is given less, and whatever it is given
+// instead goes to one that has shown that it can take it.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "base/units.h"
+
+namespace baton::control {
+
+class Intakes {
+ public:
+  // `rate` is what the host received since its last report. Returns whether it may have changed any width.
+  bool on_report(const std::string& host, const std::string& rack, size_t hosts_in_rack, Rate rate);
+
+  // Both are in proportion to capacity. What has not been measured is taken to be as good as the best that has.
+  double host_width(const std::string& host) const;
+  double rack_width(const std::string& rack, size_t hosts_in_rack) const;
+
+ private:
+  struct Peak {
+    double rate = 0;
+
+    void raise(double sample, double fading);
+    double share_of(const Peak& best) const;
+  };
+  struct Gauge {
+    double latest = 0;
+    // A host's first report covers the time before its first bytes too, and so says little.
+    bool warm = false;
+    Peak peak;
+  };
+
+  std::map<std::string, Gauge> hosts_;
+  // Peaks here are divided by the rack's assumed width.
+  std::map<std::string, Gauge> racks_;
+  Peak best_host_;
+  Peak best_rack_;
+};
+
+}  // namespace baton::control
