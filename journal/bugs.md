@@ -20,3 +20,5 @@
 | A web request with a body got no answer before its connection closed | `test_a_bad_request_is_refused` | Read only the header, and refuse if more is to come |
 | A host's session that began with no Hello, or a malformed one, ended with status OK and no reason | Writing the test of 1,000 hostile requests | The stream ends with INVALID_ARGUMENT, and says what is wrong |
 | When its probes of etcd timed out, a controller threw its connections away. In a storm of handshakes, and out of descriptors, it could make no new one for 80 s | 40,000 hollow hosts attaching, at a load average of 100 | Keep the old connection, try a spare beside it, and keep the route while nothing is better |
+| A drain's first six attempts were opened before the link had been measured; on a 20 Mbit/s link two of them ran out their deadline while waiting | A workload written to test that guess | An unmeasured link is taken to carry 2 MiB/s, and the host reports its rate after 150 ms |
+| A migration that was accepted while its source was dead failed with `peer_lost` when that host was fenced, although the VM then ran elsewhere | `faults.toml`, seed 3 | A migration that has not begun follows its VM |

@@ -18,6 +18,8 @@ constexpr size_t kStartsInOneTurn = 128;
 // Planning visits every draining host, so a larger drain is planned less often.
 constexpr Duration kRestForEachHost = 5us;
 constexpr double kLeastWeight = 0.05;
+// Scales the weights of a drain while one with a higher priority runs.
+constexpr double kOutranked = 0.25;
 
 bool below(size_t count, uint32_t limit) {
   return limit == 0 || count < limit;
@@ -87,9 +89,9 @@ void Drainer::plan() {
     }
   }
   publish_demand();
-  if (std::exchange(weights_due_, false)) publish_weights();
 
   std::ranges::stable_sort(drains, std::greater{}, [](const Drain* drain) { return drain->stored().priority(); });
+  if (std::exchange(weights_due_, false)) publish_weights(drains);
   for (const Drain* drain : drains) {
     start_migrations(jobs_.at(drain->name), *drain);
     finish_if_done(jobs_.at(drain->name), *drain);
@@ -101,6 +103,7 @@ void Drainer::survey(Source& source, const Drain& drain) {
   const Host& host = *source.host;
   source = {.host = &host, .stale = false};
   std::vector<std::pair<Revision, Bytes>> open;
+  std::set<Likeness> scouted;
   for (const Vm* vm : host.vms) {
     const cluster::VmRecord& record = vm->record;
     if (record.attempt().destination() == host.name) ++source.remaining;
@@ -111,6 +114,7 @@ void Drainer::survey(Source& source, const Drain& drain) {
       ++source.remaining;
       source.running += !migration || (migration->stored().drain() == drain.name &&
                                        migration->stored().state() == v1::Migration::RUNNING);
+      scouted.insert(vm->likeness);
       if (starting || record.has_attempt()) open.emplace_back(starting ? ~Revision{0} : vm->revision, vm->size);
       continue;
     }
@@ -123,7 +127,7 @@ void Drainer::survey(Source& source, const Drain& drain) {
     ++source.demand[Need::to_migrate(*vm)];
     if (!resting) source.queue.push_back(vm);
   }
-  order_departures(source.queue, host, helpers_.reports);
+  order_departures(source.queue, std::move(scouted), helpers_.reports);
 
   std::ranges::sort(open, std::greater{});
   std::vector<Bytes> sizes;
@@ -142,18 +146,20 @@ void Drainer::publish_demand() {
   helpers_.placement.set_demand(demand_);
 }
 
-void Drainer::publish_weights() {
-  Bytes most{1};
-  for (const auto& [name, job] : jobs_) {
+// `drains` has the highest priority first. A host that is in several gets the weight of the first.
+void Drainer::publish_weights(const std::vector<const Drain*>& drains) {
+  Names weighed;
+  for (const Drain* drain : drains) {
+    const Job& job = jobs_.at(drain->name);
+    Bytes most{1};
     for (const auto& [host, source] : job.sources) most = std::max(most, source.bytes_left());
-  }
-  for (const auto& [name, job] : jobs_) {
+    const double scale = drain->stored().priority() < drains.front()->stored().priority() ? kOutranked : 1;
+    // A host should have its weight before its first attempt, unless most hosts will not be sending for a long time.
+    const bool ahead = job.sources.size() <= context_.options.fleet_limit;
     for (const auto& [host, source] : job.sources) {
-      // A host should have its weight before its first attempt, unless most hosts will not be sending for a long time.
-      const bool sending =
-          source.running > 0 || (job.sources.size() <= context_.options.fleet_limit && source.remaining);
-      if (!sending) continue;
-      helpers_.set_weight(host, static_cast<float>(std::max(source.bytes_left().real() / most.real(), kLeastWeight)));
+      if ((ahead ? source.remaining : source.running) == 0 || !weighed.insert(host).second) continue;
+      const double weight = scale * source.bytes_left().real() / most.real();
+      helpers_.set_weight(host, static_cast<float>(std::max(weight, kLeastWeight)));
     }
   }
 }

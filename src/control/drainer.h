@@ -62,7 +62,7 @@ class Drainer : public Fleet::Listener {
   void tick();
   void survey(Source& source, const Drain& drain);
   void publish_demand();
-  void publish_weights();
+  void publish_weights(const std::vector<const Drain*>& drains);
   void start_migrations(Job& job, const Drain& drain);
   bool start_next(Source& source, const Drain& drain);
   void finish_if_done(Job& job, const Drain& drain);

@@ -34,7 +34,7 @@ bool Intakes::on_report(const std::string& host_name, const std::string& rack_na
   Gauge& host = hosts_[host_name];
   Gauge& rack = racks_[rack_name];
   rack.latest = std::max(0.0, rack.latest + rate.bytes_per_s - std::exchange(host.latest, rate.bytes_per_s));
-  if (!rate.known() || !std::exchange(host.warm, true)) return false;
+  if (!rate.known()) return false;
 
   host.peak.raise(host.latest, kFading);
   rack.peak.raise(rack.latest / assumed_width(hosts_in_rack), kFading / assumed_width(hosts_in_rack));

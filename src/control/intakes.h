@@ -29,8 +29,6 @@ class Intakes {
   };
   struct Gauge {
     double latest = 0;
-    // A host's first report covers the time before its first bytes too, and so says little.
-    bool warm = false;
     Peak peak;
   };
 

@@ -3,14 +3,14 @@
 
 #include <algorithm>
 #include <bit>
-#include <set>
 
 namespace baton::control {
 namespace {
 
 // A host sends to a few attempts at a time, and the next few should be set up by the time that one is done.
-constexpr size_t kFewestUnsent = 6;
-constexpr size_t kFewestWaiting = 3;
+// No more than that, since a destination that is chosen later is chosen better.
+constexpr size_t kFewestUnsent = 3;
+constexpr size_t kFewestWaiting = 2;
 constexpr size_t kMostUnsent = 64;
 // How long it may take from a backlog's report until a new attempt is sending.
 constexpr Duration kLeadTime = 1s;
@@ -23,11 +23,7 @@ constexpr double kDeadlineShare = 1.0 / 3;
 
 }  // namespace
 
-void order_departures(std::vector<const Vm*>& queue, const Host& host, const Reports& reports) {
-  std::set<Likeness> scouted;
-  for (const Vm* vm : host.vms) {
-    if (vm->owner == &host && vm->record.has_attempt()) scouted.insert(vm->likeness);
-  }
+void order_departures(std::vector<const Vm*>& queue, std::set<Likeness> scouted, const Reports& reports) {
   std::ranges::stable_sort(queue, std::greater{}, &Vm::size);
   std::map<const Vm*, int> haste;
   for (const Vm* vm : queue) {
@@ -49,9 +45,10 @@ Pipeline::Pipeline(const cluster::Backlog& backlog, const std::vector<Bytes>& op
   }
   // A host whose destinations are slower than it is sends to more of them at once.
   const size_t waiting = std::min<size_t>(backlog.waiting_attempts(), unsent_attempts_);
-  fewest_unsent_ = std::max(kFewestUnsent, unsent_attempts_ - waiting + kFewestWaiting);
+  const size_t served = unsent_attempts_ - waiting;
+  fewest_unsent_ = std::max(kFewestUnsent, served + (waiting == 0 ? std::max(served, kFewestWaiting) : kFewestWaiting));
   // The first measurements of a link can be far too high, so the pipeline at most doubles with each report.
-  most_unsent_ = std::clamp(2 * unsent_attempts_, kFewestUnsent, kMostUnsent);
+  most_unsent_ = std::clamp(2 * unsent_attempts_, 2 * kFewestUnsent, kMostUnsent);
   for (size_t i = 0; i + reported < open.size(); ++i) add(open[i]);
 }
 

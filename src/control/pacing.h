@@ -2,6 +2,7 @@
 // idles, and no more, since an attempt's deadline runs, and its state gets dirty again, while it waits.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "control/reports.h"
@@ -9,8 +10,9 @@
 namespace baton::control {
 
 // Puts the VM that should leave next last. Those whose devices load slowly go first, since other VMs can use the link
-// meanwhile; then big ones, which leaves short ones for the end. One of each untried likeness goes before them all.
-void order_departures(std::vector<const Vm*>& queue, const Host& host, const Reports& reports);
+// meanwhile; then big ones, which leaves short ones for the end. One of each untried likeness goes before them all,
+// unless one is on its way already (`scouted`).
+void order_departures(std::vector<const Vm*>& queue, std::set<Likeness> scouted, const Reports& reports);
 
 class Pipeline {
  public:

@@ -187,7 +187,7 @@ void Agent::lose_link(LinkId link, const std::string& why, bool incompatible) {
 
 void Agent::on_frame(LinkId link, transport::Channel channel, const peer::Frame& frame) {
   if (superseded_ || !links_.find(link)) return;
-  received_ += Bytes{frame.chunk().bytes()};
+  if (frame.has_chunk()) count_received(Bytes{frame.chunk().bytes()});
   if (!links_.on_frame(now(), link, channel, frame)) {
     const std::string why = "the peer sent a frame that makes no sense on this link";
     ports_.observer.on_note({.peer = links_.find(link)->peer}, "protocol_error", why);

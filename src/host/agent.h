@@ -78,6 +78,8 @@ class Agent : private Controllers::Listener,
   void carry_out(Vm& vm);
   struct Performer;
 
+  void report_once_measured();
+  void count_received(Bytes bytes);
   void send_heartbeat(Time now);
   void pace_checkpoints(Time now);
   Time now() const { return ports_.clock.now(); }
@@ -99,9 +101,9 @@ class Agent : private Controllers::Listener,
 
   Time heartbeat_due_ = kNever;
   Time reported_at_{};
-  // Since then, and whether anything had arrived in the period before.
+  // The state that has arrived, and is yet to be reported.
+  std::optional<Time> receiving_since_;
   Bytes received_;
-  bool receiving_ = false;
   // The VM that is writing a checkpoint, or that last did.
   VmName checkpointing_;
   bool checkpoint_open_ = false;

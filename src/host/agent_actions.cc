@@ -141,9 +141,9 @@ void Agent::follow_attempt(Vm& vm) {
 
   // A drain opens the next attempt when it hears of this.
   const bool unsent = source && !source->unsent().none();
-  if (std::exchange(vm.counted_as_unsent, unsent) && !unsent) heartbeat_due_ = std::min(heartbeat_due_, now());
-  // It opens few until it hears how fast the link is.
-  if (unsent && !scheduler_.rate().known()) heartbeat_due_ = std::min(heartbeat_due_, now() + 3 * options_.tuning.tick);
+  const bool was_unsent = std::exchange(vm.counted_as_unsent, unsent);
+  if (was_unsent && !unsent) heartbeat_due_ = std::min(heartbeat_due_, now());
+  if (unsent && (!was_unsent || !scheduler_.rate().known())) report_once_measured();
 }
 
 void Agent::part_from_link(Vm& vm) {

@@ -5,6 +5,7 @@ namespace baton::host {
 namespace {
 
 constexpr Duration kProgressEvery = 500ms;
+constexpr int kTicksToMeasure = 3;
 constexpr Duration kCheckpointSlice = 250ms;
 // Between one VM's checkpoint and the next one's, and after the agent starts or an attempt ends.
 constexpr Duration kCheckpointRest = 2s;
@@ -24,6 +25,20 @@ Agent::Stats Agent::stats() const {
   return stats;
 }
 
+// A drain's first choices are blind, so it is told early how fast the link is, and whether it has room for more.
+void Agent::report_once_measured() {
+  heartbeat_due_ = std::min(heartbeat_due_, now() + kTicksToMeasure * options_.tuning.tick);
+}
+
+void Agent::count_received(Bytes bytes) {
+  if (receiving_since_) {
+    received_ += bytes;
+  } else {
+    receiving_since_ = now();
+    report_once_measured();
+  }
+}
+
 void Agent::send_heartbeat(Time now) {
   if (!session_.attached()) {
     heartbeat_due_ = kNever;
@@ -35,15 +50,18 @@ void Agent::send_heartbeat(Time now) {
   cluster::HostMessage message;
   cluster::HostHeartbeat& heartbeat = *message.mutable_heartbeat();
   cluster::Backlog& backlog = *heartbeat.mutable_backlog();
-  if (with_progress) {
-    const Rate rate = Rate::of(std::exchange(received_, {}), now - std::exchange(reported_at_, now));
-    if (std::exchange(receiving_, rate.known()) || receiving_) heartbeat.set_received_bytes_per_s(rate.in(1s).count());
+  if (with_progress) reported_at_ = now;
+  if (receiving_since_ && now - *receiving_since_ >= kTicksToMeasure * options_.tuning.tick) {
+    heartbeat.set_received_bytes_per_s(Rate::of(received_, now - *receiving_since_).in(1s).count());
+    receiving_since_ = std::exchange(received_, {}).none() ? std::nullopt : std::optional{now};
   }
   for (auto& [name, vm] : vms_) {
     migration::Source* source = vm.custody.source();
     if (source) {
       backlog.set_attempts(backlog.attempts() + 1);
       backlog.set_unsent_attempts(backlog.unsent_attempts() + (source->unsent().none() ? 0 : 1));
+      backlog.set_waiting_attempts(backlog.waiting_attempts() +
+                                   (scheduler_.is_waiting(name) && !source->unsent().none()));
       backlog.set_unsent_bytes(backlog.unsent_bytes() + source->unsent().count());
       backlog.set_longest_load_ms(std::max(backlog.longest_load_ms(), to_ms(source->longest_load(now))));
     }
@@ -58,7 +76,6 @@ void Agent::send_heartbeat(Time now) {
     report.set_started_from(vm.custody.started_from());
     report.set_trouble(vm.custody.trouble());
   }
-  backlog.set_waiting_attempts(scheduler_.waiting());
   backlog.set_bytes_per_s(scheduler_.rate().in(1s).count());
   heartbeat_due_ = now + (backlog.attempts() > 0 ? std::min(progress_every, session_.heartbeat_every())
                                                  : session_.heartbeat_every());

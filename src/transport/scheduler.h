@@ -41,8 +41,11 @@ class Scheduler {
   std::vector<VmName> take_stirred() { return std::exchange(stirred_, {}); }
   migration::Flow describe(Time now, const VmName& vm);
   Rate rate() const { return meter_.rate(); }
-  // How many attempts had something to send at the last pump, and were held back.
-  size_t waiting() const { return std::ranges::count_if(entries_, &Entry::held_back); }
+  // It has yet to be added, or was held back at the last pump.
+  bool is_waiting(const VmName& vm) {
+    const Entry* entry = find(vm);
+    return !entry || entry->held_back;
+  }
 
  private:
   struct Route {

@@ -52,26 +52,26 @@ TEST_F(DrainTest, AHostOpensMoreAttemptsOnlyAsItsBacklogFalls) {
   add_vms(30, "a", vm_spec(10_MiB));
   start_drain(kOld);
   wait(1s);
-  EXPECT_EQ(open_from("a"), 6);
+  EXPECT_EQ(open_from("a"), 3);
   const std::string rate = " bytes_per_s: 10000000 ";
-  report("a", "attempts: 6 unsent_attempts: 6 waiting_attempts: 4 unsent_bytes: 50000000" + rate);
-  EXPECT_EQ(open_from("a"), 6);
-  report("a", "attempts: 6 unsent_attempts: 4 waiting_attempts: 2 unsent_bytes: 35000000" + rate);
-  EXPECT_EQ(open_from("a"), 8);
-  // A second, and one and a half loads, at 10 MB/s is 100 MB.
-  report("a", "attempts: 8 unsent_attempts: 6 waiting_attempts: 4 unsent_bytes: 55000000 longest_load_ms: 6000" + rate);
-  EXPECT_EQ(open_from("a"), 13);
+  report("a", "attempts: 3 unsent_attempts: 3 waiting_attempts: 1 unsent_bytes: 25000000" + rate);
+  EXPECT_EQ(open_from("a"), 4);
+  report("a", "attempts: 4 unsent_attempts: 4 waiting_attempts: 2 unsent_bytes: 30000000" + rate);
+  EXPECT_EQ(open_from("a"), 4);
+  // A second, and one and a half loads, at 10 MB/s is 55 MB.
+  report("a", "attempts: 4 unsent_attempts: 4 waiting_attempts: 2 unsent_bytes: 30000000 longest_load_ms: 3000" + rate);
+  EXPECT_EQ(open_from("a"), 7);
   // An absurd rate at most doubles the pipeline.
-  report("a", "attempts: 13 unsent_attempts: 5 waiting_attempts: 3 unsent_bytes: 50000000 bytes_per_s: 9000000000");
-  EXPECT_EQ(open_from("a"), 18);
+  report("a", "attempts: 7 unsent_attempts: 5 waiting_attempts: 3 unsent_bytes: 50000000 bytes_per_s: 9000000000");
+  EXPECT_EQ(open_from("a"), 12);
 }
 
-TEST_F(DrainTest, AHostThatIsSendingToAllItsAttemptsGetsMore) {
+TEST_F(DrainTest, AHostThatIsSendingToAllItsAttemptsGetsTwiceAsMany) {
   add_destinations(2, 2);
   add_vms(12, "a", vm_spec(10_MiB));
   start_drain(kOld);
-  report("a", "attempts: 6 unsent_attempts: 6 unsent_bytes: 50000000 bytes_per_s: 10000000");
-  EXPECT_EQ(open_from("a"), 9);
+  report("a", "attempts: 3 unsent_attempts: 3 unsent_bytes: 25000000 bytes_per_s: 10000000");
+  EXPECT_EQ(open_from("a"), 6);
 }
 
 TEST_F(DrainTest, OneVmOfEachKindIsTriedFirstAndThenThoseThatLoadSlowly) {
@@ -230,7 +230,7 @@ TEST_F(DrainTest, AStalledVmIsBlockedAndACancelledOneIsTriedAgain) {
 TEST_F(DrainTest, ASecondDrainTurnsAwayVmsThatAreHeadedForItsHosts) {
   add_destinations(2, 1);
   add_vms(6, "a");
-  start_drain(kOld);
+  start_drain(kAllAtOnce);
   start_drain("selector { hosts: 'n0' }");
   wait(200ms);
   ASSERT_EQ(open_attempts().size(), 6);
