@@ -23,6 +23,13 @@ std::optional<cluster::ControllerMessage> refusal(const HostWrites::Author& auth
   return superseded(run && run->value == keys::kFenced);
 }
 
+void add_to_journal(store::Transaction& transaction, const std::string& vm, const journal::Entry& entry) {
+  const std::string key = keys::journal_entry(vm, entry.to());
+  transaction.puts.push_back({keys::kLength + vm, std::to_string(entry.to())});
+  transaction.puts.push_back({key, entry.SerializeAsString()});
+  if (entry.compacts()) transaction.erases.push_back({keys::journal(vm).key, key});
+}
+
 cluster::ControllerMessage append_reply(const std::string& vm, uint64_t epoch, bool owner, uint64_t length) {
   cluster::ControllerMessage message;
   message.mutable_append()->set_vm(vm);
@@ -88,6 +95,9 @@ void HostWrites::try_change(Change change, const cluster::VmRecord& record, Revi
     erase_vm(transaction, vm, revision);
   } else if (revision != 0 && migration::apply_change(after, author.host, author.run, wanted)) {
     swap_in(transaction, record, revision, after);
+    // It follows every input that the source ever had, so the journal's length needs no check.
+    const bool arrives = wanted.kind() == cluster::Change::CLAIM && wanted.arrival().compacts();
+    if (arrives) add_to_journal(transaction, vm, wanted.arrival());
   } else {
     transaction.conditions.push_back({.key = keys::kVm + vm, .revision = revision});
   }
@@ -112,6 +122,7 @@ void HostWrites::on_change_outcome(Change change, const store::Outcome& outcome)
   cluster::ChangeReply& reply = *message.mutable_change();
   *reply.mutable_change() = change.request.change();
   reply.mutable_change()->clear_ending();
+  reply.mutable_change()->clear_arrival();
   *reply.mutable_view() =
       record_view(vm, entry ? &record : nullptr, entry ? entry->revision : outcome.revision, context_.wall_ms());
   if (migration::recovered(record, change.author.host, change.author.run, reply.change())) {
@@ -132,11 +143,9 @@ void HostWrites::append(Author author, const cluster::AppendRequest& request, Do
 
   store::Condition length{.key = keys::kLength + vm};
   if (entry.from() > 0) length.value = std::to_string(entry.from());
-  const std::string key = keys::journal_entry(vm, entry.to());
   store::Transaction transaction{
-      .conditions = {is_latest_run(author), {keys::kEpoch + vm, keys::epoch_value(author.host.value, epoch)}, length},
-      .puts = {{keys::kLength + vm, std::to_string(entry.to())}, {key, entry.SerializeAsString()}}};
-  if (entry.compacts()) transaction.erases.push_back({keys::journal(vm).key, key});
+      .conditions = {is_latest_run(author), {keys::kEpoch + vm, keys::epoch_value(author.host.value, epoch)}, length}};
+  add_to_journal(transaction, vm, entry);
 
   context_.commit(std::move(transaction), [this, author = std::move(author), vm, epoch, to = entry.to(),
                                            done = std::move(done)](const store::Outcome& outcome) {

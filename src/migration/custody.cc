@@ -106,11 +106,25 @@ Time Custody::advance(Time now, const Flow& flow, Actions& actions) {
   if (!wish && wants_look_) wish = change(Change::LOOK, 0);
 
   // A destination runs before the record says so, and the journal would refuse it until then.
-  if (held_append_ && host_.attached && owns()) actions.add(action::ToJournal{*std::exchange(held_append_, {})});
+  if (owns()) keep_journal(actions);
 
   const bool attempt_began = !had_attempt && (source_ || destination_);
   const Time start_due = !has_process() && now < no_start_before_ ? no_start_before_ : kNever;
   return std::min({attempt_began ? now : attempt_due, request(now, wish, actions), start_due});
+}
+
+void Custody::keep_journal(Actions& actions) {
+  if (standing_.has_arrival()) {
+    // The claim wrote it, so an append that starts any earlier could only be refused.
+    const uint64_t length = standing_.arrival().to();
+    standing_.clear_arrival();
+    if (held_append_ && held_append_->entry().from() < length) held_append_.reset();
+    journal::Appended& appended = *actions.to_vm({}).mutable_appended();
+    appended.set_epoch(standing_.epoch());
+    appended.set_owner(true);
+    appended.set_length(length);
+  }
+  if (held_append_ && host_.attached) actions.add(action::ToJournal{*std::exchange(held_append_, {})});
 }
 
 Time Custody::advance_attempt(Time now, const Flow& flow, Actions& actions) {
@@ -157,6 +171,7 @@ cluster::Change Custody::change(Change::Kind kind, uint64_t attempt) const {
   Change change;
   change.set_kind(kind);
   change.set_attempt(attempt);
+  if (kind == Change::CLAIM) *change.mutable_arrival() = standing_.arrival();
   if (kind != Change::CLOSE && kind != Change::ASK && kind != Change::REFUSE && kind != Change::RELEASE) return change;
   if (ending_ && attempt == joined_) *change.mutable_ending() = *ending_;
   if (kind != Change::RELEASE && !change.ending().has_failure()) {

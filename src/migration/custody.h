@@ -61,6 +61,7 @@ class Custody {
   using Wish = std::optional<Change>;
 
   Time advance_attempt(Time now, const Flow& flow, Actions& actions);
+  void keep_journal(Actions& actions);
   void end_attempt(Actions& actions);
   Wish reconcile(Time now, Actions& actions);
   Wish without_process(Time now, Actions& actions);

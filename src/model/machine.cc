@@ -60,6 +60,13 @@ void Machine::shrink(uint32_t device, Bytes bytes) {
   apply(mix(device, changed.initial_bytes()));
 }
 
+journal::Entry Machine::arrive() {
+  apply(0);
+  journal::Entry entry = unappended();
+  entry.set_compacts(true);
+  return entry;
+}
+
 journal::Entry Machine::unappended() const {
   journal::Entry entry;
   entry.set_from(durable_);

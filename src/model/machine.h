@@ -29,6 +29,8 @@ class Machine {
   void write(uint64_t value);
   void regrow(uint32_t device, Bytes bytes);
   void shrink(uint32_t device, Bytes bytes);
+  // One more, that marks the step at which a migration brought it here. Returns vm.Standing.arrival.
+  journal::Entry arrive();
 
   // Inputs are durable once the journal has them.
   uint64_t durable() const { return durable_; }

@@ -201,6 +201,7 @@ vm::Standing Process::standing() const {
   standing.set_arrived_by(arrived_by_.value);
   if (state_ == State::kGivenUp) standing.set_gave_up_to(attempt_.value);
   standing.set_from(from_);
+  if (arrival_) *standing.mutable_arrival() = *arrival_;
   return standing;
 }
 

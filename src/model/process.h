@@ -106,6 +106,7 @@ class Process : public std::enable_shared_from_this<Process> {
   const char* from_ = "";
   AttemptNumber attempt_;
   AttemptNumber arrived_by_;
+  std::optional<journal::Entry> arrival_;
   AttemptNumber renounced_;
   Bytes checkpoint_written_;
   // Set while an append is outstanding.

@@ -49,8 +49,9 @@ void Process::on_run(const peer::Seal& grant) {
   incoming_.reset();
   renounced_ = arrived_by_ = std::exchange(attempt_, {});
   run("migration");
+  arrival_ = machine_->arrive();
+  observer().on_input(name_, machine_->snapshot());
   tell_running(arrived_by_);
-  append();
 }
 
 void Process::offer(uint32_t device, uint64_t offset) {

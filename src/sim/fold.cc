@@ -19,8 +19,8 @@ constexpr int kMostCheckpoints = 4;
 constexpr uint64_t kAbsurd = uint64_t{1} << 60;
 
 // By Input::Kind.
-constexpr std::array<std::string_view, Input::Kind_ARRAYSIZE> kKindNames{"write", "regrow", "shrink-initial",
-                                                                         "shrink-bulk", "checkpoint"};
+constexpr std::array<std::string_view, Input::Kind_ARRAYSIZE> kKindNames{"write",       "regrow",     "shrink-initial",
+                                                                         "shrink-bulk", "checkpoint", "arrival"};
 
 void regrow(DeviceFold& device, uint64_t blocks) {
   device.set_capacity(std::max(device.capacity(), blocks));
@@ -79,7 +79,7 @@ bool Folder::accepts(const wire::Fold& fold) const {
 
 bool Folder::accepts(const wire::Fold& fold, const Input& input) const {
   if (input.step() < fold.step() || input.step() > kLastStep || !Input::Kind_IsValid(input.kind())) return false;
-  if (input.kind() == Input::CHECKPOINT) return true;
+  if (input.kind() == Input::CHECKPOINT || input.kind() == Input::ARRIVAL) return true;
   return input.target() < (input.kind() == Input::WRITE ? kSlots : devices_.size());
 }
 
@@ -94,6 +94,7 @@ void Folder::add(wire::Fold& fold, const Input& input) const {
   fold.set_step(input.step());
   fold.set_chain(hash(input, fold.chain()));
 
+  if (input.kind() == Input::ARRIVAL) return;
   const int target = static_cast<int>(input.target());
   if (input.kind() == Input::WRITE) return fold.set_slots(target, input.value());
   if (input.kind() == Input::CHECKPOINT) {

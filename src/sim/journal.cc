@@ -74,10 +74,10 @@ void JournalWriter::plan(Time now) {
 }
 
 void JournalWriter::on_appended(const journal::Appended& appended, Time now) {
-  if (appended.epoch() != epoch_ || tries_ == 0) return;
+  if (appended.epoch() != epoch_) return;
   if (!appended.owner()) {
     // A destination runs a moment before the store records that it does.
-    send_at_ = now + backoff(10ms, tries_, 6);
+    if (tries_ > 0) send_at_ = now + backoff(10ms, tries_, 6);
   } else if (appended.length() > durable_ && appended.length() <= fold_.sequence()) {
     durable_ = appended.length();
     tries_ = 0;
@@ -93,19 +93,25 @@ std::optional<journal::Append> JournalWriter::take_append(Time now) {
   const uint64_t missing = fold_.sequence() - durable_;
   const bool compacts =
       missing > tail_.size() || durable_ / kInputsBetweenCompactions != fold_.sequence() / kInputsBetweenCompactions;
+  journal::Append append;
+  append.set_epoch(epoch_);
+  *append.mutable_entry() = entry(compacts);
+  return append;
+}
+
+journal::Entry JournalWriter::entry(bool compacts) const {
   wire::JournalEntry content;
   if (compacts) {
     *content.mutable_fold() = fold_;
   } else {
-    content.mutable_inputs()->Add(tail_.end() - static_cast<ptrdiff_t>(missing), tail_.end());
+    content.mutable_inputs()->Add(tail_.end() - static_cast<ptrdiff_t>(fold_.sequence() - durable_), tail_.end());
   }
-  journal::Append append;
-  append.set_epoch(epoch_);
-  append.mutable_entry()->set_from(durable_);
-  append.mutable_entry()->set_to(fold_.sequence());
-  append.mutable_entry()->set_content(pack(content));
-  append.mutable_entry()->set_compacts(compacts);
-  return append;
+  journal::Entry entry;
+  entry.set_from(durable_);
+  entry.set_to(fold_.sequence());
+  entry.set_content(pack(content));
+  entry.set_compacts(compacts);
+  return entry;
 }
 
 }  // namespace baton::sim

@@ -31,8 +31,11 @@ class JournalWriter {
 
   Time next_append() const { return send_at_; }
   std::optional<journal::Append> take_append(Time now);
+  // Stands for every input so far.
+  journal::Entry compacting_entry() const { return entry(/*compacts=*/true); }
 
  private:
+  journal::Entry entry(bool compacts) const;
   void plan(Time now);
 
   const wire::Fold& fold_;

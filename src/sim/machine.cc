@@ -126,7 +126,7 @@ void Machine::apply(wire::Input input) {
                             {"input", to_text(input)}});
   state_.folder().add(fold_, input);
   journal_->on_input(input, now());
-  if (input.kind() == wire::Input::CHECKPOINT) return;
+  if (input.kind() == wire::Input::CHECKPOINT || input.kind() == wire::Input::ARRIVAL) return;
   if (input.kind() == wire::Input::WRITE) return state_.memory().write_slots(fold_);
 
   if (input.kind() == wire::Input::REGROW) ++generation_;

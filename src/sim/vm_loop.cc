@@ -106,6 +106,10 @@ void VmLoop::on_first_run(std::string_view from, uint64_t arrived_by) {
   standing.set_epoch(machine_->epoch());
   standing.set_arrived_by(arrived_by);
   standing.set_from(std::string(from));
+  if (arrived_by != 0) {
+    machine_->apply(make_input(wire::Input::ARRIVAL, 0, arrived_by));
+    *standing.mutable_arrival() = machine_->journal().compacting_entry();
+  }
   source_.emplace(*machine_, agent_, standing);
 
   vm::Event event;

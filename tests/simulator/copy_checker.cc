@@ -12,6 +12,11 @@ void CopyChecker::on_run(const Place& place, const model::Snapshot& state, std::
     world_.log.violate("promise 2", "{} runs {} with a state that differs from the one that stopped", place.host.value,
                        place.vm.value);
   }
+  if (state.step < vm.confirmed_step) {
+    world_.log.violate("promise 6", "{} runs {} from step {}, but a completed migration took it to step {}",
+                       place.host.value, place.vm.value, state.step, vm.confirmed_step);
+  }
+  if (from == "migration") vm.arrival_step = state.step;
   if (from == "resume" && vm.copies.at(place.host).overtaken) world_.log.reach("checker", "overtaken copy resumed");
   for (auto& [host, copy] : vm.copies) copy.overtaken = true;
   const Copy& copy = vm.copies[place.host] = {.inputs = {state.sequence, state.history}};
@@ -54,11 +59,13 @@ void CopyChecker::on_confirmed(const Place& place, uint64_t sequence) {
   }
 }
 
-// A new VM may have the name of one that was deleted.
 void CopyChecker::on_vm_record(const cluster::VmRecord& before, const cluster::VmRecord& after) {
-  if (!before.name().empty()) return;
   Vm& vm = vms_[VmName{after.name()}];
+  if (before.has_attempt() && after.has_ending() && !after.ending().has_failure()) vm.confirmed_step = vm.arrival_step;
+  if (!before.name().empty()) return;
+  // A new VM may have the name of one that was deleted.
   vm.confirmed = {};
+  vm.confirmed_step = 0;
   vm.last_stop.reset();
   for (auto& [host, copy] : vm.copies) copy.overtaken = true;
 }

@@ -41,6 +41,9 @@ class CopyChecker final : public Witness {
     // Each history that there has been, and the one before its last input. Crashes make this a tree.
     std::map<uint64_t, uint64_t> parents;
     Inputs confirmed;
+    // The step at which it last arrived anywhere; and at which it last arrived where the store says that it did.
+    uint64_t arrival_step = 0;
+    uint64_t confirmed_step = 0;
   };
 
   void check_alone(const Place& place, const Vm& vm);

@@ -120,6 +120,7 @@ BROKEN = {
     "with digest a at step 8": Story().change("run", step=8),
     "the reference has y": recovering(Story(), digest="x", expected="y"),
     "the reference has None": recovering(Story()),
+    "had taken it to step 9": recovering(Story(), step=8, expected="a"),
     "blank": recovering(Story()).change("again", **{"from": "boot"}),
     "the reference has c": Story().change("audit", expected="c"),
     "not running at the end": Story().without("audit"),

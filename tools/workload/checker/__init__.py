@@ -23,6 +23,7 @@ _RULES = (
     ("promise 4", outcomes.failed_only_once_clean),
     ("promise 5", outcomes.pauses_within_budget),
     ("promise 6", clients.confirmed_writes_kept),
+    ("promise 6", ownership.completed_migrations_not_rolled_back),
     ("promise 6", clients.accepted_requests_kept),
     ("expect", expectations.migrations_end_as_expected),
     ("expect", expectations.drains_move_all_that_can_move),

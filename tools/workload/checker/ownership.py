@@ -56,6 +56,20 @@ def state_is_identical(timeline):
             yield f"{audit['vm']} ended with {_state(audit)}, but the reference has {audit.get('expected')}"
 
 
+def completed_migrations_not_rolled_back(timeline):
+    """To report a migration completed is to confirm the step at which its VM arrived."""
+    for migration in timeline.reported:
+        arrivals = [pause.run for pause in migration.pauses if pause.run and pause.run["from"] == "migration"]
+        if not (migration.completed and arrivals):
+            continue
+        for run in timeline.lives[migration.vm.name]:
+            if run["ev"] == "run" and run["t"] > arrivals[-1]["t"] and run["step"] < arrivals[-1]["step"]:
+                yield (
+                    f"{run['vm']} ran from step {run['step']} {timeline.at(run['t'])}, "
+                    f"but {migration.name} had taken it to step {arrivals[-1]['step']}"
+                )
+
+
 def all_audited(timeline):
     if timeline.ran_to_its_end:
         audited = {audit["vm"] for audit in timeline.events["audit"]}
