@@ -131,7 +131,7 @@ Time Custody::advance_attempt(Time now, const Flow& flow, Actions& actions) {
   Time due = kNever;
   if (source_) {
     const bool open = record_holds(source_->attempt());
-    open ? source_->on_record(record().attempt(), actions) : source_->on_record_closed(actions);
+    open ? source_->on_record(record().attempt(), actions) : source_->on_record_closed(now, actions);
     due = source_->advance(now, flow, actions);
     if (source_->over() || (source_->granted() && !open)) end_attempt(actions);
   }

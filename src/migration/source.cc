@@ -65,8 +65,8 @@ void Source::on_frame(Time now, const peer::Frame& frame, Actions& actions) {
     case peer::Frame::kPrepared:
       return on_prepared(frame.prepared(), actions);
     case peer::Frame::kRunning:
-      if (granted() && !std::exchange(destination_runs_, true)) tally_.set_pause_us(to_us(now - paused_at_));
-      return;
+      destination_runs_ = granted();
+      return measure_pause(now);
     case peer::Frame::kAbort: {
       abandoned_ = true;
       cluster::Ending ending;
@@ -197,7 +197,13 @@ void Source::on_record(const cluster::Attempt& attempt, Actions& actions) {
   if (attempt.cancel()) end(failed_ending(v1::REASON_CANCELLED, false, "an operator cancelled it"), actions);
 }
 
-void Source::on_record_closed(Actions& actions) {
+// The destination's word or the record's, whichever comes first, ends the pause as the source sees it.
+void Source::measure_pause(Time now) {
+  if (granted() && tally_.pause_us() == 0) tally_.set_pause_us(to_us(now - paused_at_));
+}
+
+void Source::on_record_closed(Time now, Actions& actions) {
+  measure_pause(now);
   abandoned_ = true;
   end(failed_ending(v1::REASON_PEER_LOST, true, "the attempt was withdrawn"), actions);
 }

@@ -26,7 +26,7 @@ class Source {
   void on_vm_event(Time now, const vm::Event& event, Actions& actions);
   // The record, while it holds this attempt; and once it no longer does.
   void on_record(const cluster::Attempt& attempt, Actions& actions);
-  void on_record_closed(Actions& actions);
+  void on_record_closed(Time now, Actions& actions);
   void on_process_lost(Actions& actions);
   // Call after any of the above, when the flow changes, and at the time that it returns.
   Time advance(Time now, const Flow& flow, Actions& actions);
@@ -77,6 +77,7 @@ class Source {
   void on_resumed(Time now, const vm::Resumed& resumed, Actions& actions);
   void on_prepared(const peer::Seal& seal, Actions& actions);
   void on_gave_up(Time now, Actions& actions);
+  void measure_pause(Time now);
 
   Time offer(const Situation& situation, Actions& actions);
   Time precopy(const Situation& situation, Actions& actions);
