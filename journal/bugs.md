@@ -24,3 +24,4 @@
 | A migration that was accepted while its source was dead failed with `peer_lost` when that host was fenced, although the VM then ran elsewhere | `faults.toml`, seed 3 | A migration that has not begun follows its VM |
 | If a destination crashed after its migration was reported completed, the VM was replayed only to its last journalled input, which could be long before it arrived | Reading the design's promise against the code; both checkers now test it, and both failed before the fix | Arrival is an input, and the claim writes it to the journal in the same transaction |
 | A completed migration could report no pause. The source measured it only on the destination's reply, which the record can overtake | The test with a real Prometheus, at a load average of 140 | Whichever of the two comes first ends the pause |
+| A migration that had nowhere to go because of a drain failed as `peer_lost`, naming a host that had long been back | The simulator, 3 of 19,000 seeds | `peer_lost` only while the last destination is still lost |

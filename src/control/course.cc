@@ -168,7 +168,10 @@ class Steering {
     if (choice.host) return open_attempt(*source, *choice.host);
     if (choice.reason == v1::REASON_NONE) return revisit_in(kLookForRoomEvery);
     // If the last destination was lost and there is no other, that is the cause worth reporting.
-    if (migration().failure().reason() == v1::REASON_PEER_LOST) return give_up(v1::Failure{migration().failure()});
+    const Host* last = fleet_.host(migration().destination());
+    const bool still_lost = last && !last->up() && last->bars == 0;
+    if (migration().failure().reason() == v1::REASON_PEER_LOST && still_lost)
+      return give_up(v1::Failure{migration().failure()});
     give_up(no_place(choice.reason, need, record().pinned() ? migration().destination() : ""));
   }
 

@@ -46,8 +46,9 @@ class Trial {
   void settle() {
     demand(kTimeToSettle, [this] { return complain_if(!storm_.healed(), "a fence is not answered"); });
     world_.log.trace("trial", "every fault has healed");
-    // With every host barred, a fenced host's VMs would have nowhere to go.
-    if (world_.random.chance(0.5)) people_.undrain_all();
+    // A fenced host's VMs go to no host that a drain bars.
+    const auto fenced = [](const auto& host) { return host.second.fenced(); };
+    if (std::ranges::any_of(world_.records.hosts, fenced) || world_.random.chance(0.3)) people_.undrain_all();
     demand(kTimeToRunAgain, [this] { return not_running(); });
     demand(kTimeToSettle, [this] { return unfinished(); });
     people_.undrain_all();
