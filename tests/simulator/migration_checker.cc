@@ -7,6 +7,7 @@ namespace {
 constexpr Duration kSweepEvery = 100ms;
 // For cleaning up and reporting once the deadline has passed, and for the skew between controllers' clocks.
 constexpr Duration kReportSlack = 2s;
+constexpr Duration kTimeForAnEasyVm = 6s;
 
 // A delay in the control plane, or a lack of other hosts, can bring these about.
 bool may_follow_from_delay(v1::Reason reason) {
@@ -93,7 +94,10 @@ void MigrationChecker::on_migration(const v1::Migration& before, const v1::Migra
 
 void MigrationChecker::sweep() {
   for (const auto& [vm, pause] : pauses_) check_pause(vm, pause);
-  for (const std::string& name : unfinished_) check_deadline(name, migrations_.at(name));
+  for (const std::string& name : unfinished_) {
+    check_deadline(name, migrations_.at(name));
+    check_moving(name, migrations_.at(name));
+  }
   // A host that acts on an old record could take an attempt up again after its migration has failed.
   for (Host& host : world_.hosts) {
     for (const auto& [vm, record] : world_.records.vms) {
@@ -122,6 +126,15 @@ void MigrationChecker::check_deadline(const std::string& name, const Migration& 
   if (is_overdue(migration) && !world_.faults.hit_anything(*migration.started)) {
     world_.log.violate("promise 3", "{} is unfinished after its deadline of {}", name, to_string(migration.deadline));
   }
+}
+
+// A lost wake-up would otherwise pass for a missed deadline, which any earlier fault excuses.
+void MigrationChecker::check_moving(const std::string& name, const Migration& migration) {
+  const Time since = world_.now() - kTimeForAnEasyVm;
+  if (!easy_.contains(migration.vm) || migration.retuned || migration.started.value_or(kNever) > since) return;
+  if (world_.faults.hit_anything(since)) return;
+  world_.log.violate("progress", "{} of {} is unfinished after {} with no fault", name, migration.vm.value,
+                     to_string(kTimeForAnEasyVm));
 }
 
 void MigrationChecker::check_finished(const v1::Migration& report, const Migration& migration) {

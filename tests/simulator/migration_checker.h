@@ -55,6 +55,7 @@ class MigrationChecker final : public Witness {
   void sweep();
   void check_pause(const VmName& vm, const Pause& pause);
   void check_deadline(const std::string& name, const Migration& migration);
+  void check_moving(const std::string& name, const Migration& migration);
   void check_finished(const v1::Migration& report, const Migration& migration);
   void check_clean(const std::string& name, const Migration& migration);
   void check_excused(const v1::Migration& report, const Migration& migration);

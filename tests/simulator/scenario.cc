@@ -107,7 +107,7 @@ Temper draw_temper(Random& random) {
   return random.one_of({Temper::kWriter, Temper::kLivelocked, Temper::kSpoiled, Temper::kTooBig});
 }
 
-Scenario::Vm draw_vm(Random& random, size_t number) {
+Scenario::Vm draw_vm(Random& random, const Fleet& fleet, size_t number) {
   Scenario::Vm vm{.name = VmName{fmt::format("vm-{}", number)}};
   vm.spec.set_memory_bytes(random.spread(16_KiB, 2_MiB).count());
   v1::GuestBehaviour& guest = *vm.spec.mutable_behaviour();
@@ -120,7 +120,8 @@ Scenario::Vm draw_vm(Random& random, size_t number) {
   for (uint32_t groups = random.one_of({0U, 1U, 1U, 1U, 2U}); groups > 0; --groups) add_devices(random, vm.spec);
   const Temper temper = vm.spec.devices().empty() ? Temper::kCalm : draw_temper(random);
   if (!vm.spec.devices().empty()) give_temper(random, temper, vm.spec);
-  vm.easy = temper == Temper::kCalm;
+  const bool any_legacy = std::ranges::count(fleet.hosts, v1::PROTOCOL_LEGACY, &Fleet::HostPlan::protocol) > 0;
+  vm.easy = temper == Temper::kCalm || (temper == Temper::kRacing && !any_legacy);
   return vm;
 }
 
@@ -132,7 +133,7 @@ Scenario draw_scenario(uint64_t seed) {
   // In a crowd, migrations compete for links, for turns to pause and for slots.
   const bool crowd = random.chance(0.04);
   for (uint32_t count = crowd ? random.between(20, 60) : random.between(3, 10); scenario.vms.size() < count;) {
-    scenario.vms.push_back(draw_vm(random, scenario.vms.size()));
+    scenario.vms.push_back(draw_vm(random, scenario.fleet, scenario.vms.size()));
   }
   scenario.settings.set_deadline_ms(random.one_of({10'000, 15'000, 30'000}));
   scenario.settings.set_pause_budget_ms(random.one_of({300, 300, 300, 150}));

@@ -10,7 +10,7 @@ namespace baton::simulator {
 namespace {
 
 // From when the last fault has healed.
-constexpr Duration kTimeToRunAgain = 15s;
+constexpr Duration kTimeToRunAgain = 5s;
 // A drain may try each of a host's VMs in turn, up to its deadline.
 constexpr Duration kTimeToSettle = 400s;
 
