@@ -108,11 +108,31 @@ void Operator::create_if_missing(const Scenario::Vm& vm) {
 }
 
 void Operator::ask_something() {
+  if (world_.random.chance(0.2)) look_at_something();
   const double draw = world_.random.share();
   if (draw < 0.9) return migrate_any();
   if (draw < 0.975) return cancel_or_retune();
   if (draw < 0.995) return drain();
   delete_vm();
+}
+
+// What one controller has shown, none may take back. The other reads are only there to be exercised.
+void Operator::look_at_something() {
+  Records& records = world_.records;
+  if (!records.vms.empty()) client_.get(&Api::get_vm, world_.random.pick(records.vms).first, [](const auto&) {});
+  if (!records.drains.empty()) client_.get(&Api::get_drain, records.drains.rbegin()->first, [](const auto&) {});
+  if (records.vms.empty()) return;
+  const std::string name = world_.random.pick(records.vms).second.migration();
+  if (name.empty()) return;
+  client_.get(&Api::get_migration, name, [this, name](const absl::StatusOr<v1::Migration>& first) {
+    if (!first.ok()) return;
+    client_.get(&Api::get_migration, name, [this, first = *first](const absl::StatusOr<v1::Migration>& second) {
+      if (second.ok() && second->attempts() >= first.attempts() &&
+          (!is_finished(first) || second->state() == first.state()))
+        return;
+      world_.log.violate("promise 6", "a second look at {} showed less than the first", first.name());
+    });
+  });
 }
 
 // Mostly one that is idle; but any request may be stale by the time that it arrives.

@@ -28,6 +28,7 @@ class Operator {
  private:
   void create_if_missing(const Scenario::Vm& vm);
   void ask_something();
+  void look_at_something();
   void migrate_any();
   void cancel_or_retune();
   void drain();
