@@ -37,8 +37,9 @@ cluster::Ending explain_pause_budget(const Situation& situation) {
 bool Convergence::advance(const Situation& situation, bool may_pause, Demand& demand, Actions& actions) {
   const bool converged = rounds_.advance(situation, demand, actions);
   const bool heavy = situation.flow.round_sent && situation.is_heavy(rounds_.irreducible(situation));
-  const WaySeeker::Need need{rounds_.wants_way(situation), heavy && may_pause, rounds_.sending(),
-                             rounds_.take_failure()};
+  // What is left is lightest just after a round. Giving the right of way up then could lose it for good.
+  const bool for_pause = may_pause && (heavy || situation.flow.has_way);
+  const WaySeeker::Need need{rounds_.wants_way(situation), for_pause, rounds_.sending(), rounds_.take_failure()};
   seeker_.advance(situation, need, demand, actions);
   const bool ready = converged && (!heavy || situation.flow.way_measured);
 
