@@ -25,3 +25,5 @@
 | If a destination crashed after its migration was reported completed, the VM was replayed only to its last journalled input, which could be long before it arrived | Reading the design's promise against the code; both checkers now test it, and both failed before the fix | Arrival is an input, and the claim writes it to the journal in the same transaction |
 | A completed migration could report no pause. The source measured it only on the destination's reply, which the record can overtake | The test with a real Prometheus, at a load average of 140 | Whichever of the two comes first ends the pause |
 | A migration that had nowhere to go because of a drain failed as `peer_lost`, naming a host that had long been back | The simulator, 3 of 19,000 seeds | `peer_lost` only while the last destination is still lost |
+| After packet loss had lowered a path's measured rate, an attempt gave the right of way up whenever a round left nothing, asked again a millisecond later, and backed off further each time | The simulator: an easy VM made no progress for 6 s | It keeps the right of way until it pauses or has waited in vain |
+| With a budget of 10 ms, the host's other attempts filled the queue between the reserve being worked out and the grant being sent | The simulator, 1 of 1,926 seeds | While the host has other attempts, the reserve covers the longest ordinary queue |

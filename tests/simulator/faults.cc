@@ -152,7 +152,11 @@ Undo slow_link(const Target& at) {
   double& rate = at.host.node().rate.bytes_per_s;
   const double factor = rate < 2e6 ? 1 : at.world.random.one_of({4, 16, 64});
   rate /= factor;
-  return undone_by([&rate, factor] { rate *= factor; });
+  // What was queued at the slow rate still leaves at that rate.
+  return [at, &rate, factor](const std::function<void()>& healed) {
+    rate *= factor;
+    at.world.queue.at(std::max(at.host.node().sending_until, at.host.node().receiving_until), healed);
+  };
 }
 
 Undo lose_packets(const Target& at) {

@@ -50,7 +50,7 @@ class Trial {
     const auto fenced = [](const auto& host) { return host.second.fenced(); };
     if (std::ranges::any_of(world_.records.hosts, fenced) || world_.random.chance(0.3)) people_.undrain_all();
     demand(kTimeToRunAgain, [this] { return not_running(); });
-    demand(kTimeToSettle, [this] { return unfinished(); });
+    demand(kTimeToSettle, [this] { return people_.idle() ? unfinished() : "a request is not answered"; });
     people_.undrain_all();
     demand(kTimeToSettle, [this] { return unsettled(); });
     people_.check_requests();

@@ -14,6 +14,8 @@ host::Options agent_options(const Fleet& fleet, size_t number) {
   host::Options options{.tuning = fleet.tuning, .provoke_acks = true};
   options.spec.set_name(fmt::format("host-{}", number));
   options.spec.set_rack(fmt::format("rack-{}", number % fleet.racks));
+  // Hosts of one site must be less than a millisecond apart.
+  if (2 * fleet.network.delay >= 1ms) options.spec.set_site(fmt::format("site-{}", number));
   options.spec.set_peer_address(options.spec.name());
   options.spec.set_vm_slots(fleet.hosts[number].slots);
   options.spec.set_protocol(fleet.hosts[number].protocol);
