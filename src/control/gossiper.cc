@@ -40,12 +40,13 @@ void Gossiper::send() {
   cluster::Gossip gossip;
   gossip.Swap(&unsent_);
   gossip.set_from(context_.options.name);
-  gossip.set_healthy(context_.fleet.ready() && context_.healthy_for() >= kSteadyAfter);
+  const bool has_room = sessions_.size() < context_.options.most_hosts;
+  gossip.set_healthy(has_room && context_.fleet.ready() && context_.healthy_for() >= kSteadyAfter);
   gossip.set_shown_revision(context_.fleet.shown());
   gossip.set_stamp(membership_.stamp());
   if (sent_ >= guests_due_) {
     guests_due_ = sent_ + kGuestsEvery;
-    for (const auto& guest : sessions_.guests()) gossip.add_guests(guest);
+    for (const auto& guest : sessions_.hosts_to_vouch_for()) gossip.add_guests(guest);
   }
   // One that looks dead may only have lost the store, and needs to hear where to send its hosts.
   for (const auto& [name, colleague] : membership_.colleagues()) {

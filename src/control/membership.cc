@@ -60,7 +60,7 @@ bool Membership::is_well(const Colleague& colleague) const {
 }
 
 const Membership::Colleague* Membership::better_home(const std::string& rack) const {
-  return ranking_above(context_.healthy() ? rank(context_.options.name, rack) : 0, rack);
+  return ranking_above(rank(context_.options.name, rack), rack);
 }
 
 const Membership::Colleague* Membership::ranking_above(uint64_t best_rank, const std::string& rack) const {

@@ -15,6 +15,8 @@ struct Options {
   uint64_t instance = 0;
   // Migrations under way at once, in the whole fleet.
   uint32_t fleet_limit = 5000;
+  // Attached at once. Each takes a file descriptor.
+  size_t most_hosts = 50'000;
   // How long finished migrations and drains are kept.
   Duration keep_finished = 1h;
   // How long idempotency keys and the audit trail are kept.

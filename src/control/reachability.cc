@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kReviewEvery = 250ms;
 // Guests are vouched for every second, and a dead controller is noticed sooner than this.
 constexpr Duration kVouchLasts = 4s;
+constexpr Duration kWaitForEachMissing = 20ms;
 constexpr size_t kMostWritesInFlight = 500;
 
 }  // namespace
@@ -24,7 +25,11 @@ Duration Reachability::time_to_call_again() const {
 }
 
 void Reachability::on_session_changed(const Host& host) {
-  doubts_.erase(host.name);
+  // While a crowd of missing hosts is still arriving, the rest of it is only late.
+  if (doubts_.erase(host.name) > 0 && sessions_.attached(host.name)) {
+    const Duration wait = std::min<Duration>(kWaitForEachMissing * std::ssize(doubts_), time_to_call_again());
+    crowd_until_ = std::max(crowd_until_, context_.now() + wait);
+  }
   suspect(host, time_to_call_again());
 }
 
@@ -59,7 +64,7 @@ void Reachability::review() {
   if (doubts_.empty()) return;
   alarm_.ring_within(kReviewEvery);
   // Hosts are not welcomed while the store is out of reach.
-  const bool may_accuse = context_.healthy_for() >= time_to_find_us();
+  const bool may_accuse = context_.healthy_for() >= time_to_find_us() && context_.now() >= crowd_until_;
   for (auto& [name, due] : doubts_) {
     if (due > context_.now() || writes_in_flight_ == kMostWritesInFlight) continue;
     const bool attached = sessions_.attached(name);

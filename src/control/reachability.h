@@ -32,6 +32,7 @@ class Reachability : public Fleet::Listener {
   const Sessions& sessions_;
   // Hosts whose record may be wrong, and when to put it right.
   std::map<std::string, Time> doubts_;
+  Time crowd_until_ = Time::min();
   size_t writes_in_flight_ = 0;
   Alarm alarm_;
 };

@@ -15,6 +15,7 @@ constexpr Duration kRebalanceEvery = 100ms;
 // Each costs another controller a TLS handshake, which takes milliseconds of CPU. Guests are in no hurry.
 constexpr size_t kRedirectsAtOnce = 200;
 constexpr size_t kGuestsAtOnce = 20;
+constexpr size_t kLookedAtOnce = 1000;
 // How long the store must have been out of this controller's reach before it sends its own hosts away.
 constexpr Duration kGiveUpHostsAfter = 1500ms;
 constexpr Duration kWeightLasts = 5s;
@@ -88,7 +89,9 @@ void Sessions::on_hello(SessionId id, const cluster::Hello& hello) {
   if (!context_.fleet.ready() || context_.now() < hellos_from_) return context_.network.hang_up(id);
   Session& session = sessions_.try_emplace(id, *this, id).first->second;
   session.hello = hello;
-  if (!redirect(session)) admit_when_fresh(id, true);
+  const bool full = sessions_.size() > context_.options.most_hosts;
+  if (redirect(session, full || has_lost_store(0s))) return;
+  full ? close(session) : admit_when_fresh(id, true);
 }
 
 void Sessions::admit_when_fresh(SessionId id, bool may_register) {
@@ -141,12 +144,18 @@ void Sessions::welcome(Session& session, const Host& host) {
   listener_.on_attached(host);
 }
 
-bool Sessions::redirect(Session& session) {
+// In a large fleet it may only be busy, and sending its hosts away would make the others so too.
+bool Sessions::has_lost_store(Duration at_least) const {
+  const Duration patience = at_least + Pulse::for_fleet(context_.fleet.hosts().size()).spread;
+  return !context_.healthy() && context_.now() > last_healthy_ + patience;
+}
+
+bool Sessions::redirect(Session& session, bool anywhere) {
   const v1::HostSpec& spec = session.hello.spec();
-  const Membership::Colleague* home = membership_.better_home(spec.rack());
+  const auto* home = anywhere ? membership_.best_colleague(spec.rack()) : membership_.better_home(spec.rack());
   if (!home) return false;
   const auto [last, first] = redirected_.try_emplace(spec.name(), context_.now());
-  if (!first && context_.healthy() && context_.now() < last->second + kRedirectAgainAfter) return false;
+  if (!first && !anywhere && context_.now() < last->second + kRedirectAgainAfter) return false;
   last->second = context_.now();
 
   cluster::ControllerMessage message;
@@ -193,16 +202,25 @@ void Sessions::on_shards_changed() {
 void Sessions::send_guests_home() {
   rebalance_.ring_within(kRebalanceEvery);
   if (context_.healthy()) last_healthy_ = context_.now();
-  std::vector<Session*> leaving;
-  if (context_.now() > last_healthy_ + kGiveUpHostsAfter) {
-    for (const auto& [name, session] : by_host_) leaving.push_back(session);
-  } else if (context_.healthy()) {
-    for (const auto& name : guests_) leaving.push_back(by_host_.at(name));
-  }
+  const bool leaving = has_lost_store(kGiveUpHostsAfter);
+  if (!leaving && (!context_.healthy() || guests_.empty())) return;
+  // It goes round all the hosts, a few at a time.
   size_t sent = 0;
-  for (Session* session : leaving) {
-    if (redirect(*session) && ++sent == (context_.healthy() ? kGuestsAtOnce : kRedirectsAtOnce)) break;
+  for (size_t looked_at = 0; looked_at < kLookedAtOnce && sent < (leaving ? kRedirectsAtOnce : kGuestsAtOnce);
+       ++looked_at) {
+    const auto next = by_host_.upper_bound(last_looked_at_);
+    if (next == by_host_.end()) return last_looked_at_.clear();
+    last_looked_at_ = next->first;
+    if (leaving || guests_.contains(last_looked_at_)) sent += redirect(*next->second, leaving);
   }
+}
+
+std::vector<std::string> Sessions::hosts_to_vouch_for() const {
+  if (context_.healthy()) return {guests_.begin(), guests_.end()};
+  // The others may have taken this controller for dead, and its racks for their own.
+  std::vector<std::string> hosts;
+  for (const auto& [name, session] : by_host_) hosts.push_back(name);
+  return hosts;
 }
 
 void Sessions::on_host(const Host& host) {

@@ -42,7 +42,8 @@ class Sessions : public Fleet::Listener {
   void set_weight(const std::string& host, float weight);
 
   bool attached(const std::string& host) const { return by_host_.contains(host); }
-  const Names& guests() const { return guests_; }
+  // Those that another controller might otherwise call unreachable.
+  std::vector<std::string> hosts_to_vouch_for() const;
   size_t size() const { return by_host_.size(); }
 
  private:
@@ -77,7 +78,9 @@ class Sessions : public Fleet::Listener {
   void send_heartbeat(const Session& session);
   void send_records();
   void send_guests_home();
-  bool redirect(Session& session);
+  bool has_lost_store(Duration at_least) const;
+  // To its rack's controller, or `anywhere` but here. Returns false if it stays.
+  bool redirect(Session& session, bool anywhere);
   void close(Session& session);
   Session* session(SessionId id);
   Session* session_of(const std::string& host);
@@ -90,6 +93,7 @@ class Sessions : public Fleet::Listener {
   std::map<SessionId, Session> sessions_;
   std::map<std::string, Session*> by_host_;
   Names guests_;
+  std::string last_looked_at_;
   // When each host was last sent elsewhere. If it comes straight back, it cannot get there.
   std::map<std::string, Time> redirected_;
   std::vector<SessionId> with_unsent_;

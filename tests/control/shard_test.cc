@@ -55,6 +55,31 @@ TEST_F(Rig, ControllersThatStartTogetherElectAPlannerOnce) {
   EXPECT_EQ(elections, 1);
 }
 
+TEST_F(Rig, AFullControllerLeavesTheRestOfItsRackToAnother) {
+  start_controller({.most_hosts = 3});
+  start_controller({.most_hosts = 3});
+  wait(2s);
+  for (int i = 0; i < 6; ++i) add_host(fmt::format("h{}", i));
+  wait(30s);
+  for (Node& node : nodes) EXPECT_EQ(node.controller.stats().sessions, 3);
+  EXPECT_EQ(asked->controller.stats().unreachable_hosts, 0);
+}
+
+TEST_F(Rig, NoHostIsCalledUnreachableWhileTheCrowdThatItLeftWithIsStillReturning) {
+  start_controller();
+  for (int i = 0; i < 200; ++i) add_host(fmt::format("h{:03}", i));
+  wait(7s);
+  for (auto& [name, host] : hosts) host.go_silent();
+  wait(3s);
+  for (auto host = hosts.begin(); host != std::prev(hosts.end(), 20); ++host) {
+    host->second.restart();
+    wait(50ms);
+    ASSERT_EQ(asked->controller.stats().unreachable_hosts, 0);
+  }
+  wait(5s);
+  EXPECT_EQ(asked->controller.stats().unreachable_hosts, 20);
+}
+
 TEST_F(ShardTest, AnotherControllerCarriesOnADeadPlannersDrain) {
   const std::string name = start_drain("selector { hosts: 'h0' } limits { parallel: 1 }");
   asked = &other_than(planner());

@@ -8,6 +8,7 @@
 #include <boost/asio/signal_set.hpp>
 #include <random>
 
+#include "base/check.h"
 #include "base/log.h"
 #include "control/server/api_service.h"
 #include "control/server/grpc_network.h"
@@ -20,6 +21,15 @@
 
 namespace baton::control {
 namespace {
+
+// Each host has a connection of its own. Returns how many fit, with some descriptors left for everything else.
+size_t make_room_for_hosts() {
+  rlimit limit{};
+  BATON_CHECK(::getrlimit(RLIMIT_NOFILE, &limit) == 0);
+  const rlimit raised{limit.rlim_max, limit.rlim_max};
+  if (::setrlimit(RLIMIT_NOFILE, &raised) == 0) limit = raised;
+  return limit.rlim_cur - limit.rlim_cur / 20;
+}
 
 struct Flags {
   Options options;
@@ -57,6 +67,7 @@ struct Flags {
       throw std::runtime_error("give --store-certs DIR (make one with `baton certs --role store-client`)");
     }
     if (options.address.empty()) options.address = listen;
+    options.most_hosts = make_room_for_hosts();
     options.keep_finished = std::chrono::seconds{keep_finished_s};
     std::random_device entropy;
     options.instance = uint64_t{entropy()} << 32 | entropy();
@@ -77,14 +88,6 @@ void keep_updating(monitoring::Metrics& metrics, const Controller& controller, b
   metrics.update(controller.stats());
   timer.expires_after(1s);
   timer.async_wait([&](const boost::system::error_code&) { keep_updating(metrics, controller, timer); });
-}
-
-// Each host has a connection of its own.
-void allow_many_descriptors() {
-  rlimit limit{};
-  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 struct GrpcServer {
@@ -133,7 +136,6 @@ Turnstile::Server behind_turnstile(const Flags& flags, const GrpcServer& server)
 }
 
 [[noreturn]] void run(const Flags& flags) {
-  allow_many_descriptors();
   std::optional<Controller> controller;
   grpc::HealthCheckServiceInterface* health = nullptr;
   bool serving = false;
