@@ -1,9 +1,9 @@
 // The Store contract, against a real etcd.
 #include <gmock/gmock.h>
-#include <sys/resource.h>
 
 #include <csignal>
 
+#include "security/authority.h"
 #include "tests/store/client.h"
 #include "tests/store/cluster.h"
 
@@ -86,15 +86,12 @@ TEST_F(EtcdStoreTest, WithNoStoreTheOutcomeIsUnknown) {
 }
 
 TEST_F(EtcdStoreTest, AConnectionThatWasSilentIsUsedAgainWhenNoNewOneCanBeMade) {
-  rlimit usual{};
-  ASSERT_EQ(::getrlimit(RLIMIT_NOFILE, &usual), 0);
-  const rlimit no_more_descriptors{0, usual.rlim_max};
-  ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &no_more_descriptors), 0);
+  security::issue_certificates(cluster_.certificates(), security::Role::kStoreClient, {"test"}, std::chrono::days{-1});
+  client_.run_for(2s);
   cluster_.signal(0, SIGSTOP);
   client_.run_for(4s);
   cluster_.signal(0, SIGCONT);
   EXPECT_TRUE(client_.run_until([&] { return client_.commit_all({put("a")})[0].kind == kCommitted; }));
-  ::setrlimit(RLIMIT_NOFILE, &usual);
 }
 
 TEST_F(EtcdStoreTest, AFollowerSeesItsPrefixOnly) {
