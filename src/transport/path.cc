@@ -96,6 +96,7 @@ Duration Path::quickest_trip(Time now, const Lane& latest) const {
 
 void Path::adjust_window(const Parcel& parcel, Duration trip) {
   shortest_trip_ = std::min(shortest_trip_, trip);
+  queueing_ += (trip - base() - queueing_) / (queueing_ == Duration::zero() ? 1 : 8);
   // One late chunk is more likely a host that was slow to run than a queue.
   const double delay = to_seconds(std::max<Duration>(std::min(trip, std::exchange(last_trip_, trip)), 1us));
   const double headroom = to_seconds(base() + share_.ceiling) / delay;

@@ -58,6 +58,8 @@ class Path {
   // With the queues of ordinary traffic, and with none.
   Duration round_trip() const;
   Duration base() const;
+  // What its chunks have lately been meeting. Zero until one has arrived.
+  Duration queueing() const { return queueing_; }
 
  private:
   struct Lane {
@@ -84,6 +86,7 @@ class Path {
   // Of ordinary traffic.
   RateMeter meter_;
   Duration last_trip_ = Duration::max();
+  Duration queueing_{};
   Duration shortest_trip_ = Duration::max();
   // The last three, newest first.
   std::vector<Duration> pongs_;

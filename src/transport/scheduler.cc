@@ -60,6 +60,15 @@ Rate Scheduler::link_rate() const {
   return meter_.rate().known() ? meter_.rate() : kUntilMeasured;
 }
 
+Duration Scheduler::shortest_served_queue() const {
+  std::optional<Duration> shortest;
+  for (const auto& [link, route] : routes_) {
+    const Duration queueing = route.path.queueing();
+    if (route.serving > 0 && queueing > Duration::zero()) shortest = std::min(shortest.value_or(queueing), queueing);
+  }
+  return std::min(shortest.value_or(Duration::zero()), ceilings_.ordinary);
+}
+
 bool Scheduler::on_received(Time now, LinkId link, const peer::Received& received) {
   Path& path = routes_.at(link).path;
   const auto parcels = path.on_received(now, received);
@@ -92,9 +101,10 @@ void Scheduler::on_pong(Time now, LinkId link, Time pinged_at) {
     if (way_.on_sample(now, pinged_at, queueing)) ++entry->uncontested_holds;
     if (holds_way(*entry)) stirred_.push_back(entry->vm);
   }
-  // A path with no queue anywhere has room, however busy the host's other paths are. Routes are added one at a
-  // time, since each may be the one that fills the host's own link.
-  if (route.wanted && route.serving == 0 && queueing < tuning_.slack / 2 && pinged_at > widened_at_) {
+  // A path that does not meet the queue that the served ones meet has room, however busy they are. Routes are added
+  // one at a time, since each may be the one that fills the host's own link.
+  const bool waits = route.wanted && route.serving == 0 && pinged_at > widened_at_;
+  if (waits && queueing < std::max(tuning_.slack, shortest_served_queue()) / 2) {
     route.spare = true;
     widened_at_ = now;
     look_for_spare_at_ = now + 3 * tuning_.slack;

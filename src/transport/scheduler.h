@@ -98,6 +98,7 @@ class Scheduler {
   Path::Share share(const Claim& claim, size_t routes) const;
   void serve(Time now, const Claim& claim);
   Rate link_rate() const;
+  Duration shortest_served_queue() const;
 
   const Tuning& tuning_;
   Ceilings ceilings_;

@@ -11,6 +11,7 @@ using Scope = Outflow::Scope;
 constexpr size_t kUsualRoutes = 2;
 // A second attempt fills the link while the first waits for its devices.
 constexpr uint32_t kAttemptsOnARoute = 2;
+constexpr size_t kPingsInALook = 4;
 
 }  // namespace
 
@@ -61,17 +62,20 @@ void Scheduler::tend_way(Time now) {
   if (way_.advance(now) && entry) ping(now, entry->link);
 }
 
+// Every route is pinged a few times a second anyway. A host whose destinations have proved to be the bottleneck
+// cannot wait that long each time that one of them is free.
 void Scheduler::look_for_spare_routes(Time now) {
   const bool due = now >= look_for_spare_at_;
   if (due) look_for_spare_at_ = kNever;
+  size_t spare = 0;
+  size_t waiting = 0;
   for (auto& [link, route] : routes_) {
-    if (due && route.wanted && route.serving == 0) ping(now, link);
-    // What it was carrying is free again.
-    if (route.spare && route.serving == 0 && !route.wanted) {
-      route.spare = false;
-      look_for_spare_at_ = std::min(look_for_spare_at_, now + 3 * tuning_.slack);
-    }
+    route.spare &= route.serving > 0 || route.wanted;
+    spare += route.spare ? 1 : 0;
+    if (!route.wanted || route.serving > 0) continue;
+    if (++waiting <= kPingsInALook && due) ping(now, link);
   }
+  if (waiting > 0 && spare >= kUsualRoutes) look_for_spare_at_ = std::min(look_for_spare_at_, now + 5 * tuning_.slack);
 }
 
 std::vector<Scheduler::Claim> Scheduler::claims() {
