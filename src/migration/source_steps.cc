@@ -125,7 +125,8 @@ Time Source::check_again(const Situation& situation, Actions& actions) {
   const std::optional<Duration> wait = devices_.expected_wait(situation.now);
   const bool may_wait =
       readiness_->dialect() == Dialect::kReusable && undone_earlier_ + tally_.pauses_undone() >= kUndoneBeforeWaiting;
-  if (fits && may_wait && wait && situation.fits(pause + *wait + flow_.round_trip)) {
+  // A wait is chosen, so it leaves more of the budget to a host that is slow to run.
+  if (fits && may_wait && wait && situation.fits(scaled(pause + *wait + flow_.round_trip, 1.25))) {
     if (!std::exchange(waited_in_pause_, true)) actions.note("waited_in_pause");
     return situation.now + host_.tick / 8;
   }

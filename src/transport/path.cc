@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kAcrossASite = 500us;
 // Bounds what a link holds in buffers: enough for 25 Gbit/s over 20 ms.
 constexpr uint64_t kMaxChunksInWindow = 96;
+// In slacks. Beyond this the hosts themselves are the bottleneck, and more in flight would only delay a pause.
+constexpr int kLongestWaitForACore = 6;
 
 }  // namespace
 
@@ -65,7 +67,8 @@ Channel Path::on_sent(Parcel parcel) {
   return static_cast<Channel>(lane - lanes_.begin()) + 1;
 }
 
-std::optional<std::vector<Path::Parcel>> Path::on_received(Time now, const peer::Received& received) {
+std::optional<std::vector<Path::Parcel>> Path::on_received(Time now, const peer::Received& received,
+                                                           std::optional<Wire> wire) {
   if (received.channel() == 0 || received.channel() > lanes_.size()) return std::nullopt;
   Lane& lane = lanes_[received.channel() - 1];
   if (received.chunks() > lane.received + lane.parcels.size()) return std::nullopt;
@@ -79,7 +82,7 @@ std::optional<std::vector<Path::Parcel>> Path::on_received(Time now, const peer:
     // A channel's first chunks also waited for its handshake.
     if (received.channel() != 1 && lane.received <= 1) continue;
     lane.trip = now - parcel.sent_at;
-    adjust_window(parcel, quickest_trip(now, lane));
+    adjust_window(parcel, quickest_trip(now, lane), wire);
   }
   last_busy_ = now;
   return parcels;
@@ -94,14 +97,20 @@ Duration Path::quickest_trip(Time now, const Lane& latest) const {
   return quickest;
 }
 
-void Path::adjust_window(const Parcel& parcel, Duration trip) {
+void Path::adjust_window(const Parcel& parcel, Duration trip, std::optional<Wire> wire) {
   shortest_trip_ = std::min(shortest_trip_, trip);
   queueing_ += (trip - base() - queueing_) / (queueing_ == Duration::zero() ? 1 : 8);
   // One late chunk is more likely a host that was slow to run than a queue.
-  const double delay = to_seconds(std::max<Duration>(std::min(trip, std::exchange(last_trip_, trip)), 1us));
-  const double headroom = to_seconds(base() + share_.ceiling) / delay;
+  const Duration delay = std::max<Duration>(std::min(trip, std::exchange(last_trip_, trip)), 1us);
+  // On busy hosts, the window must also cover the wait for a core. That is no queue, and no reason to back off.
+  Duration distance = base();
+  if (wire && !share_.right_of_way) {
+    const Duration on_the_wire = wire->round_trip + meter_.rate().time_for(wire->unsent);
+    distance += std::clamp(delay - on_the_wire, Duration::zero(), kLongestWaitForACore * tuning_.slack);
+  }
+  const double headroom = to_seconds(distance + share_.ceiling) / to_seconds(delay);
   const double at_ceiling = window_ * std::min(headroom < 1 && !share_.urgent ? headroom * headroom : headroom, 3.0);
-  const double at_share = window_ * to_seconds(base() + tuning_.slack) / delay + share_.bytes.real();
+  const double at_share = window_ * to_seconds(distance + tuning_.slack) / to_seconds(delay) + share_.bytes.real();
   const double target = share_.right_of_way ? at_ceiling : std::min(at_ceiling, at_share);
   if (target > window_ && !parcel.saturated) return;
   // Half of the way in each round trip.

@@ -48,7 +48,8 @@ class Path {
   // Returns the channel to send it on.
   Channel on_sent(Parcel parcel);
   // Returns the parcels that this covers. Nothing if it counts more than were sent, which is a protocol error.
-  std::optional<std::vector<Parcel>> on_received(Time now, const peer::Received& received);
+  std::optional<std::vector<Parcel>> on_received(Time now, const peer::Received& received,
+                                                 std::optional<Wire> wire = {});
   // Returns the time that the ping spent in queues.
   Duration on_pong(Time now, Time pinged_at);
 
@@ -72,7 +73,7 @@ class Path {
 
   Channel channels() const;
   Duration quickest_trip(Time now, const Lane& latest) const;
-  void adjust_window(const Parcel& parcel, Duration trip);
+  void adjust_window(const Parcel& parcel, Duration trip, std::optional<Wire> wire);
 
   const Tuning& tuning_;
   bool same_site_;

@@ -1,9 +1,11 @@
 // What the agent needs of the network between hosts. proto/baton/peer.proto has the frames.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "base/ids.h"
+#include "base/units.h"
 #include "baton/peer.pb.h"
 
 namespace baton::transport {
@@ -12,6 +14,14 @@ namespace baton::transport {
 using Channel = uint32_t;
 
 inline constexpr Channel kMaxChannels = 16;
+
+// What the kernel knows of a connection. Unlike a chunk's own trip, it leaves out the time that the two hosts'
+// threads took to be scheduled.
+struct Wire {
+  Duration round_trip{};
+  // Written to the connection, and waiting for their turn.
+  Bytes unsent;
+};
 
 // Frames on one connection arrive in order. If any connection breaks, the whole link is down for good.
 // No method calls the Listener before it returns, and one that names a link that is down does nothing.
@@ -44,6 +54,9 @@ class Peers {
   // Sends a frame that holds a chunk, with the payload that it describes from the state of `frame.vm()`, or
   // zeros if it is padding. A channel is opened when it is first used, and chunks wait for it.
   virtual void send_chunk(LinkId link, Channel channel, peer::Frame frame) = 0;
+
+  // Empty if there is no kernel to ask, or it cannot be asked from this thread.
+  virtual std::optional<Wire> wire(LinkId /*link*/, Channel /*channel*/) { return std::nullopt; }
 
   // Lets chunks of this attempt, from this link alone, land in the VM's state. One that does not fit the VM
   // takes the link down.

@@ -71,7 +71,7 @@ Duration Scheduler::shortest_served_queue() const {
 
 bool Scheduler::on_received(Time now, LinkId link, const peer::Received& received) {
   Path& path = routes_.at(link).path;
-  const auto parcels = path.on_received(now, received);
+  const auto parcels = path.on_received(now, received, peers_.wire(link, received.channel()));
   if (!parcels) return false;
   for (const Path::Parcel& parcel : *parcels) {
     if (!parcel.right_of_way) meter_.on_delivered(now, parcel.sent_at, parcel.bytes, parcel.saturated);

@@ -1,6 +1,8 @@
 #include "transport/tcp/socket.h"
 
+#include <linux/sockios.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -76,6 +78,15 @@ Socket Socket::connect(const Endpoint& endpoint, const std::string& congestion_c
   const int result = ::connect(socket.descriptor(), endpoint.data(), static_cast<socklen_t>(endpoint.size()));
   if (result != 0 && errno != EINPROGRESS) throw_errno();
   return socket;
+}
+
+std::optional<Wire> Socket::wire() const {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  int unsent = 0;
+  if (::getsockopt(descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return std::nullopt;
+  if (::ioctl(descriptor(), SIOCOUTQNSD, &unsent) != 0) return std::nullopt;
+  return Wire{from_us(info.tcpi_rtt), Bytes{static_cast<uint64_t>(unsent) + out_.data().size()}};
 }
 
 size_t Socket::read(std::span<std::byte> into) {

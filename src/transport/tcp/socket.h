@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/descriptor.h"
+#include "transport/peers.h"
 
 namespace baton::transport {
 
@@ -52,6 +53,8 @@ class Socket {
   static inline bool unbuffered = false;
 
   int descriptor() const { return descriptor_.get(); }
+
+  std::optional<Wire> wire() const;
 
   // These two touch only the buffers, and return how many bytes they copied.
   size_t read(std::span<std::byte> into);

@@ -89,6 +89,12 @@ void TcpPeers::send_chunk(LinkId id, Channel channel, peer::Frame frame) {
   send_on(*link, channel, std::move(outgoing));
 }
 
+std::optional<Wire> TcpPeers::wire(LinkId id, Channel channel) {
+  const Link* link = find(id);
+  if (!link || channel > kMaxChannels || !link->connections[channel]) return std::nullopt;
+  return link->connections[channel]->wire();
+}
+
 void TcpPeers::admit(LinkId link, const VmName& vm, AttemptNumber attempt) {
   if (find(link)) admissions_->admit(vm, std::make_shared<Admission>(link, attempt, find_state_(vm)));
 }

@@ -39,6 +39,7 @@ class TcpPeers final : public Peers {
   void send(LinkId link, const peer::Frame& frame) override;
   void send_twice(LinkId link, const peer::Frame& frame) override;
   void send_chunk(LinkId link, Channel channel, peer::Frame frame) override;
+  std::optional<Wire> wire(LinkId link, Channel channel) override;
   void admit(LinkId link, const VmName& vm, AttemptNumber attempt) override;
   void revoke(const VmName& vm) override;
 
