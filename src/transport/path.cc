@@ -53,10 +53,12 @@ Bytes Path::chunk_size() const {
 }
 
 Channel Path::on_sent(Parcel parcel) {
-  const Channel count = channels();
+  // Channel 1 shares a thread with the agent, which has better things to do once there are several others, or
+  // once the host's paths together carry more than that thread can.
+  const Channel count =
+      std::min({channels() + (share_.busy_host ? 1 : 0), std::max(tuning_.channels, 1U), kMaxChannels});
   if (lanes_.size() < count) lanes_.resize(count);
-  // Channel 1 shares a thread with the agent, which has better things to do once there are several others.
-  const auto first = lanes_.begin() + (count > 3 ? 1 : 0);
+  const auto first = lanes_.begin() + (count > 3 || (count > 1 && share_.busy_host) ? 1 : 0);
   const auto lane = std::ranges::min_element(first, lanes_.begin() + count, {}, &Lane::in_flight);
   in_flight_ += parcel.bytes;
   lane->in_flight += parcel.bytes;

@@ -24,6 +24,8 @@ class Path {
     bool urgent = false;
     // It keeps the queue at its ceiling, whatever that takes.
     bool right_of_way = false;
+    // See Tuning::one_thread.
+    bool busy_host = false;
   };
 
   struct Parcel {

@@ -142,7 +142,8 @@ Path::Share Scheduler::share(const Claim& claim, size_t routes) const {
   const Bytes wanted{static_cast<uint64_t>(tuning_.queued.real() * (urgent ? 2 : weight_))};
   const Bytes affordable =
       meter_.rate().known() ? meter_.rate().in(scaled(ceiling, urgent ? 0.5 : 1)) : tuning_.queued / 4;
-  return {std::min(wanted, affordable) / routes + Bytes{1}, ceiling, urgent, holds_way(*claim.entry)};
+  return {std::min(wanted, affordable) / routes + Bytes{1}, ceiling, urgent, holds_way(*claim.entry),
+          meter_.rate() > tuning_.one_thread};
 }
 
 void Scheduler::serve(Time now, const Claim& claim) {

@@ -19,6 +19,8 @@ struct Tuning {
   // A link whose window has grown past a multiple of this uses that many channels, up to `channels`.
   Bytes window_per_channel = 512_KiB;
   Channel channels = 8;
+  // A host that sends faster than this keeps its chunks off the agent's own thread.
+  Rate one_thread = Rate::of(150_MiB, 1s);
   // How often an attempt is looked at when nothing has happened to it.
   Duration tick = 50ms;
   Duration ping_every = 250ms;
