@@ -27,3 +27,8 @@
 | A migration that had nowhere to go because of a drain failed as `peer_lost`, naming a host that had long been back | The simulator, 3 of 19,000 seeds | `peer_lost` only while the last destination is still lost |
 | After packet loss had lowered a path's measured rate, an attempt gave the right of way up whenever a round left nothing, asked again a millisecond later, and backed off further each time | The simulator: an easy VM made no progress for 6 s | It keeps the right of way until it pauses or has waited in vain |
 | With a budget of 10 ms, the host's other attempts filled the queue between the reserve being worked out and the grant being sent | The simulator, 1 of 1,926 seeds | While the host has other attempts, the reserve covers the longest ordinary queue |
+| 48 heavy pauses behind one uplink probed it at once, each measured an eighth of it, and all were refused as `pause_budget` | `workloads/shapes/heavy-stops.toml` | Hosts take turns at the bottleneck (taking-turns.md) |
+| A pause's first burst overflowed the 20 ms queue of a 30 Mbit/s link, and the loss cost it 200 ms | `workloads/shapes/thin-links.toml` | Every window has a ceiling in time, not only in bytes |
+| With time for only four rounds, throttling began after the third and the deadline passed | Simulator, seed 279 | When time is short, a round that is losing is throttled at once |
+| The predicted pause counted a path's distance twice, and refused a pause that would have fitted | Simulator, seed 2802 | Distance counts one and a half times, and only queues twice |
+| A pause that waited for a 204 ms load left the watchdog 45 ms, which a starved host overran | A random workload at load average 130 | A wait may take only 64% of the budget |

@@ -51,7 +51,9 @@ struct Flow {
   bool way_measured = false;
   // How often the attempt gave the right of way up, and it turned out that no other host had had it too.
   uint32_t uncontested_holds = 0;
+  // With the queues that the path usually has, and the shortest ever.
   Duration round_trip{};
+  Duration distance{};
   // How long the bytes that this host has in flight, to any destination, could hold up a frame sent now.
   Duration own_queue{};
   // It has something to send, and others go first.

@@ -12,6 +12,10 @@ constexpr Duration kFresh = 50ms;
 // Two hosts that collided may both give up at once, and each think that it was alone.
 constexpr uint32_t kFailuresBeforeThrottling = 2;
 
+bool time_is_short(const Situation& situation) {
+  return situation.limits.deadline - situation.age < 10 * situation.time_to_send(situation.copyable());
+}
+
 }  // namespace
 
 bool Rounds::advance(const Situation& situation, Demand& demand, Actions& actions) {
@@ -44,11 +48,15 @@ void Rounds::on_measured(Time now) {
 // A round that is not going to shrink anything shows it early, and the rest of it would be waste.
 void Rounds::watch_round(const Situation& situation, Actions& actions) {
   const Bytes sent = situation.flow.sent - round_->sent_before;
-  if (outwritten_ || situation.flow.round <= 1 || sent < round_->size / 8) return;
+  if (situation.flow.round <= 1 || sent < round_->size / 8) return;
   const Bytes gained = round_->size - situation.copyable();
-  if (gained >= sent / 2 || !situation.is_heavy(situation.copyable())) return;
-  outwritten_ = true;
-  actions.note("outwritten");
+  if (!outwritten_ && gained < sent / 2 && situation.is_heavy(situation.copyable())) {
+    outwritten_ = true;
+    actions.note("outwritten");
+  }
+  // With time for only a few rounds, there is none to make sure that nobody else is in the way.
+  const bool losing = situation.flow.way_measured && sent >= round_->size / 4 && gained < sent / 8;
+  if (losing && throttle_ == 0 && !situation.fits() && time_is_short(situation)) escalate(situation, actions);
 }
 
 bool Rounds::needs_fresh_figures(const Situation& situation) const {
@@ -119,8 +127,8 @@ void Rounds::begin_round(const Situation& situation, Demand& demand, Actions& ac
   if (const auto before = std::exchange(holds_at_failure_, std::nullopt)) {
     // A path that never sounds free must not put throttling off for good.
     const bool alone = situation.flow.uncontested_holds > *before || situation.age >= situation.limits.deadline / 3;
-    const bool time_is_short = situation.limits.deadline - situation.age < 10 * last_round_took_;
-    if (alone && (++failures_alone_ >= kFailuresBeforeThrottling || time_is_short)) escalate(situation, actions);
+    if (alone && (++failures_alone_ >= kFailuresBeforeThrottling || time_is_short(situation)))
+      escalate(situation, actions);
   }
   round_ = Round{situation.now, situation.copyable(), situation.flow.sent, situation.flow.has_way};
   ++demand.round;

@@ -29,8 +29,10 @@ struct Situation {
   Duration time_to_send(Bytes bytes) const { return flow.pause_rate.time_for(bytes); }
 
   // The last bytes and the grant each travel one way, and `prepared` the other. A queue may lie all on the way
-  // out, so that is up to two round trips. Stopping, loading and starting the parts is the rest.
-  Duration predict_pause(Duration transfer) const { return transfer + 2 * flow.round_trip + kStopAndStart; }
+  // out, and so be met twice. Stopping, loading and starting the parts is the rest.
+  Duration predict_pause(Duration transfer) const {
+    return transfer + 2 * flow.round_trip - flow.distance / 2 + kStopAndStart;
+  }
   Duration predicted_pause() const { return predict_pause(time_to_send(left())); }
   // A pause that overruns is undone, and after stop-copy that costs the whole attempt. So leave slack.
   bool fits(Duration pause) const { return pause <= scaled(limits.pause_budget, 0.8); }

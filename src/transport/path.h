@@ -61,6 +61,7 @@ class Path {
   // With the queues of ordinary traffic, and with none.
   Duration round_trip() const;
   Duration base() const;
+  Duration shortest_trip() const { return shortest_trip_; }
   // What its chunks have lately been meeting. Zero until one has arrived.
   Duration queueing() const { return queueing_; }
 

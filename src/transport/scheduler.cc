@@ -127,6 +127,7 @@ migration::Flow Scheduler::describe(Time now, const VmName& vm) {
   flow.pause_rate = flow.way_measured ? contender_->meter.rate() : std::max(flow.ordinary_rate, way_rate_);
   flow.best_rate = std::max({meter_.best(), link, way_rate_});
   flow.round_trip = path.round_trip();
+  flow.distance = std::min(path.shortest_trip(), flow.round_trip);
   flow.held_back = entry->held_back;
   for (const auto& [id, route] : routes_) {
     if (!route.path.lagging(now)) flow.own_queue += std::max(link, flow.pause_rate).time_for(route.path.in_flight());
