@@ -23,8 +23,14 @@ constexpr Duration kWeightLasts = 5s;
 }  // namespace
 
 Pulse Pulse::for_fleet(size_t hosts) {
-  const Duration heartbeat = std::clamp(from_ms(hosts / 2), Duration{500ms}, Duration{2s});
-  return {heartbeat, 1200ms + scaled(heartbeat, 1.6), std::min<Duration>(from_us(hosts * 200), 4s)};
+  const Duration heartbeat = std::clamp(from_ms(hosts), Duration{500ms}, Duration{2s});
+  const Duration idle = std::clamp(from_ms(hosts * 2), heartbeat, Duration{10s});
+  const auto missed = [](Duration interval) { return 1200ms + scaled(interval, 1.6); };
+  return {.heartbeat = heartbeat,
+          .silence = missed(heartbeat),
+          .spread = std::min<Duration>(from_us(hosts * 200), 4s),
+          .idle = idle,
+          .patience = missed(idle)};
 }
 
 Sessions::Session::Session(Sessions& sessions, SessionId id)
@@ -265,7 +271,7 @@ void Sessions::set_weight(const std::string& host, float weight) {
 }
 
 void Sessions::on_pulse(Session& session) {
-  if (context_.now() > session.heard + session.pulse.silence) return close(session);
+  if (context_.now() > session.heard + session.pulse.patience) return close(session);
   if (context_.now() > session.weight_lapses) session.weight = 0;
   session.pulse = Pulse::for_fleet(context_.fleet.hosts().size());
   send_heartbeat(session);
@@ -279,6 +285,7 @@ void Sessions::send_heartbeat(const Session& session) {
   heartbeat.set_heartbeat_ms(to_ms(session.pulse.heartbeat));
   heartbeat.set_silence_ms(to_ms(session.pulse.silence));
   heartbeat.set_spread_ms(to_ms(session.pulse.spread));
+  heartbeat.set_idle_ms(to_ms(session.pulse.idle));
   if (const auto* next = membership_.best_colleague(session.host->spec().rack())) heartbeat.set_fallback(next->address);
   context_.network.send(session.id, std::move(message));
 }

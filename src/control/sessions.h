@@ -17,6 +17,10 @@ struct Pulse {
   Duration silence;
   // A host that has lost its controller waits up to this long, so that the others are not stampeded.
   Duration spread;
+  // Hearing a heartbeat costs far more than sending one, so an idle host of a large fleet sends only one in this long.
+  Duration idle;
+  // How long the controller waits for it.
+  Duration patience;
 
   static Pulse for_fleet(size_t hosts);
 };

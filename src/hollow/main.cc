@@ -131,7 +131,7 @@ class Process {
   boost::asio::io_context io_{1};
   Timeline timeline_{io_};
   Timeline::Lane lane_{timeline_};
-  host::GrpcPoller poller_{3};
+  host::GrpcPoller poller_;
   const History history_;
   Trunks trunks_;
   Switchboard switchboard_;

@@ -79,7 +79,7 @@ void Agent::send_heartbeat(Time now) {
   backlog.set_bytes_per_s(scheduler_.rate().in(1s).count());
   heartbeat_due_ = now + (backlog.attempts() > 0 ? std::min(progress_every, session_.heartbeat_every())
                                                  : session_.heartbeat_every());
-  session_.send(std::move(message));
+  session_.send_heartbeat(now, std::move(message));
 }
 
 // One VM at a time, in turn, and none while the host migrates: bulk writes to a disk slow everything near it.

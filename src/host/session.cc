@@ -24,10 +24,12 @@ void Session::on_message(Time now, const cluster::ControllerMessage& message) {
     run_ = RunNumber{welcome.run()};
     keep_pace(welcome.heartbeat_ms(), welcome.silence_ms());
     failures_ = timeouts_ = 0;
+    idle_ = {};
   }
   if (const cluster::ControllerHeartbeat& heartbeat = message.heartbeat(); heartbeat.heartbeat_ms() > 0) {
     keep_pace(heartbeat.heartbeat_ms(), heartbeat.silence_ms());
     spread_ = from_ms(heartbeat.spread_ms());
+    idle_ = from_ms(heartbeat.idle_ms());
     preferred_ = heartbeat.fallback();
   }
   if (attached()) due_ = now + silence_;
@@ -78,6 +80,16 @@ void Session::call(Time now) {
 
 void Session::send(cluster::HostMessage message) {
   if (attached()) controllers_.send(std::move(message));
+}
+
+void Session::send_heartbeat(Time now, cluster::HostMessage message) {
+  std::string backlog = message.heartbeat().backlog().SerializeAsString();
+  const bool news = !message.heartbeat().vms().empty() || backlog != last_backlog_;
+  const bool next_is_in_time = now + heartbeat_every_ < last_heartbeat_at_ + idle_;
+  if (!news && next_is_in_time) return;
+  last_heartbeat_at_ = now;
+  last_backlog_ = std::move(backlog);
+  send(std::move(message));
 }
 
 }  // namespace baton::host

@@ -20,6 +20,8 @@ class Session {
 
   // Dropped unless attached: whatever matters is sent again.
   void send(cluster::HostMessage message);
+  // Also dropped if it says nothing new, and the controller can do without.
+  void send_heartbeat(Time now, cluster::HostMessage message);
 
   bool attached() const { return state_ == State::kAttached; }
   RunNumber run() const { return run_; }
@@ -51,6 +53,9 @@ class Session {
   Duration heartbeat_every_ = 500ms;
   Duration silence_ = 2s;
   Duration spread_{};
+  Duration idle_{};
+  Time last_heartbeat_at_ = Time::min();
+  std::string last_backlog_;
 };
 
 }  // namespace baton::host

@@ -1,7 +1,9 @@
 // baton-controller: serves the API, the hosts and the other controllers on one port.
+#include <grpcpp/create_channel_posix.h>
 #include <grpcpp/ext/proto_server_reflection_plugin.h>
 #include <grpcpp/grpcpp.h>
 #include <grpcpp/health_check_service_interface.h>
+#include <grpcpp/server_posix.h>
 #include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
@@ -116,10 +118,12 @@ GrpcServer serve(const Flags& flags, std::initializer_list<grpc::Service*> servi
 }
 
 // A call to ourselves waits in the same queue as the handshakes, so its answer says that they have moved on.
-Turnstile::Server behind_turnstile(const Flags& flags, const GrpcServer& server) {
-  const auto credentials = security::client_credentials(flags.security.directory());
-  const std::shared_ptr ourselves =
-      cluster::Colleague::NewStub(security::connect(flags.listen, security::kControllerName, credentials));
+// It has a private connection, which need not pass the turnstile. That it is refused does not matter.
+Turnstile::Server behind_turnstile(const GrpcServer& server) {
+  std::array<int, 2> ends{};
+  BATON_CHECK(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, ends.data()) == 0);
+  grpc::AddInsecureChannelFromFd(server.server.get(), ends[0]);
+  const std::shared_ptr ourselves = cluster::Colleague::NewStub(grpc::CreateInsecureChannelFromFd("self", ends[1]));
   return {.admit =
               [&server](Descriptor connection) {
                 grpc::experimental::ExternalConnectionAcceptor::NewConnectionParameters parameters;
@@ -159,7 +163,7 @@ Turnstile::Server behind_turnstile(const Flags& flags, const GrpcServer& server)
   health->SetServingStatus(v1::Baton::service_full_name(), false);
   health->SetServingStatus(false);
   Turnstile turnstile(flags.listen);
-  turnstile.open(behind_turnstile(flags, front));
+  turnstile.open(behind_turnstile(front));
 
   std::optional<monitoring::WebPage> page;
   if (!flags.web.empty()) page.emplace(flags.web, flags.security.directory(), core.io(), *controller);

@@ -3,19 +3,28 @@
 #include <fmt/core.h>
 #include <poll.h>
 
-#include "base/units.h"
-
 namespace baton::control {
 namespace {
 
 using boost::asio::ip::tcp;
 
 constexpr size_t kMostWaiting = 2048;
+constexpr Duration kLongWait = 1s;
 constexpr Duration kIdleWait = 100ms;
 
 bool happens(int descriptor, short events, Duration within) {
   pollfd watch{.fd = descriptor, .events = events};
   return ::poll(&watch, 1, static_cast<int>(to_ms(within))) > 0;
+}
+
+bool has_left(const Descriptor& connection) {
+  return happens(connection.get(), POLLRDHUP, 0ms);
+}
+
+// The last few are kept for reaching the store and the other controllers. The kernel gives out the lowest free one.
+int highest_descriptor() {
+  const int limit = ::getdtablesize();
+  return limit - std::min(limit / 8, 200);
 }
 
 }  // namespace
@@ -54,17 +63,21 @@ void Turnstile::take_arrivals() {
       if (errno == EMFILE && waiting_.empty()) std::this_thread::sleep_for(kIdleWait);
       return;
     }
+    if (connection.get() >= highest_descriptor()) continue;
     if (waiting_.size() == kMostWaiting) waiting_.pop_front();
-    waiting_.push_back(std::move(connection));
+    waiting_.push_back({std::move(connection), Time::clock::now()});
   }
 }
 
-// The newest first. In order of arrival, everyone would wait until they were just about to give up.
+// In order of arrival, unless the line is long: then everyone would wait until they were just about to give up.
 Descriptor Turnstile::next_in_line() {
   while (!waiting_.empty()) {
-    Descriptor connection = std::move(waiting_.back());
-    waiting_.pop_back();
-    if (!happens(connection.get(), POLLRDHUP, 0ms)) return connection;
+    const bool long_line = Time::clock::now() > waiting_.front().arrived + kLongWait;
+    // One who has left must not make the line look long.
+    const bool newest_first = long_line && !has_left(waiting_.front().connection);
+    Descriptor connection = std::move((newest_first ? waiting_.back() : waiting_.front()).connection);
+    newest_first ? waiting_.pop_back() : waiting_.pop_front();
+    if (!has_left(connection)) return connection;
   }
   return {};
 }

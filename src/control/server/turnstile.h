@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/descriptor.h"
+#include "base/units.h"
 
 namespace baton::control {
 
@@ -33,13 +34,18 @@ class Turnstile {
   void open(Server server);
 
  private:
+  struct Caller {
+    Descriptor connection;
+    Time arrived;
+  };
+
   void take_arrivals();
   Descriptor next_in_line();
 
   boost::asio::io_context io_;
   boost::asio::ip::tcp::acceptor acceptor_{io_};
   // Newest last.
-  std::deque<Descriptor> waiting_;
+  std::deque<Caller> waiting_;
   std::jthread thread_;
 };
 

@@ -1,6 +1,5 @@
 #include "host/daemon/grpc_controllers.h"
 
-#include <grpcpp/alarm.h>
 #include <pthread.h>
 
 #include <boost/asio/post.hpp>
@@ -31,18 +30,17 @@ std::shared_ptr<grpc::Channel> open_channel(const std::string& address,
 
 }  // namespace
 
-GrpcPoller::GrpcPoller(size_t threads) {
-  while (threads_.size() < threads) {
-    threads_.emplace_back([this] {
-      void* tag = nullptr;
-      bool ok = false;
-      while (queue_.Next(&tag, &ok)) (*std::unique_ptr<Completion>{static_cast<Completion*>(tag)})(ok);
-    });
-    pthread_setname_np(threads_.back().native_handle(), "baton-grpc");
-  }
+GrpcPoller::GrpcPoller()
+    : thread_([this] {
+        void* tag = nullptr;
+        bool ok = false;
+        while (queue_.Next(&tag, &ok)) (*std::unique_ptr<Completion>{static_cast<Completion*>(tag)})(ok);
+      }) {
+  pthread_setname_np(thread_.native_handle(), "baton-grpc");
 }
 
 GrpcPoller::~GrpcPoller() {
+  dialler_.join();
   queue_.Shutdown();
 }
 
@@ -51,17 +49,11 @@ class GrpcControllers::Call : public std::enable_shared_from_this<Call> {
  public:
   Call(boost::asio::io_context& io, Listener& listener) : io_(io), listener_(&listener) {}
 
-  // Making a channel parses certificates for milliseconds. The agent's thread may have a VM paused, so it is spared.
-  void start(std::string address, std::shared_ptr<grpc::ChannelCredentials> credentials, grpc::CompletionQueue& queue) {
-    auto dial = [self = shared_from_this(), address = std::move(address), credentials = std::move(credentials),
-                 &queue](bool /*ok*/) {
-      cluster::Cluster::Stub stub{open_channel(address, credentials)};
-      const std::scoped_lock lock{self->mutex_};
-      if (self->over_) return;
-      self->stream_ = stub.PrepareAsyncAttach(&self->context_, &queue);
-      self->stream_->StartCall(self->then(&Call::on_started));
-    };
-    hop_.Set(&queue, gpr_inf_past(GPR_CLOCK_MONOTONIC), new GrpcPoller::Completion{std::move(dial)});
+  void start(const std::shared_ptr<grpc::Channel>& channel, grpc::CompletionQueue& queue) {
+    const std::scoped_lock lock{mutex_};
+    if (over_) return;
+    stream_ = cluster::Cluster::Stub{channel}.PrepareAsyncAttach(&context_, &queue);
+    stream_->StartCall(then(&Call::on_started));
   }
 
   void send(cluster::HostMessage message) {
@@ -137,7 +129,6 @@ class GrpcControllers::Call : public std::enable_shared_from_this<Call> {
   // Touched only on the agent's thread.
   Listener* listener_;
 
-  grpc::Alarm hop_;
   std::mutex mutex_;
   grpc::ClientContext context_;
   std::unique_ptr<grpc::ClientAsyncReaderWriter<cluster::HostMessage, cluster::ControllerMessage>> stream_;
@@ -160,7 +151,10 @@ GrpcControllers::~GrpcControllers() {
 void GrpcControllers::connect(const std::string& address, Listener& listener) {
   disconnect();
   call_ = std::make_shared<Call>(io_, listener);
-  call_->start(address, credentials_(), poller_.queue());
+  // Making a channel parses certificates for milliseconds, and the agent's thread may have a VM paused.
+  boost::asio::post(poller_.dialler(), [call = call_, address, credentials = credentials_(), &queue = poller_.queue()] {
+    call->start(open_channel(address, credentials), queue);
+  });
 }
 
 void GrpcControllers::disconnect() {

@@ -5,30 +5,33 @@
 #include <grpcpp/security/credentials.h>
 
 #include <boost/asio/io_context.hpp>
+#include <boost/asio/thread_pool.hpp>
 #include <functional>
 #include <memory>
 #include <thread>
-#include <vector>
 
 #include "host/ports.h"
 
 namespace baton::host {
 
-// Completes the gRPC operations, handshakes included, of any number of agents. gRPC's callback API would start
-// sixteen threads. Destroy it after the GrpcControllers that use it, and before their io_contexts.
+// One thread that completes the gRPC operations of any number of agents, and one that makes their channels.
+// More pollers would be slower: gRPC wakes another of them for each event. Its callback API would start sixteen.
+// Destroy it after the GrpcControllers that use it, and before their io_contexts.
 class GrpcPoller {
  public:
   // Every tag on the queue is one of these, made with `new`.
   using Completion = std::function<void(bool ok)>;
 
-  explicit GrpcPoller(size_t threads = 1);
+  GrpcPoller();
   ~GrpcPoller();
 
   grpc::CompletionQueue& queue() { return queue_; }
+  boost::asio::thread_pool& dialler() { return dialler_; }
 
  private:
   grpc::CompletionQueue queue_;
-  std::vector<std::jthread> threads_;
+  std::jthread thread_;
+  boost::asio::thread_pool dialler_{1};
 };
 
 // Use it only on the thread that runs `io`. Each `connect` dials afresh, so gRPC's own backoff plays no part.

@@ -1,0 +1,91 @@
+// The turnstile, with real sockets and a server that is as slow as a test likes.
+#include "control/server/turnstile.h"
+
+#include <gtest/gtest.h>
+
+#include <list>
+#include <mutex>
+#include <semaphore>
+
+namespace baton::control {
+namespace {
+
+using boost::asio::ip::tcp;
+
+class TurnstileTest : public ::testing::Test {
+ protected:
+  ~TurnstileTest() override { caught_up_.release(1000); }
+
+  // Each caller says its number.
+  tcp::socket& call(char number) {
+    tcp::socket& socket = callers_.emplace_back(io_);
+    socket.connect({boost::asio::ip::address_v4::loopback(), turnstile_.port()});
+    socket.write_some(boost::asio::buffer(&number, 1));
+    return socket;
+  }
+
+  void open() {
+    turnstile_.open({.admit = [this](Descriptor connection) { note(std::move(connection)); },
+                     .catch_up = [this] { caught_up_.acquire(); }});
+  }
+
+  // The number of the next caller to be admitted, or -1 if there is none in that time.
+  int next(Duration within = 60s) {
+    if (!arrivals_.try_acquire_for(within)) return -1;
+    const std::scoped_lock lock{mutex_};
+    tcp::socket socket{io_, tcp::v4(), admitted_.front().release()};
+    admitted_.pop_front();
+    char number = 0;
+    socket.read_some(boost::asio::buffer(&number, 1));
+    return number;
+  }
+
+  void fill_the_server() {
+    open();
+    for (size_t i = 0; i < Turnstile::kAdmittedAtOnce; ++i) {
+      call(0);
+      ASSERT_EQ(next(), 0);
+    }
+  }
+
+  std::counting_semaphore<> caught_up_{0};
+
+ private:
+  void note(Descriptor connection) {
+    const std::scoped_lock lock{mutex_};
+    admitted_.push_back(std::move(connection));
+    arrivals_.release();
+  }
+
+  boost::asio::io_context io_;
+  std::list<tcp::socket> callers_;
+  std::mutex mutex_;
+  std::list<Descriptor> admitted_;
+  std::counting_semaphore<> arrivals_{0};
+  Turnstile turnstile_{"127.0.0.1:0"};
+};
+
+TEST_F(TurnstileTest, AdmitsNoMoreUntilTheServerHasCaughtUp) {
+  fill_the_server();
+  call(1);
+  EXPECT_EQ(next(200ms), -1);
+  caught_up_.release();
+  EXPECT_EQ(next(), 1);
+}
+
+TEST_F(TurnstileTest, SpendsNoHandshakeOnACallerWhoHasLeft) {
+  fill_the_server();
+  call(1).close();
+  call(2);
+  caught_up_.release();
+  EXPECT_EQ(next(), 2);
+  EXPECT_EQ(next(200ms), -1);
+}
+
+TEST(Turnstile, SaysSoIfThePortIsTaken) {
+  const Turnstile first{"127.0.0.1:0"};
+  EXPECT_THROW(Turnstile{"127.0.0.1:" + std::to_string(first.port())}, std::runtime_error);
+}
+
+}  // namespace
+}  // namespace baton::control
