@@ -20,6 +20,8 @@ class Paths:
     logs: Path
     certificates: Path
     disks: Path
+    # In memory, for disks that must not wait for the others.
+    own_disks: Path
     # Holds each host's run directory, by its name.
     run: Path
     # Events, as they are written.
@@ -148,10 +150,13 @@ class Fleet:
 
     def _disk(self, name, *targets):
         """A filesystem of its own, if a power loss may be aimed at it."""
-        if any(fault.kind == "power_loss" and fault.target in targets for fault in self.plan.workload.faults):
+        aimed_at = {fault.target for fault in self.plan.workload.faults if fault.kind == "power_loss"}
+        # Such filesystems all flush the machine's one disk, and would hold the store's writes up for seconds.
+        place = self.paths.own_disks if aimed_at and name in self.plan.store_members else self.paths.disks
+        if aimed_at.intersection(targets):
             state_bytes = sum(vm.memory_bytes + vm.nonzero_bytes for vm in self.plan.real_vms)
-            return LoopDisk(self.paths.disks / name, (16 << 30) + 2 * state_bytes)
-        return Disk(self.paths.disks / name)
+            return LoopDisk(place / name, (16 << 30) + 2 * state_bytes)
+        return Disk(place / name)
 
     def _add(self, name, role, disk, flags, run_dir=None):
         command = [self.paths.programs / f"baton-{role}", "--name", name, *flags]
