@@ -47,6 +47,8 @@ struct Flow {
   Rate pause_rate;
   Rate best_rate;
   bool has_way = false;
+  // The queue that the right of way keeps, and that a pause then starts behind.
+  Duration way_queue{};
   // `pause_rate` is what the right of way is yielding at this moment.
   bool way_measured = false;
   // How often the attempt gave the right of way up, and it turned out that no other host had had it too.

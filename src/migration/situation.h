@@ -31,7 +31,8 @@ struct Situation {
   // The last bytes and the grant each travel one way, and `prepared` the other. A queue may lie all on the way
   // out, and so be met twice. Stopping, loading and starting the parts is the rest.
   Duration predict_pause(Duration transfer) const {
-    return transfer + 2 * flow.round_trip - flow.distance / 2 + kStopAndStart;
+    const Duration padding = transfer > limits.pause_budget / 4 ? flow.way_queue : Duration::zero();
+    return padding + transfer + 2 * flow.round_trip - flow.distance / 2 + kStopAndStart;
   }
   Duration predicted_pause() const { return predict_pause(time_to_send(left())); }
   // A pause that overruns is undone, and after stop-copy that costs the whole attempt. So leave slack.

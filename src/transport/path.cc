@@ -9,6 +9,9 @@ namespace {
 // A link that is dialled while queues stand would take them for distance, add its own share on top, and teach the
 // next link a longer delay still. Within a site the distance is known to be less than this.
 constexpr Duration kAcrossASite = 500us;
+// But a delay that is longer than any ordinary queue, and never varies, is distance whatever the hosts' sites say.
+constexpr Duration kAcrossARegion = 30ms;
+constexpr uint32_t kSteadyPongs = 6;
 // Bounds what a link holds in buffers: enough for 25 Gbit/s over 20 ms.
 constexpr uint64_t kMaxChunksInWindow = 96;
 // In slacks. Beyond this the hosts themselves are the bottleneck, and more in flight would only delay a pause.
@@ -21,7 +24,8 @@ Path::Path(const Tuning& tuning, bool same_site)
 
 Duration Path::base() const {
   if (shortest_trip_ == Duration::max()) return {};
-  return same_site_ ? std::min(shortest_trip_, kAcrossASite) : shortest_trip_;
+  if (!same_site_) return shortest_trip_;
+  return std::min(shortest_trip_, steady_pongs_ >= kSteadyPongs ? kAcrossARegion : kAcrossASite);
 }
 
 void Path::set_share(Time now, const Share& share, Rate expected) {
@@ -123,6 +127,8 @@ void Path::adjust_window(const Parcel& parcel, Duration trip, std::optional<Wire
 Duration Path::on_pong(Time now, Time pinged_at) {
   const Duration trip = now - pinged_at;
   shortest_trip_ = std::min(shortest_trip_, trip);
+  const bool steady = shortest_trip_ > 4 * tuning_.slack && trip < scaled(shortest_trip_, 1.04);
+  if (steady_pongs_ < kSteadyPongs) steady_pongs_ = steady ? steady_pongs_ + 1 : 0;
   if (pinged_at > had_way_at_ + share_.ceiling || pongs_.empty()) {
     pongs_.insert(pongs_.begin(), trip);
     pongs_.resize(std::min<size_t>(pongs_.size(), 3));

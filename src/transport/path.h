@@ -92,6 +92,7 @@ class Path {
   Duration last_trip_ = Duration::max();
   Duration queueing_{};
   Duration shortest_trip_ = Duration::max();
+  uint32_t steady_pongs_ = 0;
   // The last three, newest first.
   std::vector<Duration> pongs_;
 };

@@ -121,6 +121,9 @@ migration::Flow Scheduler::describe(Time now, const VmName& vm) {
   const Rate link = link_rate();
   const Rate whole{path.rate().bytes_per_s * 2};
   flow.ordinary_rate = path.rate().known() ? std::max(path.rate(), std::min(link, whole)) : link;
+  // An attempt that always has the right of way never measures the ordinary rate again.
+  flow.ordinary_rate = std::max(flow.ordinary_rate, Rate{way_rate_.bytes_per_s / 16});
+  flow.way_queue = ceilings_.right_of_way;
   flow.has_way = holds_way(*entry);
   flow.way_measured = flow.has_way && contender_->meter.settled();
   flow.uncontested_holds = entry->uncontested_holds;

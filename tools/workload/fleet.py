@@ -3,6 +3,7 @@
 import itertools
 import json
 import os
+import shlex
 from dataclasses import dataclass, fields
 from pathlib import Path
 
@@ -164,6 +165,8 @@ class Fleet:
         command += ["--certs", certificates] if certificates else ["--insecure"]
         if level := os.environ.get("BATON_LOG_LEVEL"):
             command += ["--log-level", level]
+        if role == "host":
+            command += shlex.split(os.environ.get("BATON_HOST_FLAGS", ""))
         log = self.paths.logs / f"{name}.log"
         self.nodes[name] = Node(name, role, command, network=self.network, log=log, disk=disk, run_dir=run_dir)
 
