@@ -49,6 +49,8 @@ class Drainer : public Fleet::Listener {
   };
   struct Job {
     std::map<std::string, Source> sources;
+    // Its last turn ended with more to start.
+    bool cut_short = false;
     bool finishing = false;
   };
 
