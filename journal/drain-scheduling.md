@@ -1,0 +1,44 @@
+# What a drain opens, when, and towards which host
+
+The busiest link sets the floor, so it must never idle; and an attempt's deadline runs from when it is opened. Nobody
+tells the controller how fast any link is. All figures are drain time over the floor, from single runs on a machine with
+a load average of 60 to 170 on 32 cores, so differences under 0.03 mean nothing.
+
+## Pacing and weights (drain.toml)
+
+| | Seed 2 | Seed 3 | Longest migration |
+| --- | --- | --- | --- |
+| Paced by each host's backlog, with weights | 1.166 | 1.127 | 12 s, 16 s |
+| The same, with every weight 1 | 1.347 | 1.333 | 11 s, 12 s |
+| All 200 at once, with weights | 1.158 | 1.162 | 21 s, 24 s |
+
+Weights matter most: without them the busiest host gets an even share of its uplink, and finishes alone. Pacing gains
+little time, because hosts send to only a few attempts at once anyway. It is kept because a migration then lasts a few
+seconds rather than the whole drain, which would otherwise have to fit in one deadline.
+
+## An unmeasured link
+
+I began with six attempts a host, on a link assumed to carry 10 MiB/s. With eight 12 MiB VMs on 20 Mbit/s and a deadline of
+25 s, two failed with `deadline`. Assuming 2 MiB/s, and having the host report after 150 ms, all completed (1.06). The
+price is those 150 ms on a fast link: smoke.toml sends one VM alone for the first 0.16 s of 0.91 s.
+
+## Shapes that the first rule got wrong (workloads/shapes, seed 1)
+
+| | uneven-links | slow-loads | fan-out |
+| --- | --- | --- | --- |
+| 1. At least 6 attempts and 2 s of bytes; equal bytes pending at each destination; biggest VM first | 1.87 | 1.31 | 3.08 |
+| 2. Bytes left over the best rate seen; slow kinds of VM first; 3 attempts waiting | 1.45 | 1.13 | 1.41 |
+| 3. At least 3 attempts, doubling while none waits; rates after 150 ms; weights by drain | 1.20 | 1.09 | 2.39, 2.03 |
+
+- Rule 1 gave a 140 Mbit/s destination as much as a 700 Mbit/s one, and the drain ended with a long tail on the thin ones.
+- Rule 2 still placed 36 VMs before any rate was known, five on each thin host, which took until 12 s to clear. And it
+  weighed both drains against the busiest host of either, so the smaller drain lost at every shared destination.
+- Between rules 2 and 3 the hosts' scheduler changed too, so the last column does not compare. Under rule 3 the source
+  held attempts back although their paths had room. @FAN@
+
+A destination's rate is the most that it has been seen to receive, which is too low for one that was never kept busy. I
+feared that this would feed on itself where destinations are not the bottleneck. drain.toml, seed 2, gave 1.148 under rule
+2 and 1.112 under rule 3, so it does no visible harm there.
+
+Not tried: moving an attempt that has not begun sending to a better destination. `at_once` drains place everything blind,
+and would gain from it where links differ.
