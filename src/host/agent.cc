@@ -10,8 +10,7 @@ migration::HostFacts facts_of(const Options& options) {
           .seed = options.instance,
           .tick = options.tuning.tick,
           .largest_device_window = options.tuning.largest_device_window,
-          .provoke_acks = options.provoke_acks,
-          .commit_in_store = options.commit_in_store};
+          .provoke_acks = options.provoke_acks};
 }
 
 const vm::Devices* statuses_in(const vm::Event& event) {

@@ -19,8 +19,6 @@ struct Options {
   Rate checkpoint_rate = Rate::of(4_MiB, 1s);
   // A test point: tell the VM of each acknowledgment before acting on it, so that it can regrow just then.
   bool provoke_acks = false;
-  // On trial (journal/handover.md): the source records the handover in the store before it sends the grant.
-  bool commit_in_store = false;
 };
 
 }  // namespace baton::host

@@ -114,7 +114,7 @@ Time Custody::advance(Time now, const Flow& flow, Actions& actions) {
 }
 
 void Custody::keep_journal(Actions& actions) {
-  if (standing_.has_arrival() && !host_.commit_in_store) {
+  if (standing_.has_arrival()) {
     // The claim wrote it, so an append that starts any earlier could only be refused.
     const uint64_t length = standing_.arrival().to();
     standing_.clear_arrival();
@@ -132,13 +132,11 @@ Time Custody::advance_attempt(Time now, const Flow& flow, Actions& actions) {
   if (source_) {
     const bool open = record_holds(source_->attempt());
     open ? source_->on_record(record().attempt(), actions) : source_->on_record_closed(now, actions);
-    if (!open && !owns()) source_->on_committed();
     due = source_->advance(now, flow, actions);
     if (source_->over() || (source_->granted() && !open)) end_attempt(actions);
   }
   if (destination_) {
     const bool open = record_holds(destination_->attempt());
-    if (host_.commit_in_store && !open && host_.name.is(record().owner())) destination_->on_committed(actions);
     if (!open || record().attempt().state() == cluster::Attempt::ASKED) {
       // Rule 5: a destination that is asked and holds no grant refuses.
       destination_->drop(failed_ending(v1::REASON_PEER_LOST, true, "no grant arrived from the source"), actions);

@@ -95,7 +95,6 @@ Custody::Wish Custody::as_owner(Time now, Actions& actions) {
   if (const uint64_t gave_up_to = standing_.gave_up_to(); gave_up_to != 0) {
     // Rule 5: no timeout resumes it. Only the record's word that the destination refused does.
     if (record_holds(AttemptNumber{gave_up_to})) {
-      if (host_.commit_in_store && source_) return change(Change::COMMIT, gave_up_to);
       return !source_ || source_->wants_to_ask(now) ? Wish{change(Change::ASK, gave_up_to)} : std::nullopt;
     }
     if (std::exchange(reinstated_, gave_up_to) != gave_up_to) {

@@ -27,7 +27,6 @@ void Destination::on_link_up(uint32_t version) {
 }
 
 void Destination::on_link_down(const std::string& why, Actions& actions) {
-  if (host_.commit_in_store && stage_ == Stage::kPrepared) return;
   drop(failed_ending(v1::REASON_PEER_LOST, true, fmt::format("the link from {} went down: {}", source_.value, why),
                      "check that host and the network to it"),
        actions);

@@ -32,9 +32,6 @@ class Destination {
   void on_link_down(const std::string& why, Actions& actions);
   void on_frame(const peer::Frame& frame, Actions& actions);
   void on_vm_event(const vm::Event& event, Actions& actions);
-  void on_committed(Actions& actions) {
-    if (finish_) on_grant(finish_->seal(), actions);
-  }
   void on_turn(Time now, Actions& actions);
   // Gives the copy up for good, unless it has been granted.
   void drop(cluster::Ending ending, Actions& actions);

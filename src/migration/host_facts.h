@@ -21,7 +21,6 @@ struct HostFacts {
   Duration tick{};
   Bytes largest_device_window;
   bool provoke_acks = false;
-  bool commit_in_store = false;
 };
 
 }  // namespace baton::migration

@@ -71,14 +71,6 @@ bool apply_to_attempt(VmRecord& record, const HostName& host, RunNumber run, con
     case Change::CLOSE:
       // Rule 3. A source that asked has given up or lost its process, so it can no longer promise anything.
       return source && record.attempt().state() != Attempt::ASKED && fail_attempt(record, change.ending());
-    case Change::COMMIT: {
-      if (!source || record.attempt().state() != Attempt::ARMED) return false;
-      const HostName heir{record.attempt().destination()};
-      const RunNumber heirs_run{record.attempt().destination_run()};
-      end_attempt(record, {});
-      raise_epoch(record, heir, heirs_run);
-      return true;
-    }
     case Change::REFUSE:
       return destination && fail_attempt(record, change.ending());
     case Change::CLAIM:

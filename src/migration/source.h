@@ -27,7 +27,6 @@ class Source {
   // The record, while it holds this attempt; and once it no longer does.
   void on_record(const cluster::Attempt& attempt, Actions& actions);
   void on_record_closed(Time now, Actions& actions);
-  void on_committed() { committed_ = true; }
   void on_process_lost(Actions& actions);
   // Call after any of the above, when the flow changes, and at the time that it returns.
   Time advance(Time now, const Flow& flow, Actions& actions);
@@ -129,7 +128,6 @@ class Source {
   std::optional<vm::Stopped> stopped_;
   Time granted_at_{};
   bool destination_runs_ = false;
-  bool committed_ = false;
   v1::Tally tally_;
 };
 

@@ -153,10 +153,6 @@ void Source::finish(Actions& actions) {
 
 // One lost packet costs TCP 200 ms unless another follows it.
 Time Source::repeat_grant(Time now, Actions& actions) {
-  if (host_.commit_in_store) {
-    if (committed_) *actions.to_peer(attempt_, /*twice=*/true).mutable_grant() = stopped_->seal();
-    return now + host_.tick;
-  }
   if (abandoned_ || destination_runs_) return now + host_.tick;
   if (now >= repeat_at_) {
     *actions.to_peer(attempt_, /*twice=*/true).mutable_grant() = stopped_->seal();

@@ -48,7 +48,6 @@ Channel Path::channels() const {
 }
 
 Bytes Path::chunk_size() const {
-  if (tuning_.kernel_window) return 64_KiB;
   // On a long path most of the window is distance. A chunk must still pass the bottleneck within the slack.
   const double near =
       to_seconds(tuning_.slack) / to_seconds(base() + (share_.right_of_way ? share_.ceiling : tuning_.slack));

@@ -44,7 +44,7 @@ class Path {
 
   // Called while it is being served. `expected` is a guess at its rate, for when it has been idle.
   void set_share(Time now, const Share& share, Rate expected);
-  bool has_room() const { return tuning_.kernel_window ? in_flight_ < 512_KiB : in_flight_.real() < window_; }
+  bool has_room() const { return in_flight_.real() < window_; }
   Bytes in_flight() const { return in_flight_; }
   Bytes chunk_size() const;
   // Returns the channel to send it on.

@@ -21,8 +21,6 @@ struct Tuning {
   Channel channels = 8;
   // A host that sends faster than this keeps its chunks off the agent's own thread.
   Rate one_thread = Rate::of(150_MiB, 1s);
-  // On trial (journal/sharing-a-link.md): a fixed, large window, so that TCP's own algorithm sets the rates.
-  bool kernel_window = false;
   // How often an attempt is looked at when nothing has happened to it.
   Duration tick = 50ms;
   Duration ping_every = 250ms;

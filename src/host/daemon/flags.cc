@@ -120,8 +120,6 @@ void Flags::add_tuning(CLI::App& app) {
   };
   add("--channels", tuning.channels, "The most data connections on a link")
       ->check(CLI::Range(transport::Channel{1}, transport::kMaxChannels));
-  app.add_flag("--commit-in-store", settings_.agent.commit_in_store, "On trial: hand over through the store");
-  app.add_flag("--kernel-window", tuning.kernel_window, "On trial: leave the queues to TCP's own algorithm");
   add("--workers", settings_.peers.workers, "The most threads for channels")->check(CLI::Range(0, 64));
   add("--congestion-control", settings_.peers.congestion_control, "TCP's algorithm, if the kernel offers it");
   add("--checkpoint-rate", settings_.agent.checkpoint_rate.bytes_per_s, "Bytes a second; 0 writes no checkpoints")
