@@ -1,0 +1,64 @@
+"""The command line of scripts/audit."""
+
+import argparse
+import json
+import os
+import random
+import shutil
+import sys
+import tempfile
+from pathlib import Path
+
+from workload import CannotRun, history
+
+from . import rig, rules, scenario
+from .record import Record
+
+_SHOWN_PER_RULE = 5
+
+
+def _arguments():
+    parser = argparse.ArgumentParser(
+        prog="scripts/audit",
+        description="Records what clients send and get back while a real cluster fails, and checks every promise.",
+        epilog="Exit status: 0 all held; 1 a promise did not; 2 it cannot run here.",
+    )
+    parser.add_argument("--seed", type=int, default=random.randrange(10**9), help="by default, a new one")
+    parser.add_argument("--seconds", type=float, default=60, help="for how long faults strike")
+    parser.add_argument("--out", type=Path, help="where record.jsonl, verdict.json and logs/ go")
+    parser.add_argument("--recheck", action="store_true", help="only judge the record that is already in --out")
+    return parser.parse_args()
+
+
+def _judge(out):
+    verdict = rules.judge(Record(history.read(out / "record.jsonl")))
+    (out / "verdict.json").write_text(json.dumps(verdict, indent=2))
+    for name, result in verdict.items():
+        print(f"{name:32} {result['checked']:7} checked {len(result['violations']):5} broken")
+        for violation in result["violations"][:_SHOWN_PER_RULE]:
+            print(f"    {violation}")
+    return int(any(result["violations"] for result in verdict.values()))
+
+
+def main():
+    arguments = _arguments()
+    out = (arguments.out or Path(tempfile.mkdtemp(prefix="baton-audit-"))).resolve()
+    if not arguments.recheck:
+        print(f"Seed {arguments.seed}; the record and the logs go to {out}")
+        shutil.rmtree(out / "logs", ignore_errors=True)
+        (out / "logs").mkdir(parents=True)
+        privileged = os.geteuid() == 0
+        if not privileged:
+            print("Not root, so there are no link caps, link faults or power losses")
+        document = scenario.draw(arguments.seed, privileged)
+        if status := rig.run(document, arguments.seconds, Path(os.environ["BATON_BIN"]).resolve(), out, privileged):
+            return status
+    return _judge(out)
+
+
+if __name__ == "__main__":
+    try:
+        sys.exit(main())
+    except CannotRun as error:
+        print(error, file=sys.stderr)
+        sys.exit(2)

@@ -1,0 +1,186 @@
+"""Operators who work at cross purposes: they migrate, cancel, retune, drain, create and delete, all at once."""
+
+import asyncio
+import itertools
+import json
+import time
+
+from google.protobuf.json_format import MessageToDict
+from workload.clients.worker import serve
+from workload.history import History
+from workload.load import from_document
+from workload.plan import Plan
+from workload.specs import vm_spec
+
+from . import guests
+from .api import Client
+
+_MOVERS = 8
+_UNFINISHED = ["QUEUED", "RUNNING", "CLEANING_UP"]
+_PAGE = {"size": 1000}
+_SETTLE_WITHIN_S = 60
+
+
+class Operators:
+    def __init__(self, plan, client, history, run_root, finishing):
+        self._plan = plan
+        self._client = client
+        self._history = history
+        self._run_root = run_root
+        self._finishing = finishing
+        self._draws = plan.random("operators")
+        self._serials = itertools.count()
+
+    async def set_up(self):
+        while len((await self._client.read("ListHosts"))["hosts"]) < len(self._plan.hosts):
+            await asyncio.sleep(0.1)
+        for vm in self._plan.vms.values():
+            while not await self._client.change("CreateVm", name=vm.name, host=vm.host.name, spec=self._spec(vm)):
+                await asyncio.sleep(0.1)
+        await self._settle()
+
+    async def work(self):
+        async def repeat(job, *arguments):
+            while not self._finishing.is_set():
+                await job(*arguments)
+                await self._dawdle(0.2)
+
+        hosts = list(self._plan.hosts)
+        # Each drainer has hosts of its own, so that it is known when one is barred.
+        jobs = [(self._migrate,)] * _MOVERS + [(self._drain, hosts[0::2]), (self._drain, hosts[1::2])]
+        jobs += [(self._create_and_delete,), (self._survey,), (self._survey,)]
+        await asyncio.gather(*(repeat(*job) for job in jobs))
+
+    async def take_last_look(self):
+        await self._settle()
+        self._history.record("last_look")
+        for method in ("ListHosts", "ListVms", "ListMigrations", "ListDrains"):
+            await self._read_every_page(method, lambda page: {"page": page})
+        await self._read_every_page("ListAudit", lambda page: page)
+
+    async def _migrate(self):
+        request = {"vm": self._draws.choice(list(self._plan.vms)), "settings": self._settings()}
+        if self._chance(0.2):
+            request["destination"] = self._draws.choice(list(self._plan.hosts))
+        if not (migration := await self._client.change("StartMigration", **request)):
+            return
+        name = migration["name"]
+        await self._client.read("GetMigration", name=name)
+        if self._chance(0.15):
+            await self._dawdle(0.4)
+            await self._client.change("CancelMigration", name=name)
+        elif self._chance(0.2):
+            await self._dawdle(0.4)
+            settings = {"pause_budget_ms": self._draws.choice([100, 200, 400])}
+            await self._client.change("UpdateMigration", name=name, settings=settings)
+        while migration and migration["state"] in _UNFINISHED and not self._finishing.is_set():
+            await self._dawdle(0.1)
+            migration = await self._client.read("GetMigration", name=name)
+        if migration and migration["state"] == "FAILED":
+            await self._probe(migration)
+            await self._client.change("UpdateMigration", name=name, settings={"pause_budget_ms": 500})
+        await self._client.read("GetVm", name=request["vm"])
+
+    async def _probe(self, migration):
+        """Asks every process of the VM what state it is in."""
+        vm, found, t_call = migration["vm"], {}, time.monotonic()
+        for host in guests.hosts_with(self._run_root, vm):
+            outcome, answer = await guests.ask(self._run_root, host, vm, "stat", 0.5)
+            if outcome == "ok":
+                found[host] = json.loads(answer)
+        self._history.record("probe", vm=vm, migration=migration["name"], found=found, t_call=t_call)
+
+    async def _drain(self, own_hosts):
+        selector = {"hosts": self._draws.sample(own_hosts, self._draws.choice([1, 2]))}
+        limits = {"parallel": self._draws.choice([0, 2, 3]), "per_host": self._draws.choice([0, 1, 2])}
+        if self._chance(0.2):
+            await self._client.change("StartDrain", selector=selector, dry_run=True)
+        drain = await self._client.change("StartDrain", selector=selector, limits=limits, settings=self._settings())
+        if drain:
+            await self._follow_drain(drain["name"], self._draws.uniform(1, 15))
+            if self._chance(0.5):
+                await self._client.change("CancelDrain", name=drain["name"])
+            await self._survey()
+        await self._client.change("UndrainHosts", selector=selector)
+
+    async def _follow_drain(self, name, seconds):
+        async def look():
+            await self._dawdle(0.2)
+            await self._client.read("ListMigrations", page=_PAGE, filter={"drain": name})
+            return await self._client.read("GetDrain", name=name)
+
+        give_up = time.monotonic() + seconds
+        while time.monotonic() < give_up and (drain := await look()) and drain["state"] == "RUNNING":
+            if self._chance(0.08) and await self._client.change("PauseDrain", name=name):
+                await self._client.read("ListMigrations", page=_PAGE, filter={"drain": name})
+                for _ in range(5):
+                    await look()
+                await self._client.change("ResumeDrain", name=name)
+
+    async def _create_and_delete(self):
+        name = f"visitor-{next(self._serials)}"
+        request = {"name": name, "spec": self._spec(self._plan.vms["racing-0"]), "idempotency_key": name}
+        if not await self._client.change("CreateVm", **request):
+            return
+        await self._client.read("GetVm", name=name)
+        await self._client.change("CreateVm", **{**request, "name": f"{name}-impostor"})
+        await self._dawdle(1)
+        while not await self._client.change("DeleteVm", name=name) and await self._client.read("GetVm", name=name):
+            await self._dawdle(0.5)
+        await self._client.read("GetVm", name=name)
+
+    async def _survey(self):
+        await self._client.read("ListHosts")
+        await self._client.read("ListVms", page=_PAGE)
+        await self._client.read("ListMigrations", page=_PAGE, filter={"states": _UNFINISHED})
+        await self._client.read("ListDrains", states=["RUNNING", "PAUSED"])
+
+    async def _settle(self):
+        """Waits for the cluster to come to rest. If it does not, the record shows that."""
+        give_up = time.monotonic() + _SETTLE_WITHIN_S
+        while time.monotonic() < give_up:
+            moving = (await self._client.read("ListMigrations", filter={"states": _UNFINISHED}))["migrations"]
+            vms = (await self._client.read("ListVms", page=_PAGE))["vms"]
+            hosts = [host for host in (await self._client.read("ListHosts"))["hosts"] if host["state"] != "FENCED"]
+            busy = [host for host in hosts if host["reserved_slots"] or host["state"] != "UP"]
+            if not moving and not busy and all(vm["state"] == "RUNNING" for vm in vms):
+                return
+            await asyncio.sleep(0.2)
+
+    async def _read_every_page(self, method, request_for):
+        page = {"size": 200}
+        while token := (await self._client.read(method, **request_for(page)))["next_page_token"]:
+            page = {**page, "token": token}
+
+    def _spec(self, vm):
+        return MessageToDict(vm_spec(vm, self._plan.workload.seed), preserving_proto_field_name=True)
+
+    def _settings(self):
+        return {
+            "pause_budget_ms": self._draws.choice([100, 300, 300]),
+            "deadline_ms": self._draws.choice([300, 2000, 10_000, 10_000]),
+            "max_throttle_percent": self._draws.choice([0, 99, 99]),
+        }
+
+    def _chance(self, share):
+        return self._draws.random() < share
+
+    async def _dawdle(self, most_s):
+        await asyncio.sleep(self._draws.uniform(0, most_s))
+
+
+async def main(finishing, document, history, run_root, endpoints, certificates):
+    plan, history = Plan(from_document(document)), History(history)
+    client = Client(endpoints, certificates, history, plan.random("client"))
+    operators = Operators(plan, client, history, run_root, finishing)
+    await operators.set_up()
+    async with asyncio.TaskGroup() as tasks:
+        watches = [tasks.create_task(client.watch(controller)) for controller in range(len(endpoints))]
+        await operators.work()
+        await operators.take_last_look()
+        for watch in watches:
+            watch.cancel()
+
+
+if __name__ == "__main__":
+    serve(main)

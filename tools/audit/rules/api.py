@@ -1,0 +1,132 @@
+"""Promise 6 for the API's clients: a change is made once, is seen on every controller, and stays."""
+
+import collections
+
+from ..record import FINISHED, UNKNOWN_OUTCOMES
+
+_REFUSALS = ("INVALID_ARGUMENT", "NOT_FOUND", "ALREADY_EXISTS", "FAILED_PRECONDITION", "RESOURCE_EXHAUSTED")
+_MIGRATION_ORDER = {"QUEUED": 0, "RUNNING": 1, "CLEANING_UP": 2, "COMPLETED": 3, "FAILED": 3}
+
+
+def _changes(record):
+    """The tries of each change, by key and request."""
+    tries = collections.defaultdict(list)
+    for call in record.events("call"):
+        if (key := call["request"].get("idempotency_key")) and not call["request"].get("dry_run"):
+            tries[key, call["request"].get("name")].append(call)
+    return tries
+
+
+def _fate(tries):
+    statuses = {call["status"] for call in tries}
+    return "made" if "OK" in statuses else "unknown" if statuses & set(UNKNOWN_OUTCOMES) else "refused"
+
+
+def _never_falls(name, what, sightings, measure):
+    """Whatever was shown to a call that has returned is a floor for every call that is made after that."""
+    returned, highest, i = sorted(sightings, key=lambda each: each.t), None, 0
+    for seen in sorted(sightings, key=lambda each: each.asked):
+        while returned[i].t < seen.asked:
+            highest = max(measure(returned[i].value), highest or 0)
+            i += 1
+        if highest is not None:
+            now = measure(seen.value)
+            yield now >= highest, f"{name}'s {what} fell from {highest} to {now} at {seen.t}"
+
+
+def statuses_are_documented(record):
+    for call in record.events("call"):
+        yield call["status"] in ("OK", *_REFUSALS, *UNKNOWN_OUTCOMES), f"{call['method']}: {call['status']}"
+
+
+def repeats_get_the_same_answer(record):
+    first_use = {}
+    for (key, _), tries in _changes(record).items():
+        accepted = [call for call in tries if call["status"] == "OK"]
+        if not accepted:
+            continue
+        method = accepted[0]["method"]
+        yield first_use.setdefault(key, accepted) is accepted, f"{key} was accepted for two different requests"
+        names = {call["answer"].get("name") for call in accepted}
+        yield len(names) == 1, f"{method} with {key} returned {names}"
+        # A deleted VM is not there to be returned.
+        for call in tries if method != "DeleteVm" else []:
+            if call["t_call"] > accepted[0]["t"] and not call.get("overloaded"):
+                yield call["status"] not in _REFUSALS, f"{method} with {key} was accepted, and then {call['status']}"
+
+
+def changes_are_made_once(record):
+    """By the audit trail, and by the migrations and drains that exist at the end. A refusal makes none."""
+    fates = collections.defaultdict(collections.Counter)
+    for tries in _changes(record).values():
+        fates[tries[0]["method"]][_fate(tries)] += 1
+    entries = collections.Counter(each["call"] for each in record.finally_listed("ListAudit", "entries"))
+    counts = [(method, "audit entries", entries[method]) for method in fates]
+    migrations = [each for each in record.finally_listed("ListMigrations", "migrations") if not each["drain"]]
+    counts += [("StartMigration", "migrations", len(migrations))]
+    counts += [("StartDrain", "drains", len(record.finally_listed("ListDrains", "drains")))]
+    for method, what, count in counts:
+        made, unknown = fates[method]["made"], fates[method]["unknown"]
+        yield made <= count <= made + unknown, f"{method}: {made} made and {unknown} unknown, but {count} {what}"
+
+
+def nothing_accepted_is_lost(record):
+    for kind, get in (("migration", "GetMigration"), ("drain", "GetDrain"), ("vm", "GetVm")):
+        listed = {each["name"] for each in record.finally_listed(f"List{get[3:]}s", f"{kind}s")}
+        for name, sightings in record.sightings[kind].items():
+            if kind == "vm" and record.calls("DeleteVm", name=name):
+                yield name not in listed, f"{name} was deleted, and is still listed"
+            else:
+                yield name in listed, f"{name} was seen at {sightings[0].t}, and is gone at the end"
+        for call in record.calls(get):
+            name = call["request"]["name"]
+            if call["status"] == "NOT_FOUND" and call["t"] < record.first_sent("DeleteVm", name=name):
+                seen = any(each.t < call["t_call"] for each in record.sightings[kind].get(name, []))
+                yield not seen, f"controller {call['controller']} did not know {name} at {call['t']}"
+
+
+def reads_never_go_back(record):
+    """On any controller, a read shows every change that any of them has confirmed or shown."""
+    for name, seen in record.sightings["migration"].items():
+        yield from _never_falls(name, "state", seen, lambda value: _MIGRATION_ORDER[value["state"]])
+        yield from _never_falls(name, "attempts", seen, lambda value: value["attempts"])
+        endings = {each.value["state"] for each in seen}.intersection(FINISHED)
+        yield len(endings) <= 1, f"{name} both completed and failed"
+    for name, seen in record.sightings["drain"].items():
+        yield from _never_falls(name, "being over", seen, lambda value: value["state"] in ("FINISHED", "CANCELLED"))
+    for name, seen in record.sightings["vm"].items():
+        yield from _never_falls(name, "epoch", seen, lambda value: int(value["epoch"]))
+    for name, seen in record.sightings["host"].items():
+        yield from _never_falls(name, "run", seen, lambda value: int(value["run"]))
+    for call in record.accepted("UpdateMigration"):
+        name, budget = call["request"]["name"], call["request"]["settings"]["pause_budget_ms"]
+        for seen in (each for each in record.sightings["migration"][name] if each.asked > call["t"]):
+            yield seen.value["settings"]["pause_budget_ms"] == budget, f"{name} lacked its new budget at {seen.t}"
+
+
+def progress_never_falls(record):
+    for kind in ("migration", "drain"):
+        for name, seen in record.sightings[kind].items():
+            yield from _never_falls(name, "percent_done", seen, lambda value: value["percent_done"])
+
+
+def watches_go_forward(record):
+    last = {}
+    for event in record.events("watched"):
+        key, now = (event["stream"], event["migration"]["name"]), _MIGRATION_ORDER[event["migration"]["state"]]
+        yield now >= last.get(key, 0), f"a watch took {key[1]} back to {event['migration']['state']} at {event['t']}"
+        last[key] = now
+
+
+def everything_settles(record):
+    """Once the faults have healed: nothing is unfinished or reserved, and no program exited by itself."""
+    yield bool(record.finally_listed("ListHosts", "hosts")), "the cluster gave no answer at the end"
+    for trouble in record.events("trouble"):
+        yield False, trouble["what"]
+    for migration in record.finally_listed("ListMigrations", "migrations"):
+        yield migration["state"] in FINISHED, f"{migration['name']} never ended: {migration['waiting_for']}"
+    for vm in record.finally_listed("ListVms", "vms"):
+        yield vm["state"] == "RUNNING", f"{vm['name']} is {vm['state']} at the end: {vm['waiting_for']}"
+    for host in record.finally_listed("ListHosts", "hosts"):
+        at_rest = host["state"] == "FENCED" or host["state"] == "UP" and not host["reserved_slots"]
+        yield at_rest and not host["barred"], f"at the end: {host}"

@@ -1,0 +1,97 @@
+"""What a drain promises: its hosts are barred, its limits hold, and it finishes only when it has."""
+
+import collections
+import math
+
+# An attempt that was opened just before a bar may be heard of this much later, and be over before it is withdrawn.
+_IN_FLIGHT_S = 1
+_AFTERMATH_S = 5
+
+
+def _drains(record):
+    """The first acceptance of each drain, and when its hosts were next asked to be undrained."""
+    accepted = [call for call in record.accepted("StartDrain") if not call["request"].get("dry_run")]
+    for call in {call["answer"]["name"]: call for call in reversed(accepted)}.values():
+        hosts = set(call["request"]["selector"]["hosts"])
+        undrains = [each for each in record.calls("UndrainHosts") if hosts & set(each["request"]["selector"]["hosts"])]
+        yield call, hosts, min((each["t_call"] for each in undrains if each["t"] > call["t"]), default=math.inf)
+
+
+def drained_hosts_are_barred(record):
+    arrivals = record.arrivals()
+    for call, hosts, undrained in _drains(record):
+        for host in hosts:
+            for seen in record.sightings["host"][host]:
+                if call["t"] < seen.asked and seen.t < undrained:
+                    yield seen.value["barred"], f"{host} was drained at {call['t']}, yet not barred at {seen.t}"
+        for run, attempt in arrivals:
+            if attempt and run["host"] in hosts and call["t"] < run["t"] < undrained:
+                since = call["t"] - _AFTERMATH_S
+                delayed = record.struck([attempt.source, attempt.destination], since, attempt.t)
+                delayed = delayed or record.control_plane_struck(since, attempt.t)
+                created = record.first_sent("StartMigration", idempotency_key=_key_of(record, attempt.migration))
+                in_flight = attempt.t < call["t"] + _IN_FLIGHT_S or delayed
+                yield (
+                    in_flight and not call["t"] < created < math.inf,
+                    f"{attempt.label} moved onto {run['host']}, which had been drained since {call['t']}",
+                )
+
+
+def _key_of(record, migration):
+    starts = (call for call in record.accepted("StartMigration") if call["answer"]["name"] == migration)
+    return next((call["request"]["idempotency_key"] for call in starts), "none")
+
+
+def drain_limits_hold(record):
+    limits = {call["answer"]["name"]: call["request"].get("limits", {}) for call, _, _ in _drains(record)}
+    for call in record.accepted("ListMigrations"):
+        running = [each for each in call["answer"]["migrations"] if each["state"] == "RUNNING" and each["drain"]]
+        for limit, key in (("parallel", "drain"), ("per_host", "source")):
+            for (drain, _), count in collections.Counter((each["drain"], each[key]) for each in running).items():
+                if most := limits.get(drain, {}).get(limit):
+                    yield count <= most, f"{drain} ran {count} migrations at {call['t']}; its `{limit}` is {most}"
+
+
+def paused_drains_start_nothing(record):
+    for pause in record.accepted("PauseDrain"):
+        name = pause["request"]["name"]
+        resumes = (call["t_call"] for call in record.calls("ResumeDrain", name=name) if call["t"] > pause["t"])
+        resumed = min(resumes, default=math.inf)
+        started = [
+            {each["name"] for each in call["answer"]["migrations"] if each["attempts"]}
+            for call in record.accepted("ListMigrations", filter={"drain": name})
+            if pause["t"] < call["t_call"] and call["t"] < resumed
+        ]
+        if started:
+            yield started[0] == started[-1], f"{name}, paused at {pause['t']}, started {started[-1] - started[0]}"
+        for seen in record.sightings["drain"][name]:
+            if pause["t"] < seen.asked and seen.t < resumed:
+                yield seen.value["state"] != "RUNNING", f"{name}, paused at {pause['t']}, was running at {seen.t}"
+
+
+def finished_drains_are_empty(record):
+    """Of all but the VMs that they list as blocked."""
+    for call, hosts, undrained in _drains(record):
+        name = call["answer"]["name"]
+        if not (finished := [each for each in record.sightings["drain"][name] if each.value["state"] == "FINISHED"]):
+            continue
+        blocked = {each["vm"] for each in finished[0].value["blockers"] if each["failure"]["reason"] != "REASON_NONE"}
+        for listing in record.accepted("ListVms"):
+            if finished[0].t < listing["t_call"] and listing["t"] < undrained:
+                left = {
+                    vm["name"] for vm in listing["answer"]["vms"] if vm["host"] in hosts and vm["state"] != "DELETING"
+                }
+                yield left <= blocked, f"{name} had finished by {finished[0].t}, yet left {left - blocked}"
+
+
+def final_reasons_are_not_retried(record):
+    final = ("REASON_STALLED", "REASON_PAUSE_BUDGET", "REASON_LEGACY_REGROWTH", "REASON_INCOMPATIBLE")
+    tries = collections.defaultdict(list)
+    for migration in sorted(
+        record.finally_listed("ListMigrations", "migrations"), key=lambda each: int(each["created_at"])
+    ):
+        if migration["drain"]:
+            tries[migration["drain"], migration["vm"], migration["source"]].append(migration)
+    for (drain, vm, _), migrations in tries.items():
+        reasons = [each["failure"]["reason"] for each in migrations[:-1] if each["state"] == "FAILED"]
+        yield not set(reasons) & set(final), f"{drain} tried {vm} again after {reasons}"

@@ -1,0 +1,43 @@
+"""Promise 1: no switchover before every device's latest state is loaded and acknowledged."""
+
+
+def _devices(record, vm):
+    return range(sum(group["count"] for group in record.specs[vm].get("devices", [])))
+
+
+def _before(record, moment, kind, **fields):
+    return [
+        event
+        for event in record.of_vm[moment["vm"]]
+        if event["ev"] == kind and event["t"] <= moment["t"] and all(event[k] == v for k, v in fields.items())
+    ]
+
+
+def latest_request_answered(record):
+    for switch in record.events("switchover"):
+        for device in _devices(record, switch["vm"]):
+            about = {"attempt": switch["attempt"], "device": device}
+            latest = max((each["request"] for each in _before(record, switch, "request", **about)), default=None)
+            yield (
+                bool(_before(record, switch, "ack", **about, request=latest, accepted=True)),
+                f"{switch['attempt']} switched over with request {latest} of device {device} unanswered",
+            )
+
+
+def declared_state_loaded(record):
+    """At the switchover and at the arrival. A legacy source switches over regardless, and must then be refused."""
+    moments = [(each, record.attempts[each["attempt"]]) for each in record.events("switchover")]
+    moments = [(each, attempt) for each, attempt in moments if each["protocol"] != "legacy"]
+    switched = {each["attempt"]: each for each in record.events("switchover")}
+    for moment, attempt in moments + record.arrivals():
+        if not attempt or attempt.label not in switched:
+            yield False, f"{moment['vm']} arrived on {moment['host']} at {moment['t']} with no switchover"
+            continue
+        for device in _devices(record, attempt.vm):
+            declared = _before(record, moment, "declare", host=attempt.source, device=device)
+            loaded = _before(record, moment, "loaded", attempt=attempt.label, device=device)
+            newest = [max((each["generation"] for each in events), default=None) for events in (declared, loaded)]
+            yield (
+                None not in newest and newest[1] >= newest[0],
+                f"{attempt.label} at its {moment['ev']}: device {device} declared {newest[0]} and loaded {newest[1]}",
+            )

@@ -1,0 +1,90 @@
+"""Draws a workload from a seed: a small, crowded, mixed fleet, and faults that overlap. The clients do the acting."""
+
+import random
+
+_HOST_FAULTS = ("kill", "crash", "pause", "old_disk", "empty_disk", "corrupt")
+_PRIVILEGED_FAULTS = ("power_loss", "cut_off", "cut_peer", "cut_replies", "slow_link")
+# The short phases are where the rules are subtle.
+_PHASES = ("setup", "precopy", "paused", "paused", "handover", "handover", "handover", "cleanup", "cleanup")
+
+
+def draw(seed, privileged):
+    draws = random.Random(seed)
+    link_mbit = draws.choice([200, 400, 1000]) if privileged else 0
+    return {
+        "name": "audit",
+        "seed": seed,
+        "controllers": 3,
+        "store_members": 3,
+        "hosts": [
+            {"group": "a", "count": 5, "racks": 2, "vm_slots": 7, "link_mbit": link_mbit},
+            {
+                "group": "b",
+                "count": 4,
+                "racks": 2,
+                "vm_slots": 6,
+                "link_mbit": link_mbit,
+                "device_models": ["a1", "b2"],
+            },
+            {"group": "old", "count": 3, "vm_slots": 5, "link_mbit": link_mbit, "protocol": "legacy"},
+        ],
+        "vms": _vms(),
+        "faults": _host_faults(draws, privileged) + _control_faults(draws, privileged),
+    }
+
+
+def _vms():
+    def group(name, count, on, *devices, **keys):
+        sizes = {"memory_mib": 3, "size_spread": 2, "dirty_mib_s": 0.3}
+        return {"group": name, "count": count, "on": on, "devices": list(devices), **sizes, **keys}
+
+    def device(**keys):
+        return {"count": 2, "initial_mib": 0.1, "load_ms": 30, "state_mib": 0.2, "dirty_mib_s": 0.02, **keys}
+
+    racing = [
+        {"mib": 0.05, "on": "ack_in_flight", "chance": 0.5, "times": 2},
+        {"mib": 0.05, "on": "pause", "chance": 0.4, "times": 1},
+    ]
+    ticking = [{"mib": 0.05, "every_ms": 300, "jitter_ms": 200}]
+    livelock = [{"mib": 0.05, "every_ms": 100, "stagger_ms": 50, "driven_by": "device"}]
+    return [
+        group("bare", 5, "a", zero_fraction=0.5),
+        group("racing", 10, "a", device(regrow=racing)),
+        group("hot", 2, "a", device(), dirty_mib_s=30, hot_fraction=1.0),
+        group("stuck", 2, "a", device(load_ms=400, regrow=livelock), packed=True),
+        group("picky", 4, "b", device(model="b2", shrink=[{"mib": 0.1, "first_ms": 20}])),
+        group("ticking", 5, "b", device(regrow=ticking), packed=True),
+        group("elder", 5, "old", device(regrow=ticking)),
+    ]
+
+
+def _host_faults(draws, privileged):
+    def fault(kind):
+        return {
+            "kind": kind,
+            "target": draws.choice(["source", "destination"]),
+            "phase": draws.choice(_PHASES),
+            "at_s": draws.uniform(0, 12),
+            "every_s": draws.uniform(12, 30),
+            "for_s": draws.choice([0.1, 0.5, 1, 2, 5]),
+        }
+
+    kinds = _HOST_FAULTS + _PRIVILEGED_FAULTS * privileged
+    destroyed = {**fault("destroy"), "at_s": draws.uniform(5, 30), "times": 2}
+    return [*map(fault, [*kinds, "kill", *draws.choices(kinds, k=draws.randrange(10))]), destroyed]
+
+
+def _control_faults(draws, privileged):
+    def fault(kind, target, every_s):
+        timing = {"at_s": draws.uniform(2, every_s), "every_s": every_s, "for_s": draws.choice([0.3, 1, 2, 4])}
+        return {"kind": kind, "target": target, **timing}
+
+    cuts = ["cut_off", "cut_peer"] * privileged
+    return [
+        fault("kill", "controller", 15),
+        fault("pause", "controller", 17),
+        fault(draws.choice(["kill", *cuts]), "controller", 23),
+        fault(draws.choice(["kill", "pause", *cuts]), "store", 25),
+        fault(draws.choice(["old_disk", "empty_disk"]), "store", 50),
+        fault("power_loss" if privileged else "crash", "store_all", 60),
+    ]
