@@ -34,11 +34,19 @@ price is those 150 ms on a fast link: smoke.toml sends one VM alone for the firs
 - Rule 2 still placed 36 VMs before any rate was known, five on each thin host, which took until 12 s to clear. And it
   weighed both drains against the busiest host of either, so the smaller drain lost at every shared destination.
 - Between rules 2 and 3 the hosts' scheduler changed too, so the last column does not compare. Under rule 3 the source
-  held attempts back although their paths had room. @FAN@
+  held attempts back although their paths had room. Seed 3 later gave 1.72. That is still open.
 
 A destination's rate is the most that it has been seen to receive, which is too low for one that was never kept busy. I
 feared that this would feed on itself where destinations are not the bottleneck. drain.toml, seed 2, gave 1.148 under rule
 2 and 1.112 under rule 3, so it does no visible harm there.
+
+Seed 2 under rule 3 gave 1.32 on uneven-links and 1.12 on slow-loads.
+
+## A change that did nothing
+
+One run of few-at-once.toml gave 1.27, with three of its six turns held by a host that had little to send. I tried giving
+each host only one turn until its link was measured. Side by side on seeds 2 to 4, that gave 1.104, 1.154 and 1.122,
+against 1.092, 1.146 and 1.120 without it. The 1.27 had been the machine's load, and I took the change out.
 
 Not tried: moving an attempt that has not begun sending to a better destination. `at_once` drains place everything blind,
 and would gain from it where links differ.
