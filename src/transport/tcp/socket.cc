@@ -90,11 +90,6 @@ std::optional<Wire> Socket::wire() const {
 }
 
 size_t Socket::read(std::span<std::byte> into) {
-  if (may_read_straight_ > 0) {
-    const auto count = static_cast<size_t>(std::max<ssize_t>(::recv(descriptor(), into.data(), into.size(), 0), 0));
-    may_read_straight_ = count == 0 ? 0 : may_read_straight_ - std::min(count, may_read_straight_);
-    return count;
-  }
   const size_t count = std::min(into.size(), in_.data().size());
   if (count == 0) return 0;
   std::memcpy(into.data(), in_.data().data(), count);
@@ -103,12 +98,6 @@ size_t Socket::read(std::span<std::byte> into) {
 }
 
 size_t Socket::write(std::span<const std::byte> from) {
-  if (unbuffered && out_.data().empty()) {
-    if (const ssize_t count = ::send(descriptor(), from.data(), from.size(), MSG_NOSIGNAL); count > 0) {
-      written_straight_ += static_cast<size_t>(count);
-      return static_cast<size_t>(count);
-    }
-  }
   const size_t count = std::min(from.size(), out_.room());
   if (count == 0) return 0;
   std::memcpy(out_.space().data(), from.data(), count);
@@ -118,10 +107,6 @@ size_t Socket::write(std::span<const std::byte> from) {
 
 bool Socket::receive() {
   if (!in_.data().empty()) return true;
-  if (char next = 0; unbuffered && ::recv(descriptor(), &next, 1, MSG_PEEK) > 0) {
-    may_read_straight_ = BorrowedBuffer::kSize;
-    return true;
-  }
   const std::span<std::byte> space = in_.space();
   const ssize_t count = ::recv(descriptor(), space.data(), space.size(), 0);
   if (count == 0) throw ConnectionError("the peer closed the connection");
@@ -131,7 +116,6 @@ bool Socket::receive() {
 }
 
 bool Socket::flush() {
-  written_straight_ = 0;
   if (out_.data().empty()) return true;
   const ssize_t count = ::send(descriptor(), out_.data().data(), out_.data().size(), MSG_NOSIGNAL);
   if (count < 0 && !would_block()) throw_errno();

@@ -48,10 +48,6 @@ class Socket {
   // Returns at once. Until the connection is made, flush sends nothing; if it fails, flush and receive say so.
   static Socket connect(const Endpoint& endpoint, const std::string& congestion_control);
 
-  // On trial, in link_speed only: reads and writes go straight to the kernel, which saves a copy each way and costs
-  // a system call for each TLS record. Set it before any socket is made.
-  static inline bool unbuffered = false;
-
   int descriptor() const { return descriptor_.get(); }
 
   std::optional<Wire> wire() const;
@@ -59,7 +55,7 @@ class Socket {
   // These two touch only the buffers, and return how many bytes they copied.
   size_t read(std::span<std::byte> into);
   size_t write(std::span<const std::byte> from);
-  size_t write_room() const { return out_.room() - std::min(out_.room(), written_straight_); }
+  size_t write_room() const { return out_.room(); }
 
   // Refills the input from the kernel if it is empty. False if there is still nothing to read.
   bool receive();
@@ -70,9 +66,6 @@ class Socket {
   Descriptor descriptor_;
   BorrowedBuffer in_;
   BorrowedBuffer out_;
-  // Since the last receive or flush, so that a turn is as long either way.
-  size_t may_read_straight_ = 0;
-  size_t written_straight_ = 0;
 };
 
 struct HostAndPort {

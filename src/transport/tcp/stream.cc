@@ -56,8 +56,6 @@ Stream::Stream(Socket socket, TlsSession tls) : socket_(std::move(socket)), tls_
   BIO_set_data(bio, &socket_);
   BIO_set_init(bio, 1);
   SSL_set_bio(tls_.get(), bio, bio);
-  // Or each record would take two system calls.
-  SSL_set_read_ahead(tls_.get(), Socket::unbuffered ? 1 : 0);
 }
 
 bool Stream::shake_hands() {

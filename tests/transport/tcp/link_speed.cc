@@ -158,7 +158,6 @@ int main(int argc, char** argv) {
   app.add_option("--run-pages", plan.run_pages)->check(CLI::IsMember({1, 4, 16, 64, 256}));
   app.add_option("--gib", plan.gib);
   app.add_option("--congestion-control", plan.congestion_control);
-  app.add_flag("--unbuffered", transport::Socket::unbuffered);
   CLI11_PARSE(app, argc, argv);
   plan.run_pages = std::min(plan.run_pages, plan.chunk_kib / 4);
 
