@@ -32,3 +32,9 @@
 | With time for only four rounds, throttling began after the third and the deadline passed | Simulator, seed 279 | When time is short, a round that is losing is throttled at once |
 | The predicted pause counted a path's distance twice, and refused a pause that would have fitted | Simulator, seed 2802 | Distance counts one and a half times, and only queues twice |
 | A pause that waited for a 204 ms load left the watchdog 45 ms, which a starved host overran | A random workload at load average 130 | A wait may take only 64% of the budget |
+| On a starved host the grant took 107 ms from the give-up to the run, with 50 in reserve: a pause of 357 ms | Random workload 165, at a load average of 147 | The reserve grows with how late the agent's own timers have been firing |
+| The runner could not cut a controller's power, and stopped with a traceback | Random workload 19 | A controller gets a loop device too |
+| `corrupt`, given to a destination in the pause, flipped nothing | Reading the history of each cell of fault by phase | The source flips that bit |
+| The checker failed a drain that a fence had finished, and a queued migration whose source was fenced | Random workload 28; the cells of `destroy` | It demands that such a VM next runs off the drained hosts; it times a migration that ends in the queue from its creation |
+| Tenants' traffic could fail to start without the run noticing | `test_tenants_use_their_share_of_an_uplink_both_ways`, under another working directory | It is started from a fixed directory, and a run in which it stopped does not count |
+| On a starved host a source waited in the pause for a 204 ms load, and the watchdog's resume came 65 ms late: a pause of 320 ms | Random workload 26, at a load average of 130 | A wait in the pause must leave a quarter more of the budget; VMs ask the scheduler for short turns |

@@ -41,9 +41,9 @@ void Agent::start() {
 }
 
 void Agent::on_wake() {
-  wake_at_ = kNever;
-  if (superseded_) return;
   const Time now = this->now();
+  measure_lateness(now, std::exchange(wake_at_, kNever));
+  if (superseded_) return;
   for (auto timer = timers_.begin(); timer != timers_.end() && timer->first <= now; ++timer) {
     touch(vms_.at(timer->second));
   }

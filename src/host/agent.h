@@ -80,6 +80,7 @@ class Agent : private Controllers::Listener,
 
   void report_once_measured();
   void count_received(Bytes bytes);
+  void measure_lateness(Time now, Time due);
   void send_heartbeat(Time now);
   void pace_checkpoints(Time now);
   Time now() const { return ports_.clock.now(); }
@@ -97,6 +98,7 @@ class Agent : private Controllers::Listener,
   std::vector<VmName> touched_;
   std::set<std::pair<Time, VmName>> timers_;
   Time wake_at_ = kNever;
+  Time woke_at_{};
   bool superseded_ = false;
 
   Time heartbeat_due_ = kNever;

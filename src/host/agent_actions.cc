@@ -91,7 +91,7 @@ void Agent::settle() {
 
   const Time vm_due = !touched_.empty() ? now() : timers_.empty() ? kNever : timers_.begin()->first;
   const Time due = std::min({session_due, pump_due, vm_due, links_.due(), heartbeat_due_, checkpoint_due_});
-  if (due < wake_at_) ports_.clock.wake_at(wake_at_ = due);
+  if (const Time wake = std::max(due, now()); wake < wake_at_) ports_.clock.wake_at(wake_at_ = wake);
 }
 
 void Agent::advance(Vm& vm, Time now) {

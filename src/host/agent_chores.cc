@@ -39,6 +39,13 @@ void Agent::count_received(Bytes bytes) {
   }
 }
 
+// A peak fades by 50 ms a second. A longer wait than any budget says nothing more, and was probably a paused host.
+void Agent::measure_lateness(Time now, Time due) {
+  const Time earlier = std::exchange(woke_at_, now);
+  const Duration late = std::min<Duration>(now - std::min(due, now) - options_.tuning.slack, 200ms);
+  facts_.lateness = std::max({late, facts_.lateness - (now - earlier) / 20, Duration::zero()});
+}
+
 void Agent::send_heartbeat(Time now) {
   if (!session_.attached()) {
     heartbeat_due_ = kNever;

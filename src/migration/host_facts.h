@@ -16,6 +16,8 @@ struct HostFacts {
   uint32_t processes = 0;
   // A controller is listening.
   bool attached = false;
+  // The longest that the agent has lately been kept waiting for a processor, beyond what is usual.
+  Duration lateness{};
 
   uint64_t seed = 0;
   Duration tick{};

@@ -98,7 +98,9 @@ void Source::on_prepared(const peer::Seal& seal, Actions& actions) {
   *give_up.mutable_seal() = seal;
   // Other attempts took the link back when this one's last bytes left, so the grant may meet a queue that no ping has.
   const Duration trip = std::max(flow_.round_trip, flow_.own_queue) + Situation::kStopAndStart;
-  give_up.set_reserve_us(to_us(std::max(limits_.pause_budget / 6, trip)));
+  // No watchdog covers what follows, and on a starved host each wake on the grant's way may be late.
+  const Duration starved = std::min(3 * host_.lateness, limits_.pause_budget / 2);
+  give_up.set_reserve_us(to_us(std::max(limits_.pause_budget / 6, trip + starved)));
 }
 
 void Source::on_vm_event(Time now, const vm::Event& event, Actions& actions) {

@@ -106,6 +106,13 @@ TEST_F(SourceTest, DoesNotGiveUpToAStateThatIsNotItsOwn) {
   EXPECT_THAT(host.peer("prepared { step: 9 digest: 43 }"), ElementsAre("vm renounce", "peer abort"));
 }
 
+TEST_F(SourceTest, KeepsMoreOfTheBudgetForTheGrantOnAHostThatWakesLate) {
+  reach_finishing();
+  host.facts().lateness = 40ms;
+  host.peer(std::string("prepared") + kSeal);
+  EXPECT_GE(from_us(host.command().give_up().reserve_us()), 120ms);
+}
+
 TEST_F(SourceTest, SendsNoGrantWhenTheWatchdogResumedFirst) {
   reach_finishing();
   host.peer(std::string("prepared") + kSeal);

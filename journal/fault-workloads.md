@@ -1,0 +1,58 @@
+# Fault workloads: how they strike, and what they found
+
+All figures are from one 32-core machine that was also running builds and other workloads (load average 65 to 190).
+
+## Hitting a phase
+
+A pause lasts about 5 ms and a handover under 1 ms, while following the history lags by up to 10 ms. So the agent stops
+at a test point until the fault has taken effect. Precopy is the exception: a test point fires only as it begins, and a
+drain that has started everything at once never begins another, so a precopy that is under way is struck without one.
+
+Two wrong guesses:
+
+- **That `corrupt` could be given to a destination in the pause.** It hears of the pause only with the last of the
+  state, so there was no next chunk: three of three such faults were recorded and did nothing. No promise broke, so
+  only reading each cell's history showed it. The source now flips that bit.
+- **That one disk could stand for 190.** `drain-2000.toml` with the faults of `faults.toml` puts every node on a loop
+  device. Their flushes held up etcd's syncs, and that looked like a slow service. With power losses, the store's
+  disks are now backed by memory. Runs without them, the main number among them, keep the store on the real disk.
+
+| Disks | Median guest write, 4 to 14 s | At once | Outage after a heal, p99 |
+| --- | --- | --- | --- |
+| All on the one disk | 790 to 2,060 ms | 1,604 | 9.45 s |
+| All in memory | 15 to 34 ms | 2,000 | 0.33 s |
+| Only the store's in memory | 12 to 29 ms | 2,000 | 0.28 s |
+| The same, on a later commit | not taken | 1,852 | 2.06 s |
+
+## Results
+
+`faults.toml`, seeds 1 to 20, three at a time, with the store on the real disk: all exit 0. There were 960 faults, each
+in the phase that it aimed at, 11,129 migrations and 663,821 confirmed writes. The outage after a heal was at most
+0.43 s. The longest pause that no fault touched was 112 ms.
+
+Only 12 of its 2,050 recoveries used a checkpoint, since hosts write none while they migrate. A run with few migrations
+and 211 faults, mostly power losses, old disks and cuts, was made for that: it passed too.
+
+`drain-2000.toml` with those faults took 61 s, 1.52 to 1.54 times its floor, in each of the four runs; the store loses
+power from 55 to 57 s. Pauses that no fault touched had a p99 of 34 to 75 ms and a maximum of 177 ms. The longest of all
+was 12.2 s, in the run on one disk. The third run failed a rule that was newer than its programs (a recovery went back
+to before a completed migration); the fourth had that fix, and passed.
+
+One fault at a time, each lasting 5 s, gave the words in `docs/faults.md`:
+
+| Case | Measured |
+| --- | --- |
+| The destination dies before the handover | The VM has moved elsewhere 0.2 to 0.3 s later |
+| The destination falls silent in setup, or in precopy | 2.2 s, or 3.2 to 3.5 s |
+| The other end falls silent in the pause | The source resumes after 255 ms |
+| The two are cut apart as the grant leaves | The source resumes after 0.2 s |
+| A host returns with no copy | The VM runs 0.07 to 0.5 s after the heal |
+
+## What the random workloads found
+
+Of 138, four failed. Two were the runner's fault: it could not cut a controller's power, and its checker would not let
+a fence finish a drain a few milliseconds before the VMs ran elsewhere. The other two broke the pause budget with no
+fault on their own hosts (320 and 357 ms), at a load average over 130, when single wake-ups came 65 to 115 ms late.
+Both are in `bugs.md`. The fixes leave more of the budget spare on such a host. They cannot make it safe: a host that
+stalls for longer than the reserve just after the point of no return will still overrun, since nothing may resume the
+VM then.
