@@ -1,0 +1,65 @@
+# Each agent paces its own link
+
+## The problem
+
+A drain must keep the busiest link full, and a pause must cross that same link in a few milliseconds. The links are
+plain FIFO queues, 20 to 180 ms deep, and no host is told where its bottleneck is. Two more things follow from the
+floor. In `drain.toml` one host holds 40 of its rack's 108 VMs, and needs its whole 400 Mbit/s from the first second,
+while an even split of the uplink gives it 240: on paper, that alone costs 1.23 times the floor. And state that is
+sent early gets dirty again, so sending to everyone at once sends more.
+
+## What we built
+
+A source keeps a window for each destination (`src/transport/path.h`), counted end to end by `Received` frames. It is
+FAST TCP's rule: keep a set number of bytes, the *share*, queued at the bottleneck, wherever that is. Flows that meet
+at one queue then get rates in proportion to their shares. A controller tells each draining host a weight, its bytes
+left over the most that any host has left, and the share is 96 KiB times that. So the hosts of a rack finish
+together without anybody knowing the uplink's capacity. In one run of `drain-2000.toml`, the ten hosts of the busiest
+rack, with 16 to 48 VMs each, finished between 44.4 and 44.6 s.
+
+## Against leaving it to TCP
+
+The rival keeps the same order and the same two destinations at a time, with a fixed window of 512 KiB, so that the
+kernel's algorithm sets the rates. It is `--kernel-window` in commit `128f90b`, removed in `aa0e005`. Seeds 11, 12
+and 13; the three ran side by side on a shared 32-core machine.
+
+| Workload | Rates set by | Drain over floor | Median pause, ms | p99 pause, ms | CPU s/GiB |
+| --- | --- | --- | --- | --- | --- |
+| `drain` | our windows | 1.13, 1.12, 1.11 | 13, 14, 14 | 20, 21, 24 | 14, 14, 14 |
+| | BBR | 1.26, 1.34, 1.23 | 61, 75, 56 | 256, 256, 189 | 17, 18, 16 |
+| | Cubic | 1.45, 1.47, 1.33 | 63, 67, 63 | 256, 258, 256 | 17, 20, 19 |
+| `deep-queues` | our windows | 1.10, 1.09, 1.09 | 12, 11, 12 | 21, 16, 18 | 18, 15, 16 |
+| | BBR | 1.13, 1.13, 1.12 | 35, 32, 32 | 204, 251, 168 | 14, 13, 13 |
+| | Cubic | 1.15, 1.12, 1.15 | 122, 109, 159 | 278, 265, 288 | 12, 11, 11 |
+
+The rival is not tuned, and a smaller fixed window would shorten its pauses; but no fixed size suits both 30 Mbit/s and
+25 Gbit/s, and none can share an uplink by weight. Our windows cost CPU on slow paths, up to half as much again,
+because short queues mean small chunks.
+
+## What went wrong on the way
+
+Figures here are single runs on a busy machine, of the files in `workloads/shapes/`, which we wrote once the public
+workloads had met their targets. They found more than those did.
+
+- **A share in bytes is not enough.** On 30 Mbit/s links a pause's first burst overflowed the queue, and one pause took
+  254 ms. Every window now also has a ceiling in time: 7 to 9 ms, by weight. `thin-links` went from 1.25 to 1.09 times
+  the floor, and its longest pause to 62 ms.
+- **The shortest round trip is not the distance.** A link that is dialled while queues stand would take them for
+  distance and add its share on top. Inside a site we therefore cap the distance at 0.5 ms. The simulator then showed
+  far hosts with no `--site` crawling at 400 KB/s, so a long delay that never varies counts as distance after all.
+- **A wait for a core looks like a queue.** With the fleet confined to four cores, windows shrank to their smallest
+  chunks, which cost more CPU still. The kernel's own round trip tells the two apart: `drain` on four cores went from
+  1.31 to 1.22. Pauses on starved hosts got a little longer (p99 48 to 53 ms).
+- **How many destinations at once.** Two is enough when the source's side is the bottleneck, and three sends more
+  ([sending-less.md](sending-less.md)). One fast source and sixteen slow destinations need sixteen. We first widened
+  when a ping on an idle link met under 1 ms of queue. A busy agent's own delays were 1 to 5 ms, and `fan-out` swung
+  between 1.5 and 3.7. Now an idle path's ping is compared with the queue that the served paths meet.
+- **We then blamed the windows for the wrong thing.** `fan-out` stayed at 1.6, and the profile of an earlier, narrower
+  run had shown the agent at 44% of a core. But sixteen slow paths each use one channel, all on the agent's thread.
+  Moving a busy host's chunks to worker threads gave 1.23, for half as much CPU again.
+
+## What is left
+
+With 3 ms queues (`shallow-queues`, 1.26) the queue overflows before the shares can tell, so hosts split an uplink
+evenly. A tenant that keeps a deep queue full would starve us, as it does any sender that yields to delay; the
+tenants in the workloads send at a constant rate and do not.
