@@ -27,7 +27,7 @@ def parse_arguments():
         help=f"any of {', '.join(cases.PARTS)}; default: all",
     )
     parser.add_argument("--runs", type=int, default=3, help="of each case; 0 only redraws (default: 3)")
-    parser.add_argument("--against", metavar="COMMIT", help="also build that commit, and run it in turn")
+    parser.add_argument("--against", metavar="COMMIT", help="also build that commit (or folder), and run it in turn")
     parser.add_argument(
         "--first-seed",
         type=int,

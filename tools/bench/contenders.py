@@ -4,6 +4,7 @@ import json
 import shutil
 import subprocess
 import sys
+from pathlib import Path
 
 from . import ROOT
 
@@ -41,6 +42,9 @@ class Baton:
 
     @classmethod
     def at_commit(cls, revision):
+        """Or at a folder that holds one, where there is no repository."""
+        if (folder := Path(revision).resolve()).is_dir():
+            return cls(OTHER_COMMIT, folder.name, folder)
         commit = _git("rev-parse", "--short", f"{revision}^{{commit}}")
         tree = WORK / commit
         if not tree.exists():
