@@ -56,7 +56,7 @@ class ApiService final : public v1::Baton::CallbackService {
       return reactor;
     }
     Reply<Response> reply = [this, reactor, &context, &response](absl::StatusOr<Response> result) {
-      if (result.ok()) response = *std::move(result);
+      if (result.ok()) response = std::move(*result);
       core_.hand_off([reactor, &context, status = result.ok() ? absl::OkStatus() : result.status()] {
         reactor->Finish(to_grpc(status, context));
       });

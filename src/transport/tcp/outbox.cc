@@ -10,7 +10,7 @@ namespace {
 constexpr std::array<std::byte, 16384> kZeros{};
 
 Bytes memory_of(const Outgoing& frame) {
-  return Bytes{frame.header.size() + frame.payload.size() * sizeof(frame.payload[0])};
+  return Bytes{frame.header.size() + std::span(frame.payload).size_bytes()};
 }
 
 }  // namespace

@@ -1,0 +1,22 @@
+# ThreadSanitizer with a gRPC that was not built for it
+
+**Problem.** Debian's gRPC synchronises through Abseil's mutexes and its own atomics, which ThreadSanitizer cannot see in
+an uninstrumented library. Every hand-off between threads looks like a race. With no suppressions the first run failed 42
+of the 143 C++ tests of the time, with over 60,000 reports.
+
+| Option | Result |
+| --- | --- |
+| Build gRPC with the sanitizer | Not tried: the project uses only Debian's packages |
+| Suppress every stack with `grpc::` in it | Not tried: our reactors always run under such a frame, so races in them would be hidden, and they are the ones most worth finding |
+| Ignore calls made by the libraries, and mark "an operation starts before it completes" | 5 reports in a real drain; the store's tests still failed |
+| Also suppress stacks that pass through `libgrpc.so` itself | 6 reports in a drain, all where gRPC hands `OnCancel` or `OnDone` to its executor |
+| Also mark `gpr_mu` as a mutex | Chosen: see below |
+
+**Chosen.** `tests/sanitizers/grpc_handoffs.cc` stands in front of five of gRPC's functions, in that build only, and
+`tsan.supp` names libraries, not any function of ours.
+
+**Cost.** All operations share one token, so the sanitizer believes in more ordering than there is, and can miss a race
+between two threads that both call gRPC often.
+
+**Wrong guess.** We expected reports only from inside the libraries. But the linker also gives them our instrumented
+copies of `std::string`'s inline functions, which `called_from_lib` does not cover.
