@@ -6,9 +6,9 @@ if(BATON_SANITIZE)
   add_compile_options(-O1 -fsanitize=${BATON_SANITIZE} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${BATON_SANITIZE})
 endif()
-if(BATON_SANITIZE STREQUAL "thread")
-  # Asio's fences, which guard nothing that its mutexes do not.
-  add_compile_options(-Wno-tsan)
+if(BATON_SANITIZE AND CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
+  # False alarms that GCC raises only beside a sanitizer, inside Asio.
+  add_compile_options(-Wno-tsan -Wno-maybe-uninitialized)
 endif()
 if(BATON_FUZZ)
   add_compile_options(-fsanitize=fuzzer-no-link)

@@ -10,9 +10,10 @@ of the 143 C++ tests of the time, with over 60,000 reports.
 | Suppress every stack with `grpc::` in it | Not tried: our reactors always run under such a frame, so races in them would be hidden, and they are the ones most worth finding |
 | Ignore calls made by the libraries, and mark "an operation starts before it completes" | 5 reports in a real drain; the store's tests still failed |
 | Also suppress stacks that pass through `libgrpc.so` itself | 6 reports in a drain, all where gRPC hands `OnCancel` or `OnDone` to its executor |
-| Also mark `gpr_mu` as a mutex | Chosen: see below |
+| Also mark `gpr_mu` as a mutex | No report in a drain; 1 of 380 tests failed, on a `grpc::Alarm` |
+| Also mark the start of an alarm | Chosen |
 
-**Chosen.** `tests/sanitizers/grpc_handoffs.cc` stands in front of five of gRPC's functions, in that build only, and
+**Chosen.** `tests/sanitizers/grpc_handoffs.cc` stands in front of six of gRPC's functions, in that build only, and
 `tsan.supp` names libraries, not any function of ours.
 
 **Cost.** All operations share one token, so the sanitizer believes in more ordering than there is, and can miss a race

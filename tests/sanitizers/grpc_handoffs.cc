@@ -23,6 +23,12 @@ grpc_call_error grpc_call_start_batch(grpc_call* call, const grpc_op* ops, size_
   return real<grpc_call_start_batch>(__func__)(call, ops, nops, tag, reserved);
 }
 
+// How a grpc::Alarm starts. It is in no public header, and has C++ linkage.
+bool grpc_cq_begin_op(grpc_completion_queue* cq, void* tag) {
+  __tsan_release(&any_operation);
+  return real<grpc_cq_begin_op>("_Z16grpc_cq_begin_opP21grpc_completion_queuePv")(cq, tag);
+}
+
 grpc_event grpc_completion_queue_next(grpc_completion_queue* cq, gpr_timespec deadline, void* reserved) {
   __tsan_release(&any_operation);
   const grpc_event event = real<grpc_completion_queue_next>(__func__)(cq, deadline, reserved);
