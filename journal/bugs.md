@@ -38,3 +38,6 @@
 | The checker failed a drain that a fence had finished, and a queued migration whose source was fenced | Random workload 28; the cells of `destroy` | It demands that such a VM next runs off the drained hosts; it times a migration that ends in the queue from its creation |
 | Tenants' traffic could fail to start without the run noticing | `test_tenants_use_their_share_of_an_uplink_both_ways`, under another working directory | It is started from a fixed directory, and a run in which it stopped does not count |
 | On a starved host a source waited in the pause for a 204 ms load, and the watchdog's resume came 65 ms late: a pause of 320 ms | Random workload 26, at a load average of 130 | A wait in the pause must leave a quarter more of the budget; VMs ask the scheduler for short turns |
+| A host that met a garbled chunk could report only "the peer closed the connection": the peer's answer to its closing overtook the reason | `Link.GoesDownOnAChunkThatDoesNotFitTheVm`, under ASan on a loaded machine | Report the reason, then close |
+| The controller built with UBSan died at its first call: GCC 12 left `this` unset in a `.*` call inside a lambda. Its "may be used uninitialized" warning had been taken for noise | The sanitized drain of `scripts/test` | `std::invoke` |
+| The runner's cleanup crashed on a node that had never been started, hiding why the run had failed | The same run | Wait only for a program that was started |

@@ -62,10 +62,11 @@ class ApiService final : public v1::Baton::CallbackService {
       });
     };
     core_.run([this, method, caller = *caller, request, reply = std::move(reply)]() mutable {
+      // With UBSan, GCC 12 miscompiles `.*` here.
       if constexpr (kReads) {
-        (api_.*method)(std::move(request), std::move(reply));
+        std::invoke(method, api_, std::move(request), std::move(reply));
       } else {
-        (api_.*method)(caller, std::move(request), std::move(reply));
+        std::invoke(method, api_, caller, std::move(request), std::move(reply));
       }
     });
     return reactor;

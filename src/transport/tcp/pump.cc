@@ -91,8 +91,10 @@ void Pump::fail(const std::string& why) {
     refusal.mutable_welcome()->set_refusal(why);
     outbox_.push(Outgoing::of(refusal));
   }
-  close();
+  // The reason goes first. Otherwise the peer's answer to our closing can overtake it, and be reported instead.
+  closed_ = true;
   sink_->on_broken(why);
+  close();
 }
 
 void Pump::read() {

@@ -94,7 +94,7 @@ class Node:
         self.kill_program()
 
     async def program_gone(self):
-        while not self._meant_to_run and not _ended(self.sessions[-1]):
+        while self.sessions and not self._meant_to_run and not _ended(self.sessions[-1]):
             await asyncio.sleep(0.005)
 
     async def all_gone(self):
