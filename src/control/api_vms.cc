@@ -1,6 +1,7 @@
 // The API's calls on VMs.
 #include <deque>
 
+#include "control/booking.h"
 #include "control/keys.h"
 #include "control/paging.h"
 #include "control/parts.h"
@@ -45,13 +46,10 @@ absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest
   record.set_first_epoch(record.epoch());
   record.set_last_attempt(record.epoch());
 
-  // Our own creations are counted by their holds, so only another controller's need conflict with this one.
-  const std::string us = fmt::format("{}:{}", parts.context.options.name, parts.context.options.instance);
-  store::Condition booking{.key = keys::kBooking + host.name, .revision = host.booking.revision};
-  if (host.booking.value == us) booking.value = us;
-  Calls::Write write{.transaction = {.conditions = {booking, fleet.no_new_bars()}, .puts = {{booking.key, us}}},
+  Calls::Write write{.transaction = {.conditions = {fleet.no_new_bars()}},
                      .names = {request.name()},
                      .afterwards = [&parts, name = request.name()] { parts.placement.release(name); }};
+  book_to_create(write.transaction, host, parts.context);
   swap_in(write.transaction, keys::kVm + request.name(), 0, record);
   parts.placement.hold(request.name(), host, Bytes{}, nullptr);
   return write;

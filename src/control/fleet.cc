@@ -121,9 +121,14 @@ void Fleet::apply(const std::string& key, const std::string* value, Revision rev
   if (prefix == keys::kDrain) return apply_drain(name, value, revision);
   if (prefix == keys::kReceipt) return apply_receipt(name, value, revision);
   if (key == keys::kNewestDrain) newest_drain_ = std::max(newest_drain_, revision);
-  if (prefix != keys::kBooking && key != keys::kPlanner) return;
-  store::Entry& entry = key == keys::kPlanner ? planner_ : host_entry(name).booking;
-  if (value && revision > entry.revision) entry = {key, *value, revision};
+  if (value && prefix == keys::kBooking) return apply_booking(host_entry(name), {key, *value, revision});
+  if (value && key == keys::kPlanner && revision > planner_.revision) planner_ = {key, *value, revision};
+}
+
+void Fleet::apply_booking(Host& host, store::Entry booking) {
+  if (booking.revision <= host.booking.revision) return;
+  if (booking.value != host.booking.value) host.booked_since = booking.revision;
+  host.booking = std::move(booking);
 }
 
 Host& Fleet::host_entry(const std::string& name) {

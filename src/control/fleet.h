@@ -41,6 +41,8 @@ struct Host {
   cluster::HostRecord record;
   Revision revision = 0;
   store::Entry booking;
+  // The revision at which `booking` took its present value.
+  Revision booked_since = 0;
   // How many drains bar it.
   uint32_t bars = 0;
   // Each VM whose record names it takes a slot. `unsettled` counts those that may give theirs up.
@@ -181,6 +183,7 @@ class Fleet : public store::Store::Follower {
   void apply_drain(const std::string& name, const std::string* value, Revision revision);
   void apply_receipt(const std::string& name, const std::string* value, Revision revision);
   void apply_member(const std::string& name, const std::string* value, Revision revision);
+  static void apply_booking(Host& host, store::Entry booking);
   void index(const Vm& vm, bool present);
   void index(const Migration& migration, bool present);
   Host& host_entry(const std::string& name);

@@ -17,7 +17,7 @@ inline const std::string kMigration = kMirrored + "migration/";  // MigrationRec
 inline const std::string kDrain = kMirrored + "drain/";          // DrainRecord
 inline const std::string kReceipt = kMirrored + "receipt/";      // Receipt, by idempotency key
 inline const std::string kMember = kMirrored + "member/";        // MemberRecord
-// The controller that last created a VM on the host. It keeps two controllers from filling one slot.
+// By host: the controller that last booked a slot there. See booking.h.
 inline const std::string kBooking = kMirrored + "booking/";
 // The name of the controller that plans. Its revision is that planner's term.
 inline const std::string kPlanner = kMirrored + "planner";

@@ -61,6 +61,7 @@ class Placement : public Fleet::Listener {
   Choice choose(const Wish& wish) const;
   // The same verdict, on one host.
   Choice consider(const Host& host, const Need& need) const;
+  size_t free_slots(const Host& host) const { return seats_.at(host.name).free_slots; }
   // The VMs of these hosts that would fit nowhere if the hosts were drained.
   std::vector<std::pair<const Vm*, v1::Reason>> rehearse(const Names& hosts) const;
 

@@ -1,6 +1,7 @@
 // Reviews each VM that something has happened to, with one write in flight for each.
 #include "control/planner.h"
 
+#include "control/booking.h"
 #include "control/keys.h"
 
 namespace baton::control {
@@ -131,7 +132,10 @@ bool Planner::start(const Vm& vm, const Drain& drain) {
 
 void Planner::write(const Vm& vm, Course course, store::Transaction transaction) {
   transaction.conditions.push_back(membership_.term());
-  if (course.placed) transaction.conditions.push_back(context_.fleet.no_new_bars());
+  if (course.placed) {
+    transaction.conditions.push_back(context_.fleet.no_new_bars());
+    book_to_place(transaction, *course.placed, placement_.free_slots(*course.placed) <= 1, context_);
+  }
   for (const auto& host : course.fenced) transaction.conditions.push_back({keys::kRun + host, keys::kFenced});
   if (course.erase_vm) {
     erase_vm(transaction, vm.name, vm.revision);

@@ -43,7 +43,7 @@ class Views {
   const Fleet& fleet_;
   const Reports& reports_;
   const Placement& placement_;
-  // For each drain that is not over: so that its progress never falls, and a large one is not counted for every call.
+  // For each drain: so that its progress never falls, and a large one is not counted for every call.
   mutable std::map<std::string, Shown> shown_;
 };
 

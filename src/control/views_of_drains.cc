@@ -84,6 +84,8 @@ std::string Views::wait_of(const Drain& drain, const Census& census) const {
 const v1::Drain& Views::recount(const Drain& drain) const {
   Census census{.view = drain.stored()};
   for (const auto& host : drain.hosts) count_host(fleet_.hosts().at(host), drain, census);
+  if (!shown_.contains(drain.name))
+    std::erase_if(shown_, [this](const auto& each) { return !fleet_.drain(each.first); });
   Shown& shown = shown_[drain.name];
   const double percent = census.total_bytes > 0 ? 100 * (1 - census.left_bytes / census.total_bytes) : 0;
   census.view.set_percent_done(std::clamp(percent, shown.view.percent_done(), 99.9));
@@ -93,11 +95,13 @@ const v1::Drain& Views::recount(const Drain& drain) const {
 }
 
 v1::Drain Views::of(const Drain& drain) const {
-  if (is_over(drain.stored())) {
-    shown_.erase(drain.name);
-    return drain.stored();
-  }
   const Shown* shown = find(shown_, drain.name);
+  if (is_over(drain.stored())) {
+    // The controller that cancelled it may have heard of less progress than this one has shown.
+    v1::Drain view = drain.stored();
+    if (shown) view.set_percent_done(std::max(view.percent_done(), shown->view.percent_done()));
+    return view;
+  }
   return shown && shown->revision == drain.revision && context_.now() < shown->stale_at ? shown->view : recount(drain);
 }
 

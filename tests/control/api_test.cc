@@ -108,6 +108,28 @@ TEST_F(ApiTest, TwoControllersCannotFillOneSlot) {
   EXPECT_EQ(call(&Api::get_host, named("b"))->vms(), 1);
 }
 
+TEST_F(Rig, ACreationAndAMigrationCannotFillOneSlot) {
+  start_controllers(2);
+  add_host("source");
+  for (int i = 0; i < 40; ++i) {
+    const std::string vm = fmt::format("vm{}", i);
+    const std::string host = fmt::format("small{}", i);
+    add_host(host, {.slots = 1 + static_cast<uint32_t>(i % 2)});
+    add_vm(vm, "source");
+    const auto move = parsed<v1::StartMigrationRequest>(fmt::format("vm: '{}' destination: '{}'", vm, host));
+    planner().controller.api().start_migration(kCaller, move, [](const auto&) {});
+    wait(i * 250us);
+    for (const char* suffix : {"x", "y"}) {
+      const auto create = parsed<v1::CreateVmRequest>(
+          fmt::format("name: '{}{}' host: '{}' spec {{ memory_bytes: 4096 }}", vm, suffix, host));
+      other_than(planner()).controller.api().create_vm(kCaller, create, [](const auto&) {});
+    }
+    wait(1s);
+    const v1::Host after = call(&Api::get_host, named(host)).value();
+    EXPECT_EQ(after.vms() + after.reserved_slots(), after.spec().vm_slots()) << host;
+  }
+}
+
 TEST_F(ApiTest, EachVmOfABatchSucceedsOrFailsAlone) {
   const auto one = [](const char* name) {
     return fmt::format("vms {{ name: '{}' spec {{ memory_bytes: 1 }} }}", name);
