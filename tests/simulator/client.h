@@ -31,6 +31,7 @@ class Client {
   size_t unanswered() const { return unanswered_; }
   // The keys of calls that were refused at their first try. After a later refusal, an earlier try may yet take effect.
   const std::vector<std::string>& refused_keys() const { return refused_keys_; }
+  const std::vector<std::string>& accepted_keys() const { return accepted_keys_; }
 
  private:
   static inline const control::Caller kCaller{"operator:simulator"};
@@ -69,6 +70,7 @@ class Client {
       ++call->tries;
       --unanswered_;
       if (!response.ok() && number == 1) refused_keys_.push_back(call->key);
+      if (response.ok() && !call->key.empty()) accepted_keys_.push_back(call->key);
       if (!response.ok()) world_.log.trace("client", "refused: {}", response.status().ToString());
       world_.after({}, [call, response = std::move(response)] { call->done(response); });
     };
@@ -84,6 +86,7 @@ class Client {
   uint64_t keys_ = 0;
   size_t unanswered_ = 0;
   std::vector<std::string> refused_keys_;
+  std::vector<std::string> accepted_keys_;
 };
 
 }  // namespace baton::simulator

@@ -1,6 +1,8 @@
 // Compares each drain's record with where the VMs are.
 #include "tests/simulator/drain_checker.h"
 
+#include <ranges>
+
 namespace baton::simulator {
 namespace {
 
@@ -25,6 +27,12 @@ void DrainChecker::on_drain(const cluster::DrainRecord& before, const cluster::D
 
 void DrainChecker::on_vm_record(const cluster::VmRecord& before, const cluster::VmRecord& after) {
   if (before.owner() == after.owner()) return;
+  const auto owned =
+      std::ranges::count(world_.records.vms | std::views::values, after.owner(), &cluster::VmRecord::owner);
+  if (const uint32_t slots = world_.records.hosts.at(after.owner()).spec().vm_slots(); owned > slots) {
+    world_.log.violate("placement", "{} has come to {}, which now has {} VMs in {} slots", after.name(), after.owner(),
+                       owned, slots);
+  }
   for (const auto& [name, drain] : world_.records.drains) {
     if (!has_emptied(drain, after.owner())) continue;
     world_.log.violate("drain", "{} has come to {}, which {} has emptied", after.name(), after.owner(), name);

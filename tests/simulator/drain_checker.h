@@ -1,4 +1,5 @@
 // A drain that says that it is finished has moved each VM or listed it as blocked, and its hosts then stay empty.
+// No host is given more VMs than it has slots.
 #pragma once
 
 #include "tests/simulator/world.h"

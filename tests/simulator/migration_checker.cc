@@ -174,9 +174,13 @@ void MigrationChecker::check_excused(const v1::Migration& report, const Migratio
   if (failure.reason() == v1::REASON_CANCELLED || own_hosts_hit(report, migration)) return;
   // One that runs out of time gives the reason of its last attempt, which a cut-off controller may have withdrawn.
   const bool timed_out = report.finished_at() >= report.started_at() + report.settings().deadline_ms();
-  if (timed_out && world_.faults.hit(FaultHistory::kControlPlane, *migration.started)) return;
-  const auto bars_a_host = [](const auto& drain) { return !drain.second.hosts().empty(); };
-  if (failure.reason() == v1::REASON_NO_CAPACITY && std::ranges::any_of(world_.records.drains, bars_a_host)) return;
+  const bool withdrawn = failure.reason() == v1::REASON_PEER_LOST;
+  if (timed_out && withdrawn && world_.faults.hit(FaultHistory::kControlPlane, *migration.started)) return;
+  // So may a drain that has taken that attempt's destination away.
+  const auto bars_it = [&](const auto& drain) {
+    return std::ranges::count(drain.second.hosts(), report.destination()) > 0;
+  };
+  if (failure.reason() == v1::REASON_NO_CAPACITY && std::ranges::any_of(world_.records.drains, bars_it)) return;
   const bool delayed = world_.faults.hit_anything(*migration.started) && may_follow_from_delay(failure.reason());
   const bool blames_a_fault = failure.reason() == v1::REASON_PEER_LOST || failure.reason() == v1::REASON_CHECKSUM;
   const bool was_easy = easy_.contains(migration.vm) && !migration.retuned && !migration.attempts.empty();

@@ -86,6 +86,9 @@ void Operator::check_requests() {
   for (const std::string& key : client_.refused_keys()) {
     if (receipts.contains(key)) world_.log.violate("promise 6", "the call with {} was refused, but took effect", key);
   }
+  for (const std::string& key : client_.accepted_keys()) {
+    if (!receipts.contains(key)) world_.log.violate("promise 6", "the call with {} was accepted, but is lost", key);
+  }
   std::set<std::string> asked_for;
   for (const auto& [key, receipt] : receipts) {
     if (receipt.entry().call() == "StartMigration") asked_for.insert(receipt.names(0));

@@ -29,7 +29,7 @@ def migrations_end_as_expected(timeline):
         if problem := _unexpected_failure(group, report["reason"]):
             yield f"{migration} failed with {report['reason']} ({report['detail']}), but {problem}"
         took_s = migration.ended - migration.started
-        if 0 < group.abort_within_s < took_s and report["attempts"] and not migration.delays:
+        if 0 < group.abort_within_s < took_s and migration.left_the_queue and not migration.delays:
             yield f"{migration} was aborted after {took_s:.1f} s, not within {group.abort_within_s:g}"
 
 

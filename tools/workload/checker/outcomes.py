@@ -12,7 +12,7 @@ def deadlines_kept(timeline):
         deadline = migration.started + timeline.workload.deadline_s
         late_pause = any(pause.stop["t"] > deadline + _LAST_PAUSE_S for pause in migration.pauses)
         if (
-            migration.report["attempts"]
+            migration.left_the_queue
             and not migration.delays
             and (late_pause or migration.ended > deadline + _LAST_REPORT_S)
         ):

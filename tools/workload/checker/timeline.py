@@ -81,6 +81,11 @@ class Migration:
         return min([attempt.began for attempt in self.attempts] + ([self.report["t_started"]] if self.report else []))
 
     @property
+    def left_the_queue(self):
+        """By the service's word, or by a host's."""
+        return bool(self.attempts or self.report["attempts"])
+
+    @property
     def ended(self):
         return self.report["t"] if self.report else math.inf
 
@@ -169,9 +174,12 @@ class Timeline:
         over = drain.over["t"] + self.clock_error_s
         host = self.host_of(vm, over)
         fenced = any(each.kind == "destroy" and host in each.hosts and each.healed <= over for each in self.faults)
-        if host in drain.hosts and (fenced or (vm.hollow and vm.name not in drain.over["blocked"])):
+        if host in drain.hosts and (fenced or (vm.hollow and self._was_moving(vm, over))):
             return next((arrival.t for arrival in self.arrivals[vm.name] if arrival.t > over), over)
         return over
+
+    def _was_moving(self, vm, t):
+        return any(each.completed and each.started <= t < each.ended for each in self.reported if each.vm is vm)
 
     def counted_for_guest_loss(self):
         return [
