@@ -19,6 +19,7 @@ class Sighting:
     asked: float
     t: float
     value: dict
+    controller: int | None = None
 
 
 @dataclass
@@ -141,7 +142,7 @@ class Record:
             values = call["answer"][f"{kind}s"] if call["method"] == f"List{ending}s" else []
             for value in [call["answer"]] if call["method"].endswith(ending) else values:
                 name = value["spec"]["name"] if kind == "host" else value["name"]
-                self.sightings[kind][name].append(Sighting(call["t_call"], call["t"], value))
+                self.sightings[kind][name].append(Sighting(call["t_call"], call["t"], value, call["controller"]))
 
     def _on_attempt(self, event):
         label, host = event["attempt"], event["host"]

@@ -2,7 +2,7 @@
 
 import collections
 
-from ..record import FINISHED, UNKNOWN_OUTCOMES
+from ..record import CRASHES, FINISHED, UNKNOWN_OUTCOMES
 
 _REFUSALS = ("INVALID_ARGUMENT", "NOT_FOUND", "ALREADY_EXISTS", "FAILED_PRECONDITION", "RESOURCE_EXHAUSTED")
 _MIGRATION_ORDER = {"QUEUED": 0, "RUNNING": 1, "CLEANING_UP": 2, "COMPLETED": 3, "FAILED": 3}
@@ -95,6 +95,8 @@ def reads_never_go_back(record):
     for name, seen in record.sightings["drain"].items():
         yield from _never_falls(name, "being over", seen, lambda value: value["state"] in ("FINISHED", "CANCELLED"))
     for name, seen in record.sightings["vm"].items():
+        # A repeat of DeleteVm has only the name to give, once the VM is gone.
+        seen = [each for each in seen if each.value["host"]]
         yield from _never_falls(name, "epoch", seen, lambda value: int(value["epoch"]))
     for name, seen in record.sightings["host"].items():
         yield from _never_falls(name, "run", seen, lambda value: int(value["run"]))
@@ -105,9 +107,15 @@ def reads_never_go_back(record):
 
 
 def progress_never_falls(record):
+    """On one run of one controller."""
     for kind in ("migration", "drain"):
-        for name, seen in record.sightings[kind].items():
-            yield from _never_falls(name, "percent_done", seen, lambda value: value["percent_done"])
+        for name, sightings in record.sightings[kind].items():
+            by_run = collections.defaultdict(list)
+            for seen in sightings:
+                deaths = record.struck([f"controller{seen.controller}"], 0, seen.t, ("kill", *CRASHES))
+                by_run[seen.controller, sum(fault.healed < seen.t for fault in deaths)].append(seen)
+            for seen in by_run.values():
+                yield from _never_falls(name, "percent_done", seen, lambda value: value["percent_done"])
 
 
 def watches_go_forward(record):

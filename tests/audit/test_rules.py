@@ -1,0 +1,98 @@
+"""Each of the audit's rules passes an honest record, and fails a doctored one."""
+
+import pytest
+from audit import rules
+from audit.record import Record
+
+from .story import call, event, guest, host, migration, run, told
+
+STALLED = migration("m1", "FAILED", failure={"reason": "REASON_STALLED", "detail": "stuck"})
+TWO_RUNNING = [migration("m1", "RUNNING"), migration("m2", "RUNNING", drain="d")]
+HOST_B = "hosts.answer.hosts.1.spec"
+LEGACY = "PROTOCOL_LEGACY"
+
+# The rule, what is wrong, and the changes to the story that make it so.
+DOCTORED = [
+    ("latest_request_answered", "a stale answer", {"x": event(3.6, "request", attempt="vm#1", device=0, request=2)}),
+    ("latest_request_answered", "a late answer", {"ack.t": 4.05}),
+    ("declared_state_loaded", "regrowth", {"x": event(4.005, "declare", host="a", device=0, generation=2)}),
+    ("declared_state_loaded", "a legacy source is let through", {"switchover.protocol": "legacy", "loaded": None}),
+    ("one_copy_runs", "the source stops late", {"stop.t_all": 4.2}),
+    ("one_copy_runs", "a restart when only the agent died", {"crash.kind": "kill"}),
+    ("moves_keep_the_state", "another digest", {"arrival.digest": "other"}),
+    ("state_matches_the_reference", "a wrong recovery", {"recovery.digest": "other"}),
+    ("state_matches_the_reference", "a wrong hash at the end", {"hash.digest": "other"}),
+    ("live_copies_are_preferred", "a replay with no crash", {"crash.kind": "pause"}),
+    ("pauses_fit_the_budget", "a long pause", {"arrival.t_all": 4.31}),
+    ("every_vm_resumes", "never", {"recovery": None}),
+    ("every_vm_resumes", "late", {"recovery.t": 35}),
+    ("hosts_are_never_overbooked", "in fact", {f"{HOST_B}.vm_slots": 0}),
+    ("hosts_are_never_overbooked", "by the API", {"last hosts.answer.hosts.1.vms": 2}),
+    ("slots_are_linearizable", "a lost write", {"read.value": 0}),
+    ("slots_are_linearizable", "an invented value", {"read.value": 8}),
+    ("slots_are_linearizable", "an old value", {"x": guest(5, "write", "b", 8), "y": guest(6, "read", "b", 8)}),
+    ("no_confirmed_step_is_undone", "a completed migration", {"recovery.step": 900}),
+    ("no_confirmed_step_is_undone", "an input", {"x": guest(2.5, "read", "a", 7), "y": run(2.6, "a", "boot", 0, 0)}),
+    ("guests_answer_at_the_end", "not where the API says", {"hash.host": "a"}),
+    ("completed_only_once_it_runs", "too early", {"completed.t": 4.05}),
+    ("failed_means_not_moved", "it moved", {"completed.answer": STALLED}),
+    ("failed_only_when_clean", "too early", {"clean.t": 6.61}),
+    ("failure_leaves_nothing_behind", "a throttle", {"probe.found.b.throttle_percent": 30}),
+    ("reasons_are_true", "nobody cancelled", {"cancel": None}),
+    ("reasons_are_true", "no peer was lost", {"failed.answer.failure.reason": "REASON_PEER_LOST"}),
+    ("deadlines_are_kept", "a late switchover", {"switchover.t": 6.2}),
+    ("deadlines_are_kept", "a late report", {"failed.t": 14, "watched again": None}),
+    ("cancels_are_obeyed", "another attempt", {"last migrations.answer.migrations.1.attempts": 2}),
+    ("no_settings_once_it_is_over", "accepted", {"late retune.status": "OK"}),
+    ("destinations_are_suitable", "no such device", {f"{HOST_B}.device_models": []}),
+    (
+        "destinations_are_suitable",
+        "two legacy hosts",
+        {f"{HOST_B}.protocol": LEGACY, "hosts.answer.hosts.0.spec.protocol": LEGACY},
+    ),
+    ("drained_hosts_are_barred", "by the API", {"barred.answer.hosts.0": host("a")}),
+    ("drained_hosts_are_barred", "in fact", {"drain.request.selector": {"hosts": ["b"]}, "drain.t": 1.5}),
+    ("drain_limits_hold", "two at once", {"running.answer.migrations": TWO_RUNNING}),
+    ("paused_drains_start_nothing", "one more", {"still.answer.migrations": TWO_RUNNING}),
+    ("finished_drains_are_empty", "one is left", {"emptied.answer.vms.0.host": "a"}),
+    ("final_reasons_are_not_retried", "again", {"last migrations.answer.migrations": [STALLED, STALLED]}),
+    ("statuses_are_documented", "a bug shows", {"repeat.status": "INTERNAL"}),
+    ("repeats_get_the_same_answer", "another migration", {"repeat.answer.name": "m3"}),
+    ("repeats_get_the_same_answer", "a refusal", {"repeat.status": "FAILED_PRECONDITION"}),
+    ("changes_are_made_once", "twice", {"last migrations.answer.migrations.0.drain": ""}),
+    ("changes_are_made_once", "not in the trail", {"trail.answer.entries": []}),
+    ("nothing_accepted_is_lost", "for good", {"last drains.answer.drains": []}),
+    ("nothing_accepted_is_lost", "for a moment", {"x": call(6.05, "GetMigration", None, "NOT_FOUND", name="m2")}),
+    ("reads_never_go_back", "a state", {"x": call(4.4, "GetMigration", migration("m1", "RUNNING"), name="m1")}),
+    ("reads_never_go_back", "a setting", {"failed.answer.settings.pause_budget_ms": 300}),
+    ("progress_never_falls", "of a drain", {"resume drain.answer.percent_done": 5}),
+    ("watches_go_forward", "back to running", {"watched again.migration.state": "RUNNING"}),
+    ("everything_settles", "a reservation", {"last hosts.answer.hosts.0.reserved_slots": 1}),
+    ("everything_settles", "no last look", {"last look": None}),
+]
+
+
+def judge(changes):
+    return rules.judge(Record(told(changes)))
+
+
+def test_an_honest_record_breaks_no_rule_and_gives_each_something_to_check():
+    for name, result in judge({}).items():
+        assert result["checked"] and not result["violations"], name
+
+
+@pytest.mark.parametrize(
+    "rule, changes", [pytest.param(rule, how, id=f"{rule}: {what}") for rule, what, how in DOCTORED]
+)
+def test_a_doctored_record_breaks_the_rule(rule, changes):
+    assert judge(changes)[rule]["violations"]
+
+
+def test_every_rule_is_shown_to_fail():
+    assert {rule for rule, _, _ in DOCTORED} == set(rules.RULES)
+
+
+def test_a_write_of_unknown_outcome_may_land_late_or_never():
+    unknown = {**guest(1.5, "write", "a", 8), "confirmed": False}
+    for value in (7, 8):
+        assert not judge({"x": unknown, "read.value": value})["slots_are_linearizable"]["violations"]
