@@ -26,6 +26,16 @@ bool below(size_t count, uint32_t limit) {
   return limit == 0 || count < limit;
 }
 
+// A VM is no longer its source's a moment before its migration is recorded as complete. Until then it still counts.
+size_t count_landing(const Fleet& fleet, const Host& host, const Drain& drain) {
+  return std::ranges::count_if(fleet.migrations_of_host(host.name), [&](const std::string& name) {
+    const v1::Migration& migration = fleet.migration(name)->stored();
+    if (migration.state() != v1::Migration::RUNNING || migration.drain() != drain.name) return false;
+    const Vm* vm = fleet.vm(migration.vm());
+    return migration.source() == host.name && vm && vm->owner != &host;
+  });
+}
+
 }  // namespace
 
 Drainer::Drainer(Context& context, Helpers helpers)
@@ -102,7 +112,7 @@ void Drainer::plan() {
 void Drainer::survey(Source& source, const Drain& drain) {
   const Fleet& fleet = context_.fleet;
   const Host& host = *source.host;
-  source = {.host = &host, .stale = false};
+  source = {.host = &host, .stale = false, .running = count_landing(fleet, host, drain)};
   std::vector<std::pair<Revision, Bytes>> open;
   std::set<Likeness> scouted;
   for (const Vm* vm : host.vms) {

@@ -25,6 +25,17 @@ void DrainChecker::on_drain(const cluster::DrainRecord& before, const cluster::D
   }
 }
 
+void DrainChecker::on_migration(const v1::Migration& before, const v1::Migration& after) {
+  if (!before.name().empty() || after.drain().empty()) return;
+  const uint32_t limit = world_.records.drains.at(after.drain()).drain().limits().parallel();
+  const auto running = std::ranges::count_if(world_.records.migrations | std::views::values, [&](const auto& each) {
+    return each.drain() == after.drain() && each.state() == v1::Migration::RUNNING;
+  });
+  if (limit > 0 && running > limit) {
+    world_.log.violate("drain", "{} runs {} migrations, against a limit of {}", after.drain(), running, limit);
+  }
+}
+
 void DrainChecker::on_vm_record(const cluster::VmRecord& before, const cluster::VmRecord& after) {
   if (before.owner() == after.owner()) return;
   const auto owned =

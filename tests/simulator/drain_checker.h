@@ -1,5 +1,5 @@
 // A drain that says that it is finished has moved each VM or listed it as blocked, and its hosts then stay empty.
-// No host is given more VMs than it has slots.
+// It keeps to its limit. No host is given more VMs than it has slots.
 #pragma once
 
 #include "tests/simulator/world.h"
@@ -11,6 +11,7 @@ class DrainChecker final : public Witness {
   explicit DrainChecker(World& world) : world_(world) { world.witnesses.add(*this); }
 
   void on_drain(const cluster::DrainRecord& before, const cluster::DrainRecord& after) override;
+  void on_migration(const v1::Migration& before, const v1::Migration& after) override;
   void on_vm_record(const cluster::VmRecord& before, const cluster::VmRecord& after) override;
 
  private:
