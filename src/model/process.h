@@ -44,6 +44,8 @@ class Process : public std::enable_shared_from_this<Process> {
   // The attempt that it is sending or receiving, or has given up to; otherwise 0.
   AttemptNumber attempt() const { return attempt_; }
   uint32_t throttle_percent() const { return throttle_percent_; }
+  // Once it has run.
+  Snapshot snapshot() const { return machine_->snapshot(); }
 
  private:
   void on_attempt_command(const vm::Command& command);

@@ -1,4 +1,4 @@
-// One migration between two hosts, with no fault and nothing else going on: for studies of convergence.
+// One migration between two hosts, with no fault: for studies of convergence.
 #pragma once
 
 #include "tests/simulator/world.h"
@@ -7,6 +7,8 @@ namespace baton::simulator {
 
 struct Alone {
   v1::VmSpec spec;
+  // VMs whose migrations start just before, over the same link.
+  std::vector<v1::VmSpec> neighbours;
   Rate link;
   v1::Settings settings;
   v1::Protocol source = v1::PROTOCOL_REUSABLE;
@@ -21,6 +23,9 @@ struct AloneResult {
   // As the store has it in the end, with its times, its tally and any failure.
   v1::Migration migration;
   std::optional<std::string> violation;
+  // As its guest saw them: the time that went to pauses and throttling, and the last pause.
+  Duration guest_lost{};
+  Duration last_pause{};
 };
 
 // Every promise is checked, as in a trial.

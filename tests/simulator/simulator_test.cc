@@ -109,11 +109,11 @@ Alone with_one_device(double load_ms) {
 }
 
 TEST(Alone, AVmMovesNoFasterThanItsLink) {
-  const auto [migration, violation] = migrate_alone(with_one_device(10));
-  ASSERT_EQ(violation, std::nullopt);
-  EXPECT_EQ(migration.state(), v1::Migration::COMPLETED);
-  EXPECT_GE(migration.finished_at() - migration.started_at(), 500);
-  EXPECT_GE(migration.tally().sent_bytes(), (50_MiB).count());
+  const AloneResult result = migrate_alone(with_one_device(10));
+  ASSERT_EQ(result.violation, std::nullopt);
+  EXPECT_EQ(result.migration.state(), v1::Migration::COMPLETED);
+  EXPECT_GE(result.migration.finished_at() - result.migration.started_at(), 500);
+  EXPECT_GE(result.migration.tally().sent_bytes(), (50_MiB).count());
 }
 
 TEST(Alone, ADeviceThatRegrowsFasterThanItLoadsIsReportedAsStalled) {
@@ -124,9 +124,9 @@ TEST(Alone, ADeviceThatRegrowsFasterThanItLoadsIsReportedAsStalled) {
   regrowth.set_chance(1);
   regrowth.set_every_ms(500);
   regrowth.set_device_driven(true);
-  const auto [migration, violation] = migrate_alone(alone);
-  ASSERT_EQ(violation, std::nullopt);
-  EXPECT_EQ(migration.failure().reason(), v1::REASON_STALLED);
+  const AloneResult result = migrate_alone(alone);
+  ASSERT_EQ(result.violation, std::nullopt);
+  EXPECT_EQ(result.migration.failure().reason(), v1::REASON_STALLED);
 }
 
 }  // namespace
