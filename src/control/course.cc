@@ -13,6 +13,7 @@ namespace {
 using migration::failed_ending;
 
 constexpr uint32_t kMostChecksumFailures = 4;
+constexpr uint32_t kFewUndonePauses = 6;
 constexpr int kMostShunned = 8;
 // The source enforces the deadline. This is for one that is alive and does not.
 constexpr Duration kWellPastDeadline = 15s;
@@ -127,9 +128,16 @@ class Steering {
       record().add_shunned(ending.destination());
       if (record().shunned_size() > kMostShunned) record().mutable_shunned()->DeleteSubrange(0, 1);
     }
-    const Duration longest = legacy ? 500ms : 2s;
-    const Duration backoff = std::min<Duration>(50ms * (1 << std::min(migration().attempts() - 1, 6u)), longest);
-    record().set_retry_at(context_.wall_ms() + to_ms(context_.jittered(backoff)));
+    record().set_retry_at(context_.wall_ms() + to_ms(context_.jittered(backoff(legacy))));
+  }
+
+  Duration backoff(bool legacy) {
+    const auto doubled = [](Duration first, uint32_t times) { return first * (1 << std::min(times, 12u)); };
+    const Duration usual = std::min<Duration>(doubled(50ms, migration().attempts() - 1), legacy ? 250ms : 2s);
+    // A legacy peer is tried for half the deadline. If each try costs the guest a pause, they must thin out.
+    const uint32_t undone = migration().tally().pauses_undone();
+    if (!legacy || undone < kFewUndonePauses) return usual;
+    return std::max(usual, std::min({doubled(1s, undone - kFewUndonePauses), deadline() / 10, deadline() / 2 - age()}));
   }
 
   void give_up(const v1::Failure& failure) {

@@ -1,72 +1,122 @@
-// A storm that passes looks like one that the guest drives, so the first trial is short whatever it shows.
+// The throttle goes straight to the operator's ceiling: the gap must last one load however slow the guest is, and
+// the slowest guest gets there soonest.
 #include "migration/calming.h"
 
 namespace baton::migration {
 namespace {
 
-constexpr uint32_t kPercent = 90;
-// Guests are promised that they lose under a second, unless they cannot converge without it.
-constexpr Duration kLongestTrial = 600ms;
+// Of the second that a guest may lose. The rest is for its pauses.
+constexpr Duration kAllowance = 600ms;
+// Fewer than this are not yet a pattern.
+constexpr uint32_t kRegrowthsInAStorm = 3;
+constexpr double kNearlyStopped = 0.1;
+
+double slowest_speed(const Situation& situation) {
+  return 1 - situation.limits.max_throttle_percent / 100.0;
+}
+
+bool is_affordable(const Situation& situation, Duration guest_lost) {
+  const std::optional<Duration> wait = situation.devices.expected_wait(situation.now);
+  return wait && guest_lost + scaled(*wait, 1 - slowest_speed(situation)) < kAllowance;
+}
 
 }  // namespace
 
-uint32_t Calming::advance(const Situation& situation, Duration stagnant, Actions& actions) {
-  const bool regrew = situation.devices.regrowths() > regrowths_on_entry_;
-  switch (stage_) {
-    case Stage::kWatching:
-      watch(situation, stagnant, actions);
-      break;
-    case Stage::kTrial:
-    case Stage::kThrottling:
-      judge(situation, actions);
-      break;
-    case Stage::kConfirming:
-      if (regrew) enter(Stage::kThrottling, situation);
-      break;
-    case Stage::kUseless:
-      break;
+Calming::Census Calming::Census::of(const Situation& situation) {
+  Census census{situation.now};
+  for (const DeviceWatch::Device& device : situation.devices.all()) census.regrowths.push_back(device.regrowths);
+  return census;
+}
+
+uint32_t Calming::advance(const Situation& situation, bool rest_is_sent, Duration guest_lost, Actions& actions) {
+  if (throttling()) {
+    longest_throttled_lull_ = std::max(longest_throttled_lull_, situation.now - situation.devices.last_regrowth_at());
   }
-  const bool on = stage_ == Stage::kTrial || stage_ == Stage::kThrottling;
-  return on ? std::min(kPercent, situation.limits.max_throttle_percent) : 0;
-}
-
-void Calming::enter(Stage stage, const Situation& situation) {
-  stage_ = stage;
-  entered_at_ = situation.now;
-  regrowths_on_entry_ = situation.devices.regrowths();
-}
-
-void Calming::watch(const Situation& situation, Duration stagnant, Actions& actions) {
-  if (stagnant == Duration::zero()) return enter(Stage::kWatching, situation);
-  const uint32_t regrowths = situation.devices.regrowths() - regrowths_on_entry_;
-  if (regrowths < 4) return;
-  interval_ = (situation.now - entered_at_) / regrowths;
-  const bool storm_goes_on = situation.now - situation.devices.last_regrowth_at() <= interval_;
-  if (!storm_goes_on || situation.devices.waiting().empty() || situation.limits.max_throttle_percent == 0) return;
-
-  if (!tried_ && stagnant >= situation.limits.deadline / 12) {
-    tried_ = true;
-    enter(Stage::kTrial, situation);
-    actions.note("calming_tried");
-  } else if (tried_ && situation.age >= situation.limits.deadline / 3) {
-    enter(Stage::kThrottling, situation);
-  }
-}
-
-void Calming::judge(const Situation& situation, Actions& actions) {
-  const Duration elapsed = situation.now - entered_at_;
-  const double expected = to_seconds(elapsed) / to_seconds(std::max<Duration>(interval_, 1ms));
-  const uint32_t seen = situation.devices.regrowths() - regrowths_on_entry_;
-  const double speed = 1 - std::min(kPercent, situation.limits.max_throttle_percent) / 100.0;
-  const bool fewer = seen <= expected * (1 + speed) / 2;
-
-  if (!fewer && seen >= 3 && elapsed >= kLongestTrial / 2) {
-    enter(Stage::kUseless, situation);
+  if (stage_ == Stage::kWatching) {
+    watch(situation, rest_is_sent, guest_lost, actions);
+  } else if (stage_ == Stage::kTrying && !is_affordable(situation, guest_lost)) {
+    stage_ = Stage::kWatching;
+  } else if (stage_ == Stage::kThrottling && has_no_effect(situation)) {
+    stage_ = Stage::kUseless;
     actions.note("calming_failed");
-  } else if (stage_ == Stage::kTrial && elapsed >= kLongestTrial) {
-    // Where regrowths are far apart, a short trial shows nothing. It is repeated at length, when time is short.
-    enter(fewer && expected >= 2 ? Stage::kConfirming : Stage::kWatching, situation);
   }
+  return stage_ == Stage::kTrying || stage_ == Stage::kThrottling ? situation.limits.max_throttle_percent : 0;
+}
+
+void Calming::watch(const Situation& situation, bool rest_is_sent, Duration guest_lost, Actions& actions) {
+  const DeviceWatch& devices = situation.devices;
+  if (first_.at == Time{} || situation.answered) {
+    // Most VMs never regrow, and a census of them is not worth taking.
+    if (first_.at == Time{} || regrowths_at_first_ != devices.regrowths()) first_ = Census::of(situation);
+    first_.at = situation.now;
+    regrowths_at_first_ = devices.regrowths();
+  }
+  regrowths_in_storm_ = devices.regrowths() - regrowths_at_first_;
+  if (regrowths_in_storm_ < kRegrowthsInAStorm) return;
+  last_ = Census::of(situation);
+
+  const std::optional<Duration> wait = devices.expected_wait(situation.now);
+  const bool goes_on = situation.now - devices.last_regrowth_at() <= interval() / 2;
+  if (!wait || !goes_on || !rest_is_sent || situation.limits.max_throttle_percent == 0) return;
+  const bool lasting = last_.at - first_.at >= std::max(2 * cycle(), situation.limits.deadline / 16);
+  if (time_is_short(situation, *wait)) {
+    stage_ = Stage::kThrottling;
+    actions.note("calming_began");
+  } else if (!tried_ && lasting && situation.fits() && is_affordable(situation, guest_lost + kAllowance / 10)) {
+    tried_ = true;
+    stage_ = Stage::kTrying;
+    actions.note("calming_tried");
+  }
+}
+
+Duration Calming::interval() const {
+  return regrowths_in_storm_ < kRegrowthsInAStorm ? Duration{} : (last_.at - first_.at) / regrowths_in_storm_;
+}
+
+Duration Calming::cycle() const {
+  std::optional<uint32_t> fewest;
+  for (size_t device = 0; device < last_.regrowths.size(); ++device) {
+    const uint32_t count = last_.regrowths[device] - first_.regrowths[device];
+    if (count >= 2) fewest = std::min(count, fewest.value_or(count));
+  }
+  return (last_.at - first_.at) / fewest.value_or(1);
+}
+
+// A gap that the throttle opens comes once in a cycle, which the throttle may stretch.
+Duration Calming::time_to_judge(const Situation& situation) const {
+  const double speed = slowest_speed(situation);
+  const Duration cycles = scaled(cycle(), speed < kNearlyStopped ? 1.5 : 1.5 / speed);
+  return std::min(std::max(cycles, 4 * interval()), situation.limits.deadline / (speed < kNearlyStopped ? 8 : 5));
+}
+
+// Batches that have piled up are worked off more slowly while the guest still adds to them.
+bool Calming::time_is_short(const Situation& situation, Duration wait) const {
+  const Duration to_work_off = scaled(wait, 1 + slowest_speed(situation));
+  return situation.age + std::max(to_work_off, time_to_judge(situation)) >= situation.half_time();
+}
+
+bool Calming::promising(const Situation& situation) const {
+  if (!throttling()) return false;
+  const double speed = slowest_speed(situation);
+  const Duration elapsed = situation.now - last_.at;
+  const uint32_t seen = situation.devices.regrowths() - regrowths_at_first_ - regrowths_in_storm_;
+  if (interval() * seen > scaled(elapsed, (1 + speed) / 2)) return false;
+  const bool too_soon = elapsed < time_to_judge(situation) / 2;
+  return too_soon || longest_throttled_lull_ > situation.devices.longest_regrowth_load();
+}
+
+// The milder the throttle, the longer it takes to tell its effect from chance.
+bool Calming::has_no_effect(const Situation& situation) const {
+  const double speed = slowest_speed(situation);
+  const Duration elapsed = situation.now - last_.at;
+  if (scaled(elapsed, (1 - speed) * (1 - speed)) < std::max(cycle(), 4 * interval())) return false;
+  const double share_of_storm = to_seconds(elapsed) / to_seconds(last_.at - first_.at);
+  for (size_t device = 0; device < last_.regrowths.size(); ++device) {
+    const double expected = (last_.regrowths[device] - first_.regrowths[device]) * share_of_storm;
+    const uint32_t seen = situation.devices.all()[device].regrowths - last_.regrowths[device];
+    if (seen < expected * (1 + speed) / 2) return false;
+  }
+  return true;
 }
 
 }  // namespace baton::migration

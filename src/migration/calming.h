@@ -1,4 +1,11 @@
-// Finds out whether slowing the guest opens a gap between regrowths, at little cost to a guest that it does not help.
+// Decides when to slow the guest, in the hope of opening a gap between regrowths.
+//
+// A storm that will pass looks just like one that will not, and a guest that needs no throttling is promised that
+// it loses under a second. So it is slowed early only if that second would do; and otherwise only once waiting
+// any longer would leave no time to see, by half the deadline, whether it helps.
+//
+//   watching --(a short spell would do)--> trying --(it did not)--> watching
+//   watching --(time is short)--> throttling --(no device regrows less)--> useless
 #pragma once
 
 #include "migration/actions.h"
@@ -6,30 +13,46 @@
 
 namespace baton::migration {
 
-//   watching --> trial --(no fewer regrowths)--> useless
-//                  |
-//                  +--(fewer)--> confirming --(they come back)--> throttling --(no fewer)--> useless
 class Calming {
  public:
-  // `stagnant` is how long the work left has not fallen. Returns the throttle, in percent.
-  uint32_t advance(const Situation& situation, Duration stagnant, Actions& actions);
+  // `rest_is_sent`: a gap could be used. Returns the throttle, in percent.
+  uint32_t advance(const Situation& situation, bool rest_is_sent, Duration guest_lost, Actions& actions);
 
+  bool throttling() const { return stage_ == Stage::kThrottling; }
   bool useless() const { return stage_ == Stage::kUseless; }
+  // The throttle has thinned the regrowths out, and either has not yet had time to open a gap, or has opened one
+  // that batches from before still fill.
+  bool promising(const Situation& situation) const;
   // Between regrowths of any device, with the guest at full speed. Zero until known.
-  Duration interval() const { return interval_; }
+  Duration interval() const;
 
  private:
-  enum class Stage { kWatching, kTrial, kConfirming, kThrottling, kUseless };
+  enum class Stage { kWatching, kTrying, kThrottling, kUseless };
 
-  void enter(Stage stage, const Situation& situation);
-  void watch(const Situation& situation, Duration stagnant, Actions& actions);
-  void judge(const Situation& situation, Actions& actions);
+  // How often each device had regrown by some moment.
+  struct Census {
+    Time at{};
+    std::vector<uint32_t> regrowths;
+
+    static Census of(const Situation& situation);
+  };
+
+  void watch(const Situation& situation, bool rest_is_sent, Duration guest_lost, Actions& actions);
+  // The time in which every device of the storm regrows once.
+  Duration cycle() const;
+  Duration time_to_judge(const Situation& situation) const;
+  bool time_is_short(const Situation& situation, Duration wait) const;
+  bool has_no_effect(const Situation& situation) const;
 
   Stage stage_ = Stage::kWatching;
-  Time entered_at_{};
-  uint32_t regrowths_on_entry_ = 0;
-  Duration interval_{};
+  // A storm is a spell in which the devices are never all loaded. These are its start, and its last moment so far
+  // with the guest at full speed.
+  Census first_;
+  Census last_;
+  uint32_t regrowths_at_first_ = 0;
+  uint32_t regrowths_in_storm_ = 0;
   bool tried_ = false;
+  Duration longest_throttled_lull_{};
 };
 
 }  // namespace baton::migration

@@ -32,25 +32,51 @@ cluster::Ending explain_pause_budget(const Situation& situation) {
       largest);
 }
 
+// A long load is about to end, within half the deadline. If another regrowth comes first, that too is in time.
+bool may_just_make_it(const Situation& situation) {
+  const Duration half = situation.limits.deadline / 2;
+  const std::optional<Duration> wait = situation.devices.expected_wait(situation.now);
+  return wait && situation.age + *wait <= half &&
+         situation.devices.longest_regrowth_load() >= half - situation.half_time();
+}
+
 }  // namespace
 
 bool Convergence::advance(const Situation& situation, bool may_pause, Demand& demand, Actions& actions) {
+  gaps_.observe(situation, may_pause);
+  if (gaps_.missed_one()) rounds_.on_gap_missed();
   const bool converged = rounds_.advance(situation, demand, actions);
   const bool heavy = situation.flow.round_sent && situation.is_heavy(rounds_.irreducible(situation));
   // What is left is lightest just after a round. Giving the right of way up then could lose it for good.
   const bool for_pause = may_pause && (heavy || situation.flow.has_way);
-  const WaySeeker::Need need{rounds_.wants_way(situation), for_pause, rounds_.sending(), rounds_.take_failure()};
+  const WaySeeker::Need need{rounds_.wants_way(situation), for_pause, rounds_.sending(), rounds_.take_failure(),
+                             gaps_.missed_one()};
   seeker_.advance(situation, need, demand, actions);
   const bool ready = converged && (!heavy || situation.flow.way_measured);
 
-  // With nothing left to do, it is waiting for the store or for its turn.
-  if (converged && situation.devices.waiting().empty()) detector_ = {};
-  detector_.observe(situation, situation.devices.regrowths() + rounds_.unfit_rounds(), !situation.could_fit());
-
-  const uint32_t calming = calming_.advance(situation, detector_.stagnant(), actions);
+  watch_for_stall(situation, converged);
+  const uint32_t calming =
+      calming_.advance(situation, first_round_out_, situation.limits.lost_earlier + guest_lost_, actions);
   set_throttle(situation.now, std::max(rounds_.throttle(), calming), actions);
   demand.lead = situation.devices.lead(situation.now);
   return ready;
+}
+
+void Convergence::watch_for_stall(const Situation& situation, bool converged) {
+  const Flow& flow = situation.flow;
+  // A device whose batches pile up can keep the first round from ever ending, though the link is idle.
+  first_round_out_ |= flow.round > 1 || flow.round_sent || !flow.has_work;
+  // With nothing left to do, it is waiting for the store or for its turn.
+  if (converged && situation.answered) detector_ = {};
+  const bool needs_the_link = !first_round_out_ || (flow.held_back && !rounds_.link_is_no_remedy());
+  detector_.observe(situation, needs_the_link || !situation.could_fit());
+}
+
+// Work that has stopped falling is a stall only if something keeps bringing it back, and nothing is left to try.
+bool Convergence::stalled(const Situation& situation) const {
+  if (!detector_.stuck(situation)) return false;
+  const bool hope = calming_.promising(situation) || may_just_make_it(situation);
+  return (gaps_.have_ceased(situation) && detector_.churning() && !hope) || rounds_.out_of_remedies(situation);
 }
 
 void Convergence::set_throttle(Time now, uint32_t percent, Actions& actions) {
@@ -62,7 +88,7 @@ void Convergence::set_throttle(Time now, uint32_t percent, Actions& actions) {
 
 std::optional<cluster::Ending> Convergence::verdict(const Situation& situation) const {
   if (seeker_.nothing_could_fit(situation)) return explain_pause_budget(situation);
-  if (detector_.stalled(situation)) return explain_stall(situation);
+  if (stalled(situation)) return explain_stall(situation);
   // Cleaning up takes a moment, and belongs inside the deadline.
   if (situation.age < situation.limits.deadline - std::min<Duration>(situation.limits.deadline / 50, 250ms)) {
     return std::nullopt;
@@ -82,7 +108,7 @@ cluster::Ending Convergence::explain_stall(const Situation& situation) const {
                                       : tried                                    ? "slowing the guest did not help"
                                                                                  : "slowing the guest was not enough";
   const auto regrowing = situation.devices.regrown_since(situation.now - detector_.stagnant());
-  if (regrowing.empty() || (rounds_.unfit_rounds() > 0 && !situation.fits())) {
+  if (regrowing.empty() || rounds_.out_of_remedies(situation)) {
     return failed_ending(v1::REASON_STALLED, false,
                          fmt::format("the guest dirties at least {} and the link carries {}, so {} is always left; {}",
                                      to_string(rounds_.dirty_rate()), to_string(situation.flow.pause_rate),

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "migration/calming.h"
+#include "migration/gaps.h"
 #include "migration/rounds.h"
 #include "migration/stall_detector.h"
 #include "migration/way_seeker.h"
@@ -25,6 +26,8 @@ class Convergence {
   Duration guest_lost() const { return guest_lost_; }
 
  private:
+  void watch_for_stall(const Situation& situation, bool converged);
+  bool stalled(const Situation& situation) const;
   void set_throttle(Time now, uint32_t percent, Actions& actions);
   cluster::Ending explain_stall(const Situation& situation) const;
 
@@ -32,7 +35,9 @@ class Convergence {
   Rounds rounds_;
   WaySeeker seeker_;
   Calming calming_;
+  Gaps gaps_;
   StallDetector detector_;
+  bool first_round_out_ = false;
 
   uint32_t throttle_ = 0;
   Time throttle_counted_to_{};

@@ -16,6 +16,19 @@ Time load_began(const DeviceWatch::Device& device) {
   return std::max(device.loading.front().read_at, device.last_loaded_at);
 }
 
+void add_batch(DeviceWatch::Device& device, uint64_t end, Time now) {
+  if (end <= (device.loading.empty() ? device.loaded : device.loading.back().end)) return;
+  if (device.loading.size() < kMaxBatches) return device.loading.push_back({end, now});
+  device.loading.back().end = end;
+  ++device.loading.back().count;
+}
+
+int64_t count_batches(const std::vector<DeviceWatch::Batch>& batches) {
+  int64_t count = 0;
+  for (const DeviceWatch::Batch& batch : batches) count += batch.count;
+  return count;
+}
+
 }  // namespace
 
 DeviceWatch::DeviceWatch(const v1::VmSpec& spec) {
@@ -24,8 +37,11 @@ DeviceWatch::DeviceWatch(const v1::VmSpec& spec) {
 
 void DeviceWatch::on_status(Time now, const vm::DeviceStatus& status) {
   Device& device = devices_.at(status.device());
+  const uint64_t end_of_declared = device.offset + device.initial.count();
   device.offset = status.offset();
   if (status.regrew()) {
+    // A device whose window is full may never be read dry. Where its last batch ends can then only be estimated.
+    if (device.declared && !device.unloaded().none()) add_batch(device, end_of_declared, now);
     device.declared = true;
     ++device.regrowths;
     ++regrowths_;
@@ -38,8 +54,8 @@ void DeviceWatch::on_status(Time now, const vm::DeviceStatus& status) {
   device.stop_copy = Bytes{status.stop_copy_bytes()};
   if (device.declared && device.initial.none()) {
     device.declared = false;
-    if (device.loading.size() == kMaxBatches) device.loading.pop_back();
-    if (device.offset > device.loaded) device.loading.push_back({device.offset, now});
+    std::erase_if(device.loading, [&](const Batch& batch) { return batch.end > device.offset; });
+    add_batch(device, device.offset, now);
     if (device.offset == 0) device.load_time = Duration::zero();
   }
 }
@@ -54,7 +70,10 @@ bool DeviceWatch::on_loading(Time now, const peer::Loading& loading) {
     const auto is_loaded = [&](const Batch& batch) { return batch.end <= device.loaded; };
     if (device.loading.empty() || !is_loaded(device.loading.front())) continue;
     const Duration took = now - load_began(device);
-    device.load_time = took / static_cast<int64_t>(std::erase_if(device.loading, is_loaded));
+    device.whole_load_time = took / device.loading.front().count;
+    const int64_t before = count_batches(device.loading);
+    std::erase_if(device.loading, is_loaded);
+    device.load_time = took / (before - count_batches(device.loading));
     device.last_loaded_at = now;
   }
   return true;
@@ -104,8 +123,9 @@ std::optional<Duration> DeviceWatch::expected_wait(Time now) const {
   for (const Device& device : devices_) {
     if (!device.waiting()) continue;
     if (!device.load_time) return std::nullopt;
-    Duration wait = *device.load_time * static_cast<int64_t>(device.loading.size() + (device.declared ? 1 : 0));
-    if (!device.loading.empty()) wait -= std::min(*device.load_time, now - load_began(device));
+    Duration wait = *device.load_time * (count_batches(device.loading) + (device.declared ? 1 : 0));
+    if (!device.loading.empty())
+      wait -= std::min(*device.load_time * device.loading.front().count, now - load_began(device));
     longest = std::max(longest, wait);
   }
   return longest;
@@ -116,6 +136,14 @@ Duration DeviceWatch::longest_load(Time now) const {
   for (const Device& device : devices_) {
     longest = std::max(longest, device.load_time.value_or(Duration::zero()));
     if (!device.loading.empty()) longest = std::max(longest, now - load_began(device));
+  }
+  return longest;
+}
+
+Duration DeviceWatch::longest_regrowth_load() const {
+  Duration longest{};
+  for (const Device& device : devices_) {
+    if (device.regrowths > 0) longest = std::max(longest, device.whole_load_time);
   }
   return longest;
 }

@@ -12,10 +12,12 @@ namespace baton::migration {
 
 class DeviceWatch {
  public:
-  // Initial state that has been read, and that the destination has not yet loaded.
+  // Initial state that has been read or is being read, and that the destination has not yet loaded.
   struct Batch {
     uint64_t end = 0;
     Time read_at{};
+    // More than one, once the queue has been too long to list.
+    uint32_t count = 1;
   };
 
   struct Device {
@@ -33,6 +35,8 @@ class DeviceWatch {
     Time last_loaded_at{};
     // Of its latest batch; empty until it has loaded one.
     std::optional<Duration> load_time;
+    // The same, but not shared out among batches that were only estimated.
+    Duration whole_load_time{};
     uint32_t regrowths = 0;
     Time last_regrowth_at{};
 
@@ -60,6 +64,8 @@ class DeviceWatch {
   std::optional<Duration> expected_wait(Time now) const;
   // The longest that a batch has taken, or is taking.
   Duration longest_load(Time now) const;
+  // The longest that the latest batch took, of devices that have regrown.
+  Duration longest_regrowth_load() const;
   // See Demand::lead.
   Duration lead(Time now) const;
 

@@ -38,6 +38,8 @@ struct Flow {
   uint64_t round = 0;
   bool round_sent = false;
   bool round_landed = false;
+  // It has bytes that could go now. If not, and the round is unsent, it waits for a device to take more.
+  bool has_work = false;
   Bytes memory_left;
   Bytes sent;
   uint64_t memory_chunks = 0;

@@ -11,9 +11,10 @@ constexpr Duration kUpkeep = 200ms;
 constexpr Duration kFresh = 50ms;
 // Two hosts that collided may both give up at once, and each think that it was alone.
 constexpr uint32_t kFailuresBeforeThrottling = 2;
+constexpr uint32_t kNearMissesBeforeAimingLower = 8;
 
-bool time_is_short(const Situation& situation) {
-  return situation.limits.deadline - situation.age < 10 * situation.time_to_send(situation.copyable());
+bool time_is_short(const Situation& situation, Duration until) {
+  return until - situation.age < 10 * situation.time_to_send(situation.copyable());
 }
 
 }  // namespace
@@ -35,7 +36,11 @@ bool Rounds::advance(const Situation& situation, Demand& demand, Actions& action
   if (measuring_) return false;
   if (round_) judge_round(situation, actions);
   throttle_ = situation.answers_are_near() ? std::min(throttle_, situation.limits.max_throttle_percent) : 0;
-  if (!wants_round(situation)) return landed && situation.fits() && situation.devices.unbelievable().empty();
+  if (!wants_round(situation)) {
+    fitted_ = situation.fits();
+    return landed && fitted_ && situation.devices.unbelievable().empty();
+  }
+  if (std::exchange(fitted_, false) && !situation.fits()) ++near_misses_;
   if (!just_failed_ && (!outwritten_ || situation.flow.has_way)) begin_round(situation, demand, actions);
   return false;
 }
@@ -56,7 +61,9 @@ void Rounds::watch_round(const Situation& situation, Actions& actions) {
   }
   // With time for only a few rounds, there is none to make sure that nobody else is in the way.
   const bool losing = situation.flow.way_measured && sent >= round_->size / 4 && gained < sent / 8;
-  if (losing && throttle_ == 0 && !situation.fits() && time_is_short(situation)) escalate(situation, actions);
+  if (losing && throttle_ == 0 && !situation.fits() && time_is_short(situation, situation.limits.deadline)) {
+    escalate(situation, actions);
+  }
 }
 
 bool Rounds::needs_fresh_figures(const Situation& situation) const {
@@ -77,15 +84,14 @@ void Rounds::judge_round(const Situation& situation, Actions& actions) {
   outwritten_ |= yield >= 0.75 && situation.is_heavy(left_after_round_);
   // Until the guest has been given the whole link, nothing says that its rounds cannot shrink.
   shrinking_ = yield < 0.75 || (outwritten_ && !round.had_way);
-  if (situation.fits()) return;
-  ++unfit_rounds_;
+  if (small_enough(situation)) return;
   if (yield <= 0.85 || !round.had_way) return;
   if (throttle_ > 0) return escalate(situation, actions);
 
   just_failed_ = true;
   holds_at_failure_ = situation.flow.uncontested_holds;
   // With no remedy left it only waits for the guest to calm down, and must not keep the link from others.
-  if (failures_alone_ >= kFailuresBeforeThrottling) rest_until_ = situation.now + 4 * last_round_took_;
+  if (link_is_no_remedy()) rest_until_ = situation.now + 4 * last_round_took_;
 }
 
 void Rounds::escalate(const Situation& situation, Actions& actions) {
@@ -101,6 +107,15 @@ void Rounds::escalate(const Situation& situation, Actions& actions) {
   }
 }
 
+bool Rounds::link_is_no_remedy() const {
+  return failures_alone_ >= kFailuresBeforeThrottling;
+}
+
+bool Rounds::out_of_remedies(const Situation& situation) const {
+  const bool may_throttle = situation.limits.max_throttle_percent > 0 && !throttling_failed_;
+  return link_is_no_remedy() && !may_throttle && !shrinking_ && !situation.fits();
+}
+
 bool Rounds::wants_way(const Situation& situation) const {
   return outwritten_ && (round_ || wants_round(situation));
 }
@@ -109,11 +124,20 @@ Bytes Rounds::irreducible(const Situation& situation) const {
   return situation.devices.stop_copy() + (shrinking_ ? Bytes{} : situation.copyable());
 }
 
+// What only just fits has grown too large again by the time that the gate is open and the turn has come.
+bool Rounds::small_enough(const Situation& situation) const {
+  const bool can_do_better = situation.limits.max_throttle_percent > 0 && !throttling_failed_;
+  const bool overdue = near_misses_ >= kNearMissesBeforeAimingLower && situation.age >= situation.limits.deadline / 8;
+  if (!can_do_better || !overdue) return situation.fits();
+  return situation.fits() && situation.fits(situation.predicted_pause() + situation.time_to_send(situation.copyable()));
+}
+
 bool Rounds::wants_round(const Situation& situation) const {
   // What is sent long before the answers come, or for a pause that cannot fit, only gets dirty again.
   if (!situation.answers_are_near() || !situation.could_fit()) return false;
   if (situation.copyable().none() || situation.now < rest_until_) return false;
-  if (!situation.fits()) return true;
+  if (!small_enough(situation)) return true;
+  if (gaps_are_short_ && situation.devices.waiting().empty()) return false;
 
   // The budget is a ceiling. Go on while the rest is a real part of the pause, and a round still shrinks it.
   const Duration transfer = situation.time_to_send(situation.copyable());
@@ -127,8 +151,9 @@ void Rounds::begin_round(const Situation& situation, Demand& demand, Actions& ac
   if (const auto before = std::exchange(holds_at_failure_, std::nullopt)) {
     // A path that never sounds free must not put throttling off for good.
     const bool alone = situation.flow.uncontested_holds > *before || situation.age >= situation.limits.deadline / 3;
-    if (alone && (++failures_alone_ >= kFailuresBeforeThrottling || time_is_short(situation)))
-      escalate(situation, actions);
+    // If throttling is not going to help, that must be known by half time.
+    if (alone) failures_alone_ += time_is_short(situation, situation.half_time()) ? kFailuresBeforeThrottling : 1;
+    if (alone && link_is_no_remedy()) escalate(situation, actions);
   }
   round_ = Round{situation.now, situation.copyable(), situation.flow.sent, situation.flow.has_way};
   ++demand.round;

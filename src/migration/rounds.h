@@ -16,6 +16,8 @@ class Rounds {
   bool advance(const Situation& situation, Demand& demand, Actions& actions);
   // Every device has answered a query.
   void on_measured(Time now);
+  // The devices were all loaded, and regrew before the pause. The next such gap is not to be spent on a shorter pause.
+  void on_gap_missed() { gaps_are_short_ = true; }
 
   // The guest outwrites an ordinary share, so there are no more rounds without the right of way.
   bool wants_way(const Situation& situation) const;
@@ -28,8 +30,10 @@ class Rounds {
   // The share of its time, in percent, that the guest must lose for the rounds to shrink.
   uint32_t throttle() const { return throttle_; }
   bool throttling_failed() const { return throttling_failed_; }
-  // How many rounds have ended without the rest fitting, and what the guest was writing in the last.
-  uint32_t unfit_rounds() const { return unfit_rounds_; }
+  // Rounds have failed to shrink with the link to themselves; and also with all the throttling that is allowed.
+  bool link_is_no_remedy() const;
+  bool out_of_remedies(const Situation& situation) const;
+  // What the guest was writing in the last round.
   Rate dirty_rate() const { return dirty_rate_; }
 
  private:
@@ -45,6 +49,7 @@ class Rounds {
   bool needs_fresh_figures(const Situation& situation) const;
   void judge_round(const Situation& situation, Actions& actions);
   void escalate(const Situation& situation, Actions& actions);
+  bool small_enough(const Situation& situation) const;
   bool wants_round(const Situation& situation) const;
   void begin_round(const Situation& situation, Demand& demand, Actions& actions);
 
@@ -56,9 +61,12 @@ class Rounds {
   Duration last_round_took_{};
   Bytes left_after_round_;
   bool shrinking_ = true;
-  uint32_t unfit_rounds_ = 0;
+  // How often the rest has fitted, and then stopped fitting before the pause.
+  bool fitted_ = false;
+  uint32_t near_misses_ = 0;
   Rate dirty_rate_;
 
+  bool gaps_are_short_ = false;
   bool measuring_ = false;
   Time measured_at_{};
 

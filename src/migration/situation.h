@@ -13,6 +13,8 @@ struct Limits {
   uint32_t max_throttle_percent = 0;
   // An earlier attempt of this migration got as far as a pause, and was lost.
   bool wary = false;
+  // What the guest lost in earlier attempts.
+  Duration lost_earlier{};
 };
 
 struct Situation {
@@ -22,6 +24,8 @@ struct Situation {
   const Limits& limits;
   const Flow& flow;
   const DeviceWatch& devices;
+  // The devices are in no way holding the gate shut.
+  bool answered = false;
 
   // What another round would send, and all that a pause begun now would.
   Bytes copyable() const { return flow.memory_left + devices.copyable(); }
@@ -37,7 +41,8 @@ struct Situation {
   Duration predicted_pause() const { return predict_pause(time_to_send(left())); }
   // A pause that overruns is undone, and after stop-copy that costs the whole attempt. So leave slack.
   bool fits(Duration pause) const { return pause <= scaled(limits.pause_budget, 0.8); }
-  bool fits() const { return fits(predicted_pause()); }
+  // Once a prediction has been wrong, what more rounds could remove counts double.
+  bool fits() const { return fits(predicted_pause() + (limits.wary ? time_to_send(copyable()) : Duration{})); }
   // No round can shrink what only a stopped device gives up.
   bool could_fit() const { return fits(predict_pause(time_to_send(devices.stop_copy()))); }
 
@@ -53,9 +58,11 @@ struct Situation {
 
   // A livelock must be reported within half the deadline, and a storm that passes before then is not one.
   // So nothing is given up on sooner than just short of half.
-  bool past_half_time() const { return age >= scaled(limits.deadline, 0.47); }
+  Duration half_time() const { return limits.deadline / 2 - std::min(scaled(limits.deadline, 0.03), kTimeToReport); }
+  bool past_half_time() const { return age >= half_time(); }
 
   static constexpr Duration kStopAndStart = 2ms;
+  static constexpr Duration kTimeToReport = 1200ms;
 };
 
 }  // namespace baton::migration

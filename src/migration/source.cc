@@ -30,6 +30,13 @@ Source::Source(const HostFacts& host, const cluster::VmRecord& record, Time queu
       devices_(record.spec()),
       convergence_(attempt_, host.seed + std::hash<std::string>{}(migration_)) {}
 
+Situation Source::situation(Time now) const {
+  // A legacy peer is asked only when all else is ready, so until then what it has loaded stands in for its answer.
+  const bool asked_last = readiness_ && readiness_->dialect() == Dialect::kWithLegacyPeer;
+  const bool answered = readiness_ && (asked_last ? devices_.waiting().empty() : readiness_->open());
+  return {now, now - queue_left_at_, limits_, flow_, devices_, answered};
+}
+
 void Source::on_link_up(uint32_t version) {
   if (readiness_) return;
   readiness_.emplace(attempt_, static_cast<uint32_t>(devices_.all().size()), dialect_of(host_.spec.protocol(), version),
@@ -195,6 +202,7 @@ void Source::on_gave_up(Time now, Actions& actions) {
 void Source::on_record(const cluster::Attempt& attempt, Actions& actions) {
   limits_ = limits_of(attempt.settings());
   limits_.wary = undone_earlier_ > 0;
+  limits_.lost_earlier = from_us(attempt.earlier().guest_lost_us());
   armed_ = attempt.state() == cluster::Attempt::ARMED;
   if (attempt.cancel()) end(failed_ending(v1::REASON_CANCELLED, false, "an operator cancelled it"), actions);
 }

@@ -69,7 +69,7 @@ class Source {
     std::optional<Time> granted_at;
   };
 
-  Situation situation(Time now) const { return {now, now - queue_left_at_, limits_, flow_, devices_}; }
+  Situation situation(Time now) const;
   bool streaming() const { return stage_ > Stage::kStarting && stage_ < Stage::kGranted; }
 
   void on_accept(Actions& actions);

@@ -3,30 +3,44 @@
 
 namespace baton::migration {
 
-void StallDetector::observe(const Situation& situation, uint32_t churn, bool excused) {
+void StallDetector::observe(const Situation& situation, bool excused) {
   const Duration elapsed = observed_at_ == Time{} ? Duration::zero() : situation.now - observed_at_;
   observed_at_ = situation.now;
+  count_regrowths(situation.devices.regrowths(), elapsed);
   const std::optional<Duration> wait = situation.devices.expected_wait(situation.now);
-  const bool first_round = situation.flow.round <= 1 && !situation.flow.round_sent;
-  if (excused || !wait || first_round || situation.flow.held_back) return;
+  if (excused || !wait) return;
 
+  // A pile of batches is hard to measure. But it cannot be cleared while no lull is as long as one load.
+  const Duration tooth = situation.devices.longest_regrowth_load();
+  const bool flooded = regrowths_ >= 2 && std::max(lull_, longest_lull_) < tooth;
   // The best rate never falls, so a busier link does not pass for more work.
-  const Duration work = *wait + situation.flow.best_rate.time_for(situation.left());
-  if (best_ == Duration::max() || work < scaled(best_, 0.75)) {
-    best_ = work;
-    stagnant_ = longest_lull_ = {};
-    churn_at_best_ = churn;
+  const Duration work = (flooded ? Duration{} : *wait) + situation.flow.best_rate.time_for(situation.left());
+  // One regrowth adds one load. Wobbles of that size are the sawtooth itself, and so are any that are tiny.
+  const Duration noise = std::max({work / 8, tooth / 2, situation.limits.deadline / 200});
+  if (!lowest_ || work + noise < *lowest_) {
+    lowest_ = work;
+    stagnant_ = {};
+    regrowths_at_lowest_ = regrowths_;
   } else {
     stagnant_ += elapsed;
   }
-  since_churn_ += elapsed;
-  if (std::exchange(churn_, churn) != churn) longest_lull_ = std::max(longest_lull_, std::exchange(since_churn_, {}));
 }
 
-bool StallDetector::stalled(const Situation& situation) const {
-  // Without work that keeps coming back, it is only a slow answer. A lull longer than any before may be the end.
-  const bool churning = churn_ - churn_at_best_ >= 2 && since_churn_ <= scaled(longest_lull_, 1.25);
-  return churning && situation.past_half_time() && stagnant_ >= situation.limits.deadline / 5;
+void StallDetector::count_regrowths(uint32_t regrowths, Duration elapsed) {
+  lull_ += elapsed;
+  if (regrowths == regrowths_) return;
+  if (regrowths_ > 0) longest_lull_ = std::max(longest_lull_, lull_);
+  regrowths_ = regrowths;
+  lull_ = {};
+}
+
+bool StallDetector::stuck(const Situation& situation) const {
+  return situation.past_half_time() && stagnant_ >= situation.limits.deadline / 8;
+}
+
+// A lull longer than any before may be the end of the storm.
+bool StallDetector::churning() const {
+  return regrowths_ - regrowths_at_lowest_ >= 2 && lull_ <= scaled(longest_lull_, 1.25);
 }
 
 }  // namespace baton::migration

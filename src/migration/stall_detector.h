@@ -1,7 +1,7 @@
-// Tells a migration that is stuck from one that is slow.
+// Tells a migration that is stuck from one that is slow. journal/stall-detector.md compares it with others.
 //
 // The work left is a sawtooth, so only its minima count. And time counts only while the migration has what it
-// needs: not in its first round, not while it waits for the link, and not while a device loads for the first time.
+// needs: not while it waits for the link, and not while a device loads for the first time.
 #pragma once
 
 #include "migration/situation.h"
@@ -10,21 +10,26 @@ namespace baton::migration {
 
 class StallDetector {
  public:
-  // `churn` counts the times that work has come back: regrowths, and rounds that ended without the rest fitting.
   // `excused`: the attempt is waiting for something that is not its own work.
-  void observe(const Situation& situation, uint32_t churn, bool excused);
+  void observe(const Situation& situation, bool excused);
 
   // How long the work left has gone without a new minimum.
   Duration stagnant() const { return stagnant_; }
-  bool stalled(const Situation& situation) const;
+  // The work left has stopped falling, and it is time to say so.
+  bool stuck(const Situation& situation) const;
+  // Devices keep regrowing. If not, any wait for them is only a slow answer.
+  bool churning() const;
 
  private:
+  void count_regrowths(uint32_t regrowths, Duration elapsed);
+
   Time observed_at_{};
-  Duration best_ = Duration::max();
+  std::optional<Duration> lowest_;
   Duration stagnant_{};
-  uint32_t churn_ = 0;
-  uint32_t churn_at_best_ = 0;
-  Duration since_churn_{};
+
+  uint32_t regrowths_ = 0;
+  uint32_t regrowths_at_lowest_ = 0;
+  Duration lull_{};
   Duration longest_lull_{};
 };
 

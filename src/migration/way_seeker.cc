@@ -18,7 +18,9 @@ void WaySeeker::advance(const Situation& situation, const Need& need, Demand& de
   }
 
   // Whether the pause could ever fit is worth knowing early. Otherwise, only ask when the gate could open.
-  const bool timely = situation.devices.waiting().empty() || !situation.could_fit();
+  const std::optional<Duration> wait = situation.devices.expected_wait(situation.now);
+  const bool gap_is_near = need.gaps_are_short && wait && *wait <= kShortestWait;
+  const bool timely = situation.devices.waiting().empty() || gap_is_near || !situation.could_fit();
   const bool kept = demand.way_ticket != 0 && (need.sending || (need.for_pause && situation.answers_are_near()));
   const bool wanted = need.for_rounds || (need.for_pause && timely) || kept;
   if (!wanted || need.round_failed || situation.now < not_before_) {

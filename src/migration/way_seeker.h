@@ -18,6 +18,8 @@ class WaySeeker {
     // A round is being sent; one has just failed in spite of the right of way.
     bool sending = false;
     bool round_failed = false;
+    // Gaps between regrowths have been too short to get the right of way in.
+    bool gaps_are_short = false;
   };
 
   explicit WaySeeker(uint64_t seed) : random_(static_cast<uint32_t>(seed % 2147483646) + 1) {}

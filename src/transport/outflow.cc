@@ -157,6 +157,7 @@ bool Outflow::round_sent() const {
 void Outflow::describe(Time now, Duration tick, migration::Flow& flow) {
   flow.round = round_;
   flow.round_sent = round_sent();
+  flow.has_work = has_work(Scope::kEverything);
   const auto landed = [](const Stream& stream) { return stream.landed >= stream.round_end; };
   flow.round_landed = flow.round_sent && memory_in_flight_ == 0 && std::ranges::all_of(streams_, landed);
   // Counting costs a pass over the bitmap, and matters only once the round is out.

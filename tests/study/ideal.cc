@@ -1,6 +1,8 @@
 // Memory by a differential equation, and devices event by event.
 #include "tests/study/ideal.h"
 
+#include <set>
+
 #include "hypervisor/shape.h"
 #include "model/event_queue.h"
 #include "model/schedule.h"
@@ -48,8 +50,7 @@ class Ideal {
         groups_(hypervisor::devices_of(alone.spec)),
         link_{alone.link.bytes_per_s / conditions.handicap},
         round_trip_(scaled(2 * (alone.network.delay + alone.network.jitter) + kLocalHops, conditions.handicap)),
-        spare_(from_ms(alone.settings.pause_budget_ms()) - 2 * round_trip_),
-        loaded_at_(groups_.size()) {
+        spare_(from_ms(alone.settings.pause_budget_ms()) - 2 * round_trip_) {
     for (const v1::DeviceGroup* group : groups_) spare_ -= link_.time_for(Bytes{group->final_bytes()});
     run_.too_large = spare_ < Duration::zero();
   }
@@ -59,7 +60,7 @@ class Ideal {
     guest_.set_speed(1);
     double others = 0;
     for (const v1::VmSpec& neighbour : alone_.neighbours) others += nonzero_bytes(neighbour);
-    const Time first_pass = begin_attempt(others);
+    const Time first_pass = begin_attempt(conditions_.lucky ? 0 : others);
     run_.first_pass = first_pass - start_;
     queue_.at(first_pass, [this] { guest_.set_speed(conditions_.guest_speed); });
 
@@ -72,22 +73,34 @@ class Ideal {
   }
 
  private:
+  struct Device {
+    uint64_t batches = 0;
+    // Those that are unanswered, by number.
+    std::set<uint64_t> loading;
+    Time last_load_begins{};
+    Time loaded_at{};
+  };
+
+  Time all_loaded_at() const {
+    Time latest = queue_.now();
+    for (const Device& device : devices_) latest = std::max(latest, device.loaded_at);
+    return latest;
+  }
+
   bool legacy() const { return alone_.destination == v1::PROTOCOL_LEGACY; }
 
   // Returns when everything will have been sent and loaded once.
   Time begin_attempt(double bytes_ahead) {
     ++attempt_;
-    unanswered_ = 0;
+    devices_.assign(groups_.size(), {});
     marked_ = memory_ready_ = false;
     link_free_at_ = queue_.now();
-    Time first_pass = queue_.now() + from_seconds((bytes_ahead + nonzero_bytes(alone_.spec)) / link_.bytes_per_s);
-    const Time sent = first_pass;
+    const Time sent = queue_.now() + from_seconds((bytes_ahead + nonzero_bytes(alone_.spec)) / link_.bytes_per_s);
     for (uint32_t device = 0; device < groups_.size(); ++device) {
-      loaded_at_[device] = queue_.now();
       const bool shrinks = std::ranges::any_of(groups_[device]->behaviour().shrink(), &v1::Shrink::initial);
-      send_batch(device, Bytes{shrinks && conditions_.lucky_shrinks ? 0 : groups_[device]->initial_bytes()});
-      first_pass = std::max(first_pass, loaded_at_[device]);
+      send_batch(device, Bytes{shrinks && conditions_.lucky ? 0 : groups_[device]->initial_bytes()});
     }
+    const Time first_pass = std::max(sent, all_loaded_at());
     const auto shrinking =
         HotState(alone_.spec).time_to_shrink_to(link_.in(spare_).real(), link_.bytes_per_s, conditions_.guest_speed);
     run_.memory_converged = shrinking.has_value();
@@ -110,11 +123,19 @@ class Ideal {
     const v1::DeviceBehaviour& behaviour = groups_[device]->behaviour();
     const double by_size = behaviour.load_bytes_per_s() > 0 ? bytes.real() / behaviour.load_bytes_per_s() : 0;
     link_free_at_ = std::max(link_free_at_, queue_.now()) + link_.time_for(bytes);
-    loaded_at_[device] = std::max(loaded_at_[device], link_free_at_ + round_trip_ / 2) +
-                         from_seconds((behaviour.load_ms() / 1000 + by_size) * conditions_.handicap);
-    ++unanswered_;
-    later(loaded_at_[device] + round_trip_ / 2, [this, device] {
-      --unanswered_;
+    Device& loader = devices_[device];
+    const Time landed_at = link_free_at_ + round_trip_ / 2;
+    const bool replaces = conditions_.lucky && loader.last_load_begins > landed_at;
+    if (replaces) {
+      loader.loading.erase(loader.batches);
+    } else {
+      loader.last_load_begins = std::max(loader.loaded_at, landed_at);
+    }
+    loader.loaded_at =
+        loader.last_load_begins + from_seconds((behaviour.load_ms() / 1000 + by_size) * conditions_.handicap);
+    loader.loading.insert(++loader.batches);
+    later(loader.loaded_at + round_trip_ / 2, [this, device, batch = loader.batches] {
+      if (devices_[device].loading.erase(batch) == 0) return;
       if (!legacy()) regrow(schedule_.fire(v1::Regrowth::ACK_IN_FLIGHT, device));
     });
   }
@@ -139,7 +160,8 @@ class Ideal {
   }
 
   void try_gate() {
-    if (unanswered_ > 0 || !memory_ready_ || marked_ || run_.switchover) return;
+    const auto answered = [](const Device& device) { return device.loading.empty(); };
+    if (!std::ranges::all_of(devices_, answered) || !memory_ready_ || marked_ || run_.switchover) return;
     if (!legacy()) return pause();
     marked_ = true;
     later(queue_.now() + round_trip_, [this, before = regrowths_] {
@@ -153,7 +175,7 @@ class Ideal {
 
   void pause() {
     if (provoke_all(v1::Regrowth::PAUSE)) {
-      const Duration wait = std::ranges::max(loaded_at_) + round_trip_ / 2 - queue_.now();
+      const Duration wait = all_loaded_at() + round_trip_ / 2 - queue_.now();
       if (legacy() || wait > spare_) {
         ++run_.undone_pauses;
         return;
@@ -178,8 +200,7 @@ class Ideal {
   uint64_t attempt_ = 0;
   uint64_t regrowths_ = 0;
   Time link_free_at_{};
-  std::vector<Time> loaded_at_;
-  size_t unanswered_ = 0;
+  std::vector<Device> devices_;
   bool memory_ready_ = false;
   // A legacy destination's acknowledgment has been asked for.
   bool marked_ = false;

@@ -14,9 +14,9 @@ struct Conditions {
   double handicap = 1;
   // The share of its time that the guest keeps once it is throttled.
   double guest_speed = 1;
-  // A device that ever frees initial state is taken to have freed it all before its first batch. Otherwise,
-  // shrinking is left out. One is the most that shrinking could do, and the other the least.
-  bool lucky_shrinks = false;
+  // With luck, the VM goes before its neighbours; a device that ever frees initial state has freed it all before its
+  // first batch; and a regrowth replaces every batch that waits to be loaded. Without, none of that happens.
+  bool lucky = false;
 };
 
 // Times count from the start of the migration. It is followed up to its deadline.

@@ -34,15 +34,17 @@ Truth truth_of(const simulator::Alone& alone) {
   if (converges_with_slack(alone, 1)) return Truth::kConverges;
   if (slowest < 1 && converges_with_slack(alone, slowest)) return Truth::kConvergesThrottled;
 
-  const IdealRun lucky = run_ideal(alone, {.lucky_shrinks = true});
+  const IdealRun lucky = run_ideal(alone, {.lucky = true});
   const IdealRun throttled = run_ideal(alone, {.guest_speed = slowest});
+  const bool with_luck = lucky.switchover || run_ideal(alone, {.guest_speed = slowest, .lucky = true}).switchover;
   const Duration deadline = from_ms(alone.settings.deadline_ms());
-  if (lucky.switchover || throttled.switchover || throttled.first_pass > deadline / 4) return Truth::kInBetween;
+  if (with_luck || throttled.switchover || throttled.first_pass > deadline / 4) return Truth::kInBetween;
   if (throttled.too_large || throttled.undone_pauses + throttled.voided_attempts > 0) return Truth::kCannotPause;
   // Skewed writes dirty fewer pages than the even ones that the ideal service reckons with.
   if (!throttled.memory_converged)
     return alone.spec.behaviour().page_skew() == 0 ? Truth::kLivelock : Truth::kInBetween;
-  return throttled.last_regrowth > deadline * 3 / 4 ? Truth::kLivelock : Truth::kInBetween;
+  const bool never_passes = std::min(lucky.last_regrowth, throttled.last_regrowth) > deadline * 3 / 4;
+  return never_passes ? Truth::kLivelock : Truth::kInBetween;
 }
 
 }  // namespace baton::study

@@ -1,0 +1,36 @@
+// What an attempt has seen of gaps: spells in which no device holds the gate shut.
+#pragma once
+
+#include "migration/situation.h"
+
+namespace baton::migration {
+
+class Gaps {
+ public:
+  // `may_pause`: a gap could be used, if the rest were ready.
+  void observe(const Situation& situation, bool may_pause) {
+    if (last_at_ == Time{}) last_at_ = situation.now;
+    if (std::exchange(usable_, situation.answered && may_pause) && !situation.answered) missed_one_ = true;
+    if (!situation.answered) return;
+    // A slow load says nothing about how often gaps come.
+    if (situation.devices.regrowths() - regrowths_ >= 2) spacing_ = std::max(spacing_, situation.now - last_at_);
+    last_at_ = situation.now;
+    regrowths_ = situation.devices.regrowths();
+  }
+
+  // One closed before the pause. The next must be aimed for, and not only waited for.
+  bool missed_one() const { return missed_one_; }
+  // There has been none for long, and for longer than between any two so far.
+  bool have_ceased(const Situation& situation) const {
+    return situation.now - last_at_ >= std::max(situation.limits.deadline / 8, scaled(spacing_, 1.5));
+  }
+
+ private:
+  Time last_at_{};
+  uint32_t regrowths_ = 0;
+  Duration spacing_{};
+  bool usable_ = false;
+  bool missed_one_ = false;
+};
+
+}  // namespace baton::migration
