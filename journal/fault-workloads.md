@@ -30,7 +30,14 @@ Two wrong guesses:
 in the phase that it aimed at, 11,129 migrations and 663,821 confirmed writes. The outage after a heal was at most
 0.43 s. The longest pause that no fault touched was 112 ms.
 
-Only 12 of its 2,050 recoveries used a checkpoint, since hosts write none while they migrate. A run with few migrations
+The same seeds on a later commit, four at a time, also all exit 0: 960 faults and 11,018 migrations. Two faults that
+were aimed at a running precopy landed in the pause and the handover. The outage's p99 was at most 0.60 s, and the longest
+pause that no fault touched 233 ms. Three outages passed 2 s, each of a crashed source that had to hear from its
+destination first. The longest, 6.2 s on seed 14, shows **an open problem**: that destination's link had been slowed to
+15 Mbit/s, and it lost its controller until the link healed. The likely cause, not confirmed, is that its senders
+together keep more in flight than that link's 37 KB queue holds.
+
+Only 12 of the first set's 2,050 recoveries used a checkpoint, since hosts write none while they migrate. A run with few migrations
 and 211 faults, mostly power losses, old disks and cuts, was made for that: it passed too.
 
 `drain-2000.toml` with those faults took 61 s, 1.52 to 1.54 times its floor, in each of the four runs; the store loses
