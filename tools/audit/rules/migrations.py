@@ -96,10 +96,13 @@ def reasons_are_true(record):
 
 def deadlines_are_kept(record):
     for switch in record.events("switchover"):
-        attempts = record.attempts_of[record.attempts[switch["attempt"]].migration]
-        migration = record.migration(attempts[0].migration)
-        late = switch["t"] - attempts[0].t - int(migration["settings"]["deadline_ms"]) / 1000
-        if not record.struck([switch["host"]], attempts[0].t, switch["t"], ["pause"]):
+        attempt = record.attempts[switch["attempt"]]
+        began, heard = record.attempts_of[attempt.migration][0].t, attempt.began[attempt.source]
+        # Clocks differ, so a source can count only from when it hears; and a fault can hold up that message.
+        if _disturbed(record, [attempt.source], attempt.t, heard):
+            began += heard - attempt.t
+        late = switch["t"] - began - int(record.migration(attempt.migration)["settings"]["deadline_ms"]) / 1000
+        if not record.struck([attempt.source], heard, switch["t"], ["pause"]):
             yield late <= _PAUSE_GRACE_S, f"{switch['attempt']} switched over {late:.1f} s after its deadline"
     for report in record.first_seen("FAILED") + record.first_seen("COMPLETED"):
         migration, attempts = report.value, record.attempts_of[report.value["name"]]
