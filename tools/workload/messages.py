@@ -31,10 +31,15 @@ def _generate():
     return directory
 
 
+def generated(name):
+    """The module of one file under proto/baton."""
+    return importlib.import_module(f"baton.{name}_pb2")
+
+
 sys.path.append(str(_generate()))
-pb = importlib.import_module("baton.v1.api_pb2")
-progress_pb = importlib.import_module("baton.v1.progress_pb2")
-spec_pb = importlib.import_module("baton.v1.spec_pb2")
+pb = generated("v1.api")
+progress_pb = generated("v1.progress")
+spec_pb = generated("v1.spec")
 
 
 def reason_name(failure):
