@@ -5,6 +5,7 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <fstream>
 #include <thread>
 
 #include "etcd/etcdserver/etcdserverpb/rpc.grpc.pb.h"
@@ -67,6 +68,16 @@ void Cluster::start_all() {
 
 void Cluster::signal(size_t member, int signal) const {
   if (pids_[member] != 0) ::kill(-pids_[member], signal);
+}
+
+bool Cluster::freeze_etcd_only(size_t member) const {
+  const std::string supervisor = std::to_string(pids_[member]);
+  std::ifstream children{"/proc/" + supervisor + "/task/" + supervisor + "/children"};
+  pid_t etcd = 0;
+  std::string name;
+  // Until the child has become etcd, its supervisor may be waiting for that.
+  if (children >> etcd) std::ifstream{"/proc/" + std::to_string(etcd) + "/comm"} >> name;
+  return name == "etcd" && ::kill(etcd, SIGSTOP) == 0;
 }
 
 void Cluster::kill(size_t member) {

@@ -31,6 +31,8 @@ class Cluster {
   void kill(size_t member);
   void kill_all();
   void kill_supervisor_only(size_t member);
+  // False if its supervisor has not started one yet.
+  bool freeze_etcd_only(size_t member) const;
 
   // Works on a running member, as a snapshot of its volume would.
   void copy_disk(size_t member);

@@ -135,6 +135,18 @@ TEST_P(MemberFaultsTest, KillsLandInTheMiddleOfRebuilds) {
   }
 }
 
+TEST(Joiner, StartsOverIfItsEtcdHangs) {
+  Cluster cluster{3};
+  Client client{cluster.options()};
+  ASSERT_TRUE(client.run_until([&] { return cluster.all_serve(); }, 100ms));
+  cluster.kill(2);
+  cluster.start(2);
+  ASSERT_TRUE(client.run_until([&] { return cluster.freeze_etcd_only(2); }, 1ms));
+  client.run_for(1s);
+  if (!std::filesystem::exists(cluster.disk(2) / "kept")) GTEST_SKIP() << "it had caught up before it could be frozen";
+  EXPECT_TRUE(client.run_until([&] { return cluster.all_serve(); }, 100ms));
+}
+
 TEST(Founder, ConfirmsNoWriteThatOnlyItsOwnDiskWouldHold) {
   Cluster cluster{3};
   Client client{cluster.options()};

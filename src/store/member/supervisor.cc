@@ -94,6 +94,7 @@ void Supervisor::found(const Survey& survey) {
 
 void Supervisor::join(const Address& through) {
   enter(Report::JOINING);
+  join_by_ = now() + join_patience_;
   log::info("joining", {{"through", through.name}});
   EtcdAdmin other{through.for_clients(), credentials_};
   start_etcd(other.replace_member(settings_.url(members_.self.for_peers())));
@@ -116,6 +117,10 @@ void Supervisor::watch_etcd() {
     if (open_to_clients_) log::info("serving");
   }
   reports_.publish(report_);
+  if (report_->state() == Report::JOINING && now() > join_by_) {
+    join_patience_ *= 2;
+    throw std::runtime_error("etcd has joined, but does not serve");
+  }
 
   if (!open_to_clients_ && has_leader.has_value() && redundant_enough(admin_->count_members(), members_.size())) {
     open_to_clients_ = true;

@@ -48,6 +48,9 @@ class Supervisor {
   // While waiting, when no other member last had a leader. Otherwise, when any member last had one.
   Time since_;
   Time complain_at_;
+  // It doubles with each join that runs out of it, so that a copy of any size finishes in the end.
+  Duration join_patience_ = 20s;
+  Time join_by_;
   std::optional<EtcdProcess> etcd_;
   std::optional<EtcdAdmin> admin_;
   bool open_to_clients_ = false;
