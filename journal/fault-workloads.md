@@ -14,8 +14,10 @@ Two wrong guesses:
   state, so there was no next chunk: three of three such faults were recorded and did nothing. No promise broke, so
   only reading each cell's history showed it. The source now flips that bit.
 - **That one disk could stand for 190.** `drain-2000.toml` with the faults of `faults.toml` puts every node on a loop
-  device. Their flushes held up etcd's syncs, and that looked like a slow service. With power losses, the store's
-  disks are now backed by memory. Runs without them, the main number among them, keep the store on the real disk.
+  device. Their flushes held up etcd's syncs, and that looked like a slow service. For a while, every workload with
+  power losses had the store's disks in memory. The audit took that back: it made syncs nearly free, in `faults.toml`
+  too, and so made an easier test. It is now only an experiment, `BATON_STORE_IN_MEMORY=1`, and the first row is what
+  the runner gives.
 
 | Disks | Median guest write, 4 to 14 s | At once | Outage after a heal, p99 |
 | --- | --- | --- | --- |
@@ -30,7 +32,7 @@ Two wrong guesses:
 in the phase that it aimed at, 11,129 migrations and 663,821 confirmed writes. The outage after a heal was at most
 0.43 s. The longest pause that no fault touched was 112 ms.
 
-The same seeds on a later commit, four at a time, also all exit 0: 960 faults and 11,018 migrations. Two faults that
+The same seeds on a later commit, four at a time and with the store in memory, also all exit 0: 960 faults and 11,018 migrations. Two faults that
 were aimed at a running precopy landed in the pause and the handover. The outage's p99 was at most 0.60 s, and the longest
 pause that no fault touched 233 ms. Three outages passed 2 s, each of a crashed source that had to hear from its
 destination first. The longest, 6.2 s on seed 14, shows **an open problem**: that destination's link had been slowed to

@@ -21,8 +21,7 @@ class Paths:
     logs: Path
     certificates: Path
     disks: Path
-    # In memory, for disks that must not wait for the others.
-    own_disks: Path
+    disks_in_memory: Path
     # Holds each host's run directory, by its name.
     run: Path
     # Events, as they are written.
@@ -151,10 +150,10 @@ class Fleet:
 
     def _disk(self, name, *targets):
         """A filesystem of its own, if a power loss may be aimed at it."""
-        aimed_at = {fault.target for fault in self.plan.workload.faults if fault.kind == "power_loss"}
-        # Such filesystems all flush the machine's one disk, and would hold the store's writes up for seconds.
-        place = self.paths.own_disks if aimed_at and name in self.plan.store_members else self.paths.disks
-        if aimed_at.intersection(targets):
+        place = self.paths.disks
+        if os.environ.get("BATON_STORE_IN_MEMORY") and name in self.plan.store_members:
+            place = self.paths.disks_in_memory
+        if any(fault.kind == "power_loss" and fault.target in targets for fault in self.plan.workload.faults):
             state_bytes = sum(vm.memory_bytes + vm.nonzero_bytes for vm in self.plan.real_vms)
             return LoopDisk(place / name, (16 << 30) + 2 * state_bytes)
         return Disk(place / name)
