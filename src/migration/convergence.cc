@@ -69,14 +69,11 @@ void Convergence::watch_for_stall(const Situation& situation, bool converged) {
   // With nothing left to do, it is waiting for the store or for its turn.
   if (converged && situation.answered) detector_ = {};
   const bool needs_the_link = !first_round_out_ || (flow.held_back && !rounds_.link_is_no_remedy());
-  if (converged && situation.answered) rival_ = {};
-  rival_.observe(situation, needs_the_link || !situation.could_fit());
   detector_.observe(situation, needs_the_link || !situation.could_fit());
 }
 
 // Work that has stopped falling is a stall only if something keeps bringing it back, and nothing is left to try.
 bool Convergence::stalled(const Situation& situation) const {
-  if (RivalDetector::chosen()) return rival_.stalled(situation);
   if (!detector_.stuck(situation)) return false;
   const bool hope = calming_.promising(situation) || may_just_make_it(situation);
   return (gaps_.have_ceased(situation) && detector_.churning() && !hope) || rounds_.out_of_remedies(situation);

@@ -3,7 +3,6 @@
 
 #include "migration/calming.h"
 #include "migration/gaps.h"
-#include "migration/rivals.h"
 #include "migration/rounds.h"
 #include "migration/stall_detector.h"
 #include "migration/way_seeker.h"
@@ -38,7 +37,6 @@ class Convergence {
   Calming calming_;
   Gaps gaps_;
   StallDetector detector_;
-  RivalDetector rival_;
   bool first_round_out_ = false;
 
   uint32_t throttle_ = 0;

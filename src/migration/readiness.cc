@@ -8,7 +8,6 @@
 #include "migration/device_watch.h"
 #include "migration/flow.h"
 #include "migration/record.h"
-#include "migration/rivals.h"
 
 namespace baton::migration {
 namespace {
@@ -40,8 +39,7 @@ void Readiness::on_status(Duration age, const vm::DeviceStatus& status, Actions&
   const auto request = ledger_.on_initial_read(device, status.offset());
   if (!request) return;
   add_event(age, v1::DeviceEvent::REQUESTED, device, request->number);
-  if (dialect_ == Dialect::kLegacy || (dialect_ != Dialect::kReusable && rival() == "legacy-first"))
-    spend_markers(actions);
+  if (dialect_ == Dialect::kLegacy) spend_markers(actions);
   if (dialect_ != Dialect::kReusable) return;
   actions.add(action::Requested{device, request->number});
   peer::Request& message = *actions.to_peer(attempt_).mutable_request();
