@@ -1,0 +1,53 @@
+# The audit, and who checks the checkers
+
+The runner's checker was written beside the service, so the two could share a misreading. The audit's rules were written
+from the documents, before its author had seen either. It borrows only the machinery that starts and strikes a fleet.
+[docs/promises.md](../docs/promises.md) has the rules and their results.
+
+## What it found
+
+No run of the real programs broke any of the six promises. Three smaller ones broke, all in the controller, and each
+needs what no workload does: creating VMs during migrations, comparing controllers, or polling a capped drain.
+
+| Seeds | Programs | Broken |
+| --- | --- | --- |
+| 1 to 7 | As found | Overbooking on 2 seeds; progress fell on all 7 |
+| 11 to 18 | Those fixed | A drain's limit on 3 seeds |
+| 21 to 32 | That fixed | Nothing |
+| 101 to 120 | A later commit | Nothing |
+
+For overbooking, the plain fix is for every placement to write the host's booking key. It was not built: writes of one
+key go one after another, which would slow the opening of 2,000 attempts. The planner compares the key, and writes it
+only for the last slot. The simulator never met this race in 67,000 migrations; a test in `tests/control` does.
+
+## Where the audit was wrong
+
+- It wanted `percent_done` never to fall across controllers, as `api.proto` then said. That would need progress in the
+  store, which the design forbids. **The promise was narrowed, not kept**; so was the rule, which then still found a bug.
+- It took the bare name that a repeated `DeleteVm` returns for a VM whose epoch had fallen to 0.
+- It timed a deadline from a moment that a cut-off source could not know. It now allows just the delay that it saw.
+
+## Can it fail?
+
+Besides the doctored records, it was run once, for 40 s, on each of four builds from `tests/mutants`.
+
+| The bug | Violations |
+| --- | --- |
+| Accepts stale answers | 133 of `latest_request_answered`, 56 of `declared_state_loaded` |
+| Skips the second gate check | 71 of `declared_state_loaded` |
+| Drops a dirty page, unnoticed | 349 of `state_matches_the_reference`, 54 of `slots_are_linearizable`, and more |
+| Resumes on a timeout after the grant | 2 of `one_copy_runs`, and more |
+
+## Checks that their authors had replaced
+
+| Change | Verdict |
+| --- | --- |
+| Simulator: any reason is excused at the deadline, during a fault of the control plane | Too wide. Now only `peer_lost` |
+| Simulator: `no_capacity` is excused while any drain bars any host | Too wide. Now only if it bars that destination |
+| Simulator: a repeat's refusal does not rule out the first try | Sound. Each accepted call must now have its receipt, too |
+| Simulator: far hosts get sites; a slow link lasts until its backlog has left; undrains wait, and follow a fence | Sound: each keeps the scenario to the contract |
+| Runner: a fence may finish a drain; `destroy` excuses until the fence | Sound |
+| Runner: a hollow VM may leave a drained host at any later time | Too wide. Now only by a migration that was under way |
+| Runner: a migration that never left the queue has no deadline | Sound, but on the service's word alone. Now on the hosts' too |
+| Runner: the store's disks are in memory if power may be lost | Unsynced writes were still dropped, but syncs were nearly free. Taken back |
+| Store: an expired certificate, not a lack of descriptors, denies new connections | Sound: the test fails without the fix that it guards |
