@@ -78,7 +78,9 @@ void Agent::settle() {
     for (const VmName& name : std::exchange(touched_, {})) advance(vms_.at(name), now());
     for (const VmName& name : turns_.grant()) {
       Vm& vm = vms_.at(name);
-      vm.custody.destination()->on_turn(now(), actions_);
+      const Duration queue =
+          stats().receiving > 1 ? transport::Ceilings{options_.tuning.slack}.right_of_way : Duration{};
+      vm.custody.destination()->on_turn(now(), queue, actions_);
       touch(vm);
     }
     pump_due = scheduler_.pump(now());

@@ -77,7 +77,7 @@ void Custody::on_vm_event(Time now, const vm::Event& event, Actions& actions) {
 
 void Custody::on_vm_exit(Time now, Actions& actions) {
   if (process_ == Process::kSilent && !trouble_.empty()) {
-    no_start_before_ = now + 250ms * (1 << std::min(failed_starts_++, 7U));
+    no_start_before_ = now + 250ms * (1 << std::min(failed_starts_++, 3U));
   }
   if (process_ != Process::kDying) actions.note("process_lost", trouble_);
   if (source_) source_->on_process_lost(actions);

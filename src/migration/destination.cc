@@ -137,10 +137,12 @@ std::optional<Destination::TurnWish> Destination::turn_wish() const {
   return TurnWish{turn_->request.number(), from_us(turn_->request.transfer_us())};
 }
 
-void Destination::on_turn(Time now, Actions& actions) {
+void Destination::on_turn(Time now, Duration queue, Actions& actions) {
   if (!turn_) return;
   turn_->expires = now + from_us(turn_->request.budget_us());
-  actions.to_peer(attempt_).mutable_turn()->set_number(turn_->request.number());
+  peer::Turn& turn = *actions.to_peer(attempt_).mutable_turn();
+  turn.set_number(turn_->request.number());
+  turn.set_queue_us(to_us(queue));
 }
 
 Time Destination::advance(Time now, Actions& actions) {

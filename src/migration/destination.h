@@ -32,7 +32,8 @@ class Destination {
   void on_link_down(const std::string& why, Actions& actions);
   void on_frame(const peer::Frame& frame, Actions& actions);
   void on_vm_event(const vm::Event& event, Actions& actions);
-  void on_turn(Time now, Actions& actions);
+  // `queue`: see peer::Turn.
+  void on_turn(Time now, Duration queue, Actions& actions);
   // Gives the copy up for good, unless it has been granted.
   void drop(cluster::Ending ending, Actions& actions);
   void on_process_lost(const std::string& trouble, Actions& actions);

@@ -85,7 +85,8 @@ void Rounds::judge_round(const Situation& situation, Actions& actions) {
   // Until the guest has been given the whole link, nothing says that its rounds cannot shrink.
   shrinking_ = yield < 0.75 || (outwritten_ && !round.had_way);
   if (small_enough(situation)) return;
-  if (yield <= 0.85 || !round.had_way) return;
+  // Until the right of way has been measured, "does not fit" rests on an ordinary rate, which loss may have spoiled.
+  if (yield <= 0.85 || !round.had_way || !situation.flow.way_measured) return;
   if (throttle_ > 0) return escalate(situation, actions);
 
   just_failed_ = true;

@@ -67,7 +67,8 @@ void Source::on_frame(Time now, const peer::Frame& frame, Actions& actions) {
       }
       return;
     case peer::Frame::kTurn:
-      if (turn_ && turn_->number == frame.turn().number()) turn_->granted_at = now;
+      if (turn_ && turn_->number == frame.turn().number())
+        turn_ = {turn_->number, now, from_us(frame.turn().queue_us())};
       return;
     case peer::Frame::kPrepared:
       return on_prepared(frame.prepared(), actions);
@@ -104,7 +105,7 @@ void Source::on_prepared(const peer::Seal& seal, Actions& actions) {
   vm::GiveUp& give_up = *actions.to_vm(attempt_).mutable_give_up();
   *give_up.mutable_seal() = seal;
   // Other attempts took the link back when this one's last bytes left, so the grant may meet a queue that no ping has.
-  const Duration trip = std::max(flow_.round_trip, flow_.own_queue) + Situation::kStopAndStart;
+  const Duration trip = std::max({flow_.round_trip, flow_.own_queue, turn_.value().queue}) + Situation::kStopAndStart;
   // No watchdog covers what follows, and on a starved host each wake on the grant's way may be late.
   const Duration starved = std::min(3 * host_.lateness, limits_.pause_budget / 2);
   give_up.set_reserve_us(to_us(std::max(limits_.pause_budget / 6, trip + starved)));

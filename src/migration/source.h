@@ -67,6 +67,7 @@ class Source {
   struct Turn {
     uint64_t number = 0;
     std::optional<Time> granted_at;
+    Duration queue{};
   };
 
   Situation situation(Time now) const;

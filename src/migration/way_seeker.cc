@@ -33,11 +33,16 @@ void WaySeeker::advance(const Situation& situation, const Need& need, Demand& de
 }
 
 bool WaySeeker::waited_in_vain(const Situation& situation, bool sending) {
-  if (!situation.flow.has_way || sending) {
+  // Once the rest fits, rounds that reach no new low only keep it from growing, and could starve others for ever.
+  const bool new_low = !least_left_ || situation.left().real() < 0.9 * least_left_->real();
+  if (new_low) least_left_ = situation.left();
+  if (!situation.flow.has_way) least_left_.reset();
+  if (!situation.flow.has_way || (sending && (new_low || !situation.fits()))) {
     wait_.reset();
     return false;
   }
-  const Duration shortest = kShortestWait + 8 * situation.flow.round_trip;
+  // The round trip is not measured during a hold, so one that a pause of the peer has inflated stays so.
+  const Duration shortest = kShortestWait + 8 * std::min(situation.flow.round_trip, situation.limits.pause_budget / 4);
   if (!wait_) wait_ = Wait{situation.now + scaled(shortest, 1 + static_cast<double>((random_() >> 8) % 100) / 50)};
   if (situation.flow.way_measured && situation.flow.pause_rate.bytes_per_s > 1.2 * wait_->rate.bytes_per_s) {
     wait_->rate = situation.flow.pause_rate;

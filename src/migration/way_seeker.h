@@ -32,7 +32,7 @@ class WaySeeker {
   bool nothing_could_fit(const Situation& situation) const;
 
  private:
-  // The attempt has the right of way, and nothing to send but padding.
+  // The attempt has the right of way, and nothing to send that brings the pause nearer.
   struct Wait {
     Time gives_up_at{};
     Rate rate;
@@ -44,6 +44,8 @@ class WaySeeker {
   std::minstd_rand random_;
   uint64_t tickets_ = 0;
   std::optional<Wait> wait_;
+  // During this hold.
+  std::optional<Bytes> least_left_;
   Time not_before_{};
 
   uint32_t misfits_ = 0;

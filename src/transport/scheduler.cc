@@ -136,7 +136,7 @@ migration::Flow Scheduler::describe(Time now, const VmName& vm) {
     if (!route.path.lagging(now)) flow.own_queue += std::max(link, flow.pause_rate).time_for(route.path.in_flight());
   }
   // The others may fill the queue at any moment.
-  if (entries_.size() > 1) flow.own_queue = std::max(flow.own_queue, ceilings_.ordinary);
+  if (entries_.size() > 1) flow.own_queue = std::max(flow.own_queue, ceilings_.right_of_way);
 
   Duration taken{};
   for (const auto& other : entries_) {

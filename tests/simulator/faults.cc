@@ -223,6 +223,16 @@ Undo store_weather(const Target& at) {
   return undone_by([&weather] { weather = {.latency = weather.latency}; });
 }
 
+// For a while every write is late. Then a process dies, and its writes land among those of its successor.
+Undo orphan_writes(const Target& at) {
+  MemoryStore::Weather& weather = at.world.store.weather;
+  weather = {.latency = weather.latency, .late_requests = 1, .earliness = 300ms, .lateness = 2s};
+  return [at, &weather](const std::function<void()>& healed) {
+    weather = {.latency = weather.latency};
+    at.world.random.one_of({kill_vm, kill_vm, kill, crash})(at)(healed);
+  };
+}
+
 constexpr std::array kKinds = std::to_array<FaultKind>({
     {"kill", Hits::kHost, kill},
     {"crash", Hits::kHost, crash},
@@ -244,6 +254,7 @@ constexpr std::array kKinds = std::to_array<FaultKind>({
     {"corrupt", Hits::kHost, corrupt},
     {"garble_estimates", Hits::kHost, garble_estimates},
     {"run_out_of_memory", Hits::kHost, run_out_of_memory},
+    {"orphan_writes", Hits::kHostAndControlPlane, orphan_writes},
     {"crash_controller", Hits::kControlPlane, crash_controller},
     {"pause_controller", Hits::kControlPlane, pause_controller},
     {"cut_off_controller", Hits::kControlPlane, cut_off_controller},

@@ -21,7 +21,7 @@ struct Target {
 struct FaultKind {
   // It calls `healed` once the fault is over, which may take a while.
   using Undo = std::function<void(std::function<void()> healed)>;
-  enum class Hits { kHost, kHostAndPeer, kControlPlane };
+  enum class Hits { kHost, kHostAndPeer, kControlPlane, kHostAndControlPlane };
 
   const char* name;
   Hits hits;

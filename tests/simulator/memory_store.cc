@@ -87,7 +87,7 @@ void MemoryStore::submit(const std::shared_ptr<Caller>& caller, store::Transacti
   };
   if (caller->cut_off || random_.chance(weather.lost_requests)) return reply(random_.up_to(kTimeout), {});
   if (random_.chance(weather.late_requests)) {
-    carry_out_unheard(std::move(transaction), random_.spread(weather.latency, weather.lateness));
+    carry_out_unheard(std::move(transaction), random_.spread(weather.earliness, weather.lateness));
     return reply(random_.spread(weather.latency, kTimeout), {});
   }
   scheduler_.at(scheduler_.now() + latency(), [this, transaction = std::move(transaction), reply = std::move(reply)] {

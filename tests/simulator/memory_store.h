@@ -17,10 +17,11 @@ class MemoryStore {
     // For a request, a reply, or news for a follower: each takes between half of this and all of it.
     Duration latency = 1ms;
     // The chances that a caller is told that the outcome is unknown: of a transaction that was carried out, of
-    // one that never will be, and of one that still may be, up to `lateness` afterwards.
+    // one that never will be, and of one that still may be, between `earliness` and `lateness` afterwards.
     double lost_replies = 0;
     double lost_requests = 0;
     double late_requests = 0;
+    Duration earliness = 1ms;
     Duration lateness = 20s;
     // The chance that a follower falls behind, by up to `lag`. It may then see only each key's newest value.
     double lagging = 0;

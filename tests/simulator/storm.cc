@@ -72,6 +72,8 @@ void Storm::strike(Aim aim) {
   const bool on_hosts = kind.hits != FaultKind::Hits::kControlPlane;
   std::vector noted{world_.faults.begin(on_hosts ? aim.host : FaultHistory::kControlPlane)};
   if (kind.hits == FaultKind::Hits::kHostAndPeer) noted.push_back(world_.faults.begin(aim.peer));
+  if (kind.hits == FaultKind::Hits::kHostAndControlPlane)
+    noted.push_back(world_.faults.begin(FaultHistory::kControlPlane));
   const std::string what =
       on_hosts ? fmt::format("{} {} (peer {}, {})", kind.name, aim.host.value, aim.peer.value, aim.vm.value)
                : fmt::format("{} {}", kind.name, controller.node().name);
