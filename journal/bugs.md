@@ -49,3 +49,4 @@
 | An attempt held the right of way for ever, with rounds that only kept its rest from growing or with a round trip inflated by a paused peer, and starved every other VM of its host | The simulator, 3 of 19,357 seeds | Only rounds that reach a new low prolong a hold; the round trip that it allows for is capped |
 | On a rate spoiled by packet loss, a nearly idle guest was throttled by 75% | The simulator, 1 of 19,357 seeds | A round counts as failed only once the right of way has been measured |
 | With a budget of 10 ms, a grant waited behind another source's traffic to the same destination | The simulator, 1 of 19,357 seeds | A turn says how long a queue the destination's other attempts may make, and the reserve covers it |
+| A VM whose devices regrew faster than the link carries kept the priority of initial state for ever, and starved every other VM of its host | The simulator, 1 of 3,907 seeds | An attempt that has sent its initial state four times over without catching up goes last |

@@ -15,6 +15,8 @@ enum class Urgency {
   kInitial,
   kLaterRound,
   kFirstRound,
+  // The scheduler gives this to an attempt whose devices regrow faster than it sends, or it would starve the rest.
+  kFlooding,
 };
 
 struct Demand {

@@ -34,6 +34,7 @@ void Outflow::on_status(const vm::DeviceStatus& status) {
   stream.ended = status.ended();
   stream.unread = believable ? Bytes{status.initial_bytes() + status.dirty_bytes()} : Bytes{};
   stream.initial_pending = believable && status.initial_bytes() > 0;
+  if (believable) stream.most_initial = std::max(stream.most_initial, Bytes{status.initial_bytes()});
   if (believable && !stream.initial_pending && !stream.first_batch_end) stream.first_batch_end = stream.read;
   if (!status.read()) return;
 
@@ -63,7 +64,20 @@ void Outflow::on_landed(std::optional<uint32_t> device, Bytes bytes) {
   }
 }
 
+void Outflow::watch_for_flood() {
+  constexpr uint64_t kTimesOver = 4;
+  Bytes once;
+  bool behind = false;
+  for (const Stream& stream : streams_) {
+    once += std::max(stream.most_initial, stream.window);
+    behind |= stream.initial_pending || stream.sent < stream.initial_end;
+  }
+  if (!behind) sent_when_caught_up_ = sent_;
+  flooding_ = sent_ - sent_when_caught_up_ > once * kTimesOver;
+}
+
 void Outflow::refresh() {
+  watch_for_flood();
   if (round_ < demand_.round && memory_in_flight_ == 0) {
     if (round_ > 0) memory_.begin_round();
     round_ = demand_.round;

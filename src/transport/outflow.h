@@ -40,6 +40,8 @@ class Outflow {
   // Whether any of its bulk state has gone, and roughly how much of the round has not.
   bool begun() const { return begun_; }
   Bytes round_left() const;
+  // It has sent its initial state several times over, and has not once caught up with it.
+  bool flooding() const { return flooding_; }
   // Fills in the fields that are about the attempt rather than its path.
   void describe(Time now, Duration tick, migration::Flow& flow);
 
@@ -59,6 +61,7 @@ class Outflow {
     // This round reads it up to about here. Empty until the round's first read says how much is dirty.
     std::optional<uint64_t> round_end;
     Bytes unread;
+    Bytes most_initial;
     bool in_round = false;
     bool initial_pending = false;
     bool ended = false;
@@ -68,6 +71,7 @@ class Outflow {
 
   void on_status(const vm::DeviceStatus& status);
   void refresh();
+  void watch_for_flood();
   bool wants_read(const Stream& stream, Scope scope) const;
   uint64_t sendable(const Stream& stream, Scope scope) const;
   bool round_sent() const;
@@ -81,6 +85,9 @@ class Outflow {
   size_t next_stream_ = 0;
 
   Bytes sent_;
+  // What `sent_` was when it last had no initial state to send.
+  Bytes sent_when_caught_up_;
+  bool flooding_ = false;
   uint64_t memory_chunks_ = 0;
   uint64_t memory_in_flight_ = 0;
   Bytes dirtied_;

@@ -98,7 +98,7 @@ std::vector<Scheduler::Claim> Scheduler::claims() {
     if (holds_way(*entry)) {
       claims.push_back({entry.get(), paused ? Urgency::kPaused : Urgency::kRightOfWay, Scope::kEverything});
     } else if (!paused && outflow.has_work(initial)) {
-      claims.push_back({entry.get(), Urgency::kInitial, initial});
+      claims.push_back({entry.get(), outflow.flooding() ? Urgency::kFlooding : Urgency::kInitial, initial});
     } else if (!entry->held_back && outflow.has_work(Scope::kEverything)) {
       claims.push_back({entry.get(), demand.urgency, Scope::kEverything});
     }
