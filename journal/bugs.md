@@ -50,3 +50,4 @@
 | On a rate spoiled by packet loss, a nearly idle guest was throttled by 75% | The simulator, 1 of 19,357 seeds | A round counts as failed only once the right of way has been measured |
 | With a budget of 10 ms, a grant waited behind another source's traffic to the same destination | The simulator, 1 of 19,357 seeds | A turn says how long a queue the destination's other attempts may make, and the reserve covers it |
 | A VM whose devices regrew faster than the link carries kept the priority of initial state for ever, and starved every other VM of its host | The simulator, 1 of 3,907 seeds | An attempt that has sent its initial state four times over without catching up goes last |
+| A restarted agent whose call reached a controller just before it lost power waited up to 16 s for an answer, with its VMs down | The simulator, 1 of 5,861 seeds | A long call sends a heartbeat every few seconds, which a restarted machine answers with a reset |

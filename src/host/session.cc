@@ -51,6 +51,13 @@ void Session::on_lost(Time now) {
 }
 
 Time Session::advance(Time now) {
+  if (now >= due_ && state_ == State::kCalling && silences_left_-- > 1) {
+    // A controller that lost power and came back has forgotten the call, and says so only when it is sent something.
+    cluster::HostMessage nudge;
+    nudge.mutable_heartbeat();
+    controllers_.send(std::move(nudge));
+    due_ = now + silence_;
+  }
   if (now >= due_ && state_ != State::kWaiting) {
     if (!attached()) ++timeouts_;
     on_lost(now);
@@ -67,7 +74,8 @@ void Session::call(Time now) {
   address_ = address;
   state_ = State::kCalling;
   // A host that has never been welcomed does not know how big a crowd it is calling with.
-  due_ = now + silence_ * (run_.value == 0 ? 1 << std::min(timeouts_, 3U) : 1);
+  silences_left_ = run_.value == 0 ? 1 << std::min(timeouts_, 3U) : 1;
+  due_ = now + silence_;
   controllers_.connect(address, listener_);
 
   cluster::HostMessage message;

@@ -48,6 +48,8 @@ class Session {
   std::string preferred_;
   uint32_t failures_ = 0;
   uint32_t timeouts_ = 0;
+  // How many more times `silence_` the present call may take.
+  int silences_left_ = 0;
 
   RunNumber run_;
   Duration heartbeat_every_ = 500ms;

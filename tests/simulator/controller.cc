@@ -110,13 +110,10 @@ void ControllerStream::connect(const std::string& address, Listener& listener) {
   Listing<ControllerRun>& listing = directory_.at(address);
   stream_ = std::make_shared<Stream>(Stream{.host = node_, .listener = &listener});
   pipe_ = network_.pipe(node_, *listing.node);
-  pipe_->send([&network = network_, &listing, stream = stream_] {
+  far_ = listing.node;
+  pipe_->send([&listing, stream = stream_] {
     stream->controller = listing.server;
-    if (const auto controller = listing.server.lock()) {
-      stream->session = controller->accept(stream);
-    } else {
-      network.pipe(*listing.node, stream->host)->send([stream] { stream->lose("connection refused"); });
-    }
+    if (const auto controller = listing.server.lock()) stream->session = controller->accept(stream);
   });
 }
 
@@ -134,8 +131,9 @@ void ControllerStream::disconnect() {
 
 void ControllerStream::send(cluster::HostMessage message) {
   if (!stream_) return;
-  pipe_->send([stream = stream_, message = std::move(message)] {
-    if (const auto controller = stream->controller.lock()) controller->on_message(stream->session, message);
+  pipe_->send([&network = network_, &far = *far_, stream = stream_, message = std::move(message)] {
+    if (const auto controller = stream->controller.lock()) return controller->on_message(stream->session, message);
+    network.pipe(far, stream->host)->send([stream] { stream->lose("connection refused or reset"); });
   });
 }
 

@@ -111,6 +111,7 @@ class ControllerStream final : public host::Controllers {
   Network& network_;
   Directory<ControllerRun>& directory_;
   Node& node_;
+  Node* far_ = nullptr;
   std::shared_ptr<Stream> stream_;
   std::shared_ptr<Network::Pipe> pipe_;
 };
