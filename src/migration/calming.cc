@@ -49,15 +49,17 @@ void Calming::watch(const Situation& situation, bool rest_is_sent, Duration gues
     // Most VMs never regrow, and a census of them is not worth taking.
     if (first_.at == Time{} || regrowths_at_first_ != devices.regrowths()) first_ = Census::of(situation);
     first_.at = situation.now;
+    longest_lull_ = {};
     regrowths_at_first_ = devices.regrowths();
   }
   regrowths_in_storm_ = devices.regrowths() - regrowths_at_first_;
+  if (regrowths_in_storm_ > 0) longest_lull_ = std::max(longest_lull_, situation.now - devices.last_regrowth_at());
   if (regrowths_in_storm_ < kRegrowthsInAStorm) return;
   last_ = Census::of(situation);
 
   const std::optional<Duration> wait = devices.expected_wait(situation.now);
   const bool goes_on = situation.now - devices.last_regrowth_at() <= interval() / 2;
-  if (!wait || !goes_on || !rest_is_sent || situation.limits.max_throttle_percent == 0) return;
+  if (!wait || !goes_on || !rest_is_sent || !could_help(situation)) return;
   const bool lasting = last_.at - first_.at >= std::max(2 * cycle(), situation.limits.deadline / 16);
   if (time_is_short(situation, *wait)) {
     stage_ = Stage::kThrottling;
@@ -80,6 +82,16 @@ Duration Calming::cycle() const {
     if (count >= 2) fewest = std::min(count, fewest.value_or(count));
   }
   return (last_.at - first_.at) / fewest.value_or(1);
+}
+
+// A mild throttle that cannot stretch any lull to the length of a load would only put off the storm's end.
+bool Calming::could_help(const Situation& situation) const {
+  const double speed = slowest_speed(situation);
+  if (speed < kNearlyStopped) return true;
+  const Duration stretched = scaled(std::max(longest_lull_, interval()), 1.25 / speed);
+  return speed < 1 && std::ranges::any_of(situation.devices.all(), [&](const DeviceWatch::Device& device) {
+           return device.regrowths > 0 && device.whole_load_time <= stretched;
+         });
 }
 
 // A gap that the throttle opens comes once in a cycle, which the throttle may stretch.

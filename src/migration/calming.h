@@ -40,6 +40,7 @@ class Calming {
   void watch(const Situation& situation, bool rest_is_sent, Duration guest_lost, Actions& actions);
   // The time in which every device of the storm regrows once.
   Duration cycle() const;
+  bool could_help(const Situation& situation) const;
   Duration time_to_judge(const Situation& situation) const;
   bool time_is_short(const Situation& situation, Duration wait) const;
   bool has_no_effect(const Situation& situation) const;
@@ -52,6 +53,8 @@ class Calming {
   uint32_t regrowths_at_first_ = 0;
   uint32_t regrowths_in_storm_ = 0;
   bool tried_ = false;
+  // Between regrowths in the storm: at full speed, and since the throttle went on.
+  Duration longest_lull_{};
   Duration longest_throttled_lull_{};
 };
 

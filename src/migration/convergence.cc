@@ -106,7 +106,7 @@ cluster::Ending Convergence::explain_stall(const Situation& situation) const {
   const bool tried = calming_.useless() || rounds_.throttling_failed();
   const std::string_view throttling = situation.limits.max_throttle_percent == 0 ? "throttling is not allowed"
                                       : tried                                    ? "slowing the guest did not help"
-                                                                                 : "slowing the guest was not enough";
+                                                                                 : "the allowed throttle is not enough";
   const auto regrowing = situation.devices.regrown_since(situation.now - detector_.stagnant());
   if (regrowing.empty() || rounds_.out_of_remedies(situation)) {
     return failed_ending(v1::REASON_STALLED, false,
