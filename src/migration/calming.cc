@@ -113,8 +113,9 @@ bool Calming::promising(const Situation& situation) const {
   const Duration elapsed = situation.now - last_.at;
   const uint32_t seen = situation.devices.regrowths() - regrowths_at_first_ - regrowths_in_storm_;
   if (interval() * seen > scaled(elapsed, (1 + speed) / 2)) return false;
-  const bool too_soon = elapsed < time_to_judge(situation) / 2;
-  return too_soon || longest_throttled_lull_ > situation.devices.longest_regrowth_load();
+  const Duration load = situation.devices.longest_regrowth_load();
+  const bool too_soon = elapsed < std::max(time_to_judge(situation) / 2, 2 * load);
+  return too_soon || longest_throttled_lull_ > load;
 }
 
 // The milder the throttle, the longer it takes to tell its effect from chance.
