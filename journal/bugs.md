@@ -51,3 +51,9 @@
 | With a budget of 10 ms, a grant waited behind another source's traffic to the same destination | The simulator, 1 of 19,357 seeds | A turn says how long a queue the destination's other attempts may make, and the reserve covers it |
 | A VM whose devices regrew faster than the link carries kept the priority of initial state for ever, and starved every other VM of its host | The simulator, 1 of 3,907 seeds | An attempt that has sent its initial state four times over without catching up goes last |
 | A restarted agent whose call reached a controller just before it lost power waited up to 16 s for an answer, with its VMs down | The simulator, 1 of 5,861 seeds | A long call sends a heartbeat every few seconds, which a restarted machine answers with a reset |
+| A device that regrew faster than it loaded was never read dry, so it never had a load time and kept the first round from ending; the livelock ran to its deadline | The stall study | Estimate where such batches end, and count the first round as out once the link has nothing to carry |
+| A guest that outwrote the link, with no throttle allowed, was excused for ever as waiting for the right of way | The stall study | Waiting is no excuse once rounds have failed with the link to themselves |
+| A single device that regrew at every answer reset the stall detector each time, between its load report and the answer | The stall study | Reset only when the ledger is answered |
+| A rest that only just fitted had outgrown the budget by the time of its turn, over a thousand times in a row, and the throttle never rose | The stall study | After repeated near misses, aim for half as much |
+| Each short gap between regrowths was spent on an optional round, so the VM never paused | The stall study | No optional round in a gap, once one has been missed |
+| With a legacy peer, a device that spoiled every pause cost its guest up to 225 of them | The stall study | Retries thin out after six undone pauses |
