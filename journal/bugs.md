@@ -57,3 +57,5 @@
 | A rest that only just fitted had outgrown the budget by the time of its turn, over a thousand times in a row, and the throttle never rose | The stall study | After repeated near misses, aim for half as much |
 | Each short gap between regrowths was spent on an optional round, so the VM never paused | The stall study | No optional round in a gap, once one has been missed |
 | With a legacy peer, a device that spoiled every pause cost its guest up to 225 of them | The stall study | Retries thin out after six undone pauses |
+| The planner freed a slot when a placement's outcome was unknown, gave it to another VM, and then the first write landed | The simulator, 4 of 18,059 seeds | The slot is kept until the VM's record has moved on, which a rewrite forces |
+| With a budget of 10 ms, a grant waited behind an attempt that had begun precopy a moment after the reserve was worked out | The simulator, 1 of 18,059 seeds | Attempts still in setup count too |

@@ -149,11 +149,27 @@ void Planner::write(const Vm& vm, Course course, store::Transaction transaction)
   if (course.placed) placement_.hold(vm.name, *course.placed, opens ? vm.size : Bytes{}, opens ? vm.owner : nullptr);
   if (opens && course.migration->migration().attempts() == 1) starting_.insert(vm.name);
   writing_.insert(vm.name);
+  context_.commit(std::move(transaction), [this, name = vm.name, owner = vm.owner, revision = vm.revision,
+                                           course = std::move(course)](const store::Outcome& outcome) {
+    if (course.placed && unknown(outcome)) return rule_out(name, revision, *owner);
+    on_outcome(name, course, outcome);
+    on_written_(*owner);
+  });
+}
+
+// A placement of unknown outcome may yet commit, so it keeps its slot until the VM's record has moved on.
+// Rewriting the record as it is sees to that.
+void Planner::rule_out(const std::string& name, Revision revision, const Host& owner) {
+  const Vm* vm = context_.fleet.vm(name);
+  if (!vm || vm->revision != revision || !membership_.planning()) {
+    placement_.release(name);
+    on_outcome(name, {}, {});
+    return on_written_(owner);
+  }
+  store::Transaction transaction{.reads = {{keys::kVm + name}}};
+  swap_in(transaction, vm->record, revision, vm->record);
   context_.commit(std::move(transaction),
-                  [this, name = vm.name, owner = vm.owner, course = std::move(course)](const store::Outcome& outcome) {
-                    on_outcome(name, course, outcome);
-                    on_written_(*owner);
-                  });
+                  [this, name, revision, &owner](const store::Outcome&) { rule_out(name, revision, owner); });
 }
 
 void Planner::on_outcome(const std::string& vm, const Course& course, const store::Outcome& outcome) {

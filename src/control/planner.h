@@ -37,6 +37,7 @@ class Planner : public Fleet::Listener {
   void review(const Vm& vm);
   void count_late_tally(const Vm& vm);
   void write(const Vm& vm, Course course, store::Transaction transaction);
+  void rule_out(const std::string& name, Revision revision, const Host& owner);
   void on_outcome(const std::string& vm, const Course& course, const store::Outcome& outcome);
 
   Context& context_;

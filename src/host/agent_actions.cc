@@ -105,6 +105,9 @@ void Agent::advance(Vm& vm, Time now) {
     if (link && link->version != 0) source->on_link_up(link->version);
     if (transport::Outflow* outflow = scheduler_.outflow(name)) outflow->on_demand(source->demand());
     flow = scheduler_.describe(now, name);
+    // Other attempts may fill the queue at any moment, even those that the scheduler has yet to hear of.
+    if (links_.attempts() > 1)
+      flow.own_queue = std::max(flow.own_queue, transport::Ceilings{options_.tuning.slack}.right_of_way);
   }
   const Time due = vm.custody.advance(now, flow, actions_);
   carry_out(vm);

@@ -26,6 +26,12 @@ void Links::leave(Time now, LinkId id) {
   found->second.unused_since = now;
 }
 
+size_t Links::attempts() const {
+  size_t attempts = 0;
+  for (const auto& [id, link] : links_) attempts += link.attempts;
+  return attempts;
+}
+
 const Links::Link* Links::find(LinkId id) const {
   const auto found = links_.find(id);
   return found == links_.end() ? nullptr : &found->second;

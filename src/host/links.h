@@ -34,6 +34,8 @@ class Links {
   LinkId join(Time now, const HostName& peer, const std::string& address, bool same_site);
   void leave(Time now, LinkId id);
   // Null if it is down.
+  // How many attempts this host is the source of.
+  size_t attempts() const;
   const Link* find(LinkId id) const;
 
   void on_up(Time now, LinkId id, const HostName& peer, uint32_t version);

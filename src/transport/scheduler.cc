@@ -135,8 +135,6 @@ migration::Flow Scheduler::describe(Time now, const VmName& vm) {
   for (const auto& [id, route] : routes_) {
     if (!route.path.lagging(now)) flow.own_queue += std::max(link, flow.pause_rate).time_for(route.path.in_flight());
   }
-  // The others may fill the queue at any moment.
-  if (entries_.size() > 1) flow.own_queue = std::max(flow.own_queue, ceilings_.right_of_way);
 
   Duration taken{};
   for (const auto& other : entries_) {

@@ -1,0 +1,50 @@
+# The deterministic simulator
+
+**The problem.** A handover lasts about a millisecond, and real fault runs get through a few migrations a second. The Spin
+models cover the rules, but not the code, nor the controllers, the link scheduler or time.
+
+**Choices.**
+
+- *The whole agent and the whole controller, not only the state machines.* Of the bugs that it found (`bugs.md`), none was
+  in the handover rules, which Spin had checked. They were in the read barrier, in placement racing a drain, in backoffs,
+  and in the scheduler starving one VM for another.
+- *VMs without bytes.* Each chunk carries a token, and the tokens of adjacent parts of a stream add up to that of the whole.
+  So one sum shows a lost, repeated or corrupted chunk at any size. My first idea for dirty pages, a prefix of the hot set,
+  fails on paper: every rewritten page is then passed over, and a guest that outwrites its link still converges. The model
+  counts what random writes touch on average instead.
+- *Aimed faults.* In an early run of 105,828 migrations, 7,977 faults struck within 5 ms of a handover's start. They left
+  4,039 attempts in doubt, and 225 times a source rightly resumed after its destination had run and died.
+- *Some storms spare the hosts.* At first 86% of migrations met a fault of their own hosts, which excuses nearly anything.
+  With storms of the control plane alone, and a shorter aftermath, it is 67%.
+- *Demand speed, not only an end.* "Every migration finishes" passed while attempts sat idle until their deadline, since an
+  earlier fault excused the failure. "An easy VM takes at most 6 calm seconds" found three kinds of starvation.
+
+**Cost.** About 1.5 ms of CPU and 650 events for each migration; 1,000,000 take 26 CPU minutes.
+
+**Checks and fleets of mine that were wrong.**
+
+- A repeated call that is refused may still take effect by its first try. The check now covers first tries, and the API's
+  comment says so. Storing refusals would close the gap, at a write for each.
+- `no_capacity` is right while a drain bars the other hosts, and a fenced host's VMs wait for the same reason. A migration
+  that times out while a controller is cut off may give its last attempt's reason.
+- Hosts 20 ms apart claimed one site, and crawled at 400 to 700 KB/s. The fleets now name their sites, but an operator can
+  make the same mistake.
+- A slow link counted as healed while bytes queued at the slow rate were still leaving.
+
+**How blind is it?** Ten further deliberate bugs, each given 20,000 migrations, and the survivors marked * 100,000:
+
+| Bug | Caught |
+| --- | --- |
+| Pausing before the record is armed; releasing before the process is gone; a destination ignoring a legacy source's regrowth | within 5 seeds |
+| No comparison of digests by the agent; no reserve for the grant | seeds 112 and 165 |
+| An append that ignores the epoch* | not at first; at seed 451 once a fault was added that orphans a dying process's writes |
+| No check of the destination's run*; no check of the host's run on a change* | no |
+| Closing without a renounce; no wait between rounds in the scheduler | no |
+
+Each of the last four seems to have a second guard: the record's revision, the process renouncing when it loses its agent,
+the source waiting for a round to land. I have not proved that. Because merely dropping the check of the destination's run
+does no harm here, the mutant for "an attempt survives its destination's restart" has the new run claim the attempt.
+
+**Open.** No reserve can cover a queue that a third host starts at a shared uplink, so budgets below about 20 ms rest on
+a quiet network; on a host with other attempts they end as `pause_budget`. A heavy writer that holds the right of way can
+hold up its host's other VMs for more than 6 s (1 of 18,059 seeds).
