@@ -12,7 +12,7 @@ models cover the rules, but not the code, nor the controllers, the link schedule
   So one sum shows a lost, repeated or corrupted chunk at any size. My first idea for dirty pages, a prefix of the hot set,
   fails on paper: every rewritten page is then passed over, and a guest that outwrites its link still converges. The model
   counts what random writes touch on average instead.
-- *Aimed faults.* In an early run of 105,828 migrations, 7,977 faults struck within 5 ms of a handover's start. They left
+- *Aimed faults.* In an early run of 105,828 migrations, 7,977 faults struck within 5 ms of a handover's start. That run had
   4,039 attempts in doubt, and 225 times a source rightly resumed after its destination had run and died.
 - *Some storms spare the hosts.* At first 86% of migrations met a fault of their own hosts, which excuses nearly anything.
   With storms of the control plane alone, and a shorter aftermath, it is 67%.
