@@ -11,7 +11,7 @@ of the 143 C++ tests of the time, with over 60,000 reports.
 | Ignore calls made by the libraries, and mark "an operation starts before it completes" | 5 reports in a real drain; the store's tests still failed |
 | Also suppress stacks that pass through `libgrpc.so` itself | 6 reports in a drain, all where gRPC hands `OnCancel` or `OnDone` to its executor |
 | Also mark `gpr_mu` as a mutex | No report in a drain; 1 of 380 tests failed, on a `grpc::Alarm` |
-| Also mark the start of an alarm | Chosen |
+| Also mark the start of an alarm | Chosen. No report in 393 tests or a drain |
 
 **Chosen.** `tests/sanitizers/grpc_handoffs.cc` stands in front of six of gRPC's functions, in that build only, and
 `tsan.supp` names libraries, not any function of ours.

@@ -1,4 +1,4 @@
-baton_library(baton_turnstile SOURCES turnstile.cc USES baton_base Boost::headers Threads::Threads)
+baton_library(baton_turnstile SOURCES turnstile.cc USES baton_base fmt::fmt Boost::headers Threads::Threads)
 
 baton_program(baton-controller
   SOURCES api_service.cc doorkeeper.cc grpc_network.cc main.cc
