@@ -6,8 +6,6 @@ from dataclasses import dataclass, field
 
 from . import ROOT
 
-MIGRATION_COUNTS = (20, 200, 2000)
-DEVICE_COUNTS = (1, 2, 4, 8, 16)
 QEMU_CHANNELS = (4, 8, 16)
 
 
@@ -46,7 +44,7 @@ def _target(workload, at_most, **more):
 
 def _with_faults():
     faults = [fault | {"target": "new"} if fault["target"] == "b" else fault for fault in _read("faults")["faults"]]
-    return Case("drain-2000-faults", "drain-2000", {"faults": faults})
+    return Case("drain-2000-faults", "drain-2000", {"faults": faults}, at_most={"pause_without_fault_ms.max": 300})
 
 
 def with_migrations(count):
@@ -94,9 +92,13 @@ TARGETS = [
     ),
 ]
 
+_FEWER_MIGRATIONS = {count: with_migrations(count) for count in (20, 200)}
+BY_MIGRATIONS = _FEWER_MIGRATIONS | {2000: TARGETS[0]}
+BY_DEVICES = {count: with_devices(count) for count in (1, 2, 4, 8, 16)}
+
 PARTS = {case.name: [case] for case in TARGETS} | {
     "one-vm": [ONE_VM],
     "faults": [WITH_FAULTS],
-    "migrations": [with_migrations(count) for count in MIGRATION_COUNTS],
-    "devices": [with_devices(count) for count in DEVICE_COUNTS],
+    "migrations": list(_FEWER_MIGRATIONS.values()),
+    "devices": list(BY_DEVICES.values()),
 }

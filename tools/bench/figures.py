@@ -7,6 +7,8 @@ TITLES = {
     "pause_ms.p50": "Pause p50, ms",
     "pause_ms.p99": "Pause p99, ms",
     "pause_ms.max": "Longest pause, ms",
+    "pause_without_fault_ms.p99": "Pause p99 with no fault, ms",
+    "pause_without_fault_ms.max": "Longest pause with no fault, ms",
     "migration_s.p99": "Migration p99, s",
     "migration_s.max": "Longest migration, s",
     "outage_after_heal_s.p99": "Outage after healing p99, s",
@@ -24,4 +26,7 @@ COSTS = ("drain_over_floor", "pause_ms.p99", "cpu_s_per_gib", "peak_rss_mib.agen
 
 
 def show(value):
+    """Ratios to the floor differ in their third decimal."""
+    if 1 < value < 2:
+        return f"{value:.4g}"
     return f"{value:.0f}" if value >= 100 else f"{value:.3g}"

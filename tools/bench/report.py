@@ -3,7 +3,7 @@
 from statistics import median
 
 from . import cases, plots
-from .contenders import QEMU, THIS_TREE
+from .contenders import OTHER_COMMIT, QEMU, THIS_TREE
 from .figures import AGAINST_QEMU, COSTS, TITLES, show
 
 _INTRODUCTION = """# Results
@@ -13,20 +13,24 @@ with TLS on and the same new seeds. A cell holds each run's figure. A run counts
 ([workloads.md](workloads.md)), and a target is met only if every run counts and the worst meets it."""
 
 _WITH_START_UP = ("drain_s", "destination_start_s", "pause_ms.max", "cpu_s_per_gib", "destination_start_cpu_s_per_gib")
+_DRAIN = ("drain_s", "drain_over_floor", "pause_ms.p50", "pause_ms.p99", "pause_ms.max", "cpu_s_per_gib")
 _TAIL = (
     "faults",
+    "peak_at_once",
     "drain_over_floor",
     "pause_ms.p50",
     "pause_ms.p99",
     "pause_ms.max",
+    "pause_without_fault_ms.p99",
+    "pause_without_fault_ms.max",
     "migration_s.p99",
+    "outage_after_heal_s.p99",
 )
 
 
 def write(results, folder):
     (folder / "results").mkdir(parents=True, exist_ok=True)
-    migrations = {count: cases.with_migrations(count) for count in cases.MIGRATION_COUNTS}
-    devices = {count: cases.with_devices(count) for count in cases.DEVICE_COUNTS}
+    migrations, devices = cases.BY_MIGRATIONS, cases.BY_DEVICES
 
     def section(title, measured, parts):
         is_measured = any(results.contenders(case) for case in measured)
@@ -39,7 +43,7 @@ def write(results, folder):
     def growth(name, series):
         return [
             picture(name, plots.growth(results, series, name)),
-            _table(results, series.values(), COSTS),
+            _table(results, series.values(), ("drain_s", *COSTS)),
         ]
 
     def targets():
@@ -59,10 +63,12 @@ def write(results, folder):
         ]
 
     def faults():
-        return [_table(results, [cases.TARGETS[0], cases.WITH_FAULTS], _TAIL)]
+        table = _table(results, [cases.TARGETS[0], cases.WITH_FAULTS], _TAIL)
+        return [table, "\n".join(_verdicts(results, cases.WITH_FAULTS))]
 
     paragraphs = [
         _INTRODUCTION,
+        f"Cores: {', '.join(map(str, results.core_counts()))}. " + _broken_promises(results),
         *section("Drains", cases.TARGETS, targets),
         *section("One VM, against QEMU", [cases.ONE_VM], qemu),
         *section("2,000 migrations under faults", [cases.WITH_FAULTS], faults),
@@ -81,7 +87,7 @@ def _table(results, measured, figures):
         [
             "Case",
             "Contender",
-            "Cores",
+            "Seeds",
             "Runs that count",
             *(TITLES[figure] for figure in figures),
         ]
@@ -96,7 +102,7 @@ def _table(results, measured, figures):
                 [
                     case.name,
                     f"{contender} ({runs[0]['version']})",
-                    str(runs[0]["cores"]),
+                    ", ".join(str(run["seed"]) for run in runs),
                     counted,
                     *cells,
                 ]
@@ -113,11 +119,34 @@ def _verdict(results, case, figure, limit, worst=max):
     return f"- {TITLES[figure]}: {show(worst(values))} against {show(limit)}, {'met' if met else '**missed**'}."
 
 
+def _against_baseline(results, case, figure):
+    ours, theirs = (results.values(case, contender, figure) for contender in (THIS_TREE, OTHER_COMMIT))
+    if not ours or not theirs:
+        return ""
+    middle, low, high = median(ours), min(theirs), max(theirs)
+    where = "below" if middle < low else "above" if middle > high else "within"
+    return f" The median, {show(middle)}, is {where} the baseline's range ({show(low)} to {show(high)})."
+
+
+def _verdicts(results, case):
+    verdicts = [
+        _verdict(results, case, figure, limit) + _against_baseline(results, case, figure)
+        for figure, limit in case.at_most.items()
+    ]
+    return verdicts + [_verdict(results, case, figure, limit, worst=min) for figure, limit in case.at_least.items()]
+
+
 def _against_target(results, case):
-    verdicts = [_verdict(results, case, figure, limit) for figure, limit in case.at_most.items()]
-    verdicts += [_verdict(results, case, figure, limit, worst=min) for figure, limit in case.at_least.items()]
-    table = _table(results, [case], ("drain_s", *case.at_most, *case.at_least))
-    return "\n\n".join([f"### {case.name}", table, "\n".join(verdicts)])
+    figures = dict.fromkeys((*_DRAIN, *case.at_most, *case.at_least))
+    return "\n\n".join([f"### {case.name}", _table(results, [case], figures), "\n".join(_verdicts(results, case))])
+
+
+def _broken_promises(results):
+    lines = [
+        f"- {run['case']}, {run['contender']}, seed {run['seed']}: {'; '.join(run['violations'])}"
+        for run in results.not_counted()
+    ]
+    return "These runs do not count:\n\n" + "\n".join(lines) if lines else "Every run counts."
 
 
 def _against_qemu(results):

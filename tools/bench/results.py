@@ -22,6 +22,12 @@ class Results:
         self._path.parent.mkdir(parents=True, exist_ok=True)
         self._path.write_text("".join(json.dumps(run) + "\n" for run in self._runs))
 
+    def core_counts(self):
+        return sorted({run["cores"] for run in self._runs})
+
+    def not_counted(self):
+        return [run for run in self._runs if not run["ok"]]
+
     def contenders(self, case):
         return list(dict.fromkeys(run["contender"] for run in self._runs if run["case"] == case.name))
 
