@@ -44,3 +44,12 @@ skip that for a cluster of one, as it does on a first start.
 nothing and never left the store stuck. Five members took up to about 15 s to all serve again at that load. One surprise:
 etcd derives a member's identity from its address and the time in seconds, so adding a member twice within one second is
 refused ("member not found"). The supervisor just tries again.
+
+## Two joiners can wait for each other
+
+At a load average of 140, two of five members joined 0.3 s apart and neither ever served. A starting etcd opens its peer
+port and completes TLS handshakes on it, but serves requests only after it has asked every other member for `/version`,
+with no timeout. Made to join at once, two members hung like this in 1 of 6 tries. They had joined at once because a
+report that timed out counted as nobody ahead in line; now it counts as somebody. Turns are only a matter of patience,
+though, so a joiner also gives up on an etcd that does not serve in 20 s. It allows twice as long each time, since copying
+a large database may take any time.

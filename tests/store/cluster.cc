@@ -100,6 +100,15 @@ void Cluster::kill_supervisor_only(size_t member) {
   ::waitpid(pid, nullptr, 0);
 }
 
+void Cluster::replace(size_t member) {
+  BATON_CHECK(pids_[member] == 0);
+  member::Address& address = members_[member];
+  address.name += "-new";
+  address.client_port += 100;
+  address.peer_port += 100;
+  security::issue_certificates(certificates(), Role::kStore, {address.name});
+}
+
 void Cluster::copy_disk(size_t member) {
   const fs::path copy = disk(member) += ".old";
   fs::remove_all(copy);

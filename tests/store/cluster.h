@@ -33,6 +33,8 @@ class Cluster {
   void kill_supervisor_only(size_t member);
   // False if its supervisor has not started one yet.
   bool freeze_etcd_only(size_t member) const;
+  // Puts a stopped member with a new name, ports and disk in the list that members are given from now on.
+  void replace(size_t member);
 
   // Works on a running member, as a snapshot of its volume would.
   void copy_disk(size_t member);

@@ -121,6 +121,23 @@ TEST_P(MemberFaultsTest, AllAreKilledAndAMinorityLoseTheirDisks) {
   for (const size_t member : unlucky) cluster_.empty_disk(member);
 }
 
+// The runbook's way out. The client goes on with its old list of members.
+TEST_P(MemberFaultsTest, OneIsGoneForGoodAndTheRestAreRestartedWithAnotherInItsPlace) {
+  const size_t gone = leader();
+  cluster_.kill(gone);
+  await_writes();
+  cluster_.kill_all();
+  for (size_t member = 0; member < cluster_.size(); ++member) {
+    if (member != gone) cluster_.start(member);
+  }
+  counters_.mark();
+  client_.run_for(3s);
+  EXPECT_LE(counters_.least_since_mark(), 1);
+
+  cluster_.kill_all();
+  cluster_.replace(gone);
+}
+
 TEST_P(MemberFaultsTest, AMajorityRestartWhileTheRestKeepRunning) {
   for (size_t member = 0; member <= cluster_.size() / 2; ++member) cluster_.kill(member);
 }

@@ -57,6 +57,12 @@ TEST(MemberRules, MembersJoinOneAtATimeButAStuckOneHoldsNobodyForLong) {
   EXPECT_EQ(join_through(waiting("a"), {kLeaderless, kLeaderless}, 1min), std::nullopt);
 }
 
+TEST(MemberRules, AMemberThatDoesNotAnswerMayBeJoining) {
+  EXPECT_EQ(join_through(waiting("a"), {std::nullopt, kLed}, 1s), std::nullopt);
+  EXPECT_EQ(join_through(waiting("a"), {std::nullopt, waiting("b"), kLed, kLed}, 4s), 2);
+  EXPECT_EQ(join_through(waiting("b"), {std::nullopt, waiting("a"), kLed, kLed}, 4s), std::nullopt);
+}
+
 TEST(MemberRules, ARunningMemberStopsOnlyWhenThatLetsTheStoreBeFounded) {
   EXPECT_TRUE(should_stop(kLeaderless, {waiting("a"), waiting("b")}, 0s));
   EXPECT_FALSE(should_stop(kLeaderless, {waiting("a"), kLeaderless}, 1s));

@@ -7,7 +7,7 @@
 namespace baton::member {
 namespace {
 
-// How long a member waits for one that is ahead of it in line.
+// How long a member waits for each one that is ahead of it in line.
 constexpr Duration kTurnPatience = 3s;
 // Enough for several elections.
 constexpr Duration kElectionPatience = 4s;
@@ -41,12 +41,13 @@ bool unchanged(const Survey& before, const Survey& after) {
 }
 
 std::optional<size_t> join_through(const Report& self, const Survey& others, Duration waited) {
-  // One change of members at a time: two removals at once would shrink the quorum.
-  const bool behind_another = std::ranges::any_of(others, [&](const auto& other) {
-    return other &&
-           (other->state() == Report::JOINING || (other->state() == Report::WAITING && other->name() < self.name()));
+  // One change of members at a time: two removals at once would shrink the quorum, and two etcds that start at once
+  // can wait for each other. A member that did not answer may only be slow, and be joining.
+  const auto ahead = std::ranges::count_if(others, [&](const auto& other) {
+    return !other || other->state() == Report::JOINING ||
+           (other->state() == Report::WAITING && other->name() < self.name());
   });
-  if (behind_another && waited < kTurnPatience) return std::nullopt;
+  if (waited < ahead * kTurnPatience) return std::nullopt;
   const auto led = std::ranges::find_if(others, has_leader);
   return led == others.end() ? std::nullopt : std::optional<size_t>{led - others.begin()};
 }

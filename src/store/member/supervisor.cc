@@ -75,12 +75,18 @@ void Supervisor::wait() {
   if (should_found(*report_, survey)) return found(survey);
   if (!any_has_leader(survey)) since_ = now();
   if (const auto through = join_through(*report_, survey, now() - since_)) return join(members_.others[*through]);
+  if (!any_has_leader(survey)) name_the_missing(survey);
+}
+
+void Supervisor::name_the_missing(const Survey& survey) {
   if (now() < complain_at_) return;
   complain_at_ = now() + kComplainEvery;
   for (size_t i = 0; i < survey.size(); ++i) {
     if (survey[i]) continue;
-    log::warning("the store needs this member before it can start: run it, with an empty disk if its own is lost",
-                 {{"member", members_.others[i].name}, {"address", members_.others[i].for_reports()}});
+    log::warning(
+        "the store has no quorum, and needs this member: run it, with an empty disk if its own is lost. "
+        "If it is gone for good, restart the others with another in its place in --members",
+        {{"member", members_.others[i].name}, {"address", members_.others[i].for_reports()}});
   }
 }
 
@@ -132,9 +138,12 @@ void Supervisor::watch_etcd() {
   const Survey survey = report_->has_leader() ? Survey{} : reports_.survey();
   if (report_->has_leader() || any_has_leader(survey)) {
     since_ = now();
+    complain_at_ = now() + kComplainEvery;
   } else if (should_stop(*report_, survey, now() - since_)) {
     log::warning("stopping etcd, which has no quorum");
     begin_waiting();
+  } else {
+    name_the_missing(survey);
   }
 }
 

@@ -28,6 +28,7 @@ class Supervisor {
 
   void begin_waiting();
   void wait();
+  void name_the_missing(const Survey& survey);
   void found(const Survey& survey);
   void join(const Address& through);
 
