@@ -60,3 +60,5 @@
 | The planner freed a slot when a placement's outcome was unknown, gave it to another VM, and then the first write landed | The simulator, 4 of 18,059 seeds | The slot is kept until the VM's record has moved on, which a rewrite forces |
 | With a budget of 10 ms, a grant waited behind an attempt that had begun precopy a moment after the reserve was worked out | The simulator, 1 of 18,059 seeds | Attempts still in setup count too |
 | Two store members that joined at once never served: each etcd waited, with no timeout, for the other's version, and a joiner was never given up on while another member had a leader | `WritesGoOnWithoutTheLeader` under ASan, at a load average of 140 | A silent member counts as ahead in line, and an etcd that does not serve in time is started again (`stuck_joiner_test.cc`) |
+| Two store members that joined at once never served: each etcd waited, with no timeout, for the other's version, and a joiner was never given up on while another member had a leader | `WritesGoOnWithoutTheLeader` under ASan, at a load average of 140 | A silent member counts as ahead in line, and an etcd that has not made its log in time is started again (`stuck_joiner_test.cc`) |
+| A channel that was never welcomed held its chunks for ever, while pings kept the link up | Reading `TcpPeers`; `GivesUpOnALinkWhoseLaterChannelIsNeverAnswered` then failed | Each channel has 5 s to be welcomed |

@@ -24,6 +24,8 @@ struct TcpOptions {
   size_t workers = 8;
   // From `dial` to the Welcome.
   Duration dial_timeout = 2s;
+  // The same for each channel. Attempts are under way by then, so it allows for two lost SYNs.
+  Duration channel_timeout = 5s;
   // For a connection that was accepted to say Hello, and how many may be waiting to.
   Duration hello_timeout = 5s;
   size_t most_strangers = 512;

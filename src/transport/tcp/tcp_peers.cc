@@ -39,7 +39,8 @@ struct TcpPeers::Link {
   bool dialled = false;
   Endpoint endpoint;
   std::bitset<kMaxChannels + 1> welcomed;
-  std::optional<boost::asio::steady_timer> dial_timer;
+  // For each connection that has yet to be welcomed.
+  std::map<Channel, boost::asio::steady_timer> welcome_timers;
   // What the agent sent before the link was up.
   std::vector<std::pair<Channel, Outgoing>> early;
 
@@ -160,12 +161,7 @@ LinkId TcpPeers::dial(const HostName& peer, const std::string& address) {
   Link& link = add_link(peer, tokens_());
   const LinkId id = link.id;
   link.dialled = true;
-  link.dial_timer.emplace(io_, options_.dial_timeout);
-  link.dial_timer->async_wait(lifetime_.guard([this, id, address](error_code) {
-    const Link* late = find(id);
-    if (late && !late->up())
-      fail(id, fmt::format("no answer from {} in {}", address, to_string(options_.dial_timeout)));
-  }));
+  await_welcome(link, kControl, options_.dial_timeout, "no answer from " + address);
 
   const HostAndPort parts = split_address(address);
   if (const auto endpoint = numeric_endpoint(parts)) {
@@ -208,6 +204,18 @@ void TcpPeers::say_hello(Link& link, Channel channel) {
   hello.set_channel(channel);
   hello.mutable_versions()->Assign(options_.versions.begin(), options_.versions.end());
   link.connections[channel]->send(Outgoing::of(frame));
+  // Pings go by the control connection, and would keep the link up while chunks waited here for ever.
+  if (channel != kControl) {
+    await_welcome(link, channel, options_.channel_timeout, fmt::format("no answer on channel {}", channel));
+  }
+}
+
+void TcpPeers::await_welcome(Link& link, Channel channel, Duration timeout, const std::string& complaint) {
+  auto& timer = link.welcome_timers.try_emplace(channel, io_, timeout).first->second;
+  timer.async_wait(lifetime_.guard([this, id = link.id, channel, timeout, complaint](error_code) {
+    const Link* late = find(id);
+    if (late && !late->welcomed[channel]) fail(id, fmt::format("{} in {}", complaint, to_string(timeout)));
+  }));
 }
 
 void TcpPeers::on_welcome(Link& link, Channel channel, const peer::Frame& frame) {
@@ -219,9 +227,9 @@ void TcpPeers::on_welcome(Link& link, Channel channel, const peer::Frame& frame)
                 /*incompatible=*/true);
   }
   link.welcomed[channel] = true;
+  link.welcome_timers.erase(channel);
   if (channel != kControl) return;
 
-  link.dial_timer.reset();
   say_hello(link, 1);
   for (auto& [on, early] : std::exchange(link.early, {})) send_on(link, on, std::move(early));
   listener_->on_link_up(link.id, HostName{link.peer}, welcome.version());

@@ -62,6 +62,7 @@ class TcpPeers final : public Peers {
   void on_resolved(LinkId id, const Endpoint& endpoint);
   void connect(Link& link, Channel channel);
   void say_hello(Link& link, Channel channel);
+  void await_welcome(Link& link, Channel channel, Duration timeout, const std::string& complaint);
   void on_welcome(Link& link, Channel channel, const peer::Frame& frame);
 
   // A link that the peer dialled.

@@ -78,6 +78,29 @@ TEST_F(Dial, GivesUpOnAHostThatNeverAnswers) {
   EXPECT_THAT(a.downs[0].why, HasSubstr("no answer"));
 }
 
+TEST_F(Dial, GivesUpOnALinkWhoseLaterChannelIsNeverAnswered) {
+  TcpOptions options = options_for("a");
+  options.certificates.clear();
+  options.channel_timeout = 1s;
+  TestHost& a = add_host(options);
+  // It welcomes the first two connections, and leaves the rest in its backlog.
+  boost::asio::ip::tcp::acceptor door{io_, {boost::asio::ip::address_v4::loopback(), 0}};
+  const LinkId link = a.peers.dial(HostName{"b"}, "127.0.0.1:" + std::to_string(door.local_endpoint().port()));
+  peer::Frame welcome;
+  welcome.mutable_welcome()->set_version(2);
+  std::string bytes;
+  append_header(welcome, bytes);
+  std::array connections = {door.accept(), door.accept()};
+  for (auto& connection : connections) connection.send(boost::asio::buffer(bytes));
+  run_until([&] { return !a.ups.empty(); });
+
+  peer::Frame padding;
+  padding.mutable_chunk()->set_bytes(kPageSize);
+  a.peers.send_chunk(link, 2, padding);
+  run_until([&] { return !a.downs.empty(); });
+  EXPECT_THAT(a.downs[0].why, HasSubstr("no answer on channel 2"));
+}
+
 // With TLS and without. `a` has 16 MiB of random memory, and `b` has as much of zeros.
 class Link : public Loopback, public ::testing::WithParamInterface<bool> {
  protected:
