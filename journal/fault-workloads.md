@@ -35,9 +35,11 @@ in the phase that it aimed at, 11,129 migrations and 663,821 confirmed writes. T
 The same seeds on a later commit, four at a time and with the store in memory, also all exit 0: 960 faults and 11,018 migrations. Two faults that
 were aimed at a running precopy landed in the pause and the handover. The outage's p99 was at most 0.60 s, and the longest
 pause that no fault touched 233 ms. Three outages passed 2 s, each of a crashed source that had to hear from its
-destination first. The longest, 6.2 s on seed 14, shows **an open problem**: that destination's link had been slowed to
-15 Mbit/s, and it lost its controller until the link healed. The likely cause, not confirmed, is that its senders
-together keep more in flight than that link's 37 KB queue holds.
+destination first. The longest, 6.2 s on seed 14, was **the runner's own fault**: that destination's link had
+been slowed to 15 Mbit/s, and it lost its controller until the link healed. We guessed that its senders kept more in flight
+than the 37 KB queue held, but it had only two, and none after 3.5 s. The link was dead: `tc` kept the old queue, whose
+first packet, of up to 64 KiB, could never fit the new, smaller bucket. Two plain TCP streams showed the same, 0.0 Mbit/s.
+So in the runs above a `slow_link` on a busy host could be a `cut_off`. Slowing a link now gives it a new queue.
 
 Only 12 of the first set's 2,050 recoveries used a checkpoint, since hosts write none while they migrate. A run with few migrations
 and 211 faults, mostly power losses, old disks and cuts, was made for that: it passed too.

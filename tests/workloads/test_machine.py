@@ -45,9 +45,9 @@ def fabric(link_mbit, **network):
     return Fabric(Plan(from_document({"name": "links", "hosts": hosts, "network": network})))
 
 
-def mbit(network, *pairs, seconds=1.5):
+def mbit(network, *pairs, seconds=1.5, after=0.5):
     """What TCP streams between those hosts carry together, headers included, once they have got going."""
-    began = time.monotonic() + 0.5
+    began = time.monotonic() + after
     received = []
 
     def send(sender):
@@ -146,6 +146,22 @@ def test_overlapping_slowdowns_heal_one_at_a_time(isolated):
         return rates
 
     assert isolated(measure) == [about(10), about(30), about(80)]
+
+
+@needs_root
+def test_a_link_that_is_slowed_while_its_queue_is_full_goes_on_at_the_new_rate(isolated):
+    def measure(_):
+        network = fabric(400)
+
+        def slow_for_a_while():
+            heal = network.slow("b-0", 15)
+            time.sleep(4)
+            heal()
+
+        threading.Timer(0.3, slow_for_a_while).start()
+        return mbit(network, ("a-0", "b-0"), ("a-1", "b-0"), after=2.5)
+
+    assert isolated(measure) == about(15)
 
 
 @needs_root

@@ -72,6 +72,8 @@ class Fabric:
     def __init__(self, plan):
         self._queue_ms = plan.workload.network.queue_ms
         self._rule_numbers = itertools.count(1)
+        # tc reads these as hexadecimal, and numbers from 8001 itself.
+        self._handles = itertools.cycle(range(1, 8000))
         self._links = {}
         self.core = Namespace()
         self.racks = []
@@ -106,10 +108,14 @@ class Fabric:
         link = self._links[node]
 
         def change(how):
+            before = min(link.slowed_to, default=link.mbit)
             how(mbit)
             rate = min(link.slowed_to, default=link.mbit)
+            # A slower link has a smaller bucket, and a queued packet that no longer fits it would stop the link for
+            # good. A new handle makes a new, empty queue.
+            root = f"root handle {next(self._handles)}:" if rate < before else "root"
             for namespace, device in ((link.namespace, "eth0"), (link.rack.namespace, link.port)):
-                namespace.batch("tc", self._shape(device, rate) or [f"qdisc del dev {device} root"])
+                namespace.batch("tc", self._shape(device, rate, root) or [f"qdisc del dev {device} root"])
 
         change(link.slowed_to.append)
         return lambda: change(link.slowed_to.remove)
@@ -148,7 +154,7 @@ class Fabric:
         link.namespace.batch("ip", _way_out("eth0", link.address))
         link.namespace.batch("tc", self._shape("eth0", link.mbit))
 
-    def _shape(self, device, mbit):
+    def _shape(self, device, mbit, root="root"):
         if not mbit:
             return []
         rate = bytes_per_s(mbit)
@@ -156,7 +162,7 @@ class Fabric:
         # The bucket must cover a late timer (1 ms). It also lets two large packets pass whole, which saves the
         # kernel splitting them, unless that would be a burst of over 5 ms or more than the queue can hold.
         burst = min(max(rate * 0.001, min(2 * _LARGEST_PACKET, rate * 0.005), 2 * _FRAME), limit)
-        return [f"qdisc replace dev {device} root tbf rate {rate * 8:.0f}bit burst {burst:.0f} limit {limit:.0f}"]
+        return [f"qdisc replace dev {device} {root} tbf rate {rate * 8:.0f}bit burst {burst:.0f} limit {limit:.0f}"]
 
 
 def _make_router(namespace):
