@@ -30,5 +30,5 @@ ordinary backoff went from 500 ms to 250, after a case that needed some 34 short
 **A wrong turn.** I first ended the migration when the *next* try would begin after half the deadline. A test of the
 controller caught that it then gave up early. The last wait is now cut short instead.
 
-**Not built.** The markers go out in any gap, even one that is about to close. Aiming them at a gap's start would have
+**Not built.** The markers go out in any gap, even one that is about to close. Aiming them at a gap's start might have
 saved one schedule in 11,000 (seed 4486: gaps of 7 ms, or 89 ms throttled).

@@ -1,0 +1,95 @@
+# Telling a livelock from a slow migration
+
+**The problem.** At most 0.1% of migrations that can converge with twofold slack may be aborted, and 99% of livelocks
+must be reported as `stalled` within half the deadline. The first detector passed `stalls.toml`. That is eight
+schedules, so I generated thousands (`tests/study`), and it failed both targets.
+[docs/convergence.md](../docs/convergence.md) describes what replaced it.
+
+## The schedules and the oracle
+
+Eleven families: devices in turn, passing storms, quiet windows, two unrelated rhythms, floods that pile up on one
+device, regrowth at answers and at pauses, slow loads, writers, writers with a window, and large final state. Deadlines
+run from 20 s to 20 minutes, links from 20 Mbit/s to 2.5 Gbit/s, and the throttle's ceiling is 0, 50, 80 or 99%. Some
+have jitter, chance, shrinking, neighbours on the link or a legacy destination. Each runs on the production agents and
+controller, with every promise checked.
+
+The oracle runs an ideal service on the same schedule, and shares no code with ours.
+
+- **Convergent**: the ideal finishes by half the deadline, and also by the deadline with the link, loads and round trips
+  half as fast; with at most five undone pauses; throttled or not. 63% of the schedules.
+- **Livelock**: everything is sent and loaded once in a quarter of the deadline, but the ideal never finishes, even with
+  luck and all the allowed throttle, and work is still coming back at the end. 13%.
+- The rest cannot pause (5%), or lie in between, where any outcome will do.
+
+I changed the oracle three times, each after the service *completed* a schedule that it had called a livelock. It had
+left out that shrinking helps, that a VM may go before its neighbours, and that a regrowth replaces batches not yet read.
+That took 6% of the livelocks out of the class, mostly floods, and left the convergent class as it was. One or two
+"livelocks" in a thousand still complete, and are counted as misses.
+
+## Detectors compared
+
+The same 11,000 schedules, from seed 1000001. The rivals are in `dbf631f` (`BATON_RIVAL=`), and `309d237` removes them.
+They get our remedies and our excuses for waiting, and all but the first get our measure of work, so only the judgement
+differs. Each waits an eighth of the deadline for a new low, or for two samples in a row, a fiftieth apart, not to fall.
+
+| Detector | Convergent, but aborted (of 6,908) | Livelocks reported in time |
+| --- | --- | --- |
+| Memory only | 86 (1.2%) | 17.6% |
+| Lowest sample so far | 585 (8.5%) | 97.2% |
+| The same, silent before half time | 13 (0.19%) | 83.1% |
+| Each sample against the last | 632 (9.1%) | 77.6% |
+| The same, silent before half time | 9 (0.13%) | 27.9% |
+| Our first, with its own remedies and the oracle of that day (`9d073fc`) | 98 (1.4%) | 83.7% |
+| Ours beside the rivals (`dbf631f`) | 8 (**0.116%**) | 99.6% |
+| Ours, after two fixes to the throttle (`50286f4`) | 6 (0.087%) | 99.3% |
+
+Memory alone cannot see devices. The other two abort storms that would have passed; told to wait, they take a wobble of
+the sawtooth for progress at the moment that matters. I did not tune the rivals beyond these two settings each.
+
+Those seeds were fresh for `dbf631f`, and it missed the target, so I looked at its failures. The last row is therefore
+not a fair test. These are, with 22,000 schedules each that no version had seen:
+
+| Seeds from | Convergent, but aborted | Livelocks reported in time | Lost over 1 s needlessly |
+| --- | --- | --- | --- |
+| 2000001, just before some changes to the link's scheduler | 10 of 13,857 (0.072%) | 2,785 of 2,807 (99.2%) | 87 of 10,874 (0.80%) |
+| 3000001, at `50286f4` | 9 of 13,908 (0.065%) | 2,828 of 2,843 (99.5%) | 80 of 11,002 (0.73%) |
+
+The margin is thin. By chance alone, about one run of 10,000 in five will miss a target.
+
+**The pause's prediction**, in the last run: the real pause less the predicted one was -1.2 ms at the median, -45 at p1
+and +35 at p99. The extremes were -176 and +617; some budgets are 1 s, and a wait for a device inside the pause is not
+predicted. No pause exceeded its budget.
+
+## When to throttle
+
+A storm that the guest drives and that will pass cannot be told from one that will not. Throttling early costs the first
+kind more than the second that a guest may lose; throttling late leaves no time to judge the second kind by half time.
+So a spell of at most 600 ms comes early, if it could be enough, and anything longer comes as late as it can. The price
+is that a VM with a long load may wait for over a third of its deadline for a throttle that would have moved it at once.
+
+The 0.7 to 1% that still lose over a second are mostly storms that end in the last part of the first half, and slow
+loads. The first detector had 1.1%.
+
+## What failed
+
+- **Throttling two waits and two cycles before half time.** Needless losses rose from 0.9% to 2.8%.
+- **Raising the lowest mark as batches pile up**, so that working them off would count as progress. A pile behind a full
+  window can only be estimated, and the noise passed for progress: livelocks reported fell from 96% to 87%. Now a pile
+  does not count while no lull is as long as one load, since it cannot be cleared then. That gave 99%.
+- **Any throttle is worth a try.** One of 50% that cannot stretch a lull to a load only makes a passing storm last
+  longer. That aborted four schedules that pass unthrottled.
+- **I expected the hard cases to be narrow windows and chance.** Most misses were floods and writers, which the first
+  detector excused for ever as still copying, or as waiting for the link ([bugs.md](bugs.md)).
+- **Predicting the quiet gap** from the regrowths' period was not needed. The wait for the last answer already says when
+  a gap begins. It was enough not to spend a gap on an optional round, and to seek the right of way just before one.
+
+## What is left
+
+A storm that passes between half time and half the deadline is aborted: the report needs that moment. So are a few
+schedules whose gaps come by chance, or whose loads take over a tenth of the deadline. The study has no legacy *source*,
+no faults, and one link.
+
+## On real processes
+
+At `50286f4`, `stalls.toml`, `legacy.toml` and `deep-queues.toml` exit 0 on seeds 1 to 10, nine at a time on a machine
+with a load average above 200. In `deep-queues.toml` the drain took 1.08 to 1.10 times its floor, and the longest pause 46 ms.
