@@ -63,3 +63,4 @@
 | Two store members that joined at once never served: each etcd waited, with no timeout, for the other's version, and a joiner was never given up on while another member had a leader | `WritesGoOnWithoutTheLeader` under ASan, at a load average of 140 | A silent member counts as ahead in line, and an etcd that has not made its log in time is started again (`stuck_joiner_test.cc`) |
 | A channel that was never welcomed held its chunks for ever, while pings kept the link up | Reading `TcpPeers`; `GivesUpOnALinkWhoseLaterChannelIsNeverAnswered` then failed | Each channel has 5 s to be welcomed |
 | The runner's `slow_link` could stop a busy link dead until it healed: a packet in the old queue was larger than the new token bucket | `faults.toml`, seed 14: a 6.2 s outage | Slowing a link gives it a new queue |
+| `UpdateMigration` stored a request's unknown fields, adding to them with each call, so a VM's record could grow until the store refused its handover | Reading the API for what has no bound | Discard them, as the other calls do |

@@ -127,7 +127,9 @@ void Api::update_migration(const Caller& caller, v1::UpdateMigrationRequest requ
     if (is_failing(migration, vm.record)) {
       return refused("migration {} is cleaning up; once it has failed, start another", request.name());
     }
-    migration.mutable_migration()->mutable_settings()->MergeFrom(request.settings());
+    v1::Settings& settings = *migration.mutable_migration()->mutable_settings();
+    settings.MergeFrom(request.settings());
+    settings.DiscardUnknownFields();
     migration.set_retuned(true);
     return absl::OkStatus();
   };

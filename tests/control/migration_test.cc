@@ -166,6 +166,16 @@ TEST_F(MigrationTest, CancelAndNewSettingsReachTheAttempt) {
   EXPECT_EQ(migration(name).failure().reason(), v1::REASON_CANCELLED);
 }
 
+TEST_F(MigrationTest, UnknownFieldsInNewSettingsDoNotGrowTheRecord) {
+  auto request = parsed<v1::UpdateMigrationRequest>(named(migrate("vm")) + "settings { pause_budget_ms: 100 }");
+  v1::Settings& settings = *request.mutable_settings();
+  settings.GetReflection()->MutableUnknownFields(&settings)->AddLengthDelimited(1000, std::string(1 << 20, 'x'));
+  asked->controller.api().update_migration(kCaller, request, [](const auto& updated) { EXPECT_TRUE(updated.ok()); });
+  wait(1s);
+  EXPECT_EQ(record("vm").attempt().settings().pause_budget_ms(), 100);
+  EXPECT_LT(record("vm").ByteSizeLong(), 1024);
+}
+
 TEST_F(MigrationTest, AChecksumFailureIsRetriedAFewTimes) {
   const Migration over = fail_until_over(migrate("vm"), v1::REASON_CHECKSUM);
   EXPECT_EQ(over.failure().reason(), v1::REASON_CHECKSUM);
