@@ -36,7 +36,14 @@ void end_attempt(VmRecord& record, Ending ending) {
   record.clear_attempt();
 }
 
+// A peer's words are copied to the migration and to its drain's blockers, and each of those must fit in one write.
+constexpr size_t kLargestEnding = 4096;
+
 bool fail_attempt(VmRecord& record, Ending ending) {
+  if (ending.ByteSizeLong() > kLargestEnding) {
+    ending = failed_ending(ending.failure().reason(), ending.retry(), "the explanation was too long to keep",
+                           "see the logs of both hosts");
+  }
   if (ending.failure().reason() == v1::REASON_NONE) ending.mutable_failure()->set_reason(v1::REASON_PEER_LOST);
   end_attempt(record, std::move(ending));
   return true;

@@ -28,6 +28,14 @@ TEST_F(RecordTest, AClaimMovesTheVmAndLeavesTheSourceToCleanUp) {
   EXPECT_FALSE(names_host(record, HostName{"a"}));
 }
 
+TEST_F(RecordTest, AnOversizedExplanationIsNotKeptButItsReasonIs) {
+  EXPECT_TRUE(change("b", "kind: REFUSE attempt: 3 ending { retry: true failure { reason: REASON_CHECKSUM detail: '" +
+                              std::string(1 << 20, 'x') + "' } }"));
+  EXPECT_EQ(record.ending().failure().reason(), v1::REASON_CHECKSUM);
+  EXPECT_TRUE(record.ending().retry());
+  EXPECT_LT(record.ByteSizeLong(), 1024);
+}
+
 TEST_F(RecordTest, AControllerCannotWithdrawAnArmedAttempt) {
   change("a", "kind: ARM attempt: 3");
   EXPECT_FALSE(withdraw_attempt(record, {}));
