@@ -45,6 +45,16 @@ Transcript Script::record_is(const std::string& fields) {
   return advance();
 }
 
+Transcript Script::recovered(uint64_t epoch) {
+  auto reply = parse<cluster::ChangeReply>("change { kind: RECOVER } view { record { owner: 'a' } }");
+  reply.mutable_change()->set_epoch(epoch);
+  reply.mutable_view()->set_revision(++revision_);
+  reply.mutable_view()->mutable_record()->set_epoch(epoch + 1);
+  reply.mutable_view()->mutable_record()->set_epoch_run(facts_.run.value);
+  custody_.on_reply(now_, reply, actions_);
+  return advance();
+}
+
 Transcript Script::vm(const std::string& event) {
   custody_.on_vm_event(now_, parse<vm::Event>("attempt: 3 " + event), actions_);
   return advance();

@@ -28,6 +28,8 @@ class Script {
   Transcript attempt_is(const std::string& state, const std::string& more = "");
   // The record with no attempt open.
   Transcript record_is(const std::string& fields);
+  // The store grants the RECOVER of that epoch to host "a".
+  Transcript recovered(uint64_t epoch);
   Transcript vm(const std::string& event);
   Transcript vm_exits();
   Transcript peer(const std::string& frame);

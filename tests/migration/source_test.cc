@@ -169,5 +169,15 @@ TEST(RestartedSource, WithNoProcessSettlesTheRecordBeforeItRecovers) {
   EXPECT_THAT(host.record_is("owner: 'a' epoch: 5"), ElementsAre("store RECOVER"));
 }
 
+TEST(Recovery, BacksOffFromAProcessThatKeepsDyingWithoutAWord) {
+  Script host("a");
+  ASSERT_THAT(host.record_is("owner: 'a' epoch: 5"), ElementsAre("store RECOVER"));
+  ASSERT_THAT(host.recovered(5), ElementsAre("launch", "vm start"));
+  EXPECT_THAT(host.vm_exits(), ElementsAre("store RECOVER"));
+  ASSERT_THAT(host.recovered(6), ElementsAre("launch", "vm start"));
+  EXPECT_THAT(host.vm_exits(), IsEmpty());
+  EXPECT_THAT(host.wait(1s), ElementsAre("store RECOVER"));
+}
+
 }  // namespace
 }  // namespace baton::migration
