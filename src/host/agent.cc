@@ -108,6 +108,8 @@ void Agent::on_records(const cluster::Records& records) {
     vm.news = true;
     touch(vm);
   }
+  knows_its_vms_ = true;
+  ports_.hypervisor.forget_all_but(std::move(listed));
 }
 
 void Agent::on_superseded(const cluster::Superseded& superseded) {

@@ -100,6 +100,8 @@ class Agent : private Controllers::Listener,
   Time wake_at_ = kNever;
   Time woke_at_{};
   bool superseded_ = false;
+  // A controller has listed its records. Until then, a VM with no process and no record may yet be this host's.
+  bool knows_its_vms_ = false;
 
   Time heartbeat_due_ = kNever;
   Time reported_at_{};

@@ -116,6 +116,7 @@ void Agent::advance(Vm& vm, Time now) {
   const bool finished = vm.custody.finished() && !vm.touched;
   if (due != vm.due || finished) timers_.erase({vm.due, name});
   if (finished) {
+    if (knows_its_vms_) ports_.hypervisor.forget(name);
     vms_.erase(name);
   } else if (std::exchange(vm.due, due) != due && due != kNever) {
     timers_.insert({due, name});

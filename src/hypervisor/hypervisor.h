@@ -1,6 +1,8 @@
 // What the agent needs of a hypervisor: the seam for a real one. proto/baton/vm.proto has the commands.
 #pragma once
 
+#include <set>
+
 #include "base/ids.h"
 #include "base/units.h"
 #include "baton/peer.pb.h"
@@ -49,6 +51,8 @@ class Hypervisor {
   virtual void kill(const VmName& vm) = 0;
   // Deletes the checkpoints of a VM that has left the host.
   virtual void forget(const VmName& vm) = 0;
+  // The same, for whichever left while no agent was there to see it.
+  virtual void forget_all_but(std::set<VmName> kept) = 0;
   // Valid from `precopying` until the next begin_precopy or on_vm_exit.
   virtual DirtyLog& dirty_log(const VmName& vm) = 0;
 };

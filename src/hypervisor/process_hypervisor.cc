@@ -17,6 +17,11 @@ void wait_for_jobs(boost::asio::thread_pool& worker) {
   boost::asio::post(worker, boost::asio::use_future).wait();
 }
 
+void remove_checkpoints(const CheckpointFiles& files) {
+  ::unlink(files.whole.c_str());
+  ::unlink(files.partial.c_str());
+}
+
 }  // namespace
 
 ProcessHypervisor::ProcessHypervisor(boost::asio::io_context& io, ProcessOptions options)
@@ -74,9 +79,16 @@ void ProcessHypervisor::kill(const VmName& vm) {
 }
 
 void ProcessHypervisor::forget(const VmName& vm) {
-  boost::asio::post(workers_->cleaner, [files = CheckpointFiles(options_.data_dir, vm)] {
-    ::unlink(files.whole.c_str());
-    ::unlink(files.partial.c_str());
+  boost::asio::post(workers_->cleaner, [files = CheckpointFiles(options_.data_dir, vm)] { remove_checkpoints(files); });
+}
+
+void ProcessHypervisor::forget_all_but(std::set<VmName> kept) {
+  boost::asio::post(workers_->cleaner, [data_dir = options_.data_dir, kept = std::move(kept)] {
+    std::error_code error;
+    for (std::filesystem::directory_iterator file(data_dir, error), end; file != end; file.increment(error)) {
+      const VmName vm{file->path().stem().string()};
+      if (!kept.contains(vm)) remove_checkpoints(CheckpointFiles(data_dir, vm));
+    }
   });
 }
 
