@@ -1,6 +1,6 @@
 # Racks are sharded, and planning is not
 
-**The problem.** docs/design.md has controllers split the racks. But a drain's `parallel`, the fleet's limit, a
+**The problem.** The first design had controllers split the racks. But a drain's `parallel`, the fleet's limit, a
 destination's slots and the balance of bytes over destinations all span racks. drain-2000.toml puts 2,000 VMs into 2,376
 slots, so controllers that each saw the others' choices a few milliseconds late would overbook.
 

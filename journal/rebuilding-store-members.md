@@ -5,7 +5,7 @@ With a quorum elsewhere the cure is plain: remove it and add it anew. The hard c
 
 ## Options
 
-**Start the two best logs, and add the third anew** (the design's sketch). Not built, for a reason found on paper. Every
+**Start the two best logs, and add the third anew** (our first sketch). Not built, for a reason found on paper. Every
 restart gives a member a new identity, so the second-best disk may hold an identity that the best log has removed, or may
 be half rebuilt. The two then never form a quorum. That takes only a power cut during one rebuild plus one old disk, and
 the store would stay down until someone repaired it by hand.

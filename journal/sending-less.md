@@ -9,7 +9,7 @@ every 15 s, and a VM waited 32 s for its turn with its initial state already sen
 
 ## Options
 
-The design says initial state first, since loading overlaps everything else. That is right for a device that takes
+The first design said initial state first, since loading overlaps everything else. That is right for a device that takes
 7 s, and waste for one that takes 50 ms and will have replaced the state by the time that it matters. The service does
 not know which is which until it has sent one.
 

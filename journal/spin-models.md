@@ -1,6 +1,6 @@
 # Model checking the gate and the handover
 
-**The problem.** The design's own exhaustive check covered one attempt and whole-host crashes. As built, the protocol
+**The problem.** The exhaustive check that came with the first design covered one attempt and whole-host crashes. As built, the protocol
 also has retries, agents that restart under live VM processes, run numbers and fencing. And hosts never read the store:
 they act on whatever version of a record a controller last sent them, which may be very old.
 
