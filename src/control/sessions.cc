@@ -275,7 +275,9 @@ void Sessions::on_pulse(Session& session) {
   if (context_.now() > session.weight_lapses) session.weight = 0;
   session.pulse = Pulse::for_fleet(context_.fleet.hosts().size());
   send_heartbeat(session);
-  session.alarm.ring_within(session.pulse.heartbeat);
+  // On a grid, so that heartbeats go out in batches: waking a thread costs more than sending one.
+  const Time due = context_.now() + session.pulse.heartbeat;
+  session.alarm.ring_by(due - due.time_since_epoch() % (session.pulse.heartbeat / 20));
 }
 
 void Sessions::send_heartbeat(const Session& session) {

@@ -8,6 +8,7 @@ namespace {
 
 // Both ends of a link must agree on it, so it cannot depend on their speed.
 constexpr Bytes kLargestDeviceWindow = 1_GiB;
+using IdleGrid = std::chrono::duration<int64_t, std::deci>;
 
 // Grains so large that a busy link costs some fifty chunks a second, whatever its speed. They are worked out from
 // that speed, which a real agent is never told.
@@ -58,6 +59,8 @@ class HollowHost::Run final : private host::Clock {
 
   // A task cannot be taken off the timeline. So a later time leaves the task that is there, which then adds another.
   void wake_at(Time time) override {
+    // Idle hosts wake together.
+    if (time != kNever && time > now() + 1s) time = Time{std::chrono::ceil<IdleGrid>(time.time_since_epoch())};
     wanted_ = time;
     if (time >= due_) return;
     due_ = time;

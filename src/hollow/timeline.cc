@@ -22,8 +22,10 @@ void Timeline::add(Time time, Lane& lane, std::function<void()> task) {
 }
 
 void Timeline::set_timer() {
-  if (heap_.empty() || heap_.front().time >= timer_set_for_) return;
-  timer_set_for_ = heap_.front().time;
+  if (heap_.empty()) return;
+  const Time due = std::max(heap_.front().time, rest_until_);
+  if (due >= timer_set_for_) return;
+  timer_set_for_ = due;
   timer_.expires_at(timer_set_for_);
   timer_.async_wait([this](const boost::system::error_code& cancelled) {
     if (!cancelled) run_due_tasks();
@@ -33,6 +35,8 @@ void Timeline::set_timer() {
 void Timeline::run_due_tasks() {
   // After this long the sockets get their turn.
   constexpr Duration kSlice = 2ms;
+  // Waking costs more than most tasks do, so they are left to pile up for this long.
+  constexpr Duration kRest = 2ms;
   running_ = true;
   const Time began = std::chrono::steady_clock::now();
   for (Time now = began; now < began + kSlice; now = std::chrono::steady_clock::now()) {
@@ -44,6 +48,7 @@ void Timeline::run_due_tasks() {
     entry.lane->run(std::move(entry.task));
   }
   running_ = false;
+  rest_until_ = began + kRest;
   timer_set_for_ = kNever;
   set_timer();
 }

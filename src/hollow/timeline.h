@@ -58,6 +58,7 @@ class Timeline {
   std::vector<Entry> heap_;
   uint64_t last_number_ = 0;
   Time timer_set_for_ = kNever;
+  Time rest_until_;
   bool running_ = false;
   Duration worst_lag_{};
 };
