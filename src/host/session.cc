@@ -7,8 +7,8 @@ Session::Session(const Options& options, Controllers& controllers, Controllers::
     : options_(options),
       controllers_(controllers),
       listener_(listener),
-      random_(static_cast<uint32_t>(options.instance % 2147483646) + 1),
-      next_address_(random_() >> 8) {}
+      jitter_(options.instance),
+      next_address_(jitter_.number()) {}
 
 void Session::on_message(Time now, const cluster::ControllerMessage& message) {
   if (message.has_redirect()) {
@@ -47,7 +47,7 @@ void Session::on_lost(Time now) {
   const Duration crowd = attached() ? spread_ : spread_ * ((1 << std::min(timeouts_, 3U)) - 1);
   state_ = State::kWaiting;
   const Duration longest = std::max(crowd, heartbeat_every_ / 16 * (1 << std::min(failures_++, 4U)));
-  due_ = now + scaled(longest, static_cast<double>(random_() % 1000) / 1000);
+  due_ = now + jitter_.below(longest);
 }
 
 Time Session::advance(Time now) {

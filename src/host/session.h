@@ -1,8 +1,7 @@
 // Keeps an agent attached to some controller: whom to call, when to give up on them, and when to call again.
 #pragma once
 
-#include <random>
-
+#include "base/jitter.h"
 #include "host/options.h"
 #include "host/ports.h"
 
@@ -36,7 +35,7 @@ class Session {
   const Options& options_;
   Controllers& controllers_;
   Controllers::Listener& listener_;
-  std::minstd_rand random_;
+  Jitter jitter_;
 
   State state_ = State::kWaiting;
   // When to call, or else to stop waiting for the controller.

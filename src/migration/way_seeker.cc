@@ -43,7 +43,7 @@ bool WaySeeker::waited_in_vain(const Situation& situation, bool sending) {
   }
   // The round trip is not measured during a hold, so one that a pause of the peer has inflated stays so.
   const Duration shortest = kShortestWait + 8 * std::min(situation.flow.round_trip, situation.limits.pause_budget / 4);
-  if (!wait_) wait_ = Wait{situation.now + scaled(shortest, 1 + static_cast<double>((random_() >> 8) % 100) / 50)};
+  if (!wait_) wait_ = Wait{situation.now + shortest + jitter_.below(2 * shortest)};
   if (situation.flow.way_measured && situation.flow.pause_rate.bytes_per_s > 1.2 * wait_->rate.bytes_per_s) {
     wait_->rate = situation.flow.pause_rate;
     wait_->gives_up_at = std::max(wait_->gives_up_at, situation.now + shortest / 2);

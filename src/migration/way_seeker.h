@@ -2,8 +2,7 @@
 // of the pause that the right of way would allow.
 #pragma once
 
-#include <random>
-
+#include "base/jitter.h"
 #include "migration/actions.h"
 #include "migration/situation.h"
 
@@ -22,7 +21,7 @@ class WaySeeker {
     bool gaps_are_short = false;
   };
 
-  explicit WaySeeker(uint64_t seed) : random_(static_cast<uint32_t>(seed % 2147483646) + 1) {}
+  explicit WaySeeker(uint64_t seed) : jitter_(seed) {}
 
   // Sets the demand's ticket.
   void advance(const Situation& situation, const Need& need, Demand& demand, Actions& actions);
@@ -41,7 +40,7 @@ class WaySeeker {
   bool waited_in_vain(const Situation& situation, bool sending);
   void count_misfit(const Situation& situation);
 
-  std::minstd_rand random_;
+  Jitter jitter_;
   uint64_t tickets_ = 0;
   std::optional<Wait> wait_;
   // During this hold.

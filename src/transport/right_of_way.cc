@@ -21,8 +21,8 @@ void RightOfWay::contend(Time now, Duration patience) {
   if (now < follow_on_until_) return enter(State::kHolding, now);
   enter(State::kListening, now);
   ping_at_ = now;
-  quiet_needed_ = draw(longest_quiet());
-  patience_ends_ = now + patience + draw(patience);
+  quiet_needed_ = jitter_.below(longest_quiet());
+  patience_ends_ = now + patience + jitter_.below(patience);
   heard_another_ = false;
 }
 
@@ -42,7 +42,7 @@ bool RightOfWay::on_sample(Time now, Time pinged_at, Duration queueing) {
     return !taken;
   }
   if (state_ != State::kListening || pinged_at < since_) return false;
-  if (taken && !std::exchange(heard_another_, true)) quiet_needed_ = draw(longest_quiet());
+  if (taken && !std::exchange(heard_another_, true)) quiet_needed_ = jitter_.below(longest_quiet());
   if (!taken) quiet_needed_ -= kPingEvery * slack_;
   if (quiet_needed_ < Duration::zero() || now >= patience_ends_) enter(State::kHolding, series_began_ = now);
   return false;
@@ -65,10 +65,6 @@ void RightOfWay::enter(State state, Time now) {
 // is itself a reason to wait longer.
 Duration RightOfWay::longest_quiet() const {
   return slack_ * (heard_another_ || failures_ > 0 ? kInCompany << failures_ : kAlone);
-}
-
-Duration RightOfWay::draw(Duration longest) {
-  return scaled(longest, static_cast<double>((random_() >> 8) % 1024) / 1024);
 }
 
 }  // namespace baton::transport

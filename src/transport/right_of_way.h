@@ -8,8 +8,7 @@
 //   idle --> listening --> holding --(the attempt fails to use it)--> checking --> idle
 #pragma once
 
-#include <random>
-
+#include "base/jitter.h"
 #include "transport/tuning.h"
 
 namespace baton::transport {
@@ -32,7 +31,7 @@ class RightOfWay {
  public:
   enum class State { kIdle, kListening, kHolding, kChecking };
 
-  RightOfWay(Duration slack, uint64_t seed) : slack_(slack), random_(static_cast<uint32_t>(seed % 2147483646) + 1) {}
+  RightOfWay(Duration slack, uint64_t seed) : slack_(slack), jitter_(seed) {}
 
   // From kIdle. After `patience` it goes regardless, since a crowded path can sound taken for ever.
   void contend(Time now, Duration patience);
@@ -50,10 +49,9 @@ class RightOfWay {
  private:
   void enter(State state, Time now);
   Duration longest_quiet() const;
-  Duration draw(Duration longest);
 
   Duration slack_;
-  std::minstd_rand random_;
+  Jitter jitter_;
   State state_ = State::kIdle;
   Time since_{};
   Time ping_at_{};
