@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "migration/ending.h"
 #include "migration/record.h"
 
 namespace baton::control {

@@ -3,15 +3,10 @@
 
 #include <fmt/core.h>
 
-#include "migration/record.h"
+#include "migration/ending.h"
 
 namespace baton::migration {
 namespace {
-
-cluster::Ending blaming(cluster::Ending ending, const std::vector<uint32_t>& devices) {
-  ending.mutable_failure()->mutable_devices()->Assign(devices.begin(), devices.end());
-  return ending;
-}
 
 cluster::Ending explain_pause_budget(const Situation& situation) {
   const Bytes fixed = situation.devices.stop_copy();

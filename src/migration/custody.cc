@@ -1,6 +1,7 @@
 // How custody takes in events and talks to the store. custody_rules.cc decides what follows from them.
 #include "migration/custody.h"
 
+#include "migration/ending.h"
 #include "migration/record.h"
 
 namespace baton::migration {

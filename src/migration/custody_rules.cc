@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "migration/custody.h"
-#include "migration/record.h"
+#include "migration/ending.h"
 
 namespace baton::migration {
 namespace {

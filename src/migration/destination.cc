@@ -3,7 +3,7 @@
 
 #include <fmt/core.h>
 
-#include "migration/record.h"
+#include "migration/ending.h"
 
 namespace baton::migration {
 namespace {
@@ -35,12 +35,7 @@ void Destination::on_link_down(const std::string& why, Actions& actions) {
 void Destination::on_frame(const peer::Frame& frame, Actions& actions) {
   if (frame.has_offer()) return;
   if (frame.has_grant()) return on_grant(frame.grant(), actions);
-  if (frame.has_abort()) {
-    cluster::Ending ending;
-    *ending.mutable_failure() = frame.abort().failure();
-    ending.set_retry(frame.abort().retry());
-    return drop(std::move(ending), actions);
-  }
+  if (frame.has_abort()) return drop(ending_of(frame.abort()), actions);
   if (frame.has_turn_over()) return turn_.reset();
   if (stage_ >= Stage::kStarting || (stage_ == Stage::kReceiving && take_frame(frame, actions))) return;
   // Padding may trail the last of the state on another channel.
@@ -194,11 +189,7 @@ void Destination::drop(cluster::Ending ending, Actions& actions) {
   if (stage_ >= Stage::kStarting) return;
   stage_ = Stage::kDropped;
   actions.add(action::Revoke{});
-  if (dialect_) {
-    peer::Abort& abort = *actions.to_peer(attempt_).mutable_abort();
-    *abort.mutable_failure() = ending.failure();
-    abort.set_retry(ending.retry());
-  }
+  if (dialect_) *actions.to_peer(attempt_).mutable_abort() = abort_of(ending);
   actions.note("copy_dropped", ending.failure().detail());
   ending_ = std::move(ending);
 }

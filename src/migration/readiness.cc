@@ -6,8 +6,8 @@
 #include <numeric>
 
 #include "migration/device_watch.h"
+#include "migration/ending.h"
 #include "migration/flow.h"
-#include "migration/record.h"
 
 namespace baton::migration {
 namespace {
@@ -22,8 +22,7 @@ cluster::Ending legacy_regrowth_ending(const std::vector<uint32_t>& devices, con
       v1::REASON_LEGACY_REGROWTH, true,
       fmt::format("{} regrew after the only acknowledgment that {} knows of", name_devices(devices), legacy_host.value),
       fmt::format("upgrade {} to the reusable protocol", legacy_host.value));
-  ending.mutable_failure()->mutable_devices()->Assign(devices.begin(), devices.end());
-  return ending;
+  return blaming(std::move(ending), devices);
 }
 
 Readiness::Readiness(AttemptNumber attempt, uint32_t devices, Dialect dialect, bool provoke)

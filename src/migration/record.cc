@@ -3,6 +3,8 @@
 
 #include <algorithm>
 
+#include "migration/ending.h"
+
 namespace baton::migration {
 namespace {
 
@@ -163,15 +165,6 @@ bool reassign(VmRecord& record, const HostName& host) {
   raise_epoch(record, host, RunNumber{});
   if (never_booted) record.set_first_epoch(record.epoch());
   return true;
-}
-
-Ending failed_ending(v1::Reason reason, bool retry, std::string detail, std::string advice) {
-  Ending ending;
-  ending.set_retry(retry);
-  ending.mutable_failure()->set_reason(reason);
-  ending.mutable_failure()->set_detail(std::move(detail));
-  ending.mutable_failure()->set_advice(std::move(advice));
-  return ending;
 }
 
 }  // namespace baton::migration

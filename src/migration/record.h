@@ -40,6 +40,4 @@ bool apply_fence(cluster::VmRecord& record, const HostName& host);
 // must check that its owner is still fenced.
 bool reassign(cluster::VmRecord& record, const HostName& host);
 
-cluster::Ending failed_ending(v1::Reason reason, bool retry, std::string detail, std::string advice = {});
-
 }  // namespace baton::migration

@@ -4,7 +4,7 @@
 #include <fmt/core.h>
 
 #include "hypervisor/shape.h"
-#include "migration/record.h"
+#include "migration/ending.h"
 
 namespace baton::migration {
 namespace {
@@ -75,13 +75,9 @@ void Source::on_frame(Time now, const peer::Frame& frame, Actions& actions) {
     case peer::Frame::kRunning:
       destination_runs_ = granted();
       return measure_pause(now);
-    case peer::Frame::kAbort: {
+    case peer::Frame::kAbort:
       abandoned_ = true;
-      cluster::Ending ending;
-      *ending.mutable_failure() = frame.abort().failure();
-      ending.set_retry(frame.abort().retry());
-      return end(std::move(ending), actions);
-    }
+      return end(ending_of(frame.abort()), actions);
     default:
       return protocol_error("a frame that only a source may send", actions);
   }
@@ -186,8 +182,7 @@ void Source::on_resumed(Time now, const vm::Resumed& resumed, Actions& actions) 
   cluster::Ending ending =
       failed_ending(v1::REASON_PAUSE_BUDGET, !too_many, fmt::format("{} pauses had to be undone: {}", undone, cause),
                     "allow a longer pause");
-  ending.mutable_failure()->mutable_devices()->Assign(regrew_in_pause_.begin(), regrew_in_pause_.end());
-  end(std::move(ending), actions);
+  end(blaming(std::move(ending), regrew_in_pause_), actions);
 }
 
 // The point of no return: from here on, only the destination decides.
@@ -235,11 +230,7 @@ void Source::end(cluster::Ending ending, Actions& actions) {
   stage_ = Stage::kRenouncing;
   demand_ = {};
   actions.to_vm(attempt_).mutable_renounce();
-  if (readiness_) {
-    peer::Abort& abort = *actions.to_peer(attempt_).mutable_abort();
-    *abort.mutable_failure() = ending.failure();
-    abort.set_retry(ending.retry());
-  }
+  if (readiness_) *actions.to_peer(attempt_).mutable_abort() = abort_of(ending);
   actions.note("attempt_failed", ending.failure().detail());
   actions.add(action::Entered{v1::PHASE_CLEANUP});
   ending_ = std::move(ending);

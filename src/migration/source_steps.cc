@@ -2,7 +2,7 @@
 // guest is paused, and in check_again(), once no device can regrow.
 #include <fmt/core.h>
 
-#include "migration/record.h"
+#include "migration/ending.h"
 #include "migration/source.h"
 
 namespace baton::migration {

@@ -2,6 +2,7 @@
 #include "tests/control/rig.h"
 
 #include "control/keys.h"
+#include "migration/ending.h"
 #include "migration/record.h"
 
 namespace baton::control {

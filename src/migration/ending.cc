@@ -1,0 +1,34 @@
+// Builds endings, and converts them to and from frames.
+#include "migration/ending.h"
+
+namespace baton::migration {
+
+cluster::Ending failed_ending(v1::Reason reason, bool retry, std::string detail, std::string advice) {
+  cluster::Ending ending;
+  ending.set_retry(retry);
+  ending.mutable_failure()->set_reason(reason);
+  ending.mutable_failure()->set_detail(std::move(detail));
+  ending.mutable_failure()->set_advice(std::move(advice));
+  return ending;
+}
+
+cluster::Ending blaming(cluster::Ending ending, const std::vector<uint32_t>& devices) {
+  ending.mutable_failure()->mutable_devices()->Assign(devices.begin(), devices.end());
+  return ending;
+}
+
+peer::Abort abort_of(const cluster::Ending& ending) {
+  peer::Abort abort;
+  *abort.mutable_failure() = ending.failure();
+  abort.set_retry(ending.retry());
+  return abort;
+}
+
+cluster::Ending ending_of(const peer::Abort& abort) {
+  cluster::Ending ending;
+  *ending.mutable_failure() = abort.failure();
+  ending.set_retry(abort.retry());
+  return ending;
+}
+
+}  // namespace baton::migration

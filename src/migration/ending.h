@@ -1,0 +1,19 @@
+// Why an attempt failed: as the record keeps it, and as one host tells the other.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "baton/peer.pb.h"
+#include "baton/record.pb.h"
+
+namespace baton::migration {
+
+// `retry`: another attempt might end differently.
+cluster::Ending failed_ending(v1::Reason reason, bool retry, std::string detail, std::string advice = {});
+cluster::Ending blaming(cluster::Ending ending, const std::vector<uint32_t>& devices);
+
+peer::Abort abort_of(const cluster::Ending& ending);
+cluster::Ending ending_of(const peer::Abort& abort);
+
+}  // namespace baton::migration
