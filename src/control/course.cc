@@ -168,7 +168,7 @@ class Steering {
     if (const auto failure = reason_to_stop()) return give_up(*failure);
     if (context_.wall_ms() < record().retry_at()) return revisit_in(from_ms(record().retry_at() - context_.wall_ms()));
     const Host* source = fleet_.host(vm_.owner());
-    const bool source_clean = std::ranges::count(vm_.leftovers(), vm_.owner(), &cluster::Leftover::host) == 0;
+    const bool source_clean = !migration::has_leftover(vm_, HostName{vm_.owner()});
     if (!source || !source->up() || !source_clean || vm_.epoch_run() == 0) return;
     if (migration().state() == v1::Migration::QUEUED && !may_start) return revisit_in(kLookForRoomEvery);
 

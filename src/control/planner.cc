@@ -3,6 +3,7 @@
 
 #include "control/booking.h"
 #include "control/keys.h"
+#include "migration/record.h"
 
 namespace baton::control {
 namespace {
@@ -195,8 +196,7 @@ void Planner::count_late_tally(const Vm& vm) {
   if (!name) return;
   const Migration* migration = context_.fleet.migration(*name);
   const bool latest = migration && migration->record.attempt() == vm.record.last_attempt();
-  const auto& leftovers = vm.record.leftovers();
-  if (latest && std::ranges::count(leftovers, migration->stored().source(), &cluster::Leftover::host) > 0) return;
+  if (latest && migration::has_leftover(vm.record, HostName{migration->stored().source()})) return;
   untallied_.erase(vm.name);
   if (!migration) return;
 

@@ -127,9 +127,12 @@ bool removable(const VmRecord& record, const HostName& host) {
   return record.deleting() && host.is(record.owner()) && !record.has_attempt();
 }
 
+bool has_leftover(const VmRecord& record, const HostName& host) {
+  return std::ranges::count(record.leftovers(), host.value, &cluster::Leftover::host) > 0;
+}
+
 bool names_host(const VmRecord& record, const HostName& host) {
-  return host.is(record.owner()) || host.is(record.attempt().destination()) ||
-         std::ranges::count(record.leftovers(), host.value, &cluster::Leftover::host) > 0;
+  return host.is(record.owner()) || host.is(record.attempt().destination()) || has_leftover(record, host);
 }
 
 bool open_attempt(VmRecord& record, Attempt attempt) {

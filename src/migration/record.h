@@ -25,6 +25,8 @@ bool apply_change(cluster::VmRecord& record, const HostName& host, RunNumber run
 bool recovered(const cluster::VmRecord& record, const HostName& host, RunNumber run, const cluster::Change& change);
 // Whether the host's REMOVE may erase the record.
 bool removable(const cluster::VmRecord& record, const HostName& host);
+// Whether the host has yet to say that nothing is left of an ended attempt.
+bool has_leftover(const cluster::VmRecord& record, const HostName& host);
 // Whether the host is the owner, the destination, or has a leftover.
 bool names_host(const cluster::VmRecord& record, const HostName& host);
 

@@ -145,7 +145,7 @@ void PuppetHost::on_view(const cluster::RecordView& view) {
     reports.emplace_back().set_vm(view.vm());
     reports.back().set_started_from("boot");
   }
-  if (releases && std::ranges::count(record.leftovers(), spec.name(), &cluster::Leftover::host) > 0) {
+  if (releases && migration::has_leftover(record, HostName{spec.name()})) {
     change(view.vm(), cluster::Change::RELEASE);
   }
 }

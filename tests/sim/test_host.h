@@ -45,7 +45,6 @@ class TestHost : hypervisor::Hypervisor::Listener {
 
   hypervisor::ProcessHypervisor& hypervisor() { return *hypervisor_; }
   const hypervisor::ProcessOptions& options() const { return options_; }
-  bool has_vm() const { return has_vm_; }
 
   void launch();
   // Boots the VM, or else raises its epoch and recovers it. Returns once it runs.

@@ -89,9 +89,6 @@ class Record:
     def first_sent(self, method, **request):
         return min((call["t_call"] for call in self.calls(method, **request)), default=math.inf)
 
-    def first_accepted(self, method, **request):
-        return min((call["t"] for call in self.accepted(method, **request)), default=math.inf)
-
     def first_seen(self, state):
         """The first sighting of each migration in that state, by a call or by a watch."""
         seen = [each for sightings in self.sightings["migration"].values() for each in sightings]
