@@ -67,3 +67,4 @@
 | A peer's explanation of an abort, up to 2 MiB, went into the VM's record, the migration's and the drain's. Four of them would make a drain too large to finish or cancel | Following an `Abort` frame to the store | Over 4 KiB, only the reason is kept |
 | A VM whose process died at every start without saying why, as one does that the kernel kills for lack of memory, was started again at once for ever, with a store write each time | Reading `Custody::on_vm_exit` | From the second such death it backs off, as after any failed start |
 | A checkpoint was deleted only when its VM's process was ended. A host that came back after a fence kept a copy of each of its old VMs on its disk for ever; so did one whose VM left, or was deleted, while it had no process | Reading who deletes each file | A host deletes the checkpoints of whatever its records no longer name |
+| A migration whose start had an unknown outcome was missing from a lagging mirror, so its drain ran one more than its limit | The simulator, 1 of 18,027 seeds | The write that settles the doubt also reads the migration |

@@ -152,25 +152,24 @@ void Planner::write(const Vm& vm, Course course, store::Transaction transaction)
   writing_.insert(vm.name);
   context_.commit(std::move(transaction), [this, name = vm.name, owner = vm.owner, revision = vm.revision,
                                            course = std::move(course)](const store::Outcome& outcome) {
-    if (course.placed && unknown(outcome)) return rule_out(name, revision, *owner);
+    if (course.placed && unknown(outcome)) return rule_out({name, course.vm.migration(), revision, owner});
     on_outcome(name, course, outcome);
     on_written_(*owner);
   });
 }
 
-// A placement of unknown outcome may yet commit, so it keeps its slot until the VM's record has moved on.
-// Rewriting the record as it is sees to that.
-void Planner::rule_out(const std::string& name, Revision revision, const Host& owner) {
-  const Vm* vm = context_.fleet.vm(name);
-  if (!vm || vm->revision != revision || !membership_.planning()) {
-    placement_.release(name);
-    on_outcome(name, {}, {});
-    return on_written_(owner);
-  }
-  store::Transaction transaction{.reads = {{keys::kVm + name}}};
-  swap_in(transaction, vm->record, revision, vm->record);
-  context_.commit(std::move(transaction),
-                  [this, name, revision, &owner](const store::Outcome&) { rule_out(name, revision, owner); });
+// A placement of unknown outcome may yet commit, so it keeps its slot until the VM's record has moved on. Rewriting
+// the record as it is sees to that, and the reads bring the mirror whatever did commit.
+void Planner::rule_out(const Doubt& doubt) {
+  store::Transaction transaction{.reads = {{keys::kVm + doubt.vm}, {keys::kMigration + doubt.migration}}};
+  const Vm* vm = context_.fleet.vm(doubt.vm);
+  if (vm && vm->revision == doubt.revision) swap_in(transaction, vm->record, vm->revision, vm->record);
+  context_.commit(std::move(transaction), [this, doubt](const store::Outcome& outcome) {
+    if (unknown(outcome) && membership_.planning()) return rule_out(doubt);
+    placement_.release(doubt.vm);
+    on_outcome(doubt.vm, {}, {});
+    on_written_(*doubt.owner);
+  });
 }
 
 void Planner::on_outcome(const std::string& vm, const Course& course, const store::Outcome& outcome) {

@@ -26,6 +26,14 @@ class Planner : public Fleet::Listener {
   bool is_writing(const std::string& vm) const { return writing_.contains(vm); }
 
  private:
+  // A write that was conditional on this revision of the VM's record.
+  struct Doubt {
+    std::string vm;
+    std::string migration;
+    Revision revision = 0;
+    const Host* owner = nullptr;
+  };
+
   void on_host(const Host& host) override;
   void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
   void on_migration(const Migration& migration) override;
@@ -37,7 +45,7 @@ class Planner : public Fleet::Listener {
   void review(const Vm& vm);
   void count_late_tally(const Vm& vm);
   void write(const Vm& vm, Course course, store::Transaction transaction);
-  void rule_out(const std::string& name, Revision revision, const Host& owner);
+  void rule_out(const Doubt& doubt);
   void on_outcome(const std::string& vm, const Course& course, const store::Outcome& outcome);
 
   Context& context_;
