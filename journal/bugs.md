@@ -68,3 +68,4 @@
 | A VM whose process died at every start without saying why, as one does that the kernel kills for lack of memory, was started again at once for ever, with a store write each time | Reading `Custody::on_vm_exit` | From the second such death it backs off, as after any failed start |
 | A checkpoint was deleted only when its VM's process was ended. A host that came back after a fence kept a copy of each of its old VMs on its disk for ever; so did one whose VM left, or was deleted, while it had no process | Reading who deletes each file | A host deletes the checkpoints of whatever its records no longer name |
 | A migration whose start had an unknown outcome was missing from a lagging mirror, so its drain ran one more than its limit | The simulator, 1 of 18,027 seeds | The write that settles the doubt also reads the migration |
+| A destination that shared no protocol version was dialled again until the deadline: 45 attempts in a minute, though its refusal said that retrying would not help | The independent legacy peer, posing as version 99 | `incompatible` is retried only while there is another destination |

@@ -120,8 +120,10 @@ class Steering {
     const v1::Reason reason = ending.failure().reason();
     if (reason == v1::REASON_CHECKSUM) record().set_checksum_failures(record().checksum_failures() + 1);
     const bool legacy = reason == v1::REASON_LEGACY_REGROWTH;
+    // Placement goes back to a shunned destination only when there is no other.
+    const bool only_choice = record().pinned() || std::ranges::count(record().shunned(), ending.destination()) > 0;
     if (!ending.retry() || record().checksum_failures() >= kMostChecksumFailures ||
-        (legacy && age() >= deadline() / 2)) {
+        (legacy && age() >= deadline() / 2) || (reason == v1::REASON_INCOMPATIBLE && only_choice)) {
       return migration().set_state(v1::Migration::CLEANING_UP);
     }
 

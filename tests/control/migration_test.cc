@@ -189,6 +189,13 @@ TEST_F(MigrationTest, LegacyRegrowthIsRetriedForHalfTheDeadline) {
   EXPECT_GT(over.attempts(), 20);
 }
 
+TEST_F(MigrationTest, DestinationsThatProveIncompatibleAreNotTriedUntilTheDeadline) {
+  const Migration over = fail_until_over(migrate("vm"), v1::REASON_INCOMPATIBLE);
+  EXPECT_EQ(over.failure().reason(), v1::REASON_INCOMPATIBLE);
+  EXPECT_GT(over.attempts(), 1);
+  EXPECT_LT(over.attempts(), 6);
+}
+
 TEST_F(MigrationTest, ALostPeerIsRetriedUntilTheDeadline) {
   const Migration over = fail_until_over(migrate("vm", "settings { deadline_ms: 20000 }"), v1::REASON_PEER_LOST);
   EXPECT_EQ(over.failure().reason(), v1::REASON_PEER_LOST);

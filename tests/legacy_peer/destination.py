@@ -50,7 +50,7 @@ class Destination:
 
     def on_marker(self, marker, _):
         assert marker.device not in self.cargo.markers, "a second marker"
-        # Placement sends a legacy host nothing that can regrow from another, and ours are all reusable.
+        # Only reusable sources send to this peer, and they hold their markers back.
         assert marker.offset <= self.loaded[marker.device], "a marker before its initial state was loaded"
         self.cargo.markers[marker.device] = marker.offset
 
