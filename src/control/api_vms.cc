@@ -17,7 +17,8 @@ absl::StatusOr<v1::Vm> vm_named(const Parts& parts, const std::string& name) {
   const Vm* vm = parts.context.fleet.vm(name);
   if (!vm) return not_found("VM", name);
   v1::Vm view = parts.views.of(*vm);
-  view.set_started_from(parts.reports.of_vm(name).started_from);
+  const Reports::OfVm& report = parts.reports.of_vm(name);
+  if (report.epoch >= vm->record.epoch()) view.set_started_from(report.started_from);
   return view;
 }
 

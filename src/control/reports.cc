@@ -34,7 +34,7 @@ bool Reports::on_heartbeat(const Host& host, const cluster::HostHeartbeat& heart
   for (const auto& report : heartbeat.vms()) {
     const Vm* vm = context_.fleet.vm(report.vm());
     if (!vm || !host.vms.contains(vm)) continue;  // A host speaks only of its own.
-    if (!report.started_from().empty()) vms_[vm->name] = {.started_from = report.started_from()};
+    if (!report.started_from().empty()) vms_[vm->name] = {report.started_from(), report.epoch()};
     if (!report.trouble().empty()) vms_[vm->name].trouble = report.trouble();
     const cluster::Attempt& attempt = vm->record.attempt();
     if (report.has_progress() && vm->record.has_attempt() && report.progress().attempt() == attempt.number()) {

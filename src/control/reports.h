@@ -17,6 +17,8 @@ class Reports : public Fleet::Listener {
   };
   struct OfVm {
     std::string started_from;
+    // That of the process which began so.
+    uint64_t epoch = 0;
     std::string trouble;
     // Its first process is expected until then.
     Time booting_until = Time::min();

@@ -10,6 +10,8 @@ namespace {
 constexpr int kMostBlockers = 1000;
 // Counting a host takes about a twentieth of this.
 constexpr Duration kFreshForEachHost = 200us;
+// A drain this young may not have been planned yet.
+constexpr Duration kGettingStarted = 1s;
 
 void add_blocker(v1::Drain& view, const Vm& vm, const v1::Failure& failure) {
   view.set_vms_blocked(view.vms_blocked() + 1);
@@ -33,6 +35,8 @@ struct Views::Census {
   double total_bytes = 0;
   double left_bytes = 0;
   const Host* unreachable = nullptr;
+  // On a host that has sent everything once, and so waits on its devices and not on its link.
+  Duration longest_load{};
 };
 
 void Views::count_host(const Host& host, const Drain& drain, Census& census) const {
@@ -54,6 +58,10 @@ void Views::count_host(const Host& host, const Drain& drain, Census& census) con
   }
   census.left_bytes += left;
   allow_for(view, Bytes{static_cast<uint64_t>(left)}, reports_.link_rate(host.name));
+  const cluster::Backlog& backlog = reports_.of_host(host.name).backlog;
+  if (backlog.attempts() > 0 && backlog.unsent_attempts() == 0) {
+    census.longest_load = std::max(census.longest_load, from_ms(backlog.longest_load_ms()));
+  }
 
   for (const auto& name : fleet_.migrations_of_host(host.name)) {
     const v1::Migration& migration = fleet_.migration(name)->stored();
@@ -78,6 +86,7 @@ std::string Views::wait_of(const Drain& drain, const Census& census) const {
   if (view.vms_moving() > 0 || view.vms_moved() + view.vms_blocked() == view.vms_total()) return "";
   if (fleet_.running_migrations() >= context_.options.fleet_limit)
     return "waiting for other migrations: the fleet is at its limit";
+  if (context_.wall_ms() < view.created_at() + to_ms(kGettingStarted)) return "";
   return "waiting for a destination with room";
 }
 
@@ -89,6 +98,8 @@ const v1::Drain& Views::recount(const Drain& drain) const {
   Shown& shown = shown_[drain.name];
   const double percent = census.total_bytes > 0 ? 100 * (1 - census.left_bytes / census.total_bytes) : 0;
   census.view.set_percent_done(std::clamp(percent, shown.view.percent_done(), 99.9));
+  // Bytes do not tell when a load will end.
+  if (to_seconds(census.longest_load) > census.view.seconds_left()) census.view.clear_seconds_left();
   census.view.set_waiting_for(wait_of(drain, census));
   shown = {std::move(census.view), drain.revision, context_.now() + kFreshForEachHost * std::ssize(drain.hosts)};
   return shown.view;

@@ -81,6 +81,7 @@ void Agent::send_heartbeat(Time now) {
     }
     if (!std::exchange(vm.news, false)) continue;
     report.set_started_from(vm.custody.started_from());
+    report.set_epoch(vm.custody.process_epoch());
     report.set_trouble(vm.custody.trouble());
   }
   backlog.set_bytes_per_s(scheduler_.rate().in(1s).count());

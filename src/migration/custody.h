@@ -44,6 +44,7 @@ class Custody {
   bool finished() const;
   // How the process began, and why the last one failed.
   const std::string& started_from() const { return standing_.from(); }
+  uint64_t process_epoch() const { return standing_.epoch(); }
   const std::string& trouble() const { return trouble_; }
 
  private:

@@ -97,3 +97,14 @@ def test_replacing_an_etcd_member(start_cluster):
     cluster.crash("host-0")  # So that the write has to come from the new members.
     cluster.run("up")
     assert remembers(cluster)
+
+
+def test_the_last_etcd_member_names_those_that_it_needs(start_cluster):
+    cluster = start_cluster("--store-members", "3")
+    log = cluster.dir / "store-0/log"
+    eventually(lambda: all('"serving"' in each.read_text() for each in cluster.dir.glob("store-*/log")), "all three")
+    earlier = len(log.read_text())
+    cluster.crash("store-1")
+    cluster.crash("store-2")
+    needed = re.compile(r'needs this member.*"member":"(.+?)"')
+    eventually(lambda: set(needed.findall(log.read_text()[earlier:])) == {"store-1", "store-2"}, "their names")

@@ -152,6 +152,13 @@ TEST_F(ApiTest, AVmIsStartingUntilItsHostSaysThatItRuns) {
   }
 }
 
+TEST_F(ApiTest, AVmThatHasMovedIsNotSaidToHaveBooted) {
+  ASSERT_EQ(call(&Api::get_vm, named("vm"))->started_from(), "boot");
+  migrate("vm");
+  complete("vm");
+  EXPECT_EQ(call(&Api::get_vm, named("vm"))->started_from(), "");
+}
+
 TEST_F(ApiTest, ARecreatedVmStartsAboveTheOldOnesEpochAndAttempts) {
   migrate("vm");
   complete("vm");

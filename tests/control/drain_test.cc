@@ -66,6 +66,22 @@ TEST_F(DrainTest, AHostOpensMoreAttemptsOnlyAsItsBacklogFalls) {
   EXPECT_EQ(open_from("a"), 12);
 }
 
+TEST_F(DrainTest, ItGivesNoTimeLeftWhileItWaitsOnASlowLoad) {
+  add_destinations(1, 1);
+  add_vms(1, "a", vm_spec(10_MiB));
+  const std::string name = start_drain(kOld);
+  report("a", "attempts: 1 bytes_per_s: 10000000 longest_load_ms: 100");
+  EXPECT_NEAR(drain(name).seconds_left(), 1, 0.1);
+  report("a", "attempts: 1 bytes_per_s: 10000000 longest_load_ms: 30000");
+  EXPECT_FALSE(drain(name).has_seconds_left());
+}
+
+TEST_F(DrainTest, ItDoesNotBlameALackOfRoomBeforeItHasBeenPlanned) {
+  add_destinations(1, 1);
+  add_vms(1, "a");
+  EXPECT_EQ(call(&Api::start_drain, kOld)->waiting_for(), "");
+}
+
 TEST_F(DrainTest, AHostThatIsSendingToAllItsAttemptsGetsTwiceAsMany) {
   add_destinations(2, 2);
   add_vms(12, "a", vm_spec(10_MiB));

@@ -144,6 +144,7 @@ void PuppetHost::on_view(const cluster::RecordView& view) {
     change(view.vm(), cluster::Change::RECOVER);
     reports.emplace_back().set_vm(view.vm());
     reports.back().set_started_from("boot");
+    reports.back().set_epoch(record.epoch() + 1);
   }
   if (releases && migration::has_leftover(record, HostName{spec.name()})) {
     change(view.vm(), cluster::Change::RELEASE);
