@@ -70,6 +70,6 @@
 | A migration whose start had an unknown outcome was missing from a lagging mirror, so its drain ran one more than its limit | The simulator, 1 of 18,027 seeds | The write that settles the doubt also reads the migration |
 | A destination that shared no protocol version was dialled again until the deadline: 45 attempts in a minute, though its refusal said that retrying would not help | The independent legacy peer, posing as version 99 | `incompatible` is retried only while there is another destination |
 | After a move or a recovery, `started_from` described the VM's previous process until the next heartbeat: "boot" for one that had migrated or replayed | The independent legacy peer's tests; the runbook, followed by hand | A report names its process's epoch, and an older one is not shown |
-| Two `baton up`s at once could choose the same port, which is free between being chosen and being bound | A cluster that failed to start among twelve, its metrics port taken (this cause is inferred) | Each holds an abstract socket named for the port until its cluster is up |
+| `baton up` could choose a port of another local cluster that was starting or stopped | Twice, among twelve clusters at once, a program found its port taken (this cause is inferred) | A link in `/tmp/baton-ports-UID` claims each port for the cluster's life. A claim held only during `baton up` was not enough |
 | A new drain said "waiting for a destination with room" before it had been planned, which the runbook answers with "add a host" | The README's "Try it", on a fresh Debian root | It blames nothing in its first second |
 | A drain that waited on a 60 s load went on saying "about 2 s left" | The same | No estimate while a host waits on a load that has outlasted it |

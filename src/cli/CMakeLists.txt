@@ -1,7 +1,7 @@
 find_package(tomlplusplus REQUIRED)
 
 baton_library(baton_cli
-  SOURCES client.cc explain.cc guest.cc local_cluster.cc processes.cc quantities.cc screen.cc table.cc views.cc
+  SOURCES client.cc explain.cc guest.cc free_ports.cc local_cluster.cc processes.cc quantities.cc screen.cc table.cc views.cc
           vm_group.cc workload_file.cc
   USES baton_base baton_security_grpc baton_services absl::strings absl::time fmt::fmt tomlplusplus::tomlplusplus)
 

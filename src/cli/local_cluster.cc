@@ -3,16 +3,13 @@
 
 #include <absl/strings/str_join.h>
 #include <fmt/core.h>
-#include <netinet/in.h>
-#include <sys/socket.h>
-#include <sys/un.h>
 
 #include <fstream>
 #include <nlohmann/json.hpp>
-#include <random>
 #include <thread>
 
 #include "cli/error.h"
+#include "cli/free_ports.h"
 #include "security/authority.h"
 
 namespace baton::cli {
@@ -22,50 +19,6 @@ namespace fs = std::filesystem;
 
 constexpr auto kStateFile = "cluster.json";
 constexpr Duration kStartsWithin = 90s;
-
-// Hands out ports that nothing listens on. They lie below those that the kernel gives to outgoing connections,
-// one of which could otherwise take a port before its program does, or while it restarts.
-class FreePorts {
- public:
-  explicit FreePorts(std::vector<Descriptor>& claims) : claims_(claims) {}
-
-  // The first of `count` in a row.
-  uint16_t next(int count = 1) {
-    constexpr int kTries = 1000;
-    for (int tries = 0; tries < kTries; ++tries) {
-      const uint16_t first = std::uniform_int_distribution<uint16_t>(10'000, 32'000)(random_);
-      int held = 0;
-      while (held < count && claim(first + held) && hold(first + held)) ++held;
-      if (held == count) return first;
-    }
-    throw Error(Exit::kFailed, "found no free port on 127.0.0.1; is the loopback interface up?");
-  }
-
-  std::string address() { return fmt::format("127.0.0.1:{}", next()); }
-
- private:
-  // A port must be let go before its program can bind it. An abstract socket's name keeps other `baton up`s off it.
-  bool claim(uint16_t port) {
-    sockaddr_un address{.sun_family = AF_UNIX};
-    fmt::format_to(address.sun_path + 1, "baton-port-{}", port);
-    Descriptor socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
-    if (::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) return false;
-    claims_.push_back(std::move(socket));
-    return true;
-  }
-
-  bool hold(uint16_t port) {
-    const sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
-    Descriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
-    if (::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) return false;
-    held_.push_back(std::move(socket));
-    return true;
-  }
-
-  std::vector<Descriptor>& claims_;
-  std::random_device random_;
-  std::vector<Descriptor> held_;
-};
 
 std::vector<std::string> numbered(std::string_view stem, unsigned count) {
   std::vector<std::string> names;
@@ -123,7 +76,7 @@ void LocalCluster::plan(const ClusterShape& shape) {
     fs::create_directory(dir_ / name);
     programs_.push_back({name, std::move(flags)});
   };
-  FreePorts ports(port_claims_);
+  FreePorts ports(dir_);
   certify(security::Role::kOperator, "local");
   certify(security::Role::kViewer, "local");
 
@@ -258,6 +211,7 @@ void LocalCluster::remove() {
   for (const Program& program : programs_) fs::remove_all(dir_ / program.name);
   fs::remove_all(dir_ / "certs");
   fs::remove(dir_ / kStateFile);
+  FreePorts::release_all_of(dir_);
   if (fs::is_empty(dir_)) fs::remove(dir_);
 }
 

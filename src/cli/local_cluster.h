@@ -10,7 +10,6 @@
 #include <string>
 #include <vector>
 
-#include "base/descriptor.h"
 #include "cli/client.h"
 #include "cli/processes.h"
 
@@ -69,8 +68,6 @@ class LocalCluster {
   std::vector<Program> programs_;
   // Every session ever started: VMs stay in that of the agent that started them, after it has gone.
   std::vector<Session> sessions_;
-  // On the ports that create() chose.
-  std::vector<Descriptor> port_claims_;
 };
 
 }  // namespace baton::cli

@@ -153,6 +153,7 @@ TEST_F(ApiTest, AVmIsStartingUntilItsHostSaysThatItRuns) {
 }
 
 TEST_F(ApiTest, AVmThatHasMovedIsNotSaidToHaveBooted) {
+  wait(1s);
   ASSERT_EQ(call(&Api::get_vm, named("vm"))->started_from(), "boot");
   migrate("vm");
   complete("vm");

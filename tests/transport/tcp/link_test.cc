@@ -1,4 +1,6 @@
 // Links between hosts that keep the rules: negotiation, frames, and chunks.
+#include <netdb.h>
+
 #include <numeric>
 
 #include "tests/transport/tcp/rig.h"
@@ -51,6 +53,7 @@ TEST_F(Negotiation, RefusesAnUnknownVersionAsIncompatible) {
 using Dial = Loopback;
 
 TEST_F(Dial, ResolvesAName) {
+  if (::gethostbyname("localhost") == nullptr) GTEST_SKIP() << "localhost does not resolve: /etc/hosts lacks it";
   TcpOptions options = options_for("b");
   options.listen = "localhost:0";
   TestHost& a = add_host("a");
