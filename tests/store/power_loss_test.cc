@@ -38,7 +38,10 @@ class Volume {
     BATON_CHECK(::ioctl(Descriptor{::open(path_.c_str(), O_RDONLY)}.get(), kShutDown, &without_flushing_the_log) == 0);
   }
 
-  void restore_power() const { BATON_CHECK(run("umount " + path_) && mount()); }
+  // A killed etcd may let go of the disk's lock before the last of its other files.
+  void restore_power() const {
+    BATON_CHECK(run("timeout 30 sh -c 'until umount " + path_ + "; do sleep 0.05; done'") && mount());
+  }
 
  private:
   bool mount() const { return run("mount -o loop " + path_ + ".image " + path_); }
