@@ -44,7 +44,7 @@
 | A host got more VMs than slots: `CreateVm` on one controller raced the planner's attempt, or its rehoming after a fence. Only creations compared the host's booking key | The audit (`hosts_are_never_overbooked`), 2 of its first 7 seeds | The planner compares that key too, and writes it for the last slot (`control/booking.h`) |
 | `percent_done` fell between controllers, though the API said that it never falls; and a cancelled drain's fell on one controller, to the figure of the one that cancelled it | The audit (`progress_never_falls`), on every seed | A controller keeps what it has shown of a drain. Progress stays out of the store, so the API now promises this only for one run of one controller |
 | A drain ran one migration more than `parallel` or `per_host`, for the few milliseconds between a claim and the record of `COMPLETED` | The audit (`drain_limits_hold`), 3 of 15 seeds | Such a migration still counts against its source; the simulator checks the limit too |
-| A store member whose etcd hung while joining waited for ever, so long as the others had a leader. Why etcd hung is unknown; two members had joined at once | `MemberFaultsTest.WritesGoOnWithoutTheLeader`, five members, under ASan on a busy machine | A joiner starts over after 20 s, and doubles that each time |
+| A store member whose etcd hung while joining waited for ever, so long as the others had a leader. Two members had joined at once (the cause has a row below) | `MemberFaultsTest.WritesGoOnWithoutTheLeader`, five members, under ASan on a busy machine | A joiner starts over after 20 s, and doubles that each time |
 | After a few failed starts for lack of memory, a VM stayed down for up to 32 s after the memory was back | The simulator, 8 of 19,357 seeds | The backoff stops at 2 s |
 | An attempt held the right of way for ever, with rounds that only kept its rest from growing or with a round trip inflated by a paused peer, and starved every other VM of its host | The simulator, 3 of 19,357 seeds | Only rounds that reach a new low prolong a hold; the round trip that it allows for is capped |
 | On a rate spoiled by packet loss, a nearly idle guest was throttled by 75% | The simulator, 1 of 19,357 seeds | A round counts as failed only once the right of way has been measured |

@@ -63,3 +63,12 @@ workloads had met their targets. They found more than those did.
 With 3 ms queues (`shallow-queues`, 1.26) the queue overflows before the shares can tell, so hosts split an uplink
 evenly. A tenant that keeps a deep queue full would starve us, as it does any sender that yields to delay; the
 tenants in the workloads send at a constant rate and do not.
+
+A window is never less than one chunk of 8 KiB, so a large enough crowd overflows any queue, and TCP's own backoff takes
+over. `crowd` sends 100 hosts into one of 200 Mbit/s: 1.09 times the floor, with a p99 pause of 81 ms. At 40 Mbit/s, with VMs
+of 1 MiB, it took 1.79, with a p99 pause of 256 ms and 8 attempts retried. Every migration completed, and the destination
+kept its controller. Each is one run. Waiting between chunks might help the second case, and has not been tried.
+
+`fan-out` depends on the source's cores. At a load average near 115, with priority for the fleet, it took 1.23 and 1.25 (1.21
+twice on `1060198`, in turn), though one earlier run took 1.71. Without priority, and beside a second fleet, it took 1.34, 1.74
+and 1.57. Moving chunks to workers from 75 MiB/s rather than 150 did not help: 1.37, 1.53 and 1.66.
