@@ -9,7 +9,7 @@ SPEC = {"devices": [{"count": 1, "model": "a1", "can_regrow": True}]}
 
 
 def host(name, **fields):
-    spec = {"name": name, "vm_slots": 1, "device_models": ["a1"], "protocol": "PROTOCOL_REUSABLE"}
+    spec = {"name": name, "rack": "r", "vm_slots": 1, "device_models": ["a1"], "protocol": "PROTOCOL_REUSABLE"}
     return {"spec": spec, "state": "UP", "run": "1", "barred": False, "vms": 0, "reserved_slots": 0, **fields}
 
 
@@ -23,15 +23,22 @@ def drain(state, percent_done):
 
 def migration(name, state, budget_ms=300, **fields):
     ends = {"m1": ("a", "b", "d"), "m2": ("b", "a", "")}[name]
+    deadline_ms = {"m1": "10000", "m2": "2000"}[name]
     return {
         **dict(zip(("source", "destination", "drain"), ends)),
-        **{"name": name, "vm": "vm", "state": state, "attempts": 1, "percent_done": 50, "created_at": "1"},
-        **{"settings": {"pause_budget_ms": budget_ms, "deadline_ms": "2000"}, "waiting_for": "", **fields},
+        **{"name": name, "vm": "vm", "state": state, "attempts": 1, "created_at": "1"},
+        "percent_done": 100 if state == "COMPLETED" else 50,
+        **{"settings": {"pause_budget_ms": budget_ms, "deadline_ms": deadline_ms, "max_throttle_percent": 0}},
+        **{"waiting_for": "", **fields},
     }
 
 
 def cancelled():
     return migration("m2", "FAILED", 200, failure={"reason": "REASON_CANCELLED", "detail": "an operator asked"})
+
+
+def at_ease():
+    return {"state": "running", "tracking": False, "throttle_percent": 0}
 
 
 def event(t, ev, **fields):
@@ -86,6 +93,7 @@ def _drain():
         "stop": event(4, "stop", host="a", step=2900, digest="d2900", t_all=4),
         "switchover": event(4.01, "switchover", host="a", attempt="vm#1", protocol="reusable"),
         "arrival": run(4.1, "b", "migration", 2900, 1),
+        "grant": {**attempt(4.05, "attempt", 1, "a", "source"), "phase": "handover"},
         "completed": call(4.3, "GetMigration", migration("m1", "COMPLETED"), name="m1"),
         "finished": call(4.5, "GetDrain", drain("FINISHED", 100), name="d"),
         "emptied": call(4.6, "ListVms", {"vms": [vm("b", 2)]}),
@@ -98,18 +106,20 @@ def _cancel():
         answer, settings = migration("m2", "RUNNING", 200), {"pause_budget_ms": 200}
         return call(t, "UpdateMigration", answer, status, name="m2", settings=settings, idempotency_key=key)
 
-    at_ease = {"state": "running", "tracking": False, "throttle_percent": 0}
     return {
         "start": call(6, "StartMigration", migration("m2", "RUNNING"), vm="vm", idempotency_key="k6"),
         "repeat": call(6.1, "StartMigration", migration("m2", "RUNNING"), vm="vm", idempotency_key="k6"),
         "second source": attempt(6.2, "attempt", 2, "b", "source"),
+        "second stop": event(6.21, "stop", host="b", step=5000, digest="d5000", t_all=6.21),
+        "undone": run(6.25, "b", "resume", 5000, 1),
         "retune": retune(6.3, "k7", "OK"),
         "cancel": call(6.4, "CancelMigration", migration("m2", "RUNNING", 200), name="m2", idempotency_key="k8"),
+        "listed": {"t": 5.5, "ev": "watched", "stream": 1, "migration": migration("m1", "COMPLETED")},
         "watched": {"t": 6.45, "ev": "watched", "stream": 1, "migration": migration("m2", "CLEANING_UP", 200)},
         "clean": attempt(6.5, "attempt_over", 2, "b", "source"),
         "failed": call(6.6, "GetMigration", cancelled(), name="m2"),
         "watched again": {"t": 6.65, "ev": "watched", "stream": 1, "migration": cancelled()},
-        "probe": event(6.7, "probe", migration="m2", found={"b": at_ease}),
+        "probe": event(6.7, "probe", migration="m2", found={"b": at_ease()}),
         "late retune": retune(6.8, "k9", "FAILED_PRECONDITION"),
     }
 
@@ -126,6 +136,7 @@ def _crash_and_last_look():
         "last migrations": call(43, "ListMigrations", {"migrations": [migration("m1", "COMPLETED"), cancelled()]}),
         "last drains": call(44, "ListDrains", {"drains": [drain("FINISHED", 100)]}),
         "trail": call(45, "ListAudit", {"entries": [{"call": name} for name in changes.split()]}),
+        "remains": event(45.5, "remains", found={"b": at_ease()}),
         "read": guest(46, "read", "b", 7),
         "hash": event(47, "hash", host="b", step=9000, digest="d9000", expected="d9000"),
     }

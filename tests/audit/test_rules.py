@@ -4,12 +4,14 @@ import pytest
 from audit import rules
 from audit.record import Record
 
-from .story import call, event, guest, host, migration, run, told
+from .story import at_ease, call, event, guest, host, migration, run, told
 
 STALLED = migration("m1", "FAILED", failure={"reason": "REASON_STALLED", "detail": "stuck"})
 TWO_RUNNING = [migration("m1", "RUNNING"), migration("m2", "RUNNING", drain="d")]
 HOST_B = "hosts.answer.hosts.1.spec"
 LEGACY = "PROTOCOL_LEGACY"
+KILL = {"t": 6.22, "ev": "fault", "kind": "kill", "hosts": ["b"], "id": 2}
+NAME_ONLY = {"name": "vm", "host": "", "epoch": "0"}
 
 # The rule, what is wrong, and the changes to the story that make it so.
 DOCTORED = [
@@ -24,6 +26,7 @@ DOCTORED = [
     ("state_matches_the_reference", "a wrong hash at the end", {"hash.digest": "other"}),
     ("live_copies_are_preferred", "a replay with no crash", {"crash.kind": "pause"}),
     ("pauses_fit_the_budget", "a long pause", {"arrival.t_all": 4.31}),
+    ("only_a_handover_stretches_a_pause", "a dead agent", {"x": KILL, "undone.t_all": 6.6}),
     ("every_vm_resumes", "never", {"recovery": None}),
     ("every_vm_resumes", "late", {"recovery.t": 35}),
     ("hosts_are_never_overbooked", "in fact", {f"{HOST_B}.vm_slots": 0}),
@@ -34,13 +37,21 @@ DOCTORED = [
     ("no_confirmed_step_is_undone", "a completed migration", {"recovery.step": 900}),
     ("no_confirmed_step_is_undone", "an input", {"x": guest(2.5, "read", "a", 7), "y": run(2.6, "a", "boot", 0, 0)}),
     ("guests_answer_at_the_end", "not where the API says", {"hash.host": "a"}),
+    ("nothing_is_left_at_the_end", "an old copy", {"remains.found.a": {**at_ease(), "state": "paused"}}),
+    ("nothing_is_left_at_the_end", "tracking", {"remains.found.b.tracking": True}),
     ("completed_only_once_it_runs", "too early", {"completed.t": 4.05}),
     ("failed_means_not_moved", "it moved", {"completed.answer": STALLED}),
     ("failed_only_when_clean", "too early", {"clean.t": 6.61}),
     ("failure_leaves_nothing_behind", "a throttle", {"probe.found.b.throttle_percent": 30}),
     ("reasons_are_true", "nobody cancelled", {"cancel": None}),
     ("reasons_are_true", "no peer was lost", {"failed.answer.failure.reason": "REASON_PEER_LOST"}),
-    ("deadlines_are_kept", "a late switchover", {"switchover.t": 6.2}),
+    (
+        "easy_migrations_complete",
+        "called stalled",
+        {"completed.answer": STALLED, "listed": None, "last migrations": None},
+    ),
+    ("a_throttle_needs_leave", "it had none", {"x": event(3.9, "throttled", host="a", attempt="vm#1", lost_ms=5)}),
+    ("deadlines_are_kept", "a late switchover", {"switchover.t": 14.2}),
     ("deadlines_are_kept", "a late report", {"failed.t": 14, "watched again": None}),
     ("cancels_are_obeyed", "another attempt", {"last migrations.answer.migrations.1.attempts": 2}),
     ("no_settings_once_it_is_over", "accepted", {"late retune.status": "OK"}),
@@ -53,6 +64,11 @@ DOCTORED = [
     ("drained_hosts_are_barred", "by the API", {"barred.answer.hosts.0": host("a")}),
     ("drained_hosts_are_barred", "in fact", {"drain.request.selector": {"hosts": ["b"]}, "drain.t": 1.5}),
     ("drain_limits_hold", "two at once", {"running.answer.migrations": TWO_RUNNING}),
+    (
+        "drain_limits_hold",
+        "two in a rack",
+        {"running.answer.migrations": TWO_RUNNING, "drain.request.limits": {"per_rack": 1}},
+    ),
     ("paused_drains_start_nothing", "one more", {"still.answer.migrations": TWO_RUNNING}),
     ("finished_drains_are_empty", "one is left", {"emptied.answer.vms.0.host": "a"}),
     ("final_reasons_are_not_retried", "again", {"last migrations.answer.migrations": [STALLED, STALLED]}),
@@ -65,6 +81,9 @@ DOCTORED = [
     ("nothing_accepted_is_lost", "for a moment", {"x": call(6.05, "GetMigration", None, "NOT_FOUND", name="m2")}),
     ("reads_never_go_back", "a state", {"x": call(4.4, "GetMigration", migration("m1", "RUNNING"), name="m1")}),
     ("reads_never_go_back", "a setting", {"failed.answer.settings.pause_budget_ms": 300}),
+    ("reads_never_go_back", "a VM with no host", {"x": call(30, "GetVm", NAME_ONLY, name="vm")}),
+    ("progress_is_full_only_when_done", "too soon", {"running.answer.migrations.0.percent_done": 100}),
+    ("watches_miss_nothing", "an end", {"listed.migration.state": "RUNNING"}),
     ("progress_never_falls", "of a drain", {"resume drain.answer.percent_done": 5}),
     ("watches_go_forward", "back to running", {"watched again.migration.state": "RUNNING"}),
     ("everything_settles", "a reservation", {"last hosts.answer.hosts.0.reserved_slots": 1}),

@@ -25,7 +25,8 @@ bool converges_with_slack(const simulator::Alone& alone, double guest_speed) {
 }  // namespace
 
 std::string_view name_of(Truth truth) {
-  constexpr std::array kNames = {"converges", "converges throttled", "livelock", "cannot pause", "in between"};
+  constexpr std::array kNames = {"converges",    "converges throttled", "livelock", "livelock unless lucky",
+                                 "cannot pause", "in between"};
   return kNames.at(static_cast<size_t>(truth));
 }
 
@@ -35,16 +36,18 @@ Truth truth_of(const simulator::Alone& alone) {
   if (slowest < 1 && converges_with_slack(alone, slowest)) return Truth::kConvergesThrottled;
 
   const IdealRun lucky = run_ideal(alone, {.lucky = true});
-  const IdealRun throttled = run_ideal(alone, {.guest_speed = slowest});
   const bool with_luck = lucky.switchover || run_ideal(alone, {.guest_speed = slowest, .lucky = true}).switchover;
+  const IdealRun throttled = run_ideal(alone, {.guest_speed = slowest});
   const Duration deadline = from_ms(alone.settings.deadline_ms());
-  if (with_luck || throttled.switchover || throttled.first_pass > deadline / 4) return Truth::kInBetween;
-  if (throttled.too_large || throttled.undone_pauses + throttled.voided_attempts > 0) return Truth::kCannotPause;
+  if (throttled.switchover || throttled.first_pass > deadline / 4) return Truth::kInBetween;
+  if (throttled.too_large || throttled.undone_pauses + throttled.voided_attempts > 0)
+    return with_luck ? Truth::kInBetween : Truth::kCannotPause;
+  const Truth livelock = with_luck ? Truth::kLivelockUnlessLucky : Truth::kLivelock;
   // Skewed writes dirty fewer pages than the even ones that the ideal service reckons with.
-  if (!throttled.memory_converged)
-    return alone.spec.behaviour().page_skew() == 0 ? Truth::kLivelock : Truth::kInBetween;
-  const bool never_passes = std::min(lucky.last_regrowth, throttled.last_regrowth) > deadline * 3 / 4;
-  return never_passes ? Truth::kLivelock : Truth::kInBetween;
+  if (!throttled.memory_converged) return alone.spec.behaviour().page_skew() == 0 ? livelock : Truth::kInBetween;
+  const auto never_passes = [&](const IdealRun& run) { return run.last_regrowth > deadline * 3 / 4; };
+  if (!never_passes(throttled)) return Truth::kInBetween;
+  return never_passes(lucky) ? livelock : Truth::kLivelockUnlessLucky;
 }
 
 }  // namespace baton::study

@@ -13,6 +13,8 @@ enum class Truth {
   // Everything is sent and loaded once in a quarter of the deadline; but work keeps coming back, however hard the
   // guest may be throttled, and the gate never opens.
   kLivelock,
+  // The same, unless it has luck (see Conditions). It may complete; if it does not, it was a livelock.
+  kLivelockUnlessLucky,
   // The gate can open, but every pause is too long or is spoiled, or every legacy acknowledgment is.
   kCannotPause,
   // Any outcome will do.

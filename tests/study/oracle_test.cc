@@ -52,6 +52,19 @@ TEST_F(Oracle, DevicesInTurnAreALivelockUnlessTheGuestDrivesThemAndMayBeThrottle
   EXPECT_EQ(truth(), "livelock");
 }
 
+TEST_F(Oracle, ALivelockThatShrinkingMightEndStillCountsUnlessItCompletes) {
+  devices.set_initial_bytes((10_MiB).count());
+  devices.mutable_behaviour()->set_load_ms(0);
+  devices.mutable_behaviour()->set_load_bytes_per_s((1_MiB).real());
+  alone.spec.set_memory_bytes((1_MiB).count());
+  v1::Regrowth& regrowth = regrow();
+  regrowth.set_bytes((2_MiB).count());
+  regrowth.set_first_ms(1000);
+  EXPECT_EQ(truth(), "livelock");
+  devices.mutable_behaviour()->add_shrink()->set_initial(true);
+  EXPECT_EQ(truth(), "livelock unless lucky");
+}
+
 TEST_F(Oracle, AStormConvergesIfItPassesByHalfTheDeadline) {
   v1::Regrowth& regrowth = regrow();
   regrowth.set_times(14);

@@ -20,7 +20,7 @@ struct Counts {
     ++cases;
     convergent += outcome.truth == Truth::kConverges || outcome.truth == Truth::kConvergesThrottled;
     wrongly_aborted += outcome.wrongly_aborted();
-    livelocks += outcome.truth == Truth::kLivelock;
+    livelocks += outcome.livelock();
     missed += outcome.missed();
     unthrottled += outcome.truth == Truth::kConverges;
     costly += outcome.costly();
@@ -59,9 +59,13 @@ bool Outcome::wrongly_aborted() const {
   return (truth == Truth::kConverges || truth == Truth::kConvergesThrottled) && !completed();
 }
 
+bool Outcome::livelock() const {
+  return truth == Truth::kLivelock || (truth == Truth::kLivelockUnlessLucky && !completed());
+}
+
 bool Outcome::missed() const {
   const bool reported = result.migration.failure().reason() == v1::REASON_STALLED && share_of_deadline() <= 0.5;
-  return truth == Truth::kLivelock && !reported;
+  return livelock() && !reported;
 }
 
 bool Outcome::costly() const {

@@ -18,6 +18,7 @@ struct Outcome {
   double share_of_deadline() const;
   // It should have converged, and was aborted.
   bool wrongly_aborted() const;
+  bool livelock() const;
   // It is a livelock, and was not reported as stalled within half the deadline.
   bool missed() const;
   // It needed no throttling, and its guest lost over a second.

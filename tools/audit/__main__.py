@@ -11,7 +11,7 @@ from pathlib import Path
 
 from workload import CannotRun, history
 
-from . import rig, rules, scenario
+from . import figures, rig, rules, scenario
 from .record import Record
 
 _SHOWN_PER_RULE = 5
@@ -25,13 +25,16 @@ def _arguments():
     )
     parser.add_argument("--seed", type=int, default=random.randrange(10**9), help="by default, a new one")
     parser.add_argument("--seconds", type=float, default=60, help="for how long faults strike")
+    parser.add_argument("--peak", type=int, default=0, metavar="N", help="drain N VMs at once, to and fro (needs root)")
     parser.add_argument("--out", type=Path, help="where record.jsonl, verdict.json and logs/ go")
     parser.add_argument("--recheck", action="store_true", help="only judge the record that is already in --out")
     return parser.parse_args()
 
 
 def _judge(out):
-    verdict = rules.judge(Record(history.read(out / "record.jsonl")))
+    record = Record(history.read(out / "record.jsonl"))
+    verdict = rules.judge(record)
+    print(", ".join(f"{what}: {figure}" for what, figure in figures.of(record).items()))
     (out / "verdict.json").write_text(json.dumps(verdict, indent=2))
     for name, result in verdict.items():
         print(f"{name:32} {result['checked']:7} checked {len(result['violations']):5} broken")
@@ -48,9 +51,15 @@ def main():
         shutil.rmtree(out / "logs", ignore_errors=True)
         (out / "logs").mkdir(parents=True)
         privileged = os.geteuid() == 0
+        if arguments.peak and not privileged:
+            raise CannotRun("--peak needs root, to cap the links")
         if not privileged:
             print("Not root, so there are no link caps, link faults or power losses")
-        document = scenario.draw(arguments.seed, privileged)
+        document = (
+            scenario.peak(arguments.seed, arguments.peak)
+            if arguments.peak
+            else scenario.draw(arguments.seed, privileged)
+        )
         if status := rig.run(document, arguments.seconds, Path(os.environ["BATON_BIN"]).resolve(), out, privileged):
             return status
     return _judge(out)

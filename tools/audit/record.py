@@ -20,6 +20,7 @@ class Sighting:
     t: float
     value: dict
     controller: int | None = None
+    method: str | None = None
 
 
 @dataclass
@@ -139,7 +140,8 @@ class Record:
             values = call["answer"][f"{kind}s"] if call["method"] == f"List{ending}s" else []
             for value in [call["answer"]] if call["method"].endswith(ending) else values:
                 name = value["spec"]["name"] if kind == "host" else value["name"]
-                self.sightings[kind][name].append(Sighting(call["t_call"], call["t"], value, call["controller"]))
+                seen = Sighting(call["t_call"], call["t"], value, call["controller"], call["method"])
+                self.sightings[kind][name].append(seen)
 
     def _on_attempt(self, event):
         label, host = event["attempt"], event["host"]

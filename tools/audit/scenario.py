@@ -1,14 +1,21 @@
-"""Draws a workload from a seed: a small, crowded, mixed fleet, and faults that overlap. The clients do the acting."""
+"""Draws a workload from a seed: a fleet, and faults that overlap. The clients do the acting."""
 
+import math
 import random
 
 _HOST_FAULTS = ("kill", "crash", "pause", "old_disk", "empty_disk", "corrupt")
 _PRIVILEGED_FAULTS = ("power_loss", "cut_off", "cut_peer", "cut_replies", "slow_link")
 # The short phases are where the rules are subtle.
 _PHASES = ("setup", "precopy", "paused", "paused", "handover", "handover", "handover", "cleanup", "cleanup")
+_RACING = [
+    {"mib": 0.05, "on": "ack_in_flight", "chance": 0.5, "times": 2},
+    {"mib": 0.05, "on": "pause", "chance": 0.4, "times": 1},
+]
+_PEAK_VMS_PER_HOST = 20
 
 
 def draw(seed, privileged):
+    """A small, crowded, mixed fleet."""
     draws = random.Random(seed)
     link_mbit = draws.choice([200, 400, 1000]) if privileged else 0
     return {
@@ -33,28 +40,48 @@ def draw(seed, privileged):
     }
 
 
+def peak(seed, vms):
+    """Two halves of a fleet, of which one is full. Thin links and a slow device keep a whole drain in flight."""
+    draws = random.Random(seed)
+    count = math.ceil(vms / _PEAK_VMS_PER_HOST)
+    half = {"count": count, "racks": math.ceil(count / 10), "vm_slots": 2 * _PEAK_VMS_PER_HOST, "link_mbit": 150}
+    slow = _device(count=1, load_ms=6000)
+    quiet = {"dirty_mib_s": 0.03, "host_skew": 0.2}
+    return {
+        "name": "peak",
+        "seed": seed,
+        "controllers": 3,
+        "store_members": 3,
+        "network": {"rack_uplink_mbit": 800},
+        "hosts": [{"group": "east", **half}, {"group": "west", **half}],
+        "vms": [
+            _group("racing", vms // 10, "east", _device(regrow=_RACING), slow, **quiet),
+            _group("dense", vms - vms // 10, "east", _device(count=4, regrow=_RACING[:1]), slow, packed=True, **quiet),
+        ],
+        "faults": _host_faults(draws, privileged=True) + _control_faults(draws, privileged=True),
+    }
+
+
+def _group(name, count, on, *devices, **keys):
+    sizes = {"memory_mib": 3, "size_spread": 2, "dirty_mib_s": 0.3}
+    return {"group": name, "count": count, "on": on, "devices": list(devices), **sizes, **keys}
+
+
+def _device(**keys):
+    return {"count": 2, "initial_mib": 0.1, "load_ms": 30, "state_mib": 0.2, "dirty_mib_s": 0.02, **keys}
+
+
 def _vms():
-    def group(name, count, on, *devices, **keys):
-        sizes = {"memory_mib": 3, "size_spread": 2, "dirty_mib_s": 0.3}
-        return {"group": name, "count": count, "on": on, "devices": list(devices), **sizes, **keys}
-
-    def device(**keys):
-        return {"count": 2, "initial_mib": 0.1, "load_ms": 30, "state_mib": 0.2, "dirty_mib_s": 0.02, **keys}
-
-    racing = [
-        {"mib": 0.05, "on": "ack_in_flight", "chance": 0.5, "times": 2},
-        {"mib": 0.05, "on": "pause", "chance": 0.4, "times": 1},
-    ]
     ticking = [{"mib": 0.05, "every_ms": 300, "jitter_ms": 200}]
     livelock = [{"mib": 0.05, "every_ms": 100, "stagger_ms": 50, "driven_by": "device"}]
     return [
-        group("bare", 5, "a", zero_fraction=0.5),
-        group("racing", 10, "a", device(regrow=racing)),
-        group("hot", 2, "a", device(), dirty_mib_s=30, hot_fraction=1.0),
-        group("stuck", 2, "a", device(load_ms=400, regrow=livelock), packed=True),
-        group("picky", 4, "b", device(model="b2", shrink=[{"mib": 0.1, "first_ms": 20}])),
-        group("ticking", 5, "b", device(regrow=ticking), packed=True),
-        group("elder", 5, "old", device(regrow=ticking)),
+        _group("bare", 5, "a", zero_fraction=0.5),
+        _group("racing", 10, "a", _device(regrow=_RACING)),
+        _group("hot", 2, "a", _device(), dirty_mib_s=30, hot_fraction=1.0),
+        _group("stuck", 2, "a", _device(load_ms=400, regrow=livelock), packed=True),
+        _group("picky", 4, "b", _device(model="b2", shrink=[{"mib": 0.1, "first_ms": 20}])),
+        _group("ticking", 5, "b", _device(regrow=ticking), packed=True),
+        _group("elder", 5, "old", _device(regrow=ticking)),
     ]
 
 

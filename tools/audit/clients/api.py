@@ -11,6 +11,7 @@ from workload.messages import pb
 
 _METHODS = pb.DESCRIPTOR.services_by_name["Baton"].methods_by_name
 _TIMEOUT_S = 1.0
+_LARGEST_PAGE = 1000
 _OPTIONS = [
     ("grpc.ssl_target_name_override", "baton-controller"),
     ("grpc.enable_http_proxy", 0),
@@ -53,6 +54,16 @@ class Client:
         if answer is not None and self._draws.random() < 0.2:
             await self._until_known(method, request)
         return answer
+
+    async def read_all(self, method, key, **request):
+        """The items of every page."""
+        items, page = [], {"size": _LARGEST_PAGE}
+        while True:
+            answer = await self.read(method, page=page, **request)
+            items += answer[key]
+            if not answer["next_page_token"]:
+                return items
+            page = {**page, "token": answer["next_page_token"]}
 
     async def watch(self, controller):
         """Follows every migration on one controller, for ever."""

@@ -1,11 +1,18 @@
 """Reaches the guests' sockets. It looks for them on every host, so that a stale copy would be asked too."""
 
 import asyncio
-from pathlib import Path
+import json
+import os
 
 
 def hosts_with(run_root, vm):
-    return [host.name for host in Path(run_root).iterdir() if (host / vm / "guest.sock").exists()]
+    return [host for host in os.listdir(run_root) if os.access(f"{run_root}/{host}/{vm}/guest.sock", os.F_OK)]
+
+
+async def states(run_root, vm, timeout_s):
+    """What each process of the VM says of itself, by host."""
+    replies = {host: await ask(run_root, host, vm, "stat", timeout_s) for host in hosts_with(run_root, vm)}
+    return {host: json.loads(answer) for host, (outcome, answer) in replies.items() if outcome == "ok"}
 
 
 async def ask(run_root, host, vm, line, timeout_s):

@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-import json
 import time
 
 from google.protobuf.json_format import MessageToDict
@@ -19,6 +18,7 @@ _MOVERS = 8
 _UNFINISHED = ["QUEUED", "RUNNING", "CLEANING_UP"]
 _PAGE = {"size": 1000}
 _SETTLE_WITHIN_S = 60
+_BULK = 0.95
 
 
 class Operators:
@@ -32,11 +32,15 @@ class Operators:
         self._serials = itertools.count()
 
     async def set_up(self):
-        while len((await self._client.read("ListHosts"))["hosts"]) < len(self._plan.hosts):
+        async def create(vms):
+            for vm in vms:
+                while not await self._client.change("CreateVm", name=vm.name, host=vm.host.name, spec=self._spec(vm)):
+                    await asyncio.sleep(0.1)
+
+        while len(await self._client.read_all("ListHosts", "hosts")) < len(self._plan.hosts):
             await asyncio.sleep(0.1)
-        for vm in self._plan.vms.values():
-            while not await self._client.change("CreateVm", name=vm.name, host=vm.host.name, spec=self._spec(vm)):
-                await asyncio.sleep(0.1)
+        vms = iter(self._plan.vms.values())
+        await asyncio.gather(*(create(vms) for _ in range(_MOVERS)))
         await self._settle()
 
     async def work(self):
@@ -45,10 +49,7 @@ class Operators:
                 await job(*arguments)
                 await self._dawdle(0.2)
 
-        hosts = list(self._plan.hosts)
-        # Each drainer has hosts of its own, so that it is known when one is barred.
-        jobs = [(self._migrate,)] * _MOVERS + [(self._drain, hosts[0::2]), (self._drain, hosts[1::2])]
-        jobs += [(self._create_and_delete,), (self._survey,), (self._survey,)]
+        jobs = [(self._migrate,)] * _MOVERS + [(self._create_and_delete,), *self._drains_and_surveys()]
         await asyncio.gather(*(repeat(*job) for job in jobs))
 
     async def take_last_look(self):
@@ -57,6 +58,11 @@ class Operators:
         for method in ("ListHosts", "ListVms", "ListMigrations", "ListDrains"):
             await self._read_every_page(method, lambda page: {"page": page})
         await self._read_every_page("ListAudit", lambda page: page)
+
+    def _drains_and_surveys(self):
+        hosts = list(self._plan.hosts)
+        # Each drainer has hosts of its own, so that it is known when one is barred.
+        return [(self._drain, hosts[0::2]), (self._drain, hosts[1::2]), (self._survey,), (self._survey,)]
 
     async def _migrate(self):
         request = {"vm": self._draws.choice(list(self._plan.vms)), "settings": self._settings()}
@@ -82,17 +88,14 @@ class Operators:
         await self._client.read("GetVm", name=request["vm"])
 
     async def _probe(self, migration):
-        """Asks every process of the VM what state it is in."""
-        vm, found, t_call = migration["vm"], {}, time.monotonic()
-        for host in guests.hosts_with(self._run_root, vm):
-            outcome, answer = await guests.ask(self._run_root, host, vm, "stat", 0.5)
-            if outcome == "ok":
-                found[host] = json.loads(answer)
+        vm, t_call = migration["vm"], time.monotonic()
+        found = await guests.states(self._run_root, vm, 0.5)
         self._history.record("probe", vm=vm, migration=migration["name"], found=found, t_call=t_call)
 
     async def _drain(self, own_hosts):
         selector = {"hosts": self._draws.sample(own_hosts, self._draws.choice([1, 2]))}
         limits = {"parallel": self._draws.choice([0, 2, 3]), "per_host": self._draws.choice([0, 1, 2])}
+        limits["per_rack"] = self._draws.choice([0, 0, 1, 2])
         if self._chance(0.2):
             await self._client.change("StartDrain", selector=selector, dry_run=True)
         drain = await self._client.change("StartDrain", selector=selector, limits=limits, settings=self._settings())
@@ -130,9 +133,9 @@ class Operators:
         await self._client.read("GetVm", name=name)
 
     async def _survey(self):
-        await self._client.read("ListHosts")
-        await self._client.read("ListVms", page=_PAGE)
-        await self._client.read("ListMigrations", page=_PAGE, filter={"states": _UNFINISHED})
+        await self._client.read_all("ListHosts", "hosts")
+        await self._client.read_all("ListVms", "vms")
+        await self._client.read_all("ListMigrations", "migrations", filter={"states": _UNFINISHED})
         await self._client.read("ListDrains", states=["RUNNING", "PAUSED"])
 
     async def _settle(self):
@@ -140,8 +143,8 @@ class Operators:
         give_up = time.monotonic() + _SETTLE_WITHIN_S
         while time.monotonic() < give_up:
             moving = (await self._client.read("ListMigrations", filter={"states": _UNFINISHED}))["migrations"]
-            vms = (await self._client.read("ListVms", page=_PAGE))["vms"]
-            hosts = [host for host in (await self._client.read("ListHosts"))["hosts"] if host["state"] != "FENCED"]
+            vms = await self._client.read_all("ListVms", "vms")
+            hosts = [host for host in await self._client.read_all("ListHosts", "hosts") if host["state"] != "FENCED"]
             busy = [host for host in hosts if host["reserved_slots"] or host["state"] != "UP"]
             if not moving and not busy and all(vm["state"] == "RUNNING" for vm in vms):
                 return
@@ -169,10 +172,35 @@ class Operators:
         await asyncio.sleep(self._draws.uniform(0, most_s))
 
 
+class PeakOperators(Operators):
+    """The same, while one half of the fleet is drained all at once, and then the other."""
+
+    def _drains_and_surveys(self):
+        return [(self._drain_half, itertools.cycle(["east", "west"]))]
+
+    async def _drain_half(self, halves):
+        half = next(halves)
+        selector = {"hosts": [name for name in self._plan.hosts if name.startswith(half)]}
+        limits = {"parallel": len(self._plan.vms), "at_once": True}
+        drain = await self._client.change("StartDrain", selector=selector, limits=limits)
+        # The next wave does not wait for stragglers, but it does for the bulk.
+        while drain["vms_total"] == 0 or drain["vms_moved"] < _BULK * drain["vms_total"] or self._finishing.is_set():
+            await self._survey()
+            await self._dawdle(3)
+            drain = await self._client.read("GetDrain", name=drain["name"])
+            if drain["state"] != "RUNNING":
+                break
+        await self._survey()
+        await self._client.change("UndrainHosts", selector=selector)
+
+    def _settings(self):
+        return {**super()._settings(), "deadline_ms": self._draws.choice([2000, 10_000, 40_000])}
+
+
 async def main(finishing, document, history, run_root, endpoints, certificates):
     plan, history = Plan(from_document(document)), History(history)
     client = Client(endpoints, certificates, history, plan.random("client"))
-    operators = Operators(plan, client, history, run_root, finishing)
+    operators = (PeakOperators if document["name"] == "peak" else Operators)(plan, client, history, run_root, finishing)
     await operators.set_up()
     async with asyncio.TaskGroup() as tasks:
         watches = [tasks.create_task(client.watch(controller)) for controller in range(len(endpoints))]

@@ -14,6 +14,8 @@ from . import guests
 _CLIENTS_PER_VM = 2
 _SLOTS = (0, 1, 100, 255)
 _CALLS_PER_S = 10
+# Of all clients together, which share one core.
+_MOST_CALLS_PER_S = 700
 _TIMEOUT_S = 3
 
 
@@ -25,13 +27,14 @@ class Tenants:
         # Each value is written once, so a read says which write it saw.
         self._values = itertools.count(1)
 
-    async def use(self, vm, finishing):
-        while not await sleep_unless(finishing, self._draws.expovariate(_CALLS_PER_S)):
+    async def use(self, vm, calls_per_s, finishing):
+        while not await sleep_unless(finishing, self._draws.expovariate(calls_per_s)):
             if hosts := guests.hosts_with(self._run_root, vm):
                 act = self._draws.choice([self._write, self._read])
                 await act(self._draws.choice(hosts), vm, self._draws.choice(_SLOTS))
 
     async def take_last_look(self, vm):
+        self._history.record("remains", vm=vm, found=await guests.states(self._run_root, vm, 30))
         for host in guests.hosts_with(self._run_root, vm):
             for slot in _SLOTS:
                 await self._read(host, vm, slot, timeout_s=30)
@@ -58,7 +61,8 @@ class Tenants:
 async def main(finishing, document, history, run_root):
     plan = Plan(from_document(document))
     tenants = Tenants(run_root, History(history), plan.random("tenants"))
-    await asyncio.gather(*(tenants.use(vm, finishing) for vm in plan.vms for _ in range(_CLIENTS_PER_VM)))
+    rate = min(_CALLS_PER_S, _MOST_CALLS_PER_S / _CLIENTS_PER_VM / len(plan.vms))
+    await asyncio.gather(*(tenants.use(vm, rate, finishing) for vm in plan.vms for _ in range(_CLIENTS_PER_VM)))
     await asyncio.gather(*map(tenants.take_last_look, plan.vms))
 
 

@@ -49,8 +49,7 @@ def repeats_get_the_same_answer(record):
         yield first_use.setdefault(key, accepted) is accepted, f"{key} was accepted for two different requests"
         names = {call["answer"].get("name") for call in accepted}
         yield len(names) == 1, f"{method} with {key} returned {names}"
-        # A deleted VM is not there to be returned.
-        for call in tries if method != "DeleteVm" else []:
+        for call in tries:
             if call["t_call"] > accepted[0]["t"] and not call.get("overloaded"):
                 yield call["status"] not in _REFUSALS, f"{method} with {key} was accepted, and then {call['status']}"
 
@@ -96,7 +95,7 @@ def reads_never_go_back(record):
         yield from _never_falls(name, "being over", seen, lambda value: value["state"] in ("FINISHED", "CANCELLED"))
     for name, seen in record.sightings["vm"].items():
         # A repeat of DeleteVm has only the name to give, once the VM is gone.
-        seen = [each for each in seen if each.value["host"]]
+        seen = [each for each in seen if each.value["host"] or each.method != "DeleteVm"]
         yield from _never_falls(name, "epoch", seen, lambda value: int(value["epoch"]))
     for name, seen in record.sightings["host"].items():
         yield from _never_falls(name, "run", seen, lambda value: int(value["run"]))
@@ -118,12 +117,35 @@ def progress_never_falls(record):
                 yield from _never_falls(name, "percent_done", seen, lambda value: value["percent_done"])
 
 
+def progress_is_full_only_when_done(record):
+    """This much holds on every controller."""
+    for kind, done in (("migration", "COMPLETED"), ("drain", "FINISHED")):
+        for name, sightings in record.sightings[kind].items():
+            for seen in sightings:
+                state, percent = seen.value["state"], seen.value["percent_done"]
+                yield percent == 100 if state == done else 0 <= percent < 100, f"{name} was {state} at {percent}%"
+
+
 def watches_go_forward(record):
     last = {}
     for event in record.events("watched"):
         key, now = (event["stream"], event["migration"]["name"]), _MIGRATION_ORDER[event["migration"]["state"]]
         yield now >= last.get(key, 0), f"a watch took {key[1]} back to {event['migration']['state']} at {event['t']}"
         last[key] = now
+
+
+def watches_miss_nothing(record):
+    """A watch that shows a migration also shows the end of each that had ended before that one was asked for."""
+    asked = {call["answer"]["name"]: call["request"]["idempotency_key"] for call in record.accepted("StartMigration")}
+    asked = {name: record.first_sent("StartMigration", idempotency_key=key) for name, key in asked.items()}
+    ends = record.first_seen("COMPLETED") + record.first_seen("FAILED")
+    shown = collections.defaultdict(dict)
+    for event in record.events("watched"):
+        shown[event["stream"]][event["migration"]["name"]] = event["migration"]["state"]
+    for stream, states in shown.items():
+        horizon = max(asked.get(name, 0) for name in states)
+        for name in (end.value["name"] for end in ends if end.t < horizon):
+            yield states.get(name) in FINISHED, f"watch {stream} had {name} as {states.get(name)} after {horizon}"
 
 
 def everything_settles(record):

@@ -71,16 +71,38 @@ def _budget_s(record, migration, stop, run):
     return (bound[-1]["request"]["settings"]["pause_budget_ms"] if bound else max(budgets, default=300)) / 1000
 
 
-def pauses_fit_the_budget(record):
-    for vm, life in _lives(record):
+def _pauses(record):
+    for _, life in _lives(record):
         for stop, run in itertools.pairwise(life):
-            if stop["ev"] != "stop" or run["ev"] != "run":
-                continue
-            if not (attempt := record.attempt_behind(stop)):
-                yield False, f"{vm} stopped on {stop['host']} at {stop['t']} in no attempt"
-            elif not record.struck([attempt.source, attempt.destination], attempt.t, run["t_all"]):
-                took, budget = run["t_all"] - stop["t"], _budget_s(record, attempt.migration, stop, run)
-                yield took <= budget, f"{attempt.label} paused at {stop['t']} for {took:.3f} s of {budget} s"
+            if stop["ev"] == "stop" and run["ev"] == "run":
+                yield stop, run, record.attempt_behind(stop)
+
+
+def _fits(record, stop, run, attempt):
+    took, budget = run["t_all"] - stop["t"], _budget_s(record, attempt.migration, stop, run)
+    return took <= budget, f"{attempt.label} paused at {stop['t']} for {took:.3f} s of {budget} s"
+
+
+def pauses_fit_the_budget(record):
+    for stop, run, attempt in _pauses(record):
+        if not attempt:
+            yield False, f"{stop['vm']} stopped on {stop['host']} at {stop['t']} in no attempt"
+        elif not record.struck([attempt.source, attempt.destination], attempt.t, run["t_all"]):
+            yield _fits(record, stop, run, attempt)
+
+
+def only_a_handover_stretches_a_pause(record):
+    """Until it gives up, a VM resumes in time, whatever has become of its agent, its link or its destination."""
+    granted = {each["attempt"] for each in record.events("attempt") if each.get("phase") == "handover"}
+    switched = {each["attempt"]: each["t"] for each in record.events("switchover")}
+    for stop, run, attempt in _pauses(record):
+        if not attempt or attempt.label in granted:
+            continue
+        frozen = record.struck([attempt.source], stop["t"], run["t_all"], ("pause", *CRASHES))
+        # An agent that is killed just as its VM gives up never tells of the handover.
+        kills = record.struck([attempt.source], stop["t"], run["t_all"], ["kill"])
+        if not frozen and not any(kill.t > switched.get(attempt.label, math.inf) for kill in kills):
+            yield _fits(record, stop, run, attempt)
 
 
 def every_vm_resumes(record):

@@ -46,7 +46,8 @@ def drain_limits_hold(record):
     limits = {call["answer"]["name"]: call["request"].get("limits", {}) for call, _, _ in _drains(record)}
     for call in record.accepted("ListMigrations"):
         running = [each for each in call["answer"]["migrations"] if each["state"] == "RUNNING" and each["drain"]]
-        for limit, key in (("parallel", "drain"), ("per_host", "source")):
+        running = [{**each, "rack": record.host_specs[each["source"]]["rack"]} for each in running]
+        for limit, key in (("parallel", "drain"), ("per_host", "source"), ("per_rack", "rack")):
             for (drain, _), count in collections.Counter((each["drain"], each[key]) for each in running).items():
                 if most := limits.get(drain, {}).get(limit):
                     yield count <= most, f"{drain} ran {count} migrations at {call['t']}; its `{limit}` is {most}"

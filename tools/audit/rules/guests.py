@@ -68,3 +68,10 @@ def guests_answer_at_the_end(record):
         if not record.calls("DeleteVm", name=vm):
             hosts = [event["host"] for event in record.of_vm[vm] if event["ev"] == "hash"]
             yield hosts == [owners.get(vm)], f"{vm} answers on {hosts}, and the API says {owners.get(vm)}"
+
+
+def nothing_is_left_at_the_end(record):
+    """However its migrations ended, a VM has one process, which is neither tracked nor throttled."""
+    for event in record.events("remains"):
+        found = [(each["state"], each["tracking"], each["throttle_percent"]) for each in event["found"].values()]
+        yield found == [("running", False, 0)], f"{event['vm']} has {event['found']} at the end"

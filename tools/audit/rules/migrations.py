@@ -9,6 +9,9 @@ _PAUSE_GRACE_S = 1
 _REPORT_GRACE_S = 5
 # Hosts take up to 3 s of silence to notice a fault, and a little longer to find their controller again.
 _AFTERMATH_S = 5
+_EASY_BYTES_PER_S = 2**20
+_AMPLE_DEADLINE_MS = 10_000
+_AMPLE_BUDGET_MS = 300
 
 
 def _hosts(record, migration):
@@ -92,6 +95,34 @@ def reasons_are_true(record):
             failure.get("detail") and possible.get(failure["reason"], True),
             f"{name} failed by {report.t} for no such cause: {failure}",
         )
+
+
+def _is_easy(spec):
+    """It writes little, and whatever regrows does so only a few times."""
+    regrowths = [each for group in spec.get("devices", []) for each in group.get("behaviour", {}).get("regrow", [])]
+    writes = spec.get("behaviour", {}).get("dirty_bytes_per_s", 0)
+    return writes < _EASY_BYTES_PER_S and all(each.get("times") for each in regrowths)
+
+
+def easy_migrations_complete(record):
+    """Given time. Without this rule, a service that refused everything would pass."""
+    for report in record.first_seen("COMPLETED") + record.first_seen("FAILED"):
+        migration, attempts = report.value, record.attempts_of[report.value["name"]]
+        settings, reason = migration["settings"], migration.get("failure", {}).get("reason")
+        ample = int(settings["deadline_ms"]) >= _AMPLE_DEADLINE_MS and settings["pause_budget_ms"] >= _AMPLE_BUDGET_MS
+        if not attempts or not ample or not _is_easy(record.specs[migration["vm"]]):
+            continue
+        if not record.struck(_hosts(record, migration), attempts[0].t - _AFTERMATH_S, report.t):
+            delayed = reason == "REASON_DEADLINE" and record.control_plane_struck(attempts[0].t, report.t)
+            excused = reason in ("REASON_CANCELLED", "REASON_NO_CAPACITY", "REASON_LEGACY_REGROWTH") or delayed
+            yield migration["state"] == "COMPLETED" or excused, f"{migration['name']}: {migration.get('failure')}"
+
+
+def a_throttle_needs_leave(record):
+    throttled = {each["attempt"] for each in record.events("throttled")}
+    for attempt in record.attempts.values():
+        if record.migration(attempt.migration)["settings"].get("max_throttle_percent") == 0:
+            yield attempt.label not in throttled, f"{attempt.label} was throttled, which its settings forbid"
 
 
 def deadlines_are_kept(record):
