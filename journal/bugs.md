@@ -73,3 +73,4 @@
 | `baton up` could choose a port of another local cluster that was starting or stopped | Twice, among twelve clusters at once, a program found its port taken (this cause is inferred) | A link in `/tmp/baton-ports-UID` claims each port for the cluster's life. A claim held only during `baton up` was not enough |
 | A new drain said "waiting for a destination with room" before it had been planned, which the runbook answers with "add a host" | The README's "Try it", on a fresh Debian root | It blames nothing in its first second |
 | A drain that waited on a 60 s load went on saying "about 2 s left" | The same | No estimate while a host waits on a load that has outlasted it |
+| A failed migration's `percent_done` fell to 0 once 2,000 later ones had ended | `scripts/audit --peak 1000`, seed 301 | Its timeline is dropped then, but that figure stays until it expires |

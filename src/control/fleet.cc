@@ -189,7 +189,10 @@ void Fleet::index(const Vm& vm, bool present) {
 void Fleet::apply_migration(const std::string& name, const std::string* value, Revision revision) {
   if (!is_news(migrations_, name, value, revision)) return;
   if (const Migration* before = migration(name)) index(*before, false);
-  if (!value) return void(migrations_.erase(name));
+  if (!value) {
+    for (Listener* listener : listeners_) listener->on_migration_expired(name);
+    return void(migrations_.erase(name));
+  }
   const Migration& migration = fill(migrations_, name, *value, revision);
   index(migration, true);
   for (Listener* listener : listeners_) listener->on_migration(migration);

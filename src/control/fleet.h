@@ -126,6 +126,7 @@ class Fleet : public store::Store::Follower {
     // `before` is empty for a new VM, and `vm` is null for one that is gone.
     virtual void on_vm(const cluster::VmRecord& /*before*/, const Vm* /*vm*/, Revision /*revision*/) {}
     virtual void on_migration(const Migration& /*migration*/) {}
+    virtual void on_migration_expired(const std::string& /*name*/) {}
     virtual void on_drain(const Drain& /*drain*/) {}
     virtual void on_member(const Member& /*member*/) {}
     virtual void on_caught_up() {}

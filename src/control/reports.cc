@@ -89,8 +89,13 @@ void Reports::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision /*re
   if (before.migration() == vm->record.migration() || !migrations_.contains(before.migration())) return;
   past_.push_back(before.migration());
   if (past_.size() <= kMostPastMigrations) return;
-  migrations_.erase(past_.front());
+  auto oldest = migrations_.extract(past_.front());
   past_.pop_front();
+  const Migration* migration = oldest ? context_.fleet.migration(oldest.key()) : nullptr;
+  // How far a failed one got is not stored, and must not fall while it is listed.
+  if (migration && migration->stored().state() != v1::Migration::COMPLETED) {
+    migrations_[oldest.key()].percent_done = oldest.mapped().percent_done;
+  }
 }
 
 const Reports::OfHost& Reports::of_host(const std::string& name) const {

@@ -45,6 +45,7 @@ class Reports : public Fleet::Listener {
 
  private:
   void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
+  void on_migration_expired(const std::string& name) override { migrations_.erase(name); }
   void on_load_time(const Vm& vm, Duration time);
   void on_progress(const std::string& migration, const v1::Progress& progress);
 
@@ -52,7 +53,7 @@ class Reports : public Fleet::Listener {
   std::map<std::string, OfHost> hosts_;
   std::map<std::string, OfVm> vms_;
   std::map<std::string, OfMigration> migrations_;
-  // Migrations that are over and still have a report, oldest first.
+  // Migrations that are over and still have their whole report, oldest first.
   std::deque<std::string> past_;
   Rate last_rate_;
   std::map<Likeness, Duration> load_times_;

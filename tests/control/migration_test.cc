@@ -1,4 +1,6 @@
 // The course of one migration: retries, cleanup, withdrawal and fencing.
+#include <fmt/format.h>
+
 #include "tests/control/rig.h"
 
 namespace baton::control {
@@ -164,6 +166,22 @@ TEST_F(MigrationTest, CancelAndNewSettingsReachTheAttempt) {
   wait(100ms);
   EXPECT_EQ(migration(name).state(), Migration::FAILED);
   EXPECT_EQ(migration(name).failure().reason(), v1::REASON_CANCELLED);
+}
+
+TEST_F(MigrationTest, HowFarAFailedOneGotOutlivesItsTimeline) {
+  const auto fail_part_way = [&] {
+    std::string name = migrate("vm");
+    host("a").reports.push_back(parsed<cluster::HostHeartbeat::VmReport>(fmt::format(
+        "vm: 'vm' progress {{ attempt: {} total_bytes: 100 left_bytes: 25 }}", record("vm").last_attempt())));
+    wait(300ms);
+    fail("vm", v1::REASON_STALLED, false);
+    wait(300ms);
+    return name;
+  };
+  const std::string first = fail_part_way();
+  for (int later = 0; later < 2001; ++later) fail_part_way();
+  EXPECT_EQ(migration(first).timeline().samples_size(), 0);
+  EXPECT_EQ(migration(first).percent_done(), 75);
 }
 
 TEST_F(MigrationTest, UnknownFieldsInNewSettingsDoNotGrowTheRecord) {
