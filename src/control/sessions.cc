@@ -22,8 +22,11 @@ constexpr Duration kWeightLasts = 5s;
 
 }  // namespace
 
-Pulse Pulse::for_fleet(size_t hosts) {
-  const Duration heartbeat = std::clamp(from_ms(hosts), Duration{500ms}, Duration{2s});
+// gRPC answers every message with a window update, so a controller pays to hear each heartbeat that it sends, too.
+// Beyond 10,000 hosts, only the busy ones can afford to notice a silent controller within seconds.
+Pulse Pulse::for_fleet(size_t hosts, bool busy) {
+  const Duration brisk = std::clamp(from_ms(hosts), Duration{500ms}, Duration{2s});
+  const Duration heartbeat = busy ? brisk : std::clamp(from_us(hosts * 200), brisk, Duration{8s});
   const Duration idle = std::clamp(from_ms(hosts * 2), heartbeat, Duration{10s});
   const auto missed = [](Duration interval) { return 1200ms + scaled(interval, 1.6); };
   return {.heartbeat = heartbeat,
@@ -273,11 +276,12 @@ void Sessions::set_weight(const std::string& host, float weight) {
 void Sessions::on_pulse(Session& session) {
   if (context_.now() > session.heard + session.pulse.patience) return close(session);
   if (context_.now() > session.weight_lapses) session.weight = 0;
-  session.pulse = Pulse::for_fleet(context_.fleet.hosts().size());
+  const bool busy = std::ranges::any_of(session.host->vms, [](const Vm* vm) { return vm->record.has_attempt(); });
+  session.pulse = Pulse::for_fleet(context_.fleet.hosts().size(), busy);
   send_heartbeat(session);
   // On a grid, so that heartbeats go out in batches: waking a thread costs more than sending one.
   const Time due = context_.now() + session.pulse.heartbeat;
-  session.alarm.ring_by(due - due.time_since_epoch() % (session.pulse.heartbeat / 20));
+  session.alarm.ring_by(due - due.time_since_epoch() % std::min<Duration>(session.pulse.heartbeat / 20, 100ms));
 }
 
 void Sessions::send_heartbeat(const Session& session) {

@@ -17,12 +17,13 @@ struct Pulse {
   Duration silence;
   // A host that has lost its controller waits up to this long, so that the others are not stampeded.
   Duration spread;
-  // Hearing a heartbeat costs far more than sending one, so an idle host of a large fleet sends only one in this long.
+  // A host with nothing new to say sends only one heartbeat in this long.
   Duration idle;
   // How long the controller waits for it.
   Duration patience;
 
-  static Pulse for_fleet(size_t hosts);
+  // `busy`: for a host that is part of an attempt.
+  static Pulse for_fleet(size_t hosts, bool busy = false);
 };
 
 class Sessions : public Fleet::Listener {
