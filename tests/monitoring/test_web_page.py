@@ -4,6 +4,7 @@ import base64
 import hashlib
 import os
 import shutil
+import socket
 import subprocess
 from pathlib import Path
 
@@ -47,6 +48,10 @@ def key_pin(certificates):
 
 @pytest.fixture
 def page(eventful):
+    try:
+        socket.gethostbyname("localhost")
+    except socket.gaierror:
+        pytest.skip("Selenium reaches its driver at localhost, which /etc/hosts lacks")
     options = webdriver.ChromeOptions()
     pin = key_pin(eventful.dir / "certs/controller-controller-0")
     for flag in ("headless", "no-sandbox", "no-proxy-server", f"ignore-certificate-errors-spki-list={pin}"):
