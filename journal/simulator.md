@@ -29,6 +29,7 @@ models cover the rules, but not the code, nor the controllers, the link schedule
   that times out while a controller is cut off may give its last attempt's reason.
 - Hosts 20 ms apart claimed one site, and crawled at 400 to 700 KB/s. The fleets now name their sites, but an operator can
   make the same mistake.
+- An easy VM was called stuck while it waited for the one slot that it could use.
 - A slow link counted as healed while bytes queued at the slow rate were still leaving.
 
 **How blind is it?** Ten further deliberate bugs, each given 20,000 migrations, and the survivors marked * 100,000:

@@ -22,6 +22,13 @@ absl::StatusOr<v1::Vm> vm_named(const Parts& parts, const std::string& name) {
   return view;
 }
 
+v1::Vm deleted_vm(const std::string& name) {
+  v1::Vm view;
+  view.set_name(name);
+  view.set_state(v1::Vm::DELETING);
+  return view;
+}
+
 absl::StatusOr<const Host*> first_host(const Parts& parts, const v1::CreateVmRequest& request) {
   const Need need = Need::to_boot(request.spec());
   if (!request.host().empty()) return usable_host(request.host(), need, parts.context.fleet, parts.placement);
@@ -119,7 +126,8 @@ void Api::create_vm(const Caller& caller, v1::CreateVmRequest request, Reply<v1:
   if (!status.ok()) return reply(status);
   parts_.calls.change(
       {caller, "CreateVm", request}, std::move(reply), [this, request] { return plan_create(parts_, request); },
-      [this](const auto& names) { return vm_named(parts_, names[0]); });
+      // It was created, even if it has been deleted since.
+      [this](const auto& names) { return vm_named(parts_, names[0]).value_or(deleted_vm(names[0])); });
 }
 
 void Api::create_vms(const Caller& caller, v1::CreateVmsRequest request, Reply<v1::CreateVmsResponse> reply) {
@@ -165,11 +173,8 @@ void Api::delete_vm(const Caller& caller, v1::ChangeRequest request, Reply<v1::V
       {caller, "DeleteVm", request}, std::move(reply),
       [this, request] { return plan_delete(parts_.context.fleet, request.name()); },
       [this](const auto& names) {
-        v1::Vm gone;
-        gone.set_name(names[0]);
-        gone.set_state(v1::Vm::DELETING);
         const Vm* vm = parts_.context.fleet.vm(names[0]);
-        return vm && vm->record.deleting() ? parts_.views.of(*vm) : gone;
+        return vm && vm->record.deleting() ? parts_.views.of(*vm) : deleted_vm(names[0]);
       });
 }
 

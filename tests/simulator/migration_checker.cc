@@ -128,11 +128,23 @@ void MigrationChecker::check_deadline(const std::string& name, const Migration& 
   }
 }
 
+// Between attempts, with other VMs in every slot of the host that it last tried.
+bool MigrationChecker::waits_for_a_slot(const std::string& name, const Migration& migration) const {
+  const Records& records = world_.records;
+  if (migration.attempts.empty() || records.vms.at(migration.vm.value).has_attempt()) return false;
+  const std::string& host = records.migrations.at(name).destination();
+  const auto taken = std::ranges::count_if(records.vms, [&](const auto& vm) {
+    return !migration.vm.is(vm.first) && (vm.second.owner() == host || vm.second.attempt().destination() == host);
+  });
+  return taken >= records.hosts.at(host).spec().vm_slots();
+}
+
 // A lost wake-up would otherwise pass for a missed deadline, which any earlier fault excuses.
-void MigrationChecker::check_moving(const std::string& name, const Migration& migration) {
+void MigrationChecker::check_moving(const std::string& name, Migration& migration) {
+  if (waits_for_a_slot(name, migration)) migration.lacked_a_slot_at = world_.now();
   const Time since = world_.now() - kTimeForAnEasyVm;
   if (!easy_.contains(migration.vm) || migration.retuned || migration.started.value_or(kNever) > since) return;
-  if (world_.faults.hit_anything(since)) return;
+  if (migration.lacked_a_slot_at > since || world_.faults.hit_anything(since)) return;
   world_.log.violate("progress", "{} of {} is unfinished after {} with no fault", name, migration.vm.value,
                      to_string(kTimeForAnEasyVm));
 }

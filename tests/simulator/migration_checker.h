@@ -45,6 +45,7 @@ class MigrationChecker final : public Witness {
     std::optional<Time> started;
     Duration deadline{};
     bool retuned = false;
+    Time lacked_a_slot_at{};
     std::vector<AttemptNumber> attempts;
   };
   struct Pause {
@@ -55,7 +56,8 @@ class MigrationChecker final : public Witness {
   void sweep();
   void check_pause(const VmName& vm, const Pause& pause);
   void check_deadline(const std::string& name, const Migration& migration);
-  void check_moving(const std::string& name, const Migration& migration);
+  void check_moving(const std::string& name, Migration& migration);
+  bool waits_for_a_slot(const std::string& name, const Migration& migration) const;
   void check_finished(const v1::Migration& report, const Migration& migration);
   void check_clean(const std::string& name, const Migration& migration);
   void check_excused(const v1::Migration& report, const Migration& migration);
