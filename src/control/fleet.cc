@@ -78,6 +78,12 @@ void Index::set(const std::string& group, const std::string& name, bool member) 
 }
 
 void Fleet::on_put(const store::Entry& entry) {
+  const Revision* created = find(unwatched_, entry.key);
+  if (created && *created <= entry.revision) unwatched_.erase(entry.key);
+  put(entry);
+}
+
+void Fleet::put(const store::Entry& entry) {
   const Revision* erased = find(erased_, entry.key);
   if (!erased || *erased < entry.revision) apply(entry.key, &entry.value, entry.revision);
 }
@@ -90,13 +96,22 @@ void Fleet::on_erase(const std::string& key, Revision revision) {
 void Fleet::on_caught_up(Revision revision) {
   ready_ = true;
   caught_up_ = std::max(caught_up_, revision);
-  std::erase_if(erased_, [&](const auto& erasure) { return erasure.second <= caught_up_; });
+  const auto passed = [&](const auto& change) { return change.second <= caught_up_; };
+  for (const auto& creation : unwatched_) {
+    if (passed(creation)) apply(creation.first, nullptr, caught_up_);
+  }
+  std::erase_if(unwatched_, passed);
+  std::erase_if(erased_, passed);
   for (Listener* listener : listeners_) listener->on_caught_up();
 }
 
 void Fleet::absorb(const store::Entry& entry, Revision as_of) {
   // Once the watch is past `as_of`, it may have erased the key.
-  if (as_of >= caught_up_) on_put(entry);
+  if (as_of < caught_up_) return;
+  const auto erasable = [this] { return vms_.size() + migrations_.size() + drains_.size() + receipts_.size(); };
+  const size_t before = erasable();
+  put(entry);
+  if (erasable() > before) unwatched_[entry.key] = entry.revision;
 }
 
 const Host* Fleet::host(const std::string& name) const {

@@ -176,6 +176,7 @@ class Fleet : public store::Store::Follower {
   const Timeline& receipts_by_age() const { return receipts_by_age_; }
 
  private:
+  void put(const store::Entry& entry);
   // A null `value` erases.
   void apply(const std::string& key, const std::string* value, Revision revision);
   void apply_host(const std::string& name, const std::string* value, Revision revision);
@@ -195,6 +196,9 @@ class Fleet : public store::Store::Follower {
   Revision shown_ = 0;
   // Erasures that the watch has yet to reach, so that it cannot bring a key back.
   std::map<std::string, Revision> erased_;
+  // Keys that only an outcome has brought. One that the watch passes without delivering was erased while the watch
+  // was down, and nothing else will ever say so.
+  std::map<std::string, Revision> unwatched_;
 
   std::map<std::string, Host> hosts_;
   std::map<std::string, Vm> vms_;

@@ -1,5 +1,5 @@
 baton_test(control_test
-  SOURCES api_test.cc drain_test.cc migration_test.cc rig.cc shard_test.cc
+  SOURCES api_test.cc drain_test.cc fleet_test.cc migration_test.cc rig.cc shard_test.cc
   USES baton_control baton_memory_store)
 
 add_executable(control_bench EXCLUDE_FROM_ALL bench.cc)
