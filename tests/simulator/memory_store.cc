@@ -166,6 +166,11 @@ void MemoryStore::announce_to(const std::shared_ptr<Caller>& caller) {
   });
 }
 
+bool MemoryStore::held(const std::string& key, size_t writes) const {
+  while (writes > 0 && log_[writes - 1].entry.key != key) --writes;
+  return writes > 0 && !log_[writes - 1].erased;
+}
+
 void MemoryStore::catch_up(Caller& caller, size_t writes, store::Revision revision, bool relist) {
   // By index, since a follower may add another.
   for (size_t i = 0; i < caller.followings.size(); ++i) {
@@ -181,7 +186,8 @@ void MemoryStore::catch_up(Caller& caller, size_t writes, store::Revision revisi
       for (const Write& write : news) newest[write.entry.key] = write;
       news.clear();
       for (const auto& [key, write] : newest) {
-        if (!write.erased || following.writes) news.push_back(write);
+        // A listing cannot show that a key came and went.
+        if (!write.erased || held(key, following.writes.value_or(0))) news.push_back(write);
       }
     }
     for (const auto& [entry, erased] : news) {

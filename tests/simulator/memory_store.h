@@ -68,6 +68,8 @@ class MemoryStore {
   std::vector<store::Entry> read(const store::Range& range) const;
   void announce();
   void announce_to(const std::shared_ptr<Caller>& caller);
+  // Whether the key existed after that many writes.
+  bool held(const std::string& key, size_t writes) const;
   void catch_up(Caller& caller, size_t writes, store::Revision revision, bool relist);
   Duration latency() { return weather.latency / 2 + random_.up_to(weather.latency / 2); }
 
