@@ -58,6 +58,7 @@ TcpOptions Loopback::options_for(const std::string& name) {
           .listen = "127.0.0.1:0",
           .certificates = certify(security::Role::kHost, name),
           .dial_timeout = 1min,
+          .channel_timeout = 1min,
           .hello_timeout = 1min};
 }
 
