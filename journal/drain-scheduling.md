@@ -34,7 +34,8 @@ price is those 150 ms on a fast link: smoke.toml sends one VM alone for the firs
 - Rule 2 still placed 36 VMs before any rate was known, five on each thin host, which took until 12 s to clear. And it
   weighed both drains against the busiest host of either, so the smaller drain lost at every shared destination.
 - Between rules 2 and 3 the hosts' scheduler changed too, so the last column does not compare. Under rule 3 the source
-  held attempts back although their paths had room. Seed 3 later gave 1.72. That is still open.
+  held attempts back although their paths had room. Seed 3 later gave 1.72. The cause was on the hosts:
+  see [sharing-a-link.md](sharing-a-link.md).
 
 A destination's rate is the most that it has been seen to receive, which is too low for one that was never kept busy. I
 feared that this would feed on itself where destinations are not the bottleneck. drain.toml, seed 2, gave 1.148 under rule

@@ -1,0 +1,65 @@
+# The journal
+
+One file for each decision: the problem, what was tried, the numbers, and what we got wrong. Most figures were taken on
+a 32-core machine that was busy with other work, and say so. Those from a quiet one are in [the results](../docs/results.md).
+
+**The drain**
+
+- [baseline](baseline.md): the commit that later ones are measured against
+- [sharing-a-link](sharing-a-link.md): our own windows, weighted by each host's backlog, against BBR and Cubic
+- [sending-less](sending-less.md): one device scouts for its group, and the rest go late
+- [taking-turns](taking-turns.md): hosts signal through a bottleneck's queue
+- [drain-scheduling](drain-scheduling.md): what a drain opens, when, and towards which host
+- [data-path](data-path.md): buffered TLS against TLS straight on the socket
+- [memory-allocation](memory-allocation.md) and [short-turns](short-turns.md): what the kernel costs a destination, and a pause
+
+**Being right**
+
+- [handover](handover.md): the direct grant, against a commit in etcd
+- [stall-detector](stall-detector.md): four detectors on the same schedules
+- [legacy-acknowledgment](legacy-acknowledgment.md): spent first, or last
+- [state-as-a-function](state-as-a-function.md): why a journal compacts to one entry
+- [store-client](store-client.md) and [rebuilding-store-members](rebuilding-store-members.md): living with etcd 3.4
+
+**Finding out**
+
+- [bugs](bugs.md): each one, and what found it
+- [simulator](simulator.md), [spin-models](spin-models.md), [fault-workloads](fault-workloads.md), [audit](audit.md)
+- [thread-sanitizer-and-grpc](thread-sanitizer-and-grpc.md)
+
+**The fleet, and its operators**
+
+- [one-planner](one-planner.md): racks are sharded, and planning is not
+- [hollow-hosts](hollow-hosts.md) and [reconnection-storms](reconnection-storms.md): 40,000 hosts on one machine
+- [many-machines](many-machines.md): two runs on 52
+- [web-credential](web-credential.md) and [ending-a-local-cluster](ending-a-local-cluster.md)
+
+## Open problems
+
+**The present bottleneck.** On the public drains the busiest link is full from end to end. Of the 11 or 12% over the
+floor, 4.6 points are TCP/IP headers, which the floor leaves out, and about 4 are state that changed after it was sent.
+Frames, TLS and the first and last moments are the rest. On fast links it is the kernel, clearing the destination's pages.
+
+**Targets missed**
+
+| Target | Measured | Why, and what to try |
+| --- | --- | --- |
+| At 40,000 hosts, API p99 at most 100 ms | FLEETAPI | gRPC 1.51 wakes a thread for every socket event, and the controllers share 32 cores with all the hosts. Put a tier of stateless relays in front of them |
+| A dead controller's racks served within 10 s | FLEETTAKE | 10,000 TLS handshakes at 5 to 9 ms each. Keep a standby connection, or resume sessions |
+| The highest rate of migrations that the control plane holds | Not found; 105,000 an hour held | It needs hollow hosts on other machines than the controllers |
+
+**Weak spots that no target names**
+
+- **A starved host can break promise 5.** Nothing may resume a VM after the grant, so a host that stalls just then for
+  longer than the reserve overruns the budget. We saw it only at load averages of 130 and more on 32 cores. Real-time
+  priority for the few threads on a pause's path would shrink the window.
+- **Heavy pauses and busy guests behind one uplink** drain in 2.4 and 1.9 times the floor, and queues of 3 ms in 1.26.
+  A controller that learned the links' capacities could schedule turns outright.
+- **A broken link restarts its attempt from the first byte.** For a very large VM, resuming would pay.
+- **etcd on a disk that is shared with the hosts** makes guests' writes, and recovery, take seconds.
+- **The stall detector's margins are thin.** About one study of 10,000 schedules in five will miss a target by chance,
+  and 0.7% of guests that needed no throttling lose over a second.
+- **Checkpoints are rarely used**, since a host writes none while it migrates. Replay is fast only because the simulated
+  state is a function of its inputs.
+- **Memory is checked on arrival, and not reserved.** Several large VMs arriving at once can bring in the OOM killer.
+- [promises.md](../docs/promises.md) ends with what nothing checks.
