@@ -19,6 +19,10 @@ models cover the rules, but not the code, nor the controllers, the link schedule
 - *Demand speed, not only an end.* "Every migration finishes" passed while attempts sat idle until their deadline, since an
   earlier fault excused the failure. "An easy VM takes at most 6 calm seconds" found three kinds of starvation.
 
+**Result.** At commit 461fbc7, seeds 1 to 18,098 passed: 1,114,590 migrations, of which 1,000,036 met a fault and 747,021 a
+fault of their own hosts. The five earlier runs of a million had 4, 13, 6, 1 and 3 failing seeds; all but the first began at seed 1,
+so the last run is not a fresh sample.
+
 **Cost.** About 1.5 ms of CPU and 650 events for each migration; 1,000,000 take 26 CPU minutes.
 
 **Checks and fleets of mine that were wrong.**
