@@ -128,15 +128,24 @@ void MigrationChecker::check_deadline(const std::string& name, const Migration& 
   }
 }
 
-// Between attempts, with other VMs in every slot of the host that it last tried.
+// Between attempts, with other VMs in every slot of the host that it last tried, and of each that it could try.
 bool MigrationChecker::waits_for_a_slot(const std::string& name, const Migration& migration) const {
   const Records& records = world_.records;
   if (migration.attempts.empty() || records.vms.at(migration.vm.value).has_attempt()) return false;
-  const std::string& host = records.migrations.at(name).destination();
-  const auto taken = std::ranges::count_if(records.vms, [&](const auto& vm) {
-    return !migration.vm.is(vm.first) && (vm.second.owner() == host || vm.second.attempt().destination() == host);
-  });
-  return taken >= records.hosts.at(host).spec().vm_slots();
+  const auto is_full = [&](const std::string& host) {
+    const auto taken = std::ranges::count_if(records.vms, [&](const auto& vm) {
+      return !migration.vm.is(vm.first) && (vm.second.owner() == host || vm.second.attempt().destination() == host);
+    });
+    return taken >= records.hosts.at(host).spec().vm_slots();
+  };
+  const v1::Migration& report = records.migrations.at(name);
+  const auto could_take_it = [&](const auto& host) {
+    const auto bars_it = [&](const auto& drain) { return std::ranges::count(drain.second.hosts(), host.first) > 0; };
+    return host.first != report.source() && host.second.spec().protocol() == v1::PROTOCOL_REUSABLE &&
+           !host.second.fenced() && std::ranges::none_of(records.drains, bars_it) && !is_full(host.first);
+  };
+  return is_full(report.destination()) &&
+         (records.pinned.contains(name) || std::ranges::none_of(records.hosts, could_take_it));
 }
 
 // A lost wake-up would otherwise pass for a missed deadline, which any earlier fault excuses.

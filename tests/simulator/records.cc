@@ -46,7 +46,9 @@ void Records::on_write(std::string_view key, const store::Entry* entry) {
     const auto before = std::exchange(vms[name], decode<cluster::VmRecord>(*entry));
     on_vm(before, vms[name]);
   } else if (entry && key.starts_with(control::keys::kMigration)) {
-    const auto before = std::exchange(migrations[name], decode<cluster::MigrationRecord>(*entry).migration());
+    const auto record = decode<cluster::MigrationRecord>(*entry);
+    if (record.pinned()) pinned.insert(name);
+    const auto before = std::exchange(migrations[name], record.migration());
     on_migration(before, migrations[name]);
   } else if (entry && key.starts_with(control::keys::kHost)) {
     const auto& host = hosts[name] = decode<cluster::HostRecord>(*entry);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "tests/simulator/log.h"
 #include "tests/simulator/memory_store.h"
@@ -22,6 +23,8 @@ class Records {
   std::map<std::string, cluster::HostRecord> hosts;
   std::map<std::string, v1::Migration> migrations;
   std::map<std::string, cluster::DrainRecord> drains;
+  // The migrations whose destination an operator chose.
+  std::set<std::string> pinned;
   // By idempotency key.
   std::map<std::string, cluster::Receipt> receipts;
 
