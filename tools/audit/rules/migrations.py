@@ -130,7 +130,9 @@ def deadlines_are_kept(record):
         attempt = record.attempts[switch["attempt"]]
         began, heard = record.attempts_of[attempt.migration][0].t, attempt.began[attempt.source]
         # Clocks differ, so a source can count only from when it hears; and a fault can hold up that message.
-        if _disturbed(record, [attempt.source], attempt.t, heard):
+        controllers = [fault for fault in record.faults if fault.hosts[0].startswith("controller")]
+        held_up = any(fault.t <= heard and fault.healed >= attempt.t for fault in controllers)
+        if held_up or record.struck([attempt.source], attempt.t - _AFTERMATH_S, heard):
             began += heard - attempt.t
         late = switch["t"] - began - int(record.migration(attempt.migration)["settings"]["deadline_ms"]) / 1000
         if not record.struck([attempt.source], heard, switch["t"], ["pause"]):
