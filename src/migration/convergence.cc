@@ -27,6 +27,12 @@ cluster::Ending explain_pause_budget(const Situation& situation) {
       largest);
 }
 
+// Even a pause with nothing to send, and no queue, would overrun.
+bool too_far_for_any_pause(const Situation& situation) {
+  const Duration least = scaled(situation.flow.distance, 1.5) + Situation::kStopAndStart;
+  return !situation.fits(least);
+}
+
 // A long load is about to end, within half the deadline. If another regrowth comes first, that too is in time.
 bool may_just_make_it(const Situation& situation) {
   const Duration half = situation.limits.deadline / 2;
@@ -50,6 +56,11 @@ bool Convergence::advance(const Situation& situation, bool may_pause, Demand& de
   const bool ready = converged && (!heavy || situation.flow.way_measured);
 
   watch_for_stall(situation, converged);
+  if (!too_far_for_any_pause(situation)) {
+    too_far_since_.reset();
+  } else if (!too_far_since_) {
+    too_far_since_ = situation.now;
+  }
   const uint32_t calming =
       calming_.advance(situation, first_round_out_, situation.limits.lost_earlier + guest_lost_, actions);
   set_throttle(situation.now, std::max(rounds_.throttle(), calming), actions);
@@ -82,7 +93,10 @@ void Convergence::set_throttle(Time now, uint32_t percent, Actions& actions) {
 }
 
 std::optional<cluster::Ending> Convergence::verdict(const Situation& situation) const {
-  if (seeker_.nothing_could_fit(situation)) return explain_pause_budget(situation);
+  // A new link's first round trips may have met a queue, so the distance must have stood for a while.
+  const bool too_far = too_far_since_ && situation.now - *too_far_since_ >= situation.limits.deadline / 8;
+  if ((too_far && situation.past_half_time()) || seeker_.nothing_could_fit(situation))
+    return explain_pause_budget(situation);
   if (stalled(situation)) return explain_stall(situation);
   // Cleaning up takes a moment, and belongs inside the deadline.
   if (situation.age < situation.limits.deadline - std::min<Duration>(situation.limits.deadline / 50, 250ms)) {

@@ -38,6 +38,7 @@ class Convergence {
   Gaps gaps_;
   StallDetector detector_;
   bool first_round_out_ = false;
+  std::optional<Time> too_far_since_;
 
   uint32_t throttle_ = 0;
   Time throttle_counted_to_{};

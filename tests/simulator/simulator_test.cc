@@ -116,6 +116,16 @@ TEST(Alone, AVmMovesNoFasterThanItsLink) {
   EXPECT_GE(result.migration.tally().sent_bytes(), (50_MiB).count());
 }
 
+TEST(Alone, ABudgetThatTheDistanceAloneExceedsIsRefusedByHalfTheDeadline) {
+  Alone alone = with_one_device(10);
+  alone.network.delay = 10ms;
+  alone.settings.set_pause_budget_ms(20);
+  const AloneResult result = migrate_alone(alone);
+  ASSERT_EQ(result.violation, std::nullopt);
+  EXPECT_EQ(result.migration.failure().reason(), v1::REASON_PAUSE_BUDGET);
+  EXPECT_LE(result.migration.finished_at() - result.migration.started_at(), 10'000);
+}
+
 TEST(Alone, ADeviceThatRegrowsFasterThanItLoadsIsReportedAsStalled) {
   Alone alone = with_one_device(900);
   alone.spec.mutable_devices(0)->set_can_regrow(true);
