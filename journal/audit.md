@@ -51,3 +51,32 @@ Besides the doctored records, it was run once, for 40 s, on each of four builds 
 | Runner: a migration that never left the queue has no deadline | Sound, but on the service's word alone. Now on the hosts' too |
 | Runner: the store's disks are in memory if power may be lost | Unsynced writes were still dropped, but syncs were nearly free. Taken back |
 | Store: an expired certificate, not a lack of descriptors, denies new connections | Sound: the test fails without the fix that it guards |
+
+## The second audit
+
+Another reader, who had written neither the service nor the first audit, compared its rules with the documents. A service
+that refused every migration would have passed them, and so would one whose dead agent stretched a pause before the
+grant, since any fault on a migration's own hosts excused it. Six rules were added, and `--peak`.
+
+| Seeds | Programs | Broken |
+| --- | --- | --- |
+| 201 | As found | Nothing |
+| 301 (1,000 at once), 302 (1,932) | As found | A failed migration's `percent_done` fell to 0, on both |
+| 202 to 210; 301, 303 (1,999) | That fixed | Nothing |
+
+On seed 302, the 5,745 pauses that no fault touched had a p99 of 71 ms and a longest of 257 ms, on a busy machine.
+
+| Change | Verdict |
+| --- | --- |
+| Audit: `percent_done` only on one run of one controller | Weaker, and says so; the design keeps progress out of the store. That it is 100 only when done is now checked on all |
+| Audit: a source that hears late may overrun the deadline | Sound, but any fault of the store also earned it. Now only one of that source or of a controller. It was needed in 1 of 11,285 switchovers |
+| Audit: a VM with no host has no epoch | Too wide. Now only in an answer to `DeleteVm`, whose repeats must not be refused either |
+| Study: schedules that luck could end are no livelocks | Too wide: it hid 4 misses, enough to cross the target. Now only if they complete ([stall-detector](stall-detector.md)) |
+| Simulator: an easy VM may wait while its last destination is full | Too wide. Now only if no other host has room. Reading that seed also found a bug |
+| Simulator: a dead controller resets a stream when it is written to | Sound: one without power still says nothing |
+| Simulator: orphaned writes, barer listings, neighbours; checks of slots, limits and receipts | Stricter |
+| Runner: slowing a link gives it a new queue | Sound: it drops what was queued, and the link then has the rate that was asked for |
+| Store: the power-loss test retries its unmount | Sound: the disk is already shut down, so nothing more is flushed |
+| Transport: the test rig gives channels a minute | Sound: that timeout has a test of its own |
+| Command line: `started_from` may take a heartbeat | Sound, and documented |
+| Command line: paging is tested on the audit trail | It no longer noticed a page listed twice. It now checks the order |

@@ -26,6 +26,10 @@ left out that shrinking helps, that a VM may go before its neighbours, and that 
 That took 6% of the livelocks out of the class, mostly floods, and left the convergent class as it was. One or two
 "livelocks" in a thousand still complete, and are counted as misses.
 
+An independent check found that too generous. Of 90 schedules that the last two changes took out of 11,000, the service
+completed only 19; it reported 67 in time, and 4 late or never. So a schedule that only luck could end now counts as a
+livelock unless it does complete. The figures below are from before that, except under "An independent run".
+
 ## Detectors compared
 
 The same 11,000 schedules, from seed 1000001. The rivals are in `dbf631f` (`BATON_RIVAL=`), and `309d237` removes them.
@@ -59,6 +63,17 @@ The margin is thin. By chance alone, about one run of 10,000 in five will miss a
 **The pause's prediction**, in the last run: the real pause less the predicted one was -1.2 ms at the median, -45 at p1
 and +35 at p99. The extremes were -176 and +617; some budgets are 1 s, and a wait for a device inside the pause is not
 predicted. No pause exceeded its budget.
+
+## An independent run
+
+11,000 fresh schedules each time, by someone who wrote neither the detector nor the oracle.
+
+| Seeds from | Programs | Convergent, but aborted | Livelocks reported in time |
+| --- | --- | --- | --- |
+| 77000001 | `b5ddafd` | 7 of 6,859 (**0.102%**) | 1,533 of 1,550 (**98.90%**); 99.11% by the earlier count |
+| The same | `ebd9f4d` | 6 of 6,859 (0.087%) | 1,531 of 1,550 (**98.77%**) |
+
+Most misses are reported as `stalled`, but late: loads so slow that a throttle cannot be judged by half time.
 
 ## When to throttle
 
