@@ -78,3 +78,4 @@
 | A creation that took effect was answered NOT_FOUND, because the VM had been deleted before its outcome was known | The simulator, 1 of 18,098 seeds | The answer is the VM, as being deleted |
 | A controller that created a record just as its watch went down kept it in its mirror for ever, if another erased it before the store was listed again: a deleted VM held its name and its slot, and could keep a drain from finishing | Reading the two ways into the mirror | A key that only an outcome brought is dropped if the watch passes it by |
 | A pause budget that the round trip alone exceeds held its slots for the whole deadline, and then failed with `deadline` and the advice to allow a longer one | Reading why the simulator's seed 1729 waited for a slot | `pause_budget` at half time, once the distance has stood for an eighth of the deadline |
+| The runner crashed if the whole store lost power while it was putting back one member's old disk | `scripts/audit`, seed 212 | That one disk, whose programs are dead and which is synced afterwards, keeps its power |

@@ -73,7 +73,7 @@ predicted. No pause exceeded its budget.
 | 77000001 | `b5ddafd` | 7 of 6,859 (**0.102%**) | 1,533 of 1,550 (**98.90%**); 99.11% by the earlier count |
 | The same | `ebd9f4d` | 6 of 6,859 (0.087%) | 1,531 of 1,550 (**98.77%**) |
 
-Most misses are reported as `stalled`, but late: loads so slow that a throttle cannot be judged by half time.
+Of those last 19 misses, 16 were reported as `stalled`, but late. The detector was not tuned on these seeds.
 
 ## When to throttle
 

@@ -79,7 +79,9 @@ class Crash(Effect):
         frozen = [(node, node.freeze()) for node in self._shot.nodes]
         if self._fault.kind == "power_loss":
             for node in self._shot.nodes:
-                node.disk.cut_power()
+                # A disk that the runner itself is putting back holds nothing unsynced of its node's.
+                if not self._around.disk_locks[node].locked():
+                    node.disk.cut_power()
         # Nothing of theirs will run again, and nobody else can have noticed yet.
         dead = time.monotonic()
         for node, processes in frozen:
