@@ -63,6 +63,11 @@ grant, since any fault on a migration's own hosts excused it. Six rules were add
 | 201 | As found | Nothing |
 | 301 (1,000 at once), 302 (1,932) | As found | A failed migration's `percent_done` fell to 0, on both |
 | 202 to 210; 301, 303 (1,999) | That fixed | Nothing |
+| 211 to 219, 221 to 226; 304 (1,966) | `001c94f` | Nothing. Seed 212 first crashed the runner ([bugs.md](bugs.md)); its second run did not meet that race |
+| 305 (1,979) | `001c94f` | One easy migration missed its 10 s deadline. **Not fixed**, and the rule is unchanged |
+
+That migration's second attempt was opened 7.7 s after its first was withdrawn, as the last of a drain's 2,000 were. The
+likely cause, not confirmed, is that a retry gets no precedence over starts whose deadlines have not begun.
 
 On seed 302, the 5,745 pauses that no fault touched had a p99 of 71 ms and a longest of 257 ms, on a busy machine.
 

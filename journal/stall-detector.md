@@ -72,8 +72,9 @@ predicted. No pause exceeded its budget.
 | --- | --- | --- | --- |
 | 77000001 | `b5ddafd` | 7 of 6,859 (**0.102%**) | 1,533 of 1,550 (**98.90%**); 99.11% by the earlier count |
 | The same | `ebd9f4d` | 6 of 6,859 (0.087%) | 1,531 of 1,550 (**98.77%**) |
+| 78000001 | `001c94f` | 6 of 6,946 (0.086%) | 1,503 of 1,522 (**98.75%**); 99.09% by the earlier count |
 
-Of those last 19 misses, 16 were reported as `stalled`, but late. The detector was not tuned on these seeds.
+So the target for livelocks is missed. Of the second row's 19 misses, 16 were reported as `stalled`, but late. The detector was not tuned on these seeds.
 
 ## When to throttle
 
