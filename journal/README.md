@@ -57,8 +57,10 @@ Frames, TLS and the first and last moments are the rest. On fast links it is the
   A controller that learned the links' capacities could schedule turns outright.
 - **A broken link restarts its attempt from the first byte.** For a very large VM, resuming would pay.
 - **etcd on a disk that is shared with the hosts** makes guests' writes, and recovery, take seconds.
-- **The stall detector's margins are thin.** About one study of 10,000 schedules in five will miss a target by chance,
+- **The stall detector reports 98.8% of livelocks in time, against 99%**, since an independent check narrowed an excuse
+  of its oracle ([stall-detector](stall-detector.md)). About one study of 10,000 schedules in five will miss a target by chance,
   and 0.7% of guests that needed no throttling lose over a second.
+- **A retry can wait out its deadline behind a large drain's starts**: once in the last audit ([audit](audit.md)).
 - **Checkpoints are rarely used**, since a host writes none while it migrates. Replay is fast only because the simulated
   state is a function of its inputs.
 - **Memory is checked on arrival, and not reserved.** Several large VMs arriving at once can bring in the OOM killer.
