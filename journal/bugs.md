@@ -79,3 +79,4 @@
 | A controller that created a record just as its watch went down kept it in its mirror for ever, if another erased it before the store was listed again: a deleted VM held its name and its slot, and could keep a drain from finishing | Reading the two ways into the mirror | A key that only an outcome brought is dropped if the watch passes it by |
 | A pause budget that the round trip alone exceeds held its slots for the whole deadline, and then failed with `deadline` and the advice to allow a longer one | Reading why the simulator's seed 1729 waited for a slot | `pause_budget` at half time, once the distance has stood for an eighth of the deadline |
 | The runner crashed if the whole store lost power while it was putting back one member's old disk | `scripts/audit`, seed 212 | That one disk, whose programs are dead and which is synced afterwards, keeps its power |
+| Asio gave a new pidfd an event that it had collected for a descriptor just closed. The agent took a running VM for dead and stopped listening to it, so its writes and its migration waited for ever | `faults.toml`, seed 8, in the last pass over 20 seeds. The cause is inferred for that run, and `Launch.*` reproduces the same state | The agent polls the pidfd before it believes the event |

@@ -1,6 +1,7 @@
 // Launches or adopts a VM's process, talks to it, and notices when it and its devices are gone.
 #include "hypervisor/vm_process.h"
 
+#include <poll.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
@@ -141,8 +142,18 @@ void VmProcess::connect(Descriptor socket) {
 
 void VmProcess::watch(Descriptor pidfd) {
   pidfd_.assign(pidfd.release());
-  pidfd_.async_wait(Watch::wait_read, handler(&VmProcess::on_process_exit));
+  await_exit();
   if (killed_) kill();
+}
+
+void VmProcess::await_exit() {
+  pidfd_.async_wait(Watch::wait_read, handler(&VmProcess::on_pidfd_ready));
+}
+
+// Asio may hand a new descriptor an event that was collected for one that has just been closed. So look.
+void VmProcess::on_pidfd_ready() {
+  pollfd exited{.fd = pidfd_.native_handle(), .events = POLLIN};
+  ::poll(&exited, 1, 0) > 0 ? on_process_exit() : await_exit();
 }
 
 // Its devices die with it.

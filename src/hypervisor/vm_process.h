@@ -60,6 +60,8 @@ class VmProcess : public std::enable_shared_from_this<VmProcess> {
   void share(const vm::Event& event);
   void unshare();
 
+  void await_exit();
+  void on_pidfd_ready();
   void on_process_exit();
   void clean_up();
   void on_cleaned_up(bool gone);
