@@ -10,7 +10,8 @@ _INTRODUCTION = """# Results
 
 `scripts/bench` writes this page from [every run's figures](results/runs.jsonl). Contenders run in turn on one machine,
 with TLS on and the same new seeds. A cell holds each run's figure. A run counts if it broke no promise
-([workloads.md](workloads.md)), and a target is met only if every run counts and the worst meets it."""
+([workloads.md](workloads.md)), and a target is met only if every run counts and the worst meets it.
+[The journal](../journal/baseline.md) says what the figures mean."""
 
 _WITH_START_UP = ("drain_s", "destination_start_s", "pause_ms.max", "cpu_s_per_gib", "destination_start_cpu_s_per_gib")
 _DRAIN = ("drain_s", "drain_over_floor", "pause_ms.p50", "pause_ms.p99", "pause_ms.max", "cpu_s_per_gib")
@@ -115,8 +116,11 @@ def _verdict(results, case, figure, limit, worst=max):
     if not values:
         return f"- {TITLES[figure]}: not measured."
     counts = all(run["ok"] for run in results.runs(case, THIS_TREE))
-    met = counts and worst(*values, limit) == limit
-    return f"- {TITLES[figure]}: {show(worst(values))} against {show(limit)}, {'met' if met else '**missed**'}."
+    if worst(*values, limit) != limit:
+        verdict = "**missed**"
+    else:
+        verdict = "met" if counts else "**missed**, but only because a run does not count"
+    return f"- {TITLES[figure]}: {show(worst(values))} against {show(limit)}, {verdict}."
 
 
 def _against_baseline(results, case, figure):
