@@ -10,7 +10,11 @@ class Gaps {
   // `may_pause`: a gap could be used, if the rest were ready.
   void observe(const Situation& situation, bool may_pause) {
     if (last_at_ == Time{}) last_at_ = situation.now;
-    if (std::exchange(usable_, situation.answered && may_pause) && !situation.answered) missed_one_ = true;
+    if (std::exchange(usable_, situation.answered && may_pause) && !situation.answered) {
+      first_missed_at_ = std::min(first_missed_at_, situation.now);
+    }
+    // Aiming means pausing with more left to send. Most attempts that miss a gap get the next one anyway.
+    missed_one_ = situation.now - situation.limits.deadline / 40 >= first_missed_at_;
     if (!situation.answered) return;
     // A slow load says nothing about how often gaps come.
     if (situation.devices.regrowths() - regrowths_ >= 2) spacing_ = std::max(spacing_, situation.now - last_at_);
@@ -18,7 +22,7 @@ class Gaps {
     regrowths_ = situation.devices.regrowths();
   }
 
-  // One closed before the pause. The next must be aimed for, and not only waited for.
+  // One closed before the pause, a while ago. The next must be aimed for, and not only waited for.
   bool missed_one() const { return missed_one_; }
   // There has been none for long, and for longer than between any two so far.
   bool have_ceased(const Situation& situation) const {
@@ -30,6 +34,7 @@ class Gaps {
   uint32_t regrowths_ = 0;
   Duration spacing_{};
   bool usable_ = false;
+  Time first_missed_at_ = kNever;
   bool missed_one_ = false;
 };
 

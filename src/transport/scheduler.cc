@@ -121,6 +121,9 @@ migration::Flow Scheduler::describe(Time now, const VmName& vm) {
   const Rate link = link_rate();
   const Rate whole{path.rate().bytes_per_s * 2};
   flow.ordinary_rate = path.rate().known() ? std::max(path.rate(), std::min(link, whole)) : link;
+  // A host of little weight has little of its link, but a pause has the same share wherever it comes from.
+  const Rate by_share = Rate::of(tuning_.queued * 2, ceilings_.right_of_way);
+  flow.ordinary_rate = std::max(flow.ordinary_rate, std::min(meter_.best(), by_share));
   // An attempt that always has the right of way never measures the ordinary rate again.
   flow.ordinary_rate = std::max(flow.ordinary_rate, Rate{way_rate_.bytes_per_s / 16});
   flow.way_queue = ceilings_.right_of_way;

@@ -140,8 +140,8 @@ Path::Share Scheduler::share(const Claim& claim, size_t routes) const {
   const Duration ceiling =
       urgent ? ceilings_.right_of_way : ceilings_.lightest + scaled(ceilings_.ordinary - ceilings_.lightest, weight_);
   const Bytes wanted{static_cast<uint64_t>(tuning_.queued.real() * (urgent ? 2 : weight_))};
-  const Bytes affordable =
-      meter_.rate().known() ? meter_.rate().in(scaled(ceiling, urgent ? 0.5 : 1)) : tuning_.queued / 4;
+  const Bytes measured = urgent ? std::max(meter_.rate(), meter_.best()).in(ceiling / 2) : meter_.rate().in(ceiling);
+  const Bytes affordable = meter_.rate().known() ? measured : tuning_.queued / 4;
   return {std::min(wanted, affordable) / routes + Bytes{1}, ceiling, urgent, holds_way(*claim.entry),
           meter_.rate() > tuning_.one_thread};
 }
