@@ -36,7 +36,7 @@ a 32-core machine that was busy with other work, and say so. Those from a quiet 
 
 ## Open problems
 
-**The present bottleneck.** On the public drains the busiest link is full from end to end. Of the 11 or 12% over the
+**The present bottleneck** of `drain-2000.toml` is CPU, and it comes first: see the table. Where there are cores to spare, the busiest link is full from end to end. Of the 11 or 12% over the
 floor, 4.6 points are TCP/IP headers, which the floor leaves out, and about 4 are state that changed after it was sent.
 Frames, TLS and the first and last moments are the rest. On fast links it is the kernel, clearing the destination's pages.
 
@@ -44,14 +44,16 @@ Frames, TLS and the first and last moments are the rest. On fast links it is the
 
 | Target | Measured | Why, and what to try |
 | --- | --- | --- |
-| At 40,000 hosts, API p99 at most 100 ms | FLEETAPI | gRPC 1.51 wakes a thread for every socket event, and the controllers share 32 cores with all the hosts. Put a tier of stateless relays in front of them |
-| A dead controller's racks served within 10 s | FLEETTAKE | 10,000 TLS handshakes at 5 to 9 ms each. Keep a standby connection, or resume sessions |
+| `drain-2000`: 1.3 times the floor, a p99 of 100 ms, 2,000 at once, and no pause over 300 ms | 1.92, 192 ms, 1,932, and one of 305 ms, at worst; 1.13, 38 ms and 2,000 on a faster machine | Out of cores, and slower then than the baseline. [baseline.md](baseline.md#after-the-fixes) has the leads |
+| 99% of livelocks reported in time, and at most 0.1% wrongly aborted | 98.90, 98.75 and 99.08%; 0.102, 0.086 and 0.087% | Three runs, on three late commits. The detector sits on both targets |
+| At 40,000 hosts, API p99 at most 100 ms | 525 ms | gRPC 1.51 wakes a thread for every socket event, and the controllers share 32 cores with all the hosts. Put a tier of stateless relays in front of them |
+| A dead controller's racks served within 10 s | 110 s | 10,000 TLS handshakes at 5 to 9 ms each. Keep a standby connection, or resume sessions |
 | The highest rate of migrations that the control plane holds | Not found; 105,000 an hour held | It needs hollow hosts on other machines than the controllers |
 
 **Weak spots that no target names**
 
 - **A starved host can break promise 5.** Nothing may resume a VM after the grant, so a host that stalls just then for
-  longer than the reserve overruns the budget. We saw it only at load averages of 130 and more on 32 cores. Real-time
+  longer than the reserve overruns the budget. We saw it on a crowded machine, and in `drain-2000.toml` alone. Real-time
   priority for the few threads on a pause's path would shrink the window.
 - **Heavy pauses and busy guests behind one uplink** drain in 2.4 and 1.9 times the floor, and queues of 3 ms in 1.26.
   A controller that learned the links' capacities could schedule turns outright.
@@ -61,6 +63,8 @@ Frames, TLS and the first and last moments are the rest. On fast links it is the
   of its oracle ([stall-detector](stall-detector.md)). About one study of 10,000 schedules in five will miss a target by chance,
   and 0.7% of guests that needed no throttling lose over a second.
 - **A retry can wait out its deadline behind a large drain's starts**: once in the last audit ([audit](audit.md)).
+- **Simulator seed 20000351 failed its 6 s bound on progress** at 001c94f. Its devices load back to back for longer than
+  that, so the bound looks wrong for such a VM. It has not been changed.
 - **Checkpoints are rarely used**, since a host writes none while it migrates. Replay is fast only because the simulated
   state is a function of its inputs.
 - **Memory is checked on arrival, and not reserved.** Several large VMs arriving at once can bring in the OOM killer.

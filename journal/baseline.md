@@ -37,3 +37,24 @@ own runner. [docs/results.md](../docs/results.md) has the other workloads and th
 
 The run with faults and each point of the two series were run once; 2 and 8 devices were not run. `runs.jsonl` holds four
 digits of each figure, and at most the first two violations of a run.
+
+## After the fixes
+
+Commit 5279dd0 has two fixes that came of that comparison (the last two rows of [bugs.md](bugs.md)). It was run on the same
+kind of quiet machine, on seeds 711 to 713, without the baseline beside it. `docs/results.md` still shows b5ddafd.
+
+| | Over floor | Pause p99, ms | Longest, ms | At once | Sent over state | CPU s/GiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| `drain.toml` | 1.094, 1.100, 1.101 | 21, 22, 19 | 21, 26, 22 | 48, 53, 50 | 1.04, 1.04, 1.04 | 21, 21, 22 |
+| `drain-2000.toml` | 1.92, 1.64, 1.68 | 190, 192, 173 | **305**, 280, 278 | 1,996, 1,953, 1,932 | 1.16, 1.37, 1.37 | 56, 55, 55 |
+| The same, seed 702, on the development machine | 1.127 | 38 | 69 | 2,000 | 1.045 | 31 |
+
+`drain.toml` is mended. **`drain-2000.toml` is not**, and seed 711 does not count, since it broke promise 5, again 21 s in.
+So the second of the two fixes was not the cause, or not the whole of it.
+
+The last row is the same code. That machine was 80 to 90% busy, and a GiB costs the quiet one about a quarter more CPU
+even in the baseline, so we take it to be out of cores. What follows is a guess, and untested. The delay ceilings came
+after the baseline. They answer a long wait for a core by shrinking chunks, which costs more CPU still; and a starved
+controller then calls hosts unreachable and withdraws their attempts, which would be the extra bytes. We saw such
+withdrawals, 413 of them, in one run beside other work, which took 1.41 times the floor. To try: run it under `taskset`
+on 20 cores; let the smallest chunk grow with the best rate that the host has seen; and find what happens 20 s in.

@@ -81,4 +81,4 @@
 | The runner crashed if the whole store lost power while it was putting back one member's old disk | `scripts/audit`, seed 212 | That one disk, whose programs are dead and which is synced afterwards, keeps its power |
 | Asio gave a new pidfd an event that it had collected for a descriptor just closed. The agent took a running VM for dead and stopped listening to it, so its writes and its migration waited for ever | `faults.toml`, seed 8, in the last pass over 20 seeds. The cause is inferred for that run, and `Launch.*` reproduces the same state | The agent polls the pidfd before it believes the event |
 | One missed gap made a VM pause at the next without another round, with whatever fitted the budget. `drain`'s p99 pause went from 21 to 70-90 ms, and we first put that down to a busy machine | The comparison with the baseline, on a quiet machine | A gap is aimed for only once a fortieth of the deadline has passed since the first was missed |
-| A host of little weight judged small pauses heavy by its own thin share, and padded for the right of way, which thinned everyone else's. `drain-2000` took up to 1.85 times the floor | The same comparison. The two were fixed together, so their shares of the blame are not known | A pause is judged by the share that pauses get |
+| A host of little weight judged small pauses heavy by its own thin share, and padded for the right of way, which thinned everyone else's. It was suspected of `drain-2000`'s 1.85 times the floor | The same comparison. Fixing it did not mend that (baseline.md) | A pause is judged by the share that pauses get |
