@@ -52,6 +52,7 @@ Frames, TLS and the first and last moments are the rest. On fast links it is the
 
 **Weak spots that no target names**
 
+- **`faults.toml` failed on 8 of 20 seeds** when ten ran at once on the final code ([fault-workloads.md](fault-workloads.md#the-last-pass-failed)).
 - **A starved host can break promise 5.** Nothing may resume a VM after the grant, so a host that stalls just then for
   longer than the reserve overruns the budget. We saw it on a crowded machine, and in `drain-2000.toml` alone. Real-time
   priority for the few threads on a pause's path would shrink the window.

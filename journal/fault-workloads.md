@@ -67,3 +67,10 @@ fault on their own hosts (320 and 357 ms), at a load average over 130, when sing
 Both are in `bugs.md`. The fixes leave more of the budget spare on such a host. They cannot make it safe: a host that
 stalls for longer than the reserve just after the point of no return will still overrun, since nothing may resume the
 VM then.
+
+## The last pass failed
+
+Seeds 1 to 20 all exited 0 on 16049d9, each alone on a machine of 8 cores. On 5279dd0, **ten at a time** on one machine of
+32 cores and one disk, eight exited 1: seeds 7, 9, 10, 12, 13, 14, 18 and 19. The violations were 10 of promise 5,
+and the longest such pause 368.5 ms. The outage's p99 was 1.9 to 9.9 s, and over 3 s on nine seeds.
+Starved hosts are the likely cause, but the code also changed between the two passes, and nothing has told the two apart.
