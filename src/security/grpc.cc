@@ -5,6 +5,7 @@
 #include <absl/synchronization/mutex.h>
 #include <grpcpp/create_channel.h>
 #include <grpcpp/security/tls_credentials_options.h>
+#include <openssl/crypto.h>
 
 namespace baton::security {
 namespace {
@@ -17,6 +18,10 @@ namespace tls = grpc::experimental;
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   return true;
 }();
+
+// gRPC never joins its threads, so some may still be inside OpenSSL while the process exits. By default OpenSSL frees
+// its locks and tables then, under their feet. Only the first call to initialise it can say otherwise.
+[[maybe_unused]] const bool kOpenSslOutlivesExit = ::OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr) == 1;
 
 std::shared_ptr<tls::CertificateProviderInterface> watch(const std::filesystem::path& directory) {
   constexpr unsigned kRefreshSeconds = 1;

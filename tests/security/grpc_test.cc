@@ -5,6 +5,7 @@
 #include <grpcpp/generic/generic_stub.h>
 #include <grpcpp/server_builder.h>
 #include <gtest/gtest.h>
+#include <openssl/rand.h>
 
 #include <future>
 #include <thread>
@@ -98,6 +99,22 @@ TEST_F(GrpcTest, BothSidesPickUpReplacedCertificates) {
   issue(Role::kViewer, "v");
   for (int tries = 0; tries < 100 && call(credentials) == "refused"; ++tries) std::this_thread::sleep_for(200ms);
   EXPECT_EQ(call(credentials), "viewer:v");
+}
+
+bool openssl_works() {
+  unsigned char byte = 0;
+  return ::RAND_bytes(&byte, 1) == 1;
+}
+
+// Handlers run last to first, so this one follows any that OpenSSL adds when it is first used.
+[[noreturn]] void use_openssl_before_and_during_exit() {
+  const bool ready = std::atexit([] { ::_exit(openssl_works() ? 0 : 1); }) == 0 && openssl_works();
+  ready ? std::exit(2) : ::_exit(3);
+}
+
+TEST(GrpcThreads, MayUseOpenSslWhileTheProcessExits) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(use_openssl_before_and_during_exit(), ::testing::ExitedWithCode(0), "");
 }
 
 }  // namespace
