@@ -21,3 +21,8 @@ between two threads that both call gRPC often.
 
 **Wrong guess.** We expected reports only from inside the libraries. But the linker also gives them our instrumented
 copies of `std::string`'s inline functions, which `called_from_lib` does not cover.
+
+**One library was missing from the list.** CI failed once, and a loop under load on 2 of 340 runs. gRPC's timer thread
+builds a connection's error as an Abseil `Cord`; a call that failed with it drops the last reference when we destroy
+its context. The count is an atomic inside Abseil. Both accesses are `new` and `delete` in `libabsl_cord_internal.so`,
+to memory that our code never sees, and only `libabsl_cord.so` was listed.
