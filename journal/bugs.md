@@ -83,3 +83,4 @@
 | One missed gap made a VM pause at the next without another round, with whatever fitted the budget. `drain`'s p99 pause went from 21 to 70-90 ms, and we first put that down to a busy machine | The comparison with the baseline, on a quiet machine | A gap is aimed for only once a fortieth of the deadline has passed since the first was missed |
 | A host of little weight judged small pauses heavy by its own thin share, and padded for the right of way, which thinned everyone else's. It was suspected of `drain-2000`'s 1.85 times the floor | The same comparison. Fixing it did not mend that (baseline.md) | A pause is judged by the share that pauses get |
 | OpenSSL freed its locks and tables at exit, while gRPC's threads, which nothing joins, could still be using it or ending. Any program with gRPC could crash as it stopped | LeakSanitizer in CI, once; then 40 of 210 runs of that test on a loaded machine | OpenSSL is told not to clean up at exit |
+| A program that looked between the replacement of a key and of its certificate kept the old pair until it expired. It watched the files' latest time, and both had the same. Store members, hosts' links and the web page all did | `EtcdPicksUpAReplacedCertificate`, looped under load | Each file's inode, size and time are watched |

@@ -185,8 +185,8 @@ class HttpServer::Listener {
 
   void follow_certificates() try {
     if (certificates_.empty()) return;
-    const auto changed = security::last_changed(certificates_);
-    if (std::exchange(certificates_changed_, changed) == changed && tls_) return;
+    const security::Edition edition = security::edition_of(certificates_);
+    if (std::exchange(edition_, edition) == edition && tls_) return;
     tls_ = std::make_shared<Tls>(security::load_certificates(certificates_));
   } catch (const std::runtime_error& error) {
     if (!tls_) throw;
@@ -199,7 +199,7 @@ class HttpServer::Listener {
   tcp::acceptor acceptor_;
   asio::steady_timer pause_{io_};
   std::shared_ptr<Tls> tls_;
-  std::filesystem::file_time_type certificates_changed_;
+  security::Edition edition_;
   std::list<std::weak_ptr<Connection>> connections_;
   std::thread thread_;
 };

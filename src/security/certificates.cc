@@ -1,6 +1,8 @@
 #include "security/certificates.h"
 
-#include <algorithm>
+#include <absl/strings/str_cat.h>
+#include <sys/stat.h>
+
 #include <stdexcept>
 
 #include "security/files.h"
@@ -30,13 +32,15 @@ void save_certificates(const std::filesystem::path& directory, const Certificate
   replace_file(directory / kCertificateFile, certificates.certificate, kPublic);
 }
 
-std::filesystem::file_time_type last_changed(const std::filesystem::path& directory) {
-  auto latest = std::filesystem::file_time_type::min();
-  for (const char* file : {kAuthorityFile, kCertificateFile, kKeyFile}) {
-    std::error_code missing;
-    latest = std::max(latest, std::filesystem::last_write_time(directory / file, missing));
+// The latest time alone would not do: files that are replaced one after another often get the same.
+Edition edition_of(const std::filesystem::path& directory) {
+  Edition edition;
+  for (const char* name : {kAuthorityFile, kCertificateFile, kKeyFile}) {
+    struct stat file {};
+    if (::stat((directory / name).c_str(), &file) != 0) continue;
+    absl::StrAppend(&edition, file.st_ino, " ", file.st_size, " ", file.st_mtim.tv_sec, ".", file.st_mtim.tv_nsec, ";");
   }
-  return latest;
+  return edition;
 }
 
 }  // namespace baton::security

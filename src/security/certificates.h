@@ -28,6 +28,7 @@ Certificates load_certificates(const std::filesystem::path& directory);
 void save_certificates(const std::filesystem::path& directory, const Certificates& certificates);
 
 // Changes whenever one of the files does. Cheap enough to ask before each handshake.
-std::filesystem::file_time_type last_changed(const std::filesystem::path& directory);
+using Edition = std::string;
+Edition edition_of(const std::filesystem::path& directory);
 
 }  // namespace baton::security

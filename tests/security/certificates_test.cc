@@ -50,5 +50,18 @@ TEST_F(CertificatesTest, AnotherCertificatesKeyIsReported) {
   EXPECT_THAT([&] { load_certificates(directory); }, ThrowsMessage<std::runtime_error>(HasSubstr("match the key")));
 }
 
+TEST_F(CertificatesTest, ACertificateThatFollowsItsKeyWithinOneTickOfTheClockIsANewEdition) {
+  const fs::path directory = issue(Role::kHost, "a");
+  const fs::path next = issue(Role::kHost, "b");
+  const auto tick = fs::last_write_time(next / kCertificateFile);
+  fs::last_write_time(next / kKeyFile, tick);
+  fs::last_write_time(directory / kCertificateFile, tick);
+  fs::rename(next / kKeyFile, directory / kKeyFile);
+  const Edition half_replaced = edition_of(directory);
+  EXPECT_EQ(edition_of(directory), half_replaced);
+  fs::rename(next / kCertificateFile, directory / kCertificateFile);
+  EXPECT_NE(edition_of(directory), half_replaced);
+}
+
 }  // namespace
 }  // namespace baton::security

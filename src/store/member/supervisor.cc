@@ -148,7 +148,7 @@ void Supervisor::watch_etcd() {
 }
 
 void Supervisor::follow_certificates() try {
-  if (security::last_changed(settings_.certificates) != certificates_changed_) certify_etcd();
+  if (security::edition_of(settings_.certificates) != certificates_edition_) certify_etcd();
 } catch (const std::runtime_error& error) {
   log::warning("keeping the old certificate", {{"error", error.what()}});
 }
@@ -156,7 +156,7 @@ void Supervisor::follow_certificates() try {
 // etcd reads its certificate for every connection. Clients accept only the store's name, so leaving that out keeps
 // them from writing while too few disks would hold the write.
 void Supervisor::certify_etcd() {
-  certificates_changed_ = security::last_changed(settings_.certificates);
+  certificates_edition_ = security::edition_of(settings_.certificates);
   if (settings_.certificates.empty()) return;
   std::vector<std::string> names = {kAdminName};
   if (open_to_clients_) names.emplace_back(security::kStoreName);

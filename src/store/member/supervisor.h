@@ -10,6 +10,7 @@
 
 #include <functional>
 
+#include "security/certificates.h"
 #include "store/member/etcd_admin.h"
 #include "store/member/etcd_process.h"
 #include "store/member/reports.h"
@@ -55,7 +56,7 @@ class Supervisor {
   std::optional<EtcdProcess> etcd_;
   std::optional<EtcdAdmin> admin_;
   bool open_to_clients_ = false;
-  std::filesystem::file_time_type certificates_changed_;
+  security::Edition certificates_edition_;
 };
 
 }  // namespace baton::member

@@ -38,7 +38,7 @@ TlsContext::TlsContext(std::filesystem::path directory, HostName host)
 TlsSession TlsContext::session(Side side) {
   if (directory_.empty()) return nullptr;
   try {
-    if (security::last_changed(directory_) != loaded_at_) load();
+    if (security::edition_of(directory_) != edition_) load();
   } catch (const std::runtime_error& error) {
     ERR_clear_error();
     log::warning("the new certificates are unusable, so the old ones stay", {{"why", error.what()}});
@@ -50,7 +50,7 @@ TlsSession TlsContext::session(Side side) {
 }
 
 void TlsContext::load() {
-  loaded_at_ = security::last_changed(directory_);
+  edition_ = security::edition_of(directory_);
   const security::Certificates files = security::load_certificates(directory_);
   if (files.identity != security::Identity{security::Role::kHost, host_.value}) {
     throw std::runtime_error(

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/ids.h"
+#include "security/certificates.h"
 #include "security/pem.h"
 
 namespace baton::transport {
@@ -31,7 +32,7 @@ class TlsContext {
 
   const std::filesystem::path directory_;
   const HostName host_;
-  std::filesystem::file_time_type loaded_at_;
+  security::Edition edition_;
   std::unique_ptr<SSL_CTX, security::Freer<SSL_CTX_free>> context_;
 };
 
