@@ -5,6 +5,8 @@ import os
 import subprocess
 from pathlib import Path
 
+import pytest
+
 from workload import REPOSITORY, hollow
 from workload.checker import summarize
 from workload.load import from_document
@@ -45,6 +47,7 @@ def test_the_checker_catches_a_hollow_vm_that_runs_twice_or_changes_or_is_lost()
     assert "not running at the end" in violations(run, stop)[0]
 
 
+@pytest.mark.timed
 def test_a_mixed_fleet_drains_through_faults_and_no_vm_changes_pool(tmp_path):
     command = [REPOSITORY / "scripts/workload", Path(__file__).with_name("small-fleet.toml"), "--out", tmp_path]
     environment = {"BATON_BIN": str(REPOSITORY / "build/bin"), **os.environ}

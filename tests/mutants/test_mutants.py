@@ -29,6 +29,7 @@ def test_the_simulator_catches(name, tmp_path):
     assert re.search(rf"^seed \d+: {MUTANTS[name]['caught_as']}", done.stdout, re.MULTILINE)
 
 
+@pytest.mark.timed
 @pytest.mark.skipif(os.geteuid() != 0, reason="link caps need root")
 @pytest.mark.parametrize("name", FOR_THE_RUNNER)
 def test_the_runners_checker_catches(name, tmp_path):

@@ -13,6 +13,7 @@ from workload.machine import disk, sandbox, tenants
 from workload.machine.network import Fabric
 from workload.plan import Plan, bytes_per_s
 
+pytestmark = pytest.mark.timed
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="namespaces and loop devices need root")
 # TCP's share of a full Ethernet frame.
 GOODPUT = 1448 / 1514

@@ -17,6 +17,7 @@ from workload.machine import linux
 
 HERE = Path(__file__).parent
 SMOKE = REPOSITORY / "workloads/smoke.toml"
+pytestmark = pytest.mark.timed
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="link caps and faults need root")
 
 
