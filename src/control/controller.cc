@@ -21,7 +21,7 @@ Parts::Parts(Options options, Ports ports)
       sessions(context, membership, barrier, *this),
       reachability(context, membership, sessions),
       gossiper(context, membership, sessions),
-      planner(context, membership, placement, [this](const Host& host) { drainer.reconsider(host); }),
+      planner(context, membership, reports, placement, [this](const Host& host) { drainer.reconsider(host); }),
       drainer(context, {membership, reports, views, placement, planner,
                         [this](const std::string& host, float weight) { set_weight(host, weight); }}),
       janitor(context, membership),

@@ -19,11 +19,21 @@ constexpr int kMostShunned = 8;
 // The source enforces the deadline. This is for one that is alive and does not.
 constexpr Duration kWellPastDeadline = 15s;
 constexpr Duration kLookForRoomEvery = 250ms;
+constexpr Duration kLookForHostsEvery = 500ms;
+// A source reports its progress twice in this long.
+constexpr Duration kJustHeard = 1s;
+// The share of a deadline for which a host of an attempt may be unreachable.
+constexpr double kAbsenceShare = 1.0 / 3;
 
 class Steering {
  public:
-  Steering(Course& course, Context& context, const Placement& placement)
-      : course_(course), vm_(course.vm), context_(context), fleet_(context.fleet), placement_(placement) {}
+  Steering(Course& course, Context& context, const Reports& reports, const Placement& placement)
+      : course_(course),
+        vm_(course.vm),
+        context_(context),
+        fleet_(context.fleet),
+        reports_(reports),
+        placement_(placement) {}
 
   void apply_fences() {
     // Twice, since fencing one host of an attempt can end it, which leaves the other with a leftover.
@@ -65,7 +75,8 @@ class Steering {
   cluster::MigrationRecord& record() { return *course_.migration; }
   v1::Migration& migration() { return *record().mutable_migration(); }
   Duration deadline() { return from_ms(migration().settings().deadline_ms()); }
-  Duration age() { return from_ms(context_.wall_ms() - std::min(context_.wall_ms(), migration().started_at())); }
+  Duration since(uint64_t wall_ms) const { return from_ms(context_.wall_ms() - std::min(context_.wall_ms(), wall_ms)); }
+  Duration age() { return since(migration().started_at()); }
   bool is_fenced(const std::string& host) const { return fleet_.fenced_hosts().contains(host); }
   void revisit_in(Duration delay) { course_.revisit = std::min(course_.revisit.value_or(delay), delay); }
 
@@ -74,20 +85,41 @@ class Steering {
     return drain && (drain->stored().state() == v1::Drain::CANCELLED || !drain->hosts.contains(migration().source()));
   }
 
-  std::optional<cluster::Ending> lost(const std::string& name, uint64_t run) const {
-    const Host* host = fleet_.host(name);
+  // The source is heard, and has never said that the destination has accepted the VM.
+  bool is_still_offered() const {
+    const v1::Progress& progress = reports_.of_migration(vm_.attempt().migration()).progress;
+    const bool accepted = progress.attempt() == vm_.attempt().number() && progress.phase() != v1::PHASE_SETUP;
+    return !accepted && reports_.of_host(vm_.owner()).heard_at > context_.now() - kJustHeard;
+  }
+
+  // Time in which neither host was heard, or in which this controller or the store was slow, is held against nobody.
+  Duration absence_of(const Host& host, const Host* peer) const {
+    if (!peer || !peer->up()) return {};
+    const uint64_t began = std::max(host.record.reachability_changed_at(), peer->record.reachability_changed_at());
+    return std::min(since(began), context_.healthy_for());
+  }
+
+  // A host that is unreachable may only be waiting for a slow controller. Once two hosts are in touch, each ends the
+  // attempt if it loses the other, and sooner than a controller could. So theirs is left to them for a long while.
+  std::optional<cluster::Ending> lost(const Host* host, uint64_t run, const Host* peer) {
     if (!host || (host->up() && host->record.run() <= run)) return std::nullopt;
+    const bool offered_in_vain = host->name != vm_.owner() && is_still_offered();
+    if (!host->up() && !offered_in_vain && absence_of(*host, peer) < scaled(deadline(), kAbsenceShare)) {
+      revisit_in(kLookForHostsEvery);
+      return std::nullopt;
+    }
     return failed_ending(v1::REASON_PEER_LOST, true,
-                         fmt::format("host {} {}", name, host->up() ? "restarted" : "became unreachable"),
+                         fmt::format("host {} {}", host->name, host->up() ? "restarted" : "became unreachable"),
                          "check that host and its network");
   }
 
   void withdraw_if_hopeless() {
     const cluster::Attempt& attempt = vm_.attempt();
     if (attempt.state() != cluster::Attempt::OPEN) return;
-    std::optional<cluster::Ending> ending = lost(vm_.owner(), attempt.source_run());
-    if (!ending) ending = lost(attempt.destination(), attempt.destination_run());
+    const Host* source = fleet_.host(vm_.owner());
     const Host* destination = fleet_.host(attempt.destination());
+    std::optional<cluster::Ending> ending = lost(source, attempt.source_run(), destination);
+    if (!ending) ending = lost(destination, attempt.destination_run(), source);
     if (!ending && destination && destination->bars > 0 && !record().pinned()) {
       ending = failed_ending(v1::REASON_NO_CAPACITY, true, fmt::format("host {} is being drained", destination->name));
     }
@@ -238,13 +270,14 @@ class Steering {
   cluster::VmRecord& vm_;
   Context& context_;
   const Fleet& fleet_;
+  const Reports& reports_;
   const Placement& placement_;
 };
 
 }  // namespace
 
-void advance(Course& course, Context& context, const Placement& placement, bool may_start) {
-  Steering steering(course, context, placement);
+void advance(Course& course, Context& context, const Reports& reports, const Placement& placement, bool may_start) {
+  Steering steering(course, context, reports, placement);
   steering.apply_fences();
   if (course.migration) steering.steer_migration(may_start);
   steering.rehome_if_owner_is_fenced();

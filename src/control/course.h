@@ -32,7 +32,7 @@ struct Course {
 };
 
 // `may_start` is false while the fleet's limit keeps migrations in the queue.
-void advance(Course& course, Context& context, const Placement& placement, bool may_start);
+void advance(Course& course, Context& context, const Reports& reports, const Placement& placement, bool may_start);
 
 cluster::MigrationRecord new_migration(Context& context, const Vm& vm, const v1::Settings& settings);
 // Passes a migration's cancellation and settings on to its open attempt.

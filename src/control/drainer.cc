@@ -13,9 +13,7 @@ namespace baton::control {
 namespace {
 
 constexpr Duration kTick = 250ms;
-// The first writes go out while the rest are planned. Those should be done before the hosts' answers crowd in.
-constexpr size_t kStartsInFirstTurn = 128;
-constexpr size_t kStartsInLaterTurns = 1024;
+constexpr size_t kStartsInOneTurn = 1024;
 // Planning visits every draining host, so a larger drain is planned less often.
 constexpr Duration kRestForEachHost = 5us;
 constexpr double kLeastWeight = 0.05;
@@ -192,10 +190,8 @@ void Drainer::start_migrations(Job& job, const Drain& drain) {
     if (!source.queue.empty() && source.host->up() && !source.stale) turns.push(&source);
   }
 
-  const size_t most_tried = std::exchange(job.cut_short, false) ? kStartsInLaterTurns : kStartsInFirstTurn;
   for (size_t tried = 0; !turns.empty() && below(running, limits.parallel()) && helpers_.planner.may_start();) {
-    job.cut_short = tried == most_tried;
-    if (job.cut_short) return plan_soon();
+    if (tried == kStartsInOneTurn) return plan_soon();
     Source& source = *turns.top();
     turns.pop();
     size_t& in_rack = running_in_rack[source.host->spec().rack()];

@@ -49,8 +49,6 @@ class Drainer : public Fleet::Listener {
   };
   struct Job {
     std::map<std::string, Source> sources;
-    // Its last turn ended with more to start.
-    bool cut_short = false;
     bool finishing = false;
   };
 

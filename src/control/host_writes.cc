@@ -16,6 +16,11 @@ store::Condition is_latest_run(const HostWrites::Author& author) {
   return {.key = keys::kRun + author.host.value, .value = std::to_string(author.run.value)};
 }
 
+// A VM that moved to a host with no controller could confirm none of its guest's writes. The source will ask again.
+bool must_wait(const cluster::Change& change, const cluster::VmRecord& record, const Fleet& fleet) {
+  return change.kind() == cluster::Change::ARM && fleet.unreachable_hosts().contains(record.attempt().destination());
+}
+
 // The transaction must have read the host's run.
 std::optional<cluster::ControllerMessage> refusal(const HostWrites::Author& author, const store::Outcome& outcome) {
   const store::Entry* run = found(outcome, keys::kRun + author.host.value);
@@ -93,7 +98,8 @@ void HostWrites::try_change(Change change, const cluster::VmRecord& record, Revi
   cluster::VmRecord after = record;
   if (wanted.kind() == cluster::Change::REMOVE && migration::removable(record, author.host)) {
     erase_vm(transaction, vm, revision);
-  } else if (revision != 0 && migration::apply_change(after, author.host, author.run, wanted)) {
+  } else if (revision != 0 && !must_wait(wanted, record, context_.fleet) &&
+             migration::apply_change(after, author.host, author.run, wanted)) {
     swap_in(transaction, record, revision, after);
     // It follows every input that the source ever had, so the journal's length needs no check.
     const bool arrives = wanted.kind() == cluster::Change::CLAIM && wanted.arrival().compacts();

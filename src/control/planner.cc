@@ -15,12 +15,35 @@ bool same(const google::protobuf::MessageLite& left, const google::protobuf::Mes
   return left.SerializeAsString() == right.SerializeAsString();
 }
 
+// Its deadline is running, or it is down, and nothing moves until the planner has looked at it.
+bool is_pressing(const Vm& vm, const Fleet& fleet) {
+  if (!vm.owner->up()) return true;
+  if (vm.record.has_attempt()) {
+    const Host* destination = fleet.host(vm.record.attempt().destination());
+    return !destination || !destination->up() || destination->bars > 0;
+  }
+  const Migration* migration = fleet.migration(vm.record.migration());
+  return migration && migration->stored().state() != v1::Migration::QUEUED;
+}
+
 }  // namespace
 
-Planner::Planner(Context& context, const Membership& membership, Placement& placement,
+void Planner::Queue::push(const std::string& vm) {
+  if (members.insert(vm).second) order.push_back(vm);
+}
+
+std::string Planner::Queue::pop() {
+  std::string vm = std::move(order.front());
+  order.pop_front();
+  members.erase(vm);
+  return vm;
+}
+
+Planner::Planner(Context& context, const Membership& membership, const Reports& reports, Placement& placement,
                  std::function<void(const Host&)> on_written)
     : context_(context),
       membership_(membership),
+      reports_(reports),
       placement_(placement),
       on_written_(std::move(on_written)),
       alarm_(context.timers, [this] { work(); }) {
@@ -62,9 +85,10 @@ void Planner::on_drain(const Drain& drain) {
   }
 }
 
-void Planner::review_soon(const std::string& vm) {
-  if (!membership_.planning() || !queued_.insert(vm).second) return;
-  queue_.push_back(vm);
+void Planner::review_soon(const std::string& name) {
+  const Vm* vm = membership_.planning() ? context_.fleet.vm(name) : nullptr;
+  if (!vm) return;
+  (is_pressing(*vm, context_.fleet) ? pressing_ : routine_).push(name);
   alarm_.ring_soon();
 }
 
@@ -73,19 +97,22 @@ void Planner::review_after(const std::string& vm, Duration delay) {
 }
 
 void Planner::work() {
-  for (size_t done = 0; !queue_.empty() && writing_.size() < kMostWritesInFlight; ++done) {
+  for (size_t done = 0; writing_.size() < kMostWritesInFlight; ++done) {
+    Queue& queue = pressing_.order.empty() ? routine_ : pressing_;
+    if (queue.order.empty()) return;
     if (done == kReviewsInOneTurn) return alarm_.ring_soon();
-    const std::string name = std::move(queue_.front());
-    queue_.pop_front();
-    queued_.erase(name);
+    const std::string name = queue.pop();
     const Vm* vm = context_.fleet.vm(name);
     if (vm && membership_.planning() && !is_writing(name)) review(*vm);
   }
 }
 
+bool Planner::is_below_fleet_limit() const {
+  return context_.fleet.running_migrations() + starting_.size() < context_.options.fleet_limit;
+}
+
 bool Planner::may_start() const {
-  return writing_.size() < kMostWritesInFlight &&
-         context_.fleet.running_migrations() + starting_.size() < context_.options.fleet_limit;
+  return writing_.size() < std::min(window_.size(context_.now()), kMostWritesInFlight / 2) && is_below_fleet_limit();
 }
 
 void Planner::review(const Vm& vm) {
@@ -103,7 +130,7 @@ void Planner::review(const Vm& vm) {
 
   Course course{.vm = vm.record};
   if (migration) course.migration = migration->record;
-  advance(course, context_, placement_, may_start());
+  advance(course, context_, reports_, placement_, is_below_fleet_limit());
   if (course.revisit) review_after(vm.name, *course.revisit);
   if (!course.erase_vm && same(course.vm, vm.record) && (!migration || same(*course.migration, migration->record))) {
     return;
@@ -122,7 +149,7 @@ bool Planner::start(const Vm& vm, const Drain& drain) {
   v1::Migration& migration = *course.migration->mutable_migration();
   migration.set_drain(drain.name);
   course.vm.set_migration(migration.name());
-  advance(course, context_, placement_, true);
+  advance(course, context_, reports_, placement_, true);
   if (migration.state() == v1::Migration::QUEUED) return false;
 
   store::Transaction transaction{.conditions = {{.key = keys::kDrain + drain.name, .revision = drain.revision}}};
@@ -150,11 +177,13 @@ void Planner::write(const Vm& vm, Course course, store::Transaction transaction)
   if (course.placed) placement_.hold(vm.name, *course.placed, opens ? vm.size : Bytes{}, opens ? vm.owner : nullptr);
   if (opens && course.migration->migration().attempts() == 1) starting_.insert(vm.name);
   writing_.insert(vm.name);
-  context_.commit(std::move(transaction), [this, name = vm.name, owner = vm.owner, revision = vm.revision,
+  const Doubt doubt{vm.name, course.vm.migration(), vm.revision, vm.owner};
+  context_.commit(std::move(transaction), [this, doubt, sent = context_.now(), in_flight = writing_.size(),
                                            course = std::move(course)](const store::Outcome& outcome) {
-    if (course.placed && unknown(outcome)) return rule_out({name, course.vm.migration(), revision, owner});
-    on_outcome(name, course, outcome);
-    on_written_(*owner);
+    window_.on_answer(context_.now(), context_.now() - sent, in_flight);
+    if (course.placed && unknown(outcome)) return rule_out(doubt);
+    on_outcome(doubt.vm, course, outcome);
+    on_written_(*doubt.owner);
   });
 }
 

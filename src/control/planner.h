@@ -7,13 +7,14 @@
 
 #include "control/course.h"
 #include "control/membership.h"
+#include "control/start_window.h"
 
 namespace baton::control {
 
 class Planner : public Fleet::Listener {
  public:
   // `on_written` hears of a host when a write to one of its VMs has come to an end, in whatever way.
-  Planner(Context& context, const Membership& membership, Placement& placement,
+  Planner(Context& context, const Membership& membership, const Reports& reports, Placement& placement,
           std::function<void(const Host&)> on_written);
 
   void on_planner_changed();
@@ -21,7 +22,7 @@ class Planner : public Fleet::Listener {
   // Creates a migration and opens its first attempt in one write, or records that the VM fits nowhere.
   // Returns false, having done nothing, if the VM must wait.
   bool start(const Vm& vm, const Drain& drain);
-  // Whether the fleet's limit, and the bound on writes in flight, allow another start.
+  // Whether the fleet's limit, and the writes in flight, leave room for another of those.
   bool may_start() const;
   bool is_writing(const std::string& vm) const { return writing_.contains(vm); }
 
@@ -34,14 +35,24 @@ class Planner : public Fleet::Listener {
     const Host* owner = nullptr;
   };
 
+  // VMs that wait for a review, each once.
+  struct Queue {
+    std::deque<std::string> order;
+    Names members;
+
+    void push(const std::string& vm);
+    std::string pop();
+  };
+
   void on_host(const Host& host) override;
   void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
   void on_migration(const Migration& migration) override;
   void on_drain(const Drain& drain) override;
 
-  void review_soon(const std::string& vm);
+  void review_soon(const std::string& name);
   void review_after(const std::string& vm, Duration delay);
   void work();
+  bool is_below_fleet_limit() const;
   void review(const Vm& vm);
   void count_late_tally(const Vm& vm);
   void write(const Vm& vm, Course course, store::Transaction transaction);
@@ -50,10 +61,12 @@ class Planner : public Fleet::Listener {
 
   Context& context_;
   const Membership& membership_;
+  const Reports& reports_;
   Placement& placement_;
   std::function<void(const Host&)> on_written_;
-  std::deque<std::string> queue_;
-  Names queued_;
+  Queue pressing_;
+  Queue routine_;
+  StartWindow window_;
   std::map<std::string, Alarm> revisits_;
   // VMs with a write in flight, and those of them whose migration leaves the queue by it.
   Names writing_;

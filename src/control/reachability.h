@@ -1,4 +1,4 @@
-// Records in the store which hosts are unreachable. It is slow to say so, since that withdraws their attempts,
+// Records in the store which hosts are unreachable. It is slow to say so, since no VM then leaves or reaches them,
 // and a host that cannot find a working controller is not lost.
 #pragma once
 

@@ -14,6 +14,7 @@ class Reports : public Fleet::Listener {
     cluster::Backlog backlog;
     // Host::attempts_ended when the backlog arrived.
     uint64_t attempts_ended = 0;
+    Time heard_at = Time::min();
   };
   struct OfVm {
     std::string started_from;

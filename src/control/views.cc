@@ -73,6 +73,9 @@ std::string Views::wait_of(const Migration& migration, const Vm& vm) const {
   if (vm.record.has_attempt()) {
     const v1::Progress& progress = reports_.of_migration(migration.name).progress;
     if (migration.record.cancel()) return "waiting for its hosts to stop, since it was cancelled";
+    if (const std::string& to = vm.record.attempt().destination(); fleet_.unreachable_hosts().contains(to)) {
+      return fmt::format("waiting for host {}, which is unreachable", to);
+    }
     return progress.attempt() == vm.record.attempt().number() ? progress.waiting_for()
                                                               : "waiting for its hosts to begin";
   }

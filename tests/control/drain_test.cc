@@ -66,6 +66,33 @@ TEST_F(DrainTest, AHostOpensMoreAttemptsOnlyAsItsBacklogFalls) {
   EXPECT_EQ(open_from("a"), 12);
 }
 
+TEST_F(DrainTest, ARetryDoesNotWaitBehindItsStartsAtASlowStore) {
+  add_host("large", {.rack = "old", .slots = 2000});
+  add_vms(2000, "large");
+  add_destinations(4, 10);
+  add_vm("hurried", "n0");
+  const std::string name = migrate("hurried", "settings { deadline_ms: 10000 }");
+  store.weather.service = 3ms;
+  start_drain(kAllAtOnce);
+  fail("hurried", v1::REASON_PEER_LOST, true);
+  wait(2s);
+  EXPECT_LT(open_from("large"), 1000);
+  EXPECT_TRUE(record("hurried").has_attempt());
+  EXPECT_EQ(migration(name).attempts(), 2);
+  wait(6s);
+  EXPECT_EQ(open_from("large"), 2000);
+}
+
+TEST_F(DrainTest, AQuickStoreIsGivenAllItsStartsWithinAFewRoundTrips) {
+  add_host("large", {.rack = "old", .slots = 2000});
+  add_vms(2000, "large");
+  add_destinations(4, 10);
+  store.weather.latency = 20ms;
+  start_drain(kAllAtOnce);
+  wait(250ms);
+  EXPECT_EQ(open_from("large"), 2000);
+}
+
 TEST_F(DrainTest, ItGivesNoTimeLeftWhileItWaitsOnASlowLoad) {
   add_destinations(1, 1);
   add_vms(1, "a", vm_spec(10_MiB));

@@ -25,6 +25,10 @@ class MigrationTest : public Rig {
     call(&Api::fence_host, named(name)).value();
     wait(100ms);
   }
+  void report_copying() {
+    host("a").reports.push_back(parsed<cluster::HostHeartbeat::VmReport>(
+        fmt::format("vm: 'vm' progress {{ attempt: {} phase: PHASE_PRECOPY }}", record("vm").last_attempt())));
+  }
   // Fails each attempt as soon as it is open, until the migration is over.
   Migration fail_until_over(const std::string& name, v1::Reason reason) {
     for (int i = 0; i < 2000 && migration(name).state() != Migration::FAILED; ++i) {
@@ -97,6 +101,39 @@ TEST_F(MigrationTest, AnUnreachableDestinationDoesNotPinTheVm) {
   complete("vm");
   EXPECT_EQ(migration(name).state(), Migration::COMPLETED);
   EXPECT_EQ(migration(name).attempts(), 2);
+}
+
+TEST_F(MigrationTest, AnAttemptThatIsCopyingOutlastsADestinationsAbsenceButIsNotArmedDuringIt) {
+  const std::string name = migrate("vm", "settings { deadline_ms: 60000 }");
+  report_copying();
+  host(destination()).go_silent();
+  wait(15s);
+  ASSERT_EQ(call(&Api::get_host, named(destination()))->state(), v1::Host::UNREACHABLE);
+  EXPECT_THAT(migration(name).waiting_for(), HasSubstr(destination() + ", which is unreachable"));
+  arm("vm");
+  EXPECT_EQ(record("vm").attempt().state(), Attempt::OPEN);
+  host(destination()).speak_again();
+  wait(1s);
+  complete("vm");
+  EXPECT_EQ(migration(name).state(), Migration::COMPLETED);
+  EXPECT_EQ(migration(name).attempts(), 1);
+}
+
+TEST_F(MigrationTest, ADestinationThatOnlyItsSourceCanReachIsLeftAfterAThirdOfTheDeadline) {
+  migrate("vm", "settings { deadline_ms: 60000 }");
+  report_copying();
+  const std::string first = destination();
+  host(first).go_silent();
+  wait(26s);
+  ASSERT_TRUE(record("vm").has_attempt());
+  EXPECT_NE(destination(), first);
+}
+
+TEST_F(MigrationTest, AnAttemptWhoseSourceIsGoneGivesUpItsDestinationsSlot) {
+  migrate("vm", "destination: 'b' settings { deadline_ms: 60000 }");
+  host("a").go_silent();
+  wait(26s);
+  EXPECT_EQ(call(&Api::get_host, named("b"))->reserved_slots(), 0);
 }
 
 TEST_F(MigrationTest, ARestartedHostsUnarmedAttemptIsReplaced) {

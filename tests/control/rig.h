@@ -56,6 +56,7 @@ class PuppetHost {
   // For the VM's latest attempt.
   void change(const std::string& vm, cluster::Change::Kind kind, const cluster::Ending& ending = {});
   void go_silent() { silent_ = true; }
+  void speak_again() { silent_ = false; }
   void restart();
   void release_leftovers();
 

@@ -90,7 +90,9 @@ void MemoryStore::submit(const std::shared_ptr<Caller>& caller, store::Transacti
     carry_out_unheard(std::move(transaction), random_.spread(weather.earliness, weather.lateness));
     return reply(random_.spread(weather.latency, kTimeout), {});
   }
-  scheduler_.at(scheduler_.now() + latency(), [this, transaction = std::move(transaction), reply = std::move(reply)] {
+  if (busy_until_ > scheduler_.now() + kTimeout) return reply(kTimeout, {});
+  busy_until_ = std::max(busy_until_, scheduler_.now()) + weather.service;
+  scheduler_.at(busy_until_ + latency(), [this, transaction = std::move(transaction), reply = std::move(reply)] {
     if (down_) {
       if (random_.chance(0.5)) held_by_outage_.push_back(transaction);
       return reply(kTimeout, {});

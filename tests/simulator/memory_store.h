@@ -16,6 +16,8 @@ class MemoryStore {
   struct Weather {
     // For a request, a reply, or news for a follower: each takes between half of this and all of it.
     Duration latency = 1ms;
+    // What each transaction takes of the store's time. They wait their turn, and time out if that is far off.
+    Duration service{};
     // The chances that a caller is told that the outcome is unknown: of a transaction that was carried out, of
     // one that never will be, and of one that still may be, between `earliness` and `lateness` afterwards.
     double lost_replies = 0;
@@ -79,6 +81,7 @@ class MemoryStore {
   store::Revision revision_ = 1;
   std::vector<Write> log_;
   std::vector<std::weak_ptr<Caller>> callers_;
+  Time busy_until_{};
   bool down_ = false;
   std::vector<store::Transaction> held_by_outage_;
 };
