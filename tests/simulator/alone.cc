@@ -70,6 +70,7 @@ AloneResult migrate_alone(const Alone& alone, Tracing tracing) {
   MigrationChecker migrations(world);
   Operator people(world, scenario);
   GuestTimer timer(world, vm);
+  if (alone.easy) migrations.expect_to_complete(vm);
 
   world.run_until([&] { return world.records.hosts.size() == 2; }, kTimeToBoot);
   people.keep_vms();

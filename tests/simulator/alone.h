@@ -17,6 +17,8 @@ struct Alone {
   // A large VM needs coarse grains, or it makes a great many events.
   transport::Tuning tuning;
   uint64_t seed = 1;
+  // It is held to all that a trial demands of an easy VM.
+  bool easy = false;
 };
 
 struct AloneResult {

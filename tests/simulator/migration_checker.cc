@@ -1,6 +1,8 @@
 // Compares what the store says of each migration with what its hosts did, and when.
 #include "tests/simulator/migration_checker.h"
 
+#include "hypervisor/shape.h"
+
 namespace baton::simulator {
 namespace {
 
@@ -8,6 +10,15 @@ constexpr Duration kSweepEvery = 100ms;
 // For cleaning up and reporting once the deadline has passed, and for the skew between controllers' clocks.
 constexpr Duration kReportSlack = 2s;
 constexpr Duration kTimeForAnEasyVm = 6s;
+// Regrowths that follow one another's loads can take longer than that, and no service can overlap them.
+constexpr Duration kTimeBesideLoading = 1s;
+
+Duration time_to_load_a_regrowth(const v1::DeviceGroup& group) {
+  Bytes largest;
+  for (const v1::Regrowth& regrowth : group.behaviour().regrow()) largest = std::max(largest, Bytes{regrowth.bytes()});
+  const Rate rate{group.behaviour().load_bytes_per_s()};
+  return from_seconds(group.behaviour().load_ms() / 1000) + (rate.known() ? rate.time_for(largest) : Duration{});
+}
 
 // A delay in the control plane, or a lack of other hosts, can bring these about.
 bool may_follow_from_delay(v1::Reason reason) {
@@ -60,6 +71,16 @@ void MigrationChecker::on_exit(const Place& place, bool /*by_fault*/) {
   if (record == world_.records.vms.end() || record->second.deleting()) pauses_.erase(place.vm);
 }
 
+void MigrationChecker::on_declare(const Place& place, uint32_t device, uint64_t /*generation*/) {
+  const auto record = world_.records.vms.find(place.vm.value);
+  if (record == world_.records.vms.end() || !record->second.has_attempt()) return;
+  Migration& migration = migrations_.at(record->second.attempt().migration());
+  const Time from = std::max(world_.now(), migration.loading_until);
+  const Time until = world_.now() + time_to_load_a_regrowth(*hypervisor::devices_of(record->second.spec()).at(device));
+  migration.loading_until = std::max(from, until);
+  migration.loading += migration.loading_until - from;
+}
+
 void MigrationChecker::on_vm_record(const cluster::VmRecord& /*before*/, const cluster::VmRecord& after) {
   if (!after.has_attempt()) return;
   const cluster::Attempt& recorded = after.attempt();
@@ -67,7 +88,11 @@ void MigrationChecker::on_vm_record(const cluster::VmRecord& /*before*/, const c
   const auto [attempt, is_new] =
       attempts_.try_emplace({VmName{after.name()}, number},
                             Attempt{recorded.migration(), HostName{after.owner()}, HostName{recorded.destination()}});
-  if (is_new) migrations_[recorded.migration()].attempts.push_back(number);
+  if (is_new) {
+    Migration& migration = migrations_[recorded.migration()];
+    migration.attempts.push_back(number);
+    migration.loading = {};
+  }
   attempt->second.budget = std::max(attempt->second.budget, from_ms(recorded.settings().pause_budget_ms()));
 }
 
@@ -151,11 +176,12 @@ bool MigrationChecker::waits_for_a_slot(const std::string& name, const Migration
 // A lost wake-up would otherwise pass for a missed deadline, which any earlier fault excuses.
 void MigrationChecker::check_moving(const std::string& name, Migration& migration) {
   if (waits_for_a_slot(name, migration)) migration.lacked_a_slot_at = world_.now();
-  const Time since = world_.now() - kTimeForAnEasyVm;
+  const Duration allowed = std::max(kTimeForAnEasyVm, migration.loading + kTimeBesideLoading);
+  const Time since = world_.now() - allowed;
   if (!easy_.contains(migration.vm) || migration.retuned || migration.started.value_or(kNever) > since) return;
   if (migration.lacked_a_slot_at > since || world_.faults.hit_anything(since)) return;
   world_.log.violate("progress", "{} of {} is unfinished after {} with no fault", name, migration.vm.value,
-                     to_string(kTimeForAnEasyVm));
+                     to_string(allowed));
 }
 
 void MigrationChecker::check_finished(const v1::Migration& report, const Migration& migration) {

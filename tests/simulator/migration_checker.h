@@ -28,6 +28,7 @@ class MigrationChecker final : public Witness {
   void on_stop(const Place& place, const model::Snapshot& state, AttemptNumber attempt) override;
   void on_run(const Place& place, const model::Snapshot& state, std::string_view from) override;
   void on_exit(const Place& place, bool by_fault) override;
+  void on_declare(const Place& place, uint32_t device, uint64_t generation) override;
   void on_vm_record(const cluster::VmRecord& before, const cluster::VmRecord& after) override;
   void on_migration(const v1::Migration& before, const v1::Migration& after) override;
 
@@ -47,6 +48,9 @@ class MigrationChecker final : public Witness {
     bool retuned = false;
     Time lacked_a_slot_at{};
     std::vector<AttemptNumber> attempts;
+    // For how long at least one device has had a batch of the latest attempt to load, going by the VM's spec alone.
+    Duration loading{};
+    Time loading_until{};
   };
   struct Pause {
     AttemptNumber attempt;

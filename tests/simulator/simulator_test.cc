@@ -126,6 +126,38 @@ TEST(Alone, ABudgetThatTheDistanceAloneExceedsIsRefusedByHalfTheDeadline) {
   EXPECT_LE(result.migration.finished_at() - result.migration.started_at(), 10'000);
 }
 
+Alone easy_with_loads_back_to_back() {
+  Alone alone = with_one_device(600);
+  alone.easy = true;
+  alone.settings.set_deadline_ms(60'000);
+  alone.spec.mutable_devices(0)->set_can_regrow(true);
+  v1::Regrowth& regrowth = *alone.spec.mutable_devices(0)->mutable_behaviour()->add_regrow();
+  regrowth.set_bytes(1000);
+  regrowth.set_on(v1::Regrowth::ACK_IN_FLIGHT);
+  regrowth.set_chance(1);
+  regrowth.set_times(11);
+  return alone;
+}
+
+TEST(BoundOnProgress, AllowsForLoadsThatNoServiceCouldOverlap) {
+  const AloneResult result = migrate_alone(easy_with_loads_back_to_back());
+  EXPECT_EQ(result.violation, std::nullopt);
+  EXPECT_GE(result.migration.finished_at() - result.migration.started_at(), 7'200);
+}
+
+TEST(BoundOnProgress, AllowsOnlyASecondMoreThanThose) {
+  Alone alone = easy_with_loads_back_to_back();
+  alone.link = Rate::of(5_MiB, 1s);
+  EXPECT_THAT(migrate_alone(alone).violation.value_or(""), testing::HasSubstr("unfinished after 8.2 s"));
+}
+
+TEST(BoundOnProgress, IsSixSecondsForAVmThatLoadsLittle) {
+  Alone alone = with_one_device(600);
+  alone.easy = true;
+  alone.link = Rate::of(8_MiB, 1s);
+  EXPECT_THAT(migrate_alone(alone).violation.value_or(""), testing::HasSubstr("unfinished after 6 s"));
+}
+
 TEST(Alone, ADeviceThatRegrowsFasterThanItLoadsIsReportedAsStalled) {
   Alone alone = with_one_device(900);
   alone.spec.mutable_devices(0)->set_can_regrow(true);
