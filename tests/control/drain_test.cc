@@ -47,6 +47,20 @@ TEST_F(DrainTest, ItEmptiesItsHostsAndBarsThemUntilTheyAreUndrained) {
   EXPECT_TRUE(call(&Api::start_migration, "vm: 'a-vm0' destination: 'b'").ok());
 }
 
+TEST_F(Rig, AnOldDrainIsForgottenOnceNewerOnesBarAllItsHosts) {
+  start_controller({.keep_finished = 10s});
+  for (const char* name : {"a", "b"}) add_host(name);
+  const std::string both = start_drain("selector { hosts: ['a', 'b'] }");
+  std::string latest;
+  for (int i = 0; i < 5; ++i) latest = start_drain("selector { hosts: 'a' }");
+  wait(5s);
+  EXPECT_EQ(call(&Api::list_drains, "")->drains_size(), 6);
+  wait(10s);
+  EXPECT_THAT(call(&Api::list_drains, "")->drains(),
+              testing::ElementsAre(testing::Property(&Drain::name, both), testing::Property(&Drain::name, latest)));
+  for (const char* name : {"a", "b"}) EXPECT_TRUE(call(&Api::get_host, named(name))->barred()) << name;
+}
+
 TEST_F(DrainTest, AHostOpensMoreAttemptsOnlyAsItsBacklogFalls) {
   add_destinations(2, 2);
   add_vms(30, "a", vm_spec(10_MiB));
