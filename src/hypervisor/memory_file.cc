@@ -63,6 +63,11 @@ MemoryFile::~MemoryFile() {
   ::munmap(base_, file_size());
 }
 
+Bytes MemoryFile::allocated() const {
+  struct stat status {};
+  return ::fstat(fd(), &status) == 0 ? Bytes{S_BLKSIZE} * static_cast<uint64_t>(status.st_blocks) : Bytes{};
+}
+
 uint64_t MemoryFile::file_size() const {
   if (!large()) return round_up(size_.count() + 1, kSmallPage);
   const uint64_t body = round_up(size_.count(), kUnit.count());

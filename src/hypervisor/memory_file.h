@@ -24,6 +24,8 @@ class MemoryFile {
 
   int fd() const { return file_.get(); }
   Bytes size() const { return size_; }
+  // How much of it has been touched.
+  Bytes allocated() const;
   bool large() const { return size_ >= 256_MiB; }
   std::span<std::byte> bytes(uint64_t offset, uint64_t length) const;
   std::span<uint64_t> words(uint64_t offset, uint64_t count) const;

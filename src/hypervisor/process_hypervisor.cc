@@ -61,8 +61,9 @@ void ProcessHypervisor::launch(const VmName& vm) {
 std::shared_ptr<VmProcess> ProcessHypervisor::track(const VmName& vm) {
   BATON_CHECK(listener_ && is_valid_name(vm.value) && !processes_.contains(vm));
   VmProcess::Callbacks callbacks;
-  callbacks.on_event = [this, vm](const vm::Event& event) { listener_->on_vm_event(vm, event); };
+  callbacks.on_event = [this, vm](const vm::Event& event) { on_event(vm, event); };
   callbacks.on_exit = [this, vm] {
+    reservations_.remove(vm);
     processes_.erase(vm);
     listener_->on_vm_exit(vm);
   };
@@ -70,8 +71,23 @@ std::shared_ptr<VmProcess> ProcessHypervisor::track(const VmName& vm) {
   return processes_[vm] = std::make_shared<VmProcess>(io_, workers_, folder, std::move(callbacks));
 }
 
+void ProcessHypervisor::on_event(const VmName& vm, const vm::Event& event) {
+  if (event.has_receiving()) {
+    const std::shared_ptr<MappedState> state = processes_.at(vm)->shared_state();
+    reservations_.watch(vm, std::shared_ptr<const MemoryFile>(state, &state->layout().file()));
+  }
+  reservations_.on_event(vm, event);
+  listener_->on_vm_event(vm, event);
+}
+
 void ProcessHypervisor::send(const VmName& vm, vm::Command command) {
-  if (const auto found = processes_.find(vm); found != processes_.end()) found->second->send(command);
+  const auto found = processes_.find(vm);
+  if (found == processes_.end()) return;
+  if (command.has_start() || command.has_receive()) {
+    command.set_promised_bytes(reservations_.untouched(std::chrono::steady_clock::now()).count());
+    reservations_.add(vm, command.has_start() ? command.start().spec() : command.receive().spec());
+  }
+  found->second->send(command);
 }
 
 void ProcessHypervisor::kill(const VmName& vm) {

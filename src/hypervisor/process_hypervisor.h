@@ -7,6 +7,7 @@
 #include <unordered_map>
 
 #include "hypervisor/hypervisor.h"
+#include "hypervisor/reservations.h"
 #include "hypervisor/shared_state.h"
 
 namespace baton::hypervisor {
@@ -46,12 +47,14 @@ class ProcessHypervisor final : public Hypervisor {
 
  private:
   std::shared_ptr<VmProcess> track(const VmName& vm);
+  void on_event(const VmName& vm, const vm::Event& event);
 
   boost::asio::io_context& io_;
   const ProcessOptions options_;
   std::shared_ptr<Workers> workers_;
   Listener* listener_ = nullptr;
   std::unordered_map<VmName, std::shared_ptr<VmProcess>> processes_;
+  Reservations reservations_;
 };
 
 }  // namespace baton::hypervisor

@@ -35,7 +35,7 @@ class VmProcess : public std::enable_shared_from_this<VmProcess> {
   void send(const vm::Command& command);
   void kill();
   DirtyLog& dirty_log() { return dirty_log_; }
-  std::shared_ptr<SharedState> shared_state() const { return state_; }
+  std::shared_ptr<MappedState> shared_state() const { return state_; }
 
  private:
   struct Launched {

@@ -2,6 +2,7 @@
 #include "sim/vm_loop.h"
 
 #include "hypervisor/run_folder.h"
+#include "sim/admission.h"
 #include "sim/guest_requests.h"
 
 namespace baton::sim {
@@ -64,8 +65,8 @@ void VmLoop::sleep() {
 
 void VmLoop::on_command(const vm::Command& command) {
   if (!machine_) {
-    if (command.has_start()) on_start(command.start());
-    if (command.has_receive()) on_receive(command.attempt(), command.receive());
+    if (command.has_start()) on_start(command.start(), Bytes{command.promised_bytes()});
+    if (command.has_receive()) on_receive(command.attempt(), command.receive(), Bytes{command.promised_bytes()});
   } else if (destination_) {
     destination_->on_command(command);
     if (machine_->running()) on_first_run("migration", std::exchange(arriving_by_, 0));
@@ -78,7 +79,8 @@ void VmLoop::on_command(const vm::Command& command) {
   }
 }
 
-void VmLoop::on_start(const vm::Start& start) {
+void VmLoop::on_start(const vm::Start& start, Bytes promised) {
+  check_room_for(start.spec(), promised);
   VmState& state = machine_.emplace(identity_, start.spec(), start.epoch()).state();
   wire::Handover point;
   *point.mutable_fold() = replay_journal(state.folder(), start.journal());
@@ -95,8 +97,9 @@ void VmLoop::on_start(const vm::Start& start) {
   on_first_run(from, 0);
 }
 
-void VmLoop::on_receive(uint64_t attempt, const vm::Receive& receive) {
+void VmLoop::on_receive(uint64_t attempt, const vm::Receive& receive, Bytes promised) {
   arriving_by_ = attempt;
+  check_room_for(receive.spec(), promised);
   machine_.emplace(identity_, receive.spec(), receive.epoch());
   destination_.emplace(*machine_, agent_, attempt);
 }

@@ -23,8 +23,8 @@ class VmLoop {
  private:
   void sleep();
   void on_command(const vm::Command& command);
-  void on_start(const vm::Start& start);
-  void on_receive(uint64_t attempt, const vm::Receive& receive);
+  void on_start(const vm::Start& start, Bytes promised);
+  void on_receive(uint64_t attempt, const vm::Receive& receive, Bytes promised);
   void on_first_run(std::string_view from, uint64_t arrived_by);
   void on_new_agent();
   bool may_append() const;

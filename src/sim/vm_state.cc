@@ -1,34 +1,15 @@
 // Makes, boots and replays a VM's state.
 #include "sim/vm_state.h"
 
-#include <fstream>
-#include <limits>
 #include <numeric>
 #include <stdexcept>
-
-#include "hypervisor/shape.h"
 
 namespace baton::sim {
 namespace {
 
-Bytes available_memory() {
-  std::ifstream meminfo("/proc/meminfo");
-  std::string name;
-  for (uint64_t kib = 0; meminfo >> name >> kib; meminfo.ignore(std::numeric_limits<int>::max(), '\n')) {
-    if (name == "MemAvailable:") return 1_KiB * kib;
-  }
-  return Bytes{std::numeric_limits<uint64_t>::max()};
-}
-
-// Linux promises memory that it does not have, and later kills some process for it, perhaps another VM's.
 std::unique_ptr<hypervisor::SharedLayout> share(const v1::VmSpec& spec, Keeping keeping) {
   if (spec.memory_bytes() == 0) throw std::invalid_argument("the VM has no memory; give it at least one page");
   if (keeping == Keeping::kDigestOnly) return nullptr;
-  const Bytes wanted = hypervisor::state_size(spec);
-  if (const Bytes available = available_memory(); wanted > available) {
-    throw std::runtime_error("cannot allocate " + to_string(wanted) + " for the VM, since the host has " +
-                             to_string(available) + " available; free some memory or use another host");
-  }
   return std::make_unique<hypervisor::SharedLayout>(hypervisor::sharing_of(spec));
 }
 

@@ -12,7 +12,7 @@ namespace baton::sim {
 
 class VmState {
  public:
-  // All zeros. Throws if the spec is unusable, or the machine has too little memory.
+  // All zeros. Throws if the spec is unusable, or its memory cannot be mapped.
   VmState(const v1::VmSpec& spec, Keeping keeping);
 
   const Folder& folder() const { return folder_; }

@@ -1,1 +1,1 @@
-baton_test(hypervisor_test SOURCES channel_test.cc shared_state_test.cc USES baton_process_hypervisor)
+baton_test(hypervisor_test SOURCES channel_test.cc reservations_test.cc shared_state_test.cc USES baton_process_hypervisor)
