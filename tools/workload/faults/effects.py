@@ -77,11 +77,8 @@ class Pause(Effect):
 class Crash(Effect):
     def _strike(self):
         frozen = [(node, node.freeze()) for node in self._shot.nodes]
-        if self._fault.kind == "power_loss":
-            for node in self._shot.nodes:
-                # A disk that the runner itself is putting back holds nothing unsynced of its node's.
-                if not self._around.disk_locks[node].locked():
-                    node.disk.cut_power()
+        for node in self._shot.nodes:
+            self._strike_disk(node)
         # Nothing of theirs will run again, and nobody else can have noticed yet.
         dead = time.monotonic()
         for node, processes in frozen:
@@ -95,11 +92,24 @@ class Crash(Effect):
             if node.run_dir:
                 shutil.rmtree(node.run_dir)
                 node.run_dir.mkdir(mode=0o700)
-            async with self._around.disk_locks[node]:
-                await asyncio.to_thread(self._change, node.disk)
+            await self._settle_disk(node)
 
-    def _change(self, disk):
-        disk.restore_power()
+    def _strike_disk(self, node):
+        """While the node is frozen."""
+
+    async def _settle_disk(self, node):
+        """Once its processes are gone."""
+
+
+class PowerLoss(Crash):
+    def _strike_disk(self, node):
+        # A disk that the runner itself is putting back holds nothing unsynced of its node's.
+        if not self._around.disk_locks[node].locked():
+            node.disk.cut_power()
+
+    async def _settle_disk(self, node):
+        async with self._around.disk_locks[node]:
+            await asyncio.to_thread(node.disk.restore_power)
 
 
 class LoseDisk(Crash):
@@ -110,9 +120,10 @@ class LoseDisk(Crash):
             self._older_copy, self.details["age_s"] = self._snapshots.claim(self._shot.nodes[0])
         return super()._strike()
 
-    def _change(self, disk):
-        disk.restore_power()
-        disk.replace_contents(self._older_copy)
+    async def _settle_disk(self, node):
+        async with self._around.disk_locks[node]:
+            await asyncio.to_thread(node.disk.restore_power)
+            await asyncio.to_thread(node.disk.replace_contents, self._older_copy)
 
 
 class Destroy(Crash):
@@ -165,7 +176,7 @@ class Corrupt(Effect):
 EFFECTS = {
     "kill": Kill,
     "crash": Crash,
-    "power_loss": Crash,
+    "power_loss": PowerLoss,
     "pause": Pause,
     "cut_off": CutOff,
     "cut_peer": CutPeer,
