@@ -30,6 +30,7 @@ a 32-core machine that was busy with other work, and say so. Those from a quiet 
 **The fleet, and its operators**
 
 - [one-planner](one-planner.md): racks are sharded, and planning is not
+- [a-slow-control-plane](a-slow-control-plane.md): retries before starts, and attempts that outlast a controller's doubts
 - [hollow-hosts](hollow-hosts.md) and [reconnection-storms](reconnection-storms.md): 40,000 hosts on one machine
 - [many-machines](many-machines.md): two runs on 52
 - [web-credential](web-credential.md) and [ending-a-local-cluster](ending-a-local-cluster.md)
@@ -63,10 +64,7 @@ Frames, TLS and the first and last moments are the rest. On fast links it is the
 - **The stall detector reports 98.8% of livelocks in time, against 99%**, since an independent check narrowed an excuse
   of its oracle ([stall-detector](stall-detector.md)). About one study of 10,000 schedules in five will miss a target by chance,
   and 0.7% of guests that needed no throttling lose over a second.
-- **A retry can wait out its deadline behind a large drain's starts**: once in the last audit ([audit](audit.md)).
-- **Simulator seed 20000351 failed its 6 s bound on progress** at 001c94f. Its devices load back to back for longer than
-  that, so the bound looks wrong for such a VM. It has not been changed.
 - **Checkpoints are rarely used**, since a host writes none while it migrates. Replay is fast only because the simulated
   state is a function of its inputs.
-- **Memory is checked on arrival, and not reserved.** Several large VMs arriving at once can bring in the OOM killer.
+- **Admission reads no cgroup's limit**, and keeps nothing for the zero pages of VMs that run.
 - [promises.md](../docs/promises.md) ends with what nothing checks.

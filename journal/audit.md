@@ -64,10 +64,10 @@ grant, since any fault on a migration's own hosts excused it. Six rules were add
 | 301 (1,000 at once), 302 (1,932) | As found | A failed migration's `percent_done` fell to 0, on both |
 | 202 to 210; 301, 303 (1,999) | That fixed | Nothing |
 | 211 to 219, 221 to 226; 304 (1,966) | `001c94f` | Nothing. Seed 212 first crashed the runner ([bugs.md](bugs.md)); its second run did not meet that race |
-| 305 (1,979) | `001c94f` | One easy migration missed its 10 s deadline. **Not fixed**, and the rule is unchanged |
+| 305 (1,979) | `001c94f` | One easy migration missed its 10 s deadline. The rule is unchanged |
 
-That migration's second attempt was opened 7.7 s after its first was withdrawn, as the last of a drain's 2,000 were. The
-likely cause, not confirmed, is that a retry gets no precedence over starts whose deadlines have not begun.
+That migration's second attempt was opened 7.7 s after its first was withdrawn, as the last of a drain's 2,000 were. A retry
+had no precedence over starts whose deadlines had not begun; [now it has](a-slow-control-plane.md).
 
 On seed 302, the 5,745 pauses that no fault touched had a p99 of 71 ms and a longest of 257 ms, on a busy machine.
 
@@ -85,3 +85,15 @@ On seed 302, the 5,745 pauses that no fault touched had a p99 of 71 ms and a lon
 | Transport: the test rig gives channels a minute | Sound: that timeout has a test of its own |
 | Command line: `started_from` may take a heartbeat | Sound, and documented |
 | Command line: paging is tested on the audit trail | It no longer noticed a page listed twice. It now checks the order |
+
+## An independent review
+
+By a reader who wrote none of these changes.
+
+| Change | At least as strict? |
+| --- | --- |
+| Runner: a power loss spares a disk that is being put back (45bd82a) | **Not quite.** It is sound while a disk is remounted or replaced, since its node is dead and the result is synced. But a plain crash took the same lock for a moment, while its unsynced writes were still in the cache. Now it takes none |
+| Simulator: a listing does not show a key that came and went (4d79587) | Yes. It only takes news away, and the real mirror, too, erases only keys that it knew |
+| Audit: six new rules, `per_rack`, repeats of `DeleteVm`, a VM with no host (ad3b8c6) | Yes. Each adds cases or narrows an excuse. The doctored late switchover is as late as it was, and the cap on guests' calls does not bind in an ordinary run. `per_rack` now binds in some drains where `parallel` would have, so that limit is reached less often |
+| Audit: a source that hears late (313bc71) | Yes. Each fault that earns the allowance now did before |
+| Command line: paging checks the order (313bc71) | Yes. It adds to the count, which is kept |

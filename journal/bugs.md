@@ -84,3 +84,8 @@
 | A host of little weight judged small pauses heavy by its own thin share, and padded for the right of way, which thinned everyone else's. It was suspected of `drain-2000`'s 1.85 times the floor | The same comparison. Fixing it did not mend that (baseline.md) | A pause is judged by the share that pauses get |
 | OpenSSL freed its locks and tables at exit, while gRPC's threads, which nothing joins, could still be using it or ending. Any program with gRPC could crash as it stopped | LeakSanitizer in CI, once; then 40 of 210 runs of that test on a loaded machine | OpenSSL is told not to clean up at exit |
 | A program that looked between the replacement of a key and of its certificate kept the old pair until it expired. It watched the files' latest time, and both had the same. Store members, hosts' links and the web page all did | `EtcdPicksUpAReplacedCertificate`, looped under load | Each file's inode, size and time are watched |
+| A retry waited 7.7 s of its 10 s deadline behind a drain's 2,000 starts, which also held up the planner's own beats | `scripts/audit --peak`, seed 305 | Endings and retries are reviewed first, and a drain keeps only as many writes in flight as the store answers promptly |
+| Attempts that were copying well were withdrawn, and began again, when a slow controller called their hosts unreachable | `drain-2000.toml` on a crowded machine | Hosts that are in touch are left to notice each other's death |
+| VMs that arrived together were each admitted to the same free memory | Reading | The agent counts what it has promised and is yet untouched |
+| Each drain of a host that was never undrained was kept for ever | Reading | An old drain goes once newer ones bar all its hosts |
+| The runner could spare a disk from a power loss just after a plain crash, though it held unsynced writes | An independent review | Only a disk that is really being remounted or replaced is spared |

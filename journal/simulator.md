@@ -34,6 +34,10 @@ so the last run is not a fresh sample.
 - Hosts 20 ms apart claimed one site, and crawled at 400 to 700 KB/s. The fleets now name their sites, but an operator can
   make the same mistake.
 - An easy VM was called stuck while it waited for the one slot that it could use.
+- Seed 20000351, at 001c94f, broke the 6 s bound. Its three devices regrew one after another, each as an acknowledgment
+  was in flight or a pause began, so its loads of 547 ms could not overlap; it completed after 7.0 s. The bound is now the
+  larger of 6 s and 1 s more than the time for which the attempt's declared batches keep any device loading, by the VM's
+  spec alone. For a VM with under 5 s of that, nothing changed. `BoundOnProgress.*` shows both bounds failing.
 - A slow link counted as healed while bytes queued at the slow rate were still leaving.
 
 **How blind is it?** Ten further deliberate bugs, each given 20,000 migrations, and the survivors marked * 100,000:
