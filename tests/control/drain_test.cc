@@ -23,6 +23,19 @@ class DrainTest : public Rig {
     for (int i = 0; i < racks * hosts_each; ++i)
       add_host(fmt::format("n{}", i), {.rack = fmt::format("new{}", i % racks)});
   }
+  // With room for them elsewhere.
+  void add_two_thousand_vms() {
+    add_destinations(4, 10);
+    for (int host = 0; host < 40; ++host) {
+      add_host(fmt::format("o{}", host), {.rack = "old"});
+      std::string request;
+      for (int vm = 0; vm < 50; ++vm) {
+        request += fmt::format("vms {{ name: 'o{0}-vm{1}' host: 'o{0}' spec {{ memory_bytes: 1 }} }} ", host, vm);
+      }
+      call(&Api::create_vms, request).value();
+    }
+    wait(1500ms);
+  }
   size_t open_from(const std::string& source) const {
     return std::ranges::count(open_attempts(), source, &cluster::VmRecord::owner);
   }
@@ -81,30 +94,26 @@ TEST_F(DrainTest, AHostOpensMoreAttemptsOnlyAsItsBacklogFalls) {
 }
 
 TEST_F(DrainTest, ARetryDoesNotWaitBehindItsStartsAtASlowStore) {
-  add_host("large", {.rack = "old", .slots = 2000});
-  add_vms(2000, "large");
-  add_destinations(4, 10);
+  add_two_thousand_vms();
   add_vm("hurried", "n0");
   const std::string name = migrate("hurried", "settings { deadline_ms: 10000 }");
   store.weather.service = 3ms;
   start_drain(kAllAtOnce);
   fail("hurried", v1::REASON_PEER_LOST, true);
   wait(2s);
-  EXPECT_LT(open_from("large"), 1000);
+  EXPECT_LT(open_attempts().size(), 1000);
   EXPECT_TRUE(record("hurried").has_attempt());
   EXPECT_EQ(migration(name).attempts(), 2);
   wait(6s);
-  EXPECT_EQ(open_from("large"), 2000);
+  EXPECT_EQ(open_attempts().size(), 2001);
 }
 
 TEST_F(DrainTest, AQuickStoreIsGivenAllItsStartsWithinAFewRoundTrips) {
-  add_host("large", {.rack = "old", .slots = 2000});
-  add_vms(2000, "large");
-  add_destinations(4, 10);
+  add_two_thousand_vms();
   store.weather.latency = 20ms;
   start_drain(kAllAtOnce);
   wait(250ms);
-  EXPECT_EQ(open_from("large"), 2000);
+  EXPECT_EQ(open_attempts().size(), 2000);
 }
 
 TEST_F(DrainTest, ItGivesNoTimeLeftWhileItWaitsOnASlowLoad) {
