@@ -89,3 +89,4 @@
 | VMs that arrived together were each admitted to the same free memory | Reading | The agent counts what it has promised and is yet untouched |
 | Each drain of a host that was never undrained was kept for ever | Reading | An old drain goes once newer ones bar all its hosts |
 | The runner could spare a disk from a power loss just after a plain crash, though it held unsynced writes | An independent review | Only a disk that is really being remounted or replaced is spared |
+| `scripts/test` took any line in a sanitizer's file for a report. A device that dies with its VM while it is being checked for leaks leaves one | 2 of 312 sanitized drains, looped under load | Those lines are left out |
