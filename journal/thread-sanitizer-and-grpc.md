@@ -13,7 +13,7 @@ of the 143 C++ tests of the time, with over 60,000 reports.
 | Also mark `gpr_mu` as a mutex | No report in a drain; 1 of 380 tests failed, on a `grpc::Alarm` |
 | Also mark the start of an alarm | Chosen. No report in 393 tests or a drain |
 
-**Chosen.** `tests/sanitizers/grpc_handoffs.cc` stands in front of six of gRPC's functions, in that build only, and
+**Chosen.** `tests/sanitizers/grpc_handoffs.cc` stands in front of eight of gRPC's functions, in that build only, and
 `tsan.supp` names libraries, not any function of ours.
 
 **Cost.** All operations share one token, so the sanitizer believes in more ordering than there is, and can miss a race
@@ -26,3 +26,8 @@ copies of `std::string`'s inline functions, which `called_from_lib` does not cov
 builds a connection's error as an Abseil `Cord`; a call that failed with it drops the last reference when we destroy
 its context. The count is an atomic inside Abseil. Both accesses are `new` and `delete` in `libabsl_cord_internal.so`,
 to memory that our code never sees, and only `libabsl_cord.so` was listed.
+
+**Two counts were invisible too.** The sanitized drain failed 2 of 348 runs, on a watch that was cancelled. A server's
+call counts down to `OnCancel` and to `OnDone` with atomics, in inline functions of which both we and the library have
+a copy. Opening and cancelling watches for 20 s gave over 100 reports in four controllers; with those two counts
+marked, none.

@@ -1,20 +1,40 @@
 // Tells ThreadSanitizer of the orderings that it cannot see inside Debian's gRPC: an operation starts before it
-// completes, and the mutexes by which work passes to gRPC's own threads are mutexes. Suppressing those reports
-// instead would also hide races in our callbacks. Each function here stands in front of gRPC's of the same name.
+// completes, the mutexes by which work passes to gRPC's own threads are mutexes, and a server's call counts down to
+// OnCancel and OnDone atomically. Suppressing those reports instead would also hide races in our callbacks.
+// Each function here stands in front of gRPC's of the same name.
 #include <dlfcn.h>
 #include <grpc/grpc.h>
 #include <grpc/support/sync.h>
+#include <grpcpp/support/server_callback.h>
 #include <sanitizer/tsan_interface.h>
 
 namespace {
 
 char any_operation;
 
-template <auto Function>
+template <auto Function, typename Pointer = decltype(Function)>
 auto real(const char* name) {
-  static const auto function = reinterpret_cast<decltype(Function)>(::dlsym(RTLD_NEXT, name));
+  static const auto function = reinterpret_cast<Pointer>(::dlsym(RTLD_NEXT, name));
   return function;
 }
+
+// Passes on one OnCancel, and then releases the count that gRPC is about to lower unseen.
+class CancelRelay final : public grpc::internal::ServerReactor {
+ public:
+  CancelRelay(ServerReactor& reactor, void* count) : reactor_(reactor), count_(count) {}
+
+  bool InternalInlineable() override { return reactor_.InternalInlineable(); }
+  void OnDone() override {}
+  void OnCancel() override {
+    reactor_.OnCancel();
+    __tsan_release(count_);
+    delete this;
+  }
+
+ private:
+  ServerReactor& reactor_;
+  void* count_;
+};
 
 }  // namespace
 
@@ -52,3 +72,22 @@ int gpr_cv_wait(gpr_cv* cv, gpr_mu* mu, gpr_timespec abs_deadline) {
   __tsan_acquire(mu);
   return timed_out;
 }
+
+// Our copies of gRPC's inline functions lower these counts in the sanitizer's sight. The library's copies do not, and
+// either may be the last.
+namespace grpc::internal {
+
+void ServerCallbackCall::CallOnCancel(ServerReactor* reactor) {
+  __tsan_acquire(&on_cancel_conditions_remaining_);
+  real<&ServerCallbackCall::CallOnCancel, void (*)(ServerCallbackCall*, ServerReactor*)>(
+      "_ZN4grpc8internal18ServerCallbackCall12CallOnCancelEPNS0_13ServerReactorE")(
+      this, new CancelRelay{*reactor, &callbacks_outstanding_});
+}
+
+void ServerCallbackCall::ScheduleOnDone(bool inline_ondone) {
+  __tsan_acquire(&callbacks_outstanding_);
+  real<&ServerCallbackCall::ScheduleOnDone, void (*)(ServerCallbackCall*, bool)>(
+      "_ZN4grpc8internal18ServerCallbackCall14ScheduleOnDoneEb")(this, inline_ondone);
+}
+
+}  // namespace grpc::internal
