@@ -65,8 +65,8 @@ class Process : public std::enable_shared_from_this<Process> {
   void undo_pause();
   void end_attempt();
   void regrow_on_time();
-  void apply(const std::vector<Schedule::Firing>& firings);
-  void apply_and_tell(const std::vector<Schedule::Firing>& firings);
+  void apply(const std::vector<Firing>& firings);
+  void apply_and_tell(const std::vector<Firing>& firings);
   void add_status(uint32_t device, vm::Devices& to);
   void add_all_statuses(vm::Devices& to);
 

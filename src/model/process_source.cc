@@ -149,20 +149,20 @@ void Process::regrow_on_time() {
   wake_at(schedule_->next());
 }
 
-void Process::apply(const std::vector<Schedule::Firing>& firings) {
+void Process::apply(const std::vector<Firing>& firings) {
   for (const auto& [kind, number, bytes] : firings) {
     Device& device = outgoing_->devices()[number];
     switch (kind) {
-      case Schedule::Firing::Kind::kRegrow:
+      case Firing::Kind::kRegrow:
         machine_->regrow(number, bytes);
         device.on_regrowth(bytes);
         observer().on_declare(name_, number, device.generation());
         break;
-      case Schedule::Firing::Kind::kShrinkInitial:
+      case Firing::Kind::kShrinkInitial:
         machine_->shrink(number, bytes);
         device.on_initial_shrink(bytes);
         break;
-      case Schedule::Firing::Kind::kShrinkBulk:
+      case Firing::Kind::kShrinkBulk:
         machine_->shrink(number, {});
         device.shrink_bulk(bytes);
         break;
@@ -171,11 +171,11 @@ void Process::apply(const std::vector<Schedule::Firing>& firings) {
   }
 }
 
-void Process::apply_and_tell(const std::vector<Schedule::Firing>& firings) {
+void Process::apply_and_tell(const std::vector<Firing>& firings) {
   if (firings.empty()) return;
   apply(firings);
   vm::Event news = event();
-  for (const Schedule::Firing& firing : firings) add_status(firing.device, *news.mutable_devices());
+  for (const Firing& firing : firings) add_status(firing.device, *news.mutable_devices());
   tell(std::move(news));
 }
 

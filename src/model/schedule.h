@@ -5,18 +5,12 @@
 #include <vector>
 
 #include "model/machine.h"
+#include "model/rules.h"
 
 namespace baton::model {
 
 class Schedule {
  public:
-  struct Firing {
-    enum class Kind { kRegrow, kShrinkInitial, kShrinkBulk };
-    Kind kind;
-    uint32_t device;
-    Bytes bytes;
-  };
-
   // Its timers count from now.
   Schedule(const Scheduler& clock, const Machine& machine, std::string migration);
 
@@ -31,30 +25,6 @@ class Schedule {
   std::vector<Firing> fire(v1::Regrowth::Trigger trigger, uint32_t device);
 
  private:
-  // One regrow or shrink table, for one device.
-  struct Rule {
-    Firing firing;
-    v1::Regrowth::Trigger trigger = v1::Regrowth::TIMER;
-    double chance = 1;
-    uint32_t times = 0;
-    Duration first{};
-    Duration every{};
-    Duration jitter{};
-    bool guest_driven = false;
-
-    uint64_t seed = 0;
-    // How often it has come due, and how often it has fired.
-    uint64_t turn = 0;
-    uint32_t fired = 0;
-
-    bool spent() const { return times != 0 && fired >= times; }
-    bool is_live_timer() const { return trigger == v1::Regrowth::TIMER && !spent(); }
-    Duration due() const;
-    bool try_firing();
-    void skip_to(Duration elapsed);
-  };
-
-  void add_rules(uint32_t device, uint32_t place_in_group, const v1::DeviceBehaviour& behaviour);
   Duration elapsed(const Rule& rule) const;
 
   const Scheduler& clock_;

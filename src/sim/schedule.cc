@@ -7,93 +7,73 @@
 namespace baton::sim {
 namespace {
 
-constexpr Duration kShortestPeriod = 1ms;
+using model::Firing;
+using model::Rule;
 
-Duration milliseconds(double count) {
-  return from_seconds(std::max(count, 0.0) / 1000);
+Duration Elapsed::*clock_of(const Rule& rule) {
+  return rule.guest_driven ? &Elapsed::guest : &Elapsed::host;
+}
+
+Duration due(const Rule& rule) {
+  return rule.due(draw_fraction(rule.key, 2 * rule.turn));
+}
+
+void take_turn(Rule& rule, std::vector<Firing>& firings) {
+  rule.take_turn(draw_fraction(rule.key, 2 * rule.turn + 1), firings);
+}
+
+void skip_turns(Rule& rule, Elapsed now) {
+  const Duration past_first = now.*clock_of(rule) - rule.first - rule.jitter;
+  if (past_first > Duration::zero()) rule.turn = std::max<uint64_t>(rule.turn, past_first / rule.every + 1);
+}
+
+std::vector<wire::Input> inputs_of(const std::vector<Firing>& firings) {
+  std::vector<wire::Input> inputs;
+  for (const auto& [kind, device, bytes] : firings) {
+    const auto shrink = kind == Firing::Kind::kShrinkInitial ? wire::Input::SHRINK_INITIAL : wire::Input::SHRINK_BULK;
+    inputs.push_back(make_input(kind == Firing::Kind::kRegrow ? wire::Input::REGROW : shrink, device, bytes.count()));
+  }
+  return inputs;
 }
 
 }  // namespace
 
-Schedule::Schedule(const v1::VmSpec& spec, uint64_t epoch) {
-  uint32_t device = 0;
-  for (const v1::DeviceGroup& group : spec.devices()) {
-    for (uint32_t place = 0; place < group.count(); ++place, ++device) {
-      for (const v1::Regrowth& regrowth : group.behaviour().regrow()) add(regrowth, device, place);
-      for (const v1::Shrink& shrink : group.behaviour().shrink()) add(shrink, device);
-    }
-  }
+Schedule::Schedule(const v1::VmSpec& spec, uint64_t epoch) : rules_(model::rules_of(spec)) {
   const uint64_t key = draw(key_for(spec.behaviour().seed(), Purpose::kSchedule), epoch);
   for (size_t index = 0; index < rules_.size(); ++index) rules_[index].key = draw(key, index);
-}
-
-void Schedule::add(const v1::Regrowth& regrowth, uint32_t device, uint32_t place_in_group) {
-  rules_.push_back({.input = make_input(wire::Input::REGROW, device, regrowth.bytes()),
-                    .trigger = regrowth.on(),
-                    .chance = regrowth.chance(),
-                    .times = regrowth.times(),
-                    .first = milliseconds(regrowth.first_ms() + place_in_group * regrowth.stagger_ms()),
-                    .every = std::max(milliseconds(regrowth.every_ms()), kShortestPeriod),
-                    .jitter = milliseconds(regrowth.jitter_ms()),
-                    .clock = regrowth.device_driven() ? &Elapsed::host : &Elapsed::guest});
-}
-
-void Schedule::add(const v1::Shrink& shrink, uint32_t device) {
-  const auto kind = shrink.initial() ? wire::Input::SHRINK_INITIAL : wire::Input::SHRINK_BULK;
-  rules_.push_back({.input = make_input(kind, device, shrink.bytes()),
-                    .times = shrink.times(),
-                    .first = milliseconds(shrink.first_ms()),
-                    .every = std::max(milliseconds(shrink.every_ms()), kShortestPeriod)});
-}
-
-Duration Schedule::Rule::due() const {
-  return first + every * turn + scaled(jitter, draw_fraction(key, 2 * turn));
-}
-
-void Schedule::Rule::take_turn(std::vector<wire::Input>& inputs) {
-  if (draw_fraction(key, 2 * turn++ + 1) >= chance) return;
-  ++fired;
-  inputs.push_back(input);
-}
-
-void Schedule::Rule::skip_to(Elapsed now) {
-  const Duration past_first = now.*clock - first - jitter;
-  if (past_first > Duration::zero()) turn = std::max<uint64_t>(turn, past_first / every + 1);
 }
 
 Elapsed Schedule::next_due() const {
   Elapsed next{Duration::max(), Duration::max()};
   for (const Rule& rule : rules_) {
-    if (rule.is_live_timer()) next.*rule.clock = std::min(next.*rule.clock, rule.due());
+    if (rule.is_live_timer()) next.*clock_of(rule) = std::min(next.*clock_of(rule), due(rule));
   }
   return next;
 }
 
 std::vector<wire::Input> Schedule::fire_timers(Elapsed now) {
-  std::vector<wire::Input> inputs;
+  std::vector<Firing> firings;
   for (Rule& rule : rules_) {
-    if (!rule.is_live_timer() || rule.due() > now.*rule.clock) continue;
-    rule.take_turn(inputs);
+    if (!rule.is_live_timer() || due(rule) > now.*clock_of(rule)) continue;
+    take_turn(rule, firings);
     // A timer that was held up for several periods fires once.
-    rule.skip_to(now);
+    skip_turns(rule, now);
   }
-  return inputs;
+  return inputs_of(firings);
 }
 
 void Schedule::skip_to(Elapsed now) {
   for (Rule& rule : rules_) {
-    if (rule.is_live_timer()) rule.skip_to(now);
+    if (rule.is_live_timer()) skip_turns(rule, now);
   }
 }
 
 std::vector<wire::Input> Schedule::fire(v1::Regrowth::Trigger trigger, uint32_t device, Elapsed now) {
-  std::vector<wire::Input> inputs;
+  std::vector<Firing> firings;
   for (Rule& rule : rules_) {
-    if (rule.trigger == trigger && rule.input.target() == device && !rule.spent() && now.*rule.clock >= rule.first) {
-      rule.take_turn(inputs);
-    }
+    if (rule.answers_to(trigger, device, now.*clock_of(rule))) take_turn(rule, firings);
   }
-  return inputs;
+  return inputs_of(firings);
 }
 
 }  // namespace baton::sim

@@ -5,6 +5,7 @@
 
 #include "base/units.h"
 #include "baton/sim.pb.h"
+#include "model/rules.h"
 
 namespace baton::sim {
 
@@ -28,33 +29,7 @@ class Schedule {
   std::vector<wire::Input> fire(v1::Regrowth::Trigger trigger, uint32_t device, Elapsed now);
 
  private:
-  // One rule, for one device.
-  struct Rule {
-    wire::Input input;
-    v1::Regrowth::Trigger trigger = v1::Regrowth::TIMER;
-    double chance = 1;
-    uint32_t times = 0;
-    Duration first{};
-    Duration every{};
-    Duration jitter{};
-    Duration Elapsed::*clock = &Elapsed::guest;
-    uint64_t key = 0;
-
-    // How often it has been due, and how often it has fired.
-    uint64_t turn = 0;
-    uint32_t fired = 0;
-
-    bool spent() const { return times != 0 && fired >= times; }
-    bool is_live_timer() const { return trigger == v1::Regrowth::TIMER && !spent(); }
-    Duration due() const;
-    void take_turn(std::vector<wire::Input>& inputs);
-    void skip_to(Elapsed now);
-  };
-
-  void add(const v1::Regrowth& regrowth, uint32_t device, uint32_t place_in_group);
-  void add(const v1::Shrink& shrink, uint32_t device);
-
-  std::vector<Rule> rules_;
+  std::vector<model::Rule> rules_;
 };
 
 }  // namespace baton::sim

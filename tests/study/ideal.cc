@@ -141,10 +141,10 @@ class Ideal {
   }
 
   // Returns whether anything regrew.
-  bool regrow(const std::vector<model::Schedule::Firing>& firings) {
+  bool regrow(const std::vector<model::Firing>& firings) {
     bool any = false;
     for (const auto& [kind, device, bytes] : firings) {
-      if (kind != model::Schedule::Firing::Kind::kRegrow) continue;
+      if (kind != model::Firing::Kind::kRegrow) continue;
       any = true;
       ++regrowths_;
       run_.last_regrowth = queue_.now() - start_;
