@@ -6,10 +6,14 @@
 
 namespace baton::cli {
 
+using Stub = Client::Stub;
+
 // up, down, certs, web and audit.
 void add_cluster_commands(CLI::App& app, Context& context);
 void add_host_commands(CLI::App& app, Context& context);
 void add_vm_commands(CLI::App& app, Context& context);
+// vm write and vm read.
+void add_guest_commands(CLI::App& vm, Context& context);
 // migrate and migration.
 void add_migration_commands(CLI::App& app, Context& context);
 void add_drain_commands(CLI::App& app, Context& context);

@@ -7,8 +7,6 @@
 namespace baton::cli {
 namespace {
 
-using Stub = Client::Stub;
-
 Exit exit_for(const v1::Drain& drain) {
   return drain.state() == v1::Drain::CANCELLED || drain.vms_blocked() != 0 ? Exit::kFailed : Exit::kOk;
 }

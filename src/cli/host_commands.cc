@@ -7,8 +7,6 @@
 namespace baton::cli {
 namespace {
 
-using Stub = Client::Stub;
-
 void add_list(CLI::App& host, Context& context) {
   using Arguments = Listing<v1::ListHostsRequest>;
   CLI::App& command = add_command(host, "list", "List hosts", {"baton host list --rack rack-0 --watch"});
@@ -77,10 +75,7 @@ void add_undrain(CLI::App& host, Context& context) {
 void add_host_commands(CLI::App& app, Context& context) {
   CLI::App& host = add_command(app, "host", "List, show, fence and undrain hosts", {"baton host list"});
   host.require_subcommand(1);
-  add_list(host, context);
-  add_show(host, context);
-  add_fence(host, context);
-  add_undrain(host, context);
+  for (const auto add : {add_list, add_show, add_fence, add_undrain}) add(host, context);
 }
 
 }  // namespace baton::cli

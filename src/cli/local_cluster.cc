@@ -9,7 +9,6 @@
 #include <thread>
 
 #include "cli/error.h"
-#include "cli/free_ports.h"
 #include "security/authority.h"
 
 namespace baton::cli {
@@ -67,19 +66,25 @@ LocalCluster LocalCluster::create(const fs::path& dir, const ClusterShape& shape
 }
 
 void LocalCluster::plan(const ClusterShape& shape) {
-  const auto certify = [&](security::Role role, const std::string& name) -> std::string {
-    security::issue_certificates(dir_ / "certs", role, {name});
-    return security::directory_of(dir_ / "certs", {role, name});
-  };
-  const auto add = [&](std::string_view program, const std::string& name, std::vector<std::string> flags) {
-    flags.insert(flags.begin(), {beside_this_program(program), "--name", name});
-    fs::create_directory(dir_ / name);
-    programs_.push_back({name, std::move(flags)});
-  };
-  FreePorts ports(dir_);
   certify(security::Role::kOperator, "local");
   certify(security::Role::kViewer, "local");
+  FreePorts ports(dir_);
+  plan_controllers(shape, plan_store(shape, ports), ports);
+  plan_hosts(shape, ports);
+}
 
+std::string LocalCluster::certify(security::Role role, const std::string& name) const {
+  security::issue_certificates(dir_ / "certs", role, {name});
+  return security::directory_of(dir_ / "certs", {role, name});
+}
+
+void LocalCluster::add(std::string_view program, const std::string& name, std::vector<std::string> flags) {
+  flags.insert(flags.begin(), {beside_this_program(program), "--name", name});
+  fs::create_directory(dir_ / name);
+  programs_.push_back({name, std::move(flags)});
+}
+
+std::vector<std::string> LocalCluster::plan_store(const ClusterShape& shape, FreePorts& ports) {
   const std::vector<std::string> member_names = numbered("store", shape.store_members);
   std::vector<std::string> store;
   std::vector<std::string> members;
@@ -93,7 +98,11 @@ void LocalCluster::plan(const ClusterShape& shape) {
         {"--members", absl::StrJoin(members, ","), "--data-dir", dir_ / name / "data", "--certs",
          certify(security::Role::kStore, name)});
   }
+  return store;
+}
 
+void LocalCluster::plan_controllers(const ClusterShape& shape, const std::vector<std::string>& store,
+                                    FreePorts& ports) {
   for (const std::string& name : numbered("controller", shape.controllers)) {
     controllers_.push_back(ports.address());
     const std::string web = ports.address();
@@ -103,7 +112,9 @@ void LocalCluster::plan(const ClusterShape& shape) {
          absl::StrJoin(store, ","), "--certs", certify(security::Role::kController, name), "--store-certs",
          certify(security::Role::kStoreClient, name)});
   }
+}
 
+void LocalCluster::plan_hosts(const ClusterShape& shape, FreePorts& ports) {
   for (unsigned i = 0; i < shape.hosts; ++i) {
     const std::string name = fmt::format("host-{}", i);
     runs_[name] = 0;

@@ -11,7 +11,9 @@
 #include <vector>
 
 #include "cli/client.h"
+#include "cli/free_ports.h"
 #include "cli/processes.h"
+#include "security/identity.h"
 
 namespace baton::cli {
 
@@ -56,6 +58,14 @@ class LocalCluster {
   explicit LocalCluster(const std::filesystem::path& dir);
 
   void plan(const ClusterShape& shape);
+  // Returns the members' addresses.
+  std::vector<std::string> plan_store(const ClusterShape& shape, FreePorts& ports);
+  void plan_controllers(const ClusterShape& shape, const std::vector<std::string>& store, FreePorts& ports);
+  void plan_hosts(const ClusterShape& shape, FreePorts& ports);
+  // Returns the certificate's directory.
+  std::string certify(security::Role role, const std::string& name) const;
+  void add(std::string_view program, const std::string& name, std::vector<std::string> flags);
+
   void save() const;
   void wait_for_hosts(const std::vector<std::string>& started);
   void check_running(const Program& program) const;

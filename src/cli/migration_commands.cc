@@ -7,8 +7,6 @@
 namespace baton::cli {
 namespace {
 
-using Stub = Client::Stub;
-
 // Shows its progress until it is over, then explains how it ended.
 v1::Migration follow(Context& context, const std::string& name) {
   v1::Migration migration;
