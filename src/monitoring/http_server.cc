@@ -1,3 +1,4 @@
+// A listener that bounds its connections, each of which reads one request at a time with Beast.
 #include "monitoring/http_server.h"
 
 #include <boost/asio/ip/tcp.hpp>

@@ -1,3 +1,4 @@
+// The name, help and buckets of each series, and what feeds it.
 #include "monitoring/metrics.h"
 
 #include <absl/strings/ascii.h>

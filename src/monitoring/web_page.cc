@@ -1,3 +1,4 @@
+// Turns each path under /api/ into a read of the controller's API, and any other into a file.
 #include "monitoring/web_page.h"
 
 #include <absl/strings/str_split.h>

@@ -1,3 +1,4 @@
+// What each role's certificate says, and how it is signed.
 #include "security/authority.h"
 
 #include <fcntl.h>

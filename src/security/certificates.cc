@@ -1,3 +1,4 @@
+// Loads and saves a certificate directory, and checks that its files belong together.
 #include "security/certificates.h"
 
 #include <absl/strings/str_cat.h>

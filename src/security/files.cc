@@ -1,3 +1,4 @@
+// A file is replaced by renaming a draft over it.
 #include "security/files.h"
 
 #include <fcntl.h>

@@ -1,3 +1,4 @@
+// Hands certificates to gRPC, and reads a caller's identity back out of it.
 #include "security/grpc.h"
 
 #include <absl/strings/str_split.h>

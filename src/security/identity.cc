@@ -1,3 +1,4 @@
+// A role is a certificate's organizational unit, and a name is its common name.
 #include "security/identity.h"
 
 #include <openssl/x509.h>

@@ -1,3 +1,4 @@
+// Signs and verifies passes with OpenSSL's CMS.
 #include "security/pass.h"
 
 #include <absl/strings/escaping.h>

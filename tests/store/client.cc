@@ -1,3 +1,4 @@
+// Runs a store client, and checks what its follower is told.
 #include "tests/store/client.h"
 
 #include "base/check.h"

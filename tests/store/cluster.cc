@@ -1,3 +1,4 @@
+// Starts, stops and damages the members of a store.
 #include "tests/store/cluster.h"
 
 #include <absl/strings/str_cat.h>

@@ -1,3 +1,4 @@
+// Sets up the hosts of a test of links, and runs their loop.
 #include "tests/transport/tcp/rig.h"
 
 #include <boost/endian/conversion.hpp>
