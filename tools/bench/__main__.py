@@ -8,7 +8,9 @@ import sys
 import time
 from pathlib import Path
 
-from . import ROOT, cases, report
+from workload import REPOSITORY
+
+from . import cases, report
 from .contenders import Baton, Qemu
 from .figures import TITLES, show
 from .results import Results
@@ -20,26 +22,11 @@ REST_S = 10
 
 def parse_arguments():
     parser = argparse.ArgumentParser(prog="scripts/bench", description=__doc__)
-    parser.add_argument(
-        "parts",
-        nargs="*",
-        metavar="PART",
-        help=f"any of {', '.join(cases.PARTS)}; default: all",
-    )
+    parser.add_argument("parts", nargs="*", metavar="PART", help=f"any of {', '.join(cases.PARTS)}; default: all")
     parser.add_argument("--runs", type=int, default=3, help="of each case; 0 only redraws (default: 3)")
     parser.add_argument("--against", metavar="COMMIT", help="also build that commit (or folder), and run it in turn")
-    parser.add_argument(
-        "--first-seed",
-        type=int,
-        default=random.randrange(100, 1_000_000),
-        help="default: a new one",
-    )
-    parser.add_argument(
-        "--out",
-        type=Path,
-        default=ROOT / "docs",
-        help="where results.md goes (default: docs)",
-    )
+    parser.add_argument("--first-seed", type=int, default=random.randrange(100, 1_000_000), help="default: a new one")
+    parser.add_argument("--out", type=Path, default=REPOSITORY / "docs", help="where results.md goes (default: docs)")
     arguments = parser.parse_args()
     if unknown := set(arguments.parts) - set(cases.PARTS):
         parser.error(f"there is no part {unknown.pop()}; choose from {', '.join(cases.PARTS)}")
@@ -55,10 +42,7 @@ def measure(case, contenders, seeds, results):
             time.sleep(REST_S)
             summary = contender.run(case, seed)
             results.add(case, contender, seed, len(os.sched_getaffinity(0)), summary)
-            print(
-                f"{case.name}, {contender.name}, seed {seed}: {describe(summary)}",
-                flush=True,
-            )
+            print(f"{case.name}, {contender.name}, seed {seed}: {describe(summary)}", flush=True)
             yield summary["ok"]
 
 
@@ -75,10 +59,7 @@ def main():
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.runs)
     counted = []
     if seeds:
-        batons = [
-            Baton.this_tree(),
-            *([Baton.at_commit(arguments.against)] if arguments.against else []),
-        ]
+        batons = [Baton.this_tree(), *([Baton.at_commit(arguments.against)] if arguments.against else [])]
         for part in arguments.parts or cases.PARTS:
             qemus = [Qemu(channels) for channels in cases.QEMU_CHANNELS] if part == "one-vm" else []
             for case in cases.PARTS[part]:

@@ -4,7 +4,7 @@ import json
 import tomllib
 from dataclasses import dataclass, field
 
-from . import ROOT
+from workload import REPOSITORY
 
 QEMU_CHANNELS = (4, 8, 16)
 
@@ -20,7 +20,7 @@ class Case:
     at_least: dict = field(default_factory=dict)
 
     def arguments(self):
-        arguments = [str(ROOT / "workloads" / f"{self.workload}.toml")]
+        arguments = [str(REPOSITORY / "workloads" / f"{self.workload}.toml")]
         for key, value in self.settings.items():
             arguments += ["--set", f"{key}={_to_toml(value)}"]
         return arguments
@@ -35,7 +35,7 @@ def _to_toml(value):
 
 
 def _read(workload):
-    return tomllib.loads((ROOT / "workloads" / f"{workload}.toml").read_text())
+    return tomllib.loads((REPOSITORY / "workloads" / f"{workload}.toml").read_text())
 
 
 def _target(workload, at_most, **more):

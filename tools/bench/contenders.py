@@ -6,9 +6,9 @@ import subprocess
 import sys
 from pathlib import Path
 
-from . import ROOT
+from workload import REPOSITORY
 
-WORK = ROOT / "build" / "bench"
+WORK = REPOSITORY / "build" / "bench"
 THIS_TREE = "Baton"
 OTHER_COMMIT = "Baseline"
 QEMU = "QEMU"
@@ -19,7 +19,7 @@ def _output(*command, **options):
 
 
 def _git(*arguments):
-    return _output("git", "-C", ROOT, *arguments, check=True)
+    return _output("git", "-C", REPOSITORY, *arguments, check=True)
 
 
 class Baton:
@@ -31,14 +31,10 @@ class Baton:
 
     @classmethod
     def this_tree(cls):
-        if not (ROOT / ".git").exists():
-            return cls(THIS_TREE, "unknown", ROOT)
+        if not (REPOSITORY / ".git").exists():
+            return cls(THIS_TREE, "unknown", REPOSITORY)
         changed = _git("status", "--porcelain", "--", "src", "proto")
-        return cls(
-            THIS_TREE,
-            _git("rev-parse", "--short", "HEAD") + ("+" if changed else ""),
-            ROOT,
-        )
+        return cls(THIS_TREE, _git("rev-parse", "--short", "HEAD") + ("+" if changed else ""), REPOSITORY)
 
     @classmethod
     def at_commit(cls, revision):
@@ -58,20 +54,10 @@ class Baton:
     def run(self, case, seed):
         out = WORK / "runs" / f"{case.name}-{self.name}-{seed}"
         shutil.rmtree(out, ignore_errors=True)
-        command = [
-            self._tree / "scripts" / "workload",
-            *case.arguments(),
-            "--seed",
-            str(seed),
-            "--out",
-            out,
-        ]
+        command = [self._tree / "scripts" / "workload", *case.arguments(), "--seed", str(seed), "--out", out]
         status = subprocess.run(command, stdout=subprocess.DEVNULL).returncode
         if status not in (0, 1) or not (out / "summary.json").exists():
-            return {
-                "ok": False,
-                "violations": [f"scripts/workload exited {status} with no summary"],
-            }
+            return {"ok": False, "violations": [f"scripts/workload exited {status} with no summary"]}
         summary = json.loads((out / "summary.json").read_text())
         return summary | {"violations": summary["violations"][:3]}
 
@@ -87,16 +73,8 @@ class Qemu:
         self._channels = channels
 
     def run(self, _case, _seed):
-        script = ROOT / "tools" / "qemu" / "qemu_peer.py"
-        printed = _output(
-            sys.executable,
-            script,
-            "--tls",
-            "--downtime-ms",
-            "10",
-            "--channels",
-            str(self._channels),
-        )
+        script = REPOSITORY / "tools" / "qemu" / "qemu_peer.py"
+        printed = _output(sys.executable, script, "--tls", "--downtime-ms", "10", "--channels", str(self._channels))
         result = json.loads(printed or '{"status": "crashed"}')
         if result["status"] != "completed":
             return {"ok": False, "violations": [result["status"]]}

@@ -22,13 +22,7 @@ def _panels(count, height=2.6):
 
 def _bar(axes, position, values, contender, thickness):
     if values:
-        axes.barh(
-            position,
-            median(values),
-            thickness,
-            color=_COLOURS.get(contender, _QEMU_COLOUR),
-            label=contender,
-        )
+        axes.barh(position, median(values), thickness, color=_COLOURS.get(contender, _QEMU_COLOUR), label=contender)
         axes.plot(values, [position] * len(values), "k.", markersize=4)
 
 
@@ -44,20 +38,10 @@ def targets(results):
     for axes, name in zip(panels, ("drain_over_floor", "pause_ms.p99")):
         for row, case in enumerate(TARGETS):
             for offset, contender in ((-0.18, THIS_TREE), (0.18, OTHER_COMMIT)):
-                _bar(
-                    axes,
-                    row + offset,
-                    results.values(case, contender, name),
-                    contender,
-                    0.34,
-                )
+                _bar(axes, row + offset, results.values(case, contender, name), contender, 0.34)
             ceiling = case.at_most.get(name) or case.at_most["pause_ms.max"]
             axes.vlines(ceiling, row - 0.42, row + 0.42, color="#cf222e", label="Target")
-        axes.set(
-            title=TITLES[name],
-            yticks=range(len(TARGETS)),
-            yticklabels=[case.name for case in TARGETS],
-        )
+        axes.set(title=TITLES[name], yticks=range(len(TARGETS)), yticklabels=[case.name for case in TARGETS])
         axes.invert_yaxis()
     return _add_legend(figure, panels[-1])
 
@@ -80,20 +64,10 @@ def growth(results, cases, label):
         for contender, colour in _COLOURS.items():
             measured = {n: values for n, case in cases.items() if (values := results.values(case, contender, name))}
             if measured:
-                axes.plot(
-                    list(measured),
-                    [median(runs) for runs in measured.values()],
-                    color=colour,
-                    label=contender,
-                )
+                axes.plot(list(measured), [median(runs) for runs in measured.values()], color=colour, label=contender)
             for count, values in measured.items():
                 axes.plot([count] * len(values), values, ".", color=colour)
-        axes.set(
-            title=TITLES[name],
-            xlabel=label,
-            xscale="log",
-            ylim=(0, axes.get_ylim()[1] * 1.1),
-        )
+        axes.set(title=TITLES[name], xlabel=label, xscale="log", ylim=(0, axes.get_ylim()[1] * 1.1))
         axes.set_xticks(list(cases), list(map(str, cases)))
         axes.minorticks_off()
     return _add_legend(figure, panels[0])

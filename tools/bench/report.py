@@ -1,5 +1,6 @@
 """Writes results.md and its plots."""
 
+from functools import partial
 from statistics import median
 
 from . import cases, plots
@@ -31,83 +32,59 @@ _TAIL = (
 
 def write(results, folder):
     (folder / "results").mkdir(parents=True, exist_ok=True)
-    migrations, devices = cases.BY_MIGRATIONS, cases.BY_DEVICES
-
-    def section(title, measured, parts):
-        is_measured = any(results.contenders(case) for case in measured)
-        return [f"## {title}", *(parts() if is_measured else ["Not measured."])]
-
-    def picture(name, figure):
-        figure.savefig(folder / "results" / f"{name}.png", dpi=110)
-        return f"![{name}](results/{name}.png)"
-
-    def growth(name, series):
-        return [
-            picture(name, plots.growth(results, series, name)),
-            _table(results, series.values(), ("drain_s", *COSTS)),
-        ]
-
-    def targets():
-        verdicts = (_against_target(results, case) for case in cases.TARGETS if results.contenders(case))
-        return [picture("targets", plots.targets(results)), *verdicts]
-
-    def qemu():
-        table = _table(
-            results,
-            [cases.ONE_VM],
-            _WITH_START_UP,
-        )
-        return [
-            picture("qemu", plots.against_qemu(results)),
-            table,
-            _against_qemu(results),
-        ]
-
-    def faults():
-        table = _table(results, [cases.TARGETS[0], cases.WITH_FAULTS], _TAIL)
-        return [table, "\n".join(_verdicts(results, cases.WITH_FAULTS))]
-
-    paragraphs = [
-        _INTRODUCTION,
-        f"Cores: {', '.join(map(str, results.core_counts()))}. " + _broken_promises(results),
-        *section("Drains", cases.TARGETS, targets),
-        *section("One VM, against QEMU", [cases.ONE_VM], qemu),
-        *section("2,000 migrations under faults", [cases.WITH_FAULTS], faults),
-        *section(
+    paragraphs = [_INTRODUCTION, f"Cores: {', '.join(map(str, results.core_counts()))}. " + _broken_promises(results)]
+    for title, measured, section in (
+        ("Drains", cases.TARGETS, _drains),
+        ("One VM, against QEMU", [cases.ONE_VM], _one_vm),
+        ("2,000 migrations under faults", [cases.WITH_FAULTS], _under_faults),
+        (
             "From 20 to 2,000 migrations",
-            migrations.values(),
-            lambda: growth("migrations", migrations),
+            cases.BY_MIGRATIONS.values(),
+            partial(_growth, "migrations", cases.BY_MIGRATIONS),
         ),
-        *section("From 1 to 16 devices", devices.values(), lambda: growth("devices", devices)),
-    ]
+        ("From 1 to 16 devices", cases.BY_DEVICES.values(), partial(_growth, "devices", cases.BY_DEVICES)),
+    ):
+        is_measured = any(results.contenders(case) for case in measured)
+        paragraphs += [f"## {title}", *(section(results, folder) if is_measured else ["Not measured."])]
     (folder / "results.md").write_text("\n\n".join(paragraphs) + "\n")
 
 
+def _drains(results, folder):
+    yield _picture(folder, "targets", plots.targets(results))
+    yield from (_against_target(results, case) for case in cases.TARGETS if results.contenders(case))
+
+
+def _one_vm(results, folder):
+    yield _picture(folder, "qemu", plots.against_qemu(results))
+    yield _table(results, [cases.ONE_VM], _WITH_START_UP)
+    yield _against_qemu(results)
+
+
+def _under_faults(results, _folder):
+    yield _table(results, [cases.TARGETS[0], cases.WITH_FAULTS], _TAIL)
+    yield "\n".join(_verdicts(results, cases.WITH_FAULTS))
+
+
+def _growth(name, series, results, folder):
+    yield _picture(folder, name, plots.growth(results, series, name))
+    yield _table(results, series.values(), ("drain_s", *COSTS))
+
+
+def _picture(folder, name, figure):
+    figure.savefig(folder / "results" / f"{name}.png", dpi=110)
+    return f"![{name}](results/{name}.png)"
+
+
 def _table(results, measured, figures):
-    rows = [
-        [
-            "Case",
-            "Contender",
-            "Seeds",
-            "Runs that count",
-            *(TITLES[figure] for figure in figures),
-        ]
-    ]
+    rows = [["Case", "Contender", "Seeds", "Runs that count", *(TITLES[figure] for figure in figures)]]
     rows.append(["---"] * len(rows[0]))
     for case in measured:
         for contender in results.contenders(case):
             runs = results.runs(case, contender)
             counted = f"{sum(run['ok'] for run in runs)} of {len(runs)}"
             cells = [", ".join(map(show, results.values(case, contender, figure))) for figure in figures]
-            rows.append(
-                [
-                    case.name,
-                    f"{contender} ({runs[0]['version']})",
-                    ", ".join(str(run["seed"]) for run in runs),
-                    counted,
-                    *cells,
-                ]
-            )
+            seeds = ", ".join(str(run["seed"]) for run in runs)
+            rows.append([case.name, f"{contender} ({runs[0]['version']})", seeds, counted, *cells])
     return "\n".join("| " + " | ".join(row) + " |" for row in rows)
 
 

@@ -12,12 +12,7 @@ class Results:
         self._runs = [run for run in self._runs if (run["case"], run["contender"]) != (case.name, contender.name)]
 
     def add(self, case, contender, seed, cores, summary):
-        run = {
-            "case": case.name,
-            "contender": contender.name,
-            "version": contender.version,
-            "seed": seed,
-        }
+        run = {"case": case.name, "contender": contender.name, "version": contender.version, "seed": seed}
         self._runs.append(run | {"cores": cores} | summary)
         self._path.parent.mkdir(parents=True, exist_ok=True)
         self._path.write_text("".join(json.dumps(run) + "\n" for run in self._runs))

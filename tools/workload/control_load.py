@@ -2,7 +2,7 @@
 
 import asyncio
 
-from .faults import store_leader
+from . import store_metrics
 from .machine.node import Census
 
 _EVERY_S = 5
@@ -17,7 +17,7 @@ async def sample(fleet, history):
             if node.role != "host":
                 history.record("load", node=node.name, role=node.role, cpu_s=round(node.cpu_s(census), 2))
         for node in fleet.with_role("store"):
-            lines = await asyncio.to_thread(store_leader.metrics, fleet, node.name)
+            lines = await asyncio.to_thread(store_metrics.page, fleet, node.name)
             counts = {
                 name: float(line.split()[1])
                 for name, key in _COUNTERS.items()

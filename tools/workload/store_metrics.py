@@ -1,4 +1,4 @@
-"""Asks etcd's members which of them leads."""
+"""Reads the metrics of etcd's members, which also say who leads."""
 
 import asyncio
 import http.client
@@ -12,7 +12,7 @@ async def roles(fleet):
     return {node: role for node, role in zip(members, answers) if role}
 
 
-def metrics(fleet, name):
+def page(fleet, name):
     """The lines of that member's metrics page; none if it does not answer."""
     if credentials := fleet.credentials("store-client", "workload"):
         context = ssl.create_default_context(cafile=credentials / "ca.crt")
@@ -31,7 +31,7 @@ def metrics(fleet, name):
 
 
 def _role(fleet, name):
-    lines = metrics(fleet, name)
+    lines = page(fleet, name)
     if b"etcd_server_has_leader 1" not in lines or b"etcd_server_is_learner 1" in lines:
         return None
     return "leader" if b"etcd_server_is_leader 1" in lines else "follower"

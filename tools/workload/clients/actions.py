@@ -1,7 +1,6 @@
 """The operator: asks for a workload's actions, each at its time, and records what was asked and accepted."""
 
 import asyncio
-import bisect
 import itertools
 import math
 import time
@@ -106,7 +105,7 @@ class Operator:
 
     def _idle_vm(self, vms, popularity, draws):
         busy = self._asking_for | {migration.vm for migration in self._reports.unfinished.values()}
-        drawn = (vms[bisect.bisect(popularity, draws.random() * popularity[-1])] for _ in range(100))
+        drawn = (draws.choices(vms, cum_weights=popularity)[0] for _ in range(100))
         return next((vm for vm in itertools.chain(drawn, vms) if vm not in busy), None)
 
     async def _start_migration(self, vm):

@@ -1,7 +1,6 @@
 """The workload's `api_clients`: each makes 10 get and list calls a second on its own connection, Zipf over VMs."""
 
 import asyncio
-import bisect
 import itertools
 import math
 import random
@@ -33,7 +32,7 @@ def _calls(draws, vms, popularity):
     while not vms:
         yield "ListVms", pb.ListVmsRequest()
     while True:
-        vm, host = vms[bisect.bisect(popularity, draws.random() * popularity[-1])]
+        [(vm, host)] = draws.choices(vms, cum_weights=popularity)
         yield draws.choice(
             [
                 ("GetVm", pb.GetRequest(name=vm)),

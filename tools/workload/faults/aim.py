@@ -4,8 +4,7 @@ import asyncio
 import time
 from dataclasses import dataclass
 
-from .. import schema
-from . import store_leader
+from .. import schema, store_metrics
 from .points import Held
 
 _POLL_S = 0.02
@@ -70,7 +69,7 @@ class Aim:
             if self._fault.target == "store_all":
                 return [node for node in nodes if not node.faults["destroy"]]
             if self._fault.target == "store":
-                roles = await store_leader.roles(self._fleet)
+                roles = await store_metrics.roles(self._fleet)
                 # A second disk is not taken while the first is being rebuilt: that could lose a majority.
                 whole = all(node in roles or node.faults["destroy"] for node in nodes)
                 safe = whole or self._fault.kind not in schema.DISK_LOSSES

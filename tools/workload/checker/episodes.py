@@ -1,0 +1,121 @@
+"""The things that rules speak of: faults, attempts, pauses, migrations, drains and arrivals."""
+
+import math
+from dataclasses import dataclass, field
+
+from .. import schema
+
+
+@dataclass
+class Fault:
+    kind: str
+    hosts: list
+    vm: str | None
+    began: float
+    healed: float = math.inf
+    # When the service accepted the fence that heals a `destroy`.
+    fenced: float = -math.inf
+
+    def overlaps(self, start, end):
+        return self.began <= end and start <= max(self.healed, self.fenced)
+
+    def hits(self, vm, source, destination):
+        """Whether it is on the hosts or links of a migration between those two."""
+        if self.kind == "corrupt":
+            return vm == self.vm
+        if self.kind in schema.PAIR_FAULTS:
+            return {source, destination} == set(self.hosts)
+        return source in self.hosts or destination in self.hosts
+
+
+@dataclass
+class Attempt:
+    label: str
+    migration: "Migration"
+    source: str
+    destination: str
+    began: float
+    # While it had a destination VM and an open stream.
+    streaming_from: float | None = None
+    streaming_until: float | None = None
+    sent_bytes: int = 0
+
+
+@dataclass
+class Pause:
+    stop: dict
+    attempt: Attempt | None
+    # The `run` that ended it.
+    run: dict | None = None
+
+    @property
+    def ms(self):
+        return (self.run["t_all"] - self.stop["t"]) * 1000
+
+    @property
+    def undone(self):
+        return self.run["from"] == "resume"
+
+
+@dataclass
+class Migration:
+    name: str
+    vm: object = None
+    report: dict | None = None
+    attempts: list = field(default_factory=list)
+    pauses: list = field(default_factory=list)
+    throttled_ms: float = 0
+    retunes: list = field(default_factory=list)
+    cancelled: bool = False
+    # The faults during its life, and those of them that hit its own hosts or links.
+    delays: list = field(default_factory=list)
+    own_faults: list = field(default_factory=list)
+
+    def __str__(self):
+        return f"{self.name} of {self.vm.name}"
+
+    @property
+    def started(self):
+        """When it left the queue: the service's word, unless a host was already at work on it."""
+        return min([attempt.began for attempt in self.attempts] + ([self.report["t_started"]] if self.report else []))
+
+    @property
+    def left_the_queue(self):
+        """By the service's word, or by a host's."""
+        return bool(self.attempts or self.report["attempts"])
+
+    @property
+    def ended(self):
+        return self.report["t"] if self.report else math.inf
+
+    @property
+    def completed(self):
+        return bool(self.report) and self.report["state"] == "completed"
+
+    @property
+    def may_end_either_way(self):
+        return self.cancelled or bool(self.retunes or self.own_faults)
+
+    @property
+    def guest_lost_ms(self):
+        return self.throttled_ms + sum(pause.ms for pause in self.pauses if pause.run)
+
+
+@dataclass
+class Drain:
+    name: str
+    hosts: set
+    asked: float
+    at_s: float
+    # Its `drain_over` event.
+    over: dict | None = None
+    # When the first of its hosts was undrained.
+    undrained: float = math.inf
+
+
+@dataclass
+class Arrival:
+    """A VM began to run on a host. For a hollow VM, this is its report."""
+
+    t: float
+    host: str
