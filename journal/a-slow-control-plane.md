@@ -17,8 +17,8 @@ writes; and retries shared one queue of reviews with every attempt that had just
 
 With a simulated store that takes 3 ms a write, a retry just after a drain of 2,000 began was not open 2 s later, and the
 drain had opened 1,420 after 8 s, since the rest timed out and were tried again. Now the retry is open, and so are all
-2,000. On real controllers and etcd, with hollow hosts, opening 2,000 took 0.27 to 0.31 s before, and 0.29 to 0.36 s
-after; once, beside other work, 0.74 s. The audit has not been run at peak again.
+2,000. On real controllers and etcd, with hollow hosts, opening 2,000 took 0.26 to 0.69 s before, and 0.29 to 0.76 s
+after, in turn on 12 cores that were busy with other work. The audit has not been run at peak again.
 
 ## Attempts withdrawn from healthy hosts
 

@@ -2,9 +2,10 @@
 
 import graphlib
 import re
-from pathlib import Path
 
-SRC = Path(__file__).resolve().parents[2] / "src"
+from workload import REPOSITORY
+
+SRC = REPOSITORY / "src"
 FOLDERS = {folder.name for folder in SRC.iterdir() if folder.is_dir()}
 # They pretend to be VMs, so they know what a real service could not.
 SIMULATED = {"sim", "model", "hollow"}

@@ -1,9 +1,9 @@
 """What the documents point to is there."""
 
 import re
-from pathlib import Path
 
-REPOSITORY = Path(__file__).resolve().parents[2]
+from workload import REPOSITORY
+
 DOCUMENTS = [REPOSITORY / "README.md", *REPOSITORY.glob("docs/**/*.md"), *REPOSITORY.glob("journal/*.md")]
 
 

@@ -12,17 +12,6 @@
 
 namespace baton::sim::testing {
 
-World::World() {
-  std::string pattern = std::filesystem::temp_directory_path() / "baton-sim-XXXXXX";
-  BATON_CHECK(::mkdtemp(pattern.data()));
-  folder = pattern;
-  history = folder / "history.jsonl";
-}
-
-World::~World() {
-  std::filesystem::remove_all(folder);
-}
-
 void World::run_until(const std::function<bool()>& done) {
   const auto keep_running = boost::asio::make_work_guard(io);
   io.restart();

@@ -9,6 +9,7 @@
 #include "base/descriptor.h"
 #include "hypervisor/process_hypervisor.h"
 #include "tests/sim/history_file.h"
+#include "tests/support/scratch.h"
 
 namespace baton::sim::testing {
 
@@ -18,16 +19,14 @@ inline constexpr Duration kAmpleBudget = 120s;
 
 // What the hosts of one test share.
 struct World {
-  World();
-  ~World();
-
   // Throws if that takes a minute.
   void run_until(const std::function<bool()>& done);
   void run_for(Duration duration);
 
+  baton::testing::Scratch scratch;
   boost::asio::io_context io;
-  std::filesystem::path folder;
-  std::filesystem::path history;
+  const std::filesystem::path folder = scratch.path();
+  const std::filesystem::path history = folder / "history.jsonl";
 
   // The VM's record and journal, as the store would keep them.
   uint64_t epoch = 1;

@@ -10,7 +10,8 @@ import tempfile
 import time
 from pathlib import Path
 
-REPOSITORY = Path(__file__).resolve().parents[2]
+from workload import REPOSITORY
+
 PROGRAMS = Path(os.environ.get("BATON_BIN", REPOSITORY / "build/bin"))
 # Only a test that is about to fail waits this long.
 PATIENCE_S = 120
