@@ -1,4 +1,4 @@
-// Events come in here. Each handler passes its event on, and ends with settle().
+// Events come in here. Each handler passes its event on, and ends with settle() or a wake that leads to it.
 #include "host/agent.h"
 
 namespace baton::host {
@@ -17,6 +17,15 @@ const vm::Devices* statuses_in(const vm::Event& event) {
   if (event.has_precopying()) return &event.precopying();
   if (event.has_paused()) return &event.paused();
   return event.has_devices() ? &event.devices() : nullptr;
+}
+
+// The many small events of a transfer. Those that arrive together are acted on together.
+bool is_routine(const peer::Frame& frame) {
+  return frame.has_chunk() || frame.has_received() || frame.has_loading() || frame.has_request() || frame.has_ack();
+}
+
+bool is_routine(const vm::Event& event) {
+  return event.has_devices() || event.has_loading();
 }
 
 }  // namespace
@@ -149,7 +158,7 @@ void Agent::on_vm_event(const VmName& name, const vm::Event& event) {
   vm.news |= event.has_running() || event.has_found() || event.has_failed();
   vm.custody.on_vm_event(now(), event, actions_);
   touch(vm);
-  settle();
+  is_routine(event) ? wake_by(now()) : settle();
 }
 
 void Agent::on_vm_exit(const VmName& name) {
@@ -198,7 +207,7 @@ void Agent::on_frame(LinkId link, transport::Channel channel, const peer::Frame&
   } else if (!frame.vm().empty()) {
     route_frame(link, frame);
   }
-  settle();
+  is_routine(frame) ? wake_by(now()) : settle();
 }
 
 // A frame reaches an attempt only from the link that the attempt uses. A destination takes that to be the first

@@ -72,6 +72,7 @@ class Agent : private Controllers::Listener,
   // Carries out what the VM's state machines have just asked, and has `settle` look at it again.
   void touch(Vm& vm);
   void settle();
+  void wake_by(Time time);
   void advance(Vm& vm, Time now);
   void follow_attempt(Vm& vm);
   void part_from_link(Vm& vm);

@@ -69,6 +69,7 @@ void Agent::touch(Vm& vm) {
 }
 
 void Agent::settle() {
+  links_.confirm_chunks();
   const Time session_due = session_.advance(now());
   facts_.attached = session_.attached();
   // Sending can end a round, which can begin the next. Whatever is left after a few goes waits for on_wake.
@@ -92,8 +93,11 @@ void Agent::settle() {
   if (now() >= heartbeat_due_) send_heartbeat(now());
 
   const Time vm_due = !touched_.empty() ? now() : timers_.empty() ? kNever : timers_.begin()->first;
-  const Time due = std::min({session_due, pump_due, vm_due, links_.due(), heartbeat_due_, checkpoint_due_});
-  if (const Time wake = std::max(due, now()); wake < wake_at_) ports_.clock.wake_at(wake_at_ = wake);
+  wake_by(std::min({session_due, pump_due, vm_due, links_.due(), heartbeat_due_, checkpoint_due_}));
+}
+
+void Agent::wake_by(Time time) {
+  if (const Time wake = std::max(time, now()); wake < wake_at_) ports_.clock.wake_at(wake_at_ = wake);
 }
 
 void Agent::advance(Vm& vm, Time now) {

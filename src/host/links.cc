@@ -2,6 +2,13 @@
 #include "host/links.h"
 
 namespace baton::host {
+namespace {
+
+// A host with many links pings those that only wait their turn less often, and not all at once.
+constexpr size_t kFewLinks = 8;
+constexpr uint64_t kTendingsToAPing = 3;
+
+}  // namespace
 
 LinkId Links::join(Time now, const HostName& peer, const std::string& address, bool same_site) {
   // A link that has missed pings is probably to a host that has since restarted.
@@ -48,12 +55,13 @@ void Links::on_up(Time now, LinkId id, const HostName& peer, uint32_t version) {
 bool Links::on_frame(Time now, LinkId id, transport::Channel channel, const peer::Frame& frame) {
   Link& link = links_.at(id);
   link.heard_at = now;
-  peer::Frame reply;
   switch (frame.kind_case()) {
-    case peer::Frame::kPing:
+    case peer::Frame::kPing: {
+      peer::Frame reply;
       *reply.mutable_pong() = frame.ping();
       peers_.send(id, reply);
       return !link.dialled();
+    }
     case peer::Frame::kPong: {
       const Time pinged_at{Duration{static_cast<int64_t>(frame.pong().stamp())}};
       if (!link.dialled() || pinged_at > now || pinged_at < Time{}) return false;
@@ -65,9 +73,8 @@ bool Links::on_frame(Time now, LinkId id, transport::Channel channel, const peer
     case peer::Frame::kChunk:
       if (link.dialled() || channel == 0 || channel > transport::kMaxChannels) return false;
       if (link.chunks_received.size() <= channel) link.chunks_received.resize(channel + 1);
-      reply.mutable_received()->set_channel(channel);
-      reply.mutable_received()->set_chunks(++link.chunks_received[channel]);
-      peers_.send(id, reply);
+      ++link.chunks_received[channel];
+      if (std::ranges::count(unconfirmed_, std::pair{id, channel}) == 0) unconfirmed_.emplace_back(id, channel);
       return true;
     case peer::Frame::kHello:
     case peer::Frame::kWelcome:
@@ -78,6 +85,18 @@ bool Links::on_frame(Time now, LinkId id, transport::Channel channel, const peer
   }
 }
 
+void Links::confirm_chunks() {
+  for (const auto& [id, channel] : unconfirmed_) {
+    const Link* link = find(id);
+    if (!link) continue;
+    peer::Frame frame;
+    frame.mutable_received()->set_channel(channel);
+    frame.mutable_received()->set_chunks(link->chunks_received[channel]);
+    peers_.send(id, frame);
+  }
+  unconfirmed_.clear();
+}
+
 void Links::remove(LinkId id) {
   scheduler_.remove_link(id);
   links_.erase(id);
@@ -86,6 +105,7 @@ void Links::remove(LinkId id) {
 std::vector<LinkId> Links::tend(Time now) {
   // If this host was itself stopped, the silence was its own.
   const bool overslept = now - std::exchange(tended_at_, now) > tuning_.silence / 2;
+  ++tendings_;
   std::vector<LinkId> silent;
   std::vector<LinkId> unused;
   for (auto& [id, link] : links_) {
@@ -95,7 +115,8 @@ std::vector<LinkId> Links::tend(Time now) {
     } else if (link.dialled() && link.attempts == 0 && now - link.unused_since > tuning_.silence) {
       unused.push_back(id);
     } else if (link.dialled() && link.version != 0) {
-      scheduler_.ping(now, id);
+      const bool rests = links_.size() > kFewLinks && scheduler_.is_waiting(id);
+      if (!rests || (tendings_ + id.value) % kTendingsToAPing == 0) scheduler_.ping(now, id);
     }
   }
   for (const LinkId id : unused) {

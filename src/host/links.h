@@ -33,14 +33,16 @@ class Links {
   // A link to that destination, which may not be up yet. Each call needs a `leave`.
   LinkId join(Time now, const HostName& peer, const std::string& address, bool same_site);
   void leave(Time now, LinkId id);
-  // Null if it is down.
   // How many attempts this host is the source of.
   size_t attempts() const;
+  // Null if it is down.
   const Link* find(LinkId id) const;
 
   void on_up(Time now, LinkId id, const HostName& peer, uint32_t version);
   // False on a protocol error.
   [[nodiscard]] bool on_frame(Time now, LinkId id, transport::Channel channel, const peer::Frame& frame);
+  // Sends one Received for each channel on which chunks have arrived since the last call.
+  void confirm_chunks();
   void remove(LinkId id);
 
   // Pings, hangs up on unused links, and returns those that have been silent for too long. Call at `due()`.
@@ -52,7 +54,9 @@ class Links {
   transport::Peers& peers_;
   transport::Scheduler& scheduler_;
   std::map<LinkId, Link> links_;
+  std::vector<std::pair<LinkId, transport::Channel>> unconfirmed_;
   Time tended_at_{};
+  uint64_t tendings_ = 0;
 };
 
 }  // namespace baton::host

@@ -6,13 +6,13 @@
 namespace baton::migration {
 namespace {
 
-// The VM's process is woken to hash memory once this much has landed.
-constexpr Bytes kWorthHashing = 512_KiB;
+// The VM's process is woken, to hash memory or to load devices, once this much has landed.
+constexpr Bytes kWorthAWake = 512_KiB;
 constexpr size_t kMaxAhead = 4096;
 
 }  // namespace
 
-Arrivals::Arrivals(const v1::VmSpec& spec, Bytes largest_device_window) {
+Arrivals::Arrivals(const v1::VmSpec& spec, Bytes largest_device_window, Duration patience) : patience_(patience) {
   for (const v1::DeviceGroup* device : hypervisor::devices_of(spec)) {
     streams_.push_back({.window = hypervisor::window_size(*device, largest_device_window)});
   }
@@ -45,7 +45,30 @@ void Arrivals::on_taken(uint32_t device, uint64_t offset) {
   streams_.at(device).taken = offset;
 }
 
-bool Arrivals::take_news(vm::Load& load) {
+void Arrivals::on_question(uint32_t device, uint64_t offset) {
+  if (device < streams_.size()) streams_[device].asked = offset;
+}
+
+// The source can go on sending while half of the windows that it is using are free.
+bool Arrivals::devices_are_worth_a_wake(Time now) {
+  Bytes untold;
+  Bytes windows;
+  bool answers = false;
+  for (Stream& stream : streams_) {
+    if (stream.told != stream.landed) stream.in_use_until = now + 4 * patience_;
+    if (now < stream.in_use_until) windows += stream.window;
+    untold += Bytes{stream.landed - stream.told};
+    answers |= stream.told < stream.asked && stream.asked <= stream.landed;
+  }
+  if (untold.none()) return false;
+  news_due_ = std::min(news_due_, now + patience_);
+  return answers || untold >= std::min(windows / 2, kWorthAWake) || now >= news_due_;
+}
+
+bool Arrivals::take_news(Time now, bool urgent, vm::Load& load) {
+  const bool devices_due = devices_are_worth_a_wake(now) || (urgent && news_due_ != kNever);
+  if (!devices_due && untold_memory_ < kWorthAWake) return false;
+  news_due_ = kNever;
   for (uint32_t number = 0; number < streams_.size(); ++number) {
     Stream& stream = streams_[number];
     if (std::exchange(stream.told, stream.landed) == stream.landed) continue;
@@ -53,7 +76,6 @@ bool Arrivals::take_news(vm::Load& load) {
     device.set_device(number);
     device.set_offset(stream.landed);
   }
-  if (load.devices().empty() && untold_memory_ < kWorthHashing) return false;
   load.set_memory(!std::exchange(untold_memory_, {}).none());
   return true;
 }

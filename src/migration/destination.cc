@@ -18,7 +18,7 @@ Destination::Destination(const HostFacts& host, const cluster::VmRecord& record)
     : host_(host),
       attempt_(record.attempt().number()),
       source_(record.owner()),
-      arrivals_(record.spec(), host.largest_device_window),
+      arrivals_(record.spec(), host.largest_device_window, host.tick),
       responder_(attempt_.value, arrivals_.devices()),
       legacy_(arrivals_.devices()) {}
 
@@ -53,6 +53,7 @@ bool Destination::take_frame(const peer::Frame& frame, Actions& actions) {
       return arrivals_.on_chunk(frame.chunk()) && (!finish_ || arrivals_.consistent_with(*finish_));
     case peer::Frame::kRequest: {
       const peer::Request& request = frame.request();
+      arrivals_.on_question(request.device(), request.offset());
       return reusable && responder_.on_request({frame.attempt(), request.device(), request.number(), request.offset()});
     }
     case peer::Frame::kMarker:
@@ -150,7 +151,9 @@ Time Destination::advance(Time now, Actions& actions) {
   answer(actions);
   if (stage_ != Stage::kReceiving) return kNever;
 
-  if (vm::Load load; arrivals_.take_news(load)) *actions.to_vm(attempt_).mutable_load() = std::move(load);
+  // With a legacy peer, loading stands in for the answers that it is not asked for.
+  const bool urgent = turn_ || finish_ || dialect_ != Dialect::kReusable;
+  if (vm::Load load; arrivals_.take_news(now, urgent, load)) *actions.to_vm(attempt_).mutable_load() = std::move(load);
   if (finish_ && arrivals_.complete(*finish_)) {
     stage_ = Stage::kVerifying;
     // What is verified must be what runs.
@@ -158,7 +161,7 @@ Time Destination::advance(Time now, Actions& actions) {
     *actions.to_vm(attempt_).mutable_verify() = *finish_;
   }
   if (turn_ && now >= turn_->expires) turn_.reset();
-  return turn_ ? turn_->expires : kNever;
+  return std::min(turn_ ? turn_->expires : kNever, arrivals_.news_due());
 }
 
 void Destination::answer(Actions& actions) {

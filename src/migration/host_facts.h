@@ -23,6 +23,9 @@ struct HostFacts {
   Duration tick{};
   Bytes largest_device_window;
   bool provoke_acks = false;
+
+  // All of a host's attempts tick together, so that it wakes once for them. Hosts do not.
+  Time next_tick(Time now) const { return now + tick - (now.time_since_epoch() + Duration(seed >> 32)) % tick; }
 };
 
 }  // namespace baton::migration

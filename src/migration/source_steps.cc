@@ -45,7 +45,7 @@ Time Source::offer(const Situation& situation, Actions& actions) {
         actions);
     return kNever;
   }
-  if (!readiness_) return situation.now + host_.tick;
+  if (!readiness_) return host_.next_tick(situation.now);
   if (situation.now >= repeat_at_) {
     actions.to_peer(attempt_).mutable_offer();
     repeat_after_ = std::clamp<Duration>(2 * repeat_after_, host_.tick / 16, 2 * host_.tick);
@@ -55,7 +55,7 @@ Time Source::offer(const Situation& situation, Actions& actions) {
 }
 
 Time Source::precopy(const Situation& situation, Actions& actions) {
-  const Time next_tick = situation.now + host_.tick;
+  const Time next_tick = host_.next_tick(situation.now);
   if (flow_.round == 0) return next_tick;
   const bool may_pause = armed_ && situation.now >= no_pause_before_;
   const bool converged = convergence_.advance(situation, may_pause, demand_, actions);

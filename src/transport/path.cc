@@ -1,6 +1,8 @@
 // The window's arithmetic. journal/sharing-a-link.md has the measurements behind it.
 #include "transport/path.h"
 
+#include <ranges>
+
 #include "hypervisor/shape.h"
 
 namespace baton::transport {
@@ -16,6 +18,10 @@ constexpr uint32_t kSteadyPongs = 6;
 constexpr uint64_t kMaxChunksInWindow = 96;
 // In slacks. Beyond this the hosts themselves are the bottleneck, and more in flight would only delay a pause.
 constexpr int kLongestWaitForACore = 6;
+
+Bytes whole_pages(double bytes) {
+  return hypervisor::kPage * static_cast<uint64_t>(std::llround(bytes / hypervisor::kPage.real()));
+}
 
 }  // namespace
 
@@ -51,9 +57,17 @@ Bytes Path::chunk_size() const {
   // On a long path most of the window is distance. A chunk must still pass the bottleneck within the slack.
   const double near =
       to_seconds(tuning_.slack) / to_seconds(base() + (share_.right_of_way ? share_.ceiling : tuning_.slack));
-  const Bytes wanted{static_cast<uint64_t>(window_ * near / (2 * std::max(channels() * near, 1.0)))};
-  const Bytes size = std::clamp(wanted, tuning_.smallest_chunk, tuning_.largest_chunk);
-  return hypervisor::kPage * std::max<uint64_t>(size.count() / hypervisor::kPage.count(), 1);
+  double wanted = window_ * near / (2 * std::max(channels() * near, 1.0));
+  if (share_.in_company) {
+    wanted = std::max(wanted, std::min(window_ * std::min(1.25 * near, 1.0), tuning_.worthwhile_burst.real()));
+  }
+  return std::clamp(whole_pages(wanted), tuning_.smallest_chunk, tuning_.largest_chunk);
+}
+
+Bytes Path::room() const {
+  const double free = window_ - in_flight_.real();
+  const double least = share_.urgent || in_flight_.none() ? 0 : 0.6 * chunk_size().real();
+  return free > least ? std::max(whole_pages(free), tuning_.smallest_chunk) : Bytes{};
 }
 
 Channel Path::on_sent(Parcel parcel) {
@@ -67,6 +81,11 @@ Channel Path::on_sent(Parcel parcel) {
   in_flight_ += parcel.bytes;
   lane->in_flight += parcel.bytes;
   parcel.saturated = in_flight_.real() >= window_ / 2;
+  // A burst is as full as its last chunk makes it.
+  for (Parcel& earlier : lane->parcels | std::views::reverse) {
+    if (earlier.sent_at != parcel.sent_at || earlier.saturated) break;
+    earlier.saturated = parcel.saturated;
+  }
   parcel.right_of_way = share_.right_of_way;
   last_busy_ = parcel.sent_at;
   lane->parcels.push_back(parcel);
@@ -78,17 +97,21 @@ std::optional<std::vector<Path::Parcel>> Path::on_received(Time now, const peer:
   if (received.channel() == 0 || received.channel() > lanes_.size()) return std::nullopt;
   Lane& lane = lanes_[received.channel() - 1];
   if (received.chunks() > lane.received + lane.parcels.size()) return std::nullopt;
+  // A channel's first chunks also waited for its handshake.
+  const bool timed = received.channel() == 1 || lane.received > 1;
   std::vector<Parcel> parcels;
+  Bytes landed;
   for (; lane.received < received.chunks(); ++lane.received) {
     const Parcel& parcel = parcels.emplace_back(lane.parcels.front());
     lane.parcels.pop_front();
-    lane.in_flight -= parcel.bytes;
-    in_flight_ -= parcel.bytes;
+    landed += parcel.bytes;
     if (!parcel.right_of_way) meter_.on_delivered(now, parcel.sent_at, parcel.bytes, parcel.saturated);
-    // A channel's first chunks also waited for its handshake.
-    if (received.channel() != 1 && lane.received <= 1) continue;
-    lane.trip = now - parcel.sent_at;
-    adjust_window(parcel, quickest_trip(now, lane), wire);
+  }
+  lane.in_flight -= landed;
+  in_flight_ -= landed;
+  if (timed && !parcels.empty()) {
+    lane.trip = now - parcels.back().sent_at;
+    adjust_window(landed, parcels.back().saturated, quickest_trip(now, lane), wire);
   }
   last_busy_ = now;
   return parcels;
@@ -103,24 +126,24 @@ Duration Path::quickest_trip(Time now, const Lane& latest) const {
   return quickest;
 }
 
-void Path::adjust_window(const Parcel& parcel, Duration trip, std::optional<Wire> wire) {
+void Path::adjust_window(Bytes landed, bool saturated, Duration trip, std::optional<Wire> wire) {
   shortest_trip_ = std::min(shortest_trip_, trip);
-  queueing_ += (trip - base() - queueing_) / (queueing_ == Duration::zero() ? 1 : 8);
+  const Duration on_the_wire = wire ? std::min(trip, wire->round_trip + meter_.rate().time_for(wire->unsent)) : trip;
+  queueing_ += (on_the_wire - base() - queueing_) / (queueing_ == Duration::zero() ? 1 : 8);
   // One late chunk is more likely a host that was slow to run than a queue.
   const Duration delay = std::max<Duration>(std::min(trip, std::exchange(last_trip_, trip)), 1us);
   // On busy hosts, the window must also cover the wait for a core. That is no queue, and no reason to back off.
   Duration distance = base();
-  if (wire && !share_.right_of_way) {
-    const Duration on_the_wire = wire->round_trip + meter_.rate().time_for(wire->unsent);
+  if (!share_.right_of_way) {
     distance += std::clamp(delay - on_the_wire, Duration::zero(), kLongestWaitForACore * tuning_.slack);
   }
   const double headroom = to_seconds(distance + share_.ceiling) / to_seconds(delay);
   const double at_ceiling = window_ * std::min(headroom < 1 && !share_.urgent ? headroom * headroom : headroom, 3.0);
   const double at_share = window_ * to_seconds(distance + tuning_.slack) / to_seconds(delay) + share_.bytes.real();
   const double target = share_.right_of_way ? at_ceiling : std::min(at_ceiling, at_share);
-  if (target > window_ && !parcel.saturated) return;
+  if (target > window_ && !saturated) return;
   // Half of the way in each round trip.
-  window_ += (target - window_) * std::min(parcel.bytes.real() / std::max(window_, 1.0), 1.0) / 2;
+  window_ += (target - window_) * std::min(landed.real() / std::max(window_, 1.0), 1.0) / 2;
   window_ = std::clamp(window_, tuning_.smallest_chunk.real() / 2, (tuning_.largest_chunk * kMaxChunksInWindow).real());
 }
 

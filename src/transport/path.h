@@ -26,6 +26,8 @@ class Path {
     bool right_of_way = false;
     // See Tuning::one_thread.
     bool busy_host = false;
+    // Another path keeps the host's link busy while this one waits for an answer, so it may send all at once.
+    bool in_company = false;
   };
 
   struct Parcel {
@@ -44,7 +46,8 @@ class Path {
 
   // Called while it is being served. `expected` is a guess at its rate, for when it has been idle.
   void set_share(Time now, const Share& share, Rate expected);
-  bool has_room() const { return in_flight_.real() < window_; }
+  // What may be sent now: nothing until that is about a chunk, since few large writes cost less than many small.
+  Bytes room() const;
   Bytes in_flight() const { return in_flight_; }
   Bytes chunk_size() const;
   // Returns the channel to send it on.
@@ -76,7 +79,7 @@ class Path {
 
   Channel channels() const;
   Duration quickest_trip(Time now, const Lane& latest) const;
-  void adjust_window(const Parcel& parcel, Duration trip, std::optional<Wire> wire);
+  void adjust_window(Bytes landed, bool saturated, Duration trip, std::optional<Wire> wire);
 
   const Tuning& tuning_;
   bool same_site_;

@@ -101,13 +101,29 @@ void Scheduler::on_pong(Time now, LinkId link, Time pinged_at) {
     if (way_.on_sample(now, pinged_at, queueing)) ++entry->uncontested_holds;
     if (holds_way(*entry)) stirred_.push_back(entry->vm);
   }
-  // A path that does not meet the queue that the served ones meet has room, however busy they are. Routes are added
-  // one at a time, since each may be the one that fills the host's own link.
-  const bool waits = route.wanted && route.serving == 0 && pinged_at > widened_at_;
-  if (waits && queueing < std::max(tuning_.slack, shortest_served_queue()) / 2) {
+  if (route.wanted && route.serving == 0 && pinged_at > widened_at_) weigh_spare_room(now, route, queueing);
+}
+
+// A waiting path that does not meet the queue that the served ones meet has room, however busy they are. One that
+// does meet it shares their bottleneck, where more paths only mean smaller chunks. A queue comes and goes, so one ping
+// decides nothing; and routes are added one at a time, since each may be the one that fills the host's own link.
+void Scheduler::weigh_spare_room(Time now, Route& route, Duration queueing) {
+  constexpr int kPingsToBeSure = 3;
+  const Duration served = std::max(tuning_.slack, shortest_served_queue());
+  if (queueing < served / 2) {
+    pings_with_room_ = std::min(std::max(pings_with_room_, 0) + 1, kPingsToBeSure);
+    look_for_spare_at_ = std::min(look_for_spare_at_, now + 3 * tuning_.slack);
+  } else {
+    pings_with_room_ = std::min(pings_with_room_, 0) - 1;
+  }
+  if (pings_with_room_ == kPingsToBeSure) {
     route.spare = true;
     widened_at_ = now;
-    look_for_spare_at_ = now + 3 * tuning_.slack;
+  } else if (pings_with_room_ == -kPingsToBeSure) {
+    const auto is_spare = [](const auto& entry) { return entry->route->spare; };
+    const auto youngest = std::ranges::find_if(entries_.rbegin(), entries_.rend(), is_spare);
+    if (youngest != entries_.rend()) (*youngest)->route->spare = false;
+    pings_with_room_ = 0;
   }
 }
 

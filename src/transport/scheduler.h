@@ -46,6 +46,8 @@ class Scheduler {
     const Entry* entry = find(vm);
     return !entry || entry->held_back;
   }
+  // The same, of all that the link had to send.
+  bool is_waiting(LinkId link) const { return routes_.at(link).wanted && routes_.at(link).serving == 0; }
 
  private:
   struct Route {
@@ -93,6 +95,7 @@ class Scheduler {
   bool holds_way(const Entry& entry) const;
   void tend_way(Time now);
   void look_for_spare_routes(Time now);
+  void weigh_spare_room(Time now, Route& route, Duration queueing);
   std::vector<Claim> claims();
   size_t choose(Time now, std::vector<Claim>& claims);
   Path::Share share(const Claim& claim, size_t routes) const;
@@ -115,6 +118,8 @@ class Scheduler {
   RateMeter meter_;
   double weight_ = 1;
   Time widened_at_{};
+  // How many pings in a row found room on a waiting path; negative, how many did not.
+  int pings_with_room_ = 0;
   Time look_for_spare_at_ = kNever;
 
   RightOfWay way_;

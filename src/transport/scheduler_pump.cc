@@ -143,7 +143,7 @@ Path::Share Scheduler::share(const Claim& claim, size_t routes) const {
   const Bytes measured = urgent ? std::max(meter_.rate(), meter_.best()).in(ceiling / 2) : meter_.rate().in(ceiling);
   const Bytes affordable = meter_.rate().known() ? measured : tuning_.queued / 4;
   return {std::min(wanted, affordable) / routes + Bytes{1}, ceiling, urgent, holds_way(*claim.entry),
-          meter_.rate() > tuning_.one_thread};
+          meter_.rate() > tuning_.one_thread, routes > 1 && !urgent && !claim.entry->route->spare};
 }
 
 void Scheduler::serve(Time now, const Claim& claim) {
@@ -154,13 +154,15 @@ void Scheduler::serve(Time now, const Claim& claim) {
     hypervisor_.send(entry.vm, std::move(command));
   }
   const bool had_work = entry.outflow.has_work(Scope::kEverything);
-  while (path.has_room()) {
+  for (Bytes room = path.room(); !room.none();) {
     peer::Frame frame;
     peer::Chunk& chunk = *frame.mutable_chunk();
-    const bool padding = !entry.outflow.next_chunk(claim.scope, path.chunk_size(), chunk);
+    const Bytes size = room <= path.chunk_size() + tuning_.smallest_chunk ? room : path.chunk_size();
+    const bool padding = !entry.outflow.next_chunk(claim.scope, size, chunk);
     // With the right of way, padding keeps the queue long and measures what the pause will get.
     if (padding && (claim.urgency != Urgency::kRightOfWay || entry.outflow.has_work(claim.scope))) break;
-    if (padding) chunk.set_bytes(path.chunk_size().count());
+    if (padding) chunk.set_bytes(size.count());
+    room -= std::min(room, Bytes{chunk.bytes()});
     frame.set_vm(entry.vm.value);
     frame.set_attempt(entry.attempt.value);
     const auto device = chunk.has_device() ? std::optional{chunk.device()} : std::nullopt;

@@ -13,6 +13,8 @@ struct Tuning {
   // Delay that is put down to the hosts' own scheduling, and not to a queue.
   Duration slack = 2ms;
   Bytes smallest_chunk = 8_KiB;
+  // A burst of this size costs the two hosts little more than a small one does.
+  Bytes worthwhile_burst = 64_KiB;
   Bytes largest_chunk = 1_MiB;
   // See hypervisor::window_size. Both ends must agree on it.
   Bytes largest_device_window = 8_MiB;

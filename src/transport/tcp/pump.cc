@@ -105,6 +105,7 @@ void Pump::read() {
       }
     }
     if (sink_->hold_back()) return;
+    if (buffers > 0 && stream_->socket().drained()) return run_when(Watcher::wait_read, &Pump::read);
     if (buffers == kBuffersPerTurn) return run_soon(&Pump::read);
     if (!stream_->socket().receive()) return run_when(Watcher::wait_read, &Pump::read);
   }

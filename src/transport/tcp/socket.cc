@@ -111,6 +111,7 @@ bool Socket::receive() {
   const ssize_t count = ::recv(descriptor(), space.data(), space.size(), 0);
   if (count == 0) throw ConnectionError("the peer closed the connection");
   if (count < 0 && !would_block()) throw_errno();
+  drained_ = std::cmp_less(count, space.size());
   in_.filled(static_cast<size_t>(std::max<ssize_t>(count, 0)));
   return count > 0;
 }

@@ -59,6 +59,8 @@ class Socket {
 
   // Refills the input from the kernel if it is empty. False if there is still nothing to read.
   bool receive();
+  // The last refill took all that the kernel had.
+  bool drained() const { return drained_; }
   // True if all output has gone to the kernel.
   bool flush();
 
@@ -66,6 +68,7 @@ class Socket {
   Descriptor descriptor_;
   BorrowedBuffer in_;
   BorrowedBuffer out_;
+  bool drained_ = false;
 };
 
 struct HostAndPort {
