@@ -51,6 +51,7 @@ class Agent : private Controllers::Listener,
     Time due = kNever;
     bool touched = false;
     bool counted_as_unsent = false;
+    bool in_pause = false;
     // The next heartbeat should say how its process began.
     bool news = false;
   };
@@ -75,6 +76,7 @@ class Agent : private Controllers::Listener,
   void wake_by(Time time);
   void advance(Vm& vm, Time now);
   void follow_attempt(Vm& vm);
+  void follow_pause(Vm& vm, bool in_pause);
   void part_from_link(Vm& vm);
   void carry_out(Vm& vm);
   struct Performer;
@@ -100,6 +102,7 @@ class Agent : private Controllers::Listener,
   std::set<std::pair<Time, VmName>> timers_;
   Time wake_at_ = kNever;
   Time woke_at_{};
+  uint32_t in_pause_ = 0;
   bool superseded_ = false;
   // A controller has listed its records. Until then, a VM with no process and no record may yet be this host's.
   bool knows_its_vms_ = false;

@@ -148,12 +148,18 @@ void Agent::follow_attempt(Vm& vm) {
     turns_.drop(name);
   }
   if (!source && !destination) part_from_link(vm);
+  follow_pause(vm, source ? source->in_pause(now()) : destination && destination->in_pause());
 
   // A drain opens the next attempt when it hears of this.
   const bool unsent = source && !source->unsent().none();
   const bool was_unsent = std::exchange(vm.counted_as_unsent, unsent);
   if (was_unsent && !unsent) heartbeat_due_ = std::min(heartbeat_due_, now());
   if (unsent && (!was_unsent || !scheduler_.rate().known())) report_once_measured();
+}
+
+void Agent::follow_pause(Vm& vm, bool in_pause) {
+  if (std::exchange(vm.in_pause, in_pause) == in_pause) return;
+  if (in_pause ? in_pause_++ == 0 : --in_pause_ == 0) ports_.clock.hurry(in_pause);
 }
 
 void Agent::part_from_link(Vm& vm) {

@@ -19,6 +19,8 @@ class Clock {
   // Calls Agent::on_wake at that time, or as soon as the events that are already waiting have been handled.
   // Replaces the last call.
   virtual void wake_at(Time time) = 0;
+  // While this is set a VM is paused, and the agent should get a processor before any ordinary work does.
+  virtual void hurry(bool /*on*/) {}
 };
 
 // One stream to one controller at a time. The agent chooses which, and when to try again.

@@ -133,6 +133,11 @@ std::optional<Destination::TurnWish> Destination::turn_wish() const {
   return TurnWish{turn_->request.number(), from_us(turn_->request.transfer_us())};
 }
 
+bool Destination::in_pause() const {
+  if (stage_ == Stage::kReceiving) return finish_ || (turn_ && turn_->expires != kNever);
+  return stage_ > Stage::kReceiving && stage_ < Stage::kRunning;
+}
+
 void Destination::on_turn(Time now, Duration queue, Actions& actions) {
   if (!turn_) return;
   turn_->expires = now + from_us(turn_->request.budget_us());

@@ -43,6 +43,8 @@ class Destination {
   AttemptNumber attempt() const { return attempt_; }
   // Set from when the turn could be used until it is over.
   std::optional<TurnWish> turn_wish() const;
+  // The VM is paused, or about to be.
+  bool in_pause() const;
   // Set once the copy has been dropped.
   const std::optional<cluster::Ending>& ending() const { return ending_; }
 

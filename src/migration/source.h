@@ -37,6 +37,8 @@ class Source {
   bool wants_arm() const { return wants_arm_ && !armed_ && !ending_; }
   // It has given up, and cannot count on the destination having heard.
   bool wants_to_ask(Time now) const;
+  // What it does next decides how long the VM stays paused.
+  bool in_pause(Time now) const;
   bool granted() const { return stage_ == Stage::kGranted; }
   // The VM runs here, and has promised never to give up to this attempt.
   bool over() const { return stage_ == Stage::kOver; }

@@ -101,7 +101,11 @@ Time Source::take_turn(const Situation& situation, bool gate_open, Actions& acti
   tally_.set_predicted_pause_us(to_us(situation.predicted_pause()));
   demand_.urgency = Urgency::kPaused;
   demand_.pause_transfer = transfer;
-  actions.to_vm(attempt_).mutable_pause()->set_budget_us(to_us(limits_.pause_budget));
+  vm::Pause& pause = *actions.to_vm(attempt_).mutable_pause();
+  pause.set_budget_us(to_us(limits_.pause_budget));
+  // A host that is late to run the agent will be late to run the watchdog. A long pause has no time to give it.
+  const Duration spare = scaled(limits_.pause_budget, 0.8) - 2 * situation.predicted_pause();
+  pause.set_early_us(to_us(std::max(std::min({host_.lateness, limits_.pause_budget / 3, spare}), Duration::zero())));
   return kNever;
 }
 
@@ -160,6 +164,11 @@ Time Source::repeat_grant(Time now, Actions& actions) {
     repeat_after_ = std::min(scaled(repeat_after_, 1.5), host_.tick);
   }
   return repeat_at_;
+}
+
+bool Source::in_pause(Time now) const {
+  if (!granted()) return stage_ >= Stage::kPausing && stage_ <= Stage::kGivingUp;
+  return !destination_runs_ && now < paused_at_ + limits_.pause_budget;
 }
 
 bool Source::wants_to_ask(Time now) const {

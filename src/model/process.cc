@@ -50,7 +50,7 @@ void Process::on_attempt_command(const vm::Command& command) {
     case vm::Command::kThrottle:
       return on_throttle(command.throttle());
     case vm::Command::kPause:
-      return on_pause(from_us(command.pause().budget_us()));
+      return on_pause(command.pause());
     case vm::Command::kResume:
       return undo_pause();
     case vm::Command::kStopCopy:

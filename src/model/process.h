@@ -56,7 +56,7 @@ class Process : public std::enable_shared_from_this<Process> {
   void on_begin_precopy(AttemptNumber attempt, const vm::BeginPrecopy& begin);
   void on_read(const vm::Read& read);
   void on_throttle(uint32_t percent);
-  void on_pause(Duration budget);
+  void on_pause(const vm::Pause& pause);
   void on_stop_copy();
   void on_give_up(const vm::GiveUp& give_up);
   void on_renounce(AttemptNumber attempt);

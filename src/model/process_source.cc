@@ -60,7 +60,7 @@ void Process::on_throttle(uint32_t percent) {
   regrow_on_time();
 }
 
-void Process::on_pause(Duration budget) {
+void Process::on_pause(const vm::Pause& pause) {
   if (state_ != State::kRunning) return;
   for (uint32_t device = 0; device < outgoing_->devices().size(); ++device) {
     apply(schedule_->fire(v1::Regrowth::PAUSE, device));
@@ -68,7 +68,8 @@ void Process::on_pause(Duration budget) {
   state_ = State::kPaused;
   machine_->set_speed(0);
   observer().on_stop(name_, machine_->snapshot(), attempt_);
-  resume_by_ = now() + budget - std::min(kWatchdogMargin, budget / 10);
+  const Duration budget = from_us(pause.budget_us());
+  resume_by_ = now() + budget - std::min(kWatchdogMargin, budget / 10) - from_us(pause.early_us());
   wake_at(resume_by_);
   vm::Event answer = event();
   add_all_statuses(*answer.mutable_paused());

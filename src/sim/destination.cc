@@ -8,6 +8,8 @@ namespace {
 
 // Memory that a virtual host has not used lately comes at only 0.5 GB/s a thread.
 constexpr int kAllocatingThreads = 8;
+// The source asks for its turn just before it pauses, but may think better of it.
+constexpr Duration kLongestExpectation = 500ms;
 
 }  // namespace
 
@@ -35,6 +37,7 @@ void Destination::on_command(const vm::Command& command) {
   if (command.has_verify()) return on_verify(command.verify());
   if (command.has_catch_up()) {
     machine_.state().memory().hash_landed();
+    pause_expected_until_ = now() + kLongestExpectation;
     vm::Event event;
     event.mutable_caught_up();
     agent_.tell(attempt_, std::move(event));
@@ -69,6 +72,7 @@ void Destination::on_run(const peer::Seal& seal) {
 }
 
 void Destination::on_time() {
+  if (pause_expected_until_ && now() >= *pause_expected_until_) pause_expected_until_.reset();
   // The devices load while memory is hashed here.
   ask_devices();
   machine_.devices().flush();
@@ -126,7 +130,7 @@ void Destination::try_to_verify() {
 }
 
 Time Destination::next_wake() const {
-  Time wake = kNever;
+  Time wake = pause_expected_until_.value_or(kNever);
   for (uint32_t device = 0; device < landed_.size(); ++device) wake = std::min(wake, loaded_at(device));
   return wake;
 }

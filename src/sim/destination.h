@@ -24,6 +24,8 @@ class Destination {
   // Call it after each wake's commands.
   void on_time();
   Time next_wake() const;
+  // The VM is paused, or about to be.
+  bool in_pause() const { return finished_ || pause_expected_until_; }
 
  private:
   void on_load(const vm::Load& load);
@@ -45,6 +47,7 @@ class Destination {
   std::vector<uint64_t> landed_;
   std::vector<uint64_t> told_;
   bool memory_landed_ = false;
+  std::optional<Time> pause_expected_until_;
   bool finished_ = false;
   std::optional<peer::Seal> verified_;
 };

@@ -7,15 +7,15 @@
 namespace baton::sim {
 namespace {
 
-hypervisor::Channel start_process(const Arguments& arguments, const VmState& state, const DeviceState& device) {
+std::pair<pid_t, hypervisor::Channel> start_process(const Arguments& arguments, const VmState& state, const DeviceState& device) {
   static const std::filesystem::path kProgram =
       std::filesystem::read_symlink("/proc/self/exe").replace_filename("baton-device");
   auto [ours, theirs] = hypervisor::socket_pair();
-  hypervisor::spawn(
+  const pid_t pid = hypervisor::spawn(
       {.path = kProgram,
        .arguments = {"--vm", arguments.vm.value, "--host", arguments.host.value, "--history", arguments.history},
        .descriptors = {theirs.get(), hypervisor::kLockFd, device.file().fd(), state.shared().file().fd()}});
-  return hypervisor::Channel(std::move(ours));
+  return {pid, hypervisor::Channel(std::move(ours))};
 }
 
 bool is_news(const vm::Loading::Device& latest, const vm::Loading::Device& before) {
@@ -39,7 +39,7 @@ DeviceBank::DeviceBank(const Identity& identity, const v1::VmSpec& spec, VmState
     } else {
       setup.set_device(number);
       *setup.mutable_group() = *group;
-      port.channel = start_process(identity.arguments, state, device);
+      std::tie(port.pid, port.channel) = start_process(identity.arguments, state, device);
       port.channel->queue(setup);
     }
     ++number;
@@ -56,6 +56,12 @@ void DeviceBank::post(uint32_t device, const wire::DeviceRequest& request) {
 void DeviceBank::flush() {
   for (Port& port : ports_) {
     if (port.channel) port.channel->flush();
+  }
+}
+
+void DeviceBank::hurry(Haste haste) const {
+  for (const Port& port : ports_) {
+    if (port.channel) set_haste(haste, port.pid);
   }
 }
 

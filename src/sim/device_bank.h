@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/scheduling.h"
 #include "sim/device.h"
 #include "sim/poller.h"
 #include "sim/vm_state.h"
@@ -21,6 +22,7 @@ class DeviceBank {
 
   void post(uint32_t device, const wire::DeviceRequest& request);
   void flush();
+  void hurry(Haste haste) const;
   // Blocks until every request has been answered.
   void await_replies();
   void watch(Poller& poller) const;
@@ -41,6 +43,8 @@ class DeviceBank {
     // One of these.
     std::unique_ptr<Device> packed;
     std::optional<hypervisor::Channel> channel;
+    // With a channel. It is never reaped while this process lives, so the number stays its own.
+    pid_t pid = 0;
 
     int unanswered = 0;
     wire::DeviceReply last_reply;

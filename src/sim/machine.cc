@@ -95,6 +95,14 @@ Time Machine::stop() {
   return began;
 }
 
+void Machine::hurry(Haste haste) {
+  if (std::exchange(haste_, haste) == haste) return;
+  // Whoever gives its priority up first may have to wait before it can do the rest.
+  if (haste != Haste::kShortTurns) set_haste(haste);
+  devices_.hurry(haste);
+  if (haste == Haste::kShortTurns) set_haste(haste);
+}
+
 wire::DeviceRequest Machine::request() const {
   wire::DeviceRequest request;
   request.set_mode(mode_);

@@ -37,6 +37,8 @@ class Machine {
   // Each of these two returns once every device has done so. stop() returns when the first part did.
   void run(std::string_view from, wire::Mode mode);
   Time stop();
+  // Applies to this process and to those of its devices.
+  void hurry(Haste haste);
 
   // What every request to a device starts as.
   wire::DeviceRequest request() const;
@@ -62,6 +64,7 @@ class Machine {
   GuestClock clock_;
 
   wire::Mode mode_ = wire::STOP;
+  Haste haste_ = Haste::kShortTurns;
   wire::Fold fold_;
   std::optional<JournalWriter> journal_;
   uint64_t generation_;

@@ -7,7 +7,7 @@ namespace baton::sim {
 namespace {
 
 // Guests that have only just arrived have better things to do than free memory.
-constexpr Duration kArrivalGrace = 200ms;
+constexpr Duration kReleaseGrace = 200ms;
 // So that little of the record is lost if the process is killed.
 constexpr Duration kMostUnrecordedLoss = 100ms;
 
@@ -23,7 +23,7 @@ Source::Source(Machine& machine, AgentLink& agent, vm::Standing standing)
       agent_(agent),
       standing_(std::move(standing)),
       renounced_(standing_.arrived_by()),
-      release_windows_at_(standing_.arrived_by() != 0 ? now() + kArrivalGrace : kNever) {}
+      release_windows_at_(standing_.arrived_by() != 0 ? now() + kReleaseGrace : kNever) {}
 
 void Source::on_command(const vm::Command& command) {
   // Any amount of time may have passed since the last command, if the process was stopped.
@@ -41,7 +41,7 @@ void Source::on_command(const vm::Command& command) {
     case vm::Command::kProvoke:
       return on_provoke(command.provoke());
     case vm::Command::kPause:
-      return on_pause(from_us(command.pause().budget_us()));
+      return on_pause(command.pause());
     case vm::Command::kResume:
       return pause_can_be_undone() ? resume() : void();
     case vm::Command::kStopCopy:
@@ -111,7 +111,7 @@ void Source::on_provoke(const vm::Provoke& provoke) {
   tell(std::move(event));
 }
 
-void Source::on_pause(Duration budget) {
+void Source::on_pause(const vm::Pause& pause) {
   if (phase_ != Phase::kPrecopy) return;
   for (uint32_t device = 0; device < machine_.devices().size(); ++device) {
     apply(migration_->schedule.fire(v1::Regrowth::PAUSE, device, elapsed()));
@@ -120,8 +120,10 @@ void Source::on_pause(Duration budget) {
   machine_.devices().await_replies();
   report_devices();
 
+  const Duration budget = from_us(pause.budget_us());
+  machine_.hurry(Haste::kWatchdog);
   budget_ends_ = machine_.stop() + budget;
-  watchdog_ = budget_ends_ - time_to_resume(budget);
+  watchdog_ = budget_ends_ - time_to_resume(budget) - from_us(pause.early_us());
   phase_ = Phase::kPaused;
   record_throttling();
   vm::Event event;
@@ -166,6 +168,7 @@ void Source::on_give_up(const vm::GiveUp& give_up) {
 void Source::on_renounce(uint64_t attempt) {
   if (given_up() && attempt >= attempt_) return tell_gave_up();
   if (attempt >= attempt_) end_attempt();
+  if (phase_ == Phase::kIdle) release_windows();
   renounced_ = std::max(renounced_, attempt);
   vm::Event event;
   event.mutable_renounced();
@@ -211,7 +214,12 @@ void Source::end_attempt() {
   machine_.devices().take_statuses();
   phase_ = Phase::kIdle;
   renounced_ = std::max(renounced_, attempt_);
-  machine_.state().shared().release_windows();
+  // Until the agent has heard, it may still be sending from them, and the destination would take zeros for damage.
+  release_windows_at_ = now() + kReleaseGrace;
+}
+
+void Source::release_windows() {
+  if (std::exchange(release_windows_at_, kNever) != kNever) machine_.state().shared().release_windows();
 }
 
 void Source::check_watchdog() {
@@ -223,10 +231,7 @@ void Source::on_time() {
   machine_.catch_up();
   if (phase_ == Phase::kPrecopy) apply(migration_->schedule.fire_timers(elapsed()));
   if (machine_.clock().lost() >= kMostUnrecordedLoss) record_throttling();
-  if (release_windows_at_ != kNever && now() >= release_windows_at_) {
-    release_windows_at_ = kNever;
-    machine_.state().shared().release_windows();
-  }
+  if (now() >= release_windows_at_) release_windows();
 }
 
 Time Source::next_wake() const {

@@ -18,6 +18,7 @@ class Source {
 
   const vm::Standing& standing() const { return standing_; }
   bool given_up() const { return phase_ == Phase::kGivenUp; }
+  bool pause_can_be_undone() const { return phase_ == Phase::kPaused || phase_ == Phase::kStopCopy; }
   bool tracking() const { return phase_ != Phase::kIdle; }
 
   void on_command(const vm::Command& command);
@@ -44,16 +45,16 @@ class Source {
   void on_query();
   void on_throttle(uint32_t percent);
   void on_provoke(const vm::Provoke& provoke);
-  void on_pause(Duration budget);
+  void on_pause(const vm::Pause& pause);
   void on_stop_copy();
   void on_give_up(const vm::GiveUp& give_up);
   void on_renounce(uint64_t attempt);
   void on_reinstate();
 
-  bool pause_can_be_undone() const { return phase_ == Phase::kPaused || phase_ == Phase::kStopCopy; }
   void check_watchdog();
   void resume();
   void end_attempt();
+  void release_windows();
   Elapsed elapsed() const;
   void apply(const std::vector<wire::Input>& inputs);
   void record_throttling();

@@ -52,6 +52,8 @@ void VmLoop::sleep() {
   if (source_) source_->report_devices();
   if (machine_) machine_->devices().flush();
   agent_.flush();
+  if (source_ && !source_->pause_can_be_undone()) machine_->hurry(Haste::kShortTurns);
+  if (destination_) machine_->hurry(destination_->in_pause() ? Haste::kInPause : Haste::kShortTurns);
 
   agent_.watch(poller_);
   guest_.watch(poller_);

@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "base/lifetime.h"
+#include "base/scheduling.h"
 #include "host/ports.h"
 
 namespace baton::host {
@@ -16,6 +17,7 @@ class AsioClock final : public Clock {
 
   Time now() const override { return Time::clock::now(); }
   void wake_at(Time time) override;
+  void hurry(bool on) override { set_haste(on ? Haste::kInPause : Haste::kShortTurns); }
 
  private:
   void schedule();

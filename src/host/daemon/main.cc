@@ -143,7 +143,7 @@ int main(int argc, char** argv) try {
   std::signal(SIGPIPE, SIG_IGN);
   host::raise_descriptor_limit();
   // The VMs inherit this too.
-  ask_for_short_turns();
+  set_haste(Haste::kShortTurns);
   return host::Daemon{settings}.run();
 } catch (const std::exception& error) {
   fmt::print(stderr, "baton-host: {}\n", error.what());
