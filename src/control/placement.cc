@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <span>
 
 namespace baton::control {
 namespace {
@@ -54,7 +55,32 @@ Placement::Choice Placement::choose(const Wish& wish) const {
     const Candidate candidate = best_in(kind, wish);
     if (candidate.host && (!best.host || candidate.cost < best.cost)) best = candidate;
   }
-  return {best.host, best.host ? v1::REASON_NONE : why_nowhere(wish)};
+  if (!best.host) return {.reason = why_nowhere(wish)};
+  const Host* acquaintance = acquaintance_as_good_as(*best.host, wish);
+  return {.host = acquaintance ? acquaintance : best.host};
+}
+
+// A source with many attempts under way does better to use the links that it has. That loads the destinations less
+// evenly, so it is done only while there are enough VMs left to even them out again.
+const Host* Placement::acquaintance_as_good_as(const Host& best, const Wish& wish) const {
+  const Seat* source = wish.source ? find(seats_, wish.source->name) : nullptr;
+  const auto waiting = demand_.find(wish.need);
+  if (!source || waiting == demand_.end() || source->acquaintances.size() < kLinksEnough) return nullptr;
+  const Seat& rival = seats_.at(best.name);
+  const size_t vms = std::min<size_t>(waiting->second / (2 * rival.kind->hosts), 3);
+  const double leeway = (wish.size * vms).real();
+  if (vms == 0) return nullptr;
+
+  for (const Host* host : std::span(source->acquaintances).first(kLinksEnough - kDestinationsRemembered)) {
+    const Seat& seat = seats_.at(host->name);
+    if (seat.kind != rival.kind || seat.free_slots == 0 || seat.incoming.none()) continue;
+    if (contains(wish.excluded, host->name) || contains(wish.shunned, host->name)) continue;
+    const Rack& rack = racks_.at(seat.rack);
+    if (std::get<double>(seat.rank) > std::get<double>(rival.rank) + leeway / seat.width) continue;
+    if (std::get<double>(rack.rank) > std::get<double>(racks_.at(rival.rack).rank) + 2 * leeway / rack.width) continue;
+    return host;
+  }
+  return nullptr;
 }
 
 Placement::Candidate Placement::best_in(const Kind& kind, const Wish& wish) const {

@@ -72,6 +72,11 @@ class Placement : public Fleet::Listener {
   void set_demand(Demand demand) { demand_ = std::move(demand); }
 
  private:
+  // A source sends to about three attempts at a time, so the next should differ from the last two.
+  static constexpr size_t kDestinationsRemembered = 2;
+  // Twice that many links leave it a choice. Each further one costs two TLS handshakes, and pings.
+  static constexpr size_t kLinksEnough = 6;
+
   // Lowest first: its load, slots taken, and how recently it was chosen.
   using HostRank = std::tuple<double, size_t, uint64_t, std::string>;
   using RackRank = std::tuple<double, uint64_t, std::string>;
@@ -107,6 +112,8 @@ class Placement : public Fleet::Listener {
     uint64_t chosen = 0;
     // Where its latest VMs were sent, newest last.
     std::vector<const Host*> sent_to;
+    // The same, further back and without repeats.
+    std::vector<const Host*> acquaintances;
   };
   struct Hold {
     const Host* host;
@@ -128,6 +135,7 @@ class Placement : public Fleet::Listener {
 
   Candidate best_in(const Kind& kind, const Wish& wish) const;
   Candidate best_in(const std::set<HostRank>& hosts, const Wish& wish) const;
+  const Host* acquaintance_as_good_as(const Host& best, const Wish& wish) const;
   bool kept_for_others(const Kind& kind, const Need& need) const;
   bool is_narrower(const Need& narrow, const Need& wide) const;
   v1::Reason why_nowhere(const Wish& wish) const;

@@ -2,12 +2,6 @@
 #include "control/placement.h"
 
 namespace baton::control {
-namespace {
-
-// A host sends to about three attempts at a time, so the next should differ from the last two.
-constexpr size_t kDestinationsRemembered = 2;
-
-}  // namespace
 
 Placement::Placement(Fleet& fleet, const Reports& reports) : fleet_(fleet), reports_(reports) {
   fleet.add_listener(*this);
@@ -48,6 +42,10 @@ void Placement::hold(const std::string& vm, const Host& host, Bytes incoming, co
   auto& sent_to = seats_[source->name].sent_to;
   if (sent_to.size() == kDestinationsRemembered) sent_to.erase(sent_to.begin());
   sent_to.push_back(&host);
+  auto& acquaintances = seats_[source->name].acquaintances;
+  std::erase(acquaintances, &host);
+  if (acquaintances.size() == kLinksEnough) acquaintances.erase(acquaintances.begin());
+  acquaintances.push_back(&host);
 }
 
 void Placement::release(const std::string& vm) {

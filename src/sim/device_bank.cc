@@ -7,7 +7,8 @@
 namespace baton::sim {
 namespace {
 
-std::pair<pid_t, hypervisor::Channel> start_process(const Arguments& arguments, const VmState& state, const DeviceState& device) {
+std::pair<pid_t, hypervisor::Channel> start_process(const Arguments& arguments, const VmState& state,
+                                                    const DeviceState& device) {
   static const std::filesystem::path kProgram =
       std::filesystem::read_symlink("/proc/self/exe").replace_filename("baton-device");
   auto [ours, theirs] = hypervisor::socket_pair();

@@ -16,6 +16,8 @@ constexpr Duration kAcrossARegion = 30ms;
 constexpr uint32_t kSteadyPongs = 6;
 // Bounds what a link holds in buffers: enough for 25 Gbit/s over 20 ms.
 constexpr uint64_t kMaxChunksInWindow = 96;
+// In round trips. So many sources can share a queue that holds one chunk.
+constexpr double kMostRests = 16;
 // In slacks. Beyond this the hosts themselves are the bottleneck, and more in flight would only delay a pause.
 constexpr int kLongestWaitForACore = 6;
 
@@ -64,7 +66,8 @@ Bytes Path::chunk_size() const {
   return std::clamp(whole_pages(wanted), tuning_.smallest_chunk, tuning_.largest_chunk);
 }
 
-Bytes Path::room() const {
+Bytes Path::room(Time now) const {
+  if (now < rests_until()) return {};
   const double free = window_ - in_flight_.real();
   const double least = share_.urgent || in_flight_.none() ? 0 : 0.6 * chunk_size().real();
   return free > least ? std::max(whole_pages(free), tuning_.smallest_chunk) : Bytes{};
@@ -112,8 +115,10 @@ std::optional<std::vector<Path::Parcel>> Path::on_received(Time now, const peer:
   if (timed && !parcels.empty()) {
     lane.trip = now - parcels.back().sent_at;
     adjust_window(landed, parcels.back().saturated, quickest_trip(now, lane), wire);
+    const double rests = std::max(tuning_.smallest_chunk.real() / window_ - 1, 0.0);
+    rests_until_ = now + scaled(std::min(lane.trip, share_.ceiling), rests);
   }
-  last_busy_ = now;
+  last_busy_ = std::max(now, rests_until_);
   return parcels;
 }
 
@@ -144,7 +149,8 @@ void Path::adjust_window(Bytes landed, bool saturated, Duration trip, std::optio
   if (target > window_ && !saturated) return;
   // Half of the way in each round trip.
   window_ += (target - window_) * std::min(landed.real() / std::max(window_, 1.0), 1.0) / 2;
-  window_ = std::clamp(window_, tuning_.smallest_chunk.real() / 2, (tuning_.largest_chunk * kMaxChunksInWindow).real());
+  window_ = std::clamp(window_, tuning_.smallest_chunk.real() / kMostRests,
+                       (tuning_.largest_chunk * kMaxChunksInWindow).real());
 }
 
 Duration Path::on_pong(Time now, Time pinged_at) {

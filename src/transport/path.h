@@ -47,7 +47,9 @@ class Path {
   // Called while it is being served. `expected` is a guess at its rate, for when it has been idle.
   void set_share(Time now, const Share& share, Rate expected);
   // What may be sent now: nothing until that is about a chunk, since few large writes cost less than many small.
-  Bytes room() const;
+  Bytes room(Time now) const;
+  // A window that is smaller than any chunk is kept by resting between chunks.
+  Time rests_until() const { return share_.urgent ? Time{} : rests_until_; }
   Bytes in_flight() const { return in_flight_; }
   Bytes chunk_size() const;
   // Returns the channel to send it on.
@@ -86,6 +88,7 @@ class Path {
   std::vector<Lane> lanes_;
   Bytes in_flight_;
   Time last_busy_{};
+  Time rests_until_{};
   double window_ = 0;
   Share share_;
   Time had_way_at_{};

@@ -27,6 +27,7 @@ Time Scheduler::pump(Time now) {
     Route& route = *claim.entry->route;
     if (claim.urgency == route.urgency) route.path.set_share(now, share(claim, routes), expected);
     serve(now, claim);
+    if (route.path.rests_until() > now) due = std::min(due, route.path.rests_until());
     // Its place can go to another.
     if (!holds_way(*claim.entry) && !claim.entry->outflow.has_work(claim.scope)) due = now;
   }
@@ -142,8 +143,12 @@ Path::Share Scheduler::share(const Claim& claim, size_t routes) const {
   const Bytes wanted{static_cast<uint64_t>(tuning_.queued.real() * (urgent ? 2 : weight_))};
   const Bytes measured = urgent ? std::max(meter_.rate(), meter_.best()).in(ceiling / 2) : meter_.rate().in(ceiling);
   const Bytes affordable = meter_.rate().known() ? measured : tuning_.queued / 4;
-  return {std::min(wanted, affordable) / routes + Bytes{1}, ceiling, urgent, holds_way(*claim.entry),
-          meter_.rate() > tuning_.one_thread, routes > 1 && !urgent && !claim.entry->route->spare};
+  return {std::min(wanted, affordable) / routes + Bytes{1},
+          ceiling,
+          urgent,
+          holds_way(*claim.entry),
+          meter_.rate() > tuning_.one_thread,
+          routes > 1 && !urgent && !claim.entry->route->spare};
 }
 
 void Scheduler::serve(Time now, const Claim& claim) {
@@ -154,7 +159,7 @@ void Scheduler::serve(Time now, const Claim& claim) {
     hypervisor_.send(entry.vm, std::move(command));
   }
   const bool had_work = entry.outflow.has_work(Scope::kEverything);
-  for (Bytes room = path.room(); !room.none();) {
+  for (Bytes room = path.room(now); !room.none();) {
     peer::Frame frame;
     peer::Chunk& chunk = *frame.mutable_chunk();
     const Bytes size = room <= path.chunk_size() + tuning_.smallest_chunk ? room : path.chunk_size();
