@@ -47,6 +47,7 @@ class Steering {
   void steer_migration(bool may_start) {
     if (is_dropped_by_its_drain()) record().set_cancel(true);
     if (vm_.has_attempt()) withdraw_if_hopeless();
+    if (vm_.has_attempt() && course_.redirect) redirect();
     if (vm_.has_attempt()) return brief_attempt(record(), vm_);
     if (record().attempt() != 0 && !record().judged()) judge_ending();
     if (is_finished(migration())) return;
@@ -127,6 +128,13 @@ class Steering {
     if (!ending) return revisit_in(deadline() + kWellPastDeadline - age());
     course_.notes.emplace_back("attempt_withdrawn", ending->failure().detail());
     migration::withdraw_attempt(vm_, std::move(*ending));
+  }
+
+  void redirect() {
+    if (vm_.attempt().state() != cluster::Attempt::OPEN) return;
+    const std::string why = fmt::format("host {} receives slowly, and another has room", vm_.attempt().destination());
+    course_.notes.emplace_back("attempt_redirected", why);
+    migration::withdraw_attempt(vm_, failed_ending(v1::REASON_NO_CAPACITY, true, why));
   }
 
   cluster::Ending out_of_time() {

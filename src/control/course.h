@@ -18,6 +18,8 @@ struct Course {
   cluster::VmRecord vm;
   // Its unfinished migration.
   std::optional<cluster::MigrationRecord> migration;
+  // Its attempt should give way to one to a faster destination.
+  bool redirect = false;
 
   // The rest are results.
   bool erase_vm = false;

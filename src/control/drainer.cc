@@ -8,6 +8,7 @@
 
 #include "control/drain_rules.h"
 #include "control/keys.h"
+#include "control/redirection.h"
 
 namespace baton::control {
 namespace {
@@ -82,8 +83,23 @@ void Drainer::tick() {
   for (auto& [name, job] : jobs_) {
     for (auto& [host, source] : job.sources) source.stale |= source.waiting;
   }
+  redirect_attempts();
   weights_due_ = true;
   plan_soon();
+}
+
+// One at a time for each source and each destination, so that every decision sees the effect of the last.
+void Drainer::redirect_attempts() {
+  Names relieved;
+  for (const auto& [name, job] : jobs_) {
+    for (const auto& [host, source] : job.sources) {
+      if (source.running == 0 || !helpers_.planner.may_start()) continue;
+      const Vm* vm = worth_redirecting(*source.host, relieved, context_, helpers_.reports, helpers_.placement);
+      if (!vm) continue;
+      relieved.insert(vm->record.attempt().destination());
+      helpers_.planner.redirect(*vm);
+    }
+  }
 }
 
 void Drainer::plan() {

@@ -60,6 +60,7 @@ class Drainer : public Fleet::Listener {
   void plan_soon();
   void plan();
   void tick();
+  void redirect_attempts();
   void survey(Source& source, const Drain& drain);
   void publish_demand();
   void publish_weights(const std::vector<const Drain*>& drains);

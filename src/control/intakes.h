@@ -19,6 +19,8 @@ class Intakes {
   // Both are in proportion to capacity. What has not been measured is taken to be as good as the best that has.
   double host_width(const std::string& host) const;
   double rack_width(const std::string& rack, size_t hosts_in_rack) const;
+  // What a host of width 1 can receive.
+  Rate best_host() const { return {best_host_.rate}; }
 
  private:
   struct Peak {

@@ -160,6 +160,12 @@ v1::Reason Placement::why_nowhere(const Wish& wish) const {
   return eligible > 0 && compatible == 0 ? v1::REASON_INCOMPATIBLE : v1::REASON_NO_CAPACITY;
 }
 
+Duration Placement::time_to_receive(const Host& host, Bytes more) const {
+  const Seat& seat = seats_.at(host.name);
+  const Rate rate{intakes_.best_host().bytes_per_s * seat.width};
+  return rate.known() ? rate.time_for(seat.incoming + more) : Duration::zero();
+}
+
 Placement::Choice Placement::consider(const Host& host, const Need& need) const {
   if (!need.met_by(host.spec())) return {.reason = v1::REASON_INCOMPATIBLE};
   const Seat& seat = seats_.at(host.name);

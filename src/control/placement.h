@@ -62,6 +62,9 @@ class Placement : public Fleet::Listener {
   // The same verdict, on one host.
   Choice consider(const Host& host, const Need& need) const;
   size_t free_slots(const Host& host) const { return seats_.at(host.name).free_slots; }
+  double width(const Host& host) const { return seats_.at(host.name).width; }
+  // For what is on its way to the host, and `more`. Zero until some host's rate is known.
+  Duration time_to_receive(const Host& host, Bytes more) const;
   // The VMs of these hosts that would fit nowhere if the hosts were drained.
   std::vector<std::pair<const Vm*, v1::Reason>> rehearse(const Names& hosts) const;
 

@@ -115,7 +115,11 @@ bool Planner::may_start() const {
   return writing_.size() < std::min(window_.size(context_.now()), kMostWritesInFlight / 2) && is_below_fleet_limit();
 }
 
-void Planner::review(const Vm& vm) {
+void Planner::redirect(const Vm& vm) {
+  if (membership_.planning() && !is_writing(vm.name)) review(vm, true);
+}
+
+void Planner::review(const Vm& vm, bool redirect) {
   const Fleet& fleet = context_.fleet;
   revisits_.erase(vm.name);
   count_late_tally(vm);
@@ -128,7 +132,7 @@ void Planner::review(const Vm& vm) {
     if (attempt == 0 ? vm.record.has_attempt() : attempt != vm.record.last_attempt()) return;
   }
 
-  Course course{.vm = vm.record};
+  Course course{.vm = vm.record, .redirect = redirect};
   if (migration) course.migration = migration->record;
   advance(course, context_, reports_, placement_, is_below_fleet_limit());
   if (course.revisit) review_after(vm.name, *course.revisit);

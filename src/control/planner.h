@@ -22,6 +22,8 @@ class Planner : public Fleet::Listener {
   // Creates a migration and opens its first attempt in one write, or records that the VM fits nowhere.
   // Returns false, having done nothing, if the VM must wait.
   bool start(const Vm& vm, const Drain& drain);
+  // Withdraws the VM's attempt, unless it has been armed, so that the migration is placed afresh.
+  void redirect(const Vm& vm);
   // Whether the fleet's limit, and the writes in flight, leave room for another of those.
   bool may_start() const;
   bool is_writing(const std::string& vm) const { return writing_.contains(vm); }
@@ -53,7 +55,7 @@ class Planner : public Fleet::Listener {
   void review_after(const std::string& vm, Duration delay);
   void work();
   bool is_below_fleet_limit() const;
-  void review(const Vm& vm);
+  void review(const Vm& vm, bool redirect = false);
   void count_late_tally(const Vm& vm);
   void write(const Vm& vm, Course course, store::Transaction transaction);
   void rule_out(const Doubt& doubt);

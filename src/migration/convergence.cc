@@ -53,7 +53,11 @@ bool Convergence::advance(const Situation& situation, bool may_pause, Demand& de
   const WaySeeker::Need need{rounds_.wants_way(situation), for_pause, rounds_.sending(), rounds_.take_failure(),
                              gaps_.missed_one()};
   seeker_.advance(situation, need, demand, actions);
-  const bool ready = converged && (!heavy || situation.flow.way_measured);
+  // Once it has begun, measuring goes on to the end of the hold.
+  const bool doubtful = need.for_rounds || !situation.sure_to_fit();
+  demand.measure_way = doubtful || (demand.measure_way && situation.flow.has_way);
+  const bool has_way = demand.measure_way ? situation.flow.way_measured : situation.flow.has_way;
+  const bool ready = converged && (!heavy || has_way);
 
   watch_for_stall(situation, converged);
   if (!too_far_for_any_pause(situation)) {

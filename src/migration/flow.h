@@ -28,6 +28,8 @@ struct Demand {
   // Not 0: an ordinary share will not do, so send nothing but initial state until the attempt has the right of way
   // (transport/right_of_way.h). A new ticket gives it up, and queues for it again.
   uint64_t way_ticket = 0;
+  // It will not pause until it knows what the right of way is worth, so the hold is padded out to measure that.
+  bool measure_way = false;
   Duration patience{};
   // How long before its first round ends the attempt needs the state that can regrow sent. Sooner is waste.
   Duration lead{};
@@ -49,6 +51,8 @@ struct Flow {
   // What a pause would get: without the right of way; with it, if need be; and at the very best.
   Rate ordinary_rate;
   Rate pause_rate;
+  // The least that the right of way should be worth, without measuring it.
+  Rate sure_rate;
   Rate best_rate;
   bool has_way = false;
   // The queue that the right of way keeps, and that a pause then starts behind.

@@ -43,6 +43,8 @@ struct Situation {
   bool fits(Duration pause) const { return pause <= scaled(limits.pause_budget, 0.8); }
   // Once a prediction has been wrong, what more rounds could remove counts double.
   bool fits() const { return fits(predicted_pause() + (limits.wary ? time_to_send(copyable()) : Duration{})); }
+  // With the right of way, whatever that turns out to be worth.
+  bool sure_to_fit() const { return !limits.wary && fits(predict_pause(flow.sure_rate.time_for(left()))); }
   // No round can shrink what only a stopped device gives up.
   bool could_fit() const { return fits(predict_pause(time_to_send(devices.stop_copy()))); }
 

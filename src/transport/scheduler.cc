@@ -55,9 +55,20 @@ bool Scheduler::holds_way(const Entry& entry) const {
   return way_.state() == RightOfWay::State::kHolding && contender_->serial == entry.serial;
 }
 
+// A hold that needs no measuring leaves the link to the others until the VM is paused.
+bool Scheduler::presses(const Entry& entry) const {
+  const migration::Demand& demand = entry.outflow.demand();
+  return holds_way(entry) && (demand.measure_way || demand.urgency == migration::Urgency::kPaused);
+}
+
 Rate Scheduler::link_rate() const {
   constexpr Rate kUntilMeasured{10e6};
   return meter_.rate().known() ? meter_.rate() : kUntilMeasured;
+}
+
+bool Scheduler::has_room() const {
+  if (std::ranges::any_of(routes_, [this](const auto& entry) { return is_waiting(entry.first); })) return false;
+  return pings_with_room_ > 0 || meter_.rate().bytes_per_s < 0.6 * meter_.best().bytes_per_s;
 }
 
 Duration Scheduler::shortest_served_queue() const {
@@ -79,7 +90,7 @@ bool Scheduler::on_received(Time now, LinkId link, const peer::Received& receive
     if (!entry) continue;
     Outflow& outflow = entry->outflow;
     if (!parcel.padding) outflow.on_landed(parcel.device, parcel.bytes);
-    if (holds_way(*entry) && now - way_.since() > 20 * tuning_.slack + 4 * path.base()) {
+    if (presses(*entry) && now - contender_->pressing_since > 20 * tuning_.slack + 4 * path.base()) {
       contender_->meter.on_delivered(now, parcel.sent_at, parcel.bytes, true);
     }
     if (outflow.demand().to_the_end || parcel.right_of_way || !outflow.has_work(Outflow::Scope::kEverything))
@@ -147,6 +158,9 @@ migration::Flow Scheduler::describe(Time now, const VmName& vm) {
   flow.way_measured = flow.has_way && contender_->meter.settled();
   flow.uncontested_holds = entry->uncontested_holds;
   flow.pause_rate = flow.way_measured ? contender_->meter.rate() : std::max(flow.ordinary_rate, way_rate_);
+  // Where destinations have proved alike, so is any that keeps up with the others. Half allows for one collision.
+  const bool alike = alike_ways_ >= 2 && path.rate().bytes_per_s >= link.bytes_per_s / 3;
+  flow.sure_rate = Rate{std::max(flow.ordinary_rate.bytes_per_s / 1.25, alike ? way_rate_.bytes_per_s / 2 : 0)};
   flow.best_rate = std::max({meter_.best(), link, way_rate_});
   flow.round_trip = path.round_trip();
   flow.distance = std::min(path.shortest_trip(), flow.round_trip);

@@ -41,6 +41,8 @@ class Scheduler {
   std::vector<VmName> take_stirred() { return std::exchange(stirred_, {}); }
   migration::Flow describe(Time now, const VmName& vm);
   Rate rate() const { return meter_.rate(); }
+  // Its destinations, and not its own link, are what keeps it from sending faster.
+  bool has_room() const;
   // It has yet to be added, or was held back at the last pump.
   bool is_waiting(const VmName& vm) {
     const Entry* entry = find(vm);
@@ -88,12 +90,15 @@ class Scheduler {
     bool paused = false;
     // Of this hold alone, once the window has had time to grow.
     RateMeter meter;
+    Time pressing_since = kNever;
   };
 
   Entry* find(const VmName& vm);
   Entry* find(uint64_t serial);
   bool holds_way(const Entry& entry) const;
+  bool presses(const Entry& entry) const;
   void tend_way(Time now);
+  void learn_from_hold(const Entry* entry);
   void look_for_spare_routes(Time now);
   void weigh_spare_room(Time now, Route& route, Duration queueing);
   std::vector<Claim> claims();
@@ -126,6 +131,9 @@ class Scheduler {
   std::optional<Contender> contender_;
   // What the right of way has lately been worth.
   Rate way_rate_;
+  // The link of the last hold that was measured, and how many links in a row have measured about the same.
+  LinkId way_link_;
+  uint32_t alike_ways_ = 0;
 };
 
 }  // namespace baton::transport

@@ -29,7 +29,7 @@ Time Scheduler::pump(Time now) {
     serve(now, claim);
     if (route.path.rests_until() > now) due = std::min(due, route.path.rests_until());
     // Its place can go to another.
-    if (!holds_way(*claim.entry) && !claim.entry->outflow.has_work(claim.scope)) due = now;
+    if (!presses(*claim.entry) && !claim.entry->outflow.has_work(claim.scope)) due = now;
   }
   // Those who are held back must get their chance if a path falls silent.
   return chosen.size() < asked ? std::min(due, now + 20 * tuning_.slack) : due;
@@ -41,9 +41,7 @@ void Scheduler::tend_way(Time now) {
   if (way_.state() == State::kListening || way_.state() == State::kHolding) {
     contender_->paused |= entry && entry->outflow.demand().urgency == Urgency::kPaused;
     if (!entry || entry->outflow.demand().way_ticket != contender_->ticket) {
-      // One collision must not erase what is known, and a link that has become slower must in the end.
-      if (contender_->meter.settled())
-        way_rate_ = std::max(contender_->meter.rate(), Rate{way_rate_.bytes_per_s * 0.8});
+      learn_from_hold(entry);
       way_.release(now, contender_->paused || !entry);
     }
   }
@@ -61,6 +59,16 @@ void Scheduler::tend_way(Time now) {
     stirred_.push_back(entry->vm);
   }
   if (way_.advance(now) && entry) ping(now, entry->link);
+  if (entry && presses(*entry)) contender_->pressing_since = std::min(contender_->pressing_since, now);
+}
+
+void Scheduler::learn_from_hold(const Entry* entry) {
+  if (!contender_->meter.settled()) return;
+  const Rate rate = contender_->meter.rate();
+  if (rate.bytes_per_s < way_rate_.bytes_per_s / 2.5) alike_ways_ = 0;
+  if (entry && std::exchange(way_link_, entry->link) != entry->link) ++alike_ways_;
+  // One collision must not erase what is known, and a link that has become slower must in the end.
+  way_rate_ = std::max(rate, Rate{way_rate_.bytes_per_s * 0.8});
 }
 
 // Every route is pinged a few times a second anyway. A host whose destinations have proved to be the bottleneck
@@ -96,7 +104,7 @@ std::vector<Scheduler::Claim> Scheduler::claims() {
     const bool paused = demand.urgency == Urgency::kPaused;
     entry->held_back = demand.way_ticket != 0 && !paused && !holds_way(*entry);
 
-    if (holds_way(*entry)) {
+    if (presses(*entry)) {
       claims.push_back({entry.get(), paused ? Urgency::kPaused : Urgency::kRightOfWay, Scope::kEverything});
     } else if (!paused && outflow.has_work(initial)) {
       claims.push_back({entry.get(), outflow.flooding() ? Urgency::kFlooding : Urgency::kInitial, initial});
@@ -146,7 +154,7 @@ Path::Share Scheduler::share(const Claim& claim, size_t routes) const {
   return {std::min(wanted, affordable) / routes + Bytes{1},
           ceiling,
           urgent,
-          holds_way(*claim.entry),
+          presses(*claim.entry),
           meter_.rate() > tuning_.one_thread,
           routes > 1 && !urgent && !claim.entry->route->spare};
 }

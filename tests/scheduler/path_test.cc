@@ -28,11 +28,7 @@ class Bottleneck {
       const auto [time, arrival] = *arrivals_.begin();
       arrivals_.erase(arrivals_.begin());
       now_ = time;
-      Sender& sender = senders_[arrival.sender];
-      peer::Received received;
-      received.set_channel(arrival.channel);
-      received.set_chunks(++sender.received[arrival.channel]);
-      sender.delivered += sender.path.on_received(now_, received).value().at(0).bytes;
+      if (arrival.channel != kEndOfRest) confirm(senders_[arrival.sender], arrival.channel);
       fill(arrival.sender);
     }
   }
@@ -53,11 +49,21 @@ class Bottleneck {
     Channel channel = 0;
   };
 
+  static constexpr Channel kEndOfRest = 0;
+
+  void confirm(Sender& sender, Channel channel) {
+    peer::Received received;
+    received.set_channel(channel);
+    received.set_chunks(++sender.received[channel]);
+    sender.delivered += sender.path.on_received(now_, received).value().at(0).bytes;
+  }
+
   void fill(size_t index) {
     Path& path = senders_[index].path;
     path.set_share(now_, {senders_[index].share, 15ms}, {});
-    while (path.has_room()) {
-      const Bytes bytes = path.chunk_size();
+    if (path.rests_until() > now_) arrivals_.emplace(path.rests_until(), Arrival{index, kEndOfRest});
+    while (!path.room(now_).none()) {
+      const Bytes bytes = std::min(path.room(now_), path.chunk_size());
       free_at_ = std::max(free_at_, now_) + rate_.time_for(bytes);
       longest_queue_ = std::max(longest_queue_, free_at_ - now_);
       arrivals_.emplace(free_at_ + round_trip_, Arrival{index, path.on_sent({.bytes = bytes, .sent_at = now_})});
@@ -104,6 +110,19 @@ TEST(Path, ThatJoinsAStandingQueueTakesNoMoreThanItsShare) {
   link.run(1s);
   EXPECT_NEAR(link.fraction(7), 1.0 / 8, 0.03);
   EXPECT_LT(link.longest_queue(), 15ms);
+}
+
+TEST(Path, InACrowdRestsBetweenChunksRatherThanLengthenTheQueue) {
+  Bottleneck link(Rate{25e6}, 100us);
+  // A smallest chunk from each would be a queue of 65 ms.
+  constexpr size_t kCrowd = 200;
+  for (size_t path = 0; path < kCrowd; ++path) link.add_path(8_KiB);
+  link.run(2s);
+  link.run(1s);
+  double used = 0;
+  for (size_t path = 0; path < kCrowd; ++path) used += link.fraction(path);
+  EXPECT_GT(used, 0.95);
+  EXPECT_LT(link.longest_queue(), 30ms);
 }
 
 TEST(Path, RejectsACountOfChunksThatWereNeverSent) {
