@@ -1,5 +1,6 @@
 #include "base/log.h"
 
+#include <spdlog/async.h>
 #include <spdlog/logger.h>
 #include <spdlog/sinks/stdout_sinks.h>
 
@@ -16,6 +17,9 @@ struct Log {
   Log() { logger.set_pattern(R"({"time":"%Y-%m-%dT%H:%M:%S.%eZ","level":"%l",%v)", spdlog::pattern_time_type::utc); }
 
   spdlog::logger logger{"baton", std::make_shared<spdlog::sinks::stderr_sink_mt>()};
+  // It has the same sink.
+  std::shared_ptr<spdlog::logger> background;
+  std::weak_ptr<void> writer;
   nlohmann::ordered_json origin = nlohmann::ordered_json::object();
 };
 
@@ -40,6 +44,16 @@ void start(std::string_view program, std::string_view name, std::string_view lev
   the_log().origin = {{"program", program}, {"name", name}};
 }
 
+InBackground::InBackground() {
+  constexpr size_t kMostWaiting = 2048;
+  const auto writer = std::make_shared<spdlog::details::thread_pool>(kMostWaiting, 1);
+  Log& log = the_log();
+  log.background = std::make_shared<spdlog::async_logger>("baton", log.logger.sinks().front(), writer,
+                                                          spdlog::async_overflow_policy::overrun_oldest);
+  log.background->set_level(log.logger.level());
+  log.writer = writer_ = writer;
+}
+
 bool enabled(Level level) {
   return the_log().logger.should_log(to_spdlog(level));
 }
@@ -53,8 +67,10 @@ void write(Level level, std::string_view message, std::span<const Field> fields)
   }
   // A field may quote a peer, whose text need not be UTF-8.
   const std::string text = line.dump(-1, ' ', false, nlohmann::ordered_json::error_handler_t::replace);
+  const std::shared_ptr<void> writer = level < Level::kWarning ? the_log().writer.lock() : nullptr;
+  spdlog::logger& logger = writer ? *the_log().background : the_log().logger;
   // The pattern has already opened the object.
-  the_log().logger.log(to_spdlog(level), spdlog::string_view_t{text.data() + 1, text.size() - 1});
+  logger.log(to_spdlog(level), spdlog::string_view_t{text.data() + 1, text.size() - 1});
 }
 
 }  // namespace baton::log

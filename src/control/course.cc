@@ -229,11 +229,13 @@ class Steering {
   Placement::Choice choose_destination(const Host& source, const Need& need) {
     const std::vector<std::string> involved = hosts_named(vm_);
     if (!record().pinned()) {
+      const Drain* drain = fleet_.drain(migration().drain());
       return placement_.choose({need,
                                 fleet_.vm(vm_.name())->size,
                                 &source,
                                 involved,
-                                {record().shunned().begin(), record().shunned().end()}});
+                                {record().shunned().begin(), record().shunned().end()},
+                                drain && drain->stored().limits().at_once()});
     }
     const Host* destination = fleet_.host(migration().destination());
     if (!destination || std::ranges::count(involved, destination->name) > 0) return {};

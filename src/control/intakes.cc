@@ -33,14 +33,24 @@ bool Intakes::on_report(const std::string& host_name, const std::string& rack_na
   if (!rate.known() && !hosts_.contains(host_name)) return false;
   Gauge& host = hosts_[host_name];
   Gauge& rack = racks_[rack_name];
-  rack.latest = std::max(0.0, rack.latest + rate.bytes_per_s - std::exchange(host.latest, rate.bytes_per_s));
+  const double change = rate.bytes_per_s - std::exchange(host.latest, rate.bytes_per_s);
+  rack.latest = std::max(0.0, rack.latest + change);
+  fleet_.latest = std::max(0.0, fleet_.latest + change);
   if (!rate.known()) return false;
+  if (host.latest > 1.15 * host.peak.rate) host.reports_near_peak = 0;
+  if (host.latest > 0.75 * host.peak.rate) ++host.reports_near_peak;
 
   host.peak.raise(host.latest, kFading);
   rack.peak.raise(rack.latest / assumed_width(hosts_in_rack), kFading / assumed_width(hosts_in_rack));
+  fleet_.peak.raise(fleet_.latest, kBestFading);
   best_host_.raise(host.peak.rate, kBestFading);
   best_rack_.raise(rack.peak.rate, kBestFading);
   return true;
+}
+
+bool Intakes::has_shown_its_limit(const std::string& host) const {
+  const Gauge* gauge = find(hosts_, host);
+  return gauge && gauge->reports_near_peak >= 3;
 }
 
 double Intakes::host_width(const std::string& host) const {

@@ -56,7 +56,7 @@ Placement::Choice Placement::choose(const Wish& wish) const {
     if (candidate.host && (!best.host || candidate.cost < best.cost)) best = candidate;
   }
   if (!best.host) return {.reason = why_nowhere(wish)};
-  const Host* acquaintance = acquaintance_as_good_as(*best.host, wish);
+  const Host* acquaintance = wish.at_once ? acquaintance_as_good_as(*best.host, wish) : nullptr;
   return {.host = acquaintance ? acquaintance : best.host};
 }
 

@@ -46,6 +46,8 @@ class Placement : public Fleet::Listener {
     std::vector<std::string> excluded;
     // These only if nothing else will do.
     std::vector<std::string> shunned;
+    // Its source opens all its attempts together, and most will wait.
+    bool at_once = false;
   };
   struct Choice {
     const Host* host = nullptr;
@@ -62,9 +64,12 @@ class Placement : public Fleet::Listener {
   // The same verdict, on one host.
   Choice consider(const Host& host, const Need& need) const;
   size_t free_slots(const Host& host) const { return seats_.at(host.name).free_slots; }
+  bool has_shown_its_limit(const Host& host) const { return intakes_.has_shown_its_limit(host.name); }
   double width(const Host& host) const { return seats_.at(host.name).width; }
   // For what is on its way to the host, and `more`. Zero until some host's rate is known.
   Duration time_to_receive(const Host& host, Bytes more) const;
+  // The same for all hosts together, if the bytes were perfectly spread.
+  Duration time_to_receive_all() const { return intakes_.fleet().time_for(incoming_); }
   // The VMs of these hosts that would fit nowhere if the hosts were drained.
   std::vector<std::pair<const Vm*, v1::Reason>> rehearse(const Names& hosts) const;
 
@@ -152,6 +157,7 @@ class Placement : public Fleet::Listener {
   std::map<std::string, Seat> seats_;
   std::map<std::string, Hold> holds_;
   Demand demand_;
+  Bytes incoming_;
   uint64_t choices_ = 0;
 };
 

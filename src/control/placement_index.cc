@@ -101,6 +101,7 @@ void Placement::count(const Seat& seat, bool present) {
   Rack& rack = racks_[seat.rack];
   adjust(rack.hosts, size_t{1});
   adjust(rack.incoming, seat.incoming);
+  adjust(incoming_, seat.incoming);
   rack.width = intakes_.rack_width(seat.rack, rack.hosts);
   const RackRank before = std::exchange(rack.rank, {rack.incoming.real() / rack.width, rack.chosen, seat.rack});
   for (auto& [offer, each] : kinds_) {

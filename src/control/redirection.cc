@@ -10,6 +10,7 @@ constexpr uint32_t kMostAttempts = 3;
 constexpr Duration kChangeOver = 500ms;
 // Rates are only roughly known.
 constexpr double kMargin = 1.25;
+constexpr double kLaggard = 1.35;
 
 }  // namespace
 
@@ -24,7 +25,9 @@ const Vm* worth_redirecting(const Host& source, const Names& relieved, const Con
     const Migration* migration = context.fleet.migration(attempt.migration());
     const Host* destination = context.fleet.host(attempt.destination());
     if (vm->owner != &source || !migration || !destination || relieved.contains(destination->name)) continue;
-    if (migration->record.pinned() || migration->stored().attempts() >= kMostAttempts) continue;
+    if (!placement.has_shown_its_limit(*destination) || migration->record.pinned() ||
+        migration->stored().attempts() >= kMostAttempts)
+      continue;
     const v1::Progress& progress = reports.of_migration(migration->name).progress;
     if (attempt.state() != cluster::Attempt::OPEN || progress.attempt() != attempt.number()) continue;
     // What has been sent, and not what is left: a guest that keeps writing is no reason to start again.
@@ -32,7 +35,8 @@ const Vm* worth_redirecting(const Host& source, const Names& relieved, const Con
     const std::pair candidate{placement.time_to_receive(*destination, {}), unsent};
     if (unsent > 0.5 && candidate > worst_case) std::tie(worst, worst_case) = std::pair{vm, candidate};
   }
-  if (!worst) return nullptr;
+  // A destination that will be done no later than the rest holds nothing up, however slow it is.
+  if (!worst || worst_case.first < scaled(placement.time_to_receive_all(), kLaggard)) return nullptr;
 
   const cluster::Attempt& attempt = worst->record.attempt();
   const Host& slow = *context.fleet.host(attempt.destination());

@@ -84,7 +84,7 @@ void Agent::send_heartbeat(Time now) {
     report.set_epoch(vm.custody.process_epoch());
     report.set_trouble(vm.custody.trouble());
   }
-  backlog.set_has_room(scheduler_.has_room());
+  backlog.set_has_room(scheduler_.has_room(now));
   backlog.set_bytes_per_s(scheduler_.rate().in(1s).count());
   heartbeat_due_ = now + (backlog.attempts() > 0 ? std::min(progress_every, session_.heartbeat_every())
                                                  : session_.heartbeat_every());

@@ -61,7 +61,7 @@ bool Arrivals::devices_are_worth_a_wake(Time now) {
     answers |= stream.told < stream.asked && stream.asked <= stream.landed;
   }
   if (untold.none()) return false;
-  news_due_ = std::min(news_due_, now + patience_);
+  news_due_ = told_at_ + patience_;
   return answers || untold >= std::min(windows / 2, kWorthAWake) || now >= news_due_;
 }
 
@@ -69,6 +69,7 @@ bool Arrivals::take_news(Time now, bool urgent, vm::Load& load) {
   const bool devices_due = devices_are_worth_a_wake(now) || (urgent && news_due_ != kNever);
   if (!devices_due && untold_memory_ < kWorthAWake) return false;
   news_due_ = kNever;
+  told_at_ = now;
   for (uint32_t number = 0; number < streams_.size(); ++number) {
     Stream& stream = streams_[number];
     if (std::exchange(stream.told, stream.landed) == stream.landed) continue;

@@ -46,6 +46,7 @@ class Arrivals {
 
   Duration patience_;
   std::vector<Stream> streams_;
+  Time told_at_ = Time::min();
   Time news_due_ = kNever;
   uint64_t memory_chunks_ = 0;
   Bytes untold_memory_;

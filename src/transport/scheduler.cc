@@ -1,6 +1,7 @@
 // What the scheduler hears and tells. scheduler_pump.cc has what it sends.
 #include "transport/scheduler.h"
 
+#include "hypervisor/shape.h"
 #include "transport/pause_turns.h"
 
 namespace baton::transport {
@@ -28,6 +29,8 @@ void Scheduler::add(const VmName& vm, AttemptNumber attempt, const v1::VmSpec& s
   if (route == routes_.end()) return;
   auto entry = std::make_unique<Entry>(Entry{++serials_, vm, attempt, link, &route->second, since,
                                              Outflow{spec, tuning_.largest_device_window, hypervisor_.dirty_log(vm)}});
+  const uint64_t counted = std::min<uint64_t>(serials_, 16);
+  mean_state_size_ = (mean_state_size_ * (counted - 1) + hypervisor::state_size(spec)) / counted;
   const auto place = std::ranges::upper_bound(entries_, since, {}, [](const auto& other) { return other->since; });
   entries_.insert(place, std::move(entry));
 }
@@ -66,9 +69,10 @@ Rate Scheduler::link_rate() const {
   return meter_.rate().known() ? meter_.rate() : kUntilMeasured;
 }
 
-bool Scheduler::has_room() const {
-  if (std::ranges::any_of(routes_, [this](const auto& entry) { return is_waiting(entry.first); })) return false;
-  return pings_with_room_ > 0 || meter_.rate().bytes_per_s < 0.6 * meter_.best().bytes_per_s;
+bool Scheduler::has_room(Time now) const {
+  if (widened_at_ == Time{} || now - widened_at_ > 5000 * tuning_.slack) return false;
+  return meter_.rate().bytes_per_s < 0.6 * meter_.best().bytes_per_s ||
+         std::ranges::none_of(routes_, [this](const auto& entry) { return is_waiting(entry.first); });
 }
 
 Duration Scheduler::shortest_served_queue() const {
@@ -115,27 +119,28 @@ void Scheduler::on_pong(Time now, LinkId link, Time pinged_at) {
   if (route.wanted && route.serving == 0 && pinged_at > widened_at_) weigh_spare_room(now, route, queueing);
 }
 
-// A waiting path that does not meet the queue that the served ones meet has room, however busy they are. One that
-// does meet it shares their bottleneck, where more paths only mean smaller chunks. A queue comes and goes, so one ping
-// decides nothing; and routes are added one at a time, since each may be the one that fills the host's own link.
+// A waiting path that does not meet the queue that the served ones meet has room, however busy they are. A queue comes
+// and goes, so one ping decides nothing; and routes are added one at a time, since each may fill the host's own link.
 void Scheduler::weigh_spare_room(Time now, Route& route, Duration queueing) {
-  constexpr int kPingsToBeSure = 3;
-  const Duration served = std::max(tuning_.slack, shortest_served_queue());
-  if (queueing < served / 2) {
-    pings_with_room_ = std::min(std::max(pings_with_room_, 0) + 1, kPingsToBeSure);
-    look_for_spare_at_ = std::min(look_for_spare_at_, now + 3 * tuning_.slack);
-  } else {
-    pings_with_room_ = std::min(pings_with_room_, 0) - 1;
-  }
-  if (pings_with_room_ == kPingsToBeSure) {
+  constexpr uint32_t kPingsToWiden = 3;
+  constexpr uint32_t kPingsToNarrow = 4;
+  const bool room = queueing < std::max(tuning_.slack, shortest_served_queue()) / 2;
+  route.pings_with_room = room ? route.pings_with_room + 1 : 0;
+  pings_without_room_ = room ? 0 : pings_without_room_ + 1;
+  if (room) look_for_spare_at_ = std::min(look_for_spare_at_, now + 3 * tuning_.slack);
+  if (route.pings_with_room >= kPingsToWiden) {
     route.spare = true;
+    route.pings_with_room = 0;
     widened_at_ = now;
-  } else if (pings_with_room_ == -kPingsToBeSure) {
-    const auto is_spare = [](const auto& entry) { return entry->route->spare; };
-    const auto youngest = std::ranges::find_if(entries_.rbegin(), entries_.rend(), is_spare);
-    if (youngest != entries_.rend()) (*youngest)->route->spare = false;
-    pings_with_room_ = 0;
   }
+  if (pings_without_room_ < kPingsToNarrow) return;
+  // The waiting paths seem to share the bottleneck. There, more paths only mean smaller chunks, and so more work.
+  pings_without_room_ = 0;
+  const auto trickles = [&](const auto& entry) {
+    return entry->route->spare && entry->route->path.rate().in(ceilings_.ordinary) < tuning_.worthwhile_burst;
+  };
+  const auto youngest = std::ranges::find_if(entries_.rbegin(), entries_.rend(), trickles);
+  if (youngest != entries_.rend()) (*youngest)->route->spare = false;
 }
 
 migration::Flow Scheduler::describe(Time now, const VmName& vm) {

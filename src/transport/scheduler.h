@@ -42,7 +42,7 @@ class Scheduler {
   migration::Flow describe(Time now, const VmName& vm);
   Rate rate() const { return meter_.rate(); }
   // Its destinations, and not its own link, are what keeps it from sending faster.
-  bool has_room() const;
+  bool has_room(Time now) const;
   // It has yet to be added, or was held back at the last pump.
   bool is_waiting(const VmName& vm) {
     const Entry* entry = find(vm);
@@ -56,6 +56,7 @@ class Scheduler {
     Path path;
     // It was found idle from end to end while attempts waited for it, so it is served beside the usual few.
     bool spare = false;
+    uint32_t pings_with_room = 0;
     // In the present pump: how many attempts it serves, the most urgent of them, and whether any is held back.
     uint32_t serving = 0;
     migration::Urgency urgency{};
@@ -80,6 +81,8 @@ class Scheduler {
     Entry* entry = nullptr;
     migration::Urgency urgency{};
     Outflow::Scope scope{};
+    // Its turn is a long way off.
+    bool early = false;
   };
 
   // The attempt on whose behalf `way_` is not idle.
@@ -102,6 +105,7 @@ class Scheduler {
   void look_for_spare_routes(Time now);
   void weigh_spare_room(Time now, Route& route, Duration queueing);
   std::vector<Claim> claims();
+  size_t usual_routes() const;
   size_t choose(Time now, std::vector<Claim>& claims);
   Path::Share share(const Claim& claim, size_t routes) const;
   void serve(Time now, const Claim& claim);
@@ -117,14 +121,17 @@ class Scheduler {
   // In the order of `since`.
   std::vector<std::unique_ptr<Entry>> entries_;
   uint64_t serials_ = 0;
+  // Of the last several attempts.
+  Bytes mean_state_size_;
   std::vector<VmName> stirred_;
 
   // Of ordinary traffic.
   RateMeter meter_;
   double weight_ = 1;
   Time widened_at_{};
-  // How many pings in a row found room on a waiting path; negative, how many did not.
-  int pings_with_room_ = 0;
+  // In a row, on any waiting path.
+  uint32_t pings_without_room_ = 0;
+  size_t spare_routes_ = 0;
   Time look_for_spare_at_ = kNever;
 
   RightOfWay way_;

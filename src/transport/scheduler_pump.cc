@@ -76,15 +76,19 @@ void Scheduler::learn_from_hold(const Entry* entry) {
 void Scheduler::look_for_spare_routes(Time now) {
   const bool due = now >= look_for_spare_at_;
   if (due) look_for_spare_at_ = kNever;
-  size_t spare = 0;
+  const size_t spare_before = std::exchange(spare_routes_, 0);
   size_t waiting = 0;
+  size_t pinged = 0;
   for (auto& [link, route] : routes_) {
     route.spare &= route.serving > 0 || route.wanted;
-    spare += route.spare ? 1 : 0;
+    spare_routes_ += route.spare ? 1 : 0;
     if (!route.wanted || route.serving > 0) continue;
-    if (++waiting <= kPingsInALook && due) ping(now, link);
+    ++waiting;
+    const bool promising = route.pings_with_room > 0;
+    if (due && (promising || spare_before >= kUsualRoutes) && pinged++ < kPingsInALook) ping(now, link);
   }
-  if (waiting > 0 && spare >= kUsualRoutes) look_for_spare_at_ = std::min(look_for_spare_at_, now + 5 * tuning_.slack);
+  if (waiting > 0 && spare_routes_ >= kUsualRoutes)
+    look_for_spare_at_ = std::min(look_for_spare_at_, now + 5 * tuning_.slack);
 }
 
 std::vector<Scheduler::Claim> Scheduler::claims() {
@@ -109,24 +113,33 @@ std::vector<Scheduler::Claim> Scheduler::claims() {
     } else if (!paused && outflow.has_work(initial)) {
       claims.push_back({entry.get(), outflow.flooding() ? Urgency::kFlooding : Urgency::kInitial, initial});
     } else if (!entry->held_back && outflow.has_work(Scope::kEverything)) {
-      claims.push_back({entry.get(), demand.urgency, Scope::kEverything});
+      claims.push_back({entry.get(), demand.urgency, Scope::kEverything, !near});
     }
   }
   std::ranges::stable_sort(claims, {}, &Claim::urgency);
   return claims;
 }
 
+size_t Scheduler::usual_routes() const {
+  // On a crowded path, fewer chunks in flight is the only way left to a shorter queue.
+  if (link_rate().in(ceilings_.ordinary) < tuning_.smallest_chunk * kUsualRoutes) return 1;
+  if (entries_.empty() || !meter_.settled()) return kUsualRoutes;
+  // Two VMs at once each take twice as long, and get twice as dirty. That costs more than a moment's idling once
+  // they take long anyway; though an idle moment is dearer to the hosts that will be the last to finish.
+  const Duration long_turn = (weight_ > 0.9 ? 2000 : 500) * tuning_.slack;
+  return link_rate().time_for(mean_state_size_) > long_turn ? 1 : kUsualRoutes;
+}
+
 // Keeps the claims that are to be served, and returns how many paths that are not lagging they use.
 size_t Scheduler::choose(Time now, std::vector<Claim>& claims) {
-  // On a crowded path, fewer chunks in flight is the only way left to a shorter queue.
-  const bool crowded = link_rate().in(ceilings_.ordinary) < tuning_.smallest_chunk * kUsualRoutes;
+  const size_t most_usual = usual_routes();
   size_t usual = 0;
   size_t routes = 0;
   bool link_is_taken = false;
   std::erase_if(claims, [&](const Claim& claim) {
     Route& route = *claim.entry->route;
-    const bool room =
-        route.serving > 0 ? route.serving < kAttemptsOnARoute : route.spare || usual < (crowded ? 1 : kUsualRoutes);
+    const bool may_join = route.serving < kAttemptsOnARoute && (!claim.early || route.spare);
+    const bool room = route.serving > 0 ? may_join : route.spare || usual < most_usual;
     if (claim.urgency > Urgency::kRightOfWay && (link_is_taken || !room)) {
       claim.entry->held_back = route.wanted = true;
       return true;

@@ -140,6 +140,7 @@ int main(int argc, char** argv) try {
   const host::Settings settings = flags.settings();
 
   log::start("baton-host", settings.agent.spec.name(), settings.log_level);
+  const log::InBackground log_writer;
   std::signal(SIGPIPE, SIG_IGN);
   host::raise_descriptor_limit();
   // The VMs inherit this too.

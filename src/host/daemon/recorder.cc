@@ -43,7 +43,7 @@ void Recorder::on_phase(const Subject& subject, v1::Phase phase) {
                    {"role", name_of(subject.role)},
                    {"peer", subject.peer.value},
                    {"phase", name_of(phase)}});
-  // Nothing is logged inside a pause unless an operator asks: standard error may be a slow disk or a full pipe.
+  // Nothing is logged inside a pause unless an operator asks.
   const bool in_pause = phase == v1::PHASE_PAUSED || phase == v1::PHASE_HANDOVER;
   log_about(subject, in_pause ? log::Level::kDebug : log::Level::kInfo, "phase", {{"phase", name_of(phase)}});
   metrics_.on_phase(subject, phase);
