@@ -18,7 +18,7 @@ writes; and retries shared one queue of reviews with every attempt that had just
 With a simulated store that takes 3 ms a write, a retry just after a drain of 2,000 began was not open 2 s later, and the
 drain had opened 1,420 after 8 s, since the rest timed out and were tried again. Now the retry is open, and so are all
 2,000. On real controllers and etcd, with hollow hosts, opening 2,000 took 0.26 to 0.69 s before, and 0.29 to 0.76 s
-after, in turn on 12 cores that were busy with other work. The audit has not been run at peak again.
+after, in turn on 12 cores that were busy with other work. Seed 305 then passed the audit at `--peak 400`; 2,000 has not been run again.
 
 ## Attempts withdrawn from healthy hosts
 
@@ -37,6 +37,9 @@ meanwhile. A third of the deadline bounds the wait, counted only while the other
 | Hosts called unreachable | 44, 20, 29 | 15, 11, 15 |
 | Drain, s | 155 (and a migration ran out of time), 108, 151 | 43, 43, 43 |
 | Sent over state | 3.25, 1.81, 2.08 | 1.00, 1.00, 1.00 |
+
+A dead host is left as promptly: on `faults.toml`, seeds 31 and 32, the outage after a heal had a p99 of 0.37 and 0.41 s.
+The simulator passed 335,037 migrations on new seeds, 31000001 to 31005396.
 
 Healthy hosts are still *called* unreachable, and get no new attempt until they are heard again. `drain-2000.toml` on too
 few cores was not run for this.
