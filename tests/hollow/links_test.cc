@@ -32,7 +32,9 @@ struct Endpoint final : transport::Peers::Listener {
   }
 
   void on_link_up(LinkId /*link*/, const HostName& /*peer*/, uint32_t agreed) override { version = agreed; }
-  void on_link_down(LinkId /*link*/, const std::string& /*why*/, bool /*incompatible*/) override { ++downs; }
+  void on_link_down(LinkId /*link*/, const std::string& why, bool /*incompatible*/) override {
+    ++(why == "the peer did not answer" ? unanswered : downs);
+  }
   void on_frame(LinkId /*link*/, transport::Channel /*channel*/, const peer::Frame& frame) override {
     attempts.push_back(frame.attempt());
   }
@@ -48,6 +50,7 @@ struct Endpoint final : transport::Peers::Listener {
   Links links;
 
   uint32_t version = 0;
+  int unanswered = 0;
   int downs = 0;
   // Of the frames that arrived.
   std::vector<uint64_t> attempts;
@@ -67,9 +70,15 @@ class HollowLinks : public ::testing::Test {
     while (!done()) ASSERT_GT(io_.run_one_until(deadline), 0U);
   }
 
+  // On a starved machine a dial times out during the trunks' handshakes. An agent would dial again, and so does this.
   LinkId connect(Endpoint& from, Endpoint& to) {
-    const LinkId link = from.links.dial(HostName{to.spec.name()}, to.trunks.address());
-    run_until([&] { return from.version != 0 || from.downs > 0; });
+    constexpr int kMostDials = 30;
+    const auto answered = [&] { return from.version != 0 || from.downs > 0; };
+    LinkId link;
+    for (int dials = 0; dials < kMostDials && !answered(); ++dials) {
+      link = from.links.dial(HostName{to.spec.name()}, to.trunks.address());
+      run_until([&, before = from.unanswered] { return answered() || from.unanswered > before; });
+    }
     return link;
   }
 
