@@ -13,7 +13,7 @@ of the 143 C++ tests of the time, with over 60,000 reports.
 | Also mark `gpr_mu` as a mutex | No report in a drain; 1 of 380 tests failed, on a `grpc::Alarm` |
 | Also mark the start of an alarm | Chosen. No report in 393 tests or a drain |
 
-**Chosen.** `tests/sanitizers/grpc_handoffs.cc` stands in front of eight of gRPC's functions, in that build only, and
+**Chosen.** `tests/sanitizers/grpc_handoffs.cc` stands in front of eleven of the libraries' functions, in that build only, and
 `tsan.supp` names libraries, not any function of ours.
 
 **Cost.** All operations share one token, so the sanitizer believes in more ordering than there is, and can miss a race
@@ -31,3 +31,7 @@ to memory that our code never sees, and only `libabsl_cord.so` was listed.
 call counts down to `OnCancel` and to `OnDone` with atomics, in inline functions of which both we and the library have
 a copy. Opening and cancelling watches for 20 s gave over 100 reports in four controllers; with those two counts
 marked, none.
+
+Running the API's and the command line's tests on the sanitized programs, which CI does not do, showed two more that
+the drain could have met: the `absl::Mutex` in a reactor, and the count in an `absl::Status`. There were 53 reports in
+116 tests, and none once both were marked.

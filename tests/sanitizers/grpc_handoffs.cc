@@ -1,12 +1,15 @@
-// Tells ThreadSanitizer of the orderings that it cannot see inside Debian's gRPC: an operation starts before it
-// completes, the mutexes by which work passes to gRPC's own threads are mutexes, and a server's call counts down to
-// OnCancel and OnDone atomically. Suppressing those reports instead would also hide races in our callbacks.
-// Each function here stands in front of gRPC's of the same name.
+// Tells ThreadSanitizer of the orderings that it cannot see inside Debian's gRPC and Abseil: an operation starts before
+// it completes, their mutexes are mutexes, and their reference counts are atomic. Suppressing those reports instead
+// would also hide races in our callbacks. Each function here stands in front of the library's of the same name.
+#include <absl/status/status.h>
+#include <absl/synchronization/mutex.h>
 #include <dlfcn.h>
 #include <grpc/grpc.h>
 #include <grpc/support/sync.h>
 #include <grpcpp/support/server_callback.h>
 #include <sanitizer/tsan_interface.h>
+
+#include <mutex>
 
 namespace {
 
@@ -91,3 +94,21 @@ void ServerCallbackCall::ScheduleOnDone(bool inline_ondone) {
 }
 
 }  // namespace grpc::internal
+
+// A reactor holds one of these while it keeps a Finish that came before its call was bound.
+void absl::Mutex::Lock() {
+  real<&Mutex::Lock, void (*)(Mutex*)>("_ZN4absl7debian35Mutex4LockEv")(this);
+  __tsan_acquire(this);
+}
+
+void absl::Mutex::Unlock() {
+  __tsan_release(this);
+  real<&Mutex::Unlock, void (*)(Mutex*)>("_ZN4absl7debian35Mutex6UnlockEv")(this);
+}
+
+// Copies of a Status share its message, and the last frees it. Only a lock can tell which thread is the last.
+void absl::Status::UnrefNonInlined(uintptr_t rep) {
+  static std::mutex mutex;
+  const std::lock_guard lock(mutex);
+  real<&Status::UnrefNonInlined>("_ZN4absl7debian36Status15UnrefNonInlinedEm")(rep);
+}
