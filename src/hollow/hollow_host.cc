@@ -21,6 +21,7 @@ transport::Tuning coarse_tuning(Rate link) {
           .largest_chunk = grain,
           .largest_device_window = kLargestDeviceWindow,
           .channels = 1,
+          .grants_meet_queues = false,
           .tick = 250ms,
           .ping_every = 1s,
           .silence = 5s};

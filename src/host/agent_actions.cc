@@ -79,8 +79,8 @@ void Agent::settle() {
     for (const VmName& name : std::exchange(touched_, {})) advance(vms_.at(name), now());
     for (const VmName& name : turns_.grant()) {
       Vm& vm = vms_.at(name);
-      const Duration queue =
-          stats().receiving > 1 ? transport::Ceilings{options_.tuning.slack}.right_of_way : Duration{};
+      const bool shared = stats().receiving > 1 && options_.tuning.grants_meet_queues;
+      const Duration queue = shared ? transport::Ceilings{options_.tuning.slack}.right_of_way : Duration{};
       vm.custody.destination()->on_turn(now(), queue, actions_);
       touch(vm);
     }
@@ -112,6 +112,7 @@ void Agent::advance(Vm& vm, Time now) {
     // Other attempts may fill the queue at any moment, even those that the scheduler has yet to hear of.
     if (links_.attempts() > 1)
       flow.own_queue = std::max(flow.own_queue, transport::Ceilings{options_.tuning.slack}.right_of_way);
+    if (!options_.tuning.grants_meet_queues) flow.own_queue = {};
   }
   const Time due = vm.custody.advance(now, flow, actions_);
   carry_out(vm);

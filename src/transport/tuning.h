@@ -23,6 +23,8 @@ struct Tuning {
   Channel channels = 8;
   // A host that sends faster than this keeps its chunks off the agent's own thread.
   Rate one_thread = Rate::of(150_MiB, 1s);
+  // Off only where control frames overtake every chunk. No part of a pause is then kept for the grant's wait.
+  bool grants_meet_queues = true;
   // How often an attempt is looked at when nothing has happened to it.
   Duration tick = 50ms;
   Duration ping_every = 250ms;
