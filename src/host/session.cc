@@ -40,11 +40,11 @@ void Session::keep_pace(uint32_t heartbeat_ms, uint32_t silence_ms) {
   silence_ = std::max<Duration>(from_ms(silence_ms), 2 * heartbeat_every_);
 }
 
-void Session::on_lost(Time now) {
+void Session::on_lost(Time now, Duration spread_already) {
   controllers_.disconnect();
   // A lost controller's hosts all call at once. And a call that timed out may have met such a crowd, which
   // would never thin if each gave up on a half-done handshake and at once began another.
-  const Duration crowd = attached() ? spread_ : spread_ * ((1 << std::min(timeouts_, 3U)) - 1);
+  const Duration crowd = attached() ? spread_ - spread_already : spread_ * ((1 << std::min(timeouts_, 3U)) - 1);
   state_ = State::kWaiting;
   const Duration longest = std::max(crowd, heartbeat_every_ / 16 * (1 << std::min(failures_++, 4U)));
   due_ = now + jitter_.below(longest);
@@ -60,7 +60,8 @@ Time Session::advance(Time now) {
   }
   if (now >= due_ && state_ != State::kWaiting) {
     if (!attached()) ++timeouts_;
-    on_lost(now);
+    // Each host counts the silence from its own last heartbeat.
+    on_lost(now, heartbeat_every_);
   }
   if (now >= due_) call(now);
   return due_;

@@ -13,7 +13,8 @@ class Session {
 
   // Sees every message first.
   void on_message(Time now, const cluster::ControllerMessage& message);
-  void on_lost(Time now);
+  // `spread_already`: the time over which the other hosts of that controller will find out.
+  void on_lost(Time now, Duration spread_already = {});
   // Connects, or hangs up on a silent controller. Call again at the time that it returns.
   Time advance(Time now);
 
