@@ -8,6 +8,8 @@
 #include <grpcpp/security/tls_credentials_options.h>
 #include <openssl/crypto.h>
 
+#include "security/lean_openssl.h"
+
 namespace baton::security {
 namespace {
 
@@ -15,8 +17,9 @@ namespace tls = grpc::experimental;
 
 // Debian builds Abseil with a deadlock detector that takes one global lock inside each of gRPC's many mutexes.
 // Every program that uses gRPC links this file.
-[[maybe_unused]] const bool kDetectorIsOff = [] {
+[[maybe_unused]] const bool kLibrariesAreSetUp = [] {
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
+  make_openssl_lean();
   return true;
 }();
 
