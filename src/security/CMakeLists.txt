@@ -3,5 +3,5 @@ baton_library(baton_security
   USES OpenSSL::Crypto absl::strings CLI11::CLI11)
 
 baton_library(baton_security_grpc
-  SOURCES grpc.cc lean_openssl.cc
-  USES baton_base baton_security OpenSSL::SSL PkgConfig::GRPC absl::strings absl::synchronization)
+  SOURCES grpc.cc
+  USES baton_security OpenSSL::SSL PkgConfig::GRPC absl::strings absl::synchronization)

@@ -7,8 +7,7 @@
 #include <grpcpp/create_channel.h>
 #include <grpcpp/security/tls_credentials_options.h>
 #include <openssl/crypto.h>
-
-#include "security/lean_openssl.h"
+#include <openssl/ssl.h>
 
 namespace baton::security {
 namespace {
@@ -17,15 +16,25 @@ namespace tls = grpc::experimental;
 
 // Debian builds Abseil with a deadlock detector that takes one global lock inside each of gRPC's many mutexes.
 // Every program that uses gRPC links this file.
-[[maybe_unused]] const bool kLibrariesAreSetUp = [] {
+[[maybe_unused]] const bool kDetectorIsOff = [] {
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
-  make_openssl_lean();
   return true;
 }();
 
 // gRPC never joins its threads, so some may still be inside OpenSSL while the process exits. By default OpenSSL frees
 // its locks and tables then, under their feet. Only the first call to initialise it can say otherwise.
 [[maybe_unused]] const bool kOpenSslOutlivesExit = ::OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr) == 1;
+
+// gRPC has no setting for these. They halve what a handshake costs a controller, and every check is still made.
+void on_new_tls_session(void* parent, void* /*data*/, CRYPTO_EX_DATA* /*all*/, int /*index*/, long /*number*/,
+                        void* /*pointer*/) {
+  SSL* session = static_cast<SSL*>(parent);
+  // Nobody resumes a session, and for each ticket OpenSSL 3.0 parses the caller's certificate again.
+  SSL_set_num_tickets(session, 0);
+  // An idle connection holds no buffers, and the peer has the authority's certificate already.
+  SSL_set_mode(session, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+}
+[[maybe_unused]] const int kSessionHook = SSL_get_ex_new_index(0, nullptr, on_new_tls_session, nullptr, nullptr);
 
 std::shared_ptr<tls::CertificateProviderInterface> watch(const std::filesystem::path& directory) {
   constexpr unsigned kRefreshSeconds = 1;
