@@ -9,6 +9,9 @@ namespace {
 
 constexpr size_t kBatchesInFlight = 3;
 constexpr Bytes kBatchSize = 256_KiB;
+// Between one batch and the next: for each transaction of the first, and at most. A full batch earns none.
+constexpr Duration kRestForEach = 3ms;
+constexpr Duration kLongestRest = 10ms;
 // Bounds the cost of looking past transactions that wait for one hot key.
 constexpr size_t kMostPassedOver = 512;
 // Long enough to wait out an election.
@@ -22,11 +25,22 @@ void Committer::enqueue(Transaction transaction, std::function<void(Outcome)> do
 }
 
 void Committer::flush() {
-  while (router_.route() && in_flight_.size() < kBatchesInFlight) {
+  while (router_.route() && !resting_ && in_flight_.size() < kBatchesInFlight) {
     Batch batch = take_batch();
     if (batch.transactions.empty()) return;
+    if (batch.size < kBatchSize) rest_after(batch);
     send(std::move(batch));
   }
+}
+
+// What a batch costs etcd hardly depends on its size. So the more there is to send, the longer the next may fill.
+void Committer::rest_after(const Batch& batch) {
+  resting_ = true;
+  rest_.expires_after(std::min(kRestForEach * std::ssize(batch.transactions), kLongestRest));
+  rest_.async_wait(lifetime_.guard([this](const boost::system::error_code&) {
+    resting_ = false;
+    flush();
+  }));
 }
 
 void Committer::on_tick(Time now) {
@@ -45,10 +59,9 @@ void Committer::on_new_route() {
 
 Committer::Batch Committer::take_batch() {
   Batch batch;
-  Bytes size;
   Footprint passed_over;
   size_t passes = 0;
-  for (auto next = queue_.begin(); next != queue_.end() && size < kBatchSize && passes < kMostPassedOver;) {
+  for (auto next = queue_.begin(); next != queue_.end() && batch.size < kBatchSize && passes < kMostPassedOver;) {
     const auto pending = next++;
     const Transaction& transaction = pending->transaction;
     const auto conflicts = [&](const Batch& other) { return other.footprint.conflicts_with(transaction); };
@@ -58,7 +71,7 @@ Committer::Batch Committer::take_batch() {
       continue;
     }
     if (pending->suspect && !batch.transactions.empty()) break;
-    size += size_of(transaction);
+    batch.size += size_of(transaction);
     batch.footprint.add(transaction);
     batch.transactions.splice(batch.transactions.end(), queue_, pending);
     if (pending->suspect) break;

@@ -2,8 +2,10 @@
 // Transactions that conflict are sent in the order in which they came, each after the last has been answered.
 #pragma once
 
+#include <boost/asio/steady_timer.hpp>
 #include <list>
 
+#include "base/lifetime.h"
 #include "store/batch.h"
 #include "store/router.h"
 
@@ -11,7 +13,7 @@ namespace baton::store {
 
 class Committer {
  public:
-  Committer(Calls& calls, Router& router) : calls_(calls), router_(router) {}
+  Committer(boost::asio::io_context& io, Calls& calls, Router& router) : calls_(calls), router_(router), rest_(io) {}
 
   void enqueue(Transaction transaction, std::function<void(Outcome)> done);
   // Sends what can be sent.
@@ -31,11 +33,13 @@ class Committer {
   struct Batch {
     std::list<Pending> transactions;
     Footprint footprint;
+    Bytes size;
     Calls::Handle call;
   };
 
   Batch take_batch();
   void send(Batch batch);
+  void rest_after(const Batch& batch);
   void on_response(Batch batch, const grpc::Status& status, etcdserverpb::TxnResponse& response);
 
   Calls& calls_;
@@ -43,6 +47,9 @@ class Committer {
   // Bounded by time: nothing waits here for longer than kQueueTimeout.
   std::list<Pending> queue_;
   std::list<Batch> in_flight_;
+  boost::asio::steady_timer rest_;
+  bool resting_ = false;
+  Lifetime lifetime_;
 };
 
 }  // namespace baton::store

@@ -21,7 +21,8 @@ class EtcdStore::Client : public std::enable_shared_from_this<Client> {
       : history_(options.history),
         timer_(io),
         calls_(io),
-        router_(calls_, options.members, options.certificates, [this] { on_new_route(); }) {}
+        router_(calls_, options.members, options.certificates, [this] { on_new_route(); }),
+        committer_(io, calls_, router_) {}
 
   void commit(Transaction transaction, std::function<void(Outcome)> done) {
     committer_.enqueue(std::move(transaction), std::move(done));
@@ -70,7 +71,7 @@ class EtcdStore::Client : public std::enable_shared_from_this<Client> {
   boost::asio::steady_timer timer_;
   Calls calls_;
   Router router_;
-  Committer committer_{calls_, router_};
+  Committer committer_;
   Mirror mirror_{calls_, router_};
   bool flush_posted_ = false;
   Time compact_at_;

@@ -14,6 +14,8 @@
 namespace baton::member {
 namespace {
 
+constexpr unsigned kMostThreads = 4;
+
 using Flags = std::vector<std::string>;
 
 void append(Flags& flags, const Flags& more) {
@@ -93,7 +95,9 @@ EtcdProcess::EtcdProcess(std::vector<std::string> command, int inherited_descrip
   for (std::string& word : command) arguments.push_back(word.data());
   arguments.push_back(nullptr);
   // etcd would take settings, and proxies, from an environment.
-  char* environment[] = {nullptr};
+  // Raft's work is serial, and Go would keep a thread for each core spinning in search of more.
+  std::string threads = absl::StrCat("GOMAXPROCS=", std::clamp(std::thread::hardware_concurrency(), 1U, kMostThreads));
+  char* environment[] = {threads.data(), nullptr};
   const pid_t parent = ::getpid();
   pid_ = ::fork();
   if (pid_ < 0) throw std::system_error(errno, std::generic_category(), "cannot start etcd");
