@@ -1,5 +1,7 @@
 #include "store/calls.h"
 
+#include <pthread.h>
+
 #include <boost/asio/post.hpp>
 
 namespace baton::store {
@@ -19,6 +21,7 @@ void* Calls::tag(Handle call, std::function<void(bool)> handler) {
 }
 
 void Calls::pump(boost::asio::io_context& io, const std::weak_ptr<Operations>& pending) {
+  pthread_setname_np(pthread_self(), "baton-grpc");
   void* tag = nullptr;
   bool succeeded = false;
   while (queue_.Next(&tag, &succeeded)) {

@@ -35,6 +35,8 @@ class EtcdStore::Client : public std::enable_shared_from_this<Client> {
 
   void follow(std::string prefix, Follower& follower) { mirror_.follow(std::move(prefix), follower); }
 
+  Calls& calls() { return calls_; }
+
   void on_tick() {
     const Time now = std::chrono::steady_clock::now();
     router_.probe();
@@ -91,6 +93,10 @@ void EtcdStore::commit(Transaction transaction, std::function<void(Outcome)> don
 
 void EtcdStore::follow(std::string prefix, Follower& follower) {
   client_->follow(std::move(prefix), follower);
+}
+
+Calls& EtcdStore::calls() {
+  return client_->calls();
 }
 
 }  // namespace baton::store

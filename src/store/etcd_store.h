@@ -10,6 +10,8 @@
 
 namespace baton::store {
 
+class Calls;
+
 // Use it, and destroy it, on the thread that runs the io_context or after that has stopped.
 class EtcdStore final : public Store {
  public:
@@ -29,6 +31,9 @@ class EtcdStore final : public Store {
   void commit(Transaction transaction, std::function<void(Outcome)> done) override;
   // Every follower is soon caught up to the revision of any Outcome, whichever keys were written.
   void follow(std::string prefix, Follower& follower) override;
+
+  // For the process's other gRPC calls, which then need no second thread that polls.
+  Calls& calls();
 
  private:
   class Client;

@@ -55,11 +55,10 @@ class ApiService final : public v1::Baton::CallbackService {
       reactor->Finish(to_grpc(caller.status(), context));
       return reactor;
     }
-    Reply<Response> reply = [this, reactor, &context, &response](absl::StatusOr<Response> result) {
+    // Sent from the core thread, so that it does not wait behind a round of heartbeats.
+    Reply<Response> reply = [reactor, &context, &response](absl::StatusOr<Response> result) {
       if (result.ok()) response = std::move(*result);
-      core_.hand_off([reactor, &context, status = result.ok() ? absl::OkStatus() : result.status()] {
-        reactor->Finish(to_grpc(status, context));
-      });
+      reactor->Finish(to_grpc(result.status(), context));
     };
     core_.run([this, method, caller = *caller, request, reply = std::move(reply)]() mutable {
       // With UBSan, GCC 12 miscompiles `.*` here.

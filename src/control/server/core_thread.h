@@ -46,7 +46,7 @@ class CoreThread : public Clock {
   std::function<void()> on_wake_;
   boost::asio::io_context io_;
   boost::asio::steady_timer timer_{io_};
-  boost::asio::thread_pool senders_{3};
+  boost::asio::thread_pool senders_{1};
   std::atomic<size_t> waiting_ = 0;
 };
 

@@ -85,8 +85,9 @@ class GrpcNetwork::HostStream final : public Outbox<HostReactor, cluster::Contro
   std::optional<boost::asio::steady_timer> hello_timer_;
 };
 
-GrpcNetwork::GrpcNetwork(CoreThread& core, Doorkeeper doorkeeper, std::shared_ptr<grpc::ChannelCredentials> credentials)
-    : core_(core), doorkeeper_(doorkeeper), credentials_(std::move(credentials)) {}
+GrpcNetwork::GrpcNetwork(CoreThread& core, store::Calls& calls, Doorkeeper doorkeeper,
+                         std::shared_ptr<grpc::ChannelCredentials> credentials)
+    : core_(core), calls_(calls), doorkeeper_(doorkeeper), credentials_(std::move(credentials)) {}
 
 HostReactor* GrpcNetwork::Attach(grpc::CallbackServerContext* context) {
   const auto identity = doorkeeper_.admit(*context, {security::Role::kHost});
@@ -120,18 +121,19 @@ void GrpcNetwork::gossip(const std::string& address, const cluster::Gossip& goss
   ++route.in_flight;
 
   struct Call {
-    grpc::ClientContext context;
-    cluster::Gossip gossip;
+    store::Calls::Handle context = std::make_shared<grpc::ClientContext>();
+    std::unique_ptr<grpc::ClientAsyncResponseReader<cluster::Told>> reader;
     cluster::Told told;
+    grpc::Status status;
   };
   const auto call = std::make_shared<Call>();
-  call->gossip = gossip;
-  call->context.set_deadline(std::chrono::system_clock::now() + kGossipGoesStale);
+  call->context->set_deadline(std::chrono::system_clock::now() + kGossipGoesStale);
   // gRPC drives a reconnection promptly only while a call is waiting for it.
-  call->context.set_wait_for_ready(true);
-  core_.hand_off([&route, call] {
-    route.stub->async()->Tell(&call->context, &call->gossip, &call->told,
-                              [&route, call](const grpc::Status&) { --route.in_flight; });
+  call->context->set_wait_for_ready(true);
+  void* done = calls_.tag(call->context, [&route, call](bool) { --route.in_flight; });
+  core_.hand_off([&stub = *route.stub, &queue = calls_.queue(), call, gossip, done] {
+    call->reader = stub.AsyncTell(call->context.get(), gossip, &queue);
+    call->reader->Finish(&call->told, &call->status, done);
   });
 }
 

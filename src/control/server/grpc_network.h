@@ -10,12 +10,14 @@
 #include "control/controller.h"
 #include "control/server/core_thread.h"
 #include "control/server/doorkeeper.h"
+#include "store/calls.h"
 
 namespace baton::control {
 
 class GrpcNetwork final : public Network, public cluster::Cluster::CallbackService {
  public:
-  GrpcNetwork(CoreThread& core, Doorkeeper doorkeeper, std::shared_ptr<grpc::ChannelCredentials> credentials);
+  GrpcNetwork(CoreThread& core, store::Calls& calls, Doorkeeper doorkeeper,
+              std::shared_ptr<grpc::ChannelCredentials> credentials);
 
   // Before the server starts.
   void deliver_to(Controller& controller) { controller_ = &controller; }
@@ -31,10 +33,11 @@ class GrpcNetwork final : public Network, public cluster::Cluster::CallbackServi
   class HostStream;
   struct Route {
     std::unique_ptr<cluster::Colleague::Stub> stub;
-    std::atomic<int> in_flight = 0;
+    int in_flight = 0;
   };
 
   CoreThread& core_;
+  store::Calls& calls_;
   const Doorkeeper doorkeeper_;
   const std::shared_ptr<grpc::ChannelCredentials> credentials_;
   Controller* controller_ = nullptr;

@@ -8,6 +8,7 @@
 
 #include <CLI/CLI.hpp>
 #include <boost/asio/signal_set.hpp>
+#include <future>
 #include <random>
 
 #include "base/check.h"
@@ -94,6 +95,8 @@ void keep_updating(monitoring::Metrics& metrics, const Controller& controller, b
 
 struct GrpcServer {
   std::unique_ptr<grpc::experimental::ExternalConnectionAcceptor> acceptor;
+  // gRPC accepts connections only if it has a queue that could be polled. This one never is.
+  std::unique_ptr<grpc::ServerCompletionQueue> unused_queue;
   std::unique_ptr<grpc::Server> server;
 };
 
@@ -114,7 +117,7 @@ GrpcServer serve(const Flags& flags, std::initializer_list<grpc::Service*> servi
   // Its pings would double the packets that heartbeats cost.
   builder.AddChannelArgument(GRPC_ARG_HTTP2_BDP_PROBE, 0);
   builder.AddChannelArgument(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, 1 << 20);
-  return {std::move(acceptor), builder.BuildAndStart()};
+  return {std::move(acceptor), builder.AddCompletionQueue(), builder.BuildAndStart()};
 }
 
 // A call to ourselves waits in the same queue as the handshakes, so its answer says that they have moved on.
@@ -134,8 +137,13 @@ Turnstile::Server behind_turnstile(const GrpcServer& server) {
               [ourselves] {
                 grpc::ClientContext context;
                 context.set_deadline(std::chrono::system_clock::now() + 250ms);
+                const cluster::Gossip nothing;
                 cluster::Told told;
-                ourselves->Tell(&context, {}, &told);
+                // A blocking call would poll (grpc_callbacks.cc).
+                const auto answered = std::make_shared<std::promise<void>>();
+                ourselves->async()->Tell(&context, &nothing, &told,
+                                         [answered](const grpc::Status&) { answered->set_value(); });
+                answered->get_future().wait();
               }};
 }
 
@@ -151,7 +159,7 @@ Turnstile::Server behind_turnstile(const GrpcServer& server) {
   });
   const Doorkeeper doorkeeper(!flags.security.directory().empty());
   store::EtcdStore store(core.io(), {.members = flags.store, .certificates = flags.store_certs});
-  GrpcNetwork network(core, doorkeeper, security::client_credentials(flags.security.directory()));
+  GrpcNetwork network(core, store.calls(), doorkeeper, security::client_credentials(flags.security.directory()));
   Recorder recorder(flags.metrics);
   controller.emplace(flags.options, Ports{core, store, network, recorder});
   network.deliver_to(*controller);
