@@ -14,7 +14,8 @@ constexpr Duration kRedirectAgainAfter = 10s;
 constexpr Duration kRebalanceEvery = 100ms;
 // Each costs another controller a TLS handshake, which takes milliseconds of CPU. Guests are in no hurry.
 constexpr size_t kRedirectsAtOnce = 200;
-constexpr size_t kGuestsAtOnce = 20;
+// From all controllers together, since they may all be sending to one that has just returned.
+constexpr size_t kGuestsAtOnce = 30;
 constexpr size_t kLookedAtOnce = 1000;
 // How long the store must have been out of this controller's reach before it sends its own hosts away.
 constexpr Duration kGiveUpHostsAfter = 1500ms;
@@ -214,9 +215,10 @@ void Sessions::send_guests_home() {
   const bool leaving = has_lost_store(kGiveUpHostsAfter);
   if (!leaving && (!context_.healthy() || guests_.empty())) return;
   // It goes round all the hosts, a few at a time.
+  const size_t senders = std::clamp<size_t>(membership_.live() - 1, 1, kGuestsAtOnce);
+  const size_t most = leaving ? kRedirectsAtOnce : kGuestsAtOnce / senders;
   size_t sent = 0;
-  for (size_t looked_at = 0; looked_at < kLookedAtOnce && sent < (leaving ? kRedirectsAtOnce : kGuestsAtOnce);
-       ++looked_at) {
+  for (size_t looked_at = 0; looked_at < kLookedAtOnce && sent < most; ++looked_at) {
     const auto next = by_host_.upper_bound(last_looked_at_);
     if (next == by_host_.end()) return last_looked_at_.clear();
     last_looked_at_ = next->first;
