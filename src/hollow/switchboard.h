@@ -42,7 +42,7 @@ class Switchboard {
   };
 
  private:
-  static constexpr size_t kAtOnce = 6;
+  static constexpr size_t kAtOnce = 16;
 
   // The newest first: the oldest is about to time out.
   static void serve(Queue& queue) {
