@@ -1,4 +1,4 @@
-// Keeps the controller to one thread that polls gRPC's sockets: the store client's (store/calls.h).
+// Keeps the controller to one thread that sleeps on gRPC's sockets: the store client's (store/calls.h).
 //
 // gRPC 1.51 has one set of sockets for a whole process. A thread that polls it takes one event, and wakes the next
 // idle poller to take the next. So with two or more, the process hears no faster than the kernel wakes threads

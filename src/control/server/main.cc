@@ -8,7 +8,6 @@
 
 #include <CLI/CLI.hpp>
 #include <boost/asio/signal_set.hpp>
-#include <future>
 #include <random>
 
 #include "base/check.h"
@@ -120,6 +119,23 @@ GrpcServer serve(const Flags& flags, std::initializer_list<grpc::Service*> servi
   return {std::move(acceptor), builder.AddCompletionQueue(), builder.BuildAndStart()};
 }
 
+// While it waits, this thread does handshakes too. It never sleeps in gRPC, so the poller never waits for it to wake
+// (grpc_callbacks.cc).
+void help_until_answered(cluster::Colleague::Stub& ourselves) {
+  grpc::CompletionQueue queue;
+  grpc::ClientContext context;
+  context.set_deadline(std::chrono::system_clock::now() + 250ms);
+  cluster::Told told;
+  grpc::Status status;
+  const auto call = ourselves.AsyncTell(&context, {}, &queue);
+  call->Finish(&told, &status, &told);
+  void* tag = nullptr;
+  bool ok = false;
+  while (queue.AsyncNext(&tag, &ok, gpr_inf_past(GPR_CLOCK_MONOTONIC)) == grpc::CompletionQueue::TIMEOUT) {
+    std::this_thread::yield();
+  }
+}
+
 // A call to ourselves waits in the same queue as the handshakes, so its answer says that they have moved on.
 // It has a private connection, which need not pass the turnstile. That it is refused does not matter.
 Turnstile::Server behind_turnstile(const GrpcServer& server) {
@@ -133,18 +149,7 @@ Turnstile::Server behind_turnstile(const GrpcServer& server) {
                 parameters.fd = connection.release();
                 server.acceptor->HandleNewConnection(&parameters);
               },
-          .catch_up =
-              [ourselves] {
-                grpc::ClientContext context;
-                context.set_deadline(std::chrono::system_clock::now() + 250ms);
-                const cluster::Gossip nothing;
-                cluster::Told told;
-                // A blocking call would poll (grpc_callbacks.cc).
-                const auto answered = std::make_shared<std::promise<void>>();
-                ourselves->async()->Tell(&context, &nothing, &told,
-                                         [answered](const grpc::Status&) { answered->set_value(); });
-                answered->get_future().wait();
-              }};
+          .catch_up = [ourselves] { help_until_answered(*ourselves); }};
 }
 
 [[noreturn]] void run(const Flags& flags) {
