@@ -76,7 +76,8 @@ void Session::call(Time now) {
   state_ = State::kCalling;
   // A host that has never been welcomed does not know how big a crowd it is calling with.
   silences_left_ = run_.value == 0 ? 1 << std::min(timeouts_, 3U) : 1;
-  due_ = now + silence_;
+  // Giving up on a controller that is working through a crowd would only add to the crowd.
+  due_ = now + silence_ + spread_;
   controllers_.connect(address, listener_);
 
   cluster::HostMessage message;
