@@ -6,9 +6,11 @@
 namespace baton::store {
 namespace {
 
-// etcd 3.4 walks the rest of its index for every page, so pages are large.
+// etcd 3.4 walks the rest of its index for every page, and applies no write meanwhile. So pages are large, and all
+// but the first are asked of a member that no writer is waiting for.
 constexpr int64_t kKeysInPage = 10'000;
 constexpr Duration kPageTimeout = 20s;
+constexpr Duration kIdleMemberTimeout = 3s;
 // How long a watch may deliver nothing while it is behind. It doubles each time, in case etcd is only slow.
 constexpr Duration kSilence = 1s;
 constexpr int kMostDoublings = 4;
@@ -55,8 +57,9 @@ void Mirror::on_new_route() {
 
 void Mirror::resume() {
   if (call_ || subscriptions_.empty() || !router_.route()) return;
-  if (needs_listing_) return list(0, subscriptions_[0].prefix, 0);
-  watch();
+  if (!needs_listing_) return watch();
+  idle_member_failed_ = false;
+  list(0, subscriptions_[0].prefix, 0);
 }
 
 void Mirror::interrupt() {
@@ -78,9 +81,15 @@ void Mirror::list(size_t subscription, const std::string& from, Revision revisio
   request.set_range_end(end_of(subscriptions_[subscription].prefix));
   request.set_limit(kKeysInPage);
   request.set_revision(static_cast<int64_t>(revision));
-  call_ = calls_.unary(router_.kv(), &etcdserverpb::KV::Stub::AsyncRange, request, kPageTimeout,
+  etcdserverpb::KV::Stub* idle = revision == 0 || idle_member_failed_ ? nullptr : router_.idle_kv();
+  call_ = calls_.unary(idle ? *idle : router_.kv(), &etcdserverpb::KV::Stub::AsyncRange, request,
+                       idle ? kIdleMemberTimeout : kPageTimeout,
                        [=, this, round = round_](const grpc::Status& status, etcdserverpb::RangeResponse& page) {
                          if (round != round_) return;
+                         if (idle && !status.ok()) {
+                           idle_member_failed_ = true;
+                           return list(subscription, from, revision);
+                         }
                          const Revision listed_at = revision != 0 ? revision : page.header().revision();
                          // A stale read must not take followers backwards.
                          if (!status.ok() || listed_at < revision_) return interrupt();

@@ -54,6 +54,8 @@ class Mirror {
   // A follower may add another from within a callback.
   std::deque<Subscription> subscriptions_;
   bool needs_listing_ = false;
+  // In the listing that is under way.
+  bool idle_member_failed_ = false;
   // Followers have seen nothing later. Unless a listing is needed, they have seen everything up to it.
   Revision revision_ = 0;
   // The listing or watch under way. Answers to any other call are ignored.

@@ -1,5 +1,7 @@
 #include "store/router.h"
 
+#include <algorithm>
+
 #include "base/log.h"
 #include "security/grpc.h"
 
@@ -80,6 +82,14 @@ void Router::on_unavailable(const std::string& error) {
   if (!route_) return;
   members_[route_->member].leader = 0;
   reroute(error);
+}
+
+etcdserverpb::KV::Stub* Router::idle_kv() {
+  const Member& busy = members_.at(route_.value().member);
+  const auto idle = std::ranges::find_if(members_, [&](const Member& member) {
+    return member.leader != 0 && member.leader == busy.leader && member.id != member.leader && &member != &busy;
+  });
+  return idle == members_.end() ? nullptr : idle->connection->kv.get();
 }
 
 void Router::reroute(const std::string& error) {

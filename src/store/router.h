@@ -38,6 +38,8 @@ class Router {
   // These two need a route.
   etcdserverpb::KV::Stub& kv() { return *members_.at(route_.value().member).connection->kv; }
   etcdserverpb::Watch::Stub& watch() { return *members_.at(route_.value().member).connection->watch; }
+  // Another member that knows the same leader, or null. It too needs a route.
+  etcdserverpb::KV::Stub* idle_kv();
 
   // The highest that any member has shown.
   Revision revision() const { return revision_; }

@@ -152,6 +152,26 @@ TEST_P(MemberFaultsTest, KillsLandInTheMiddleOfRebuilds) {
   }
 }
 
+TEST(Listing, IsWholeIfTheMemberThatIsAskedForItsLaterPagesFreezes) {
+  constexpr size_t kKeys = 11'000;
+  Cluster cluster{3};
+  Client client{cluster.options()};
+  for (size_t first = 0; first < kKeys; first += 1000) {
+    Transaction many;
+    for (size_t i = first; i < first + 1000; ++i) many.puts.push_back({"vm/" + std::to_string(i), "v"});
+    client.commit(many);
+  }
+  std::optional<size_t> leader;
+  ASSERT_TRUE(client.run_until([&] { return cluster.all_serve() && (leader = cluster.leader()); }, 100ms));
+  const size_t first_follower = leader == 0 ? 1 : 0;
+  cluster.signal(first_follower, SIGSTOP);
+  Replica replica;
+  client.store.follow("", replica);
+  EXPECT_TRUE(client.run_until([&] { return replica.caught_up > 0; }));
+  cluster.signal(first_follower, SIGCONT);
+  EXPECT_EQ(replica.values.size(), kKeys);
+}
+
 TEST(Joiner, StartsOverIfItsEtcdHangs) {
   Cluster cluster{3};
   Client client{cluster.options()};
