@@ -24,15 +24,15 @@ constexpr Duration kWeightLasts = 5s;
 }  // namespace
 
 // gRPC answers every message with a window update, so a controller pays to hear each heartbeat that it sends, too.
-// The limits are the slowest with which all the hosts of a paused controller have called another within 9 s.
+// The limits are the slowest with which all the hosts of a paused controller have called another within 6 s.
 Pulse Pulse::for_fleet(size_t hosts, bool busy) {
   const Duration brisk = std::clamp(from_ms(hosts), Duration{500ms}, Duration{2s});
   const Duration heartbeat = busy ? brisk : std::clamp(from_us(hosts * 100), brisk, Duration{4s});
   const Duration idle = std::clamp(from_ms(hosts * 2), heartbeat, Duration{10s});
   const auto missed = [](Duration interval) { return 1200ms + scaled(interval, 1.6); };
   return {.heartbeat = heartbeat,
-          .silence = std::min(missed(heartbeat), heartbeat + 2500ms),
-          .spread = std::min<Duration>(from_us(hosts * 200), 6s),
+          .silence = std::min(missed(heartbeat), heartbeat + 2s),
+          .spread = std::min<Duration>(from_us(hosts * 200), 4s),
           .idle = idle,
           .patience = missed(idle)};
 }

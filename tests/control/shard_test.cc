@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include "control/keys.h"
+#include "control/sessions.h"
 #include "tests/control/rig.h"
 
 namespace baton::control {
@@ -46,6 +47,16 @@ TEST_F(ShardTest, ADeadControllersRacksAreTakenOverAndGivenBackWhenItReturns) {
   wait(5s);
   EXPECT_EQ(controllers_in_use().size(), 3);
   EXPECT_EQ(host_writes_, 0);
+}
+
+TEST(Pulse, EveryHostCallsAnotherControllerWithinSixSecondsOfItsOwnFallingSilent) {
+  for (const size_t hosts : {1, 1000, 10'000, 25'000, 40'000, 400'000}) {
+    for (const bool busy : {false, true}) {
+      const Pulse pulse = Pulse::for_fleet(hosts, busy);
+      EXPECT_LE(pulse.silence + std::max(pulse.spread - pulse.heartbeat, Duration{}), 6s) << hosts;
+      EXPECT_GE(pulse.silence - pulse.heartbeat, 1500ms) << hosts;
+    }
+  }
 }
 
 TEST_F(Rig, ControllersThatStartTogetherElectAPlannerOnce) {
