@@ -1,5 +1,6 @@
 """What an operator does to a cluster while its VMs run, and what other users of a machine may not."""
 
+import contextlib
 import os
 import socket
 import ssl
@@ -65,3 +66,13 @@ def test_sockets_and_memory_are_private_even_under_a_careless_umask(start_cluste
     for pid in cluster.vm_processes():
         shared = [line.split()[5] for line in Path(f"/proc/{pid}/maps").read_text().splitlines() if " rw-s " in line]
         assert shared and all(name.startswith(("/memfd:", "/dev/zero")) for name in shared)
+
+
+def test_grpc_starts_no_pollers_of_its_own_in_a_controller(shared_cluster):
+    """If a new gRPC stops calling src/control/server/grpc_callbacks.cc, only a large fleet would otherwise show it."""
+    threads = Path(f"/proc/{shared_cluster.program('controller-0')['pid']}/task")
+    names = set()
+    for name in threads.glob("*/comm"):
+        with contextlib.suppress(OSError):
+            names.add(name.read_text().strip())
+    assert "baton-callbacks" in names and "nexting_thread" not in names
