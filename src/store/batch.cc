@@ -5,20 +5,8 @@
 namespace baton::store {
 namespace {
 
-using Keys = boost::icl::interval<std::string>;
-
-Keys::type keys_of(const Range& range) {
-  return range.end.empty() ? Keys::closed(range.key, range.key) : Keys::right_open(range.key, range.end);
-}
-
-template <typename Keyed>
-Keys::type keys_of(const Keyed& keyed) {
-  return Keys::closed(keyed.key, keyed.key);
-}
-
-bool touches(const auto& parts, const boost::icl::interval_set<std::string>& keys) {
-  return !keys.empty() &&
-         std::ranges::any_of(parts, [&](const auto& part) { return boost::icl::intersects(keys, keys_of(part)); });
+auto interval_of(const Range& range) {
+  return boost::icl::interval<std::string>::right_open(range.key, range.end);
 }
 
 void encode(const Condition& condition, etcdserverpb::Compare& compare) {
@@ -40,17 +28,34 @@ void encode(const Range& range, auto& request) {
 
 }  // namespace
 
+void Footprint::Keys::add(const Range& range) {
+  if (range.end.empty()) return add(range.key);
+  ranges_ += interval_of(range);
+}
+
+bool Footprint::Keys::touches(const std::string& key) const {
+  return single_.contains(key) || (!ranges_.empty() && boost::icl::contains(ranges_, key));
+}
+
+bool Footprint::Keys::touches(const Range& range) const {
+  if (range.end.empty()) return touches(range.key);
+  const auto first = single_.lower_bound(range.key);
+  return (first != single_.end() && *first < range.end) || boost::icl::intersects(ranges_, interval_of(range));
+}
+
 void Footprint::add(const Transaction& transaction) {
-  for (const Condition& condition : transaction.conditions) read_ += keys_of(condition);
-  for (const Range& read : transaction.reads) read_ += keys_of(read);
-  for (const Entry& put : transaction.puts) written_ += keys_of(put);
-  for (const Range& erase : transaction.erases) written_ += keys_of(erase);
+  for (const Condition& condition : transaction.conditions) read_.add(condition.key);
+  for (const Range& read : transaction.reads) read_.add(read);
+  for (const Entry& put : transaction.puts) written_.add(put.key);
+  for (const Range& erase : transaction.erases) written_.add(erase);
 }
 
 bool Footprint::conflicts_with(const Transaction& transaction) const {
-  return touches(transaction.puts, written_) || touches(transaction.puts, read_) ||
-         touches(transaction.erases, written_) || touches(transaction.erases, read_) ||
-         touches(transaction.conditions, written_) || touches(transaction.reads, written_);
+  const auto written = [this](const auto& keys) { return written_.touches(keys); };
+  const auto used = [this](const auto& keys) { return written_.touches(keys) || read_.touches(keys); };
+  return std::ranges::any_of(transaction.puts, used, &Entry::key) || std::ranges::any_of(transaction.erases, used) ||
+         std::ranges::any_of(transaction.conditions, written, &Condition::key) ||
+         std::ranges::any_of(transaction.reads, written);
 }
 
 Bytes size_of(const Transaction& transaction) {

@@ -1,6 +1,8 @@
 // Packs independent transactions into one etcd transaction, so that they share a Raft entry and an fsync.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <boost/icl/interval_set.hpp>
 #include <string>
 
@@ -20,8 +22,21 @@ class Footprint {
   bool conflicts_with(const Transaction& transaction) const;
 
  private:
-  boost::icl::interval_set<std::string> read_;
-  boost::icl::interval_set<std::string> written_;
+  // Nearly every part of a transaction names one key, which an interval set handles ten times slower than a plain set.
+  class Keys {
+   public:
+    void add(const std::string& key) { single_.insert(key); }
+    void add(const Range& range);
+    bool touches(const std::string& key) const;
+    bool touches(const Range& range) const;
+
+   private:
+    absl::btree_set<std::string> single_;
+    boost::icl::interval_set<std::string> ranges_;
+  };
+
+  Keys read_;
+  Keys written_;
 };
 
 // Roughly what it adds to a request.
