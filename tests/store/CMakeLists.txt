@@ -4,7 +4,7 @@ target_compile_definitions(store_test_support PRIVATE BATON_STORE_PROGRAM="$<TAR
 add_dependencies(store_test_support baton-store)
 
 baton_test(store_test
-  SOURCES etcd_store_test.cc member_faults_test.cc member_rules_test.cc member_security_test.cc
+  SOURCES etcd_store_test.cc footprint_test.cc member_faults_test.cc member_rules_test.cc member_security_test.cc
           lost_events_test.cc power_loss_test.cc stuck_joiner_test.cc
   USES store_test_support OpenSSL::SSL)
 
