@@ -91,3 +91,4 @@
 | The runner could spare a disk from a power loss just after a plain crash, though it held unsynced writes | An independent review | Only a disk that is really being remounted or replaced is spared |
 | `scripts/test` took any line in a sanitizer's file for a report. A device that dies with its VM while it is being checked for leaks leaves one | 2 of 312 sanitized drains, looped under load | Those lines are left out |
 | The time kept for a grant's wait in a queue grows with the slack. On hollow hosts, whose grants meet no queue, it came to 190 ms, so a tenth of a drain's VMs had every pause undone until their deadline | `fleet.toml` at a quarter of its size | Hollow hosts keep no time for it |
+| Past about 700 migrations a second the rate fell to a third: the planner's record of a completion lost to the source's release, and was sent again a dozen times while the watch lagged | `control-rate.toml` | The planner's write also reads the VM's record |

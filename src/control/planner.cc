@@ -139,7 +139,9 @@ void Planner::review(const Vm& vm, bool redirect) {
   if (!course.erase_vm && same(course.vm, vm.record) && (!migration || same(*course.migration, migration->record))) {
     return;
   }
-  store::Transaction transaction;
+  // Without the reads, a write that lost to a host's would lose again and again until the watch had caught up, which
+  // is slowest when the store is busiest.
+  store::Transaction transaction{.reads = {{keys::kVm + vm.name}}};
   if (migration) {
     swap_in(transaction, keys::kMigration + migration->name, migration->revision, *course.migration);
     transaction.reads.push_back({keys::kMigration + migration->name});
