@@ -19,7 +19,9 @@ constexpr uint64_t kMaxChunksInWindow = 96;
 // In round trips. So many sources can share a queue that holds one chunk.
 constexpr double kMostRests = 16;
 // In slacks. Beyond this the hosts themselves are the bottleneck, and more in flight would only delay a pause.
-constexpr int kLongestWaitForACore = 6;
+constexpr int kLongestWaitForACore = 12;
+// In slacks. A queue that stands this long while the path sends next to nothing is somebody else's.
+constexpr int kLongestYielding = 500;
 
 Bytes whole_pages(double bytes) {
   return hypervisor::kPage * static_cast<uint64_t>(std::llround(bytes / hypervisor::kPage.real()));
@@ -115,6 +117,7 @@ std::optional<std::vector<Path::Parcel>> Path::on_received(Time now, const peer:
   if (timed && !parcels.empty()) {
     lane.trip = now - parcels.back().sent_at;
     adjust_window(landed, parcels.back().saturated, quickest_trip(now, lane), wire);
+    watch_for_foreign_queue(now);
     const double rests = std::max(tuning_.smallest_chunk.real() / window_ - 1, 0.0);
     rests_until_ = now + scaled(std::min(lane.trip, share_.ceiling), rests);
   }
@@ -138,7 +141,7 @@ void Path::adjust_window(Bytes landed, bool saturated, Duration trip, std::optio
   // One late chunk is more likely a host that was slow to run than a queue.
   const Duration delay = std::max<Duration>(std::min(trip, std::exchange(last_trip_, trip)), 1us);
   // On busy hosts, the window must also cover the wait for a core. That is no queue, and no reason to back off.
-  Duration distance = base();
+  Duration distance = base() + foreign_queue_;
   if (!share_.right_of_way) {
     distance += std::clamp(delay - on_the_wire, Duration::zero(), kLongestWaitForACore * tuning_.slack);
   }
@@ -151,6 +154,16 @@ void Path::adjust_window(Bytes landed, bool saturated, Duration trip, std::optio
   window_ += (target - window_) * std::min(landed.real() / std::max(window_, 1.0), 1.0) / 2;
   window_ = std::clamp(window_, tuning_.smallest_chunk.real() / kMostRests,
                        (tuning_.largest_chunk * kMaxChunksInWindow).real());
+}
+
+// Traffic that does not yield to delay, or a path whose delay just varies, would starve this one for good.
+void Path::watch_for_foreign_queue(Time now) {
+  foreign_queue_ = std::clamp(queueing_, Duration::zero(), foreign_queue_);
+  if (window_ > 2 * tuning_.smallest_chunk.real() / kMostRests) {
+    yielding_since_ = kNever;
+  } else if (yielding_since_ = std::min(yielding_since_, now); now - yielding_since_ > kLongestYielding * tuning_.slack) {
+    foreign_queue_ = std::max(queueing_, Duration::zero());
+  }
 }
 
 Duration Path::on_pong(Time now, Time pinged_at) {
@@ -174,7 +187,7 @@ Duration Path::round_trip() const {
 }
 
 bool Path::lagging(Time now) const {
-  const Duration overdue = 2 * base() + 20 * tuning_.slack;
+  const Duration overdue = 2 * base() + 40 * tuning_.slack;
   return std::ranges::any_of(
       lanes_, [&](const Lane& lane) { return !lane.parcels.empty() && now - lane.parcels.front().sent_at > overdue; });
 }

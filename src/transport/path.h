@@ -81,6 +81,7 @@ class Path {
 
   Channel channels() const;
   Duration quickest_trip(Time now, const Lane& latest) const;
+  void watch_for_foreign_queue(Time now);
   void adjust_window(Bytes landed, bool saturated, Duration trip, std::optional<Wire> wire);
 
   const Tuning& tuning_;
@@ -97,6 +98,9 @@ class Path {
   RateMeter meter_;
   Duration last_trip_ = Duration::max();
   Duration queueing_{};
+  // The part of that which backing off did not remove. It counts as distance.
+  Duration foreign_queue_{};
+  Time yielding_since_ = kNever;
   Duration shortest_trip_ = Duration::max();
   uint32_t steady_pongs_ = 0;
   // The last three, newest first.

@@ -1,4 +1,4 @@
-// All times are multiples of the tuning's slack, which is 2 ms for real hosts.
+// All times are multiples of the tuning's slack, which is 1 ms for real hosts.
 #include "transport/right_of_way.h"
 
 #include <utility>

@@ -14,7 +14,7 @@
 namespace baton::transport {
 
 // The delays that each kind of traffic stays below, and the one that means that somebody has the right of way.
-// All lie within the 20 ms that a common switch can queue.
+// All lie well within the 20 ms that a common switch can queue.
 struct Ceilings {
   explicit constexpr Ceilings(Duration slack)
       : lightest(scaled(slack, 3.5)),

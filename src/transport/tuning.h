@@ -9,9 +9,9 @@ namespace baton::transport {
 // The defaults suit real bytes. Hosts whose VMs have none use far larger grains, to make fewer events.
 struct Tuning {
   // What a host of weight 1 keeps queued at its bottleneck. Hosts share a bottleneck in proportion to this.
-  Bytes queued = 96_KiB;
+  Bytes queued = 48_KiB;
   // Delay that is put down to the hosts' own scheduling, and not to a queue.
-  Duration slack = 2ms;
+  Duration slack = 1ms;
   Bytes smallest_chunk = 8_KiB;
   // A burst of this size costs the two hosts little more than a small one does.
   Bytes worthwhile_burst = 64_KiB;

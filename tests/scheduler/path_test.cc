@@ -16,6 +16,9 @@ class Bottleneck {
 
   void add_path(Bytes share) { senders_.push_back({Path{tuning_, /*same_site=*/round_trip_ < 1ms}, share}); }
 
+  // As if other traffic kept that much queued from now on.
+  void lengthen(Duration delay) { round_trip_ += delay; }
+
   // Measures afresh, over this long.
   void run(Duration length) {
     length_ = length;
@@ -123,6 +126,16 @@ TEST(Path, InACrowdRestsBetweenChunksRatherThanLengthenTheQueue) {
   for (size_t path = 0; path < kCrowd; ++path) used += link.fraction(path);
   EXPECT_GT(used, 0.95);
   EXPECT_LT(link.longest_queue(), 30ms);
+}
+
+TEST(Path, IsNotStarvedByAQueueThatBackingOffDoesNotShorten) {
+  Bottleneck link(Rate{10e6}, 100us);
+  link.add_path(48_KiB);
+  link.run(1s);
+  link.lengthen(80ms);
+  link.run(10s);
+  link.run(1s);
+  EXPECT_GT(link.fraction(0), 0.8);
 }
 
 TEST(Path, RejectsACountOfChunksThatWereNeverSent) {
