@@ -64,6 +64,10 @@ void Outflow::on_landed(std::optional<uint32_t> device, Bytes bytes) {
   }
 }
 
+void Outflow::release_devices() {
+  if (std::exchange(devices_held_, false)) refresh();
+}
+
 void Outflow::watch_for_flood() {
   constexpr uint64_t kTimesOver = 4;
   Bytes once;
@@ -89,7 +93,8 @@ void Outflow::refresh() {
   }
   for (const Scope scope : {Scope::kScouts, Scope::kInitial, Scope::kEverything}) {
     const auto busy = [&](const Stream& stream) {
-      return sendable(stream, scope) > 0 || wants_read(stream, scope) || (stream.reading && *stream.reading <= scope);
+      return sendable(stream, for_devices(scope)) > 0 || wants_read(stream, for_devices(scope)) ||
+             (stream.reading && *stream.reading <= scope);
     };
     const bool memory = scope == Scope::kEverything && !memory_.round_left().none();
     work_[static_cast<size_t>(scope)] = demand_.round > 0 && (memory || std::ranges::any_of(streams_, busy));
@@ -113,6 +118,7 @@ uint64_t Outflow::sendable(const Stream& stream, Scope scope) const {
 }
 
 bool Outflow::plan_read(Scope scope, vm::Read& read) {
+  scope = for_devices(scope);
   for (uint32_t number = 0; number < streams_.size(); ++number) {
     Stream& stream = streams_[number];
     if (!wants_read(stream, scope)) continue;
@@ -128,12 +134,12 @@ bool Outflow::plan_read(Scope scope, vm::Read& read) {
   return true;
 }
 
-// Devices go in turn, and before memory: theirs is the longer way, and memory gets dirty again sooner.
+// Devices go in turn, and before what memory is left: theirs is the longer way, and the last of memory is the hottest.
 bool Outflow::next_chunk(Scope scope, Bytes most, peer::Chunk& chunk) {
   for (size_t tried = 0; tried < streams_.size() && !chunk.has_device(); ++tried) {
     next_stream_ = (next_stream_ + 1) % streams_.size();
     Stream& stream = streams_[next_stream_];
-    const uint64_t bytes = std::min(sendable(stream, scope), most.count());
+    const uint64_t bytes = std::min(sendable(stream, for_devices(scope)), most.count());
     if (bytes == 0) continue;
     chunk.set_device(static_cast<uint32_t>(next_stream_));
     chunk.set_offset(stream.sent);

@@ -37,6 +37,9 @@ class Outflow {
   bool next_chunk(Scope scope, Bytes most, peer::Chunk& chunk);
 
   const migration::Demand& demand() const { return demand_; }
+  // Until this is called, only the scouts of its devices are sent, whatever the scope.
+  void release_devices();
+  Bytes memory_left() const { return memory_.round_left(); }
   // Whether any of its bulk state has gone, and roughly how much of the round has not.
   bool begun() const { return begun_; }
   Bytes round_left() const;
@@ -70,6 +73,7 @@ class Outflow {
   };
 
   void on_status(const vm::DeviceStatus& status);
+  Scope for_devices(Scope scope) const { return devices_held_ ? Scope::kScouts : scope; }
   void refresh();
   void watch_for_flood();
   bool wants_read(const Stream& stream, Scope scope) const;
@@ -81,6 +85,7 @@ class Outflow {
   migration::Demand demand_;
   uint64_t round_ = 0;
   std::array<bool, 3> work_{};
+  bool devices_held_ = true;
   bool begun_ = false;
   size_t next_stream_ = 0;
 

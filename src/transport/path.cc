@@ -21,7 +21,7 @@ constexpr double kMostRests = 16;
 // In slacks. Beyond this the hosts themselves are the bottleneck, and more in flight would only delay a pause.
 constexpr int kLongestWaitForACore = 12;
 // In slacks. A queue that stands this long while the path sends next to nothing is somebody else's.
-constexpr int kLongestYielding = 500;
+constexpr int kLongestYielding = 4000;
 
 Bytes whole_pages(double bytes) {
   return hypervisor::kPage * static_cast<uint64_t>(std::llround(bytes / hypervisor::kPage.real()));
@@ -137,7 +137,9 @@ Duration Path::quickest_trip(Time now, const Lane& latest) const {
 void Path::adjust_window(Bytes landed, bool saturated, Duration trip, std::optional<Wire> wire) {
   shortest_trip_ = std::min(shortest_trip_, trip);
   const Duration on_the_wire = wire ? std::min(trip, wire->round_trip + meter_.rate().time_for(wire->unsent)) : trip;
-  queueing_ += (on_the_wire - base() - queueing_) / (queueing_ == Duration::zero() ? 1 : 8);
+  queueing_ += (on_the_wire - base() - queueing_) / (queueing_ == Duration::zero() ? 1
+                                                     : landed.real() > window_     ? 2
+                                                                                   : 8);
   // One late chunk is more likely a host that was slow to run than a queue.
   const Duration delay = std::max<Duration>(std::min(trip, std::exchange(last_trip_, trip)), 1us);
   // On busy hosts, the window must also cover the wait for a core. That is no queue, and no reason to back off.
@@ -159,11 +161,10 @@ void Path::adjust_window(Bytes landed, bool saturated, Duration trip, std::optio
 // Traffic that does not yield to delay, or a path whose delay just varies, would starve this one for good.
 void Path::watch_for_foreign_queue(Time now) {
   foreign_queue_ = std::clamp(queueing_, Duration::zero(), foreign_queue_);
-  if (window_ > 2 * tuning_.smallest_chunk.real() / kMostRests) {
-    yielding_since_ = kNever;
-  } else if (yielding_since_ = std::min(yielding_since_, now); now - yielding_since_ > kLongestYielding * tuning_.slack) {
-    foreign_queue_ = std::max(queueing_, Duration::zero());
-  }
+  // Other hosts' ordinary traffic never keeps that much queued.
+  const bool yielding = window_ < tuning_.smallest_chunk.real() && queueing_ > 2 * share_.ceiling;
+  yielding_since_ = yielding ? std::min(yielding_since_, now) : kNever;
+  if (yielding && now - yielding_since_ > kLongestYielding * tuning_.slack) foreign_queue_ = queueing_;
 }
 
 Duration Path::on_pong(Time now, Time pinged_at) {

@@ -99,11 +99,15 @@ std::vector<Scheduler::Claim> Scheduler::claims() {
   std::vector<Claim> claims;
   Bytes ahead;
   for (const auto& entry : entries_) {
-    const Outflow& outflow = entry->outflow;
+    Outflow& outflow = entry->outflow;
     const migration::Demand& demand = outflow.demand();
     // State that may regrow waits until the attempt's turn is near: what is replaced before it is read costs nothing.
-    const bool near = outflow.begun() || link_rate().time_for(ahead) <= demand.lead + 250 * tuning_.slack;
-    if (demand.urgency == Urgency::kFirstRound) ahead += outflow.round_left();
+    // Within a long turn it waits behind memory too, most of which never changes.
+    const Bytes soon = link_rate().in(demand.lead + 250 * tuning_.slack);
+    const bool first_round = demand.urgency == Urgency::kFirstRound;
+    const bool near = outflow.begun() || ahead <= soon;
+    if (!first_round || outflow.memory_left() <= (near ? soon : Bytes{})) outflow.release_devices();
+    if (first_round) ahead += outflow.round_left();
     const Scope initial = near ? Scope::kInitial : Scope::kScouts;
     const bool paused = demand.urgency == Urgency::kPaused;
     entry->held_back = demand.way_ticket != 0 && !paused && !holds_way(*entry);

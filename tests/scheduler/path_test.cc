@@ -133,7 +133,7 @@ TEST(Path, IsNotStarvedByAQueueThatBackingOffDoesNotShorten) {
   link.add_path(48_KiB);
   link.run(1s);
   link.lengthen(80ms);
-  link.run(10s);
+  link.run(15s);
   link.run(1s);
   EXPECT_GT(link.fraction(0), 0.8);
 }
