@@ -59,8 +59,8 @@ Channel Path::channels() const {
 
 Bytes Path::chunk_size() const {
   // On a long path most of the window is distance. A chunk must still pass the bottleneck within the slack.
-  const double near =
-      to_seconds(tuning_.slack) / to_seconds(base() + (share_.right_of_way ? share_.ceiling : tuning_.slack));
+  const double near = to_seconds(tuning_.slack) /
+                      to_seconds(base() + foreign_queue_ + (share_.right_of_way ? share_.ceiling : tuning_.slack));
   double wanted = window_ * near / (2 * std::max(channels() * near, 1.0));
   if (share_.in_company) {
     wanted = std::max(wanted, std::min(window_ * std::min(1.25 * near, 1.0), tuning_.worthwhile_burst.real()));
