@@ -147,9 +147,12 @@ void Path::adjust_window(Bytes landed, bool saturated, Duration trip, std::optio
   if (!share_.right_of_way) {
     distance += std::clamp(delay - on_the_wire, Duration::zero(), kLongestWaitForACore * tuning_.slack);
   }
-  const double headroom = to_seconds(distance + share_.ceiling) / to_seconds(delay);
+  // On worker threads that wait cannot be told apart, so it is allowed for outright.
+  const int allowance = channels() > 1 && !share_.right_of_way ? 2 : 1;
+  const double headroom = to_seconds(distance + allowance * share_.ceiling) / to_seconds(delay);
   const double at_ceiling = window_ * std::min(headroom < 1 && !share_.urgent ? headroom * headroom : headroom, 3.0);
-  const double at_share = window_ * to_seconds(distance + tuning_.slack) / to_seconds(delay) + share_.bytes.real();
+  const double at_share =
+      window_ * to_seconds(distance + allowance * tuning_.slack) / to_seconds(delay) + share_.bytes.real();
   const double target = share_.right_of_way ? at_ceiling : std::min(at_ceiling, at_share);
   if (target > window_ && !saturated) return;
   // Half of the way in each round trip.
