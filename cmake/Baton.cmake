@@ -75,13 +75,18 @@ function(baton_program name)
 endfunction()
 add_custom_target(programs)
 
-# baton_test(name SOURCES ... USES ...): a GoogleTest program, whose cases CTest runs one by one.
+# baton_test(name SOURCES ... USES ... [CORES n]): a GoogleTest program, whose cases CTest runs one by one.
+# Each counts as CORES of CTest's parallel jobs, or as one.
 function(baton_test name)
-  cmake_parse_arguments(ARG "" "" "SOURCES;USES" ${ARGN})
+  cmake_parse_arguments(ARG "" "CORES" "SOURCES;USES" ${ARGN})
+  if(NOT ARG_CORES)
+    set(ARG_CORES 1)
+  endif()
   add_executable(${name} ${ARG_SOURCES})
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR})
   target_link_libraries(${name} PRIVATE ${ARG_USES} GTest::gmock GTest::gtest_main)
-  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 600)
+  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                       PROPERTIES TIMEOUT 600 PROCESSORS ${ARG_CORES})
 endfunction()
 
 # baton_fuzzer(name SOURCES ... USES ...): a libFuzzer target, in bin/fuzz. Other builds only compile it.

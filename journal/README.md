@@ -60,6 +60,9 @@ Frames, TLS and the first and last moments are the rest. On fast links it is the
 - **Heavy pauses and busy guests behind one uplink** drain in 2.4 and 1.9 times the floor, and queues of 3 ms in 1.26.
   A controller that learned the links' capacities could schedule turns outright.
 - **A broken link restarts its attempt from the first byte.** For a very large VM, resuming would pay.
+- **A starved store member is slow to rejoin.** Its survey of the others gives a handshake 1 s, and then starts a new
+  one. Under ThreadSanitizer at a load of 280 on 12 cores, rejoining took 40 s, and `EachInTurnComesBackWithAnEmptyDisk/5`
+  failed: its own probe has the same limit. Keeping a connection that is still being made should mend both.
 - **etcd on a disk that is shared with the hosts** makes guests' writes, and recovery, take seconds.
 - **The stall detector reports 98.8% of livelocks in time, against 99%**, since an independent check narrowed an excuse
   of its oracle ([stall-detector](stall-detector.md)). About one study of 10,000 schedules in five will miss a target by chance,
