@@ -92,3 +92,4 @@
 | `scripts/test` took any line in a sanitizer's file for a report. A device that dies with its VM while it is being checked for leaks leaves one | 2 of 312 sanitized drains, looped under load | Those lines are left out |
 | The time kept for a grant's wait in a queue grows with the slack. On hollow hosts, whose grants meet no queue, it came to 190 ms, so a tenth of a drain's VMs had every pause undone until their deadline | `fleet.toml` at a quarter of its size | Hollow hosts keep no time for it |
 | Past about 700 migrations a second the rate fell to a third: the planner's record of a completion lost to the source's release, and was sent again a dozen times while the watch lagged | `control-rate.toml` | The planner's write also reads the VM's record |
+| The tests of link caps measured what the receiver read. Data that had waited behind a lost packet arrived at once, and a link of 50 Mbit/s seemed to carry 54.5 | `test_a_link_is_capped_each_way`, 4 of 50 runs | They count the segments that TCP knows to be delivered, against the same limits: 49.7 to 50.1 in 50 runs |

@@ -3,6 +3,7 @@
 import json
 import os
 import socket
+import struct
 import threading
 import time
 
@@ -15,8 +16,7 @@ from workload.plan import Plan, bytes_per_s
 
 pytestmark = pytest.mark.timed
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="namespaces and loop devices need root")
-# TCP's share of a full Ethernet frame.
-GOODPUT = 1448 / 1514
+FRAME_BYTES = 1514
 
 
 @pytest.fixture
@@ -46,36 +46,44 @@ def fabric(link_mbit, **network):
     return Fabric(Plan(from_document({"name": "links", "hosts": hosts, "network": network})))
 
 
+def segments_delivered(sender):
+    """Linux's tcpi_delivered. What the receiver reads would not do: all that waited behind a loss comes at once."""
+    return struct.unpack_from("I", sender.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 256), 192)[0]
+
+
 def mbit(network, *pairs, seconds=1.5, after=0.5):
     """What TCP streams between those hosts carry together, headers included, once they have got going."""
-    began = time.monotonic() + after
-    received = []
+    measured = threading.Event()
 
     def send(sender):
         with sender:
-            while time.monotonic() < began + seconds:
+            while not measured.is_set():
                 sender.sendall(bytes(1 << 16))
 
     def receive(receiver):
-        while data := receiver.recv(1 << 20):
-            if began <= time.monotonic() < began + seconds:
-                received.append(len(data))
+        while receiver.recv(1 << 20):
+            pass
 
-    threads = []
+    senders, threads = [], []
     for source, destination in pairs:
         with network.entered(destination):
             listener = socket.create_server((network.address(destination), 0))
         with network.entered(source):
-            sender = socket.create_connection(listener.getsockname())
+            senders.append(socket.create_connection(listener.getsockname()))
         threads += [
-            threading.Thread(target=send, args=[sender]),
+            threading.Thread(target=send, args=[senders[-1]]),
             threading.Thread(target=receive, args=[listener.accept()[0]]),
         ]
     for thread in threads:
         thread.start()
+    time.sleep(after)
+    began, before = time.monotonic(), sum(map(segments_delivered, senders))
+    time.sleep(seconds)
+    rate = (sum(map(segments_delivered, senders)) - before) * FRAME_BYTES / (time.monotonic() - began)
+    measured.set()
     for thread in threads:
         thread.join()
-    return sum(received) / seconds / GOODPUT / bytes_per_s(1)
+    return rate / bytes_per_s(1)
 
 
 def reaches(network, source, destination):
