@@ -7,6 +7,7 @@ a 32-core machine that was busy with other work, and say so. Those from a quiet 
 
 - [baseline](baseline.md): the commit that later ones are measured against
 - [sharing-a-link](sharing-a-link.md): our own windows, weighted by each host's backlog, against BBR and Cubic
+- [short-of-cores](short-of-cores.md): the cliff in `drain-2000`, and six steps back from it
 - [sending-less](sending-less.md): one device scouts for its group, and the rest go late
 - [taking-turns](taking-turns.md): hosts signal through a bottleneck's queue
 - [drain-scheduling](drain-scheduling.md): what a drain opens, when, and towards which host

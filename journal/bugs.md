@@ -93,3 +93,7 @@
 | The time kept for a grant's wait in a queue grows with the slack. On hollow hosts, whose grants meet no queue, it came to 190 ms, so a tenth of a drain's VMs had every pause undone until their deadline | `fleet.toml` at a quarter of its size | Hollow hosts keep no time for it |
 | Past about 700 migrations a second the rate fell to a third: the planner's record of a completion lost to the source's release, and was sent again a dozen times while the watch lagged | `control-rate.toml` | The planner's write also reads the VM's record |
 | The tests of link caps measured what the receiver read. Data that had waited behind a lost packet arrived at once, and a link of 50 Mbit/s seemed to carry 54.5 | `test_a_link_is_capped_each_way`, 4 of 50 runs | They count the segments that TCP knows to be delivered, against the same limits: 49.7 to 50.1 in 50 runs |
+| When cores were short, a wait for one looked like a queue at the destination. Sources then served a dozen paths at once in 8 KiB chunks, which took more cores still | `drain-2000.toml` on 20 cores, and `strace` of one agent | Paths are compared by the kernel's round trip, three pings must agree, and paths that trickle are dropped again |
+| After a watchdog's resume the source freed its device windows while the agent was still sending from them. The destination took the zeros for damage, and the attempt, already lost, was blamed on `checksum` | One log line in that run | They are freed once the agent has renounced the attempt |
+| A line of the agent's log could wait for a disk while another VM was paused | Reading, after pauses on many hosts grew long at the same instant | Ordinary lines are written by another thread |
+| A first rule for telling a foreign queue from our own let a light host claim that a crowd's queue was foreign, and so lengthen it | `Path.InACrowdRests...`, and a p99 pause of 172 ms on `fan-in` | Only a queue of twice the ceiling that stands for 4 s counts |

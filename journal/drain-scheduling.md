@@ -49,5 +49,22 @@ One run of few-at-once.toml gave 1.27, with three of its six turns held by a hos
 each host only one turn until its link was measured. Side by side on seeds 2 to 4, that gave 1.104, 1.154 and 1.122,
 against 1.092, 1.146 and 1.120 without it. The 1.27 had been the machine's load, and I took the change out.
 
-Not tried: moving an attempt that has not begun sending to a better destination. `at_once` drains place everything blind,
-and would gain from it where links differ.
+## Taking an attempt back
+
+An `at_once` drain places everything blind. `mixed-destinations` has three destinations of 600 Mbit/s and six of 60, and
+took 3.5 times its floor. We considered measuring with a first wave before placing the rest, but then not all would be
+under way at once. Instead the planner withdraws an attempt that has hardly begun, and places it again. The hard part is
+that a destination which has received slowly may only have been sent to slowly.
+
+| When an attempt is taken back | `mixed-destinations` | Taken back for nothing |
+| --- | --- | --- |
+| Never | 3.5 | |
+| Its source serves all its paths, and another host looks twice as fast | 1.41 | 5 in `busy-guests` |
+| And the destination has stayed at its peak | 2.3 to 2.4 (another seed) | 2 there |
+| Spare room judged path by path; the source must have found some lately | 1.41 | 58 in `drain-2000` |
+| And the destination will finish 1.35 times later than all together could | 1.28 (with a shorter queue too) | 0 to 7 there |
+
+The third row was not the new condition's fault. The busiest source counted free pings over all its waiting paths, the
+thin ones kept resetting the count, and so it never found that it had room.
+
+What remains is the start, before rates are known, and the last VMs on thin links, which are not worth moving.

@@ -42,7 +42,27 @@ Pages that were never written are not sent. Dirty tracking starts when the attem
 turn is profiled for free: a page that has been written since is passed over, and goes in the second round. Later
 rounds are sent only when the devices' answers are near, and stop when the rest is under half a round trip.
 
+## Long turns
+
+Where a VM is on its way for seconds, what changes during its own turn is most of the waste. Two changes, single runs of
+seed 804 (drain over floor, and sent over state):
+
+| | `fan-in` | `slow-links` | `drain` |
+| --- | --- | --- | --- |
+| Two destinations at a time | 1.19, 1.112 | 1.19, 1.088 | 1.097, 1.037 |
+| Always one | 1.16, 1.081 | 1.16, 1.074 | **1.153**, 1.030 |
+| One only where a turn is long | 1.16, 1.075 | 1.18, 1.079 | 1.096, 1.033 |
+| And devices after most of the memory | 1.13, 1.044 | 1.11, 1.040 | 1.102, 1.032 |
+
+One destination at a time halves each VM's turn, but the busiest host's link then idles whenever that destination is busy
+with another source. So the hosts with the most left keep two, unless their turns are very long.
+
+We had sent devices first because memory "gets dirty again sooner". But most of memory never changes, and the part that
+does is put off anyway, whereas a device regrows and rewrites all over. Holding devices back by a flag that could come on
+again was a mistake: state that had been read and not sent looked like a slow load, and the controller opened twice as
+many attempts.
+
 ## What is left
 
-About 3.8% is still sent twice: regrowth while an answer is in flight, which no order avoids, and what the guest
-dirties during its own second or two on the link. With headers, that puts the best for this design near 1.09.
+About 2.9% is still sent twice: regrowth while an answer is in flight, which no order avoids, and what the guest
+dirties during its own second on the link. With headers, that puts the best for this design near 1.08.

@@ -58,16 +58,40 @@ workloads had met their targets. They found more than those did.
   run had shown the agent at 44% of a core. But sixteen slow paths each use one channel, all on the agent's thread.
   Moving a busy host's chunks to worker threads gave 1.23, for half as much CPU again.
 
+## Half the queue
+
+The share of 96 KiB and the slack of 2 ms dated from when every chunk was an event. Once windows were refilled in bursts
+([short-of-cores.md](short-of-cores.md)) we tried 48 KiB and 1 ms, which also halves the ceilings. The larger pair is
+the default of commit `04c2223`. Single runs, mostly three side by side on 20 cores; a * marks another seed.
+
+| Workload | Over floor: 96 KiB, 2 ms | 48 KiB, 1 ms | Pause p99, ms: 96 KiB | 48 KiB |
+| --- | --- | --- | --- | --- |
+| `drain` | 1.093 | 1.093 | 17 | 12 |
+| `drain-2000` | 1.102 | 1.097 | 32 | 22 |
+| `deep-queues` | 1.091 | 1.085 | 20 | 10 |
+| `shallow-queues` | 1.23* | 1.16 | 23* | 14 |
+| `busy-guests` | 1.86 | 1.39 | 255 | 43 |
+| `heavy-stops` | 2.06* | 1.75 | 177* | 268 |
+| `fan-out` | 1.20 | 1.27 | 16 | 11 |
+| `giant` | 1.16 | 1.21 | 4.6 | 4.6 |
+
+We expected to pay for shorter pauses with drain time, and mostly did not: every step of taking the right of way is a
+multiple of the slack, and got twice as quick. It costs 9% more CPU on `drain-2000`. The last two rows are fast paths,
+where a worker thread's wait for a core cannot be told from a queue. They now get twice the slack, though `giant` varies
+too much with the state of the machine's memory (1.19 to 1.21 since) to show that this helped.
+
+## Crowds
+
+A window was never less than one chunk, so 100 sources overflowed one 200 Mbit/s destination, and `crowd` had pauses of
+230 to 268 ms: one lost packet each. A smaller window is now kept by resting between chunks, for up to 15 round trips.
+Its p99 went to 29 ms, at the same 1.08 times the floor. That makes us even meeker towards a queue that is not ours, so
+one of twice the ceiling that stands for 4 s is taken for distance.
+
 ## What is left
 
-With 3 ms queues (`shallow-queues`, 1.26) the queue overflows before the shares can tell, so hosts split an uplink
-evenly. A tenant that keeps a deep queue full would starve us, as it does any sender that yields to delay; the
-tenants in the workloads send at a constant rate and do not.
-
-A window is never less than one chunk of 8 KiB, so a large enough crowd overflows any queue, and TCP's own backoff takes
-over. `crowd` sends 100 hosts into one of 200 Mbit/s: 1.09 times the floor, with a p99 pause of 81 ms. At 40 Mbit/s, with VMs
-of 1 MiB, it took 1.79, with a p99 pause of 256 ms and 8 attempts retried. Every migration completed, and the destination
-kept its controller. Each is one run. Waiting between chunks might help the second case, and has not been tried.
+With 3 ms queues (`shallow-queues`) the queue overflows before the shares can tell, so hosts split an uplink too evenly.
+Other traffic that keeps between one and two ceilings queued, 5 to 9 ms, would starve us; the tenants in the workloads
+send at a constant rate and do not.
 
 `fan-out` depends on the source's cores. At a load average near 115, with priority for the fleet, it took 1.23 and 1.25 (1.21
 twice on `1060198`, in turn), though one earlier run took 1.71. Without priority, and beside a second fleet, it took 1.34, 1.74

@@ -26,3 +26,22 @@ a single call.
 
 **A wrong guess.** I expected the gain in stopping and starting the devices. Stopping stayed within the noise, so most of
 it comes from the wake-ups during the transfer.
+
+## Real-time priority after all
+
+Short turns were not enough. With `drain-2000.toml` short of cores, or ten runs of `faults.toml` on one machine, pauses
+of 302 to 489 ms broke promise 5 with no fault. No watchdog helps if it is itself not run, or after the grant.
+
+The objection above was that real-time priority takes CPU from everything else. It does not if it is held only for the
+pause: about 10 ms of mostly waiting. The source's VM takes it just before it stops, the destination's when it has
+hashed what it holds, each for its devices too, and the agents while any of their VMs is in a pause. The source's VM,
+which has the watchdog, is one level above the others. Without the privilege nothing changes, so a host that runs late
+also sets its watchdog earlier by as much.
+
+| | Short turns alone | With real-time priority |
+| --- | --- | --- |
+| `drain-2000` on 20 cores, seed 801: pause p50, p99, longest, ms | 21, 61, 140 | 15, 28, 43 |
+| `faults`, seeds 1 to 20, many at once: seeds that broke promise 5 | 8 (ten on 32 cores) | 0 (seven on 20 cores, load average 200) |
+
+The second row's two sides differ in other changes too. **The cost:** on an idle machine, `one-vm.toml`'s pause was 2.3 to
+4.2 ms in six runs, against 1.0 and 1.2 in two runs before these changes. We have not found out which part that is.

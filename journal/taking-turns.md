@@ -35,7 +35,15 @@ speed: the gate still checks the measured rate, and the watchdog still ends a pa
   had been alone and that nothing could fit. Holds are now random, a host whose rate is rising holds on, and a refusal
   needs four holds that measured about the same best rate.
 
+## Not measuring what is sure
+
+Every heavy pause first spent about 70 ms on padding, to learn its rate. With 3 MiB to send in each pause, that was a
+tenth of the link's time. A pause now goes unmeasured if it would fit at four fifths of its ordinary rate, or at half of
+what the right of way has been worth towards two other destinations. `medium-stops` went from 1.21 to 1.17, and the
+same with twice the uplink from 1.16 or 1.22 to 1.13 (seed 803). If the guess is wrong the watchdog ends the attempt, and the
+next one measures. All the times above have since been [halved](sharing-a-link.md#half-the-queue).
+
 ## What is left
 
-`heavy-stops` is still 2.4 times its floor, most of it backoff and padding, and a newcomer's first burst made 4 of 52
-pauses overrun and be undone. A controller that knew the topology's capacities could schedule these turns outright.
+`heavy-stops` is still 1.8 times its floor, most of it backoff and padding, and a few of its pauses overrun
+and are undone. A controller that knew the topology's capacities could schedule these turns outright.

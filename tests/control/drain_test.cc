@@ -163,6 +163,73 @@ TEST_F(DrainTest, ADestinationThatHasReceivedFasterIsGivenMore) {
   EXPECT_NEAR(call(&Api::get_host, named("n0"))->reserved_slots(), 16, 1);
 }
 
+class RedirectionTest : public DrainTest {
+ protected:
+  // Places twenty VMs blind, ten on each destination. Then the links show how fast they are.
+  void drain_to_links_of(uint64_t first, uint64_t second) {
+    add_destinations(2, 1);
+    add_vms(20, "a", vm_spec(64_MiB));
+    start_drain(kAllAtOnce);
+    wait(1s);
+    ASSERT_EQ(open_to("n1"), 10);
+    host("n0").received_bytes_per_s = first;
+    host("n1").received_bytes_per_s = second;
+  }
+  void report_progress(const std::string& backlog, Bytes sent) {
+    for (int second = 0; second < 5; ++second) {
+      for (const cluster::VmRecord& vm : open_attempts()) {
+        host("a").reports.push_back(parsed<cluster::HostHeartbeat::VmReport>(
+            fmt::format("vm: '{}' progress {{ attempt: {} left_bytes: {} tally {{ sent_bytes: {} }} }}", vm.name(),
+                        vm.attempt().number(), (64_MiB - sent).count(), sent.count())));
+      }
+      report("a", backlog);
+      wait(1s);
+    }
+  }
+  size_t open_to(const std::string& destination) const {
+    return std::ranges::count(open_attempts(), destination, [](const auto& vm) { return vm.attempt().destination(); });
+  }
+};
+
+TEST_F(RedirectionTest, AttemptsLeaveASlowDestinationUntilItIsNoLongerTheLastToFinish) {
+  drain_to_links_of(90'000'000, 10'000'000);
+  report_progress("has_room: true", {});
+  EXPECT_EQ(open_to("n1"), 2);
+  EXPECT_EQ(open_to("n0"), 18);
+}
+
+TEST_F(RedirectionTest, TheyStayWhileTheSourcesOwnLinkIsFull) {
+  drain_to_links_of(90'000'000, 10'000'000);
+  report_progress("has_room: false", {});
+  EXPECT_EQ(open_to("n1"), 10);
+}
+
+TEST_F(RedirectionTest, TheyStayOnceMostOfTheirStateIsThere) {
+  drain_to_links_of(90'000'000, 10'000'000);
+  report_progress("has_room: true", 40_MiB);
+  EXPECT_EQ(open_to("n1"), 10);
+}
+
+TEST_F(RedirectionTest, TheyStayWhereTheDestinationsDifferLittle) {
+  drain_to_links_of(18'000'000, 10'000'000);
+  report_progress("has_room: true", {});
+  EXPECT_EQ(open_to("n1"), 10);
+}
+
+TEST_F(DrainTest, StartedAllAtOnceASourceUsesFewLinksAndTheDestinationsStillEndUpEven) {
+  add_two_thousand_vms();
+  start_drain(kAllAtOnce);
+  wait(5s);
+  std::set<std::pair<std::string, std::string>> links;
+  std::map<std::string, size_t> arriving;
+  for (const cluster::VmRecord& vm : open_attempts()) {
+    links.emplace(vm.owner(), vm.attempt().destination());
+    ++arriving[vm.attempt().destination()];
+  }
+  EXPECT_LT(links.size(), 700);
+  EXPECT_THAT(arriving, testing::Each(testing::Pair(testing::_, testing::AllOf(testing::Ge(49), testing::Le(51)))));
+}
+
 TEST_F(DrainTest, VmsThatWouldOutwaitTheirDeadlineGoOneAtATime) {
   add_destinations(1, 2);
   add_vms(4, "a", vm_spec(1_GiB));

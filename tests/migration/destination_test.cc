@@ -46,6 +46,15 @@ TEST_F(DestinationTest, LoadsAStreamOnlyUpToItsFirstGap) {
   EXPECT_THAT(host.peer("chunk { device: 0 offset: 0 bytes: 60 }"), ElementsAre("vm load"));
 }
 
+TEST_F(DestinationTest, WakesTheVmForATrickleOnlyOnceATickUnlessARequestIsWaiting) {
+  reach_receiving();
+  ASSERT_THAT(host.peer("chunk { device: 0 offset: 0 bytes: 10 }"), ElementsAre("vm load"));
+  EXPECT_THAT(host.peer("chunk { device: 0 offset: 10 bytes: 10 }"), IsEmpty());
+  EXPECT_THAT(host.wait(host.facts().tick), ElementsAre("vm load"));
+  EXPECT_THAT(host.peer("chunk { device: 0 offset: 20 bytes: 10 }"), IsEmpty());
+  EXPECT_THAT(host.peer("request { number: 1 offset: 30 }"), ElementsAre("vm load"));
+}
+
 TEST_F(DestinationTest, DropsItsCopyOnAChunkBeyondTheWindow) {
   reach_receiving();
   EXPECT_THAT(host.peer("chunk { device: 0 offset: 9999999 bytes: 1 }"), ElementsAre("peer abort", "kill"));

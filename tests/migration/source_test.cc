@@ -113,6 +113,12 @@ TEST_F(SourceTest, KeepsMoreOfTheBudgetForTheGrantOnAHostThatWakesLate) {
   EXPECT_GE(from_us(host.command().give_up().reserve_us()), 120ms);
 }
 
+TEST_F(SourceTest, AsksForAnEarlierWatchdogOnAHostThatIsLateToRun) {
+  host.facts().lateness = 40ms;
+  reach_pausing();
+  EXPECT_EQ(from_us(host.command().pause().early_us()), 40ms);
+}
+
 TEST_F(SourceTest, SendsNoGrantWhenTheWatchdogResumedFirst) {
   reach_finishing();
   host.peer(std::string("prepared") + kSeal);

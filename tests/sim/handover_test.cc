@@ -1,7 +1,9 @@
 // A VM's process keeps the handover rules by itself, however late or dead its agent is.
 #include <csignal>
 #include <fstream>
+#include <thread>
 
+#include "base/scheduling.h"
 #include "tests/sim/two_hosts.h"
 
 namespace baton::sim::testing {
@@ -36,6 +38,25 @@ TEST_F(Handover, TheWatchdogResumesAVmWhoseAgentSaysNothing) {
   source.send(1, "query {}");
   source.await(Event::kDevices);
   EXPECT_TRUE(events("switchover").empty());
+  EXPECT_EQ(source.stat()["state"], "running");
+}
+
+TEST_F(Handover, AProcessHasRealTimePriorityForThePauseAlone) {
+  const auto is_real_time = [](pid_t pid) { return (::sched_getscheduler(pid) & ~SCHED_RESET_ON_FORK) == SCHED_RR; };
+  bool allowed = false;
+  std::jthread([&] {
+    set_haste(Haste::kWatchdog);
+    allowed = is_real_time(0);
+  }).join();
+  if (!allowed) GTEST_SKIP() << "this user may not take real-time priority";
+
+  Mover mover = begin();
+  mover.load_initial_state();
+  EXPECT_FALSE(is_real_time(source.pid()));
+  mover.pause();
+  EXPECT_TRUE(is_real_time(source.pid()));
+  source.lose_agent();
+  world.run_until([&] { return !is_real_time(source.pid()); });
   EXPECT_EQ(source.stat()["state"], "running");
 }
 
