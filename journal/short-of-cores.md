@@ -18,6 +18,8 @@ Confining the run to 20 cores of the first machine brought it on every time. All
 | 5. No VM starts early for sharing a link | 1.097 | 30 | 114 | 1.029 | 17 |
 | 6. [Half the queue](sharing-a-link.md#half-the-queue) | 1.097 | 22 | 37 | 1.029 | 19 |
 
+The final code, on seed 807 and only 14 cores, took 1.114 times the floor with a p99 of 22 ms.
+
 ## What each step was
 
 1. **The profile was flat**: agents took 15 of the 20 cores, and no function more than 3%. That means a cost for each

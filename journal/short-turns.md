@@ -43,5 +43,6 @@ also sets its watchdog earlier by as much.
 | `drain-2000` on 20 cores, seed 801: pause p50, p99, longest, ms | 21, 61, 140 | 15, 28, 43 |
 | `faults`, seeds 1 to 20, many at once: seeds that broke promise 5 | 8 (ten on 32 cores) | 0 (seven on 20 cores, load average 200) |
 
-The second row's two sides differ in other changes too. **The cost:** on an idle machine, `one-vm.toml`'s pause was 2.3 to
-4.2 ms in six runs, against 1.0 and 1.2 in two runs before these changes. We have not found out which part that is.
+The second row's two sides differ in other changes too. On an idle machine it makes no difference: `one-vm.toml` paused for 2.1 to
+2.3 ms with it and 1.9 to 2.6 without, four runs each in turn. And once the drain itself had been made cheaper,
+`drain-2000` on 20 cores had a p99 of 27 ms without the privilege, and 23 with it.
