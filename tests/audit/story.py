@@ -64,6 +64,10 @@ def guest(t, ev, on, value):
     return event(t, ev, host=on, slot=0, value=value, confirmed=True, t_call=t - 0.1)
 
 
+def haste(t, *hurried):
+    return {"t": t, "ev": "haste", "found": [{"host": on, "pid": 1, "of": of} for on, of in hurried]}
+
+
 def _boot():
     return {
         "hosts": call(0.5, "ListHosts", {"hosts": [host("a"), host("b")]}),
@@ -91,6 +95,8 @@ def _drain():
         "loaded": event(3.4, "loaded", host="b", generation=1, **about),
         "ack": event(3.5, "ack", request=1, accepted=True, **about),
         "stop": event(4, "stop", host="a", step=2900, digest="d2900", t_all=4),
+        "haste": haste(4.005, ("a", None), ("b", "vm")),
+        "haste again": haste(4.09, ("a", None), ("b", "vm")),
         "switchover": event(4.01, "switchover", host="a", attempt="vm#1", protocol="reusable"),
         "arrival": run(4.1, "b", "migration", 2900, 1),
         "grant": {**attempt(4.05, "attempt", 1, "a", "source"), "phase": "handover"},

@@ -4,7 +4,7 @@ import pytest
 from audit import rules
 from audit.record import Record
 
-from .story import at_ease, call, event, guest, host, migration, run, told
+from .story import at_ease, call, event, guest, haste, host, migration, run, told
 
 STALLED = migration("m1", "FAILED", failure={"reason": "REASON_STALLED", "detail": "stuck"})
 TWO_RUNNING = [migration("m1", "RUNNING"), migration("m2", "RUNNING", drain="d")]
@@ -27,6 +27,8 @@ DOCTORED = [
     ("live_copies_are_preferred", "a replay with no crash", {"crash.kind": "pause"}),
     ("pauses_fit_the_budget", "a long pause", {"arrival.t_all": 4.31}),
     ("only_a_handover_stretches_a_pause", "a dead agent", {"x": KILL, "undone.t_all": 6.6}),
+    ("haste_is_given_back", "by an agent", {"x": haste(9, ("a", None)), "y": haste(9.5, ("a", None))}),
+    ("haste_is_given_back", "after an undone pause", {"x": haste(7.5, ("b", "vm")), "y": haste(8, ("b", "vm"))}),
     ("every_vm_resumes", "never", {"recovery": None}),
     ("every_vm_resumes", "late", {"recovery.t": 35}),
     ("hosts_are_never_overbooked", "in fact", {f"{HOST_B}.vm_slots": 0}),

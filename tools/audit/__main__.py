@@ -25,10 +25,22 @@ def _arguments():
     )
     parser.add_argument("--seed", type=int, default=random.randrange(10**9), help="by default, a new one")
     parser.add_argument("--seconds", type=float, default=60, help="for how long faults strike")
-    parser.add_argument("--peak", type=int, default=0, metavar="N", help="drain N VMs at once, to and fro (needs root)")
+    shape = parser.add_mutually_exclusive_group()
+    shape.add_argument("--peak", type=int, default=0, metavar="N", help="drain N VMs at once, to and fro (needs root)")
+    shape.add_argument("--lopsided", action="store_true", help="drain onto links that differ tenfold (needs root)")
     parser.add_argument("--out", type=Path, help="where record.jsonl, verdict.json and logs/ go")
     parser.add_argument("--recheck", action="store_true", help="only judge the record that is already in --out")
     return parser.parse_args()
+
+
+def _scenario(arguments, privileged):
+    if not privileged:
+        if arguments.peak or arguments.lopsided:
+            raise CannotRun("--peak and --lopsided need root, to cap the links")
+        print("Not root, so there are no link caps, link faults or power losses")
+    if arguments.peak:
+        return scenario.peak(arguments.seed, arguments.peak)
+    return scenario.lopsided(arguments.seed) if arguments.lopsided else scenario.draw(arguments.seed, privileged)
 
 
 def _judge(out):
@@ -51,15 +63,7 @@ def main():
         shutil.rmtree(out / "logs", ignore_errors=True)
         (out / "logs").mkdir(parents=True)
         privileged = os.geteuid() == 0
-        if arguments.peak and not privileged:
-            raise CannotRun("--peak needs root, to cap the links")
-        if not privileged:
-            print("Not root, so there are no link caps, link faults or power losses")
-        document = (
-            scenario.peak(arguments.seed, arguments.peak)
-            if arguments.peak
-            else scenario.draw(arguments.seed, privileged)
-        )
+        document = _scenario(arguments, privileged)
         if status := rig.run(document, arguments.seconds, Path(os.environ["BATON_BIN"]).resolve(), out, privileged):
             return status
     return _judge(out)

@@ -1,6 +1,7 @@
 """Starts a fleet with the workload runner's machinery, lets the audit's clients loose on it, and strikes it."""
 
 import asyncio
+import functools
 import os
 
 from workload import history
@@ -16,7 +17,7 @@ from workload.run import Clock
 from workload.tracker import Tracker
 from workload.usage import ProgramDied, Usage
 
-from . import reference
+from . import haste, reference
 
 # For starting and for settling together. It only keeps a broken service from hanging the audit.
 _PATIENCE_S = 150
@@ -60,6 +61,7 @@ class _Rig:
             self._tracker.follow,
             self._faults.points.serve,
             Usage(self._fleet, self._tracker, self._history).watch,
+            functools.partial(haste.watch, self._fleet, self._history),
         )
         try:
             async with asyncio.timeout(seconds + _PATIENCE_S), asyncio.TaskGroup() as tasks:

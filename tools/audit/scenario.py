@@ -62,6 +62,32 @@ def peak(seed, vms):
     }
 
 
+def lopsided(seed):
+    """Two halves again, each with wide links and thin, so that drains take attempts back. Some pauses are heavy."""
+    draws = random.Random(seed)
+
+    def half(name):
+        return [
+            {"group": name, "count": 4, "racks": 2, "vm_slots": 30, "link_mbit": draws.choice([400, 600])},
+            {"group": f"{name}-thin", "count": 3, "vm_slots": 12, "link_mbit": draws.choice([30, 60])},
+            {"group": f"{name}-old", "vm_slots": 6, "link_mbit": 200, "protocol": "legacy"},
+        ]
+
+    return {
+        "name": "lopsided",
+        "seed": seed,
+        "controllers": 3,
+        "store_members": 3,
+        "hosts": half("east") + half("west"),
+        "vms": [
+            _group("racing", 36, "east", _device(regrow=_RACING), memory_mib=12, dirty_mib_s=0.05),
+            # Its writes put it beyond `easy_migrations_complete`, as they should: no thin link can carry its pause.
+            _group("heavy", 12, "east", _device(final_kib=1024), memory_mib=6, dirty_mib_s=1.5, size_spread=1),
+        ],
+        "faults": _host_faults(draws, privileged=True) + _control_faults(draws, privileged=True),
+    }
+
+
 def _group(name, count, on, *devices, **keys):
     sizes = {"memory_mib": 3, "size_spread": 2, "dirty_mib_s": 0.3}
     return {"group": name, "count": count, "on": on, "devices": list(devices), **sizes, **keys}

@@ -197,10 +197,19 @@ class PeakOperators(Operators):
         return {**super()._settings(), "deadline_ms": self._draws.choice([2000, 10_000, 40_000])}
 
 
+class LopsidedOperators(PeakOperators):
+    def _settings(self):
+        """On a thin link that a drain is using, 10 s would not be ample."""
+        return {**super()._settings(), "deadline_ms": self._draws.choice([2000, 120_000])}
+
+
+_BY_SCENARIO = {"audit": Operators, "peak": PeakOperators, "lopsided": LopsidedOperators}
+
+
 async def main(finishing, document, history, run_root, endpoints, certificates):
     plan, history = Plan(from_document(document)), History(history)
     client = Client(endpoints, certificates, history, plan.random("client"))
-    operators = (PeakOperators if document["name"] == "peak" else Operators)(plan, client, history, run_root, finishing)
+    operators = _BY_SCENARIO[document["name"]](plan, client, history, run_root, finishing)
     await operators.set_up()
     async with asyncio.TaskGroup() as tasks:
         watches = [tasks.create_task(client.watch(controller)) for controller in range(len(endpoints))]

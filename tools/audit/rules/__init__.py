@@ -2,11 +2,11 @@
 
 import inspect
 
-from . import api, copies, drains, gate, guests, migrations
+from . import api, copies, drains, gate, guests, haste, migrations
 
 RULES = {
     name: rule
-    for module in (gate, copies, guests, migrations, drains, api)
+    for module in (gate, copies, haste, guests, migrations, drains, api)
     for name, rule in vars(module).items()
     if inspect.isgeneratorfunction(rule) and not name.startswith("_")
 }
