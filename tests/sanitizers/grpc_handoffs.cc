@@ -9,6 +9,7 @@
 #include <grpcpp/support/server_callback.h>
 #include <sanitizer/tsan_interface.h>
 
+#include <array>
 #include <mutex>
 
 namespace {
@@ -106,9 +107,10 @@ void absl::Mutex::Unlock() {
   real<&Mutex::Unlock, void (*)(Mutex*)>("_ZN4absl7debian35Mutex6UnlockEv")(this);
 }
 
-// Copies of a Status share its message, and the last frees it. Only a lock can tell which thread is the last.
+// Copies of a Status share its message, and the last frees it. Only a lock can tell which thread is the last. One
+// lock for them all would order threads that share nothing, and hide their races.
 void absl::Status::UnrefNonInlined(uintptr_t rep) {
-  static std::mutex mutex;
-  const std::lock_guard lock(mutex);
+  static std::array<std::mutex, 1021> mutexes;
+  const std::lock_guard lock(mutexes[rep % mutexes.size()]);
   real<&Status::UnrefNonInlined>("_ZN4absl7debian36Status15UnrefNonInlinedEm")(rep);
 }
