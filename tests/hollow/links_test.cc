@@ -31,7 +31,10 @@ struct Endpoint final : transport::Peers::Listener {
     links.listen(*this);
   }
 
-  void on_link_up(LinkId /*link*/, const HostName& /*peer*/, uint32_t agreed) override { version = agreed; }
+  void on_link_up(LinkId /*link*/, const HostName& /*peer*/, uint32_t agreed) override {
+    version = agreed;
+    ++ups;
+  }
   void on_link_down(LinkId /*link*/, const std::string& why, bool /*incompatible*/) override {
     ++(why == "the peer did not answer" ? unanswered : downs);
   }
@@ -50,6 +53,7 @@ struct Endpoint final : transport::Peers::Listener {
   Links links;
 
   uint32_t version = 0;
+  int ups = 0;
   int unanswered = 0;
   int downs = 0;
   // Of the frames that arrived.
@@ -75,10 +79,14 @@ class HollowLinks : public ::testing::Test {
     constexpr int kMostDials = 30;
     const auto answered = [&] { return from.version != 0 || from.downs > 0; };
     LinkId link;
-    for (int dials = 0; dials < kMostDials && !answered(); ++dials) {
+    const int ups_before = to.ups;
+    int dials = 0;
+    for (; dials < kMostDials && !answered(); ++dials) {
       link = from.links.dial(HostName{to.spec.name()}, to.trunks.address());
       run_until([&, before = from.unanswered] { return answered() || from.unanswered > before; });
     }
+    // A dial may be late, but not lost.
+    if (from.version != 0) run_until([&] { return to.ups - ups_before == dials; });
     return link;
   }
 
