@@ -199,8 +199,8 @@ class PeakOperators(Operators):
 
 class LopsidedOperators(PeakOperators):
     def _settings(self):
-        """On a thin link that a drain is using, 10 s would not be ample."""
-        return {**super()._settings(), "deadline_ms": self._draws.choice([2000, 120_000])}
+        """On a thin link that a drain is using, 10 s would not be ample. It must still end before the last look."""
+        return {**super()._settings(), "deadline_ms": self._draws.choice([2000, 50_000])}
 
 
 _BY_SCENARIO = {"audit": Operators, "peak": PeakOperators, "lopsided": LopsidedOperators}
