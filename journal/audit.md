@@ -97,3 +97,30 @@ By a reader who wrote none of these changes.
 | Audit: six new rules, `per_rack`, repeats of `DeleteVm`, a VM with no host (ad3b8c6) | Yes. Each adds cases or narrows an excuse. The doctored late switchover is as late as it was, and the cap on guests' calls does not bind in an ordinary run. `per_rack` now binds in some drains where `parallel` would have, so that limit is reached less often |
 | Audit: a source that hears late (313bc71) | Yes. Each fault that earns the allowance now did before |
 | Command line: paging checks the order (313bc71) | Yes. It adds to the count, which is kept |
+
+## The third audit
+
+By a reader who wrote none of the service, the earlier audits or the changes below (ffe76cf to 42cebb8).
+
+| Change | At least as strict? |
+| --- | --- |
+| Simulator: the bound on progress allows for loads (7ae36f4) | Yes, wherever the old bound could be kept with a second to spare. Only a VM with over 5 s of loads that cannot overlap gets longer. That time comes from its spec and its declarations, not from what the service did with them, and a new attempt starts it again. Tests show both bounds failing |
+| Runner: which disks a power loss spares (531be45) | Yes, stricter. A plain crash takes no lock now, and the two faults that do have already dropped or replaced all that was unsynced |
+| Timed tests run alone (fb0e4ec) | The limits, workloads and seeds are the same, and the two selections make up the whole suite. They lose the chance load of other tests, so only `--peak` and the larger workloads now hold pauses to their budget on a busy machine |
+| ThreadSanitizer: `libabsl_cord_internal.so`; a server call's counts; `absl::Mutex` (eee382a, 3ab9631, 42cebb8) | Yes. The first ignores only that library's own calls. The others mark orderings that are real, each on its own object |
+| ThreadSanitizer: the count in a `Status` (42cebb8) | **No.** One lock for all of them ordered any two threads that had each dropped an error. Now the lock goes by the message's address. There was no report in the 109 tests of the API and the command line, or in three drains |
+| Sanitized drains: two lines of a leak check that was cut short are no report (472e9a2) | Yes. Any other line in the file still fails it |
+| Hollow links: the tests dial again (cad46c4) | **No.** With each host's first dial thrown away, a test that uses one still passed. Now every dial must arrive, however late, and it fails |
+| Controller: a large drain's VMs are on 40 hosts (2b868a8) | Yes. The limits are the same, and both tests are new |
+| Scheduler: the test's link lets a path rest | Yes. It follows the new interface; no expectation changed |
+| Runner: episodes leave the timeline; `choices` for `bisect` (cb0b5aa) | Yes. Only imports and first comments differ, and the draws are the same. `tools/audit` was not touched |
+
+Two new behaviours had no check on real processes. All of the audit's links were equal, so it never saw a drain take an
+attempt back from a slow destination: `--lopsided` does, 9 to 44 times a run. And nothing looked at priorities:
+`haste_is_given_back` does. A VM built to keep its priority after an undone pause broke it twice in 30 s. It excuses a
+second either side of each pause, so an agent whose host pauses VMs all the time is judged only when that stops.
+
+**`--lopsided` was wrong at first.** Seed 505 broke `everything_settles` and `nothing_is_left_at_the_end` with a migration
+that was 85 s old and had been given 120, since the last look waits only 60. Its operators now give 50; no rule changed.
+That VM's final state took 280 ms of a 60 Mbit/s link, which is too near the budget to pause and too near to be refused
+early, so it was still seeking the right of way. Nothing promises otherwise.
