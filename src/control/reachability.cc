@@ -27,8 +27,10 @@ Duration Reachability::time_to_call_again() const {
 void Reachability::on_session_changed(const Host& host) {
   // While a crowd of missing hosts is still arriving, the rest of it is only late.
   if (doubts_.erase(host.name) > 0 && sessions_.attached(host.name)) {
-    const Duration wait = std::min<Duration>(kWaitForEachMissing * std::ssize(doubts_), time_to_call_again());
-    crowd_until_ = std::max(crowd_until_, context_.now() + wait);
+    // Hosts that have never been here are not missing, so a crowd of them shows only in how fast they come.
+    const Duration earned = std::max(crowd_until_, context_.now()) - context_.now() + kWaitForEachMissing;
+    const Duration wait = std::max<Duration>(earned, kWaitForEachMissing * std::ssize(doubts_));
+    crowd_until_ = context_.now() + std::min(wait, time_to_call_again());
   }
   suspect(host, time_to_call_again());
 }

@@ -42,9 +42,9 @@ void Session::keep_pace(uint32_t heartbeat_ms, uint32_t silence_ms) {
 
 void Session::on_lost(Time now, Duration spread_already) {
   controllers_.disconnect();
-  // A lost controller's hosts all call at once. And a call that timed out may have met such a crowd, which
-  // would never thin if each gave up on a half-done handshake and at once began another.
-  const Duration crowd = attached() ? spread_ - spread_already : spread_ * ((1 << std::min(timeouts_, 3U)) - 1);
+  // A lost controller's hosts all call at once, and a call that timed out may have met such a crowd. A host that
+  // stayed away for longer than the spread would be called unreachable.
+  const Duration crowd = attached() ? spread_ - spread_already : spread_ * std::min(timeouts_, 1U);
   state_ = State::kWaiting;
   const Duration longest = std::max(crowd, heartbeat_every_ / 16 * (1 << std::min(failures_++, 4U)));
   due_ = now + jitter_.below(longest);

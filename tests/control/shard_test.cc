@@ -91,6 +91,23 @@ TEST_F(Rig, NoHostIsCalledUnreachableWhileTheCrowdThatItLeftWithIsStillReturning
   EXPECT_EQ(asked->controller.stats().unreachable_hosts, 20);
 }
 
+TEST_F(Rig, AHostThatLostItsPlaceInACrowdOfNewOnesHasTimeToCallAgainAfterIt) {
+  start_controller();
+  add_host("early");
+  wait(7s);
+  hosts.at("early").go_silent();
+  v1::HostSpec spec = hosts.at("early").spec;
+  for (int i = 0; i < 600; ++i) {
+    spec.set_name(fmt::format("h{:03}", i));
+    hosts.try_emplace(spec.name(), *this, spec);
+    wait(10ms);
+  }
+  wait(1s);
+  EXPECT_EQ(asked->controller.stats().unreachable_hosts, 0);
+  wait(3s);
+  EXPECT_EQ(asked->controller.stats().unreachable_hosts, 1);
+}
+
 TEST_F(ShardTest, AnotherControllerCarriesOnADeadPlannersDrain) {
   const std::string name = start_drain("selector { hosts: 'h0' } limits { parallel: 1 }");
   asked = &other_than(planner());
