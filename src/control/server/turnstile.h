@@ -24,7 +24,7 @@ class Turnstile {
     std::function<void()> catch_up;
   };
 
-  static constexpr size_t kAdmittedAtOnce = 24;
+  static constexpr size_t kAdmittedAtOnce = 12;
 
   // Throws std::runtime_error if it cannot listen on HOST:PORT. Callers wait until `open`.
   explicit Turnstile(const std::string& address);
