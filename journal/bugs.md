@@ -98,3 +98,4 @@
 | A line of the agent's log could wait for a disk while another VM was paused | Reading, after pauses on many hosts grew long at the same instant | Ordinary lines are written by another thread |
 | A first rule for telling a foreign queue from our own let a light host claim that a crowd's queue was foreign, and so lengthen it | `Path.InACrowdRests...`, and a p99 pause of 172 ms on `fan-in` | Only a queue of twice the ceiling that stands for 4 s counts |
 | In a cold start of 40,000 hosts, seven were called unreachable as the crowd ended, and a VM could not be created on one. A host whose call timed out could stay away for 28 s, and a crowd of new hosts bought stragglers no time. Both causes are inferred | `fleet.toml` | It stays away for 4 s at most, and any fast run of arrivals puts off accusations |
+| A host waited for two heartbeats whatever silence it was told, so at 40,000 hosts it left a paused controller after 8 s and not 6 | The spread of takeover times in `fleet.toml` | The floor is a heartbeat and a quarter |

@@ -37,7 +37,7 @@ void Session::on_message(Time now, const cluster::ControllerMessage& message) {
 
 void Session::keep_pace(uint32_t heartbeat_ms, uint32_t silence_ms) {
   heartbeat_every_ = std::max<Duration>(from_ms(heartbeat_ms), 10ms);
-  silence_ = std::max<Duration>(from_ms(silence_ms), 2 * heartbeat_every_);
+  silence_ = std::max<Duration>(from_ms(silence_ms), scaled(heartbeat_every_, 1.25));
 }
 
 void Session::on_lost(Time now, Duration spread_already) {
