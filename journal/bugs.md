@@ -99,3 +99,5 @@
 | A first rule for telling a foreign queue from our own let a light host claim that a crowd's queue was foreign, and so lengthen it | `Path.InACrowdRests...`, and a p99 pause of 172 ms on `fan-in` | Only a queue of twice the ceiling that stands for 4 s counts |
 | In a cold start of 40,000 hosts, seven were called unreachable as the crowd ended, and a VM could not be created on one. A host whose call timed out could stay away for 28 s, and a crowd of new hosts bought stragglers no time. Both causes are inferred | `fleet.toml` | It stays away for 4 s at most, and any fast run of arrivals puts off accusations |
 | A host waited for two heartbeats whatever silence it was told, so at 40,000 hosts it left a paused controller after 8 s and not 6 | The spread of takeover times in `fleet.toml` | The floor is a heartbeat and a quarter |
+| Under about 15 Mbit/s one chunk takes longer than the ceiling allows, so a path rested as if in a crowd, and used a tenth of an empty link | `StarvedControlPlane.*`, whose links are 8 Mbit/s | A ping ahead of the chunk shows whether the delay is anybody else's |
+| A source that was serving all its paths said that it had room even when its link was full, and 2,300 attempts between equal hosts were redirected | `fleet.toml` | It must also be sending well below its best rate |

@@ -75,6 +75,13 @@ Bytes Path::room(Time now) const {
   return free > least ? std::max(whole_pages(free), tuning_.smallest_chunk) : Bytes{};
 }
 
+bool Path::take_probe(Time now) {
+  const bool due = now - probed_at_ >= 100 * tuning_.slack && now >= rests_until();
+  if (!due || !in_flight_.none() || window_ >= tuning_.smallest_chunk.real()) return false;
+  probed_at_ = now;
+  return true;
+}
+
 Channel Path::on_sent(Parcel parcel) {
   // Channel 1 shares a thread with the agent, which has better things to do once there are several others, or
   // once the host's paths together carry more than that thread can.
@@ -118,7 +125,9 @@ std::optional<std::vector<Path::Parcel>> Path::on_received(Time now, const peer:
     lane.trip = now - parcels.back().sent_at;
     adjust_window(landed, parcels.back().saturated, quickest_trip(now, lane), wire);
     watch_for_foreign_queue(now);
-    const double rests = std::max(tuning_.smallest_chunk.real() / window_ - 1, 0.0);
+    // On a very slow link the delay is the chunk's own, and resting would only leave the link idle.
+    const bool in_crowd = probe_trip_ - base() > (lane.trip - base()) / 3;
+    const double rests = in_crowd ? std::max(tuning_.smallest_chunk.real() / window_ - 1, 0.0) : 0;
     rests_until_ = now + scaled(std::min(lane.trip, share_.ceiling), rests);
   }
   last_busy_ = std::max(now, rests_until_);
@@ -173,6 +182,7 @@ void Path::watch_for_foreign_queue(Time now) {
 Duration Path::on_pong(Time now, Time pinged_at) {
   const Duration trip = now - pinged_at;
   shortest_trip_ = std::min(shortest_trip_, trip);
+  if (pinged_at == probed_at_) probe_trip_ = trip;
   const bool steady = shortest_trip_ > 4 * tuning_.slack && trip < scaled(shortest_trip_, 1.04);
   if (steady_pongs_ < kSteadyPongs) steady_pongs_ = steady ? steady_pongs_ + 1 : 0;
   if (pinged_at > had_way_at_ + share_.ceiling || pongs_.empty()) {

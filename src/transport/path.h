@@ -50,6 +50,8 @@ class Path {
   Bytes room(Time now) const;
   // A window that is smaller than any chunk is kept by resting between chunks.
   Time rests_until() const { return share_.urgent ? Time{} : rests_until_; }
+  // True if a ping should go now, ahead of the next chunk, to learn whether resting would do any good.
+  bool take_probe(Time now);
   Bytes in_flight() const { return in_flight_; }
   Bytes chunk_size() const;
   // Returns the channel to send it on.
@@ -90,6 +92,9 @@ class Path {
   Bytes in_flight_;
   Time last_busy_{};
   Time rests_until_{};
+  Time probed_at_{};
+  // Of the last ping that had none of this path's own bytes ahead of it.
+  Duration probe_trip_ = Duration::max();
   double window_ = 0;
   Share share_;
   Time had_way_at_{};

@@ -70,9 +70,8 @@ Rate Scheduler::link_rate() const {
 }
 
 bool Scheduler::has_room(Time now) const {
-  if (widened_at_ == Time{} || now - widened_at_ > 10000 * tuning_.slack) return false;
-  return meter_.rate().bytes_per_s < 0.6 * meter_.best().bytes_per_s ||
-         std::ranges::none_of(routes_, [this](const auto& entry) { return is_waiting(entry.first); });
+  const bool widened = widened_at_ != Time{} && now - widened_at_ < 10000 * tuning_.slack;
+  return widened && meter_.rate().bytes_per_s < 0.75 * meter_.best().bytes_per_s;
 }
 
 Duration Scheduler::shortest_served_queue() const {

@@ -184,6 +184,7 @@ void Scheduler::serve(Time now, const Claim& claim) {
     hypervisor_.send(entry.vm, std::move(command));
   }
   const bool had_work = entry.outflow.has_work(Scope::kEverything);
+  if (path.take_probe(now)) ping(now, entry.link);
   for (Bytes room = path.room(now); !room.none();) {
     peer::Frame frame;
     peer::Chunk& chunk = *frame.mutable_chunk();

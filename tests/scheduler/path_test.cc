@@ -65,6 +65,7 @@ class Bottleneck {
     Path& path = senders_[index].path;
     path.set_share(now_, {senders_[index].share, 15ms}, {});
     if (path.rests_until() > now_) arrivals_.emplace(path.rests_until(), Arrival{index, kEndOfRest});
+    if (path.take_probe(now_)) path.on_pong(std::max(free_at_, now_) + round_trip_, now_);
     while (!path.room(now_).none()) {
       const Bytes bytes = std::min(path.room(now_), path.chunk_size());
       free_at_ = std::max(free_at_, now_) + rate_.time_for(bytes);
@@ -126,6 +127,14 @@ TEST(Path, InACrowdRestsBetweenChunksRatherThanLengthenTheQueue) {
   for (size_t path = 0; path < kCrowd; ++path) used += link.fraction(path);
   EXPECT_GT(used, 0.95);
   EXPECT_LT(link.longest_queue(), 30ms);
+}
+
+TEST(Path, DoesNotRestOnALinkSoSlowThatOneChunkIsALongQueue) {
+  Bottleneck link(Rate{250e3}, 100us);
+  link.add_path(48_KiB);
+  link.run(1s);
+  link.run(2s);
+  EXPECT_GT(link.fraction(0), 0.95);
 }
 
 TEST(Path, IsNotStarvedByAQueueThatBackingOffDoesNotShorten) {
