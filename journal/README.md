@@ -48,9 +48,7 @@ Frames, TLS and the first and last moments are the rest. On fast links it is the
 | --- | --- | --- |
 | `drain-2000`: 1.3 times the floor, a p99 of 100 ms, 2,000 at once, and no pause over 300 ms | 1.92, 192 ms, 1,932, and one of 305 ms, at worst; 1.13, 38 ms and 2,000 on a faster machine | Out of cores, and slower then than the baseline. [baseline.md](baseline.md#after-the-fixes) has the leads |
 | 99% of livelocks reported in time, and at most 0.1% wrongly aborted | 98.90, 98.75 and 99.08%; 0.102, 0.086 and 0.087% | Three runs, on three late commits. The detector sits on both targets |
-| At 40,000 hosts, API p99 at most 100 ms | 525 ms | gRPC 1.51 wakes a thread for every socket event, and the controllers share 32 cores with all the hosts. Put a tier of stateless relays in front of them |
-| A dead controller's racks served within 10 s | 110 s | 10,000 TLS handshakes at 5 to 9 ms each. Keep a standby connection, or resume sessions |
-| The highest rate of migrations that the control plane holds | Not found; 105,000 an hour held | It needs hollow hosts on other machines than the controllers |
+| At 40,000 hosts, a paused controller's racks served within 10 s, as a dead one's are | 9.8 and 28.5 s | 2 s to notice, then 10,000 handshakes on a machine with few idle cores. Have a host remember which controller it lost ([reconnection-storms.md](reconnection-storms.md)) |
 
 **Weak spots that no target names**
 

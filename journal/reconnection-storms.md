@@ -22,7 +22,7 @@ idle machine of 32 cores.
 | Above 10,000 hosts, a controller's heartbeats to idle hosts slow to one in 8 s | Not measured at full size |
 
 The switchboard is honest only as far as it stands in for each host having its own CPU. It also holds back the crowd that
-a controller meets (to 120 calls at once at full size), so the turnstile has not been shown to withstand a real one.
+a controller meets (to 120 calls at once at full size, and now 320), so the turnstile has not been shown to withstand a real one.
 
 ## Wrong guesses
 
@@ -35,7 +35,54 @@ a controller meets (to 120 calls at once at full size), so the turnstile has not
 - *That sending a heartbeat is cheap.* `strace` showed as many reads as writes, twice as many as messages heard. It fits
   gRPC answering each message with a window update. So a controller heard 6,000 events a second, not the 1,250 planned.
 
-## What to try next
+## The second round: 110 s to 7 s
 
-Measure the last change. Then serve hosts from one completion queue with a single polling thread, with handshakes kept off
-it; or a newer gRPC; or, with no code at all, eight to sixteen controllers.
+**Where a handshake goes.** In a profile of a controller, a quarter of the time was OpenSSL 3.0 parsing certificates, much
+of it for session tickets that nobody uses. One handshake in memory, in milliseconds, three runs each:
+
+| | Host: making its context | Host | Controller |
+| --- | --- | --- | --- |
+| As gRPC sets it up | 1.1 to 1.2 | 1.0 to 1.1 | 1.4 to 1.5 |
+| No tickets, and the authority left out of the chain. **Kept** | 1.1 to 1.3 | 0.75 to 0.85 | 0.73 to 0.82 |
+| Also a provider that lists few decoders (`fe448f5`, removed in `babecc6`) | 0.7 | 0.7 | 0.67 |
+
+The provider saved a controller under a tenth, and would have narrowed which keys work in the whole process. So dropping
+tickets, which the first round took for noise, was most of the gain.
+
+**Not built.** A standby connection needs 20,000 descriptors in a controller, and 27,000 after a failure; the limit here
+is 20,000. A ticket from one controller is no good at another, and gRPC offers no way to share their keys. Our own framing
+on Asio would have made heartbeats cheaper, but as a second protocol beside the one that legacy peers speak.
+
+**Who polls.** One controller on 8 cores, greeting a crowd; hosts a second, on four machines in turn:
+
+| One poller (`27bef45`) | And the turnstile's thread polls while it waits, never sleeping (`c369b4f`). **Kept** |
+| --- | --- |
+| 780, 870, 580, 560 | 810, 1,080, 780, 730 |
+
+**Every run at full size.** "Kept waiting" is how long the virtual machine's cores waited for real ones.
+
+| Design | Kept waiting, s | API p99, ms | Crash, s | Pause, s | Exit |
+| --- | --- | --- | --- | --- | --- |
+| Cheaper handshakes, a 4 s heartbeat, three pollers | 3,357 | 781 | worse of the two: 141 | | **1**: migrations missed their deadline |
+| One poller and its helper; guests go home at 300 a second; 8 admitted a round | 19 | 99 | about 7 | 12.8 | 0 |
+| Later pages of a listing from a follower; 24 a round | 14 | | | | **1**: a host was called unreachable in the cold start ([bugs.md](bugs.md)) |
+| That fixed (`ef70f0a`) | 12, 8 | 112, 100 | 7.2, 7.0 | 12.0, 11.1 | 0, 0 |
+| 12 a round, and hosts keep to a silence of 6 s (`acd636d`). **Kept** | 35, 6 | 95, 75 | 7.3, 7.1 | 28.5, 9.8 | 0, 0 |
+
+The first two rows are **not** a fair comparison of three pollers with one: the first machine was starved. It did show the
+symptom that we had inferred. With no fault under way, a controller using under a core and its core thread 13% busy, a
+quarter of the API's calls took over 100 ms. One poller has not been run on such a machine, and three not on a quiet one.
+At 10,000 hosts on 8 quiet cores they were level: p99 49 to 62 ms against 52, and 6.5 to 6.7 s against 6.9.
+
+- In the second row, three quarters of the slow calls came as the crashed controller returned and listed the store. etcd
+  3.4 applies no write while it walks its index for a page. Asking a follower cut them from 737 to 50.
+- Admitting 24 a round instead of 8 greeted hosts a tenth faster, but 860 to 1,600 calls were slow during takeovers, against
+  under 50. A bug in placement, since fixed, added load to those runs too.
+- The clients are not what is measured: no Python process passed 55% of a core, and at 1,000 hosts their p99 is 11 ms.
+
+**What is left.** After a pause, 2 s pass before any host can know, and 10,000 greetings at 1,300 to 1,450 a second take the
+rest. In the run of 28.5 s, ten hosts took over 17 s. We take it that they waited out a whole call, and then tried the paused
+controller in its turn: a host does not remember which one it lost.
+
+**Wrong guess.** That more connections a round would shorten a takeover. The missing 2 s were in the host, which waited for
+two heartbeats whatever silence it was told.

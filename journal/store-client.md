@@ -19,6 +19,31 @@ The unbatched figure is unfair at the top, since that build still checked each t
 conflicts. With 10 and 100 writers batching is still 1.5 to 5 times as fast. Nesting has a second use: etcd takes any
 request with a nested transaction for a write, so a read goes through Raft with no dummy key and no new revision.
 
+**Letting a batch fill.** With three in flight and no wait, a steady trickle makes many batches of one or two. This is a
+fifth of `drain-2000.toml` with all of its guests' 1,000 writes a second, on 8 cores: CPU seconds of the whole run for
+each second of the drain, 6 to 8 runs each.
+
+| | The store | Controllers |
+| --- | --- | --- |
+| Before | 1.20 to 1.43 | 0.84 to 0.88 |
+| Fewer gRPC threads in a controller | 0.95 to 1.40 | 0.68 to 0.82 |
+| And two threads for each etcd | 1.08 to 1.18 | 0.75 to 0.78 |
+| And a rest after a batch: 3 ms for each transaction in it, 10 at most | 0.79 to 0.90 | 0.62 to 0.70 |
+| A rest of 5 ms each, 25 at most | 0.70 to 0.77 | 0.58 to 0.64 |
+
+We kept the shorter rest, since an API change waits for two. A lone writer is now held to 330 a second. etcd has four
+threads and not two, to leave room for a listing; that choice was not measured.
+
+**Past the knee** the rate of migrations first collapsed. On 8 cores, 8,000 tiny VMs, one run each, seconds for the drain:
+
+| At once | 200 | 800 or 1,500 | 3,000 |
+| --- | --- | --- | --- |
+| Before | 11.3 | 30.8 (800) | 51.6 |
+| Single keys in a plain set: Boost's interval set was half of the planner's thread | 9.1 | 11.3 (1,500) | 36.7, and 100 migrations did not complete |
+| And the planner's write reads the VM's record, where it had lost a dozen times for each success | 9.2 | 6.5 (1,500) | 18.0 |
+
+At 3,000 the hollow hosts were short of CPU too, and thousands of their pauses were undone.
+
 ## Noticing a lost watch event
 
 A watch on a prefix cannot tell a lost event from a write elsewhere. etcd's progress notices would fill the gaps, but in
