@@ -117,3 +117,15 @@ def test_a_write_of_unknown_outcome_may_land_late_or_never():
     unknown = {**guest(1.5, "write", "a", 8), "confirmed": False}
     for value in (7, 8):
         assert not judge({"x": unknown, "read.value": value})["slots_are_linearizable"]["violations"]
+
+
+@pytest.mark.parametrize("crashed_at, is_true", [(20, True), (10, False)])
+def test_a_lost_peer_that_only_a_watch_reported_needs_a_recent_fault(crashed_at, is_true):
+    lost = {**migration("m1", "FAILED", failure={"reason": "REASON_PEER_LOST", "detail": "fenced"}), "name": "m3"}
+    changes = {
+        "x": {"t": 22, "ev": "watched", "stream": 1, "migration": lost},
+        "y": call(35, "GetMigration", lost, name="m3"),
+        "crash.t": crashed_at,
+        "heal.t": crashed_at + 1,
+    }
+    assert bool(judge(changes)["reasons_are_true"]["violations"]) != is_true

@@ -81,7 +81,8 @@ def reasons_are_true(record):
         migration = report.value
         name, failure = migration["name"], migration.get("failure", {})
         hosts = _hosts(record, migration)
-        began = min(each.t for each in [record.sightings["migration"][name][0], *record.attempts_of[name]])
+        # A watch may report its end before any call has shown it.
+        began = min(each.t for each in [report, record.sightings["migration"][name][0], *record.attempts_of[name]])
         struck = record.struck(hosts, began - _AFTERMATH_S, report.t)
         possible = {
             "REASON_NONE": False,
