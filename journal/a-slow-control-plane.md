@@ -18,7 +18,7 @@ writes; and retries shared one queue of reviews with every attempt that had just
 With a simulated store that takes 3 ms a write, a retry just after a drain of 2,000 began was not open 2 s later, and the
 drain had opened 1,420 after 8 s, since the rest timed out and were tried again. Now the retry is open, and so are all
 2,000. On real controllers and etcd, with hollow hosts, opening 2,000 took 0.26 to 0.69 s before, and 0.29 to 0.76 s
-after, in turn on 12 cores that were busy with other work. Seed 305 then passed the audit at `--peak 400`; 2,000 has not been run again.
+after, in turn on 12 cores that were busy with other work. Seed 305 then passed the audit at `--peak 400`, and [later](audit.md#the-third-audit) at 2,000.
 
 ## Attempts withdrawn from healthy hosts
 

@@ -100,7 +100,7 @@ By a reader who wrote none of these changes.
 
 ## The third audit
 
-By a reader who wrote none of the service, the earlier audits or the changes below (ffe76cf to 42cebb8).
+By a reader who wrote none of the service, the earlier audits or the changes below (ffe76cf to 8086fe8).
 
 | Change | At least as strict? |
 | --- | --- |
@@ -111,6 +111,8 @@ By a reader who wrote none of the service, the earlier audits or the changes bel
 | ThreadSanitizer: the count in a `Status` (42cebb8) | **No.** One lock for all of them ordered any two threads that had each dropped an error. Now the lock goes by the message's address. There was no report in the 109 tests of the API and the command line, or in three drains |
 | Sanitized drains: two lines of a leak check that was cut short are no report (472e9a2) | Yes. Any other line in the file still fails it |
 | Hollow links: the tests dial again (cad46c4) | **No.** With each host's first dial thrown away, a test that uses one still passed. Now every dial must arrive, however late, and it fails |
+| Runner: a link's rate is measured in delivered segments (2b088ea) | Yes. The limits and times are the same, and it reads the right field. It takes each segment for a full one, which holds for a sender that always has more |
+| Store: each test counts as four of CTest's jobs (cb7cab0) | Yes. No test changed |
 | Controller: a large drain's VMs are on 40 hosts (2b868a8) | Yes. The limits are the same, and both tests are new |
 | Scheduler: the test's link lets a path rest | Yes. It follows the new interface; no expectation changed |
 | Runner: episodes leave the timeline; `choices` for `bisect` (cb0b5aa) | Yes. Only imports and first comments differ, and the draws are the same. `tools/audit` was not touched |
@@ -124,3 +126,21 @@ second either side of each pause, so an agent whose host pauses VMs all the time
 that was 85 s old and had been given 120, since the last look waits only 60. Its operators now give 50; no rule changed.
 That VM's final state took 280 ms of a 60 Mbit/s link, which is too near the budget to pause and too near to be refused
 early, so it was still seeking the right of way. Nothing promises otherwise.
+Someone else checked that change, and accepted it.
+
+**So was `reasons_are_true`.** On seed 624 it found no cause for five failures that said "host east-0 was fenced". That host
+had been destroyed 2 s earlier. But only a watch had shown those migrations by then, and the rule looked for faults from the
+first call that showed them, 15 s after they had ended. It now looks back from the report if that came first, and is
+otherwise unchanged. The same record was judged again; the seed was not rerun.
+
+| Seeds | Programs | Broken |
+| --- | --- | --- |
+| 501 (lopsided) | 42cebb8 | Nothing |
+| 504, 508; 503, 505, 507 (lopsided); 506 (295 at once) | Up to bb61db3 | Nothing but the audit's own mistake on 505. Its second run, with the shorter deadline, passed |
+| 611 to 616; 621 to 624 (lopsided); 305 and 601 to 603 (1,997 to 2,000 at once) | 8086fe8 | Nothing but the audit's own mistake on 624 |
+
+Three new workloads in `workloads/shapes` put faults where the new behaviour is: `lopsided-faults`, `heavy-stop-faults` and
+`unheard-hosts`. Each passed on seeds 1 to 3, and on 11 and 12 with 8086fe8.
+
+In the runs at peak, whose hosts' links are all equal, 1, 16 and 1 attempts were taken back (seeds 305, 601 and 602). Faults
+slow some links there; whether each case was worth it was not checked.
