@@ -156,6 +156,8 @@ void Path::adjust_window(Bytes landed, bool saturated, Duration trip, std::optio
   if (!share_.right_of_way) {
     distance += std::clamp(delay - on_the_wire, Duration::zero(), kLongestWaitForACore * tuning_.slack);
   }
+  // A long path's delay varies with its length, and each lost packet adds a round trip to the chunks behind it.
+  if (is_far() && !share_.right_of_way) distance += base() / 3;
   // On worker threads that wait cannot be told apart, so it is allowed for outright.
   const int allowance = channels() > 1 && !share_.right_of_way ? 2 : 1;
   const double headroom = to_seconds(distance + allowance * share_.ceiling) / to_seconds(delay);

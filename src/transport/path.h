@@ -68,6 +68,8 @@ class Path {
   // With the queues of ordinary traffic, and with none.
   Duration round_trip() const;
   Duration base() const;
+  // Most of its round trip is distance.
+  bool is_far() const { return base() > 5 * tuning_.slack; }
   Duration shortest_trip() const { return shortest_trip_; }
   // What its chunks have lately been meeting. Zero until one has arrived.
   Duration queueing() const { return queueing_; }

@@ -9,6 +9,8 @@ using Scope = Outflow::Scope;
 
 // With two destinations at once, one that is busy with another source does not leave this link idle.
 constexpr size_t kUsualRoutes = 2;
+// On a long path a little loss holds each connection far below what the path can carry, and no ping shows that.
+constexpr size_t kFarRoutes = 8;
 // A second attempt fills the link while the first waits for its devices.
 constexpr uint32_t kAttemptsOnARoute = 2;
 constexpr size_t kPingsInALook = 4;
@@ -143,7 +145,8 @@ size_t Scheduler::choose(Time now, std::vector<Claim>& claims) {
   std::erase_if(claims, [&](const Claim& claim) {
     Route& route = *claim.entry->route;
     const bool may_join = route.serving < kAttemptsOnARoute && (!claim.early || route.spare);
-    const bool room = route.serving > 0 ? may_join : route.spare || usual < most_usual;
+    const bool room =
+        route.serving > 0 ? may_join : route.spare || usual < (route.path.is_far() ? kFarRoutes : most_usual);
     if (claim.urgency > Urgency::kRightOfWay && (link_is_taken || !room)) {
       claim.entry->held_back = route.wanted = true;
       return true;

@@ -32,7 +32,8 @@ async def start(plan, paths, share_from=None):
 
 
 class Writer:
-    def __init__(self, vm, rate, draws, history, run_root):
+    def __init__(self, vm, rate, draws, history, run_root, may_die=False):
+        self._may_die = may_die
         self._vm = vm
         self._rate = rate
         self._draws = draws
@@ -64,6 +65,10 @@ class Writer:
     async def _write(self, slot, value):
         if slot not in self.slots:
             self.slots.append(slot)
+        # On a machine that loses power the client dies too, perhaps in the middle of this call.
+        if self._may_die:
+            where = {"host": self._run["host"], "epoch": self._run["epoch"], "t_call": time.monotonic()}
+            self._history.record("write", vm=self._vm, slot=slot, value=value, confirmed=False, **where)
         reply, where = await self._call(f"write {slot} {value}")
         self._history.record("write", vm=self._vm, slot=slot, value=value, confirmed=reply is not None, **where)
 
@@ -97,7 +102,7 @@ async def _main(finishing, rates, seed, history_path, run_root, share_from):
         for event in tail.read():
             if (vm := event["vm"]) in rates and vm not in writers:
                 draws = random.Random(f"{seed} writes {vm} {event['host']} {event['epoch']}")
-                writers[vm] = Writer(vm, rates[vm], draws, history, run_root)
+                writers[vm] = Writer(vm, rates[vm], draws, history, run_root, may_die=in_share)
                 writers[vm].slots += range(SLOTS * in_share)
                 tasks[vm] = asyncio.create_task(writers[vm].write_until(finishing))
             if vm in writers:
