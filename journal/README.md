@@ -33,39 +33,42 @@ a 32-core machine that was busy with other work, and say so. Those from a quiet 
 - [one-planner](one-planner.md): racks are sharded, and planning is not
 - [a-slow-control-plane](a-slow-control-plane.md): retries before starts, and attempts that outlast a controller's doubts
 - [hollow-hosts](hollow-hosts.md) and [reconnection-storms](reconnection-storms.md): 40,000 hosts on one machine
-- [many-machines](many-machines.md): two runs on 52
+- [many-machines](many-machines.md): runs on 52, and what a real network does to short queues
 - [web-credential](web-credential.md) and [ending-a-local-cluster](ending-a-local-cluster.md)
 
 ## Open problems
 
-**The present bottleneck** of `drain-2000.toml` is CPU, and it comes first: see the table. Where there are cores to spare, the busiest link is full from end to end. Of the 11 or 12% over the
-floor, 4.6 points are TCP/IP headers, which the floor leaves out, and about 4 are state that changed after it was sent.
-Frames, TLS and the first and last moments are the rest. On fast links it is the kernel, clearing the destination's pages.
+**The present bottleneck** of a drain is its busiest link, which is full from the third second to the last. Of the 9 or
+10 points over the floor in `drain-2000.toml`, 4.6 are TCP/IP headers, which the floor leaves out; 2.9 are state that
+changed after it was sent; and about 1.5 are the start, when 2,000 processes and their links are set up at once. To try:
+open an `at_once` drain's later attempts more slowly. On fast links it is the kernel, clearing the destination's pages.
 
 **Targets missed**
 
 | Target | Measured | Why, and what to try |
 | --- | --- | --- |
-| `drain-2000`: 1.3 times the floor, a p99 of 100 ms, 2,000 at once, and no pause over 300 ms | 1.92, 192 ms, 1,932, and one of 305 ms, at worst; 1.13, 38 ms and 2,000 on a faster machine | Out of cores, and slower then than the baseline. [baseline.md](baseline.md#after-the-fixes) has the leads |
-| 99% of livelocks reported in time, and at most 0.1% wrongly aborted | 98.90, 98.75 and 99.08%; 0.102, 0.086 and 0.087% | Three runs, on three late commits. The detector sits on both targets |
-| At 40,000 hosts, a paused controller's racks served within 10 s, as a dead one's are | 9.8 and 28.5 s | 2 s to notice, then 10,000 handshakes on a machine with few idle cores. Have a host remember which controller it lost ([reconnection-storms.md](reconnection-storms.md)) |
+| 99% of livelocks reported within half the deadline | 98.56, 98.95 and 99.18% | Three studies of 8086fe8. When last examined, most misses were reported, but late ([stall-detector](stall-detector.md)). Wrong aborts, 0.03 to 0.06%, leave a little room to judge sooner |
+| At 40,000 hosts, a *paused* controller's racks served within 10 s, as a dead one's are | 9.8, 26.8 and 28.5 s | 97% of its hosts were in time in the second run. The rest probably call it again. Have a host remember which controller it lost ([reconnection-storms.md](reconnection-storms.md)) |
 
 **Weak spots that no target names**
 
-- **`faults.toml` failed on 8 of 20 seeds** when ten ran at once on the final code ([fault-workloads.md](fault-workloads.md#the-last-pass-failed)).
-- **A starved host can break promise 5.** Nothing may resume a VM after the grant, so a host that stalls just then for
-  longer than the reserve overruns the budget. We saw it on a crowded machine, and in `drain-2000.toml` alone. Real-time
-  priority for the few threads on a pause's path would shrink the window.
-- **Heavy pauses and busy guests behind one uplink** drain in 2.4 and 1.9 times the floor, and queues of 3 ms in 1.26.
-  A controller that learned the links' capacities could schedule turns outright.
+- **The default slack suits round trips under 1 ms.** On a network of 2 to 3 ms, 2,000 migrations took 76 s with it, and
+  22 s with `--slack 3ms`. Between sites, with loss, a drain is slower than it was ([many-machines.md](many-machines.md#again-with-shorter-queues)).
+  A host could learn the network's own delay while it is idle.
+- **Without real-time priority, a starved host can break promise 5.** Nothing may resume a VM after the grant. With it
+  we have not seen that, but a stall of the whole machine would do the same.
+- **Heavy pauses and busy guests behind one uplink** drain in about 1.8 and 1.4 times the floor, blind placement onto
+  very different links in 1.3, and queues of 3 ms in 1.16. A controller that learned the links' capacities could schedule
+  turns outright.
+- **A drain onto legacy hosts starts each VM again whenever a device regrows late.** One took 5.4 times its floor.
+- **A pause that only just misses its budget is not refused early**, and goes on trying until its deadline.
+- **A few attempts between equal hosts are redirected for nothing**: 0 to 16 of 2,000.
 - **A broken link restarts its attempt from the first byte.** For a very large VM, resuming would pay.
 - **A starved store member is slow to rejoin.** Its survey of the others gives a handshake 1 s, and then starts a new
   one. Under ThreadSanitizer at a load of 280 on 12 cores, rejoining took 40 s, and `EachInTurnComesBackWithAnEmptyDisk/5`
   failed: its own probe has the same limit. Keeping a connection that is still being made should mend both.
 - **etcd on a disk that is shared with the hosts** makes guests' writes, and recovery, take seconds.
-- **The stall detector reports 98.8% of livelocks in time, against 99%**, since an independent check narrowed an excuse
-  of its oracle ([stall-detector](stall-detector.md)). About one study of 10,000 schedules in five will miss a target by chance,
-  and 0.7% of guests that needed no throttling lose over a second.
+- **0.5 to 0.9% of guests that needed no throttling lose over a second** in the studies.
 - **Checkpoints are rarely used**, since a host writes none while it migrates. Replay is fast only because the simulated
   state is a function of its inputs.
 - **Admission reads no cgroup's limit**, and keeps nothing for the zero pages of VMs that run.

@@ -68,9 +68,13 @@ Both are in `bugs.md`. The fixes leave more of the budget spare on such a host. 
 stalls for longer than the reserve just after the point of no return will still overrun, since nothing may resume the
 VM then.
 
-## The last pass failed
+## Alone, and many at a time
 
 Seeds 1 to 20 all exited 0 on 16049d9, each alone on a machine of 8 cores. On 5279dd0, **ten at a time** on one machine of
 32 cores and one disk, eight exited 1: seeds 7, 9, 10, 12, 13, 14, 18 and 19. The violations were 10 of promise 5,
 and the longest such pause 368.5 ms. The outage's p99 was 1.9 to 9.9 s, and over 3 s on nine seeds.
-Starved hosts are the likely cause, but the code also changed between the two passes, and nothing has told the two apart.
+The cure was [real-time priority in a pause](short-turns.md#real-time-priority-after-all), with a cheaper drain. On 04c2223,
+seven at a time on only 20 cores, all twenty exited 0, though the outage's p99 was still 2.2 to 8.6 s there.
+
+On 8086fe8, each alone on a machine of 8 cores, all twenty exit 0: 960 faults, of which one missed the phase that it
+aimed at, and an outage p99 of 0.21 to 0.78 s. `stalls`, `legacy` and `deep-queues` exit 0 there on seeds 1 to 10.

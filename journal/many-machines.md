@@ -50,3 +50,28 @@ In the order of their shares. The driver records nothing.
 
 The checker excuses a pause when a declared cut touched either of its hosts, and it was told that the cut between the
 sites touched the whole far one. No pause needed the excuse: the longest of all was within the budget.
+
+## Again, with shorter queues
+
+We had [halved the queues](sharing-a-link.md#half-the-queue), and served fewer paths at once, on the evidence of one
+machine. The same two runs, on 52 other machines of the same sizes, showed what that costs on a real network. Theirs had a
+round trip of 2 to 3 ms. Each is one run, and the faults were as before.
+
+| | Programs | Drain | Pause at the source: median, p99, longest | Sent | Hosts' busiest second | Least free memory |
+| --- | --- | --- | --- | --- | --- | --- |
+| Two sites, seed 43 | 8086fe8 | 158 s | 45, 90, 192 ms | 1.07 | | |
+| | and a third of the distance allowed as jitter | over 170 s; stopped | | | | |
+| | and eight long paths at once (0bbe598) | 76 s | 52, 196, 271 ms | 1.24 | 38 to 100% | 4.9 GiB |
+| 2,000, seed 44 | 0bbe598 | 76 s | 8, 25, 81 ms | 1.03 | 53 to 94% | 6.2 GiB |
+| | with `--slack 3ms --queued 96KiB` | 22 s | 10, 43, 75 ms | 1.04 | 72 to 100% | 6.0 GiB |
+
+The last three kept every promise, and both runs of 2,000 had all of them at once.
+
+- **Between sites, loss is the limit.** We first blamed the delay ceiling, and allowing for jitter did nothing that we
+  could see. `ss` then showed Cubic holding each connection to 5 or 10 packets, so what counts is how many there are. The
+  old rule had opened many by accident. It is still slower than the first run's 44 s, and its pauses are longer.
+- **Within a site, a round trip of 2 to 3 ms is taken for a queue**, and uses up most of a ceiling of 4.5 ms. No host can
+  tell that from another drain's standing queue, so we made it the operator's setting, and did not guess.
+- **The first run was flagged for promise 6, and the runner was at fault.** A power cut killed a guest's client 2 ms into a
+  write, before it had recorded it. The write survived, as it may, and the checker knew of no such value. A share's
+  client now records a write before making it ([audit.md](audit.md)).

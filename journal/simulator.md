@@ -57,3 +57,5 @@ does no harm here, the mutant for "an attempt survives its destination's restart
 **Open.** No reserve can cover a queue that a third host starts at a shared uplink, so budgets below about 20 ms rest on
 a quiet network; on a host with other attempts they end as `pause_budget`. A heavy writer that holds the right of way can
 hold up its host's other VMs for more than 6 s (1 of 18,059 seeds).
+
+**The last million**, on 8086fe8 and seeds from 30000000: 1,000,904 migrations met a fault, and no seed failed.

@@ -76,6 +76,9 @@ predicted. No pause exceeded its budget.
 
 So the target for livelocks is missed. Of the second row's 19 misses, 16 were reported as `stalled`, but late. The detector was not tuned on these seeds.
 
+After the link's scheduler had changed, we ran three more of our own on `8086fe8`, from seeds 700000, 720000 and 740000:
+0.058, 0.057 and 0.029% wrongly aborted, and **98.56**, 99.18 and **98.95%** reported in time.
+
 ## When to throttle
 
 A storm that the guest drives and that will pass cannot be told from one that will not. Throttling early costs the first
