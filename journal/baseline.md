@@ -6,55 +6,51 @@ drains a host on per-device acknowledgments, and its checker is shown to catch t
 It was not built to be slow. The link scheduler ([sharing-a-link.md](sharing-a-link.md)) was designed before the
 first byte moved, because it decides the shape of the agent, so the baseline already has it.
 
-## Its figures
+## 8086fe8 against it
 
-Seeds 701, 702 and 703, in turn with b5ddafd, on an idle virtual machine (32 cores, AMD EPYC). Each commit ran under its
-own runner. [docs/results.md](../docs/results.md) has the other workloads and the plots.
+Seeds 901, 902 and 903, in turn, each commit under its own runner, on a virtual machine that ran nothing else (32 cores,
+AMD EPYC). No run was repeated. A run in bold broke the pause budget, and does not count.
+[docs/results.md](../docs/results.md) has every figure, and the plots.
 
-| | Time, s | Drain over floor | Pause p99, ms | Sent over state | CPU, s a GiB |
+| | Drain over floor | Pause p99, ms | Longest, ms | CPU, s a GiB |
+| --- | --- | --- | --- | --- |
+| `drain-2000.toml` | **1.124**, 1.117, 1.127 | **195**, 28, 19 | **330**, 73, 35 | 26, 25, 24 |
+| baseline | 1.216, **2.70**, **1.197** | 102, **645**, **193** | 256, **1,340**, **396** | 36, 52, 34 |
+| `drain.toml` | 1.137, 1.105, 1.113 | 26, 16, 14 | 31, 18, 19 | 21, 19, 16 |
+| baseline | 1.116, 1.119, 1.124 | 20, 21, 21 | 21, 22, 25 | 25, 29, 28 |
+| `deep-queues.toml` | 1.097, 1.090, 1.087 | 19, 9.3, 9.4 | 20, 10, 9.5 | 23, 21, 17 |
+| baseline | 1.091, 1.092, 1.091 | 17, 19, 17 | 20, 22, 18 | 26, 28, 29 |
+| `giant.toml` | 1.706, 1.185, 1.174 | | 10, 5.8, 5.3 | 4.6, 4.8, 4.8 |
+| baseline | 4.06, 1.197, 1.178 | | 15, 6.2, 5.1 | 11, 4.8, 4.7 |
+
+- **`drain-2000.toml` is 6 to 8% quicker**, leaving out the baseline's worst run, with half the median pause and nearly
+  30% less CPU. The other drains take as long as they did; two of them cost less CPU and have a shorter median pause.
+- **Seed 901 misses two workloads' targets.** One pause in `drain-2000.toml` took 330 ms, and the p99 was 195.
+  `giant.toml` took 1.7 times its floor. `one-vm.toml` took 1.31 s and 5.5 CPU seconds a GiB, no less than QEMU's
+  5.3 to 5.6. Seeds 902 and 903 meet every target.
+- **The machine's own host was busy.** Over each turn of about 200 s, its 32 virtual cores together waited for real ones
+  for 710, 260 and 28 s in this commit's turns, and 321, 1,385 and 229 s in the baseline's. Each commit's worst
+  `drain-2000.toml` came in the turn with its longest wait, and QEMU was slowest with seed 901 too. We take that for the
+  cause, but have no finer record to prove it. No priority inside a machine helps when its core is taken away. It also
+  means that the baseline had the worse luck, so its second run says little.
+- **Against QEMU**, `one-vm.toml` took 1.31, 0.46 and 0.38 s, and QEMU's best in the same turn 1.95, 1.01 and 0.90 s with
+  its destination's start-up, as the target says. Without it, QEMU's best took 1.20, 0.44 and 0.38 s: as long as Baton's
+  whole drain. Baton paused for 2 to 3 ms, and QEMU for 9 to 16.
+
+`runs.jsonl` holds four digits of each figure, and a run's first violation. The machine rested for 10 s before the runs
+of `giant.toml`, `one-vm.toml` and QEMU only.
+
+## On the way
+
+Two commits were regressions. These are their runs of `drain-2000.toml`, on the same kind of machine.
+
+| Commit | Seeds | Drain over floor | Pause p99, ms | Longest, ms | CPU, s a GiB |
 | --- | --- | --- | --- | --- | --- |
-| `drain.toml`, ab97478 | 20.5, 24.4, 22.0 | 1.126, 1.114, 1.110 | 23.4, 20.3, 20.6 | 1.056, 1.054, 1.054 | 22.9, 26.8, 23.2 |
-| `drain.toml`, b5ddafd | 20.1, 24.1, 21.8 | 1.103, 1.100, 1.097 | 90.4, 72.0, 72.9 | 1.035, 1.036, 1.037 | 19.9, 19.7, 19.5 |
-| `one-vm.toml`, ab97478 | 0.393, 0.396, 0.389 | | 2.95, 2.00, 2.47 | 1.001, 1.001, 1.002 | 2.52, 2.43, 2.38 |
-| `one-vm.toml`, b5ddafd | 0.394, 0.376, 0.392 | | 2.31, 2.46, 2.21 | 1.001, 1.001, 1.002 | 2.53, 2.42, 2.37 |
+| ab97478 | 701 to 703 | **1.21**, **1.17**, 1.17 | 153, 115, 154 | **489**, **425**, 259 | 38, 36, 35 |
+| b5ddafd, in turn with it | 701 to 703 | 1.85, **1.56**, 1.71 | 187, 201, 176 | 283, **408**, 261 | 57, 50, 53 |
+| 5279dd0 | 711 to 713 | **1.92**, 1.64, 1.68 | 190, 192, 173 | **305**, 280, 278 | 56, 55, 55 |
+| 04c2223 | 811 to 813 | 1.105, 1.090, 1.102 | 33, 30, 29 | | |
 
-## What b5ddafd gained and lost
-
-- **`drain-2000.toml` got much worse**: 1.85, 1.56 and 1.71 times the floor, against 1.21, 1.17 and 1.17. It sent 1.21 to
-  1.38 times the state against 1.07 to 1.08, and cost 50 to 57 CPU seconds a GiB against 35 to 38. A commit between the
-  two had taken 1.114 on another seed and machine ([sending-less.md](sending-less.md)). The cause has not been isolated.
-- **Both commits broke the pause budget there**, with no fault: b5ddafd in one run of three and the baseline in two.
-  The pauses that were reported all began 20 to 22 s into the drain. Neither commit has a p99 under 100 ms.
-- **`drain.toml` is 1 to 2% quicker, and its p99 pause more than three times as long**, which misses the 50 ms target.
-- `deep-queues.toml` and `giant.toml` differ by 0.3% and 1%, too little to call a gain. `one-vm.toml` is within the
-  baseline's range.
-- **The lead over QEMU** is about threefold in time if its destination's start-up is counted, as the target says. QEMU's
-  transfer alone took 0.37 to 0.61 s with 16 channels, so at best as long as Baton's whole drain.
-- **With the faults of `faults.toml`**, one run of `drain-2000.toml` kept every promise through 48 faults, at 1.74 times
-  the floor. Pauses that no fault touched had a p99 of 176 ms, as without faults. The longest of all was 13.8 s, and the
-  outage after a heal had a p99 of 11.8 s, with every node's disk on one real one
-  ([fault-workloads.md](fault-workloads.md)).
-
-The run with faults and each point of the two series were run once; 2 and 8 devices were not run. `runs.jsonl` holds four
-digits of each figure, and at most the first two violations of a run.
-
-## After the fixes
-
-Commit 5279dd0 has two fixes that came of that comparison (the last two rows of [bugs.md](bugs.md)). It was run on the same
-kind of quiet machine, on seeds 711 to 713, without the baseline beside it. `docs/results.md` still shows b5ddafd.
-
-| | Over floor | Pause p99, ms | Longest, ms | At once | Sent over state | CPU s/GiB |
-| --- | --- | --- | --- | --- | --- | --- |
-| `drain.toml` | 1.094, 1.100, 1.101 | 21, 22, 19 | 21, 26, 22 | 48, 53, 50 | 1.04, 1.04, 1.04 | 21, 21, 22 |
-| `drain-2000.toml` | 1.92, 1.64, 1.68 | 190, 192, 173 | **305**, 280, 278 | 1,996, 1,953, 1,932 | 1.16, 1.37, 1.37 | 56, 55, 55 |
-| The same, seed 702, on the development machine | 1.127 | 38 | 69 | 2,000 | 1.045 | 31 |
-
-`drain.toml` is mended. **`drain-2000.toml` is not**, and seed 711 does not count, since it broke promise 5, again 21 s in.
-So the second of the two fixes was not the cause, or not the whole of it.
-
-The last row is the same code. That machine was 80 to 90% busy, and a GiB costs the quiet one about a quarter more CPU
-even in the baseline, so we take it to be out of cores. What follows is a guess, and untested. The delay ceilings came
-after the baseline. They answer a long wait for a core by shrinking chunks, which costs more CPU still; and a starved
-controller then calls hosts unreachable and withdraws their attempts, which would be the extra bytes. We saw such
-withdrawals, 413 of them, in one run beside other work, which took 1.41 times the floor. To try: run it under `taskset`
-on 20 cores; let the smallest chunk grow with the best rate that the host has seen; and find what happens 20 s in.
+b5ddafd also had a p99 of 72 to 90 ms in `drain.toml`, which 5279dd0 mended ([bugs.md](bugs.md)). We expected the same
+fixes to mend `drain-2000.toml`, and on the development machine it took 1.13 times the floor. It was out of cores on the
+other: [short-of-cores.md](short-of-cores.md) has the cause, our wrong guesses, and the cure.
