@@ -1,7 +1,7 @@
 """Each guest's outside client: it writes slots and reads them back, one call at a time, wherever the VM runs.
 
 It finds the VM from the `run` events, not from the service. A call has no timeout, so a write is left unconfirmed
-only when its connection breaks.
+only when its connection breaks, or its client dies.
 """
 
 import asyncio
@@ -66,10 +66,8 @@ class Writer:
         if slot not in self.slots:
             self.slots.append(slot)
         # On a machine that loses power the client dies too, perhaps in the middle of this call.
-        if self._may_die:
-            where = {"host": self._run["host"], "epoch": self._run["epoch"], "t_call": time.monotonic()}
-            self._history.record("write", vm=self._vm, slot=slot, value=value, confirmed=False, **where)
-        reply, where = await self._call(f"write {slot} {value}")
+        announced = {"slot": slot, "value": value} if self._may_die else None
+        reply, where = await self._call(f"write {slot} {value}", announced)
         self._history.record("write", vm=self._vm, slot=slot, value=value, confirmed=reply is not None, **where)
 
     async def _read(self, slot):
@@ -78,17 +76,24 @@ class Writer:
             self._history.record("read", vm=self._vm, slot=slot, value=int(reply), **where)
         return reply is not None
 
-    async def _call(self, request):
-        """Waits for a process that runs the VM. The reply is None if the outcome is unknown."""
+    async def _call(self, request, announced=None):
+        """Waits for a process that runs the VM. The reply is None if the outcome is unknown.
+
+        With `announced`, the history shows at every moment whether that write may be in the guest's hands.
+        """
         wait_s = _POLL_S
         while True:
             self._ran_again.clear()
             where = {"host": self._run["host"], "epoch": self._run["epoch"], "t_call": time.monotonic()}
+            if announced:
+                self._history.record("writing", vm=self._vm, **announced, **where)
             try:
                 return await guest.call(self._run_root, where["host"], self._vm, request), where
             except guest.OutcomeUnknown:
                 return None, where
             except guest.NotRunning:
+                if announced:
+                    self._history.record("not_written", vm=self._vm)
                 await sleep_unless(self._ran_again, wait_s)
                 wait_s = min(2 * wait_s, _LONGEST_POLL_S)
 

@@ -55,7 +55,17 @@ def read_share(path):
                     event.update({name: event[name] + lives[-1][0]["since_1970"] for name in _TIMES if name in event})
     except OSError as error:
         raise CannotRun(f"--merge: {error}") from error
-    return [sorted(life, key=lambda event: event["t"]) for life in lives]
+    return [_settle_writes(sorted(life, key=lambda event: event["t"])) for life in lives]
+
+
+def _settle_writes(life):
+    """A write whose client died in the middle of the call is an unconfirmed one."""
+    calls = ("writing", "not_written", "write")
+    last_of_vm = {event["vm"]: event for event in life if event["ev"] in calls}
+    for event in last_of_vm.values():
+        if event["ev"] == "writing":
+            event.update(ev="write", confirmed=False)
+    return [event for event in life if event["ev"] not in ("writing", "not_written")]
 
 
 def _read_faults(path):
