@@ -144,3 +144,28 @@ Three new workloads in `workloads/shapes` put faults where the new behaviour is:
 
 In the runs at peak, whose hosts' links are all equal, 1, 16 and 1 attempts were taken back (seeds 305, 601 and 602). Faults
 slow some links there; whether each case was worth it was not checked.
+
+## The fourth audit
+
+Of 0bbe598, by a reader who wrote none of it. Its one change to the service gives long paths larger windows, and serves more
+of them at once. It touches neither the gate, custody nor the timer that undoes a pause, and a window with the right of way is
+computed as before. So it can cost time, and lengthen the queue on a long path, but no way was found for it to break a promise.
+The audit has no long paths; the simulator has.
+
+| Run on 0bbe598 | Broken |
+| --- | --- |
+| 701 (2,000 at once; 78 faults, 7,848 moves) | **`easy_migrations_complete`, 2 of 6,559.** No other rule |
+| 711, 712; 721 (lopsided); together 195 faults and 1,151 moves | Nothing |
+| The simulator, seeds 41000000 to 41003571: 223,908 migrations | Nothing |
+
+Those two migrations had 10 s each, and were last in line on their sources' links, behind 23 and 29 VMs of a drain that
+had 120 s and needed 15. A link served the oldest first, whatever its deadline. Both failed on time and with a true reason,
+but both could have completed, so the service was at fault and the rule is unchanged.
+
+**A write that its client did not live to record.** On 52 machines, slot 13 of `vm-18` read a value that no `write` had
+recorded, which was flagged as promise 6. The test was wrong. The guest took 26 inputs before its machine lost power, and the
+client had recorded 25. Its generator, run again from the seed, gives all 26, and the last is that slot and that value.
+
+| Change | At least as strict? |
+| --- | --- |
+| Runner: a share's client records each write as unconfirmed before it calls (0bbe598) | **Not quite.** A write that the guest had refused was excused if it appeared all the same. And one that was cut short after the VM had left and come back was still flagged. Now each try is announced, each refusal is recorded, and the merge adds only a write that had no outcome. The checker is unchanged. `tests/workloads/test_merge.py` has both cases, and the first version fails them |
