@@ -101,3 +101,4 @@
 | A host waited for two heartbeats whatever silence it was told, so at 40,000 hosts it left a paused controller after 8 s and not 6 | The spread of takeover times in `fleet.toml` | The floor is a heartbeat and a quarter |
 | Under about 15 Mbit/s one chunk takes longer than the ceiling allows, so a path rested as if in a crowd, and used a tenth of an empty link | `StarvedControlPlane.*`, whose links are 8 Mbit/s | A ping ahead of the chunk shows whether the delay is anybody else's |
 | A source that was serving all its paths said that it had room even when its link was full, and 2,300 attempts between equal hosts were redirected | `fleet.toml` | It must also be sending well below its best rate |
+| A link served attempts oldest first, so an easy VM with a 10 s deadline timed out behind a drain whose VMs had 120 s | `scripts/audit --peak 2000 --seed 701` | The earliest deadline goes first |

@@ -147,7 +147,7 @@ void Agent::on_vm_event(const VmName& name, const vm::Event& event) {
   const migration::Source* source = vm.custody.source();
   if (const vm::Devices* statuses = statuses_in(event); statuses && source && source->attempt().is(event.attempt())) {
     if (event.has_precopying() && vm.link) {
-      scheduler_.add(name, source->attempt(), vm.custody.record().spec(), *vm.link, source->queue_left_at());
+      scheduler_.add(name, source->attempt(), vm.custody.record().spec(), *vm.link, source->due());
     }
     if (transport::Outflow* outflow = scheduler_.outflow(name)) outflow->on_devices(*statuses);
   }

@@ -32,7 +32,7 @@ class Source {
   Time advance(Time now, const Flow& flow, Actions& actions);
 
   AttemptNumber attempt() const { return attempt_; }
-  Time queue_left_at() const { return queue_left_at_; }
+  Time due() const { return queue_left_at_ + limits_.deadline; }
   const Demand& demand() const { return demand_; }
   bool wants_arm() const { return wants_arm_ && !armed_ && !ending_; }
   // It has given up, and cannot count on the destination having heard.

@@ -23,15 +23,15 @@ void Scheduler::remove_link(LinkId link) {
   routes_.erase(link);
 }
 
-void Scheduler::add(const VmName& vm, AttemptNumber attempt, const v1::VmSpec& spec, LinkId link, Time since) {
+void Scheduler::add(const VmName& vm, AttemptNumber attempt, const v1::VmSpec& spec, LinkId link, Time due) {
   remove(vm);
   const auto route = routes_.find(link);
   if (route == routes_.end()) return;
-  auto entry = std::make_unique<Entry>(Entry{++serials_, vm, attempt, link, &route->second, since,
+  auto entry = std::make_unique<Entry>(Entry{++serials_, vm, attempt, link, &route->second, due,
                                              Outflow{spec, tuning_.largest_device_window, hypervisor_.dirty_log(vm)}});
   const uint64_t counted = std::min<uint64_t>(serials_, 16);
   mean_state_size_ = (mean_state_size_ * (counted - 1) + hypervisor::state_size(spec)) / counted;
-  const auto place = std::ranges::upper_bound(entries_, since, {}, [](const auto& other) { return other->since; });
+  const auto place = std::ranges::upper_bound(entries_, due, {}, [](const auto& other) { return other->due; });
   entries_.insert(place, std::move(entry));
 }
 

@@ -22,8 +22,8 @@ class Scheduler {
   void add_link(LinkId link, bool same_site);
   // Removes its attempts too.
   void remove_link(LinkId link);
-  // Attempts are served in the order of `since`. Call at `precopying`.
-  void add(const VmName& vm, AttemptNumber attempt, const v1::VmSpec& spec, LinkId link, Time since);
+  // Attempts are served in the order in which they are `due`. Call at `precopying`.
+  void add(const VmName& vm, AttemptNumber attempt, const v1::VmSpec& spec, LinkId link, Time due);
   void remove(const VmName& vm);
   // Null if the VM has not been added.
   Outflow* outflow(const VmName& vm);
@@ -69,7 +69,7 @@ class Scheduler {
     AttemptNumber attempt;
     LinkId link;
     Route* route = nullptr;
-    Time since{};
+    Time due{};
     Outflow outflow;
     bool held_back = false;
     uint32_t uncontested_holds = 0;
