@@ -40,6 +40,20 @@ AMD EPYC). No run was repeated. A run in bold broke the pause budget, and does n
 `runs.jsonl` holds four digits of each figure, and a run's first violation. The machine rested for 10 s before the runs
 of `giant.toml`, `one-vm.toml` and QEMU only.
 
+## Under faults, and as the work grows
+
+The same commit and seeds, later, on another such machine, whose cores waited only 4 to 45 s a turn. Every run counts.
+
+- **With the 48 faults of `faults.toml`**, `drain-2000.toml` kept every promise. Pauses that no fault touched had a p99 of
+  25, 18 and 20 ms, and the longest was 78. Over all pauses the p99 was 120, 47 and 72 ms, and the longest 8.1 to 8.4 s:
+  two kinds of fault freeze or cut off a host for 8 s in mid-pause. The outage after a heal had a p99 of 0.3 to 1.1 s.
+- **The last few migrations set the drain's time there.** A migration's p99 was 43 to 45 s, against 41 to 42 without faults,
+  but the drain took 66 s, 1.69 to 1.75 times the floor. We did not trace those few.
+  The store loses power 55 s in.
+- **From 20 to 200 to 2,000 migrations**, the median run's p99 pause is 9, 16 and 28 ms, a GiB costs 16, 26 and 25 CPU
+  seconds, and an agent holds 24, 25 and 26 MiB.
+- **From 1 to 16 devices**, the p99 pause stays at 12 to 16 ms, and a GiB goes from 13 to 17 CPU seconds.
+
 ## On the way
 
 Two commits were regressions. These are their runs of `drain-2000.toml`, on the same kind of machine.
