@@ -47,6 +47,7 @@ open an `at_once` drain's later attempts more slowly. On fast links it is the ke
 
 | Target | Measured | Why, and what to try |
 | --- | --- | --- |
+| `drain-2000`: no pause over 300 ms, and a p99 of 100; `giant`: 1.5 times the floor | In one run of six each: 330 and 195 ms; 1.71. The other five met them | The virtual machine's cores were being taken away just then, which we take for the cause ([baseline.md](baseline.md)). End light pauses at half the budget, to leave more for such a stall |
 | 99% of livelocks reported within half the deadline | 98.56, 98.95 and 99.18% | Three studies of 8086fe8. When last examined, most misses were reported, but late ([stall-detector](stall-detector.md)). Wrong aborts, 0.03 to 0.06%, leave a little room to judge sooner |
 | At 40,000 hosts, a *paused* controller's racks served within 10 s, as a dead one's are | 9.8, 26.8 and 28.5 s | 97% of its hosts were in time in the second run. The rest probably call it again. Have a host remember which controller it lost ([reconnection-storms.md](reconnection-storms.md)) |
 
@@ -55,11 +56,12 @@ open an `at_once` drain's later attempts more slowly. On fast links it is the ke
 - **The default slack suits round trips under 1 ms.** On a network of 2 to 3 ms, 2,000 migrations took 76 s with it, and
   22 s with `--slack 3ms`. Between sites, with loss, a drain is slower than it was ([many-machines.md](many-machines.md#again-with-shorter-queues)).
   A host could learn the network's own delay while it is idle.
-- **Without real-time priority, a starved host can break promise 5.** Nothing may resume a VM after the grant. With it
-  we have not seen that, but a stall of the whole machine would do the same.
+- **Without real-time priority, a starved host can break promise 5.** Nothing may resume a VM after the grant. A stall
+  of the whole machine can do so even with it.
 - **Heavy pauses and busy guests behind one uplink** drain in about 1.8 and 1.4 times the floor, blind placement onto
   very different links in 1.3, and queues of 3 ms in 1.16. A controller that learned the links' capacities could schedule
   turns outright.
+- **Under faults, the last few migrations of `drain-2000` end 20 s after the rest.** We have not traced them.
 - **A drain onto legacy hosts starts each VM again whenever a device regrows late.** One took 5.4 times its floor.
 - **A pause that only just misses its budget is not refused early**, and goes on trying until its deadline.
 - **A few attempts between equal hosts are redirected for nothing**: 0 to 16 of 2,000.

@@ -162,7 +162,8 @@ Those two migrations had 10 s each, and were last in line on their sources' link
 had 120 s and needed 15. A link served the oldest first, whatever its deadline. Both failed on time and with a true reason,
 but both could have completed, so the service was at fault and the rule is unchanged.
 Now the earliest deadline goes first. `CrowdedLink.*` shows the same failure in the simulator without that. With it, the same
-four audits (6,487 easy migrations on seed 701) and the same seeds of the simulator broke nothing. The auditor wrote that fix.
+four audits (6,487 easy migrations on seed 701) and the same seeds of the simulator broke nothing. The auditor wrote that fix, and
+we reviewed it, as we did the auditor's version of the change below.
 
 **A write that its client did not live to record.** On 52 machines, slot 13 of `vm-18` read a value that no `write` had
 recorded, which was flagged as promise 6. The test was wrong. The guest took 26 inputs before its machine lost power, and the

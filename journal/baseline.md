@@ -40,6 +40,20 @@ AMD EPYC). No run was repeated. A run in bold broke the pause budget, and does n
 `runs.jsonl` holds four digits of each figure, and a run's first violation. The machine rested for 10 s before the runs
 of `giant.toml`, `one-vm.toml` and QEMU only.
 
+## The last commit
+
+0aa286b differs from 8086fe8 only for paths over 5 ms long and for unequal deadlines, neither of which these workloads
+have. So its runs are three more samples of the same behaviour, and do not cancel seed 901. They are seeds 911, 912 and 913,
+without the baseline beside them, on a machine whose cores waited 23, 3 and 2 s a turn. Every run counts.
+
+| | Drain over floor | Pause p99, ms | Longest, ms | Also |
+| --- | --- | --- | --- | --- |
+| `drain-2000.toml` | 1.142, 1.099, 1.096 | 28, 17, 18 | 72, 29, 33 | 2,000 at once; sent 1.03; agent 26 MiB |
+| `drain.toml` | 1.116, 1.097, 1.092 | 13, 14, 13 | 16, 19, 16 | |
+| `deep-queues.toml` | 1.089, 1.084, 1.085 | 9.4, 10, 9.9 | 9.5, 10, 10 | |
+| `giant.toml` | 1.215, 1.157, 1.162 | | 5.3, 4.9, 4.6 | agent 25 MiB |
+| `one-vm.toml` | 0.41, 0.39, 0.40 s | | 2.4, 2.5, 2.9 | 2.5, 2.3, 2.4 CPU s a GiB |
+
 ## Under faults, and as the work grows
 
 The same commit and seeds, later, on another such machine, whose cores waited only 4 to 45 s a turn. Every run counts.
