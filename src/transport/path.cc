@@ -146,9 +146,9 @@ Duration Path::quickest_trip(Time now, const Lane& latest) const {
 void Path::adjust_window(Bytes landed, bool saturated, Duration trip, std::optional<Wire> wire) {
   shortest_trip_ = std::min(shortest_trip_, trip);
   const Duration on_the_wire = wire ? std::min(trip, wire->round_trip + meter_.rate().time_for(wire->unsent)) : trip;
-  queueing_ += (on_the_wire - base() - queueing_) / (queueing_ == Duration::zero() ? 1
-                                                     : landed.real() > window_     ? 2
-                                                                                   : 8);
+  // A path that rests has few samples, so each counts for more.
+  const int smoothing = landed.real() > window_ ? 2 : 8;
+  queueing_ += (on_the_wire - base() - queueing_) / (queueing_ == Duration::zero() ? 1 : smoothing);
   // One late chunk is more likely a host that was slow to run than a queue.
   const Duration delay = std::max<Duration>(std::min(trip, std::exchange(last_trip_, trip)), 1us);
   // On busy hosts, the window must also cover the wait for a core. That is no queue, and no reason to back off.

@@ -115,7 +115,7 @@ void Scheduler::on_pong(Time now, LinkId link, Time pinged_at) {
     if (way_.on_sample(now, pinged_at, queueing)) ++entry->uncontested_holds;
     if (holds_way(*entry)) stirred_.push_back(entry->vm);
   }
-  if (route.wanted && route.serving == 0 && pinged_at > widened_at_) weigh_spare_room(now, route, queueing);
+  if (route.waiting() && pinged_at > widened_at_) weigh_spare_room(now, route, queueing);
 }
 
 // A waiting path that does not meet the queue that the served ones meet has room, however busy they are. A queue comes

@@ -49,7 +49,7 @@ class Scheduler {
     return !entry || entry->held_back;
   }
   // The same, of all that the link had to send.
-  bool is_waiting(LinkId link) const { return routes_.at(link).wanted && routes_.at(link).serving == 0; }
+  bool is_waiting(LinkId link) const { return routes_.at(link).waiting(); }
 
  private:
   struct Route {
@@ -61,6 +61,8 @@ class Scheduler {
     uint32_t serving = 0;
     migration::Urgency urgency{};
     bool wanted = false;
+
+    bool waiting() const { return wanted && serving == 0; }
   };
 
   struct Entry {

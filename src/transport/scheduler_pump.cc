@@ -84,7 +84,7 @@ void Scheduler::look_for_spare_routes(Time now) {
   for (auto& [link, route] : routes_) {
     route.spare &= route.serving > 0 || route.wanted;
     spare_routes_ += route.spare ? 1 : 0;
-    if (!route.wanted || route.serving > 0) continue;
+    if (!route.waiting()) continue;
     ++waiting;
     const bool promising = route.pings_with_room > 0;
     if (due && (promising || spare_before >= kUsualRoutes) && pinged++ < kPingsInALook) ping(now, link);
