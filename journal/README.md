@@ -48,6 +48,7 @@ open an `at_once` drain's later attempts more slowly. On fast links it is the ke
 | Target | Measured | Why, and what to try |
 | --- | --- | --- |
 | `drain-2000`: no pause over 300 ms, and a p99 of 100; `giant`: 1.5 times the floor | In one run of six each: 330 and 195 ms; 1.71. The other five met them | The virtual machine's cores were being taken away just then, which we take for the cause ([baseline.md](baseline.md)). End light pauses at half the budget, to leave more for such a stall |
+| The simulator passes a million migrations | One seed of the last million, 50001231, fails the 6 s bound on progress | Probably a heavy writer keeps the right of way, and starves its host's other VM ([simulator](simulator.md)). Let a host's other attempts send between its rounds |
 | 99% of livelocks reported within half the deadline | 98.56, 98.95 and 99.18% | Three studies of 8086fe8. When last examined, most misses were reported, but late ([stall-detector](stall-detector.md)). Wrong aborts, 0.03 to 0.06%, leave a little room to judge sooner |
 | At 40,000 hosts, a *paused* controller's racks served within 10 s, as a dead one's are | 8.7, 9.8, 26.8 and 28.5 s | 97% of its hosts were in time in the third of these. The rest probably call it again. Have a host remember which controller it lost ([reconnection-storms.md](reconnection-storms.md)) |
 

@@ -58,4 +58,7 @@ does no harm here, the mutant for "an attempt survives its destination's restart
 a quiet network; on a host with other attempts they end as `pause_budget`. A heavy writer that holds the right of way can
 hold up its host's other VMs for more than 6 s (1 of 18,059 seeds).
 
-**The last million**, on 8086fe8 and seeds from 30000000: 1,000,904 migrations met a fault, and no seed failed.
+**A million** on 8086fe8 and seeds from 30000000: 1,000,904 migrations met a fault, and no seed failed.
+Another, on f85537b and seeds from 50000000, broke none of the six promises, but **seed 50001231 fails the bound on
+progress**. An easy VM was armed, and then waited over 6 s on a host where a throttled guest was also migrating. That looks
+like the heavy writer above, but we have not confirmed it. It is not fixed, and the bound is unchanged.
