@@ -130,7 +130,7 @@ bool Rounds::small_enough(const Situation& situation) const {
   const bool can_do_better = situation.limits.max_throttle_percent > 0 && !throttling_failed_;
   const bool overdue = near_misses_ >= kNearMissesBeforeAimingLower && situation.age >= situation.limits.deadline / 8;
   if (!can_do_better || !overdue) return situation.fits();
-  return situation.fits() && situation.fits(situation.predicted_pause() + situation.time_to_send(situation.copyable()));
+  return situation.fits(situation.cautious_pause() + situation.time_to_send(situation.copyable()));
 }
 
 bool Rounds::wants_round(const Situation& situation) const {

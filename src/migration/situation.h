@@ -39,10 +39,11 @@ struct Situation {
     return padding + transfer + 2 * flow.round_trip - flow.distance / 2 + kStopAndStart;
   }
   Duration predicted_pause() const { return predict_pause(time_to_send(left())); }
+  // Once a prediction has been wrong, what more rounds could remove counts double.
+  Duration cautious_pause() const { return predicted_pause() + (limits.wary ? time_to_send(copyable()) : Duration{}); }
   // A pause that overruns is undone, and after stop-copy that costs the whole attempt. So leave slack.
   bool fits(Duration pause) const { return pause <= scaled(limits.pause_budget, 0.8); }
-  // Once a prediction has been wrong, what more rounds could remove counts double.
-  bool fits() const { return fits(predicted_pause() + (limits.wary ? time_to_send(copyable()) : Duration{})); }
+  bool fits() const { return fits(cautious_pause()); }
   // With the right of way, whatever that turns out to be worth.
   bool sure_to_fit() const { return !limits.wary && fits(predict_pause(flow.sure_rate.time_for(left()))); }
   // No round can shrink what only a stopped device gives up.

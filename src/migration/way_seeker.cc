@@ -7,6 +7,8 @@ namespace {
 // Long enough to measure the right of way and get a turn to pause.
 constexpr Duration kShortestWait = 120ms;
 constexpr uint32_t kMisfitsToBeSure = 4;
+// Enough to try every step of the throttle.
+constexpr uint64_t kRoundsToReachALow = 5;
 
 }  // namespace
 
@@ -32,12 +34,18 @@ void WaySeeker::advance(const Situation& situation, const Need& need, Demand& de
   }
 }
 
+// Rounds that reach no new low only keep the rest from growing, and could starve others for ever.
+bool WaySeeker::gains(const Situation& situation) {
+  if (!low_ || situation.left().real() < 0.9 * low_->left.real()) {
+    low_ = Low{situation.left(), situation.flow.sent};
+    return true;
+  }
+  return !situation.fits() && situation.flow.sent - low_->sent < low_->left * kRoundsToReachALow;
+}
+
 bool WaySeeker::waited_in_vain(const Situation& situation, bool sending) {
-  // Once the rest fits, rounds that reach no new low only keep it from growing, and could starve others for ever.
-  const bool new_low = !least_left_ || situation.left().real() < 0.9 * least_left_->real();
-  if (new_low) least_left_ = situation.left();
-  if (!situation.flow.has_way) least_left_.reset();
-  if (!situation.flow.has_way || (sending && (new_low || !situation.fits()))) {
+  if (!situation.flow.has_way) low_.reset();
+  if (!situation.flow.has_way || (gains(situation) && sending)) {
     wait_.reset();
     return false;
   }

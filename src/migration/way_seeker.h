@@ -37,14 +37,20 @@ class WaySeeker {
     Rate rate;
   };
 
+  // The least that has been left during this hold, and how much had been sent by then.
+  struct Low {
+    Bytes left;
+    Bytes sent;
+  };
+
+  bool gains(const Situation& situation);
   bool waited_in_vain(const Situation& situation, bool sending);
   void count_misfit(const Situation& situation);
 
   Jitter jitter_;
   uint64_t tickets_ = 0;
   std::optional<Wait> wait_;
-  // During this hold.
-  std::optional<Bytes> least_left_;
+  std::optional<Low> low_;
   Time not_before_{};
 
   uint32_t misfits_ = 0;
