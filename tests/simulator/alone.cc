@@ -1,9 +1,7 @@
 // The smallest world in which a VM can move.
 #include "tests/simulator/alone.h"
 
-#include "tests/simulator/copy_checker.h"
-#include "tests/simulator/gate_checker.h"
-#include "tests/simulator/migration_checker.h"
+#include "tests/simulator/checkers.h"
 #include "tests/simulator/operator.h"
 
 namespace baton::simulator {
@@ -49,9 +47,9 @@ Scenario scenario_of(const Alone& alone) {
                               .tuning = alone.tuning},
                     .settings = alone.settings};
   for (const v1::VmSpec& spec : alone.neighbours) {
-    scenario.vms.push_back({VmName{fmt::format("neighbour-{}", scenario.vms.size())}, spec, "host-0"});
+    scenario.vms.push_back({VmName{fmt::format("neighbour-{}", scenario.vms.size())}, spec, host_name(0)});
   }
-  scenario.vms.push_back({VmName{"vm"}, alone.spec, "host-0"});
+  scenario.vms.push_back({VmName{"vm"}, alone.spec, host_name(0)});
   for (const v1::DeviceGroup& group : alone.spec.devices()) {
     std::vector<std::string>& models = scenario.fleet.device_models;
     if (std::ranges::count(models, group.model()) == 0) models.push_back(group.model());
@@ -65,17 +63,15 @@ AloneResult migrate_alone(const Alone& alone, Tracing tracing) {
   const Scenario scenario = scenario_of(alone);
   const VmName& vm = scenario.vms.back().name;
   World world(scenario.fleet, alone.seed, tracing);
-  GateChecker gates(world);
-  CopyChecker copies(world);
-  MigrationChecker migrations(world);
+  Checkers checkers(world);
   Operator people(world, scenario);
   GuestTimer timer(world, vm);
-  if (alone.easy) migrations.expect_to_complete(vm);
+  if (alone.easy) checkers.migrations.expect_to_complete(vm);
 
   world.run_until([&] { return world.records.hosts.size() == 2; }, kTimeToBoot);
   people.keep_vms();
   for (const Scenario::Vm& each : scenario.vms) {
-    world.run_until([&] { return copies.running_on(each.name).has_value(); }, kTimeToBoot);
+    world.run_until([&] { return checkers.copies.running_on(each.name).has_value(); }, kTimeToBoot);
   }
   for (const Scenario::Vm& each : scenario.vms) people.migrate(each.name);
   world.run_until([&] { return people.idle(); }, kTimeToBoot);

@@ -108,7 +108,7 @@ Temper draw_temper(Random& random) {
 }
 
 Scenario::Vm draw_vm(Random& random, const Fleet& fleet, size_t number) {
-  Scenario::Vm vm{.name = VmName{fmt::format("vm-{}", number)}};
+  Scenario::Vm vm{.name = vm_name(number)};
   vm.spec.set_memory_bytes(random.spread(16_KiB, 2_MiB).count());
   v1::GuestBehaviour& guest = *vm.spec.mutable_behaviour();
   guest.set_seed(random.bits());
@@ -126,6 +126,16 @@ Scenario::Vm draw_vm(Random& random, const Fleet& fleet, size_t number) {
 }
 
 }  // namespace
+
+VmName vm_name(size_t number) {
+  return VmName{fmt::format("vm-{}", number)};
+}
+
+Scenario::Vm& Scenario::add_vm(std::string first_host, Bytes memory) {
+  Vm& vm = vms.emplace_back(Vm{.name = vm_name(vms.size()), .first_host = std::move(first_host)});
+  vm.spec.set_memory_bytes(memory.count());
+  return vm;
+}
 
 Scenario draw_scenario(uint64_t seed) {
   Random random(~seed);

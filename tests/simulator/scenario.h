@@ -5,6 +5,9 @@
 
 namespace baton::simulator {
 
+// The VMs of a scenario are numbered from 0.
+VmName vm_name(size_t number);
+
 struct Scenario {
   struct Vm {
     VmName name;
@@ -16,6 +19,9 @@ struct Scenario {
     // The mean gap between its client's writes; absent if it has no client.
     std::optional<Duration> write_every;
   };
+
+  // An idle one, with no devices.
+  Vm& add_vm(std::string first_host, Bytes memory);
 
   Fleet fleet;
   std::vector<Vm> vms;

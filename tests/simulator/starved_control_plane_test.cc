@@ -1,31 +1,21 @@
 // Long migrations between healthy hosts, while the controllers and the store barely get to run.
 #include <gtest/gtest.h>
 
-#include "tests/simulator/copy_checker.h"
-#include "tests/simulator/migration_checker.h"
-#include "tests/simulator/operator.h"
+#include "tests/simulator/stage.h"
 
 namespace baton::simulator {
 namespace {
 
 constexpr int kPairs = 3;
-constexpr Duration kTimeToBoot = 10s;
 // Each VM takes longer than this to copy.
 constexpr Duration kStarvedFor = 30s;
 constexpr Duration kDeadline = 120s;
-
-std::string host_name(int number) {
-  return fmt::format("host-{}", number);
-}
 
 Scenario long_migrations(uint32_t controllers) {
   Scenario scenario{.fleet = {.racks = 2 * kPairs, .controllers = controllers}};
   scenario.fleet.hosts.resize(2 * kPairs, {.link = Rate::of(1_MiB, 1s)});
   scenario.settings.set_deadline_ms(to_ms(kDeadline));
-  for (int i = 0; i < kPairs; ++i) {
-    scenario.vms.push_back({.name = VmName{fmt::format("vm-{}", i)}, .first_host = host_name(i)});
-    scenario.vms.back().spec.set_memory_bytes((35_MiB).count());
-  }
+  for (int i = 0; i < kPairs; ++i) scenario.add_vm(host_name(i), 35_MiB);
   return scenario;
 }
 
@@ -64,28 +54,16 @@ void starve_control_plane(World& world) {
 
 // Returns whether any host was called unreachable.
 bool expect_one_attempt_each(uint64_t seed) {
-  const Scenario scenario = long_migrations(1 + seed % 3);
-  World world(scenario.fleet, seed);
-  CopyChecker copies(world);
-  MigrationChecker checker(world);
-  Operator people(world, scenario);
-  world.run_for(kTimeToBoot);
-  people.keep_vms();
-  world.run_for(kTimeToBoot);
-  for (int i = 0; i < kPairs; ++i) people.migrate(scenario.vms[i].name, host_name(kPairs + i));
-  world.run_for(1s);
+  SCOPED_TRACE(fmt::format("seed {}", seed));
+  Stage stage(long_migrations(1 + seed % 3), seed);
+  for (int i = 0; i < kPairs; ++i) stage.people.migrate(vm_name(i), host_name(kPairs + i));
+  stage.world.run_for(1s);
 
-  starve_control_plane(world);
-  const auto& migrations = world.records.migrations;
-  const auto finished = [](const auto& entry) { return is_finished(entry.second); };
-  world.run_until([&] { return std::ranges::all_of(migrations, finished); }, kDeadline);
-  EXPECT_EQ(world.log.violation(), std::nullopt) << "seed " << seed;
-  EXPECT_EQ(migrations.size(), kPairs) << "seed " << seed;
-  for (const auto& [name, migration] : migrations) {
-    EXPECT_EQ(migration.state(), v1::Migration::COMPLETED) << "seed " << seed;
-    EXPECT_EQ(migration.attempts(), 1) << "seed " << seed;
-  }
-  return world.log.coverage().contains("controller/host_unreachable");
+  starve_control_plane(stage.world);
+  stage.run_until_migrations_finish(kDeadline);
+  stage.expect_completed(kPairs);
+  for (const auto& [name, migration] : stage.world.records.migrations) EXPECT_EQ(migration.attempts(), 1) << name;
+  return stage.world.log.coverage().contains("controller/host_unreachable");
 }
 
 TEST(StarvedControlPlane, CostsNoAttemptEvenWhenItCallsHealthyHostsUnreachable) {

@@ -1,9 +1,7 @@
 // The stages of a trial, and what progress means in each.
 #include "tests/simulator/trial.h"
 
-#include "tests/simulator/copy_checker.h"
-#include "tests/simulator/drain_checker.h"
-#include "tests/simulator/gate_checker.h"
+#include "tests/simulator/checkers.h"
 #include "tests/simulator/storm.h"
 
 namespace baton::simulator {
@@ -21,7 +19,7 @@ class Trial {
  public:
   Trial(uint64_t seed, Tracing tracing) : scenario_(draw_scenario(seed)), world_(scenario_.fleet, seed, tracing) {
     for (const Scenario::Vm& vm : scenario_.vms) {
-      if (vm.easy) migrations_.expect_to_complete(vm.name);
+      if (vm.easy) checkers_.migrations.expect_to_complete(vm.name);
     }
   }
 
@@ -33,7 +31,8 @@ class Trial {
     world_.run_for(scenario_.storm);
     settle();
     move_once_more();
-    return {world_.log.violation(), migrations_.counts(), world_.log.coverage(), world_.events(), world_.fingerprint()};
+    return {world_.log.violation(), checkers_.migrations.counts(), world_.log.coverage(), world_.events(),
+            world_.fingerprint()};
   }
 
  private:
@@ -66,8 +65,9 @@ class Trial {
       const std::string from = world_.records.vms.at(vm.name.value).owner();
       people_.migrate(vm.name);
       demand(kTimeToSettle, [this] { return unsettled(); });
-      demand({},
-             [&] { return complain_if(copies_.running_on(vm.name) == HostName{from}, vm.name.value + " is stuck"); });
+      demand({}, [&] {
+        return complain_if(checkers_.copies.running_on(vm.name) == HostName{from}, vm.name.value + " is stuck");
+      });
     }
   }
 
@@ -82,7 +82,7 @@ class Trial {
 
   Complaint not_running() const {
     for (const auto& [name, record] : world_.records.vms) {
-      if (!record.deleting() && !copies_.running_on(VmName{name})) return name + " is not running";
+      if (!record.deleting() && !checkers_.copies.running_on(VmName{name})) return name + " is not running";
     }
     return std::nullopt;
   }
@@ -114,8 +114,8 @@ class Trial {
     if (record.deleting()) return "is still being deleted";
     if (record.has_attempt() || !record.migration().empty()) return "is still migrating";
     if (!record.leftovers().empty()) return "has leftovers on " + record.leftovers(0).host();
-    if (copies_.running_on(vm) != HostName{record.owner()}) return "is not running on its owner";
-    if (copies_.confirmed(vm) < copies_.applied(vm)) return "has inputs that are not confirmed";
+    if (checkers_.copies.running_on(vm) != HostName{record.owner()}) return "is not running on its owner";
+    if (checkers_.copies.confirmed(vm) < checkers_.copies.applied(vm)) return "has inputs that are not confirmed";
     for (Host& host : world_.hosts) {
       const model::Process* process = host.vms().find(vm);
       if (process && !host.name().is(record.owner())) return "still has a process on " + host.name().value;
@@ -126,10 +126,7 @@ class Trial {
 
   Scenario scenario_;
   World world_;
-  GateChecker gates_{world_};
-  CopyChecker copies_{world_};
-  MigrationChecker migrations_{world_};
-  DrainChecker drains_{world_};
+  Checkers checkers_{world_};
   Operator people_{world_, scenario_};
   Storm storm_{world_, people_};
 };

@@ -12,7 +12,7 @@ constexpr uint64_t kMostEvents = 50'000'000;
 
 host::Options agent_options(const Fleet& fleet, size_t number) {
   host::Options options{.tuning = fleet.tuning, .provoke_acks = true};
-  options.spec.set_name(fmt::format("host-{}", number));
+  options.spec.set_name(host_name(number));
   options.spec.set_rack(fmt::format("rack-{}", number % fleet.racks));
   // Hosts of one site must be less than a millisecond apart.
   if (2 * fleet.network.delay >= 1ms) options.spec.set_site(fmt::format("site-{}", number));
@@ -25,6 +25,10 @@ host::Options agent_options(const Fleet& fleet, size_t number) {
 }
 
 }  // namespace
+
+std::string host_name(size_t number) {
+  return fmt::format("host-{}", number);
+}
 
 World::World(const Fleet& fleet, uint64_t seed, Tracing tracing)
     : random(seed),

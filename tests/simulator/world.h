@@ -8,6 +8,9 @@
 
 namespace baton::simulator {
 
+// The hosts of a fleet are numbered from 0.
+std::string host_name(size_t number);
+
 struct Fleet {
   struct HostPlan {
     Rate link;
@@ -15,7 +18,7 @@ struct Fleet {
     uint32_t slots = 64;
   };
 
-  // Named host-0, host-1 and so on; they host devices of every model in `device_models`.
+  // They host devices of every model in `device_models`.
   std::vector<HostPlan> hosts;
   std::vector<std::string> device_models{"a1"};
   uint32_t racks = 1;

@@ -1,0 +1,20 @@
+// Every checker, watching one world. What they find wrong is in the world's log.
+#pragma once
+
+#include "tests/simulator/copy_checker.h"
+#include "tests/simulator/drain_checker.h"
+#include "tests/simulator/gate_checker.h"
+#include "tests/simulator/migration_checker.h"
+
+namespace baton::simulator {
+
+struct Checkers {
+  explicit Checkers(World& world) : gates(world), copies(world), migrations(world), drains(world) {}
+
+  GateChecker gates;
+  CopyChecker copies;
+  MigrationChecker migrations;
+  DrainChecker drains;
+};
+
+}  // namespace baton::simulator
