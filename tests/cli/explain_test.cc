@@ -2,7 +2,8 @@
 #include "cli/explain.h"
 
 #include <gmock/gmock.h>
-#include <google/protobuf/text_format.h>
+
+#include "tests/support/text_format.h"
 
 namespace baton::cli {
 namespace {
@@ -14,9 +15,7 @@ using ::testing::Not;
 std::string explained(const std::string& fields) {
   const std::string common = R"(name: "m1" vm: "web" source: "old" destination: "new"
                                 settings { pause_budget_ms: 300 deadline_ms: 120000 })";
-  v1::Migration migration;
-  EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(common + fields, &migration));
-  return explain(migration).text();
+  return explain(parse<v1::Migration>(common + fields)).text();
 }
 
 TEST(Explain, NamesOnlyTheDevicesThatAreUnanswered) {

@@ -99,7 +99,7 @@ TEST_F(ApiTest, TwoControllersCannotFillOneSlot) {
   int created = 0;
   for (Node& node : nodes) {
     for (const char* suffix : {"x", "y"}) {
-      auto request = parsed<v1::CreateVmRequest>("host: 'b' spec { memory_bytes: 4096 } " + named(node.name + suffix));
+      auto request = parse<v1::CreateVmRequest>("host: 'b' spec { memory_bytes: 4096 } " + named(node.name + suffix));
       node.controller.api().create_vm(kCaller, request, [&](const auto& vm) { created += vm.ok(); });
     }
   }
@@ -116,11 +116,11 @@ TEST_F(Rig, ACreationAndAMigrationCannotFillOneSlot) {
     const std::string host = fmt::format("small{}", i);
     add_host(host, {.slots = 1 + static_cast<uint32_t>(i % 2)});
     add_vm(vm, "source");
-    const auto move = parsed<v1::StartMigrationRequest>(fmt::format("vm: '{}' destination: '{}'", vm, host));
+    const auto move = parse<v1::StartMigrationRequest>(fmt::format("vm: '{}' destination: '{}'", vm, host));
     planner().controller.api().start_migration(kCaller, move, [](const auto&) {});
     wait(i * 250us);
     for (const char* suffix : {"x", "y"}) {
-      const auto create = parsed<v1::CreateVmRequest>(
+      const auto create = parse<v1::CreateVmRequest>(
           fmt::format("name: '{}{}' host: '{}' spec {{ memory_bytes: 4096 }}", vm, suffix, host));
       other_than(planner()).controller.api().create_vm(kCaller, create, [](const auto&) {});
     }
@@ -202,7 +202,7 @@ TEST_F(ApiTest, TheAuditTrailSaysWhoAskedForWhatNewestFirst) {
 TEST_F(ApiTest, AWatchHearsWhatThereIsAndThenEachChange) {
   migrate("vm");
   std::vector<v1::Migration::State> states;
-  asked->controller.api().watch_migrations(WatchId{1}, parsed<v1::MigrationFilter>("vm: 'vm'"),
+  asked->controller.api().watch_migrations(WatchId{1}, parse<v1::MigrationFilter>("vm: 'vm'"),
                                            [&](const auto& migration) { states.push_back(migration->state()); });
   wait(50ms);
   complete("vm");
@@ -214,7 +214,7 @@ TEST_F(ApiTest, AWatchHearsWhatThereIsAndThenEachChange) {
 TEST_F(ApiTest, OverloadIsRefusedWithAHint) {
   absl::Status last;
   for (int i = 0; i < 30'000 && last.ok(); ++i) {
-    asked->controller.api().get_vm(parsed<v1::GetRequest>(named("vm")), [&](const auto& vm) { last = vm.status(); });
+    asked->controller.api().get_vm(parse<v1::GetRequest>(named("vm")), [&](const auto& vm) { last = vm.status(); });
   }
   EXPECT_EQ(last.code(), Code::kResourceExhausted);
   EXPECT_TRUE(last.GetPayload(kRetryAfterMs));

@@ -40,7 +40,7 @@ class DrainTest : public Rig {
     return std::ranges::count(open_attempts(), source, &cluster::VmRecord::owner);
   }
   void report(const std::string& source, const std::string& backlog) {
-    host(source).backlog = parsed<cluster::Backlog>(backlog);
+    host(source).backlog = parse<cluster::Backlog>(backlog);
     wait(150ms);
   }
 };
@@ -146,7 +146,7 @@ TEST_F(DrainTest, OneVmOfEachKindIsTriedFirstAndThenThoseThatLoadSlowly) {
   for (const char* name : {"slow0", "slow1"}) add_vm(name, "a", vm_spec(1_MiB, "b2"));
   start_drain(kOld + "limits { parallel: 2 }");
   ASSERT_TRUE(record("slow0").has_attempt());
-  host("a").reports.push_back(parsed<cluster::HostHeartbeat::VmReport>(
+  host("a").reports.push_back(parse<cluster::HostHeartbeat::VmReport>(
       fmt::format("vm: 'slow0' longest_load_ms: 4000 progress {{ attempt: {} }}", record("slow0").last_attempt())));
   wait(300ms);
   complete("slow0");
@@ -178,7 +178,7 @@ class RedirectionTest : public DrainTest {
   void report_progress(const std::string& backlog, Bytes sent) {
     for (int second = 0; second < 5; ++second) {
       for (const cluster::VmRecord& vm : open_attempts()) {
-        host("a").reports.push_back(parsed<cluster::HostHeartbeat::VmReport>(
+        host("a").reports.push_back(parse<cluster::HostHeartbeat::VmReport>(
             fmt::format("vm: '{}' progress {{ attempt: {} left_bytes: {} tally {{ sent_bytes: {} }} }}", vm.name(),
                         vm.attempt().number(), (64_MiB - sent).count(), sent.count())));
       }

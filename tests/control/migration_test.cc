@@ -26,7 +26,7 @@ class MigrationTest : public Rig {
     wait(100ms);
   }
   void report_copying() {
-    host("a").reports.push_back(parsed<cluster::HostHeartbeat::VmReport>(
+    host("a").reports.push_back(parse<cluster::HostHeartbeat::VmReport>(
         fmt::format("vm: 'vm' progress {{ attempt: {} phase: PHASE_PRECOPY }}", record("vm").last_attempt())));
   }
   // Fails each attempt as soon as it is open, until the migration is over.
@@ -58,7 +58,7 @@ TEST_F(MigrationTest, ItCompletesOnTheClaimAndTakesTheSourcesTallyLater) {
   EXPECT_EQ(migration(name).state(), Migration::RUNNING);
   complete("vm");
   EXPECT_EQ(migration(name).state(), Migration::COMPLETED);
-  host("a").change("vm", Change::RELEASE, parsed<cluster::Ending>("tally { sent_bytes: 42 }"));
+  host("a").change("vm", Change::RELEASE, parse<cluster::Ending>("tally { sent_bytes: 42 }"));
   wait(50ms);
   EXPECT_EQ(migration(name).tally().sent_bytes(), 42);
 }
@@ -208,7 +208,7 @@ TEST_F(MigrationTest, CancelAndNewSettingsReachTheAttempt) {
 TEST_F(MigrationTest, HowFarAFailedOneGotOutlivesItsTimeline) {
   const auto fail_part_way = [&] {
     std::string name = migrate("vm");
-    host("a").reports.push_back(parsed<cluster::HostHeartbeat::VmReport>(fmt::format(
+    host("a").reports.push_back(parse<cluster::HostHeartbeat::VmReport>(fmt::format(
         "vm: 'vm' progress {{ attempt: {} total_bytes: 100 left_bytes: 25 }}", record("vm").last_attempt())));
     wait(300ms);
     fail("vm", v1::REASON_STALLED, false);
@@ -222,7 +222,7 @@ TEST_F(MigrationTest, HowFarAFailedOneGotOutlivesItsTimeline) {
 }
 
 TEST_F(MigrationTest, UnknownFieldsInNewSettingsDoNotGrowTheRecord) {
-  auto request = parsed<v1::UpdateMigrationRequest>(named(migrate("vm")) + "settings { pause_budget_ms: 100 }");
+  auto request = parse<v1::UpdateMigrationRequest>(named(migrate("vm")) + "settings { pause_budget_ms: 100 }");
   v1::Settings& settings = *request.mutable_settings();
   settings.GetReflection()->MutableUnknownFields(&settings)->AddLengthDelimited(1000, std::string(1 << 20, 'x'));
   asked->controller.api().update_migration(kCaller, request, [](const auto& updated) { EXPECT_TRUE(updated.ok()); });
@@ -266,8 +266,8 @@ TEST_F(MigrationTest, AnAttemptThatItsSourceIgnoresIsWithdrawnWellPastTheDeadlin
 
 TEST_F(MigrationTest, OnlyTheOwnersEpochAppendsAndRecoveryReadsTheJournal) {
   const auto append = [&](const char* name, uint64_t epoch, const std::string& entry) {
-    host(name).send(parsed<cluster::HostMessage>("append { vm: 'vm' append { epoch: " + std::to_string(epoch) +
-                                                 " entry { " + entry + " } } }"));
+    host(name).send(parse<cluster::HostMessage>("append { vm: 'vm' append { epoch: " + std::to_string(epoch) +
+                                                " entry { " + entry + " } } }"));
     wait(20ms);
     return std::pair{host(name).last_append.owner(), host(name).last_append.length()};
   };

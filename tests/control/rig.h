@@ -2,7 +2,6 @@
 #pragma once
 
 #include <gmock/gmock.h>
-#include <google/protobuf/text_format.h>
 
 #include <list>
 #include <map>
@@ -11,6 +10,7 @@
 #include "control/controller.h"
 #include "model/event_queue.h"
 #include "tests/simulator/memory_store.h"
+#include "tests/support/text_format.h"
 
 namespace baton::control {
 
@@ -102,14 +102,6 @@ struct HostPlan {
 
 v1::VmSpec vm_spec(Bytes memory = 1_MiB, const std::string& model = "a1", bool can_regrow = false);
 
-// A message from its text form.
-template <typename Message>
-Message parsed(const std::string& text) {
-  Message message;
-  EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &message)) << text;
-  return message;
-}
-
 MATCHER_P(Fails, code, "") {
   *result_listener << arg.status();
   return arg.status().code() == code;
@@ -129,13 +121,13 @@ class Rig : public testing::Test {
   // Makes a call through `asked`, with a request in text form, and waits for the answer.
   template <typename Request, typename Response>
   absl::StatusOr<Response> call(void (Api::*method)(Request, Reply<Response>), const std::string& request) {
-    return await<Response>([&](auto reply) { (asked->controller.api().*method)(parsed<Request>(request), reply); });
+    return await<Response>([&](auto reply) { (asked->controller.api().*method)(parse<Request>(request), reply); });
   }
   template <typename Request, typename Response>
   absl::StatusOr<Response> call(void (Api::*method)(const Caller&, Request, Reply<Response>),
                                 const std::string& request) {
     return await<Response>(
-        [&](auto reply) { (asked->controller.api().*method)(kCaller, parsed<Request>(request), reply); });
+        [&](auto reply) { (asked->controller.api().*method)(kCaller, parse<Request>(request), reply); });
   }
 
   // Each of these waits for the cluster to settle. Those that return a name fail the test on an error.

@@ -2,21 +2,14 @@
 #pragma once
 
 #include <gmock/gmock.h>
-#include <google/protobuf/text_format.h>
 #include <gtest/gtest.h>
 
 #include "migration/custody.h"
+#include "tests/support/text_format.h"
 
 namespace baton::migration {
 
 using Transcript = std::vector<std::string>;
-
-template <typename Message>
-Message parse(const std::string& text) {
-  Message message;
-  EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &message)) << text;
-  return message;
-}
 
 // The VM has one device. Host "a" owns it at epoch 5, and attempt 3 would move it to host "b". Both are in run 1.
 // Messages are in Protobuf's text format, and belong to that attempt.

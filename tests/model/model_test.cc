@@ -1,10 +1,10 @@
 // Byte-free VMs, driven by hand as an agent would drive them.
 #include <gmock/gmock.h>
-#include <google/protobuf/text_format.h>
 
 #include "hypervisor/shape.h"
 #include "model/event_queue.h"
 #include "model/hypervisor.h"
+#include "tests/support/text_format.h"
 
 namespace baton::model {
 namespace {
@@ -14,13 +14,6 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 
 const VmName kVm{"vm"};
-
-template <typename Message>
-Message parse(const std::string& text) {
-  Message message;
-  EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &message)) << text;
-  return message;
-}
 
 // A host, and what its agent and its observer have heard.
 struct Host : hypervisor::Hypervisor::Listener, Observer {

@@ -1,14 +1,13 @@
 // Drives a ProcessHypervisor by hand.
 #include "tests/sim/test_host.h"
 
-#include <google/protobuf/text_format.h>
 #include <sys/socket.h>
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <sstream>
 
-#include "base/check.h"
 #include "hypervisor/run_folder.h"
+#include "tests/support/text_format.h"
 
 namespace baton::sim::testing {
 
@@ -28,8 +27,7 @@ void World::run_for(Duration duration) {
 }
 
 vm::Command command(uint64_t attempt, const std::string& text) {
-  vm::Command command;
-  BATON_CHECK(google::protobuf::TextFormat::ParseFromString(text, &command));
+  auto command = parse<vm::Command>(text);
   command.set_attempt(attempt);
   return command;
 }

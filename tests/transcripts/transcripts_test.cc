@@ -1,5 +1,4 @@
 // The frame codec reads and writes exactly the bytes of the golden transcripts.
-#include <google/protobuf/text_format.h>
 #include <gtest/gtest.h>
 
 #include <fstream>
@@ -7,6 +6,7 @@
 #include <sstream>
 #include <vector>
 
+#include "tests/support/text_format.h"
 #include "transport/tcp/frame.h"
 
 namespace baton::transport {
@@ -33,7 +33,7 @@ std::vector<Entry> all_entries() {
     EXPECT_TRUE(file) << name;
     for (std::string line; std::getline(file, line);) {
       if (line.starts_with('>') || line.starts_with('<')) {
-        EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(line.substr(4), &entries.emplace_back().frame));
+        entries.push_back({.frame = parse<peer::Frame>(line.substr(4))});
       } else if (line.starts_with(' ')) {
         std::istringstream words(line);
         for (std::string word; words >> word;) entries.back().bytes += unhex(word);
