@@ -51,10 +51,10 @@ class Bench : model::Scheduler, Clock, Network, Observer {
       request.add_states(v1::Vm::IN_DOUBT);
       controller_.api().list_vms(request, [](const auto&) {});
     });
-    measure("dry run of 20 racks", 10ms, [&] { drain(0, 20, true); });
-    measure("drain 20 racks, 2,000 at once", 200ms, [&] { drain(0, 20, false); });
+    measure("dry run of 20 racks", 10ms, [&] { drain(0, 20, /*dry_run=*/true); });
+    measure("drain 20 racks, 2,000 at once", 200ms, [&] { drain(0, 20, /*dry_run=*/false); });
     measure("get that drain", 10ms, [&] { controller_.api().get_drain(last_drain_, [](const auto&) {}); });
-    measure("drain 200 more racks, 2,000 at once", 2s, [&] { drain(20, 220, false); });
+    measure("drain 200 more racks, 2,000 at once", 2s, [&] { drain(20, 220, /*dry_run=*/false); });
     measure("get that drain", 10ms, [&] { controller_.api().get_drain(last_drain_, [](const auto&) {}); });
     measure("a second with both running", 1s, [] {});
   }

@@ -25,14 +25,10 @@ class MigrationTest : public Rig {
     call(&Api::fence_host, named(name)).value();
     wait(100ms);
   }
-  void report_copying() {
-    host("a").reports.push_back(parse<cluster::HostHeartbeat::VmReport>(
-        fmt::format("vm: 'vm' progress {{ attempt: {} phase: PHASE_PRECOPY }}", record("vm").last_attempt())));
-  }
   // Fails each attempt as soon as it is open, until the migration is over.
   Migration fail_until_over(const std::string& name, v1::Reason reason) {
     for (int i = 0; i < 2000 && migration(name).state() != Migration::FAILED; ++i) {
-      record("vm").has_attempt() ? fail("vm", reason, true) : wait(50ms);
+      record("vm").has_attempt() ? fail("vm", reason, /*retry=*/true) : wait(50ms);
     }
     return migration(name);
   }
@@ -66,7 +62,7 @@ TEST_F(MigrationTest, ItCompletesOnTheClaimAndTakesTheSourcesTallyLater) {
 TEST_F(MigrationTest, ItFailsOnlyOnceBothHostsAreClean) {
   const std::string name = migrate("vm", "destination: 'b'");
   host("b").releases = false;
-  fail("vm", v1::REASON_STALLED, false);
+  fail("vm", v1::REASON_STALLED, /*retry=*/false);
   wait(5s);
   EXPECT_EQ(migration(name).state(), Migration::CLEANING_UP);
   EXPECT_THAT(migration(name).waiting_for(), HasSubstr("b to clean up"));
@@ -85,7 +81,7 @@ TEST_F(MigrationTest, AnEarlierMigrationsLeftoverDoesNotHoldUpAFailure) {
   complete("vm");
   const std::string name = migrate("vm");
   EXPECT_EQ(destination(), "c");
-  fail("vm", v1::REASON_STALLED, false);
+  fail("vm", v1::REASON_STALLED, /*retry=*/false);
   wait(50ms);
   EXPECT_EQ(migration(name).state(), Migration::FAILED);
 }
@@ -105,7 +101,7 @@ TEST_F(MigrationTest, AnUnreachableDestinationDoesNotPinTheVm) {
 
 TEST_F(MigrationTest, AnAttemptThatIsCopyingOutlastsADestinationsAbsenceButIsNotArmedDuringIt) {
   const std::string name = migrate("vm", "settings { deadline_ms: 60000 }");
-  report_copying();
+  report_progress("vm", "phase: PHASE_PRECOPY");
   host(destination()).go_silent();
   wait(15s);
   ASSERT_EQ(call(&Api::get_host, named(destination()))->state(), v1::Host::UNREACHABLE);
@@ -121,7 +117,7 @@ TEST_F(MigrationTest, AnAttemptThatIsCopyingOutlastsADestinationsAbsenceButIsNot
 
 TEST_F(MigrationTest, ADestinationThatOnlyItsSourceCanReachIsLeftAfterAThirdOfTheDeadline) {
   migrate("vm", "settings { deadline_ms: 60000 }");
-  report_copying();
+  report_progress("vm", "phase: PHASE_PRECOPY");
   const std::string first = destination();
   host(first).go_silent();
   wait(26s);
@@ -199,7 +195,7 @@ TEST_F(MigrationTest, CancelAndNewSettingsReachTheAttempt) {
   EXPECT_EQ(record("vm").attempt().settings().deadline_ms(), 120'000);
   call(&Api::cancel_migration, named(name)).value();
   EXPECT_TRUE(record("vm").attempt().cancel());
-  fail("vm", v1::REASON_PEER_LOST, true);
+  fail("vm", v1::REASON_PEER_LOST, /*retry=*/true);
   wait(100ms);
   EXPECT_EQ(migration(name).state(), Migration::FAILED);
   EXPECT_EQ(migration(name).failure().reason(), v1::REASON_CANCELLED);
@@ -208,10 +204,9 @@ TEST_F(MigrationTest, CancelAndNewSettingsReachTheAttempt) {
 TEST_F(MigrationTest, HowFarAFailedOneGotOutlivesItsTimeline) {
   const auto fail_part_way = [&] {
     std::string name = migrate("vm");
-    host("a").reports.push_back(parse<cluster::HostHeartbeat::VmReport>(fmt::format(
-        "vm: 'vm' progress {{ attempt: {} total_bytes: 100 left_bytes: 25 }}", record("vm").last_attempt())));
+    report_progress("vm", "total_bytes: 100 left_bytes: 25");
     wait(300ms);
-    fail("vm", v1::REASON_STALLED, false);
+    fail("vm", v1::REASON_STALLED, /*retry=*/false);
     wait(300ms);
     return name;
   };

@@ -7,90 +7,10 @@
 #include <map>
 #include <optional>
 
-#include "control/controller.h"
-#include "model/event_queue.h"
-#include "tests/simulator/memory_store.h"
+#include "tests/control/puppet_host.h"
 #include "tests/support/text_format.h"
 
 namespace baton::control {
-
-class Rig;
-
-// One run of one controller.
-class Node : public model::Scheduler, Clock, Network, Observer {
- public:
-  Node(Rig& rig, Options options);
-
-  // Its tasks wait while it is paused, and are dropped once it is dead.
-  Time now() const override;
-  void at(Time time, std::function<void()> task) override;
-  void pause() { paused_ = true; }
-  void resume();
-  void kill();
-  bool dead() const { return dead_; }
-
-  Rig& rig;
-  const std::string name;
-  const std::unique_ptr<simulator::MemoryStore::Client> store;
-  Controller controller;
-
- private:
-  uint64_t wall_ms() const override { return to_ms(now().time_since_epoch()); }
-  void wake_at(Time time) override;
-  void send(SessionId session, cluster::ControllerMessage message) override;
-  void hang_up(SessionId session) override;
-  void gossip(const std::string& address, const cluster::Gossip& gossip) override;
-
-  bool paused_ = false;
-  bool dead_ = false;
-  std::vector<std::function<void()>> held_;
-  uint64_t wakes_ = 0;
-};
-
-// It stays attached, boots its VMs and releases its leftovers. Everything else is up to the test.
-class PuppetHost {
- public:
-  PuppetHost(Rig& rig, v1::HostSpec spec);
-
-  void send(const cluster::HostMessage& message);
-  // For the VM's latest attempt.
-  void change(const std::string& vm, cluster::Change::Kind kind, const cluster::Ending& ending = {});
-  void go_silent() { silent_ = true; }
-  void speak_again() { silent_ = false; }
-  void restart();
-  void release_leftovers();
-
-  void on_message(const cluster::ControllerMessage& message);
-  void on_lost();
-
-  const v1::HostSpec spec;
-  bool releases = true;
-  bool sends_reports = true;
-  cluster::Backlog backlog;
-  uint64_t received_bytes_per_s = 0;
-  std::vector<cluster::HostHeartbeat::VmReport> reports;
-
-  Node* node = nullptr;
-  SessionId session;
-  uint64_t run = 0;
-  bool attached = false;
-  float weight = 0;
-  std::map<std::string, cluster::RecordView> views;
-  std::optional<cluster::Superseded> superseded;
-  cluster::ChangeReply last_change;
-  journal::Appended last_append;
-
- private:
-  void call(Node& controller);
-  void beat();
-  void on_view(const cluster::RecordView& view);
-
-  Rig& rig_;
-  uint64_t instance_ = 1;
-  size_t calls_ = 0;
-  bool silent_ = false;
-  Time heard_;
-};
 
 struct HostPlan {
   std::string rack = "r0";
@@ -140,6 +60,8 @@ class Rig : public testing::Test {
   void fail(const std::string& vm, v1::Reason reason, bool retry);
   // Completes every attempt, until no more are opened.
   void complete_all();
+  // The source's next heartbeat has these fields of the latest attempt's Progress, and `more` of its VmReport.
+  void report_progress(const std::string& vm, const std::string& progress, const std::string& more = "");
 
   v1::Migration migration(const std::string& name) { return call(&Api::get_migration, named(name)).value(); }
   v1::Drain drain(const std::string& name) { return call(&Api::get_drain, named(name)).value(); }

@@ -197,9 +197,7 @@ TEST_F(ShardTest, AFencedRunsWriteIsRefusedByAControllerThatHasNotHeardOfTheFenc
 TEST_F(ShardTest, EveryControllerShowsAMigrationsProgress) {
   const std::string name = migrate("h0-vm0");
   for (const int left : {25, 60}) {
-    host("h0").reports.push_back(parse<cluster::HostHeartbeat::VmReport>(
-        fmt::format("vm: 'h0-vm0' progress {{ attempt: {} total_bytes: 100 left_bytes: {} }}",
-                    record("h0-vm0").last_attempt(), left)));
+    report_progress("h0-vm0", fmt::format("total_bytes: 100 left_bytes: {}", left));
     wait(300ms);
   }
   for (Node& node : nodes) {

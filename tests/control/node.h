@@ -1,0 +1,44 @@
+// One run of a real controller in the rig, with ports that deliver each message after a short trip.
+#pragma once
+
+#include "control/controller.h"
+#include "model/event_queue.h"
+#include "tests/simulator/memory_store.h"
+
+namespace baton::control {
+
+class Rig;
+
+inline constexpr Duration kTrip = 200us;
+
+class Node : public model::Scheduler, Clock, Network, Observer {
+ public:
+  Node(Rig& rig, Options options);
+
+  // Its tasks wait while it is paused, and are dropped once it is dead.
+  Time now() const override;
+  void at(Time time, std::function<void()> task) override;
+  void pause() { paused_ = true; }
+  void resume();
+  void kill();
+  bool dead() const { return dead_; }
+
+  Rig& rig;
+  const std::string name;
+  const std::unique_ptr<simulator::MemoryStore::Client> store;
+  Controller controller;
+
+ private:
+  uint64_t wall_ms() const override { return to_ms(now().time_since_epoch()); }
+  void wake_at(Time time) override;
+  void send(SessionId session, cluster::ControllerMessage message) override;
+  void hang_up(SessionId session) override;
+  void gossip(const std::string& address, const cluster::Gossip& gossip) override;
+
+  bool paused_ = false;
+  bool dead_ = false;
+  std::vector<std::function<void()>> held_;
+  uint64_t wakes_ = 0;
+};
+
+}  // namespace baton::control

@@ -1,0 +1,75 @@
+// Where a drain sends its VMs.
+#include "tests/control/drain_rig.h"
+
+namespace baton::control {
+namespace {
+
+TEST_F(DrainTest, BytesAreSpreadOverRacksAndHosts) {
+  add_destinations(3, 2);
+  add_vms(30, "a");
+  add_vms(30, "b");
+  start_drain(kAllAtOnce);
+  std::map<std::string, int> arriving;
+  for (const auto& open : open_attempts()) ++arriving[open.attempt().destination()];
+  ASSERT_EQ(arriving.size(), 6);
+  for (const auto& [name, count] : arriving) EXPECT_NEAR(count, 10, 1) << name;
+}
+
+TEST_F(DrainTest, ADestinationThatHasReceivedFasterIsGivenMore) {
+  add_destinations(2, 1);
+  add_vms(20, "a");
+  host("n0").received_bytes_per_s = 40'000'000;
+  host("n1").received_bytes_per_s = 10'000'000;
+  wait(1s);
+  start_drain(kAllAtOnce);
+  EXPECT_NEAR(call(&Api::get_host, named("n0"))->reserved_slots(), 16, 1);
+}
+
+TEST_F(DrainTest, StartedAllAtOnceASourceUsesFewLinksAndTheDestinationsStillEndUpEven) {
+  add_two_thousand_vms();
+  start_drain(kAllAtOnce);
+  wait(5s);
+  std::set<std::pair<std::string, std::string>> links;
+  std::map<std::string, size_t> arriving;
+  for (const cluster::VmRecord& vm : open_attempts()) {
+    links.emplace(vm.owner(), vm.attempt().destination());
+    ++arriving[vm.attempt().destination()];
+  }
+  EXPECT_LT(links.size(), 700);
+  EXPECT_THAT(arriving, testing::Each(testing::Pair(testing::_, testing::AllOf(testing::Ge(49), testing::Le(51)))));
+}
+
+TEST_F(DrainTest, ARareModelsOnlySlotsAreKeptForTheVmsThatNeedThem) {
+  add_host("rare", {.rack = "x", .slots = 2, .models = {"a1", "b2"}});
+  add_host("usual", {.rack = "y", .slots = 4});
+  add_vms(4, "b", vm_spec(8_MiB));
+  add_vms(2, "a", vm_spec(1_MiB, "b2"));
+  const std::string name = start_drain(kOld);
+  complete_all();
+  EXPECT_EQ(drain(name).vms_moved(), 6);
+}
+
+TEST_F(DrainTest, TwoLegacyHostsAreNeverPairedForADeviceThatCanRegrow) {
+  add_host("from", {.rack = "legacy", .protocol = v1::PROTOCOL_LEGACY});
+  add_host("to", {.rack = "x", .protocol = v1::PROTOCOL_LEGACY});
+  add_vm("regrows", "from", vm_spec(1_MiB, "a1", /*can_regrow=*/true));
+  add_vm("steady", "from");
+  const std::string name = start_drain("selector { racks: 'legacy' racks: 'old' }");
+  complete_all();
+  EXPECT_EQ(record("steady").owner(), "to");
+  ASSERT_EQ(drain(name).blockers_size(), 1);
+  EXPECT_EQ(drain(name).blockers(0).vm(), "regrows");
+  EXPECT_EQ(drain(name).blockers(0).failure().reason(), v1::REASON_INCOMPATIBLE);
+}
+
+TEST_F(DrainTest, AReusableDestinationIsPreferred) {
+  add_host("legacy", {.rack = "x", .protocol = v1::PROTOCOL_LEGACY});
+  add_host("reusable", {.rack = "y", .slots = 3});
+  add_vms(4, "a");
+  start_drain(kOld);
+  complete_all();
+  EXPECT_EQ(call(&Api::get_host, named("reusable"))->vms(), 3);
+}
+
+}  // namespace
+}  // namespace baton::control

@@ -1,0 +1,57 @@
+// A host in the rig. It stays attached, boots its VMs and releases its leftovers. Everything else is up to the test.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "tests/control/node.h"
+
+namespace baton::control {
+
+class PuppetHost {
+ public:
+  PuppetHost(Rig& rig, v1::HostSpec spec);
+
+  void send(const cluster::HostMessage& message);
+  // For the VM's latest attempt.
+  void change(const std::string& vm, cluster::Change::Kind kind, const cluster::Ending& ending = {});
+  void go_silent() { silent_ = true; }
+  void speak_again() { silent_ = false; }
+  void restart();
+  void release_leftovers();
+
+  void on_message(const cluster::ControllerMessage& message);
+  void on_lost();
+
+  const v1::HostSpec spec;
+  // What it does and says, for the test to set.
+  bool releases = true;
+  bool sends_reports = true;
+  cluster::Backlog backlog;
+  uint64_t received_bytes_per_s = 0;
+  std::vector<cluster::HostHeartbeat::VmReport> reports;
+
+  // Its stream, and what it has been told.
+  Node* node = nullptr;
+  SessionId session;
+  uint64_t run = 0;
+  bool attached = false;
+  float weight = 0;
+  std::map<std::string, cluster::RecordView> views;
+  std::optional<cluster::Superseded> superseded;
+  cluster::ChangeReply last_change;
+  journal::Appended last_append;
+
+ private:
+  void call(Node& controller);
+  void beat();
+  void on_view(const cluster::RecordView& view);
+
+  Rig& rig_;
+  uint64_t instance_ = 1;
+  size_t calls_ = 0;
+  bool silent_ = false;
+  Time heard_;
+};
+
+}  // namespace baton::control
