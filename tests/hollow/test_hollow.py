@@ -7,8 +7,9 @@ from pathlib import Path
 
 import pytest
 
-from workload import REPOSITORY, hollow
+from workload import REPOSITORY
 from workload.checker import summarize
+from workload.hollow.processes import HOSTS_PER_PROCESS, describe
 from workload.load import from_document
 from workload.plan import Plan
 
@@ -20,14 +21,14 @@ def plan_of(network=None, **group):
 
 
 def test_racks_stay_whole():
-    shares = plan_of(count=9000, racks=90).hollow_shares.values()
-    assert sum(len({host.rack for host in share}) for share in shares) == 90
-    assert max(map(len, shares)) <= hollow.HOSTS_PER_PROCESS
+    processes = plan_of(count=9000, racks=90).hollow_processes.values()
+    assert sum(len({host.rack for host in hosts}) for hosts in processes) == 90
+    assert max(map(len, processes)) <= HOSTS_PER_PROCESS
 
 
 def test_a_rack_that_is_too_large_is_split_and_so_is_its_uplink():
-    plan = plan_of({"rack_uplink_mbit": 1000}, count=2 * hollow.HOSTS_PER_PROCESS)
-    uplinks = [hollow.describe(plan, share)["uplink_mbit"] for share in plan.hollow_shares.values()]
+    plan = plan_of({"rack_uplink_mbit": 1000}, count=2 * HOSTS_PER_PROCESS)
+    uplinks = [describe(plan, hosts)["uplink_mbit"] for hosts in plan.hollow_processes.values()]
     assert uplinks == [{"h-rack-0": 500}, {"h-rack-0": 500}]
 
 

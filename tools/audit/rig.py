@@ -6,16 +6,16 @@ import os
 
 from workload import history
 from workload.clients.api import Api
-from workload.clients.worker import Worker
+from workload.clock import Clock
 from workload.faults.schedule import Faults
 from workload.fleet import Fleet, Paths
 from workload.load import from_document
 from workload.machine import sandbox
 from workload.machine.network import Fabric, Loopback
+from workload.machine.worker import Worker
+from workload.observers.tracker import Tracker
+from workload.observers.usage import ProgramDied, Usage
 from workload.plan import Plan
-from workload.run import Clock
-from workload.tracker import Tracker
-from workload.usage import ProgramDied, Usage
 
 from . import haste, reference
 
@@ -32,7 +32,7 @@ def run(document, seconds, programs, out, isolated):
         paths = Paths.under(scratch.memory, programs, logs=out / "logs", disks=scratch.disk)
         fleet = Fleet(plan, paths, Fabric(plan) if isolated else Loopback())
         fleet.make_certificates()
-        fleet.add([*plan.store_members, *plan.controllers, *plan.hosts])
+        fleet.add(plan.nodes)
 
         async def execute():
             await _Rig(fleet, document).execute(seconds)  # gRPC's channels must be made inside the loop.
@@ -52,9 +52,9 @@ class _Rig:
         self._document = document
         self._history = history.History(fleet.paths.history)
         self._tracker = Tracker(fleet.paths.history)
-        self._endpoints = [fleet.endpoint(name) for name in fleet.plan.controllers]
-        self._certificates = fleet.credentials("operator", "workload")
-        self._faults = Faults(fleet, self._tracker, Api(self._endpoints, self._certificates), self._history)
+        # The runner's client only fences destroyed hosts, which is part of that fault.
+        fencer = Api(fleet.controller_endpoints, fleet.operator_credentials)
+        self._faults = Faults(fleet, self._tracker, fencer, self._history)
 
     async def execute(self, seconds):
         watchers = (
@@ -79,9 +79,8 @@ class _Rig:
             node.start()
         paths = self._fleet.paths
         common = {"document": self._document, "history": paths.history, "run_root": paths.run}
-        operators = await Worker.start(
-            "audit.clients.operators", endpoints=self._endpoints, certificates=self._certificates, **common
-        )
+        api = {"endpoints": self._fleet.controller_endpoints, "certificates": self._fleet.operator_credentials}
+        operators = await Worker.start("audit.clients.operators", **api, **common)
         while not self._tracker.host_of.keys() >= self._fleet.plan.vms.keys():
             await asyncio.sleep(0.05)
         tenants = await Worker.start("audit.clients.tenants", **common)

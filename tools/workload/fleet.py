@@ -7,12 +7,16 @@ import shlex
 from dataclasses import dataclass, fields
 from pathlib import Path
 
-from . import hollow
+from . import schema
+from .hollow.hosts import HollowHost, HollowNetwork, Orders
+from .hollow.processes import describe
 from .machine import linux
 from .machine.disk import Disk, LoopDisk
 from .machine.node import Node
 
 _FIRST_PORT = 7000
+# Only a store member takes so many.
+_PORTS_PER_NODE = 3
 
 
 @dataclass(frozen=True)
@@ -44,14 +48,15 @@ class Fleet:
         self._site = site
         # They are not nodes, since they have no processes of their own.
         self.hollow_hosts = {}
-        self._hollow_network = hollow.HollowNetwork(plan, self.hollow_hosts)
-        # A store member takes three ports, so every node is given three.
-        names = plan.store_members + plan.controllers + [host.name for host in plan.real_hosts]
-        names += plan.hollow_shares
-        self._ports = dict(zip(names, itertools.count(_FIRST_PORT, 3)))
+        self._hollow_network = HollowNetwork(plan, self.hollow_hosts)
+        self._ports = dict(zip(plan.nodes, itertools.count(_FIRST_PORT, _PORTS_PER_NODE)))
 
     def endpoint(self, name):
         return f"{self.network.address(name)}:{self._ports[name]}"
+
+    @property
+    def controller_endpoints(self):
+        return [self.endpoint(name) for name in self.plan.controllers]
 
     def with_role(self, role):
         return [node for node in self.nodes.values() if node.role == role]
@@ -66,6 +71,10 @@ class Fleet:
         """The directory of that identity's certificate, or None without TLS."""
         return self.paths.certificates / f"{role}-{name}" if self.plan.workload.tls else None
 
+    @property
+    def operator_credentials(self):
+        return self.credentials("operator", "workload")
+
     def make_certificates(self):
         if not self.plan.workload.tls:
             return
@@ -74,7 +83,7 @@ class Fleet:
             ("store", self.plan.store_members),
             ("store-client", [*self.plan.controllers, "workload"]),
             ("controller", self.plan.controllers),
-            ("host", [host.name for host in self.plan.real_hosts] + list(self.plan.hollow_shares)),
+            ("host", [host.name for host in self.plan.real_hosts] + list(self.plan.hollow_processes)),
         ):
             if names:
                 linux.run_tool(
@@ -88,30 +97,36 @@ class Fleet:
                 self._add_store_member(name)
             elif name in self.plan.controllers:
                 self._add_controller(name)
-            elif name in self.plan.hollow_shares:
+            elif name in self.plan.hollow_processes:
                 self._add_hollow_process(name)
             else:
                 self._add_host(self.plan.hosts[name])
 
+    def stop(self):
+        """Freezes all before it kills any, so that none takes the end of the run for a fault."""
+        frozen = [(node, node.freeze()) for node in self.nodes.values()]
+        for node, processes in frozen:
+            node.kill(processes)
+
     def _add_store_member(self, name):
         members = ",".join(f"{each}={self.endpoint(each)}:{self._ports[each] + 1}" for each in self.plan.store_members)
         disk = self._disk(name, "store", "store_all")
-        self._add(name, "store", disk, ["--members", members, "--data-dir", disk.data])
+        self._add(name, "store", disk, {"--members": members, "--data-dir": disk.data})
 
     def _add_controller(self, name):
-        flags = ["--listen", self.endpoint(name), "--store", ",".join(map(self.endpoint, self.plan.store_members))]
+        flags = {"--listen": self.endpoint(name), "--store": ",".join(map(self.endpoint, self.plan.store_members))}
         if self.plan.workload.tls:
-            flags += ["--store-certs", self.credentials("store-client", name)]
+            flags["--store-certs"] = self.credentials("store-client", name)
         self._add(name, "controller", self._disk(name, "controller"), flags)
 
     def _add_host(self, host):
-        disk = self._disk(host.name, "any", "source", "destination", host.group.group)
+        disk = self._disk(host.name, *schema.HOST_TARGETS, host.group.group)
         run_dir = self.paths.run / host.name
         run_dir.mkdir(mode=0o700, parents=True, exist_ok=True)
         flags = {
             "--rack": host.rack,
             "--listen": self.endpoint(host.name),
-            "--controllers": ",".join(map(self.endpoint, self.plan.controllers)),
+            "--controllers": ",".join(self.controller_endpoints),
             "--data-dir": disk.data,
             "--run-dir": run_dir,
             "--slots": host.group.vm_slots,
@@ -123,33 +138,28 @@ class Fleet:
             flags["--site"] = self._site
         if _needs_test_points(self.plan.workload):
             flags["--test-points"] = self.paths.test_points
-        self._add(host.name, "host", disk, itertools.chain(*flags.items()), run_dir)
+        self._add(host.name, "host", disk, flags, run_dir)
 
     def _add_hollow_process(self, name):
-        hosts = self.plan.hollow_shares[name]
+        hosts = self.plan.hollow_processes[name]
         disk = Disk(self.paths.disks / name)
-        (disk.data / "hosts.json").write_text(json.dumps(hollow.describe(self.plan, hosts)))
+        (disk.data / "hosts.json").write_text(json.dumps(describe(self.plan, hosts)))
         self.paths.run.mkdir(exist_ok=True)
-        orders = hollow.Orders(self.paths.run / f"{name}.sock")
-        self.hollow_hosts.update((host.name, hollow.HollowHost(host.name, orders)) for host in hosts)
+        orders = Orders(self.paths.run / f"{name}.sock")
+        self.hollow_hosts.update((host.name, HollowHost(host.name, orders)) for host in hosts)
         flags = {
             "--listen": self.endpoint(name),
-            "--controllers": ",".join(map(self.endpoint, self.plan.controllers)),
+            "--controllers": ",".join(self.controller_endpoints),
             "--hosts": disk.data / "hosts.json",
             "--orders": orders.path,
             "--history": self.paths.history,
         }
         if self.plan.workload.faults:
             flags["--test-points"] = self.paths.test_points
-        self._add(name, "hollow", disk, itertools.chain(*flags.items()))
-
-    def stop(self):
-        frozen = [(node, node.freeze()) for node in self.nodes.values()]
-        for node, processes in frozen:
-            node.kill(processes)
+        self._add(name, "hollow", disk, flags)
 
     def _disk(self, name, *targets):
-        """A filesystem of its own, if a power loss may be aimed at it."""
+        """A filesystem of its own, if a power loss is aimed at any of the `targets` that could mean this node."""
         place = self.paths.disks
         if os.environ.get("BATON_STORE_IN_MEMORY") and name in self.plan.store_members:
             place = self.paths.disks_in_memory
@@ -159,7 +169,7 @@ class Fleet:
         return Disk(place / name)
 
     def _add(self, name, role, disk, flags, run_dir=None):
-        command = [self.paths.programs / f"baton-{role}", "--name", name, *flags]
+        command = [self.paths.programs / f"baton-{role}", "--name", name, *itertools.chain(*flags.items())]
         certificates = self.credentials("host" if role == "hollow" else role, name)
         command += ["--certs", certificates] if certificates else ["--insecure"]
         if level := os.environ.get("BATON_LOG_LEVEL"):

@@ -3,7 +3,7 @@
 import asyncio
 import os
 
-from . import CannotRun, history, reference, report, schema
+from . import CannotRun, history, reference, results, schema
 from .fleet import Fleet, Paths
 from .machine import linux, sandbox, tenants
 from .machine.network import Fabric, Loopback
@@ -24,19 +24,15 @@ def launch(plan, programs, out):
 
 
 def _needs_namespaces(plan):
-    return (
-        any(host.group.link_mbit or plan.workload.network.rack_uplink_mbit for host in plan.real_hosts)
-        # Its loop mounts need a mount namespace.
-        or any(
-            fault.kind in (*schema.NETWORK_FAULTS, "power_loss")
-            for fault in plan.workload.faults
-            if plan.real_hosts or fault.target in schema.CONTROL_TARGETS
-        )
-    )
+    """For capping or breaking real links, and for the loop mounts of disks that lose power."""
+    workload = plan.workload
+    capped = any(host.group.link_mbit or workload.network.rack_uplink_mbit for host in plan.real_hosts)
+    on_real_nodes = [fault for fault in workload.faults if plan.real_hosts or fault.target in schema.CONTROL_TARGETS]
+    return capped or any(fault.kind in (*schema.NETWORK_FAULTS, "power_loss") for fault in on_real_nodes)
 
 
 def _check_machine(plan, programs):
-    needed = _PROGRAMS + ("baton-hollow",) * bool(plan.hollow_shares)
+    needed = (*_PROGRAMS, "baton-hollow") if plan.hollow_processes else _PROGRAMS
     if missing := [name for name in needed if not os.access(programs / name, os.X_OK)]:
         raise CannotRun(f"{programs} lacks {', '.join(missing)}; run scripts/build")
     state = sum(vm.nonzero_bytes for vm in plan.real_vms)
@@ -50,8 +46,7 @@ def _run(plan, paths, isolated, out):
     network = Fabric(plan) if isolated else Loopback()
     fleet = Fleet(plan, paths, network)
     fleet.make_certificates()
-    fleet.add(plan.store_members + plan.controllers + [host.name for host in plan.real_hosts])
-    fleet.add(plan.hollow_shares)
+    fleet.add(plan.nodes)
     senders = tenants.start(network, plan.workload.network.tenant_share) if isolated else []
 
     async def execute():
@@ -63,4 +58,4 @@ def _run(plan, paths, isolated, out):
     tenants.stop(senders)
     events = history.read(paths.history)
     reference.add_expected(plan, events, paths.programs)
-    return report.conclude(plan, events, out)
+    return results.conclude(plan, events, out)

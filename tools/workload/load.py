@@ -94,7 +94,7 @@ def _check_vms(groups, hosts):
 
 
 def _check_faults(workload, hosts):
-    targets = ["any", "source", "destination", *schema.CONTROL_TARGETS, *hosts]
+    targets = [*schema.HOST_TARGETS, *schema.CONTROL_TARGETS, *hosts]
     destroyed_members = 0
     for i, fault in enumerate(workload.faults):
         _check_group(fault.target, targets, f"faults.{i}.target")

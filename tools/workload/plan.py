@@ -5,7 +5,8 @@ import heapq
 import random
 from dataclasses import dataclass
 
-from . import hollow, schema
+from . import schema
+from .hollow.processes import deal
 
 MIB = 1 << 20
 PAGE = 4096
@@ -60,23 +61,15 @@ class Plan:
         # No dash, so that no group's host can have one of these names.
         self.controllers = [f"controller{i}" for i in range(workload.controllers)]
         self.store_members = [f"store{i}" for i in range(workload.store_members)]
-        self.hosts = {}
-        self.vms = {}
-        for group in workload.hosts:
-            for i in range(group.count):
-                host = Host(f"{group.group}-{i}", f"{group.group}-rack-{i % group.racks}", group)
-                self.hosts[host.name] = host
-        used = collections.Counter()
-        for group in workload.vms:
-            draws = self.random("vms", group.group)
-            homes = _spread(group, self.hosts_of(group.on), used)
-            draws.shuffle(homes)
-            for i, host in enumerate(homes):
-                vm = Vm(f"{group.group}-{i}", group, host, group.size_spread ** draws.uniform(-1, 1))
-                self.vms[vm.name] = vm
+        self.hosts = {host.name: host for host in self._expand_hosts()}
+        self.vms = {vm.name: vm for vm in self._expand_vms()}
         self.real_hosts = [host for host in self.hosts.values() if not host.group.hollow]
         self.real_vms = [vm for vm in self.vms.values() if not vm.hollow]
-        self.hollow_shares = hollow.deal(self)
+        # The hosts of each, by its name.
+        self.hollow_processes = deal(self.hosts.values())
+        # The names of all that have a program and an address of their own.
+        self.nodes = [*self.store_members, *self.controllers]
+        self.nodes += [*(host.name for host in self.real_hosts), *self.hollow_processes]
 
     def random(self, *purpose):
         """A stream for each purpose, so that one part's draws never shift another's."""
@@ -88,21 +81,43 @@ class Plan:
     def vms_of(self, group):
         return [vm for vm in self.vms.values() if vm.group.group == group]
 
+    def _expand_hosts(self):
+        for group in self.workload.hosts:
+            for i in range(group.count):
+                yield Host(f"{group.group}-{i}", f"{group.group}-rack-{i % group.racks}", group)
+
+    def _expand_vms(self):
+        slots_used = collections.Counter()
+        for group in self.workload.vms:
+            draws = self.random("vms", group.group)
+            homes = _spread(group, self.hosts_of(group.on), slots_used)
+            draws.shuffle(homes)
+            for i, host in enumerate(homes):
+                yield Vm(f"{group.group}-{i}", group, host, group.size_spread ** draws.uniform(-1, 1))
+
 
 def zipf_weights(count, exponent):
     return [rank**-exponent for rank in range(1, count + 1)]
 
 
-def _spread(group, hosts, used):
-    """A host for each VM: the next always goes to the host furthest below its share, or else the emptiest."""
+def _spread(group, hosts, slots_used):
+    """A host for each VM, in proportion to the hosts' weights as far as their slots allow (Webster's method).
+
+    Each VM goes to the host with the lowest (VMs given + 1/2) / weight, and of equals to the emptiest.
+    """
     weights = [max(weight, 1e-300) for weight in zipf_weights(len(hosts), group.host_skew)]
-    queue = [(0.5 / weights[i], used[host.name], i, 0) for i, host in enumerate(hosts)]
-    heapq.heapify(queue)
+    given = [0] * len(hosts)
+
+    def claim(i):
+        return (given[i] + 0.5) / weights[i], slots_used[hosts[i].name], i
+
+    queue = sorted(map(claim, range(len(hosts))))
     homes = []
     while len(homes) < group.count:
-        _, taken, i, given = heapq.heappop(queue)
-        if taken < hosts[i].group.vm_slots:
+        _, used, i = heapq.heappop(queue)
+        if used < hosts[i].group.vm_slots:
             homes.append(hosts[i])
-            used[hosts[i].name] += 1
-            heapq.heappush(queue, ((given + 1.5) / weights[i], taken + 1, i, given + 1))
+            given[i] += 1
+            slots_used[hosts[i].name] += 1
+            heapq.heappush(queue, claim(i))
     return homes

@@ -2,40 +2,30 @@
 
 import asyncio
 import functools
-import time
 
-from . import control_load, inspection, leftovers
+from . import schema
 from .clients import readers, writers
 from .clients.actions import Operator
 from .clients.api import Api, Refused
 from .clients.reports import Reports
+from .clock import Clock
 from .faults.schedule import Faults
 from .history import History
 from .messages import pb
+from .observers import control_load, leftovers
+from .observers.inspection import Inspector
+from .observers.tracker import Tracker
+from .observers.usage import ProgramDied, Usage
 from .specs import vm_spec
-from .tracker import Tracker
-from .usage import ProgramDied, Usage
 
 _POLL_S = 0.05
 _VMS_PER_CALL = 250
+_CREATE_CALLS_AT_ONCE = 4
 _NOT_RUNNING = [state for state in pb.Vm.State.values() if state != pb.Vm.RUNNING]
 
 
 class OutOfTime(Exception):
     pass
-
-
-class Clock:
-    """Seconds since all VMs ran, which is what at_s and limit_s count."""
-
-    def __init__(self):
-        self.zero = time.monotonic()
-
-    def now(self):
-        return time.monotonic() - self.zero
-
-    async def until(self, at_s):
-        await asyncio.sleep(max(0, at_s - self.now()))
 
 
 class Run:
@@ -45,13 +35,11 @@ class Run:
         self._history = History(fleet.paths.history)
         self._tracker = Tracker(fleet.paths.history)
         self._usage = Usage(fleet, self._tracker, self._history)
-        self._endpoints = [fleet.endpoint(name) for name in self._plan.controllers]
-        self._credentials = fleet.credentials("operator", "workload")
-        self._api = Api(self._endpoints, self._credentials)
-        look = functools.partial(leftovers.find, fleet, self._tracker, self._api)
-        self._reports = Reports(self._api, self._history, look)
-        self._survey = functools.partial(inspection.survey, self._tracker, fleet.paths, self._history)
-        self._operator = Operator(self._plan, self._api, self._reports, self._history, self._survey)
+        self._inspector = Inspector(fleet.paths.run, self._tracker, self._history)
+        self._api = Api(fleet.controller_endpoints, fleet.operator_credentials)
+        find_leftovers = functools.partial(leftovers.find, fleet, self._tracker, self._api)
+        self._reports = Reports(self._api, self._history, find_leftovers)
+        self._operator = Operator(self._plan, self._api, self._reports, self._history, self._inspector)
         self._faults = Faults(fleet, self._tracker, self._api, self._history)
         self._workers = []
         self._waiting_for = ""
@@ -61,9 +49,7 @@ class Run:
         finished = False
         try:
             async with asyncio.TaskGroup() as tasks:
-                watchers = (self._tracker.follow, self._usage.watch, self._reports.watch, self._faults.points.serve)
-                background = [tasks.create_task(watcher()) for watcher in watchers]
-                background.append(tasks.create_task(control_load.sample(self._fleet, self._history)))
+                background = [tasks.create_task(work) for work in self._background()]
                 await self._stages()
                 finished = True
                 for task in background:
@@ -80,13 +66,20 @@ class Run:
             await self._api.close()
         return finished
 
+    def _background(self):
+        yield self._tracker.follow()
+        yield self._usage.watch()
+        yield self._reports.watch()
+        yield self._faults.points.serve()
+        yield control_load.sample(self._fleet, self._history)
+
     async def _stages(self):
-        # These two limits only keep a broken service from hanging the run.
+        # The patience of the first stage and the last only keeps a broken service from hanging the run.
         state_gib = sum(vm.nonzero_bytes for vm in self._plan.real_vms) / (1 << 30)
         patience_s = 60 + 10 * state_gib + (len(self._plan.hosts) + len(self._plan.vms)) / 200
         await self._within(patience_s, "starting", self._start())
         await self._within(self._plan.workload.limit_s, "limit_s", self._act())
-        await self._within(patience_s, "the last look", self._finish())
+        await self._within(patience_s, "the last look", self._take_last_look())
 
     async def _within(self, seconds, stage, work):
         try:
@@ -108,11 +101,11 @@ class Run:
         self._waiting_for = "the VMs to be created"
         await self._create_vms()
         await self._all_vms_running()
-        if any(hasattr(action, "migrate") for action in self._plan.workload.actions):
-            await self._survey(self._plan.hosts)
+        if any(isinstance(action, schema.Migrate) for action in self._plan.workload.actions):
+            await self._inspector.record_sizes(self._plan.hosts)
         if self._fleet.with_role("host"):
             self._workers += await writers.start(self._plan, self._fleet.paths)
-        self._workers += await readers.start(self._plan, self._fleet.paths, self._endpoints, self._credentials)
+        self._workers += await readers.start(self._fleet)
 
     async def _all_hosts_up(self):
         missing = set(self._plan.hosts)
@@ -139,7 +132,7 @@ class Run:
                 ]
                 await self._api.call("CreateVms", pb.CreateVmsRequest(vms=requests), timeout_s=30)
 
-        await asyncio.gather(*(create_batches() for _ in range(4)))
+        await asyncio.gather(*(create_batches() for _ in range(_CREATE_CALLS_AT_ONCE)))
 
     async def _all_vms_running(self):
         """By their own processes' word, and then by the service's."""
@@ -165,11 +158,11 @@ class Run:
             tasks.create_task(self._faults.inflict(clock, actions))
         await self._all_vms_running()
 
-    async def _finish(self):
+    async def _take_last_look(self):
         self._waiting_for = "the clients' last reads"
         await asyncio.gather(*(worker.finish() for worker in self._workers))
         self._waiting_for = "the VMs' audits"
-        await inspection.audit(self._tracker, self._fleet.paths, self._history)
+        await self._inspector.audit()
         while held := await self._hosts_that_hold_something():
             self._waiting_for = f"{held[0]} to let go of a migration that has ended"
             await asyncio.sleep(_POLL_S)
@@ -179,7 +172,7 @@ class Run:
     async def _hosts_that_hold_something(self):
         hosts = await self._api.list("ListHosts", pb.ListHostsRequest())
         reserving = [host.spec.name for host in hosts if host.reserved_slots and host.state != pb.Host.FENCED]
-        return reserving + [host for host, attempts in self._tracker.open_on.items() if attempts]
+        return reserving + list(self._tracker.migrating_hosts())
 
     async def _compare_owners(self):
         owners = {vm.name: vm.host for vm in await self._api.list("ListVms", pb.ListVmsRequest())}
@@ -191,4 +184,7 @@ class Run:
 
 
 def _leaves(error):
-    return [leaf for each in error.exceptions for leaf in _leaves(each)] if hasattr(error, "exceptions") else [error]
+    """Each task group that an error has passed through has wrapped it once more."""
+    if not isinstance(error, BaseExceptionGroup):
+        return [error]
+    return [leaf for each in error.exceptions for leaf in _leaves(each)]

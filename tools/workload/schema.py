@@ -10,10 +10,14 @@ from . import CannotRun
 
 NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,47}")
 PHASES = ("setup", "precopy", "paused", "handover", "cleanup")
+ROLES = ("source", "destination")
 CRASHES = ("crash", "power_loss", "old_disk", "empty_disk", "destroy")
+# They end a node's program.
+DEATHS = ("kill", *CRASHES)
 PAIR_FAULTS = ("cut_peer", "cut_replies", "corrupt")
 NETWORK_FAULTS = ("cut_off", "cut_peer", "cut_replies", "slow_link")
 DISK_LOSSES = ("old_disk", "empty_disk", "destroy")
+HOST_TARGETS = ("any", *ROLES)
 CONTROL_TARGETS = ("controller", "store", "store_all")
 FINAL_REASONS = ("stalled", "pause_budget", "legacy_regrowth", "incompatible")
 REASONS = (*FINAL_REASONS, "deadline", "peer_lost", "checksum", "no_capacity", "cancelled")

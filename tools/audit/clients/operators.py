@@ -5,9 +5,9 @@ import itertools
 import time
 
 from google.protobuf.json_format import MessageToDict
-from workload.clients.worker import serve
 from workload.history import History
 from workload.load import from_document
+from workload.machine.worker import serve
 from workload.plan import Plan
 from workload.specs import vm_spec
 

@@ -4,9 +4,9 @@ import asyncio
 import itertools
 import time
 
-from workload.clients.worker import serve, sleep_unless
 from workload.history import History
 from workload.load import from_document
+from workload.machine.worker import serve, sleep_unless
 from workload.plan import Plan
 
 from . import guests

@@ -10,7 +10,7 @@ _SOON_AFTER_S = 10
 
 
 def compute(timeline):
-    if not timeline.plan.hollow_shares:
+    if not timeline.plan.hollow_processes:
         return None
     loads = timeline.events["load"]
     cores = {
@@ -38,7 +38,7 @@ def _served_again_s(timeline):
         ):
             if before["controller"] in struck and before["t"] <= fault.began < after["t"]:
                 # One that outlasted a short pause may move much later, for some other reason.
-                if fault.kind in ("kill", *schema.CRASHES) or after["t"] < fault.healed + _SOON_AFTER_S:
+                if fault.kind in schema.DEATHS or after["t"] < fault.healed + _SOON_AFTER_S:
                     yield after["t"] - fault.began
 
 

@@ -98,7 +98,7 @@ class Timeline:
 
     def _on_fault(self, event):
         self._faults[event["id"]] = Fault(event["kind"], event["hosts"], event.get("vm"), event["t"])
-        if event["kind"] in ("kill", *schema.CRASHES):
+        if event["kind"] in schema.DEATHS:
             for attempt in self._latest_attempt.values():
                 if attempt.source in event["hosts"] or attempt.destination in event["hosts"]:
                     attempt.streaming_until = attempt.streaming_until or event["t"]

@@ -18,13 +18,12 @@ _BAD_MOMENT = ("FAILED_PRECONDITION", "ALREADY_EXISTS", "RESOURCE_EXHAUSTED")
 
 
 class Operator:
-    def __init__(self, plan, api, reports, history, survey):
-        """`survey(hosts)` records the size of every VM that is on those hosts."""
+    def __init__(self, plan, api, reports, history, inspector):
         self._plan = plan
         self._api = api
         self._reports = reports
         self._history = history
-        self._survey = survey
+        self._inspector = inspector
         self._settings = progress_pb.Settings(
             pause_budget_ms=int(plan.workload.pause_budget_ms),
             deadline_ms=math.ceil(min(plan.workload.deadline_s, _LONGEST_DEADLINE_S) * 1000),
@@ -63,7 +62,7 @@ class Operator:
             limits=pb.DrainLimits(parallel=action.parallel, at_once=action.at_once and action.parallel > 0),
             settings=self._settings,
         )
-        await self._survey(hosts)
+        await self._inspector.record_sizes(hosts)
         asked = time.monotonic()
         drain = await self._api.call("StartDrain", request, timeout_s=5)
         self._history.record("drain", t=asked, drain=drain.name, hosts=hosts, at_s=action.at_s)

@@ -7,25 +7,29 @@ import random
 import time
 
 from ..history import History
+from ..machine.worker import Worker, serve, sleep_unless
 from ..messages import pb
 from ..plan import zipf_weights
 from .api import Api, Refused
-from .worker import Worker, serve, sleep_unless
 
 _CALLS_S = 10
 _CLIENTS_PER_WORKER = 15
 
 
-async def start(plan, paths, endpoints, credentials):
+async def start(fleet):
+    plan = fleet.plan
     clients = range(plan.workload.api_clients)
     count = math.ceil(len(clients) / _CLIENTS_PER_WORKER)
-    settings = {"seed": plan.workload.seed, "history_path": paths.history, "credentials": credentials}
     vms = [(vm.name, vm.host.name) for vm in plan.vms.values()] if count else []
     plan.random("popularity").shuffle(vms)
-    return [
-        await Worker.start(__name__, clients=list(clients[i::count]), vms=vms, endpoints=endpoints, **settings)
-        for i in range(count)
-    ]
+    settings = {
+        "vms": vms,
+        "seed": plan.workload.seed,
+        "endpoints": fleet.controller_endpoints,
+        "credentials": fleet.operator_credentials,
+        "history_path": fleet.paths.history,
+    }
+    return [await Worker.start(__name__, clients=list(clients[i::count]), **settings) for i in range(count)]
 
 
 def _calls(draws, vms, popularity):

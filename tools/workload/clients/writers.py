@@ -11,8 +11,8 @@ import random
 import time
 
 from ..history import History, Tail
+from ..machine.worker import Worker, serve, sleep_unless
 from . import guest
-from .worker import Worker, serve, sleep_unless
 
 SLOTS = 256
 _READS_PER_WRITE = 0.5

@@ -4,7 +4,8 @@ import asyncio
 import time
 from dataclasses import dataclass
 
-from .. import schema, store_metrics
+from .. import schema
+from ..observers import store_metrics
 from .points import Held
 
 _POLL_S = 0.02

@@ -77,7 +77,7 @@ class Fabric:
         self._links = {}
         self.core = Namespace()
         self.racks = []
-        self._add_rack(0, [(name, 0) for name in (*plan.controllers, *plan.store_members, *plan.hollow_shares)])
+        self._add_rack(0, [(name, 0) for name in (*plan.controllers, *plan.store_members, *plan.hollow_processes)])
         members = collections.defaultdict(list)
         for host in plan.real_hosts:
             members[host.rack].append((host.name, host.group.link_mbit))

@@ -10,7 +10,7 @@ import itertools
 import json
 import tomllib
 
-from .. import CannotRun, reference, report, schema
+from .. import CannotRun, reference, results, schema
 from .share import EVENTS
 
 _TIMES = ("t", "t_all", "t_call", "t_started")
@@ -38,7 +38,7 @@ def merge(plan, programs, arguments):
     declared = _read_faults(arguments.faults) if arguments.faults else ()
     events = combine(shares, declared, arguments.clock_error_ms / 1000)
     reference.add_expected(plan, events, programs)
-    return report.conclude(plan, events, arguments.out)
+    return results.conclude(plan, events, arguments.out)
 
 
 def read_share(path):

@@ -5,14 +5,15 @@ import os
 import signal
 import time
 
-from .. import CannotRun, inspection
+from .. import CannotRun
 from ..clients import writers
-from ..clients.worker import sleep_unless
 from ..fleet import Fleet, Paths
 from ..history import History
 from ..machine import linux, sandbox
-from ..tracker import Tracker
-from ..usage import ProgramDied, Usage
+from ..machine.worker import sleep_unless
+from ..observers.inspection import Inspector
+from ..observers.tracker import Tracker
+from ..observers.usage import ProgramDied, Usage
 from .layout import Layout
 
 EVENTS = "events.jsonl"
@@ -97,7 +98,7 @@ async def _serve(fleet, history, out):
             load = await _machine_load(finishing)
             async with asyncio.timeout(_LAST_LOOK_S):
                 await asyncio.gather(*(worker.finish() for worker in workers))
-                await inspection.audit(tracker, fleet.paths, history)
+                await Inspector(fleet.paths.run, tracker, history).audit()
             usage.record()
             history.record("machine", nodes=list(fleet.nodes), **load)
             if len(fleet.with_role("host")) == len(fleet.nodes):

@@ -3,7 +3,7 @@
 import asyncio
 
 from . import store_metrics
-from .machine.node import Census
+from ..machine.node import Census
 
 _EVERY_S = 5
 _COUNTERS = {"puts": b"etcd_debugging_mvcc_put_total ", "commits": b"etcd_server_proposals_applied_total "}

@@ -1,54 +1,9 @@
-"""Hollow hosts (docs/hollow-hosts.md): dealing them out to processes, and making one of them suffer a fault."""
+"""Makes a hollow host suffer a fault, by giving orders to the process that runs it."""
 
 import asyncio
 import collections
 import json
-import math
 import socket
-
-# One thread runs them all. With more, redialling after a controller's death holds up their migrations.
-HOSTS_PER_PROCESS = 2000
-
-
-def deal(plan):
-    """The hosts of each process, by its name. A rack stays whole unless it is too large, and busy groups are spread."""
-    racks = collections.defaultdict(list)
-    for host in plan.hosts.values():
-        if host.group.hollow:
-            racks[host.rack].append(host)
-    pieces = [
-        rack[start : start + HOSTS_PER_PROCESS]
-        for rack in racks.values()
-        for start in range(0, len(rack), HOSTS_PER_PROCESS)
-    ]
-    # Even a small fleet has two, so that it uses a trunk.
-    count = min(len(pieces), max(2, math.ceil(sum(map(len, pieces)) / HOSTS_PER_PROCESS)))
-    shares = [[] for _ in range(count)]
-    for piece in pieces:
-        min(shares, key=len).extend(piece)
-    return {f"hollow{i}": share for i, share in enumerate(shares)}
-
-
-def describe(plan, hosts):
-    """A Share of proto/baton/hollow.proto. The parts of a rack that was split each get their part of its uplink."""
-    network = plan.workload.network
-    whole = collections.Counter(host.rack for host in plan.hosts.values())
-    here = collections.Counter(host.rack for host in hosts)
-    uplink_mbit = network.rack_uplink_mbit * (1 - network.tenant_share)
-    return {
-        "uplink_mbit": {rack: uplink_mbit * count / whole[rack] for rack, count in here.items()},
-        "hosts": [{"spec": _spec(host), "link_mbit": host.group.link_mbit} for host in hosts],
-    }
-
-
-def _spec(host):
-    return {
-        "name": host.name,
-        "rack": host.rack,
-        "vm_slots": host.group.vm_slots,
-        "device_models": list(host.group.device_models),
-        "protocol": f"PROTOCOL_{host.group.protocol.upper()}",
-    }
 
 
 class Orders:

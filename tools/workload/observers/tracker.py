@@ -4,7 +4,7 @@ import asyncio
 import collections
 from dataclasses import dataclass, field
 
-from .history import Tail
+from ..history import Tail
 
 POLL_S = 0.01
 
@@ -42,6 +42,9 @@ class Tracker:
     def catch_up(self):
         for event in self._tail.read():
             getattr(self, f"_on_{event['ev']}")(event)
+
+    def migrating_hosts(self):
+        return (host for host, attempts in self.open_on.items() if attempts)
 
     def agent_lost(self, host):
         """What an agent held of its attempts was in its memory."""

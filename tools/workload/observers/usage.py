@@ -4,7 +4,7 @@ import asyncio
 import collections
 import time
 
-from .machine.node import Census
+from ..machine.node import Census
 from .tracker import POLL_S
 
 _SWEEP_S = 0.5
@@ -27,7 +27,7 @@ class Usage:
     async def watch(self):
         swept = 0
         while True:
-            self._meter({host for host, attempts in self._tracker.open_on.items() if attempts})
+            self._meter(set(self._tracker.migrating_hosts()))
             if time.monotonic() > swept + _SWEEP_S:
                 self._sweep()
                 swept = time.monotonic()

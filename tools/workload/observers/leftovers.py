@@ -2,10 +2,10 @@
 
 import os
 
-from .clients import guest
-from .machine import linux
-from .machine.node import Census
-from .messages import pb
+from ..clients import guest
+from ..machine import linux
+from ..machine.node import Census
+from ..messages import pb
 
 
 async def find(fleet, tracker, api, migration):
