@@ -3,15 +3,17 @@ target_include_directories(baton_memory_store PUBLIC ${PROJECT_SOURCE_DIR})
 baton_test(memory_store_test SOURCES memory_store_test.cc USES baton_memory_store)
 
 baton_library(baton_simulator
-  SOURCES alone.cc campaign.cc controller.cc copy_checker.cc drain_checker.cc faults.cc gate_checker.cc host.cc
-          migration_checker.cc network.cc operator.cc peer_links.cc records.cc scenario.cc storm.cc trial.cc world.cc
+  SOURCES alone.cc campaign.cc controller.cc controller_stream.cc copy_checker.cc drain_checker.cc faults.cc
+          gate_checker.cc host.cc migration_checker.cc network.cc operator.cc peer_links.cc records.cc scenario.cc
+          storm.cc trial.cc world.cc
   USES baton_agent baton_control baton_memory_store)
 
 add_executable(baton-simulate main.cc)
 target_link_libraries(baton-simulate PRIVATE baton_simulator CLI11::CLI11)
 
-baton_test(simulator_test SOURCES crowded_link_test.cc simulator_test.cc stage.cc starved_control_plane_test.cc
-           USES baton_simulator)
+baton_test(simulator_test
+  SOURCES alone_test.cc crowded_link_test.cc simulator_test.cc stage.cc starved_control_plane_test.cc
+  USES baton_simulator)
 string(COMPARE NOTEQUAL "${BATON_SANITIZE}" "" sanitized)
 target_compile_definitions(simulator_test PRIVATE BATON_SANITIZED=${sanitized})
 # Addresses and hash seeds differ between processes, and must make no difference.

@@ -20,6 +20,7 @@ Undo over_at_once() {
   return undone_by([] {});
 }
 
+// In force for as long as the count is above zero.
 Undo counted(int& count) {
   ++count;
   return undone_by([&count] { --count; });
@@ -61,12 +62,12 @@ Undo kill(const Target& at) {
 }
 
 Undo crash(const Target& at) {
-  at.host.crash(false);
+  at.host.crash(/*power_lost=*/false);
   return restart_later(at.host);
 }
 
 Undo power_loss(const Target& at) {
-  at.host.crash(true);
+  at.host.crash(/*power_lost=*/true);
   return restart_later(at.host);
 }
 
@@ -78,7 +79,7 @@ Undo empty_disk(const Target& at) {
 // The host is fenced. Some time later a new machine may take its name, and must if it is one of the first two.
 Undo destroy(const Target& at) {
   at.host.vms().wipe_disk();
-  at.host.crash(true);
+  at.host.crash(/*power_lost=*/true);
   return [at](const std::function<void()>& healed) {
     at.people.fence(at.host.name(), [at, healed] {
       const bool needed = &at.host == &at.world.hosts[0] || &at.host == &at.world.hosts[1];
@@ -150,7 +151,8 @@ Undo reset(const Target& at) {
 // By a power of two, which can be undone exactly.
 Undo slow_link(const Target& at) {
   double& rate = at.host.node().rate.bytes_per_s;
-  const double factor = rate < 2e6 ? 1 : at.world.random.one_of({4, 16, 64});
+  constexpr double kSlowAlready = 2e6;
+  const double factor = rate < kSlowAlready ? 1 : at.world.random.one_of({4, 16, 64});
   rate /= factor;
   // What was queued at the slow rate still leaves at that rate.
   return [at, &rate, factor](const std::function<void()>& healed) {
@@ -179,7 +181,7 @@ Undo run_out_of_memory(const Target& at) {
 }
 
 Undo crash_controller(const Target& at) {
-  at.controller.stop(at.world.random.chance(0.5));
+  at.controller.stop(/*power_lost=*/at.world.random.chance(0.5));
   return undone_by([at] { at.controller.start(); });
 }
 
@@ -204,7 +206,7 @@ Undo store_outage(const Target& at) {
 }
 
 Undo control_plane_power_loss(const Target& at) {
-  for (Controller& controller : at.world.controllers) controller.stop(true);
+  for (Controller& controller : at.world.controllers) controller.stop(/*power_lost=*/true);
   at.world.store.set_down(true);
   return undone_by([at] {
     at.world.store.set_down(false);

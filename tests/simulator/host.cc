@@ -2,6 +2,7 @@
 #include "tests/simulator/host.h"
 
 #include "host/agent.h"
+#include "tests/simulator/controller_stream.h"
 
 namespace baton::simulator {
 

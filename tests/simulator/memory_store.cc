@@ -161,16 +161,34 @@ void MemoryStore::announce_to(const std::shared_ptr<Caller>& caller) {
   // News that finds the follower still behind is delivered together with the next, as by a fresh listing.
   const bool relist = caller->last_news > now + weather.latency && random_.chance(0.5);
   caller->last_news = std::max(caller->last_news, now + (lags ? random_.up_to(weather.lag) : latency()));
-  caller->scheduler.at(caller->last_news, [this, caller = std::weak_ptr{caller}, writes = log_.size(),
-                                           revision = revision_, relist] {
-    if (caller.expired()) return;
-    relist ? catch_up(*caller.lock(), log_.size(), revision_, true) : catch_up(*caller.lock(), writes, revision, false);
-  });
+  caller->scheduler.at(caller->last_news,
+                       [this, caller = std::weak_ptr{caller}, writes = log_.size(), revision = revision_, relist] {
+                         if (caller.expired()) return;
+                         catch_up(*caller.lock(), relist ? log_.size() : writes, relist ? revision_ : revision, relist);
+                       });
 }
 
 bool MemoryStore::held(const std::string& key, size_t writes) const {
   while (writes > 0 && log_[writes - 1].entry.key != key) --writes;
   return writes > 0 && !log_[writes - 1].erased;
+}
+
+std::vector<MemoryStore::Write> MemoryStore::writes_under(const std::string& prefix, size_t from, size_t to) const {
+  std::vector<Write> writes;
+  std::ranges::copy_if(std::span{log_}.subspan(from, to - from), std::back_inserter(writes),
+                       [&](const Write& write) { return write.entry.key.starts_with(prefix); });
+  return writes;
+}
+
+std::vector<MemoryStore::Write> MemoryStore::as_listing(const std::vector<Write>& news, size_t seen) const {
+  std::map<std::string, Write> newest;
+  for (const Write& write : news) newest[write.entry.key] = write;
+  std::vector<Write> listing;
+  for (const auto& [key, write] : newest) {
+    // A listing cannot show that a key came and went.
+    if (!write.erased || held(key, seen)) listing.push_back(write);
+  }
+  return listing;
 }
 
 void MemoryStore::catch_up(Caller& caller, size_t writes, store::Revision revision, bool relist) {
@@ -179,19 +197,9 @@ void MemoryStore::catch_up(Caller& caller, size_t writes, store::Revision revisi
     const Caller::Following following = caller.followings[i];
     if (following.writes > writes) continue;
     caller.followings[i].writes = writes;
-    std::vector<Write> news;
-    for (size_t at = following.writes.value_or(0); at < writes; ++at) {
-      if (log_[at].entry.key.starts_with(following.prefix)) news.push_back(log_[at]);
-    }
-    if (relist || !following.writes) {
-      std::map<std::string, Write> newest;
-      for (const Write& write : news) newest[write.entry.key] = write;
-      news.clear();
-      for (const auto& [key, write] : newest) {
-        // A listing cannot show that a key came and went.
-        if (!write.erased || held(key, following.writes.value_or(0))) news.push_back(write);
-      }
-    }
+    const size_t seen = following.writes.value_or(0);
+    std::vector<Write> news = writes_under(following.prefix, seen, writes);
+    if (relist || !following.writes) news = as_listing(news, seen);
     for (const auto& [entry, erased] : news) {
       erased ? following.follower->on_erase(entry.key, entry.revision) : following.follower->on_put(entry);
     }

@@ -72,6 +72,9 @@ class MemoryStore {
   void announce_to(const std::shared_ptr<Caller>& caller);
   // Whether the key existed after that many writes.
   bool held(const std::string& key, size_t writes) const;
+  std::vector<Write> writes_under(const std::string& prefix, size_t from, size_t to) const;
+  // What a fresh listing shows of the news, to a follower that has had the first `seen` writes.
+  std::vector<Write> as_listing(const std::vector<Write>& news, size_t seen) const;
   void catch_up(Caller& caller, size_t writes, store::Revision revision, bool relist);
   Duration latency() { return weather.latency / 2 + random_.up_to(weather.latency / 2); }
 

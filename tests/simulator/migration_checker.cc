@@ -165,9 +165,8 @@ bool MigrationChecker::waits_for_a_slot(const std::string& name, const Migration
   };
   const v1::Migration& report = records.migrations.at(name);
   const auto could_take_it = [&](const auto& host) {
-    const auto bars_it = [&](const auto& drain) { return std::ranges::count(drain.second.hosts(), host.first) > 0; };
     return host.first != report.source() && host.second.spec().protocol() == v1::PROTOCOL_REUSABLE &&
-           !host.second.fenced() && std::ranges::none_of(records.drains, bars_it) && !is_full(host.first);
+           !host.second.fenced() && !records.is_barred(host.first) && !is_full(host.first);
   };
   return is_full(report.destination()) &&
          (records.pinned.contains(name) || std::ranges::none_of(records.hosts, could_take_it));
@@ -224,10 +223,8 @@ void MigrationChecker::check_excused(const v1::Migration& report, const Migratio
   const bool withdrawn = failure.reason() == v1::REASON_PEER_LOST;
   if (timed_out && withdrawn && world_.faults.hit(FaultHistory::kControlPlane, *migration.started)) return;
   // So may a drain that has taken that attempt's destination away.
-  const auto bars_it = [&](const auto& drain) {
-    return std::ranges::count(drain.second.hosts(), report.destination()) > 0;
-  };
-  if (failure.reason() == v1::REASON_NO_CAPACITY && std::ranges::any_of(world_.records.drains, bars_it)) return;
+  if (failure.reason() == v1::REASON_NO_CAPACITY && world_.records.is_barred(report.destination())) return;
+
   const bool delayed = world_.faults.hit_anything(*migration.started) && may_follow_from_delay(failure.reason());
   const bool blames_a_fault = failure.reason() == v1::REASON_PEER_LOST || failure.reason() == v1::REASON_CHECKSUM;
   const bool was_easy = easy_.contains(migration.vm) && !migration.retuned && !migration.attempts.empty();

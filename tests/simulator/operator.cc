@@ -12,6 +12,10 @@ v1::ChangeRequest change_of(const std::string& name) {
   return request;
 }
 
+bool takes_nothing_back(const v1::Migration& earlier, const v1::Migration& later) {
+  return later.attempts() >= earlier.attempts() && (!is_finished(earlier) || later.state() == earlier.state());
+}
+
 }  // namespace
 
 void Operator::keep_vms() {
@@ -130,9 +134,7 @@ void Operator::look_at_something() {
   client_.get(&Api::get_migration, name, [this, name](const absl::StatusOr<v1::Migration>& first) {
     if (!first.ok()) return;
     client_.get(&Api::get_migration, name, [this, first = *first](const absl::StatusOr<v1::Migration>& second) {
-      if (second.ok() && second->attempts() >= first.attempts() &&
-          (!is_finished(first) || second->state() == first.state()))
-        return;
+      if (second.ok() && takes_nothing_back(first, *second)) return;
       world_.log.violate("promise 6", "a second look at {} showed less than the first", first.name());
     });
   });
@@ -167,20 +169,19 @@ void Operator::drain() {
   request.mutable_limits()->set_parallel(world_.random.one_of({0, 0, 1, 2, 4, 60}));
   request.mutable_limits()->set_at_once(request.limits().parallel() > 0 && world_.random.chance(0.5));
   *request.mutable_settings() = scenario_.settings;
-  client_.change(&Api::start_drain, request,
-                 [this, hosts = request.selector()](const absl::StatusOr<v1::Drain>& drain) {
-                   if (!drain.ok()) return;
-                   const std::string& name = drain->name();
-                   if (!world_.records.drains.contains(name))
-                     world_.log.violate("promise 6", "{} is not in the store", name);
-                   if (world_.random.chance(0.3))
-                     world_.after(world_.random.up_to(1s), [this, name] { steer_drain(name); });
-                   v1::UndrainHostsRequest undrain;
-                   *undrain.mutable_selector() = hosts;
-                   if (world_.random.chance(0.1)) return;
-                   world_.after(world_.random.spread(500ms, 8s),
-                                [this, undrain] { client_.change(&Api::undrain_hosts, undrain); });
-                 });
+  client_.change(&Api::start_drain, request, [this, hosts = request.selector()](const auto& started) {
+    if (started.ok()) on_drain_started(started->name(), hosts);
+  });
+}
+
+// Some drains are meddled with, and most hosts are soon given back.
+void Operator::on_drain_started(const std::string& name, const v1::HostSelector& hosts) {
+  if (!world_.records.drains.contains(name)) world_.log.violate("promise 6", "{} is not in the store", name);
+  if (world_.random.chance(0.3)) world_.after(world_.random.up_to(1s), [this, name] { steer_drain(name); });
+  if (world_.random.chance(0.1)) return;
+  v1::UndrainHostsRequest undrain;
+  *undrain.mutable_selector() = hosts;
+  world_.after(world_.random.spread(500ms, 8s), [this, undrain] { client_.change(&Api::undrain_hosts, undrain); });
 }
 
 void Operator::steer_drain(const std::string& name) {

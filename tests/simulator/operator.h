@@ -32,6 +32,7 @@ class Operator {
   void migrate_any();
   void cancel_or_retune();
   void drain();
+  void on_drain_started(const std::string& name, const v1::HostSelector& hosts);
   void steer_drain(const std::string& name);
   void delete_vm();
   void write_to(const VmName& vm);

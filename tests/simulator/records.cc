@@ -34,6 +34,11 @@ Records::Records(MemoryStore& store, const Witnesses& witnesses, Log& log) : wit
   store.on_write = [this](const std::string& key, const store::Entry* entry) { on_write(key, entry); };
 }
 
+bool Records::is_barred(const std::string& host) const {
+  const auto bars_it = [&](const auto& drain) { return std::ranges::count(drain.second.hosts(), host) > 0; };
+  return std::ranges::any_of(drains, bars_it);
+}
+
 void Records::on_write(std::string_view key, const store::Entry* entry) {
   const std::string name{key.substr(key.rfind('/') + 1)};
   if (key.starts_with(control::keys::kVm)) {

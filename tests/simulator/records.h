@@ -18,6 +18,8 @@ class Records {
  public:
   Records(MemoryStore& store, const Witnesses& witnesses, Log& log);
 
+  bool is_barred(const std::string& host) const;
+
   // Each by name.
   std::map<std::string, cluster::VmRecord> vms;
   std::map<std::string, cluster::HostRecord> hosts;

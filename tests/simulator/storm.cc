@@ -64,19 +64,28 @@ void Storm::strike_soon(Aim aim, Duration within) {
   world_.after(delay, [this, aim = std::move(aim)] { strike(aim); });
 }
 
+// Tells the checkers who is hit. Returns the numbers by which to end the fault.
+std::vector<size_t> Storm::note_fault(FaultKind::Hits hits, const Aim& aim) {
+  using enum FaultKind::Hits;
+  std::vector<size_t> noted;
+  if (hits != kControlPlane) noted.push_back(world_.faults.begin(aim.host));
+  if (hits == kHostAndPeer) noted.push_back(world_.faults.begin(aim.peer));
+  if (hits == kControlPlane || hits == kHostAndControlPlane) {
+    noted.push_back(world_.faults.begin(FaultHistory::kControlPlane));
+  }
+  return noted;
+}
+
 void Storm::strike(Aim aim) {
   if (world_.now() >= end_ || unhealed_ == kMostAtOnce) return;
   if (world_.random.chance(0.5)) std::swap(aim.host, aim.peer);
   const FaultKind& kind = *world_.random.pick(kinds_);
   Controller& controller = world_.random.pick(world_.controllers);
-  const bool on_hosts = kind.hits != FaultKind::Hits::kControlPlane;
-  std::vector noted{world_.faults.begin(on_hosts ? aim.host : FaultHistory::kControlPlane)};
-  if (kind.hits == FaultKind::Hits::kHostAndPeer) noted.push_back(world_.faults.begin(aim.peer));
-  if (kind.hits == FaultKind::Hits::kHostAndControlPlane)
-    noted.push_back(world_.faults.begin(FaultHistory::kControlPlane));
+  const std::vector<size_t> noted = note_fault(kind.hits, aim);
   const std::string what =
-      on_hosts ? fmt::format("{} {} (peer {}, {})", kind.name, aim.host.value, aim.peer.value, aim.vm.value)
-               : fmt::format("{} {}", kind.name, controller.node().name);
+      kind.hits == FaultKind::Hits::kControlPlane
+          ? fmt::format("{} {}", kind.name, controller.node().name)
+          : fmt::format("{} {} (peer {}, {})", kind.name, aim.host.value, aim.peer.value, aim.vm.value);
   world_.log.trace("FAULT", "{}", what);
   world_.log.reach("fault", kind.name);
   world_.log.reach("aim", aim.moment);

@@ -27,6 +27,7 @@ class Storm final : public Witness {
 
   void strike_soon(Aim aim, Duration within);
   void strike(Aim aim);
+  std::vector<size_t> note_fault(FaultKind::Hits hits, const Aim& aim);
 
   World& world_;
   Operator& people_;

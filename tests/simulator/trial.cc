@@ -65,9 +65,8 @@ class Trial {
       const std::string from = world_.records.vms.at(vm.name.value).owner();
       people_.migrate(vm.name);
       demand(kTimeToSettle, [this] { return unsettled(); });
-      demand({}, [&] {
-        return complain_if(checkers_.copies.running_on(vm.name) == HostName{from}, vm.name.value + " is stuck");
-      });
+      const bool stuck = checkers_.copies.running_on(vm.name) == HostName{from};
+      demand(0s, [&] { return complain_if(stuck, vm.name.value + " is stuck"); });
     }
   }
 
