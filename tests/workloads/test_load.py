@@ -17,7 +17,7 @@ def smoke(*overrides, seed=None):
     return load(WORKLOADS / "smoke.toml", seed, overrides)
 
 
-@pytest.mark.parametrize("path", sorted(WORKLOADS.glob("*.toml")), ids=lambda path: path.stem)
+@pytest.mark.parametrize("path", sorted(WORKLOADS.rglob("*.toml")), ids=lambda path: path.stem)
 def test_every_workload_in_the_repository_is_valid(path):
     assert load(path).name == path.stem
 
@@ -47,6 +47,7 @@ def test_every_workload_in_the_repository_is_valid(path):
         ("faults=[{kind='flood'}]", "faults.0.kind"),
         ("faults=[{kind='kill', target='nobody'}]", "faults.0.target"),
         ("faults=[{kind='empty_disk', target='store'}]", "faults.0.target"),
+        ("faults=[{kind='corrupt', target='controller'}]", "faults.0.target"),
     ],
 )
 def test_an_invalid_file_is_refused_naming_the_key(override, named):
@@ -60,6 +61,14 @@ def test_a_minority_of_the_store_may_lose_its_disks_but_no_more():
         smoke("store_members=3", "faults=[{kind='old_disk', target='store_all'}]")
     with pytest.raises(CannotRun, match="majority"):
         smoke("store_members=3", "faults=[{kind='destroy', target='store', every_s=5, times=2}]")
+
+
+@pytest.mark.parametrize("key, target, fewest", [("controllers", "controller", 2), ("store_members", "store", 3)])
+def test_the_control_plane_may_not_be_destroyed_beyond_working(key, target, fewest):
+    destroy = f"faults=[{{kind='destroy', target='{target}'}}]"
+    smoke(f"{key}={fewest}", destroy)
+    with pytest.raises(CannotRun, match="would leave no"):
+        smoke(f"{key}={fewest - 1}", destroy)
 
 
 def test_overrides_pick_items_by_index_or_group_and_make_missing_tables():

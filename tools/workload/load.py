@@ -1,5 +1,6 @@
 """Reads a workload file, applies the command line's overrides, and checks that its keys agree with each other."""
 
+import collections
 import math
 import re
 import tomllib
@@ -83,31 +84,42 @@ def _check_vms(groups, hosts):
         free[group.on] -= group.count
         if free[group.on] < 0:
             raise Invalid(f"vms.{i}.count", f"the hosts {group.on!r} are {-free[group.on]} vm_slots short")
-        for j, device in enumerate(group.devices):
-            path = f"vms.{i}.devices.{j}"
-            if device.count and device.model not in hosts[group.on].device_models:
-                raise Invalid(f"{path}.model", f"{device.model!r} is not in the device_models of {group.on!r}")
-            for name in ("regrow", "shrink"):
-                for k, rule in enumerate(getattr(device, name)):
-                    if getattr(rule, "on", "timer") == "timer" and rule.every_ms == 0 and rule.times != 1:
-                        raise Invalid(f"{path}.{name}.{k}.every_ms", "must be above 0, unless times is 1")
+        for j, devices in enumerate(group.devices):
+            _check_devices(devices, hosts[group.on], f"vms.{i}.devices.{j}")
+
+
+def _check_devices(devices, hosts, path):
+    if devices.count and devices.model not in hosts.device_models:
+        raise Invalid(f"{path}.model", f"{devices.model!r} is not in the device_models of {hosts.group!r}")
+    timers = {f"regrow.{k}": rule for k, rule in enumerate(devices.regrow) if rule.on == "timer"}
+    timers |= {f"shrink.{k}": rule for k, rule in enumerate(devices.shrink)}
+    for name, rule in timers.items():
+        if rule.every_ms == 0 and rule.times != 1:
+            raise Invalid(f"{path}.{name}.every_ms", "must be above 0, unless times is 1")
 
 
 def _check_faults(workload, hosts):
     targets = [*schema.HOST_TARGETS, *schema.CONTROL_TARGETS, *hosts]
-    destroyed_members = 0
+    destroyed = collections.Counter()
     for i, fault in enumerate(workload.faults):
-        _check_group(fault.target, targets, f"faults.{i}.target")
-        if fault.kind == "corrupt" and fault.target in schema.CONTROL_TARGETS:
-            raise Invalid(f"faults.{i}.target", "the kind 'corrupt' strikes a migration, so it needs a host")
-        if fault.kind not in schema.DISK_LOSSES or fault.target not in ("store", "store_all"):
-            continue
-        lost = workload.store_members if fault.target == "store_all" else 1
+        path = f"faults.{i}.target"
+        _check_group(fault.target, targets, path)
         if fault.kind == "destroy":
-            destroyed_members += (fault.times or math.inf) if fault.every_s else 1
-        if 2 * max(lost, destroyed_members) > workload.store_members:
-            raise Invalid(
-                f"faults.{i}.target",
-                f"the kind {fault.kind!r} would lose the disks of a majority of the {workload.store_members} "
-                "store_members",
-            )
+            destroyed[fault.target] += (fault.times or math.inf) if fault.every_s else 1
+        if fault.target in schema.CONTROL_TARGETS and (problem := _control_problem(workload, fault, destroyed)):
+            raise Invalid(path, f"the kind {fault.kind!r} {problem}")
+
+
+def _control_problem(workload, fault, destroyed):
+    """Why no service could pass with this fault of its controllers or its store, if that is so."""
+    members = workload.store_members
+    disks_lost = {"controller": 0, "store": 1, "store_all": members}[fault.target]
+    if fault.kind == "corrupt":
+        return "strikes a migration, so it needs a host"
+    if fault.kind in schema.DISK_LOSSES and 2 * disks_lost > members:
+        return f"would lose the disks of a majority of the {members} store_members"
+    if 2 * destroyed["store"] >= members:
+        return f"would leave no majority of the {members} store_members"
+    if destroyed["controller"] >= workload.controllers:
+        return f"would leave none of the {workload.controllers} controllers"
+    return None

@@ -12,8 +12,9 @@ NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,47}")
 PHASES = ("setup", "precopy", "paused", "handover", "cleanup")
 ROLES = ("source", "destination")
 CRASHES = ("crash", "power_loss", "old_disk", "empty_disk", "destroy")
-# They end a node's program.
+# After these a node's program is gone; after these or a pause, it does not run.
 DEATHS = ("kill", *CRASHES)
+STOPPAGES = ("pause", *DEATHS)
 PAIR_FAULTS = ("cut_peer", "cut_replies", "corrupt")
 NETWORK_FAULTS = ("cut_off", "cut_peer", "cut_replies", "slow_link")
 DISK_LOSSES = ("old_disk", "empty_disk", "destroy")
@@ -155,7 +156,7 @@ VERBS = {"drain": Drain, "undrain": Undrain, "migrate": Migrate, "cancel": Cance
 
 @table
 class Fault:
-    kind: str = key(one_of=("kill", "pause", "cut_off", "slow_link", *PAIR_FAULTS, *CRASHES))
+    kind: str = key(one_of=("cut_off", "slow_link", *PAIR_FAULTS, *STOPPAGES))
     target: str = "any"
     phase: str = key("any", one_of=("any", *PHASES))
     at_s: float = 0

@@ -7,35 +7,45 @@ import time
 from dataclasses import dataclass, field
 
 from .. import schema
+from ..clients.api import Api
+from ..fleet import Fleet
+from ..history import History
 from ..messages import pb
+from ..observers.tracker import Tracker
 
 
 @dataclass
 class Surroundings:
-    fleet: object
-    tracker: object
-    api: object
-    history: object
+    """What the effects of one run share."""
+
+    fleet: Fleet
+    tracker: Tracker
+    api: Api
+    history: History
     # By node: held while its disk is being worked on.
     disk_locks: dict = field(default_factory=lambda: collections.defaultdict(asyncio.Lock))
 
 
 class Effect:
+    """One firing of one fault: `strike`, then `settle`, and after `lasts_s`, `undo`."""
+
     def __init__(self, fault, shot, surroundings, snapshots):
         self._fault = fault
         self._shot = shot
         self._around = surroundings
         self._snapshots = snapshots
+        self.lasts_s = fault.for_s
         # What the history says of it.
         self.hosts = [node.name for node in shot.nodes]
         self.details = {}
-        self.lasts_s = fault.for_s
+        self.took_effect = None
 
     def strike(self):
-        """Quick, since an agent may be waiting. Returns the time at which it had taken effect."""
+        """Quick, since an agent may be waiting."""
         for node in self._shot.nodes:
             node.faults[self._fault.kind] += 1
-        return self._strike() or time.monotonic()
+        self._strike()
+        self.took_effect = self.took_effect or time.monotonic()
 
     async def settle(self):
         """The slow part, if any, which happens while the fault lasts."""
@@ -43,7 +53,7 @@ class Effect:
     async def undo(self):
         for node in self._shot.nodes:
             node.faults[self._fault.kind] -= 1
-            if not any(node.faults[kind] for kind in ("kill", "pause", *schema.CRASHES)):
+            if not any(node.faults[kind] for kind in schema.STOPPAGES):
                 node.start()
 
 
@@ -80,10 +90,9 @@ class Crash(Effect):
         for node in self._shot.nodes:
             self._strike_disk(node)
         # Nothing of theirs will run again, and nobody else can have noticed yet.
-        dead = time.monotonic()
+        self.took_effect = time.monotonic()
         for node, processes in frozen:
             node.kill(processes)
-        return dead
 
     async def settle(self):
         for node in self._shot.nodes:
@@ -112,22 +121,25 @@ class PowerLoss(Crash):
             await asyncio.to_thread(node.disk.restore_power)
 
 
-class LoseDisk(Crash):
-    _older_copy = None
-
-    def _strike(self):
-        if self._fault.kind == "old_disk":
-            self._older_copy, self.details["age_s"] = self._snapshots.claim(self._shot.nodes[0])
-        return super()._strike()
+class EmptyDisk(Crash):
+    # A directory that holds what the disk comes back with.
+    _contents = None
 
     async def _settle_disk(self, node):
         async with self._around.disk_locks[node]:
             await asyncio.to_thread(node.disk.restore_power)
-            await asyncio.to_thread(node.disk.replace_contents, self._older_copy)
+            await asyncio.to_thread(node.disk.replace_contents, self._contents)
+
+
+class OldDisk(EmptyDisk):
+    def _strike(self):
+        self._contents, self.details["age_s"] = self._snapshots.claim(self._shot.nodes[0])
+        super()._strike()
 
 
 class Destroy(Crash):
     async def undo(self):
+        """Its nodes stay held, and so never start again."""
         for node in self._shot.nodes:
             if node.role == "host":
                 await self._around.api.call("FenceHost", pb.FenceHostRequest(name=node.name))
@@ -182,8 +194,8 @@ EFFECTS = {
     "cut_peer": CutPeer,
     "cut_replies": CutPeer,
     "slow_link": SlowLink,
-    "old_disk": LoseDisk,
-    "empty_disk": LoseDisk,
+    "old_disk": OldDisk,
+    "empty_disk": EmptyDisk,
     "destroy": Destroy,
     "corrupt": Corrupt,
 }

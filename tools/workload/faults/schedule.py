@@ -33,38 +33,37 @@ class Faults:
         draws = self._fleet.plan.random("fault", number)
         nodes = aim.candidates(fault, self._fleet) if fault.kind == "old_disk" else []
         snapshots = Snapshots(fault, nodes, self._fleet.paths.snapshots / str(number))
-        keeping = self._tasks.create_task(snapshots.keep(clock))
-
-        async def take_aim(due):
-            await clock.until(due)
-            return await aim.Aim(fault, draws, self._fleet, self._tracker, self.points).take()
-
+        keeping_snapshots = self._tasks.create_task(snapshots.keep(clock))
         due = fault.at_s
-        for fired in itertools.count(1):
-            # The first firing happens even after the actions are finished, unless it needs a migration to strike.
-            regardless = fired == 1 and not aim.needs_migration(fault)
-            aiming = self._tasks.create_task(take_aim(due))
+        for firing in itertools.count(1):
+            aiming = self._tasks.create_task(self._take_aim(fault, draws, clock, due))
             await asyncio.wait([aiming, actions], return_when=asyncio.FIRST_COMPLETED)
-            if regardless:
+            # The first firing happens even after the actions are finished, unless it needs a migration to strike.
+            if firing == 1 and not aim.needs_migration(fault):
                 await asyncio.wait([aiming], timeout=max(0, due - clock.now()) + _LONGEST_WAIT_FOR_A_TARGET_S)
-            if aiming.cancel():
-                if fired == 1:
+            if not aiming.done():
+                aiming.cancel()
+                if firing == 1:
                     self._history.record("missed", fault=number, kind=fault.kind, target=fault.target)
                 break
             self._strike(fault, aiming.result(), snapshots)
-            if not fault.every_s or fired == fault.times or actions.done():
+            if not fault.every_s or firing == fault.times or actions.done():
                 break
             due = max(due + fault.every_s, clock.now())
-        keeping.cancel()
+        keeping_snapshots.cancel()
+
+    async def _take_aim(self, fault, draws, clock, due):
+        await clock.until(due)
+        return await aim.Aim(fault, draws, self._fleet, self._tracker, self.points).take()
 
     def _strike(self, fault, shot, snapshots):
         effect = EFFECTS[fault.kind](fault, shot, self._surroundings, snapshots)
-        struck = effect.strike()
+        effect.strike()
         fields = {"kind": fault.kind, "hosts": effect.hosts, "phase": self._phase_hit(shot), "id": next(self._ids)}
         if shot.held:
             shot.held.release()
         aimed = {"target": fault.target, "aimed_at": fault.phase, "vm": shot.vm, "attempt": shot.attempt}
-        self._history.record("fault", t=struck, **fields, **aimed, **effect.details)
+        self._history.record("fault", t=effect.took_effect, **fields, **aimed, **effect.details)
         self._tasks.create_task(self._heal(effect, fields))
 
     def _phase_hit(self, shot):
