@@ -9,7 +9,7 @@ import pytest
 
 from workload.checker.clients import confirmed_writes_kept
 from workload.clients import guest
-from workload.clients.writers import Writer
+from workload.clients.writers import ShareWriter
 from workload.history import History
 from workload.split import merge
 
@@ -25,7 +25,7 @@ def violations(tmp_path, monkeypatch):
     def judge(answers, then_read):
         history = History(tmp_path / "events.jsonl")
         history.record("share", share=1, nodes=["old-0"], since_1970=0)
-        writer = Writer("vm-0", 1, random.Random(0), history, tmp_path, may_die=True)
+        writer = ShareWriter("vm-0", 1, random.Random(0), history, tmp_path)
         epochs, answers = itertools.count(1, 2), list(answers)
 
         def run_here():
@@ -47,7 +47,7 @@ def violations(tmp_path, monkeypatch):
         monkeypatch.setattr(guest, "call", call)
         run_here()
         with pytest.raises(asyncio.CancelledError):
-            asyncio.run(writer._write(SLOT, VALUE))
+            asyncio.run(writer.write(SLOT, VALUE))
         history.record("share", share=1, nodes=["old-0"], since_1970=0)
         history.record("read", **VM, slot=SLOT, value=then_read, epoch=next(epochs))
         events = merge.combine([merge.read_share(history.path)], (), 0)

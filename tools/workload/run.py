@@ -104,7 +104,7 @@ class Run:
         if any(isinstance(action, schema.Migrate) for action in self._plan.workload.actions):
             await self._inspector.record_sizes(self._plan.hosts)
         if self._fleet.with_role("host"):
-            self._workers += await writers.start(self._plan, self._fleet.paths)
+            self._workers += await writers.start(self._fleet)
         self._workers += await readers.start(self._fleet)
 
     async def _all_hosts_up(self):

@@ -1,15 +1,20 @@
-"""The system calls that Python 3.11 lacks, and network namespaces as objects."""
+"""The system calls that Python 3.11 lacks, what /proc says, and network namespaces as objects."""
 
 import contextlib
 import ctypes
 import os
 import subprocess
+import time
+from dataclasses import dataclass
 
 from .. import CannotRun
 
 NEW_MOUNTS = 0x00020000
 NEW_PIDS = 0x20000000
 NEW_NETWORK = 0x40000000
+_PR_SET_PDEATHSIG = 1
+_PR_SET_CHILD_SUBREAPER = 36
+_TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -24,11 +29,11 @@ def unshare(flags):
 
 
 def signal_on_parent_death(number):
-    _call("prctl", 1, ctypes.c_ulong(number), 0, 0, 0)
+    _call("prctl", _PR_SET_PDEATHSIG, ctypes.c_ulong(number), 0, 0, 0)
 
 
 def adopt_orphans():
-    _call("prctl", 36, ctypes.c_ulong(1), 0, 0, 0)
+    _call("prctl", _PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1), 0, 0, 0)
 
 
 def sync_filesystem(descriptor):
@@ -48,9 +53,34 @@ def read_proc(pid, name):
         return ""
 
 
-def stat_fields(pid):
-    """The fields of /proc/PID/stat from the third on, so that field n of proc(5) is at n - 3."""
-    return read_proc(pid, "stat").rpartition(")")[2].split()
+@dataclass(frozen=True)
+class Process:
+    parent: int
+    # On CLOCK_BOOTTIME, rounded up to a tick.
+    started_by: float
+    reaped_children_cpu_s: float
+
+
+def process(pid):
+    """None if it has gone."""
+    # By their numbers in proc(5). The second, the name, may hold spaces.
+    fields = dict(enumerate(read_proc(pid, "stat").rpartition(")")[2].split(), start=3))
+    if not fields:
+        return None
+    return Process(
+        parent=int(fields[4]),
+        started_by=(int(fields[22]) + 1) / _TICKS_PER_S,
+        reaped_children_cpu_s=(int(fields[16]) + int(fields[17])) / _TICKS_PER_S,
+    )
+
+
+def children():
+    return [pid for pid in pids() if (found := process(pid)) and found.parent == os.getpid()]
+
+
+def cpu_s(pid):
+    """By the clock that clock_getcpuclockid(3) would name, since /proc rounds to ticks."""
+    return time.clock_gettime(~pid << 3 | 2)
 
 
 def available_memory():
@@ -61,8 +91,9 @@ def available_memory():
 def cpu_ticks():
     """The whole machine's, so far: busy, and in all."""
     with open("/proc/stat") as file:
-        ticks = [int(field) for field in file.readline().split()[1:9]]
-    return sum(ticks) - ticks[3] - ticks[4], sum(ticks)
+        user, nice, system, idle, iowait, irq, softirq, steal = map(int, file.readline().split()[1:9])
+    busy = user + nice + system + irq + softirq + steal
+    return busy, busy + idle + iowait
 
 
 def run_tool(*command, lines=()):

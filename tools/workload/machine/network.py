@@ -22,8 +22,8 @@ from .linux import Namespace
 CORE_ADDRESS = "10.0.0.1"
 # Tenants' packets are sent here from a rack, and dropped once they have crossed its uplink.
 CORE_SINK = "10.0.0.2"
+FRAME_BYTES = 1514
 _INTERFACE = "address 02:00:00:00:00:01 mtu 1500"
-_FRAME = 1514
 # A 64 KiB segmentation-offload packet, counted with the headers of the frames that it stands for.
 _LARGEST_PACKET = 72_000
 
@@ -158,10 +158,10 @@ class Fabric:
         if not mbit:
             return []
         rate = bytes_per_s(mbit)
-        limit = min(max(rate * self._queue_ms / 1000, 2 * _FRAME), 2**31)
+        limit = min(max(rate * self._queue_ms / 1000, 2 * FRAME_BYTES), 2**31)
         # The bucket must cover a late timer (1 ms). It also lets two large packets pass whole, which saves the
         # kernel splitting them, unless that would be a burst of over 5 ms or more than the queue can hold.
-        burst = min(max(rate * 0.001, min(2 * _LARGEST_PACKET, rate * 0.005), 2 * _FRAME), limit)
+        burst = min(max(rate * 0.001, min(2 * _LARGEST_PACKET, rate * 0.005), 2 * FRAME_BYTES), limit)
         return [f"qdisc replace dev {device} {root} tbf rate {rate * 8:.0f}bit burst {burst:.0f} limit {limit:.0f}"]
 
 

@@ -7,6 +7,7 @@ members of its sessions. A program that has ended is left as a zombie, so that i
 import asyncio
 import collections
 import contextlib
+import math
 import os
 import re
 import signal
@@ -14,8 +15,6 @@ import subprocess
 import time
 
 from . import linux
-
-_TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 
 
 class Census:
@@ -117,16 +116,14 @@ class Node:
                 left.append(pid)
         return left
 
-    def cpu_s(self, census, ignoring_last_s=None):
+    def cpu_s(self, census, ignoring_last_s=-math.inf):
         """All that its processes have used, the dead included; perhaps without those that have only just started."""
         total = self._orphans_cpu_s
-        now = time.clock_gettime(time.CLOCK_BOOTTIME)
+        started_before = time.clock_gettime(time.CLOCK_BOOTTIME) - ignoring_last_s
         for pid in census.of(self):
-            with contextlib.suppress(OSError, IndexError):
-                fields = linux.stat_fields(pid)
-                if ignoring_last_s is None or (int(fields[19]) + 1) / _TICKS_PER_S < now - ignoring_last_s:
-                    process_clock = ~pid << 3 | 2  # As clock_getcpuclockid(3). /proc rounds to ticks.
-                    total += time.clock_gettime(process_clock) + (int(fields[13]) + int(fields[14])) / _TICKS_PER_S
+            with contextlib.suppress(OSError):
+                if (process := linux.process(pid)) and process.started_by < started_before:
+                    total += linux.cpu_s(pid) + process.reaped_children_cpu_s
         return total
 
     def rss_mib(self):

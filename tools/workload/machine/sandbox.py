@@ -73,8 +73,9 @@ def _wait_for(child):
     """Its exit status, or None if this process is told to stop first. Reaps any other child meanwhile."""
     while signal.sigwait(_STOP_SIGNALS | {signal.SIGCHLD}) == signal.SIGCHLD:
         while (ended := os.waitpid(-1, os.WNOHANG))[0]:
-            if ended[0] == child:
-                return os.WEXITSTATUS(ended[1]) if os.WIFEXITED(ended[1]) else 1
+            pid, status = ended
+            if pid == child:
+                return os.WEXITSTATUS(status) if os.WIFEXITED(status) else 1
     return None
 
 
@@ -109,14 +110,13 @@ def _work(work, scratch, isolated):
 
 
 def _kill_descendants(isolated):
-    me = os.getpid()
     with contextlib.suppress(ChildProcessError, ProcessLookupError):
-        if isolated and me == 1:
+        if isolated and os.getpid() == 1:
             os.kill(-1, signal.SIGKILL)  # From process 1, this reaches just its own pid namespace.
             while True:
                 os.wait()
         # Each round's deaths hand this process the next generation.
-        while children := [pid for pid in linux.pids() if linux.stat_fields(pid)[1:2] == [str(me)]]:
+        while children := linux.children():
             for pid in children:
                 os.kill(pid, signal.SIGKILL)
             for pid in children:

@@ -8,10 +8,9 @@ import time
 
 from .. import REPOSITORY, CannotRun
 from ..plan import bytes_per_s
-from .network import CORE_SINK
+from .network import CORE_SINK, FRAME_BYTES
 
 _PAYLOAD = 1472
-_FRAME = 1514
 _UDP_SEGMENT = 103
 _SO_SNDBUFFORCE = 32
 _TICK_S = 0.001
@@ -50,7 +49,7 @@ def _socket(namespace, sink):
 
 def _send_for_ever(rate, sockets):
     payload = memoryview(bytes(40 * _PAYLOAD))
-    frame_s = _FRAME / rate
+    frame_s = FRAME_BYTES / rate
     sent_until = time.monotonic()
     while True:
         time.sleep(_TICK_S)

@@ -1,1 +1,1 @@
-"""What the runner finds out for itself, from the processes of the fleet and not from the service's API."""
+"""What the runner finds out for itself, by looking at the fleet's processes and the events that they write."""

@@ -8,6 +8,7 @@ import collections
 import contextlib
 import itertools
 import json
+import math
 import tomllib
 
 from .. import CannotRun, reference, results, schema
@@ -76,21 +77,26 @@ def _read_faults(path):
 
 
 def combine(shares, declared, clock_error_s):
-    nodes = {lives[0][0]["share"]: lives[0][0]["nodes"] for lives in shares}
-    faults = [
-        (fault.kind, [node for share in fault.shares for node in nodes.get(share, ())], fault.began, fault.healed)
-        for fault in declared
-    ]
-    for before, after in itertools.chain.from_iterable(map(itertools.pairwise, shares)):
-        faults.append(("crash", after[0]["nodes"], before[-1]["t"], after[0]["t"]))
     lives = [life for lives in shares for life in lives]
-    events = [event for life in lives for event in life]
-    for number, (kind, hosts, *times) in enumerate(faults):
-        fields = {"kind": kind, "hosts": hosts, "phase": "any", "id": number}
-        events += [{"t": t, "ev": ev, **fields} for t, ev in zip(times, ("fault", "heal"))]
-    events.sort(key=lambda event: event["t"])
+    events = sorted([*itertools.chain(*lives), *_fault_events(shares, declared)], key=lambda event: event["t"])
     _add_leftovers(events, clock_error_s)
     return [{"t": events[0]["t"], "ev": "merged", "clock_error_s": clock_error_s}, *_in_order_of_epochs(events, lives)]
+
+
+def _fault_events(shares, declared):
+    """Of the faults that were declared, and of a crash between each two lives of a share."""
+    nodes_of = {beginning["share"]: beginning["nodes"] for beginning in (lives[0][0] for lives in shares)}
+    faults = [
+        (fault.kind, [node for share in fault.shares for node in nodes_of.get(share, ())], fault.began, fault.healed)
+        for fault in declared
+    ]
+    for lives in shares:
+        for before, after in itertools.pairwise(lives):
+            faults.append(("crash", after[0]["nodes"], before[-1]["t"], after[0]["t"]))
+    for number, (kind, hosts, began, healed) in enumerate(faults):
+        fields = {"kind": kind, "hosts": hosts, "phase": "any", "id": number}
+        yield {"t": began, "ev": "fault", **fields}
+        yield {"t": healed, "ev": "heal", **fields}
 
 
 def _in_order_of_epochs(events, lives):
@@ -104,27 +110,37 @@ def _in_order_of_epochs(events, lives):
     return [next(ordered[event["vm"]]) if event["ev"] in _OF_A_VM else event for event in events]
 
 
+def _stints(life):
+    """A VM's events on one host, from each `run` up to the next."""
+    stints, latest = [], {}
+    for event in life:
+        if event["ev"] in _OF_A_VM:
+            place = (event["vm"], event["host"])
+            if event["ev"] == "run" or place not in latest:
+                latest[place] = []
+                stints.append(latest[place])
+            latest[place].append(event)
+    return stints
+
+
 def _ranks(lives):
-    """An epoch belongs to one machine, so (epoch, time) orders a VM's events."""
-    ranks, stops, stints = {}, {}, []
-    for life in lives:
-        current = {}
-        for event in (event for event in life if event["ev"] in _OF_A_VM):
-            key = (event["vm"], event["host"])
-            if event["ev"] == "run" or key not in current:
-                current[key] = []
-                stints.append(current[key])
-            current[key].append(event)
-            ranks[id(event)] = (event.get("epoch", current[key][0].get("epoch", 0)), event["t"])
+    """By id of event. An epoch belongs to one machine, so (epoch, time) orders a VM's events."""
+    stints = [stint for life in lives for stint in _stints(life)]
+    ranks, stops = {}, {}
+    for stint in stints:
+        for event in stint:
+            epoch = event.get("epoch", stint[0].get("epoch", 0))
+            ranks[id(event)] = (epoch, event["t"])
             if event["ev"] == "stop":
-                stops[event["vm"], ranks[id(event)][0], event["step"]] = event
+                stops[event["vm"], epoch, event["step"]] = event
     # The exception is an epoch that the store never heard of: a destination ran the VM, died before it could say so,
     # and the source took the VM back. That run goes straight after the stop that it went on from.
     resumed = {(run["vm"], run["epoch"], run["step"]) for run, *_ in stints if run.get("from") == "resume"}
-    for run, *rest in stints:
-        origin = (run["vm"], run.get("epoch", 0) - 1, run.get("step"))
-        if run.get("from") == "migration" and origin in resumed and origin in stops:
-            ranks.update({id(event): (*ranks[id(stops[origin])], event["t"]) for event in (run, *rest)})
+    for stint in (stint for stint in stints if stint[0].get("from") == "migration"):
+        run = stint[0]
+        origin = (run["vm"], run["epoch"] - 1, run["step"])
+        if origin in resumed and origin in stops:
+            ranks.update({id(event): (*ranks[id(stops[origin])], event["t"]) for event in stint})
     return ranks
 
 
@@ -142,8 +158,9 @@ def _add_leftovers(events, clock_error_s):
         if event["ev"] == "report" and event["state"] == "failed":
             latest = event["t"] + clock_error_s
             wiped = {host for crash in crashes if crash["t"] <= latest for host in crash["hosts"]}
+            # An agent that crashed holds nothing, though it never said so.
             event["leftovers"] = [
                 f"reservation for {attempt} on {host}"
                 for attempt, host in sorted(held[event["migration"]])
-                if let_go.get((attempt, host), 0 if host in wiped else float("inf")) > latest
+                if let_go.get((attempt, host), 0 if host in wiped else math.inf) > latest
             ]

@@ -90,18 +90,16 @@ async def _serve(fleet, history, out):
     usage = Usage(fleet, tracker, history)
     for node in fleet.nodes.values():
         node.start()
-    workers = await writers.start(fleet.plan, fleet.paths, share_from=life_began) if fleet.with_role("host") else []
+    workers = await writers.start_in_share(fleet, life_began) if fleet.with_role("host") else []
     status = 0
     try:
         async with asyncio.TaskGroup() as tasks:
             watchers = [tasks.create_task(tracker.follow()), tasks.create_task(usage.watch())]
             load = await _machine_load(finishing)
-            async with asyncio.timeout(_LAST_LOOK_S):
-                await asyncio.gather(*(worker.finish() for worker in workers))
-                await Inspector(fleet.paths.run, tracker, history).audit()
+            await _take_last_look(workers, Inspector(fleet.paths.run, tracker, history))
             usage.record()
             history.record("machine", nodes=list(fleet.nodes), **load)
-            if len(fleet.with_role("host")) == len(fleet.nodes):
+            if all(node.role == "host" for node in fleet.nodes.values()):
                 for watcher in watchers:
                     watcher.cancel()
     except* (ProgramDied, TimeoutError) as errors:
@@ -111,12 +109,19 @@ async def _serve(fleet, history, out):
     return status
 
 
+async def _take_last_look(workers, inspector):
+    async with asyncio.timeout(_LAST_LOOK_S):
+        await asyncio.gather(*(worker.finish() for worker in workers))
+        await inspector.audit()
+
+
 async def _machine_load(finishing):
     """The busiest second, and the least memory to spare, until it is time to finish."""
     peak_cpu, least_memory = 0, linux.available_memory()
     busy, total = linux.cpu_ticks()
     while not await sleep_unless(finishing, 1):
-        before, (busy, total) = (busy, total), linux.cpu_ticks()
-        peak_cpu = max(peak_cpu, (busy - before[0]) / max(1, total - before[1]))
+        busy_before, total_before = busy, total
+        busy, total = linux.cpu_ticks()
+        peak_cpu = max(peak_cpu, (busy - busy_before) / max(1, total - total_before))
         least_memory = min(least_memory, linux.available_memory())
     return {"cores": os.cpu_count(), "peak_cpu_percent": round(100 * peak_cpu), "least_free_mib": least_memory >> 20}
