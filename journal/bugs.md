@@ -102,3 +102,5 @@
 | Under about 15 Mbit/s one chunk takes longer than the ceiling allows, so a path rested as if in a crowd, and used a tenth of an empty link | `StarvedControlPlane.*`, whose links are 8 Mbit/s | A ping ahead of the chunk shows whether the delay is anybody else's |
 | A source that was serving all its paths said that it had room even when its link was full, and 2,300 attempts between equal hosts were redirected | `fleet.toml` | It must also be sending well below its best rate |
 | A link served attempts oldest first, so an easy VM with a 10 s deadline timed out behind a drain whose VMs had 120 s | `scripts/audit --peak 2000 --seed 701` | The earliest deadline goes first |
+| The runner could not reach a guest whose host's and own names made its socket's path longer than 107 bytes, so it took a running VM for lost. A pause budget over the API's 10 minutes failed the run | Trying the extremes of each key | It connects through a descriptor of the folder, and asks for at most what the API takes |
+| With three store members, a `destroy` and then an `empty_disk` took two disks, and the run hung until `limit_s`; so did destroying the only controller | The same | The second fault waits, and is counted as missed; a file that leaves no controller or no majority is invalid |

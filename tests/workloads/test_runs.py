@@ -80,6 +80,17 @@ def test_smoke_drains_a_host_and_leaves_the_fixed_records(start, tmp_path):
     assert not processes(tmp_path) and not any((tmp_path / "tmp").iterdir())
 
 
+def test_the_longest_names_and_limits_work(start, tmp_path):
+    old, new, vm = (letter * 48 for letter in "onv")
+    changes = [
+        f"hosts=[{{group='{old}'}}, {{group='{new}'}}]",
+        f"vms=[{{group='{vm}', on='{old}', memory_mib=1, client_writes_s=50}}]",
+        f"actions=[{{at_s=0.5, drain='{old}'}}]",
+    ]
+    finish(start(SMOKE, "--set", *changes, "pause_budget_ms=1e9", "deadline_s=1e9"))
+    assert {"size", "audit"} <= {event["ev"] for event in records(tmp_path / "out")[1]}
+
+
 def test_an_unmet_expectation_exits_1(start, tmp_path):
     assert start(SMOKE, "--set", "vms.plain.expect=abort", "tls=false").wait() == 1
     (violation,) = records(tmp_path / "out")[0]["violations"]

@@ -11,10 +11,15 @@ from ..plan import zipf_weights
 from .api import Refused
 
 _POLL_S = 0.1
-# The API takes no more, and no run lasts that long.
+# The API takes no more than these, and no run would notice the difference.
+_LONGEST_PAUSE_MS = 600_000
 _LONGEST_DEADLINE_S = 7 * 24 * 3600
 # Refusals that a correct service may give to a well-formed call that comes at a bad moment.
 _BAD_MOMENT = ("FAILED_PRECONDITION", "ALREADY_EXISTS", "RESOURCE_EXHAUSTED")
+
+
+def _budget(ms):
+    return int(min(ms, _LONGEST_PAUSE_MS))
 
 
 class Operator:
@@ -25,7 +30,7 @@ class Operator:
         self._history = history
         self._inspector = inspector
         self._settings = progress_pb.Settings(
-            pause_budget_ms=int(plan.workload.pause_budget_ms),
+            pause_budget_ms=_budget(plan.workload.pause_budget_ms),
             deadline_ms=math.ceil(min(plan.workload.deadline_s, _LONGEST_DEADLINE_S) * 1000),
         )
         self._asking_for = set()
@@ -85,12 +90,14 @@ class Operator:
     async def _undrain(self, action):
         hosts = [host.name for host in self._plan.hosts_of(action.undrain, action.hosts)]
         self._history.record("undrain", hosts=hosts)
-        await self._api.call("UndrainHosts", pb.UndrainHostsRequest(selector=pb.HostSelector(hosts=hosts)), 5)
+        request = pb.UndrainHostsRequest(selector=pb.HostSelector(hosts=hosts))
+        await self._api.call("UndrainHosts", request, timeout_s=5)
 
     async def _migrate(self, action, draws, clock):
         vms = [vm.name for vm in self._plan.vms_of(action.migrate)]
         popularity = list(itertools.accumulate(zipf_weights(len(vms), action.vm_skew)))
-        choices = self._plan.random("choices", draws.random())  # How many are drawn depends on timing.
+        # A stream apart from the arrivals', since how many VMs are drawn depends on timing.
+        choices = self._plan.random("choices", draws.random())
         at_s = action.at_s
         while vms and action.per_hour:
             at_s += draws.expovariate(action.per_hour / 3600)
@@ -120,7 +127,9 @@ class Operator:
         await self._ask("cancel", "CancelMigration", pb.ChangeRequest(name=name), migration=name)
 
     async def _retune(self, name, budget_ms):
-        request = pb.UpdateMigrationRequest(name=name, settings=progress_pb.Settings(pause_budget_ms=int(budget_ms)))
+        request = pb.UpdateMigrationRequest(
+            name=name, settings=progress_pb.Settings(pause_budget_ms=_budget(budget_ms))
+        )
         await self._ask("retune", "UpdateMigration", request, migration=name, pause_budget_ms=budget_ms)
 
     async def _ask(self, event, method, request, **fields):

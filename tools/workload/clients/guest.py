@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import os
 
 
 class NotRunning(Exception):
@@ -15,7 +16,7 @@ class OutcomeUnknown(Exception):
 async def call(run_root, host, vm, request):
     """Returns what follows `ok`. Each call has its own connection, so that failing to connect proves something."""
     try:
-        reader, writer = await asyncio.open_unix_connection(f"{run_root}/{host}/{vm}/guest.sock")
+        reader, writer = await _connect(f"{run_root}/{host}/{vm}")
     except OSError as error:
         raise NotRunning from error
     try:
@@ -28,6 +29,15 @@ async def call(run_root, host, vm, request):
     if reply.startswith("ok") and reply.endswith("\n"):
         return reply[2:].strip()
     raise NotRunning if reply.startswith("error not-running") else OutcomeUnknown
+
+
+async def _connect(folder):
+    """Through a descriptor, since a socket's path may have only 107 bytes, and names can be long."""
+    descriptor = os.open(folder, os.O_PATH)
+    try:
+        return await asyncio.open_unix_connection(f"/proc/self/fd/{descriptor}/guest.sock")
+    finally:
+        os.close(descriptor)
 
 
 async def stat(run_root, host, vm, timeout_s):
