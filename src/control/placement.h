@@ -5,35 +5,15 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <set>
 #include <tuple>
 #include <vector>
 
 #include "control/intakes.h"
+#include "control/need.h"
 #include "control/reports.h"
 
 namespace baton::control {
-
-std::string pool_label(const v1::HostSpec& host);
-
-// What a VM requires of a host.
-struct Need {
-  Names models;
-  // Two legacy hosts cannot move a device that can regrow.
-  bool reusable = false;
-  // A VM stays among hosts with the same value of the label "pool". A new one may go anywhere.
-  std::optional<std::string> pool;
-
-  static Need to_boot(const v1::VmSpec& spec);
-  static Need to_recover(const Vm& vm);
-  static Need to_migrate(const Vm& vm);
-  bool met_by(const v1::HostSpec& host) const;
-  auto operator<=>(const Need&) const = default;
-};
-
-// How many VMs with each need are waiting for a destination.
-using Demand = std::map<Need, size_t>;
 
 class Placement : public Fleet::Listener {
  public:
@@ -85,9 +65,33 @@ class Placement : public Fleet::Listener {
   // Twice that many links leave it a choice. Each further one costs two TLS handshakes, and pings.
   static constexpr size_t kLinksEnough = 6;
 
-  // Lowest first: its load, slots taken, and how recently it was chosen.
-  using HostRank = std::tuple<double, size_t, uint64_t, std::string>;
-  using RackRank = std::tuple<double, uint64_t, std::string>;
+  // These three are compared member by member, and the lowest is best. `chosen` rises with each choice.
+  struct HostRank {
+    double load = 0;
+    size_t slots_taken = 0;
+    uint64_t chosen = 0;
+    std::string name;
+
+    auto operator<=>(const HostRank&) const = default;
+  };
+  struct RackRank {
+    double load = 0;
+    uint64_t chosen = 0;
+    std::string name;
+
+    auto operator<=>(const RackRank&) const = default;
+  };
+  struct Cost {
+    bool shunned = false;
+    bool kept_for_others = false;
+    bool legacy = false;
+    // With the VM added.
+    double rack_load = 0;
+    double host_load = 0;
+
+    auto operator<=>(const Cost&) const = default;
+  };
+
   // Hosts that offer the same.
   struct Kind {
     v1::HostSpec offer;
@@ -129,8 +133,7 @@ class Placement : public Fleet::Listener {
   };
   struct Candidate {
     const Host* host = nullptr;
-    // Lowest first: shunned, kept for others, legacy, the rack's load, the host's.
-    std::tuple<bool, bool, bool, double, double> cost;
+    Cost cost;
   };
 
   void on_host(const Host& host) override { recount(host); }
@@ -141,8 +144,8 @@ class Placement : public Fleet::Listener {
   void count(const Seat& seat, bool present);
   Kind& kind_of(const v1::HostSpec& spec);
 
-  Candidate best_in(const Kind& kind, const Wish& wish) const;
-  Candidate best_in(const std::set<HostRank>& hosts, const Wish& wish) const;
+  Candidate best_of_kind(const Kind& kind, const Wish& wish) const;
+  Candidate best_in_rack(const std::set<HostRank>& hosts, const Wish& wish) const;
   const Host* acquaintance_as_good_as(const Host& best, const Wish& wish) const;
   bool kept_for_others(const Kind& kind, const Need& need) const;
   bool is_narrower(const Need& narrow, const Need& wide) const;
@@ -160,8 +163,5 @@ class Placement : public Fleet::Listener {
   Bytes incoming_;
   uint64_t choices_ = 0;
 };
-
-// Says in words why a VM with this need fits nowhere, or not on `host`.
-v1::Failure no_place(v1::Reason reason, const Need& need, const std::string& host = {});
 
 }  // namespace baton::control
