@@ -7,7 +7,7 @@ namespace baton::control {
 namespace {
 
 // An alarm rings at least ten times a second, so a longer gap means that the process was stopped.
-constexpr Duration kPause = 1s;
+constexpr Duration kLongestGap = 1s;
 
 }  // namespace
 
@@ -63,9 +63,9 @@ void Parts::set_weight(const std::string& host, float weight) {
   sessions.attached(host) ? sessions.set_weight(host, weight) : gossiper.pass_on_weight(host, weight);
 }
 
-void Parts::notice_pause() {
+void Parts::notice_gap() {
   const Duration gap = context.now() - std::exchange(last_event, context.now());
-  if (gap < kPause) return;
+  if (gap < kLongestGap) return;
   context.observer.on_note("controller_woke", context.options.name, "it had not run for " + to_string(gap));
   sessions.on_woken();
 }
@@ -82,12 +82,12 @@ void Controller::start() {
 }
 
 void Controller::on_wake() {
-  parts_->notice_pause();
+  parts_->notice_gap();
   parts_->context.timers.on_wake();
 }
 
 void Controller::on_host_message(SessionId session, const cluster::HostMessage& message) {
-  parts_->notice_pause();
+  parts_->notice_gap();
   parts_->sessions.on_message(session, message);
 }
 

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <limits>
 #include <queue>
 
 #include "control/drain_rules.h"
@@ -21,6 +22,7 @@ constexpr double kLeastWeight = 0.05;
 // Scales the weights of a drain while one with a higher priority runs.
 constexpr double kOutranked = 0.25;
 
+// A limit of 0 is none.
 bool below(size_t count, uint32_t limit) {
   return limit == 0 || count < limit;
 }
@@ -33,6 +35,28 @@ size_t count_landing(const Fleet& fleet, const Host& host, const Drain& drain) {
     const Vm* vm = fleet.vm(migration.vm());
     return migration.source() == host.name && vm && vm->owner != &host;
   });
+}
+
+// Toward the drain's limits. One that the mirror lacks is only just being started.
+bool counts_as_running(const Migration* migration, const Drain& drain) {
+  if (!migration) return true;
+  return migration->stored().drain() == drain.name && migration->stored().state() == v1::Migration::RUNNING;
+}
+
+constexpr Revision kNotYetWritten = std::numeric_limits<Revision>::max();
+
+struct OpenAttempt {
+  Revision revision = 0;
+  Bytes size;
+
+  auto operator<=>(const OpenAttempt&) const = default;
+};
+
+std::vector<Bytes> sizes_newest_first(std::vector<OpenAttempt> open) {
+  std::ranges::sort(open, std::greater{});
+  std::vector<Bytes> sizes(open.size());
+  std::ranges::transform(open, sizes.begin(), &OpenAttempt::size);
+  return sizes;
 }
 
 }  // namespace
@@ -124,41 +148,44 @@ void Drainer::plan() {
 }
 
 void Drainer::survey(Source& source, const Drain& drain) {
-  const Fleet& fleet = context_.fleet;
   const Host& host = *source.host;
-  source = {.host = &host, .stale = false, .running = count_landing(fleet, host, drain)};
-  std::vector<std::pair<Revision, Bytes>> open;
+  source = {.host = &host, .stale = false, .running = count_landing(context_.fleet, host, drain)};
+  std::vector<OpenAttempt> open;
   std::set<Likeness> scouted;
   for (const Vm* vm : host.vms) {
     const cluster::VmRecord& record = vm->record;
+    // One that is on its way here will have to leave again.
     if (record.attempt().destination() == host.name) ++source.remaining;
     if (vm->owner != &host || record.deleting()) continue;
     const bool starting = record.migration().empty() && helpers_.planner.is_writing(vm->name);
-    if (starting || !record.migration().empty()) {
-      const Migration* migration = fleet.migration(record.migration());
-      ++source.remaining;
-      source.running += !migration || (migration->stored().drain() == drain.name &&
-                                       migration->stored().state() == v1::Migration::RUNNING);
-      scouted.insert(vm->likeness);
-      if (starting || record.has_attempt()) open.emplace_back(starting ? ~Revision{0} : vm->revision, vm->size);
+    if (!starting && record.migration().empty()) {
+      survey_idle_vm(source, *vm, drain);
       continue;
     }
-    const Standing standing = standing_of(*vm, drain, fleet, helpers_.placement);
-    const bool resting = standing.retry_at > context_.wall_ms();
-    source.waiting |= standing.blocked_by ? standing.blocked_by->reason() == v1::REASON_NO_CAPACITY : resting;
-    if (standing.blocked_by) continue;
     ++source.remaining;
-    source.queued_bytes += vm->size;
-    ++source.demand[Need::to_migrate(*vm)];
-    if (!resting) source.queue.push_back(vm);
+    source.running += counts_as_running(context_.fleet.migration(record.migration()), drain);
+    scouted.insert(vm->likeness);
+    if (starting || record.has_attempt()) open.push_back({starting ? kNotYetWritten : vm->revision, vm->size});
   }
   order_departures(source.queue, std::move(scouted), helpers_.reports);
 
-  std::ranges::sort(open, std::greater{});
-  std::vector<Bytes> sizes;
-  for (const auto& [revision, size] : open) sizes.push_back(size);
   const Reports::OfHost& report = helpers_.reports.of_host(host.name);
-  source.pipeline = Pipeline(report.backlog, sizes, host.attempts_ended - report.attempts_ended);
+  const uint64_t ended_since_report = host.attempts_ended - report.attempts_ended;
+  source.pipeline = Pipeline(report.backlog, sizes_newest_first(std::move(open)), ended_since_report);
+}
+
+void Drainer::survey_idle_vm(Source& source, const Vm& vm, const Drain& drain) {
+  const Standing standing = standing_of(vm, drain, context_.fleet, helpers_.placement);
+  if (standing.blocked_by) {
+    source.waiting |= standing.blocked_by->reason() == v1::REASON_NO_CAPACITY;
+    return;
+  }
+  ++source.remaining;
+  source.queued_bytes += vm.size;
+  ++source.demand[Need::to_migrate(vm)];
+  const bool resting = standing.retry_at > context_.wall_ms();
+  source.waiting |= resting;
+  if (!resting) source.queue.push_back(&vm);
 }
 
 void Drainer::publish_demand() {
@@ -189,14 +216,17 @@ void Drainer::publish_weights(const std::vector<const Drain*>& drains) {
   }
 }
 
+// Next is the host with the most bytes left for each migration that it would then have.
+bool Drainer::Source::goes_after(const Source& other) const {
+  const Bytes ours = bytes_left() / (running + 1);
+  const Bytes theirs = other.bytes_left() / (other.running + 1);
+  return ours != theirs ? ours < theirs : host->name > other.host->name;
+}
+
 void Drainer::start_migrations(Job& job, const Drain& drain) {
   const v1::DrainLimits& limits = drain.stored().limits();
-  // Next is the host with the most bytes left for each migration that it would then have.
-  const auto lower = [](const Source* left, const Source* right) {
-    const auto urgency = [](const Source* source) { return source->bytes_left() / (source->running + 1); };
-    return urgency(left) != urgency(right) ? urgency(left) < urgency(right) : left->host->name > right->host->name;
-  };
-  std::priority_queue<Source*, std::vector<Source*>, decltype(lower)> turns(lower);
+  const auto goes_later = [](const Source* left, const Source* right) { return left->goes_after(*right); };
+  std::priority_queue<Source*, std::vector<Source*>, decltype(goes_later)> turns(goes_later);
   size_t running = 0;
   std::map<std::string, size_t> running_in_rack;
   for (auto& [name, source] : job.sources) {
@@ -215,7 +245,10 @@ void Drainer::start_migrations(Job& job, const Drain& drain) {
     const Duration deadline = from_ms(drain.stored().settings().deadline_ms());
     if (!limits.at_once() && !source.pipeline.has_room_for(source.queue.back()->size, deadline)) continue;
     ++tried;
-    if (start_next(source, drain)) ++running, ++in_rack;
+    if (start_next(source, drain)) {
+      ++running;
+      ++in_rack;
+    }
     if (!source.queue.empty()) turns.push(&source);
   }
 }

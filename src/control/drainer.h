@@ -46,6 +46,7 @@ class Drainer : public Fleet::Listener {
     Pipeline pipeline;
 
     Bytes bytes_left() const { return queued_bytes + pipeline.unsent_bytes(); }
+    bool goes_after(const Source& other) const;
   };
   struct Job {
     std::map<std::string, Source> sources;
@@ -62,6 +63,7 @@ class Drainer : public Fleet::Listener {
   void tick();
   void redirect_attempts();
   void survey(Source& source, const Drain& drain);
+  void survey_idle_vm(Source& source, const Vm& vm, const Drain& drain);
   void publish_demand();
   void publish_weights(const std::vector<const Drain*>& drains);
   void start_migrations(Job& job, const Drain& drain);

@@ -13,6 +13,10 @@ constexpr double kFading = 0.005;
 // The best is reported on by every host.
 constexpr double kBestFading = 0.0001;
 constexpr double kNarrowest = 0.02;
+// A report, as a multiple of its host's peak.
+constexpr double kNear = 0.75;
+constexpr double kClearlyAbove = 1.15;
+constexpr uint32_t kReportsToShowALimit = 3;
 
 // A rack is limited by its uplink or by its hosts' links. Until we know which: somewhere between the two.
 double assumed_width(size_t hosts_in_rack) {
@@ -37,8 +41,8 @@ bool Intakes::on_report(const std::string& host_name, const std::string& rack_na
   rack.latest = std::max(0.0, rack.latest + change);
   fleet_.latest = std::max(0.0, fleet_.latest + change);
   if (!rate.known()) return false;
-  if (host.latest > 1.15 * host.peak.rate) host.reports_near_peak = 0;
-  if (host.latest > 0.75 * host.peak.rate) ++host.reports_near_peak;
+  if (host.latest > kClearlyAbove * host.peak.rate) host.reports_near_peak = 0;
+  if (host.latest > kNear * host.peak.rate) ++host.reports_near_peak;
 
   host.peak.raise(host.latest, kFading);
   rack.peak.raise(rack.latest / assumed_width(hosts_in_rack), kFading / assumed_width(hosts_in_rack));
@@ -50,7 +54,7 @@ bool Intakes::on_report(const std::string& host_name, const std::string& rack_na
 
 bool Intakes::has_shown_its_limit(const std::string& host) const {
   const Gauge* gauge = find(hosts_, host);
-  return gauge && gauge->reports_near_peak >= 3;
+  return gauge && gauge->reports_near_peak >= kReportsToShowALimit;
 }
 
 double Intakes::host_width(const std::string& host) const {

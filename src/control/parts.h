@@ -20,8 +20,8 @@ struct Parts : Sessions::Listener {
   void on_gossip(const cluster::Gossip& gossip);
   void on_membership_changed();
   void set_weight(const std::string& host, float weight);
-  // Every event begins here.
-  void notice_pause();
+  // Every event begins here, to find out whether the process was stopped since the last.
+  void notice_gap();
 
   Context context;
   Membership membership;
