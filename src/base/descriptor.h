@@ -1,9 +1,12 @@
-// Owns a file descriptor.
+// Owns a file descriptor, and lets a process have many.
 #pragma once
 
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <utility>
+
+#include "base/check.h"
 
 namespace baton {
 
@@ -27,5 +30,13 @@ class Descriptor {
  private:
   int fd_ = -1;
 };
+
+// As far as it may without privilege. Returns how many the process can then have.
+inline size_t raise_descriptor_limit() {
+  rlimit limit{};
+  BATON_CHECK(::getrlimit(RLIMIT_NOFILE, &limit) == 0);
+  const rlimit raised{limit.rlim_max, limit.rlim_max};
+  return ::setrlimit(RLIMIT_NOFILE, &raised) == 0 ? raised.rlim_cur : limit.rlim_cur;
+}
 
 }  // namespace baton

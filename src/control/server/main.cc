@@ -1,20 +1,13 @@
 // baton-controller: serves the API, the hosts and the other controllers on one port.
-#include <grpcpp/create_channel_posix.h>
-#include <grpcpp/ext/proto_server_reflection_plugin.h>
-#include <grpcpp/grpcpp.h>
-#include <grpcpp/health_check_service_interface.h>
-#include <grpcpp/server_posix.h>
-#include <sys/resource.h>
-
 #include <CLI/CLI.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <random>
 
-#include "base/check.h"
+#include "base/descriptor.h"
 #include "base/log.h"
 #include "control/server/api_service.h"
 #include "control/server/grpc_network.h"
-#include "control/server/turnstile.h"
+#include "control/server/grpc_server.h"
 #include "monitoring/metrics.h"
 #include "monitoring/web_page.h"
 #include "security/flags.h"
@@ -26,11 +19,8 @@ namespace {
 
 // Each host has a connection of its own. Returns how many fit, with some descriptors left for everything else.
 size_t make_room_for_hosts() {
-  rlimit limit{};
-  BATON_CHECK(::getrlimit(RLIMIT_NOFILE, &limit) == 0);
-  const rlimit raised{limit.rlim_max, limit.rlim_max};
-  if (::setrlimit(RLIMIT_NOFILE, &raised) == 0) limit = raised;
-  return limit.rlim_cur - limit.rlim_cur / 20;
+  const size_t limit = raise_descriptor_limit();
+  return limit - limit / 20;
 }
 
 struct Flags {
@@ -92,66 +82,6 @@ void keep_updating(monitoring::Metrics& metrics, const Controller& controller, b
   timer.async_wait([&](const boost::system::error_code&) { keep_updating(metrics, controller, timer); });
 }
 
-struct GrpcServer {
-  std::unique_ptr<grpc::experimental::ExternalConnectionAcceptor> acceptor;
-  // gRPC accepts connections only if it has a queue that could be polled. This one never is.
-  std::unique_ptr<grpc::ServerCompletionQueue> unused_queue;
-  std::unique_ptr<grpc::Server> server;
-};
-
-GrpcServer serve(const Flags& flags, std::initializer_list<grpc::Service*> services) {
-  grpc::EnableDefaultHealthCheckService(true);
-  grpc::reflection::InitProtoReflectionServerBuilderPlugin();
-  grpc::ServerBuilder builder;
-  auto acceptor = builder.experimental().AddExternalConnectionAcceptor(
-      grpc::ServerBuilder::experimental_type::ExternalConnectionType::FROM_FD,
-      security::server_credentials(flags.security.directory()));
-  for (grpc::Service* service : services) builder.RegisterService(service);
-  builder.SetMaxReceiveMessageSize(8 << 20);
-  builder.AddChannelArgument(GRPC_ARG_MAX_CONCURRENT_STREAMS, 4096);
-  builder.AddChannelArgument(GRPC_ARG_SERVER_HANDSHAKE_TIMEOUT_MS, 10'000);
-  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, 60'000);
-  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_PERMIT_WITHOUT_CALLS, 1);
-  builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0);
-  // Its pings would double the packets that heartbeats cost.
-  builder.AddChannelArgument(GRPC_ARG_HTTP2_BDP_PROBE, 0);
-  builder.AddChannelArgument(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, 1 << 20);
-  return {std::move(acceptor), builder.AddCompletionQueue(), builder.BuildAndStart()};
-}
-
-// While it waits, this thread does handshakes too. It never sleeps in gRPC, so the poller never waits for it to wake
-// (grpc_callbacks.cc).
-void help_until_answered(cluster::Colleague::Stub& ourselves) {
-  grpc::CompletionQueue queue;
-  grpc::ClientContext context;
-  context.set_deadline(std::chrono::system_clock::now() + 250ms);
-  cluster::Told told;
-  grpc::Status status;
-  const auto call = ourselves.AsyncTell(&context, {}, &queue);
-  call->Finish(&told, &status, &told);
-  void* tag = nullptr;
-  bool ok = false;
-  while (queue.AsyncNext(&tag, &ok, gpr_inf_past(GPR_CLOCK_MONOTONIC)) == grpc::CompletionQueue::TIMEOUT) {
-    std::this_thread::yield();
-  }
-}
-
-// A call to ourselves waits in the same queue as the handshakes, so its answer says that they have moved on.
-// It has a private connection, which need not pass the turnstile. That it is refused does not matter.
-Turnstile::Server behind_turnstile(const GrpcServer& server) {
-  std::array<int, 2> ends{};
-  BATON_CHECK(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, ends.data()) == 0);
-  grpc::AddInsecureChannelFromFd(server.server.get(), ends[0]);
-  const std::shared_ptr ourselves = cluster::Colleague::NewStub(grpc::CreateInsecureChannelFromFd("self", ends[1]));
-  return {.admit =
-              [&server](Descriptor connection) {
-                grpc::experimental::ExternalConnectionAcceptor::NewConnectionParameters parameters;
-                parameters.fd = connection.release();
-                server.acceptor->HandleNewConnection(&parameters);
-              },
-          .catch_up = [ourselves] { help_until_answered(*ourselves); }};
-}
-
 [[noreturn]] void run(const Flags& flags) {
   std::optional<Controller> controller;
   grpc::HealthCheckServiceInterface* health = nullptr;
@@ -171,12 +101,12 @@ Turnstile::Server behind_turnstile(const GrpcServer& server) {
 
   ApiService api(core, controller->api(), doorkeeper);
   ColleagueService colleagues(core, *controller, doorkeeper);
-  const GrpcServer front = serve(flags, {&api, &network, &colleagues});
-  health = front.server->GetHealthCheckService();
+  GrpcServer server(flags.security.directory(), {&api, &network, &colleagues});
+  health = &server.health();
   health->SetServingStatus(v1::Baton::service_full_name(), false);
   health->SetServingStatus(false);
   Turnstile turnstile(flags.listen);
-  turnstile.open(behind_turnstile(front));
+  turnstile.open(server.behind_turnstile());
 
   std::optional<monitoring::WebPage> page;
   if (!flags.web.empty()) page.emplace(flags.web, flags.security.directory(), core.io(), *controller);

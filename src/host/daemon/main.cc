@@ -2,7 +2,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
-#include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
 #include <boost/asio/signal_set.hpp>
@@ -24,14 +23,6 @@ namespace {
 
 constexpr int kStopped = 0;
 constexpr int kFailed = 1;
-
-// Each VM takes several descriptors, and so does each link.
-void raise_descriptor_limit() {
-  rlimit limit{};
-  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &limit);
-}
 
 // Two agents would both adopt the same VMs.
 Descriptor lock_run_dir(const std::filesystem::path& run_dir) {
@@ -142,7 +133,8 @@ int main(int argc, char** argv) try {
   log::start("baton-host", settings.agent.spec.name(), settings.log_level);
   const log::InBackground log_writer;
   std::signal(SIGPIPE, SIG_IGN);
-  host::raise_descriptor_limit();
+  // Each VM takes several descriptors, and so does each link.
+  raise_descriptor_limit();
   // The VMs inherit this too.
   set_haste(Haste::kShortTurns);
   return host::Daemon{settings}.run();

@@ -1,0 +1,28 @@
+// The controller's gRPC server. It listens on no port of its own: a Turnstile hands it each connection.
+#pragma once
+
+#include <grpcpp/grpcpp.h>
+
+#include <filesystem>
+
+#include "control/server/turnstile.h"
+
+namespace baton::control {
+
+class GrpcServer {
+ public:
+  // With no `certificates`, there is no TLS. It adds gRPC's own services of health and reflection.
+  GrpcServer(const std::filesystem::path& certificates, std::initializer_list<grpc::Service*> services);
+
+  grpc::HealthCheckServiceInterface& health() { return *server_->GetHealthCheckService(); }
+  // The server must outlive the turnstile.
+  Turnstile::Server behind_turnstile();
+
+ private:
+  std::unique_ptr<grpc::experimental::ExternalConnectionAcceptor> acceptor_;
+  // gRPC accepts connections only if it has a queue that could be polled. This one never is.
+  std::unique_ptr<grpc::ServerCompletionQueue> unused_queue_;
+  std::unique_ptr<grpc::Server> server_;
+};
+
+}  // namespace baton::control
