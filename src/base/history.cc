@@ -4,14 +4,15 @@
 #include <fcntl.h>
 
 #include <nlohmann/json.hpp>
-#include <system_error>
+
+#include "base/system_error.h"
 
 namespace baton {
 
 History::History(const std::string& path) {
   if (path.empty()) return;
   file_ = Descriptor{::open(path.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0600)};
-  if (!file_) throw std::system_error(errno, std::generic_category(), "cannot open the history file " + path);
+  if (!file_) throw_system_error("cannot open the history file " + path);
 }
 
 void History::record(Time at, std::string_view event, std::initializer_list<Field> fields) const {

@@ -6,8 +6,8 @@
 #include <array>
 #include <cstring>
 
+#include "base/system_error.h"
 #include "base/units.h"
-#include "hypervisor/system_error.h"
 
 namespace baton::hypervisor {
 namespace {

@@ -9,7 +9,7 @@
 #include <thread>
 
 #include "base/check.h"
-#include "hypervisor/system_error.h"
+#include "base/system_error.h"
 
 namespace baton::hypervisor {
 namespace {

@@ -8,7 +8,7 @@
 
 #include <fstream>
 
-#include "hypervisor/system_error.h"
+#include "base/system_error.h"
 
 namespace baton::hypervisor {
 namespace {

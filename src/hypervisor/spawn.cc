@@ -7,7 +7,7 @@
 #include <csignal>
 
 #include "base/descriptor.h"
-#include "hypervisor/system_error.h"
+#include "base/system_error.h"
 
 namespace baton::hypervisor {
 namespace {

@@ -9,7 +9,7 @@
 #include <boost/asio/post.hpp>
 #include <csignal>
 
-#include "hypervisor/system_error.h"
+#include "base/system_error.h"
 
 namespace baton::hypervisor {
 namespace {

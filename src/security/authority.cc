@@ -7,10 +7,10 @@
 #include <sys/file.h>
 
 #include <stdexcept>
-#include <system_error>
 
 #include "base/descriptor.h"
 #include "base/ids.h"
+#include "base/system_error.h"
 #include "security/files.h"
 
 namespace baton::security {
@@ -92,7 +92,7 @@ Descriptor lock_directory(const std::filesystem::path& directory) {
   std::filesystem::create_directories(directory);
   Descriptor lock{::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
   if (!lock || ::flock(lock.get(), LOCK_EX) != 0) {
-    throw std::system_error(errno, std::generic_category(), "cannot lock " + directory.string());
+    throw_system_error("cannot lock " + directory.string());
   }
   return lock;
 }

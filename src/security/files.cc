@@ -5,15 +5,15 @@
 
 #include <fstream>
 #include <iterator>
-#include <system_error>
 
 #include "base/descriptor.h"
+#include "base/system_error.h"
 
 namespace baton::security {
 
 std::string read_file(const std::filesystem::path& path) {
   std::ifstream file{path};
-  if (!file) throw std::system_error(errno, std::generic_category(), "cannot read " + path.string());
+  if (!file) throw_system_error("cannot read " + path.string());
   return {std::istreambuf_iterator<char>{file}, {}};
 }
 
@@ -23,7 +23,7 @@ void replace_file(const std::filesystem::path& path, std::string_view contents, 
   const Descriptor file{::open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode)};
   if (!file || ::write(file.get(), contents.data(), contents.size()) != std::ssize(contents) ||
       ::rename(draft.c_str(), path.c_str()) != 0) {
-    throw std::system_error(errno, std::generic_category(), "cannot write " + path.string());
+    throw_system_error("cannot write " + path.string());
   }
 }
 

@@ -4,15 +4,13 @@
 #include <fcntl.h>
 #include <sys/eventfd.h>
 
-#include "hypervisor/system_error.h"
+#include "base/system_error.h"
 #include "sim/hash.h"
 #include "sim/parallel.h"
 #include "sim/random.h"
 
 namespace baton::sim {
 namespace {
-
-using hypervisor::throw_system_error;
 
 constexpr uint64_t kBlocksAPiece = 64;
 constexpr Bytes kLargestTrailer = 1_MiB;

@@ -9,6 +9,7 @@
 
 #include "base/log.h"
 #include "base/scheduling.h"
+#include "base/system_error.h"
 #include "host/agent.h"
 #include "host/daemon/asio_clock.h"
 #include "host/daemon/flags.h"
@@ -30,7 +31,7 @@ Descriptor lock_run_dir(const std::filesystem::path& run_dir) {
   // No VM's name starts with a dot.
   const std::filesystem::path path = run_dir / ".agent.lock";
   Descriptor lock{::open(path.c_str(), O_CREAT | O_RDWR | O_CLOEXEC, 0600)};
-  if (!lock) throw std::system_error(errno, std::generic_category(), "cannot open " + path.string());
+  if (!lock) throw_system_error("cannot open " + path.string());
   // An agent that has just been killed takes a moment to let go.
   const Time deadline = Time::clock::now() + 2s;
   while (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {

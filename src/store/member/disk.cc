@@ -3,9 +3,9 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
-#include <system_error>
 #include <thread>
 
+#include "base/system_error.h"
 #include "base/units.h"
 
 namespace baton::member {
@@ -18,8 +18,7 @@ Disk::Disk(const fs::path& directory) : directory_(fs::absolute(directory)) {
   const Time give_up_at = std::chrono::steady_clock::now() + 10s;
   while (::flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) {
     if (errno != EWOULDBLOCK || std::chrono::steady_clock::now() > give_up_at) {
-      throw std::system_error(errno, std::generic_category(),
-                              "cannot lock " + directory_.string() + " (is another baton-store using it?)");
+      throw_system_error("cannot lock " + directory_.string() + " (is another baton-store using it?)");
     }
     std::this_thread::sleep_for(10ms);
   }
@@ -53,7 +52,7 @@ void Disk::drop_kept() {
 
 void Disk::rename(const fs::path& from, const fs::path& to) {
   fs::rename(from, to);
-  if (::fsync(lock_.get()) != 0) throw std::system_error(errno, std::generic_category(), "cannot sync " + to.string());
+  if (::fsync(lock_.get()) != 0) throw_system_error("cannot sync " + to.string());
 }
 
 }  // namespace baton::member

@@ -6,9 +6,9 @@
 #include <sys/wait.h>
 
 #include <csignal>
-#include <system_error>
 #include <thread>
 
+#include "base/system_error.h"
 #include "security/authority.h"
 
 namespace baton::member {
@@ -100,7 +100,7 @@ EtcdProcess::EtcdProcess(std::vector<std::string> command, int inherited_descrip
   char* environment[] = {threads.data(), nullptr};
   const pid_t parent = ::getpid();
   pid_ = ::fork();
-  if (pid_ < 0) throw std::system_error(errno, std::generic_category(), "cannot start etcd");
+  if (pid_ < 0) throw_system_error("cannot start etcd");
   if (pid_ > 0) return;
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   ::fcntl(inherited_descriptor, F_SETFD, 0);

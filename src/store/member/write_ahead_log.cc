@@ -8,10 +8,10 @@
 #include <boost/crc.hpp>
 #include <boost/endian/buffers.hpp>
 #include <fstream>
-#include <system_error>
 #include <vector>
 
 #include "base/descriptor.h"
+#include "base/system_error.h"
 #include "etcd/raft/raftpb/raft.pb.h"
 #include "etcd/wal/walpb/record.pb.h"
 
@@ -127,7 +127,7 @@ void commit_whole_log(const fs::path& etcd_directory) {
   const Descriptor file{::open(tail.segment.c_str(), O_WRONLY | O_CLOEXEC)};
   if (!file || ::ftruncate(file.get(), end) != 0 ||
       ::pwrite(file.get(), frame.data(), frame.size(), end) != std::ssize(frame) || ::fsync(file.get()) != 0) {
-    throw std::system_error(errno, std::generic_category(), "cannot write " + tail.segment.string());
+    throw_system_error("cannot write " + tail.segment.string());
   }
 }
 

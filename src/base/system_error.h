@@ -5,10 +5,10 @@
 #include <string>
 #include <system_error>
 
-namespace baton::hypervisor {
+namespace baton {
 
 [[noreturn]] inline void throw_system_error(const std::string& what, int code = errno) {
   throw std::system_error(code, std::generic_category(), what);
 }
 
-}  // namespace baton::hypervisor
+}  // namespace baton
