@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "hypervisor/peer_messages.h"
+
 namespace baton::hollow {
 namespace {
 
@@ -23,10 +25,6 @@ model::Payload unpack(const Parcel::Payload& packed) {
     payload.batches.push_back({packed.batches(i), packed.batches(i + 1), packed.batches(i + 2)});
   }
   return payload;
-}
-
-bool is_padding(const peer::Chunk& chunk) {
-  return !chunk.has_device() && chunk.pages().empty();
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // Puts each device's stream back in order.
 #include "migration/arrivals.h"
 
+#include "hypervisor/peer_messages.h"
 #include "hypervisor/shape.h"
 
 namespace baton::migration {
@@ -19,8 +20,8 @@ Arrivals::Arrivals(const v1::VmSpec& spec, Bytes largest_device_window, Duration
 }
 
 bool Arrivals::on_chunk(const peer::Chunk& chunk) {
+  if (is_padding(chunk)) return true;
   if (!chunk.has_device()) {
-    if (chunk.pages().empty()) return true;
     ++memory_chunks_;
     untold_memory_ += Bytes{chunk.bytes()};
     return true;

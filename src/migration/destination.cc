@@ -3,16 +3,10 @@
 
 #include <fmt/core.h>
 
+#include "hypervisor/peer_messages.h"
 #include "migration/ending.h"
 
 namespace baton::migration {
-namespace {
-
-bool same(const peer::Seal& one, const peer::Seal& other) {
-  return one.step() == other.step() && one.digest() == other.digest();
-}
-
-}  // namespace
 
 Destination::Destination(const HostFacts& host, const cluster::VmRecord& record)
     : host_(host),
@@ -39,7 +33,7 @@ void Destination::on_frame(const peer::Frame& frame, Actions& actions) {
   if (frame.has_turn_over()) return turn_.reset();
   if (stage_ >= Stage::kStarting || (stage_ == Stage::kReceiving && take_frame(frame, actions))) return;
   // Padding may trail the last of the state on another channel.
-  if (frame.has_chunk() && !frame.chunk().has_device() && frame.chunk().pages().empty()) return;
+  if (frame.has_chunk() && is_padding(frame.chunk())) return;
   const std::string what = fmt::format("{} sent a frame of kind {} that is out of place or out of bounds",
                                        source_.value, static_cast<int>(frame.kind_case()));
   actions.note("protocol_error", what);
@@ -107,7 +101,7 @@ void Destination::on_loading(const vm::Loading& loading, Actions& actions) {
 void Destination::on_verified(const peer::Seal& seal, Actions& actions) {
   answer(actions);
   if (stage_ != Stage::kVerifying) return;
-  if (!same(seal, finish_->seal())) {
+  if (seal != finish_->seal()) {
     actions.note("checksum_mismatch");
     return drop(failed_ending(v1::REASON_CHECKSUM, true,
                               fmt::format("{} holds state with digest {:016x}, and {} had {:016x}", host_.name.value,
@@ -122,7 +116,7 @@ void Destination::on_verified(const peer::Seal& seal, Actions& actions) {
 // The point of no return: once the process has been told to run, only its death lets this host refuse.
 void Destination::on_grant(const peer::Seal& seal, Actions& actions) {
   if (stage_ == Stage::kRunning) actions.to_peer(attempt_).mutable_running();
-  if (stage_ != Stage::kPrepared || !same(seal, finish_->seal())) return;
+  if (stage_ != Stage::kPrepared || seal != finish_->seal()) return;
   stage_ = Stage::kStarting;
   actions.add(action::Entered{v1::PHASE_HANDOVER});
   *actions.to_vm(attempt_).mutable_run() = seal;

@@ -3,6 +3,7 @@
 
 #include <fmt/core.h>
 
+#include "hypervisor/peer_messages.h"
 #include "hypervisor/shape.h"
 #include "migration/ending.h"
 
@@ -94,7 +95,7 @@ void Source::on_accept(Actions& actions) {
 
 void Source::on_prepared(const peer::Seal& seal, Actions& actions) {
   if (stage_ != Stage::kFinishing) return;
-  if (seal.step() != stopped_->seal().step() || seal.digest() != stopped_->seal().digest()) {
+  if (seal != stopped_->seal()) {
     return end(failed_ending(v1::REASON_CHECKSUM, true, "the destination prepared a different state"), actions);
   }
   stage_ = Stage::kGivingUp;

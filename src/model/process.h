@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "hypervisor/peer_messages.h"
 #include "model/incoming.h"
 #include "model/outgoing.h"
 #include "model/schedule.h"
@@ -90,9 +91,6 @@ class Process : public std::enable_shared_from_this<Process> {
   vm::Event event() const;
   vm::Standing standing() const;
   peer::Seal seal() const;
-  static bool same_seal(const peer::Seal& a, const peer::Seal& b) {
-    return a.step() == b.step() && a.digest() == b.digest();
-  }
   void tell(vm::Event event) { host_.tell_agent(name_, std::move(event)); }
   void tell_running(AttemptNumber attempt);
   Time now() const { return host_.environment().scheduler.now(); }

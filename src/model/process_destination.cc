@@ -43,7 +43,7 @@ void Process::on_verify(const peer::Finish& finish) {
 }
 
 void Process::on_run(const peer::Seal& grant) {
-  if (!incoming_->verified || !same_seal(grant, *incoming_->verified)) {
+  if (!incoming_->verified || grant != *incoming_->verified) {
     return fail("the grant names a state that this process has not verified");
   }
   incoming_.reset();

@@ -90,7 +90,7 @@ void Process::on_stop_copy() {
 
 void Process::on_give_up(const vm::GiveUp& give_up) {
   if (state_ != State::kGivenUp) {
-    const bool same_pause = state_ == State::kStopped && same_seal(give_up.seal(), seal());
+    const bool same_pause = state_ == State::kStopped && give_up.seal() == seal();
     if (!same_pause || now() + from_us(give_up.reserve_us()) > resume_by_) return undo_pause();
     state_ = State::kGivenUp;
     resume_by_ = kNever;

@@ -1,6 +1,7 @@
 // Carries out a destination's commands (proto/baton/vm.proto).
 #include "sim/destination.h"
 
+#include "hypervisor/peer_messages.h"
 #include "sim/hash.h"
 
 namespace baton::sim {
@@ -65,7 +66,7 @@ void Destination::on_verify(const peer::Finish& finish) {
 }
 
 void Destination::on_run(const peer::Seal& seal) {
-  if (!verified_ || seal.step() != verified_->step() || seal.digest() != verified_->digest()) {
+  if (!verified_ || seal != *verified_) {
     throw CorruptState("the grant is not for the state that this host verified");
   }
   machine_.run("migration", wire::RUNNING);

@@ -1,6 +1,7 @@
 // Carries out a source's commands (proto/baton/vm.proto), and enforces handover rules 3 and 4 whatever the agent does.
 #include "sim/source.h"
 
+#include "hypervisor/peer_messages.h"
 #include "sim/hash.h"
 
 namespace baton::sim {
@@ -153,8 +154,7 @@ void Source::on_stop_copy() {
 void Source::on_give_up(const vm::GiveUp& give_up) {
   if (given_up()) return tell_gave_up();
   if (!pause_can_be_undone()) return;
-  const bool sealed =
-      phase_ == Phase::kStopCopy && give_up.seal().step() == seal_.step() && give_up.seal().digest() == seal_.digest();
+  const bool sealed = phase_ == Phase::kStopCopy && give_up.seal() == seal_;
   if (!sealed || now() + from_us(give_up.reserve_us()) > budget_ends_) return resume();
 
   // THE POINT OF NO RETURN. From here only the record of a refusal lets this copy run again.

@@ -2,15 +2,12 @@
 #include "tests/simulator/peer_links.h"
 
 #include "base/check.h"
+#include "hypervisor/peer_messages.h"
 
 namespace baton::simulator {
 namespace {
 
 constexpr Duration kDialTimeout = 3s;
-
-bool is_padding(const peer::Chunk& chunk) {
-  return !chunk.has_device() && chunk.pages().empty();
-}
 
 }  // namespace
 

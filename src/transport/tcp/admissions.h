@@ -8,6 +8,7 @@
 #include <unordered_map>
 
 #include "base/ids.h"
+#include "hypervisor/peer_messages.h"
 #include "hypervisor/shared_state.h"
 #include "transport/tcp/stream.h"
 
@@ -61,10 +62,6 @@ class Admissions {
   std::unordered_map<VmName, std::shared_ptr<Admission>> admitted_;
   std::unordered_map<VmName, AttemptNumber> to_corrupt_;
 };
-
-inline bool is_padding(const peer::Chunk& chunk) {
-  return chunk.pages().empty() && !chunk.has_device();
-}
 
 // One chunk's payload on its way from a stream into a VM's state, or to nowhere if it is not admitted.
 class Landing {

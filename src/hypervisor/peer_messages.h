@@ -1,0 +1,18 @@
+// What agents and VMs' processes alike need to know of the messages of proto/baton/peer.proto.
+#pragma once
+
+#include "baton/peer.pb.h"
+
+namespace baton::peer {
+
+// It carries no state, and only measures the path.
+inline bool is_padding(const Chunk& chunk) {
+  return !chunk.has_device() && chunk.pages().empty();
+}
+
+// They name the same state of a VM.
+inline bool operator==(const Seal& one, const Seal& other) {
+  return one.step() == other.step() && one.digest() == other.digest();
+}
+
+}  // namespace baton::peer
