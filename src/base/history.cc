@@ -15,7 +15,7 @@ History::History(const std::string& path) {
   if (!file_) throw_system_error("cannot open the history file " + path);
 }
 
-void History::record(Time at, std::string_view event, std::initializer_list<Field> fields) const {
+void History::record(Time at, std::string_view event, std::span<const Field> fields) const {
   if (!file_) return;
   nlohmann::ordered_json object{{"t", to_seconds(at.time_since_epoch())}, {"ev", event}};
   for (const Field& field : fields) {

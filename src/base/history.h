@@ -2,6 +2,7 @@
 #pragma once
 
 #include <initializer_list>
+#include <span>
 #include <string>
 #include <string_view>
 #include <variant>
@@ -22,7 +23,10 @@ class History {
   explicit History(const std::string& path);
 
   // One write to the file, so many processes can share it and the event survives the writer being killed.
-  void record(Time at, std::string_view event, std::initializer_list<Field> fields) const;
+  void record(Time at, std::string_view event, std::span<const Field> fields) const;
+  void record(Time at, std::string_view event, std::initializer_list<Field> fields) const {
+    record(at, event, std::span{fields});
+  }
 
  private:
   Descriptor file_;

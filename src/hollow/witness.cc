@@ -3,32 +3,19 @@
 #include <fmt/core.h>
 
 #include "base/log.h"
+#include "host/daemon/attempt_history.h"
 #include "host/daemon/names.h"
 
 namespace baton::hollow {
 
 void Witness::on_phase(const Subject& subject, v1::Phase phase) {
-  history_.record(Time::clock::now(), "attempt",
-                  {{"vm", subject.vm.value},
-                   {"host", host_.value},
-                   {"attempt", attempt_label(subject.vm, subject.attempt)},
-                   {"migration", subject.migration},
-                   {"role", host::name_of(subject.role)},
-                   {"peer", subject.peer.value},
-                   {"phase", host::name_of(phase)}});
+  host::record_attempt(history_, "attempt", host_, subject, {{"phase", host::name_of(phase)}});
   const auto order = test_points_.reach(subject, phase);
   if (order != host::TestPoints::Order::kNotHeld) handlers_.on_released(subject.vm, order);
 }
 
 void Witness::on_attempt_over(const Subject& subject, const v1::Tally& tally) {
-  history_.record(Time::clock::now(), "attempt_over",
-                  {{"vm", subject.vm.value},
-                   {"host", host_.value},
-                   {"attempt", attempt_label(subject.vm, subject.attempt)},
-                   {"migration", subject.migration},
-                   {"role", host::name_of(subject.role)},
-                   {"peer", subject.peer.value},
-                   {"sent_bytes", tally.sent_bytes()}});
+  host::record_attempt(history_, "attempt_over", host_, subject, {{"sent_bytes", tally.sent_bytes()}});
 }
 
 void Witness::on_note(const Subject& subject, std::string_view event, std::string_view detail) {

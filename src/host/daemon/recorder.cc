@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/log.h"
+#include "host/daemon/attempt_history.h"
 #include "host/daemon/names.h"
 
 namespace baton::host {
@@ -35,14 +36,7 @@ Recorder::Recorder(HostName host, History history, TestPoints test_points, Obser
       handlers_(std::move(handlers)) {}
 
 void Recorder::on_phase(const Subject& subject, v1::Phase phase) {
-  history_.record(Time::clock::now(), "attempt",
-                  {{"vm", subject.vm.value},
-                   {"host", host_.value},
-                   {"attempt", label_of(subject)},
-                   {"migration", subject.migration},
-                   {"role", name_of(subject.role)},
-                   {"peer", subject.peer.value},
-                   {"phase", name_of(phase)}});
+  record_attempt(history_, "attempt", host_, subject, {{"phase", name_of(phase)}});
   // Nothing is logged inside a pause unless an operator asks.
   const bool in_pause = phase == v1::PHASE_PAUSED || phase == v1::PHASE_HANDOVER;
   log_about(subject, in_pause ? log::Level::kDebug : log::Level::kInfo, "phase", {{"phase", name_of(phase)}});
@@ -71,15 +65,8 @@ void Recorder::on_ack(const Subject& subject, uint32_t device, uint64_t request,
 }
 
 void Recorder::on_attempt_over(const Subject& subject, const v1::Tally& tally) {
-  history_.record(Time::clock::now(), "attempt_over",
-                  {{"vm", subject.vm.value},
-                   {"host", host_.value},
-                   {"attempt", label_of(subject)},
-                   {"migration", subject.migration},
-                   {"role", name_of(subject.role)},
-                   {"peer", subject.peer.value},
-                   {"sent_bytes", tally.sent_bytes()},
-                   {"pause_us", tally.pause_us()}});
+  record_attempt(history_, "attempt_over", host_, subject,
+                 {{"sent_bytes", tally.sent_bytes()}, {"pause_us", tally.pause_us()}});
   log_about(subject, log::Level::kInfo, "attempt over",
             {{"sent_bytes", tally.sent_bytes()},
              {"pause_us", tally.pause_us()},
