@@ -59,7 +59,7 @@ void Agent::on_wake() {
   if (now >= links_.due()) {
     for (const LinkId link : links_.tend(now)) {
       ports_.peers.hang_up(link);
-      lose_link(link, "nothing was heard for " + to_string(options_.tuning.silence), false);
+      lose_link(link, "nothing was heard for " + to_string(options_.tuning.silence), /*incompatible=*/false);
     }
   }
   if (now >= checkpoint_due_) pace_checkpoints(now);
@@ -203,7 +203,7 @@ void Agent::on_frame(LinkId link, transport::Channel channel, const peer::Frame&
     const std::string why = "the peer sent a frame that makes no sense on this link";
     ports_.observer.on_note({.peer = links_.find(link)->peer}, "protocol_error", why);
     ports_.peers.hang_up(link);
-    lose_link(link, why, false);
+    lose_link(link, why, /*incompatible=*/false);
   } else if (!frame.vm().empty()) {
     route_frame(link, frame);
   }

@@ -73,8 +73,11 @@ class Agent : private Controllers::Listener,
   // Carries out what the VM's state machines have just asked, and has `settle` look at it again.
   void touch(Vm& vm);
   void settle();
+  void grant_turns();
+  Duration longest_queue() const;
   void wake_by(Time time);
   void advance(Vm& vm, Time now);
+  migration::Flow brief_source(Vm& vm, Time now);
   void follow_attempt(Vm& vm);
   void follow_pause(Vm& vm, bool in_pause);
   void part_from_link(Vm& vm);
@@ -85,6 +88,8 @@ class Agent : private Controllers::Listener,
   void count_received(Bytes bytes);
   void measure_lateness(Time now, Time due);
   void send_heartbeat(Time now);
+  cluster::Backlog backlog(Time now);
+  void add_vm_reports(Time now, bool with_progress, cluster::HostHeartbeat& heartbeat);
   void pace_checkpoints(Time now);
   Time now() const { return ports_.clock.now(); }
 
@@ -102,7 +107,7 @@ class Agent : private Controllers::Listener,
   std::set<std::pair<Time, VmName>> timers_;
   Time wake_at_ = kNever;
   Time woke_at_{};
-  uint32_t in_pause_ = 0;
+  int vms_in_pause_ = 0;
   bool superseded_ = false;
   // A controller has listed its records. Until then, a VM with no process and no record may yet be this host's.
   bool knows_its_vms_ = false;

@@ -77,13 +77,7 @@ void Agent::settle() {
   Time pump_due = kNever;
   for (int go = 0; go < kGoes; ++go) {
     for (const VmName& name : std::exchange(touched_, {})) advance(vms_.at(name), now());
-    for (const VmName& name : turns_.grant()) {
-      Vm& vm = vms_.at(name);
-      const bool shared = stats().receiving > 1 && options_.tuning.grants_meet_queues;
-      const Duration queue = shared ? transport::Ceilings{options_.tuning.slack}.right_of_way : Duration{};
-      vm.custody.destination()->on_turn(now(), queue, actions_);
-      touch(vm);
-    }
+    grant_turns();
     pump_due = scheduler_.pump(now());
     for (const VmName& name : scheduler_.take_stirred()) {
       if (const auto found = vms_.find(name); found != vms_.end()) touch(found->second);
@@ -96,6 +90,20 @@ void Agent::settle() {
   wake_by(std::min({session_due, pump_due, vm_due, links_.due(), heartbeat_due_, checkpoint_due_}));
 }
 
+void Agent::grant_turns() {
+  for (const VmName& name : turns_.grant()) {
+    Vm& vm = vms_.at(name);
+    const bool shared = stats().receiving > 1 && options_.tuning.grants_meet_queues;
+    vm.custody.destination()->on_turn(now(), shared ? longest_queue() : Duration{}, actions_);
+    touch(vm);
+  }
+}
+
+// That other attempts may keep on this host's link.
+Duration Agent::longest_queue() const {
+  return transport::Ceilings{options_.tuning.slack}.right_of_way;
+}
+
 void Agent::wake_by(Time time) {
   if (const Time wake = std::max(time, now()); wake < wake_at_) ports_.clock.wake_at(wake_at_ = wake);
 }
@@ -103,17 +111,7 @@ void Agent::wake_by(Time time) {
 void Agent::advance(Vm& vm, Time now) {
   const VmName name = vm.subject.vm;
   vm.touched = false;
-  migration::Flow flow;
-  if (migration::Source* source = vm.custody.source()) {
-    const Links::Link* link = vm.link ? links_.find(*vm.link) : nullptr;
-    if (link && link->version != 0) source->on_link_up(link->version);
-    if (transport::Outflow* outflow = scheduler_.outflow(name)) outflow->on_demand(source->demand());
-    flow = scheduler_.describe(now, name);
-    // Other attempts may fill the queue at any moment, even those that the scheduler has yet to hear of.
-    if (links_.attempts() > 1)
-      flow.own_queue = std::max(flow.own_queue, transport::Ceilings{options_.tuning.slack}.right_of_way);
-    if (!options_.tuning.grants_meet_queues) flow.own_queue = {};
-  }
+  const migration::Flow flow = vm.custody.source() ? brief_source(vm, now) : migration::Flow{};
   const Time due = vm.custody.advance(now, flow, actions_);
   carry_out(vm);
   follow_attempt(vm);
@@ -126,6 +124,19 @@ void Agent::advance(Vm& vm, Time now) {
   } else if (std::exchange(vm.due, due) != due && due != kNever) {
     timers_.insert({due, name});
   }
+}
+
+// Brings a source and the scheduler up to date with each other, and returns how its sending stands.
+migration::Flow Agent::brief_source(Vm& vm, Time now) {
+  migration::Source& source = *vm.custody.source();
+  const Links::Link* link = vm.link ? links_.find(*vm.link) : nullptr;
+  if (link && link->version != 0) source.on_link_up(link->version);
+  if (transport::Outflow* outflow = scheduler_.outflow(vm.subject.vm)) outflow->on_demand(source.demand());
+  migration::Flow flow = scheduler_.describe(now, vm.subject.vm);
+  // Other attempts may fill the queue at any moment, even those that the scheduler has yet to hear of.
+  if (links_.attempts() > 1) flow.own_queue = std::max(flow.own_queue, longest_queue());
+  if (!options_.tuning.grants_meet_queues) flow.own_queue = {};
+  return flow;
 }
 
 // Keeps the scheduler, the turns and the link in step with the VM's part in an attempt.
@@ -160,7 +171,9 @@ void Agent::follow_attempt(Vm& vm) {
 
 void Agent::follow_pause(Vm& vm, bool in_pause) {
   if (std::exchange(vm.in_pause, in_pause) == in_pause) return;
-  if (in_pause ? in_pause_++ == 0 : --in_pause_ == 0) ports_.clock.hurry(in_pause);
+  vms_in_pause_ += in_pause ? 1 : -1;
+  const bool first_or_last = vms_in_pause_ == (in_pause ? 1 : 0);
+  if (first_or_last) ports_.clock.hurry(in_pause);
 }
 
 void Agent::part_from_link(Vm& vm) {

@@ -56,26 +56,42 @@ void Agent::send_heartbeat(Time now) {
 
   cluster::HostMessage message;
   cluster::HostHeartbeat& heartbeat = *message.mutable_heartbeat();
-  cluster::Backlog& backlog = *heartbeat.mutable_backlog();
   if (with_progress) reported_at_ = now;
   if (receiving_since_ && now - *receiving_since_ >= kTicksToMeasure * options_.tuning.tick) {
     heartbeat.set_received_bytes_per_s(Rate::of(received_, now - *receiving_since_).in(1s).count());
     receiving_since_ = std::exchange(received_, {}).none() ? std::nullopt : std::optional{now};
   }
+  *heartbeat.mutable_backlog() = backlog(now);
+  add_vm_reports(now, with_progress, heartbeat);
+  const Duration usual = session_.heartbeat_every();
+  heartbeat_due_ = now + (heartbeat.backlog().attempts() > 0 ? std::min(progress_every, usual) : usual);
+  session_.send_heartbeat(now, std::move(message));
+}
+
+cluster::Backlog Agent::backlog(Time now) {
+  cluster::Backlog backlog;
+  for (const auto& [name, vm] : vms_) {
+    const migration::Source* source = vm.custody.source();
+    if (!source) continue;
+    backlog.set_attempts(backlog.attempts() + 1);
+    backlog.set_longest_load_ms(std::max(backlog.longest_load_ms(), to_ms(source->longest_load(now))));
+    if (source->unsent().none()) continue;
+    backlog.set_unsent_attempts(backlog.unsent_attempts() + 1);
+    backlog.set_unsent_bytes(backlog.unsent_bytes() + source->unsent().count());
+    if (scheduler_.is_waiting(name)) backlog.set_waiting_attempts(backlog.waiting_attempts() + 1);
+  }
+  backlog.set_has_room(scheduler_.has_room(now));
+  backlog.set_bytes_per_s(scheduler_.rate().in(1s).count());
+  return backlog;
+}
+
+void Agent::add_vm_reports(Time now, bool with_progress, cluster::HostHeartbeat& heartbeat) {
   for (auto& [name, vm] : vms_) {
-    migration::Source* source = vm.custody.source();
-    if (source) {
-      backlog.set_attempts(backlog.attempts() + 1);
-      backlog.set_unsent_attempts(backlog.unsent_attempts() + (source->unsent().none() ? 0 : 1));
-      backlog.set_waiting_attempts(backlog.waiting_attempts() +
-                                   (scheduler_.is_waiting(name) && !source->unsent().none()));
-      backlog.set_unsent_bytes(backlog.unsent_bytes() + source->unsent().count());
-      backlog.set_longest_load_ms(std::max(backlog.longest_load_ms(), to_ms(source->longest_load(now))));
-    }
-    if (!vm.news && !(source && with_progress)) continue;
+    migration::Source* source = with_progress ? vm.custody.source() : nullptr;
+    if (!source && !vm.news) continue;
     cluster::HostHeartbeat::VmReport& report = *heartbeat.add_vms();
     report.set_vm(name.value);
-    if (source && with_progress) {
+    if (source) {
       *report.mutable_progress() = source->report(now);
       report.set_longest_load_ms(to_ms(source->longest_load(now)));
     }
@@ -84,11 +100,6 @@ void Agent::send_heartbeat(Time now) {
     report.set_epoch(vm.custody.process_epoch());
     report.set_trouble(vm.custody.trouble());
   }
-  backlog.set_has_room(scheduler_.has_room(now));
-  backlog.set_bytes_per_s(scheduler_.rate().in(1s).count());
-  heartbeat_due_ = now + (backlog.attempts() > 0 ? std::min(progress_every, session_.heartbeat_every())
-                                                 : session_.heartbeat_every());
-  session_.send_heartbeat(now, std::move(message));
 }
 
 // One VM at a time, in turn, and none while the host migrates: bulk writes to a disk slow everything near it.

@@ -176,9 +176,11 @@ cluster::Change Custody::change(Change::Kind kind, uint64_t attempt) const {
   change.set_kind(kind);
   change.set_attempt(attempt);
   if (kind == Change::CLAIM) *change.mutable_arrival() = standing_.arrival();
-  if (kind != Change::CLOSE && kind != Change::ASK && kind != Change::REFUSE && kind != Change::RELEASE) return change;
+  const bool may_fail_it = kind == Change::CLOSE || kind == Change::ASK || kind == Change::REFUSE;
+  // A release brings the tally.
+  if (!may_fail_it && kind != Change::RELEASE) return change;
   if (ending_ && attempt == joined_) *change.mutable_ending() = *ending_;
-  if (kind != Change::RELEASE && !change.ending().has_failure()) {
+  if (may_fail_it && !change.ending().has_failure()) {
     change.mutable_ending()->MergeFrom(
         failed_ending(v1::REASON_PEER_LOST, true, "host " + host_.name.value + " restarted during the attempt"));
   }
