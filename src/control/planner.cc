@@ -183,13 +183,12 @@ void Planner::write(const Vm& vm, Course course, store::Transaction transaction)
   if (course.placed) placement_.hold(vm.name, *course.placed, opens ? vm.size : Bytes{}, opens ? vm.owner : nullptr);
   if (opens && course.migration->migration().attempts() == 1) starting_.insert(vm.name);
   writing_.insert(vm.name);
-  const Doubt doubt{vm.name, course.vm.migration(), vm.revision, vm.owner};
+  const Doubt doubt{vm.name, course.vm.migration(), vm.revision};
   context_.commit(std::move(transaction), [this, doubt, sent = context_.now(), in_flight = writing_.size(),
                                            course = std::move(course)](const store::Outcome& outcome) {
     window_.on_answer(context_.now(), context_.now() - sent, in_flight);
     if (course.placed && unknown(outcome)) return rule_out(doubt);
     on_outcome(doubt.vm, course, outcome);
-    on_written_(*doubt.owner);
   });
 }
 
@@ -203,7 +202,6 @@ void Planner::rule_out(const Doubt& doubt) {
     if (unknown(outcome) && membership_.planning()) return rule_out(doubt);
     placement_.release(doubt.vm);
     on_outcome(doubt.vm, {}, {});
-    on_written_(*doubt.owner);
   });
 }
 
@@ -211,6 +209,8 @@ void Planner::on_outcome(const std::string& vm, const Course& course, const stor
   writing_.erase(vm);
   starting_.erase(vm);
   if (course.placed) placement_.release(vm);
+  // This very write may have given the VM another owner.
+  if (const Vm* written = context_.fleet.vm(vm)) on_written_(*written->owner);
   alarm_.ring_soon();
   // After a conflict the watch brings what was missed, and with it a review. This is for when it does not.
   if (!committed(outcome)) return review_after(vm, unknown(outcome) ? 100ms : 10ms);

@@ -34,7 +34,6 @@ class Planner : public Fleet::Listener {
     std::string vm;
     std::string migration;
     Revision revision = 0;
-    const Host* owner = nullptr;
   };
 
   // VMs that wait for a review, each once.
