@@ -12,6 +12,8 @@ constexpr Duration kReportSlack = 2s;
 constexpr Duration kTimeForAnEasyVm = 6s;
 // Regrowths that follow one another's loads can take longer than that, and no service can overlap them.
 constexpr Duration kTimeBesideLoading = 1s;
+// A migration that has nowhere to go gives up at once, and is reported when it has cleaned up.
+constexpr Duration kTimeToHearOfAnUndrain = 250ms;
 
 Duration time_to_load_a_regrowth(const v1::DeviceGroup& group) {
   Bytes largest;
@@ -23,6 +25,32 @@ Duration time_to_load_a_regrowth(const v1::DeviceGroup& group) {
 // A delay in the control plane, or a lack of other hosts, can bring these about.
 bool may_follow_from_delay(v1::Reason reason) {
   return reason == v1::REASON_DEADLINE || reason == v1::REASON_NO_CAPACITY || reason == v1::REASON_INCOMPATIBLE;
+}
+
+bool is_full(const Records& records, const std::string& host, const VmName& newcomer) {
+  const auto taken = std::ranges::count_if(records.vms, [&](const auto& vm) {
+    return !newcomer.is(vm.first) && (vm.second.owner() == host || vm.second.attempt().destination() == host);
+  });
+  return taken >= records.hosts.at(host).spec().vm_slots();
+}
+
+// The hosts that a VM could be sent to, if they have a slot.
+struct Prospects {
+  int with_room = 0;
+  int full = 0;
+};
+
+Prospects prospects_of(const Records& records, const VmName& vm, const std::string& source) {
+  Prospects prospects;
+  for (const auto& [name, host] : records.hosts) {
+    if (name == source || host.fenced() || records.is_barred(name)) continue;
+    if (is_full(records, name, vm)) {
+      ++prospects.full;
+    } else if (host.spec().protocol() == v1::PROTOCOL_REUSABLE) {
+      ++prospects.with_room;
+    }
+  }
+  return prospects;
 }
 
 }  // namespace
@@ -81,7 +109,11 @@ void MigrationChecker::on_declare(const Place& place, uint32_t device, uint64_t 
   migration.loading += migration.loading_until - from;
 }
 
-void MigrationChecker::on_vm_record(const cluster::VmRecord& /*before*/, const cluster::VmRecord& after) {
+void MigrationChecker::on_vm_record(const cluster::VmRecord& before, const cluster::VmRecord& after) {
+  if (before.has_attempt() && !after.has_attempt() && world_.records.is_barred(before.attempt().destination()) &&
+      prospects_of(world_.records, VmName{before.name()}, before.owner()).with_room == 0) {
+    migrations_.at(before.attempt().migration()).cornered_at = world_.now();
+  }
   if (!after.has_attempt()) return;
   const cluster::Attempt& recorded = after.attempt();
   const AttemptNumber number{recorded.number()};
@@ -92,6 +124,7 @@ void MigrationChecker::on_vm_record(const cluster::VmRecord& /*before*/, const c
     Migration& migration = migrations_[recorded.migration()];
     migration.attempts.push_back(number);
     migration.loading = {};
+    migration.cornered_at = {};
   }
   attempt->second.budget = std::max(attempt->second.budget, from_ms(recorded.settings().pause_budget_ms()));
 }
@@ -153,23 +186,15 @@ void MigrationChecker::check_deadline(const std::string& name, const Migration& 
   }
 }
 
-// Between attempts, with other VMs in every slot of the host that it last tried, and of each that it could try.
+// Between attempts, with no room on the host that it last tried, or on any other that it could try.
 bool MigrationChecker::waits_for_a_slot(const std::string& name, const Migration& migration) const {
   const Records& records = world_.records;
   if (migration.attempts.empty() || records.vms.at(migration.vm.value).has_attempt()) return false;
-  const auto is_full = [&](const std::string& host) {
-    const auto taken = std::ranges::count_if(records.vms, [&](const auto& vm) {
-      return !migration.vm.is(vm.first) && (vm.second.owner() == host || vm.second.attempt().destination() == host);
-    });
-    return taken >= records.hosts.at(host).spec().vm_slots();
-  };
   const v1::Migration& report = records.migrations.at(name);
-  const auto could_take_it = [&](const auto& host) {
-    return host.first != report.source() && host.second.spec().protocol() == v1::PROTOCOL_REUSABLE &&
-           !host.second.fenced() && !records.is_barred(host.first) && !is_full(host.first);
-  };
-  return is_full(report.destination()) &&
-         (records.pinned.contains(name) || std::ranges::none_of(records.hosts, could_take_it));
+  const bool full = is_full(records, report.destination(), migration.vm);
+  if (records.pinned.contains(name)) return full;
+  const Prospects prospects = prospects_of(records, migration.vm, report.source());
+  return prospects.with_room == 0 && (full || (records.is_barred(report.destination()) && prospects.full > 0));
 }
 
 // A lost wake-up would otherwise pass for a missed deadline, which any earlier fault excuses.
@@ -223,7 +248,9 @@ void MigrationChecker::check_excused(const v1::Migration& report, const Migratio
   const bool withdrawn = failure.reason() == v1::REASON_PEER_LOST;
   if (timed_out && withdrawn && world_.faults.hit(FaultHistory::kControlPlane, *migration.started)) return;
   // So may a drain that has taken that attempt's destination away.
-  if (failure.reason() == v1::REASON_NO_CAPACITY && world_.records.is_barred(report.destination())) return;
+  const bool barred =
+      world_.records.is_barred(report.destination()) || world_.now() < migration.cornered_at + kTimeToHearOfAnUndrain;
+  if (failure.reason() == v1::REASON_NO_CAPACITY && barred) return;
 
   const bool delayed = world_.faults.hit_anything(*migration.started) && may_follow_from_delay(failure.reason());
   const bool blames_a_fault = failure.reason() == v1::REASON_PEER_LOST || failure.reason() == v1::REASON_CHECKSUM;

@@ -47,6 +47,8 @@ class MigrationChecker final : public Witness {
     Duration deadline{};
     bool retuned = false;
     Time lacked_a_slot_at{};
+    // When its latest attempt ended, if a drain barred the destination then and no other host had room.
+    Time cornered_at{};
     std::vector<AttemptNumber> attempts;
     // For how long at least one device has had a batch of the latest attempt to load, going by the VM's spec alone.
     Duration loading{};
