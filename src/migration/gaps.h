@@ -26,7 +26,7 @@ class Gaps {
   bool missed_one() const { return missed_one_; }
   // There has been none for long, and for longer than between any two so far.
   bool have_ceased(const Situation& situation) const {
-    return situation.now - last_at_ >= std::max(situation.limits.deadline / 8, scaled(spacing_, 1.5));
+    return situation.now - last_at_ >= std::max(situation.limits.deadline / 4, scaled(spacing_, 1.5));
   }
 
  private:

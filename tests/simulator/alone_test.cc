@@ -68,6 +68,25 @@ TEST(BoundOnProgress, IsSixSecondsForAVmThatLoadsLittle) {
   EXPECT_THAT(migrate_alone(alone).violation.value_or(""), testing::HasSubstr("unfinished after 6 s"));
 }
 
+TEST(Alone, AShortStormIsNoLivelockJustBecauseItSpansHalfTheDeadline) {
+  Alone alone = with_one_device(500);
+  alone.link = Rate::of(14_MiB, 1s);
+  alone.settings.set_deadline_ms(10'000);
+  alone.settings.set_max_throttle_percent(0);
+  alone.spec.mutable_devices(0)->set_can_regrow(true);
+  v1::Regrowth& regrowth = *alone.spec.mutable_devices(0)->mutable_behaviour()->add_regrow();
+  regrowth.set_bytes(1000);
+  regrowth.set_chance(1);
+  regrowth.set_first_ms(3300);
+  regrowth.set_every_ms(450);
+  regrowth.set_times(4);
+  regrowth.set_device_driven(true);
+  const AloneResult result = migrate_alone(alone);
+  ASSERT_EQ(result.violation, std::nullopt);
+  EXPECT_EQ(result.migration.state(), v1::Migration::COMPLETED) << result.migration.failure().detail();
+  EXPECT_GE(result.migration.finished_at() - result.migration.started_at(), 5'000);
+}
+
 TEST(Alone, ADeviceThatRegrowsFasterThanItLoadsIsReportedAsStalled) {
   Alone alone = with_one_device(900);
   alone.spec.mutable_devices(0)->set_can_regrow(true);
