@@ -6,6 +6,18 @@ namespace {
 
 using v1::Drain;
 
+TEST_F(DrainTest, DoesNotWaitForEverOnAVmThatAFenceSentToItsHostByAWriteOfUnknownOutcome) {
+  add_vm("vm", "b");
+  store.weather.lost_replies = 1;
+  call(&Api::fence_host, named("b")).IgnoreError();
+  wait(100ms);
+  ASSERT_EQ(record("vm").owner(), "a");
+  call(&Api::start_drain, "selector { hosts: 'a' }").IgnoreError();
+  store.weather = {};
+  wait(5s);
+  EXPECT_EQ(call(&Api::list_drains, "")->drains(0).state(), v1::Drain::FINISHED);
+}
+
 TEST_F(DrainTest, ItEmptiesItsHostsAndBarsThemUntilTheyAreUndrained) {
   add_destinations(2, 2);
   add_vms(10, "a");
