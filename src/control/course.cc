@@ -61,7 +61,7 @@ class Steering {
     if (!is_fenced(vm_.owner()) || vm_.has_attempt()) return;
     course_.fenced.push_back(vm_.owner());
     if (vm_.deleting()) {
-      course_.erase_vm = true;
+      course_.erase_vm = migration::removable(vm_, HostName{vm_.owner()});
       return;
     }
     Placement::Wish wish{.need = Need::to_recover(*fleet_.vm(vm_.name())), .excluded = hosts_named(vm_)};

@@ -52,6 +52,10 @@ v1::Vm Views::of(const Vm& vm) const {
   view.set_migration(vm.record.migration());
   if (in_doubt(vm)) {
     view.set_waiting_for(doubt_of(vm));
+  } else if (vm.record.deleting() && !vm.record.leftovers().empty()) {
+    view.set_waiting_for(
+        fmt::format("waiting for host {0} to drop its old copy; if it is powered off for good, `baton host fence {0}`",
+                    vm.record.leftovers(0).host()));
   } else if (vm.owner->record.fenced()) {
     view.set_waiting_for(fmt::format("waiting for room on another host, since {} is fenced", vm.owner->name));
   } else if (!vm.owner->up()) {

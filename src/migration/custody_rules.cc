@@ -4,6 +4,7 @@
 
 #include "migration/custody.h"
 #include "migration/ending.h"
+#include "migration/record.h"
 
 namespace baton::migration {
 namespace {
@@ -37,7 +38,7 @@ Custody::Wish Custody::without_process(Time now, Actions& actions) {
     if (!host_.name.is(record().owner())) return std::nullopt;
     // Rules 3 and 6: the lost process may have given up, so this host may neither close the record nor trust it.
     if (record().has_attempt()) return change(Change::ASK, attempt.number());
-    if (record().deleting()) return change(Change::REMOVE, 0);
+    if (record().deleting()) return removable(record(), host_.name) ? Wish{change(Change::REMOVE, 0)} : std::nullopt;
     if (now < no_start_before_) return std::nullopt;
     recovering_ = record().epoch();
   }

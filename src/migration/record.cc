@@ -123,8 +123,9 @@ bool recovered(const VmRecord& record, const HostName& host, RunNumber run, cons
          run.is(record.epoch_run()) && record.attempt().state() == Attempt::OPEN;
 }
 
+// A copy that outlived its record could still answer a client, under a name that a new VM had taken.
 bool removable(const VmRecord& record, const HostName& host) {
-  return record.deleting() && host.is(record.owner()) && !record.has_attempt();
+  return record.deleting() && host.is(record.owner()) && !record.has_attempt() && record.leftovers().empty();
 }
 
 bool has_leftover(const VmRecord& record, const HostName& host) {

@@ -167,6 +167,19 @@ TEST_F(MigrationTest, ADestinationMayStillClaimFromAFencedSource) {
   EXPECT_TRUE(record("vm").leftovers().empty());
 }
 
+TEST_F(MigrationTest, ADeletedVmKeepsItsNameWhileItsOldHostMayHoldACopy) {
+  host("a").releases = false;
+  migrate("vm", "destination: 'b'");
+  complete("vm");
+  call(&Api::delete_vm, named("vm")).value();
+  wait(1s);
+  fence("b");
+  EXPECT_THAT(call(&Api::get_vm, named("vm"))->waiting_for(), HasSubstr("baton host fence a"));
+  host("a").release_leftovers();
+  wait(100ms);
+  EXPECT_THAT(call(&Api::get_vm, named("vm")), Fails(absl::StatusCode::kNotFound));
+}
+
 TEST_F(MigrationTest, AFencedHostIsToldSoAndMayReturnAsANewRun) {
   fence("a");
   ASSERT_TRUE(host("a").superseded);
