@@ -13,6 +13,10 @@ from workload.hollow.processes import HOSTS_PER_PROCESS, describe
 from workload.load import from_document
 from workload.plan import Plan
 
+RUN = {"ev": "hollow_run", "host": "h-0"}
+STOP = {"ev": "hollow_stop", "host": "h-0"}
+ARRIVE = {"ev": "hollow_run", "host": "h-1"}
+
 
 def plan_of(network=None, **group):
     hosts = [{"group": "h", "hollow": True, **group}]
@@ -40,12 +44,17 @@ def violations(*lives):
 
 
 def test_the_checker_catches_a_hollow_vm_that_runs_twice_or_changes_or_is_lost():
-    run, stop = {"ev": "hollow_run", "host": "h-0"}, {"ev": "hollow_stop", "host": "h-0"}
-    arrive = {"ev": "hollow_run", "host": "h-1"}
-    assert violations(run, stop, arrive) == []
-    assert "had not stopped" in violations(run, arrive)[0]
-    assert "another digest" in violations(run, stop, {**arrive, "digest": 2})[0]
-    assert "not running at the end" in violations(run, stop)[0]
+    assert violations(RUN, STOP, ARRIVE) == []
+    assert "had not stopped" in violations(RUN, ARRIVE)[0]
+    assert "another digest" in violations(RUN, STOP, {**ARRIVE, "digest": 2})[0]
+    assert "not running at the end" in violations(RUN, STOP)[0]
+
+
+def test_the_checker_catches_a_hollow_vm_that_is_reported_moved_before_it_runs():
+    report = {"ev": "report", "migration": "m", "state": "completed", "source": "h-0", "destination": "h-1"}
+    report |= {"drain": "", "t_started": 0, "attempts": 1, "stale_acks": 0, "leftovers": []}
+    assert violations(RUN, STOP, ARRIVE, report) == []
+    assert "before h-1 ran it" in violations(RUN, STOP, report, ARRIVE)[0]
 
 
 @pytest.mark.timed

@@ -63,8 +63,8 @@ class Story:
             del self.events[name]
         return self
 
-    def fault(self, kind, hosts, began, healed):
-        fields = {"kind": kind, "hosts": hosts, "id": len(self.events)}
+    def fault(self, kind, hosts, began, healed, **more):
+        fields = {"kind": kind, "hosts": hosts, "id": len(self.events), **more}
         return self.add(f"fault {kind}", began, **fields).add(f"heal {kind}", healed, **fields)
 
     def pausing(self, ms):
@@ -87,6 +87,11 @@ def legacy(story):
     return regrowing(story).change("switchover", protocol="legacy")
 
 
+def undone(story, reason):
+    story.run("run", 2.49, "old-0", "resume", epoch=1).change("report", state="failed", reason=reason)
+    return story.change("drain_over", blocked={"vm-0": reason})
+
+
 def retuned(story, t, budget_ms):
     return story.add("retune", t, t_call=t - 0.01, migration="m1", accepted=True, pause_budget_ms=budget_ms)
 
@@ -104,6 +109,11 @@ def unconfirmed(story):
     return story.add("write unconfirmed", 3, **VM, slot=3, value=8, confirmed=False)
 
 
+def tried_again(story):
+    return story.add("report again", **{**story.events["report"], "t": 3, "migration": "m2"})
+
+
+# By some words of the violation that each must cause.
 BROKEN = {
     "had declared generation 2": regrowing(Story()),
     "destination had loaded None": Story().change("loaded", t=2.43),
@@ -127,11 +137,13 @@ BROKEN = {
     "past its deadline": Story(expect="abort").failing("deadline").change("report", t=30),
     "without a reason": Story(expect="abort").failing(None),
     "its destination ran the VM": Story(expect="abort").change("report", state="failed", reason="stalled"),
+    "while the VM was still paused": undone(Story(expect="abort"), "stalled").change("report", t=2.45),
     "before new-0 ran it": Story().change("report", t=2.495),
     "left throttling": Story(expect="abort").failing("stalled").change("report", leftovers=["throttling"]),
     "over its budget of 300": Story().pausing(301),
     "for 400.0 ms": Story().pausing(400).fault("kill", ["controller0"], 2, 3).fault("crash", ["new-1"], 2, 3),
     "for 500.0 ms": Story().pausing(500).fault("cut_peer", ["old-0", "new-1"], 2, 3),
+    "for 550.0 ms": Story().pausing(550).fault("corrupt", ["old-0", "new-0"], 2, 2, vm="another"),
     "for 600.0 ms": Story().pausing(600).fault("cut_off", ["old-0"], 2.6, 3),
     "over its budget of 50": retuned(Story(), 1.2, 50),
     "never ran again": Story().without("run"),
@@ -142,10 +154,13 @@ BROKEN = {
     "should have completed": Story().failing("stalled").fault("kill", ["store0"], 2, 3),
     "should have been aborted": Story(expect="abort"),
     "should have been pause_budget": Story(expect="either", reasons=["pause_budget"]).failing("stalled"),
+    "nobody cancelled it": Story(expect="either").failing("cancelled"),
     "not within 1": Story(expect="abort", abort_within_s=1).failing("stalled"),
     "not listed as blocked": Story(expect="abort").failing("stalled").change("drain_over", blocked={}),
     "vm-0 still on its hosts": fenced(Story()).change("heal destroy", t=40.05),
     "blocked by peer_lost": Story().failing("peer_lost").fault("crash", ["new-0"], 2, 3),
+    "which nobody asked for": Story().change("drain_over", state="cancelled"),
+    "tried vm-0 again after stalled": tried_again(Story(expect="abort").failing("stalled")),
     "which d2 had barred": Story().add("drain 2", 0.01, drain="d2", hosts=["new-0"], at_s=0),
     "guests lost 1050 ms": Story().add("throttled", 2, **ATTEMPT, lost_ms=950),
     "limit_s ran out": Story().without("end").add("trouble", 43, what="limit_s ran out"),
@@ -155,10 +170,8 @@ BROKEN = {
 SOUND = {
     "a plain drain": Story(),
     "a stale answer that is ignored": Story().add("ack stale", 1.6, **DEVICE, request=0, accepted=False),
-    "a legacy source that is refused": legacy(Story(expect="abort"))
-    .run("run", 2.49, "old-0", "resume", epoch=1)
-    .change("report", state="failed", reason="legacy_regrowth")
-    .change("drain_over", blocked={"vm-0": "legacy_regrowth"}),
+    "a legacy source that is refused": undone(legacy(Story(expect="abort")), "legacy_regrowth"),
+    "a second try after a deadline": tried_again(Story(expect="abort").failing("deadline")),
     "a recovery that matches the reference": recovering(Story(), digest="x", expected="x"),
     "a source that resumes after its destination died unrecorded": Story(expect="either")
     .fault("crash", ["new-0"], 2.55, 2.6)

@@ -9,11 +9,13 @@ from .timeline import Timeline
 
 _RULES = (
     ("run", expectations.ran_to_its_end),
-    ("promise 1", gate.open_at_every_switchover),
+    ("promise 1", gate.declared_state_loaded),
+    ("promise 1", gate.latest_requests_answered),
     ("promise 1", gate.only_latest_answers_accepted),
     ("promise 2", ownership.one_runner_at_a_time),
     ("promise 2", ownership.epochs_rise),
-    ("promise 2", ownership.state_is_identical),
+    ("promise 2", ownership.runs_go_on_from_identical_state),
+    ("promise 2", ownership.audits_match_the_reference),
     ("promise 2", ownership.all_audited),
     ("promise 2", hollow.one_identical_runner_at_a_time),
     ("promise 3", outcomes.deadlines_kept),
@@ -27,6 +29,7 @@ _RULES = (
     ("promise 6", clients.accepted_requests_kept),
     ("expect", expectations.migrations_end_as_expected),
     ("expect", expectations.drains_move_all_that_can_move),
+    ("expect", expectations.final_reasons_are_not_retried),
     ("expect", expectations.barred_hosts_receive_nothing),
     ("guest lost", expectations.guests_lose_little),
 )

@@ -31,11 +31,10 @@ def _served_again_s(timeline):
     welcomes = collections.defaultdict(list)
     for welcome in timeline.events["attached"]:
         welcomes[welcome["host"]].append(welcome)
+    moves = [pair for of_one_host in welcomes.values() for pair in itertools.pairwise(of_one_host)]
     for fault in timeline.faults:
         struck = {endpoints.get(name) for name in fault.hosts if name in timeline.plan.controllers}
-        for before, after in itertools.chain.from_iterable(
-            map(itertools.pairwise, welcomes.values() if struck else ())
-        ):
+        for before, after in moves if struck else ():
             if before["controller"] in struck and before["t"] <= fault.began < after["t"]:
                 # One that outlasted a short pause may move much later, for some other reason.
                 if fault.kind in schema.DEATHS or after["t"] < fault.healed + _SOON_AFTER_S:

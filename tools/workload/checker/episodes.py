@@ -4,6 +4,7 @@ import math
 from dataclasses import dataclass, field
 
 from .. import schema
+from ..plan import Vm
 
 
 @dataclass
@@ -53,22 +54,30 @@ class Pause:
         return (self.run["t_all"] - self.stop["t"]) * 1000
 
     @property
+    def own_faults(self):
+        return self.attempt.migration.own_faults if self.attempt else []
+
+    @property
     def undone(self):
         return self.run["from"] == "resume"
+
+    @property
+    def moved(self):
+        return bool(self.run) and self.run["from"] == "migration"
 
 
 @dataclass
 class Migration:
     name: str
-    vm: object = None
+    vm: Vm | None = None
     report: dict | None = None
     attempts: list = field(default_factory=list)
     pauses: list = field(default_factory=list)
     throttled_ms: float = 0
     retunes: list = field(default_factory=list)
     cancelled: bool = False
-    # The faults during its life, and those of them that hit its own hosts or links.
-    delays: list = field(default_factory=list)
+    # The faults during its life, which excuse delay; and those of them that hit its own hosts or links.
+    faults: list = field(default_factory=list)
     own_faults: list = field(default_factory=list)
 
     def __str__(self):
@@ -87,6 +96,10 @@ class Migration:
     @property
     def ended(self):
         return self.report["t"] if self.report else math.inf
+
+    @property
+    def took_s(self):
+        return self.ended - self.started
 
     @property
     def completed(self):

@@ -1,7 +1,6 @@
 """What docs/workloads.md asks beyond the promises: each `expect`, finished drains, and little time lost to guests."""
 
 import collections
-import itertools
 
 from .. import schema
 from .figures import percentile
@@ -28,9 +27,8 @@ def migrations_end_as_expected(timeline):
             continue
         if problem := _unexpected_failure(group, report["reason"]):
             yield f"{migration} failed with {report['reason']} ({report['detail']}), but {problem}"
-        took_s = migration.ended - migration.started
-        if 0 < group.abort_within_s < took_s and migration.left_the_queue and not migration.delays:
-            yield f"{migration} was aborted after {took_s:.1f} s, not within {group.abort_within_s:g}"
+        if 0 < group.abort_within_s < migration.took_s and migration.left_the_queue and not migration.faults:
+            yield f"{migration} was aborted after {migration.took_s:.1f} s, not within {group.abort_within_s:g}"
 
 
 def _unexpected_failure(group, reason):
@@ -42,22 +40,34 @@ def _unexpected_failure(group, reason):
 
 
 def drains_move_all_that_can_move(timeline):
-    for drain in timeline.drains.values():
-        if not drain.over or drain.undrained <= drain.over["t"]:
-            continue
+    for drain in _drains_that_ran_their_course(timeline):
         if drain.over["state"] != "finished":
             yield f"{drain.name} ended as {drain.over['state']}, which nobody asked for"
-        tries = collections.defaultdict(list)
-        for migration in sorted(timeline.reported, key=lambda migration: migration.ended):
-            if migration.report["drain"] == drain.name:
-                tries[migration.vm.name].append(migration)
-        for earlier, later in itertools.chain.from_iterable(map(itertools.pairwise, tries.values())):
-            if earlier.report["reason"] in schema.FINAL_REASONS and not earlier.may_end_either_way:
-                yield f"{drain.name} tried {later.vm.name} again after {earlier.report['reason']}"
+        tries = _tries_by_vm(timeline, drain)
         for vm in timeline.plan.vms.values():
             if timeline.host_of(vm, timeline.drained_at(drain, vm)) in drain.hosts:
                 if problem := _why_it_should_have_moved(drain, vm, tries[vm.name]):
                     yield f"{drain.name} finished with {vm.name} still on its hosts, {problem}"
+
+
+def final_reasons_are_not_retried(timeline):
+    for drain in _drains_that_ran_their_course(timeline):
+        for vm, tries in _tries_by_vm(timeline, drain).items():
+            for earlier in tries[:-1]:
+                if earlier.report["reason"] in schema.FINAL_REASONS and not earlier.may_end_either_way:
+                    yield f"{drain.name} tried {vm} again after {earlier.report['reason']}"
+
+
+def _drains_that_ran_their_course(timeline):
+    return [drain for drain in timeline.drains.values() if drain.over and drain.over["t"] < drain.undrained]
+
+
+def _tries_by_vm(timeline, drain):
+    tries = collections.defaultdict(list)
+    for migration in sorted(timeline.reported, key=lambda migration: migration.ended):
+        if migration.report["drain"] == drain.name:
+            tries[migration.vm.name].append(migration)
+    return tries
 
 
 def _why_it_should_have_moved(drain, vm, tries):

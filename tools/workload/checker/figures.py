@@ -4,7 +4,6 @@ import collections
 import itertools
 import math
 
-from .. import schema
 from . import control_plane, floor
 
 
@@ -17,7 +16,6 @@ def compute(timeline):
     completed = [migration for migration in timeline.reported if migration.completed]
     failed = [migration for migration in timeline.reported if not migration.completed]
     pauses = [pause for pause in timeline.pauses if pause.run]
-    unfaulted = [pause for pause in pauses if not (pause.attempt and pause.attempt.migration.own_faults)]
     source_pauses_us = [over.get("pause_us") for over in timeline.events["attempt_over"]]
     busy_s = max((migration.ended for migration in completed), default=timeline.zero) - timeline.zero
     hollow_stale_acks = sum(each.report["stale_acks"] for each in timeline.reported if each.vm.hollow)
@@ -28,13 +26,13 @@ def compute(timeline):
         "completed_per_hour": _ratio(len(completed) * 3600, busy_s),
         **_worst_drain(timeline),
         "pause_ms": _spread(pause.ms for pause in pauses),
-        "pause_without_fault_ms": _spread(pause.ms for pause in unfaulted),
+        "pause_without_fault_ms": _spread(pause.ms for pause in pauses if not pause.own_faults),
         # On one clock, and so the figure to trust across machines. It includes the trip of the destination's reply.
         "pause_at_source_ms": _spread(pause_us / 1000 for pause_us in source_pauses_us if pause_us),
         "pauses_undone": sum(pause.undone for pause in pauses),
         "guest_lost_ms": _spread(migration.guest_lost_ms for migration in timeline.counted_for_guest_loss()),
-        "migration_s": _spread(migration.ended - migration.started for migration in completed),
-        "abort_s": _spread(migration.ended - migration.started for migration in failed),
+        "migration_s": _spread(migration.took_s for migration in completed),
+        "abort_s": _spread(migration.took_s for migration in failed),
         "outage_after_heal_s": _spread(_outages_after_heal(timeline)),
         "api_ms": _spread(_api_latencies(timeline)),
         "stale_acks": sum(not ack["accepted"] for ack in timeline.events["ack"]) + hollow_stale_acks,
@@ -60,8 +58,14 @@ def _spread(values):
 
 
 def _worst_drain(timeline):
+    """By its ratio; or, where there is no floor, by its time."""
+
+    def badness(times):
+        drain_s, floor_s = times
+        return _ratio(drain_s, floor_s) or 0, drain_s or 0
+
     drains = [floor.drain_and_floor_s(timeline, drain) for drain in timeline.drains.values()]
-    drain_s, floor_s = max(drains, key=lambda each: (_ratio(*each) or 0, each[0] or 0), default=(None, None))
+    drain_s, floor_s = max(drains, key=badness, default=(None, None))
     return {"drain_s": _rounded(drain_s), "floor_s": _rounded(floor_s), "drain_over_floor": _ratio(drain_s, floor_s)}
 
 
@@ -77,26 +81,20 @@ def _peak_at_once(timeline):
 
 def _outages_after_heal(timeline):
     """For each time that a VM was still down when the last fault on its hosts healed: how much longer it was."""
-    crashes = [fault for fault in timeline.faults if fault.kind in schema.CRASHES]
-    pauses = {id(pause.stop): pause for pause in timeline.pauses}
-    for vm, life in timeline.lives.items():
+    for down, hosts, run in _outages(timeline):
+        on_its_hosts = (fault for fault in timeline.faults if fault.hits(run["vm"], *hosts))
+        if heals := [fault.healed for fault in on_its_hosts if down <= fault.healed <= run["t_all"]]:
+            yield run["t_all"] - max(heals)
+
+
+def _outages(timeline):
+    """When a VM stopped or its host crashed, the two hosts that it was between, and the `run` that ended that."""
+    destinations = {id(pause.stop): pause.attempt.destination for pause in timeline.pauses if pause.attempt}
+    for life in timeline.lives.values():
         for before, run in itertools.pairwise(life):
-            if run["ev"] != "run":
-                continue
-            if before["ev"] == "stop":
-                down = before["t"]
-                attempt = pauses[id(before)].attempt if id(before) in pauses else None
-            else:
-                hits = (each.began for each in crashes if before["host"] in each.hosts and each.began >= before["t"])
-                down, attempt = min(hits, default=run["t"]), None
-            other = attempt.destination if attempt else run["host"]
-            heals = [
-                fault.healed
-                for fault in timeline.faults
-                if down <= fault.healed <= run["t_all"] and fault.hits(vm, before["host"], other)
-            ]
-            if heals:
-                yield run["t_all"] - max(heals)
+            if run["ev"] == "run":
+                down = before["t"] if before["ev"] == "stop" else timeline.crashed_after(before)
+                yield down, (before["host"], destinations.get(id(before), run["host"])), run
 
 
 def _api_latencies(timeline):

@@ -4,14 +4,14 @@ import collections
 import math
 from dataclasses import dataclass
 
-from ..plan import MIB, bytes_per_s
+from ..plan import MIB, Host, Vm, bytes_per_s
 
 
 @dataclass
 class Move:
-    vm: object
-    source: object
-    destination: object
+    vm: Vm
+    source: Host
+    destination: Host
     nonzero_bytes: int
     ran: float
 
@@ -42,11 +42,11 @@ def _moves(timeline, drain):
             yield move
 
 
-def _link(host):
+def _link_rate(host):
     return bytes_per_s(host.group.link_mbit) or math.inf
 
 
-def _uplink(timeline):
+def _uplink_rate(timeline):
     network = timeline.workload.network
     return bytes_per_s(network.rack_uplink_mbit) * (1 - network.tenant_share) or math.inf
 
@@ -54,28 +54,35 @@ def _uplink(timeline):
 def _leaving_s(timeline, moves):
     seconds = collections.Counter()
     for move in moves:
-        seconds["host", move.source.name] += move.nonzero_bytes / _link(move.source)
+        seconds["host", move.source.name] += move.nonzero_bytes / _link_rate(move.source)
         if move.destination.rack != move.source.rack:
-            seconds["rack", move.source.rack] += move.nonzero_bytes / _uplink(timeline)
+            seconds["rack", move.source.rack] += move.nonzero_bytes / _uplink_rate(timeline)
     return max(seconds.values())
 
 
 def _arriving_s(timeline, drain, moves):
+    links_by_rack = collections.Counter()
+    for host in _eligible_destinations(timeline, drain, moves):
+        links_by_rack[host.rack] += _link_rate(host)
+    # What moves within a rack does not cross its uplink.
+    leaving = {move.source.rack for move in moves}
+    uplink = _uplink_rate(timeline)
+    capacity = sum(links if rack in leaving else min(links, uplink) for rack, links in links_by_rack.items())
+    return sum(move.nonzero_bytes for move in moves) / capacity
+
+
+def _eligible_destinations(timeline, drain, moves):
+    """Those that took a VM, and those that could have."""
     barred = set()
     for other in timeline.drains.values():
         if other.at_s <= drain.at_s and drain.asked < other.undrained:
             barred |= other.hosts
     needs = {(move.vm.hollow, frozenset(each.model for each in move.vm.group.devices if each.count)) for move in moves}
     used = {move.destination.name for move in moves}
-    racks = collections.Counter()
     for host in timeline.plan.hosts.values():
         fits = any(hollow == host.group.hollow and models <= set(host.group.device_models) for hollow, models in needs)
         if host.name in used or (fits and host.group.vm_slots and host.name not in barred):
-            racks[host.rack] += _link(host)
-    # What moves within a rack does not cross its uplink.
-    leaving = {move.source.rack for move in moves}
-    capacity = sum(links if rack in leaving else min(links, _uplink(timeline)) for rack, links in racks.items())
-    return sum(move.nonzero_bytes for move in moves) / capacity
+            yield host
 
 
 def _loading_s(moves):

@@ -1,34 +1,29 @@
 """Promise 1: at a switchover, every device's latest request is answered and all that it declared is loaded."""
 
 import collections
-import math
 
 
-def open_at_every_switchover(timeline):
+def declared_state_loaded(timeline):
     declares = _index(timeline.events["declare"], "vm", "host", "device")
     loads = _index(timeline.events["loaded"], "attempt", "device")
+    for switchover, device, last_chance in _gates(timeline):
+        declared = _highest(declares[switchover["vm"], switchover["host"], device], "generation", last_chance)
+        loaded = _highest(loads[switchover["attempt"], device], "generation", switchover["t"] + timeline.clock_error_s)
+        what = _too_soon(timeline, switchover, device)
+        if declared is None:
+            yield f"{what} had declared nothing"
+        elif loaded is None or loaded < declared:
+            yield f"{what} had declared generation {declared}, and the destination had loaded {loaded}"
+
+
+def latest_requests_answered(timeline):
     requests = _index(timeline.events["request"], "attempt", "device")
     acks = _index(timeline.events["ack"], "attempt", "device")
-    pauses = _index([{**pause.stop, "run": pause.run} for pause in timeline.pauses], "vm", "host")
-    for switchover in timeline.events["switchover"]:
-        vm, attempt, t = switchover["vm"], switchover["attempt"], switchover["t"]
-        ended_by = next((stop["run"] for stop in reversed(pauses[vm, switchover["host"]]) if stop["t"] <= t), None)
-        moved = bool(ended_by) and ended_by["from"] == "migration"
-        # A legacy source cannot know of regrowth, and tries regardless. The destination must then refuse.
-        if switchover["protocol"] == "legacy" and not moved:
-            continue
-        last_chance = max(t, ended_by["t"]) if moved else t
-        for device in range(timeline.plan.vms[vm].device_count):
-            where = f"{attempt} switched over {timeline.at(t)}, but device {device}"
-            declared = _highest(declares[vm, switchover["host"], device], "generation", last_chance)
-            loaded = _highest(loads[attempt, device], "generation", t + timeline.clock_error_s)
-            if declared is None:
-                yield f"{where} had declared nothing"
-            elif loaded is None or loaded < declared:
-                yield f"{where} had declared generation {declared}, and the destination had loaded {loaded}"
-            latest = _highest(requests[attempt, device], "request", t)
-            if not any(ack["accepted"] and ack["request"] == latest and ack["t"] <= t for ack in acks[attempt, device]):
-                yield f"{where} had no answer to its latest request ({latest})"
+    for switchover, device, _ in _gates(timeline):
+        attempt, t = switchover["attempt"], switchover["t"]
+        latest = _highest(requests[attempt, device], "request", t)
+        if not any(ack["accepted"] and ack["request"] == latest and ack["t"] <= t for ack in acks[attempt, device]):
+            yield f"{_too_soon(timeline, switchover, device)} had no answer to its latest request ({latest})"
 
 
 def only_latest_answers_accepted(timeline):
@@ -42,6 +37,25 @@ def only_latest_answers_accepted(timeline):
             )
 
 
+def _gates(timeline):
+    """Each switchover with each of its VM's devices, and the time up to which what that device declared counts."""
+    pauses = collections.defaultdict(list)
+    for pause in timeline.pauses:
+        pauses[pause.stop["vm"], pause.stop["host"]].append(pause)
+    for switchover in timeline.events["switchover"]:
+        vm, t = switchover["vm"], switchover["t"]
+        pause = next((each for each in reversed(pauses[vm, switchover["host"]]) if each.stop["t"] <= t), None)
+        moved = pause and pause.moved
+        # A legacy source cannot know of regrowth, and tries regardless. The destination must then refuse.
+        if moved or switchover["protocol"] != "legacy":
+            for device in range(timeline.plan.vms[vm].device_count):
+                yield switchover, device, max(t, pause.run["t"]) if moved else t
+
+
+def _too_soon(timeline, switchover, device):
+    return f"{switchover['attempt']} switched over {timeline.at(switchover['t'])}, but device {device}"
+
+
 def _index(events, *fields):
     index = collections.defaultdict(list)
     for event in events:
@@ -49,5 +63,5 @@ def _index(events, *fields):
     return index
 
 
-def _highest(events, field, until=math.inf):
+def _highest(events, field, until):
     return max((event[field] for event in events if event["t"] <= until), default=None)

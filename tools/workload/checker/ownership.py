@@ -2,21 +2,17 @@
 
 import itertools
 
-from .. import schema
-
 
 def one_runner_at_a_time(timeline):
     """A paused host still runs its VMs, since it will wake unaware. Only a stop or a crash ends a run."""
-    crashes = [fault for fault in timeline.faults if fault.kind in schema.CRASHES]
     for vm, life in timeline.lives.items():
         for before, event in itertools.pairwise(life):
             what = f"{vm} {'ran' if event['ev'] == 'run' else 'stopped'} on {event['host']} {timeline.at(event['t'])}"
             latest = event["t"] + timeline.clock_error_s
-            crashed = any(before["host"] in each.hosts and before["t"] <= each.began <= latest for each in crashes)
             if event["ev"] == "stop":
                 if before["ev"] != "run" or before["host"] != event["host"]:
                     yield f"{what}, where it was not running"
-            elif before["ev"] == "run" and not crashed:
+            elif before["ev"] == "run" and timeline.crashed_after(before) > latest:
                 yield f"{what}, but had not stopped on {before['host']}"
             elif before["ev"] == "stop" and latest < before["t_all"]:
                 yield f"{what}, before all of it had stopped on {before['host']}"
@@ -29,11 +25,12 @@ def epochs_rise(timeline):
         cut_short = {id(run) for run, after in itertools.pairwise(life) if run["ev"] == after["ev"] == "run"}
         counted = [run for run in runs if not (id(run) in cut_short and run["from"] == "migration")]
         for before, run in itertools.pairwise(counted):
-            if run["epoch"] < before["epoch"] + (run["host"] != before["host"]):
+            least = before["epoch"] if run["host"] == before["host"] else before["epoch"] + 1
+            if run["epoch"] < least:
                 yield f"{vm} ran on {run['host']} in epoch {run['epoch']}, after a run in epoch {before['epoch']}"
 
 
-def state_is_identical(timeline):
+def runs_go_on_from_identical_state(timeline):
     for vm, life in timeline.lives.items():
         stop = None
         for run in life[1:]:
@@ -41,6 +38,7 @@ def state_is_identical(timeline):
                 stop = run
                 continue
             what = f"{vm} ran on {run['host']} from {run['from']} {timeline.at(run['t'])} with {_state(run)}"
+            # A paused copy that resumes at a later step has replayed inputs, so it too is held to the reference.
             caught_up = run["from"] == "resume" and "expected" in run
             if run["from"] == "boot":
                 yield f"{what}, blank, although it had run before"
@@ -51,6 +49,9 @@ def state_is_identical(timeline):
                 yield f"{what}, but it had stopped with {_state(stop) if stop else 'nothing'}"
             # After a migration the source keeps its copy, in case the destination dies before the store knows.
             stop = stop if run["from"] == "migration" else None
+
+
+def audits_match_the_reference(timeline):
     for audit in timeline.events["audit"]:
         if audit["digest"] != audit.get("expected"):
             yield f"{audit['vm']} ended with {_state(audit)}, but the reference has {audit.get('expected')}"
@@ -59,7 +60,7 @@ def state_is_identical(timeline):
 def completed_migrations_not_rolled_back(timeline):
     """To report a migration completed is to confirm the step at which its VM arrived."""
     for migration in timeline.reported:
-        arrivals = [pause.run for pause in migration.pauses if pause.run and pause.run["from"] == "migration"]
+        arrivals = [pause.run for pause in migration.pauses if pause.moved]
         if not (migration.completed and arrivals):
             continue
         for run in timeline.lives[migration.vm.name]:

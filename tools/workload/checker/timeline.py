@@ -48,6 +48,11 @@ class Timeline:
         """Where it last began to run."""
         return next((each.host for each in reversed(self.arrivals[vm.name]) if each.t <= t), vm.host.name)
 
+    def crashed_after(self, event):
+        """When the host of that event next crashed, if ever."""
+        crashes = (fault for fault in self.faults if fault.kind in schema.CRASHES and event["host"] in fault.hosts)
+        return min((fault.began for fault in crashes if fault.began >= event["t"]), default=math.inf)
+
     def drained_at(self, drain, vm):
         """When the VM had to be off the drain's hosts.
 
@@ -91,9 +96,9 @@ class Timeline:
             drain = self.drains.get(report["drain"])
             migration.cancelled |= bool(drain) and drain.undrained <= migration.ended
         started, ended = migration.started - self.clock_error_s, migration.ended + self.clock_error_s
-        migration.delays = [fault for fault in self.faults if fault.overlaps(started, ended)]
+        migration.faults = [fault for fault in self.faults if fault.overlaps(started, ended)]
         migration.own_faults = [
-            fault for fault in migration.delays if any(fault.hits(migration.vm.name, *pair) for pair in pairs)
+            fault for fault in migration.faults if any(fault.hits(migration.vm.name, *pair) for pair in pairs)
         ]
 
     def _on_fault(self, event):
