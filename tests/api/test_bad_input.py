@@ -1,12 +1,12 @@
 """Bad input gets a clear error with the right status, and changes nothing."""
 
+import contextlib
 import math
 import random
-import socket
-import ssl
 
 import pytest
 from support.api import Api, channel
+from support.certificates import dial
 from support.cluster import SMALL, Cluster, eventually
 from workload.messages import pb
 
@@ -91,17 +91,12 @@ def test_bytes_that_are_no_request_are_refused(busy):
 
 @pytest.mark.parametrize("seed", range(3))
 def test_a_garbled_peer_frame_ends_that_connection_and_disturbs_no_migration(busy, seed):
-    certificates = busy.dir / "certs/host-host-2"
-    context = ssl.create_default_context(cafile=certificates / "ca.crt")
-    context.load_cert_chain(certificates / "tls.crt", certificates / "tls.key")
-    address = busy.flag("host-1", "--listen").split(":")
-    with context.wrap_socket(socket.create_connection(address, timeout=60), server_hostname="baton-host") as peer:
+    with dial(busy.flag("host-1", "--listen"), busy.dir / "certs/host-host-2", "baton-host") as peer:
+        peer.settimeout(60)
         peer.sendall(random.Random(seed).randbytes(256))
-        try:
+        with contextlib.suppress(ConnectionResetError):
             while peer.recv(4096):
                 pass
-        except ConnectionResetError:
-            pass
     [migration] = Api(busy).ListMigrations().migrations
     assert (migration.state, migration.attempts) == (pb.Migration.RUNNING, 1)
 

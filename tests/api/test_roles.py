@@ -5,19 +5,10 @@ import random
 
 import grpc
 import pytest
-from support.api import Api, channel
-from support.cluster import PATIENCE_S, SMALL, baton, eventually
-from workload.messages import pb
-
-CALLS = [method.name for method in pb.DESCRIPTOR.services_by_name["Baton"].methods]
-READS = [name for name in CALLS if name.startswith(("Get", "List", "Watch"))]
-CHANGES = [name for name in CALLS if name not in READS]
-ATTACH, TELL = "/baton.cluster.Cluster/Attach", "/baton.cluster.Colleague/Tell"
-
-
-def certificate(directory, role, name):
-    baton("certs", "--dir", directory, "--role", role, name)
-    return directory / f"{role}-{name}"
+from support.api import ATTACH, CALLS, CHANGES, READS, TELL, Api, channel
+from support.certificates import issue
+from support.cluster import PATIENCE_S, SMALL, eventually
+from workload.messages import generated, pb
 
 
 def status_of(connection, path, request=b""):
@@ -30,11 +21,8 @@ def status_of(connection, path, request=b""):
 
 
 def hello(name):
-    """A HostMessage, whose first field is a Hello, whose first field is the spec."""
-    message = pb.HostSpec(name=name, rack="r", peer_address="127.0.0.1:1").SerializeToString()
-    for _ in range(2):
-        message = bytes([1 << 3 | 2, len(message)]) + message
-    return message
+    spec = {"name": name, "rack": "r", "peer_address": "127.0.0.1:1"}
+    return generated("cluster").HostMessage(hello={"spec": spec}).SerializeToString()
 
 
 def test_a_viewer_may_read_everything_and_change_nothing(shared_cluster):
@@ -47,7 +35,7 @@ def test_a_viewer_may_read_everything_and_change_nothing(shared_cluster):
 
 @pytest.mark.parametrize("role", ["host", "controller"])
 def test_the_services_own_certificates_do_not_open_the_api(shared_cluster, role):
-    connection = channel(shared_cluster, certificate(shared_cluster.dir / "certs", role, "stolen"))
+    connection = channel(shared_cluster, issue(shared_cluster.dir / "certs", role, "stolen"))
     for name in CALLS:
         assert status_of(connection, f"/baton.v1.Baton/{name}") == "PERMISSION_DENIED", name
 
@@ -60,7 +48,7 @@ def test_an_operator_can_pose_as_neither_a_host_nor_a_controller(shared_cluster)
 def test_a_host_acts_only_as_itself(shared_cluster):
     api = Api(shared_cluster)
     run = api.GetHost(name="host-0").run
-    connection = channel(shared_cluster, certificate(shared_cluster.dir / "certs", "host", "newcomer"))
+    connection = channel(shared_cluster, issue(shared_cluster.dir / "certs", "host", "newcomer"))
     assert status_of(connection, ATTACH, hello("host-0")) == "PERMISSION_DENIED"
     assert status_of(connection, TELL) == "PERMISSION_DENIED"
     assert api.GetHost(name="host-0").run == run
@@ -68,7 +56,7 @@ def test_a_host_acts_only_as_itself(shared_cluster):
 
 
 def test_another_authoritys_operator_is_not_let_in(shared_cluster, tmp_path):
-    stranger = certificate(tmp_path, "operator", "local")
+    stranger = issue(tmp_path, "operator", "local")
     (stranger / "ca.crt").write_bytes((shared_cluster.operator / "ca.crt").read_bytes())
     assert status_of(channel(shared_cluster, stranger), "/baton.v1.Baton/ListHosts") == "UNAVAILABLE"
 
@@ -78,7 +66,7 @@ def test_an_oversized_request_is_refused(shared_cluster):
 
 
 def test_the_audit_trail_names_the_certificates_holder(shared_cluster):
-    alice = Api(shared_cluster, certificate(shared_cluster.dir / "certs", "operator", "alice"))
+    alice = Api(shared_cluster, issue(shared_cluster.dir / "certs", "operator", "alice"))
     alice.UndrainHosts(selector={"hosts": ["host-1"]})
     entry = alice.ListAudit().entries[0]
     assert (entry.caller, entry.call, entry.subject) == ("operator:alice", "UndrainHosts", "host-1")

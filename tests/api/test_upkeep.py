@@ -2,19 +2,16 @@
 
 import contextlib
 import os
-import socket
 import ssl
 import stat
 from pathlib import Path
 
+from support.certificates import dial
 from support.cluster import SMALL, baton, eventually
 
 
 def served_certificate(address, certificates, server_name):
-    context = ssl.create_default_context(cafile=certificates / "ca.crt")
-    context.load_cert_chain(certificates / "tls.crt", certificates / "tls.key")
-    context.set_alpn_protocols(["h2"])
-    with context.wrap_socket(socket.create_connection(address.split(":")), server_hostname=server_name) as connection:
+    with dial(address, certificates, server_name, alpn=["h2"]) as connection:
         return connection.getpeercert(binary_form=True)
 
 

@@ -1,6 +1,7 @@
 """A short record in which every promise holds, for the tests to doctor.
 
-A drain moves `vm` from host a to b. A second migration is retuned, cancelled, and fails. Then b crashes, and `vm` recovers.
+A drain moves `vm` from host a to b. A second migration is retuned, cancelled, and fails. Then b crashes, and
+`vm` recovers.
 """
 
 import copy
@@ -22,14 +23,20 @@ def drain(state, percent_done):
 
 
 def migration(name, state, budget_ms=300, **fields):
-    ends = {"m1": ("a", "b", "d"), "m2": ("b", "a", "")}[name]
-    deadline_ms = {"m1": "10000", "m2": "2000"}[name]
+    source, destination, drain, deadline_ms = {"m1": ("a", "b", "d", "10000"), "m2": ("b", "a", "", "2000")}[name]
     return {
-        **dict(zip(("source", "destination", "drain"), ends)),
-        **{"name": name, "vm": "vm", "state": state, "attempts": 1, "created_at": "1"},
+        "name": name,
+        "vm": "vm",
+        "source": source,
+        "destination": destination,
+        "drain": drain,
+        "state": state,
+        "attempts": 1,
+        "created_at": "1",
         "percent_done": 100 if state == "COMPLETED" else 50,
-        **{"settings": {"pause_budget_ms": budget_ms, "deadline_ms": deadline_ms, "max_throttle_percent": 0}},
-        **{"waiting_for": "", **fields},
+        "settings": {"pause_budget_ms": budget_ms, "deadline_ms": deadline_ms, "max_throttle_percent": 0},
+        "waiting_for": "",
+        **fields,
     }
 
 

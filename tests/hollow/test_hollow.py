@@ -1,13 +1,10 @@
 """Hollow hosts in the workload runner: how they are dealt out, how they are checked, and one whole run."""
 
-import json
-import os
-import subprocess
 from pathlib import Path
 
 import pytest
 
-from workload import REPOSITORY
+from support.workloads import events_in, finish, start_workload, summary_in
 from workload.checker import summarize
 from workload.hollow.processes import HOSTS_PER_PROCESS, describe
 from workload.load import from_document
@@ -59,14 +56,9 @@ def test_the_checker_catches_a_hollow_vm_that_is_reported_moved_before_it_runs()
 
 @pytest.mark.timed
 def test_a_mixed_fleet_drains_through_faults_and_no_vm_changes_pool(tmp_path):
-    command = [REPOSITORY / "scripts/workload", Path(__file__).with_name("small-fleet.toml"), "--out", tmp_path]
-    environment = {"BATON_BIN": str(REPOSITORY / "build/bin"), **os.environ}
-    run = subprocess.run(command, env=environment, capture_output=True, text=True)
-    assert run.returncode == 0, run.stdout + run.stderr
-
-    summary = json.loads((tmp_path / "summary.json").read_text())
+    finish(start_workload(Path(__file__).with_name("small-fleet.toml"), tmp_path))
+    summary = summary_in(tmp_path)
     assert summary["faults"] == 6 and summary["stale_acks"] > 0
-    events = map(json.loads, (tmp_path / "history.jsonl").read_text().splitlines())
-    moves = [event for event in events if event["ev"] == "report" and event["state"] == "completed"]
+    moves = [event for event in events_in(tmp_path) if event["ev"] == "report" and event["state"] == "completed"]
     groups = {(move["vm"].split("-")[0], move["destination"].split("-")[0]) for move in moves}
     assert groups == {("leaving", "rest"), ("real", "new")}

@@ -2,7 +2,8 @@
 
 import pytest
 from support.api import Api
-from support.cluster import baton, eventually
+from support.certificates import issue
+from support.cluster import eventually
 from workload.messages import progress_pb, spec_pb
 
 from .host import LegacyHost
@@ -19,8 +20,7 @@ AT_EVERY_PAUSE = {"on": spec_pb.Regrowth.PAUSE}
 @pytest.fixture
 def old(cluster):
     """The peer, as the host `old` of `cluster`."""
-    baton("certs", "--dir", cluster.dir / "certs", "--role", "host", "old")
-    with LegacyHost("old", cluster.dir / "certs/host-old", cluster.controllers[0]) as host:
+    with LegacyHost("old", issue(cluster.dir / "certs", "host", "old"), cluster.controllers[0]) as host:
         eventually(lambda: cluster.run("host", "show", "old", status=None).returncode == 0, "the peer to register")
         yield host
 

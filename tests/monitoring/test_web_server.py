@@ -7,7 +7,8 @@ import ssl
 import time
 
 import pytest
-from support.cluster import PATIENCE_S, baton
+from support.certificates import issue
+from support.cluster import PATIENCE_S
 
 
 def address(cluster):
@@ -32,9 +33,9 @@ def status(connection, path="/api/summary", web_pass=None, method="GET", **optio
 
 
 def test_only_the_pass_of_a_viewer_or_an_operator_opens_the_data(shared_cluster, tmp_path):
-    baton("certs", "--dir", tmp_path, "--role", "operator", "stranger")
+    stranger = issue(tmp_path, "operator", "stranger")
     issued = shared_cluster.dir / "certs"
-    refused = [issued / "host-host-0", issued / "store-client-controller-0", tmp_path / "operator-stranger"]
+    refused = [issued / "host-host-0", issued / "store-client-controller-0", stranger]
     with connect(shared_cluster) as connection:
         for holder in (shared_cluster.viewer, shared_cluster.operator):
             assert status(connection, web_pass=pass_of(shared_cluster, holder)) == 200
@@ -80,5 +81,5 @@ def test_a_replaced_certificate_is_served_at_once(shared_cluster):
             return connection.sock.getpeercert()["serialNumber"]
 
     before = serial()
-    baton("certs", "--dir", shared_cluster.dir / "certs", "--role", "controller", "controller-0")
+    issue(shared_cluster.dir / "certs", "controller", "controller-0")
     assert serial() != before

@@ -1,7 +1,5 @@
 """A checker that cannot fail proves nothing, so each is run on builds that are known to be wrong."""
 
-import json
-import os
 import re
 import subprocess
 
@@ -9,6 +7,7 @@ import pytest
 
 from mutants.mutation import MUTANTS, build_mutant, edited_sources
 from support.cluster import REPOSITORY
+from support.workloads import finish, needs_root, start_workload, summary_in
 
 FOR_THE_SIMULATOR = [name for name, mutant in MUTANTS.items() if "baton-simulate" in mutant["programs"]]
 FOR_THE_RUNNER = [name for name, mutant in MUTANTS.items() if "baton-host" in mutant["programs"]]
@@ -30,15 +29,11 @@ def test_the_simulator_catches(name, tmp_path):
 
 
 @pytest.mark.timed
-@pytest.mark.skipif(os.geteuid() != 0, reason="link caps need root")
+@needs_root
 @pytest.mark.parametrize("name", FOR_THE_RUNNER)
 def test_the_runners_checker_catches(name, tmp_path):
     programs = build_mutant(MUTANTS[name], tmp_path)
-    command = [REPOSITORY / "scripts/workload", REPOSITORY / "workloads/ack-race.toml", "--out", tmp_path / "out"]
-    done = subprocess.run(command, env=os.environ | {"BATON_BIN": str(programs)}, capture_output=True, text=True)
-    if done.returncode == 2 and "on this machine" in done.stderr:
-        pytest.skip(done.stderr)
-    assert done.returncode == 1, done.stderr
-    violations = json.loads((tmp_path / "out/summary.json").read_text())["violations"]
+    finish(start_workload(REPOSITORY / "workloads/ack-race.toml", tmp_path / "out", programs=programs), status=1)
+    violations = summary_in(tmp_path / "out")["violations"]
     print(*violations, sep="\n")
     assert any(re.match(MUTANTS[name]["caught_as"], violation) for violation in violations)

@@ -1,25 +1,20 @@
 """Requests that must be refused. Each function sends one, and fails unless the refusal is clear."""
 
 import contextlib
-import importlib
 import math
 import random
-import socket
 import ssl
 import struct
 
 import grpc
 import pytest
-from support.api import Api
-from support.cluster import PATIENCE_S, baton
-from workload.messages import pb
+from support.api import ATTACH, CALLS, CHANGES, TELL, Api
+from support.certificates import dial, issue
+from support.cluster import PATIENCE_S
+from workload.messages import generated
 
-peer_pb = importlib.import_module("baton.peer_pb2")
-cluster_pb = importlib.import_module("baton.cluster_pb2")
+peer_pb, cluster_pb = generated("peer"), generated("cluster")
 
-METHODS = [method.name for method in pb.DESCRIPTOR.services_by_name["Baton"].methods]
-CHANGES = [name for name in METHODS if not name.startswith(("Get", "List", "Watch"))]
-ATTACH = "/baton.cluster.Cluster/Attach"
 # Wire type 7 does not exist, so nothing that starts with this is a message.
 UNPARSABLE = b"\x0f"
 
@@ -46,10 +41,8 @@ class Attacker:
     def __init__(self, cluster, scratch):
         self.cluster = cluster
         self.random = random.Random(7)
-        self.rogue = cluster.dir / "certs/host-rogue"
-        self.forged = scratch / "host-host-0"
-        baton("certs", "--dir", self.rogue.parent, "--role", "host", "rogue")
-        baton("certs", "--dir", scratch, "--role", "host", "host-0")
+        self.rogue = issue(cluster.dir / "certs", "host", "rogue")
+        self.forged = issue(scratch, "host", "host-0")
         (self.forged / "ca.crt").write_bytes((self.rogue / "ca.crt").read_bytes())
         self.as_viewer, self.as_host = Api(cluster, cluster.viewer), Api(cluster, self.rogue)
         self.as_operator = Api(cluster)
@@ -65,7 +58,7 @@ class Attacker:
         expect("PERMISSION_DENIED", "operator", lambda: getattr(self.as_viewer, name)(**fields))
 
     def api_call_by_a_host(self, _):
-        name = self.random.choice(METHODS)
+        name = self.random.choice(CALLS)
         call = getattr(self.as_host, name)
         expect("PERMISSION_DENIED", "host:rogue", lambda: list(call()) if name.startswith("Watch") else call())
 
@@ -75,17 +68,14 @@ class Attacker:
             expect("UNAVAILABLE", "", lambda: stranger.CancelMigration(name=migration.name))
 
     def api_nonsense(self, migration):
-        spec = {"memory_bytes": 1 << 22, "behaviour": {"dirty_bytes_per_s": math.nan}}
+        spec = {"memory_bytes": 1 << 22}
+        not_a_number = spec | {"behaviour": {"dirty_bytes_per_s": math.nan}}
+        no_budget = {"name": migration.name, "settings": {"pause_budget_ms": 0}}
         name, fields, code, words = self.random.choice(
             [
-                (
-                    "UpdateMigration",
-                    {"name": migration.name, "settings": {"pause_budget_ms": 0}},
-                    "INVALID_ARGUMENT",
-                    "budget",
-                ),
-                ("CreateVm", {"name": "a/../b", "spec": {"memory_bytes": 1 << 22}}, "INVALID_ARGUMENT", "name"),
-                ("CreateVm", {"name": "nan", "spec": spec}, "INVALID_ARGUMENT", "dirty"),
+                ("UpdateMigration", no_budget, "INVALID_ARGUMENT", "budget"),
+                ("CreateVm", {"name": "a/../b", "spec": spec}, "INVALID_ARGUMENT", "name"),
+                ("CreateVm", {"name": "nan", "spec": not_a_number}, "INVALID_ARGUMENT", "dirty"),
                 ("CancelMigration", {"name": migration.name + "\0"}, "NOT_FOUND|INVALID_ARGUMENT", "migration"),
                 ("FenceHost", {"name": migration.source, "run": 2**63}, "FAILED_PRECONDITION", "run"),
                 ("StartDrain", {}, "INVALID_ARGUMENT", "selector"),
@@ -117,7 +107,7 @@ class Attacker:
         self._attach(self.as_host, "INVALID_ARGUMENT", "rack", hello={"spec": {"name": "rogue", "rack": "../"}})
 
     def session_as_a_controller(self, _):
-        tell = self.as_host.channel.unary_unary("/baton.cluster.Colleague/Tell")
+        tell = self.as_host.channel.unary_unary(TELL)
         expect("PERMISSION_DENIED", "controller", lambda: tell(b"", timeout=PATIENCE_S))
 
     def peer_with_a_forged_certificate(self, migration):
@@ -176,10 +166,7 @@ class Attacker:
 
     @contextlib.contextmanager
     def _dial(self, migration, certificates):
-        tls = ssl.create_default_context(cafile=certificates / "ca.crt")
-        tls.load_cert_chain(certificates / "tls.crt", certificates / "tls.key")
-        address = self.cluster.flag(migration.destination, "--listen").split(":")
-        with tls.wrap_socket(socket.create_connection(address, PATIENCE_S), server_hostname="baton-host") as connection:
+        with dial(self.cluster.flag(migration.destination, "--listen"), certificates, "baton-host") as connection:
             yield _Stream(connection)
 
 

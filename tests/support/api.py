@@ -8,7 +8,12 @@ from workload.messages import pb
 
 from .cluster import PATIENCE_S
 
-_METHODS = pb.DESCRIPTOR.services_by_name["Baton"].methods_by_name
+_SERVICE = pb.DESCRIPTOR.services_by_name["Baton"]
+CALLS = [method.name for method in _SERVICE.methods]
+READS = [name for name in CALLS if name.startswith(("Get", "List", "Watch"))]
+CHANGES = [name for name in CALLS if name not in READS]
+# For hosts and for other controllers, on the same port.
+ATTACH, TELL = "/baton.cluster.Cluster/Attach", "/baton.cluster.Colleague/Tell"
 
 
 def channel(cluster, certificates=None, controller=0):
@@ -28,7 +33,8 @@ class Api:
         self.channel = channel(*arguments, **options)
 
     def __getattr__(self, name):
-        request, response = (getattr(pb, kind.name) for kind in (_METHODS[name].input_type, _METHODS[name].output_type))
+        described = _SERVICE.methods_by_name[name]
+        request, response = getattr(pb, described.input_type.name), getattr(pb, described.output_type.name)
         connect = self.channel.unary_stream if name.startswith("Watch") else self.channel.unary_unary
         method = connect(f"/baton.v1.Baton/{name}", request.SerializeToString, response.FromString)
         return lambda **fields: method(request(**fields), timeout=PATIENCE_S)

@@ -36,9 +36,9 @@ def baton(*arguments, status=0, env=None, **options):
     return done
 
 
-def eventually(look, what):
+def eventually(look, what, within_s=PATIENCE_S):
     """Returns the first true result of `look`."""
-    give_up = time.monotonic() + PATIENCE_S
+    give_up = time.monotonic() + within_s
     while not (result := look()):
         assert time.monotonic() < give_up, f"gave up waiting for {what}"
         time.sleep(0.05)
@@ -86,7 +86,7 @@ class Cluster:
         return self.json("vm", "show", vm)["host"]
 
     def start_slow_migration(self, vm, *flags):
-        """Creates a VM on host-0, and returns its migration to host-1 once the device's answer is all that is missing."""
+        """Creates a VM on host-0, and returns its migration to host-1 once only the device's answer is missing."""
         self.run("vm", "create", vm, "--on", "host-0", *SLOW)
         name = self.json("migrate", vm, "--to", "host-1", "--deadline", "1h", "--no-wait", *flags)["name"]
 

@@ -8,7 +8,8 @@ from pathlib import Path
 
 import pytest
 from legacy_peer.wire import tls
-from support.cluster import PATIENCE_S, baton
+from support.certificates import issue
+from support.cluster import PATIENCE_S
 
 
 def entries(name):
@@ -22,8 +23,7 @@ def entries(name):
 @pytest.fixture
 def connection(cluster):
     """A function from a connection's number to a file that is connected to host-0, as the host `old`."""
-    baton("certs", "--dir", cluster.dir / "certs", "--role", "host", "old")
-    context = tls(cluster.dir / "certs/host-old", ssl.PROTOCOL_TLS_CLIENT)
+    context = tls(issue(cluster.dir / "certs", "host", "old"), ssl.PROTOCOL_TLS_CLIENT)
     address = tuple(cluster.flag("host-0", "--listen").split(":"))
     files = {}
 

@@ -9,13 +9,13 @@ import time
 
 import pytest
 
+from support.workloads import needs_root
 from workload.load import from_document
 from workload.machine import disk, sandbox, tenants
 from workload.machine.network import FRAME_BYTES, Fabric
 from workload.plan import Plan, bytes_per_s
 
 pytestmark = pytest.mark.timed
-needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="namespaces and loop devices need root")
 
 
 @pytest.fixture

@@ -2,53 +2,38 @@
 
 import contextlib
 import itertools
-import json
 import os
 import random
 import signal
-import subprocess
 import time
 from pathlib import Path
 
 import pytest
 
+from support.cluster import eventually
+from support.workloads import events_in, finish, needs_root, start_workload, summary_in
 from workload import REPOSITORY, schema
 from workload.machine import linux
 
 HERE = Path(__file__).parent
 SMOKE = REPOSITORY / "workloads/smoke.toml"
 pytestmark = pytest.mark.timed
-needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="link caps and faults need root")
 
 
 @pytest.fixture
 def start(tmp_path):
     """Starts scripts/workload. Its processes can be told by the TMPDIR in their environment."""
-    environment = {"BATON_BIN": str(REPOSITORY / "build/bin"), **os.environ, "TMPDIR": str(tmp_path / "tmp")}
     (tmp_path / "tmp").mkdir()
     started = []
 
     def launch(workload, *flags, out="out"):
-        command = [REPOSITORY / "scripts/workload", workload, "--out", tmp_path / out, *flags]
-        started.append(subprocess.Popen(command, env=environment, text=True, stderr=subprocess.PIPE, process_group=0))
+        started.append(start_workload(workload, tmp_path / out, *flags, TMPDIR=str(tmp_path / "tmp")))
         return started[-1]
 
     yield launch
     for runner in started:
         runner.terminate()
         runner.wait()
-
-
-def finish(runner):
-    errors = runner.communicate()[1]
-    if runner.returncode == 2 and ("need root" in errors or "on this machine" in errors):
-        pytest.skip(errors)
-    assert runner.returncode == 0, errors
-
-
-def records(out):
-    events = [json.loads(line) for line in (out / "history.jsonl").read_text().splitlines()]
-    return json.loads((out / "summary.json").read_text()), events
 
 
 def processes(tmp_path):
@@ -61,16 +46,13 @@ def processes(tmp_path):
     return found
 
 
-def eventually(condition, seconds=90):
-    give_up = time.monotonic() + seconds
-    while not condition():
-        assert time.monotonic() < give_up
-        time.sleep(0.05)
+def is_running(tmp_path, words):
+    return any(words in command for command in processes(tmp_path).values())
 
 
 def test_smoke_drains_a_host_and_leaves_the_fixed_records(start, tmp_path):
     finish(start(SMOKE))
-    summary, events = records(tmp_path / "out")
+    summary, events = summary_in(tmp_path / "out"), events_in(tmp_path / "out")
     assert (summary["ok"], summary["completed"], summary["failed"]) == (True, 5, {})
     assert summary["drain_s"] >= summary["floor_s"] == 0.08
     assert summary["sent_over_state"] >= 0.95
@@ -88,12 +70,12 @@ def test_the_longest_names_and_limits_work(start, tmp_path):
         f"actions=[{{at_s=0.5, drain='{old}'}}]",
     ]
     finish(start(SMOKE, "--set", *changes, "pause_budget_ms=1e9", "deadline_s=1e9"))
-    assert {"size", "audit"} <= {event["ev"] for event in records(tmp_path / "out")[1]}
+    assert {"size", "audit"} <= {event["ev"] for event in events_in(tmp_path / "out")}
 
 
 def test_an_unmet_expectation_exits_1(start, tmp_path):
     assert start(SMOKE, "--set", "vms.plain.expect=abort", "tls=false").wait() == 1
-    (violation,) = records(tmp_path / "out")[0]["violations"]
+    (violation,) = summary_in(tmp_path / "out")["violations"]
     assert "plain-0 completed" in violation
 
 
@@ -106,7 +88,7 @@ def test_an_invalid_file_exits_2_naming_the_key(start):
 @needs_root
 def test_stale_answers_are_ignored_and_a_spoiled_pause_is_undone(start, tmp_path):
     finish(start(REPOSITORY / "workloads/ack-race.toml"))
-    summary, _ = records(tmp_path / "out")
+    summary = summary_in(tmp_path / "out")
     assert summary["stale_acks"] >= 100
     assert summary["pauses_undone"] >= 1
 
@@ -114,7 +96,7 @@ def test_stale_answers_are_ignored_and_a_spoiled_pause_is_undone(start, tmp_path
 @needs_root
 def test_every_promise_holds_under_every_kind_of_fault(start, tmp_path):
     finish(start(HERE / "every-fault.toml"))
-    summary, events = records(tmp_path / "out")
+    summary, events = summary_in(tmp_path / "out"), events_in(tmp_path / "out")
     faults = [event for event in events if event["ev"] == "fault"]
     assert len({fault["kind"] for fault in faults}) == 12
     assert summary["faults_missed"] == 0
@@ -132,7 +114,7 @@ def test_every_promise_holds_in_every_cell_of_the_table_of_fault_by_phase(start,
     )
     changes = ["hosts.b.count=20", "actions=[{migrate='vm', per_hour=25000, for_s=45}]", f"faults=[{faults}]"]
     finish(start(HERE / "every-fault.toml", "--set", *changes))
-    events = records(tmp_path / "out")[1]
+    events = events_in(tmp_path / "out")
     struck = {(each["aimed_at"], each["target"], each["kind"]) for each in events if each["ev"] == "fault"}
     assert struck == set(cells)
 
@@ -141,17 +123,18 @@ def test_every_promise_holds_in_every_cell_of_the_table_of_fault_by_phase(start,
 @pytest.mark.parametrize("kind", ["pause", pytest.param("power_loss", marks=needs_root)])
 def test_an_interrupted_run_leaves_nothing_behind(start, tmp_path, kind, how):
     runner = start(SMOKE, "--set", "actions.0.at_s=25", f"faults=[{{kind='{kind}', for_s=20}}]")
-    eventually(lambda: runner.poll() or any("baton-device" in line for line in processes(tmp_path).values()))
+    eventually(lambda: runner.poll() or is_running(tmp_path, "baton-device"), "a device to start", within_s=90)
     if runner.poll():
         finish(runner)
     time.sleep(1)
     os.killpg(runner.pid, how)
     runner.wait()
 
-    def loop_devices():
-        return [path for path in Path("/sys/block").glob("*/loop/backing_file") if str(tmp_path) in path.read_text()]
+    def remains():
+        loop_images = (path.read_text() for path in Path("/sys/block").glob("*/loop/backing_file"))
+        return processes(tmp_path) or any((tmp_path / "tmp").iterdir()) or str(tmp_path) in "".join(loop_images)
 
-    eventually(lambda: not (processes(tmp_path) or any((tmp_path / "tmp").iterdir()) or loop_devices()), 30)
+    eventually(lambda: not remains(), "all of the run to be gone", within_s=30)
     assert str(tmp_path) not in Path("/proc/mounts").read_text()
 
 
@@ -167,9 +150,9 @@ def test_a_split_workload_survives_a_share_being_killed(start, tmp_path):
     finish(start(SMOKE, "--make-certs", out="certs"))
     shares = [share(number) for number in range(5)]
     old_0 = tmp_path / "share2/events.jsonl"
-    eventually(lambda: old_0.exists() and old_0.read_text().count('"confirmed":true') > 50)
+    eventually(lambda: old_0.exists() and old_0.read_text().count('"confirmed":true') > 50, "writes", within_s=90)
     shares[2].kill()
-    eventually(lambda: not any("\0old-0\0" in line for line in processes(tmp_path).values()))
+    eventually(lambda: not is_running(tmp_path, "\0old-0\0"), "old-0 to be gone", within_s=90)
     shares[2] = share(2)
     finish(shares[0])
     for number in range(1, 5):
@@ -177,6 +160,6 @@ def test_a_split_workload_survives_a_share_being_killed(start, tmp_path):
     for hosts_only in shares[2:]:
         finish(hosts_only)
     finish(start(SMOKE, *changes, "--merge", *(tmp_path / f"share{number}" for number in range(5))))
-    summary, events = records(tmp_path / "out")
+    summary, events = summary_in(tmp_path / "out"), events_in(tmp_path / "out")
     assert (summary["completed"], summary["faults"]) == (5, 1)
     assert any(event["ev"] == "run" and event["from"] in ("checkpoint", "replay") for event in events)
