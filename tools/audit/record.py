@@ -7,6 +7,8 @@ from dataclasses import dataclass, field
 CRASHES = ("crash", "power_loss", "old_disk", "empty_disk", "destroy")
 FINISHED = ("COMPLETED", "FAILED")
 UNKNOWN_OUTCOMES = ("UNAVAILABLE", "DEADLINE_EXCEEDED")
+# Hosts take up to 3 s of silence to notice a fault, and a little longer to find their controller again.
+AFTERMATH_S = 5
 
 # Which kind of resource a call answers with, by the end of its name.
 _KINDS = {"Migration": "migration", "Drain": "drain", "Vm": "vm", "Host": "host"}
@@ -33,6 +35,9 @@ class Fault:
     @property
     def of_control_plane(self):
         return self.hosts[0].startswith(("controller", "store"))
+
+    def overlaps(self, since, until):
+        return self.t <= until and self.healed >= since
 
 
 @dataclass
@@ -97,6 +102,14 @@ class Record:
         latest_first = sorted((each for each in seen if each.value["state"] == state), key=lambda each: -each.t)
         return list({each.value["name"]: each for each in latest_first}.values())
 
+    def endings(self):
+        return self.first_seen("COMPLETED") + self.first_seen("FAILED")
+
+    def lives(self):
+        """Each VM, with its `run` and `stop` events."""
+        for vm, events in self.of_vm.items():
+            yield vm, [event for event in events if event["ev"] in ("run", "stop")]
+
     def finally_listed(self, method, key):
         return [
             item for call in self.accepted(method) if call["t_call"] > self.last_look for item in call["answer"][key]
@@ -112,7 +125,7 @@ class Record:
         return [
             fault
             for fault in self.faults
-            if fault.t <= until and fault.healed >= since and set(fault.hosts) & set(hosts)
+            if fault.overlaps(since, until) and set(fault.hosts) & set(hosts)
             if kinds is None or fault.kind in kinds
         ]
 
@@ -120,13 +133,18 @@ class Record:
         return any(fault.t >= since for fault in self.struck([host], since, until, CRASHES))
 
     def control_plane_struck(self, since, until):
-        return any(fault.of_control_plane and fault.t <= until and fault.healed >= since for fault in self.faults)
+        return any(fault.of_control_plane and fault.overlaps(since, until) for fault in self.faults)
+
+    def disturbed(self, hosts, since, until):
+        """By a fault of those hosts or of the control plane, or by its aftermath."""
+        since -= AFTERMATH_S
+        return bool(self.struck(hosts, since, until)) or self.control_plane_struck(since, until)
 
     def attempt_behind(self, event):
         """The attempt that an arrival, or a stop, belongs to: the last that its host had begun in that role."""
-        host, arrival = event["host"], event["ev"] == "run"
+        role = "destination" if event["ev"] == "run" else "source"
         told = [each for each in self.of_vm[event["vm"]] if each["ev"] == "attempt" and each["t"] <= event["t"]]
-        labels = [each["attempt"] for each in told if each["host"] == host and (each["role"] != "source") == arrival]
+        labels = [each["attempt"] for each in told if (each["host"], each["role"]) == (event["host"], role)]
         return self.attempts[labels[-1]] if labels else None
 
     def arrivals(self):
@@ -136,12 +154,10 @@ class Record:
         self._calls[call["method"]].append(call)
         if call["status"] != "OK" or call["request"].get("dry_run"):
             return
-        for ending, kind in _KINDS.items():
-            values = call["answer"][f"{kind}s"] if call["method"] == f"List{ending}s" else []
-            for value in [call["answer"]] if call["method"].endswith(ending) else values:
-                name = value["spec"]["name"] if kind == "host" else value["name"]
-                seen = Sighting(call["t_call"], call["t"], value, call["controller"], call["method"])
-                self.sightings[kind][name].append(seen)
+        for kind, value in _resources_in(call):
+            name = value["spec"]["name"] if kind == "host" else value["name"]
+            seen = Sighting(call["t_call"], call["t"], value, call["controller"], call["method"])
+            self.sightings[kind][name].append(seen)
 
     def _on_attempt(self, event):
         label, host = event["attempt"], event["host"]
@@ -152,3 +168,11 @@ class Record:
         self.attempts[label].began.setdefault(host, event["t"])
         if event["ev"] == "attempt_over":
             self.attempts[label].over.setdefault(host, event["t"])
+
+
+def _resources_in(call):
+    for ending, kind in _KINDS.items():
+        if call["method"].endswith(ending):
+            yield kind, call["answer"]
+        elif call["method"] == f"List{ending}s":
+            yield from ((kind, value) for value in call["answer"][f"{kind}s"])

@@ -83,7 +83,7 @@ class _Rig:
         operators = await Worker.start("audit.clients.operators", **api, **common)
         while not self._tracker.host_of.keys() >= self._fleet.plan.vms.keys():
             await asyncio.sleep(0.05)
-        tenants = await Worker.start("audit.clients.tenants", **common)
+        guest_clients = await Worker.start("audit.clients.guest_clients", **common)
         await self._faults.inflict(Clock(), asyncio.create_task(asyncio.sleep(seconds)))
         await operators.finish()
-        await tenants.finish()
+        await guest_clients.finish()

@@ -17,23 +17,16 @@ _PEAK_VMS_PER_HOST = 20
 def draw(seed, privileged):
     """A small, crowded, mixed fleet."""
     draws = random.Random(seed)
-    link_mbit = draws.choice([200, 400, 1000]) if privileged else 0
+    link = {"link_mbit": draws.choice([200, 400, 1000]) if privileged else 0}
     return {
         "name": "audit",
         "seed": seed,
         "controllers": 3,
         "store_members": 3,
         "hosts": [
-            {"group": "a", "count": 5, "racks": 2, "vm_slots": 7, "link_mbit": link_mbit},
-            {
-                "group": "b",
-                "count": 4,
-                "racks": 2,
-                "vm_slots": 6,
-                "link_mbit": link_mbit,
-                "device_models": ["a1", "b2"],
-            },
-            {"group": "old", "count": 3, "vm_slots": 5, "link_mbit": link_mbit, "protocol": "legacy"},
+            {"group": "a", "count": 5, "racks": 2, "vm_slots": 7, **link},
+            {"group": "b", "count": 4, "racks": 2, "vm_slots": 6, **link, "device_models": ["a1", "b2"]},
+            {"group": "old", "count": 3, "vm_slots": 5, **link, "protocol": "legacy"},
         ],
         "vms": _vms(),
         "faults": _host_faults(draws, privileged) + _control_faults(draws, privileged),
@@ -122,9 +115,10 @@ def _host_faults(draws, privileged):
             "for_s": draws.choice([0.1, 0.5, 1, 2, 5]),
         }
 
-    kinds = _HOST_FAULTS + _PRIVILEGED_FAULTS * privileged
+    kinds = _HOST_FAULTS + _PRIVILEGED_FAULTS if privileged else _HOST_FAULTS
     destroyed = {**fault("destroy"), "at_s": draws.uniform(5, 30), "times": 2}
-    return [*map(fault, [*kinds, "kill", *draws.choices(kinds, k=draws.randrange(10))]), destroyed]
+    repeats = ["kill", *draws.choices(kinds, k=draws.randrange(10))]
+    return [*map(fault, [*kinds, *repeats]), destroyed]
 
 
 def _control_faults(draws, privileged):
@@ -132,7 +126,7 @@ def _control_faults(draws, privileged):
         timing = {"at_s": draws.uniform(2, every_s), "every_s": every_s, "for_s": draws.choice([0.3, 1, 2, 4])}
         return {"kind": kind, "target": target, **timing}
 
-    cuts = ["cut_off", "cut_peer"] * privileged
+    cuts = ["cut_off", "cut_peer"] if privileged else []
     return [
         fault("kill", "controller", 15),
         fault("pause", "controller", 17),

@@ -9,6 +9,8 @@ import grpc
 from google.protobuf.json_format import MessageToDict, ParseDict
 from workload.messages import pb
 
+from ..record import UNKNOWN_OUTCOMES
+
 _METHODS = pb.DESCRIPTOR.services_by_name["Baton"].methods_by_name
 _TIMEOUT_S = 1.0
 _LARGEST_PAGE = 1000
@@ -23,8 +25,9 @@ _OPTIONS = [
 
 def _plain(message):
     """As JSON, less the bulky fields that no rule reads."""
-    for vm in getattr(message, "vms", []) if isinstance(message, pb.ListVmsResponse) else []:
-        vm.ClearField("spec")
+    if isinstance(message, pb.ListVmsResponse):
+        for vm in message.vms:
+            vm.ClearField("spec")
     if isinstance(message, pb.Migration):
         message.ClearField("timeline")
         message.ClearField("progress")
@@ -87,18 +90,19 @@ class Client:
 
     async def _try(self, method, request, timeout_s):
         """Whether the outcome is known, and the answer if there is one."""
-        asks, answers = (getattr(pb, kind.name) for kind in (_METHODS[method].input_type, _METHODS[method].output_type))
+        request_type = getattr(pb, _METHODS[method].input_type.name)
+        answer_type = getattr(pb, _METHODS[method].output_type.name)
         controller = self._draws.randrange(len(self._channels))
         call = self._channels[controller].unary_unary(
-            f"/baton.v1.Baton/{method}", asks.SerializeToString, answers.FromString
+            f"/baton.v1.Baton/{method}", request_type.SerializeToString, answer_type.FromString
         )
         sent = {"method": method, "controller": controller, "request": request, "t_call": time.monotonic()}
         try:
-            answer = _plain(await call(ParseDict(request, asks()), timeout=timeout_s, wait_for_ready=True))
+            answer = _plain(await call(ParseDict(request, request_type()), timeout=timeout_s, wait_for_ready=True))
         except grpc.RpcError as error:
             status = error.code().name
             overloaded = "grpc-retry-pushback-ms" in dict(tuple(error.trailing_metadata() or ()))
             self._history.record("call", **sent, status=status, details=error.details(), overloaded=overloaded)
-            return not overloaded and status not in ("UNAVAILABLE", "DEADLINE_EXCEEDED"), None
+            return not overloaded and status not in UNKNOWN_OUTCOMES, None
         self._history.record("call", **sent, status="OK", answer=answer)
         return True, answer

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import time
+from functools import partial
 
 from google.protobuf.json_format import MessageToDict
 from workload.history import History
@@ -11,7 +12,7 @@ from workload.machine.worker import serve
 from workload.plan import Plan
 from workload.specs import vm_spec
 
-from . import guests
+from . import guest_sockets
 from .api import Client
 
 _MOVERS = 8
@@ -44,13 +45,13 @@ class Operators:
         await self._settle()
 
     async def work(self):
-        async def repeat(job, *arguments):
+        async def repeat(job):
             while not self._finishing.is_set():
-                await job(*arguments)
+                await job()
                 await self._dawdle(0.2)
 
-        jobs = [(self._migrate,)] * _MOVERS + [(self._create_and_delete,), *self._drains_and_surveys()]
-        await asyncio.gather(*(repeat(*job) for job in jobs))
+        jobs = [self._migrate] * _MOVERS + [self._create_and_delete, *self._drains_and_surveys()]
+        await asyncio.gather(*map(repeat, jobs))
 
     async def take_last_look(self):
         await self._settle()
@@ -62,7 +63,7 @@ class Operators:
     def _drains_and_surveys(self):
         hosts = list(self._plan.hosts)
         # Each drainer has hosts of its own, so that it is known when one is barred.
-        return [(self._drain, hosts[0::2]), (self._drain, hosts[1::2]), (self._survey,), (self._survey,)]
+        return [partial(self._drain, hosts[0::2]), partial(self._drain, hosts[1::2]), self._survey, self._survey]
 
     async def _migrate(self):
         request = {"vm": self._draws.choice(list(self._plan.vms)), "settings": self._settings()}
@@ -89,7 +90,7 @@ class Operators:
 
     async def _probe(self, migration):
         vm, t_call = migration["vm"], time.monotonic()
-        found = await guests.states(self._run_root, vm, 0.5)
+        found = await guest_sockets.states(self._run_root, vm, 0.5)
         self._history.record("probe", vm=vm, migration=migration["name"], found=found, t_call=t_call)
 
     async def _drain(self, own_hosts):
@@ -176,15 +177,15 @@ class PeakOperators(Operators):
     """The same, while one half of the fleet is drained all at once, and then the other."""
 
     def _drains_and_surveys(self):
-        return [(self._drain_half, itertools.cycle(["east", "west"]))]
+        return [partial(self._drain_half, itertools.cycle(["east", "west"]))]
 
     async def _drain_half(self, halves):
         half = next(halves)
         selector = {"hosts": [name for name in self._plan.hosts if name.startswith(half)]}
         limits = {"parallel": len(self._plan.vms), "at_once": True}
         drain = await self._client.change("StartDrain", selector=selector, limits=limits)
-        # The next wave does not wait for stragglers, but it does for the bulk.
-        while drain["vms_total"] == 0 or drain["vms_moved"] < _BULK * drain["vms_total"] or self._finishing.is_set():
+        # The next wave does not wait for stragglers. The last wave has no next, and runs to its end.
+        while not _has_moved_the_bulk(drain) or self._finishing.is_set():
             await self._survey()
             await self._dawdle(3)
             drain = await self._client.read("GetDrain", name=drain["name"])
@@ -195,6 +196,10 @@ class PeakOperators(Operators):
 
     def _settings(self):
         return {**super()._settings(), "deadline_ms": self._draws.choice([2000, 10_000, 40_000])}
+
+
+def _has_moved_the_bulk(drain):
+    return drain["vms_total"] > 0 and drain["vms_moved"] >= _BULK * drain["vms_total"]
 
 
 class LopsidedOperators(PeakOperators):

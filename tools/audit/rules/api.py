@@ -138,7 +138,7 @@ def watches_miss_nothing(record):
     """A watch that shows a migration also shows the end of each that had ended before that one was asked for."""
     asked = {call["answer"]["name"]: call["request"]["idempotency_key"] for call in record.accepted("StartMigration")}
     asked = {name: record.first_sent("StartMigration", idempotency_key=key) for name, key in asked.items()}
-    ends = record.first_seen("COMPLETED") + record.first_seen("FAILED")
+    ends = record.endings()
     shown = collections.defaultdict(dict)
     for event in record.events("watched"):
         shown[event["stream"]][event["migration"]["name"]] = event["migration"]["state"]

@@ -2,6 +2,7 @@
 
 import itertools
 import math
+from dataclasses import dataclass
 
 from ..record import CRASHES
 
@@ -11,32 +12,37 @@ _RESUMES_WITHIN_S = 10
 _RETUNE_BINDS_AFTER_S = 1
 
 
-def _lives(record):
-    for vm, events in record.of_vm.items():
-        yield vm, [event for event in events if event["ev"] in ("run", "stop")]
+@dataclass(frozen=True)
+class _Span:
+    """From a `run` until its `stop`, or a crash of its host."""
+
+    host: str
+    began: float
+    ended: float
 
 
 def _spans(record):
-    """Each `run`, and when it ended: at its `stop`, a crash of its host, or the request to delete it."""
-    for vm, life in _lives(record):
-        deleted = record.first_sent("DeleteVm", name=vm)
-        for i, run in enumerate(life):
-            if run["ev"] == "run":
-                stop = next((each for each in life[i:] if each["ev"] == "stop" and each["host"] == run["host"]), None)
-                crashes = [fault.t for fault in record.struck([run["host"]], run["t"], math.inf, CRASHES)]
-                ends = [stop["t_all"] if stop else math.inf, *(t for t in crashes if t > run["t"])]
-                yield run, min(ends), deleted
+    """Each VM, with the spans in which it ran."""
+    for vm, life in record.lives():
+        yield vm, [_span(record, run, life[i:]) for i, run in enumerate(life) if run["ev"] == "run"]
+
+
+def _span(record, run, later):
+    host, began = run["host"], run["t"]
+    stopped = next((each["t_all"] for each in later if each["ev"] == "stop" and each["host"] == host), math.inf)
+    crashes = [fault.t for fault in record.struck([host], began, math.inf, CRASHES) if fault.t > began]
+    return _Span(host, began, min([stopped, *crashes]))
 
 
 def one_copy_runs(record):
     """This also catches a VM that started afresh although only its agent was killed."""
-    for vm, spans in itertools.groupby(_spans(record), key=lambda span: span[0]["vm"]):
-        for (earlier, ended, _), (run, _, _) in itertools.pairwise(spans):
-            yield ended <= run["t"], f"{vm} ran on {run['host']} at {run['t']} while it ran on {earlier['host']}"
+    for vm, spans in _spans(record):
+        for old, new in itertools.pairwise(spans):
+            yield old.ended <= new.began, f"{vm} ran on {new.host} at {new.began} while it ran on {old.host}"
 
 
 def moves_keep_the_state(record):
-    for vm, life in _lives(record):
+    for vm, life in record.lives():
         for before, run in itertools.pairwise(life):
             if run["ev"] == "run" and run["from"] == "migration":
                 same = before["ev"] == "stop" and all(before[key] == run[key] for key in ("step", "digest"))
@@ -53,7 +59,7 @@ def state_matches_the_reference(record):
 
 def live_copies_are_preferred(record):
     """A VM goes back to its disk, its boot image or an older paused copy only if a crash took the newest."""
-    for vm, life in _lives(record):
+    for vm, life in record.lives():
         runs = [event for event in life if event["ev"] == "run"]
         for earlier, run in itertools.pairwise(runs):
             if run["from"] != "migration" and (run["from"], run["host"]) != ("resume", earlier["host"]):
@@ -72,7 +78,7 @@ def _budget_s(record, migration, stop, run):
 
 
 def _pauses(record):
-    for _, life in _lives(record):
+    for _, life in record.lives():
         for stop, run in itertools.pairwise(life):
             if stop["ev"] == "stop" and run["ev"] == "run":
                 yield stop, run, record.attempt_behind(stop)
@@ -107,23 +113,33 @@ def only_a_handover_stretches_a_pause(record):
 
 def every_vm_resumes(record):
     """Soon after the last fault that could have kept it down has healed."""
-    for vm, spans in itertools.groupby(_spans(record), key=lambda span: span[0]["vm"]):
-        spans = list(spans)
-        for (run, ended, deleted), back in zip(spans, [span[0]["t"] for span in spans[1:]] + [math.inf]):
-            if ended == math.inf or deleted < back:
-                continue
-            peers = [each.destination for each in record.attempts.values() if each.vm == vm and each.t < ended]
-            faults = record.struck([run["host"], *peers[-1:]], ended, back)
-            faults += [fault for fault in record.faults if fault.of_control_plane and fault.t < back]
-            late = back - max([ended, *(fault.healed for fault in faults)])
-            yield late <= _RESUMES_WITHIN_S, f"{vm}, down since {ended}, was still down {late:.1f} s after the heal"
+    for vm, spans in _spans(record):
+        deleted = record.first_sent("DeleteVm", name=vm)
+        for span, following in itertools.pairwise([*spans, None]):
+            back = following.began if following else math.inf
+            if span.ended < math.inf and back <= deleted:
+                late = back - _free_to_resume(record, vm, span, back)
+                yield (
+                    late <= _RESUMES_WITHIN_S,
+                    f"{vm}, down since {span.ended}, was still down {late:.1f} s after the heal",
+                )
+
+
+def _free_to_resume(record, vm, span, back):
+    """When the faults had healed: of its host, of its last attempt's destination, and of the control plane."""
+    peers = [each.destination for each in record.attempts.values() if each.vm == vm and each.t < span.ended]
+    faults = record.struck([span.host, *peers[-1:]], span.ended, back)
+    faults += [fault for fault in record.faults if fault.of_control_plane and fault.t < back]
+    return max([span.ended, *(fault.healed for fault in faults)])
 
 
 def hosts_are_never_overbooked(record):
     changes = []
-    for run, ended, deleted in _spans(record):
-        if run["t"] < deleted:
-            changes += [(run["t"], 1, run["host"]), (min(ended, deleted), -1, run["host"])]
+    for vm, spans in _spans(record):
+        deleted = record.first_sent("DeleteVm", name=vm)
+        for span in spans:
+            if span.began < deleted:
+                changes += [(span.began, 1, span.host), (min(span.ended, deleted), -1, span.host)]
     running = dict.fromkeys(record.host_specs, 0)
     for t, change, host in sorted(changes):
         running[host] += change

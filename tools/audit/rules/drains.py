@@ -5,7 +5,6 @@ import math
 
 # An attempt that was opened just before a bar may be heard of this much later, and be over before it is withdrawn.
 _IN_FLIGHT_S = 1
-_AFTERMATH_S = 5
 
 
 def _drains(record):
@@ -20,26 +19,28 @@ def _drains(record):
 def drained_hosts_are_barred(record):
     arrivals = record.arrivals()
     for call, hosts, undrained in _drains(record):
+        drained = call["t"]
         for host in hosts:
             for seen in record.sightings["host"][host]:
-                if call["t"] < seen.asked and seen.t < undrained:
-                    yield seen.value["barred"], f"{host} was drained at {call['t']}, yet not barred at {seen.t}"
+                if drained < seen.asked and seen.t < undrained:
+                    yield seen.value["barred"], f"{host} was drained at {drained}, yet not barred at {seen.t}"
         for run, attempt in arrivals:
-            if attempt and run["host"] in hosts and call["t"] < run["t"] < undrained:
-                since = call["t"] - _AFTERMATH_S
-                delayed = record.struck([attempt.source, attempt.destination], since, attempt.t)
-                delayed = delayed or record.control_plane_struck(since, attempt.t)
-                created = record.first_sent("StartMigration", idempotency_key=_key_of(record, attempt.migration))
-                in_flight = attempt.t < call["t"] + _IN_FLIGHT_S or delayed
+            if attempt and run["host"] in hosts and drained < run["t"] < undrained:
                 yield (
-                    in_flight and not call["t"] < created < math.inf,
-                    f"{attempt.label} moved onto {run['host']}, which had been drained since {call['t']}",
+                    _was_in_flight(record, attempt, drained),
+                    f"{attempt.label} moved onto {run['host']}, which had been drained since {drained}",
                 )
 
 
-def _key_of(record, migration):
-    starts = (call for call in record.accepted("StartMigration") if call["answer"]["name"] == migration)
-    return next((call["request"]["idempotency_key"] for call in starts), "none")
+def _was_in_flight(record, attempt, drained):
+    """Whether it could have been opened before the bar. Not if an operator asked for its migration after that."""
+    starts = [call for call in record.accepted("StartMigration") if call["answer"]["name"] == attempt.migration]
+    if starts:
+        asked = record.first_sent("StartMigration", idempotency_key=starts[0]["request"]["idempotency_key"])
+        if drained < asked:
+            return False
+    ends = [attempt.source, attempt.destination]
+    return attempt.t < drained + _IN_FLIGHT_S or record.disturbed(ends, drained, attempt.t)
 
 
 def drain_limits_hold(record):
@@ -88,9 +89,8 @@ def finished_drains_are_empty(record):
 def final_reasons_are_not_retried(record):
     final = ("REASON_STALLED", "REASON_PAUSE_BUDGET", "REASON_LEGACY_REGROWTH", "REASON_INCOMPATIBLE")
     tries = collections.defaultdict(list)
-    for migration in sorted(
-        record.finally_listed("ListMigrations", "migrations"), key=lambda each: int(each["created_at"])
-    ):
+    listed = record.finally_listed("ListMigrations", "migrations")
+    for migration in sorted(listed, key=lambda each: int(each["created_at"])):
         if migration["drain"]:
             tries[migration["drain"], migration["vm"], migration["source"]].append(migration)
     for (drain, vm, _), migrations in tries.items():

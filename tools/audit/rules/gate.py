@@ -13,6 +13,10 @@ def _before(record, moment, kind, **fields):
     ]
 
 
+def _newest(events):
+    return max((event["generation"] for event in events), default=None)
+
+
 def latest_request_answered(record):
     for switch in record.events("switchover"):
         for device in _devices(record, switch["vm"]):
@@ -34,10 +38,9 @@ def declared_state_loaded(record):
             yield False, f"{moment['vm']} arrived on {moment['host']} at {moment['t']} with no switchover"
             continue
         for device in _devices(record, attempt.vm):
-            declared = _before(record, moment, "declare", host=attempt.source, device=device)
-            loaded = _before(record, moment, "loaded", attempt=attempt.label, device=device)
-            newest = [max((each["generation"] for each in events), default=None) for events in (declared, loaded)]
+            declared = _newest(_before(record, moment, "declare", host=attempt.source, device=device))
+            loaded = _newest(_before(record, moment, "loaded", attempt=attempt.label, device=device))
             yield (
-                None not in newest and newest[1] >= newest[0],
-                f"{attempt.label} at its {moment['ev']}: device {device} declared {newest[0]} and loaded {newest[1]}",
+                None not in (declared, loaded) and loaded >= declared,
+                f"{attempt.label} at its {moment['ev']}: device {device} declared {declared} and loaded {loaded}",
             )

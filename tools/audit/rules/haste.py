@@ -11,17 +11,15 @@ _AROUND_S = 1
 def _entitlements(record):
     """By host and VM, the times at which a pause was under way as far as that host knew. Its agent is VM None."""
     spans = collections.defaultdict(list)
-    for vm, events in record.of_vm.items():
-        life = [event for event in events if event["ev"] in ("run", "stop")]
+    for vm, life in record.lives():
         for stop, after in itertools.pairwise([*life, {"t_all": math.inf}]):
             if stop["ev"] == "stop" and (attempt := record.attempt_behind(stop)):
-                ends = [attempt.source, attempt.destination]
+                until = dict.fromkeys([attempt.source, attempt.destination], after["t_all"])
                 # Nobody may be left to tell a destination that the pause has been undone.
-                unheard = record.struck(ends, stop["t"], after["t_all"])
-                for host in ends:
-                    until = max(after["t_all"], attempt.over.get(host, 0) if unheard and host == ends[1] else 0)
-                    spans[host, vm].append((stop["t"], until))
-                    spans[host, None].append((stop["t"], until))
+                if record.struck(until.keys(), stop["t"], after["t_all"]):
+                    until[attempt.destination] = max(after["t_all"], attempt.over.get(attempt.destination, 0))
+                for host, holder in itertools.product(until, (vm, None)):
+                    spans[host, holder].append((stop["t"], until[host]))
     return spans
 
 

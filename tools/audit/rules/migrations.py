@@ -2,13 +2,11 @@
 
 import collections
 
-from ..record import CRASHES
+from ..record import AFTERMATH_S, CRASHES
 
 # docs/runner.md: how late a pause may begin, and a migration be reported, after its deadline.
 _PAUSE_GRACE_S = 1
 _REPORT_GRACE_S = 5
-# Hosts take up to 3 s of silence to notice a fault, and a little longer to find their controller again.
-_AFTERMATH_S = 5
 _EASY_BYTES_PER_S = 2**20
 _AMPLE_DEADLINE_MS = 10_000
 _AMPLE_BUDGET_MS = 300
@@ -17,11 +15,6 @@ _AMPLE_BUDGET_MS = 300
 def _hosts(record, migration):
     ends = {host for each in record.attempts_of[migration["name"]] for host in (each.source, each.destination)}
     return ends | {migration["source"], migration["destination"]}
-
-
-def _disturbed(record, hosts, since, until):
-    since -= _AFTERMATH_S
-    return record.struck(hosts, since, until) or record.control_plane_struck(since, until)
 
 
 def _arrivals_by_migration(record):
@@ -72,7 +65,7 @@ def failure_leaves_nothing_behind(record):
         for host, found in probe["found"].items():
             if host in _hosts(record, migration):
                 at_ease = found["state"] == "running" and not found["tracking"] and not found["throttle_percent"]
-                recovering = record.crashed(attempts[-1].source, attempts[0].t - _AFTERMATH_S, probe["t"])
+                recovering = record.crashed(attempts[-1].source, attempts[0].t - AFTERMATH_S, probe["t"])
                 yield at_ease or recovering, f"{migration['name']} had failed by {probe['t']}, yet {host} had {found}"
 
 
@@ -83,7 +76,7 @@ def reasons_are_true(record):
         hosts = _hosts(record, migration)
         # A watch may report its end before any call has shown it.
         began = min(each.t for each in [report, record.sightings["migration"][name][0], *record.attempts_of[name]])
-        struck = record.struck(hosts, began - _AFTERMATH_S, report.t)
+        struck = record.struck(hosts, began - AFTERMATH_S, report.t)
         possible = {
             "REASON_NONE": False,
             # An undrain cancels too.
@@ -107,13 +100,13 @@ def _is_easy(spec):
 
 def easy_migrations_complete(record):
     """Given time. Without this rule, a service that refused everything would pass."""
-    for report in record.first_seen("COMPLETED") + record.first_seen("FAILED"):
+    for report in record.endings():
         migration, attempts = report.value, record.attempts_of[report.value["name"]]
         settings, reason = migration["settings"], migration.get("failure", {}).get("reason")
         ample = int(settings["deadline_ms"]) >= _AMPLE_DEADLINE_MS and settings["pause_budget_ms"] >= _AMPLE_BUDGET_MS
         if not attempts or not ample or not _is_easy(record.specs[migration["vm"]]):
             continue
-        if not record.struck(_hosts(record, migration), attempts[0].t - _AFTERMATH_S, report.t):
+        if not record.struck(_hosts(record, migration), attempts[0].t - AFTERMATH_S, report.t):
             delayed = reason == "REASON_DEADLINE" and record.control_plane_struck(attempts[0].t, report.t)
             excused = reason in ("REASON_CANCELLED", "REASON_NO_CAPACITY", "REASON_LEGACY_REGROWTH") or delayed
             yield migration["state"] == "COMPLETED" or excused, f"{migration['name']}: {migration.get('failure')}"
@@ -127,20 +120,28 @@ def a_throttle_needs_leave(record):
 
 
 def deadlines_are_kept(record):
+    yield from _switchovers_are_in_time(record)
+    yield from _reports_are_in_time(record)
+
+
+def _switchovers_are_in_time(record):
     for switch in record.events("switchover"):
         attempt = record.attempts[switch["attempt"]]
         began, heard = record.attempts_of[attempt.migration][0].t, attempt.began[attempt.source]
         # Clocks differ, so a source can count only from when it hears; and a fault can hold up that message.
         controllers = [fault for fault in record.faults if fault.hosts[0].startswith("controller")]
-        held_up = any(fault.t <= heard and fault.healed >= attempt.t for fault in controllers)
-        if held_up or record.struck([attempt.source], attempt.t - _AFTERMATH_S, heard):
+        held_up = any(fault.overlaps(attempt.t, heard) for fault in controllers)
+        if held_up or record.struck([attempt.source], attempt.t - AFTERMATH_S, heard):
             began += heard - attempt.t
         late = switch["t"] - began - int(record.migration(attempt.migration)["settings"]["deadline_ms"]) / 1000
         if not record.struck([attempt.source], heard, switch["t"], ["pause"]):
             yield late <= _PAUSE_GRACE_S, f"{switch['attempt']} switched over {late:.1f} s after its deadline"
-    for report in record.first_seen("FAILED") + record.first_seen("COMPLETED"):
+
+
+def _reports_are_in_time(record):
+    for report in record.endings():
         migration, attempts = report.value, record.attempts_of[report.value["name"]]
-        if attempts and not _disturbed(record, _hosts(record, migration), attempts[0].t, report.t):
+        if attempts and not record.disturbed(_hosts(record, migration), attempts[0].t, report.t):
             late = report.t - attempts[0].t - int(migration["settings"]["deadline_ms"]) / 1000
             yield late <= _REPORT_GRACE_S, f"{migration['name']} ended {late:.1f} s after its deadline"
 
@@ -154,7 +155,7 @@ def cancels_are_obeyed(record):
         yield more <= 0, f"{name} made {more} more attempts after it was cancelled at {cancel['t']}"
         for attempt in record.attempts_of[name]:
             late = switched.get(attempt.label, 0) - cancel["t"]
-            if late > _PAUSE_GRACE_S and not _disturbed(record, [attempt.source], cancel["t"], cancel["t"] + late):
+            if late > _PAUSE_GRACE_S and not record.disturbed([attempt.source], cancel["t"], cancel["t"] + late):
                 yield False, f"{attempt.label} switched over {late:.1f} s after it was cancelled"
 
 
