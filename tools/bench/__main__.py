@@ -34,7 +34,11 @@ def parse_arguments():
 
 
 def measure(case, contenders, seeds, results):
-    """Replaces the case's earlier runs. Taking turns shares a machine's moods out evenly."""
+    """Replaces the case's earlier runs. Taking turns shares a machine's moods out evenly.
+
+    Returns whether every run counts.
+    """
+    all_count = True
     for contender in contenders:
         results.forget(case, contender)
     for seed in seeds:
@@ -43,7 +47,8 @@ def measure(case, contenders, seeds, results):
             summary = contender.run(case, seed)
             results.add(case, contender, seed, len(os.sched_getaffinity(0)), summary)
             print(f"{case.name}, {contender.name}, seed {seed}: {describe(summary)}", flush=True)
-            yield summary["ok"]
+            all_count &= summary["ok"]
+    return all_count
 
 
 def describe(summary):
@@ -57,16 +62,16 @@ def main():
     arguments = parse_arguments()
     results = Results(arguments.out / "results" / "runs.jsonl")
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.runs)
-    counted = []
+    all_count = True
     if seeds:
         batons = [Baton.this_tree(), *([Baton.at_commit(arguments.against)] if arguments.against else [])]
         for part in arguments.parts or cases.PARTS:
             qemus = [Qemu(channels) for channels in cases.QEMU_CHANNELS] if part == "one-vm" else []
             for case in cases.PARTS[part]:
-                counted += measure(case, batons + qemus, seeds, results)
+                all_count &= measure(case, batons + qemus, seeds, results)
     report.write(results, arguments.out)
     print(f"Wrote {arguments.out / 'results.md'}")
-    return 0 if all(counted) else 1
+    return 0 if all_count else 1
 
 
 if __name__ == "__main__":

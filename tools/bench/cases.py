@@ -43,6 +43,7 @@ def _target(workload, at_most, **more):
 
 
 def _with_faults():
+    """drain-2000 under the faults of faults.toml, whose hosts `b` are called `new` here."""
     faults = [fault | {"target": "new"} if fault["target"] == "b" else fault for fault in _read("faults")["faults"]]
     return Case("drain-2000-faults", "drain-2000", {"faults": faults}, at_most={"pause_without_fault_ms.max": 300})
 
@@ -64,36 +65,25 @@ def with_devices(count):
     scale = devices["count"] / count
     scaled = {key: devices[key] * scale for key in ("initial_mib", "state_mib", "dirty_mib_s", "final_kib")}
     regrow = [rule | {"mib": rule["mib"] * scale} for rule in devices["regrow"]]
-    return Case(
-        f"devices-{count}",
-        "drain",
-        {"vms.0.devices.0": devices | scaled | {"count": count, "regrow": regrow}},
-    )
+    return Case(f"devices-{count}", "drain", {"vms.0.devices.0": devices | scaled | {"count": count, "regrow": regrow}})
 
 
 ONE_VM = Case("one-vm", "one-vm")
 WITH_FAULTS = _with_faults()
+DRAIN_2000 = _target(
+    "drain-2000",
+    {"drain_over_floor": 1.3, "pause_ms.p99": 100, "sent_over_state": 1.25, "peak_rss_mib.agent": 128},
+    at_least={"peak_at_once": 2000},
+)
 TARGETS = [
-    _target(
-        "drain-2000",
-        {
-            "drain_over_floor": 1.3,
-            "pause_ms.p99": 100,
-            "sent_over_state": 1.25,
-            "peak_rss_mib.agent": 128,
-        },
-        at_least={"peak_at_once": 2000},
-    ),
+    DRAIN_2000,
     _target("drain", {"drain_over_floor": 1.2, "pause_ms.p99": 50}),
     _target("deep-queues", {"drain_over_floor": 1.5, "pause_ms.max": 300}),
-    _target(
-        "giant",
-        {"drain_over_floor": 1.5, "pause_ms.max": 100, "peak_rss_mib.agent": 512},
-    ),
+    _target("giant", {"drain_over_floor": 1.5, "pause_ms.max": 100, "peak_rss_mib.agent": 512}),
 ]
 
 _FEWER_MIGRATIONS = {count: with_migrations(count) for count in (20, 200)}
-BY_MIGRATIONS = _FEWER_MIGRATIONS | {2000: TARGETS[0]}
+BY_MIGRATIONS = _FEWER_MIGRATIONS | {2000: DRAIN_2000}
 BY_DEVICES = {count: with_devices(count) for count in (1, 2, 4, 8, 16)}
 
 PARTS = {case.name: [case] for case in TARGETS} | {

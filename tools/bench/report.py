@@ -61,7 +61,7 @@ def _one_vm(results, folder):
 
 
 def _under_faults(results, _folder):
-    yield _table(results, [cases.TARGETS[0], cases.WITH_FAULTS], _TAIL)
+    yield _table(results, [cases.DRAIN_2000, cases.WITH_FAULTS], _TAIL)
     yield "\n".join(_verdicts(results, cases.WITH_FAULTS))
 
 
@@ -93,7 +93,8 @@ def _verdict(results, case, figure, limit, worst=max):
     if not values:
         return f"- {TITLES[figure]}: not measured."
     counts = all(run["ok"] for run in results.runs(case, THIS_TREE))
-    if worst(*values, limit) != limit:
+    is_beyond = worst(*values, limit) != limit
+    if is_beyond:
         verdict = "**missed**"
     else:
         verdict = "met" if counts else "**missed**, but only because a run does not count"
