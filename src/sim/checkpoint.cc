@@ -41,7 +41,7 @@ std::optional<wire::CheckpointTrailer> read_trailer(const Descriptor& file, cons
   std::string packed(kLargestTrailer.count(), '\0');
   packed.resize(std::max<ssize_t>(::pread(file.get(), packed.data(), packed.size(), static_cast<off_t>(offset)), 0));
   wire::CheckpointTrailer trailer;
-  if (!unpack(packed, trailer) || !state.folder().accepts(trailer.fold())) return std::nullopt;
+  if (!unpack(packed, trailer) || !state.fold_rules().accepts(trailer.fold())) return std::nullopt;
   return trailer;
 }
 

@@ -57,7 +57,7 @@ void Destination::note_landed(uint32_t device, uint64_t offset) {
 
 void Destination::on_verify(const peer::Finish& finish) {
   wire::Handover point;
-  if (!unpack(finish.machine_state(), point) || !machine_.state().folder().accepts(point)) {
+  if (!unpack(finish.machine_state(), point) || !machine_.state().fold_rules().accepts(point)) {
     throw CorruptState("the VM's registers and inputs were damaged on their way here");
   }
   machine_.place(point);

@@ -58,9 +58,9 @@ bool fits(const DeviceFold& device, const DeviceShape& shape, uint64_t step) {
 
 }  // namespace
 
-Folder::Folder(const v1::VmSpec& spec) : devices_(device_shapes(spec)), spec_hash_(hash(spec, 0)) {}
+FoldRules::FoldRules(const v1::VmSpec& spec) : devices_(device_shapes(spec)), spec_hash_(hash(spec, 0)) {}
 
-wire::Fold Folder::at_boot() const {
+wire::Fold FoldRules::at_boot() const {
   wire::Fold fold;
   fold.set_chain(spec_hash_);
   fold.mutable_slots()->Resize(kSlots, 0);
@@ -68,7 +68,7 @@ wire::Fold Folder::at_boot() const {
   return fold;
 }
 
-bool Folder::accepts(const wire::Fold& fold) const {
+bool FoldRules::accepts(const wire::Fold& fold) const {
   const auto device_fits = [&](const DeviceFold& device, const DeviceShape& shape) {
     return fits(device, shape, fold.step());
   };
@@ -77,18 +77,18 @@ bool Folder::accepts(const wire::Fold& fold) const {
          std::equal(fold.devices().begin(), fold.devices().end(), devices_.begin(), devices_.end(), device_fits);
 }
 
-bool Folder::accepts(const wire::Fold& fold, const Input& input) const {
+bool FoldRules::accepts(const wire::Fold& fold, const Input& input) const {
   if (input.step() < fold.step() || input.step() > kLastStep || !Input::Kind_IsValid(input.kind())) return false;
   if (input.kind() == Input::CHECKPOINT || input.kind() == Input::ARRIVAL) return true;
   return input.target() < (input.kind() == Input::WRITE ? kSlots : devices_.size());
 }
 
-bool Folder::accepts(const wire::Handover& point) const {
+bool FoldRules::accepts(const wire::Handover& point) const {
   return accepts(point.fold()) && point.fold().step() <= point.step() && point.step() <= kLastStep &&
          point.durable() <= point.fold().sequence();
 }
 
-void Folder::add(wire::Fold& fold, const Input& input) const {
+void FoldRules::add(wire::Fold& fold, const Input& input) const {
   BATON_CHECK(accepts(fold, input));
   fold.set_sequence(fold.sequence() + 1);
   fold.set_step(input.step());

@@ -11,10 +11,10 @@
 
 namespace baton::sim {
 
-// The rules for the folds of one VM.
-class Folder {
+// For one VM: what its fold is at boot, what may be added to it, and what that does.
+class FoldRules {
  public:
-  explicit Folder(const v1::VmSpec& spec);
+  explicit FoldRules(const v1::VmSpec& spec);
 
   const std::vector<DeviceShape>& devices() const { return devices_; }
   wire::Fold at_boot() const;

@@ -17,28 +17,28 @@ Duration backoff(Duration first, int tries, int most_doublings) {
   return first * (1 << std::clamp(tries - 1, 0, most_doublings));
 }
 
-bool replay_entry(const Folder& folder, const journal::Entry& entry, wire::Fold& fold) {
+bool replay_entry(const FoldRules& rules, const journal::Entry& entry, wire::Fold& fold) {
   wire::JournalEntry content;
   if (!unpack(entry.content(), content)) return false;
   if (entry.compacts()) {
-    if (!folder.accepts(content.fold())) return false;
+    if (!rules.accepts(content.fold())) return false;
     fold = content.fold();
   } else if (entry.from() != fold.sequence()) {
     return false;
   }
   for (const wire::Input& input : content.inputs()) {
-    if (!folder.accepts(fold, input)) return false;
-    folder.add(fold, input);
+    if (!rules.accepts(fold, input)) return false;
+    rules.add(fold, input);
   }
   return fold.sequence() == entry.to();
 }
 
 }  // namespace
 
-wire::Fold replay_journal(const Folder& folder, const google::protobuf::RepeatedPtrField<journal::Entry>& entries) {
-  wire::Fold fold = folder.at_boot();
+wire::Fold replay_journal(const FoldRules& rules, const google::protobuf::RepeatedPtrField<journal::Entry>& entries) {
+  wire::Fold fold = rules.at_boot();
   for (const journal::Entry& entry : entries) {
-    if (!replay_entry(folder, entry, fold)) {
+    if (!replay_entry(rules, entry, fold)) {
       throw std::runtime_error("the VM's journal is damaged after input " + std::to_string(entry.from()) +
                                "; restore the store from a backup");
     }

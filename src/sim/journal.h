@@ -11,7 +11,7 @@
 namespace baton::sim {
 
 // Throws std::runtime_error if the journal is damaged: a VM is never started stale.
-wire::Fold replay_journal(const Folder& folder, const google::protobuf::RepeatedPtrField<journal::Entry>& entries);
+wire::Fold replay_journal(const FoldRules& rules, const google::protobuf::RepeatedPtrField<journal::Entry>& entries);
 
 // An input that nobody waits for is appended late, or with the next one that somebody does, to spare the store.
 class JournalWriter {

@@ -82,7 +82,7 @@ Time Machine::stop() {
   const Time began = now();
   clock_.tick(began);
   clock_.stop();
-  set_mode(wire::PRE_COPY_P2P, true);
+  set_mode(wire::PRE_COPY_P2P, /*report=*/true);
   devices_.flush();
   state_.memory().advance(clock_.step());
   devices_.await_replies();
@@ -132,7 +132,7 @@ void Machine::apply(wire::Input input) {
                             {"sequence", fold_.sequence() + 1},
                             {"step", input.step()},
                             {"input", to_text(input)}});
-  state_.folder().add(fold_, input);
+  state_.fold_rules().add(fold_, input);
   journal_->on_input(input, now());
   if (input.kind() == wire::Input::CHECKPOINT || input.kind() == wire::Input::ARRIVAL) return;
   if (input.kind() == wire::Input::WRITE) return state_.memory().write_slots(fold_);

@@ -68,7 +68,7 @@ void Source::on_begin_precopy(uint64_t attempt, const vm::BeginPrecopy& begin) {
   } else {
     migration_ = {begin.migration(), Schedule(machine_.spec(), machine_.epoch()), now(), machine_.clock().time()};
   }
-  machine_.set_mode(wire::PRE_COPY, true);
+  machine_.set_mode(wire::PRE_COPY, /*report=*/true);
   machine_.devices().await_replies();
   vm::Event event;
   *event.mutable_precopying() = machine_.devices().take_statuses();
@@ -142,7 +142,7 @@ void Source::on_stop_copy() {
                            {"destination", begin_.destination()},
                            {"protocol", begin_.protocol()}});
   phase_ = Phase::kStopCopy;
-  machine_.set_mode(wire::STOP_COPY, false);
+  machine_.set_mode(wire::STOP_COPY, /*report=*/false);
   seal_.set_step(machine_.clock().step());
   seal_.set_digest(machine_.digest());
   vm::Event event;
@@ -162,7 +162,7 @@ void Source::on_give_up(const vm::GiveUp& give_up) {
   standing_.set_gave_up_to(attempt_);
   tell_gave_up();
   agent_.flush();
-  machine_.set_mode(wire::STOP, false);
+  machine_.set_mode(wire::STOP, /*report=*/false);
 }
 
 void Source::on_renounce(uint64_t attempt) {
@@ -204,7 +204,7 @@ void Source::resume() {
 void Source::end_attempt() {
   if (phase_ == Phase::kIdle) return;
   if (machine_.running()) {
-    machine_.set_mode(wire::RUNNING, false);
+    machine_.set_mode(wire::RUNNING, /*report=*/false);
     machine_.devices().await_replies();
   } else {
     machine_.run("resume", wire::RUNNING);

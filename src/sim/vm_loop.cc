@@ -85,7 +85,7 @@ void VmLoop::on_start(const vm::Start& start, Bytes promised) {
   check_room_for(start.spec(), promised);
   VmState& state = machine_.emplace(identity_, start.spec(), start.epoch()).state();
   wire::Handover point;
-  *point.mutable_fold() = replay_journal(state.folder(), start.journal());
+  *point.mutable_fold() = replay_journal(state.fold_rules(), start.journal());
   point.set_step(point.fold().step());
   point.set_durable(point.fold().sequence());
 

@@ -21,8 +21,8 @@ Value sum_over(const std::vector<const Region*>& regions, Value (Region::*measur
 }  // namespace
 
 VmState::VmState(const v1::VmSpec& spec, Keeping keeping)
-    : folder_(spec), shared_(share(spec, keeping)), memory_(spec, shared_.get()), regions_{&memory_.region()} {
-  for (const DeviceShape& shape : folder_.devices()) devices_.emplace_back(shape, keeping);
+    : fold_rules_(spec), shared_(share(spec, keeping)), memory_(spec, shared_.get()), regions_{&memory_.region()} {
+  for (const DeviceShape& shape : fold_rules_.devices()) devices_.emplace_back(shape, keeping);
   for (const DeviceState& device : devices_) {
     for (const Part part : kParts) regions_.push_back(&device.region(part));
   }
@@ -58,11 +58,11 @@ Bytes VmState::nonzero_bytes() const {
 
 uint64_t reference_digest(const v1::VmSpec& spec, uint64_t step, const std::vector<wire::Input>& inputs) {
   VmState state(spec, Keeping::kDigestOnly);
-  wire::Fold fold = state.folder().at_boot();
+  wire::Fold fold = state.fold_rules().at_boot();
   for (const wire::Input& input : inputs) {
-    if (!state.folder().accepts(fold, input))
+    if (!state.fold_rules().accepts(fold, input))
       throw std::invalid_argument("the VM cannot take \"" + to_text(input) + '"');
-    state.folder().add(fold, input);
+    state.fold_rules().add(fold, input);
   }
   if (step < fold.step() || step > kLastStep) {
     throw std::invalid_argument("step " + std::to_string(step) + " does not follow the last input");

@@ -15,7 +15,7 @@ class VmState {
   // All zeros. Throws if the spec is unusable, or its memory cannot be mapped.
   VmState(const v1::VmSpec& spec, Keeping keeping);
 
-  const Folder& folder() const { return folder_; }
+  const FoldRules& fold_rules() const { return fold_rules_; }
   const hypervisor::SharedLayout& shared() const { return *shared_; }
   GuestMemory& memory() { return memory_; }
   const GuestMemory& memory() const { return memory_; }
@@ -35,7 +35,7 @@ class VmState {
   Bytes nonzero_bytes() const;
 
  private:
-  Folder folder_;
+  FoldRules fold_rules_;
   std::unique_ptr<hypervisor::SharedLayout> shared_;
   GuestMemory memory_;
   std::vector<DeviceState> devices_;

@@ -16,7 +16,7 @@ namespace {
 struct Original {
   Original() {
     VmState state(small_vm(), Keeping::kBytes);
-    journal = state.folder().at_boot();
+    journal = state.fold_rules().at_boot();
     state.boot();
     state.become(5, journal);
     const hypervisor::CheckpointFiles files(std::filesystem::temp_directory_path(),
@@ -30,7 +30,7 @@ struct Original {
 
     wire::Input named = make_input(wire::Input::CHECKPOINT, 0, writer.name());
     named.set_step(9);
-    state.folder().add(journal, named);
+    state.fold_rules().add(journal, named);
     digest = reference_digest(small_vm(), journal.step(), {named});
   }
 

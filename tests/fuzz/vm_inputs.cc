@@ -8,12 +8,12 @@
 namespace baton::sim::fuzzing {
 namespace {
 
-const Folder kFolder(small_vm());
+const FoldRules kRules(small_vm());
 
 // A fuzzer would seldom find a fold of the right shape, so what is missing is taken from the one at boot.
 void complete(wire::Fold& fold) {
-  if (fold.slots().empty()) *fold.mutable_slots() = kFolder.at_boot().slots();
-  if (fold.devices().empty()) *fold.mutable_devices() = kFolder.at_boot().devices();
+  if (fold.slots().empty()) *fold.mutable_slots() = kRules.at_boot().slots();
+  if (fold.devices().empty()) *fold.mutable_devices() = kRules.at_boot().devices();
 }
 
 void run(uint64_t step, wire::Fold fold) {
@@ -23,7 +23,7 @@ void run(uint64_t step, wire::Fold fold) {
   for (const auto kind : {wire::Input::REGROW, wire::Input::SHRINK_BULK, wire::Input::SHRINK_INITIAL}) {
     wire::Input input = make_input(kind, 0, 600);
     input.set_step(step);
-    kFolder.add(fold, input);
+    kRules.add(fold, input);
     state.become(step, fold);
   }
 }
@@ -36,7 +36,7 @@ void as_journal_entry(wire::JournalEntry content) {
   entry.set_to(content.fold().sequence() + content.inputs_size());
   entry.set_content(pack(content));
   try {
-    const wire::Fold fold = replay_journal(kFolder, entries);
+    const wire::Fold fold = replay_journal(kRules, entries);
     run(fold.step(), fold);
   } catch (const std::runtime_error&) {
     // Refused.
@@ -45,7 +45,7 @@ void as_journal_entry(wire::JournalEntry content) {
 
 void as_machine_state(wire::Handover point) {
   complete(*point.mutable_fold());
-  if (kFolder.accepts(point)) run(point.step(), point.fold());
+  if (kRules.accepts(point)) run(point.step(), point.fold());
 }
 
 }  // namespace

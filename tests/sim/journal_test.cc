@@ -13,7 +13,7 @@ class Journal : public ::testing::Test {
   void write(int count) {
     for (int written = 0; written < count; ++written) {
       const wire::Input input = make_input(wire::Input::WRITE, 1, fold.sequence());
-      folder.add(fold, input);
+      rules.add(fold, input);
       writer.on_input(input, now);
     }
   }
@@ -31,8 +31,8 @@ class Journal : public ::testing::Test {
     writer.on_appended(appended, now);
   }
 
-  const Folder folder{busy_vm()};
-  wire::Fold fold = folder.at_boot();
+  const FoldRules rules{busy_vm()};
+  wire::Fold fold = rules.at_boot();
   Time now;
   JournalWriter writer{fold, 3, 0, now};
 };
@@ -82,7 +82,7 @@ TEST_F(Journal, EntriesReplayToTheSameFoldBeforeAndAfterCompaction) {
     compactions += entry.compacts();
     *entries.Add() = entry;
     answer(entry.to());
-    EXPECT_EQ(replay_journal(folder, entries).SerializeAsString(), fold.SerializeAsString());
+    EXPECT_EQ(replay_journal(rules, entries).SerializeAsString(), fold.SerializeAsString());
   }
   EXPECT_EQ(compactions, 2);
 }
@@ -93,7 +93,7 @@ TEST_F(Journal, AGapIsDamage) {
   write(1);
   google::protobuf::RepeatedPtrField<journal::Entry> entries;
   *entries.Add() = send();
-  EXPECT_THROW(replay_journal(folder, entries), std::runtime_error);
+  EXPECT_THROW(replay_journal(rules, entries), std::runtime_error);
 }
 
 }  // namespace

@@ -14,7 +14,7 @@ using wire::Input;
 
 // A booted VM that takes inputs one at a time, as a live one does.
 struct LiveVm {
-  explicit LiveVm(const v1::VmSpec& spec) : state(spec, Keeping::kBytes), fold(state.folder().at_boot()) {
+  explicit LiveVm(const v1::VmSpec& spec) : state(spec, Keeping::kBytes), fold(state.fold_rules().at_boot()) {
     state.boot();
     state.become(0, fold);
   }
@@ -24,7 +24,7 @@ struct LiveVm {
   void apply(Input::Kind kind, uint32_t target, uint64_t value) {
     inputs.push_back(make_input(kind, target, value));
     inputs.back().set_step(step);
-    state.folder().add(fold, inputs.back());
+    state.fold_rules().add(fold, inputs.back());
     state.become(step, fold);
   }
 

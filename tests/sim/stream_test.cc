@@ -21,11 +21,11 @@ constexpr uint64_t kNoLimit = UINT64_MAX / 2;
 class Stream : public ::testing::Test {
  protected:
   void begin() {
-    folder.emplace(spec);
-    fold = folder->at_boot();
-    source.emplace(folder->devices()[0], Keeping::kBytes).boot();
+    rules.emplace(spec);
+    fold = rules->at_boot();
+    source.emplace(rules->devices()[0], Keeping::kBytes).boot();
     source->become(step, fold.devices(0));
-    destination.emplace(folder->devices()[0], Keeping::kBytes);
+    destination.emplace(rules->devices()[0], Keeping::kBytes);
     writer.emplace(*source, Window(ring), generation);
     reader.emplace(*destination, Window(ring), device_behaviour(spec), [this](uint64_t n) { loaded.push_back(n); });
   }
@@ -33,7 +33,7 @@ class Stream : public ::testing::Test {
   void apply(Input::Kind kind, Bytes size) {
     Input input = make_input(kind, 0, size.count());
     input.set_step(step);
-    folder->add(fold, input);
+    rules->add(fold, input);
     source->become(step, fold.devices(0));
     if (kind == Input::REGROW) writer->on_regrown(++generation);
   }
@@ -54,7 +54,7 @@ class Stream : public ::testing::Test {
 
   v1::VmSpec spec = busy_vm();
   std::vector<std::byte> ring = std::vector<std::byte>((1_MiB).count());
-  std::optional<Folder> folder;
+  std::optional<FoldRules> rules;
   wire::Fold fold;
   uint64_t step = 0;
   uint64_t generation = 1;
