@@ -159,19 +159,27 @@ class Steering {
     course_.notes.emplace_back("attempt_failed", ending.failure().detail());
     const v1::Reason reason = ending.failure().reason();
     if (reason == v1::REASON_CHECKSUM) record().set_checksum_failures(record().checksum_failures() + 1);
-    const bool legacy = reason == v1::REASON_LEGACY_REGROWTH;
+    if (is_last_word(ending)) return migration().set_state(v1::Migration::CLEANING_UP);
+    if (reason == v1::REASON_PEER_LOST || reason == v1::REASON_NO_CAPACITY || reason == v1::REASON_INCOMPATIBLE) {
+      shun(ending.destination());
+    }
+    const Duration wait = context_.jittered(backoff(/*legacy=*/reason == v1::REASON_LEGACY_REGROWTH));
+    record().set_retry_at(context_.wall_ms() + to_ms(wait));
+  }
+
+  // Whether no other attempt should follow this failure.
+  bool is_last_word(const cluster::Ending& ending) {
+    if (!ending.retry() || record().checksum_failures() >= kMostChecksumFailures) return true;
+    const v1::Reason reason = ending.failure().reason();
+    if (reason == v1::REASON_LEGACY_REGROWTH) return age() >= deadline() / 2;
     // Placement goes back to a shunned destination only when there is no other.
     const bool only_choice = record().pinned() || std::ranges::count(record().shunned(), ending.destination()) > 0;
-    if (!ending.retry() || record().checksum_failures() >= kMostChecksumFailures ||
-        (legacy && age() >= deadline() / 2) || (reason == v1::REASON_INCOMPATIBLE && only_choice)) {
-      return migration().set_state(v1::Migration::CLEANING_UP);
-    }
+    return reason == v1::REASON_INCOMPATIBLE && only_choice;
+  }
 
-    if (reason == v1::REASON_PEER_LOST || reason == v1::REASON_NO_CAPACITY || reason == v1::REASON_INCOMPATIBLE) {
-      record().add_shunned(ending.destination());
-      if (record().shunned_size() > kMostShunned) record().mutable_shunned()->DeleteSubrange(0, 1);
-    }
-    record().set_retry_at(context_.wall_ms() + to_ms(context_.jittered(backoff(legacy))));
+  void shun(const std::string& destination) {
+    record().add_shunned(destination);
+    if (record().shunned_size() > kMostShunned) record().mutable_shunned()->DeleteSubrange(0, 1);
   }
 
   Duration backoff(bool legacy) {
@@ -183,7 +191,7 @@ class Steering {
     return std::max(usual, std::min({doubled(1s, undone - kFewUndonePauses), deadline() / 10, deadline() / 2 - age()}));
   }
 
-  void give_up(const v1::Failure& failure) {
+  void fail_with(const v1::Failure& failure) {
     *migration().mutable_failure() = failure;
     migration().set_state(v1::Migration::CLEANING_UP);
   }
@@ -207,7 +215,7 @@ class Steering {
     const bool follows = migration().state() == v1::Migration::QUEUED && !record().cancel();
     if (follows && is_fenced(vm_.owner())) return;
     if (follows && vm_.owner() != migration().destination()) migration().set_source(vm_.owner());
-    if (const auto failure = reason_to_stop()) return give_up(*failure);
+    if (const auto failure = reason_to_stop()) return fail_with(*failure);
     if (context_.wall_ms() < record().retry_at()) return revisit_in(from_ms(record().retry_at() - context_.wall_ms()));
     const Host* source = fleet_.host(vm_.owner());
     const bool source_clean = !migration::has_leftover(vm_, HostName{vm_.owner()});
@@ -222,20 +230,20 @@ class Steering {
     const Host* last = fleet_.host(migration().destination());
     const bool still_lost = last && !last->up() && last->bars == 0;
     if (migration().failure().reason() == v1::REASON_PEER_LOST && still_lost)
-      return give_up(v1::Failure{migration().failure()});
-    give_up(no_place(choice.reason, need, record().pinned() ? migration().destination() : ""));
+      return fail_with(v1::Failure{migration().failure()});
+    fail_with(no_place(choice.reason, need, record().pinned() ? migration().destination() : ""));
   }
 
   Placement::Choice choose_destination(const Host& source, const Need& need) {
     const std::vector<std::string> involved = hosts_named(vm_);
     if (!record().pinned()) {
       const Drain* drain = fleet_.drain(migration().drain());
-      return placement_.choose({need,
-                                fleet_.vm(vm_.name())->size,
-                                &source,
-                                involved,
-                                {record().shunned().begin(), record().shunned().end()},
-                                drain && drain->stored().limits().at_once()});
+      return placement_.choose({.need = need,
+                                .size = fleet_.vm(vm_.name())->size,
+                                .source = &source,
+                                .excluded = involved,
+                                .shunned = {record().shunned().begin(), record().shunned().end()},
+                                .at_once = drain && drain->stored().limits().at_once()});
     }
     const Host* destination = fleet_.host(migration().destination());
     if (!destination || std::ranges::count(involved, destination->name) > 0) return {};
@@ -313,6 +321,7 @@ void brief_attempt(const cluster::MigrationRecord& migration, cluster::VmRecord&
 std::vector<std::string> unclean_hosts(const cluster::MigrationRecord& migration, const cluster::VmRecord& vm) {
   const uint64_t attempts = migration.migration().attempts();
   std::vector<std::string> hosts;
+  // Its attempts are the VM's last `attempts`. An older leftover is an earlier migration's.
   for (const auto& leftover : vm.leftovers()) {
     if (attempts > 0 && leftover.attempt() + attempts > migration.attempt()) hosts.push_back(leftover.host());
   }

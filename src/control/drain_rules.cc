@@ -39,7 +39,8 @@ Standing standing_of(const Vm& vm, const Drain& drain, const Fleet& fleet, const
     if (latest && ++failures[latest->reason()] >= tries_allowed(latest->reason())) return {.blocked_by = latest};
   }
   if (latest && latest->reason() == v1::REASON_NO_CAPACITY) {
-    const Placement::Wish wish{Need::to_migrate(vm), vm.size, vm.owner, hosts_named(vm.record)};
+    const Placement::Wish wish{
+        .need = Need::to_migrate(vm), .size = vm.size, .source = vm.owner, .excluded = hosts_named(vm.record)};
     if (!placement.choose(wish).host) standing.blocked_by = latest;
   }
   return standing;
