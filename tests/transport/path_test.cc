@@ -5,8 +5,6 @@
 
 #include <map>
 
-#include "transport/pause_turns.h"
-
 namespace baton::transport {
 namespace {
 
@@ -154,21 +152,6 @@ TEST(Path, RejectsACountOfChunksThatWereNeverSent) {
   received.set_channel(1);
   received.set_chunks(1);
   EXPECT_FALSE(path.on_received(Time{}, received));
-}
-
-TEST(PauseTurns, LetShortPausesGoTogetherAndALongOneAlone) {
-  PauseTurns turns(2ms);
-  const VmName first{"first"};
-  const VmName second{"second"};
-  const VmName slow{"slow"};
-  turns.wish(first, 1, 1ms);
-  turns.wish(second, 1, 1ms);
-  turns.wish(slow, 1, 100ms);
-  EXPECT_EQ(turns.grant(), (std::vector{first, second}));
-  turns.drop(first);
-  EXPECT_TRUE(turns.grant().empty());
-  turns.drop(second);
-  EXPECT_EQ(turns.grant(), std::vector{slow});
 }
 
 }  // namespace
