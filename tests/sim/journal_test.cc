@@ -66,8 +66,8 @@ TEST_F(Journal, OnlyWhatTheJournalLacksIsSentAgain) {
 TEST_F(Journal, AnAnswerForAnotherOwnerOrEpochConfirmsNothing) {
   write(1);
   send();
-  answer(1, true, 2);
-  answer(1, false);
+  answer(1, /*owner=*/true, /*epoch=*/2);
+  answer(1, /*owner=*/false);
   EXPECT_EQ(writer.durable(), 0);
   EXPECT_LT(writer.next_append(), now + 100ms);
 }

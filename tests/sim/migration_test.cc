@@ -35,13 +35,13 @@ const std::vector<Variant> kVariants{
     {"RegrowingAsItPauses", [](v1::VmSpec& spec) { add_regrowth(spec, 50_KiB, v1::Regrowth::PAUSE); }},
     {"ShrinkingToNothing",
      [](v1::VmSpec& spec) {
-       repeat(add_shrink(spec, 1_GiB, true), 5, 0);
-       repeat(add_shrink(spec, 1_GiB, false), 5, 0);
+       repeat(add_shrink(spec, 1_GiB, kInitial), 5, 0);
+       repeat(add_shrink(spec, 1_GiB, kBulk), 5, 0);
      }},
     {"ShrinkingAndRefilling",
      [](v1::VmSpec& spec) {
-       repeat(add_shrink(spec, 90_KiB, true), 3, 10);
-       repeat(add_shrink(spec, 4_KiB, false), 1, 0);
+       repeat(add_shrink(spec, 90_KiB, kInitial), 3, 10);
+       repeat(add_shrink(spec, 4_KiB, kBulk), 1, 0);
        repeat(add_regrowth(spec, 30_KiB), 2, 20);
      }},
 };

@@ -102,7 +102,7 @@ void Mover::copy_devices(bool initial_only) {
 
 void Mover::load_initial_state() {
   do {
-    copy_devices(true);
+    copy_devices(/*initial_only=*/true);
     world_.run_until(
         [this] { return all_devices([this](uint32_t n) { return loading(n).taken() == status(n).offset(); }); });
   } while (!all_devices(

@@ -34,7 +34,7 @@ class Recovery : public TwoHosts {
   // Returns where it came from.
   std::string recover(TestHost& host) {
     host.crash();
-    std::string from = host.start(spec, false).from();
+    std::string from = host.start(spec, /*first_boot=*/false).from();
     const nlohmann::json run = events("run").back();
     EXPECT_EQ(run["digest"], expected_digest(world.history, spec, run["step"], run["sequence"]));
     EXPECT_TRUE(host.matches_reference(spec));
@@ -70,7 +70,7 @@ TEST_F(Recovery, NothingIsConfirmedOrReadWhileTheStoreIsDown) {
 
 TEST_F(Recovery, InputsThatAreNotInTheJournalMoveWithTheVm) {
   add_regrowth(spec, 50_KiB);
-  add_shrink(spec, 100_KiB, false);
+  add_shrink(spec, 100_KiB, kBulk);
   world.store_is_up = false;
   Mover mover = begin();
   const Descriptor writer = source.tell_guest("write 1 11");
@@ -88,15 +88,15 @@ TEST_F(Recovery, RefusesToStartFromADamagedJournal) {
   ASSERT_EQ(source.ask_guest("write 1 11"), "ok");
   source.crash();
   world.journal[0].mutable_content()->back() ^= 1;
-  EXPECT_THAT([this] { source.start(spec, false); },
+  EXPECT_THAT([this] { source.start(spec, /*first_boot=*/false); },
               ::testing::ThrowsMessage<std::runtime_error>(HasSubstr("journal is damaged")));
 }
 
 TEST_F(Recovery, UsesACheckpointThatWasCopiedWhileDevicesRegrewAndShrank) {
   add_regrowth(spec, 70_KiB).set_times(0);
   device_behaviour(spec).mutable_regrow(0)->set_every_ms(3);
-  add_shrink(spec, 100_KiB, false).set_first_ms(15);
-  add_shrink(spec, 150_KiB, true).set_first_ms(20);
+  add_shrink(spec, 100_KiB, kBulk).set_first_ms(15);
+  add_shrink(spec, 150_KiB, kInitial).set_first_ms(20);
   begin();
   ASSERT_EQ(checkpoint(), "");
   ASSERT_EQ(source.ask_guest("write 2 22"), "ok");

@@ -37,10 +37,10 @@ v1::Regrowth& add_regrowth(v1::VmSpec& spec, Bytes size, v1::Regrowth::Trigger t
   return regrowth;
 }
 
-v1::Shrink& add_shrink(v1::VmSpec& spec, Bytes size, bool initial) {
+v1::Shrink& add_shrink(v1::VmSpec& spec, Bytes size, Part part) {
   v1::Shrink& shrink = *device_behaviour(spec).add_shrink();
   shrink.set_bytes(size.count());
-  shrink.set_initial(initial);
+  shrink.set_initial(part == kInitial);
   shrink.set_times(1);
   shrink.set_every_ms(1000);
   return shrink;

@@ -45,6 +45,8 @@ class Stream : public ::testing::Test {
     reader->read(offset(), [this] { return time; });
   }
 
+  void pass_initial_state() { pass(kNoLimit, /*initial_only=*/true); }
+
   void finish() {
     writer->stop();
     while (!writer->status().ended()) pass();
@@ -84,7 +86,7 @@ TEST_F(Stream, ArrivesWholeWhereverItIsCutAndWhateverChanges) {
 TEST_F(Stream, InitialOnlyStopsWhereTheInitialStateEnds) {
   begin();
   const vm::DeviceStatus before = writer->status();
-  pass(kNoLimit, true);
+  pass_initial_state();
   EXPECT_EQ(offset(), before.initial_bytes());
   EXPECT_EQ(writer->status().dirty_bytes(), before.dirty_bytes());
   EXPECT_THAT(loaded, ElementsAre(1));
@@ -103,24 +105,24 @@ TEST_F(Stream, ADeviceWithNoInitialStateStillLoadsABatch) {
   spec.mutable_devices(0)->set_initial_bytes(0);
   begin();
   EXPECT_GT(writer->status().initial_bytes(), 0);
-  pass(kNoLimit, true);
+  pass_initial_state();
   EXPECT_THAT(loaded, ElementsAre(1));
 }
 
 TEST_F(Stream, RegrowthJoinsAFirstBatchThatHasNotBegun) {
   begin();
   apply(Input::REGROW, 50_KiB);
-  pass(kNoLimit, true);
+  pass_initial_state();
   EXPECT_THAT(loaded, ElementsAre(2));
   EXPECT_LT(offset(), (201_KiB).count());
 }
 
 TEST_F(Stream, EachRegrowthIsABatchUnlessItWasReplacedUnread) {
   begin();
-  pass(kNoLimit, true);
+  pass_initial_state();
   const uint64_t first_batch = offset();
   for (int regrowths = 0; regrowths < 3; ++regrowths) apply(Input::REGROW, 100_KiB);
-  pass(kNoLimit, true);
+  pass_initial_state();
   EXPECT_THAT(loaded, ElementsAre(1, 3, 4));
   EXPECT_LT(offset() - first_batch, (201_KiB).count());
 }
@@ -156,7 +158,7 @@ TEST_F(Stream, ADeviceReportsABatchAtOnceAndTakesNothingMoreUntilItIsLoaded) {
 
 TEST_F(Stream, AnyFlippedBitOfAHeaderIsCaught) {
   begin();
-  writer->write(kNoLimit, false);
+  writer->write(kNoLimit, /*initial_only=*/false);
   for (size_t bit = 0; bit < 2 * 8 * sizeof(RecordHeader); ++bit) {
     ring[bit / 8] ^= std::byte{1} << bit % 8;
     StreamReader fresh(*destination, Window(ring), {}, [](uint64_t) { FAIL(); });

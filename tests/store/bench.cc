@@ -29,11 +29,7 @@ void measure_throughput(const Cluster& cluster, size_t writers) {
 
 void measure_listing(const Cluster& cluster, size_t keys) {
   Client client{cluster.options()};
-  for (size_t first = 0; first < keys; first += 1000) {
-    Transaction many;
-    for (size_t i = first; i < first + 1000; ++i) many.puts.push_back({fmt::format("vm/{}", i), std::string(300, 'x')});
-    client.commit(many);
-  }
+  client.fill(keys, std::string(300, 'x'));
   Replica replica;
   client.store.follow("vm/", replica);
   fmt::print("listing {} keys: {:.0f} ms\n", keys, ms_to(client, [&] { return replica.caught_up != 0; }));

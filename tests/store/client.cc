@@ -33,6 +33,15 @@ Outcome Client::commit(const Transaction& transaction) {
   return outcome;
 }
 
+void Client::fill(size_t count, const std::string& value) {
+  constexpr size_t kAtOnce = 1000;
+  for (size_t first = 0; first < count; first += kAtOnce) {
+    Transaction many;
+    for (size_t i = first; i < first + kAtOnce; ++i) many.puts.push_back({"vm/" + std::to_string(i), value});
+    commit(many);
+  }
+}
+
 void Replica::on_put(const Entry& entry) {
   on_change(entry.key, entry.revision);
   values[entry.key] = entry.value;

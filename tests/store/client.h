@@ -19,6 +19,10 @@ class Client {
   std::vector<Outcome> commit_all(const std::vector<Transaction>& transactions);
   // Repeats it until the outcome is known.
   Outcome commit(const Transaction& transaction);
+  // Returns once the store answers.
+  void await_store() { commit({}); }
+  // Puts the keys vm/0, vm/1 and so on, a thousand in each transaction. `count` is a multiple of that.
+  void fill(size_t count, const std::string& value = "v");
 
   boost::asio::io_context io;
   EtcdStore store;

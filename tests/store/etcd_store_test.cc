@@ -21,7 +21,7 @@ Transaction put(const std::string& key, const std::string& value = "v") {
 
 class EtcdStoreTest : public ::testing::Test {
  protected:
-  EtcdStoreTest() { client_.commit({}); }
+  EtcdStoreTest() { client_.await_store(); }
 
   void catch_up(const Replica& replica, Revision revision) {
     ASSERT_TRUE(client_.run_until([&] { return replica.caught_up >= revision; }));
@@ -113,11 +113,7 @@ TEST_F(EtcdStoreTest, AFollowerCatchesUpWithWritesOutsideItsPrefix) {
 
 TEST_F(EtcdStoreTest, AListingOfManyPagesIsWholeWhileWritesGoOn) {
   constexpr size_t kKeys = 25'000;
-  for (size_t first = 0; first < kKeys; first += 1000) {
-    Transaction many;
-    for (size_t i = first; i < first + 1000; ++i) many.puts.push_back({"vm/" + std::to_string(i), "v"});
-    client_.commit(many);
-  }
+  client_.fill(kKeys);
   Counters counters{client_.store, 10};
   Replica replica;
   client_.store.follow("", replica);

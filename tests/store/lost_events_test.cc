@@ -84,7 +84,7 @@ class LostEventsTest : public ::testing::Test {
   }
 
   static std::shared_ptr<grpc::Channel> once_serving(const Cluster& cluster) {
-    Client{cluster.options()}.commit({});
+    Client{cluster.options()}.await_store();
     return cluster.connect(0);
   }
 

@@ -10,6 +10,7 @@
 namespace baton::store {
 namespace {
 
+// Each test only does the damage. TearDown starts whatever is stopped, and checks that the store recovers whole.
 class MemberFaultsTest : public ::testing::TestWithParam<size_t> {
  protected:
   void SetUp() override {
@@ -156,11 +157,7 @@ TEST(Listing, IsWholeIfTheMemberThatIsAskedForItsLaterPagesFreezes) {
   constexpr size_t kKeys = 11'000;
   Cluster cluster{3};
   Client client{cluster.options()};
-  for (size_t first = 0; first < kKeys; first += 1000) {
-    Transaction many;
-    for (size_t i = first; i < first + 1000; ++i) many.puts.push_back({"vm/" + std::to_string(i), "v"});
-    client.commit(many);
-  }
+  client.fill(kKeys);
   std::optional<size_t> leader;
   ASSERT_TRUE(client.run_until([&] { return cluster.all_serve() && (leader = cluster.leader()); }, 100ms));
   const size_t first_follower = leader == 0 ? 1 : 0;
@@ -170,18 +167,6 @@ TEST(Listing, IsWholeIfTheMemberThatIsAskedForItsLaterPagesFreezes) {
   EXPECT_TRUE(client.run_until([&] { return replica.caught_up > 0; }));
   cluster.signal(first_follower, SIGCONT);
   EXPECT_EQ(replica.values.size(), kKeys);
-}
-
-TEST(Joiner, StartsOverIfItsEtcdHangs) {
-  Cluster cluster{3};
-  Client client{cluster.options()};
-  ASSERT_TRUE(client.run_until([&] { return cluster.all_serve(); }, 100ms));
-  cluster.kill(2);
-  cluster.start(2);
-  ASSERT_TRUE(client.run_until([&] { return cluster.freeze_etcd_only(2); }, 1ms));
-  client.run_for(1s);
-  if (!std::filesystem::exists(cluster.disk(2) / "kept")) GTEST_SKIP() << "it had caught up before it could be frozen";
-  EXPECT_TRUE(client.run_until([&] { return cluster.all_serve(); }, 100ms));
 }
 
 TEST(Founder, ConfirmsNoWriteThatOnlyItsOwnDiskWouldHold) {

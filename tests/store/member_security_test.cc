@@ -21,7 +21,7 @@ using security::Role;
 
 class MemberSecurityTest : public ::testing::Test {
  protected:
-  MemberSecurityTest() { client_.commit({}); }
+  MemberSecurityTest() { client_.await_store(); }
 
   // It trusts the store, whoever issued it.
   Certificates issue(Role role, std::chrono::days lifetime = security::kDefaultLifetime) const {

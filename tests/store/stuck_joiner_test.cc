@@ -1,5 +1,4 @@
-// An etcd that is joining asks every other member for its version, and waits for ever for the answer. One that is
-// itself still starting takes the question and does not answer, so two joiners can wait for each other.
+// A member whose etcd gets stuck while it joins must start over.
 #include <gtest/gtest.h>
 
 #include <boost/asio/ip/tcp.hpp>
@@ -16,7 +15,10 @@ namespace asio = boost::asio;
 using asio::ip::tcp;
 using boost::system::error_code;
 
-// Does on a stopped member's peer port what a starting etcd does: it shakes hands, and then says nothing.
+// An etcd that is joining asks every other member for its version, and waits for ever for the answer. One that is
+// itself still starting takes the question and does not answer, so two joiners can wait for each other.
+//
+// This does on a stopped member's peer port what a starting etcd does: it shakes hands, and then says nothing.
 class MutePeer {
  public:
   MutePeer(asio::io_context& io, const Cluster& cluster, size_t member)
@@ -43,6 +45,18 @@ class MutePeer {
   tcp::acceptor acceptor_;
   std::list<asio::ssl::stream<tcp::socket>> callers_;
 };
+
+TEST(Joiner, StartsOverIfItsEtcdHangs) {
+  Cluster cluster{3};
+  Client client{cluster.options()};
+  ASSERT_TRUE(client.run_until([&] { return cluster.all_serve(); }, 100ms));
+  cluster.kill(2);
+  cluster.start(2);
+  ASSERT_TRUE(client.run_until([&] { return cluster.freeze_etcd_only(2); }, 1ms));
+  client.run_for(1s);
+  if (!std::filesystem::exists(cluster.disk(2) / "kept")) GTEST_SKIP() << "it had caught up before it could be frozen";
+  EXPECT_TRUE(client.run_until([&] { return cluster.all_serve(); }, 100ms));
+}
 
 TEST(Joiner, StartsOverIfItsEtcdWaitsForAnAnswerThatNeverComes) {
   Cluster cluster{5};

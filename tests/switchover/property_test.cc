@@ -11,6 +11,8 @@
 namespace baton::switchover {
 namespace {
 
+enum class Step { kRegrow, kShrink, kRead, kLoad, kRequest, kAnswer };
+
 // Between the two sides is a network that delays, repeats and reorders: any message ever sent may arrive next.
 class World {
  public:
@@ -18,20 +20,22 @@ class World {
 
   void step() {
     const auto device = *rc::gen::resize(100, rc::gen::inRange<uint32_t>(0, ledger_.devices()));
-    switch (*rc::gen::weightedElement<char>({{1, 'g'}, {1, 's'}, {4, 'r'}, {4, 'l'}, {6, 'q'}, {6, 'a'}})) {
-      case 'g':
+    using enum Step;
+    switch (*rc::gen::weightedElement<Step>(
+        {{1, kRegrow}, {1, kShrink}, {4, kRead}, {4, kLoad}, {6, kRequest}, {6, kAnswer}})) {
+      case kRegrow:
         return regrow(device);
-      case 's':
+      case kShrink:
         devices_[device].pending = 0;
         return;
-      case 'r':
+      case kRead:
         return read(device);
-      case 'l':
+      case kLoad:
         return load(device);
-      case 'q':
+      case kRequest:
         if (!requests_.empty()) deliver_request(*rc::gen::elementOf(requests_));
         return;
-      default:
+      case kAnswer:
         if (!answers_.empty()) deliver_answer(*rc::gen::elementOf(answers_));
     }
   }
