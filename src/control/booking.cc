@@ -7,7 +7,8 @@ namespace baton::control {
 namespace {
 
 store::Entry our_booking(const Host& host, const Context& context) {
-  return {keys::kBooking + host.name, fmt::format("{}:{}", context.options.name, context.options.instance)};
+  return {keys::kBooking + host.name,
+          fmt::format("{}:{}:{}", context.options.name, context.options.instance, context.creations_in_doubt)};
 }
 
 // Our own bookings are counted by their holds, so they need not conflict with each other. An outcome can bring the key
@@ -23,6 +24,10 @@ void book_to_create(store::Transaction& transaction, const Host& host, const Con
   const store::Entry ours = our_booking(host, context);
   transaction.conditions.push_back(unchanged(host, ours, context.fleet.caught_up()));
   transaction.puts.push_back(ours);
+}
+
+void after_booking_to_create(const store::Outcome& outcome, Context& context) {
+  if (unknown(outcome)) ++context.creations_in_doubt;
 }
 
 void book_to_place(store::Transaction& transaction, const Host& host, bool last_slot, const Context& context) {

@@ -105,7 +105,7 @@ void Calls::commit(const std::shared_ptr<Change>& change, Write write) {
   context_.commit(std::move(write.transaction),
                   [this, change, receipt, afterwards = std::move(write.afterwards)](const store::Outcome& outcome) {
                     --in_flight_;
-                    if (afterwards) afterwards();
+                    if (afterwards) afterwards(outcome);
                     if (committed(outcome)) return change->done(receipt);
                     change->outcome_unknown |= unknown(outcome);
                     context_.now() < change->give_up ? try_change(change) : change->done(unconfirmed());

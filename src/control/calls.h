@@ -32,7 +32,7 @@ class Calls {
     // For the audit trail, which outlives migrations and drains: their VM, or their hosts.
     std::vector<std::string> about;
     // Called once the outcome is in.
-    std::function<void()> afterwards;
+    std::function<void(const store::Outcome&)> afterwards;
   };
   // Decides from the mirror. It is called again after a conflict.
   using Plan = std::function<absl::StatusOr<Write>()>;

@@ -35,6 +35,8 @@ class Context {
   Observer& observer;
   Timers timers;
   Fleet fleet;
+  // See booking.h.
+  uint64_t creations_in_doubt = 0;
 
  private:
   store::Store& store_;

@@ -108,6 +108,30 @@ TEST_F(ApiTest, TwoControllersCannotFillOneSlot) {
   EXPECT_EQ(call(&Api::get_host, named("b"))->vms(), 1);
 }
 
+TEST_F(Rig, ACreationThatReachesTheStoreLateFindsItsSlotTaken) {
+  start_controller();
+  add_host("small", {.slots = 2});
+  add_vm("first", "small");
+  const auto create = [&](const std::string& name) {
+    const auto request = parse<v1::CreateVmRequest>(named(name) + "host: 'small' spec { memory_bytes: 4096 }");
+    asked->controller.api().create_vm(kCaller, request, [](const auto&) {});
+  };
+  create("late");
+  // The read that comes before its write has left by then.
+  wait(100us);
+  store.weather = {.late_requests = 1, .earliness = 5s, .lateness = 6s};
+  wait(5ms);
+  // Its retry must wait for a read too, so a rival is the first to find the slot free.
+  store.weather = {.latency = 100ms};
+  for (int i = 0; i < 300; ++i) {
+    create("rival");
+    wait(10ms);
+  }
+  wait(5s);
+  ASSERT_EQ(record("rival").owner(), "small");
+  EXPECT_EQ(call(&Api::get_host, named("small"))->vms(), 2);
+}
+
 TEST_F(Rig, ACreationAndAMigrationCannotFillOneSlot) {
   start_controllers(2);
   add_host("source");
