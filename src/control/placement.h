@@ -15,6 +15,13 @@
 
 namespace baton::control {
 
+struct HoldId {
+  std::string vm;
+  uint64_t serial = 0;
+
+  auto operator<=>(const HoldId&) const = default;
+};
+
 class Placement : public Fleet::Listener {
  public:
   struct Wish {
@@ -53,9 +60,10 @@ class Placement : public Fleet::Listener {
   // The VMs of these hosts that would fit nowhere if the hosts were drained.
   std::vector<std::pair<const Vm*, v1::Reason>> rehearse(const Names& hosts) const;
 
-  // Takes a slot until the mirror shows the VM there, or until it is released.
-  void hold(const std::string& vm, const Host& host, Bytes incoming, const Host* source);
-  void release(const std::string& vm);
+  // Takes a slot until the mirror shows the VM there, or until it is released. Each write has its own, since two calls
+  // may be creating a VM of one name.
+  [[nodiscard]] HoldId hold(const std::string& vm, const Host& host, Bytes incoming, const Host* source);
+  void release(const HoldId& id);
   // Hosts that only these VMs can use are kept for them.
   void set_demand(Demand demand) { demand_ = std::move(demand); }
 
@@ -139,6 +147,7 @@ class Placement : public Fleet::Listener {
   void on_host(const Host& host) override { recount(host); }
   void on_host_load(const Host& host) override { recount(host); }
   void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
+  void remember_destination(const Host& source, const Host& host);
   void recount(const Host& host);
   Bytes bytes_on_their_way(const Host& host) const;
   void count(const Seat& seat, bool present);
@@ -158,7 +167,7 @@ class Placement : public Fleet::Listener {
   std::map<std::tuple<Names, bool, std::string>, Kind> kinds_;
   std::map<std::string, Rack> racks_;
   std::map<std::string, Seat> seats_;
-  std::map<std::string, Hold> holds_;
+  std::map<HoldId, Hold> holds_;
   Demand demand_;
   Bytes incoming_;
   uint64_t choices_ = 0;

@@ -30,26 +30,28 @@ Bytes Placement::bytes_on_their_way(const Host& host) const {
   return bytes;
 }
 
-void Placement::hold(const std::string& vm, const Host& host, Bytes incoming, const Host* source) {
-  release(vm);
-  holds_[vm] = {&host, incoming};
+HoldId Placement::hold(const std::string& vm, const Host& host, Bytes incoming, const Host* source) {
   Seat& seat = seats_[host.name];
   ++seat.held_slots;
   seat.held_bytes += incoming;
   seat.chosen = racks_[host.spec().rack()].chosen = ++choices_;
   recount(host);
-  if (!source) return;
-  auto& sent_to = seats_[source->name].sent_to;
+  if (source) remember_destination(*source, host);
+  return holds_.emplace(HoldId{vm, choices_}, Hold{&host, incoming}).first->first;
+}
+
+void Placement::remember_destination(const Host& source, const Host& host) {
+  auto& sent_to = seats_[source.name].sent_to;
   if (sent_to.size() == kDestinationsRemembered) sent_to.erase(sent_to.begin());
   sent_to.push_back(&host);
-  auto& acquaintances = seats_[source->name].acquaintances;
+  auto& acquaintances = seats_[source.name].acquaintances;
   std::erase(acquaintances, &host);
   if (acquaintances.size() == kLinksEnough) acquaintances.erase(acquaintances.begin());
   acquaintances.push_back(&host);
 }
 
-void Placement::release(const std::string& vm) {
-  const auto hold = holds_.extract(vm);
+void Placement::release(const HoldId& id) {
+  const auto hold = holds_.extract(id);
   if (!hold) return;
   Seat& seat = seats_[hold.mapped().host->name];
   --seat.held_slots;
@@ -58,8 +60,11 @@ void Placement::release(const std::string& vm) {
 }
 
 void Placement::on_vm(const cluster::VmRecord& /*before*/, const Vm* vm, Revision /*revision*/) {
-  const Hold* hold = vm ? find(holds_, vm->name) : nullptr;
-  if (hold && hold->host->vms.contains(vm)) release(vm->name);
+  if (!vm) return;
+  for (auto next = holds_.lower_bound({vm->name}); next != holds_.end() && next->first.vm == vm->name;) {
+    const auto& [id, hold] = *next++;
+    if (hold.host->vms.contains(vm)) release(HoldId{id});
+  }
 }
 
 Placement::Kind& Placement::kind_of(const v1::HostSpec& spec) {

@@ -180,14 +180,15 @@ void Planner::write(const Vm& vm, Course course, store::Transaction transaction)
   }
 
   const bool opens = course.placed && course.vm.has_attempt();
-  if (course.placed) placement_.hold(vm.name, *course.placed, opens ? vm.size : Bytes{}, opens ? vm.owner : nullptr);
+  Doubt doubt{vm.name, course.vm.migration(), vm.revision};
+  if (course.placed) doubt.hold = placement_.hold(vm.name, *course.placed, opens ? vm.size : Bytes{}, opens ? vm.owner : nullptr);
   if (opens && course.migration->migration().attempts() == 1) starting_.insert(vm.name);
   writing_.insert(vm.name);
-  const Doubt doubt{vm.name, course.vm.migration(), vm.revision};
   context_.commit(std::move(transaction), [this, doubt, sent = context_.now(), in_flight = writing_.size(),
                                            course = std::move(course)](const store::Outcome& outcome) {
     window_.on_answer(context_.now(), context_.now() - sent, in_flight);
     if (course.placed && unknown(outcome)) return rule_out(doubt);
+    placement_.release(doubt.hold);
     on_outcome(doubt.vm, course, outcome);
   });
 }
@@ -200,7 +201,7 @@ void Planner::rule_out(const Doubt& doubt) {
   if (vm && vm->revision == doubt.revision) swap_in(transaction, vm->record, vm->revision, vm->record);
   context_.commit(std::move(transaction), [this, doubt](const store::Outcome& outcome) {
     if (unknown(outcome) && membership_.planning()) return rule_out(doubt);
-    placement_.release(doubt.vm);
+    placement_.release(doubt.hold);
     on_outcome(doubt.vm, {}, {});
   });
 }
@@ -208,7 +209,6 @@ void Planner::rule_out(const Doubt& doubt) {
 void Planner::on_outcome(const std::string& vm, const Course& course, const store::Outcome& outcome) {
   writing_.erase(vm);
   starting_.erase(vm);
-  if (course.placed) placement_.release(vm);
   // This very write may have given the VM another owner.
   if (const Vm* written = context_.fleet.vm(vm)) on_written_(*written->owner);
   alarm_.ring_soon();

@@ -34,6 +34,7 @@ class Planner : public Fleet::Listener {
     std::string vm;
     std::string migration;
     Revision revision = 0;
+    HoldId hold;
   };
 
   // VMs that wait for a review, each once.

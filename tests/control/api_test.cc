@@ -108,6 +108,25 @@ TEST_F(ApiTest, TwoControllersCannotFillOneSlot) {
   EXPECT_EQ(call(&Api::get_host, named("b"))->vms(), 1);
 }
 
+TEST_F(Rig, TwoCreationsOfOneNameEachHoldTheirOwnSlot) {
+  start_controller();
+  add_host("large");
+  const auto create = [&](const std::string& name, const std::string& host) {
+    const auto request = parse<v1::CreateVmRequest>(named(name) + "host: '" + host + "' spec { memory_bytes: 4096 }");
+    asked->controller.api().create_vm(kCaller, request, [](const auto&) {});
+  };
+  for (int i = 0; i < 20; ++i) {
+    const std::string small = fmt::format("small{}", i);
+    add_host(small, {.slots = 2});
+    add_vm(small + "-first", small);
+    create(small + "-twin", small);
+    create(small + "-twin", "large");
+    create(small + "-other", small);
+    wait(1s);
+    EXPECT_LE(call(&Api::get_host, named(small))->vms(), 2);
+  }
+}
+
 TEST_F(Rig, ACreationThatReachesTheStoreLateFindsItsSlotTaken) {
   start_controller();
   add_host("small", {.slots = 2});
