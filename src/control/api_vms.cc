@@ -55,11 +55,11 @@ absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest
   record.set_last_attempt(record.epoch());
 
   Calls::Write write{.transaction = {.conditions = {fleet.no_new_bars()}}, .names = {request.name()}};
-  book_to_create(write.transaction, host, parts.context);
+  book(write.transaction, host, parts.context);
   swap_in(write.transaction, keys::kVm + request.name(), 0, record);
   const HoldId hold = parts.placement.hold(request.name(), host, Bytes{}, nullptr);
   write.afterwards = [&parts, hold](const store::Outcome& outcome) {
-    after_booking_to_create(outcome, parts.context);
+    after_creation(outcome, parts.context);
     parts.placement.release(hold);
   };
   return write;

@@ -6,11 +6,11 @@
 
 namespace baton::control {
 
-// For a transaction that creates a VM on the host. It fails if another controller may have taken the slot.
-void book_to_create(store::Transaction& transaction, const Host& host, const Context& context);
+// For a transaction that takes a slot on the host. It fails if another controller may have taken the slot.
+void book(store::Transaction& transaction, const Host& host, const Context& context);
 // A creation of unknown outcome may yet commit, when no hold counts it any more. So the controller books under a new
 // name from then on, and treats what it booked before as another's.
-void after_booking_to_create(const store::Outcome& outcome, Context& context);
+void after_creation(const store::Outcome& outcome, Context& context);
 
 // For one of the planner's. Those come by the thousand, and transactions that write one key go one after another. So
 // it writes the booking only to take the host's last slot, or to stop a controller that is creating VMs there.

@@ -15,6 +15,7 @@
 
 namespace baton::control {
 
+// Names the slot that one write has taken.
 struct HoldId {
   std::string vm;
   uint64_t serial = 0;

@@ -181,7 +181,8 @@ void Planner::write(const Vm& vm, Course course, store::Transaction transaction)
 
   const bool opens = course.placed && course.vm.has_attempt();
   Doubt doubt{vm.name, course.vm.migration(), vm.revision};
-  if (course.placed) doubt.hold = placement_.hold(vm.name, *course.placed, opens ? vm.size : Bytes{}, opens ? vm.owner : nullptr);
+  if (course.placed)
+    doubt.hold = placement_.hold(vm.name, *course.placed, opens ? vm.size : Bytes{}, opens ? vm.owner : nullptr);
   if (opens && course.migration->migration().attempts() == 1) starting_.insert(vm.name);
   writing_.insert(vm.name);
   context_.commit(std::move(transaction), [this, doubt, sent = context_.now(), in_flight = writing_.size(),

@@ -173,6 +173,32 @@ TEST_F(Rig, ACreationAndAMigrationCannotFillOneSlot) {
   }
 }
 
+TEST_F(Rig, ThePlacementThatTakesTheLastSlotMayOvertakeAnother) {
+  start_controllers(2);
+  store.weather.latency = 8ms;
+  for (int i = 0; i < 200; ++i) {
+    const std::string small = fmt::format("small{}", i);
+    const std::string source = fmt::format("source{}", i);
+    add_host(source);
+    add_host(small, {.slots = 3});
+    asked = &planner();
+    add_vm(small + "-first", small);
+    for (const char* suffix : {"-x", "-y"}) add_vm(source + suffix, source);
+    for (const char* suffix : {"-x", "-y"}) {
+      const auto move =
+          parse<v1::StartMigrationRequest>(fmt::format("vm: '{}{}' destination: '{}'", source, suffix, small));
+      planner().controller.api().start_migration(kCaller, move, [](const auto&) {});
+    }
+    wait(10ms + i * 100us);
+    const auto create =
+        parse<v1::CreateVmRequest>(fmt::format("name: '{0}-new' host: '{0}' spec {{ memory_bytes: 4096 }}", small));
+    other_than(planner()).controller.api().create_vm(kCaller, create, [](const auto&) {});
+    wait(200ms);
+    const v1::Host after = call(&Api::get_host, named(small)).value();
+    EXPECT_LE(after.vms() + after.reserved_slots(), 3) << small;
+  }
+}
+
 TEST_F(ApiTest, EachVmOfABatchSucceedsOrFailsAlone) {
   const auto one = [](const char* name) {
     return fmt::format("vms {{ name: '{}' spec {{ memory_bytes: 1 }} }}", name);
