@@ -1,3 +1,4 @@
+// Makes each line's JSON, and hands it to spdlog.
 #include "base/log.h"
 
 #include <spdlog/async.h>

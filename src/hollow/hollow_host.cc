@@ -1,3 +1,4 @@
+// Builds each run of a hollow host's agent, and carries out the faults that it is ordered to have.
 #include "hollow/hollow_host.h"
 
 #include "hollow/controller_line.h"

@@ -1,3 +1,4 @@
+// Turns frames into parcels, and works out when each arrives.
 #include "hollow/links.h"
 
 #include <algorithm>

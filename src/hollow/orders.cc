@@ -1,3 +1,4 @@
+// Reads an order from each line, and writes an answer to it.
 #include "hollow/orders.h"
 
 #include <google/protobuf/util/json_util.h>

@@ -1,3 +1,4 @@
+// Runs due tasks in slices, so that the sockets get their turn.
 #include "hollow/timeline.h"
 
 #include <algorithm>

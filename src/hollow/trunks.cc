@@ -1,3 +1,4 @@
+// Sends and receives batches of parcels, each behind its length.
 #include "hollow/trunks.h"
 
 #include <fmt/core.h>

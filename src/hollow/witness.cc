@@ -1,3 +1,4 @@
+// The fields of each event.
 #include "hollow/witness.h"
 
 #include <fmt/core.h>

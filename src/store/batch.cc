@@ -1,3 +1,4 @@
+// Finds conflicts between transactions, and converts them to and from etcd's messages.
 #include "store/batch.h"
 
 #include <algorithm>

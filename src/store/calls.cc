@@ -1,3 +1,4 @@
+// Posts each finished operation from gRPC's queue to the io_context.
 #include "store/calls.h"
 
 #include <pthread.h>

@@ -1,3 +1,4 @@
+// Decides what goes in each batch and when it is sent, and hands out the outcomes.
 #include "store/committer.h"
 
 #include <algorithm>

@@ -1,3 +1,4 @@
+// Joins the router, the committer and the mirror into one client.
 #include "store/etcd_store.h"
 
 #include <boost/asio/post.hpp>

@@ -1,3 +1,4 @@
+// Lists a page at a time, watches, and lists again if the watch has lost anything.
 #include "store/mirror.h"
 
 #include "base/log.h"

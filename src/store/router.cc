@@ -1,3 +1,4 @@
+// Probes each member, and replaces a connection that has gone silent.
 #include "store/router.h"
 
 #include <algorithm>

@@ -1,3 +1,4 @@
+// Keeps a bounded line of callers, and picks the next who is still there.
 #include "control/server/turnstile.h"
 
 #include <fmt/core.h>

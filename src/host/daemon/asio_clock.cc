@@ -1,3 +1,4 @@
+// Moves the timer as seldom as it can.
 #include "host/daemon/asio_clock.h"
 
 #include <boost/asio/post.hpp>

@@ -1,3 +1,4 @@
+// Declares each flag, and checks that they fit together.
 #include "host/daemon/flags.h"
 
 #include <fmt/format.h>

@@ -1,3 +1,4 @@
+// Carries a stream's messages between gRPC and the agent's thread.
 #include "host/daemon/grpc_controllers.h"
 
 #include <pthread.h>

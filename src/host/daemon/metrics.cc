@@ -1,3 +1,4 @@
+// The name and help of each series, and what feeds it.
 #include "host/daemon/metrics.h"
 
 #include <fmt/format.h>

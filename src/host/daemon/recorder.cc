@@ -1,3 +1,4 @@
+// What the history and the log say of each event.
 #include "host/daemon/recorder.h"
 
 #include <vector>

@@ -1,3 +1,4 @@
+// Claims a token, and waits for the runner's order.
 #include "host/daemon/test_points.h"
 
 #include <fmt/format.h>

@@ -1,3 +1,4 @@
+// Locks the directory, and swaps its copies by renames that survive a power cut.
 #include "store/member/disk.h"
 
 #include <fcntl.h>

@@ -1,3 +1,4 @@
+// Asks an etcd how it is, and changes its list of members.
 #include "store/member/etcd_admin.h"
 
 #include <stdexcept>

@@ -1,3 +1,4 @@
+// etcd's command line, and starting and stopping it.
 #include "store/member/etcd_process.h"
 
 #include <absl/strings/str_cat.h>

@@ -1,3 +1,4 @@
+// Parses --members.
 #include "store/member/members.h"
 
 #include <absl/strings/numbers.h>

@@ -1,3 +1,4 @@
+// Both ends of the call for a member's report.
 #include "store/member/reports.h"
 
 #include <grpcpp/server_builder.h>

@@ -1,3 +1,4 @@
+// When a member founds, joins or stops, and how patient it is with the others.
 #include "store/member/rules.h"
 
 #include <algorithm>

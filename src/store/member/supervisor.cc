@@ -1,3 +1,4 @@
+// Surveys the other members, and starts or stops etcd as the rules say.
 #include "store/member/supervisor.h"
 
 #include <thread>

@@ -1,3 +1,4 @@
+// Keeps each VM's admission, and reads a chunk's payload straight into its state.
 #include "transport/tcp/admissions.h"
 
 #include <fmt/format.h>

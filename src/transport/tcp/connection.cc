@@ -1,3 +1,4 @@
+// Passes work to a connection's worker, and its frames back.
 #include "transport/tcp/connection.h"
 
 #include <atomic>

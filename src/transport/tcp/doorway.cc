@@ -1,3 +1,4 @@
+// Checks each stranger's Hello, and drops those who are too slow or too many.
 #include "transport/tcp/doorway.h"
 
 #include <fcntl.h>

@@ -1,3 +1,4 @@
+// Writes and reads a frame's two lengths and its header.
 #include "transport/tcp/frame.h"
 
 #include <fmt/format.h>

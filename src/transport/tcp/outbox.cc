@@ -1,3 +1,4 @@
+// Queues frames, and writes them a piece at a time.
 #include "transport/tcp/outbox.h"
 
 #include <fmt/format.h>

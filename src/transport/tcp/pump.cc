@@ -1,3 +1,4 @@
+// The handshake, the reads and the writes of one connection, in short turns.
 #include "transport/tcp/pump.h"
 
 #include <fmt/format.h>

@@ -1,3 +1,4 @@
+// The system calls of a connection, and its borrowed buffers.
 #include "transport/tcp/socket.h"
 
 #include <linux/sockios.h>

@@ -1,3 +1,4 @@
+// Has OpenSSL read and write a Socket's buffers.
 #include "transport/tcp/stream.h"
 
 #include <fmt/format.h>

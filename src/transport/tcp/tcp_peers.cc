@@ -1,3 +1,4 @@
+// Dials and accepts links, and keeps the connections of each together.
 #include "transport/tcp/tcp_peers.h"
 
 #include <absl/strings/numbers.h>
@@ -16,6 +17,8 @@ namespace {
 using boost::system::error_code;
 
 constexpr Channel kControl = 0;
+// Every link has this one from the start, and it shares the control connection's thread.
+constexpr Channel kFirstChannel = 1;
 
 // Saves starting the resolver's thread.
 std::optional<Endpoint> numeric_endpoint(const HostAndPort& address) {
@@ -77,7 +80,7 @@ void TcpPeers::send_twice(LinkId id, const peer::Frame& frame) {
   Link* link = find(id);
   if (!link) return;
   send_on(*link, kControl, Outgoing::of(frame));
-  send_on(*link, 1, Outgoing::of(frame));
+  send_on(*link, kFirstChannel, Outgoing::of(frame));
 }
 
 void TcpPeers::send_chunk(LinkId id, Channel channel, peer::Frame frame) {
@@ -122,7 +125,7 @@ Connection& TcpPeers::add_connection(Link& link, Channel channel) {
   Pump::Setup setup{.greeting = link.dialled, .link = link.id};
   if (link.dialled) setup.expected_peer = link.peer;
   if (!link.dialled && channel != kControl) setup.admissions = admissions_;
-  boost::asio::io_context& worker = channel > 1 && !workers_.none() ? workers_.next() : io_;
+  boost::asio::io_context& worker = channel > kFirstChannel && !workers_.none() ? workers_.next() : io_;
   link.connections[channel] = std::make_unique<Connection>(
       io_, worker, std::move(setup),
       Connection::Handlers{std::bind_front(&TcpPeers::on_frame, this, link.id, channel),
@@ -182,7 +185,7 @@ void TcpPeers::on_resolved(LinkId id, const Endpoint& endpoint) {
   link->endpoint = endpoint;
   connect(*link, kControl);
   say_hello(*link, kControl);
-  connect(*link, 1);
+  connect(*link, kFirstChannel);
 }
 
 void TcpPeers::connect(Link& link, Channel channel) {
@@ -230,7 +233,7 @@ void TcpPeers::on_welcome(Link& link, Channel channel, const peer::Frame& frame)
   link.welcome_timers.erase(channel);
   if (channel != kControl) return;
 
-  say_hello(link, 1);
+  say_hello(link, kFirstChannel);
   for (auto& [on, early] : std::exchange(link.early, {})) send_on(link, on, std::move(early));
   listener_->on_link_up(link.id, HostName{link.peer}, welcome.version());
 }

@@ -1,3 +1,4 @@
+// Sets OpenSSL up, and again whenever the certificates are replaced.
 #include "transport/tcp/tls_context.h"
 
 #include <fmt/format.h>
