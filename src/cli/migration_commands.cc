@@ -157,8 +157,9 @@ void add_set(CLI::App& migration, Context& context) {
 
 void watch(Context& context, const v1::MigrationFilter& filter) {
   context.flags.watch = true;
-  if (!filter.name().empty())
+  if (!filter.name().empty()) {
     return follow_expecting(context, resolve(context, filter.name()), v1::Migration::COMPLETED);
+  }
   context.client().watch(filter, [&](const v1::Migration& migration) {
     context.print({progress(migration), to_json(migration)});
   });

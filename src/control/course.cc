@@ -229,8 +229,9 @@ class Steering {
     // If the last destination was lost and there is no other, that is the cause worth reporting.
     const Host* last = fleet_.host(migration().destination());
     const bool still_lost = last && !last->up() && last->bars == 0;
-    if (migration().failure().reason() == v1::REASON_PEER_LOST && still_lost)
+    if (migration().failure().reason() == v1::REASON_PEER_LOST && still_lost) {
       return fail_with(v1::Failure{migration().failure()});
+    }
     fail_with(no_place(choice.reason, need, record().pinned() ? migration().destination() : ""));
   }
 

@@ -44,8 +44,9 @@ absl::StatusOr<const Host*> usable_host(const std::string& name, const Need& nee
   const Host* host = fleet.host(name);
   if (!host) return not_found("host", name);
   if (host->bars > 0) return refused("host {} is barred by a drain; undrain it, or choose another", name);
-  if (!host->up())
+  if (!host->up()) {
     return refused("host {} is {}; choose another", name, host->record.fenced() ? "fenced" : "unreachable");
+  }
   const Placement::Choice choice = placement.consider(*host, need);
   if (!choice.host) return refusal_of(choice.reason, need, name);
   return host;

@@ -79,13 +79,16 @@ void Views::count_host(const Host& host, const Drain& drain, Census& census) con
 
 std::string Views::wait_of(const Drain& drain, const Census& census) const {
   const v1::Drain& view = census.view;
-  if (view.state() == v1::Drain::PAUSED)
+  if (view.state() == v1::Drain::PAUSED) {
     return fmt::format("waiting for an operator: `baton drain resume {}`", drain.name);
-  if (census.unreachable)
+  }
+  if (census.unreachable) {
     return fmt::format("waiting for host {} to return, or to be fenced", census.unreachable->name);
+  }
   if (view.vms_moving() > 0 || view.vms_moved() + view.vms_blocked() == view.vms_total()) return "";
-  if (fleet_.running_migrations() >= context_.options.fleet_limit)
+  if (fleet_.running_migrations() >= context_.options.fleet_limit) {
     return "waiting for other migrations: the fleet is at its limit";
+  }
   if (context_.wall_ms() < view.created_at() + to_ms(kGettingStarted)) return "";
   return "waiting for a destination with room";
 }
@@ -93,8 +96,9 @@ std::string Views::wait_of(const Drain& drain, const Census& census) const {
 const v1::Drain& Views::recount(const Drain& drain) const {
   Census census{.view = drain.stored()};
   for (const auto& host : drain.hosts) count_host(fleet_.hosts().at(host), drain, census);
-  if (!shown_.contains(drain.name))
+  if (!shown_.contains(drain.name)) {
     std::erase_if(shown_, [this](const auto& each) { return !fleet_.drain(each.first); });
+  }
   Shown& shown = shown_[drain.name];
   const double percent = census.total_bytes > 0 ? 100 * (1 - census.left_bytes / census.total_bytes) : 0;
   census.view.set_percent_done(std::clamp(percent, shown.view.percent_done(), 99.9));

@@ -28,8 +28,9 @@ const Names* candidates(const v1::MigrationFilter& filter, const Fleet& fleet) {
   if (!filter.vm().empty()) return &fleet.migrations_of_vm(filter.vm());
   if (!filter.host().empty()) return &fleet.migrations_of_host(filter.host());
   const auto unfinished = [](int state) { return state < v1::Migration::COMPLETED; };
-  if (!filter.states().empty() && std::ranges::all_of(filter.states(), unfinished))
+  if (!filter.states().empty() && std::ranges::all_of(filter.states(), unfinished)) {
     return &fleet.unfinished_migrations();
+  }
   return filter.drain().empty() ? nullptr : &fleet.migrations_of_drain(filter.drain());
 }
 

@@ -41,8 +41,9 @@ ssize_t send_with(int socket, std::string& bytes, size_t size, int descriptor) {
 
 std::pair<Descriptor, Descriptor> socket_pair() {
   std::array<int, 2> ends{};
-  if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0)
+  if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) {
     throw_system_error("cannot make a socket");
+  }
   return {Descriptor{ends[0]}, Descriptor{ends[1]}};
 }
 

@@ -40,8 +40,9 @@ std::vector<Run> MappedState::pages_of(const peer::Chunk& chunk) const {
 }
 
 std::vector<std::span<std::byte>> MappedState::locate_in_window(const peer::Chunk& chunk) const {
-  if (!chunk.pages().empty() || std::cmp_greater_equal(chunk.device(), layout_.sharing().window_sizes_size()))
+  if (!chunk.pages().empty() || std::cmp_greater_equal(chunk.device(), layout_.sharing().window_sizes_size())) {
     return {};
+  }
   const std::span<std::byte> window = layout_.window(chunk.device());
   if (chunk.bytes() == 0 || chunk.bytes() > window.size()) return {};
   const std::span<std::byte> to_end = window.subspan(chunk.offset() % window.size());

@@ -85,8 +85,9 @@ void Custody::on_vm_exit(Time now, Actions& actions) {
   if (destination_) destination_->on_process_lost(trouble_, actions);
   end_attempt(actions);
   // One death without a word may be chance, so only the next is backed off from.
-  if (process_ == Process::kSilent && newest_epoch_started_ != 0 && trouble_.empty())
+  if (process_ == Process::kSilent && newest_epoch_started_ != 0 && trouble_.empty()) {
     trouble_ = "its process died as it started; check the host's memory";
+  }
   process_ = Process::kNone;
   standing_.Clear();
   renouncing_ = renounced_ = 0;

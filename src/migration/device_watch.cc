@@ -124,8 +124,9 @@ std::optional<Duration> DeviceWatch::expected_wait(Time now) const {
     if (!device.waiting()) continue;
     if (!device.load_time) return std::nullopt;
     Duration wait = *device.load_time * (count_batches(device.loading) + (device.declared ? 1 : 0));
-    if (!device.loading.empty())
+    if (!device.loading.empty()) {
       wait -= std::min(*device.load_time * device.loading.front().count, now - load_began(device));
+    }
     longest = std::max(longest, wait);
   }
   return longest;

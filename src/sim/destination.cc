@@ -97,8 +97,9 @@ void Destination::ask_devices() {
   request.set_mode(wire::RESUMING);
   for (uint32_t device = 0; device < landed_.size(); ++device) {
     const Time loaded = loaded_at(device);
-    if (machine_.devices().busy(device) || (loaded == kNever ? told_[device] == landed_[device] : now() < loaded))
+    if (machine_.devices().busy(device) || (loaded == kNever ? told_[device] == landed_[device] : now() < loaded)) {
       continue;
+    }
     told_[device] = landed_[device];
     request.set_landed(landed_[device]);
     machine_.devices().post(device, request);

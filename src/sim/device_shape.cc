@@ -15,8 +15,9 @@ RegionShape shape_for(uint64_t bytes, uint64_t key) {
 
 uint64_t most_initial_bytes(const v1::DeviceGroup& group) {
   uint64_t most = group.initial_bytes();
-  for (const v1::Regrowth& regrowth : group.behaviour().regrow())
+  for (const v1::Regrowth& regrowth : group.behaviour().regrow()) {
     most = std::max({most, regrowth.bytes(), uint64_t{1}});
+  }
   return most;
 }
 

@@ -165,8 +165,9 @@ Time Machine::next_wake() const {
   Time wake = device_write_rate_.known() ? clock_.when(devices_due_) : kNever;
   if (const Rate rate = state_.memory().write_rate(); rate.known()) {
     Duration sleep = rate.time_for(kBatch);
-    if (mode_ == wire::PRE_COPY)
+    if (mode_ == wire::PRE_COPY) {
       sleep = std::min(sleep, std::max(kLongestTrackedSleep, rate.time_for(hypervisor::kPage)));
+    }
     wake = std::min(wake, clock_.when(clock_.time() + std::max(sleep, kShortestSleep)));
   }
   return wake;

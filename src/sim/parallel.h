@@ -29,8 +29,9 @@ void in_parallel(Run run, Bytes item_size, Visit visit) {
   };
   std::vector<std::jthread> helpers;
   try {
-    while (helpers.size() + 1 < std::min<uint64_t>(wanted, std::thread::hardware_concurrency()))
+    while (helpers.size() + 1 < std::min<uint64_t>(wanted, std::thread::hardware_concurrency())) {
       helpers.emplace_back(work);
+    }
   } catch (const std::system_error&) {
     // The machine is out of threads, so those that started do more.
   }

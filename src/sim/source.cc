@@ -240,8 +240,9 @@ Time Source::next_wake() const {
   if (phase_ != Phase::kPrecopy) return wake;
   const Elapsed due = migration_->schedule.next_due();
   if (due.host != Duration::max()) wake = std::min(wake, migration_->began + due.host);
-  if (due.guest != Duration::max())
+  if (due.guest != Duration::max()) {
     wake = std::min(wake, machine_.clock().when(migration_->began_for_guest + due.guest));
+  }
   return wake;
 }
 

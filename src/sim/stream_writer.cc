@@ -134,8 +134,9 @@ vm::DeviceStatus StreamWriter::status() const {
     return blocks == 0 ? 0 : kHeader + blocks * state_.region(part).shape().block_size;
   };
   uint64_t initial = 0;
-  for (const Batch& batch : batches_)
+  for (const Batch& batch : batches_) {
     initial += size_of(kInitial, blocks_left(batch)) + kHeader * (batch.begun ? 1 : 2);
+  }
   uint64_t dirty = size_of(kBulk, written_[kBulk].size());
   if (freed_[kInitial].size() + freed_[kBulk].size() > 0) dirty += kHeader;
   (carrying_initial_ ? initial : dirty) += carried_.size();

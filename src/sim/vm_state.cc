@@ -60,8 +60,9 @@ uint64_t reference_digest(const v1::VmSpec& spec, uint64_t step, const std::vect
   VmState state(spec, Keeping::kDigestOnly);
   wire::Fold fold = state.fold_rules().at_boot();
   for (const wire::Input& input : inputs) {
-    if (!state.fold_rules().accepts(fold, input))
+    if (!state.fold_rules().accepts(fold, input)) {
       throw std::invalid_argument("the VM cannot take \"" + to_text(input) + '"');
+    }
     state.fold_rules().add(fold, input);
   }
   if (step < fold.step() || step > kLastStep) {

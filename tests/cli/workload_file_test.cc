@@ -70,8 +70,9 @@ TEST(VmGroup, SizesFillTheirSpreadAndStayWithinIt) {
 
 TEST(VmGroup, OnMeansOneHostOrANumberedGroup) {
   std::vector<v1::Host> hosts;
-  for (const auto* name : {"old-0", "old-12", "old-spare", "older-0"})
+  for (const auto* name : {"old-0", "old-12", "old-spare", "older-0"}) {
     hosts.emplace_back().mutable_spec()->set_name(name);
+  }
   EXPECT_THAT(hosts_meant_by("old", hosts), ElementsAre("old-0", "old-12"));
   EXPECT_THAT(hosts_meant_by("old-spare", hosts), ElementsAre("old-spare"));
 }

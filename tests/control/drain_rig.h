@@ -19,8 +19,9 @@ class DrainTest : public Rig {
   }
 
   void add_destinations(int racks, int hosts_each) {
-    for (int i = 0; i < racks * hosts_each; ++i)
+    for (int i = 0; i < racks * hosts_each; ++i) {
       add_host(fmt::format("n{}", i), {.rack = fmt::format("new{}", i % racks)});
+    }
   }
   // With room for them elsewhere.
   void add_two_thousand_vms() {

@@ -56,7 +56,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* bytes, size_t size) {
   const std::string text(reinterpret_cast<const char*>(bytes), size);
   if (wire::JournalEntry entry; entry.ParseFromString(text)) fuzzing::as_journal_entry(entry);
   if (wire::Handover point; point.ParseFromString(text)) fuzzing::as_machine_state(point);
-  if (const auto input = input_from_text(text))
+  if (const auto input = input_from_text(text)) {
     BATON_CHECK(input_from_text(to_text(*input))->value() == input->value());
+  }
   return 0;
 }

@@ -46,8 +46,9 @@ TEST_F(PassTest, CannotBeExtended) {
 
 TEST_F(PassTest, NoPartOfOneIsOne) {
   const std::string pass = make_pass(viewer_, now_ + 1h);
-  for (size_t size = 0; size < pass.size(); size += 7)
+  for (size_t size = 0; size < pass.size(); size += 7) {
     EXPECT_FALSE(check_pass(pass.substr(0, size), viewer_.authority));
+  }
 }
 
 }  // namespace

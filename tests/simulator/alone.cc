@@ -77,8 +77,9 @@ AloneResult migrate_alone(const Alone& alone, Tracing tracing) {
   world.run_until([&] { return people.idle(); }, kTimeToBoot);
   const auto& recorded = world.records.migrations;
   const auto ours = std::ranges::find_if(recorded, [&](const auto& entry) { return vm.is(entry.second.vm()); });
-  if (ours == recorded.end())
+  if (ours == recorded.end()) {
     return {.violation = world.log.violation().value_or("the VM or its migration was refused")};
+  }
 
   world.run_until([&] { return is_finished(ours->second); }, kLongest);
   // The source's tally comes a moment later.

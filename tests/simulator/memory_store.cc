@@ -125,8 +125,9 @@ store::Outcome MemoryStore::carry_out(const store::Transaction& transaction) {
   }
   if (log_.size() > first_write) ++revision_;
   store::Outcome outcome{commits ? store::Outcome::Kind::kCommitted : store::Outcome::Kind::kConflict, revision_};
-  for (const store::Range& range : transaction.reads)
+  for (const store::Range& range : transaction.reads) {
     std::ranges::move(read(range), std::back_inserter(outcome.entries));
+  }
   for (const Write& write : std::span{log_}.subspan(first_write)) {
     if (on_write) on_write(write.entry.key, write.erased ? nullptr : &write.entry);
   }

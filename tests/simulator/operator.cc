@@ -51,8 +51,9 @@ void Operator::migrate(const VmName& vm, const std::string& destination) {
     const std::string& name = started->name();
     if (!world_.records.migrations.contains(name)) world_.log.violate("promise 6", "{} is not in the store", name);
     client_.get(&Api::get_migration, name, [this, name](const absl::StatusOr<v1::Migration>& found) {
-      if (!found.ok())
+      if (!found.ok()) {
         world_.log.violate("promise 6", "{} was confirmed, but then {}", name, found.status().ToString());
+      }
     });
   });
 }

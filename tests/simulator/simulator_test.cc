@@ -68,8 +68,9 @@ TEST(Simulator, EveryPromiseHoldsThroughFaultsThatReachTheRareBranches) {
   ASSERT_THAT(result.violations, IsEmpty());
   if (BATON_SANITIZED) return;
   for (const char* branch : kRareBranches) EXPECT_TRUE(result.coverage.contains(branch)) << branch;
-  for (const FaultKind& kind : fault_kinds())
+  for (const FaultKind& kind : fault_kinds()) {
     EXPECT_THAT(result.coverage, Contains(Key("fault/" + std::string(kind.name))));
+  }
 }
 
 std::string trace_of(uint64_t seed) {

@@ -37,8 +37,9 @@ void starve(World& world, Controller& controller, Time end) {
     });
   }
   stutter(world, end, [&world, &node = controller.node()](bool stopped) {
-    for (Host& host : world.hosts)
+    for (Host& host : world.hosts) {
       stopped ? world.network.cut(host.node(), node) : world.network.heal(host.node(), node);
+    }
   });
 }
 

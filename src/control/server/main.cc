@@ -53,8 +53,9 @@ struct Flags {
   }
 
   void complete() {
-    if (!is_valid_name(options.name))
+    if (!is_valid_name(options.name)) {
       throw std::runtime_error("--name may hold only letters, digits, '-', '_' and '.'");
+    }
     if (!security.directory().empty() && store_certs.empty()) {
       throw std::runtime_error("give --store-certs DIR (make one with `baton certs --role store-client`)");
     }

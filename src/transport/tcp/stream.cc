@@ -103,8 +103,9 @@ void Stream::throw_unless_starved(int result) const {
   const char* reason = ERR_reason_error_string(ERR_peek_error());
   ERR_clear_error();
   const long verdict = SSL_get_verify_result(tls_.get());
-  if (verdict == X509_V_OK)
+  if (verdict == X509_V_OK) {
     throw ConnectionError(fmt::format("TLS failed: {}", reason ? reason : "no reason is known"));
+  }
   throw ConnectionError(fmt::format("the peer's certificate was refused: {}", X509_verify_cert_error_string(verdict)));
 }
 
