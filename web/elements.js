@@ -20,7 +20,7 @@ export const link = (kind, name, text = name) => html("a", { href: `#${kind}=${n
 
 const TONES = { RUNNING: "work", COMPLETED: "good", FINISHED: "good", FAILED: "bad", IN_DOUBT: "bad" };
 
-export const state = (name) => html("span", { class: `state ${TONES[name] ?? "waiting"}` }, words(name));
+export const badge = (name) => html("span", { class: `state ${TONES[name] ?? "waiting"}` }, words(name));
 
 export const progress = (percent) => [html("progress", { max: 100, value: percent }), `${Math.floor(percent)}%`];
 

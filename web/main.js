@@ -35,12 +35,12 @@ function view() {
 
 // Parts that have not changed stay, and so do their tooltips and selected text.
 function show(parts) {
-  parts.filter(Boolean).forEach((part, i) => {
+  parts.forEach((part, i) => {
     const shown = main.children[i];
     if (!shown) main.append(part);
     else if (!shown.isEqualNode(part)) shown.replaceWith(part);
   });
-  while (main.children.length > parts.filter(Boolean).length) main.lastChild.remove();
+  while (main.children.length > parts.length) main.lastChild.remove();
 }
 
 async function refresh() {
@@ -52,7 +52,7 @@ async function refresh() {
   trouble.hidden = !failed;
   main.classList.toggle("outdated", failed);
   if (failed) trouble.textContent = `Cannot show this: ${result.message}`;
-  else show(result);
+  else show(result.filter(Boolean));
 }
 
 async function refreshForEver() {

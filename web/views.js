@@ -1,13 +1,13 @@
 // The three views: the fleet, one drain and one migration. Each takes a function that fetches data, and gives elements.
 import { pausesChart, workLeftChart } from "./charts.js";
-import { figures, html, link, note, progress, section, state, table } from "./elements.js";
+import { badge, figures, html, link, note, progress, section, table } from "./elements.js";
 import { bytes, count, duration, words } from "./format.js";
 import { lanesChart } from "./lanes.js";
 
 const alarming = (number) => (number > 0 ? "bad" : "");
 const hasFailure = ({ failure }) => failure && failure.reason !== "REASON_NONE";
 const why = ({ failure }) => `${words(failure.reason)}: ${failure.detail}`;
-const stateOf = (migration) => state(migration.in_doubt ? "IN_DOUBT" : migration.state);
+const badgeOf = (migration) => badge(migration.in_doubt ? "IN_DOUBT" : migration.state);
 const newestFirst = (a, b) => b.created_at - a.created_at;
 
 function timeLeft(drain) {
@@ -25,7 +25,7 @@ function drainsSection(drains) {
   const columns = {
     Drain: (drain) => link("drain", drain.name),
     Of: (drain) => selection(drain.selector),
-    State: (drain) => state(drain.state),
+    State: (drain) => badge(drain.state),
     Done: (drain) => progress(drain.percent_done),
     Moved: (drain) => `${count(drain.vms_moved)} of ${count(drain.vms_total)}`,
     Blocked: (drain) => html("span", { class: alarming(drain.vms_blocked) }, count(drain.vms_blocked)),
@@ -40,7 +40,7 @@ async function migrationsSection(get, title, filter) {
   const columns = {
     VM: (migration) => link("migration", migration.name, migration.vm),
     Path: (migration) => `${migration.source} → ${migration.destination || "?"}`,
-    State: stateOf,
+    State: badgeOf,
     Done: (migration) => progress(migration.percent_done),
     Why: (migration) => migration.waiting_for || (hasFailure(migration) && why(migration)),
   };
@@ -92,7 +92,7 @@ export async function drainView(get, name) {
     Why: (blocker) => [why(blocker), note(blocker.failure.advice)],
   });
   return [
-    html("h1", {}, `Drain of ${selection(drain.selector)} `, state(drain.state)),
+    html("h1", {}, `Drain of ${selection(drain.selector)} `, badge(drain.state)),
     section("", counts, note(drain.waiting_for, "waiting")),
     drain.blockers.length > 0 && section("Blocked", blockers),
     ...sections,
@@ -133,7 +133,7 @@ export async function migrationView(get, name) {
   const migration = await get("migration", { name });
   const failure = hasFailure(migration) && [note(why(migration), "bad"), note(migration.failure.advice)];
   return [
-    html("h1", {}, `${migration.vm}: ${migration.source} → ${migration.destination || "?"} `, stateOf(migration)),
+    html("h1", {}, `${migration.vm}: ${migration.source} → ${migration.destination || "?"} `, badgeOf(migration)),
     section("", migrationFigures(migration), note(migration.waiting_for, "waiting"), failure),
     ...timelineSections(migration),
   ];

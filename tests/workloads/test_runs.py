@@ -70,7 +70,7 @@ def test_the_longest_names_and_limits_work(start, tmp_path):
         f"actions=[{{at_s=0.5, drain='{old}'}}]",
     ]
     finish(start(SMOKE, "--set", *changes, "pause_budget_ms=1e9", "deadline_s=1e9"))
-    assert {"size", "audit"} <= {event["ev"] for event in events_in(tmp_path / "out")}
+    assert [event["host"] for event in events_in(tmp_path / "out") if event["ev"] == "audit"] == [f"{new}-0"]
 
 
 def test_an_unmet_expectation_exits_1(start, tmp_path):

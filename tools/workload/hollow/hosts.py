@@ -114,11 +114,14 @@ class HollowNetwork:
     def slow(self, node, mbit):
         slowed_to = self._slowed_to[node]
 
-        def change(how):
-            how(mbit)
-            self._hosts[node].order(
-                "SET_LINK", link_mbit=min(slowed_to, default=self._plan.hosts[node].group.link_mbit)
-            )
+        def set_link():
+            mbit_now = min(slowed_to, default=self._plan.hosts[node].group.link_mbit)
+            self._hosts[node].order("SET_LINK", link_mbit=mbit_now)
 
-        change(slowed_to.append)
-        return lambda: change(slowed_to.remove)
+        def undo():
+            slowed_to.remove(mbit)
+            set_link()
+
+        slowed_to.append(mbit)
+        set_link()
+        return undo

@@ -63,7 +63,12 @@ class Link:
     mbit: float
     # Its end in the rack.
     port: str
+    # By each fault that now slows it.
     slowed_to: list = field(default_factory=list)
+
+    @property
+    def mbit_now(self):
+        return min(self.slowed_to, default=self.mbit)
 
 
 class Fabric:
@@ -107,18 +112,21 @@ class Fabric:
         """Returns the undoing. While several overlap, the slowest holds."""
         link = self._links[node]
 
-        def change(how):
-            before = min(link.slowed_to, default=link.mbit)
-            how(mbit)
-            rate = min(link.slowed_to, default=link.mbit)
-            # A slower link has a smaller bucket, and a queued packet that no longer fits it would stop the link for
-            # good. A new handle makes a new, empty queue.
-            root = f"root handle {next(self._handles)}:" if rate < before else "root"
-            for namespace, device in ((link.namespace, "eth0"), (link.rack.namespace, link.port)):
-                namespace.batch("tc", self._shape(device, rate, root) or [f"qdisc del dev {device} root"])
+        def undo():
+            others = list(link.slowed_to)
+            others.remove(mbit)
+            self._reshape(link, others)
 
-        change(link.slowed_to.append)
-        return lambda: change(link.slowed_to.remove)
+        self._reshape(link, [*link.slowed_to, mbit])
+        return undo
+
+    def _reshape(self, link, slowed_to):
+        mbit_before, link.slowed_to = link.mbit_now, slowed_to
+        # A slower link has a smaller bucket, and a queued packet that no longer fits it would stop the link for good.
+        # A new handle makes a new, empty queue.
+        root = f"root handle {next(self._handles)}:" if link.mbit_now < mbit_before else "root"
+        for namespace, device in ((link.namespace, "eth0"), (link.rack.namespace, link.port)):
+            namespace.batch("tc", self._shape(device, link.mbit_now, root) or [f"qdisc del dev {device} root"])
 
     def _addresses(self, nodes):
         return ["all"] if nodes is None else [self.address(node) for node in nodes]

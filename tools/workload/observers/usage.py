@@ -48,16 +48,18 @@ class Usage:
             )
 
     def _meter(self, migrating):
-        changed = (migrating & self._fleet.nodes.keys()) ^ self._cpu_s_before.keys()
-        census = Census() if changed else None
-        for host in changed:
-            node = self._fleet.nodes[host]
-            if host in migrating:
-                # The news is a little late, and a destination's new process has been busy meanwhile.
-                began = min(attempt.began[host] for attempt in self._tracker.open_on[host].values())
-                self._cpu_s_before[host] = node.cpu_s(census, ignoring_last_s=time.monotonic() - began)
-            else:
-                self._cpu_s[host] += max(0, node.cpu_s(census) - self._cpu_s_before.pop(host))
+        """Starts the meter of each host that has begun to migrate, and reads that of each that has ceased."""
+        migrating = migrating & self._fleet.nodes.keys()
+        begun, ceased = migrating - self._cpu_s_before.keys(), self._cpu_s_before.keys() - migrating
+        if not begun and not ceased:
+            return
+        census = Census()
+        for host in begun:
+            # The news is a little late, and a destination's new process has been busy meanwhile.
+            late_s = time.monotonic() - min(attempt.began[host] for attempt in self._tracker.open_on[host].values())
+            self._cpu_s_before[host] = self._fleet.nodes[host].cpu_s(census, ignoring_last_s=late_s)
+        for host in ceased:
+            self._cpu_s[host] += max(0, self._fleet.nodes[host].cpu_s(census) - self._cpu_s_before.pop(host))
 
     def _measure_memory(self):
         for name, node in self._fleet.nodes.items():
