@@ -28,12 +28,11 @@ Calming::Census Calming::Census::of(const Situation& situation) {
   return census;
 }
 
-uint32_t Calming::advance(const Situation& situation, bool rest_is_sent, Duration guest_lost, Actions& actions) {
-  if (throttling()) {
-    longest_throttled_lull_ = std::max(longest_throttled_lull_, situation.now - situation.devices.last_regrowth_at());
-  }
+uint32_t Calming::advance(const Situation& situation, bool in_gap, bool rest_is_sent, Duration guest_lost,
+                          Actions& actions) {
+  room_.observe(situation);
   if (stage_ == Stage::kWatching) {
-    watch(situation, rest_is_sent, guest_lost, actions);
+    watch(situation, in_gap, rest_is_sent, guest_lost, actions);
   } else if (stage_ == Stage::kTrying && !is_affordable(situation, guest_lost)) {
     stage_ = Stage::kWatching;
   } else if (stage_ == Stage::kThrottling && has_no_effect(situation)) {
@@ -43,9 +42,9 @@ uint32_t Calming::advance(const Situation& situation, bool rest_is_sent, Duratio
   return stage_ == Stage::kTrying || stage_ == Stage::kThrottling ? situation.limits.max_throttle_percent : 0;
 }
 
-void Calming::watch(const Situation& situation, bool rest_is_sent, Duration guest_lost, Actions& actions) {
+void Calming::watch(const Situation& situation, bool in_gap, bool rest_is_sent, Duration guest_lost, Actions& actions) {
   const DeviceWatch& devices = situation.devices;
-  if (first_.at == Time{} || situation.answered) {
+  if (first_.at == Time{} || in_gap) {
     // Most VMs never regrow, and a census of them is not worth taking.
     if (first_.at == Time{} || regrowths_at_first_ != devices.regrowths()) first_ = Census::of(situation);
     first_.at = situation.now;
@@ -53,16 +52,19 @@ void Calming::watch(const Situation& situation, bool rest_is_sent, Duration gues
     regrowths_at_first_ = devices.regrowths();
   }
   regrowths_in_storm_ = devices.regrowths() - regrowths_at_first_;
+  // A device that waits for the link is not read, so its regrowths go unseen.
+  if (regrowths_in_storm_ == 0 || !rest_is_sent) room_ = Room(situation.now);
   if (regrowths_in_storm_ > 0) longest_lull_ = std::max(longest_lull_, situation.now - devices.last_regrowth_at());
   if (regrowths_in_storm_ < kRegrowthsInAStorm) return;
   last_ = Census::of(situation);
 
   const std::optional<Duration> wait = devices.expected_wait(situation.now);
   const bool goes_on = situation.now - devices.last_regrowth_at() <= interval() / 2;
-  if (!wait || !goes_on || !rest_is_sent || !could_help(situation)) return;
+  if (!wait || !goes_on || !rest_is_sent || promising() || !could_help(situation)) return;
   const bool lasting = last_.at - first_.at >= std::max(2 * cycle(), situation.limits.deadline / 16);
   if (time_is_short(situation, *wait)) {
     stage_ = Stage::kThrottling;
+    room_ = Room(situation.now);
     actions.note("calming_began");
   } else if (!tried_ && lasting && situation.fits() && is_affordable(situation, guest_lost + kAllowance / 10)) {
     tried_ = true;
@@ -105,17 +107,6 @@ Duration Calming::time_to_judge(const Situation& situation) const {
 bool Calming::time_is_short(const Situation& situation, Duration wait) const {
   const Duration to_work_off = scaled(wait, 1 + slowest_speed(situation));
   return situation.age + std::max(to_work_off, time_to_judge(situation)) >= situation.half_time();
-}
-
-bool Calming::promising(const Situation& situation) const {
-  if (!throttling()) return false;
-  const double speed = slowest_speed(situation);
-  const Duration elapsed = situation.now - last_.at;
-  const uint32_t seen = situation.devices.regrowths() - regrowths_at_first_ - regrowths_in_storm_;
-  if (interval() * seen > scaled(elapsed, (1 + speed) / 2)) return false;
-  const Duration load = situation.devices.longest_regrowth_load();
-  const bool too_soon = elapsed < std::max(time_to_judge(situation) / 2, 2 * load);
-  return too_soon || longest_throttled_lull_ > load;
 }
 
 // The milder the throttle, the longer it takes to tell its effect from chance.

@@ -9,20 +9,19 @@
 #pragma once
 
 #include "migration/actions.h"
+#include "migration/room.h"
 #include "migration/situation.h"
 
 namespace baton::migration {
 
 class Calming {
  public:
-  // `rest_is_sent`: a gap could be used. Returns the throttle, in percent.
-  uint32_t advance(const Situation& situation, bool rest_is_sent, Duration guest_lost, Actions& actions);
+  // `in_gap`: see Gaps::open. `rest_is_sent`: a gap could be used. Returns the throttle, in percent.
+  uint32_t advance(const Situation& situation, bool in_gap, bool rest_is_sent, Duration guest_lost, Actions& actions);
 
-  bool throttling() const { return stage_ == Stage::kThrottling; }
   bool useless() const { return stage_ == Stage::kUseless; }
-  // The throttle has thinned the regrowths out, and either has not yet had time to open a gap, or has opened one
-  // that batches from before still fill.
-  bool promising(const Situation& situation) const;
+  // At the guest's present speed the regrowths would leave gaps, but for older batches. Nothing more is called for.
+  bool promising() const { return room_.ample(); }
   // Between regrowths of any device, with the guest at full speed. Zero until known.
   Duration interval() const;
 
@@ -37,7 +36,7 @@ class Calming {
     static Census of(const Situation& situation);
   };
 
-  void watch(const Situation& situation, bool rest_is_sent, Duration guest_lost, Actions& actions);
+  void watch(const Situation& situation, bool in_gap, bool rest_is_sent, Duration guest_lost, Actions& actions);
   // The time in which every device of the storm regrows once.
   Duration cycle() const;
   bool could_help(const Situation& situation) const;
@@ -53,9 +52,10 @@ class Calming {
   uint32_t regrowths_at_first_ = 0;
   uint32_t regrowths_in_storm_ = 0;
   bool tried_ = false;
-  // Between regrowths in the storm: at full speed, and since the throttle went on.
+  // Between regrowths in the storm, at full speed.
   Duration longest_lull_{};
-  Duration longest_throttled_lull_{};
+  // Since the storm began; and then since the throttle went on.
+  Room room_;
 };
 
 }  // namespace baton::migration

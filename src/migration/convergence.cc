@@ -66,7 +66,7 @@ bool Convergence::advance(const Situation& situation, bool may_pause, Demand& de
     too_far_since_ = situation.now;
   }
   const uint32_t calming =
-      calming_.advance(situation, first_round_out_, situation.limits.lost_earlier + guest_lost_, actions);
+      calming_.advance(situation, gaps_.open(), first_round_out_, situation.limits.lost_earlier + guest_lost_, actions);
   set_throttle(situation.now, std::max(rounds_.throttle(), calming), actions);
   demand.lead = situation.devices.lead(situation.now);
   return ready;
@@ -77,7 +77,7 @@ void Convergence::watch_for_stall(const Situation& situation, bool converged) {
   // A device whose batches pile up can keep the first round from ever ending, though the link is idle.
   first_round_out_ |= flow.round > 1 || flow.round_sent || !flow.has_work;
   // With nothing left to do, it is waiting for the store or for its turn.
-  if (converged && situation.answered) detector_ = {};
+  if (converged && gaps_.open()) detector_ = {};
   const bool needs_the_link = !first_round_out_ || (flow.held_back && !rounds_.link_is_no_remedy());
   detector_.observe(situation, needs_the_link || !situation.could_fit());
 }
@@ -85,7 +85,7 @@ void Convergence::watch_for_stall(const Situation& situation, bool converged) {
 // Work that has stopped falling is a stall only if something keeps bringing it back, and nothing is left to try.
 bool Convergence::stalled(const Situation& situation) const {
   if (!detector_.stuck(situation)) return false;
-  const bool hope = calming_.promising(situation) || may_just_make_it(situation);
+  const bool hope = calming_.promising() || may_just_make_it(situation);
   return (gaps_.have_ceased(situation) && detector_.churning() && !hope) || rounds_.out_of_remedies(situation);
 }
 

@@ -16,6 +16,7 @@ class Convergence {
   // True when, answers aside, it is time to pause. `may_pause`: the source has nothing else to wait for.
   bool advance(const Situation& situation, bool may_pause, Demand& demand, Actions& actions);
   void on_measured(Time now) { rounds_.on_measured(now); }
+  void on_pause(Time now) { gaps_.on_pause(now); }
 
   // Why to give up now, if it is time to.
   std::optional<cluster::Ending> verdict(const Situation& situation) const;

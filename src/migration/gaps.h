@@ -15,13 +15,19 @@ class Gaps {
     }
     // Aiming means pausing with more left to send. Most attempts that miss a gap get the next one anyway.
     missed_one_ = situation.now - situation.limits.deadline / 40 >= first_missed_at_;
-    if (!situation.answered) return;
+    open_ = situation.now >= counts_from_;
+    counts_from_ = situation.answered ? std::min(counts_from_, situation.now + situation.predict_pause({})) : kNever;
+    if (!open_) return;
     // A slow load says nothing about how often gaps come.
     if (situation.devices.regrowths() - regrowths_ >= 2) spacing_ = std::max(spacing_, situation.now - last_at_);
     last_at_ = situation.now;
     regrowths_ = situation.devices.regrowths();
   }
 
+  void on_pause(Time now) { counts_from_ = now; }
+
+  // There is one now, or was until this moment.
+  bool open() const { return open_; }
   // One closed before the pause, a while ago. The next must be aimed for, and not only waited for.
   bool missed_one() const { return missed_one_; }
   // There has been none for long, and for longer than between any two so far.
@@ -30,6 +36,9 @@ class Gaps {
   }
 
  private:
+  // A spell too short to get a turn in is no gap. It counts once it outlasts the shortest pause, or has held a pause.
+  Time counts_from_ = kNever;
+  bool open_ = false;
   Time last_at_{};
   uint32_t regrowths_ = 0;
   Duration spacing_{};

@@ -114,7 +114,7 @@ bool Rounds::link_is_no_remedy() const {
 
 bool Rounds::out_of_remedies(const Situation& situation) const {
   const bool may_throttle = situation.limits.max_throttle_percent > 0 && !throttling_failed_;
-  return link_is_no_remedy() && !may_throttle && !shrinking_ && !situation.fits();
+  return link_is_no_remedy() && !may_throttle && !situation.fits();
 }
 
 bool Rounds::wants_way(const Situation& situation) const {

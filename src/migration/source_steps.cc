@@ -97,6 +97,7 @@ Time Source::take_turn(const Situation& situation, bool gate_open, Actions& acti
 
   stage_ = Stage::kPausing;
   paused_at_ = situation.now;
+  convergence_.on_pause(situation.now);
   regrew_in_pause_.clear();
   tally_.set_predicted_pause_us(to_us(situation.predicted_pause()));
   demand_.urgency = Urgency::kPaused;

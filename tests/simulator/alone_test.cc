@@ -100,5 +100,42 @@ TEST(Alone, ADeviceThatRegrowsFasterThanItLoadsIsReportedAsStalled) {
   EXPECT_EQ(result.migration.failure().reason(), v1::REASON_STALLED);
 }
 
+v1::Regrowth& add_turns(v1::DeviceGroup& group, double stagger_ms) {
+  group.set_can_regrow(true);
+  v1::Regrowth& regrowth = *group.mutable_behaviour()->add_regrow();
+  regrowth.set_bytes(1000);
+  regrowth.set_chance(1);
+  regrowth.set_first_ms(stagger_ms);
+  regrowth.set_stagger_ms(stagger_ms);
+  regrowth.set_every_ms(stagger_ms * group.count());
+  return regrowth;
+}
+
+TEST(Alone, GapsTooShortToPauseInDoNotHideALivelock) {
+  int stalled = 0;
+  for (int tenths_of_a_ms = 0; tenths_of_a_ms <= 30; ++tenths_of_a_ms) {
+    SCOPED_TRACE(tenths_of_a_ms);
+    Alone alone = with_one_device(100);
+    alone.spec.mutable_devices(0)->set_count(4);
+    add_turns(*alone.spec.mutable_devices(0), 100 + tenths_of_a_ms / 10.0).set_device_driven(true);
+    const AloneResult result = migrate_alone(alone);
+    ASSERT_EQ(result.violation, std::nullopt);
+    EXPECT_LE(result.migration.finished_at() - result.migration.started_at(), 10'000);
+    stalled += result.migration.failure().reason() == v1::REASON_STALLED;
+  }
+  EXPECT_GT(stalled, 0);
+}
+
+TEST(Alone, RegrowthsThatLeaveGapsDoNotGetAGuestThrottledDuringASlowLoad) {
+  Alone alone = with_one_device(4'500);
+  add_turns(*alone.spec.mutable_devices(0), 1000).set_times(1);
+  v1::DeviceGroup& quick = *alone.spec.add_devices() = with_one_device(50).spec.devices(0);
+  add_turns(quick, 1000);
+  const AloneResult result = migrate_alone(alone);
+  ASSERT_EQ(result.violation, std::nullopt);
+  EXPECT_EQ(result.migration.state(), v1::Migration::COMPLETED);
+  EXPECT_LT(result.guest_lost, 100ms);
+}
+
 }  // namespace
 }  // namespace baton::simulator
