@@ -8,22 +8,21 @@
 namespace baton::migration {
 namespace {
 
-cluster::Ending explain_pause_budget(const Situation& situation) {
+cluster::Ending explain_pause_budget(const Situation& situation, Rate rate) {
   const Bytes fixed = situation.devices.stop_copy();
-  const Duration pause = situation.predict_pause(situation.time_to_send(fixed));
+  const Duration pause = situation.least_pause(rate);
   std::vector<uint32_t> largest;
   const auto& devices = situation.devices.all();
   for (uint32_t number = 0; number < devices.size(); ++number) {
     if (!fixed.none() && devices[number].stop_copy >= fixed / (2 * devices.size())) largest.push_back(number);
   }
   return blaming(
-      failed_ending(
-          v1::REASON_PAUSE_BUDGET, false,
-          fmt::format("{} can be read only once the devices stop; at {}, with a round trip of {}, the pause "
-                      "would take {}, and the budget is {}",
-                      to_string(fixed), to_string(situation.flow.pause_rate), to_string(situation.flow.round_trip),
-                      to_string(pause), to_string(situation.limits.pause_budget)),
-          fmt::format("allow a pause of {}, or use a faster link", to_string(scaled(pause, 1.5)))),
+      failed_ending(v1::REASON_PAUSE_BUDGET, false,
+                    fmt::format("{} can be read only once the devices stop; at {}, with a round trip of {}, the pause "
+                                "would take {}, and the budget is {}, less a fifth to spare",
+                                to_string(fixed), to_string(rate), to_string(situation.flow.round_trip),
+                                to_string(pause), to_string(situation.limits.pause_budget)),
+                    fmt::format("allow a pause of {}, or use a faster link", to_string(scaled(pause, 1.5)))),
       largest);
 }
 
@@ -99,14 +98,15 @@ void Convergence::set_throttle(Time now, uint32_t percent, Actions& actions) {
 std::optional<cluster::Ending> Convergence::verdict(const Situation& situation) const {
   // A new link's first round trips may have met a queue, so the distance must have stood for a while.
   const bool too_far = too_far_since_ && situation.now - *too_far_since_ >= situation.limits.deadline / 8;
+  const Rate rate = seeker_.pause_rate(situation);
   if ((too_far && situation.past_half_time()) || seeker_.nothing_could_fit(situation))
-    return explain_pause_budget(situation);
+    return explain_pause_budget(situation, rate);
   if (stalled(situation)) return explain_stall(situation);
   // Cleaning up takes a moment, and belongs inside the deadline.
   if (situation.age < situation.limits.deadline - std::min<Duration>(situation.limits.deadline / 50, 250ms)) {
     return std::nullopt;
   }
-  if (seeker_.has_misfit() && !situation.could_fit()) return explain_pause_budget(situation);
+  if (seeker_.has_misfit() && !situation.could_fit(rate)) return explain_pause_budget(situation, rate);
   const std::string why = obstacle(situation);
   return blaming(failed_ending(v1::REASON_DEADLINE, false,
                                fmt::format("time ran out after {}: {}", to_string(situation.age),

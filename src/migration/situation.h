@@ -47,7 +47,9 @@ struct Situation {
   // With the right of way, whatever that turns out to be worth.
   bool sure_to_fit() const { return !limits.wary && fits(predict_pause(flow.sure_rate.time_for(left()))); }
   // No round can shrink what only a stopped device gives up.
-  bool could_fit() const { return fits(predict_pause(time_to_send(devices.stop_copy()))); }
+  Duration least_pause(Rate rate) const { return predict_pause(rate.time_for(devices.stop_copy())); }
+  bool could_fit(Rate rate) const { return fits(least_pause(rate)); }
+  bool could_fit() const { return could_fit(flow.pause_rate); }
 
   // On an ordinary share, a few pauses of this size at once would overrun.
   bool is_heavy(Bytes bytes) const {

@@ -13,7 +13,9 @@ constexpr uint64_t kRoundsToReachALow = 5;
 }  // namespace
 
 void WaySeeker::advance(const Situation& situation, const Need& need, Demand& demand, Actions& actions) {
-  if (waited_in_vain(situation, need.sending)) {
+  const bool in_vain = waited_in_vain(situation, need.sending);
+  if (situation.could_fit() && (in_vain || situation.flow.way_measured)) alike_misfits_ = 0;
+  if (in_vain) {
     if (!situation.could_fit()) count_misfit(situation);
     not_before_ = situation.now + 2 * kShortestWait;
     actions.note("right_of_way_unused");
@@ -22,7 +24,7 @@ void WaySeeker::advance(const Situation& situation, const Need& need, Demand& de
   // Whether the pause could ever fit is worth knowing early. Otherwise, only ask when the gate could open.
   const std::optional<Duration> wait = situation.devices.expected_wait(situation.now);
   const bool gap_is_near = need.gaps_are_short && wait && *wait <= kShortestWait;
-  const bool timely = situation.devices.waiting().empty() || gap_is_near || !situation.could_fit();
+  const bool timely = situation.devices.waiting().empty() || gap_is_near || !situation.could_fit(pause_rate(situation));
   const bool kept = demand.way_ticket != 0 && (need.sending || (need.for_pause && situation.answers_are_near()));
   const bool wanted = need.for_rounds || (need.for_pause && timely) || kept;
   if (!wanted || need.round_failed || situation.now < not_before_) {
@@ -69,14 +71,20 @@ void WaySeeker::count_misfit(const Situation& situation) {
   if (ratio > 0.85) ++alike_misfits_;
 }
 
+// Between holds the flow's rate is only a guess, and a hopeful one where the destination is slower than this host.
+Rate WaySeeker::pause_rate(const Situation& situation) const {
+  return alike_misfits_ > 0 ? std::min(best_misfit_, situation.flow.pause_rate) : situation.flow.pause_rate;
+}
+
 bool WaySeeker::nothing_could_fit(const Situation& situation) const {
-  const Duration at_best = std::max(best_misfit_, situation.flow.best_rate).time_for(situation.devices.stop_copy());
-  if (misfits_ < kMisfitsToBeSure || situation.flow.has_way || situation.could_fit()) return false;
+  const Flow& flow = situation.flow;
+  if (alike_misfits_ < kMisfitsToBeSure || flow.has_way) return false;
   // While others have the right of way too, it may only be a matter of waiting for them.
-  const bool alone = alike_misfits_ >= kMisfitsToBeSure && situation.flow.uncontested_holds + 1 >= misfits_;
-  if (alone && !situation.fits(at_best / 2)) return true;
-  return alike_misfits_ >= kMisfitsToBeSure && situation.past_half_time() &&
-         !situation.fits(situation.predict_pause(at_best));
+  const Rate at_best = std::max(best_misfit_, flow.best_rate);
+  const bool always_alone = flow.uncontested_holds + 1 >= misfits_;
+  if (always_alone && !situation.fits(at_best.time_for(situation.devices.stop_copy()) / 2)) return true;
+  const bool mostly_alone = 2 * flow.uncontested_holds > misfits_;
+  return situation.past_half_time() && !situation.could_fit(mostly_alone ? best_misfit_ : at_best);
 }
 
 }  // namespace baton::migration

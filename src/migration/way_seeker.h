@@ -29,6 +29,8 @@ class WaySeeker {
   // The right of way has been too little for what only a pause can send: ever; and so that there is no doubt.
   bool has_misfit() const { return misfits_ > 0; }
   bool nothing_could_fit(const Situation& situation) const;
+  // What a pause would get, in the light of that.
+  Rate pause_rate(const Situation& situation) const;
 
  private:
   // The attempt has the right of way, and nothing to send that brings the pause nearer.
