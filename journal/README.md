@@ -64,7 +64,8 @@ open an `at_once` drain's later attempts more slowly. On fast links it is the ke
   turns outright.
 - **Under faults, the last few migrations of `drain-2000` end 20 s after the rest.** We have not traced them.
 - **A drain onto legacy hosts starts each VM again whenever a device regrows late.** One took 5.4 times its floor.
-- **A pause that only just misses its budget is not refused early**, and goes on trying until its deadline.
+- **A pause that does not fit a bottleneck which other hosts keep contesting is not refused early**, if it would fit the
+  host's own link. It goes on trying until its deadline.
 - **A few attempts between equal hosts are redirected for nothing**: 0 to 16 of 2,000.
 - **A broken link restarts its attempt from the first byte.** For a very large VM, resuming would pay.
 - **A starved store member is slow to rejoin.** Its survey of the others gives a handshake 1 s, and then starts a new

@@ -104,3 +104,5 @@
 | A link served attempts oldest first, so an easy VM with a 10 s deadline timed out behind a drain whose VMs had 120 s | `scripts/audit --peak 2000 --seed 701` | The earliest deadline goes first |
 | The runner could not reach a guest whose host's and own names made its socket's path longer than 107 bytes, so it took a running VM for lost. A pause budget over the API's 10 minutes failed the run | Trying the extremes of each key | It connects through a descriptor of the folder, and asks for at most what the API takes |
 | With three store members, a `destroy` and then an `empty_disk` took two disks, and the run hung until `limit_s`; so did destroying the only controller | The same | The second fault waits, and is counted as missed; a file that leaves no controller or no majority is invalid |
+| Gaps of under a millisecond, too short to get a turn in, reset the stall detector, so the livelock ran to its deadline | The stall study, seed 706255 | A gap counts once it outlasts the shortest pause, or has held a pause |
+| Final state too large for a destination slower than the source's link was never refused early, and could end as `deadline`, "waiting for the store or its turn" | `scripts/audit --lopsided`, seed 505; then a simulator test | At half time, go by the rate that the right of way measured, and report that rate |
