@@ -69,7 +69,7 @@ void Agent::touch(Vm& vm) {
 }
 
 void Agent::settle() {
-  links_.confirm_chunks();
+  links_.confirm_chunks(now());
   const Time session_due = session_.advance(now());
   facts_.attached = session_.attached();
   // Sending can end a round, which can begin the next. Whatever is left after a few goes waits for on_wake.

@@ -1,6 +1,8 @@
 // Whether a peer is alive is settled here, by pings, and never by how long an acknowledgment takes.
 #include "host/links.h"
 
+#include "transport/return_queue.h"
+
 namespace baton::host {
 namespace {
 
@@ -85,13 +87,14 @@ bool Links::on_frame(Time now, LinkId id, transport::Channel channel, const peer
   }
 }
 
-void Links::confirm_chunks() {
+void Links::confirm_chunks(Time now) {
   for (const auto& [id, channel] : unconfirmed_) {
     const Link* link = find(id);
     if (!link) continue;
     peer::Frame frame;
     frame.mutable_received()->set_channel(channel);
     frame.mutable_received()->set_chunks(link->chunks_received[channel]);
+    frame.mutable_received()->set_stamp(transport::ReturnQueue::stamp(now));
     peers_.send(id, frame);
   }
   unconfirmed_.clear();

@@ -42,7 +42,7 @@ class Links {
   // False on a protocol error.
   [[nodiscard]] bool on_frame(Time now, LinkId id, transport::Channel channel, const peer::Frame& frame);
   // Sends one Received for each channel on which chunks have arrived since the last call.
-  void confirm_chunks();
+  void confirm_chunks(Time now);
   void remove(LinkId id);
 
   // Pings, hangs up on unused links, and returns those that have been silent for too long. Call at `due()`.

@@ -19,7 +19,7 @@ constexpr uint64_t kMaxChunksInWindow = 96;
 // In round trips. So many sources can share a queue that holds one chunk.
 constexpr double kMostRests = 16;
 // In slacks. Beyond this the hosts themselves are the bottleneck, and more in flight would only delay a pause.
-constexpr int kLongestWaitForACore = 12;
+constexpr int kLongestOtherWait = 12;
 // In slacks. A queue that stands this long while the path sends next to nothing is somebody else's.
 constexpr int kLongestYielding = 4000;
 
@@ -123,7 +123,12 @@ std::optional<std::vector<Path::Parcel>> Path::on_received(Time now, const peer:
   in_flight_ -= landed;
   if (timed && !parcels.empty()) {
     lane.trip = now - parcels.back().sent_at;
-    adjust_window(landed, parcels.back().saturated, quickest_trip(now, lane), wire);
+    const Duration trip = quickest_trip(now, lane);
+    shortest_trip_ = std::min(shortest_trip_, trip);
+    const Duration on_return = received.has_stamp() ? return_queue_.on_answer(now, received.stamp()) : Duration{};
+    Duration on_the_wire = std::max(trip - on_return, base());
+    if (wire) on_the_wire = std::min(on_the_wire, wire->round_trip + meter_.rate().time_for(wire->unsent));
+    adjust_window(landed, parcels.back().saturated, trip, on_the_wire);
     watch_for_foreign_queue(now);
     // On a very slow link the delay is the chunk's own, and resting would only leave the link idle.
     const bool in_crowd = probe_trip_ - base() > (lane.trip - base()) / 3;
@@ -143,18 +148,17 @@ Duration Path::quickest_trip(Time now, const Lane& latest) const {
   return quickest;
 }
 
-void Path::adjust_window(Bytes landed, bool saturated, Duration trip, std::optional<Wire> wire) {
-  shortest_trip_ = std::min(shortest_trip_, trip);
-  const Duration on_the_wire = wire ? std::min(trip, wire->round_trip + meter_.rate().time_for(wire->unsent)) : trip;
+// `on_the_wire` is the part of `trip` that is distance, or a queue on the way out.
+void Path::adjust_window(Bytes landed, bool saturated, Duration trip, Duration on_the_wire) {
   // A path that rests has few samples, so each counts for more.
   const int smoothing = landed.real() > window_ ? 2 : 8;
   queueing_ += (on_the_wire - base() - queueing_) / (queueing_ == Duration::zero() ? 1 : smoothing);
   // One late chunk is more likely a host that was slow to run than a queue.
   const Duration delay = std::max<Duration>(std::min(trip, std::exchange(last_trip_, trip)), 1us);
-  // On busy hosts, the window must also cover the wait for a core. That is no queue, and no reason to back off.
+  // The window must also cover the wait for a core, and any queue on the way back. Neither is a reason to back off.
   Duration distance = base() + foreign_queue_;
   if (!share_.right_of_way) {
-    distance += std::clamp(delay - on_the_wire, Duration::zero(), kLongestWaitForACore * tuning_.slack);
+    distance += std::clamp(delay - on_the_wire, Duration::zero(), kLongestOtherWait * tuning_.slack);
   }
   // A long path's delay varies with its length, and each lost packet adds a round trip to the chunks behind it.
   if (is_far() && !share_.right_of_way) distance += base() / 3;

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "transport/rate_meter.h"
+#include "transport/return_queue.h"
 #include "transport/tuning.h"
 
 namespace baton::transport {
@@ -86,7 +87,7 @@ class Path {
   Channel channels() const;
   Duration quickest_trip(Time now, const Lane& latest) const;
   void watch_for_foreign_queue(Time now);
-  void adjust_window(Bytes landed, bool saturated, Duration trip, std::optional<Wire> wire);
+  void adjust_window(Bytes landed, bool saturated, Duration trip, Duration on_the_wire);
 
   const Tuning& tuning_;
   bool same_site_;
@@ -103,6 +104,7 @@ class Path {
 
   // Of ordinary traffic.
   RateMeter meter_;
+  ReturnQueue return_queue_;
   Duration last_trip_ = Duration::max();
   Duration queueing_{};
   // The part of that which backing off did not remove. It counts as distance.

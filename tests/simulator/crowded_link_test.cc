@@ -1,4 +1,4 @@
-// Migrations with different deadlines that share their source's link.
+// Migrations that share their source's link.
 #include <gtest/gtest.h>
 
 #include "tests/simulator/stage.h"
@@ -27,6 +27,20 @@ TEST(CrowdedLink, AShortDeadlineDoesNotWaitBehindOlderMigrationsThatHaveTimeToSp
   stage.people.migrate(vm_name(0));
   stage.world.run_for(kLongDeadline);
   stage.expect_completed(kVms);
+}
+
+TEST(CrowdedLink, AHostSendsAtFullSpeedWhileItReceives) {
+  const Rate link = Rate::of(6_MiB, 1s);
+  Scenario scenario{.fleet = {.racks = 1, .controllers = 1}};
+  scenario.fleet.hosts = {{.link = link}, {.link = Rate::of(24_MiB, 1s)}, {.link = link}};
+  scenario.add_vm(host_name(0), 24_MiB);
+  scenario.add_vm(host_name(1), 240_MiB);
+  Stage stage(scenario, /*seed=*/1);
+  stage.people.migrate(vm_name(0), host_name(2));
+  stage.world.run_for(200ms);
+  stage.people.migrate(vm_name(1), host_name(0));
+  stage.world.run_for(scaled(link.time_for(24_MiB), 1.2));
+  EXPECT_EQ(stage.world.records.vms.at(vm_name(0).value).owner(), host_name(2));
 }
 
 }  // namespace
