@@ -70,6 +70,7 @@ void Outflow::release_devices() {
 
 void Outflow::watch_for_flood() {
   constexpr uint64_t kTimesOver = 4;
+  constexpr uint64_t kTimesOverInAll = 16;
   Bytes once;
   bool behind = false;
   for (const Stream& stream : streams_) {
@@ -77,7 +78,7 @@ void Outflow::watch_for_flood() {
     behind |= stream.initial_pending || stream.sent < stream.initial_end;
   }
   if (!behind) sent_when_caught_up_ = sent_;
-  flooding_ = sent_ - sent_when_caught_up_ > once * kTimesOver;
+  flooding_ = sent_ - sent_when_caught_up_ > once * kTimesOver || initial_sent_ > once * kTimesOverInAll;
 }
 
 void Outflow::refresh() {
@@ -144,6 +145,7 @@ bool Outflow::next_chunk(Scope scope, Bytes most, peer::Chunk& chunk) {
     chunk.set_device(static_cast<uint32_t>(next_stream_));
     chunk.set_offset(stream.sent);
     chunk.set_bytes(bytes);
+    if (stream.sent < stream.initial_end) initial_sent_ += Bytes{bytes};
     stream.sent += bytes;
   }
   if (!chunk.has_device()) {

@@ -43,7 +43,7 @@ class Outflow {
   // Whether any of its bulk state has gone, and roughly how much of the round has not.
   bool begun() const { return begun_; }
   Bytes round_left() const;
-  // It has sent its initial state several times over, and has not once caught up with it.
+  // It has sent its initial state several times over without once catching up with it, or many times over in all.
   bool flooding() const { return flooding_; }
   // Fills in the fields that are about the attempt rather than its path.
   void describe(Time now, Duration tick, migration::Flow& flow);
@@ -90,6 +90,7 @@ class Outflow {
   size_t next_stream_ = 0;
 
   Bytes sent_;
+  Bytes initial_sent_;
   // What `sent_` was when it last had no initial state to send.
   Bytes sent_when_caught_up_;
   bool flooding_ = false;

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "tests/simulator/stage.h"
+#include "tests/support/text_format.h"
 
 namespace baton::simulator {
 namespace {
@@ -41,6 +42,23 @@ TEST(CrowdedLink, AHostSendsAtFullSpeedWhileItReceives) {
   stage.people.migrate(vm_name(1), host_name(0));
   stage.world.run_for(scaled(link.time_for(24_MiB), 1.2));
   EXPECT_EQ(stage.world.records.vms.at(vm_name(0).value).owner(), host_name(2));
+}
+
+TEST(CrowdedLink, AVmThatKeepsRegrowingSoonGoesBehindTheOthers) {
+  Scenario scenario = crowded_link();
+  // The second device keeps it from ever being ready.
+  scenario.vms[0].spec = parse<v1::VmSpec>(R"(
+      memory_bytes: 4096
+      devices { count: 1 model: "a1" initial_bytes: 64000 can_regrow: true
+                behaviour { regrow { bytes: 64000 chance: 1 every_ms: 120 device_driven: true } } }
+      devices { count: 1 model: "a1" initial_bytes: 4096 behaviour { load_ms: 60000 } })");
+  Stage stage(scenario, /*seed=*/1);
+  stage.scenario.settings.set_deadline_ms(to_ms(kLongDeadline));
+  stage.people.migrate(vm_name(0));
+  stage.world.run_for(1s);
+  stage.people.migrate(vm_name(1));
+  stage.world.run_for(6s);
+  EXPECT_EQ(stage.world.records.vms.at(vm_name(1).value).owner(), host_name(1));
 }
 
 }  // namespace
