@@ -83,7 +83,9 @@ void Convergence::watch_for_stall(const Situation& situation, bool converged) {
 
 // Work that has stopped falling is a stall only if something keeps bringing it back, and nothing is left to try.
 bool Convergence::stalled(const Situation& situation) const {
-  if (!detector_.stuck(situation)) return false;
+  // A throttle may bring a new low even when it is of no use. That is no reason to wait for another.
+  const bool stuck = detector_.stuck(situation) || (calming_.useless() && situation.past_half_time());
+  if (!stuck) return false;
   const bool hope = calming_.promising() || may_just_make_it(situation);
   return (gaps_.have_ceased(situation) && detector_.churning() && !hope) || rounds_.out_of_remedies(situation);
 }

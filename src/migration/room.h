@@ -24,7 +24,7 @@ class Room {
   bool ample() const { return clear_ >= scaled(counted_to_ - since_, kAmple); }
 
  private:
-  static constexpr double kAmple = 0.4;
+  static constexpr double kAmple = 0.45;
 
   Time since_;
   // Ahead of the present while a load is under way.
