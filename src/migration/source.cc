@@ -165,7 +165,7 @@ void Source::on_resumed(Time now, const vm::Resumed& resumed, Actions& actions) 
   demand_ = Demand{.urgency = Urgency::kLaterRound, .round = demand_.round, .lead = demand_.lead};
   tally_.set_pauses_undone(tally_.pauses_undone() + 1);
   tally_.set_guest_lost_us(tally_.guest_lost_us() + to_us(now - paused_at_));
-  const uint32_t undone = undone_earlier_ + tally_.pauses_undone();
+  const uint32_t undone = pauses_undone();
   no_pause_before_ = now + std::min<Duration>(25ms * (1 << std::min(undone, 6U)), limits_.deadline / 40);
   give_turn_back(actions);
 

@@ -74,6 +74,8 @@ class Source {
 
   Situation situation(Time now) const;
   bool streaming() const { return stage_ > Stage::kStarting && stage_ < Stage::kGranted; }
+  // In the whole migration.
+  uint32_t pauses_undone() const { return undone_earlier_ + tally_.pauses_undone(); }
 
   void on_accept(Actions& actions);
   void on_devices(Time now, const vm::Devices& devices, Actions& actions);
@@ -85,6 +87,8 @@ class Source {
   Time offer(const Situation& situation, Actions& actions);
   Time precopy(const Situation& situation, Actions& actions);
   Time take_turn(const Situation& situation, bool gate_open, Actions& actions);
+  void pause(const Situation& situation, Actions& actions);
+  Duration margin_for_a_stall(const Situation& situation) const;
   Time check_again(const Situation& situation, Actions& actions);
   void finish(Actions& actions);
   Time repeat_grant(Time now, Actions& actions);
@@ -126,6 +130,8 @@ class Source {
   std::optional<Turn> turn_;
   Time no_pause_before_{};
   Time paused_at_{};
+  // How much sooner than usual the watchdog is to end this pause.
+  Duration margin_{};
   std::vector<uint32_t> regrew_in_pause_;
   bool waited_in_pause_ = false;
   std::optional<vm::Stopped> stopped_;

@@ -10,6 +10,8 @@ namespace {
 
 // Undoing a pause costs about a millisecond and waiting in it costs a load. So wait only once undoing has failed.
 constexpr uint32_t kUndoneBeforeWaiting = 2;
+// If that many pauses have had to be undone, the hosts may be slow for good, and need the whole budget.
+constexpr uint32_t kUndoneBeforeNoMargin = 2;
 
 }  // namespace
 
@@ -94,20 +96,33 @@ Time Source::take_turn(const Situation& situation, bool gate_open, Actions& acti
     return situation.now;
   }
   if (!gate_open || !flow_.room_to_pause) return situation.now + host_.tick / 16;
+  pause(situation, actions);
+  return kNever;
+}
 
+void Source::pause(const Situation& situation, Actions& actions) {
   stage_ = Stage::kPausing;
   paused_at_ = situation.now;
   convergence_.on_pause(situation.now);
   regrew_in_pause_.clear();
   tally_.set_predicted_pause_us(to_us(situation.predicted_pause()));
   demand_.urgency = Urgency::kPaused;
-  demand_.pause_transfer = transfer;
-  vm::Pause& pause = *actions.to_vm(attempt_).mutable_pause();
-  pause.set_budget_us(to_us(limits_.pause_budget));
+  demand_.pause_transfer = situation.time_to_send(situation.left());
+  margin_ = margin_for_a_stall(situation);
+  vm::Pause& command = *actions.to_vm(attempt_).mutable_pause();
+  command.set_budget_us(to_us(limits_.pause_budget));
   // A host that is late to run the agent will be late to run the watchdog. A long pause has no time to give it.
   const Duration spare = scaled(limits_.pause_budget, 0.8) - 2 * situation.predicted_pause();
-  pause.set_early_us(to_us(std::max(std::min({host_.lateness, limits_.pause_budget / 3, spare}), Duration::zero())));
-  return kNever;
+  command.set_early_us(to_us(std::max(std::min({host_.lateness, limits_.pause_budget / 3, spare}), margin_)));
+}
+
+// A light pause that has taken half its budget has met a stalled host, and one more stall would break the promise.
+// It is undone then, provided that there is time for another attempt.
+Duration Source::margin_for_a_stall(const Situation& situation) const {
+  const bool can_repeat = situation.age + 2 * flow_.ordinary_rate.time_for(state_size_) < situation.half_time();
+  if (!can_repeat || pauses_undone() >= kUndoneBeforeNoMargin) return {};
+  const Duration spare = scaled(limits_.pause_budget, 0.8) - 4 * situation.predicted_pause();
+  return std::clamp(spare, Duration::zero(), limits_.pause_budget / 3);
 }
 
 void Source::give_turn_back(Actions& actions) {
@@ -117,7 +132,7 @@ void Source::give_turn_back(Actions& actions) {
 Time Source::check_again(const Situation& situation, Actions& actions) {
   const Duration pause = situation.now - paused_at_ + situation.predicted_pause();
   // The first check left a fifth of the budget spare. Some of that may go now, rather than the whole pause.
-  const bool fits = situation.fits(scaled(pause, 0.96)) && devices_.unbelievable().empty();
+  const bool fits = situation.fits(scaled(pause, 0.96) + margin_) && devices_.unbelievable().empty();
   if (fits && readiness_->open()) {
     stage_ = Stage::kStopping;
     stopped_.reset();
@@ -128,8 +143,7 @@ Time Source::check_again(const Situation& situation, Actions& actions) {
   }
 
   const std::optional<Duration> wait = devices_.expected_wait(situation.now);
-  const bool may_wait =
-      readiness_->dialect() == Dialect::kReusable && undone_earlier_ + tally_.pauses_undone() >= kUndoneBeforeWaiting;
+  const bool may_wait = readiness_->dialect() == Dialect::kReusable && pauses_undone() >= kUndoneBeforeWaiting;
   // A wait is chosen, so it leaves more of the budget to a host that is slow to run.
   if (fits && may_wait && wait && situation.fits(scaled(pause + *wait + flow_.round_trip, 1.25))) {
     if (!std::exchange(waited_in_pause_, true)) actions.note("waited_in_pause");

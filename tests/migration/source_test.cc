@@ -113,9 +113,19 @@ TEST_F(SourceTest, KeepsMoreOfTheBudgetForTheGrantOnAHostThatWakesLate) {
   EXPECT_GE(from_us(host.command().give_up().reserve_us()), 120ms);
 }
 
-TEST_F(SourceTest, AsksForAnEarlierWatchdogOnAHostThatIsLateToRun) {
-  host.facts().lateness = 40ms;
+TEST_F(SourceTest, LeavesAThirdOfALightPausesBudgetForAStall) {
   reach_pausing();
+  EXPECT_EQ(from_us(host.command().pause().early_us()), 100ms);
+}
+
+TEST_F(SourceTest, WithNoTimeForAnotherAttemptSetsItsWatchdogEarlierOnlyByTheHostsLateness) {
+  host.facts().lateness = 40ms;
+  reach_all_loaded();
+  host.attempt_is("ARMED");
+  host.wait(30s);
+  host.vm(std::string("devices") + kQuiet);
+  host.peer("ack { number: 1 offset: 100 }");
+  ASSERT_THAT(host.peer("turn { number: 1 }"), ElementsAre("vm pause"));
   EXPECT_EQ(from_us(host.command().pause().early_us()), 40ms);
 }
 
