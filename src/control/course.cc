@@ -12,6 +12,7 @@ namespace baton::control {
 namespace {
 
 using migration::failed_ending;
+using migration::Retry;
 
 constexpr uint32_t kMostChecksumFailures = 4;
 constexpr uint32_t kFewUndonePauses = 6;
@@ -109,7 +110,7 @@ class Steering {
       revisit_in(kLookForHostsEvery);
       return std::nullopt;
     }
-    return failed_ending(v1::REASON_PEER_LOST, true,
+    return failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp,
                          fmt::format("host {} {}", host->name, host->up() ? "restarted" : "became unreachable"),
                          "check that host and its network");
   }
@@ -122,7 +123,8 @@ class Steering {
     std::optional<cluster::Ending> ending = lost(source, attempt.source_run(), destination);
     if (!ending) ending = lost(destination, attempt.destination_run(), source);
     if (!ending && destination && destination->bars > 0 && !record().pinned()) {
-      ending = failed_ending(v1::REASON_NO_CAPACITY, true, fmt::format("host {} is being drained", destination->name));
+      ending = failed_ending(v1::REASON_NO_CAPACITY, Retry::kMayHelp,
+                             fmt::format("host {} is being drained", destination->name));
     }
     if (!ending && age() >= deadline() + kWellPastDeadline) ending = out_of_time();
     if (!ending) return revisit_in(deadline() + kWellPastDeadline - age());
@@ -134,12 +136,12 @@ class Steering {
     if (vm_.attempt().state() != cluster::Attempt::OPEN) return;
     const std::string why = fmt::format("host {} receives slowly, and another has room", vm_.attempt().destination());
     course_.notes.emplace_back("attempt_redirected", why);
-    migration::withdraw_attempt(vm_, failed_ending(v1::REASON_NO_CAPACITY, true, why));
+    migration::withdraw_attempt(vm_, failed_ending(v1::REASON_NO_CAPACITY, Retry::kMayHelp, why));
   }
 
   cluster::Ending out_of_time() {
-    return failed_ending(v1::REASON_DEADLINE, false, fmt::format("it had not moved after {}", to_string(deadline())),
-                         "allow a longer deadline");
+    return failed_ending(v1::REASON_DEADLINE, Retry::kUseless,
+                         fmt::format("it had not moved after {}", to_string(deadline())), "allow a longer deadline");
   }
 
   void count_latest_attempt() {
@@ -198,11 +200,12 @@ class Steering {
 
   // Whether the migration must end before another attempt.
   std::optional<v1::Failure> reason_to_stop() {
-    if (record().cancel()) return failed_ending(v1::REASON_CANCELLED, false, "an operator cancelled it").failure();
+    if (record().cancel())
+      return failed_ending(v1::REASON_CANCELLED, Retry::kUseless, "an operator cancelled it").failure();
     const bool lost_destination = record().pinned() && is_fenced(migration().destination());
     if (lost_destination || is_fenced(vm_.owner()) || vm_.owner() != migration().source()) {
       const std::string& host = lost_destination ? migration().destination() : migration().source();
-      return failed_ending(v1::REASON_PEER_LOST, false, fmt::format("host {} was fenced", host)).failure();
+      return failed_ending(v1::REASON_PEER_LOST, Retry::kUseless, fmt::format("host {} was fenced", host)).failure();
     }
     if (migration().state() == v1::Migration::QUEUED) return std::nullopt;
     if (age() >= deadline()) return migration().has_failure() ? migration().failure() : out_of_time().failure();

@@ -1,30 +1,10 @@
-// Every abort says what was seen, with the figures, and what would help.
+// Joins the rounds, the right of way and the throttle, and decides when to abort. convergence_words.cc says why.
 #include "migration/convergence.h"
 
 #include <fmt/core.h>
 
-#include "migration/ending.h"
-
 namespace baton::migration {
 namespace {
-
-cluster::Ending explain_pause_budget(const Situation& situation, Rate rate) {
-  const Bytes fixed = situation.devices.stop_copy();
-  const Duration pause = situation.least_pause(rate);
-  std::vector<uint32_t> largest;
-  const auto& devices = situation.devices.all();
-  for (uint32_t number = 0; number < devices.size(); ++number) {
-    if (!fixed.none() && devices[number].stop_copy >= fixed / (2 * devices.size())) largest.push_back(number);
-  }
-  return blaming(
-      failed_ending(v1::REASON_PAUSE_BUDGET, false,
-                    fmt::format("{} can be read only once the devices stop; at {}, with a round trip of {}, the pause "
-                                "would take {}, and the budget is {}, less a fifth to spare",
-                                to_string(fixed), to_string(rate), to_string(situation.flow.round_trip),
-                                to_string(pause), to_string(situation.limits.pause_budget)),
-                    fmt::format("allow a pause of {}, or use a faster link", to_string(scaled(pause, 1.5)))),
-      largest);
-}
 
 // Even a pause with nothing to send, and no queue, would overrun.
 bool too_far_for_any_pause(const Situation& situation) {
@@ -49,8 +29,11 @@ bool Convergence::advance(const Situation& situation, bool may_pause, Demand& de
   const bool heavy = situation.flow.round_sent && situation.is_heavy(rounds_.irreducible(situation));
   // What is left is lightest just after a round. Giving the right of way up then could lose it for good.
   const bool for_pause = may_pause && (heavy || situation.flow.has_way);
-  const WaySeeker::Need need{rounds_.wants_way(situation), for_pause, rounds_.sending(), rounds_.take_failure(),
-                             gaps_.missed_one()};
+  const WaySeeker::Need need{.for_rounds = rounds_.wants_way(situation),
+                             .for_pause = for_pause,
+                             .sending = rounds_.sending(),
+                             .round_failed = rounds_.take_failure(),
+                             .gaps_are_short = gaps_.missed_one()};
   seeker_.advance(situation, need, demand, actions);
   // Once it has begun, measuring goes on to the end of the hold.
   const bool doubtful = need.for_rounds || !situation.sure_to_fit();
@@ -100,68 +83,16 @@ void Convergence::set_throttle(Time now, uint32_t percent, Actions& actions) {
 std::optional<cluster::Ending> Convergence::verdict(const Situation& situation) const {
   // A new link's first round trips may have met a queue, so the distance must have stood for a while.
   const bool too_far = too_far_since_ && situation.now - *too_far_since_ >= situation.limits.deadline / 8;
-  const Rate rate = seeker_.pause_rate(situation);
   if ((too_far && situation.past_half_time()) || seeker_.nothing_could_fit(situation))
-    return explain_pause_budget(situation, rate);
+    return explain_pause_budget(situation);
   if (stalled(situation)) return explain_stall(situation);
   // Cleaning up takes a moment, and belongs inside the deadline.
   if (situation.age < situation.limits.deadline - std::min<Duration>(situation.limits.deadline / 50, 250ms)) {
     return std::nullopt;
   }
-  if (seeker_.has_misfit() && !situation.could_fit(rate)) return explain_pause_budget(situation, rate);
-  const std::string why = obstacle(situation);
-  return blaming(failed_ending(v1::REASON_DEADLINE, false,
-                               fmt::format("time ran out after {}: {}", to_string(situation.age),
-                                           why.empty() ? "it was ready, and waiting for the store or its turn" : why),
-                               "allow a longer deadline, or run fewer migrations at once"),
-                 situation.devices.waiting());
-}
-
-cluster::Ending Convergence::explain_stall(const Situation& situation) const {
-  const bool tried = calming_.useless() || rounds_.throttling_failed();
-  const std::string_view throttling = situation.limits.max_throttle_percent == 0 ? "throttling is not allowed"
-                                      : tried                                    ? "slowing the guest did not help"
-                                                                                 : "the allowed throttle is not enough";
-  const auto regrowing = situation.devices.regrown_since(situation.now - detector_.stagnant());
-  if (regrowing.empty() || rounds_.out_of_remedies(situation)) {
-    return failed_ending(v1::REASON_STALLED, false,
-                         fmt::format("the guest dirties at least {} and the link carries {}, so {} is always left; {}",
-                                     to_string(rounds_.dirty_rate()), to_string(situation.flow.pause_rate),
-                                     to_string(situation.left()), throttling),
-                         fmt::format("allow a pause of {} or more throttling, or use a faster link",
-                                     to_string(scaled(situation.predicted_pause(), 1.5))));
-  }
-  const Duration interval =
-      calming_.interval() > Duration::zero() ? calming_.interval() : situation.age / situation.devices.regrowths();
-  const bool several = regrowing.size() > 1;
-  return blaming(
-      failed_ending(v1::REASON_STALLED, false,
-                    fmt::format("{} {} every {} and {} {} to load; {}", name_devices(regrowing),
-                                several ? "regrow in turn" : "regrows", to_string(interval), several ? "take" : "takes",
-                                to_string(situation.devices.longest_load(situation.now)), throttling),
-                    "stop whatever keeps reconfiguring those devices, then migrate again"),
-      regrowing);
-}
-
-std::string Convergence::obstacle(const Situation& situation) const {
-  const std::string left = to_string(situation.left());
-  if (const auto failing = situation.devices.unbelievable(); !failing.empty()) {
-    return fmt::format("the last query of {} failed", name_devices(failing));
-  }
-  if (situation.flow.held_back) {
-    return fmt::format("waiting for its share of the link, with {} left", left);
-  }
-  if (situation.flow.round <= 1 && !situation.flow.round_sent)
-    return fmt::format("copying its state, with {} left", left);
-  if (const auto waiting = situation.devices.waiting(); !waiting.empty()) {
-    return fmt::format(
-        "the destination is still loading initial state for {}; loads take up to {}, and there have "
-        "been {} regrowths",
-        name_devices(waiting), to_string(situation.devices.longest_load(situation.now)), situation.devices.regrowths());
-  }
-  if (situation.fits()) return {};
-  return fmt::format("the {} that is left would take a pause of {}, and the budget is {}", left,
-                     to_string(situation.predicted_pause()), to_string(situation.limits.pause_budget));
+  if (seeker_.has_misfit() && !situation.could_fit(seeker_.pause_rate(situation)))
+    return explain_pause_budget(situation);
+  return explain_deadline(situation);
 }
 
 }  // namespace baton::migration

@@ -18,7 +18,7 @@ class Convergence {
   void on_measured(Time now) { rounds_.on_measured(now); }
   void on_pause(Time now) { gaps_.on_pause(now); }
 
-  // Why to give up now, if it is time to.
+  // Why to abort now, if it is time to.
   std::optional<cluster::Ending> verdict(const Situation& situation) const;
   // In plain words, what precopy has yet to achieve. Empty if nothing.
   std::string obstacle(const Situation& situation) const;
@@ -30,6 +30,8 @@ class Convergence {
   void watch_for_stall(const Situation& situation, bool converged);
   bool stalled(const Situation& situation) const;
   void set_throttle(Time now, uint32_t percent, Actions& actions);
+  cluster::Ending explain_pause_budget(const Situation& situation) const;
+  cluster::Ending explain_deadline(const Situation& situation) const;
   cluster::Ending explain_stall(const Situation& situation) const;
 
   AttemptNumber attempt_;

@@ -144,7 +144,8 @@ Time Custody::advance_attempt(Time now, const Flow& flow, Actions& actions) {
     const bool open = record_holds(destination_->attempt());
     if (!open || record().attempt().state() == cluster::Attempt::ASKED) {
       // Rule 5: a destination that is asked and holds no grant refuses.
-      destination_->drop(failed_ending(v1::REASON_PEER_LOST, true, "no grant arrived from the source"), actions);
+      destination_->drop(failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp, "no grant arrived from the source"),
+                         actions);
     }
     due = destination_->advance(now, actions);
     if (destination_->ending()) kill({}, actions);
@@ -182,8 +183,8 @@ cluster::Change Custody::change(Change::Kind kind, uint64_t attempt) const {
   if (!may_fail_it && kind != Change::RELEASE) return change;
   if (ending_ && attempt == joined_) *change.mutable_ending() = *ending_;
   if (may_fail_it && !change.ending().has_failure()) {
-    change.mutable_ending()->MergeFrom(
-        failed_ending(v1::REASON_PEER_LOST, true, "host " + host_.name.value + " restarted during the attempt"));
+    change.mutable_ending()->MergeFrom(failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp,
+                                                     "host " + host_.name.value + " restarted during the attempt"));
   }
   return change;
 }

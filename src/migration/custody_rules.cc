@@ -12,12 +12,12 @@ namespace {
 std::optional<cluster::Ending> reason_to_refuse(const HostFacts& host, const v1::VmSpec& spec) {
   for (const v1::DeviceGroup& group : spec.devices()) {
     if (group.count() == 0 || std::ranges::count(host.spec.device_models(), group.model()) > 0) continue;
-    return failed_ending(v1::REASON_INCOMPATIBLE, true,
+    return failed_ending(v1::REASON_INCOMPATIBLE, Retry::kMayHelp,
                          fmt::format("{} has no devices of model {}", host.name.value, group.model()),
                          "add a host that has them");
   }
   if (host.processes < host.spec.vm_slots()) return std::nullopt;
-  return failed_ending(v1::REASON_NO_CAPACITY, true,
+  return failed_ending(v1::REASON_NO_CAPACITY, Retry::kMayHelp,
                        fmt::format("all {} slots of {} are taken", host.spec.vm_slots(), host.name.value),
                        "add a host, or free a slot");
 }

@@ -21,7 +21,8 @@ void Destination::on_link_up(uint32_t version) {
 }
 
 void Destination::on_link_down(const std::string& why, Actions& actions) {
-  drop(failed_ending(v1::REASON_PEER_LOST, true, fmt::format("the link from {} went down: {}", source_.value, why),
+  drop(failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp,
+                     fmt::format("the link from {} went down: {}", source_.value, why),
                      "check that host and the network to it"),
        actions);
 }
@@ -37,7 +38,7 @@ void Destination::on_frame(const peer::Frame& frame, Actions& actions) {
   const std::string what = fmt::format("{} sent a frame of kind {} that is out of place or out of bounds",
                                        source_.value, static_cast<int>(frame.kind_case()));
   actions.note("protocol_error", what);
-  drop(failed_ending(v1::REASON_PEER_LOST, true, what), actions);
+  drop(failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp, what), actions);
 }
 
 bool Destination::take_frame(const peer::Frame& frame, Actions& actions) {
@@ -74,7 +75,8 @@ void Destination::on_vm_event(const vm::Event& event, Actions& actions) {
   if (event.has_caught_up() && catching_up_ > 0) --catching_up_;
   if (event.has_verified()) on_verified(event.verified(), actions);
   if (event.corrupt()) {
-    drop(failed_ending(v1::REASON_CHECKSUM, true, event.failed(), "check both hosts' memory and network cards"),
+    drop(failed_ending(v1::REASON_CHECKSUM, Retry::kMayHelp, event.failed(),
+                       "check both hosts' memory and network cards"),
          actions);
   }
   if (event.has_running() && stage_ == Stage::kStarting) {
@@ -103,7 +105,7 @@ void Destination::on_verified(const peer::Seal& seal, Actions& actions) {
   if (stage_ != Stage::kVerifying) return;
   if (seal != finish_->seal()) {
     actions.note("checksum_mismatch");
-    return drop(failed_ending(v1::REASON_CHECKSUM, true,
+    return drop(failed_ending(v1::REASON_CHECKSUM, Retry::kMayHelp,
                               fmt::format("{} holds state with digest {:016x}, and {} had {:016x}", host_.name.value,
                                           seal.digest(), source_.value, finish_->seal().digest()),
                               "check both hosts' memory and network cards"),
@@ -181,7 +183,7 @@ void Destination::on_process_lost(const std::string& trouble, Actions& actions) 
   // Whatever it did, it does no longer, and it never wrote to the journal.
   if (stage_ == Stage::kStarting || stage_ == Stage::kRunning) stage_ = Stage::kPrepared;
   const bool for_lack_of_room = stage_ < Stage::kReceiving;
-  drop(failed_ending(for_lack_of_room ? v1::REASON_NO_CAPACITY : v1::REASON_PEER_LOST, true,
+  drop(failed_ending(for_lack_of_room ? v1::REASON_NO_CAPACITY : v1::REASON_PEER_LOST, Retry::kMayHelp,
                      fmt::format("the VM's process on {} ended: {}", host_.name.value,
                                  trouble.empty() ? "it gave no reason" : trouble)),
        actions);

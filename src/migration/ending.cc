@@ -3,9 +3,9 @@
 
 namespace baton::migration {
 
-cluster::Ending failed_ending(v1::Reason reason, bool retry, std::string detail, std::string advice) {
+cluster::Ending failed_ending(v1::Reason reason, Retry retry, std::string detail, std::string advice) {
   cluster::Ending ending;
-  ending.set_retry(retry);
+  ending.set_retry(retry == Retry::kMayHelp);
   ending.mutable_failure()->set_reason(reason);
   ending.mutable_failure()->set_detail(std::move(detail));
   ending.mutable_failure()->set_advice(std::move(advice));

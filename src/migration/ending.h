@@ -9,8 +9,10 @@
 
 namespace baton::migration {
 
-// `retry`: another attempt might end differently.
-cluster::Ending failed_ending(v1::Reason reason, bool retry, std::string detail, std::string advice = {});
+// Whether another attempt might end differently.
+enum class Retry { kUseless, kMayHelp };
+
+cluster::Ending failed_ending(v1::Reason reason, Retry retry, std::string detail, std::string advice = {});
 cluster::Ending blaming(cluster::Ending ending, const std::vector<uint32_t>& devices);
 
 peer::Abort abort_of(const cluster::Ending& ending);

@@ -19,7 +19,7 @@ constexpr size_t kMaxProvoking = 4096;
 
 cluster::Ending legacy_regrowth_ending(const std::vector<uint32_t>& devices, const HostName& legacy_host) {
   cluster::Ending ending = failed_ending(
-      v1::REASON_LEGACY_REGROWTH, true,
+      v1::REASON_LEGACY_REGROWTH, Retry::kMayHelp,
       fmt::format("{} regrew after the only acknowledgment that {} knows of", name_devices(devices), legacy_host.value),
       fmt::format("upgrade {} to the reusable protocol", legacy_host.value));
   return blaming(std::move(ending), devices);

@@ -43,8 +43,8 @@ constexpr size_t kLargestEnding = 4096;
 
 bool fail_attempt(VmRecord& record, Ending ending) {
   if (ending.ByteSizeLong() > kLargestEnding) {
-    ending = failed_ending(ending.failure().reason(), ending.retry(), "the explanation was too long to keep",
-                           "see the logs of both hosts");
+    ending = failed_ending(ending.failure().reason(), ending.retry() ? Retry::kMayHelp : Retry::kUseless,
+                           "the explanation was too long to keep", "see the logs of both hosts");
   }
   if (ending.failure().reason() == v1::REASON_NONE) ending.mutable_failure()->set_reason(v1::REASON_PEER_LOST);
   end_attempt(record, std::move(ending));
@@ -153,7 +153,7 @@ bool withdraw_attempt(VmRecord& record, Ending ending) {
 }
 
 bool apply_fence(VmRecord& record, const HostName& host) {
-  const Ending fenced = failed_ending(v1::REASON_PEER_LOST, true, "host " + host.value + " was fenced");
+  const Ending fenced = failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp, "host " + host.value + " was fenced");
   bool changed = false;
   if (record.has_attempt() && host.is(record.attempt().destination())) {
     changed = fail_attempt(record, fenced);

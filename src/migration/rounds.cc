@@ -13,7 +13,7 @@ constexpr Duration kFresh = 50ms;
 constexpr uint32_t kFailuresBeforeThrottling = 2;
 constexpr uint32_t kNearMissesBeforeAimingLower = 8;
 
-bool time_is_short(const Situation& situation, Duration until) {
+bool few_rounds_remain(const Situation& situation, Duration until) {
   return until - situation.age < 10 * situation.time_to_send(situation.copyable());
 }
 
@@ -61,7 +61,7 @@ void Rounds::watch_round(const Situation& situation, Actions& actions) {
   }
   // With time for only a few rounds, there is none to make sure that nobody else is in the way.
   const bool losing = situation.flow.way_measured && sent >= round_->size / 4 && gained < sent / 8;
-  if (losing && throttle_ == 0 && !situation.fits() && time_is_short(situation, situation.limits.deadline)) {
+  if (losing && throttle_ == 0 && !situation.fits() && few_rounds_remain(situation, situation.limits.deadline)) {
     escalate(situation, actions);
   }
 }
@@ -153,7 +153,7 @@ void Rounds::begin_round(const Situation& situation, Demand& demand, Actions& ac
     // A path that never sounds free must not put throttling off for good.
     const bool alone = situation.flow.uncontested_holds > *before || situation.age >= situation.limits.deadline / 3;
     // If throttling is not going to help, that must be known by half time.
-    if (alone) failures_alone_ += time_is_short(situation, situation.half_time()) ? kFailuresBeforeThrottling : 1;
+    if (alone) failures_alone_ += few_rounds_remain(situation, situation.half_time()) ? kFailuresBeforeThrottling : 1;
     if (alone && link_is_no_remedy()) escalate(situation, actions);
   }
   round_ = Round{situation.now, situation.copyable(), situation.flow.sent, situation.flow.has_way};

@@ -46,7 +46,7 @@ void Source::on_link_up(uint32_t version) {
 
 void Source::on_link_down(const std::string& why, bool incompatible, Actions& actions) {
   abandoned_ = true;
-  end(failed_ending(incompatible ? v1::REASON_INCOMPATIBLE : v1::REASON_PEER_LOST, true,
+  end(failed_ending(incompatible ? v1::REASON_INCOMPATIBLE : v1::REASON_PEER_LOST, Retry::kMayHelp,
                     fmt::format("the link to {} went down: {}", destination_.value, why),
                     incompatible ? "upgrade the older of the two hosts" : "check that host and the network to it"),
       actions);
@@ -96,7 +96,8 @@ void Source::on_accept(Actions& actions) {
 void Source::on_prepared(const peer::Seal& seal, Actions& actions) {
   if (stage_ != Stage::kFinishing) return;
   if (seal != stopped_->seal()) {
-    return end(failed_ending(v1::REASON_CHECKSUM, true, "the destination prepared a different state"), actions);
+    return end(failed_ending(v1::REASON_CHECKSUM, Retry::kMayHelp, "the destination prepared a different state"),
+               actions);
   }
   stage_ = Stage::kGivingUp;
   vm::GiveUp& give_up = *actions.to_vm(attempt_).mutable_give_up();
@@ -138,7 +139,7 @@ void Source::on_vm_event(Time now, const vm::Event& event, Actions& actions) {
     case vm::Event::kGaveUp:
       return on_gave_up(now, actions);
     case vm::Event::kFailed:
-      return end(failed_ending(v1::REASON_PEER_LOST, true, "on the source, " + event.failed()), actions);
+      return end(failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp, "on the source, " + event.failed()), actions);
     case vm::Event::kRenounced:
       if (stage_ == Stage::kRenouncing) stage_ = Stage::kOver;
       return;
@@ -181,8 +182,8 @@ void Source::on_resumed(Time now, const vm::Resumed& resumed, Actions& actions) 
   const bool too_many = undone >= kMaxUndonePauses || out_of_time;
   if (!too_many && !resumed.attempt_over() && !abandoned_) return;
   cluster::Ending ending =
-      failed_ending(v1::REASON_PAUSE_BUDGET, !too_many, fmt::format("{} pauses had to be undone: {}", undone, cause),
-                    "allow a longer pause");
+      failed_ending(v1::REASON_PAUSE_BUDGET, too_many ? Retry::kUseless : Retry::kMayHelp,
+                    fmt::format("{} pauses had to be undone: {}", undone, cause), "allow a longer pause");
   end(blaming(std::move(ending), regrew_in_pause_), actions);
 }
 
@@ -201,7 +202,7 @@ void Source::on_record(const cluster::Attempt& attempt, Actions& actions) {
   limits_.wary = undone_earlier_ > 0;
   limits_.lost_earlier = from_us(attempt.earlier().guest_lost_us());
   armed_ = attempt.state() == cluster::Attempt::ARMED;
-  if (attempt.cancel()) end(failed_ending(v1::REASON_CANCELLED, false, "an operator cancelled it"), actions);
+  if (attempt.cancel()) end(failed_ending(v1::REASON_CANCELLED, Retry::kUseless, "an operator cancelled it"), actions);
 }
 
 // The destination's word or the record's, whichever comes first, ends the pause as the source sees it.
@@ -212,16 +213,17 @@ void Source::measure_pause(Time now) {
 void Source::on_record_closed(Time now, Actions& actions) {
   measure_pause(now);
   abandoned_ = true;
-  end(failed_ending(v1::REASON_PEER_LOST, true, "the attempt was withdrawn"), actions);
+  end(failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp, "the attempt was withdrawn"), actions);
 }
 
 void Source::on_process_lost(Actions& actions) {
-  end(failed_ending(v1::REASON_PEER_LOST, true, "the VM's process on the source died"), actions);
+  end(failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp, "the VM's process on the source died"), actions);
 }
 
 void Source::protocol_error(std::string_view what, Actions& actions) {
   actions.note("protocol_error", std::string(what));
-  end(failed_ending(v1::REASON_PEER_LOST, true, fmt::format("{} sent {}", destination_.value, what)), actions);
+  end(failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp, fmt::format("{} sent {}", destination_.value, what)),
+      actions);
 }
 
 void Source::end(cluster::Ending ending, Actions& actions) {

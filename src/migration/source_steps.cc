@@ -41,7 +41,7 @@ Time Source::advance(Time now, const Flow& flow, Actions& actions) {
 // The destination hears of the attempt from its own controller, so an offer may come too early.
 Time Source::offer(const Situation& situation, Actions& actions) {
   if (situation.age >= situation.limits.deadline) {
-    end(failed_ending(v1::REASON_DEADLINE, false,
+    end(failed_ending(v1::REASON_DEADLINE, Retry::kUseless,
                       fmt::format("time ran out before {} accepted the VM", destination_.value),
                       "check that host, and its connection to a controller"),
         actions);

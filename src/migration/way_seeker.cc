@@ -1,4 +1,4 @@
-// Hosts that collide give up at random times, and one whose rate is rising holds on. So one of them is left.
+// Hosts that collide let go at random times, and one whose rate is rising holds on. So one of them is left.
 #include "migration/way_seeker.h"
 
 namespace baton::migration {
@@ -56,9 +56,9 @@ bool WaySeeker::waited_in_vain(const Situation& situation, bool sending) {
   if (!wait_) wait_ = Wait{situation.now + shortest + jitter_.below(2 * shortest)};
   if (situation.flow.way_measured && situation.flow.pause_rate.bytes_per_s > 1.2 * wait_->rate.bytes_per_s) {
     wait_->rate = situation.flow.pause_rate;
-    wait_->gives_up_at = std::max(wait_->gives_up_at, situation.now + shortest / 2);
+    wait_->ends_at = std::max(wait_->ends_at, situation.now + shortest / 2);
   }
-  if (situation.now < wait_->gives_up_at) return false;
+  if (situation.now < wait_->ends_at) return false;
   wait_.reset();
   return true;
 }

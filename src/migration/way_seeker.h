@@ -1,4 +1,4 @@
-// When an attempt asks for the right of way (transport/right_of_way.h), when it gives it up, and what it has learned
+// When an attempt asks for the right of way (transport/right_of_way.h), when it lets go, and what it has learned
 // of the pause that the right of way would allow.
 #pragma once
 
@@ -35,7 +35,7 @@ class WaySeeker {
  private:
   // The attempt has the right of way, and nothing to send that brings the pause nearer.
   struct Wait {
-    Time gives_up_at{};
+    Time ends_at{};
     Rate rate;
   };
 

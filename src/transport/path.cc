@@ -123,12 +123,9 @@ std::optional<std::vector<Path::Parcel>> Path::on_received(Time now, const peer:
   in_flight_ -= landed;
   if (timed && !parcels.empty()) {
     lane.trip = now - parcels.back().sent_at;
-    const Duration trip = quickest_trip(now, lane);
-    shortest_trip_ = std::min(shortest_trip_, trip);
     const Duration on_return = received.has_stamp() ? return_queue_.on_answer(now, received.stamp()) : Duration{};
-    Duration on_the_wire = std::max(trip - on_return, base());
-    if (wire) on_the_wire = std::min(on_the_wire, wire->round_trip + meter_.rate().time_for(wire->unsent));
-    adjust_window(landed, parcels.back().saturated, trip, on_the_wire);
+    const Delay delay = measure_delay(quickest_trip(now, lane), on_return, wire, landed);
+    adjust_window(landed, parcels.back().saturated, delay);
     watch_for_foreign_queue(now);
     // On a very slow link the delay is the chunk's own, and resting would only leave the link idle.
     const bool in_crowd = probe_trip_ - base() > (lane.trip - base()) / 3;
@@ -148,26 +145,34 @@ Duration Path::quickest_trip(Time now, const Lane& latest) const {
   return quickest;
 }
 
-// `on_the_wire` is the part of `trip` that is distance, or a queue on the way out.
-void Path::adjust_window(Bytes landed, bool saturated, Duration trip, Duration on_the_wire) {
+Path::Delay Path::measure_delay(Duration trip, Duration on_return, std::optional<Wire> wire, Bytes landed) {
+  shortest_trip_ = std::min(shortest_trip_, trip);
+  // The part of the trip that is distance, or a queue on the way out.
+  Duration outward = std::max(trip - on_return, base());
+  if (wire) outward = std::min(outward, wire->round_trip + meter_.rate().time_for(wire->unsent));
   // A path that rests has few samples, so each counts for more.
   const int smoothing = landed.real() > window_ ? 2 : 8;
-  queueing_ += (on_the_wire - base() - queueing_) / (queueing_ == Duration::zero() ? 1 : smoothing);
+  queueing_ += (outward - base() - queueing_) / (queueing_ == Duration::zero() ? 1 : smoothing);
+
   // One late chunk is more likely a host that was slow to run than a queue.
-  const Duration delay = std::max<Duration>(std::min(trip, std::exchange(last_trip_, trip)), 1us);
-  // The window must also cover the wait for a core, and any queue on the way back. Neither is a reason to back off.
-  Duration distance = base() + foreign_queue_;
-  if (!share_.right_of_way) {
-    distance += std::clamp(delay - on_the_wire, Duration::zero(), kLongestOtherWait * tuning_.slack);
-  }
+  Delay delay{.whole = std::max<Duration>(std::min(trip, std::exchange(last_trip_, trip)), 1us),
+              .unavoidable = base() + foreign_queue_};
+  if (share_.right_of_way) return delay;
+  // Waits for a core, and any queue on the way back.
+  delay.unavoidable += std::clamp(delay.whole - outward, Duration::zero(), kLongestOtherWait * tuning_.slack);
   // A long path's delay varies with its length, and each lost packet adds a round trip to the chunks behind it.
-  if (is_far() && !share_.right_of_way) distance += base() / 3;
-  // On worker threads that wait cannot be told apart, so it is allowed for outright.
+  if (is_far()) delay.unavoidable += base() / 3;
+  return delay;
+}
+
+void Path::adjust_window(Bytes landed, bool saturated, const Delay& delay) {
+  // On worker threads the wait for a core cannot be told apart, so it is allowed for outright.
   const int allowance = channels() > 1 && !share_.right_of_way ? 2 : 1;
-  const double headroom = to_seconds(distance + allowance * share_.ceiling) / to_seconds(delay);
+  const double headroom = to_seconds(delay.unavoidable + allowance * share_.ceiling) / to_seconds(delay.whole);
   const double at_ceiling = window_ * std::min(headroom < 1 && !share_.urgent ? headroom * headroom : headroom, 3.0);
   const double at_share =
-      window_ * to_seconds(distance + allowance * tuning_.slack) / to_seconds(delay) + share_.bytes.real();
+      window_ * to_seconds(delay.unavoidable + allowance * tuning_.slack) / to_seconds(delay.whole) +
+      share_.bytes.real();
   const double target = share_.right_of_way ? at_ceiling : std::min(at_ceiling, at_share);
   if (target > window_ && !saturated) return;
   // Half of the way in each round trip.

@@ -32,8 +32,8 @@ class Path {
   };
 
   struct Parcel {
-    // Which attempt's it is.
-    uint64_t flow = 0;
+    // The scheduler's serial number for its attempt.
+    uint64_t entry = 0;
     std::optional<uint32_t> device;
     bool padding = false;
     Bytes bytes;
@@ -84,10 +84,17 @@ class Path {
     Duration trip = Duration::max();
   };
 
+  // A chunk's round trip, and the part of it that a smaller window would not shorten.
+  struct Delay {
+    Duration whole{};
+    Duration unavoidable{};
+  };
+
   Channel channels() const;
   Duration quickest_trip(Time now, const Lane& latest) const;
   void watch_for_foreign_queue(Time now);
-  void adjust_window(Bytes landed, bool saturated, Duration trip, Duration on_the_wire);
+  Delay measure_delay(Duration trip, Duration on_return, std::optional<Wire> wire, Bytes landed);
+  void adjust_window(Bytes landed, bool saturated, const Delay& delay);
 
   const Tuning& tuning_;
   bool same_site_;

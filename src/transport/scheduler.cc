@@ -39,12 +39,12 @@ void Scheduler::remove(const VmName& vm) {
   std::erase_if(entries_, [&](const auto& entry) { return entry->vm == vm; });
 }
 
-Scheduler::Entry* Scheduler::find(const VmName& vm) {
+Scheduler::Entry* Scheduler::find(const VmName& vm) const {
   const auto found = std::ranges::find_if(entries_, [&](const auto& entry) { return entry->vm == vm; });
   return found == entries_.end() ? nullptr : found->get();
 }
 
-Scheduler::Entry* Scheduler::find(uint64_t serial) {
+Scheduler::Entry* Scheduler::find(uint64_t serial) const {
   const auto found = std::ranges::find_if(entries_, [&](const auto& entry) { return entry->serial == serial; });
   return found == entries_.end() ? nullptr : found->get();
 }
@@ -89,7 +89,7 @@ bool Scheduler::on_received(Time now, LinkId link, const peer::Received& receive
   if (!parcels) return false;
   for (const Path::Parcel& parcel : *parcels) {
     if (!parcel.right_of_way) meter_.on_delivered(now, parcel.sent_at, parcel.bytes, parcel.saturated);
-    Entry* entry = find(parcel.flow);
+    Entry* entry = find(parcel.entry);
     if (!entry) continue;
     Outflow& outflow = entry->outflow;
     if (!parcel.padding) outflow.on_landed(parcel.device, parcel.bytes);
@@ -142,21 +142,27 @@ void Scheduler::weigh_spare_room(Time now, Route& route, Duration queueing) {
   if (youngest != entries_.rend()) (*youngest)->route->spare = false;
 }
 
+// What a pause on that path would get without the right of way.
+Rate Scheduler::ordinary_rate(const Path& path) const {
+  // A pause has the host's whole link, of which this path may have had only half.
+  const Rate link = link_rate();
+  const Rate measured =
+      path.rate().known() ? std::max(path.rate(), std::min(link, Rate{path.rate().bytes_per_s * 2})) : link;
+  // A host of little weight has little of its link, but a pause has the same share wherever it comes from.
+  const Rate by_share = std::min(meter_.best(), Rate::of(tuning_.queued * 2, ceilings_.right_of_way));
+  // An attempt that always has the right of way never measures the ordinary rate again.
+  constexpr double kHostsInACrowd = 16;
+  return std::max({measured, by_share, Rate{way_rate_.bytes_per_s / kHostsInACrowd}});
+}
+
 migration::Flow Scheduler::describe(Time now, const VmName& vm) {
   migration::Flow flow;
   Entry* entry = find(vm);
   if (!entry) return flow;
   entry->outflow.describe(now, tuning_.tick, flow);
   const Path& path = entry->route->path;
-  // A pause has the host's whole link, of which this path may have had only a part.
   const Rate link = link_rate();
-  const Rate whole{path.rate().bytes_per_s * 2};
-  flow.ordinary_rate = path.rate().known() ? std::max(path.rate(), std::min(link, whole)) : link;
-  // A host of little weight has little of its link, but a pause has the same share wherever it comes from.
-  const Rate by_share = Rate::of(tuning_.queued * 2, ceilings_.right_of_way);
-  flow.ordinary_rate = std::max(flow.ordinary_rate, std::min(meter_.best(), by_share));
-  // An attempt that always has the right of way never measures the ordinary rate again.
-  flow.ordinary_rate = std::max(flow.ordinary_rate, Rate{way_rate_.bytes_per_s / 16});
+  flow.ordinary_rate = ordinary_rate(path);
   flow.way_queue = ceilings_.right_of_way;
   flow.has_way = holds_way(*entry);
   flow.way_measured = flow.has_way && contender_->meter.settled();

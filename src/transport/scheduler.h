@@ -44,7 +44,7 @@ class Scheduler {
   // Its destinations, and not its own link, are what keeps it from sending faster.
   bool has_room(Time now) const;
   // It has yet to be added, or was held back at the last pump.
-  bool is_waiting(const VmName& vm) {
+  bool is_waiting(const VmName& vm) const {
     const Entry* entry = find(vm);
     return !entry || entry->held_back;
   }
@@ -98,8 +98,8 @@ class Scheduler {
     Time pressing_since = kNever;
   };
 
-  Entry* find(const VmName& vm);
-  Entry* find(uint64_t serial);
+  Entry* find(const VmName& vm) const;
+  Entry* find(uint64_t serial) const;
   bool holds_way(const Entry& entry) const;
   bool presses(const Entry& entry) const;
   void tend_way(Time now);
@@ -112,6 +112,7 @@ class Scheduler {
   Path::Share share(const Claim& claim, size_t routes) const;
   void serve(Time now, const Claim& claim);
   Rate link_rate() const;
+  Rate ordinary_rate(const Path& path) const;
   Duration shortest_served_queue() const;
 
   const Tuning& tuning_;
@@ -120,7 +121,7 @@ class Scheduler {
   hypervisor::Hypervisor& hypervisor_;
 
   std::map<LinkId, Route> routes_;
-  // In the order of `since`.
+  // In the order of `due`.
   std::vector<std::unique_ptr<Entry>> entries_;
   uint64_t serials_ = 0;
   // Of the last several attempts.

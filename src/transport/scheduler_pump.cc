@@ -56,7 +56,8 @@ void Scheduler::tend_way(Time now) {
     }
     if (!entry) return;
     entry->last_contended = now;
-    contender_ = Contender{entry->serial, entry->outflow.demand().way_ticket, false, RateMeter{40 * tuning_.slack}};
+    contender_ = Contender{
+        .serial = entry->serial, .ticket = entry->outflow.demand().way_ticket, .meter = RateMeter{40 * tuning_.slack}};
     way_.contend(now, entry->outflow.demand().patience);
     stirred_.push_back(entry->vm);
   }
@@ -171,12 +172,12 @@ Path::Share Scheduler::share(const Claim& claim, size_t routes) const {
   const Bytes wanted{static_cast<uint64_t>(tuning_.queued.real() * (urgent ? 2 : weight_))};
   const Bytes measured = urgent ? std::max(meter_.rate(), meter_.best()).in(ceiling / 2) : meter_.rate().in(ceiling);
   const Bytes affordable = meter_.rate().known() ? measured : tuning_.queued / 4;
-  return {std::min(wanted, affordable) / routes + Bytes{1},
-          ceiling,
-          urgent,
-          presses(*claim.entry),
-          meter_.rate() > tuning_.one_thread,
-          routes > 1 && !urgent && !claim.entry->route->spare};
+  return {.bytes = std::min(wanted, affordable) / routes + Bytes{1},
+          .ceiling = ceiling,
+          .urgent = urgent,
+          .right_of_way = presses(*claim.entry),
+          .busy_host = meter_.rate() > tuning_.one_thread,
+          .in_company = routes > 1 && !urgent && !claim.entry->route->spare};
 }
 
 void Scheduler::serve(Time now, const Claim& claim) {
@@ -200,7 +201,8 @@ void Scheduler::serve(Time now, const Claim& claim) {
     frame.set_vm(entry.vm.value);
     frame.set_attempt(entry.attempt.value);
     const auto device = chunk.has_device() ? std::optional{chunk.device()} : std::nullopt;
-    const Channel channel = path.on_sent({entry.serial, device, padding, Bytes{chunk.bytes()}, now});
+    const Channel channel = path.on_sent(
+        {.entry = entry.serial, .device = device, .padding = padding, .bytes = Bytes{chunk.bytes()}, .sent_at = now});
     peers_.send_chunk(entry.link, channel, std::move(frame));
   }
   if (had_work && !entry.outflow.has_work(Scope::kEverything)) stirred_.push_back(entry.vm);

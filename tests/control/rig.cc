@@ -95,7 +95,9 @@ void Rig::complete(const std::string& vm) {
 }
 
 void Rig::fail(const std::string& vm, v1::Reason reason, bool retry) {
-  host(record(vm).owner()).change(vm, cluster::Change::CLOSE, migration::failed_ending(reason, retry, "as told"));
+  const auto ending =
+      migration::failed_ending(reason, retry ? migration::Retry::kMayHelp : migration::Retry::kUseless, "as told");
+  host(record(vm).owner()).change(vm, cluster::Change::CLOSE, ending);
   wait(kSettle / 2);
 }
 
