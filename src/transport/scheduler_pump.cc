@@ -107,8 +107,11 @@ std::vector<Scheduler::Claim> Scheduler::claims() {
     // State that may regrow waits until the attempt's turn is near: what is replaced before it is read costs nothing.
     // Within a long turn it waits behind memory too, most of which never changes.
     const Bytes soon = link_rate().in(demand.lead + 250 * tuning_.slack);
-    const bool first_round = demand.urgency == Urgency::kFirstRound;
-    const bool near = outflow.begun() || ahead <= soon;
+    // What takes only a moment does not wait for its turn.
+    const bool brief = outflow.round_left() <= tuning_.worthwhile_burst;
+    const Urgency urgency = brief ? std::min(demand.urgency, Urgency::kLaterRound) : demand.urgency;
+    const bool first_round = urgency == Urgency::kFirstRound;
+    const bool near = brief || outflow.begun() || ahead <= soon;
     if (!first_round || outflow.memory_left() <= (near ? soon : Bytes{})) outflow.release_devices();
     if (first_round) ahead += outflow.round_left();
     const Scope initial = near ? Scope::kInitial : Scope::kScouts;
@@ -120,7 +123,7 @@ std::vector<Scheduler::Claim> Scheduler::claims() {
     } else if (!paused && outflow.has_work(initial)) {
       claims.push_back({entry.get(), outflow.flooding() ? Urgency::kFlooding : Urgency::kInitial, initial});
     } else if (!entry->held_back && outflow.has_work(Scope::kEverything)) {
-      claims.push_back({entry.get(), demand.urgency, Scope::kEverything, !near});
+      claims.push_back({entry.get(), urgency, Scope::kEverything, !near});
     }
   }
   std::ranges::stable_sort(claims, {}, &Claim::urgency);

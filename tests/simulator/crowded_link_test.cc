@@ -30,6 +30,17 @@ TEST(CrowdedLink, AShortDeadlineDoesNotWaitBehindOlderMigrationsThatHaveTimeToSp
   stage.expect_completed(kVms);
 }
 
+TEST(CrowdedLink, AVmThatNeedsOnlyAMomentDoesNotWaitForItsTurn) {
+  Scenario scenario = crowded_link();
+  scenario.vms[0].spec.set_memory_bytes((32_KiB).count());
+  Stage stage(scenario, /*seed=*/1);
+  for (int i = 1; i < kVms; ++i) stage.people.migrate(vm_name(i));
+  stage.world.run_for(1s);
+  stage.people.migrate(vm_name(0));
+  stage.world.run_for(1s);
+  EXPECT_EQ(stage.world.records.vms.at(vm_name(0).value).owner(), host_name(1));
+}
+
 TEST(CrowdedLink, AHostSendsAtFullSpeedWhileItReceives) {
   const Rate link = Rate::of(6_MiB, 1s);
   Scenario scenario{.fleet = {.racks = 1, .controllers = 1}};
