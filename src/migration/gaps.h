@@ -9,7 +9,7 @@ class Gaps {
  public:
   // `may_pause`: a gap could be used, if the rest were ready.
   void observe(const Situation& situation, bool may_pause) {
-    if (last_at_ == Time{}) last_at_ = situation.now;
+    if (last_at_ == Time{}) last_at_ = watched_since_ = situation.now;
     if (std::exchange(usable_, situation.answered && may_pause) && !situation.answered) {
       first_missed_at_ = std::min(first_missed_at_, situation.now);
     }
@@ -32,6 +32,8 @@ class Gaps {
   bool missed_one() const { return missed_one_; }
   // There has been none for long, and for longer than between any two so far.
   bool have_ceased(const Situation& situation) const {
+    // An attempt that began late is owed nearly as long a look as one that began on time.
+    if (situation.now - watched_since_ < scaled(situation.limits.deadline, 0.4)) return false;
     return situation.now - last_at_ >= std::max(situation.limits.deadline / 4, scaled(spacing_, 1.5));
   }
 
@@ -39,6 +41,7 @@ class Gaps {
   // A spell too short to get a turn in is no gap. It counts once it outlasts the shortest pause, or has held a pause.
   Time counts_from_ = kNever;
   bool open_ = false;
+  Time watched_since_{};
   Time last_at_{};
   uint32_t regrowths_ = 0;
   Duration spacing_{};
