@@ -53,3 +53,18 @@ with no timeout. Made to join at once, two members hung like this in 1 of 6 trie
 report that timed out counted as nobody ahead in line; now it counts as somebody. Turns are only a matter of patience,
 though, so a joiner also gives up on an etcd that does not serve in 20 s. It allows twice as long each time, since copying
 a large database may take any time.
+
+## A starved member never finished a handshake
+
+Under ThreadSanitizer at a load of 280 on 12 cores, a member took 40 s to rejoin. Its survey gave each question 1 s, and
+dropped the connection of any that failed. `slow_handshake_test.cc` holds each of a joiner's new connections back for 2 s:
+
+| | The member joins |
+| --- | --- |
+| As it was | Not in 2 minutes |
+| The survey drops only a connection that is broken | Not in 40 s: the join gave its own new connection 1.5 s, and started over |
+| And the join's first call has 10 s. **Kept** | In ten runs of ten, which took 5.0 to 5.4 s each |
+
+We had guessed only the first cause. Dropping connections had one use: after a partition, a new one does not wait out
+TCP's backoff. A `TCP_USER_TIMEOUT` of 1 s keeps that, since a starved machine's kernel still acknowledges in time.
+Towards an address that drops every packet, `strace` shows a new attempt each second.

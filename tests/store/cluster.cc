@@ -42,9 +42,9 @@ EtcdStore::Options Cluster::options() const {
   return options;
 }
 
-void Cluster::start(size_t member) {
+void Cluster::start(size_t member, const std::vector<member::Address>& members) {
   std::string all;
-  for (const member::Address& each : members_) {
+  for (const member::Address& each : members) {
     absl::StrAppend(&all, all.empty() ? "" : ",", each.name, "=", each.for_clients(), ":", each.peer_port);
   }
   const std::string& name = members_[member].name;

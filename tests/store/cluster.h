@@ -24,7 +24,9 @@ class Cluster {
   std::filesystem::path disk(size_t member) const { return scratch_.path() / members_[member].name; }
   EtcdStore::Options options() const;
 
-  void start(size_t member);
+  void start(size_t member) { start(member, members_); }
+  // With a `--members` of its own.
+  void start(size_t member, const std::vector<member::Address>& members);
   void start_all();
   // These reach both the supervisor and its etcd.
   void signal(size_t member, int signal) const;

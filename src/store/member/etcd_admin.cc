@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kQuestionTimeout = 500ms;
 constexpr Duration kChangeTimeout = 1500ms;
+// A new channel's first call waits for the handshake too, which takes a starved machine seconds.
+constexpr Duration kFirstCallTimeout = 10s;
 
 struct Within : grpc::ClientContext {
   explicit Within(Duration timeout) { set_deadline(std::chrono::system_clock::now() + timeout); }
@@ -32,6 +34,10 @@ std::shared_ptr<grpc::Channel> eager_channel(const std::string& address, const s
   grpc::ChannelArguments arguments;
   arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
   arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 100);
+  // With keepalives on, however rare, gRPC makes their timeout the socket's TCP_USER_TIMEOUT. A starved server's
+  // kernel still acknowledges in time. Across a partition it does not, and TCP's backoff would outlast the partition.
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, 3'600'000);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 1000);
   return security::connect(address, server_name, credentials, arguments);
 }
 
@@ -55,7 +61,7 @@ size_t EtcdAdmin::count_members() {
 
 std::vector<std::string> EtcdAdmin::replace_member(const std::string& peer_url) {
   etcdserverpb::MemberListResponse list;
-  require(cluster_.MemberList(Within{kChangeTimeout}.get(), {}, &list), "list the members");
+  require(cluster_.MemberList(Within{kFirstCallTimeout}.get(), {}, &list), "list the members");
   for (const etcdserverpb::Member& member : list.members()) {
     if (!is_at(member, peer_url)) continue;
     etcdserverpb::MemberRemoveRequest remove;

@@ -11,7 +11,7 @@ namespace baton::member {
 Reports::Reports(const Members& members, const std::filesystem::path& certificates,
                  std::shared_ptr<grpc::ChannelCredentials> credentials)
     : secure_(!certificates.empty()), credentials_(std::move(credentials)) {
-  for (const Address& other : members.others) peers_.push_back({other.for_reports(), nullptr});
+  for (const Address& other : members.others) peers_.push_back({.address = other.for_reports()});
   grpc::ServerBuilder builder;
   builder.AddListeningPort(members.self.for_reports(), security::server_credentials(certificates));
   builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
@@ -38,7 +38,8 @@ grpc::Status Reports::GetReport(grpc::ServerContext* context, const GetReportReq
 }
 
 void Reports::connect(Peer& peer) {
-  peer.stub = Member::NewStub(eager_channel(peer.address, security::kStoreName, credentials_));
+  peer.channel = eager_channel(peer.address, security::kStoreName, credentials_);
+  peer.stub = Member::NewStub(peer.channel);
 }
 
 Survey Reports::survey() {
@@ -64,8 +65,9 @@ Survey Reports::survey() {
   Survey survey;
   for (size_t i = 0; i < calls.size(); ++i) {
     survey.push_back(calls[i].status.ok() ? std::optional{calls[i].report} : std::nullopt);
-    // Between surveys nothing drives a broken channel's attempts to reconnect.
-    if (!calls[i].status.ok()) peers_[i].stub.reset();
+    // Between surveys nothing drives a broken channel's attempts to reconnect. One that is only slow is kept, since
+    // a new handshake would be no faster.
+    if (peers_[i].channel->GetState(false) == GRPC_CHANNEL_TRANSIENT_FAILURE) peers_[i].stub.reset();
   }
   return survey;
 }

@@ -28,6 +28,7 @@ class Reports final : private Member::Service {
  private:
   struct Peer {
     std::string address;
+    std::shared_ptr<grpc::Channel> channel;
     std::unique_ptr<Member::Stub> stub;
   };
 

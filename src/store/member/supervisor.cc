@@ -101,10 +101,10 @@ void Supervisor::found(const Survey& survey) {
 
 void Supervisor::join(const Address& through) {
   enter(Report::JOINING);
-  join_by_ = now() + join_patience_;
   log::info("joining", {{"through", through.name}});
   EtcdAdmin other{through.for_clients(), credentials_};
   start_etcd(other.replace_member(settings_.url(members_.self.for_peers())));
+  join_by_ = now() + join_patience_;
 }
 
 void Supervisor::start_etcd(const std::vector<std::string>& peer_urls) {
