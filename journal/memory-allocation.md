@@ -45,3 +45,21 @@ three processes map each file and cleanup is waited for.
 
 **What is left.** In one run of `giant.toml`, the destination's devices spent 89 CPU seconds in the kernel clearing cold
 pages, against 15 s for all of the devices' copying and hashing on both hosts.
+
+## In a container
+
+Admission went by `MemAvailable`, which in a container is the whole machine's. It now also reads the limit of its cgroup
+and of each above it (`sim/available_memory.cc`). The risk was to refuse VMs that ran well before, so three simpler rules
+were turned down, on paper:
+
+| Rule | Why not |
+| --- | --- |
+| The limit less the cgroup's usage | Usage includes caches. One cgroup here used 833 MiB, of which 813 was page cache, half of it on the active list |
+| A VM's whole size, as for the machine | A cgroup is never charged for zero pages that nobody touches |
+| Leave swap out, as for the machine | The kernel kills only once the cgroup's swap is used up too |
+
+The agent may not read how a VM will behave, so it cannot say how much of what it has promised is zero pages. A new VM takes
+the others to be like itself. A full one that arrives among sparse ones can therefore be refused until they have landed.
+
+The tests write the kernel's files by hand. With a limit of 1 MB faked in a mount namespace, `smoke.toml` passed before
+and now has its VMs refused; with 1 GB it passes. No run has been made under a limit that the kernel enforced.

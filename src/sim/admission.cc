@@ -1,9 +1,6 @@
-// Goes by the kernel's own estimate of what it could give without swapping.
+// A VM's whole size must fit the machine. A cgroup is charged only for pages that are touched, so zero pages are free.
 #include "sim/admission.h"
 
-#include <fstream>
-#include <limits>
-#include <optional>
 #include <stdexcept>
 
 #include "hypervisor/shape.h"
@@ -11,24 +8,27 @@
 namespace baton::sim {
 namespace {
 
-std::optional<Bytes> available_memory() {
-  std::ifstream meminfo("/proc/meminfo");
-  std::string name;
-  for (uint64_t kib = 0; meminfo >> name >> kib; meminfo.ignore(std::numeric_limits<int>::max(), '\n')) {
-    if (name == "MemAvailable:") return 1_KiB * kib;
-  }
-  return std::nullopt;
+Bytes share_of(Bytes bytes, double fraction) {
+  return fraction > 0 ? Bytes{static_cast<uint64_t>(bytes.real() * std::min(fraction, 1.0))} : Bytes{};
+}
+
+void require(Bytes wanted, Bytes promised, std::optional<Bytes> available, const std::string& whose) {
+  if (!available || wanted + promised <= *available) return;
+  const std::string others = promised.none() ? "" : ", and " + to_string(promised) + " is promised to other VMs";
+  throw std::runtime_error("cannot allocate " + to_string(wanted) + " for the VM, since " + whose + " has " +
+                           to_string(*available) + " available" + others + "; free some memory or use another host");
 }
 
 }  // namespace
 
-void check_room_for(const v1::VmSpec& spec, Bytes promised) {
-  const Bytes wanted = hypervisor::state_size(spec);
-  const std::optional<Bytes> available = available_memory();
-  if (!available || wanted + promised <= *available) return;
-  const std::string others = promised.none() ? "" : ", and " + to_string(promised) + " is promised to other VMs";
-  throw std::runtime_error("cannot allocate " + to_string(wanted) + " for the VM, since the host has " +
-                           to_string(*available) + " available" + others + "; free some memory or use another host");
+void check_room_for(const v1::VmSpec& spec, Bytes promised, const AvailableMemory& available) {
+  const Bytes whole = hypervisor::state_size(spec);
+  require(whole, promised, available.machine, "the host");
+
+  const Bytes touched = whole - share_of(Bytes{spec.memory_bytes()}, spec.behaviour().zero_fraction());
+  // The agent cannot know how much of the others is zero pages, so they are taken to be like this one.
+  require(touched, share_of(promised, touched.real() / std::max(whole.real(), 1.0)), available.cgroup,
+          "the host's cgroup");
 }
 
 }  // namespace baton::sim

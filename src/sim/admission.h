@@ -2,12 +2,12 @@
 // another VM's.
 #pragma once
 
-#include "base/units.h"
 #include "baton/v1/spec.pb.h"
+#include "sim/available_memory.h"
 
 namespace baton::sim {
 
 // `promised` is what other VMs are about to take. Throws std::runtime_error, with a reason for the operator.
-void check_room_for(const v1::VmSpec& spec, Bytes promised);
+void check_room_for(const v1::VmSpec& spec, Bytes promised, const AvailableMemory& available);
 
 }  // namespace baton::sim

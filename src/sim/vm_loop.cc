@@ -82,7 +82,7 @@ void VmLoop::on_command(const vm::Command& command) {
 }
 
 void VmLoop::on_start(const vm::Start& start, Bytes promised) {
-  check_room_for(start.spec(), promised);
+  check_room_for(start.spec(), promised, available_memory());
   VmState& state = machine_.emplace(identity_, start.spec(), start.epoch()).state();
   wire::Handover point;
   *point.mutable_fold() = replay_journal(state.fold_rules(), start.journal());
@@ -101,7 +101,7 @@ void VmLoop::on_start(const vm::Start& start, Bytes promised) {
 
 void VmLoop::on_receive(uint64_t attempt, const vm::Receive& receive, Bytes promised) {
   arriving_by_ = attempt;
-  check_room_for(receive.spec(), promised);
+  check_room_for(receive.spec(), promised, available_memory());
   machine_.emplace(identity_, receive.spec(), receive.epoch());
   destination_.emplace(*machine_, agent_, attempt);
 }

@@ -2,7 +2,7 @@ baton_library(sim_test_support SOURCES specs.cc USES baton_sim protobuf::libprot
 target_include_directories(sim_test_support PUBLIC ${PROJECT_SOURCE_DIR})
 
 baton_test(sim_test
-  SOURCES journal_test.cc schedule_test.cc state_test.cc stream_test.cc
+  SOURCES cgroup_test.cc journal_test.cc schedule_test.cc state_test.cc stream_test.cc
   USES sim_test_support)
 
 baton_test(sim_process_test

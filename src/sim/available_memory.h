@@ -1,0 +1,21 @@
+// How much more memory Linux would let this process and its children have.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "base/units.h"
+
+namespace baton::sim {
+
+struct AvailableMemory {
+  // The kernel's own estimate of what it could give without swapping.
+  std::optional<Bytes> machine;
+  // Until the tightest of its cgroups would kill for memory. Nothing if none has a limit that can be read.
+  std::optional<Bytes> cgroup;
+};
+
+// Reads `proc` and `sys` in `root`.
+AvailableMemory available_memory(const std::filesystem::path& root = "/");
+
+}  // namespace baton::sim
