@@ -24,14 +24,15 @@ constexpr Duration kWeightLasts = 5s;
 }  // namespace
 
 // gRPC answers every message with a window update, so a controller pays to hear each heartbeat that it sends, too.
-// The limits are the slowest with which all the hosts of a paused controller have called another within 6 s.
+// The limits are the slowest with which all the hosts of a paused controller have called another within 5.5 s.
+// The first of them calls after the silence less a heartbeat, and greeting them all takes most of 10 s.
 Pulse Pulse::for_fleet(size_t hosts, bool busy) {
   const Duration brisk = std::clamp(from_ms(hosts), Duration{500ms}, Duration{2s});
   const Duration heartbeat = busy ? brisk : std::clamp(from_us(hosts * 100), brisk, Duration{4s});
   const Duration idle = std::clamp(from_ms(hosts * 2), heartbeat, Duration{10s});
   const auto missed = [](Duration interval) { return 1200ms + scaled(interval, 1.6); };
   return {.heartbeat = heartbeat,
-          .silence = std::min(missed(heartbeat), heartbeat + 2s),
+          .silence = std::min<Duration>({missed(heartbeat), heartbeat + 2s, 5500ms}),
           .spread = std::min<Duration>(from_us(hosts * 200), 4s),
           .idle = idle,
           .patience = missed(idle)};
@@ -164,6 +165,8 @@ bool Sessions::redirect(Session& session, bool anywhere) {
   const v1::HostSpec& spec = session.hello.spec();
   const auto* home = anywhere ? membership_.best_colleague(spec.rack()) : membership_.better_home(spec.rack());
   if (!home) return false;
+  // Its handshake is paid for, and at home it would join the crowd for another.
+  if (!anywhere && session.hello.run() != 0 && context_.now() < takeover_until_) return false;
   const auto [last, first] = redirected_.try_emplace(spec.name(), context_.now());
   if (!first && !anywhere && context_.now() < last->second + kRedirectAgainAfter) return false;
   last->second = context_.now();
@@ -202,6 +205,10 @@ void Sessions::on_woken() {
 }
 
 void Sessions::on_shards_changed() {
+  if (const size_t before = std::exchange(live_controllers_, membership_.live()); live_controllers_ < before) {
+    const Pulse pulse = Pulse::for_fleet(context_.fleet.hosts().size());
+    takeover_until_ = context_.now() + 2 * (pulse.silence + pulse.spread);
+  }
   guests_.clear();
   for (const auto& [name, session] : by_host_) {
     if (!membership_.serves(session->host->spec().rack())) guests_.insert(name);

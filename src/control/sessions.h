@@ -104,6 +104,9 @@ class Sessions : public Fleet::Listener {
   std::vector<SessionId> with_unsent_;
   Time hellos_from_ = Time::min();
   Time last_healthy_;
+  size_t live_controllers_ = 0;
+  // A lost controller's hosts may still be calling until then.
+  Time takeover_until_ = Time::min();
   Alarm flush_;
   Alarm rebalance_;
 };

@@ -1,6 +1,10 @@
 // Backoff scales with the heartbeat that controllers ask for, which they lengthen as the fleet grows.
 #include "host/session.h"
 
+#include <algorithm>
+
+#include "base/check.h"
+
 namespace baton::host {
 
 Session::Session(const Options& options, Controllers& controllers, Controllers::Listener& listener)
@@ -8,7 +12,10 @@ Session::Session(const Options& options, Controllers& controllers, Controllers::
       controllers_(controllers),
       listener_(listener),
       jitter_(options.instance),
-      next_address_(jitter_.number()) {}
+      in_turn_(options.controllers) {
+  BATON_CHECK(!in_turn_.empty());
+  std::ranges::rotate(in_turn_, in_turn_.begin() + static_cast<ptrdiff_t>(jitter_.number() % in_turn_.size()));
+}
 
 void Session::on_message(Time now, const cluster::ControllerMessage& message) {
   if (message.has_redirect()) {
@@ -42,16 +49,16 @@ void Session::keep_pace(uint32_t heartbeat_ms, uint32_t silence_ms) {
 
 void Session::on_lost(Time now, Duration spread_already) {
   controllers_.disconnect();
-  // A lost controller's hosts all call at once, and a call that timed out may have met such a crowd. A host that
-  // stayed away for longer than the spread would be called unreachable.
-  const Duration crowd = attached() ? spread_ - spread_already : spread_ * std::min(timeouts_, 1U);
+  // A lost controller's hosts would all call at once. Calls that then time out do so as far apart as they began.
+  const Duration crowd = attached() ? spread_ - spread_already : Duration::zero();
   state_ = State::kWaiting;
   const Duration longest = std::max(crowd, heartbeat_every_ / 16 * (1 << std::min(failures_++, 4U)));
   due_ = now + jitter_.below(longest);
 }
 
 Time Session::advance(Time now) {
-  if (now >= due_ && state_ == State::kCalling && silences_left_-- > 1) {
+  if (now >= due_ && state_ == State::kCalling && silences_left_ > 1) {
+    --silences_left_;
     // A controller that lost power and came back has forgotten the call, and says so only when it is sent something.
     cluster::HostMessage nudge;
     nudge.mutable_heartbeat();
@@ -68,11 +75,8 @@ Time Session::advance(Time now) {
 }
 
 void Session::call(Time now) {
-  const auto in_turn = [&] { return options_.controllers[next_address_++ % options_.controllers.size()]; };
-  std::string address = preferred_.empty() ? in_turn() : std::exchange(preferred_, {});
-  // Calling a paused controller again would cost a whole silence.
-  if (address == address_) address = in_turn();
-  address_ = address;
+  const std::string address = preferred_.empty() ? in_turn_.front() : std::exchange(preferred_, {});
+  std::ranges::stable_partition(in_turn_, [&](const std::string& other) { return other != address; });
   state_ = State::kCalling;
   // A host that has never been welcomed does not know how big a crowd it is calling with.
   silences_left_ = run_.value == 0 ? 1 << std::min(timeouts_, 3U) : 1;

@@ -41,9 +41,8 @@ class Session {
   State state_ = State::kWaiting;
   // When to call, or else to stop waiting for the controller.
   Time due_{};
-  size_t next_address_;
-  // The controller that it is calling, or is attached to.
-  std::string address_;
+  // The one that it called longest ago is first. Calling a paused controller again would cost a whole call.
+  std::vector<std::string> in_turn_;
   // The next to call: where it was redirected, or else the fallback that its controller named.
   std::string preferred_;
   uint32_t failures_ = 0;

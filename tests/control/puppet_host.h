@@ -12,6 +12,7 @@ class PuppetHost {
  public:
   PuppetHost(Rig& rig, v1::HostSpec spec);
 
+  void call(Node& controller);
   void send(const cluster::HostMessage& message);
   // For the VM's latest attempt.
   void change(const std::string& vm, cluster::Change::Kind kind, const cluster::Ending& ending = {});
@@ -43,7 +44,6 @@ class PuppetHost {
   journal::Appended last_append;
 
  private:
-  void call(Node& controller);
   void beat();
   void on_view(const cluster::RecordView& view);
 

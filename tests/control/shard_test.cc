@@ -49,6 +49,22 @@ TEST_F(ShardTest, ADeadControllersRacksAreTakenOverAndGivenBackWhenItReturns) {
   EXPECT_EQ(host_writes_, 0);
 }
 
+TEST_F(ShardTest, AHostThatCallsDuringATakeoverIsServedWhereItCallsAndSentHomeAfterwards) {
+  PuppetHost& caller = host("h0");
+  Node& home = *caller.node;
+  other_than(home).kill();
+  Node& other = other_than(home);
+  wait(2s);
+  caller.on_lost();
+  caller.call(other);
+  wait(500ms);
+  EXPECT_TRUE(caller.attached);
+  EXPECT_EQ(caller.node, &other);
+  wait(5s);
+  EXPECT_EQ(caller.node, &home);
+  EXPECT_EQ(host_writes_, 0);
+}
+
 TEST(Pulse, EveryHostCallsAnotherControllerWithinSixSecondsOfItsOwnFallingSilent) {
   for (const size_t hosts : {1, 1000, 10'000, 25'000, 40'000, 400'000}) {
     for (const bool busy : {false, true}) {

@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 namespace baton::host {
 namespace {
 
@@ -16,27 +18,62 @@ struct Calls final : Controllers, Controllers::Listener {
   std::vector<std::string> made;
 };
 
-TEST(Session, CallsTheFallbackAsSoonAsTheSilenceThatItWasToldOfHasPassed) {
-  const Options options{.controllers = {"first"}};
+// A host of a large fleet, attached to the first controller that it called, which then falls silent.
+struct Abandoned {
+  explicit Abandoned(uint64_t instance) : options{.controllers = {"a", "b", "c", "d"}, .instance = instance} {
+    session.advance(now);
+    cluster::ControllerMessage message;
+    message.mutable_welcome()->set_run(1);
+    session.on_message(now, message);
+    cluster::ControllerHeartbeat& heartbeat = *message.mutable_heartbeat();
+    heartbeat.set_heartbeat_ms(4000);
+    heartbeat.set_silence_ms(6000);
+    heartbeat.set_spread_ms(4000);
+    heartbeat.set_fallback(fallback());
+    session.on_message(now, message);
+  }
+
+  std::string fallback() const { return calls.made.front() == "a" ? "b" : "a"; }
+
+  void wait(Duration time) {
+    const Time end = now + time;
+    while (now < end) now = std::min(session.advance(now), end);
+    session.advance(now);
+  }
+
+  const Options options;
   Calls calls;
   Session session{options, calls, calls};
-  const Time start{1h};
-  session.advance(start);
-  cluster::ControllerMessage message;
-  message.mutable_welcome()->set_run(1);
-  session.on_message(start, message);
-  cluster::ControllerHeartbeat& heartbeat = *message.mutable_heartbeat();
-  heartbeat.set_heartbeat_ms(4000);
-  heartbeat.set_silence_ms(6000);
-  heartbeat.set_spread_ms(4000);
-  heartbeat.set_fallback("second");
-  session.on_message(start, message);
+  Time now{1h};
+};
 
-  session.advance(start + 5900ms);
-  EXPECT_TRUE(session.attached());
-  session.advance(start + 6s);
-  session.advance(start + 6300ms);
-  EXPECT_EQ(calls.made.back(), "second");
+constexpr uint64_t kHosts = 100;
+
+TEST(Session, CallsTheFallbackAsSoonAsTheSilenceThatItWasToldOfHasPassed) {
+  Abandoned host{0};
+  host.wait(5900ms);
+  EXPECT_TRUE(host.session.attached());
+  host.wait(400ms);
+  EXPECT_EQ(host.calls.made.back(), host.fallback());
+}
+
+TEST(Session, CallsTheControllerThatItLostOnlyAfterEveryOther) {
+  for (uint64_t instance = 0; instance < kHosts; ++instance) {
+    Abandoned host{instance};
+    host.wait(2min);
+    const std::vector<std::string>& made = host.calls.made;
+    ASSERT_GE(made.size(), 5);
+    ASSERT_EQ(std::set(made.begin(), made.begin() + 4).size(), 4);
+    ASSERT_EQ(made[4], made[0]);
+  }
+}
+
+TEST(Session, CallsAnotherPromptlyOnceItHasWaitedOutACall) {
+  for (uint64_t instance = 0; instance < kHosts; ++instance) {
+    Abandoned host{instance};
+    host.wait(6s + 10s + 1s);
+    ASSERT_EQ(host.calls.made.size(), 3);
+  }
 }
 
 }  // namespace
