@@ -50,7 +50,7 @@ open an `at_once` drain's later attempts more slowly. On fast links it is the ke
 | `drain-2000`: no pause over 300 ms, and a p99 of 100; `giant`: 1.5 times the floor | In one run of six each: 330 and 195 ms; 1.71. The other five met them | The virtual machine's cores were being taken away just then, which we take for the cause ([baseline.md](baseline.md)). End light pauses at half the budget, to leave more for such a stall |
 | The simulator passes a million migrations | One seed of the last million, 50001231, fails the 6 s bound on progress | Probably a heavy writer keeps the right of way, and starves its host's other VM ([simulator](simulator.md)). Let a host's other attempts send between its rounds |
 | 99% of livelocks reported within half the deadline | 98.56, 98.95 and 99.18% | Three studies of 8086fe8. When last examined, most misses were reported, but late ([stall-detector](stall-detector.md)). Wrong aborts, 0.03 to 0.06%, leave a little room to judge sooner |
-| At 40,000 hosts, a *paused* controller's racks served within 10 s, as a dead one's are | 8.7, 9.8, 26.8 and 28.5 s | 97% of its hosts were in time in the third of these. The rest probably call it again. Have a host remember which controller it lost ([reconnection-storms.md](reconnection-storms.md)) |
+| At 40,000 hosts, a lost controller's racks served within 10 s, and an API p99 of 100 ms | After a pause, 12.1, 13.5 and 23.6 s; after a crash, 8.2, 10.1 and 14.9 s; 113 to 196 ms. On a machine whose cores were being taken away. Quiet ones met all but the pause, which took 8.7 to 28.5 s before its tail was cut | Three controllers greeted 800 to 1,150 hosts a second, and a pause needs 1,200. Try more controllers, or a second thread at the turnstile ([reconnection-storms.md](reconnection-storms.md#the-third-round-the-tail-after-a-pause)) |
 
 **Weak spots that no target names**
 
@@ -68,12 +68,14 @@ open an `at_once` drain's later attempts more slowly. On fast links it is the ke
   host's own link. It goes on trying until its deadline.
 - **A few attempts between equal hosts are redirected for nothing**: 0 to 16 of 2,000.
 - **A broken link restarts its attempt from the first byte.** For a very large VM, resuming would pay.
-- **A starved store member is slow to rejoin.** Its survey of the others gives a handshake 1 s, and then starts a new
-  one. Under ThreadSanitizer at a load of 280 on 12 cores, rejoining took 40 s, and `EachInTurnComesBackWithAnEmptyDisk/5`
-  failed: its own probe has the same limit. Keeping a connection that is still being made should mend both.
+- **The store tests' own probe gives a handshake 1 s.** That failed `EachInTurnComesBackWithAnEmptyDisk/5` once, under
+  ThreadSanitizer at a load of 280 on 12 cores. The members no longer have that limit.
+- **`served_again_s` leaves out a host that is served over 10 s after a pause has ended**, so it can understate a very bad
+  takeover: 30.0 s for one that took 93.8.
 - **etcd on a disk that is shared with the hosts** makes guests' writes, and recovery, take seconds.
 - **0.5 to 0.9% of guests that needed no throttling lose over a second** in the studies.
 - **Checkpoints are rarely used**, since a host writes none while it migrates. Replay is fast only because the simulated
   state is a function of its inputs.
-- **Admission reads no cgroup's limit**, and keeps nothing for the zero pages of VMs that run.
+- **Admission keeps nothing for the zero pages of VMs that run**, nor for what another agent in the same cgroup has
+  promised. It has not been run under a real cgroup's limit ([memory-allocation.md](memory-allocation.md#in-a-container)).
 - [promises.md](../docs/promises.md) ends with what nothing checks.

@@ -106,3 +106,6 @@
 | With three store members, a `destroy` and then an `empty_disk` took two disks, and the run hung until `limit_s`; so did destroying the only controller | The same | The second fault waits, and is counted as missed; a file that leaves no controller or no majority is invalid |
 | Gaps of under a millisecond, too short to get a turn in, reset the stall detector, so the livelock ran to its deadline | The stall study, seed 706255 | A gap counts once it outlasts the shortest pause, or has held a pause |
 | Final state too large for a destination slower than the source's link was never refused early, and could end as `deadline`, "waiting for the store or its turn" | `scripts/audit --lopsided`, seed 505; then a simulator test | At half time, go by the rate that the right of way measured, and report that rate |
+| A store member whose handshakes took over 1 s could never rejoin: its survey, and then its join, gave up each connection and began another | ThreadSanitizer on a starved machine; `Joiner.JoinsThoughEveryHandshake*` | Only a broken connection is dropped, and the join's first call has 10 s |
+| In a container, a host admitted VMs by the whole machine's memory | Reading the code | It reads its cgroups' limits too |
+| A host whose call timed out in a takeover waited up to 4 s, might then call the paused controller for 10 s, or was redirected and waited again | `fleet.toml`, and a trace of every call at 20,000 hosts | It calls at once the controller that it called longest ago, which keeps it |

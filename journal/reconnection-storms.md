@@ -86,3 +86,41 @@ controller in its turn: a host does not remember which one it lost.
 
 **Wrong guess.** That more connections a round would shorten a takeover. The missing 2 s were in the host, which waited for
 two heartbeats whatever silence it was told.
+
+## The third round: the tail after a pause
+
+We traced every call of 20,000 hollow hosts, with a full fleet's heartbeats, and squeezed the takeover onto six busy
+cores. Of the paused controller's 5,200 hosts, 99% were served in 11.6 s and the last in 21.3. The guess above was right
+for one host of the six stragglers. Each began the same way: the newest caller is served first, so the earliest wait
+until the crowd has gone, and their calls time out if it takes 8 to 10 s.
+
+| What a straggler did next | Now |
+| --- | --- |
+| Waited up to 4 s, to spread calls that were spread already | Waits half a second at most, the first time |
+| Called the paused controller, one time in three | Calls the one that it called longest ago |
+| Or was redirected to its rack's, and waited up to 4 s again | Is kept as a guest until the takeover is over |
+
+An idle host's silence also went from 6 s to 5.5, which starts the greetings half a second sooner. On five busy cores,
+99% were then served in 11.0 s, and the last in 11.1.
+
+**At full size the target is still missed.** `fleet.toml` with the trace, three runs, each of which exited 0:
+
+| Seed | Kept waiting, s | API p99, ms | Greeted a second, after the pause | Pause, s: 99%, and the last | Crash, s |
+| --- | --- | --- | --- | --- | --- |
+| 1301 | 135 | 113 | about 1,000 | 12.8, 13.5 | 8.2 |
+| 1302 | 929 | 196 | about 800 | 21.2, 23.6 | 14.9 |
+| 1303 | 116 | 115 | about 1,150 | 11.4, 12.1 | 10.1 |
+
+The machine's cores were kept waiting far longer than in the second round's kept runs, and the old code was not run on it,
+so these say little about the change. What they show is that **the rate of greetings is what misses the target**: 10,000
+hosts between 1.7 s and 10 s need 1,200 a second. In the first and third runs the last host came within a second of the 99th
+percentile.
+
+In the second, guests began to go home after 15 s, while others were still waiting, and some of those waited out a second
+call. We infer that the guests, being newer, went ahead of them. Guests now stay for 19 s from when the controller is
+declared dead, not 13.5. That has not been run at full size. On three cores at a load of 50, the last host took 93.8 s
+before it and 49.2 s after, but the machine's load differed too much to credit the change. In the first of these, and in
+the crash of seed 1302, other controllers' hosts also lost their streams: 5,885 and 30. The shorter silence may have a part in that.
+
+**Tried, and not kept.** A second thread at the turnstile greeted 700 to 850 hosts a second, against 680 to 1,250 with one:
+noise, on a shared machine. It wants a quiet one.
