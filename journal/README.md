@@ -11,6 +11,7 @@ a 32-core machine that was busy with other work, and say so. Those from a quiet 
 - [sending-less](sending-less.md): one device scouts for its group, and the rest go late
 - [taking-turns](taking-turns.md): hosts signal through a bottleneck's queue
 - [drain-scheduling](drain-scheduling.md): what a drain opens, when, and towards which host
+- [staying-in-the-rack](staying-in-the-rack.md): a neighbour is worth a slightly busier host
 - [data-path](data-path.md): buffered TLS against TLS straight on the socket
 - [memory-allocation](memory-allocation.md) and [short-turns](short-turns.md): what the kernel costs a destination, and a pause
 

@@ -9,6 +9,8 @@ namespace {
 
 // How many racks, and hosts in each, are compared. It is more than the destinations that a source avoids.
 constexpr int kLookAt = 4;
+// A host with that many more VMs on their way to it is about as busy as one source keeps it.
+constexpr uint64_t kVmsOfLeewayInARack = 2;
 // How far ahead of the best host one may get for already having a link from the source.
 constexpr size_t kMostVmsAhead = 3;
 
@@ -26,8 +28,19 @@ Placement::Choice Placement::choose(const Wish& wish) const {
     if (candidate.host && (!best.host || candidate.cost < best.cost)) best = candidate;
   }
   if (!best.host) return {.reason = why_nowhere(wish)};
+  if (const Host* neighbour = neighbour_as_good_as(best, wish)) return {.host = neighbour};
   const Host* acquaintance = wish.at_once ? acquaintance_as_good_as(*best.host, wish) : nullptr;
   return {.host = acquaintance ? acquaintance : best.host};
+}
+
+// What stays in its rack crosses no uplink. That is worth a slightly busier host.
+const Host* Placement::neighbour_as_good_as(const Candidate& best, const Wish& wish) const {
+  const Seat& rival = seats_.at(best.host->name);
+  const auto* hosts = wish.source ? find(rival.kind->racks, wish.source->spec().rack()) : nullptr;
+  const Candidate neighbour = hosts ? best_in_rack(*hosts, wish) : Candidate{};
+  if (!neighbour.host || neighbour.cost.shunned) return nullptr;
+  const double leeway = (wish.size * kVmsOfLeewayInARack).real();
+  return neighbour.cost.host_load <= best.cost.host_load + leeway ? neighbour.host : nullptr;
 }
 
 // A source with many attempts under way does better to use the links that it has. That loads the destinations less

@@ -156,6 +156,7 @@ class Placement : public Fleet::Listener {
 
   Candidate best_of_kind(const Kind& kind, const Wish& wish) const;
   Candidate best_in_rack(const std::set<HostRank>& hosts, const Wish& wish) const;
+  const Host* neighbour_as_good_as(const Candidate& best, const Wish& wish) const;
   const Host* acquaintance_as_good_as(const Host& best, const Wish& wish) const;
   bool kept_for_others(const Kind& kind, const Need& need) const;
   bool is_narrower(const Need& narrow, const Need& wide) const;

@@ -15,6 +15,17 @@ TEST_F(DrainTest, BytesAreSpreadOverRacksAndHosts) {
   for (const auto& [name, count] : arriving) EXPECT_NEAR(count, 10, 1) << name;
 }
 
+TEST_F(DrainTest, AVmStaysInItsRackUnlessTheHostsThereAreClearlyBusier) {
+  add_destinations(3, 2);
+  add_vms(20, "a");
+  start_drain("selector { hosts: 'a' } limits { at_once: true }");
+  std::map<std::string, int> arriving;
+  for (const auto& open : open_attempts()) ++arriving[open.attempt().destination()];
+  const int neighbour = arriving.extract("b").mapped();
+  for (const auto& [name, count] : arriving)
+    EXPECT_THAT(neighbour - count, testing::AllOf(testing::Ge(1), testing::Le(3))) << name;
+}
+
 TEST_F(DrainTest, ADestinationThatHasReceivedFasterIsGivenMore) {
   add_destinations(2, 1);
   add_vms(20, "a");
