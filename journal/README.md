@@ -50,7 +50,7 @@ open an `at_once` drain's later attempts more slowly. On fast links it is the ke
 | --- | --- | --- |
 | `drain-2000`: no pause over 300 ms, and a p99 of 100; `giant`: 1.5 times the floor | In one run of six each: 330 and 195 ms; 1.71. The other five met them | The virtual machine's cores were being taken away just then, which we take for the cause ([baseline.md](baseline.md)). End light pauses at half the budget, to leave more for such a stall |
 | The simulator passes a million migrations | One seed of the last million, 50001231, fails the 6 s bound on progress | Probably a heavy writer keeps the right of way, and starves its host's other VM ([simulator](simulator.md)). Let a host's other attempts send between its rounds |
-| 99% of livelocks reported within half the deadline | 98.56, 98.95 and 99.18% | Three studies of 8086fe8. When last examined, most misses were reported, but late ([stall-detector](stall-detector.md)). Wrong aborts, 0.03 to 0.06%, leave a little room to judge sooner |
+| At most 0.1% of convergent schedules aborted | 0.060% of 66,000 fresh schedules, but 0.143% in one run of 11,000 | Storms that pass just before half the deadline, and gaps that come by chance ([stall-detector](stall-detector.md#room)). Livelocks reported in time, 99.65% against 99%, leave a little room to judge later |
 | At 40,000 hosts, a lost controller's racks served within 10 s, and an API p99 of 100 ms | After a pause, 12.1, 13.5 and 23.6 s; after a crash, 8.2, 10.1 and 14.9 s; 113 to 196 ms. On a machine whose cores were being taken away. Quiet ones met all but the pause, which took 8.7 to 28.5 s before its tail was cut | Three controllers greeted 800 to 1,150 hosts a second, and a pause needs 1,200. Try more controllers, or a second thread at the turnstile ([reconnection-storms.md](reconnection-storms.md#the-third-round-the-tail-after-a-pause)) |
 
 **Weak spots that no target names**

@@ -74,10 +74,67 @@ predicted. No pause exceeded its budget.
 | The same | `ebd9f4d` | 6 of 6,859 (0.087%) | 1,531 of 1,550 (**98.77%**) |
 | 78000001 | `001c94f` | 6 of 6,946 (0.086%) | 1,503 of 1,522 (**98.75%**); 99.09% by the earlier count |
 
-So the target for livelocks is missed. Of the second row's 19 misses, 16 were reported as `stalled`, but late. The detector was not tuned on these seeds.
+So the target for livelocks was missed, until the changes under [Room](#room). Of the second row's 19 misses, 16 were reported as `stalled`, but late. The detector was not tuned on these seeds.
 
 After the link's scheduler had changed, we ran three more of our own on `8086fe8`, from seeds 700000, 720000 and 740000:
 0.058, 0.057 and 0.029% wrongly aborted, and **98.56**, 99.18 and **98.95%** reported in time.
+
+## Room
+
+I printed the detector's state at half time for every miss among the 4,530 livelocks of seeds 700000 to 732999.
+
+| Misses | Cause | What changed |
+| --- | --- | --- |
+| 32 | The throttle looked promising: it had been on too briefly, or a single lull had outlasted a load | Room, below |
+| 9 | The service completed them: the oracle is wrong | Nothing. They count as misses, so about 99.8% is the most that can be had |
+| 6 | A writer's first round after a rest always shrinks, and that put the verdict off | Only the detector's minima say whether work is falling |
+| 5 | Gaps of under a millisecond, too short to get a turn in, reset the detector for ever | A gap must outlast the shortest pause, or hold a pause |
+| 3 | Others | |
+
+The same hope failed the other way too. It counted all devices' regrowths together, so it gave up on a slow device that
+the throttle had calmed, because a quick and harmless one went on. *Room* (`src/migration/room.h`) is the share of time
+in which the devices would be loaded but for older batches. It replaces that hope's three conditions, and also says that
+a storm which leaves room needs no throttle.
+
+These are the rules that I tried for hope. Aborts are of 45,000 convergent schedules, with those that need a throttle
+drawn four times as often; misses are of the 4,530. After the first row, only the schedules at risk were run again.
+
+| Hope, if | Aborted | Missed |
+| --- | --- | --- |
+| As it was | 53 | 55 |
+| What is left to load fits the longest throttled lull | No change, in the 34,590 run then | 25 |
+| The same, less the present lull | **85**: a pile is worked off over many lulls | 14 |
+| Room of 10, 25, 33, 40 and 50% since the throttle | 24, 32, 34, 39, 46 | 178, 43, 23, 17, 13 |
+| Room of 20, 25 and 33% since the first throttled regrowth | 48, 51, 59 | 15, 14, 12 |
+| 40%, and no throttle for a storm with room | 47 | 17 |
+| The same, and hope without a throttle too | 37 | 19 |
+
+Two more things failed. Leaving short gaps out got six guests throttled whose gaps were short only because a pause had
+begun in them. And counting room while a VM waited behind its neighbours put its throttle off until after half time: a
+device that is not read shows no regrowths.
+
+With 40%, seeds from 91000001, 92000001 and 93000001 gave 99.15, 99.46 and 99.38% in time (98.56, 99.13 and 98.56%
+before), and 7 wrong aborts (8). That was not clearly over 99%, so I looked at those misses too. Six had reached a new low
+late, mostly under a throttle that was then found useless, and such a low no longer puts the verdict off. Five had room
+of 41 to 46%, and the bar went to 45%.
+
+Then seeds that no version had seen, before (`175dea2`) and after (`497acc3`):
+
+| Seeds from | Schedules | Livelocks reported in time | Convergent, but aborted | Lost over 1 s needlessly |
+| --- | --- | --- | --- | --- |
+| 94000001 | 11,000 | 98.78, then 99.39% | **0.114**, then **0.143%** | 0.80, then 0.77% |
+| 95000001 | 11,000 | 99.13, then 99.73% | 0.029, then 0.029% | 0.46, then 0.39% |
+| 96000001 | 11,000 | 98.74, then 99.53% | 0.014, then 0% | 0.79, then 0.78% |
+| 97000001 | 33,000 | 98.96, then 99.75% | 0.048, then 0.063% | 0.84, then 0.76% |
+| All | 66,000 | 98.92, then 99.65% (31 of 8,904 missed) | 21, then **25** of 41,655 (0.060%) | 249, then 230 of 32,619 |
+
+So wrong aborts did not fall as they had on the seeds that I tuned on: five are new, and one is gone. A bar of 40% would
+spare two of the five. Of the 31 misses, 14 completed.
+
+**A pause that only just missed its budget** ran to its deadline. So, it turned out, did one that missed it threefold:
+the cause was a destination slower than the source's link, since the refusal went by the best rate that the host had
+seen. At half time it now goes by what the right of way measured, if most holds were uncontested. The study has one
+link and cannot show this; `tests/simulator/pause_budget_test.cc` does.
 
 ## When to throttle
 
@@ -86,8 +143,8 @@ kind more than the second that a guest may lose; throttling late leaves no time 
 So a spell of at most 600 ms comes early, if it could be enough, and anything longer comes as late as it can. The price
 is that a VM with a long load may wait for over a third of its deadline for a throttle that would have moved it at once.
 
-The 0.7 to 1% that still lose over a second are mostly storms that end in the last part of the first half, and slow
-loads. The first detector had 1.1%.
+The 0.4 to 0.8% that still lose over a second are mostly storms that end in the last part of the first half, windows
+that first open then, and slow loads. The first detector had 1.1%.
 
 ## What failed
 
@@ -105,10 +162,14 @@ loads. The first detector had 1.1%.
 ## What is left
 
 A storm that passes between half time and half the deadline is aborted: the report needs that moment. So are a few
-schedules whose gaps come by chance, or whose loads take over a tenth of the deadline. The study has no legacy *source*,
-no faults, and one link.
+schedules whose gaps come by chance, or whose loads take over a tenth of the deadline. Loads of a fifth of the
+deadline have regrown only a few times by half time, and are often reported late. Room is an average since the storm
+began, by each device's latest load, so loads of very different lengths can keep up a false hope.
+The study has no legacy *source*, no faults, and one link.
 
 ## On real processes
 
 At `50286f4`, `stalls.toml`, `legacy.toml` and `deep-queues.toml` exit 0 on seeds 1 to 10, nine at a time on a machine
 with a load average above 200. In `deep-queues.toml` the drain took 1.08 to 1.10 times its floor, and the longest pause 46 ms.
+
+At `497acc3`, `stalls.toml` and `legacy.toml` exit 0 on seeds 1041 and 1042.
