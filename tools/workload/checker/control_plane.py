@@ -34,11 +34,14 @@ def _served_again_s(timeline):
     moves = [pair for of_one_host in welcomes.values() for pair in itertools.pairwise(of_one_host)]
     for fault in timeline.faults:
         struck = {endpoints.get(name) for name in fault.hosts if name in timeline.plan.controllers}
-        for before, after in moves if struck else ():
-            if before["controller"] in struck and before["t"] <= fault.began < after["t"]:
-                # One that outlasted a short pause may move much later, for some other reason.
-                if fault.kind in schema.DEATHS or after["t"] < fault.healed + _SOON_AFTER_S:
-                    yield after["t"] - fault.began
+        left = [after["t"] for before, after in moves if before["controller"] in struck and before["t"] <= fault.began]
+        latest = fault.healed
+        for moved in sorted(t for t in left if t > fault.began):
+            # One that outlasted a short pause may move for some other reason, long after the takeover's last.
+            if fault.kind not in schema.DEATHS and moved >= latest + _SOON_AFTER_S:
+                break
+            latest = max(latest, moved)
+            yield moved - fault.began
 
 
 def _rates(timeline, samples, counter):
