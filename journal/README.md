@@ -49,7 +49,6 @@ open an `at_once` drain's later attempts more slowly. On fast links it is the ke
 | Target | Measured | Why, and what to try |
 | --- | --- | --- |
 | `drain-2000`: no pause over 300 ms, and a p99 of 100; `giant`: 1.5 times the floor | In one run of six each: 330 and 195 ms; 1.71. The other five met them | The virtual machine's cores were being taken away just then, which we take for the cause ([baseline.md](baseline.md)). End light pauses at half the budget, to leave more for such a stall |
-| The simulator passes a million migrations | One seed of the last million, 50001231, fails the 6 s bound on progress | Probably a heavy writer keeps the right of way, and starves its host's other VM ([simulator](simulator.md)). Let a host's other attempts send between its rounds |
 | At most 0.1% of convergent schedules aborted | 0.060% of 66,000 fresh schedules, but 0.143% in one run of 11,000 | Storms that pass just before half the deadline, and gaps that come by chance ([stall-detector](stall-detector.md#room)). Livelocks reported in time, 99.65% against 99%, leave a little room to judge later |
 | At 40,000 hosts, a lost controller's racks served within 10 s, and an API p99 of 100 ms | After a pause, 12.1, 13.5 and 23.6 s; after a crash, 8.2, 10.1 and 14.9 s; 113 to 196 ms. On a machine whose cores were being taken away. Quiet ones met all but the pause, which took 8.7 to 28.5 s before its tail was cut | Three controllers greeted 800 to 1,150 hosts a second, and a pause needs 1,200. Try more controllers, or a second thread at the turnstile ([reconnection-storms.md](reconnection-storms.md#the-third-round-the-tail-after-a-pause)) |
 
@@ -63,7 +62,8 @@ open an `at_once` drain's later attempts more slowly. On fast links it is the ke
 - **Heavy pauses and busy guests behind one uplink** drain in about 1.8 and 1.4 times the floor, blind placement onto
   very different links in 1.3, and queues of 3 ms in 1.16. A controller that learned the links' capacities could schedule
   turns outright.
-- **Under faults, the last few migrations of `drain-2000` end 20 s after the rest.** We have not traced them.
+- **Under faults, the last few migrations of `drain-2000` end 20 s after the rest.** Each lost attempt costs its VM another
+  7 s of loading. In the run that we traced, the very last VM lost two, and then waited for the store's power.
 - **A drain onto legacy hosts starts each VM again whenever a device regrows late.** One took 5.4 times its floor.
 - **A pause that does not fit a bottleneck which other hosts keep contesting is not refused early**, if it would fit the
   host's own link. It goes on trying until its deadline.
@@ -71,8 +71,6 @@ open an `at_once` drain's later attempts more slowly. On fast links it is the ke
 - **A broken link restarts its attempt from the first byte.** For a very large VM, resuming would pay.
 - **The store tests' own probe gives a handshake 1 s.** That failed `EachInTurnComesBackWithAnEmptyDisk/5` once, under
   ThreadSanitizer at a load of 280 on 12 cores. The members no longer have that limit.
-- **`served_again_s` leaves out a host that is served over 10 s after a pause has ended**, so it can understate a very bad
-  takeover: 30.0 s for one that took 93.8.
 - **etcd on a disk that is shared with the hosts** makes guests' writes, and recovery, take seconds.
 - **0.5 to 0.9% of guests that needed no throttling lose over a second** in the studies.
 - **Checkpoints are rarely used**, since a host writes none while it migrates. Replay is fast only because the simulated

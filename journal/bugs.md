@@ -109,3 +109,14 @@
 | A store member whose handshakes took over 1 s could never rejoin: its survey, and then its join, gave up each connection and began another | ThreadSanitizer on a starved machine; `Joiner.JoinsThoughEveryHandshake*` | Only a broken connection is dropped, and the join's first call has 10 s |
 | In a container, a host admitted VMs by the whole machine's memory | Reading the code | It reads its cgroups' limits too |
 | A host whose call timed out in a takeover waited up to 4 s, might then call the paused controller for 10 s, or was redirected and waited again | `fleet.toml`, and a trace of every call at 20,000 hosts | It calls at once the controller that it called longest ago, which keeps it |
+| An attempt that had overrun a pause before never aimed lower, so it kept just missing, with the right of way, and starved its host's other VM | The simulator, seed 50001231 | It aims lower too; and a hold ends after five rounds with no new low |
+| A source that had not heard of a handover confirmed a write after the VM had been deleted and its name reused. The write was durable, but of a VM that no longer existed | 20 million simulated migrations, seed 61401431 | A deleted VM keeps its name until every old copy is gone |
+| A drain never ended if a fence had just given its host a VM by a write that was answered late | The same, seed 60806370 | The drainer hears of the write under the VM's present owner |
+| A migration that the store had delayed was aborted as `stalled` after two loads of a short storm | The same, four seeds; then 93407204 | A storm is watched for a quarter of the deadline, and an attempt for two fifths |
+| A host got one VM too many: a creation of unknown outcome reached the store after its slot had been given away | 60 million more, seed 70021664 | The controller books under a new name after such a creation |
+| The same: two calls that created one name shared one hold on a slot | Seed 71418912 | Each write has its own |
+| The same: the write that booked a host's last slot overtook an earlier placement, so another controller saw a free slot | Seed 70501574 | A placement that writes no booking depends on the booking's revision |
+| A host that was receiving took the queue that its answers met for its own, and sent at a tenth of its link | Seed 73406783 | Answers carry a time, and their own delay is left out |
+| A device that kept regrowing, and kept catching up, had the first claim on half a link for good | Seed 70017952 | After sixteen times its initial state, it goes last |
+| A VM of 26 KB waited five seconds behind 34 MB | 60 million more, seed 91707194 | What needs only a moment goes first |
+| `served_again_s` left out hosts that were served over 10 s after a pause had ended: 30 s for a takeover of 94 | Tracing a starved takeover | A takeover lasts while its hosts keep arriving |

@@ -96,3 +96,14 @@ send at a constant rate and do not.
 `fan-out` depends on the source's cores. At a load average near 115, with priority for the fleet, it took 1.23 and 1.25 (1.21
 twice on `1060198`, in turn), though one earlier run took 1.71. Without priority, and beside a second fleet, it took 1.34, 1.74
 and 1.57. Moving chunks to workers from 75 MiB/s rather than 150 did not help: 1.37, 1.53 and 1.66.
+
+## The queue on the way back
+
+A round trip cannot tell which way its queue lies. In the simulator, a host that was receiving at the full rate of a
+50 Mbit/s link met 2 to 4 ms on each answer, backed off, and sent 0.6 MB/s of a possible 6. Each answer now carries the
+destination's clock, and what it took beyond the quickest answer counts as distance. That needs no common time, and an
+allowance of 200 parts in a million keeps drift from passing for a queue. It misses a queue that has stood since the
+link began.
+
+On real drains it made no difference, even with uplinks that were full both ways: 1.094 and 1.102 times the floor,
+against 1.094 and 1.098 (single runs, seed 941). There both directions have about as much to send, and back off alike.

@@ -46,3 +46,24 @@ also sets its watchdog earlier by as much.
 The second row's two sides differ in other changes too. On an idle machine it makes no difference: `one-vm.toml` paused for 2.1 to
 2.3 ms with it and 1.9 to 2.6 without, four runs each in turn. And once the drain itself had been made cheaper,
 `drain-2000` on 20 cores had a p99 of 27 ms without the privilege, and 23 with it.
+
+## Slack for a stolen core
+
+No priority helps on a virtual machine whose core is taken away, and one run had a pause of 330 ms that way
+([baseline.md](baseline.md)). A light pause takes 10 ms. One that has taken 150 has met a stall, and the next will break
+the promise; so it could be undone sooner than the budget demands, at the price of its attempt.
+
+To imitate theft we stopped the agents and VMs of a run in 16 groups, each for 25 to 30% of the time, in spells of 30 to
+50 ms on average and 140 at most. That is far worse than we have seen. Each run moved 1,000 small VMs; seeds 950 to 953.
+
+| The watchdog, for a light pause | Longest pause, ms | Pauses undone | Runs that broke promise 5 |
+| --- | --- | --- | --- |
+| At 255 ms, less the agent's own lateness (before) | 261, 281, 309, 344 | 12, 26, 37, 27 | 2 |
+| Less eight times that lateness, down to 105 | 175, 301, 234, 246 | 12, 47, 56, 37 | 1 |
+| **At 155 ms** | 211, 287, 280, 334 | 9, 35, 32, 26 | 1 |
+| At 105 ms | 147, 252, 235, 268 | 19, 41, 49, 54 | 0 |
+
+Drain times did not differ beyond the noise. We chose 155, though 105 did best here: healthy runs at peak have had pauses
+of 78 ms, and in `drain-2000.toml` an attempt that is lost near the end costs 7 s. So this narrows the risk and does not
+remove it, and four runs cannot say by how much. It applies only to a migration's first two pauses, and only while there is
+time for another attempt.

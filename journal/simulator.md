@@ -55,10 +55,32 @@ the source waiting for a round to land. I have not proved that. Because merely d
 does no harm here, the mutant for "an attempt survives its destination's restart" has the new run claim the attempt.
 
 **Open.** No reserve can cover a queue that a third host starts at a shared uplink, so budgets below about 20 ms rest on
-a quiet network; on a host with other attempts they end as `pause_budget`. A heavy writer that holds the right of way can
-hold up its host's other VMs for more than 6 s (1 of 18,059 seeds).
+a quiet network; on a host with other attempts they end as `pause_budget`.
 
-**A million** on 8086fe8 and seeds from 30000000: 1,000,904 migrations met a fault, and no seed failed.
-Another, on f85537b and seeds from 50000000, broke none of the six promises, but **seed 50001231 fails the bound on
-progress**. An easy VM was armed, and then waited over 6 s on a host where a throttled guest was also migrating. That looks
-like the heavy writer above, but we have not confirmed it. It is not fixed, and the bound is unchanged.
+## A million is too few
+
+One million on 8086fe8 passed, and the next had one failing seed. We had guessed its cause only in part: the heavy
+writer did keep the right of way, but because of a slip in arithmetic that made its search for a shorter pause a no-op.
+A failure in one run of two suggested more beneath, and a million costs 26 CPU minutes. So we ran far more, each time on
+new seeds, and mended what each run found before the next. [bugs.md](bugs.md) has each.
+
+| Commit | Migrations with a fault | Failing seeds | What they were |
+| --- | --- | --- | --- |
+| 27bb269 | 20 million | 10 | A write confirmed for a deleted VM; a drain that never ended; four wrong `stalled`; four faults of the checker |
+| About 175dea2 | 60 million | 10 | Eight overbooked hosts, by three different races; two easy VMs starved |
+| ca68bf1 | 60 million | 2 | One more wrong `stalled`; one more starved VM |
+
+None was in the gate or the handover. Three things we learned:
+
+- **One symptom may have several causes.** After the first race for a slot was mended, two of the eight seeds still
+  failed, each in its own way. Replay every seed.
+- **A seed that passes after a change proves little**, since any change in timing sends it down another path. Where we
+  could, we checked that the trace was the same up to the failure; and each fix has a directed test, which we saw fail
+  without it. Three of those tests first passed on the old code, and had to be rewritten.
+- **We nearly excused a real fault.** The wrong `stalled` looked like storms that no service could tell from a livelock,
+  and we had written the checker's exception. It did not cover two of the seeds. Their traces showed aborts after 1.3 s
+  of storm, so we mended the system and dropped the exception.
+
+The checker's own faults were both about a drain that leaves a VM nowhere to go. It called the VM stuck while it waited
+for the one slot left, and it faulted a true `no_capacity` because an undrain landed during the cleanup
+([second reading](audit.md)).
