@@ -12,8 +12,8 @@ constexpr Duration kReportSlack = 2s;
 constexpr Duration kTimeForAnEasyVm = 6s;
 // Regrowths that follow one another's loads can take longer than that, and no service can overlap them.
 constexpr Duration kTimeBesideLoading = 1s;
-// A migration that has nowhere to go gives up at once, and is reported when it has cleaned up.
-constexpr Duration kTimeToHearOfAnUndrain = 250ms;
+// Room may appear between a controller's finding none and the store's recording that.
+constexpr Duration kTimeToHearOfRoom = 250ms;
 
 Duration time_to_load_a_regrowth(const v1::DeviceGroup& group) {
   Bytes largest;
@@ -109,11 +109,8 @@ void MigrationChecker::on_declare(const Place& place, uint32_t device, uint64_t 
   migration.loading += migration.loading_until - from;
 }
 
-void MigrationChecker::on_vm_record(const cluster::VmRecord& before, const cluster::VmRecord& after) {
-  if (before.has_attempt() && !after.has_attempt() && world_.records.is_barred(before.attempt().destination()) &&
-      prospects_of(world_.records, VmName{before.name()}, before.owner()).with_room == 0) {
-    migrations_.at(before.attempt().migration()).cornered_at = world_.now();
-  }
+void MigrationChecker::on_vm_record(const cluster::VmRecord& /*before*/, const cluster::VmRecord& after) {
+  note_who_is_cornered();
   if (!after.has_attempt()) return;
   const cluster::Attempt& recorded = after.attempt();
   const AttemptNumber number{recorded.number()};
@@ -124,7 +121,6 @@ void MigrationChecker::on_vm_record(const cluster::VmRecord& before, const clust
     Migration& migration = migrations_[recorded.migration()];
     migration.attempts.push_back(number);
     migration.loading = {};
-    migration.cornered_at = {};
   }
   attempt->second.budget = std::max(attempt->second.budget, from_ms(recorded.settings().pause_budget_ms()));
 }
@@ -140,6 +136,10 @@ void MigrationChecker::on_migration(const v1::Migration& before, const v1::Migra
       world_.log.violate("promise 4", "{} accepted new settings after it had begun to clean up", after.name());
     }
   }
+  note_if_cornered(after, migration);
+  if (before.state() <= v1::Migration::RUNNING && after.state() > v1::Migration::RUNNING) {
+    migration.ended_cornered = world_.now() - kTimeToHearOfRoom < migration.cornered_until;
+  }
   if (is_finished(before)) {
     if (after.state() != before.state()) world_.log.violate("promise 6", "{} changed its outcome", after.name());
   } else if (is_finished(after)) {
@@ -148,6 +148,23 @@ void MigrationChecker::on_migration(const v1::Migration& before, const v1::Migra
   } else {
     unfinished_.insert(after.name());
   }
+}
+
+void MigrationChecker::on_drain(const cluster::DrainRecord& /*before*/, const cluster::DrainRecord& /*after*/) {
+  note_who_is_cornered();
+}
+
+void MigrationChecker::note_who_is_cornered() {
+  for (const std::string& name : unfinished_)
+    note_if_cornered(world_.records.migrations.at(name), migrations_.at(name));
+}
+
+void MigrationChecker::note_if_cornered(const v1::Migration& report, Migration& migration) const {
+  const Records& records = world_.records;
+  const bool cornered =
+      report.failure().reason() == v1::REASON_NO_CAPACITY && records.is_barred(report.destination()) &&
+      (records.pinned.contains(report.name()) || prospects_of(records, migration.vm, report.source()).with_room == 0);
+  migration.cornered_until = cornered ? kNever : std::min(migration.cornered_until, world_.now());
 }
 
 void MigrationChecker::sweep() {
@@ -247,10 +264,7 @@ void MigrationChecker::check_excused(const v1::Migration& report, const Migratio
   const bool timed_out = report.finished_at() >= report.started_at() + report.settings().deadline_ms();
   const bool withdrawn = failure.reason() == v1::REASON_PEER_LOST;
   if (timed_out && withdrawn && world_.faults.hit(FaultHistory::kControlPlane, *migration.started)) return;
-  // So may a drain that has taken that attempt's destination away.
-  const bool barred =
-      world_.records.is_barred(report.destination()) || world_.now() < migration.cornered_at + kTimeToHearOfAnUndrain;
-  if (failure.reason() == v1::REASON_NO_CAPACITY && barred) return;
+  if (failure.reason() == v1::REASON_NO_CAPACITY && migration.ended_cornered) return;
 
   const bool delayed = world_.faults.hit_anything(*migration.started) && may_follow_from_delay(failure.reason());
   const bool blames_a_fault = failure.reason() == v1::REASON_PEER_LOST || failure.reason() == v1::REASON_CHECKSUM;

@@ -31,6 +31,7 @@ class MigrationChecker final : public Witness {
   void on_declare(const Place& place, uint32_t device, uint64_t generation) override;
   void on_vm_record(const cluster::VmRecord& before, const cluster::VmRecord& after) override;
   void on_migration(const v1::Migration& before, const v1::Migration& after) override;
+  void on_drain(const cluster::DrainRecord& before, const cluster::DrainRecord& after) override;
 
  private:
   struct Attempt {
@@ -47,8 +48,9 @@ class MigrationChecker final : public Witness {
     Duration deadline{};
     bool retuned = false;
     Time lacked_a_slot_at{};
-    // When its latest attempt ended, if a drain barred the destination then and no other host had room.
-    Time cornered_at{};
+    // Cornered: a drain has taken its destination away, and no other host that it may go to has room.
+    Time cornered_until{};
+    bool ended_cornered = false;
     std::vector<AttemptNumber> attempts;
     // For how long at least one device has had a batch of the latest attempt to load, going by the VM's spec alone.
     Duration loading{};
@@ -59,6 +61,8 @@ class MigrationChecker final : public Witness {
     Time began;
   };
 
+  void note_who_is_cornered();
+  void note_if_cornered(const v1::Migration& report, Migration& migration) const;
   void sweep();
   void check_pause(const VmName& vm, const Pause& pause);
   void check_deadline(const std::string& name, const Migration& migration);
