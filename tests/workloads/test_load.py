@@ -63,12 +63,18 @@ def test_a_minority_of_the_store_may_lose_its_disks_but_no_more():
         smoke("store_members=3", "faults=[{kind='destroy', target='store', every_s=5, times=2}]")
 
 
-@pytest.mark.parametrize("key, target, fewest", [("controllers", "controller", 2), ("store_members", "store", 3)])
-def test_the_control_plane_may_not_be_destroyed_beyond_working(key, target, fewest):
-    destroy = f"faults=[{{kind='destroy', target='{target}'}}]"
-    smoke(f"{key}={fewest}", destroy)
-    with pytest.raises(CannotRun, match="would leave no"):
-        smoke(f"{key}={fewest - 1}", destroy)
+@pytest.mark.parametrize(
+    "size, fault",
+    [
+        ("controllers=1", "target='controller'"),
+        ("controllers=3", "target='controller', every_s=5"),
+        ("store_members=2", "target='store'"),
+        ("store_members=4", "target='store', every_s=5, times=2"),
+        ("store_members=5", "target='store', every_s=60"),
+    ],
+)
+def test_any_controller_and_up_to_half_of_the_store_may_be_destroyed(size, fault):
+    assert smoke(size, f"faults=[{{kind='destroy', {fault}}}]").faults
 
 
 def test_overrides_pick_items_by_index_or_group_and_make_missing_tables():

@@ -1,7 +1,5 @@
 """Reads a workload file, applies the command line's overrides, and checks that its keys agree with each other."""
 
-import collections
-import math
 import re
 import tomllib
 
@@ -100,12 +98,13 @@ def _check_devices(devices, hosts, path):
 
 def _check_faults(workload, hosts):
     targets = [*schema.HOST_TARGETS, *schema.CONTROL_TARGETS, *hosts]
-    destroyed = collections.Counter()
+    destroyed = 0
     for i, fault in enumerate(workload.faults):
         path = f"faults.{i}.target"
         _check_group(fault.target, targets, path)
-        if fault.kind == "destroy":
-            destroyed[fault.target] += (fault.times or math.inf) if fault.every_s else 1
+        if (fault.kind, fault.target) == ("destroy", "store"):
+            # Without `times`, only the run can tell whether it repeats at all.
+            destroyed += fault.times if fault.every_s and fault.times else 1
         if fault.target in schema.CONTROL_TARGETS and (problem := _control_problem(workload, fault, destroyed)):
             raise Invalid(path, f"the kind {fault.kind!r} {problem}")
 
@@ -113,13 +112,11 @@ def _check_faults(workload, hosts):
 def _control_problem(workload, fault, destroyed):
     """Why no service could pass with this fault of its controllers or its store, if that is so."""
     members = workload.store_members
-    disks_lost = {"controller": 0, "store": 1, "store_all": members}[fault.target]
+    disks_lost = {"controller": 0, "store": destroyed if fault.kind == "destroy" else 1, "store_all": members}[
+        fault.target
+    ]
     if fault.kind == "corrupt":
         return "strikes a migration, so it needs a host"
     if fault.kind in schema.DISK_LOSSES and 2 * disks_lost > members:
         return f"would lose the disks of a majority of the {members} store_members"
-    if 2 * destroyed["store"] >= members:
-        return f"would leave no majority of the {members} store_members"
-    if destroyed["controller"] >= workload.controllers:
-        return f"would leave none of the {workload.controllers} controllers"
     return None

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 
 from .. import schema
 from ..observers import store_metrics
+from . import replacements
 from .points import Held
 
 _NODE_POLL_S = 0.1
@@ -88,6 +89,8 @@ class Aim:
     async def _store_leaders(self):
         roles = await store_metrics.roles(self._fleet)
         if self._fault.kind in schema.DISK_LOSSES and not can_spare_a_disk(self._candidates, serving=roles):
+            if len(roles) == sum(not member.faults["destroy"] for member in self._candidates):
+                replacements.replace(self._candidates)  # Only they are in the way.
             return []
         return [node for node, role in roles.items() if role == "leader"]
 

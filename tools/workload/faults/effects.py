@@ -12,6 +12,7 @@ from ..fleet import Fleet
 from ..history import History
 from ..messages import pb
 from ..observers.tracker import Tracker
+from . import replacements
 
 
 @dataclass
@@ -55,6 +56,8 @@ class Effect:
             node.faults[self._fault.kind] -= 1
             if not any(node.faults[kind] for kind in schema.STOPPAGES):
                 node.start()
+        if self._fault.kind in schema.DEATHS and self._fault.target in ("store", "store_all"):
+            await replacements.replace_if_needed(self._around.fleet, "store")
 
 
 class Kill(Effect):
@@ -137,13 +140,20 @@ class OldDisk(EmptyDisk):
         super()._strike()
 
 
-class Destroy(Crash):
+class Destroy(EmptyDisk):
     async def undo(self):
-        """Its nodes stay held, and so never start again."""
+        """Its nodes stay held, and so start again only if they are replaced."""
         for node in self._shot.nodes:
             if node.role == "host":
                 await self._around.api.call("FenceHost", pb.FenceHostRequest(name=node.name))
                 self._around.history.record("fenced", host=node.name)
+            else:
+                node.written_off = True
+                await replacements.replace_if_needed(self._around.fleet, node.role)
+
+    async def _settle_disk(self, node):
+        if node.role != "host":
+            await super()._settle_disk(node)
 
 
 class LinkFault(Effect):

@@ -41,6 +41,8 @@ class Node:
         self.log = log
         # The faults that now hold it, by kind.
         self.faults = collections.Counter()
+        # It was destroyed long enough ago for an operator to replace it.
+        self.written_off = False
         self._command = [str(word) for word in command]
         self._network = network
         self._programs = []
