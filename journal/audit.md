@@ -172,3 +172,49 @@ client had recorded 25. Its generator, run again from the seed, gives all 26, an
 | Change | At least as strict? |
 | --- | --- |
 | Runner: a share's client records each write as unconfirmed before it calls (0bbe598) | **Not quite.** A write that the guest had refused was excused if it appeared all the same. And one that was cut short after the VM had left and come back was still flagged. Now each try is announced, each refusal is recorded, and the merge adds only a write that had no outcome. The checker is unchanged. `tests/workloads/test_merge.py` has both cases, and the first version fails them |
+
+## The fifth audit
+
+By a second reader, who wrote none of the service, nor the two changes that are judged here.
+
+### A want of room, in the simulator's checker (5bba05c)
+
+**The old checker was wrong.** Counting owners and destinations from the four traces:
+
+| Seed | When it was faulted |
+| --- | --- |
+| 60015233, 60703117 | One other host was drained, and the third had both of its slots taken for the whole 6 s |
+| 61100000 | All three other hosts were drained when it was refused. One was undrained 11 ms later, during the cleanup |
+| 61715699 | Both others were drained when its attempt was withdrawn. An undrain reached the store 17 ms before the refusal did |
+
+| Rule | At least as strict? |
+| --- | --- |
+| Progress | Yes. A controller built to go on waiting although another host has room fails 2 of 291 seeds |
+| `no_capacity` | As strict as before, **but both were too wide**: a drained destination excused it even if another host had room. A controller built to give up then passed seed 601. Now the excuse needs no room anywhere within 250 ms of the refusal, and that seed fails it. The real controller passed 167,329 migrations |
+
+`WantOfRoom.*` shows both rules failing when there is room. The second still catches that bug on only 1 seed of 944, since any
+fault, anywhere, excuses `no_capacity`.
+
+### Destroying a controller or a store member, in the runner
+
+**Too wide.** Only losing the disks of a majority makes a file invalid, yet it refused to destroy the only controller, any
+controller repeatedly, or one member of two. And after a `destroy`, a fault that wanted another of three disks never struck. Sparing
+the majority is sound, and is kept. Now an operator replaces what was destroyed, but only once the rest cannot do without it.
+
+That also changes a run that used to fail: destroy one member of three, then kill another. The store waits for every member,
+as [store.md](../docs/store.md) says, and the drain ran out its `limit_s`. The service is unchanged: it needs that operator.
+
+### Names and last slots
+
+No audit had used a name twice, or raced for one. `--contested` does, and gives each bearer of a name its own in the record,
+so that every rule judges it. Programs built to free a name while an old copy remains **passed its first version**. With
+agents killed during cleanup, they break `a_freed_name_has_no_copy` 6 times in 87. No such build was tried for the overbooking races.
+
+| Run on ca68bf1 | Broken |
+| --- | --- |
+| 801, 802; 811 to 814 (contested, first version); 815, 816 (contested) | Nothing |
+| `workloads/shapes`: `lost-control`, `last-slots` | Nothing |
+| `odd-mixture`, with 20,000 moves an hour | **At least ten moves missed their deadline** |
+
+That file asked for several times what its racks' uplinks carry, and now asks for 2,000, which passes. But 57 of its 105 attempts
+crossed an uplink although their own rack had room, so a placement that weighed that would have done better.

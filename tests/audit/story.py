@@ -79,6 +79,7 @@ def _boot():
     return {
         "hosts": call(0.5, "ListHosts", {"hosts": [host("a"), host("b")]}),
         "create": call(1, "CreateVm", vm("a", 1), name="vm", spec=SPEC, idempotency_key="k1"),
+        "freed": {**event(1.05, "freed", found={}), "vm": "namesake-0"},
         "boot": run(1.1, "a", "boot", 0, 0),
         "input": event(2, "input", host="a", sequence=1, step=900),
         "write": guest(2.05, "write", "a", 7),

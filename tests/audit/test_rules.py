@@ -4,13 +4,14 @@ import pytest
 from audit import rules
 from audit.record import Record
 
-from .story import at_ease, call, event, guest, haste, host, migration, run, told
+from .story import SPEC, at_ease, call, event, guest, haste, host, migration, run, told, vm
 
 STALLED = migration("m1", "FAILED", failure={"reason": "REASON_STALLED", "detail": "stuck"})
 TWO_RUNNING = [migration("m1", "RUNNING"), migration("m2", "RUNNING", drain="d")]
 HOST_B = "hosts.answer.hosts.1.spec"
 LEGACY = "PROTOCOL_LEGACY"
 KILL = {"t": 6.22, "ev": "fault", "kind": "kill", "hosts": ["b"], "id": 2}
+RIVAL = {"name": "vm", "spec": SPEC, "idempotency_key": "rival"}
 NAME_ONLY = {"name": "vm", "host": "", "epoch": "0"}
 
 # The rule, what is wrong, and the changes to the story that make it so.
@@ -41,6 +42,8 @@ DOCTORED = [
     ("guests_answer_at_the_end", "not where the API says", {"hash.host": "a"}),
     ("nothing_is_left_at_the_end", "an old copy", {"remains.found.a": {**at_ease(), "state": "paused"}}),
     ("nothing_is_left_at_the_end", "tracking", {"remains.found.b.tracking": True}),
+    ("a_freed_name_has_no_copy", "a source that never heard", {"freed.found": {"a": at_ease()}}),
+    ("a_name_is_given_once", "to a rival", {"x": call(1, "CreateVm", vm("b", 1), **RIVAL)}),
     ("completed_only_once_it_runs", "too early", {"completed.t": 4.05}),
     ("failed_means_not_moved", "it moved", {"completed.answer": STALLED}),
     ("failed_only_when_clean", "too early", {"clean.t": 6.61}),
@@ -117,6 +120,13 @@ def test_a_write_of_unknown_outcome_may_land_late_or_never():
     unknown = {**guest(1.5, "write", "a", 8), "confirmed": False}
     for value in (7, 8):
         assert not judge({"x": unknown, "read.value": value})["slots_are_linearizable"]["violations"]
+
+
+@pytest.mark.parametrize("written_at, is_lost", [(0.9, False), (1.5, True)])
+def test_a_write_that_is_confirmed_after_its_name_was_freed_binds_the_next_vm(written_at, is_lost):
+    calls = {"x": guest(written_at, "write", "a", 7), "y": guest(3, "read", "b", 0)}
+    changes = {label: {**each, "vm": "namesake-0"} for label, each in calls.items()}
+    assert bool(judge(changes)["slots_are_linearizable"]["violations"]) == is_lost
 
 
 @pytest.mark.parametrize("crashed_at, is_true", [(20, True), (10, False)])

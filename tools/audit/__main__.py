@@ -28,6 +28,7 @@ def _arguments():
     shape = parser.add_mutually_exclusive_group()
     shape.add_argument("--peak", type=int, default=0, metavar="N", help="drain N VMs at once, to and fro (needs root)")
     shape.add_argument("--lopsided", action="store_true", help="drain onto links that differ tenfold (needs root)")
+    shape.add_argument("--contested", action="store_true", help="race for last slots and for names, and reuse those")
     parser.add_argument("--out", type=Path, help="where record.jsonl, verdict.json and logs/ go")
     parser.add_argument("--recheck", action="store_true", help="only judge the record that is already in --out")
     return parser.parse_args()
@@ -38,6 +39,8 @@ def _scenario(arguments, privileged):
         if arguments.peak or arguments.lopsided:
             raise CannotRun("--peak and --lopsided need root, to cap the links")
         print("Not root, so there are no link caps, link faults or power losses")
+    if arguments.contested:
+        return scenario.contested(arguments.seed, privileged)
     if arguments.peak:
         return scenario.peak(arguments.seed, arguments.peak)
     return scenario.lopsided(arguments.seed) if arguments.lopsided else scenario.draw(arguments.seed, privileged)

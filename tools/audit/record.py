@@ -4,6 +4,8 @@ import collections
 import math
 from dataclasses import dataclass, field
 
+from . import namesakes
+
 CRASHES = ("crash", "power_loss", "old_disk", "empty_disk", "destroy")
 FINISHED = ("COMPLETED", "FAILED")
 UNKNOWN_OUTCOMES = ("UNAVAILABLE", "DEADLINE_EXCEEDED")
@@ -65,7 +67,7 @@ class Record:
         self.sightings = {kind: collections.defaultdict(list) for kind in _KINDS.values()}
         self.attempts = {}
         self.attempts_of = collections.defaultdict(list)
-        for event in sorted(events, key=lambda event: event["t"]):
+        for event in sorted(namesakes.tell_apart(events), key=lambda event: event["t"]):
             self._by_kind[event["ev"]].append(event)
             if "vm" in event and event["ev"] != "fault":
                 self.of_vm[event["vm"]].append(event)

@@ -33,6 +33,17 @@ def draw(seed, privileged):
     }
 
 
+def contested(seed, privileged):
+    """The same, and a few hosts whose only slots are fought over, by VMs whose names are too."""
+    document = draw(seed, privileged)
+    tight = {**document["hosts"][0], "group": "tight", "count": 4, "vm_slots": 1}
+    # A source whose agent dies just then keeps an old copy, while the VM runs elsewhere and can be deleted.
+    lingering = {"kind": "kill", "target": "tight", "phase": "cleanup", "every_s": 2, "for_s": 1.5}
+    document["hosts"].append(tight)
+    document["faults"].append(lingering)
+    return {**document, "name": "contested"}
+
+
 def peak(seed, vms):
     """Two halves of a fleet, of which one is full. Thin links and a slow device keep a whole drain in flight."""
     draws = random.Random(seed)

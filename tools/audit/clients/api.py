@@ -13,6 +13,8 @@ from ..record import UNKNOWN_OUTCOMES
 
 _METHODS = pb.DESCRIPTOR.services_by_name["Baton"].methods_by_name
 _TIMEOUT_S = 1.0
+# Longer than any fault of the control plane, and the recovery from it.
+_A_TRY_LINGERS_S = 8
 _LARGEST_PAGE = 1000
 _OPTIONS = [
     ("grpc.ssl_target_name_override", "baton-controller"),
@@ -57,6 +59,15 @@ class Client:
         if answer is not None and self._draws.random() < 0.2:
             await self._until_known(method, request)
         return answer
+
+    async def change_for_certain(self, method, **request):
+        """Like `change`, but after a refusal no earlier try is left that may yet take effect."""
+        request = {"idempotency_key": f"key-{next(self._serials)}", **request}
+        while True:
+            known, answer = await self._try(method, request, _TIMEOUT_S)
+            if known or (answer := await self._until_known(method, request)):
+                return answer
+            await asyncio.sleep(_A_TRY_LINGERS_S)
 
     async def read_all(self, method, key, **request):
         """The items of every page."""

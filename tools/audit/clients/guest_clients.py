@@ -9,6 +9,7 @@ from workload.load import from_document
 from workload.machine.worker import serve, sleep_unless
 from workload.plan import Plan
 
+from .. import namesakes
 from . import guest_sockets
 
 _CLIENTS_PER_VM = 2
@@ -63,7 +64,8 @@ async def main(finishing, document, history, run_root):
     draws = plan.random("tenants")  # Renaming the stream would change what every seed draws.
     clients = GuestClients(run_root, History(history), draws)
     rate = min(_CALLS_PER_S, _MOST_CALLS_PER_S / _CLIENTS_PER_VM / len(plan.vms))
-    await asyncio.gather(*(clients.use(vm, rate, finishing) for vm in plan.vms for _ in range(_CLIENTS_PER_VM)))
+    vms = [*plan.vms, *(namesakes.NAMES if document["name"] == "contested" else [])]
+    await asyncio.gather(*(clients.use(vm, rate, finishing) for vm in vms for _ in range(_CLIENTS_PER_VM)))
     await asyncio.gather(*map(clients.take_last_look, plan.vms))
 
 

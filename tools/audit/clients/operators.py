@@ -12,6 +12,7 @@ from workload.machine.worker import serve
 from workload.plan import Plan
 from workload.specs import vm_spec
 
+from .. import namesakes
 from . import guest_sockets
 from .api import Client
 
@@ -50,7 +51,7 @@ class Operators:
                 await job()
                 await self._dawdle(0.2)
 
-        jobs = [self._migrate] * _MOVERS + [self._create_and_delete, *self._drains_and_surveys()]
+        jobs = [self._migrate] * _MOVERS + [self._create_and_delete, *self._drains_and_surveys(), *self._other_jobs()]
         await asyncio.gather(*map(repeat, jobs))
 
     async def take_last_look(self):
@@ -64,6 +65,9 @@ class Operators:
         hosts = list(self._plan.hosts)
         # Each drainer has hosts of its own, so that it is known when one is barred.
         return [partial(self._drain, hosts[0::2]), partial(self._drain, hosts[1::2]), self._survey, self._survey]
+
+    def _other_jobs(self):
+        return []
 
     async def _migrate(self):
         request = {"vm": self._draws.choice(list(self._plan.vms)), "settings": self._settings()}
@@ -208,7 +212,37 @@ class LopsidedOperators(PeakOperators):
         return {**super()._settings(), "deadline_ms": self._draws.choice([2000, 50_000])}
 
 
-_BY_SCENARIO = {"audit": Operators, "peak": PeakOperators, "lopsided": LopsidedOperators}
+class ContestingOperators(Operators):
+    """The same, while others race to create a VM, move it, delete it as soon as they may, and use its name again."""
+
+    def _other_jobs(self):
+        return [partial(self._use_name, name) for name in namesakes.NAMES]
+
+    async def _use_name(self, name):
+        spec = self._spec(self._plan.vms["racing-0"])
+        rivals = [self._tight_host(), self._tight_host(), self._tight_host() if self._chance(0.7) else ""]
+        create = partial(self._client.change_for_certain, "CreateVm", name=name, spec=spec)
+        if not any(await asyncio.gather(*(create(host=host) for host in rivals))):
+            return
+        await self._dawdle(1)
+        destination = {"destination": self._tight_host()} if self._chance(0.5) else {}
+        await self._client.change_for_certain("StartMigration", vm=name, settings=self._settings(), **destination)
+        while not await self._client.change_for_certain("DeleteVm", name=name):
+            await self._dawdle(0.1)
+        while await self._client.read("GetVm", name=name):
+            await self._dawdle(0.05)
+        self._history.record("freed", vm=name, found=await guest_sockets.states(self._run_root, name, 0.5))
+
+    def _tight_host(self):
+        return self._draws.choice([name for name in self._plan.hosts if name.startswith("tight")])
+
+
+_BY_SCENARIO = {
+    "audit": Operators,
+    "peak": PeakOperators,
+    "lopsided": LopsidedOperators,
+    "contested": ContestingOperators,
+}
 
 
 async def main(finishing, document, history, run_root, endpoints, certificates):

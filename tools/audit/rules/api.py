@@ -69,6 +69,15 @@ def changes_are_made_once(record):
         yield made <= count <= made + unknown, f"{method}: {made} made and {unknown} unknown, but {count} {what}"
 
 
+def a_name_is_given_once(record):
+    """Until it is free again, however many ask at once."""
+    keys = collections.defaultdict(set)
+    for call in record.accepted("CreateVm"):
+        keys[call["request"]["name"]].add(call["request"]["idempotency_key"])
+    for name, accepted in keys.items():
+        yield len(accepted) == 1, f"{name} was created for each of {accepted}"
+
+
 def nothing_accepted_is_lost(record):
     for kind, get in (("migration", "GetMigration"), ("drain", "GetDrain"), ("vm", "GetVm")):
         listed = {each["name"] for each in record.finally_listed(f"List{get[3:]}s", f"{kind}s")}

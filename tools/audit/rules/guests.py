@@ -75,3 +75,9 @@ def nothing_is_left_at_the_end(record):
     for event in record.events("remains"):
         found = [(each["state"], each["tracking"], each["throttle_percent"]) for each in event["found"].values()]
         yield found == [("running", False, 0)], f"{event['vm']} has {event['found']} at the end"
+
+
+def a_freed_name_has_no_copy(record):
+    """Once the API no longer knows a deleted VM, none of its processes answers on any host."""
+    for event in record.events("freed"):
+        yield not event["found"], f"{event['vm']} was gone by {event['t']}, yet it had {event['found']}"
