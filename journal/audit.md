@@ -210,11 +210,16 @@ No audit had used a name twice, or raced for one. `--contested` does, and gives 
 so that every rule judges it. Programs built to free a name while an old copy remains **passed its first version**. With
 agents killed during cleanup, they break `a_freed_name_has_no_copy` 6 times in 87. No such build was tried for the overbooking races.
 
-| Run on ca68bf1 | Broken |
+| Run, on ca68bf1 unless it says | Broken |
 | --- | --- |
+| 821, 822 (contested), on 95cfc63 | **`easy_migrations_complete`, once, on 821** |
 | 801, 802; 811 to 814 (contested, first version); 815, 816 (contested) | Nothing |
 | `workloads/shapes`: `lost-control`, `last-slots` | Nothing |
 | `odd-mixture`, with 20,000 moves an hour | **At least ten moves missed their deadline** |
 
 That file asked for several times what its racks' uplinks carry, and now asks for 2,000, which passes. But 57 of its 105 attempts
 crossed an uplink although their own rack had room, so a placement that weighed that would have done better.
+
+On 821 an easy VM lost its destination to a drain, and failed as `incompatible` when drains had barred all three other hosts
+with its device. That was true, and the rule knew only `no_capacity` for it. It now accepts `incompatible` if the record shows
+each such host drained or destroyed, and not otherwise. The same record was judged again; the seed was not rerun.

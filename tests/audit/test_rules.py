@@ -129,6 +129,22 @@ def test_a_write_that_is_confirmed_after_its_name_was_freed_binds_the_next_vm(wr
     assert bool(judge(changes)["slots_are_linearizable"]["violations"]) == is_lost
 
 
+@pytest.mark.parametrize("drained, undrained_at, is_true", [("b", 5, True), ("b", 3.05, False), ("c", 5, False)])
+def test_an_easy_vm_is_incompatible_only_while_every_host_of_its_kind_is_drained(drained, undrained_at, is_true):
+    unfit = host("c")
+    unfit["spec"]["device_models"] = []
+    changes = {
+        "x": call(0.6, "ListHosts", {"hosts": [unfit]}),
+        "y": call(undrained_at, "UndrainHosts", {}, selector={"hosts": [drained]}),
+        "drain.request.selector": {"hosts": [drained]},
+        "undrain": None,
+        "completed.answer": migration("m1", "FAILED", failure={"reason": "REASON_INCOMPATIBLE", "detail": "no a1"}),
+        "listed": None,
+        "last migrations": None,
+    }
+    assert bool(judge(changes)["easy_migrations_complete"]["violations"]) != is_true
+
+
 @pytest.mark.parametrize("crashed_at, is_true", [(20, True), (10, False)])
 def test_a_lost_peer_that_only_a_watch_reported_needs_a_recent_fault(crashed_at, is_true):
     lost = {**migration("m1", "FAILED", failure={"reason": "REASON_PEER_LOST", "detail": "fenced"}), "name": "m3"}
