@@ -215,10 +215,12 @@ agents killed during cleanup, they break `a_freed_name_has_no_copy` 6 times in 8
 | 821, 822 (contested), on 95cfc63 | **`easy_migrations_complete`, once, on 821** |
 | 801, 802; 811 to 814 (contested, first version); 815, 816 (contested) | Nothing |
 | `workloads/shapes`: `lost-control`, `last-slots` | Nothing |
+| The same two on seed 2, and 823 (contested), on 95cfc63 | Nothing |
+| `odd-mixture` on seed 2, on 95cfc63 | The runner's own checker was wrong ([bugs.md](bugs.md)). The same history was judged again |
 | `odd-mixture`, with 20,000 moves an hour | **At least ten moves missed their deadline** |
 
-That file asked for several times what its racks' uplinks carry, and now asks for 2,000, which passes. But 57 of its 105 attempts
-crossed an uplink although their own rack had room, so a placement that weighed that would have done better.
+The last file asked for several times what its racks' uplinks carry, and now asks for 2,000, which passes. But 57 of its 105 attempts
+crossed an uplink although their own rack had room, since placement did not yet prefer that.
 
 On 821 an easy VM lost its destination to a drain, and failed as `incompatible` when drains had barred all three other hosts
 with its device. That was true, and the rule knew only `no_capacity` for it. It now accepts `incompatible` if the record shows

@@ -120,3 +120,5 @@
 | A device that kept regrowing, and kept catching up, had the first claim on half a link for good | Seed 70017952 | After sixteen times its initial state, it goes last |
 | A VM of 26 KB waited five seconds behind 34 MB | 60 million more, seed 91707194 | What needs only a moment goes first |
 | `served_again_s` left out hosts that were served over 10 s after a pause had ended: 30 s for a takeover of 94 | Tracing a starved takeover | A takeover lasts while its hosts keep arriving |
+| The runner's checker did not see a hollow VM recover on another host after a fence, and faulted the drain that had finished | `odd-mixture.toml`, seed 2 | A recovery elsewhere counts as an arrival |
+| The runner refused to destroy the only controller or one store member of two, and never replaced a member that the store waited for | Reading it against workloads.md | An operator replaces them when they are needed |

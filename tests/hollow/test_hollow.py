@@ -54,6 +54,14 @@ def test_the_checker_catches_a_hollow_vm_that_is_reported_moved_before_it_runs()
     assert "before h-1 ran it" in violations(RUN, STOP, report, ARRIVE)[0]
 
 
+def test_a_hollow_vm_has_left_a_drained_host_only_if_it_recovered_on_another():
+    drain = {"ev": "drain", "drain": "d", "hosts": ["h-0"], "at_s": 0}
+    over = {"ev": "drain_over", "drain": "d", "state": "finished", "blocked": {}, "unlisted": 0}
+    crash = {**STOP, "ev": "hollow_exit"}
+    assert violations(RUN, drain, crash, {**ARRIVE, "from": "replay"}, over) == []
+    assert "still on its hosts" in violations(RUN, drain, crash, {**RUN, "from": "replay"}, over)[0]
+
+
 @pytest.mark.timed
 def test_a_mixed_fleet_drains_through_faults_and_no_vm_changes_pool(tmp_path):
     finish(start_workload(Path(__file__).with_name("small-fleet.toml"), tmp_path))

@@ -155,6 +155,11 @@ class Timeline:
         if pause := self._open_pause.pop(event["vm"], None):
             pause.run = event
 
+    def _on_hollow_run(self, event):
+        """No report tells of a recovery on another host, which follows a fence."""
+        if event["from"] != "migration" and event["host"] != self.host_of(self.plan.vms[event["vm"]], event["t"]):
+            self.arrivals[event["vm"]].append(Arrival(event["t"], event["host"]))
+
     def _on_report(self, event):
         migration = self._migration(event["migration"], event["vm"])
         migration.report = event
