@@ -225,3 +225,7 @@ crossed an uplink although their own rack had room, since placement did not yet 
 On 821 an easy VM lost its destination to a drain, and failed as `incompatible` when drains had barred all three other hosts
 with its device. That was true, and the rule knew only `no_capacity` for it. It now accepts `incompatible` if the record shows
 each such host drained or destroyed, and not otherwise. The same record was judged again; the seed was not rerun.
+
+The fifth audit's own four changes to checks (aeec721, e6dc816, 5402121 and 56043d8) were read by someone who wrote none
+of them, and stand. The one excuse among them is for `incompatible` while every other host with the VM's devices is
+drained. That is the answer that a drain of all such hosts must give, so the service is right to give it.

@@ -122,3 +122,5 @@
 | `served_again_s` left out hosts that were served over 10 s after a pause had ended: 30 s for a takeover of 94 | Tracing a starved takeover | A takeover lasts while its hosts keep arriving |
 | The runner's checker did not see a hollow VM recover on another host after a fence, and faulted the drain that had finished | `odd-mixture.toml`, seed 2 | A recovery elsewhere counts as an arrival |
 | The runner refused to destroy the only controller or one store member of two, and never replaced a member that the store waited for | Reading it against workloads.md | An operator replaces them when they are needed |
+| A holder whose round waited for a device sent only padding, so its five rounds, counted in bytes, never passed | A third 60 million, seed 102309849 | They are counted in time |
+| One wild estimate from a device hid its flood for the rest of the attempt, which starved its host's other VMs | Seed 100520802 | Only the latest estimate counts |

@@ -69,6 +69,7 @@ new seeds, and mended what each run found before the next. [bugs.md](bugs.md) ha
 | 27bb269 | 20 million | 10 | A write confirmed for a deleted VM; a drain that never ended; four wrong `stalled`; four faults of the checker |
 | About 175dea2 | 60 million | 10 | Eight overbooked hosts, by three different races; two easy VMs starved |
 | ca68bf1 | 60 million | 2 | One more wrong `stalled`; one more starved VM |
+| 733e7e1 | 60 million | 3 | Two more ways to starve a VM, one of them through our first fix; one fault of the checker |
 
 None was in the gate or the handover. Three things we learned:
 

@@ -36,13 +36,13 @@ void WaySeeker::advance(const Situation& situation, const Need& need, Demand& de
   }
 }
 
-// Rounds that reach no new low only keep the rest from growing, and could starve others for ever.
+// Rounds that reach no new low, or that wait for a device, could starve others for ever.
 bool WaySeeker::gains(const Situation& situation) {
   if (!low_ || situation.left().real() < 0.9 * low_->left.real()) {
-    low_ = Low{situation.left(), situation.flow.sent};
+    low_ = Low{situation.left(), situation.now};
     return true;
   }
-  return !situation.fits() && situation.flow.sent - low_->sent < low_->left * kRoundsToReachALow;
+  return !situation.fits() && situation.now - low_->at < situation.time_to_send(low_->left * kRoundsToReachALow);
 }
 
 bool WaySeeker::waited_in_vain(const Situation& situation, bool sending) {

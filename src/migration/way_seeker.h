@@ -39,10 +39,10 @@ class WaySeeker {
     Rate rate;
   };
 
-  // The least that has been left during this hold, and how much had been sent by then.
+  // The least that has been left during this hold, and when.
   struct Low {
     Bytes left;
-    Bytes sent;
+    Time at{};
   };
 
   bool gains(const Situation& situation);

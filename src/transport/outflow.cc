@@ -10,8 +10,9 @@ Outflow::Outflow(const v1::VmSpec& spec, Bytes largest_device_window, hypervisor
   const v1::DeviceGroup* previous = nullptr;
   for (const v1::DeviceGroup* group : hypervisor::devices_of(spec)) {
     const bool first_of_group = std::exchange(previous, group) != group;
-    streams_.push_back(
-        {hypervisor::window_size(*group, largest_device_window), first_of_group || !group->can_regrow()});
+    streams_.push_back({.window = hypervisor::window_size(*group, largest_device_window),
+                        .first_initial = Bytes{group->initial_bytes()},
+                        .scout = first_of_group || !group->can_regrow()});
   }
 }
 
@@ -34,7 +35,7 @@ void Outflow::on_status(const vm::DeviceStatus& status) {
   stream.ended = status.ended();
   stream.unread = believable ? Bytes{status.initial_bytes() + status.dirty_bytes()} : Bytes{};
   stream.initial_pending = believable && status.initial_bytes() > 0;
-  if (believable) stream.most_initial = std::max(stream.most_initial, Bytes{status.initial_bytes()});
+  if (believable && status.regrew()) stream.latest_initial = Bytes{status.initial_bytes()};
   if (believable && !stream.initial_pending && !stream.first_batch_end) stream.first_batch_end = stream.read;
   if (!status.read()) return;
 
@@ -74,7 +75,7 @@ void Outflow::watch_for_flood() {
   Bytes once;
   bool behind = false;
   for (const Stream& stream : streams_) {
-    once += std::max(stream.most_initial, stream.window);
+    once += std::max({stream.first_initial, stream.latest_initial, stream.window});
     behind |= stream.initial_pending || stream.sent < stream.initial_end;
   }
   if (!behind) sent_when_caught_up_ = sent_;

@@ -53,6 +53,7 @@ class Outflow {
   // with its own, and a slow device holds up only its own stream.
   struct Stream {
     Bytes window;
+    Bytes first_initial;
     bool scout = false;
     uint64_t taken = 0;
     uint64_t landed = 0;
@@ -64,7 +65,8 @@ class Outflow {
     // This round reads it up to about here. Empty until the round's first read says how much is dirty.
     std::optional<uint64_t> round_end;
     Bytes unread;
-    Bytes most_initial;
+    // As estimated when it last regrew. An earlier estimate may have been wild.
+    Bytes latest_initial;
     bool in_round = false;
     bool initial_pending = false;
     bool ended = false;

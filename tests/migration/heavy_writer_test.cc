@@ -61,6 +61,16 @@ TEST_F(HeavyWriter, GivesUpTheRightOfWayWhenItsRoundsGainNothing) {
   EXPECT_LT(rounds, 10);
 }
 
+TEST_F(HeavyWriter, GivesUpTheRightOfWayWhenItsRoundWaitsForADevice) {
+  WaySeeker seeker(1);
+  const Time began = now;
+  do {
+    seeker.advance(leaving(400ms), {.for_rounds = true, .sending = true}, demand, actions);
+    now += 50ms;
+  } while (demand.way_ticket != 0 && now - began < 1min);
+  EXPECT_LT(now - began, 3s);
+}
+
 TEST_F(HeavyWriter, KeepsTheRightOfWayWhileItsRoundsShrink) {
   WaySeeker seeker(1);
   for (Duration transfer = 10s; transfer > 300ms; transfer = scaled(transfer, 0.85)) {

@@ -1,0 +1,37 @@
+// One device's stream, fed by hand.
+#include "transport/outflow.h"
+
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+#include "tests/support/text_format.h"
+
+namespace baton::transport {
+namespace {
+
+class NoMemory final : public hypervisor::DirtyLog {
+  Bytes round_left() const override { return {}; }
+  Bytes dirtied() const override { return {}; }
+  void begin_round() override {}
+  void take(Bytes /*most*/, peer::Chunk& /*chunk*/) override {}
+};
+
+TEST(Outflow, OneWildEstimateDoesNotHideAFlood) {
+  constexpr uint64_t kBatch = 60'000;
+  NoMemory memory;
+  Outflow outflow(parse<v1::VmSpec>("devices { count: 1 initial_bytes: 60000 can_regrow: true }"), 1_MiB, memory);
+  outflow.on_demand({.round = 1});
+  outflow.release_devices();
+  outflow.on_devices(parse<vm::Devices>("devices { regrew: true initial_bytes: 1000000000 }"));
+  for (uint64_t offset = 0; offset < 20 * kBatch; offset += kBatch) {
+    outflow.on_devices(
+        parse<vm::Devices>(fmt::format("devices {{ offset: {} regrew: true initial_bytes: {} }}", offset, kBatch)));
+    outflow.on_devices(parse<vm::Devices>(fmt::format("devices {{ offset: {} read: true }}", offset + kBatch)));
+    peer::Chunk chunk;
+    ASSERT_TRUE(outflow.next_chunk(Outflow::Scope::kInitial, 1_MiB, chunk));
+  }
+  EXPECT_TRUE(outflow.flooding());
+}
+
+}  // namespace
+}  // namespace baton::transport
