@@ -60,7 +60,7 @@ open an `at_once` drain's later attempts more slowly. On fast links it is the ke
 - **Without real-time priority, a starved host can break promise 5.** Nothing may resume a VM after the grant. A stall
   of the whole machine can do so even with it.
 - **Heavy pauses and busy guests behind one uplink** drain in about 1.8 and 1.4 times the floor, blind placement onto
-  very different links in 1.3, and queues of 3 ms in 1.16. A controller that learned the links' capacities could schedule
+  very different links in 1.3 to 1.7 (2.1 on a busy machine), and queues of 3 ms in 1.16. A controller that learned the links' capacities could schedule
   turns outright.
 - **Under faults, the last few migrations of `drain-2000` end 20 s after the rest.** Each lost attempt costs its VM another
   7 s of loading. In the run that we traced, the very last VM lost two, and then waited for the store's power.

@@ -70,6 +70,7 @@ new seeds, and mended what each run found before the next. [bugs.md](bugs.md) ha
 | About 175dea2 | 60 million | 10 | Eight overbooked hosts, by three different races; two easy VMs starved |
 | ca68bf1 | 60 million | 2 | One more wrong `stalled`; one more starved VM |
 | 733e7e1 | 60 million | 3 | Two more ways to starve a VM, one of them through our first fix; one fault of the checker |
+| 11a2645 | 60 million | 1 | A drain one over its limit |
 
 None was in the gate or the handover. Three things we learned:
 

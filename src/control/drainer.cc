@@ -37,6 +37,14 @@ size_t count_landing(const Fleet& fleet, const Host& host, const Drain& drain) {
   });
 }
 
+// It may even have landed before the mirror has heard of its migration.
+size_t count_landed_unheard(const Fleet& fleet, const Host& host, const Planner& planner) {
+  return std::ranges::count_if(planner.starting_from(host), [&](const std::string& name) {
+    const Vm* vm = fleet.vm(name);
+    return vm && vm->owner != &host && !vm->record.migration().empty() && !fleet.migration(vm->record.migration());
+  });
+}
+
 // Toward the drain's limits. One that the mirror lacks is only just being started.
 bool counts_as_running(const Migration* migration, const Drain& drain) {
   if (!migration) return true;
@@ -149,7 +157,9 @@ void Drainer::plan() {
 
 void Drainer::survey(Source& source, const Drain& drain) {
   const Host& host = *source.host;
-  source = {.host = &host, .stale = false, .running = count_landing(context_.fleet, host, drain)};
+  source = {.host = &host, .stale = false};
+  source.running =
+      count_landing(context_.fleet, host, drain) + count_landed_unheard(context_.fleet, host, helpers_.planner);
   std::vector<OpenAttempt> open;
   std::set<Likeness> scouted;
   for (const Vm* vm : host.vms) {

@@ -183,7 +183,10 @@ void Planner::write(const Vm& vm, Course course, store::Transaction transaction)
   Doubt doubt{vm.name, course.vm.migration(), vm.revision};
   if (course.placed)
     doubt.hold = placement_.hold(vm.name, *course.placed, opens ? vm.size : Bytes{}, opens ? vm.owner : nullptr);
-  if (opens && course.migration->migration().attempts() == 1) starting_.insert(vm.name);
+  if (opens && course.migration->migration().attempts() == 1) {
+    starting_[vm.name] = vm.owner->name;
+    starting_by_source_.set(vm.owner->name, vm.name, true);
+  }
   writing_.insert(vm.name);
   context_.commit(std::move(transaction), [this, doubt, sent = context_.now(), in_flight = writing_.size(),
                                            course = std::move(course)](const store::Outcome& outcome) {
@@ -209,7 +212,7 @@ void Planner::rule_out(const Doubt& doubt) {
 
 void Planner::on_outcome(const std::string& vm, const Course& course, const store::Outcome& outcome) {
   writing_.erase(vm);
-  starting_.erase(vm);
+  if (const auto start = starting_.extract(vm)) starting_by_source_.set(start.mapped(), vm, false);
   // This very write may have given the VM another owner.
   if (const Vm* written = context_.fleet.vm(vm)) on_written_(*written->owner);
   alarm_.ring_soon();

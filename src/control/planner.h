@@ -27,6 +27,8 @@ class Planner : public Fleet::Listener {
   // Whether the fleet's limit, and the writes in flight, leave room for another of those.
   bool may_start() const;
   bool is_writing(const std::string& vm) const { return writing_.contains(vm); }
+  // The VMs whose start from that host has not been answered. It may have committed long ago.
+  const Names& starting_from(const Host& source) const { return starting_by_source_[source.name]; }
 
  private:
   // A write that was conditional on this revision of the VM's record.
@@ -70,9 +72,10 @@ class Planner : public Fleet::Listener {
   Queue routine_;
   StartWindow window_;
   std::map<std::string, Alarm> revisits_;
-  // VMs with a write in flight, and those of them whose migration leaves the queue by it.
+  // VMs with a write in flight, and those of them whose migration leaves the queue by it, with its source.
   Names writing_;
-  Names starting_;
+  std::map<std::string, std::string> starting_;
+  Index starting_by_source_;
   // By VM: the completed migration whose source has yet to send its tally.
   std::map<std::string, std::string> untallied_;
   Alarm alarm_;

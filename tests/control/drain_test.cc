@@ -1,10 +1,32 @@
 // A drain from start to finish: what it shows, what blocks it, and what operators can do to it.
+#include "control/keys.h"
 #include "tests/control/drain_rig.h"
 
 namespace baton::control {
 namespace {
 
 using v1::Drain;
+
+TEST_F(DrainTest, AVmThatLandsBeforeItsStartIsAnsweredStillCountsTowardTheLimit) {
+  add_destinations(1, 1);
+  add_vms(60, "a");
+  store.weather = {.lost_replies = 0.5, .lagging = 0.5};
+  call(&Api::start_drain, "selector { hosts: 'a' } limits { parallel: 2 at_once: true }").IgnoreError();
+  const auto is_running = [](const auto& entry) {
+    cluster::MigrationRecord record;
+    return entry.first.starts_with(keys::kMigration) && record.ParseFromString(entry.second.value) &&
+           record.migration().state() == v1::Migration::RUNNING;
+  };
+  for (int step = 0; step < 4000; ++step) {
+    for (const cluster::VmRecord& vm : open_attempts()) {
+      const bool armed = vm.attempt().state() == cluster::Attempt::ARMED;
+      host(armed ? vm.attempt().destination() : "a")
+          .change(vm.name(), armed ? cluster::Change::CLAIM : cluster::Change::ARM);
+    }
+    wait(5ms);
+    ASSERT_LE(std::ranges::count_if(store.entries(), is_running), 2);
+  }
+}
 
 TEST_F(DrainTest, DoesNotWaitForEverOnAVmThatAFenceSentToItsHostByAWriteOfUnknownOutcome) {
   add_vm("vm", "b");
