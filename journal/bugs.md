@@ -125,3 +125,4 @@
 | A holder whose round waited for a device sent only padding, so its five rounds, counted in bytes, never passed | A third 60 million, seed 102309849 | They are counted in time |
 | One wild estimate from a device hid its flood for the rest of the attempt, which starved its host's other VMs | Seed 100520802 | Only the latest estimate counts |
 | A drain ran three migrations against a limit of two: one had landed before the write that started it was answered, and was counted nowhere | A fourth 60 million, seed 112513440 | Unanswered starts count for their source |
+| The time in each answer changed the bytes that deployed peers are sent | The golden transcripts | It is sent only to a source that asks |

@@ -59,6 +59,7 @@ bool Links::on_frame(Time now, LinkId id, transport::Channel channel, const peer
   link.heard_at = now;
   switch (frame.kind_case()) {
     case peer::Frame::kPing: {
+      link.wants_stamps |= frame.ping().stamp_received();
       peer::Frame reply;
       *reply.mutable_pong() = frame.ping();
       peers_.send(id, reply);
@@ -94,7 +95,7 @@ void Links::confirm_chunks(Time now) {
     peer::Frame frame;
     frame.mutable_received()->set_channel(channel);
     frame.mutable_received()->set_chunks(link->chunks_received[channel]);
-    frame.mutable_received()->set_stamp(transport::ReturnQueue::stamp(now));
+    if (link->wants_stamps) frame.mutable_received()->set_stamp(transport::ReturnQueue::stamp(now));
     peers_.send(id, frame);
   }
   unconfirmed_.clear();

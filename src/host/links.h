@@ -23,6 +23,7 @@ class Links {
     Time unused_since{};
     // By channel.
     std::vector<uint64_t> chunks_received;
+    bool wants_stamps = false;
 
     bool dialled() const { return !address.empty(); }
   };

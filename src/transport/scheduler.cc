@@ -105,6 +105,7 @@ bool Scheduler::on_received(Time now, LinkId link, const peer::Received& receive
 void Scheduler::ping(Time now, LinkId link) {
   peer::Frame frame;
   frame.mutable_ping()->set_stamp(static_cast<uint64_t>(now.time_since_epoch().count()));
+  frame.mutable_ping()->set_stamp_received(true);
   peers_.send(link, frame);
 }
 
