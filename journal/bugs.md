@@ -126,3 +126,4 @@
 | One wild estimate from a device hid its flood for the rest of the attempt, which starved its host's other VMs | Seed 100520802 | Only the latest estimate counts |
 | A drain ran three migrations against a limit of two: one had landed before the write that started it was answered, and was counted nowhere | A fourth 60 million, seed 112513440 | Unanswered starts count for their source |
 | The time in each answer changed the bytes that deployed peers are sent | The golden transcripts | It is sent only to a source that asks |
+| A drain of their destinations withdrew two attempts that had 6 s to load and under 8 s left, so both missed their deadline | `scripts/audit --peak 2000 --seed 1512` | An attempt is withdrawn only if there is time to start again |

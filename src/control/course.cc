@@ -19,6 +19,7 @@ constexpr uint32_t kFewUndonePauses = 6;
 constexpr int kMostShunned = 8;
 // The source enforces the deadline. This is for one that is alive and does not.
 constexpr Duration kWellPastDeadline = 15s;
+constexpr Duration kTimeForAnyRetry = 1min;
 constexpr Duration kLookForRoomEvery = 250ms;
 constexpr Duration kLookForHostsEvery = 500ms;
 // A source reports its progress twice in this long.
@@ -115,6 +116,9 @@ class Steering {
                          "check that host and its network");
   }
 
+  // If not, the VM had better land on a host that is being drained, and be moved on from there.
+  bool can_start_again() { return age() < deadline() / 10 || deadline() - age() > kTimeForAnyRetry; }
+
   void withdraw_if_hopeless() {
     const cluster::Attempt& attempt = vm_.attempt();
     if (attempt.state() != cluster::Attempt::OPEN) return;
@@ -122,7 +126,7 @@ class Steering {
     const Host* destination = fleet_.host(attempt.destination());
     std::optional<cluster::Ending> ending = lost(source, attempt.source_run(), destination);
     if (!ending) ending = lost(destination, attempt.destination_run(), source);
-    if (!ending && destination && destination->bars > 0 && !record().pinned()) {
+    if (!ending && destination && destination->bars > 0 && !record().pinned() && can_start_again()) {
       ending = failed_ending(v1::REASON_NO_CAPACITY, Retry::kMayHelp,
                              fmt::format("host {} is being drained", destination->name));
     }

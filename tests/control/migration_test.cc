@@ -265,6 +265,28 @@ TEST_F(MigrationTest, ALostPeerIsRetriedUntilTheDeadline) {
   EXPECT_NEAR(over.finished_at() - over.started_at(), 20'050, 50);
 }
 
+TEST_F(MigrationTest, ADrainOfItsDestinationWithdrawsAnAttemptThatHasTimeToStartAgain) {
+  migrate("vm");
+  const std::string first = destination();
+  wait(3s);
+  start_drain("selector { hosts: '" + first + "' }");
+  wait(500ms);
+  EXPECT_EQ(destination(), first == "b" ? "c" : "b");
+}
+
+TEST_F(MigrationTest, OneThatHasNoTimeToStartAgainLandsAndIsMovedOn) {
+  const std::string name = migrate("vm", "settings { deadline_ms: 10000 }");
+  const std::string first = destination();
+  wait(3s);
+  const std::string emptying = start_drain("selector { hosts: '" + first + "' }");
+  wait(500ms);
+  ASSERT_EQ(destination(), first);
+  complete_all();
+  EXPECT_EQ(migration(name).attempts(), 1);
+  EXPECT_NE(record("vm").owner(), first);
+  EXPECT_EQ(drain(emptying).state(), v1::Drain::FINISHED);
+}
+
 TEST_F(MigrationTest, AnAttemptThatItsSourceIgnoresIsWithdrawnWellPastTheDeadline) {
   const std::string name = migrate("vm", "settings { deadline_ms: 1000 }");
   wait(20s);
