@@ -229,3 +229,26 @@ each such host drained or destroyed, and not otherwise. The same record was judg
 The fifth audit's own four changes to checks (aeec721, e6dc816, 5402121 and 56043d8) were read by someone who wrote none
 of them, and stand. The one excuse among them is for `incompatible` while every other host with the VM's devices is
 drained. That is the answer that a drain of all such hosts must give, so the service is right to give it.
+
+## The sixth audit
+
+By a reader who wrote none of the service, the rules or the fix below. No rule was changed.
+
+| Programs | Seeds | Broken |
+| --- | --- | --- |
+| 2724b8d | 1501 (peak). 1502 was stopped as it started up, since the programs were about to change | Nothing |
+| 92209e0 | 1511 to 1513 (peak) | **`easy_migrations_complete`, 2 of 6,470, on 1512** |
+| 53a34fe | 1512, 1521, 1522 (peak); 1531 to 1534; 1541 to 1543 (contested); 1551 to 1553 (lopsided) | Nothing |
+
+Both VMs had 10 s, and a device that loads for 6. A drain barred their destinations, so their attempts were withdrawn, and a
+retry loads from nothing. One was withdrawn after 4.4 s, too late for any retry. The other, after 2.7 s, had 1.3 s to spare, and
+the service spent 1.4: 0.7 until the retry was opened, behind about 690 of the drain's starts; 0.5 on setup; and 0.2 to send
+that device's state. Both failed on time and stayed where they were, but left alone, either had time to complete.
+
+Now such an attempt goes on, and the drain moves its VM afterwards. That weakens a drain's bar, which
+[promises.md](../docs/promises.md) now says; `drained_hosts_are_barred` had always allowed an attempt that was already open.
+The retry's delay is unchanged.
+
+**That 1512 then passed shows little**: a seed does not fix the timing, and in that run no VM landed late on a drained host.
+On 1521 and 1522, 14 did, up to 11 s after the bar, and no rule broke. `MigrationTest.OneThatHasNoTimeToStartAgainLandsAndIsMovedOn`
+has the case itself.
