@@ -6,11 +6,43 @@ drains a host on per-device acknowledgments, and its checker is shown to catch t
 It was not built to be slow. The link scheduler ([sharing-a-link.md](sharing-a-link.md)) was designed before the
 first byte moved, because it decides the shape of the agent, so the baseline already has it.
 
+## 2724b8d against it
+
+Seeds 1401, 1402 and 1403, in turn, each commit under its own runner, on a virtual machine that ran nothing else (32 cores,
+AMD EPYC), with 10 s of rest before each run. No run was repeated. Every run counts, and 2724b8d meets every target in each.
+[docs/results.md](../docs/results.md) has every figure, and the plots.
+
+| | Drain over floor | Pause p99, ms | Longest, ms | CPU, s a GiB |
+| --- | --- | --- | --- | --- |
+| `drain-2000.toml` | 1.106, 1.098, 1.104 | 18, 19, 18 | 22, 33, 126 | 25, 25, 25 |
+| baseline | 1.226, 1.166, 1.178 | 130, 90, 155 | 255, 255, 284 | 39, 35, 36 |
+| `drain.toml` | 1.095, 1.100, 1.103 | 12, 12, 17 | 15, 13, 18 | 16, 16, 19 |
+| baseline | 1.113, 1.131, 1.116 | 20, 23, 21 | 24, 23, 22 | 30, 24, 27 |
+| `deep-queues.toml` | 1.085, 1.085, 1.086 | 9.1, 9.6, 9.9 | 11, 10, 11 | 18, 18, 22 |
+| baseline | 1.087, 1.089, 1.090 | 18, 18, 16 | 20, 21, 17 | 27, 25, 27 |
+| `giant.toml` | 1.162, 1.191, 1.175 | | 4.8, 5.2, 5.4 | 5.0, 5.0, 4.7 |
+| baseline | 1.246, 1.182, 1.180 | | 5.5, 6.9, 5.4 | 9.7, 5.8, 4.7 |
+
+- **`drain-2000.toml` is 6 to 10% quicker**, with 78 to 88% off the p99 pause, and about 30% less CPU. `drain.toml` is
+  1 to 3% quicker. `deep-queues.toml`, `giant.toml` and `one-vm.toml` take as long as they did.
+- **The machine's own host was quiet**, so these runs do not cancel seed 901 below. The cores together waited for 7, 21
+  and 25 s in this commit's turns, and 19, 49 and 15 s in the baseline's. We did not trace the pause of 126 ms.
+- **Against QEMU**, `one-vm.toml` took 0.41, 0.43 and 0.40 s, and QEMU's best in the same turn 0.91, 1.18 and 0.96 s with
+  its destination's start-up. Without it, QEMU's best took 0.40, 0.40 and 0.38 s, a little less than Baton's whole drain.
+  Baton paused for about 3 ms, and QEMU for 9 to 17.
+- **With the 48 faults of `faults.toml`**, `drain-2000.toml` kept every promise, at 1.74, 1.69 and 1.62 times the floor.
+  Pauses that no fault touched had a p99 of 18 to 19 ms, and the longest was 47. The longest of all were 8.1 to 8.6 s. These
+  ran afterwards, without the baseline, on another such machine, whose cores waited 2, 5 and 12 s a turn.
+
+The runs with fewer migrations and devices were not repeated, so those rows and points in `docs/results.md` are still 8086fe8's.
+Two changes to the programs came later, and are not measured here: 92209e0 (a source asks for stamps on its answers) and
+53a34fe (an attempt may land on a newly drained host).
+
 ## 8086fe8 against it
 
 Seeds 901, 902 and 903, in turn, each commit under its own runner, on a virtual machine that ran nothing else (32 cores,
 AMD EPYC). No run was repeated. A run in bold broke the pause budget, and does not count.
-[docs/results.md](../docs/results.md) has every figure, and the plots.
+`git show 2724b8d:docs/results.md` has every figure.
 
 | | Drain over floor | Pause p99, ms | Longest, ms | CPU, s a GiB |
 | --- | --- | --- | --- | --- |
@@ -40,7 +72,7 @@ AMD EPYC). No run was repeated. A run in bold broke the pause budget, and does n
 `runs.jsonl` holds four digits of each figure, and a run's first violation. The machine rested for 10 s before the runs
 of `giant.toml`, `one-vm.toml` and QEMU only.
 
-## The last commit
+## 0aa286b alone
 
 0aa286b differs from 8086fe8 only for paths over 5 ms long and for unequal deadlines, neither of which these workloads
 have. So its runs are three more samples of the same behaviour, and do not cancel seed 901. They are seeds 911, 912 and 913,
@@ -56,7 +88,7 @@ without the baseline beside them, on a machine whose cores waited 23, 3 and 2 s 
 
 ## Under faults, and as the work grows
 
-The same commit and seeds, later, on another such machine, whose cores waited only 4 to 45 s a turn. Every run counts.
+8086fe8 on seeds 901 to 903, later, on another such machine, whose cores waited only 4 to 45 s a turn. Every run counts.
 
 - **With the 48 faults of `faults.toml`**, `drain-2000.toml` kept every promise. Pauses that no fault touched had a p99 of
   25, 18 and 20 ms, and the longest was 78. Over all pauses the p99 was 120, 47 and 72 ms, and the longest 8.1 to 8.4 s:

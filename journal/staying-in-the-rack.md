@@ -25,6 +25,14 @@ Single runs on a busy machine, with links of 100 Mbit/s. Where there are two fig
 **Chosen: two VMs.** It halves the drain where uplinks are narrow, and costs about 1% where they are not and the
 neighbours are slow. Commit 5aca408 is the last without it.
 
+**Measured again**, in turn, on 32 cores that ran nothing else: `half-racks.toml` with seeds 1401, 1402 and 1403. Every run
+counts, and the drain is 40 to 49% shorter.
+
+| Commit | Drain, s | Floor, s | Pause p50, ms | Pause p99, ms |
+| --- | --- | --- | --- | --- |
+| 5aca408 | 21.1, 21.5, 23.3 | 17.5, 18.3, 20.4 | 9.7, 9.2, 9.7 | 30, 25, 23 |
+| 2724b8d | 11.4, 12.9, 11.9 | 10.8, 12.2, 11.2 | 10, 10, 11 | 24, 23, 23 |
+
 **What it costs elsewhere.** The median pause rose by up to 4 ms, as more bytes meet at one host. And an operator who
 drains a rack one host at a time will see some VMs move twice.
 
