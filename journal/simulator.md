@@ -72,8 +72,9 @@ new seeds, and mended what each run found before the next. [bugs.md](bugs.md) ha
 | 733e7e1 | 60 million | 3 | Two more ways to starve a VM, one of them through our first fix; one fault of the checker |
 | 11a2645 | 60 million | 1 | A drain one over its limit |
 | 2724b8d | 40 million | 0 | |
+| 92209e0 and 53a34fe, each one small fix later | 20 million each | 0 | |
 
-None was in the gate or the handover. The last run, on seeds from 120000000, is a fresh sample of the finished code; but
+None was in the gate or the handover. The last run, on seeds from 140000000, is a fresh sample of the finished code; but
 at the earlier rates, a rarer fault may well remain. Three things we learned:
 
 - **One symptom may have several causes.** After the first race for a slot was mended, two of the eight seeds still
