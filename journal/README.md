@@ -48,9 +48,9 @@ open an `at_once` drain's later attempts more slowly. On fast links it is the ke
 
 | Target | Measured | Why, and what to try |
 | --- | --- | --- |
-| `drain-2000`: no pause over 300 ms, and a p99 of 100; `giant`: 1.5 times the floor | In one run of six each: 330 and 195 ms; 1.71. The other five met them | The virtual machine's cores were being taken away just then, which we take for the cause ([baseline.md](baseline.md)). End light pauses at half the budget, to leave more for such a stall |
+| `drain-2000`: no pause over 300 ms, and a p99 of 100; `giant`: 1.5 times the floor | Met by the last three runs of each. One earlier run had 330 and 195 ms; 1.71 | The virtual machine's cores were being taken away just then, which we take for the cause ([baseline.md](baseline.md)). Light pauses now end at half the budget, which narrows the risk and does not remove it ([short-turns](short-turns.md#slack-for-a-stolen-core)). To try: end them sooner still |
 | At most 0.1% of convergent schedules aborted | 0.060% of 66,000 fresh schedules, but 0.143% in one run of 11,000 | Storms that pass just before half the deadline, and gaps that come by chance ([stall-detector](stall-detector.md#room)). Livelocks reported in time, 99.65% against 99%, leave a little room to judge later |
-| At 40,000 hosts, a lost controller's racks served within 10 s, and an API p99 of 100 ms | After a pause, 12.1, 13.5 and 23.6 s; after a crash, 8.2, 10.1 and 14.9 s; 113 to 196 ms. On a machine whose cores were being taken away. Quiet ones met all but the pause, which took 8.7 to 28.5 s before its tail was cut | Three controllers greeted 800 to 1,150 hosts a second, and a pause needs 1,200. Try more controllers, or a second thread at the turnstile ([reconnection-storms.md](reconnection-storms.md#the-third-round-the-tail-after-a-pause)) |
+| At 40,000 hosts, a lost controller's racks served within 10 s, and an API p99 of 100 ms | Met by the last two runs: 8.0 and 8.1 s, 80 and 65 ms. On a machine whose cores were being taken away: 12.1 to 23.6 s after a pause, 8.2 to 14.9 after a crash, and 113 to 196 ms | Three controllers greeted 800 to 1,150 hosts a second, and a pause needs 1,200. Try more controllers, or a second thread at the turnstile ([reconnection-storms.md](reconnection-storms.md#the-third-round-the-tail-after-a-pause)) |
 
 **Weak spots that no target names**
 
@@ -68,6 +68,8 @@ open an `at_once` drain's later attempts more slowly. On fast links it is the ke
 - **A pause that does not fit a bottleneck which other hosts keep contesting is not refused early**, if it would fit the
   host's own link. It goes on trying until its deadline.
 - **A few attempts between equal hosts are redirected for nothing**: 0 to 16 of 2,000.
+- **Single migrations all start at once**, so more of them than an uplink carries miss their deadlines together. Only a
+  drain is paced.
 - **A broken link restarts its attempt from the first byte.** For a very large VM, resuming would pay.
 - **The store tests' own probe gives a handshake 1 s.** That failed `EachInTurnComesBackWithAnEmptyDisk/5` once, under
   ThreadSanitizer at a load of 280 on 12 cores. The members no longer have that limit.

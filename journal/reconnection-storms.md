@@ -124,3 +124,6 @@ the crash of seed 1302, other controllers' hosts also lost their streams: 5,885 
 
 **Tried, and not kept.** A second thread at the turnstile greeted 700 to 850 hosts a second, against 680 to 1,250 with one:
 noise, on a shared machine. It wants a quiet one.
+
+**Afterwards, on our own machine,** with the 19 s: seeds 981 and 1701 had an API p99 of 80 and 65 ms, and their slowest
+takeovers took 8.0 and 8.1 s. So the misses above were probably the machine's, though no run in turn shows it.
