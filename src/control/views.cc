@@ -6,6 +6,14 @@
 #include "control/course.h"
 
 namespace baton::control {
+namespace {
+
+std::string waiting_for_host(const std::string& host, std::string_view action) {
+  return fmt::format("waiting for host {0} to {1}; if it is powered off for good, `baton host fence {0}`", host,
+                     action);
+}
+
+}  // namespace
 
 v1::Host Views::of(const Host& host) const {
   v1::Host view;
@@ -26,9 +34,7 @@ bool Views::in_doubt(const Vm& vm) const {
 
 std::string Views::doubt_of(const Vm& vm) const {
   const bool asked = vm.record.attempt().state() == cluster::Attempt::ASKED;
-  return fmt::format(
-      "waiting for host {0} to say whether it runs the VM; if it is powered off for good, `baton host fence {0}`",
-      asked ? vm.record.attempt().destination() : vm.record.owner());
+  return waiting_for_host(asked ? vm.record.attempt().destination() : vm.record.owner(), "say whether it runs the VM");
 }
 
 v1::Vm::State Views::state_of(const Vm& vm) const {
@@ -53,14 +59,11 @@ v1::Vm Views::of(const Vm& vm) const {
   if (in_doubt(vm)) {
     view.set_waiting_for(doubt_of(vm));
   } else if (vm.record.deleting() && !vm.record.leftovers().empty()) {
-    view.set_waiting_for(
-        fmt::format("waiting for host {0} to drop its old copy; if it is powered off for good, `baton host fence {0}`",
-                    vm.record.leftovers(0).host()));
+    view.set_waiting_for(waiting_for_host(vm.record.leftovers(0).host(), "drop its old copy"));
   } else if (vm.owner->record.fenced()) {
     view.set_waiting_for(fmt::format("waiting for room on another host, since {} is fenced", vm.owner->name));
   } else if (!vm.owner->up()) {
-    view.set_waiting_for(fmt::format(
-        "waiting for host {0} to return; if it is powered off for good, `baton host fence {0}`", vm.owner->name));
+    view.set_waiting_for(waiting_for_host(vm.owner->name, "return"));
   } else {
     view.set_waiting_for(reports_.of_vm(vm.name).trouble);
   }
