@@ -18,6 +18,15 @@ Alone with_one_device(double load_ms) {
   return alone;
 }
 
+// A small one, which fires whenever it is due.
+v1::Regrowth& add_regrowth(v1::DeviceGroup& group) {
+  group.set_can_regrow(true);
+  v1::Regrowth& regrowth = *group.mutable_behaviour()->add_regrow();
+  regrowth.set_bytes(1000);
+  regrowth.set_chance(1);
+  return regrowth;
+}
+
 TEST(Alone, AVmMovesNoFasterThanItsLink) {
   const AloneResult result = migrate_alone(with_one_device(10));
   ASSERT_EQ(result.violation, std::nullopt);
@@ -40,11 +49,8 @@ Alone easy_with_loads_back_to_back() {
   Alone alone = with_one_device(600);
   alone.easy = true;
   alone.settings.set_deadline_ms(60'000);
-  alone.spec.mutable_devices(0)->set_can_regrow(true);
-  v1::Regrowth& regrowth = *alone.spec.mutable_devices(0)->mutable_behaviour()->add_regrow();
-  regrowth.set_bytes(1000);
+  v1::Regrowth& regrowth = add_regrowth(*alone.spec.mutable_devices(0));
   regrowth.set_on(v1::Regrowth::ACK_IN_FLIGHT);
-  regrowth.set_chance(1);
   regrowth.set_times(11);
   return alone;
 }
@@ -73,10 +79,7 @@ TEST(Alone, AShortStormIsNoLivelockJustBecauseItSpansHalfTheDeadline) {
   alone.link = Rate::of(14_MiB, 1s);
   alone.settings.set_deadline_ms(10'000);
   alone.settings.set_max_throttle_percent(0);
-  alone.spec.mutable_devices(0)->set_can_regrow(true);
-  v1::Regrowth& regrowth = *alone.spec.mutable_devices(0)->mutable_behaviour()->add_regrow();
-  regrowth.set_bytes(1000);
-  regrowth.set_chance(1);
+  v1::Regrowth& regrowth = add_regrowth(*alone.spec.mutable_devices(0));
   regrowth.set_first_ms(3300);
   regrowth.set_every_ms(450);
   regrowth.set_times(4);
@@ -89,10 +92,7 @@ TEST(Alone, AShortStormIsNoLivelockJustBecauseItSpansHalfTheDeadline) {
 
 TEST(Alone, ADeviceThatRegrowsFasterThanItLoadsIsReportedAsStalled) {
   Alone alone = with_one_device(900);
-  alone.spec.mutable_devices(0)->set_can_regrow(true);
-  v1::Regrowth& regrowth = *alone.spec.mutable_devices(0)->mutable_behaviour()->add_regrow();
-  regrowth.set_bytes(1000);
-  regrowth.set_chance(1);
+  v1::Regrowth& regrowth = add_regrowth(*alone.spec.mutable_devices(0));
   regrowth.set_every_ms(500);
   regrowth.set_device_driven(true);
   const AloneResult result = migrate_alone(alone);
@@ -101,10 +101,7 @@ TEST(Alone, ADeviceThatRegrowsFasterThanItLoadsIsReportedAsStalled) {
 }
 
 v1::Regrowth& add_turns(v1::DeviceGroup& group, double stagger_ms) {
-  group.set_can_regrow(true);
-  v1::Regrowth& regrowth = *group.mutable_behaviour()->add_regrow();
-  regrowth.set_bytes(1000);
-  regrowth.set_chance(1);
+  v1::Regrowth& regrowth = add_regrowth(group);
   regrowth.set_first_ms(stagger_ms);
   regrowth.set_stagger_ms(stagger_ms);
   regrowth.set_every_ms(stagger_ms * group.count());
