@@ -27,6 +27,7 @@ a 32-core machine that was busy with other work, and say so. Those from a quiet 
 
 - [bugs](bugs.md): each one, and what found it
 - [simulator](simulator.md), [spin-models](spin-models.md), [fault-workloads](fault-workloads.md), [audit](audit.md)
+- [emulating-a-network](emulating-a-network.md): delay, loss and tenants without netem, checked with plain TCP
 - [thread-sanitizer-and-grpc](thread-sanitizer-and-grpc.md)
 
 **The fleet, and its operators**

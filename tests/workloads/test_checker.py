@@ -225,6 +225,51 @@ def test_the_floor_is_set_by(change, floor_s):
     assert story.summary()["floor_s"] == floor_s
 
 
+def with_tenants(story):
+    story.document.update(network={"tenant_flows": 1}, actions=[{"drain": "old"}])
+    return story
+
+
+def test_tenants_flows_halve_only_the_links_that_they_cross():
+    story = with_tenants(Story())
+    assert story.summary()["floor_s"] == 2
+    # The one flow goes to new-0, which leaves 5 + 10 Mbit/s into the destinations.
+    story.document["hosts"][1].update(link_mbit=10)
+    assert story.summary()["floor_s"] == pytest.approx(80 / 15, abs=1e-4)
+
+
+def test_tenants_kept_compares_the_drain_with_the_time_just_before_it():
+    story = with_tenants(Story())
+    for t, received_bytes in ((-5, 0), (-1, 0), (1, 2000), (2.5, 2600), (10, 90_000)):
+        story.add(f"tenants {t}", t, received_bytes=received_bytes)
+    assert story.summary()["tenants_kept"] == 0.4
+    assert Story().summary()["tenants_kept"] is None
+
+
+@pytest.mark.parametrize(
+    "asked, drain_s, floor_s",
+    [(1.2, 4, 1.2), (2, 4, 2), (3, 2, 1)],
+    ids=["soon after the first", "late in the first", "after the first has ended"],
+)
+def test_drains_that_overlap_are_scored_as_one(asked, drain_s, floor_s):
+    story = Story()
+    story.document["hosts"][0].update(count=2)
+    story.document["vms"].append({"group": "late", "on": "old"})
+    story.add("size 2", 1.1, vm="late-0", host="old-1", nonzero_bytes=10_000_000)
+    story.add("drain 2", asked, drain="d2", hosts=["old-1"], at_s=asked)
+    story.run("run 2", 4.99, "new-1", "migration").change("run 2", vm="late-0")
+    summary = story.summary()
+    assert (summary["drain_s"], summary["floor_s"]) == (drain_s, floor_s)
+
+
+def test_attempts_lost_counts_those_that_were_started_again():
+    assert Story().summary()["attempts_lost"] == 0
+    assert Story().change("report", attempts=3).summary()["attempts_lost"] == 2
+    assert Story().failing("stalled").summary()["attempts_lost"] == 0
+    failure = {**REPORT, "migration": "m0", "state": "failed", "reason": "peer_lost", "leftovers": [], "detail": ""}
+    assert Story().add("report 0", 1.06, **failure, attempts=1).summary()["attempts_lost"] == 1
+
+
 def test_the_floor_counts_the_nonzero_bytes_of_the_spec_when_a_vm_did_not_answer():
     summary = Story(memory_mib=20, zero_fraction=0.5).without("size").summary()
     assert summary["floor_s"] == pytest.approx((11 * MIB + 4096) / 10e6, abs=1e-4)

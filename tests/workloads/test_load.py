@@ -31,6 +31,11 @@ def test_every_workload_in_the_repository_is_valid(path):
         ("controllers=true", "controllers"),
         ("colour=3", "colour"),
         ("network.tenant_share=1", "network.tenant_share"),
+        ("network.loss=1", "network.loss"),
+        ("network.tenant_cc=vegas", "network.tenant_cc"),
+        ("vms.0.backend=qemu", "vms.0.backend"),
+        ("vms.0.devices.0.stop_ms=30", "vms.0.devices.0.stop_ms"),
+        ("actions=[{rollout='old'}]", "actions.0.rollout"),
         ("hosts=[]", "hosts"),
         ("hosts=[{count=2}]", "hosts.0.group"),
         ("hosts.new.group=old", "hosts.1.group"),
@@ -53,6 +58,19 @@ def test_every_workload_in_the_repository_is_valid(path):
 def test_an_invalid_file_is_refused_naming_the_key(override, named):
     with pytest.raises(CannotRun, match=re.escape(f" {named}: ")):
         smoke(override)
+
+
+def test_tenants_flows_go_from_each_drained_host_to_the_others_in_turn():
+    overrides = ["hosts.old.count=3", "hosts.new.count=3", "actions.0.hosts=2", "network.tenant_flows=3"]
+    plan = Plan(load(WORKLOADS / "real-network.toml", None, overrides))
+    flows = [f"{source.name} {destination.name}" for source, destination in plan.tenant_flows]
+    assert flows == ["old-0 old-2", "old-0 new-0", "old-0 new-1", "old-1 new-2", "old-1 old-2", "old-1 new-0"]
+
+
+def test_tenants_flows_need_something_to_limit_them():
+    unlimited = ["hosts.old.link_mbit=0", "hosts.new.link_mbit=0", "network={tenant_flows=1}"]
+    with pytest.raises(CannotRun, match="network.tenant_flows: needs a link_mbit"):
+        Plan(load(WORKLOADS / "real-network.toml", None, unlimited))
 
 
 def test_a_minority_of_the_store_may_lose_its_disks_but_no_more():

@@ -1,21 +1,26 @@
 """The kernel really does to links and disks what a workload asks for."""
 
+import contextlib
 import json
 import os
 import socket
+import statistics
 import struct
 import threading
 import time
 
 import pytest
 
+from support.cluster import PROGRAMS
 from support.workloads import needs_root
+from workload import history
 from workload.load import from_document
-from workload.machine import disk, sandbox, tenants
+from workload.machine import delay, disk, sandbox, tenant_flows, tenants
 from workload.machine.network import FRAME_BYTES, Fabric
 from workload.plan import Plan, bytes_per_s
 
 pytestmark = pytest.mark.timed
+SO_RCVBUFFORCE = 33
 
 
 @pytest.fixture
@@ -40,9 +45,54 @@ def isolated(tmp_path):
     return call
 
 
-def fabric(link_mbit, **network):
+def two_racks(link_mbit, **network):
     hosts = [{"group": group, "count": 2, "link_mbit": link_mbit} for group in "ab"]
-    return Fabric(Plan(from_document({"name": "links", "hosts": hosts, "network": network})))
+    return Plan(from_document({"name": "links", "hosts": hosts, "network": network, "actions": [{"drain": "a"}]}))
+
+
+def fabric(link_mbit, **network):
+    plan = two_racks(link_mbit, **network)
+    wired = Fabric(plan)
+    delay.start(wired, plan, PROGRAMS)
+    return wired
+
+
+def connect(network, source, destination):
+    with network.entered(destination):
+        listener = socket.create_server((network.address(destination), 0))
+    with network.entered(source):
+        return socket.create_connection(listener.getsockname()), listener.accept()[0]
+
+
+def round_trips_ms(network, source, destination, count=100):
+    """Of one byte over TCP, from the shortest to the longest."""
+    near, far = connect(network, source, destination)
+    times = []
+    for _ in range(count):
+        began = time.monotonic()
+        for sender, receiver in ((near, far), (far, near)):
+            sender.send(b"x")
+            receiver.recv(1)
+        times.append((time.monotonic() - began) * 1000)
+    return sorted(times)
+
+
+def datagrams_that_arrive(network, source, destination, count):
+    """Sends the numbers up to `count`, one in each, and returns those that arrive, in that order."""
+    with network.entered(destination):
+        receiver = socket.socket(type=socket.SOCK_DGRAM)
+    with network.entered(source):
+        sender = socket.socket(type=socket.SOCK_DGRAM)
+    receiver.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 64 << 20)
+    receiver.bind((network.address(destination), 0))
+    receiver.settimeout(0.5)
+    for number in range(count):
+        sender.sendto(b"%d" % number, receiver.getsockname())
+    arrived = []
+    with contextlib.suppress(TimeoutError):
+        while True:
+            arrived.append(int(receiver.recv(16)))
+    return arrived
 
 
 def segments_delivered(sender):
@@ -65,14 +115,9 @@ def mbit(network, *pairs, seconds=1.5, after=0.5):
 
     senders, threads = [], []
     for source, destination in pairs:
-        with network.entered(destination):
-            listener = socket.create_server((network.address(destination), 0))
-        with network.entered(source):
-            senders.append(socket.create_connection(listener.getsockname()))
-        threads += [
-            threading.Thread(target=send, args=[senders[-1]]),
-            threading.Thread(target=receive, args=[listener.accept()[0]]),
-        ]
+        sender, receiver = connect(network, source, destination)
+        senders.append(sender)
+        threads += [threading.Thread(target=send, args=[sender]), threading.Thread(target=receive, args=[receiver])]
     for thread in threads:
         thread.start()
     time.sleep(after)
@@ -140,6 +185,56 @@ def test_tenants_use_their_share_of_an_uplink_both_ways(isolated):
         return [(new - old) / (time.monotonic() - began) / bytes_per_s(1) for old, new in zip(before, counters())]
 
     assert isolated(measure) == [about(30), about(30)]
+
+
+@needs_root
+def test_any_two_nodes_are_one_round_trip_apart(isolated):
+    def measure(_):
+        network = fabric(0, rtt_ms=10)
+        pairs = (("a-0", "a-1"), ("a-0", "b-0"), ("a-0", "controller0"), ("controller0", "store0"))
+        return [round_trips_ms(network, *pair, count=30)[0] for pair in pairs]
+
+    assert all(10 <= shortest < 11 for shortest in isolated(measure))
+
+
+@needs_root
+def test_jitter_adds_up_to_so_much_to_a_round_trip(isolated):
+    times = isolated(lambda _: round_trips_ms(fabric(0, rtt_ms=2, jitter_ms=10), "a-0", "b-0", count=200))
+    assert 2 <= times[0] < 5 and times[-1] > 9
+    assert statistics.median(times) == pytest.approx(7.3, abs=1)
+
+
+@needs_root
+def test_jitter_keeps_packets_in_order_and_loses_none(isolated):
+    arrived = isolated(lambda _: datagrams_that_arrive(fabric(0, jitter_ms=10), "a-0", "b-0", 5000))
+    assert arrived == list(range(5000))
+
+
+@needs_root
+def test_the_stated_share_of_packets_is_lost_each_way(isolated):
+    def measure(_):
+        network = fabric(0, loss=0.05)
+        return [len(datagrams_that_arrive(network, *pair, 10_000)) for pair in (("a-0", "b-0"), ("b-0", "a-0"))]
+
+    assert isolated(measure) == [pytest.approx(9500, abs=100)] * 2
+
+
+@needs_root
+def test_a_link_with_delay_and_jitter_still_carries_its_rate(isolated):
+    assert isolated(lambda _: mbit(fabric(400, rtt_ms=10, jitter_ms=1), ("a-0", "b-0"))) == about(400)
+
+
+@needs_root
+@pytest.mark.parametrize("algorithm", ["cubic", "bbr"])
+def test_tenants_flows_fill_the_links_of_drained_hosts_and_record_their_goodput(isolated, algorithm):
+    def measure(scratch):
+        plan = two_racks(100, tenant_flows=2, tenant_cc=algorithm)
+        tenant_flows.start(Fabric(plan), plan, scratch.memory / "history")
+        time.sleep(3)
+        first, *_, last = history.read(scratch.memory / "history")[5:]
+        return (last["received_bytes"] - first["received_bytes"]) / (last["t"] - first["t"]) / bytes_per_s(1)
+
+    assert isolated(measure) == about(200)
 
 
 @needs_root

@@ -5,7 +5,7 @@ import os
 
 from . import CannotRun, history, reference, results, schema
 from .fleet import Fleet, Paths
-from .machine import linux, sandbox, tenants
+from .machine import delay, linux, sandbox, tenant_flows, tenants
 from .machine.network import Fabric, Loopback
 from .run import Run
 
@@ -24,11 +24,12 @@ def launch(plan, programs, out):
 
 
 def _needs_namespaces(plan):
-    """For capping or breaking real links, and for the loop mounts of disks that lose power."""
+    """For capping, delaying or breaking real links, and for the loop mounts of disks that lose power."""
     workload = plan.workload
     capped = any(host.group.link_mbit or workload.network.rack_uplink_mbit for host in plan.real_hosts)
     on_real_nodes = [fault for fault in workload.faults if plan.real_hosts or fault.target in schema.CONTROL_TARGETS]
-    return capped or any(fault.kind in (*schema.NETWORK_FAULTS, "power_loss") for fault in on_real_nodes)
+    emulated = capped or delay.is_needed(workload.network)
+    return emulated or any(fault.kind in (*schema.NETWORK_FAULTS, "power_loss") for fault in on_real_nodes)
 
 
 def _check_machine(plan, programs):
@@ -42,12 +43,28 @@ def _check_machine(plan, programs):
         )
 
 
+def _start_emulators(fabric, plan, paths):
+    """The processes that delay the network's packets and send the tenants'."""
+    return [
+        *delay.start(fabric, plan, paths.programs),
+        *tenants.start(fabric, plan.workload.network.tenant_share),
+        *tenant_flows.start(fabric, plan, paths.history),
+    ]
+
+
+def _stop_emulators(processes):
+    if any(process.poll() is not None for process in processes):
+        raise CannotRun("the network's delay or tenants stopped before the run's end, so the run would not count")
+    for process in processes:
+        process.kill()
+
+
 def _run(plan, paths, isolated, out):
     network = Fabric(plan) if isolated else Loopback()
     fleet = Fleet(plan, paths, network)
     fleet.make_certificates()
     fleet.add(plan.nodes)
-    senders = tenants.start(network, plan.workload.network.tenant_share) if isolated else []
+    emulators = _start_emulators(network, plan, paths) if isolated else []
 
     async def execute():
         await Run(fleet).execute()
@@ -55,7 +72,7 @@ def _run(plan, paths, isolated, out):
             await node.all_gone()  # The reference VMs need the memory.
 
     asyncio.run(execute())
-    tenants.stop(senders)
+    _stop_emulators(emulators)
     events = history.read(paths.history)
     reference.add_expected(plan, events, paths.programs)
     return results.conclude(plan, events, out)

@@ -2,6 +2,7 @@
 
 import collections
 import heapq
+import itertools
 import random
 from dataclasses import dataclass
 
@@ -70,6 +71,8 @@ class Plan:
         # The names of all that have a program and an address of their own.
         self.nodes = [*self.store_members, *self.controllers]
         self.nodes += [*(host.name for host in self.real_hosts), *self.hollow_processes]
+        # The source and destination host of each.
+        self.tenant_flows = list(self._expand_tenant_flows())
 
     def random(self, *purpose):
         """A stream for each purpose, so that one part's draws never shift another's."""
@@ -85,6 +88,23 @@ class Plan:
         for group in self.workload.hosts:
             for i in range(group.count):
                 yield Host(f"{group.group}-{i}", f"{group.group}-rack-{i % group.racks}", group)
+
+    def _expand_tenant_flows(self):
+        """From each drained host to the hosts that are never drained, in turn; if there are none, to any other."""
+        drains = [action for action in self.workload.actions if isinstance(action, schema.Drain)]
+        sources = {host.name: host for drain in drains for host in self.hosts_of(drain.drain, drain.hosts)}
+        others = [host for host in self.real_hosts if host.name not in sources] or self.real_hosts
+        turns = itertools.cycle(others)
+        for source in sources.values():
+            for _ in range(self.workload.network.tenant_flows):
+                if source.group.hollow or others == [source]:
+                    raise schema.Invalid("network.tenant_flows", f"needs {source.name} and another host to be real")
+                destination = next(host for host in turns if host is not source)
+                uplink_mbit = source.rack != destination.rack and self.workload.network.rack_uplink_mbit
+                if not (source.group.link_mbit or destination.group.link_mbit or uplink_mbit):
+                    problem = f"needs a link_mbit or rack_uplink_mbit between {source.name} and {destination.name}"
+                    raise schema.Invalid("network.tenant_flows", problem)
+                yield source, destination
 
     def _expand_vms(self):
         slots_used = collections.Counter()

@@ -26,6 +26,8 @@ def _lines(summary):
     failed = ", ".join(f"{count} {reason}" for reason, count in summary["failed"].items() if count) or "none"
     yield "migrations", f"{summary['completed']} completed, {summary['peak_at_once']} at once; failed: {failed}"
     yield "drain", _say(summary, drain_s="{:.2f} s", floor_s="floor {:.2f} s", drain_over_floor="{:.3f} times that")
+    yield "tenants", _say(summary, tenants_kept="kept {:.2f} of their goodput")
+    yield "retries", _say(summary, attempts_lost="{} attempts lost")
     yield "pause", _spread(summary["pause_ms"], "ms")
     yield "guest lost", _spread(summary["guest_lost_ms"], "ms")
     yield "migration", _spread(summary["migration_s"], "s")

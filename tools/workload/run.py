@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import time
 
 from . import schema
 from .clients import readers, writers
@@ -91,6 +92,7 @@ class Run:
             raise OutOfTime(f"{stage} ran out after {seconds:.0f} s, waiting for {self._waiting_for}{named}") from None
 
     async def _start(self):
+        began = time.monotonic()
         self._waiting_for = "the store and a controller to answer"
         for node in self._fleet.with_role("store") + self._fleet.with_role("controller"):
             node.start()
@@ -106,6 +108,8 @@ class Run:
         if self._fleet.with_role("host"):
             self._workers += await writers.start(self._fleet)
         self._workers += await readers.start(self._fleet)
+        if self._plan.tenant_flows:
+            await asyncio.sleep(began + schema.TENANT_WARM_UP_S - time.monotonic())
 
     async def _all_hosts_up(self):
         missing = set(self._plan.hosts)

@@ -20,8 +20,12 @@ NETWORK_FAULTS = ("cut_off", "cut_peer", "cut_replies", "slow_link")
 DISK_LOSSES = ("old_disk", "empty_disk", "destroy")
 HOST_TARGETS = ("any", *ROLES)
 CONTROL_TARGETS = ("controller", "store", "store_all")
+# Tenants' goodput before a drain is measured over this long, after they have had a second to reach their rate.
+TENANT_BASELINE_S = 2
+TENANT_WARM_UP_S = TENANT_BASELINE_S + 1
 FINAL_REASONS = ("stalled", "pause_budget", "legacy_regrowth", "incompatible")
 REASONS = (*FINAL_REASONS, "deadline", "peer_lost", "checksum", "no_capacity", "cancelled")
+_NOT_SUPPORTED = "this version of Baton and its runner does not support it yet; remove it from the workload"
 
 
 class Invalid(CannotRun):
@@ -30,8 +34,13 @@ class Invalid(CannotRun):
 
 
 def key(default=MISSING, **limits):
-    """Limits are `least` (0 unless given), `above`, `most`, `below`, `one_of` and `pattern`."""
+    """Limits are `least` (0 unless given), `above`, `most`, `below`, `one_of`, `only` and `pattern`."""
     return dataclasses.field(default=default, metadata=limits)
+
+
+def not_supported(default):
+    """A key of the format that this runner cannot act on, so only its default is accepted."""
+    return key(default, only=default)
 
 
 table = dataclass(frozen=True, kw_only=True)
@@ -42,6 +51,12 @@ class Network:
     queue_ms: float = key(20, above=0)
     rack_uplink_mbit: float = 0
     tenant_share: float = key(0.0, below=1)
+    tenant_flows: int = 0
+    tenant_cc: str = key("cubic", one_of=("cubic", "bbr"))
+    rtt_ms: float = 0
+    jitter_ms: float = 0
+    loss: float = key(0.0, below=1)
+    declared: bool = not_supported(False)
 
 
 @table
@@ -51,6 +66,8 @@ class HostGroup:
     racks: int = key(1, least=1)
     link_mbit: float = 0
     vm_slots: int = 64
+    memory_gib: float = not_supported(0)
+    device_slots: int = not_supported(0)
     protocol: str = key("reusable", one_of=("reusable", "legacy"))
     device_models: tuple[str, ...] = key(("a1",), pattern=NAME)
     hollow: bool = False
@@ -88,6 +105,9 @@ class DeviceGroup:
     state_mib: float = 0.0
     dirty_mib_s: float = 0.0
     final_kib: float = 4
+    bulk_load_mib_s: float = not_supported(0)
+    stop_ms: float = not_supported(0)
+    resume_ms: float = not_supported(0)
     regrow: tuple[Regrow, ...] = ()
     shrink: tuple[Shrink, ...] = ()
 
@@ -97,6 +117,8 @@ class VmGroup:
     group: str = key(pattern=NAME)
     count: int = 1
     on: str = key()
+    backend: str = not_supported("simulated")
+    spread: bool = not_supported(False)
     host_skew: float = 0.0
     memory_mib: float = key(64, above=0)
     size_spread: float = key(1.0, least=1)
@@ -201,6 +223,8 @@ def _parse_table(kind, value, path):
         raise Invalid(path, f"must be a table, not {value!r}")
     prefix = f"{path}." if path else ""
     if kind is Action:
+        if "rollout" in value:
+            raise Invalid(prefix + "rollout", _NOT_SUPPORTED)
         verbs = [verb for verb in VERBS if verb in value]
         if len(verbs) != 1:
             raise Invalid(path, f"needs exactly one of {', '.join(VERBS)}, but its keys are: {', '.join(value)}")
@@ -219,6 +243,8 @@ def _parse_scalar(kind, value, path, limits):
     wanted = {str: "a string", bool: "true or false", int: "a whole number", float: "a number"}[kind]
     if type(value) is not kind and (kind, type(value)) != (float, int):
         raise Invalid(path, f"must be {wanted}, not {value!r}")
+    if "only" in limits and value != limits["only"]:
+        raise Invalid(path, _NOT_SUPPORTED)
     if "one_of" in limits and value not in limits["one_of"]:
         raise Invalid(path, f"must be one of {', '.join(limits['one_of'])}, not {value!r}")
     if "pattern" in limits and not limits["pattern"].fullmatch(value):

@@ -4,7 +4,7 @@ import collections
 import itertools
 import math
 
-from . import control_plane, floor
+from . import control_plane, floor, tenants
 
 
 def percentile(values, rank):
@@ -19,12 +19,20 @@ def compute(timeline):
     source_pauses_us = [over.get("pause_us") for over in timeline.events["attempt_over"]]
     busy_s = max((migration.ended for migration in completed), default=timeline.zero) - timeline.zero
     hollow_stale_acks = sum(each.report["stale_acks"] for each in timeline.reported if each.vm.hollow)
+    drains = floor.scored_drains(timeline)
     return {
         "completed": len(completed),
         "failed": dict(collections.Counter(str(migration.report["reason"]) for migration in failed)),
         "peak_at_once": _peak_at_once(timeline),
         "completed_per_hour": _ratio(len(completed) * 3600, busy_s),
-        **_worst_drain(timeline),
+        **_worst_drain(drains),
+        "tenants_kept": _rounded(tenants.goodput_kept(timeline, drains)),
+        "attempts_lost": _attempts_lost(timeline),
+        # These four belong to rollouts and real guests, which the runner does not support yet.
+        "rollout_s": None,
+        "rollout_over_floor": None,
+        "moves_per_vm": None,
+        "blackout_ms": _spread([]),
         "pause_ms": _spread(pause.ms for pause in pauses),
         "pause_without_fault_ms": _spread(pause.ms for pause in pauses if not pause.own_faults),
         # On one clock, and so the figure to trust across machines. It includes the trip of the destination's reply.
@@ -57,16 +65,30 @@ def _spread(values):
     return {name: _rounded(percentile(values, rank)) for name, rank in (("p50", 50), ("p99", 99), ("max", 100))}
 
 
-def _worst_drain(timeline):
+def _worst_drain(drains):
     """By its ratio; or, where there is no floor, by its time."""
 
     def badness(times):
         drain_s, floor_s = times
         return _ratio(drain_s, floor_s) or 0, drain_s or 0
 
-    drains = [floor.drain_and_floor_s(timeline, drain) for drain in timeline.drains.values()]
-    drain_s, floor_s = max(drains, key=badness, default=(None, None))
+    times = [(drain.ended - drain.asked, drain.floor_s) for drain in drains]
+    drain_s, floor_s = max(times, key=badness, default=(None, None))
     return {"drain_s": _rounded(drain_s), "floor_s": _rounded(floor_s), "drain_over_floor": _ratio(drain_s, floor_s)}
+
+
+def _attempts_lost(timeline):
+    """Each attempt but a migration's last, and the last too if it failed and its drain tried that VM again."""
+    lost, failed_before = 0, set()
+    for migration in sorted(timeline.migrations, key=lambda each: each.ended):
+        report = migration.report or {"attempts": 0, "drain": None}
+        if attempts := max(len(migration.attempts), report["attempts"]):
+            task = (report["drain"], migration.vm.name)
+            lost += attempts - 1 + (task in failed_before)
+            failed_before.discard(task)
+            if report["drain"] and not migration.completed:
+                failed_before.add(task)
+    return lost
 
 
 def _peak_at_once(timeline):

@@ -16,13 +16,46 @@ class Move:
     ran: float
 
 
-def drain_and_floor_s(timeline, drain):
-    """None for a time that there is nothing to measure by."""
-    moves = list(_moves(timeline, drain))
-    if not moves:
-        return None, None
-    floor_s = max(_leaving_s(timeline, moves), _arriving_s(timeline, drain, moves), _loading_s(moves))
-    return max(move.ran for move in moves) - drain.asked, floor_s or None
+@dataclass
+class ScoredDrain:
+    """One drain, or several that overlapped in time."""
+
+    asked: float
+    # When its last VM ran elsewhere.
+    ended: float
+    # None if nothing limits it.
+    floor_s: float | None
+
+
+def scored_drains(timeline):
+    """Those that moved a VM."""
+    capacities = _Capacities(timeline.plan)
+    return [_score(timeline, capacities, requests) for requests in _overlapping_requests(timeline)]
+
+
+def _overlapping_requests(timeline):
+    """Lists of drains, each with its moves. A move that two drains asked for belongs to the earlier."""
+    groups, counted, busy_until = [], set(), -math.inf
+    for drain in sorted(timeline.drains.values(), key=lambda each: each.asked):
+        if moves := [move for move in _moves(timeline, drain) if (move.vm.name, move.ran) not in counted]:
+            counted.update((move.vm.name, move.ran) for move in moves)
+            if drain.asked > busy_until:
+                groups.append([])
+            groups[-1].append((drain, moves))
+            busy_until = max(busy_until, *(move.ran for move in moves))
+    return groups
+
+
+def _score(timeline, capacities, requests):
+    first_asked = requests[0][0].asked
+    floor_s, moves = 0, []
+    for drain, its_moves in reversed(requests):
+        moves += its_moves
+        destinations = _eligible_destinations(timeline, drain, moves)
+        least_s = max(_leaving_s(capacities, moves), _arriving_s(capacities, destinations, moves), _loading_s(moves))
+        if least_s:
+            floor_s = max(floor_s, drain.asked - first_asked + least_s)
+    return ScoredDrain(first_asked, max(move.ran for move in moves), floor_s or None)
 
 
 def _moves(timeline, drain):
@@ -42,32 +75,44 @@ def _moves(timeline, drain):
             yield move
 
 
-def _link_rate(host):
-    return bytes_per_s(host.group.link_mbit) or math.inf
+class _Capacities:
+    """What a drain may have of each link and uplink, in bytes a second. A direction is "out" or "in"."""
+
+    def __init__(self, plan):
+        network = plan.workload.network
+        self._uplink = bytes_per_s(network.rack_uplink_mbit) * (1 - network.tenant_share) or math.inf
+        self._shared_links, self._shared_uplinks = set(), set()
+        for source, destination in plan.tenant_flows:
+            self._shared_links |= {(source.name, "out"), (destination.name, "in")}
+            if source.rack != destination.rack:
+                self._shared_uplinks |= {(source.rack, "out"), (destination.rack, "in")}
+
+    def link(self, host, direction):
+        whole = bytes_per_s(host.group.link_mbit) or math.inf
+        return whole / 2 if (host.name, direction) in self._shared_links else whole
+
+    def uplink(self, rack, direction):
+        return self._uplink / 2 if (rack, direction) in self._shared_uplinks else self._uplink
 
 
-def _uplink_rate(timeline):
-    network = timeline.workload.network
-    return bytes_per_s(network.rack_uplink_mbit) * (1 - network.tenant_share) or math.inf
-
-
-def _leaving_s(timeline, moves):
+def _leaving_s(capacities, moves):
     seconds = collections.Counter()
     for move in moves:
-        seconds["host", move.source.name] += move.nonzero_bytes / _link_rate(move.source)
+        seconds["host", move.source.name] += move.nonzero_bytes / capacities.link(move.source, "out")
         if move.destination.rack != move.source.rack:
-            seconds["rack", move.source.rack] += move.nonzero_bytes / _uplink_rate(timeline)
+            seconds["rack", move.source.rack] += move.nonzero_bytes / capacities.uplink(move.source.rack, "out")
     return max(seconds.values())
 
 
-def _arriving_s(timeline, drain, moves):
+def _arriving_s(capacities, destinations, moves):
     links_by_rack = collections.Counter()
-    for host in _eligible_destinations(timeline, drain, moves):
-        links_by_rack[host.rack] += _link_rate(host)
+    for host in destinations:
+        links_by_rack[host.rack] += capacities.link(host, "in")
     # What moves within a rack does not cross its uplink.
     leaving = {move.source.rack for move in moves}
-    uplink = _uplink_rate(timeline)
-    capacity = sum(links if rack in leaving else min(links, uplink) for rack, links in links_by_rack.items())
+    capacity = sum(
+        links if rack in leaving else min(links, capacities.uplink(rack, "in")) for rack, links in links_by_rack.items()
+    )
     return sum(move.nonzero_bytes for move in moves) / capacity
 
 

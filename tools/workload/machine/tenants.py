@@ -6,7 +6,7 @@ import subprocess
 import sys
 import time
 
-from .. import REPOSITORY, CannotRun
+from .. import REPOSITORY
 from ..plan import bytes_per_s
 from .network import CORE_SINK, FRAME_BYTES
 
@@ -28,13 +28,6 @@ def start(fabric, share):
                 command = [sys.executable, "-m", __name__, bytes_per_s(rack.uplink_mbit) * share, *sockets]
                 senders.append(subprocess.Popen(map(str, command), pass_fds=sockets, cwd=REPOSITORY / "tools"))
     return senders
-
-
-def stop(senders):
-    for sender in senders:
-        if sender.poll() is not None:
-            raise CannotRun("the tenants' traffic stopped before the run's end, so the run would not count")
-        sender.kill()
 
 
 def _socket(namespace, sink):

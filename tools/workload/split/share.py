@@ -19,6 +19,8 @@ from .layout import Layout
 EVENTS = "events.jsonl"
 _LAST_LOOK_S = 120
 
+_EMULATED_NETWORK_KEYS = ("rack_uplink_mbit", "tenant_flows", "rtt_ms", "jitter_ms", "loss")
+
 
 def make_certificates(plan, programs, directory):
     Fleet(plan, Paths.under(directory, programs, certificates=directory), None).make_certificates()
@@ -58,7 +60,7 @@ def _check(plan, arguments):
         raise CannotRun("--share needs --certs: make them once with --make-certs, and copy them to every machine")
     for key, used in (
         ("faults", workload.faults),
-        ("network.rack_uplink_mbit", workload.network.rack_uplink_mbit),
+        *((f"network.{key}", getattr(workload.network, key)) for key in _EMULATED_NETWORK_KEYS),
         ("hosts.link_mbit", any(group.link_mbit for group in workload.hosts)),
         ("hosts.hollow", any(group.hollow for group in workload.hosts)),
     ):
