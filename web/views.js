@@ -8,7 +8,7 @@ const alarming = (number) => (number > 0 ? "bad" : "");
 const hasFailure = ({ failure }) => failure && failure.reason !== "REASON_NONE";
 const why = ({ failure }) => `${words(failure.reason)}: ${failure.detail}`;
 const badgeOf = (migration) => badge(migration.in_doubt ? "IN_DOUBT" : migration.state);
-const newestFirst = (a, b) => b.created_at - a.created_at;
+const newestFirst = (a, b) => (a.name < b.name ? 1 : -1);
 
 function timeLeft(drain) {
   if (drain.state !== "RUNNING") return "–";

@@ -37,6 +37,7 @@ absl::StatusOr<Calls::Write> plan_start(Context& context, const v1::StartDrainRe
   v1::Drain& drain = *record.mutable_drain() = describe(request, *hosts);
   drain.set_name(context.new_name("d"));
   drain.set_created_at(context.wall_ms());
+  *record.mutable_created() = context.moment();
   record.mutable_hosts()->Add(hosts->begin(), hosts->end());
   Calls::Write write{.names = {drain.name()}, .about = {hosts->begin(), hosts->end()}};
   swap_in(write.transaction, keys::kDrain + drain.name(), 0, record);

@@ -48,17 +48,17 @@ absl::StatusOr<Calls::Write> plan_undrain(const Parts& parts, const v1::HostSele
   return write;
 }
 
-// The token is the time and key of the last entry shown.
+// The token is the order and key of the last entry shown.
 absl::StatusOr<v1::ListAuditResponse> audit_page(const Fleet& fleet, const v1::Page& page) {
   const Fleet::Timeline& receipts = fleet.receipts_by_age();
   auto next = receipts.end();
   if (!page.token().empty()) {
     const size_t space = page.token().find(' ');
-    uint64_t at = 0;
-    if (space == std::string::npos || !absl::SimpleAtoi(page.token().substr(0, space), &at)) {
+    uint64_t order = 0;
+    if (space == std::string::npos || !absl::SimpleAtoi(page.token().substr(0, space), &order)) {
       return absl::InvalidArgumentError("the page token is not one that ListAudit gave out");
     }
-    next = receipts.lower_bound({at, page.token().substr(space + 1)});
+    next = receipts.lower_bound({order, page.token().substr(space + 1)});
   }
   v1::ListAuditResponse response;
   for (size_t left = page_size(page); left > 0 && next != receipts.begin(); --left) {

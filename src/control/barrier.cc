@@ -38,7 +38,7 @@ void Barrier::advance() {
     const Time since = waiters_.front().since;
     const bool vouched =
         membership_.live() > 0 && context_.now() > since + kWaitForStore && membership_.nothing_newer_elsewhere(since);
-    const bool fresh = waiters_.front().number < passed_ || vouched;
+    const bool fresh = (waiters_.front().number < passed_ || vouched) && context_.clock.is_set();
     if (!fresh && context_.now() < since + kGiveUp) break;
     const auto done = std::move(waiters_.front().done);
     waiters_.pop_front();

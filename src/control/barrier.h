@@ -1,5 +1,5 @@
-// Waits until the mirror holds everything that any controller had confirmed when the wait began.
-// One empty transaction serves all who are waiting.
+// Waits until the mirror holds everything that any controller had confirmed when the wait began, and until the
+// cluster clock is set. One empty transaction serves all who are waiting.
 #pragma once
 
 #include <deque>

@@ -66,7 +66,9 @@ void Calls::run(Request request, Plan plan, Reply<cluster::Receipt> done) {
   if (request.key.size() > kLongestKey) {
     return done(absl::InvalidArgumentError(fmt::format("an idempotency key may be {} bytes at most", kLongestKey)));
   }
-  if (request.key.empty()) request.key = context_.new_name(context_.options.name);
+  if (request.key.empty()) {
+    request.key = context_.new_name(fmt::format("{}-{:x}", context_.options.name, context_.options.instance));
+  }
   try_change(std::make_shared<Change>(
       Change{std::move(request), std::move(plan), std::move(done), context_.now() + kKeepTrying}));
 }
@@ -92,6 +94,7 @@ void Calls::try_change(const std::shared_ptr<Change>& change) {
 
 void Calls::commit(const std::shared_ptr<Change>& change, Write write) {
   cluster::Receipt receipt;
+  *receipt.mutable_created() = context_.moment();
   receipt.mutable_entry()->set_at(context_.wall_ms());
   receipt.mutable_entry()->set_caller(change->request.caller.value);
   receipt.mutable_entry()->set_call(change->request.call);

@@ -10,6 +10,8 @@ namespace {
 
 // A controller writes a few times a second even when it is idle.
 constexpr Duration kHealthyWithin = 1500ms;
+// A moment's order is a revision of the store, and then this many bits of a counter that starts at random.
+constexpr int kCounterBits = 20;
 
 // What a transaction would change in the mirror.
 store::Transaction mirrored_writes(const store::Transaction& transaction) {
@@ -27,12 +29,21 @@ Context::Context(Options options, Ports ports)
       network(ports.network),
       observer(ports.observer),
       timers(ports.clock),
+      clock(fleet, timers, this->options.instance),
       store_(ports.store),
       random_(this->options.instance),
-      names_made_(random_()) {}
+      moments_made_(random_()) {}
 
-std::string Context::new_name(std::string_view prefix) {
-  return fmt::format("{}-{:011x}{:05x}", prefix, wall_ms(), names_made_++ & 0xfffff);
+cluster::Moment Context::moment() const {
+  const Revision revision = std::max(fleet.caught_up(), fleet.shown());
+  cluster::Moment moment;
+  moment.set_order(revision << kCounterBits | moments_made_++ % (uint64_t{1} << kCounterBits));
+  moment.set_cluster_ms(clock.now_ms());
+  return moment;
+}
+
+std::string Context::new_name(std::string_view prefix) const {
+  return fmt::format("{}-{:016x}", prefix, moment().order());
 }
 
 Duration Context::jittered(Duration delay) {

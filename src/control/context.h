@@ -4,6 +4,7 @@
 #include <functional>
 #include <random>
 
+#include "control/cluster_clock.h"
 #include "control/fleet.h"
 #include "control/options.h"
 #include "control/ports.h"
@@ -16,9 +17,12 @@ class Context {
   Context(Options options, Ports ports);
 
   Time now() const { return timers.now(); }
+  // Only for a label that people read.
   uint64_t wall_ms() const { return timers.wall_ms(); }
+  // Now. Its order is above that of every moment that was written up to the newest revision in the mirror.
+  cluster::Moment moment() const;
   // Names sort by when they were made. The caller's transaction must check that the name is free.
-  std::string new_name(std::string_view prefix);
+  std::string new_name(std::string_view prefix) const;
   // Between a half and the whole of `delay`.
   Duration jittered(Duration delay);
 
@@ -35,17 +39,23 @@ class Context {
   Observer& observer;
   Timers timers;
   Fleet fleet;
+  ClusterClock clock;
   // See booking.h.
   uint64_t creations_in_doubt = 0;
 
  private:
   store::Store& store_;
   std::mt19937_64 random_;
-  uint64_t names_made_;
+  mutable uint64_t moments_made_;
   // When the newest transaction that got an answer was sent.
   Time answered_ = Time::min();
   Time healthy_since_ = kNever;
 };
+
+// The label of `later`, given that of `earlier`. The two differ by the time that passed, even if a wall clock stepped.
+inline uint64_t label_after(uint64_t label, const cluster::Moment& earlier, const cluster::Moment& later) {
+  return label + later.cluster_ms() - std::min(later.cluster_ms(), earlier.cluster_ms());
+}
 
 // Null if the transaction did not find the key.
 const store::Entry* found(const store::Outcome& outcome, const std::string& key);

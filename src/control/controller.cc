@@ -110,6 +110,7 @@ Stats Controller::stats() const {
               .planner = parts_->membership.planning(),
               .live_controllers = parts_->membership.live(),
               .sessions = parts_->sessions.size(),
+              .wall_skew = parts_->context.clock.wall_skew(),
               .hosts = fleet.hosts().size(),
               .unreachable_hosts = fleet.unreachable_hosts().size(),
               .fenced_hosts = fleet.fenced_hosts().size(),

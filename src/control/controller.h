@@ -17,6 +17,8 @@ struct Stats {
   bool planner = false;
   size_t live_controllers = 0;
   size_t sessions = 0;
+  // How far its wall clock is ahead of the planner's.
+  Duration wall_skew{};
 
   size_t hosts = 0;
   size_t unreachable_hosts = 0;

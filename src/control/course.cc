@@ -78,8 +78,7 @@ class Steering {
   cluster::MigrationRecord& record() { return *course_.migration; }
   v1::Migration& migration() { return *record().mutable_migration(); }
   Duration deadline() { return from_ms(migration().settings().deadline_ms()); }
-  Duration since(uint64_t wall_ms) const { return from_ms(context_.wall_ms() - std::min(context_.wall_ms(), wall_ms)); }
-  Duration age() { return since(migration().started_at()); }
+  Duration age() { return context_.clock.since(record().started().cluster_ms()); }
   bool is_fenced(const std::string& host) const { return fleet_.fenced_hosts().contains(host); }
   void revisit_in(Duration delay) { course_.revisit = std::min(course_.revisit.value_or(delay), delay); }
 
@@ -99,7 +98,7 @@ class Steering {
   Duration absence_of(const Host& host, const Host* peer) const {
     if (!peer || !peer->up()) return {};
     const uint64_t began = std::max(host.record.reachability_changed_at(), peer->record.reachability_changed_at());
-    return std::min(since(began), context_.healthy_for());
+    return std::min(context_.clock.since(began), context_.healthy_for());
   }
 
   // A host that is unreachable may only be waiting for a slow controller. Once two hosts are in touch, each ends the
@@ -170,7 +169,7 @@ class Steering {
       shun(ending.destination());
     }
     const Duration wait = context_.jittered(backoff(/*legacy=*/reason == v1::REASON_LEGACY_REGROWTH));
-    record().set_retry_at(context_.wall_ms() + to_ms(wait));
+    record().set_retry_at(context_.clock.now_ms() + to_ms(wait));
   }
 
   // Whether no other attempt should follow this failure.
@@ -223,7 +222,8 @@ class Steering {
     if (follows && is_fenced(vm_.owner())) return;
     if (follows && vm_.owner() != migration().destination()) migration().set_source(vm_.owner());
     if (const auto failure = reason_to_stop()) return fail_with(*failure);
-    if (context_.wall_ms() < record().retry_at()) return revisit_in(from_ms(record().retry_at() - context_.wall_ms()));
+    const uint64_t now_ms = context_.clock.now_ms();
+    if (now_ms < record().retry_at()) return revisit_in(from_ms(record().retry_at() - now_ms));
     const Host* source = fleet_.host(vm_.owner());
     const bool source_clean = !migration::has_leftover(vm_, HostName{vm_.owner()});
     if (!source || !source->up() || !source_clean || vm_.epoch_run() == 0) return;
@@ -259,7 +259,10 @@ class Steering {
   }
 
   void open_attempt(const Host& source, const Host& destination) {
-    if (migration().state() == v1::Migration::QUEUED) migration().set_started_at(context_.wall_ms());
+    if (migration().state() == v1::Migration::QUEUED) {
+      *record().mutable_started() = context_.moment();
+      migration().set_started_at(label_after(migration().created_at(), record().created(), record().started()));
+    }
     count_latest_attempt();
     *record().mutable_earlier() = migration().tally();
 
@@ -271,7 +274,8 @@ class Steering {
     attempt.set_destination_address(destination.spec().peer_address());
     attempt.set_same_site(source.spec().site() == destination.spec().site());
     *attempt.mutable_settings() = migration().settings();
-    attempt.set_started_at(migration().started_at());
+    attempt.set_started_at(record().started().cluster_ms());
+    attempt.set_clock_generation(context_.clock.generation());
     *attempt.mutable_earlier() = record().earlier();
     if (!migration::open_attempt(vm_, std::move(attempt))) return;
 
@@ -286,7 +290,10 @@ class Steering {
 
   void finish(v1::Migration::State state) {
     migration().set_state(state);
-    migration().set_finished_at(context_.wall_ms());
+    *record().mutable_finished() = context_.moment();
+    migration().set_finished_at(record().has_started()
+                                    ? label_after(migration().started_at(), record().started(), record().finished())
+                                    : label_after(migration().created_at(), record().created(), record().finished()));
     vm_.clear_migration();
     course_.notes.emplace_back(state == v1::Migration::COMPLETED ? "migration_completed" : "migration_failed",
                                migration().failure().detail());
@@ -317,6 +324,7 @@ cluster::MigrationRecord new_migration(Context& context, const Vm& vm, const v1:
   migration.set_source(vm.record.owner());
   *migration.mutable_settings() = settings;
   migration.set_created_at(context.wall_ms());
+  *record.mutable_created() = context.moment();
   return record;
 }
 

@@ -33,7 +33,7 @@ Standing standing_of(const Vm& vm, const Drain& drain, const Fleet& fleet, const
     const cluster::MigrationRecord& record = fleet.migration(name)->record;
     const v1::Migration& migration = record.migration();
     if (migration.drain() != drain.name || migration.state() != v1::Migration::FAILED) continue;
-    standing.retry_at = migration.finished_at() + std::min(kBackoffMs * ++tries, kLongestBackoffMs);
+    standing.retry_at = record.finished().cluster_ms() + std::min(kBackoffMs * ++tries, kLongestBackoffMs);
     // What an operator did to one migration says nothing about the VM.
     latest = record.cancel() || record.retuned() ? nullptr : &migration.failure();
     if (latest && ++failures[latest->reason()] >= tries_allowed(latest->reason())) return {.blocked_by = latest};

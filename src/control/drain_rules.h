@@ -9,7 +9,7 @@ namespace baton::control {
 struct Standing {
   // Null unless the drain has given up on it.
   const v1::Failure* blocked_by = nullptr;
-  // Otherwise it may be tried from this time on, in milliseconds since 1970.
+  // Otherwise it may be tried from this cluster time on.
   uint64_t retry_at = 0;
 };
 

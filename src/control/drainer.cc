@@ -193,7 +193,7 @@ void Drainer::survey_idle_vm(Source& source, const Vm& vm, const Drain& drain) {
   ++source.remaining;
   source.queued_bytes += vm.size;
   ++source.demand[Need::to_migrate(vm)];
-  const bool resting = standing.retry_at > context_.wall_ms();
+  const bool resting = standing.retry_at > context_.clock.now_ms();
   source.waiting |= resting;
   if (!resting) source.queue.push_back(&vm);
 }

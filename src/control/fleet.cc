@@ -128,6 +128,7 @@ void Fleet::apply(const std::string& key, const std::string* value, Revision rev
   const std::string prefix = key.substr(0, key.find('/', keys::kMirrored.size()) + 1);
   const std::string name = key.substr(prefix.size());
   if (prefix == keys::kMember) return apply_member(name, value, revision);
+  if (key == keys::kClock) return apply_clock(value, revision);
   if (!key.starts_with(keys::kMirrored)) return;
   shown_ = std::max(shown_, revision);
   if (prefix == keys::kVm) return apply_vm(name, value, revision);
@@ -138,6 +139,13 @@ void Fleet::apply(const std::string& key, const std::string* value, Revision rev
   if (key == keys::kNewestDrain) newest_drain_ = std::max(newest_drain_, revision);
   if (value && prefix == keys::kBooking) return apply_booking(host_entry(name), {key, *value, revision});
   if (value && key == keys::kPlanner && revision > planner_.revision) planner_ = {key, *value, revision};
+}
+
+void Fleet::apply_clock(const std::string* value, Revision revision) {
+  cluster::ClockReading reading;
+  if (!value || revision <= newest_reading_ || !reading.ParseFromString(*value)) return;
+  newest_reading_ = revision;
+  for (Listener* listener : listeners_) listener->on_clock(reading);
 }
 
 void Fleet::apply_booking(Host& host, store::Entry booking) {
@@ -221,7 +229,7 @@ void Fleet::index(const Migration& migration, bool present) {
   migrations_by_drain_.set(stored.drain(), migration.name, present);
   if (stored.state() == v1::Migration::RUNNING) running_ += present ? 1 : -1;
   if (is_finished(stored)) {
-    set_member(finished_, {stored.finished_at(), migration.name}, present);
+    set_member(finished_, {migration.record.finished().order(), migration.name}, present);
   } else {
     set_member(unfinished_, migration.name, present);
   }
@@ -246,9 +254,9 @@ void Fleet::apply_drain(const std::string& name, const std::string* value, Revis
 
 void Fleet::apply_receipt(const std::string& name, const std::string* value, Revision revision) {
   if (!is_news(receipts_, name, value, revision)) return;
-  if (const Receipt* before = find(receipts_, name)) receipts_by_age_.erase({before->record.entry().at(), name});
+  if (const Receipt* before = find(receipts_, name)) receipts_by_age_.erase({before->record.created().order(), name});
   if (!value) return void(receipts_.erase(name));
-  receipts_by_age_.emplace(fill(receipts_, name, *value, revision).record.entry().at(), name);
+  receipts_by_age_.emplace(fill(receipts_, name, *value, revision).record.created().order(), name);
 }
 
 void Fleet::apply_member(const std::string& name, const std::string* value, Revision revision) {

@@ -129,9 +129,10 @@ class Fleet : public store::Store::Follower {
     virtual void on_migration_expired(const std::string& /*name*/) {}
     virtual void on_drain(const Drain& /*drain*/) {}
     virtual void on_member(const Member& /*member*/) {}
+    virtual void on_clock(const cluster::ClockReading& /*reading*/) {}
     virtual void on_caught_up() {}
   };
-  // Oldest first.
+  // By the order of a moment, so oldest first.
   using Timeline = std::set<std::pair<uint64_t, std::string>>;
 
   void add_listener(Listener& listener) { listeners_.push_back(&listener); }
@@ -185,6 +186,7 @@ class Fleet : public store::Store::Follower {
   void apply_drain(const std::string& name, const std::string* value, Revision revision);
   void apply_receipt(const std::string& name, const std::string* value, Revision revision);
   void apply_member(const std::string& name, const std::string* value, Revision revision);
+  void apply_clock(const std::string* value, Revision revision);
   static void apply_booking(Host& host, store::Entry booking);
   void index(const Vm& vm, bool present);
   void index(const Migration& migration, bool present);
@@ -208,6 +210,7 @@ class Fleet : public store::Store::Follower {
   std::map<std::string, Member> members_;
   store::Entry planner_;
   Revision newest_drain_ = 0;
+  Revision newest_reading_ = 0;
 
   Index hosts_by_rack_;
   Names unreachable_;

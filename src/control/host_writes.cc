@@ -48,13 +48,16 @@ cluster::ControllerMessage append_reply(const std::string& vm, uint64_t epoch, b
 }  // namespace
 
 cluster::RecordView record_view(const std::string& vm, const cluster::VmRecord* record, Revision revision,
-                                uint64_t wall_ms) {
+                                const ClusterClock& clock) {
   cluster::RecordView view;
   view.set_vm(vm);
   view.set_revision(revision);
   if (!record) return view;
   *view.mutable_record() = *record;
-  if (record->has_attempt()) view.set_migration_age_ms(wall_ms - std::min(wall_ms, record->attempt().started_at()));
+  // A transaction can bring a new planner's record before the watch brings that planner's clock, which may be behind.
+  if (record->has_attempt() && record->attempt().clock_generation() <= clock.generation()) {
+    view.set_migration_age_ms(to_ms(clock.since(record->attempt().started_at())));
+  }
   return view;
 }
 
@@ -130,7 +133,7 @@ void HostWrites::on_change_outcome(Change change, const store::Outcome& outcome)
   reply.mutable_change()->clear_ending();
   reply.mutable_change()->clear_arrival();
   *reply.mutable_view() =
-      record_view(vm, entry ? &record : nullptr, entry ? entry->revision : outcome.revision, context_.wall_ms());
+      record_view(vm, entry ? &record : nullptr, entry ? entry->revision : outcome.revision, context_.clock);
   if (migration::recovered(record, change.author.host, change.author.run, reply.change())) {
     const std::string journal = keys::journal(vm).key;
     for (const auto& read : outcome.entries) {

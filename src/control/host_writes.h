@@ -42,7 +42,7 @@ class HostWrites {
 
 // A null `record` means that there was no such VM.
 cluster::RecordView record_view(const std::string& vm, const cluster::VmRecord* record, Revision revision,
-                                uint64_t wall_ms);
+                                const ClusterClock& clock);
 cluster::ControllerMessage superseded(bool fenced);
 
 }  // namespace baton::control

@@ -30,9 +30,10 @@ void Janitor::sweep() {
 void Janitor::sweep_migrations() {
   const Fleet& fleet = context_.fleet;
   size_t kept = fleet.finished_migrations().size();
-  for (const auto& [finished_at, name] : fleet.finished_migrations()) {
-    if (kept-- <= kMostFinishedMigrations && !is_older(finished_at, context_.options.keep_finished)) return;
+  for (const auto& [order, name] : fleet.finished_migrations()) {
     const Migration& migration = *fleet.migration(name);
+    const bool old = is_older(migration.record.finished(), context_.options.keep_finished);
+    if (kept-- <= kMostFinishedMigrations && !old) return;
     // A drain's counts and blockers are worked out from its migrations.
     const Drain* drain = fleet.drain(migration.stored().drain());
     if (drain && !is_over(drain->stored())) continue;
@@ -43,16 +44,17 @@ void Janitor::sweep_migrations() {
 void Janitor::sweep_receipts() {
   const Fleet& fleet = context_.fleet;
   size_t kept = fleet.receipts().size();
-  for (const auto& [at, name] : fleet.receipts_by_age()) {
-    if (kept-- <= kMostReceipts && !is_older(at, context_.options.keep_receipts)) return;
-    if (!erase(keys::kReceipt + name, fleet.receipts().at(name).revision)) return;
+  for (const auto& [order, name] : fleet.receipts_by_age()) {
+    const Receipt& receipt = fleet.receipts().at(name);
+    if (kept-- <= kMostReceipts && !is_older(receipt.record.created(), context_.options.keep_receipts)) return;
+    if (!erase(keys::kReceipt + name, receipt.revision)) return;
   }
 }
 
 // A drain's record is what bars its hosts, so an old one stays for as long as it is the newest that bars any of them.
 void Janitor::sweep_drains() {
   const auto is_old = [this](const Drain& drain) {
-    return is_over(drain.stored()) && is_older(drain.stored().finished_at(), context_.options.keep_finished);
+    return is_over(drain.stored()) && is_older(drain.record.finished(), context_.options.keep_finished);
   };
   const auto drains = context_.fleet.drains() | std::views::values;
   if (std::ranges::none_of(drains, is_old)) return;

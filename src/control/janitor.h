@@ -16,7 +16,7 @@ class Janitor {
   void sweep_migrations();
   void sweep_receipts();
   void sweep_drains();
-  bool is_older(uint64_t at, Duration age) const { return at + to_ms(age) < context_.wall_ms(); }
+  bool is_older(const cluster::Moment& at, Duration age) const { return context_.clock.since(at.cluster_ms()) > age; }
   // Returns whether there is room for another.
   bool erase(const std::string& key, Revision revision);
 

@@ -21,6 +21,7 @@ inline const std::string kMember = kMirrored + "member/";        // MemberRecord
 inline const std::string kBooking = kMirrored + "booking/";
 // The name of the controller that plans. Its revision is that planner's term.
 inline const std::string kPlanner = kMirrored + "planner";
+inline const std::string kClock = kMirrored + "clock";  // ClockReading
 // The name of the drain that began last. See Fleet::no_new_bars.
 inline const std::string kNewestDrain = kMirrored + "newest-drain";
 

@@ -112,6 +112,12 @@ void Membership::beat() {
                     beat_overdue_ = Time::min();
                     announced_ |= committed(outcome);
                   });
+  if (planning_) write_clock_reading();
+}
+
+void Membership::write_clock_reading() {
+  context_.commit({.conditions = {term()}, .puts = {{keys::kClock, context_.clock.reading().SerializeAsString()}}},
+                  [](const store::Outcome&) {});
 }
 
 void Membership::review() {
@@ -149,8 +155,9 @@ void Membership::review() {
 
 void Membership::claim_planner() {
   if (std::exchange(claiming_, true)) return;
+  const std::string reading = context_.clock.first_reading_of_next_generation().SerializeAsString();
   context_.commit({.conditions = {{.key = keys::kPlanner, .revision = context_.fleet.planner().revision}},
-                   .puts = {{keys::kPlanner, context_.options.name}},
+                   .puts = {{keys::kPlanner, context_.options.name}, {keys::kClock, reading}},
                    .reads = {{keys::kPlanner}}},
                   [this](const store::Outcome& outcome) {
                     claiming_ = false;

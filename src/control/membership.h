@@ -53,6 +53,7 @@ class Membership : public Fleet::Listener {
   void on_member(const Member& member) override;
   void on_caught_up() override;
   void beat();
+  void write_clock_reading();
   void review();
   void claim_planner();
   bool is_well(const Colleague& colleague) const;

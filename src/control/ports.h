@@ -19,7 +19,7 @@ class Clock {
  public:
   virtual ~Clock() = default;
   virtual Time now() const = 0;
-  // Milliseconds since 1970. Controllers' clocks should agree to a second or so; no promise rests on it.
+  // Milliseconds since 1970. It may be wrong and may step, so it only labels records for people: see cluster_clock.h.
   virtual uint64_t wall_ms() const = 0;
   // Calls Controller::on_wake at that time, or as soon as the events that are already waiting have been handled.
   // Replaces the last call.

@@ -149,7 +149,7 @@ void Sessions::welcome(Session& session, const Host& host) {
   cluster::ControllerMessage records;
   records.mutable_records()->set_everything(true);
   for (const Vm* vm : host.vms) {
-    *records.mutable_records()->add_views() = record_view(vm->name, &vm->record, vm->revision, context_.wall_ms());
+    *records.mutable_records()->add_views() = record_view(vm->name, &vm->record, vm->revision, context_.clock);
   }
   context_.network.send(session.id, std::move(records));
   listener_.on_attached(host);
@@ -258,7 +258,7 @@ void Sessions::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision rev
     if (!session) continue;
     if (session->unsent.views().empty()) with_unsent_.push_back(session->id);
     *session->unsent.add_views() =
-        record_view(vm ? vm->name : before.name(), vm ? &vm->record : nullptr, revision, context_.wall_ms());
+        record_view(vm ? vm->name : before.name(), vm ? &vm->record : nullptr, revision, context_.clock);
     flush_.ring_soon();
   }
 }

@@ -68,7 +68,7 @@ void Views::count_host(const Host& host, const Drain& drain, Census& census) con
     const Vm* vm = fleet_.vm(migration.vm());
     if (migration.source() != host.name || migration.state() == v1::Migration::FAILED) continue;
     const bool completed = migration.state() == v1::Migration::COMPLETED;
-    if (completed && migration.drain() != drain.name && migration.finished_at() < view.created_at()) continue;
+    if (completed && fleet_.migration(name)->record.finished().order() < drain.record.created().order()) continue;
     // One that is still on any of the drain's hosts has been counted there.
     if (vm && drain.hosts.contains(vm->record.owner())) continue;
     view.set_vms_total(view.vms_total() + 1);
@@ -89,7 +89,7 @@ std::string Views::wait_of(const Drain& drain, const Census& census) const {
   if (fleet_.running_migrations() >= context_.options.fleet_limit) {
     return "waiting for other migrations: the fleet is at its limit";
   }
-  if (context_.wall_ms() < view.created_at() + to_ms(kGettingStarted)) return "";
+  if (context_.clock.since(drain.record.created().cluster_ms()) < kGettingStarted) return "";
   return "waiting for a destination with room";
 }
 
@@ -124,7 +124,8 @@ cluster::DrainRecord Views::ended(const Drain& drain, v1::Drain::State state) co
   cluster::DrainRecord record = drain.record;
   v1::Drain& view = *record.mutable_drain() = recount(drain);
   view.set_state(state);
-  view.set_finished_at(context_.wall_ms());
+  *record.mutable_finished() = context_.moment();
+  view.set_finished_at(label_after(view.created_at(), record.created(), record.finished()));
   view.set_vms_moving(0);
   view.clear_seconds_left();
   view.clear_waiting_for();

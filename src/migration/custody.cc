@@ -23,7 +23,13 @@ void Custody::on_view(Time now, const cluster::RecordView& view) {
   if (view.revision() <= view_.revision()) return;
   view_ = view;
   confirmed_ = false;
-  queue_left_at_ = now - from_ms(view.migration_age_ms());
+  if (!view.record().has_attempt()) return;
+  // An age is never overstated, but a view may be slow, and controllers cannot count the time for which all were down.
+  // So the earliest estimate holds for all of a migration's attempts.
+  const Time estimate = now - from_ms(view.migration_age_ms());
+  const std::string& migration = view.record().attempt().migration();
+  queue_left_at_ = migration == timed_migration_ ? std::min(queue_left_at_, estimate) : estimate;
+  timed_migration_ = migration;
 }
 
 void Custody::on_reply(Time now, const cluster::ChangeReply& reply, Actions& actions) {

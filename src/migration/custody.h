@@ -81,6 +81,8 @@ class Custody {
 
   const HostFacts& host_;
   cluster::RecordView view_;
+  // The latest migration that a view has shown an attempt of, and when it left the queue.
+  std::string timed_migration_;
   Time queue_left_at_{};
   // The view came from a write transaction. Otherwise, that it holds no record proves nothing.
   bool confirmed_ = false;

@@ -53,6 +53,8 @@ void Metrics::update(const control::Stats& stats) {
   // Until then it knows only a part of the fleet.
   if (!stats.ready) return;
   set("baton_controllers", "Live controllers.", stats.live_controllers);
+  set("baton_controller_clock_skew_seconds", "How far its wall clock is ahead of the planner's.",
+      to_seconds(stats.wall_skew));
   set("baton_vms", "VMs in the fleet.", stats.vms);
   set("baton_drains_running", "Drains that are neither paused nor over.", stats.running_drains);
   set("baton_handovers_in_doubt", "VMs given up, with no word from their destination.", stats.handovers_in_doubt);

@@ -10,6 +10,8 @@ namespace baton::control {
 class Rig;
 
 inline constexpr Duration kTrip = 200us;
+// Some day in 2026.
+inline constexpr Duration kWallAtStart = 1'780'000'000s;
 
 class Node : public model::Scheduler, Clock, Network, Observer {
  public:
@@ -26,10 +28,12 @@ class Node : public model::Scheduler, Clock, Network, Observer {
   Rig& rig;
   const std::string name;
   const std::unique_ptr<simulator::MemoryStore::Client> store;
+  // How far its wall clock is ahead.
+  Duration wall_error{};
   Controller controller;
 
  private:
-  uint64_t wall_ms() const override { return to_ms(now().time_since_epoch()); }
+  uint64_t wall_ms() const override { return to_ms(kWallAtStart + now().time_since_epoch() + wall_error); }
   void wake_at(Time time) override;
   void send(SessionId session, cluster::ControllerMessage message) override;
   void hang_up(SessionId session) override;

@@ -1,6 +1,7 @@
 // Every checker, watching one world. What they find wrong is in the world's log.
 #pragma once
 
+#include "tests/simulator/clock_checker.h"
 #include "tests/simulator/copy_checker.h"
 #include "tests/simulator/drain_checker.h"
 #include "tests/simulator/gate_checker.h"
@@ -9,12 +10,13 @@
 namespace baton::simulator {
 
 struct Checkers {
-  explicit Checkers(World& world) : gates(world), copies(world), migrations(world), drains(world) {}
+  explicit Checkers(World& world) : gates(world), copies(world), migrations(world), drains(world), clocks(world) {}
 
   GateChecker gates;
   CopyChecker copies;
   MigrationChecker migrations;
   DrainChecker drains;
+  ClockChecker clocks;
 };
 
 }  // namespace baton::simulator

@@ -4,16 +4,21 @@
 namespace baton::simulator {
 namespace {
 
-// Some day in 2026, in milliseconds since 1970.
-constexpr uint64_t kWallAtStart = 1'780'000'000'000;
-constexpr Duration kLargestSkew = 500ms;
+// Some day in 2026.
+constexpr Duration kWallAtStart = 1'780'000'000s;
 
 }  // namespace
 
-ControllerRun::ControllerRun(const ControllerSurroundings& around, Node& node, uint64_t instance, Duration skew)
+Duration draw_clock_error(Random& random) {
+  const Duration size = random.spread(1s, std::chrono::days{30});
+  return random.chance(0.5) ? size : -size;
+}
+
+ControllerRun::ControllerRun(const ControllerSurroundings& around, Node& node, uint64_t instance,
+                             const Duration& wall_error)
     : around_(around),
       node_(node),
-      skew_(skew),
+      wall_error_(wall_error),
       alarm_(node.executor, [this] { core_.on_wake(); }),
       store_(around.store.connect(node.executor)),
       core_({.name = node.name, .address = node.name, .instance = instance}, {*this, *store_, *this, *this}) {}
@@ -40,7 +45,7 @@ void ControllerRun::on_closed(control::SessionId session) {
 }
 
 uint64_t ControllerRun::wall_ms() const {
-  return kWallAtStart + to_ms(now().time_since_epoch() + skew_);
+  return to_ms(kWallAtStart + now().time_since_epoch() + wall_error_);
 }
 
 void ControllerRun::send(control::SessionId session, cluster::ControllerMessage message) {
@@ -79,6 +84,7 @@ Controller::Controller(ControllerSurroundings around, std::string name, uint64_t
       executor_(around.queue),
       node_{.name = std::move(name), .executor = executor_, .rate = Rate::of(1_GiB, 1s)} {
   around_.directory[node_.name].node = &node_;
+  if (random_.chance(0.5)) wall_error = draw_clock_error(random_);
 }
 
 void Controller::stop(bool power_lost) {
@@ -92,8 +98,9 @@ void Controller::start() {
   executor_.at(executor_.now(), [this] {
     if (stops_ > 0 || run_) return;
     node_.powered = true;
+    ++runs_begun_;
     const uint64_t instance = random_.bits();
-    run_ = std::make_shared<ControllerRun>(around_, node_, instance, random_.up_to(kLargestSkew));
+    run_ = std::make_shared<ControllerRun>(around_, node_, instance, wall_error);
     around_.directory[node_.name].server = run_;
     run_->store().set_cut_off(store_cuts_ > 0);
     run_->core().start();

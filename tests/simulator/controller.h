@@ -33,10 +33,13 @@ struct ControllerSurroundings {
   Log& log;
 };
 
+// Ahead or behind, by between a second and a month.
+Duration draw_clock_error(Random& random);
+
 // One controller process, and its ports.
 class ControllerRun final : private control::Clock, private control::Network, private control::Observer {
  public:
-  ControllerRun(const ControllerSurroundings& around, Node& node, uint64_t instance, Duration skew);
+  ControllerRun(const ControllerSurroundings& around, Node& node, uint64_t instance, const Duration& wall_error);
   // Its hosts hear that their streams are lost, if the machine still has power.
   void abandon();
 
@@ -63,7 +66,7 @@ class ControllerRun final : private control::Clock, private control::Network, pr
 
   ControllerSurroundings around_;
   Node& node_;
-  Duration skew_;
+  const Duration& wall_error_;
   Alarm alarm_;
   control::SessionId last_session_;
   std::map<control::SessionId, Session> sessions_;
@@ -79,17 +82,22 @@ class Controller {
   Executor& executor() { return executor_; }
   // Null while it is down.
   ControllerRun* run() { return run_.get(); }
+  uint64_t runs_begun() const { return runs_begun_; }
 
   // It begins stopped. Stops add up, and so do cuts: it starts when each has been undone.
   void stop(bool power_lost);
   void start();
   void cut_from_store(bool cut);
 
+  // How far the machine's wall clock is ahead. Half of all machines are wrong from the start.
+  Duration wall_error{};
+
  private:
   ControllerSurroundings around_;
   Random random_;
   Executor executor_;
   Node node_;
+  uint64_t runs_begun_ = 0;
   int stops_ = 1;
   int store_cuts_ = 0;
   std::shared_ptr<ControllerRun> run_;

@@ -200,6 +200,13 @@ Undo cut_controller_from_store(const Target& at) {
   return undone_by([at] { at.controller.cut_from_store(false); });
 }
 
+// Only a controller can read a wall clock: no port gives one to an agent or a VM.
+Undo clock_step(const Target& at) {
+  const Duration step = draw_clock_error(at.world.random);
+  at.controller.wall_error += step;
+  return undone_by([at, step] { at.controller.wall_error -= step; });
+}
+
 Undo store_outage(const Target& at) {
   at.world.store.set_down(true);
   return undone_by([at] { at.world.store.set_down(false); });
@@ -261,6 +268,7 @@ constexpr std::array kKinds = std::to_array<FaultKind>({
     {"pause_controller", Hits::kControlPlane, pause_controller},
     {"cut_off_controller", Hits::kControlPlane, cut_off_controller},
     {"cut_controller_from_store", Hits::kControlPlane, cut_controller_from_store},
+    {"clock_step", Hits::kNothing, clock_step},
     {"store_outage", Hits::kControlPlane, store_outage},
     {"store_weather", Hits::kControlPlane, store_weather},
     {"control_plane_power_loss", Hits::kControlPlane, control_plane_power_loss},

@@ -21,7 +21,8 @@ struct Target {
 struct FaultKind {
   // It calls `healed` once the fault is over, which may take a while.
   using Undo = std::function<void(std::function<void()> healed)>;
-  enum class Hits { kHost, kHostAndPeer, kControlPlane, kHostAndControlPlane };
+  // kNothing strikes a controller, and excuses nothing.
+  enum class Hits { kHost, kHostAndPeer, kControlPlane, kHostAndControlPlane, kNothing };
 
   const char* name;
   Hits hits;

@@ -47,6 +47,7 @@ class MemoryStore::Connection final : public Client {
 
   void commit(store::Transaction transaction, std::function<void(store::Outcome)> done) override {
     check_writes_are_distinct(transaction);
+    if (store_.on_sent) store_.on_sent(transaction);
     store_.submit(caller_, std::move(transaction), std::move(done));
   }
   void follow(std::string prefix, Follower& follower) override {

@@ -53,6 +53,8 @@ class MemoryStore {
   Weather weather;
   // Hears of each write at the instant that it commits. An erased key has no entry.
   std::function<void(const std::string& key, const store::Entry* entry)> on_write;
+  // Hears of each transaction as it is sent, whatever then becomes of it.
+  std::function<void(const store::Transaction& transaction)> on_sent;
 
  private:
   class Connection;

@@ -68,10 +68,11 @@ void Storm::strike_soon(Aim aim, Duration within) {
 std::vector<size_t> Storm::note_fault(FaultKind::Hits hits, const Aim& aim) {
   using enum FaultKind::Hits;
   std::vector<size_t> noted;
+  if (hits == kNothing) return noted;
   if (hits != kControlPlane) noted.push_back(world_.faults.begin(aim.host));
   if (hits == kHostAndPeer) noted.push_back(world_.faults.begin(aim.peer));
   if (hits == kControlPlane || hits == kHostAndControlPlane) {
-    noted.push_back(world_.faults.begin(FaultHistory::kControlPlane));
+    noted.push_back(world_.faults.begin(FaultHistory::kControlPlane, world_.now()));
   }
   return noted;
 }
@@ -83,7 +84,7 @@ void Storm::strike(Aim aim) {
   Controller& controller = world_.random.pick(world_.controllers);
   const std::vector<size_t> noted = note_fault(kind.hits, aim);
   const std::string what =
-      kind.hits == FaultKind::Hits::kControlPlane
+      kind.hits == FaultKind::Hits::kControlPlane || kind.hits == FaultKind::Hits::kNothing
           ? fmt::format("{} {}", kind.name, controller.node().name)
           : fmt::format("{} {} (peer {}, {})", kind.name, aim.host.value, aim.peer.value, aim.vm.value);
   world_.log.trace("FAULT", "{}", what);

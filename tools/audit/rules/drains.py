@@ -90,7 +90,7 @@ def final_reasons_are_not_retried(record):
     final = ("REASON_STALLED", "REASON_PAUSE_BUDGET", "REASON_LEGACY_REGROWTH", "REASON_INCOMPATIBLE")
     tries = collections.defaultdict(list)
     listed = record.finally_listed("ListMigrations", "migrations")
-    for migration in sorted(listed, key=lambda each: int(each["created_at"])):
+    for migration in sorted(listed, key=lambda each: each["name"]):
         if migration["drain"]:
             tries[migration["drain"], migration["vm"], migration["source"]].append(migration)
     for (drain, vm, _), migrations in tries.items():
