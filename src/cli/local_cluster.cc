@@ -162,7 +162,25 @@ void LocalCluster::save() const {
   fs::rename(draft, dir_ / kStateFile);
 }
 
+void LocalCluster::create_store_if_empty() const {
+  std::vector<Program> members;
+  std::ranges::copy_if(programs_, std::back_inserter(members),
+                       [](const Program& program) { return program.name.starts_with("store-"); });
+  const auto is_in_use = [&](const Program& member) {
+    const fs::path data = dir_ / member.name / "data";
+    return Session{member.pid, dir_ / member.name}.leader_runs() || (fs::exists(data) && !fs::is_empty(data));
+  };
+  if (members.empty() || std::ranges::any_of(members, is_in_use)) return;
+  Program creator = members.front();
+  creator.command.emplace_back("--create");
+  const Session session = start_session(creator.command, dir_ / creator.name);
+  while (session.leader_runs()) std::this_thread::sleep_for(5ms);
+  if (fs::exists(dir_ / creator.name / "data/cluster-id")) return;
+  throw Error(Exit::kFailed, fmt::format("cannot create the store: {}", last_line(dir_ / creator.name / "log")));
+}
+
 std::vector<std::string> LocalCluster::start() {
+  create_store_if_empty();
   std::vector<std::string> started;
   for (Program& program : programs_) {
     if (Session{program.pid, dir_ / program.name}.leader_runs()) continue;

@@ -67,6 +67,8 @@ class LocalCluster {
   void add(std::string_view program, const std::string& name, std::vector<std::string> flags);
 
   void save() const;
+  // Only if no member runs, and none has anything on its disk.
+  void create_store_if_empty() const;
   void wait_for_hosts(const std::vector<std::string>& started);
   void check_running(const Program& program) const;
 

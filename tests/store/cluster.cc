@@ -29,6 +29,7 @@ Cluster::Cluster(size_t size) : pids_(size) {
     security::issue_certificates(certificates(), Role::kStore, {members_.back().name});
   }
   security::issue_certificates(certificates(), Role::kStoreClient, {"test"});
+  BATON_CHECK(run_once(0, "--create"));
   start_all();
 }
 
@@ -42,7 +43,14 @@ EtcdStore::Options Cluster::options() const {
   return options;
 }
 
-void Cluster::start(size_t member, const std::vector<member::Address>& members) {
+bool Cluster::run_once(size_t member, const char* flag) {
+  start(member, members_, flag);
+  int status = 0;
+  ::waitpid(std::exchange(pids_[member], 0), &status, 0);
+  return status == 0;
+}
+
+void Cluster::start(size_t member, const std::vector<member::Address>& members, const char* flag) {
   std::string all;
   for (const member::Address& each : members) {
     absl::StrAppend(&all, all.empty() ? "" : ",", each.name, "=", each.for_clients(), ":", each.peer_port);
@@ -57,7 +65,7 @@ void Cluster::start(size_t member, const std::vector<member::Address>& members) 
   if (pid != 0) return;
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   ::execl(BATON_STORE_PROGRAM, "baton-store", "--name", name.c_str(), "--members", all.c_str(), "--data-dir",
-          directory.c_str(), "--certs", certs.c_str(), nullptr);
+          directory.c_str(), "--certs", certs.c_str(), flag, nullptr);
   ::_exit(127);
 }
 

@@ -26,7 +26,9 @@ class Cluster {
 
   void start(size_t member) { start(member, members_); }
   // With a `--members` of its own.
-  void start(size_t member, const std::vector<member::Address>& members);
+  void start(size_t member, const std::vector<member::Address>& members, const char* flag = nullptr);
+  // For a flag that makes baton-store exit. True if it succeeded.
+  bool run_once(size_t member, const char* flag);
   void start_all();
   // These reach both the supervisor and its etcd.
   void signal(size_t member, int signal) const;

@@ -22,6 +22,16 @@ Report waiting(const std::string& name, uint64_t term = 0, uint64_t index = 0) {
   return waiting;
 }
 
+Report of(const std::string& cluster_id, Report report) {
+  report.set_cluster_id(cluster_id);
+  return report;
+}
+
+Report allowed(Report report) {
+  report.set_founding_allowed(true);
+  return report;
+}
+
 const Report kLed = report("led", Report::SERVING, true);
 const Report kLeaderless = report("leaderless", Report::SERVING);
 const Report kJoining = report("joining", Report::JOINING);
@@ -32,8 +42,66 @@ TEST(MemberRules, TheLogWithTheHighestTermFoundsTheStoreHoweverShort) {
 }
 
 TEST(MemberRules, OfEqualLogsExactlyOneFounds) {
-  EXPECT_TRUE(should_found(waiting("a"), {waiting("b"), waiting("c")}));
-  EXPECT_FALSE(should_found(waiting("b"), {waiting("a"), waiting("c")}));
+  EXPECT_TRUE(should_found(waiting("a", 1, 1), {waiting("b", 1, 1), waiting("c", 1, 1)}));
+  EXPECT_FALSE(should_found(waiting("b", 1, 1), {waiting("a", 1, 1), waiting("c", 1, 1)}));
+}
+
+TEST(MemberRules, EmptyDisksFoundNothingUntilAnOperatorCreatesAStore) {
+  EXPECT_EQ(obstacle_to_founding(waiting("a"), {waiting("b"), waiting("c")}), Obstacle::kNotCreated);
+  const Report created = allowed(of("x", waiting("c")));
+  EXPECT_TRUE(should_found(created, {waiting("a"), waiting("b")}));
+  EXPECT_FALSE(should_found(waiting("a"), {waiting("b"), created}));
+  EXPECT_FALSE(should_found(created, {waiting("a"), std::nullopt}));
+}
+
+TEST(MemberRules, CreatingAStoreTwiceGivesOne) {
+  const Report first = allowed(of("x", waiting("a")));
+  const Report second = allowed(of("y", waiting("b")));
+  EXPECT_TRUE(should_found(first, {second, waiting("c")}));
+  EXPECT_FALSE(should_found(second, {first, waiting("c")}));
+  EXPECT_EQ(join_through(second, {of("x", kLed), waiting("c")}, 0s), 0);
+  EXPECT_FALSE(should_found(first, {of("y", waiting("b", 1, 1)), waiting("c")}));
+}
+
+TEST(MemberRules, AForeignDiskNeitherFoundsNorJoinsNorHoldsUpTheOthers) {
+  const Report foreign = of("y", waiting("a", 9, 9));
+  const Report best = of("x", waiting("b", 2, 5));
+  const Report other = of("x", waiting("c", 2, 4));
+  EXPECT_EQ(obstacle_to_founding(foreign, {best, other}), Obstacle::kForeignDisk);
+  EXPECT_FALSE(should_found(allowed(foreign), {best, other}));
+  EXPECT_TRUE(should_found(best, {foreign, other}));
+  EXPECT_EQ(join_through(other, {foreign, of("x", kLed)}, 0s), 1);
+  EXPECT_EQ(join_through(foreign, {other, of("x", kLed)}, 1h), std::nullopt);
+}
+
+TEST(MemberRules, AMinorityOfDisksFoundsOnlyIfAnOperatorAcceptsTheLoss) {
+  const Report last = of("x", waiting("a", 2, 5));
+  EXPECT_EQ(obstacle_to_founding(last, {waiting("b"), waiting("c")}), Obstacle::kTooFewDisks);
+  EXPECT_TRUE(should_found(allowed(last), {waiting("b"), waiting("c")}));
+  EXPECT_FALSE(should_found(allowed(last), {waiting("b"), of("y", waiting("c", 1, 1))}));
+}
+
+TEST(MemberRules, AnUnfitMemberIsPassedOverUnlessItsLogShowsThatAnotherDiskIsOld) {
+  Report unfit = of("x", waiting("a", 7, 12));
+  unfit.set_unfit(true);
+  unfit.set_commit_index(10);
+  const Report best = of("x", waiting("b", 6, 10));
+  const Report other = of("x", waiting("c", 6, 9));
+  EXPECT_FALSE(should_found(unfit, {best, other}));
+  EXPECT_TRUE(should_found(best, {unfit, other}));
+  EXPECT_GT(founding_term({unfit, other}), unfit.last_term());
+  EXPECT_EQ(obstacle_to_founding(best, {unfit, waiting("c")}), Obstacle::kTooFewDisks);
+  EXPECT_EQ(join_through(other, {unfit, of("x", kLed)}, 0s), 1);
+  EXPECT_EQ(join_through(unfit, {other, of("x", kLed)}, 1h), std::nullopt);
+  unfit.set_commit_index(11);
+  EXPECT_EQ(obstacle_to_founding(best, {unfit, other}), Obstacle::kBestLogUnusable);
+}
+
+TEST(MemberRules, AMemberWhoseEtcdHasFailedJoinsLast) {
+  Report failed = waiting("a");
+  failed.set_failures(1);
+  EXPECT_EQ(join_through(failed, {waiting("b"), kLed}, 0s), std::nullopt);
+  EXPECT_EQ(join_through(waiting("b"), {failed, kLed}, 0s), 1);
 }
 
 TEST(MemberRules, NobodyFoundsUntilEveryLogHasBeenSeenAtRest) {

@@ -62,6 +62,7 @@ TEST_P(PowerLossTest, NoConfirmedWriteIsLost) {
   for (size_t member = 0; member < cluster.size(); ++member) {
     if (!volumes.emplace_back(cluster.disk(member)).mounted()) GTEST_SKIP() << "cannot mount a loop device";
   }
+  ASSERT_TRUE(cluster.run_once(0, "--create"));
   Client client{cluster.options()};
   Counters counters{client.store, 200};
   for (size_t round = 0; round < 5; ++round) {

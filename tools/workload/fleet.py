@@ -112,6 +112,8 @@ class Fleet:
         members = ",".join(f"{each}={self.endpoint(each)}:{self._ports[each] + 1}" for each in self.plan.store_members)
         disk = self._disk(name, "store", "store_all")
         self._add(name, "store", disk, {"--members": members, "--data-dir": disk.data})
+        if name == self.plan.store_members[0]:
+            self.nodes[name].run_once("--create")
 
     def _add_controller(self, name):
         flags = {"--listen": self.endpoint(name), "--store": ",".join(map(self.endpoint, self.plan.store_members))}

@@ -1,17 +1,24 @@
 // Locks the directory, and swaps its copies by renames that survive a power cut.
 #include "store/member/disk.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_cat.h>
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include <algorithm>
 #include <thread>
 
+#include "base/log.h"
 #include "base/system_error.h"
-#include "base/units.h"
+#include "security/files.h"
 
 namespace baton::member {
 
 namespace fs = std::filesystem;
+
+// etcd allocates two log segments of 64 MB each as it starts.
+constexpr Bytes kRoomForLog = 128_MiB;
 
 Disk::Disk(const fs::path& directory) : directory_(fs::absolute(directory)) {
   fs::create_directories(directory_);
@@ -25,35 +32,84 @@ Disk::Disk(const fs::path& directory) : directory_(fs::absolute(directory)) {
   }
 }
 
-Position Disk::set_aside() {
-  const Position of_live = last_position(live());
-  const Position of_kept = last_position(kept());
-  if (of_live <= of_kept) {
-    fs::remove_all(live());
-    return of_kept;
-  }
-  drop_kept();
-  rename(live(), kept());
-  return of_live;
+std::string Disk::cluster_id() const {
+  return fs::exists(id_file()) ? std::string{absl::StripAsciiWhitespace(security::read_file(id_file()))} : "";
 }
 
-void Disk::revive() {
-  if (last_position(kept()) == Position{}) return;
-  commit_whole_log(kept());
+LogSummary Disk::log() const {
+  return std::ranges::max(summarize_log(kept()), summarize_log(live()), {}, &LogSummary::last);
+}
+
+void Disk::set_cluster_id(const std::string& id) {
+  if (id != cluster_id()) write(id_file(), id + "\n");
+}
+
+void Disk::set_founding_allowed(bool allowed) {
+  if (allowed) return write(permit(), "");
+  if (fs::remove(permit())) sync();
+}
+
+void Disk::check_writable(Bytes database) {
+  const Bytes needed = kRoomForLog + database;
+  if (const Bytes available{fs::space(directory_).available}; available < needed) {
+    throw std::system_error(
+        ENOSPC, std::generic_category(),
+        directory_.string() + " needs " + to_string(needed) + " free, and has " + to_string(available));
+  }
+  write(directory_ / "write-test", "ok\n");
+  fs::remove(directory_ / "write-test");
+}
+
+void Disk::set_aside() {
+  if (!fs::exists(live())) return;
+  if (fs::exists(kept()) && summarize_log(live()).last <= summarize_log(kept()).last) return discard(live());
+  discard(kept());
+  rename(live(), kept());
+}
+
+void Disk::revive(uint64_t term) {
+  set_aside();
+  if (summarize_log(kept()).last == Position{}) return;
+  commit_whole_log(kept(), term);
   rename(kept(), live());
 }
 
-void Disk::drop_kept() {
-  // Half a copy must never pass for a whole one.
+void Disk::retire_kept() {
+  if (!fs::exists(kept())) return;
+  const Position of_kept = summarize_log(kept()).last;
+  if (of_kept <= summarize_log(live()).last) return discard(kept());
+  const fs::path saved = directory_ / absl::StrCat("diverged-", of_kept.term, "-", of_kept.index);
+  discard(saved);
+  rename(kept(), saved);
+  log::error(
+      "this member's old copy was ahead of the store, which may have lost writes. Delete it once you have checked",
+      {{"copy", saved.string()}});
+}
+
+// Half a copy must never pass for a whole one, so it loses its name first.
+void Disk::discard(const fs::path& copy) {
   const fs::path discarded = directory_ / "discarded";
   fs::remove_all(discarded);
-  if (fs::exists(kept())) rename(kept(), discarded);
+  if (fs::exists(copy)) rename(copy, discarded);
   fs::remove_all(discarded);
+}
+
+void Disk::write(const fs::path& file, const std::string& contents) {
+  const fs::path draft = directory_ / "draft";
+  security::replace_file(draft, contents, security::kPublic);
+  if (::fsync(Descriptor{::open(draft.c_str(), O_RDONLY | O_CLOEXEC)}.get()) != 0) {
+    throw_system_error("cannot sync " + draft.string());
+  }
+  rename(draft, file);
 }
 
 void Disk::rename(const fs::path& from, const fs::path& to) {
   fs::rename(from, to);
-  if (::fsync(lock_.get()) != 0) throw_system_error("cannot sync " + to.string());
+  sync();
+}
+
+void Disk::sync() {
+  if (::fsync(lock_.get()) != 0) throw_system_error("cannot sync " + directory_.string());
 }
 
 }  // namespace baton::member

@@ -1,10 +1,13 @@
 // A member's data directory. It holds up to two copies of etcd's data: the live one, and the one that is kept from
-// before until the live one has caught up. So a rebuild that is cut short loses nothing.
+// before until the live one has caught up. So a rebuild that is cut short loses nothing. A file names the cluster that
+// both belong to.
 #pragma once
 
 #include <filesystem>
+#include <string>
 
 #include "base/descriptor.h"
+#include "base/units.h"
 #include "store/member/write_ahead_log.h"
 
 namespace baton::member {
@@ -20,14 +23,33 @@ class Disk {
   // etcd must hold this open too.
   int lock() const { return lock_.get(); }
 
-  // Once etcd has stopped: keeps the better copy, and leaves no live one.
-  Position set_aside();
-  // Makes the kept copy, if any, live and wholly committed.
-  void revive();
-  void drop_kept();
+  // These three only read, so they work on a disk that is full or read-only.
+  // Empty if the disk has none.
+  std::string cluster_id() const;
+  bool founding_allowed() const { return std::filesystem::exists(permit()); }
+  // Of the better copy. Call it only while etcd is stopped.
+  LogSummary log() const;
+
+  void set_cluster_id(const std::string& id);
+  void set_founding_allowed(bool allowed);
+  // Throws unless the disk takes a write, and has room for etcd's log and a database of this size.
+  void check_writable(Bytes database);
+
+  // Before etcd joins: keeps the better copy, and leaves no live one.
+  void set_aside();
+  // Before etcd founds the store: makes the better copy live and wholly committed, in a term no lower than `term`.
+  void revive(uint64_t term);
+  // Once the live copy has caught up. A kept copy that is still ahead of it has entries that the store lacks, so it is
+  // renamed and left for an operator.
+  void retire_kept();
 
  private:
   std::filesystem::path kept() const { return directory_ / "kept"; }
+  std::filesystem::path id_file() const { return directory_ / "cluster-id"; }
+  std::filesystem::path permit() const { return directory_ / "founding-allowed"; }
+  void discard(const std::filesystem::path& copy);
+  void write(const std::filesystem::path& file, const std::string& contents);
+  void sync();
   void rename(const std::filesystem::path& from, const std::filesystem::path& to);
 
   std::filesystem::path directory_;

@@ -13,6 +13,10 @@ constexpr Duration kQuestionTimeout = 500ms;
 constexpr Duration kChangeTimeout = 1500ms;
 // A new channel's first call waits for the handshake too, which takes a starved machine seconds.
 constexpr Duration kFirstCallTimeout = 10s;
+// Defragmenting copies the whole database, of up to 8 GiB.
+constexpr Duration kDefragmentTimeout = 5min;
+// It also blocks the member, so it is done only if it gains more than a tenth.
+constexpr double kDefragmentBelowUse = 0.9;
 
 struct Within : grpc::ClientContext {
   explicit Within(Duration timeout) { set_deadline(std::chrono::system_clock::now() + timeout); }
@@ -44,13 +48,13 @@ std::shared_ptr<grpc::Channel> eager_channel(const std::string& address, const s
 EtcdAdmin::EtcdAdmin(const std::string& address, const std::shared_ptr<grpc::ChannelCredentials>& credentials)
     : channel_(eager_channel(address, kAdminName, credentials)) {}
 
-std::optional<bool> EtcdAdmin::has_leader() {
+std::optional<etcdserverpb::StatusResponse> EtcdAdmin::status() {
   Within context{kQuestionTimeout};
   // gRPC reconnects promptly only while a call is waiting.
   context.set_wait_for_ready(true);
   etcdserverpb::StatusResponse status;
   if (!maintenance_.Status(&context, {}, &status).ok()) return std::nullopt;
-  return status.leader() != 0;
+  return status;
 }
 
 size_t EtcdAdmin::count_members() {
@@ -78,6 +82,32 @@ std::vector<std::string> EtcdAdmin::replace_member(const std::string& peer_url) 
     if (!is_at(member, peer_url)) others.insert(others.end(), member.peerurls().begin(), member.peerurls().end());
   }
   return others;
+}
+
+void EtcdAdmin::set_peer_url(uint64_t member_id, const std::string& peer_url) {
+  etcdserverpb::MemberUpdateRequest update;
+  update.set_id(member_id);
+  update.add_peerurls(peer_url);
+  etcdserverpb::MemberUpdateResponse updated;
+  require(cluster_.MemberUpdate(Within{kFirstCallTimeout}.get(), update, &updated), "record this member's address");
+}
+
+void EtcdAdmin::reclaim_space(const etcdserverpb::StatusResponse& status) {
+  if (static_cast<double>(status.dbsizeinuse()) < kDefragmentBelowUse * static_cast<double>(status.dbsize())) {
+    etcdserverpb::DefragmentResponse defragmented;
+    maintenance_.Defragment(Within{kDefragmentTimeout}.get(), {}, &defragmented);
+  }
+  etcdserverpb::AlarmResponse raised;
+  maintenance_.Alarm(Within{kChangeTimeout}.get(), {}, &raised);
+  for (const etcdserverpb::AlarmMember& alarm : raised.alarms()) {
+    if (alarm.alarm() != etcdserverpb::NOSPACE) continue;
+    etcdserverpb::AlarmRequest clear;
+    clear.set_action(etcdserverpb::AlarmRequest::DEACTIVATE);
+    clear.set_memberid(alarm.memberid());
+    clear.set_alarm(alarm.alarm());
+    etcdserverpb::AlarmResponse cleared;
+    maintenance_.Alarm(Within{kChangeTimeout}.get(), clear, &cleared);
+  }
 }
 
 }  // namespace baton::member

@@ -24,13 +24,21 @@ class EtcdAdmin {
   EtcdAdmin(const std::string& address, const std::shared_ptr<grpc::ChannelCredentials>& credentials);
 
   // Nothing if it does not answer. A new etcd answers only once it has caught up.
-  std::optional<bool> has_leader();
+  std::optional<etcdserverpb::StatusResponse> status();
   // 0 if it does not answer.
   size_t count_members();
 
   // Removes the member at `peer_url`, if any, and adds a new one there. Returns the other members' URLs.
   // Throws std::runtime_error; either step may still have happened.
   std::vector<std::string> replace_member(const std::string& peer_url);
+
+  // For a founder, before anyone joins. Its log names the address that it had before, which may have changed.
+  // Throws std::runtime_error.
+  void set_peer_url(uint64_t member_id, const std::string& peer_url);
+
+  // A database that reaches its quota raises an alarm, and etcd refuses writes until that is cleared. This gives back
+  // the database's free pages and clears the alarm. If there is still no room, the next write raises it again.
+  void reclaim_space(const etcdserverpb::StatusResponse& status);
 
  private:
   std::shared_ptr<grpc::Channel> channel_;

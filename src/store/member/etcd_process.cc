@@ -37,7 +37,7 @@ Flags tuning_flags(const EtcdSettings& settings) {
       "--max-snapshots=2",
       "--max-txn-ops=65536",
       absl::StrCat("--max-request-bytes=", (8_MiB).count()),
-      absl::StrCat("--quota-backend-bytes=", (8_GiB).count()),
+      absl::StrCat("--quota-backend-bytes=", settings.quota_bytes),
       "--enable-grpc-gateway=false",
       "--logger=zap",
       settings.verbose ? "--log-level=info" : "--log-level=error",
@@ -85,6 +85,7 @@ Flags etcd_command(const EtcdSettings& settings, const Address& self, const Disk
   };
   append(command, cluster_flags(self.name, peer_url, disk, peer_urls));
   append(command, tuning_flags(settings));
+  if (!settings.metrics.empty()) command.push_back("--listen-metrics-urls=http://" + settings.metrics);
   if (!settings.certificates.empty()) {
     append(command, tls_flags(disk.etcd_certificate(), settings.certificates / security::kAuthorityFile));
   }

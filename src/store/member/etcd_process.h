@@ -19,6 +19,10 @@ struct EtcdSettings {
   std::filesystem::path certificates;
   // A leader is replaced after one to two times this.
   uint32_t election_timeout_ms = 500;
+  // etcd refuses writes once its database is this large. It advises no more than the default.
+  uint64_t quota_bytes = (8_GiB).count();
+  // IP:PORT for etcd's Prometheus metrics, without TLS. Empty: none.
+  std::string metrics;
   bool verbose = false;
 
   std::string url(const std::string& address) const {

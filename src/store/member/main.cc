@@ -1,4 +1,5 @@
 // baton-store: runs one member of the store.
+#include <fmt/core.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
@@ -19,6 +20,8 @@ struct Options {
   std::vector<std::string> members;
   std::string data_directory;
   std::string log_level = "info";
+  bool create = false;
+  bool accept_data_loss = false;
   security::Flags security;
   EtcdSettings etcd;
 
@@ -30,6 +33,14 @@ struct Options {
         ->delimiter(',')
         ->type_name("NAME=IP:CLIENTPORT:PEERPORT");
     app.add_option("--data-dir", data_directory, "This member's disk")->required()->type_name("DIR");
+    auto* creating =
+        app.add_flag("--create", create, "Mark this empty disk as a new cluster's first, print its id, and exit");
+    app.add_flag("--accept-data-loss", accept_data_loss, "Let the store start though most disks are lost, and exit")
+        ->excludes(creating);
+    app.add_option("--quota", etcd.quota_bytes, "The store refuses writes beyond this size. The default is 8GiB")
+        ->transform(CLI::AsSizeValue(false))
+        ->check(CLI::PositiveNumber);
+    app.add_option("--metrics", etcd.metrics, "Where etcd serves Prometheus metrics")->type_name("IP:PORT");
     app.add_option("--etcd", etcd.program, "The etcd 3.4 program")->capture_default_str();
     app.add_option("--election-timeout-ms", etcd.election_timeout_ms, "At least ten round trips between members")
         ->capture_default_str()
@@ -39,8 +50,30 @@ struct Options {
   }
 };
 
+void create_store(const std::string& data_directory) {
+  Disk disk{data_directory};
+  if (!disk.cluster_id().empty() || disk.log().last != Position{}) {
+    throw std::runtime_error(data_directory + " already belongs to a cluster: --create needs an empty --data-dir");
+  }
+  absl::BitGen random;
+  const std::string id = fmt::format("{:016x}", absl::Uniform<uint64_t>(random));
+  disk.set_cluster_id(id);
+  disk.set_founding_allowed(true);
+  fmt::print("{}\n", id);
+}
+
+void accept_data_loss(const std::string& data_directory) {
+  Disk disk{data_directory};
+  if (disk.log().last == Position{}) {
+    throw std::runtime_error(data_directory + " holds no data: run --accept-data-loss on a member whose disk is left");
+  }
+  disk.set_founding_allowed(true);
+}
+
 void run(Options options) {
   log::start("baton-store", options.name, options.log_level);
+  if (options.create) return create_store(options.data_directory);
+  if (options.accept_data_loss) return accept_data_loss(options.data_directory);
   EtcdSettings& etcd = options.etcd;
   etcd.verbose = log::enabled(log::Level::kDebug);
   etcd.certificates = options.security.directory();

@@ -23,17 +23,76 @@ bool has_leader(const std::optional<Report>& other) {
   return other && other->has_leader();
 }
 
+Position position_of(const Report& member) {
+  return {member.last_term(), member.last_index()};
+}
+
+bool has_log(const Report& member) {
+  return position_of(member) != Position{};
+}
+
 bool outranks(const Report& one, const Report& other) {
-  const Position ours{one.last_term(), one.last_index()};
-  const Position theirs{other.last_term(), other.last_index()};
-  return ours != theirs ? ours > theirs : one.name() < other.name();
+  return position_of(one) != position_of(other) ? position_of(one) > position_of(other) : one.name() < other.name();
+}
+
+// A disk with no log has nothing to lose, so it may become any cluster's.
+bool is_foreign(const Report& member, const std::string& cluster_id) {
+  return has_log(member) && member.cluster_id() != cluster_id;
+}
+
+template <typename Test>
+size_t count_all(const Report& self, const Survey& others, Test test) {
+  return test(self) + std::ranges::count_if(others, [&](const auto& other) { return other && test(*other); });
+}
+
+bool is_outnumbered(const Report& self, const Survey& others) {
+  return std::ranges::any_of(others, [&](const auto& other) {
+    if (!other || !is_foreign(self, other->cluster_id())) return false;
+    const auto is_theirs = [&](const Report& each) { return each.cluster_id() == other->cluster_id(); };
+    return other->has_leader() || (has_log(*other) && 2 * count_all(self, others, is_theirs) > others.size() + 1);
+  });
+}
+
+// A member whose etcd has been failing goes last. Were it to join a lone founder and fail, the quorum would be lost.
+bool is_ahead_in_line(const Report& other, const Report& self, const std::string& cluster_id) {
+  if (other.state() != Report::WAITING) return other.state() == Report::JOINING;
+  return !other.unfit() && !is_foreign(other, cluster_id) &&
+         std::pair{other.failures(), other.name()} < std::pair{self.failures(), self.name()};
 }
 
 }  // namespace
 
-bool should_found(const Report& self, const Survey& others) {
-  return count(others, Report::WAITING) == others.size() &&
-         std::ranges::all_of(others, [&](const auto& other) { return outranks(self, *other); });
+Obstacle obstacle_to_founding(const Report& self, const Survey& others) {
+  if (is_outnumbered(self, others)) return Obstacle::kForeignDisk;
+  if (count(others, Report::WAITING) != others.size()) return Obstacle::kNotAllWaiting;
+  const auto any = [&](auto test) { return count_all(self, others, test) > 0; };
+  const auto is_candidate = [](const Report& each) { return has_log(each) || each.founding_allowed(); };
+  if (!any(is_candidate)) return Obstacle::kNotCreated;
+  if (self.unfit() || !is_candidate(self)) return Obstacle::kNotTheBest;
+
+  const auto is_ours = [&](const Report& each) { return each.cluster_id() == self.cluster_id(); };
+  const size_t usable = count_all(self, others, [&](const Report& each) { return is_ours(each) && !each.unfit(); });
+  const bool allowed = any([&](const Report& each) { return is_ours(each) && each.founding_allowed(); }) &&
+                       !any([&](const Report& each) { return is_foreign(each, self.cluster_id()); });
+  if (2 * usable <= others.size() + 1 && !allowed) return Obstacle::kTooFewDisks;
+
+  const auto is_rival = [&](const Report& each) { return is_candidate(each) && !is_foreign(each, self.cluster_id()); };
+  if (any([&](const Report& each) { return is_rival(each) && !each.unfit() && outranks(each, self); })) {
+    return Obstacle::kNotTheBest;
+  }
+  // Passing over a better log is like losing that disk, which is safe unless one of the others is old.
+  const auto knows_more = [&](const Report& each) {
+    return is_ours(each) && outranks(each, self) && each.commit_index() > self.last_index();
+  };
+  return any(knows_more) ? Obstacle::kBestLogUnusable : Obstacle::kNone;
+}
+
+uint64_t founding_term(const Survey& others) {
+  uint64_t term = 0;
+  for (const auto& other : others) {
+    if (other && other->unfit()) term = std::max(term, other->last_term() + 1);
+  }
+  return term;
 }
 
 bool unchanged(const Survey& before, const Survey& after) {
@@ -42,15 +101,16 @@ bool unchanged(const Survey& before, const Survey& after) {
 }
 
 std::optional<size_t> join_through(const Report& self, const Survey& others, Duration waited) {
+  const auto led = std::ranges::find_if(others, has_leader);
+  if (led == others.end() || self.unfit()) return std::nullopt;
+  const std::string& cluster_id = led->value().cluster_id();
+  if (is_foreign(self, cluster_id)) return std::nullopt;
   // One change of members at a time: two removals at once would shrink the quorum, and two etcds that start at once
   // can wait for each other. A member that did not answer may only be slow, and be joining.
-  const auto ahead = std::ranges::count_if(others, [&](const auto& other) {
-    return !other || other->state() == Report::JOINING ||
-           (other->state() == Report::WAITING && other->name() < self.name());
-  });
+  const auto ahead = std::ranges::count_if(
+      others, [&](const auto& other) { return !other || is_ahead_in_line(*other, self, cluster_id); });
   if (waited < ahead * kTurnPatience) return std::nullopt;
-  const auto led = std::ranges::find_if(others, has_leader);
-  return led == others.end() ? std::nullopt : std::optional<size_t>{led - others.begin()};
+  return led - others.begin();
 }
 
 bool any_has_leader(const Survey& others) {

@@ -12,8 +12,30 @@ namespace baton::member {
 // One place for each other member, empty if it did not answer.
 using Survey = std::vector<std::optional<Report>>;
 
-// For a waiting member. It founds the store anew only if every member is waiting and none has a better log.
-bool should_found(const Report& self, const Survey& others);
+// Why a waiting member may not found the store from its disk.
+enum class Obstacle {
+  kNone,
+  // Some member does not answer, or is running etcd.
+  kNotAllWaiting,
+  // No disk has a log, and no operator has created a store.
+  kNotCreated,
+  // Its disk belongs to one cluster, and the store, or a majority of the disks, to another.
+  kForeignDisk,
+  // Only a minority have a usable disk of this cluster, so confirmed writes may be missing from all of those.
+  kTooFewDisks,
+  // A member that is unfit has committed entries that the best of the other logs lacks.
+  kBestLogUnusable,
+  // It is unfit, or another member has a better log.
+  kNotTheBest,
+};
+Obstacle obstacle_to_founding(const Report& self, const Survey& others);
+
+inline bool should_found(const Report& self, const Survey& others) {
+  return obstacle_to_founding(self, others) == Obstacle::kNone;
+}
+
+// The term that a founder starts from. Its log must outrank those of the unfit members that it passed over.
+uint64_t founding_term(const Survey& others);
 
 // A founder says that it is one, and then looks again. Of two that do so at once, at least one sees the other.
 bool unchanged(const Survey& before, const Survey& after);

@@ -1,6 +1,8 @@
 // Surveys the other members, and starts or stops etcd as the rules say.
 #include "store/member/supervisor.h"
 
+#include <absl/strings/match.h>
+
 #include <thread>
 
 #include "base/log.h"
@@ -15,9 +17,38 @@ constexpr Duration kBusyStep = 25ms;
 constexpr Duration kIdleStep = 100ms;
 constexpr Duration kAfterFailure = 200ms;
 constexpr Duration kComplainEvery = 10s;
+// Each check costs two fsyncs.
+constexpr Duration kCheckDiskEvery = 1s;
+// Times the failures in a row after the first: long enough for the others to found the store and join it.
+constexpr Duration kBackoff = 2s;
+constexpr Duration kLongestBackoff = 10s;
+// An etcd that had run for this long was working, so its failure is the first in a row.
+constexpr Duration kStableAfter = 1min;
+// Compaction frees pages only every 30 s, so there is no point in looking much more often.
+constexpr Duration kReclaimEvery = 10s;
 
 Time now() {
   return std::chrono::steady_clock::now();
+}
+
+// Null if it needs no operator, or if another member can say more.
+const char* advice_on(Obstacle obstacle) {
+  switch (obstacle) {
+    case Obstacle::kNotCreated:
+      return "every member's disk is empty. If this cluster has had a store, mount its disks. "
+             "If it is new, stop one member and run baton-store there once with --create";
+    case Obstacle::kForeignDisk:
+      return "this disk belongs to another cluster, so this member stays out and leaves it untouched. "
+             "Restart it with the right disk, or with an empty one";
+    case Obstacle::kTooFewDisks:
+      return "only a minority of the members have a usable disk of this cluster. Mount or repair the others. "
+             "If they are lost, stop this member and run baton-store here once with --accept-data-loss";
+    case Obstacle::kBestLogUnusable:
+      return "a member that cannot run etcd has committed writes that no other disk has. "
+             "Repair its disk, or copy its data directory to one that works";
+    default:
+      return nullptr;
+  }
 }
 
 }  // namespace
@@ -35,14 +66,24 @@ void Supervisor::run(const std::function<bool()>& stop_requested) {
       step();
       std::this_thread::sleep_for(open_to_clients_ && report_->has_leader() ? kIdleStep : kBusyStep);
     } catch (const std::runtime_error& error) {
-      log::warning("starting over", {{"error", error.what()}});
-      reports_.publish(std::nullopt);
-      report_.reset();
-      etcd_.reset();
+      on_failure(error.what());
       std::this_thread::sleep_for(kAfterFailure);
     }
   }
   if (etcd_) etcd_->shut_down();
+}
+
+void Supervisor::on_failure(const std::string& error) {
+  log::warning("starting over", {{"error", error}});
+  // If it was only that another member did not let it join, nothing is wrong with this one.
+  if (!std::exchange(asking_to_join_, false)) {
+    const bool was_stable = report_ && report_->state() == Report::SERVING && now() - started_at_ > kStableAfter;
+    failures_ = was_stable ? 1 : failures_ + 1;
+    back_off_until_ = now() + std::min(kBackoff * (failures_ - 1), kLongestBackoff);
+  }
+  reports_.publish(std::nullopt);
+  report_.reset();
+  etcd_.reset();
 }
 
 void Supervisor::step() {
@@ -60,33 +101,67 @@ void Supervisor::enter(Report::State state) {
 
 void Supervisor::begin_waiting() {
   etcd_.reset();
-  open_to_clients_ = false;
-  const Position position = disk_.set_aside();
-  report_.emplace();
-  report_->set_name(members_.self.name);
-  report_->set_last_term(position.term);
-  report_->set_last_index(position.index);
+  const LogSummary summary = disk_.log();
+  if (std::exchange(open_to_clients_, false) || !commit_index_) commit_index_ = summary.commit_index;
+  Report report;
+  report.set_name(members_.self.name);
+  report.set_cluster_id(disk_.cluster_id());
+  report.set_founding_allowed(disk_.founding_allowed());
+  report.set_last_term(summary.last.term);
+  report.set_last_index(summary.last.index);
+  report.set_commit_index(*commit_index_);
+  report.set_failures(failures_);
+  report_ = report;
   enter(Report::WAITING);
+  check_disk_at_ = now();
   complain_at_ = now() + kComplainEvery;
-  log::info("waiting", {{"last_term", position.term}, {"last_index", position.index}});
+  log::info("waiting",
+            {{"cluster", report.cluster_id()}, {"last_term", summary.last.term}, {"last_index", summary.last.index}});
 }
 
 void Supervisor::wait() {
   const Survey survey = reports_.survey();
+  check_fitness(survey);
   if (should_found(*report_, survey)) return found(survey);
   if (!any_has_leader(survey)) since_ = now();
-  if (const auto through = join_through(*report_, survey, now() - since_)) return join(members_.others[*through]);
-  if (!any_has_leader(survey)) name_the_missing(survey);
+  if (const auto through = join_through(*report_, survey, now() - since_)) {
+    return join(members_.others[*through], survey[*through]->cluster_id());
+  }
+  complain(survey);
 }
 
-void Supervisor::name_the_missing(const Survey& survey) {
+void Supervisor::check_fitness(const Survey& survey) {
+  if (now() >= check_disk_at_ && obstacle_to_founding(*report_, survey) != Obstacle::kForeignDisk) {
+    uint64_t database_bytes = 0;
+    for (const auto& other : survey) database_bytes = std::max(database_bytes, other ? other->database_bytes() : 0);
+    try {
+      disk_.check_writable(Bytes{database_bytes});
+      disk_error_.clear();
+    } catch (const std::system_error& error) {
+      if (disk_error_.empty()) complain_at_ = now();
+      disk_error_ = error.what();
+    }
+    check_disk_at_ = now() + kCheckDiskEvery;
+  }
+  const bool unfit = !disk_error_.empty() || now() < back_off_until_;
+  if (unfit == report_->unfit()) return;
+  report_->set_unfit(unfit);
+  enter(Report::WAITING);
+}
+
+void Supervisor::complain(const Survey& survey) {
   if (now() < complain_at_) return;
   complain_at_ = now() + kComplainEvery;
-  for (size_t i = 0; i < survey.size(); ++i) {
+  if (!disk_error_.empty()) {
+    log::error("this member stays out until its disk is repaired, or has room", {{"error", disk_error_}});
+  }
+  const char* advice = etcd_ ? nullptr : advice_on(obstacle_to_founding(*report_, survey));
+  if (advice != nullptr) log::error(advice, {{"cluster", report_->cluster_id()}});
+  for (size_t i = 0; i < survey.size() && !any_has_leader(survey); ++i) {
     if (survey[i]) continue;
     log::warning(
         "the store has no quorum, and needs this member: run it, with an empty disk if its own is lost. "
-        "If it is gone for good, restart the others with another in its place in --members",
+        "If it is gone for good, restart the others without it in --members",
         {{"member", members_.others[i].name}, {"address", members_.others[i].for_reports()}});
   }
 }
@@ -95,15 +170,22 @@ void Supervisor::found(const Survey& survey) {
   enter(Report::FOUNDING);
   if (!unchanged(survey, reports_.survey())) return enter(Report::WAITING);
   log::info("founding the store from this member's disk");
-  disk_.revive();
+  disk_.revive(founding_term(survey));
   start_etcd({});
 }
 
-void Supervisor::join(const Address& through) {
+void Supervisor::join(const Address& through, const std::string& cluster_id) {
   enter(Report::JOINING);
   log::info("joining", {{"through", through.name}});
+  disk_.set_founding_allowed(false);
+  disk_.set_cluster_id(cluster_id);
+  report_->set_cluster_id(cluster_id);
+  disk_.set_aside();
   EtcdAdmin other{through.for_clients(), credentials_};
-  start_etcd(other.replace_member(settings_.url(members_.self.for_peers())));
+  asking_to_join_ = true;
+  const std::vector<std::string> peer_urls = other.replace_member(settings_.url(members_.self.for_peers()));
+  asking_to_join_ = false;
+  start_etcd(peer_urls);
   join_by_ = now() + join_patience_;
 }
 
@@ -112,27 +194,18 @@ void Supervisor::start_etcd(const std::vector<std::string>& peer_urls) {
   certify_etcd();
   etcd_.emplace(etcd_command(settings_, members_.self, disk_, peer_urls), disk_.lock());
   admin_.emplace(members_.self.for_clients(), credentials_);
+  started_at_ = now();
 }
 
 void Supervisor::watch_etcd() {
   if (!etcd_->running()) throw std::runtime_error("etcd has exited");
-  const std::optional<bool> has_leader = admin_->has_leader();
-  report_->set_has_leader(has_leader.value_or(false));
-  if (has_leader.has_value() && report_->state() != Report::SERVING) {
-    enter(Report::SERVING);
-    disk_.drop_kept();
-    if (open_to_clients_) log::info("serving");
-  }
+  const std::optional<etcdserverpb::StatusResponse> status = admin_->status();
+  if (status) on_status(*status);
+  report_->set_has_leader(status && status->leader() != 0);
   reports_.publish(report_);
   if (report_->state() == Report::JOINING && now() > join_by_) {
     join_patience_ *= 2;
     throw std::runtime_error("etcd has joined, but does not serve");
-  }
-
-  if (!open_to_clients_ && has_leader.has_value() && redundant_enough(admin_->count_members(), members_.size())) {
-    open_to_clients_ = true;
-    certify_etcd();
-    log::info("serving");
   }
   follow_certificates();
 
@@ -144,7 +217,35 @@ void Supervisor::watch_etcd() {
     log::warning("stopping etcd, which has no quorum");
     begin_waiting();
   } else {
-    name_the_missing(survey);
+    complain(survey);
+  }
+}
+
+// etcd answers only once it has caught up.
+void Supervisor::on_status(const etcdserverpb::StatusResponse& status) {
+  report_->set_database_bytes(status.dbsize());
+  const bool was_serving = report_->state() == Report::SERVING && open_to_clients_;
+  if (report_->state() == Report::FOUNDING) {
+    admin_->set_peer_url(status.header().member_id(), settings_.url(members_.self.for_peers()));
+  }
+  if (report_->state() != Report::SERVING) {
+    enter(Report::SERVING);
+    disk_.retire_kept();
+  }
+  if (!open_to_clients_ && redundant_enough(admin_->count_members(), members_.size())) {
+    open_to_clients_ = true;
+    certify_etcd();
+  }
+  if (open_to_clients_ && !was_serving) {
+    disk_.set_founding_allowed(false);
+    log::info("serving", {{"cluster", report_->cluster_id()}});
+  }
+  const auto is_full = [](const std::string& error) { return absl::StrContains(error, "NOSPACE"); };
+  if (now() >= reclaim_at_ && std::ranges::any_of(status.errors(), is_full)) {
+    log::error("the store has reached its quota, and refuses writes. If that lasts, raise --quota on every member",
+               {{"bytes", status.dbsize()}, {"bytes_in_use", status.dbsizeinuse()}});
+    admin_->reclaim_space(status);
+    reclaim_at_ = now() + kReclaimEvery;
   }
 }
 

@@ -29,12 +29,15 @@ class Supervisor {
 
   void begin_waiting();
   void wait();
-  void name_the_missing(const Survey& survey);
+  void check_fitness(const Survey& survey);
+  void complain(const Survey& survey);
   void found(const Survey& survey);
-  void join(const Address& through);
+  void join(const Address& through, const std::string& cluster_id);
+  void on_failure(const std::string& error);
 
   void start_etcd(const std::vector<std::string>& peer_urls);
   void watch_etcd();
+  void on_status(const etcdserverpb::StatusResponse& status);
   void follow_certificates();
   void certify_etcd();
 
@@ -53,6 +56,17 @@ class Supervisor {
   // It doubles with each join that runs out of it, so that a copy of any size finishes in the end.
   Duration join_patience_ = 20s;
   Time join_by_;
+  bool asking_to_join_ = false;
+  Time started_at_;
+  uint32_t failures_ = 0;
+  // A member whose etcd keeps failing is unfit until then, so that the others can go ahead without it.
+  Time back_off_until_;
+  Time check_disk_at_;
+  // What the last check found. Empty: nothing.
+  std::string disk_error_;
+  // As the log had it before any founding that failed, which marks as committed what nobody was ever told.
+  std::optional<uint64_t> commit_index_;
+  Time reclaim_at_;
   std::optional<EtcdProcess> etcd_;
   std::optional<EtcdAdmin> admin_;
   bool open_to_clients_ = false;

@@ -109,13 +109,14 @@ std::string to_frame(const walpb::Record& record) {
 
 }  // namespace
 
-Position last_position(const fs::path& etcd_directory) {
-  return read_tail(etcd_directory).position();
+LogSummary summarize_log(const fs::path& etcd_directory) {
+  const Tail tail = read_tail(etcd_directory);
+  return {tail.position(), tail.state.commit()};
 }
 
-void commit_whole_log(const fs::path& etcd_directory) {
+void commit_whole_log(const fs::path& etcd_directory, uint64_t term) {
   Tail tail = read_tail(etcd_directory);
-  tail.state.set_term(std::max(tail.state.term(), tail.position().term));
+  tail.state.set_term(std::max({tail.state.term(), tail.position().term, term}));
   tail.state.set_commit(tail.position().index);
   walpb::Record record;
   record.set_type(kState);

@@ -15,12 +15,17 @@ struct Position {
   auto operator<=>(const Position&) const = default;
 };
 
-// Zero if there is no log. Like etcd, this takes a torn record for the end.
-Position last_position(const std::filesystem::path& etcd_directory);
+struct LogSummary {
+  Position last;
+  uint64_t commit_index = 0;
+};
+
+// All zero if there is no log. Like etcd, this takes a torn record for the end.
+LogSummary summarize_log(const std::filesystem::path& etcd_directory);
 
 // Marks every entry as committed, as winning an election would. etcd's --force-new-cluster drops the entries that
 // the log does not mark so, and the mark lags: a write may have been confirmed to a client before it is made.
-// Throws std::system_error.
-void commit_whole_log(const std::filesystem::path& etcd_directory);
+// Also raises the term to at least `term`. Throws std::system_error.
+void commit_whole_log(const std::filesystem::path& etcd_directory, uint64_t term);
 
 }  // namespace baton::member

@@ -65,6 +65,10 @@ class Node:
             )
         self._meant_to_run = True
 
+    def run_once(self, *flags):
+        """Runs its program with flags that make it exit."""
+        linux.run_tool(*self._command, *flags)
+
     def unexpected_exit(self):
         """In words, if its program has ended without being killed from here."""
         ended = self._meant_to_run and _ended(self.sessions[-1])
