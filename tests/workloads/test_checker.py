@@ -113,6 +113,25 @@ def tried_again(story):
     return story.add("report again", **{**story.events["report"], "t": 3, "migration": "m2"})
 
 
+def stuck(story, seconds):
+    """Its pause begins at 2.4 s and lasts that long."""
+    story.document["deadline_s"] = 100
+    story.change("run", t=2.39 + seconds, t_all=2.4 + seconds)
+    return story.change("attempt_over", t=2.5 + seconds).change("report", t=2.6 + seconds)
+
+
+def late(t):
+    return Story(expect="abort").failing("deadline").change("report", t=t)
+
+
+def slow_abort(t):
+    return Story(expect="abort", abort_within_s=1).failing("stalled").change("report", t=t)
+
+
+def replayed_there(story):
+    return story.without("switchover").change("run", expected="a", **{"from": "replay"})
+
+
 # By some words of the violation that each must cause.
 BROKEN = {
     "had declared generation 2": regrowing(Story()),
@@ -165,6 +184,34 @@ BROKEN = {
     "guests lost 1050 ms": Story().add("throttled", 2, **ATTEMPT, lost_ms=950),
     "limit_s ran out": Story().without("end").add("trouble", 43, what="limit_s ran out"),
     "stops before the end": Story().without("end"),
+    "no crash had taken its copy on old-0": replayed_there(Story()),
+    "from replay at 2.490 s (t=2.490), but no crash": replayed_there(Story()).fault("crash", ["new-0"], 2.42, 2.43),
+    "ran it from the migrated state": replayed_there(Story()).fault("crash", ["old-0"], 2.42, 2.43),
+    "arrived on new-0": Story().without("switchover"),
+    "no switchover to it": Story().change("switchover", destination="new-1"),
+    "to it in that pause": Story().change("switchover", t=2.3),
+    "on new-0 from resume": Story().change("run", **{"from": "resume"}),
+    "had no paused copy": undone(Story(expect="abort"), "stalled").fault("crash", ["old-0"], 2.43, 2.44),
+    "for 27000.0 ms": stuck(Story(), 27).fault("cut_off", ["old-0"], 1.15, 1.25),
+    "for 700.0 ms": stuck(Story(), 0.7).fault("cut_off", ["old-0"], 1.15, 1.39),
+    "faults excuse only 10.1 s": stuck(Story(), 27).fault("cut_off", ["old-0"], 2.45, 2.55),
+    "for 800.0 ms": Story().pausing(800).fault("clock_step", ["old-0"], 1, 3),
+    "for 650.0 ms": Story().pausing(650).fault("hang_device", ["old-0"], 2, 3, vm="another"),
+    "went on without 1 of its devices": Story().change("run", late_devices=1),
+    "went on for 36.0 s": late(37.05).fault("kill", ["controller0"], 2, 2.5),
+    "went on for 29.0 s": late(30.05).fault("clock_step", ["controller0"], 2, 29),
+    "aborted after 13.0 s": slow_abort(14.05).fault("kill", ["store0"], 2, 3),
+    "failed, but its destination ran": Story()
+    .change("report", state="failed", reason="peer_lost")
+    .fault("cut_off", ["new-0"], 2, 3),
+    "(t=2.450), while the VM was still": undone(Story(), "peer_lost")
+    .change("report", t=2.45)
+    .fault("cut_off", ["new-0"], 2, 3),
+    "which d3 had barred": Story()
+    .add("drain 3", -15, drain="d3", hosts=["new-0"], at_s=0)
+    .fault("kill", ["controller0"], -14, -13),
+    "over its budget of 60": retuned(Story(), -15, 60).fault("kill", ["controller0"], -14, -13),
+    "blocked by device": Story().failing("device").fault("hang_device", ["old-0"], 1, 2, **VM),
 }
 
 SOUND = {
@@ -179,6 +226,14 @@ SOUND = {
     .run("later", 30, "new-1", "replay", expected="a")
     .fault("destroy", ["old-0"], 20, 25),
     "a long pause with a fault on its own link": Story().pausing(900).fault("cut_peer", ["old-0", "new-0"], 2, 3),
+    "a long pause just after a fault": stuck(Story(), 0.7).fault("cut_off", ["old-0"], 1.15, 1.41),
+    "a pause as long as its fault, and 10 s more": stuck(Story(), 27).fault("cut_off", ["old-0"], 2.45, 19.45),
+    "a resume without a hung device": Story().change("run", late_devices=1).fault("hang_device", ["new-0"], 2, 3, **VM),
+    "a report that a fault delayed": late(36).fault("kill", ["controller0"], 2, 2.5),
+    "an abort that a fault delayed": slow_abort(13).fault("kill", ["store0"], 2, 3),
+    "a drain that a hung device blocks": tried_again(Story().failing("device")).fault(
+        "hang_device", ["old-0"], 1, 50, **VM
+    ),
     "a long pause with a raised budget": retuned(Story(), 1.2, 800).pausing(700),
     "a pause just after the budget was lowered": retuned(Story(), 2.39, 50),
     "an unconfirmed write that was lost": unconfirmed(Story()),

@@ -9,10 +9,12 @@ from .timeline import Timeline
 
 _RULES = (
     ("run", expectations.ran_to_its_end),
+    ("promise 1", gate.arrivals_follow_a_switchover),
     ("promise 1", gate.declared_state_loaded),
     ("promise 1", gate.latest_requests_answered),
     ("promise 1", gate.only_latest_answers_accepted),
     ("promise 2", ownership.one_runner_at_a_time),
+    ("promise 2", ownership.runs_have_a_cause),
     ("promise 2", ownership.epochs_rise),
     ("promise 2", ownership.runs_go_on_from_identical_state),
     ("promise 2", ownership.audits_match_the_reference),

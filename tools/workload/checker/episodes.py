@@ -6,6 +6,11 @@ from dataclasses import dataclass, field
 from .. import schema
 from ..plan import Vm
 
+# What a fault excuses (docs/workloads.md): a pause that began this soon after it healed, and this much more delay than
+# its own length.
+_PAUSE_AFTERMATH_S = 1.0
+_DELAY_AFTERMATH_S = 10.0
+
 
 @dataclass
 class Fault:
@@ -17,13 +22,24 @@ class Fault:
     # When the service accepted the fence that heals a `destroy`.
     fenced: float = -math.inf
 
+    @property
+    def ended(self):
+        return max(self.healed, self.fenced)
+
     def overlaps(self, start, end):
-        return self.began <= end and start <= max(self.healed, self.fenced)
+        return self.began <= end and start <= self.ended
+
+    def excused_delay_s(self, start, end):
+        """How much it may have added to a wait from `start` to `end`."""
+        felt = self.overlaps(start - _DELAY_AFTERMATH_S, end)
+        return self.ended - self.began + _DELAY_AFTERMATH_S if felt else 0
 
     def hits(self, vm, source, destination):
         """Whether it is on the hosts or links of a migration between those two."""
         if self.kind == "corrupt":
             return vm == self.vm
+        if self.kind == "hang_device" and vm != self.vm:
+            return False
         if self.kind in schema.PAIR_FAULTS:
             return {source, destination} == set(self.hosts)
         return source in self.hosts or destination in self.hosts
@@ -48,14 +64,16 @@ class Pause:
     attempt: Attempt | None
     # The `run` that ended it.
     run: dict | None = None
+    # The faults of its migration's own hosts or links that excuse it.
+    own_faults: list = field(default_factory=list)
 
     @property
     def ms(self):
         return (self.run["t_all"] - self.stop["t"]) * 1000
 
-    @property
-    def own_faults(self):
-        return self.attempt.migration.own_faults if self.attempt else []
+    def felt(self, fault, clock_error_s):
+        end = self.run["t_all"] if self.run else math.inf
+        return fault.overlaps(self.stop["t"] - _PAUSE_AFTERMATH_S - clock_error_s, end + clock_error_s)
 
     @property
     def undone(self):
@@ -76,8 +94,7 @@ class Migration:
     throttled_ms: float = 0
     retunes: list = field(default_factory=list)
     cancelled: bool = False
-    # The faults during its life, which excuse delay; and those of them that hit its own hosts or links.
-    faults: list = field(default_factory=list)
+    # The faults that hit its own hosts or links during its life.
     own_faults: list = field(default_factory=list)
 
     def __str__(self):

@@ -27,7 +27,8 @@ def migrations_end_as_expected(timeline):
             continue
         if problem := _unexpected_failure(group, report["reason"]):
             yield f"{migration} failed with {report['reason']} ({report['detail']}), but {problem}"
-        if 0 < group.abort_within_s < migration.took_s and migration.left_the_queue and not migration.faults:
+        unexcused_s = timeline.unexcused_s(migration.started, migration.ended)
+        if 0 < group.abort_within_s < unexcused_s and migration.left_the_queue:
             yield f"{migration} was aborted after {migration.took_s:.1f} s, not within {group.abort_within_s:g}"
 
 
@@ -77,6 +78,8 @@ def _why_it_should_have_moved(drain, vm, tries):
     if tries and tries[-1].report["reason"] == reason:
         if not tries[-1].may_end_either_way or reason in schema.FINAL_REASONS:
             return None  # That migration is judged in its own right.
+        if reason == "device" and len(tries) > 1 and any(each.kind == "hang_device" for each in tries[-1].own_faults):
+            return None  # It was tried again, and the device was still hung.
     problem = _unexpected_failure(vm.group, reason)
     return problem and f"blocked by {reason}, but {problem}"
 
@@ -84,8 +87,8 @@ def _why_it_should_have_moved(drain, vm, tries):
 def barred_hosts_receive_nothing(timeline):
     for drain in timeline.drains.values():
         for attempt in timeline.attempts.values():
-            barred = attempt.destination in drain.hosts and drain.asked + _BARRING_S < attempt.began < drain.undrained
-            if barred and not any(fault.overlaps(drain.asked, attempt.began) for fault in timeline.faults):
+            barred = attempt.destination in drain.hosts and drain.asked < attempt.began < drain.undrained
+            if barred and timeline.unexcused_s(drain.asked, attempt.began) > _BARRING_S:
                 yield f"{attempt.label} began towards {attempt.destination}, which {drain.name} had barred"
 
 

@@ -3,6 +3,22 @@
 import collections
 
 
+def arrivals_follow_a_switchover(timeline):
+    """The other rules judge each switchover, so a VM that moved without one would escape them all."""
+    switchovers = _index(timeline.events["switchover"], "vm", "host", "destination")
+    pause_ended_by = {id(pause.run): pause for pause in timeline.pauses}
+    for run in timeline.events["run"]:
+        if run["from"] != "migration":
+            continue
+        pause = pause_ended_by.get(id(run))
+        candidates = switchovers[run["vm"], pause.stop["host"], run["host"]] if pause and pause.attempt else []
+        if not any(
+            each["attempt"] == pause.attempt.label and pause.stop["t"] <= each["t"] <= run["t"] + timeline.clock_error_s
+            for each in candidates
+        ):
+            yield f"{run['vm']} arrived on {run['host']} {timeline.at(run['t'])}, with no switchover to it in that pause"
+
+
 def declared_state_loaded(timeline):
     declares = _index(timeline.events["declare"], "vm", "host", "device")
     loads = _index(timeline.events["loaded"], "attempt", "device")

@@ -8,39 +8,41 @@ _RETUNE_TRIP_S = 1.0
 
 
 def deadlines_kept(timeline):
+    deadline_s = timeline.workload.deadline_s
     for migration in timeline.reported:
-        deadline = migration.started + timeline.workload.deadline_s
-        late_pause = any(pause.stop["t"] > deadline + _LAST_PAUSE_S for pause in migration.pauses)
-        late_report = migration.ended > deadline + _LAST_REPORT_S
-        if (late_pause or late_report) and migration.left_the_queue and not migration.faults:
+        last_pause = max((pause.stop["t"] for pause in migration.pauses), default=migration.started)
+        late_pause = timeline.unexcused_s(migration.started, last_pause) > deadline_s + _LAST_PAUSE_S
+        late_report = timeline.unexcused_s(migration.started, migration.ended) > deadline_s + _LAST_REPORT_S
+        if (late_pause or late_report) and migration.left_the_queue:
             yield f"{migration} went on for {migration.took_s:.1f} s, past its deadline"
 
 
 def failed_vms_stay(timeline):
+    """Only a crash takes back a destination's run, or leaves a source with no paused copy to resume."""
     for migration in timeline.reported:
         if migration.completed:
             continue
         if not migration.report["reason"]:
             yield f"{migration} failed without a reason"
-        if migration.own_faults:
-            continue
         latest = migration.ended + timeline.clock_error_s
-        if any(pause.moved for pause in migration.pauses):
-            yield f"{migration} was reported failed, but its destination ran the VM"
-        elif any(not pause.run or pause.run["t"] > latest for pause in migration.pauses):
-            yield f"{migration} was reported failed {timeline.at(migration.ended)}, while the VM was still paused"
+        for pause in migration.pauses:
+            if pause.moved and timeline.crashed_after(pause.run) > latest:
+                yield f"{migration} was reported failed, but its destination ran the VM"
+            elif (not pause.run or pause.run["t"] > latest) and timeline.crashed_after(pause.stop) > latest:
+                yield f"{migration} was reported failed {timeline.at(migration.ended)}, while the VM was still paused"
 
 
 def completed_only_once_running(timeline):
+    """A VM that is recovered on the destination has not migrated there."""
     for migration in timeline.reported:
         if migration.completed and not migration.vm.hollow:
-            destination = migration.report["destination"]
-            earliest, latest = migration.started - timeline.clock_error_s, migration.ended + timeline.clock_error_s
-            if not any(
-                arrival.host == destination and earliest <= arrival.t <= latest
-                for arrival in timeline.arrivals[migration.vm.name]
-            ):
-                yield f"{migration} was reported completed {timeline.at(migration.ended)}, before {destination} ran it"
+            destination, latest = migration.report["destination"], migration.ended + timeline.clock_error_s
+            arrivals = (pause.run for pause in migration.pauses if pause.moved)
+            if not any(run["host"] == destination and run["t_all"] <= latest for run in arrivals):
+                yield (
+                    f"{migration} was reported completed {timeline.at(migration.ended)}, "
+                    f"before {destination} ran it from the migrated state"
+                )
 
 
 def failed_only_once_clean(timeline):
@@ -55,10 +57,15 @@ def pauses_within_budget(timeline):
         if not pause.run:
             if timeline.ran_to_its_end:
                 yield f"{what} and never ran again"
-        elif not any(fault.began <= pause.run["t_all"] for fault in pause.own_faults):
-            budget_ms = _budget_ms(timeline, pause)
-            if pause.ms - timeline.clock_error_s * 1000 > budget_ms:
-                yield f"{what} for {pause.ms:.1f} ms, over its budget of {budget_ms:g}"
+            continue
+        budget_ms = _budget_ms(timeline, pause)
+        # Once a fault of its own has caught a VM paused, any other can put off the end of that.
+        excused_s = timeline.excused_delay_s(pause.stop["t"], pause.run["t_all"]) if pause.own_faults else 0
+        if pause.ms - (timeline.clock_error_s + excused_s) * 1000 > budget_ms:
+            excuse = f", and faults excuse only {excused_s:.1f} s" if pause.own_faults else ""
+            yield f"{what} for {pause.ms:.1f} ms, over its budget of {budget_ms:g}{excuse}"
+        elif pause.run.get("late_devices") and not pause.own_faults:
+            yield f"{what}, and went on without {pause.run['late_devices']} of its devices"
 
 
 def _budget_ms(timeline, pause):
@@ -66,8 +73,7 @@ def _budget_ms(timeline, pause):
     migration = pause.attempt and pause.attempt.migration
     budgets = [timeline.workload.pause_budget_ms]
     for retune in migration.retunes if migration else ():
-        held_up = any(fault.overlaps(retune["t_call"], pause.stop["t"]) for fault in migration.faults)
-        if retune["t"] + _RETUNE_TRIP_S < pause.stop["t"] and not held_up:
+        if retune["t"] < pause.stop["t"] and timeline.unexcused_s(retune["t"], pause.stop["t"]) > _RETUNE_TRIP_S:
             budgets = [retune["pause_budget_ms"]]
         elif retune["t_call"] < pause.run["t_all"]:
             budgets.append(retune["pause_budget_ms"])

@@ -18,6 +18,23 @@ def one_runner_at_a_time(timeline):
                 yield f"{what}, before all of it had stopped on {before['host']}"
 
 
+def runs_have_a_cause(timeline):
+    """A VM is recovered only after a crash took its copy, and is resumed only from a copy that no crash took."""
+    for vm, life in timeline.lives.items():
+        stop = None
+        for before, run in itertools.pairwise(life):
+            stop = before if before["ev"] == "stop" else stop
+            if run["ev"] == "stop":
+                continue
+            what = f"{vm} ran on {run['host']} from {run['from']} {timeline.at(run['t'])}"
+            if run["from"] in ("checkpoint", "replay"):
+                if timeline.crashed_after(before) > run["t"] + timeline.clock_error_s:
+                    yield f"{what}, but no crash had taken its copy on {before['host']}"
+            elif run["from"] == "resume" and stop:
+                if stop["host"] != run["host"] or timeline.crashed_after(stop) < run["t"] - timeline.clock_error_s:
+                    yield f"{what}, but that host had no paused copy"
+
+
 def epochs_rise(timeline):
     """A destination that crashes before the store knows of its run does not use up that epoch."""
     for vm, life in timeline.lives.items():

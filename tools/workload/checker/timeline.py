@@ -35,6 +35,7 @@ class Timeline:
         self.clock_error_s = sum(merged["clock_error_s"] for merged in self.events["merged"])
         self.ran_to_its_end = bool(self.events["end"])
         self.faults = list(self._faults.values())
+        self._excusing_faults = [fault for fault in self.faults if fault.kind != "clock_step"]
         self.migrations = [migration for migration in self._migrations.values() if migration.vm]
         self.reported = [migration for migration in self.migrations if migration.report]
         for migration in self.migrations:
@@ -52,6 +53,13 @@ class Timeline:
         """When the host of that event next crashed, if ever."""
         crashes = (fault for fault in self.faults if fault.kind in schema.CRASHES and event["host"] in fault.hosts)
         return min((fault.began for fault in crashes if fault.began >= event["t"]), default=math.inf)
+
+    def excused_delay_s(self, start, end):
+        """How much the faults, wherever they struck, may have added to a wait from `start` to `end`."""
+        return sum(fault.excused_delay_s(start - self.clock_error_s, end) for fault in self._excusing_faults)
+
+    def unexcused_s(self, start, end):
+        return end - start - self.excused_delay_s(start, end)
 
     def drained_at(self, drain, vm):
         """When the VM had to be off the drain's hosts.
@@ -96,10 +104,10 @@ class Timeline:
             drain = self.drains.get(report["drain"])
             migration.cancelled |= bool(drain) and drain.undrained <= migration.ended
         started, ended = migration.started - self.clock_error_s, migration.ended + self.clock_error_s
-        migration.faults = [fault for fault in self.faults if fault.overlaps(started, ended)]
-        migration.own_faults = [
-            fault for fault in migration.faults if any(fault.hits(migration.vm.name, *pair) for pair in pairs)
-        ]
+        own = [each for each in self._excusing_faults if any(each.hits(migration.vm.name, *pair) for pair in pairs)]
+        migration.own_faults = [fault for fault in own if fault.overlaps(started, ended)]
+        for pause in migration.pauses:
+            pause.own_faults = [fault for fault in own if pause.felt(fault, self.clock_error_s)]
 
     def _on_fault(self, event):
         self._faults[event["id"]] = Fault(event["kind"], event["hosts"], event.get("vm"), event["t"])

@@ -31,6 +31,15 @@ class Census:
     def of(self, node):
         return [pid for session in node.sessions for pid in self._members[session]]
 
+    def of_vm(self, node, vm):
+        """The name of the program of each of that VM's processes on the node, by pid."""
+        commands = {pid: linux.read_proc(pid, "cmdline") for pid in self.of(node)}
+        return {
+            pid: os.path.basename(command.partition("\0")[0])
+            for pid, command in commands.items()
+            if f"\0--vm\0{vm}\0" in command
+        }
+
 
 class Node:
     def __init__(self, name, role, command, *, network, log, disk, run_dir=None):

@@ -1,11 +1,17 @@
 """Looks on the hosts for anything that still belongs to a failed migration."""
 
+import asyncio
 import os
+import time
 
+from .. import schema
 from ..clients import guest
-from ..machine import linux
 from ..machine.node import Census
 from ..messages import pb
+
+# A VM's process answers `stat` at once, whatever its state, unless it has only just been started.
+_ANSWER_WITHIN_S = 5
+_ASK_AGAIN_S = 0.05
 
 
 async def find(fleet, tracker, api, migration):
@@ -31,26 +37,33 @@ async def _on_destinations(fleet, api, migration, attempts):
 
 
 def _copy_of(vm, node, census):
-    for pid in census.of(node):
-        command = linux.read_proc(pid, "cmdline")
-        if f"\0--vm\0{vm}\0" in command:
-            program = command.partition("\0")[0]
-            yield f"process {os.path.basename(program)} ({pid})"
+    yield from (f"process {program} ({pid})" for pid, program in census.of_vm(node, vm).items())
     for directory, _, files in os.walk(node.run_dir / vm):
         yield from (f"file {os.path.relpath(directory, node.run_dir)}/{name}" for name in files)
 
 
 async def _on_source(fleet, migration):
     source = migration.source
-    stat = await guest.stat(fleet.paths.run, source, migration.vm, timeout_s=2) if source in fleet.nodes else None
-    if not stat:
+    if source not in fleet.nodes:
         return []
+    give_up = time.monotonic() + _ANSWER_WITHIN_S
+    while not (stat := await guest.stat(fleet.paths.run, source, migration.vm, timeout_s=2)):
+        if not _should_answer(fleet.nodes[source], migration.vm):
+            return []
+        if time.monotonic() > give_up:
+            return [(source, "a VM that does not answer")]
+        await asyncio.sleep(_ASK_AGAIN_S)
     hindrances = {
         "throttling": stat["throttle_percent"],
         "dirty tracking": stat["tracking"],
         "a paused VM": stat["state"] == "paused",
     }
     return [(source, thing) for thing, is_there in hindrances.items() if is_there]
+
+
+def _should_answer(node, vm):
+    """A VM that has no process there holds nothing. If no crash explains that, the checker says so."""
+    return not any(node.faults[kind] for kind in ("pause", *schema.CRASHES)) and bool(Census().of_vm(node, vm))
 
 
 def _hosts_of_later_migrations(tracker, migration, attempts):
