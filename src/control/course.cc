@@ -165,7 +165,8 @@ class Steering {
     const v1::Reason reason = ending.failure().reason();
     if (reason == v1::REASON_CHECKSUM) record().set_checksum_failures(record().checksum_failures() + 1);
     if (is_last_word(ending)) return migration().set_state(v1::Migration::CLEANING_UP);
-    if (reason == v1::REASON_PEER_LOST || reason == v1::REASON_NO_CAPACITY || reason == v1::REASON_INCOMPATIBLE) {
+    if (reason == v1::REASON_PEER_LOST || reason == v1::REASON_NO_CAPACITY || reason == v1::REASON_INCOMPATIBLE ||
+        reason == v1::REASON_DEVICE) {
       shun(ending.destination());
     }
     const Duration wait = context_.jittered(backoff(/*legacy=*/reason == v1::REASON_LEGACY_REGROWTH));

@@ -17,6 +17,9 @@ int tries_allowed(v1::Reason reason) {
       return 1;
     case v1::REASON_DEADLINE:
       return 2;
+    case v1::REASON_DEVICE:
+      // These fail at once, so it takes this many, 38 s of backoff in all, to outlast a device that is being reset.
+      return 20;
     default:
       return 5;
   }

@@ -24,7 +24,7 @@ void Reservations::watch(const VmName& vm, std::weak_ptr<const MemoryFile> memor
 }
 
 void Reservations::on_event(const VmName& vm, const vm::Event& event) {
-  if (event.has_running() || event.has_failed()) return remove(vm);
+  if (event.has_running() || event.has_found() || event.has_failed()) return remove(vm);
   const auto found = event.has_loading() ? reservations_.find(vm) : reservations_.end();
   if (found == reservations_.end()) return;
   Reservation& reservation = found->second;

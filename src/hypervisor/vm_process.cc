@@ -18,6 +18,8 @@ namespace asio = boost::asio;
 using Watch = asio::posix::stream_descriptor;
 
 constexpr Duration kLongestRetryDelay = 50ms;
+// Short beside a pause budget, since the VM may have been paused when its channel closed.
+constexpr Duration kRedialAfter = 10ms;
 
 Descriptor open_pidfd(pid_t pid) {
   return Descriptor{static_cast<int>(::syscall(SYS_pidfd_open, pid, 0))};
@@ -42,8 +44,10 @@ bool reap(pid_t group) {
   return reaped < 0;
 }
 
-bool ends_sharing(const vm::Event& event) {
-  return event.has_running() || event.has_renounced() || event.resumed().attempt_over();
+bool ends_sharing(const vm::Event& event, uint64_t shared_attempt) {
+  if (event.has_found()) return event.found().arrived_by() >= shared_attempt;
+  const bool over = event.has_running() || event.has_renounced() || event.resumed().attempt_over();
+  return over && event.attempt() >= shared_attempt;
 }
 
 bool is_urgent(const vm::Command& command) {
@@ -76,6 +80,7 @@ VmProcess::VmProcess(asio::io_context& io, std::shared_ptr<Workers> workers, Run
       callbacks_(std::move(callbacks)),
       socket_(io),
       pidfd_(io),
+      redial_(io),
       retry_(io) {}
 
 VmProcess::~VmProcess() {
@@ -124,7 +129,7 @@ void VmProcess::adopt() {
   // If not, it is either dying or has only just been started.
   adopting_ = !pidfd || !socket;
   if (adopting_) return clean_up();
-  connect(std::move(socket));
+  attach(std::move(socket));
   watch(std::move(pidfd));
 }
 
@@ -138,6 +143,31 @@ void VmProcess::connect(Descriptor socket) {
   channel_.emplace(std::move(socket));
   socket_.assign(channel_->fd());
   await_events();
+}
+
+void VmProcess::attach(Descriptor socket) {
+  connect(std::move(socket));
+  vm::Command command;
+  command.mutable_attach();
+  send(command);
+}
+
+void VmProcess::disconnect() {
+  if (socket_.is_open()) socket_.release();
+  channel_.reset();
+  flush_due_ = false;
+}
+
+// Most often the channel closed because the process is ending, and its exit is seen first.
+void VmProcess::redial_later() {
+  redial_.expires_after(kRedialAfter);
+  redial_.async_wait(handler(&VmProcess::redial));
+}
+
+void VmProcess::redial() {
+  if (exited_ || killed_) return;
+  Descriptor socket = folder_.connect(kAgentSocket);
+  socket ? attach(std::move(socket)) : redial_later();
 }
 
 void VmProcess::watch(Descriptor pidfd) {
@@ -193,7 +223,9 @@ void VmProcess::on_readable() {
   if (!channel_) return;
   channel_->receive();
   deliver_events();
-  if (channel_->open()) await_events();
+  if (channel_->open()) return await_events();
+  disconnect();
+  redial_later();
 }
 
 void VmProcess::deliver_events() {
@@ -206,7 +238,7 @@ void VmProcess::deliver_events() {
       event.set_failed(error.what());
     }
     callbacks_.on_event(event);
-    if (ends_sharing(event) && event.attempt() >= shared_attempt_) unshare();
+    if (ends_sharing(event, shared_attempt_)) unshare();
   }
 }
 
@@ -227,11 +259,14 @@ void VmProcess::unshare() {
 }
 
 void VmProcess::on_process_exit() {
+  exited_ = true;
+  // A device that hung as it started has yet to arrange to die with its VM. Nothing of the group has been reaped, so
+  // the number is still its own.
+  if (child_group_) ::kill(-*child_group_, SIGKILL);
   if (channel_) {
     // Its last words may say why.
     while (channel_->receive() && channel_->open()) deliver_events();
-    if (socket_.is_open()) socket_.release();
-    channel_.reset();
+    disconnect();
   }
   unshare();
   clean_up();

@@ -50,6 +50,10 @@ class VmProcess : public std::enable_shared_from_this<VmProcess> {
   void on_launched(Launched launched);
   void fail(const std::string& reason);
   void connect(Descriptor socket);
+  void attach(Descriptor socket);
+  void disconnect();
+  void redial_later();
+  void redial();
   void watch(Descriptor pidfd);
 
   void flush();
@@ -81,6 +85,8 @@ class VmProcess : public std::enable_shared_from_this<VmProcess> {
   std::optional<pid_t> child_group_;
   bool adopting_ = false;
   bool killed_ = false;
+  bool exited_ = false;
+  boost::asio::steady_timer redial_;
   boost::asio::steady_timer retry_;
   Duration retry_delay_ = 500us;
 

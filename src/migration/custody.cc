@@ -64,7 +64,7 @@ void Custody::on_attached(bool listed) {
 void Custody::on_vm_event(Time now, const vm::Event& event, Actions& actions) {
   if (process_ == Process::kDying) return;
   if (event.has_found() || event.has_running()) {
-    if (event.has_found()) actions.note(event.found().gave_up_to() ? "adopted_given_up" : "adopted");
+    if (event.has_found()) on_found(now, event.found(), actions);
     renounced_ = std::max(renounced_, standing_.gave_up_to());
     standing_ = event.has_found() ? event.found() : event.running();
     process_ = Process::kHeld;
@@ -74,12 +74,23 @@ void Custody::on_vm_event(Time now, const vm::Event& event, Actions& actions) {
   if (event.has_gave_up()) standing_.set_gave_up_to(event.attempt());
   if (event.has_renounced()) renounced_ = std::max(renounced_, event.attempt());
   if (event.has_append()) held_append_ = event.append();
+  if (event.has_hung()) {
+    actions.note("device_hung", name_devices({event.faulty_devices().begin(), event.faulty_devices().end()}));
+  }
   if (event.has_failed()) {
     trouble_ = event.failed();
     actions.note("process_failed", trouble_);
   }
   if (source_ && source_->attempt().is(event.attempt())) source_->on_vm_event(now, event, actions);
   if (destination_) destination_->on_vm_event(event, actions);
+}
+
+void Custody::on_found(Time now, const vm::Standing& standing, Actions& actions) {
+  if (process_ == Process::kSilent) return actions.note(standing.gave_up_to() ? "adopted_given_up" : "adopted");
+  // Its channel closed, so whatever it was told and has not answered must be said again.
+  actions.note(standing.gave_up_to() ? "redialled_given_up" : "redialled");
+  renouncing_ = reinstated_ = 0;
+  if (source_) source_->on_redialled(now, standing, actions);
 }
 
 void Custody::on_vm_exit(Time now, Actions& actions) {

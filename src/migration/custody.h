@@ -61,6 +61,7 @@ class Custody {
   using Change = cluster::Change;
   using Wish = std::optional<Change>;
 
+  void on_found(Time now, const vm::Standing& standing, Actions& actions);
   Time advance_attempt(Time now, const Flow& flow, Actions& actions);
   void keep_journal(Actions& actions);
   void end_attempt(Actions& actions);

@@ -79,7 +79,14 @@ void Destination::on_vm_event(const vm::Event& event, Actions& actions) {
                        "check both hosts' memory and network cards"),
          actions);
   }
-  if (event.has_running() && stage_ == Stage::kStarting) {
+  if (event.has_failed() && !event.faulty_devices().empty()) {
+    drop(blaming(failed_ending(v1::REASON_DEVICE, Retry::kMayHelp,
+                               fmt::format("on {}, {}", host_.name.value, event.failed()), "check that host's devices"),
+                 {event.faulty_devices().begin(), event.faulty_devices().end()}),
+         actions);
+  }
+  // Only a process that has run outlives its channel, so `found` stands for a `running` that was lost.
+  if ((event.has_running() || event.has_found()) && stage_ == Stage::kStarting) {
     stage_ = Stage::kRunning;
     actions.to_peer(attempt_).mutable_running();
   }

@@ -139,7 +139,8 @@ void Source::on_vm_event(Time now, const vm::Event& event, Actions& actions) {
     case vm::Event::kGaveUp:
       return on_gave_up(now, actions);
     case vm::Event::kFailed:
-      return end(failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp, "on the source, " + event.failed()), actions);
+    case vm::Event::kHung:
+      return on_trouble(event, actions);
     case vm::Event::kRenounced:
       if (stage_ == Stage::kRenouncing) stage_ = Stage::kOver;
       return;
@@ -185,6 +186,28 @@ void Source::on_resumed(Time now, const vm::Resumed& resumed, Actions& actions) 
       failed_ending(v1::REASON_PAUSE_BUDGET, too_many ? Retry::kUseless : Retry::kMayHelp,
                     fmt::format("{} pauses had to be undone: {}", undone, cause), "allow a longer pause");
   end(blaming(std::move(ending), regrew_in_pause_), actions);
+}
+
+// A hung device would hold up any other attempt too. A VM whose device died is started again, with new devices.
+void Source::on_trouble(const vm::Event& event, Actions& actions) {
+  const std::vector<uint32_t> devices(event.faulty_devices().begin(), event.faulty_devices().end());
+  const std::string what = event.has_hung() ? name_devices(devices) + " hung" : event.failed();
+  cluster::Ending ending = failed_ending(
+      devices.empty() ? v1::REASON_PEER_LOST : v1::REASON_DEVICE, event.has_hung() ? Retry::kUseless : Retry::kMayHelp,
+      "on the source, " + what,
+      devices.empty() ? "" : fmt::format("check that device on {}, and migrate once it answers", host_.name.value));
+  end(blaming(std::move(ending), devices), actions);
+}
+
+// A process that loses its channel either has given up already, or renounces the attempt that it knows of.
+void Source::on_redialled(Time now, const vm::Standing& standing, Actions& actions) {
+  if (attempt_.is(standing.gave_up_to())) return on_gave_up(now, actions);
+  if (stage_ == Stage::kRenouncing) actions.to_vm(attempt_).mutable_renounce();
+  if (stage_ == Stage::kOffering) return;
+  // That it has not given up is the answer to `give_up`.
+  if (stage_ == Stage::kGivingUp) stage_ = Stage::kFinishing;
+  end(failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp, "on the source, the channel to the VM's process closed"),
+      actions);
 }
 
 // The point of no return: from here on, only the destination decides.

@@ -28,6 +28,8 @@ class Source {
   void on_record(const cluster::Attempt& attempt, Actions& actions);
   void on_record_closed(Time now, Actions& actions);
   void on_process_lost(Actions& actions);
+  // The channel to the VM's process closed, and this is what the process said on the new one.
+  void on_redialled(Time now, const vm::Standing& standing, Actions& actions);
   // Call after any of the above, when the flow changes, and at the time that it returns.
   Time advance(Time now, const Flow& flow, Actions& actions);
 
@@ -81,6 +83,7 @@ class Source {
   void on_devices(Time now, const vm::Devices& devices, Actions& actions);
   void on_resumed(Time now, const vm::Resumed& resumed, Actions& actions);
   void on_prepared(const peer::Seal& seal, Actions& actions);
+  void on_trouble(const vm::Event& event, Actions& actions);
   void on_gave_up(Time now, Actions& actions);
   void measure_pause(Time now);
 

@@ -13,16 +13,48 @@ std::vector<VmName> Hypervisor::adopt(Listener& listener) {
   agent_ = &listener;
   ++session_;
   std::vector<VmName> found;
-  for (const auto& [vm, slot] : slots_) {
+  for (auto& [vm, slot] : slots_) {
     found.push_back(vm);
-    unconnected_.insert(vm);
-    tell_process(slot, [this, vm = vm, session = session_](Process& process) {
-      if (session != session_) return;
-      unconnected_.erase(vm);
-      process.on_agent_found();
-    });
+    dial(vm, slot);
   }
   return found;
+}
+
+void Hypervisor::dial(const VmName& vm, Slot& slot) {
+  slot.channel_closed = false;
+  unconnected_.insert(vm);
+  tell_process(slot, [this, vm, session = session_](Process& process) {
+    if (session != session_) return;
+    unconnected_.erase(vm);
+    process.on_agent_found();
+  });
+}
+
+std::function<void()> Hypervisor::hang_device(const VmName& vm, uint64_t which) {
+  const auto slot = slots_.find(vm);
+  if (slot == slots_.end()) return [] {};
+  slot->second.process->hang_device(which);
+  return [this, process = std::weak_ptr{slot->second.process}] {
+    environment_.scheduler.at(environment_.scheduler.now(), [process] {
+      if (const auto alive = process.lock()) alive->wake_device();
+    });
+  };
+}
+
+std::function<void()> Hypervisor::close_channel(const VmName& vm) {
+  const auto slot = slots_.find(vm);
+  if (agent_ == nullptr || slot == slots_.end() || std::exchange(slot->second.channel_closed, true)) return [] {};
+  // The commands that are on their way are still carried out, but their answers are lost.
+  unconnected_.insert(vm);
+  tell_process(slot->second, [this, vm](Process& process) {
+    unconnected_.insert(vm);
+    process.on_agent_lost();
+  });
+  return [this, vm, process = std::weak_ptr{slot->second.process}, session = session_] {
+    after({}, [this, vm, process, session] {
+      if (session == session_ && !process.expired()) dial(vm, slots_.at(vm));
+    });
+  };
 }
 
 void Hypervisor::launch(const VmName& vm) {
@@ -34,7 +66,7 @@ void Hypervisor::launch(const VmName& vm) {
 
 void Hypervisor::send(const VmName& vm, vm::Command command) {
   const auto slot = slots_.find(vm);
-  if (slot == slots_.end()) return;
+  if (slot == slots_.end() || slot->second.channel_closed) return;
   tell_process(slot->second, [command = std::move(command)](Process& process) { process.on_command(command); });
 }
 

@@ -41,6 +41,10 @@ class Hypervisor final : public hypervisor::Hypervisor, private Process::Host {
   void lose_agent();
   // So is every process, at once.
   void crash();
+  // Each of these two strikes the VM's present process, if there is one, and returns how to undo that.
+  std::function<void()> hang_device(const VmName& vm, uint64_t which);
+  // The agent lives on, and dials again when it is undone. Until then, what either end says is lost.
+  std::function<void()> close_channel(const VmName& vm);
   void wipe_disk() { checkpoints_.clear(); }
 
  private:
@@ -48,6 +52,7 @@ class Hypervisor final : public hypervisor::Hypervisor, private Process::Host {
     std::shared_ptr<Process> process;
     // It takes no command before this.
     Time ready_at;
+    bool channel_closed = false;
   };
 
   const Environment& environment() const override { return environment_; }
@@ -57,6 +62,7 @@ class Hypervisor final : public hypervisor::Hypervisor, private Process::Host {
 
   // Runs the task after everything that is already on its way to that process.
   void tell_process(const Slot& slot, std::function<void(Process&)> task);
+  void dial(const VmName& vm, Slot& slot);
   void after(Duration delay, std::function<void()> agents_task);
   void reap(const VmName& vm, const std::weak_ptr<Process>& process);
 

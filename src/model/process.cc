@@ -1,6 +1,7 @@
 // The life of a byte-free VM's process: starting, inputs and their journal, timers, and the loss of its agent.
 #include "model/process.h"
 
+#include "hypervisor/device_limits.h"
 #include "hypervisor/shape.h"
 
 namespace baton::model {
@@ -11,6 +12,57 @@ constexpr Duration kRepeatAppendEvery = 500ms;
 }  // namespace
 
 void Process::on_command(const vm::Command& command) {
+  if (!waits_for_device(command)) return carry_out(command);
+  queued_.push_back(command);
+  await_device();
+}
+
+bool Process::waits_for_device(const vm::Command& command) const {
+  if (hangs_ == 0 || state_ == State::kDead || state_ == State::kGivenUp) return false;
+  if (command.has_begin_precopy()) return AttemptNumber{command.attempt()} > std::max(renounced_, attempt_);
+  if (command.has_renounce() || command.attempt() == 0 || !attempt_.is(command.attempt())) return false;
+  return !queued_.empty() || command.has_read() || command.has_query() || command.has_provoke() ||
+         command.has_pause() || command.has_load() || command.has_verify();
+}
+
+void Process::await_device() {
+  hung_at_ = std::min(hung_at_, now() + hypervisor::kDeviceHungAfter);
+  wake_at(hung_at_);
+}
+
+void Process::hang_device(uint64_t which) {
+  const size_t devices = machine_ ? hypervisor::devices_of(machine_->spec()).size() : 0;
+  if (devices != 0 && hangs_++ == 0) silent_device_ = static_cast<uint32_t>(which % devices);
+}
+
+void Process::wake_device() {
+  if (hangs_ == 0 || --hangs_ > 0) return;
+  hung_at_ = kNever;
+  if (now() >= resume_by_ && state_ != State::kDead) undo_pause();
+  for (const vm::Command& command : std::exchange(queued_, {})) carry_out(command);
+  if (state_ == State::kIncoming) load();
+}
+
+void Process::on_device_hung() {
+  hung_at_ = kNever;
+  vm::Event report = event();
+  report.add_faulty_devices(silent_device_);
+  if (state_ == State::kIncoming) {
+    report.set_failed("device " + std::to_string(silent_device_) + " hung while loading");
+    tell(std::move(report));
+    return host_.kill(name_);
+  }
+  if (queued_.empty()) return;
+  const AttemptNumber attempt{queued_.back().attempt()};
+  report.set_attempt(attempt.value);
+  report.mutable_hung();
+  tell(std::move(report));
+  undo_pause();
+  end_attempt();
+  renounced_ = std::max(renounced_, attempt);
+}
+
+void Process::carry_out(const vm::Command& command) {
   if (state_ == State::kDead) return;
   const AttemptNumber attempt{command.attempt()};
   switch (command.kind_case()) {
@@ -175,10 +227,12 @@ void Process::wake_at(Time time) {
 void Process::on_wake() {
   wake_at_ = kNever;
   if (now() >= resume_by_) undo_pause();
+  if (now() >= hung_at_) on_device_hung();
+  if (state_ == State::kDead) return;
   if (now() >= repeat_append_at_) append();
   if (state_ == State::kIncoming) load();
   regrow_on_time();
-  wake_at(std::min(resume_by_, repeat_append_at_));
+  wake_at(std::min({resume_by_, repeat_append_at_, hung_at_}));
 }
 
 void Process::fail(const std::string& why, bool corrupt) {

@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "hypervisor/peer_messages.h"
 #include "model/incoming.h"
@@ -32,6 +33,9 @@ class Process : public std::enable_shared_from_this<Process> {
   void on_command(const vm::Command& command);
   void on_agent_lost();
   void on_agent_found();
+  // One of its devices, if it has any, stops answering; and answers again. Hangs add up.
+  void hang_device(uint64_t which);
+  void wake_device();
   // It does nothing more, though its memory can still be read.
   void die();
 
@@ -49,6 +53,10 @@ class Process : public std::enable_shared_from_this<Process> {
   Snapshot snapshot() const { return machine_->snapshot(); }
 
  private:
+  bool waits_for_device(const vm::Command& command) const;
+  void await_device();
+  void on_device_hung();
+  void carry_out(const vm::Command& command);
   void on_attempt_command(const vm::Command& command);
   void on_start(const vm::Start& start);
   void on_appended(const journal::Appended& appended);
@@ -114,6 +122,11 @@ class Process : public std::enable_shared_from_this<Process> {
   // The watchdog resumes a paused VM by this time.
   Time resume_by_ = kNever;
   Time wake_at_ = kNever;
+  // The device that does not answer, the commands that wait for it, and when it will be called hung.
+  int hangs_ = 0;
+  uint32_t silent_device_ = 0;
+  std::vector<vm::Command> queued_;
+  Time hung_at_ = kNever;
   std::unique_ptr<Schedule> schedule_;
   // It outlasts its attempt, since the agent may still look at the dirty log.
   std::unique_ptr<Outgoing> outgoing_;

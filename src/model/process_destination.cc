@@ -61,6 +61,7 @@ void Process::offer(uint32_t device, uint64_t offset) {
 }
 
 void Process::load() {
+  if (hangs_ > 0) return await_device();
   vm::Event answer = event();
   bool all_idle = true;
   for (uint32_t device = 0; Loader & loader : incoming_->loaders()) {

@@ -139,6 +139,8 @@ void Process::undo_pause() {
 }
 
 void Process::end_attempt() {
+  queued_.clear();
+  hung_at_ = kNever;
   renounced_ = std::max(renounced_, std::exchange(attempt_, {}));
   throttle_percent_ = 0;
   state_ == State::kRunning ? machine_->set_speed(1) : run("resume");

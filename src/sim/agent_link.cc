@@ -7,6 +7,12 @@
 #include "hypervisor/spawn.h"
 
 namespace baton::sim {
+namespace {
+
+// An agent says `attach` at once, so the callers that linger are strays. One that is dropped by mistake dials again.
+constexpr size_t kMostCallers = 8;
+
+}  // namespace
 
 AgentLink::AgentLink() : channel_(Descriptor{hypervisor::kChannelFd}), listener_(hypervisor::kAgentListenerFd) {}
 
@@ -25,19 +31,31 @@ void AgentLink::flush() {
 }
 
 void AgentLink::watch(Poller& poller) const {
-  if (channel_) poller.watch(*channel_);
+  if (channel_) return poller.watch(*channel_);
   poller.watch(listener_.get());
+  for (const hypervisor::Channel& caller : callers_) poller.watch(caller);
 }
 
 void AgentLink::on_wake(const Poller& poller) {
-  if (channel_ && poller.ready(channel_->fd())) channel_->receive();
-  if (!poller.ready(listener_.get())) return;
-  successor_ = Descriptor{::accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC)};
-  if (!successor_ || !channel_) return;
-  // The new agent must learn the effect of all that the old one said, such as a grant.
-  ::shutdown(channel_->fd(), SHUT_RDWR);
-  while (channel_->receive()) {
+  if (!channel_) return hear_callers(poller);
+  if (poller.ready(channel_->fd())) channel_->receive();
+}
+
+void AgentLink::hear_callers(const Poller& poller) {
+  for (auto caller = callers_.begin(); caller != callers_.end();) {
+    if (poller.ready(caller->fd())) caller->receive();
+    vm::Command first;
+    const bool spoke = caller->take(first);
+    if (spoke && first.has_attach()) {
+      successor_.emplace(std::move(*caller));
+      return callers_.clear();
+    }
+    caller = spoke || !caller->open() ? callers_.erase(caller) : std::next(caller);
   }
+  if (!poller.ready(listener_.get())) return;
+  Descriptor socket{::accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC)};
+  if (socket) callers_.emplace_back(std::move(socket));
+  if (callers_.size() > kMostCallers) callers_.pop_front();
 }
 
 bool AgentLink::take_loss() {
@@ -48,7 +66,7 @@ bool AgentLink::take_loss() {
 
 bool AgentLink::take_successor() {
   if (!successor_) return false;
-  channel_.emplace(std::exchange(successor_, {}));
+  channel_ = std::exchange(successor_, std::nullopt);
   return true;
 }
 

@@ -1,6 +1,7 @@
 // A VM process's connection to its agent, which may die and be replaced.
 #pragma once
 
+#include <list>
 #include <optional>
 
 #include "baton/vm.pb.h"
@@ -9,6 +10,8 @@
 
 namespace baton::sim {
 
+// No caller is heard while an agent is connected. So nothing can displace a live agent, and the next one learns the
+// effect of all that the last one said, such as a grant.
 class AgentLink {
  public:
   // Takes over the descriptors that the process was started with.
@@ -25,14 +28,19 @@ class AgentLink {
   void watch(Poller& poller) const;
   void on_wake(const Poller& poller);
   bool take(vm::Command& command) { return channel_ && channel_->take(command); }
-  // Call these once every command has been taken. Each returns true once for each time that it happens.
+  // Each returns true once for each time that it happens. Ask for a loss once every command has been taken, and for
+  // a successor before any is.
   bool take_loss();
   bool take_successor();
 
  private:
+  void hear_callers(const Poller& poller);
+
   std::optional<hypervisor::Channel> channel_;
   Descriptor listener_;
-  Descriptor successor_;
+  // Connections that have yet to say `attach`, oldest first; and the one that has.
+  std::list<hypervisor::Channel> callers_;
+  std::optional<hypervisor::Channel> successor_;
 };
 
 }  // namespace baton::sim

@@ -73,6 +73,9 @@ void Destination::on_run(const peer::Seal& seal) {
 }
 
 void Destination::on_time() {
+  if (std::vector<uint32_t> hung = machine_.devices().hung(); !hung.empty()) {
+    throw DeviceFailure(std::move(hung), "hung while loading");
+  }
   if (pause_expected_until_ && now() >= *pause_expected_until_) pause_expected_until_.reset();
   // The devices load while memory is hashed here.
   ask_devices();

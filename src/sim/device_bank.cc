@@ -7,6 +7,17 @@
 namespace baton::sim {
 namespace {
 
+// How often await_replies() asks the kernel about the devices that keep it waiting. It gives up on the second look
+// in a row that finds none at work, which is well inside the time that the watchdog keeps for resuming.
+constexpr Duration kLookEvery = 5ms;
+constexpr int kLooksInVain = 2;
+
+std::string describe(const std::vector<uint32_t>& devices, std::string_view what_happened) {
+  std::string text;
+  for (const uint32_t device : devices) text += (text.empty() ? "device " : " and device ") + std::to_string(device);
+  return text.append(" ").append(what_happened);
+}
+
 std::pair<pid_t, hypervisor::Channel> start_process(const Arguments& arguments, const VmState& state,
                                                     const DeviceState& device) {
   static const std::filesystem::path kProgram =
@@ -24,6 +35,9 @@ bool is_news(const vm::Loading::Device& latest, const vm::Loading::Device& befor
 }
 
 }  // namespace
+
+DeviceFailure::DeviceFailure(std::vector<uint32_t> numbers, std::string_view what_happened)
+    : std::runtime_error(describe(numbers, what_happened)), devices(std::move(numbers)) {}
 
 DeviceBank::DeviceBank(const Identity& identity, const v1::VmSpec& spec, VmState& state)
     : ports_(state.devices().size()) {
@@ -52,6 +66,7 @@ void DeviceBank::post(uint32_t device, const wire::DeviceRequest& request) {
   ++port.unanswered;
   if (port.packed) return on_reply(port, port.packed->on_request(request));
   port.channel->queue(request);
+  if (!port.detector) port.detector.emplace(now());
 }
 
 void DeviceBank::flush() {
@@ -66,42 +81,74 @@ void DeviceBank::hurry(Haste haste) const {
   }
 }
 
-void DeviceBank::await_replies() {
+bool DeviceBank::await_replies(Duration longest) {
+  const auto at_work = [](const Port& port) {
+    return port.detector && !port.detector->overdue() && is_at_work(port.pid);
+  };
+  const Time give_up_at = now() + longest;
+  Time look_at = now() + kLookEvery;
   Poller poller;
-  while (std::any_of(ports_.begin(), ports_.end(), [](const Port& port) { return port.unanswered > 0; })) {
+  for (int looks_in_vain = 0; !idle();) {
+    if (now() >= look_at) {
+      looks_in_vain = std::ranges::any_of(ports_, at_work) ? 0 : looks_in_vain + 1;
+      if (looks_in_vain == kLooksInVain || now() >= give_up_at) return false;
+      look_at = now() + kLookEvery;
+    }
     flush();
     watch(poller);
+    poller.wake_by(look_at);
     poller.wait();
     on_wake(poller);
   }
+  return true;
 }
 
 // An idle device is watched too, so that its death is noticed.
 void DeviceBank::watch(Poller& poller) const {
   for (const Port& port : ports_) {
     if (port.channel) poller.watch(*port.channel);
+    if (port.detector) poller.wake_by(port.detector->next_sample());
   }
 }
 
 void DeviceBank::on_wake(const Poller& poller) {
-  for (Port& port : ports_) {
-    if (!port.channel || !poller.ready(port.channel->fd())) continue;
-    port.channel->receive();
-    for (wire::DeviceReply reply; port.channel->take(reply);) on_reply(port, std::move(reply));
-    if (!port.channel->open()) {
-      throw std::runtime_error("the process of device " + std::to_string(&port - ports_.data()) +
-                               " has died; see whether the host ran out of memory");
+  const Time woke = now();
+  for (uint32_t device = 0; device < size(); ++device) {
+    Port& port = ports_[device];
+    if (port.channel && poller.ready(port.channel->fd())) {
+      port.channel->receive();
+      for (wire::DeviceReply reply; port.channel->take(reply);) on_reply(port, std::move(reply));
+      if (!port.channel->open()) throw DeviceFailure({device}, "died; see whether the host ran out of memory");
     }
+    if (port.detector && woke >= port.detector->next_sample()) port.detector->on_sample(woke, is_at_work(port.pid));
   }
 }
 
 void DeviceBank::on_reply(Port& port, wire::DeviceReply reply) {
   --port.unanswered;
+  port.detector.reset();
+  if (port.unanswered > 0) port.detector.emplace(now());
   if (reply.has_status()) *statuses_.add_devices() = reply.status();
   if (reply.has_loading() && !reply.garbled() && is_news(reply.loading(), port.last_reply.loading())) {
     *loading_.add_devices() = reply.loading();
   }
   port.last_reply = std::move(reply);
+}
+
+uint32_t DeviceBank::count_busy() const {
+  return static_cast<uint32_t>(std::ranges::count_if(ports_, [](const Port& port) { return port.unanswered > 0; }));
+}
+
+std::vector<uint32_t> DeviceBank::hung() const {
+  std::vector<uint32_t> devices;
+  for (uint32_t device = 0; device < size(); ++device) {
+    if (ports_[device].hung()) devices.push_back(device);
+  }
+  return devices;
+}
+
+bool DeviceBank::keeping_up() const {
+  return std::ranges::all_of(ports_, [](const Port& port) { return port.unanswered == 0 || port.hung(); });
 }
 
 uint64_t DeviceBank::digest() const {

@@ -3,16 +3,26 @@
 
 #include <memory>
 #include <optional>
+#include <stdexcept>
 #include <vector>
 
 #include "base/scheduling.h"
 #include "sim/device.h"
+#include "sim/hang_detector.h"
 #include "sim/poller.h"
 #include "sim/vm_state.h"
 
 namespace baton::sim {
 
-// Requests to different devices are worked on at once. Any method throws if a device has died.
+// A VM's process cannot go on without these devices.
+struct DeviceFailure : std::runtime_error {
+  DeviceFailure(std::vector<uint32_t> numbers, std::string_view what_happened);
+
+  std::vector<uint32_t> devices;
+};
+
+// Requests to different devices are worked on at once, and each device answers its own in order. So a device that
+// hangs and wakes again goes through every mode and step that it missed. Any method throws if a device has died.
 class DeviceBank {
  public:
   // Starts the devices' processes.
@@ -23,12 +33,19 @@ class DeviceBank {
   void post(uint32_t device, const wire::DeviceRequest& request);
   void flush();
   void hurry(Haste haste) const;
-  // Blocks until every request has been answered.
-  void await_replies();
+  // Blocks until every request has been answered, and then returns true. It returns false after `longest`, or as
+  // soon as no device that owes an answer is at work.
+  bool await_replies(Duration longest);
   void watch(Poller& poller) const;
   void on_wake(const Poller& poller);
 
   bool busy(uint32_t device) const { return ports_[device].unanswered > 0; }
+  uint32_t count_busy() const;
+  bool idle() const { return count_busy() == 0; }
+  // A device stays hung until its next reply.
+  std::vector<uint32_t> hung() const;
+  // No device owes an answer, unless it is hung.
+  bool keeping_up() const;
   const wire::DeviceReply& last_reply(uint32_t device) const { return ports_[device].last_reply; }
   // From the last replies: the sum of the digests, and when the last device entered its mode.
   uint64_t digest() const;
@@ -47,7 +64,11 @@ class DeviceBank {
     pid_t pid = 0;
 
     int unanswered = 0;
+    // Present while a request to its process is unanswered.
+    std::optional<HangDetector> detector;
     wire::DeviceReply last_reply;
+
+    bool hung() const { return detector && detector->hung(); }
   };
 
   void on_reply(Port& port, wire::DeviceReply reply);

@@ -20,12 +20,12 @@ void GuestClock::set_step(uint64_t step) {
   time_ = kStep * step;
 }
 
-void GuestClock::tick(Time now) {
+void GuestClock::tick(Time now, Duration limit) {
   if (!running_) return;
   const Duration elapsed = now - std::exchange(ticked_, now);
   const Duration lost = scaled(elapsed, 1 - speed());
   lost_ += lost;
-  time_ += std::min(elapsed - lost, longest_leap_);
+  time_ += std::min({elapsed - lost, longest_leap_, std::max(limit, time_) - time_});
 }
 
 void GuestClock::start(Time now) {

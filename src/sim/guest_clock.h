@@ -14,13 +14,15 @@ class GuestClock {
 
   Duration time() const { return time_; }
   uint64_t step() const;
+  Duration longest_leap() const { return longest_leap_; }
   bool running() const { return running_; }
   uint32_t throttle_percent() const { return throttle_percent_; }
   // When it will show this time, if nothing changes.
   Time when(Duration time) const;
 
   void set_step(uint64_t step);
-  void tick(Time now);
+  // It does not move past `limit`.
+  void tick(Time now, Duration limit = Duration::max());
   void start(Time now);
   // These two take effect as of the last tick.
   void stop() { running_ = false; }

@@ -19,13 +19,14 @@ Answer stat(Machine* machine, const Source* source) {
       {"state_bytes", machine ? hypervisor::state_size(machine->spec()).count() : 0},
       {"throttle_percent", machine ? machine->clock().throttle_percent() : 0},
       {"tracking", source && source->tracking()},
+      {"hung_devices", machine ? machine->devices().hung() : std::vector<uint32_t>{}},
   };
   return {"ok " + facts.dump()};
 }
 
 // The guest waits for it, but only a running VM is audited, so it never stretches a pause.
 Answer audit(Machine& machine) {
-  machine.settle();
+  if (!machine.settle(HangDetector::kLongestWork)) return {"error a device does not answer, so its state is unknown"};
   return {"ok " + std::to_string(machine.clock().step()) + ' ' + std::to_string(machine.fold().sequence()) + ' ' +
           to_hex(machine.state().audit())};
 }

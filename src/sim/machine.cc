@@ -18,6 +18,8 @@ constexpr Bytes kLargestBatch = 16_MiB;
 constexpr Duration kShortestSleep = 2ms;
 // While the agent reads the dirty bitmap, the guest is kept at most this far behind.
 constexpr Duration kLongestTrackedSleep = 50ms;
+// A guest that has been paused waits this long for a device that is at work but has yet to run.
+constexpr Duration kLongestResume = 1s;
 
 Rate device_write_rate(VmState& state, bool packed) {
   Rate rate;
@@ -42,6 +44,7 @@ Machine::Machine(const Identity& identity, v1::VmSpec spec, uint64_t epoch)
 void Machine::place(const wire::Handover& point) {
   fold_ = point.fold();
   clock_.set_step(point.step());
+  devices_due_ = clock_.time();
   state_.memory().assume(point.step());
   journal_.emplace(fold_, epoch_, point.durable(), now());
 }
@@ -56,6 +59,10 @@ wire::Handover Machine::handover() const {
 
 void Machine::run(std::string_view from, wire::Mode mode) {
   BATON_CHECK(!running());
+  // A device that has yet to quiesce has no digest for this step. Both events then have the last one that it gave.
+  const bool cut_short = stopping();
+  const uint64_t digest_at_stop = cut_short ? digest() : 0;
+  if (cut_short) finish_stop();
   const Time began = now();
   clock_.start(began);
   mode_ = mode;
@@ -64,20 +71,37 @@ void Machine::run(std::string_view from, wire::Mode mode) {
     *start.mutable_fold() = fold_.devices(static_cast<int>(device));
     devices_.post(device, start);
   }
-  devices_.await_replies();
+  if (from == "resume" || from == "migration") {
+    devices_.await_replies(kLongestResume);
+  } else {
+    await_start();
+  }
   identity_.history.record(began, "run",
                            {identity_.vm(),
                             identity_.host(),
                             {"step", clock_.step()},
-                            {"digest", to_hex(digest())},
+                            {"digest", to_hex(cut_short ? digest_at_stop : digest())},
                             {"from", from},
-                            {"t_all", std::max(began, devices_.all_since())},
+                            {"t_all", all_since(began)},
+                            {"late_devices", uint64_t{devices_.count_busy()}},
                             {"sequence", fold_.sequence()},
                             {"epoch", epoch_}});
   if (mode == wire::RUNNING) state_.memory().track(false);
 }
 
-Time Machine::stop() {
+// Nobody is waiting on a guest that has yet to start, and its state is not known until every device has answered.
+void Machine::await_start() {
+  while (!devices_.await_replies(HangDetector::kLongestWork)) {
+    if (!devices_.hung().empty()) throw DeviceFailure(devices_.hung(), "hung as the VM started; check that device");
+  }
+}
+
+// When the last device entered its mode; or, if one has yet to, when the machine stopped waiting for it.
+Time Machine::all_since(Time began) const {
+  return devices_.idle() ? std::max(began, devices_.all_since()) : now();
+}
+
+Time Machine::begin_stop() {
   BATON_CHECK(running());
   const Time began = now();
   clock_.tick(began);
@@ -85,14 +109,18 @@ Time Machine::stop() {
   set_mode(wire::PRE_COPY_P2P, /*report=*/true);
   devices_.flush();
   state_.memory().advance(clock_.step());
-  devices_.await_replies();
+  stopping_since_ = began;
+  return began;
+}
+
+void Machine::finish_stop() {
+  const Time began = std::exchange(stopping_since_, std::nullopt).value();
   identity_.history.record(began, "stop",
                            {identity_.vm(),
                             identity_.host(),
                             {"step", clock_.step()},
                             {"digest", to_hex(digest())},
-                            {"t_all", std::max(began, devices_.all_since())}});
-  return began;
+                            {"t_all", all_since(began)}});
 }
 
 void Machine::hurry(Haste haste) {
@@ -116,6 +144,7 @@ void Machine::post_to_all(const wire::DeviceRequest& request) {
 }
 
 void Machine::set_mode(wire::Mode mode, bool report) {
+  if (mode == mode_ && !report) return;
   if (mode == wire::RUNNING || mode_ == wire::RUNNING) state_.memory().track(mode != wire::RUNNING);
   mode_ = mode;
   wire::DeviceRequest change = request();
@@ -146,23 +175,29 @@ void Machine::apply(wire::Input input) {
 
 void Machine::catch_up() {
   if (!running()) return;
-  clock_.tick(now());
+  // The guest must not run away from a device that cannot keep up. It does leave a hung one behind.
+  const bool held_back = device_write_rate_.known() && !devices_.keeping_up();
+  clock_.tick(now(), held_back ? devices_due_ + clock_.longest_leap() : Duration::max());
   state_.memory().advance(clock_.step());
-  if (!device_write_rate_.known() || clock_.time() < devices_due_) return;
+  if (!device_write_rate_.known() || held_back || clock_.time() < devices_due_) return;
   devices_due_ = clock_.time() + std::max(device_write_rate_.time_for(kBatch), kShortestSleep);
-  // Waiting for the last batch keeps the guest from running away from a device that cannot keep up.
-  devices_.await_replies();
-  post_to_all(request());
+  const wire::DeviceRequest batch = request();
+  for (uint32_t device = 0; device < devices_.size(); ++device) {
+    if (!devices_.busy(device)) devices_.post(device, batch);
+  }
 }
 
-void Machine::settle() {
+bool Machine::settle(Duration longest) {
+  // Requests must not pile up behind a hung device.
+  if (!devices_.hung().empty() && !devices_.await_replies(longest)) return false;
   catch_up();
   post_to_all(request());
-  devices_.await_replies();
+  return devices_.await_replies(longest);
 }
 
 Time Machine::next_wake() const {
-  Time wake = device_write_rate_.known() ? clock_.when(devices_due_) : kNever;
+  // While the devices are behind, it is a reply that wakes the process.
+  Time wake = device_write_rate_.known() && devices_.keeping_up() ? clock_.when(devices_due_) : kNever;
   if (const Rate rate = state_.memory().write_rate(); rate.known()) {
     Duration sleep = rate.time_for(kBatch);
     if (mode_ == wire::PRE_COPY) {

@@ -34,9 +34,14 @@ class Machine {
   void place(const wire::Handover& point);
   wire::Handover handover() const;
 
-  // Each of these two returns once every device has done so. stop() returns when the first part did.
+  // Returns once every device runs too. The guest goes on without one that does not, and that one follows when it can.
   void run(std::string_view from, wire::Mode mode);
-  Time stop();
+  // Stops the guest, tells the devices to quiesce, and returns when the guest stopped. Call finish_stop() once they
+  // have answered.
+  Time begin_stop();
+  void finish_stop();
+  // From begin_stop() until finish_stop() or run().
+  bool stopping() const { return stopping_since_.has_value(); }
   // Applies to this process and to those of its devices.
   void hurry(Haste haste);
 
@@ -49,11 +54,14 @@ class Machine {
   // While it runs.
   void apply(wire::Input input);
   void catch_up();
-  // The same, and returns once the devices have caught up too.
-  void settle();
+  // The same, and waits up to `longest` for the devices to catch up too. Returns whether they all did.
+  bool settle(Duration longest);
   Time next_wake() const;
 
  private:
+  void await_start();
+  Time all_since(Time began) const;
+
   const Identity& identity_;
   const v1::VmSpec spec_;
   const uint64_t epoch_;
@@ -70,6 +78,7 @@ class Machine {
   uint64_t generation_;
   // The guest's time when the devices are next told to catch up.
   Duration devices_due_{};
+  std::optional<Time> stopping_since_;
 };
 
 }  // namespace baton::sim

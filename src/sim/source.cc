@@ -32,11 +32,47 @@ void Source::on_command(const vm::Command& command) {
   if (command.has_begin_precopy()) return on_begin_precopy(command.attempt(), command.begin_precopy());
   if (command.has_renounce()) return on_renounce(command.attempt());
   if (phase_ == Phase::kIdle || command.attempt() != attempt_) return;
+  queued_.push_back(command);
+  make_progress();
+}
+
+// Goes on with the attempt's commands, in order, as far as it can without waiting for a device.
+void Source::make_progress() {
+  while (continuation_ ? machine_.devices().idle() : !queued_.empty()) {
+    if (continuation_) {
+      (this->*std::exchange(continuation_, nullptr))();
+    } else {
+      const vm::Command command = std::move(queued_.front());
+      queued_.pop_front();
+      carry_out(command);
+    }
+    check_watchdog();
+  }
+}
+
+// A hung device ends the attempt, unless it is too late for that. The guest runs on without the device.
+void Source::check_devices() {
+  const std::vector<uint32_t> hung = machine_.devices().hung();
+  const bool is_news = std::exchange(reported_hung_, hung) != hung;
+  const bool ends_attempt = tracking() && !given_up();
+  if (hung.empty() || !(is_news || ends_attempt)) return;
+  vm::Event event;
+  event.mutable_hung();
+  event.mutable_faulty_devices()->Assign(hung.begin(), hung.end());
+  agent_.tell(ends_attempt ? attempt_ : 0, std::move(event));
+  if (!ends_attempt) return;
+  // An agent that has said `give_up` listens only for the answer to that.
+  if (pause_can_be_undone()) resume();
+  end_attempt();
+}
+
+void Source::carry_out(const vm::Command& command) {
   switch (command.kind_case()) {
     case vm::Command::kRead:
       return on_read(command.read());
     case vm::Command::kQuery:
-      return on_query();
+      continuation_ = &Source::query_devices;
+      return;
     case vm::Command::kThrottle:
       return on_throttle(command.throttle());
     case vm::Command::kProvoke:
@@ -68,8 +104,19 @@ void Source::on_begin_precopy(uint64_t attempt, const vm::BeginPrecopy& begin) {
   } else {
     migration_ = {begin.migration(), Schedule(machine_.spec(), machine_.epoch()), now(), machine_.clock().time()};
   }
+  continuation_ = &Source::start_streams;
+  make_progress();
+  check_devices();
+}
+
+void Source::start_streams() {
+  // These are late answers from an earlier attempt.
+  machine_.devices().take_statuses();
   machine_.set_mode(wire::PRE_COPY, /*report=*/true);
-  machine_.devices().await_replies();
+  continuation_ = &Source::tell_precopying;
+}
+
+void Source::tell_precopying() {
   vm::Event event;
   *event.mutable_precopying() = machine_.devices().take_statuses();
   agent_.share(attempt_, std::move(event), machine_.state().shared());
@@ -83,13 +130,15 @@ void Source::on_read(const vm::Read& read) {
   }
 }
 
-void Source::on_query() {
-  machine_.devices().await_replies();
+void Source::query_devices() {
   report_devices();
   wire::DeviceRequest request = machine_.request();
   request.set_report(true);
   machine_.post_to_all(request);
-  machine_.devices().await_replies();
+  continuation_ = &Source::tell_statuses;
+}
+
+void Source::tell_statuses() {
   vm::Event event;
   *event.mutable_devices() = machine_.devices().take_statuses();
   tell(std::move(event));
@@ -106,7 +155,10 @@ void Source::on_provoke(const vm::Provoke& provoke) {
       apply(migration_->schedule.fire(v1::Regrowth::ACK_IN_FLIGHT, device, elapsed()));
     }
   }
-  machine_.devices().await_replies();
+  continuation_ = &Source::tell_provoked;
+}
+
+void Source::tell_provoked() {
   vm::Event event;
   event.mutable_provoked();
   tell(std::move(event));
@@ -118,15 +170,23 @@ void Source::on_pause(const vm::Pause& pause) {
     apply(migration_->schedule.fire(v1::Regrowth::PAUSE, device, elapsed()));
   }
   // What the devices are still busy with is no part of the pause.
-  machine_.devices().await_replies();
-  report_devices();
+  pause_ = pause;
+  continuation_ = &Source::stop_machine;
+}
 
-  const Duration budget = from_us(pause.budget_us());
+void Source::stop_machine() {
+  report_devices();
+  const Duration budget = from_us(pause_.budget_us());
   machine_.hurry(Haste::kWatchdog);
-  budget_ends_ = machine_.stop() + budget;
-  watchdog_ = budget_ends_ - time_to_resume(budget) - from_us(pause.early_us());
+  budget_ends_ = machine_.begin_stop() + budget;
+  watchdog_ = budget_ends_ - time_to_resume(budget) - from_us(pause_.early_us());
   phase_ = Phase::kPaused;
   record_throttling();
+  continuation_ = &Source::tell_paused;
+}
+
+void Source::tell_paused() {
+  machine_.finish_stop();
   vm::Event event;
   *event.mutable_paused() = machine_.devices().take_statuses();
   tell(std::move(event));
@@ -194,6 +254,7 @@ void Source::resume() {
   if (phase_ == Phase::kStopCopy) {
     end_attempt();
   } else {
+    if (machine_.stopping()) continuation_ = nullptr;
     machine_.run("resume", wire::PRE_COPY);
     phase_ = Phase::kPrecopy;
   }
@@ -203,15 +264,15 @@ void Source::resume() {
 // Leaves the VM running, with nothing of the attempt left.
 void Source::end_attempt() {
   if (phase_ == Phase::kIdle) return;
+  continuation_ = nullptr;
+  queued_.clear();
   if (machine_.running()) {
     machine_.set_mode(wire::RUNNING, /*report=*/false);
-    machine_.devices().await_replies();
   } else {
     machine_.run("resume", wire::RUNNING);
     standing_.set_from("resume");
   }
   on_throttle(0);
-  machine_.devices().take_statuses();
   phase_ = Phase::kIdle;
   renounced_ = std::max(renounced_, attempt_);
   // Until the agent has heard, it may still be sending from them, and the destination would take zeros for damage.
@@ -219,7 +280,10 @@ void Source::end_attempt() {
 }
 
 void Source::release_windows() {
-  if (std::exchange(release_windows_at_, kNever) != kNever) machine_.state().shared().release_windows();
+  if (release_windows_at_ == kNever) return;
+  machine_.state().shared().release_windows();
+  // A device that is behind with its requests may yet write to its window.
+  release_windows_at_ = machine_.devices().idle() ? kNever : now() + kReleaseGrace;
 }
 
 void Source::check_watchdog() {
@@ -228,16 +292,21 @@ void Source::check_watchdog() {
 
 void Source::on_time() {
   check_watchdog();
+  make_progress();
+  check_devices();
   machine_.catch_up();
-  if (phase_ == Phase::kPrecopy) apply(migration_->schedule.fire_timers(elapsed()));
+  // More work for the devices could keep a command waiting for ever.
+  if (phase_ == Phase::kPrecopy && !continuation_) apply(migration_->schedule.fire_timers(elapsed()));
   if (machine_.clock().lost() >= kMostUnrecordedLoss) record_throttling();
   if (now() >= release_windows_at_) release_windows();
 }
 
 Time Source::next_wake() const {
+  // An audit or a checkpoint may have collected the replies that a command was waiting for.
+  if (continuation_ && machine_.devices().idle()) return now();
   if (pause_can_be_undone()) return watchdog_;
   Time wake = std::min(machine_.next_wake(), release_windows_at_);
-  if (phase_ != Phase::kPrecopy) return wake;
+  if (phase_ != Phase::kPrecopy || continuation_) return wake;
   const Elapsed due = migration_->schedule.next_due();
   if (due.host != Duration::max()) wake = std::min(wake, migration_->began + due.host);
   if (due.guest != Duration::max()) {
@@ -264,8 +333,10 @@ void Source::record_throttling() {
 }
 
 void Source::report_devices() {
+  // They are part of that command's answer.
+  if (continuation_) return;
   vm::Devices statuses = machine_.devices().take_statuses();
-  if (statuses.devices().empty()) return;
+  if (statuses.devices().empty() || !tracking()) return;
   vm::Event event;
   *event.mutable_devices() = std::move(statuses);
   agent_.tell(attempt_, std::move(event));

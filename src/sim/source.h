@@ -1,6 +1,7 @@
 // A VM process's side of leaving its host: precopy, the pause and its watchdog, and giving up the right to resume.
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <string>
 
@@ -20,6 +21,8 @@ class Source {
   bool given_up() const { return phase_ == Phase::kGivenUp; }
   bool pause_can_be_undone() const { return phase_ == Phase::kPaused || phase_ == Phase::kStopCopy; }
   bool tracking() const { return phase_ != Phase::kIdle; }
+  // 0 between attempts.
+  uint64_t open_attempt() const { return tracking() ? attempt_ : 0; }
 
   void on_command(const vm::Command& command);
   void on_agent_lost();
@@ -40,12 +43,25 @@ class Source {
     Duration began_for_guest;
   };
 
+  // The rest of a command, to be carried out once the devices have answered all that they were asked.
+  using Continuation = void (Source::*)();
+
+  void carry_out(const vm::Command& command);
+  void make_progress();
+  void check_devices();
+
   void on_begin_precopy(uint64_t attempt, const vm::BeginPrecopy& begin);
+  void start_streams();
+  void tell_precopying();
   void on_read(const vm::Read& read);
-  void on_query();
+  void query_devices();
+  void tell_statuses();
   void on_throttle(uint32_t percent);
   void on_provoke(const vm::Provoke& provoke);
+  void tell_provoked();
   void on_pause(const vm::Pause& pause);
+  void stop_machine();
+  void tell_paused();
   void on_stop_copy();
   void on_give_up(const vm::GiveUp& give_up);
   void on_renounce(uint64_t attempt);
@@ -73,7 +89,14 @@ class Source {
   vm::BeginPrecopy begin_;
   std::optional<Migration> migration_;
 
+  // The command that waits for the devices, if any, and those of the attempt that came after it.
+  Continuation continuation_ = nullptr;
+  std::deque<vm::Command> queued_;
+  // The hung devices that the agent has been told of.
+  std::vector<uint32_t> reported_hung_;
+
   // Of a pause.
+  vm::Pause pause_;
   Time budget_ends_;
   Time watchdog_;
   peer::Seal seal_;

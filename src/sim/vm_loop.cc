@@ -10,6 +10,8 @@ namespace {
 
 // A fresher checkpoint would save less replay than it costs the disk and the store.
 constexpr Duration kCheckpointInterval = 30s;
+// The guest answers nobody meanwhile. A checkpoint that is put off is tried again at the VM's next turn.
+constexpr Duration kLongestWaitToCheckpoint = 100ms;
 
 Descriptor listen_for_clients(const Arguments& arguments) {
   return hypervisor::RunFolder(arguments.run_dir / arguments.vm.value).listen(hypervisor::kGuestSocket);
@@ -32,12 +34,12 @@ void VmLoop::run() {
     if (source_) source_->on_time();
 
     agent_.on_wake(poller_);
+    if (agent_.take_successor()) on_new_agent();
     for (vm::Command command; agent_.take(command);) on_command(command);
     if (agent_.take_loss()) {
       if (!source_) return;
       source_->on_agent_lost();
     }
-    if (agent_.take_successor()) on_new_agent();
 
     if (destination_) destination_->on_time();
     // What a pause waits for goes out before any client is served.
@@ -149,7 +151,7 @@ void VmLoop::on_checkpoint(Bytes allowance) {
     if (!machine_->running() || (last_checkpoint_ && now() < *last_checkpoint_ + kCheckpointInterval)) {
       return tell_checkpointed("");
     }
-    machine_->settle();
+    if (!machine_->settle(kLongestWaitToCheckpoint)) return tell_checkpointed("a device was slow to answer");
     try {
       checkpoint_.emplace(machine_->state(), checkpoint_files_, machine_->epoch(), machine_->clock().step(),
                           machine_->fold());

@@ -17,8 +17,8 @@ class VmLoop {
 
   // Returns if the process loses its agent before it has run its VM. Throws if it cannot go on.
   void run();
-  // The attempt that it was told to receive, until it runs; otherwise 0.
-  uint64_t arriving_by() const { return arriving_by_; }
+  // The attempt that it is sending or receiving; otherwise 0.
+  uint64_t attempt() const { return source_ ? source_->open_attempt() : arriving_by_; }
 
  private:
   void sleep();

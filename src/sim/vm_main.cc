@@ -18,7 +18,10 @@ int main(int argc, char** argv) {
     baton::vm::Event event;
     event.set_failed(error.what());
     event.set_corrupt(dynamic_cast<const CorruptState*>(&error) != nullptr);
-    agent.tell(loop ? loop->arriving_by() : 0, std::move(event));
+    if (const auto* failure = dynamic_cast<const DeviceFailure*>(&error)) {
+      event.mutable_faulty_devices()->Assign(failure->devices.begin(), failure->devices.end());
+    }
+    agent.tell(loop ? loop->attempt() : 0, std::move(event));
     agent.flush();
     return 1;
   }

@@ -3,6 +3,8 @@
 
 #include <array>
 
+#include "hypervisor/device_limits.h"
+
 namespace baton::simulator {
 namespace {
 
@@ -107,6 +109,23 @@ Undo destroy_both(const Target& at) {
 
 Undo kill_vm(const Target& at) {
   at.host.kill_vm(at.vm);
+  return over_at_once();
+}
+
+// Half of them last long enough to be noticed, however brief the other faults of the run are.
+Undo hang_device(const Target& at) {
+  const Undo wake = undone_by(at.host.vms().hang_device(at.vm, at.world.random.bits()));
+  if (at.world.random.chance(0.5)) return wake;
+  return [at, wake](const std::function<void()>& healed) {
+    at.world.after(2 * hypervisor::kDeviceHungAfter, [wake, healed] { wake(healed); });
+  };
+}
+
+// A real agent dials again at once, unless its host is starved.
+Undo close_channel(const Target& at) {
+  const std::function<void()> redial = at.host.vms().close_channel(at.vm);
+  if (at.world.random.chance(0.3)) return undone_by(redial);
+  redial();
   return over_at_once();
 }
 
@@ -250,6 +269,8 @@ constexpr std::array kKinds = std::to_array<FaultKind>({
     {"destroy", Hits::kHost, destroy},
     {"destroy_both", Hits::kHostAndPeer, destroy_both},
     {"kill_vm", Hits::kHost, kill_vm},
+    {"hang_device", Hits::kHost, hang_device},
+    {"close_channel", Hits::kHost, close_channel},
     {"pause", Hits::kHost, pause},
     {"pause_agent", Hits::kHost, pause_agent},
     {"pause_vms", Hits::kHost, pause_vms},

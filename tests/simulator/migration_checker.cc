@@ -291,7 +291,8 @@ void MigrationChecker::check_excused(const v1::Migration& report, const Migratio
   if (failure.reason() == v1::REASON_NO_CAPACITY && migration.ended_cornered) return;
 
   const bool delayed = world_.faults.hit_anything(*migration.started) && may_follow_from_delay(failure.reason());
-  const bool blames_a_fault = failure.reason() == v1::REASON_PEER_LOST || failure.reason() == v1::REASON_CHECKSUM;
+  const bool blames_a_fault = failure.reason() == v1::REASON_PEER_LOST || failure.reason() == v1::REASON_CHECKSUM ||
+                              failure.reason() == v1::REASON_DEVICE;
   const bool was_easy = easy_.contains(migration.vm) && !migration.retuned && !migration.attempts.empty();
   if ((blames_a_fault && !migration.attempts.empty()) || (was_easy && !delayed)) {
     world_.log.violate("expectation", "{} of {} failed with no fault of its own: {} {}", report.name(), report.vm(),

@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import tempfile
 import time
@@ -84,6 +85,14 @@ class Cluster:
 
     def host_of(self, vm):
         return self.json("vm", "show", vm)["host"]
+
+    def ask_guest(self, host, vm, request, within_s=30):
+        """The answer on the guest's socket, or None if there is none."""
+        with contextlib.suppress(OSError), socket.socket(socket.AF_UNIX) as client:
+            client.settimeout(within_s)
+            client.connect(str(self.dir / host / "run" / vm / "guest.sock"))
+            client.sendall(f"{request}\n".encode())
+            return client.makefile().readline().strip() or None
 
     def start_slow_migration(self, vm, *flags):
         """Creates a VM on host-0, and returns its migration to host-1 once only the device's answer is missing."""

@@ -53,6 +53,7 @@ def test_every_workload_in_the_repository_is_valid(path):
         ("faults=[{kind='kill', target='nobody'}]", "faults.0.target"),
         ("faults=[{kind='empty_disk', target='store'}]", "faults.0.target"),
         ("faults=[{kind='corrupt', target='controller'}]", "faults.0.target"),
+        ("faults=[{kind='hang_device', target='store'}]", "faults.0.target"),
     ],
 )
 def test_an_invalid_file_is_refused_naming_the_key(override, named):

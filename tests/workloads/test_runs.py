@@ -98,7 +98,7 @@ def test_every_promise_holds_under_every_kind_of_fault(start, tmp_path):
     finish(start(HERE / "every-fault.toml"))
     summary, events = summary_in(tmp_path / "out"), events_in(tmp_path / "out")
     faults = [event for event in events if event["ev"] == "fault"]
-    assert len({fault["kind"] for fault in faults}) == 12
+    assert len({fault["kind"] for fault in faults}) == 13
     assert summary["faults_missed"] == 0
     assert sum(event["ev"] == "heal" for event in events) == len(faults)
     assert all(fault["phase"] == fault["aimed_at"] for fault in faults if fault["aimed_at"] not in ("any", "precopy"))
@@ -106,7 +106,7 @@ def test_every_promise_holds_under_every_kind_of_fault(start, tmp_path):
 
 @needs_root
 def test_every_promise_holds_in_every_cell_of_the_table_of_fault_by_phase(start, tmp_path):
-    kinds = ("kill", "pause", "corrupt", *schema.NETWORK_FAULTS, *schema.CRASHES)
+    kinds = ("kill", "pause", "corrupt", "hang_device", *schema.NETWORK_FAULTS, *schema.CRASHES)
     cells = list(itertools.product(schema.PHASES, ("source", "destination"), kinds))
     faults = ", ".join(
         f"{{kind='{kind}', target='{target}', phase='{phase}', at_s={0.3 * number}, for_s=1, age_s=2}}"

@@ -107,6 +107,12 @@ def _check_faults(workload, hosts):
             destroyed += fault.times if fault.every_s and fault.times else 1
         if fault.target in schema.CONTROL_TARGETS and (problem := _control_problem(workload, fault, destroyed)):
             raise Invalid(path, f"the kind {fault.kind!r} {problem}")
+        if fault.kind == "hang_device" and not any(_has_device_processes(group, hosts) for group in workload.vms):
+            raise Invalid(f"faults.{i}.kind", "hang_device needs a VM with devices that is neither packed nor hollow")
+
+
+def _has_device_processes(group, hosts):
+    return any(devices.count for devices in group.devices) and not (group.packed or hosts[group.on].hollow)
 
 
 def _control_problem(workload, fault, destroyed):
@@ -115,7 +121,7 @@ def _control_problem(workload, fault, destroyed):
     disks_lost = {"controller": 0, "store": destroyed if fault.kind == "destroy" else 1, "store_all": members}[
         fault.target
     ]
-    if fault.kind == "corrupt":
+    if fault.kind in ("corrupt", "hang_device"):
         return "strikes a migration, so it needs a host"
     if fault.kind in schema.DISK_LOSSES and 2 * disks_lost > members:
         return f"would lose the disks of a majority of the {members} store_members"

@@ -24,7 +24,7 @@ CONTROL_TARGETS = ("controller", "store", "store_all")
 TENANT_BASELINE_S = 2
 TENANT_WARM_UP_S = TENANT_BASELINE_S + 1
 FINAL_REASONS = ("stalled", "pause_budget", "legacy_regrowth", "incompatible")
-REASONS = (*FINAL_REASONS, "deadline", "peer_lost", "checksum", "no_capacity", "cancelled")
+REASONS = (*FINAL_REASONS, "deadline", "peer_lost", "checksum", "no_capacity", "device", "cancelled")
 _NOT_SUPPORTED = "this version of Baton and its runner does not support it yet; remove it from the workload"
 
 
@@ -178,7 +178,7 @@ VERBS = {"drain": Drain, "undrain": Undrain, "migrate": Migrate, "cancel": Cance
 
 @table
 class Fault:
-    kind: str = key(one_of=("cut_off", "slow_link", *PAIR_FAULTS, *STOPPAGES))
+    kind: str = key(one_of=("cut_off", "slow_link", "hang_device", *PAIR_FAULTS, *STOPPAGES))
     target: str = "any"
     phase: str = key("any", one_of=("any", *PHASES))
     at_s: float = 0

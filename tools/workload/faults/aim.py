@@ -5,6 +5,7 @@ import time
 from dataclasses import dataclass, field
 
 from .. import schema
+from ..machine.node import Census
 from ..observers import store_metrics
 from . import replacements
 from .points import Held
@@ -13,6 +14,8 @@ _NODE_POLL_S = 0.1
 _MIGRATION_POLL_S = 0.02
 # `corrupt` needs state that has yet to travel. It waits this long for a new precopy, then takes a pause as well.
 _WAIT_FOR_PRECOPY_S = 1.0
+# A destination's setup is short, and its devices' processes appear in the middle of it.
+_DEVICE_POLL_S = 0.001
 
 
 @dataclass(kw_only=True)
@@ -26,11 +29,13 @@ class Shot:
     # The host whose phase counts, and its agent if that is waiting at a test point.
     witness: str | None = None
     held: Held | None = None
+    # The process that `hang_device` stops.
+    device_pid: int | None = None
 
 
 def needs_migration(fault):
     between_hosts = fault.kind in schema.PAIR_FAULTS and fault.target not in schema.CONTROL_TARGETS
-    return between_hosts or fault.phase != "any" or fault.target in schema.ROLES
+    return between_hosts or fault.kind == "hang_device" or fault.phase != "any" or fault.target in schema.ROLES
 
 
 def candidates(fault, fleet):
@@ -67,9 +72,28 @@ class Aim:
             shot.nodes = control_nodes or [self._fleet.host(shot.witness)]
             on_target = self._on_control or not self._hosts.isdisjoint((shot.source, shot.destination))
             if on_target and (self._fault.target == "store_all" or all(map(self._can_hit, shot.nodes))):
-                return shot
+                if self._fault.kind != "hang_device" or await self._choose_device(shot):
+                    return shot
             if shot.held:
                 shot.held.release()
+            if self._fault.kind == "hang_device":
+                await asyncio.sleep(_MIGRATION_POLL_S)
+
+    async def _choose_device(self, shot):
+        """False if the VM has no device process on that host, and will have none in this attempt."""
+        node, vm = shot.nodes[0], self._fleet.plan.vms[shot.vm]
+        if vm.hollow or vm.group.packed or not vm.device_count:
+            return False
+        while not (pids := [pid for pid, name in Census().of_vm(node, vm.name).items() if name == "baton-device"]):
+            if shot.held:
+                shot.held.release()
+                shot.held = None
+            await asyncio.sleep(_DEVICE_POLL_S)
+            self._tracker.catch_up()
+            if shot.attempt not in self._tracker.open_on[node.name] or not self._can_hit(node):
+                return False
+        shot.device_pid = self._draws.choice(sorted(pids))
+        return True
 
     def _can_hit(self, node):
         # A paused host's VM processes would be woken by the kernel if their agent were killed.

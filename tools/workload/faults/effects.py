@@ -87,6 +87,15 @@ class Pause(Effect):
         await super().undo()
 
 
+class HangDevice(Effect):
+    def _strike(self):
+        self._shot.nodes[0].hang(self._shot.device_pid)
+
+    async def undo(self):
+        self._shot.nodes[0].wake(self._shot.device_pid)
+        await super().undo()
+
+
 class Crash(Effect):
     def _strike(self):
         frozen = [(node, node.freeze()) for node in self._shot.nodes]
@@ -207,5 +216,6 @@ EFFECTS = {
     "old_disk": OldDisk,
     "empty_disk": EmptyDisk,
     "destroy": Destroy,
+    "hang_device": HangDevice,
     "corrupt": Corrupt,
 }

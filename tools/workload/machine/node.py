@@ -55,6 +55,8 @@ class Node:
         self._command = [str(word) for word in command]
         self._network = network
         self._programs = []
+        # The processes that are stopped one by one, each with the number of faults that hold it.
+        self._hung = collections.Counter()
         self._meant_to_run = False
         self._orphans_cpu_s = 0.0
 
@@ -96,7 +98,17 @@ class Node:
         return frozen
 
     def thaw(self):
-        _signal(Census().of(self), signal.SIGCONT)
+        _signal([pid for pid in Census().of(self) if not self._hung[pid]], signal.SIGCONT)
+
+    def hang(self, pid):
+        self._hung[pid] += 1
+        _signal([pid], signal.SIGSTOP)
+
+    def wake(self, pid):
+        """Undoes one `hang`. The process may be long gone, or its whole node may be paused."""
+        self._hung[pid] -= 1
+        if not (self._hung[pid] or self.faults["pause"]) and pid in Census().of(self):
+            _signal([pid], signal.SIGCONT)
 
     def kill_program(self):
         self._meant_to_run = False

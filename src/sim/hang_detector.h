@@ -1,0 +1,35 @@
+// Tells a device that has hung from one that is merely slow to answer.
+#pragma once
+
+#include <sys/types.h>
+
+#include "base/units.h"
+
+namespace baton::sim {
+
+// Whether the kernel says that the process is running, or is waiting for a processor, for memory or for a disk.
+bool is_at_work(pid_t pid);
+
+// Watches one wait for one reply. It counts samples and not elapsed time, so that the time in which the VM's own
+// process could not run, on a host that was starved or paused, is not held against the device.
+class HangDetector {
+ public:
+  // A device that is at work may be slow only because its host is busy, so it gets far longer.
+  static constexpr Duration kLongestWork = 30s;
+
+  explicit HangDetector(Time asked_at);
+
+  bool hung() const;
+  // It is hung even if it is at work.
+  bool overdue() const { return waited_ >= kLongestWork; }
+  Time next_sample() const { return hung() ? kNever : next_sample_; }
+  void on_sample(Time now, bool at_work);
+
+ private:
+  Time next_sample_;
+  Duration waited_{};
+  // Since the last sample that found it at work.
+  Duration inactive_{};
+};
+
+}  // namespace baton::sim
