@@ -57,3 +57,17 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "Unreachable hosts: {{ $value }}. Fence one only once it is certainly powered off."
+
+      - alert: BatonCertificateExpiring
+        expr: min by (of) (baton_certificate_remaining_seconds{of!~"viewer|operator"}) < 14 * 86400
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A certificate ({{ $labels.of }}) expires in {{ $value | humanizeDuration }}, and its connections will end."
+
+      - alert: BatonCertificateAboutToExpire
+        expr: min by (of) (baton_certificate_remaining_seconds{of!~"viewer|operator"}) < 86400
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: "A certificate ({{ $labels.of }}) expires in {{ $value | humanizeDuration }}. Replace it now."

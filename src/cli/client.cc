@@ -138,6 +138,12 @@ std::vector<v1::AuditEntry> Client::list_audit(size_t limit) {
   return gather(page, limit, &v1::ListAuditResponse::mutable_entries, [&] { return call(&Stub::ListAudit, page); });
 }
 
+std::vector<v1::Revocation> Client::list_revocations(size_t limit) {
+  v1::Page page;
+  return gather(page, limit, &v1::ListRevocationsResponse::mutable_revocations,
+                [&] { return call(&Stub::ListRevocations, page); });
+}
+
 void Client::watch(const v1::MigrationFilter& filter, const std::function<void(const v1::Migration&)>& on_change) {
   v1::ListMigrationsRequest probe;
   *probe.mutable_filter() = filter;

@@ -50,6 +50,7 @@ class Client {
   std::vector<v1::Migration> list(v1::ListMigrationsRequest request, size_t limit);
   std::vector<v1::Drain> list(v1::ListDrainsRequest request, size_t limit);
   std::vector<v1::AuditEntry> list_audit(size_t limit);
+  std::vector<v1::Revocation> list_revocations(size_t limit);
 
   // Never returns. A broken stream starts again, with every match as it is then.
   void watch(const v1::MigrationFilter& filter, const std::function<void(const v1::Migration&)>& on_change);

@@ -17,6 +17,8 @@ void add_guest_commands(CLI::App& vm, Context& context);
 // migrate and migration.
 void add_migration_commands(CLI::App& app, Context& context);
 void add_drain_commands(CLI::App& app, Context& context);
+// revoke and revocation.
+void add_revocation_commands(CLI::App& app, Context& context);
 void add_completion_command(CLI::App& app, Context& context);
 
 }  // namespace baton::cli

@@ -93,6 +93,7 @@ Exit run(int argc, char** argv) {
   add_vm_commands(app, context);
   add_drain_commands(app, context);
   add_migration_commands(app, context);
+  add_revocation_commands(app, context);
   add_completion_command(app, context);
 
   try {

@@ -224,6 +224,14 @@ std::string table(std::span<const v1::AuditEntry> entries) {
   return table.text();
 }
 
+std::string table(std::span<const v1::Revocation> revocations) {
+  Table table({"CERTIFICATE", "REVOKED", "BY", "REASON"});
+  for (const v1::Revocation& each : revocations) {
+    table.add({each.name(), moment(each.revoked_at()), each.revoked_by(), each.reason()});
+  }
+  return table.text();
+}
+
 std::string activity(std::span<const v1::Migration> migrations) {
   Table table({"VM", "TO", "DONE", "NOTE"});
   for (const v1::Migration& migration : migrations) {

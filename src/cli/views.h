@@ -28,6 +28,7 @@ std::string table(std::span<const v1::Vm> vms);
 std::string table(std::span<const v1::Migration> migrations);
 std::string table(std::span<const v1::Drain> drains);
 std::string table(std::span<const v1::AuditEntry> entries);
+std::string table(std::span<const v1::Revocation> revocations);
 // A narrower table, for migrations that are under way.
 std::string activity(std::span<const v1::Migration> migrations);
 

@@ -5,6 +5,7 @@ baton_library(baton_control
           membership.cc need.cc pacing.cc placement.cc placement_index.cc placement_rehearsal.cc planner.cc
           reachability.cc redirection.cc reports.cc selection.cc sessions.cc timers.cc validation.cc views.cc
           views_of_drains.cc watches.cc
+          api_revocations.cc bounds.cc call_queue.cc
   USES baton_migration absl::statusor absl::strings absl::cord xxhash)
 
 add_subdirectory(server)

@@ -4,6 +4,7 @@
 #include <absl/status/statusor.h>
 
 #include <functional>
+#include <set>
 #include <string>
 
 #include "base/ids.h"
@@ -17,6 +18,12 @@ using Reply = std::function<void(absl::StatusOr<Response>)>;
 
 // ROLE:NAME, for the audit trail.
 using Caller = Id<struct CallerTag, std::string>;
+// On whose behalf a call runs.
+struct Principal {
+  Caller caller;
+  // Asked once the mirror is fresh, since a controller that was behind may only then know of a revocation.
+  std::function<absl::Status()> check_again = absl::OkStatus;
+};
 using WatchId = Id<struct WatchTag, uint64_t>;
 
 // A status that refuses a call for overload has this payload: the milliseconds to wait before trying again.
@@ -27,6 +34,9 @@ struct Parts;
 class Api {
  public:
   explicit Api(Parts& parts) : parts_(parts) {}
+
+  // Runs `call` in the caller's turn, and so too the rest of whichever of these calls it makes. See call_queue.h.
+  void run_for(Principal principal, std::function<void()> call);
 
   void get_host(v1::GetRequest request, Reply<v1::Host> reply);
   void list_hosts(v1::ListHostsRequest request, Reply<v1::ListHostsResponse> reply);
@@ -54,6 +64,12 @@ class Api {
   void pause_drain(const Caller& caller, v1::ChangeRequest request, Reply<v1::Drain> reply);
   void resume_drain(const Caller& caller, v1::ChangeRequest request, Reply<v1::Drain> reply);
   void cancel_drain(const Caller& caller, v1::ChangeRequest request, Reply<v1::Drain> reply);
+
+  // `in_use` has the revocations that would cover the caller's certificate or this controller's.
+  void revoke_certificate(const Caller& caller, const std::set<std::string>& in_use,
+                          v1::RevokeCertificateRequest request, Reply<v1::Revocation> reply);
+  void lift_revocation(const Caller& caller, v1::ChangeRequest request, Reply<v1::Revocation> reply);
+  void list_revocations(v1::Page page, Reply<v1::ListRevocationsResponse> reply);
 
   void list_audit(v1::Page page, Reply<v1::ListAuditResponse> reply);
 

@@ -21,6 +21,10 @@ absl::Status unconfirmed() {
   return absl::UnavailableError("the store did not confirm the change; repeat the call with the same key");
 }
 
+absl::Status too_large() {
+  return absl::InvalidArgumentError("the change is larger than the store accepts in one write; make it in parts");
+}
+
 std::string subject_of(const std::vector<std::string>& names) {
   if (names.size() <= 1) return names.empty() ? "" : names.front();
   return fmt::format("{} and {} more", names.front(), names.size() - 1);
@@ -55,10 +59,13 @@ uint64_t Calls::fingerprint_of(const google::protobuf::MessageLite& message) {
 void Calls::when_fresh(std::function<void(const absl::Status&)> then) {
   if (in_flight_ >= kMostInFlight) return then(overloaded("calls under way"));
   ++in_flight_;
-  barrier_.await([this, then = std::move(then)](bool fresh) {
-    --in_flight_;
-    then(fresh ? absl::OkStatus()
+  barrier_.await([this, principal = queue_.running_for(), then = std::move(then)](bool fresh) mutable {
+    queue_.add(principal, [this, fresh, check_again = principal.check_again, then = std::move(then)] {
+      --in_flight_;
+      then(fresh
+               ? check_again()
                : absl::UnavailableError("this controller cannot reach the store; repeat the call, on any controller"));
+    });
   });
 }
 
@@ -110,6 +117,7 @@ void Calls::commit(const std::shared_ptr<Change>& change, Write write) {
                     --in_flight_;
                     if (afterwards) afterwards(outcome);
                     if (committed(outcome)) return change->done(receipt);
+                    if (outcome.rejected) return change->done(too_large());
                     change->outcome_unknown |= unknown(outcome);
                     context_.now() < change->give_up ? try_change(change) : change->done(unconfirmed());
                   });

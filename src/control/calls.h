@@ -8,6 +8,7 @@
 
 #include "control/api.h"
 #include "control/barrier.h"
+#include "control/call_queue.h"
 
 namespace baton::control {
 
@@ -37,7 +38,9 @@ class Calls {
   // Decides from the mirror. It is called again after a conflict.
   using Plan = std::function<absl::StatusOr<Write>()>;
 
-  Calls(Context& context, Barrier& barrier) : context_(context), barrier_(barrier) {}
+  Calls(Context& context, Barrier& barrier) : context_(context), barrier_(barrier), queue_(context.timers) {}
+
+  CallQueue& queue() { return queue_; }
 
   void when_fresh(std::function<void(const absl::Status&)> then);
 
@@ -74,6 +77,7 @@ class Calls {
 
   Context& context_;
   Barrier& barrier_;
+  CallQueue queue_;
   size_t in_flight_ = 0;
 };
 

@@ -1,6 +1,8 @@
 // Puts the parts together.
 #include "control/controller.h"
 
+#include <ranges>
+
 #include "control/parts.h"
 
 namespace baton::control {
@@ -27,7 +29,14 @@ Parts::Parts(Options options, Ports ports)
       janitor(context, membership),
       calls(context, barrier),
       watches(context, calls, views),
-      last_event(context.now()) {}
+      last_event(context.now()) {
+  context.fleet.add_listener(*this);
+}
+
+void Parts::on_revocations() {
+  const auto names = context.fleet.revocations() | std::views::keys;
+  context.network.set_revoked({names.begin(), names.end()});
+}
 
 bool Parts::hear(const Host& host, const cluster::HostHeartbeat& heartbeat) {
   const bool changed = reports.on_heartbeat(host, heartbeat);
@@ -68,6 +77,10 @@ void Parts::notice_gap() {
   if (gap < kLongestGap) return;
   context.observer.on_note("controller_woke", context.options.name, "it had not run for " + to_string(gap));
   sessions.on_woken();
+}
+
+void Api::run_for(Principal principal, std::function<void()> call) {
+  parts_.calls.queue().add(std::move(principal), std::move(call));
 }
 
 Controller::Controller(Options options, Ports ports)

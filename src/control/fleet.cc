@@ -108,7 +108,9 @@ void Fleet::on_caught_up(Revision revision) {
 void Fleet::absorb(const store::Entry& entry, Revision as_of) {
   // Once the watch is past `as_of`, it may have erased the key.
   if (as_of < caught_up_) return;
-  const auto erasable = [this] { return vms_.size() + migrations_.size() + drains_.size() + receipts_.size(); };
+  const auto erasable = [this] {
+    return vms_.size() + migrations_.size() + drains_.size() + receipts_.size() + revocations_.size();
+  };
   const size_t before = erasable();
   put(entry);
   if (erasable() > before) unwatched_[entry.key] = entry.revision;
@@ -135,6 +137,7 @@ void Fleet::apply(const std::string& key, const std::string* value, Revision rev
   if (prefix == keys::kMigration) return apply_migration(name, value, revision);
   if (prefix == keys::kHost) return apply_host(name, value, revision);
   if (prefix == keys::kDrain) return apply_drain(name, value, revision);
+  if (prefix == keys::kRevocation) return apply_revocation(name, value, revision);
   if (prefix == keys::kReceipt) return apply_receipt(name, value, revision);
   if (key == keys::kNewestDrain) newest_drain_ = std::max(newest_drain_, revision);
   if (value && prefix == keys::kBooking) return apply_booking(host_entry(name), {key, *value, revision});
@@ -257,6 +260,12 @@ void Fleet::apply_receipt(const std::string& name, const std::string* value, Rev
   if (const Receipt* before = find(receipts_, name)) receipts_by_age_.erase({before->record.created().order(), name});
   if (!value) return void(receipts_.erase(name));
   receipts_by_age_.emplace(fill(receipts_, name, *value, revision).record.created().order(), name);
+}
+
+void Fleet::apply_revocation(const std::string& name, const std::string* value, Revision revision) {
+  if (!is_news(revocations_, name, value, revision)) return;
+  value ? void(fill(revocations_, name, *value, revision)) : void(revocations_.erase(name));
+  for (Listener* listener : listeners_) listener->on_revocations();
 }
 
 void Fleet::apply_member(const std::string& name, const std::string* value, Revision revision) {

@@ -80,6 +80,12 @@ struct Receipt {
   Revision revision = 0;
 };
 
+struct Revocation {
+  std::string name;
+  v1::Revocation record;
+  Revision revision = 0;
+};
+
 struct Member {
   std::string name;
   cluster::MemberRecord record;
@@ -130,6 +136,7 @@ class Fleet : public store::Store::Follower {
     virtual void on_drain(const Drain& /*drain*/) {}
     virtual void on_member(const Member& /*member*/) {}
     virtual void on_clock(const cluster::ClockReading& /*reading*/) {}
+    virtual void on_revocations() {}
     virtual void on_caught_up() {}
   };
   // By the order of a moment, so oldest first.
@@ -159,6 +166,7 @@ class Fleet : public store::Store::Follower {
   const std::map<std::string, Migration>& migrations() const { return migrations_; }
   const std::map<std::string, Drain>& drains() const { return drains_; }
   const std::map<std::string, Receipt>& receipts() const { return receipts_; }
+  const std::map<std::string, Revocation>& revocations() const { return revocations_; }
   const std::map<std::string, Member>& members() const { return members_; }
   const store::Entry& planner() const { return planner_; }
   // Makes a transaction fail if a drain has begun that the mirror lacks. Each that gives a host a VM needs this,
@@ -185,6 +193,7 @@ class Fleet : public store::Store::Follower {
   void apply_migration(const std::string& name, const std::string* value, Revision revision);
   void apply_drain(const std::string& name, const std::string* value, Revision revision);
   void apply_receipt(const std::string& name, const std::string* value, Revision revision);
+  void apply_revocation(const std::string& name, const std::string* value, Revision revision);
   void apply_member(const std::string& name, const std::string* value, Revision revision);
   void apply_clock(const std::string* value, Revision revision);
   static void apply_booking(Host& host, store::Entry booking);
@@ -207,6 +216,7 @@ class Fleet : public store::Store::Follower {
   std::map<std::string, Migration> migrations_;
   std::map<std::string, Drain> drains_;
   std::map<std::string, Receipt> receipts_;
+  std::map<std::string, Revocation> revocations_;
   std::map<std::string, Member> members_;
   store::Entry planner_;
   Revision newest_drain_ = 0;

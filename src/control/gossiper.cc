@@ -9,6 +9,8 @@ constexpr Duration kAtMostEvery = 5ms;
 constexpr Duration kGuestsEvery = 1s;
 // After an outage of the whole store, whoever notices its return first should not be sent every host.
 constexpr Duration kSteadyAfter = 1s;
+// With one more heartbeat of the largest size, it still fits a message. So one host cannot get the others' news lost.
+constexpr Bytes kLargestBatch = 1_MiB;
 
 }  // namespace
 
@@ -20,6 +22,8 @@ void Gossiper::pass_on(const Host& host, const cluster::HostHeartbeat& heartbeat
   auto& report = *unsent_.add_reports();
   report.set_host(host.name);
   *report.mutable_heartbeat() = heartbeat;
+  unsent_bytes_ += Bytes{report.ByteSizeLong()};
+  if (unsent_bytes_ > kLargestBatch) return send();
   if (urgent) hurry();
 }
 
@@ -39,6 +43,7 @@ void Gossiper::send() {
   alarm_.ring_within(kEvery);
   cluster::Gossip gossip;
   gossip.Swap(&unsent_);
+  unsent_bytes_ = {};
   gossip.set_from(context_.options.name);
   const bool has_room = sessions_.size() < context_.options.most_hosts;
   gossip.set_healthy(has_room && context_.fleet.ready() && context_.healthy_for() >= kSteadyAfter);

@@ -22,6 +22,7 @@ class Gossiper {
   const Membership& membership_;
   const Sessions& sessions_;
   cluster::Gossip unsent_;
+  Bytes unsent_bytes_;
   Time sent_;
   Time guests_due_;
   Alarm alarm_;

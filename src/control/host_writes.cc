@@ -12,6 +12,26 @@ namespace {
 constexpr int kMostTries = 8;
 constexpr int kInstancesKept = 8;
 
+// A journal is one snapshot, and the entries since. An entry that takes it past a multiple of this many inputs must
+// be a snapshot, so its size is bounded without anyone counting it.
+constexpr uint64_t kInputsBetweenSnapshots = 64;
+// At least twice what a VM's process writes: for the guest, and for each device.
+constexpr Bytes kLargestSnapshot = 8_KiB;
+constexpr Bytes kSnapshotForEachDevice = 1_KiB;
+constexpr Bytes kLargestEntry = 4_KiB;
+constexpr Bytes kEntryForEachDevice{64};
+// A host that keeps trying must not fill the log.
+constexpr Duration kNoteRefusalEvery = 1s;
+
+bool fits_journal(const journal::Entry& entry, const v1::VmSpec& spec) {
+  uint64_t devices = 0;
+  for (const auto& group : spec.devices()) devices += group.count();
+  const Bytes size{entry.content().size()};
+  if (entry.compacts()) return size <= kLargestSnapshot + kSnapshotForEachDevice * devices;
+  return entry.from() / kInputsBetweenSnapshots == entry.to() / kInputsBetweenSnapshots &&
+         size <= kLargestEntry + kEntryForEachDevice * devices;
+}
+
 store::Condition is_latest_run(const HostWrites::Author& author) {
   return {.key = keys::kRun + author.host.value, .value = std::to_string(author.run.value)};
 }
@@ -84,7 +104,19 @@ void HostWrites::register_run(const cluster::Hello& hello, std::function<void()>
   context_.commit(std::move(transaction), [done = std::move(done)](const store::Outcome&) { done(); });
 }
 
+// A VM that the mirror lacks is taken to have no devices. If that refuses an honest entry, its host repeats it.
+bool HostWrites::may_journal(const Author& author, const std::string& vm, const journal::Entry& entry) {
+  const Vm* known = context_.fleet.vm(vm);
+  if (fits_journal(entry, known ? known->record.spec() : v1::VmSpec::default_instance())) return true;
+  if (context_.now() < next_refusal_note_) return false;
+  next_refusal_note_ = context_.now() + kNoteRefusalEvery;
+  context_.observer.on_note("host_over_limit", author.host.value,
+                            "it would make the journal of VM " + vm + " too large");
+  return false;
+}
+
 void HostWrites::change(Author author, cluster::ChangeRequest request, Done done) {
+  if (!may_journal(author, request.vm(), request.change().arrival())) return done(std::nullopt);
   const Vm* vm = context_.fleet.vm(request.vm());
   try_change({std::move(author), std::move(request), std::move(done)},
              vm ? vm->record : cluster::VmRecord::default_instance(), vm ? vm->revision : 0);
@@ -96,7 +128,8 @@ void HostWrites::try_change(Change change, const cluster::VmRecord& record, Revi
   const Author& author = change.author;
   store::Transaction transaction{.conditions = {is_latest_run(author)},
                                  .reads = {{keys::kRun + author.host.value}, {keys::kVm + vm}}};
-  if (wanted.kind() == cluster::Change::RECOVER) transaction.reads.push_back(keys::journal(vm));
+  if (wanted.kind() == cluster::Change::RECOVER && author.host.is(record.owner()))
+    transaction.reads.push_back(keys::journal(vm));
 
   cluster::VmRecord after = record;
   if (wanted.kind() == cluster::Change::REMOVE && migration::removable(record, author.host)) {
@@ -147,6 +180,7 @@ void HostWrites::append(Author author, const cluster::AppendRequest& request, Do
   const std::string& vm = request.vm();
   const uint64_t epoch = request.append().epoch();
   const journal::Entry& entry = request.append().entry();
+  if (!may_journal(author, vm, entry)) return done(std::nullopt);
   const bool writes = entry.to() > entry.from() || (entry.compacts() && entry.to() == entry.from() && entry.to() > 0);
   if (!writes) return explain_refused_append(std::move(author), vm, epoch, std::move(done));
 

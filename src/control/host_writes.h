@@ -36,8 +36,10 @@ class HostWrites {
   void try_change(Change change, const cluster::VmRecord& record, Revision revision);
   void on_change_outcome(Change change, const store::Outcome& outcome);
   void explain_refused_append(Author author, std::string vm, uint64_t epoch, Done done);
+  bool may_journal(const Author& author, const std::string& vm, const journal::Entry& entry);
 
   Context& context_;
+  Time next_refusal_note_ = Time::min();
 };
 
 // A null `record` means that there was no such VM.

@@ -17,6 +17,8 @@ inline const std::string kMigration = kMirrored + "migration/";  // MigrationRec
 inline const std::string kDrain = kMirrored + "drain/";          // DrainRecord
 inline const std::string kReceipt = kMirrored + "receipt/";      // Receipt, by idempotency key
 inline const std::string kMember = kMirrored + "member/";        // MemberRecord
+// v1.Revocation, by its name.
+inline const std::string kRevocation = kMirrored + "revocation/";
 // By host: the controller that last booked a slot there. See booking.h.
 inline const std::string kBooking = kMirrored + "booking/";
 // The name of the controller that plans. Its revision is that planner's term.

@@ -9,7 +9,7 @@
 
 namespace baton::control {
 
-struct Parts : Sessions::Listener {
+struct Parts : Sessions::Listener, Fleet::Listener {
   Parts(Options options, Ports ports);
 
   void on_attached(const Host& host) override { reachability.on_session_changed(host); }
@@ -17,6 +17,7 @@ struct Parts : Sessions::Listener {
   void on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbeat) override;
   // From the host itself or by gossip. Returns whether its backlog has changed.
   bool hear(const Host& host, const cluster::HostHeartbeat& heartbeat);
+  void on_revocations() override;
   void on_gossip(const cluster::Gossip& gossip);
   void on_membership_changed();
   void set_weight(const std::string& host, float weight);

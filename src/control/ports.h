@@ -1,6 +1,7 @@
 // Everything that a controller touches. baton-controller and the simulator each supply their own.
 #pragma once
 
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -34,6 +35,8 @@ class Network {
   virtual void hang_up(SessionId session) = 0;
   // To Controller::on_gossip of the controller that advertises this address. It may be lost.
   virtual void gossip(const std::string& address, const cluster::Gossip& gossip) = 0;
+  // Every revoked certificate, as in v1.Revocation.name. Only a network with TLS has a use for them.
+  virtual void set_revoked(const std::set<std::string>& /*names*/) {}
 };
 
 // Hears what the controller does, for logs and metrics. It has no say in any of it.

@@ -26,6 +26,10 @@ void thin(google::protobuf::RepeatedPtrField<v1::Migration::Sample>& samples) {
 
 }  // namespace
 
+bool may_report_on(const Host& host, const Vm& vm) {
+  return vm.owner == &host || vm.record.attempt().destination() == host.name;
+}
+
 Reports::Reports(Context& context) : context_(context) {
   context.fleet.add_listener(*this);
 }
@@ -33,11 +37,12 @@ Reports::Reports(Context& context) : context_(context) {
 bool Reports::on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbeat) {
   for (const auto& report : heartbeat.vms()) {
     const Vm* vm = context_.fleet.vm(report.vm());
-    if (!vm || !host.vms.contains(vm)) continue;  // A host speaks only of its own.
+    if (!vm || !may_report_on(host, *vm)) continue;
     if (!report.started_from().empty()) vms_[vm->name] = {report.started_from(), report.epoch()};
     if (!report.trouble().empty()) vms_[vm->name].trouble = report.trouble();
     const cluster::Attempt& attempt = vm->record.attempt();
-    if (report.has_progress() && vm->record.has_attempt() && report.progress().attempt() == attempt.number()) {
+    if (report.has_progress() && vm->owner == &host && vm->record.has_attempt() &&
+        report.progress().attempt() == attempt.number()) {
       on_progress(attempt.migration(), report.progress());
       if (report.longest_load_ms() > 0) on_load_time(*vm, from_ms(report.longest_load_ms()));
     }

@@ -8,6 +8,9 @@
 
 namespace baton::control {
 
+// A host speaks only of the VMs that it owns or is receiving.
+bool may_report_on(const Host& host, const Vm& vm);
+
 class Reports : public Fleet::Listener {
  public:
   struct OfHost {

@@ -8,6 +8,8 @@ namespace baton::control {
 namespace {
 
 constexpr int kMostBlockers = 1000;
+// By default, etcd takes 1.5 MiB in one write.
+constexpr Bytes kLargestRecord = 1_MiB;
 // Counting a host takes about a twentieth of this.
 constexpr Duration kFreshForEachHost = 200us;
 // A drain this young may not have been planned yet.
@@ -129,6 +131,10 @@ cluster::DrainRecord Views::ended(const Drain& drain, v1::Drain::State state) co
   view.set_vms_moving(0);
   view.clear_seconds_left();
   view.clear_waiting_for();
+  // Hosts word the failures, and a drain whose record the store refuses could never end. The counts stay whole.
+  while (!view.blockers().empty() && Bytes{record.ByteSizeLong()} > kLargestRecord) {
+    view.mutable_blockers()->DeleteSubrange(view.blockers_size() / 2, (view.blockers_size() + 1) / 2);
+  }
   if (state == v1::Drain::FINISHED) view.set_percent_done(100);
   return record;
 }

@@ -3,10 +3,14 @@
 
 #include <algorithm>
 
+#include "control/paging.h"
+
 namespace baton::control {
 namespace {
 
 constexpr size_t kMostWatches = 500;
+// Migrations in one of the caller's turns, as in the largest page of a list.
+constexpr uint32_t kListedAtOnce = 1000;
 
 }  // namespace
 
@@ -49,21 +53,34 @@ void Watches::begin(WatchId id, const absl::Status& status) {
   const auto entry = watches_.find(id);
   if (entry == watches_.end()) return;
   if (!status.ok()) return watches_.extract(entry).mapped().each(status);
+  list_more(id);
+}
+
+void Watches::list_more(WatchId id) {
+  const auto entry = watches_.find(id);
+  if (entry == watches_.end()) return;
   Watch& watch = entry->second;
-  watch.begun = true;
-  if (const Names* names = candidates(watch.filter, fleet_)) {
-    for (const auto& name : *names) tell(watch, *fleet_.migration(name));
-  } else {
-    for (const auto& [name, migration] : fleet_.migrations()) tell(watch, migration);
-  }
+  v1::Page page;
+  page.set_size(kListedAtOnce);
+  page.set_token(watch.listed_to);
+  const auto add = [&](const std::string& name) {
+    tell(watch, *fleet_.migration(name));
+    return true;
+  };
+  const Names* names = candidates(watch.filter, fleet_);
+  watch.listed_to = names ? fill_page(*names, page, add) : fill_page(fleet_.migrations(), page, add);
+  watch.listed = watch.listed_to.empty();
+  if (!watch.listed) calls_.queue().add(calls_.queue().running_for(), [this, id] { list_more(id); });
 }
 
 void Watches::on_migration(const Migration& migration) {
-  for (const auto& [id, watch] : watches_) tell(watch, migration);
+  for (const auto& [id, watch] : watches_) {
+    if (watch.listed || migration.name <= watch.listed_to) tell(watch, migration);
+  }
 }
 
 void Watches::tell(const Watch& watch, const Migration& migration) const {
-  if (watch.begun && matches(watch.filter, migration.stored())) watch.each(views_.of(migration));
+  if (matches(watch.filter, migration.stored())) watch.each(views_.of(migration));
 }
 
 }  // namespace baton::control

@@ -24,12 +24,14 @@ class Watches : public Fleet::Listener {
   struct Watch {
     v1::MigrationFilter filter;
     Reply<v1::Migration> each;
-    // It has been sent what there was when it began.
-    bool begun = false;
+    // A watch begins by listing every match, a part at a time. The last name that this has looked at.
+    std::string listed_to;
+    bool listed = false;
   };
 
   void on_migration(const Migration& migration) override;
   void begin(WatchId id, const absl::Status& status);
+  void list_more(WatchId id);
   void tell(const Watch& watch, const Migration& migration) const;
 
   const Fleet& fleet_;

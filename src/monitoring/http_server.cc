@@ -7,6 +7,7 @@
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 #include <list>
+#include <map>
 #include <thread>
 
 #include "base/log.h"
@@ -22,26 +23,32 @@ using asio::ip::tcp;
 using boost::system::error_code;
 
 constexpr size_t kMostConnections = 128;
+// A browser opens six.
+constexpr int kMostConnectionsOfACaller = 64;
 constexpr uint32_t kLargestRequest = 8192;
 // For a request and its response together, however steadily the client trickles.
 constexpr Duration kExchangeTimeout = 10s;
 
 // The controller's certificates as they were at one time.
 struct Tls {
-  explicit Tls(const security::Certificates& certificates) : authority(certificates.authority) {
+  explicit Tls(const security::Certificates& certificates) {
     SSL_CTX_set_min_proto_version(context.native_handle(), TLS1_3_VERSION);
     context.use_certificate_chain(asio::buffer(certificates.certificate));
     context.use_private_key(asio::buffer(certificates.key), asio::ssl::context::pem);
   }
 
   asio::ssl::context context{asio::ssl::context::tls_server};
-  std::string authority;
 };
 
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  Connection(tcp::socket socket, std::shared_ptr<Tls> tls, const HttpServer::Handler& handler)
-      : socket_(std::move(socket)), deadline_(socket_.get_executor()), tls_(std::move(tls)), handler_(handler) {}
+  Connection(tcp::socket socket, std::shared_ptr<Tls> tls, const security::Trust* trust,
+             const HttpServer::Handler& handler)
+      : socket_(std::move(socket)),
+        deadline_(socket_.get_executor()),
+        tls_(std::move(tls)),
+        trust_(trust),
+        handler_(handler) {}
 
   void start() {
     renew_deadline();
@@ -57,7 +64,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     socket_.close(ignored);
   }
 
-  bool has_shown_pass() const { return pass_.has_value(); }
+  // As in Request, for its last one.
+  const std::string& caller() const { return caller_; }
 
  private:
   void renew_deadline() {
@@ -80,7 +88,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     const auto& request = parser_->get();
     if (request.method() != http::verb::get) return write({405, "text/plain", "Only GET is allowed.\n"}, false);
     if (!parser_->is_done()) return write({400, "text/plain", "A request may not have a body.\n"}, false);
-    handler_({std::string{request.target()}, may_look(request[http::field::authorization])},
+    caller_ = caller_of(request[http::field::authorization]);
+    handler_({std::string{request.target()}, caller_},
              [self = shared_from_this(), keep = request.keep_alive()](std::function<Response()> make) mutable {
                // The last owner must be on the server's thread.
                const auto executor = self->socket_.get_executor();
@@ -88,17 +97,19 @@ class Connection : public std::enable_shared_from_this<Connection> {
              });
   }
 
-  bool may_look(std::string_view authorization) {
+  std::string caller_of(std::string_view authorization) {
     constexpr std::string_view kScheme = "Bearer ";
-    if (!tls_) return true;
-    if (!authorization.starts_with(kScheme)) return false;
+    if (!tls_) return "anonymous";
+    if (!authorization.starts_with(kScheme)) return "";
     if (authorization != authorization_) {
       authorization_ = authorization;
-      pass_ = security::check_pass(authorization_.substr(kScheme.size()), tls_->authority);
+      pass_ = security::check_pass(authorization_.substr(kScheme.size()), trust_->own()->files.authority);
+      holder_ = pass_ ? trust_->track(pass_->certificate) : nullptr;
     }
     using enum security::Role;
-    return pass_ && (pass_->holder.role == kViewer || pass_->holder.role == kOperator) &&
-           std::chrono::system_clock::now() < pass_->expires_at;
+    const bool good = pass_ && holder_ && (pass_->holder.role == kViewer || pass_->holder.role == kOperator) &&
+                      std::chrono::system_clock::now() < pass_->expires_at && trust_->objection_to(*holder_).empty();
+    return good ? to_string(holder_->identity) : "";
   }
 
   void write(Response response, bool keep_alive) {
@@ -122,6 +133,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   tcp::socket socket_;
   asio::steady_timer deadline_;
   std::shared_ptr<Tls> tls_;
+  const security::Trust* trust_;
   std::optional<asio::ssl::stream<tcp::socket&>> secure_;
   const HttpServer::Handler& handler_;
   boost::beast::flat_buffer buffer_{2 * kLargestRequest};
@@ -130,6 +142,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Checking a pass takes a millisecond, so the last answer is kept.
   std::string authorization_;
   std::optional<security::Pass> pass_;
+  std::shared_ptr<const security::PeerCertificate> holder_;
+  std::string caller_;
 };
 
 tcp::acceptor listen_on(asio::io_context& io, const std::string& address) try {
@@ -144,8 +158,8 @@ tcp::acceptor listen_on(asio::io_context& io, const std::string& address) try {
 
 class HttpServer::Listener {
  public:
-  Listener(const std::string& address, std::filesystem::path certificates, Handler handler)
-      : certificates_(std::move(certificates)), handler_(std::move(handler)), acceptor_(listen_on(io_, address)) {
+  Listener(const std::string& address, security::Trust* trust, Handler handler)
+      : trust_(trust), handler_(std::move(handler)), acceptor_(listen_on(io_, address)) {
     follow_certificates();
     accept();
     thread_ = std::thread{[this] { io_.run(); }};
@@ -168,45 +182,52 @@ class HttpServer::Listener {
 
   void admit(tcp::socket socket) {
     connections_.remove_if([](const auto& connection) { return connection.expired(); });
-    if (connections_.size() >= kMostConnections) {
-      // Strangers who hold connections open must not keep a viewer out, so the oldest of them makes way.
-      const auto stranger = std::ranges::find_if(connections_, [](const auto& connection) {
-        const auto open = connection.lock();
-        return open && !open->has_shown_pass();
-      });
-      if (stranger == connections_.end()) return;
-      if (const auto open = stranger->lock()) open->close();
-      connections_.erase(stranger);
-    }
+    if (connections_.size() >= kMostConnections && !make_room()) return;
     follow_certificates();
-    const auto connection = std::make_shared<Connection>(std::move(socket), tls_, handler_);
+    const auto connection = std::make_shared<Connection>(std::move(socket), tls_, trust_, handler_);
     connections_.push_back(connection);
     connection->start();
   }
 
+  // Neither strangers nor one caller may keep the others out by holding connections open, so their oldest makes way.
+  bool make_room() {
+    std::map<std::string, int> held;
+    for (const auto& connection : connections_) {
+      if (const auto open = connection.lock()) ++held[open->caller()];
+    }
+    const auto oldest = std::ranges::find_if(connections_, [&](const auto& connection) {
+      const auto open = connection.lock();
+      return open && (open->caller().empty() || held[open->caller()] > kMostConnectionsOfACaller);
+    });
+    if (oldest == connections_.end()) return false;
+    if (const auto open = oldest->lock()) open->close();
+    connections_.erase(oldest);
+    return true;
+  }
+
   void follow_certificates() try {
-    if (certificates_.empty()) return;
-    const security::Edition edition = security::edition_of(certificates_);
-    if (std::exchange(edition_, edition) == edition && tls_) return;
-    tls_ = std::make_shared<Tls>(security::load_certificates(certificates_));
+    if (!trust_) return;
+    trust_->refresh();
+    const auto own = trust_->own();
+    if (std::exchange(own_, own) != own) tls_ = std::make_shared<Tls>(own->files);
   } catch (const std::runtime_error& error) {
     if (!tls_) throw;
     log::warning("the web page keeps its old certificate", {{"error", error.what()}});
   }
 
-  const std::filesystem::path certificates_;
+  security::Trust* const trust_;
   const Handler handler_;
   asio::io_context io_;
   tcp::acceptor acceptor_;
   asio::steady_timer pause_{io_};
   std::shared_ptr<Tls> tls_;
-  security::Edition edition_;
+  std::shared_ptr<const security::Trust::Own> own_;
   std::list<std::weak_ptr<Connection>> connections_;
   std::thread thread_;
 };
 
-HttpServer::HttpServer(const std::string& address, const std::filesystem::path& certificates, Handler handler)
-    : listener_(std::make_unique<Listener>(address, certificates, std::move(handler))) {}
+HttpServer::HttpServer(const std::string& address, security::Trust* trust, Handler handler)
+    : listener_(std::make_unique<Listener>(address, trust, std::move(handler))) {}
 
 HttpServer::~HttpServer() = default;
 

@@ -2,18 +2,19 @@
 // amount: connections, the size of a request and the time to send one all have limits.
 #pragma once
 
-#include <filesystem>
 #include <functional>
 #include <memory>
 #include <string>
+
+#include "security/trust.h"
 
 namespace baton::monitoring {
 
 struct Request {
   // The path, and any query.
   std::string target;
-  // It came with the pass of a viewer or an operator, or there is no TLS.
-  bool may_look = false;
+  // ROLE:NAME of the viewer or operator whose pass it came with, or "anonymous" without TLS. Empty: it may not look.
+  std::string caller;
 };
 
 struct Response {
@@ -29,8 +30,8 @@ class HttpServer {
  public:
   using Handler = std::function<void(const Request&, Respond)>;
 
-  // With no `certificates`, there is no TLS. Throws std::runtime_error if it cannot listen on IP:PORT.
-  HttpServer(const std::string& address, const std::filesystem::path& certificates, Handler handler);
+  // With no `trust`, there is no TLS. Throws std::runtime_error if it cannot listen on IP:PORT.
+  HttpServer(const std::string& address, security::Trust* trust, Handler handler);
   ~HttpServer();
 
  private:

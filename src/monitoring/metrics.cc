@@ -75,6 +75,20 @@ void Metrics::update(const control::Stats& stats) {
   migrations("cleaning_up", stats.cleaning_migrations);
 }
 
+void Metrics::set_expiries(const std::map<std::string, std::chrono::system_clock::time_point>& expiries) {
+  auto& family = prometheus::BuildGauge()
+                     .Name("baton_certificate_remaining_seconds")
+                     .Help("Until a certificate expires, by this controller's clock. For a role, its first caller's.")
+                     .Register(*registry_);
+  for (const auto& [of, gauge] : std::exchange(expiries_, {})) {
+    if (!expiries.contains(of)) family.Remove(gauge);
+  }
+  for (const auto& [of, expires_at] : expiries) {
+    expiries_[of] = &family.Add({{"of", of}});
+    expiries_[of]->Set(to_seconds(expires_at - std::chrono::system_clock::now()));
+  }
+}
+
 void Metrics::on_note(std::string_view event, std::string_view /*subject*/, std::string_view /*detail*/) {
   events_.Add({{"event", std::string{event}}}).Increment();
 }

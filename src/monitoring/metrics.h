@@ -23,6 +23,9 @@ class Metrics : public control::Observer {
   // Call every second or so. A scrape then never waits for the controller.
   void update(const control::Stats& stats);
 
+  // By the `of` label. One that was given earlier and is now missing is no longer served.
+  void set_expiries(const std::map<std::string, std::chrono::system_clock::time_point>& expiries);
+
   void on_note(std::string_view event, std::string_view subject, std::string_view detail) override;
   void on_migration_finished(const v1::Migration& migration) override;
   void on_transaction(store::Outcome::Kind kind, Duration took) override;
@@ -47,6 +50,7 @@ class Metrics : public control::Observer {
   prometheus::Histogram& transaction_time_;
   // By store::Outcome::Kind.
   std::vector<prometheus::Counter*> transactions_;
+  std::map<std::string, prometheus::Gauge*> expiries_;
   std::optional<prometheus::Exposer> exposer_;
 };
 

@@ -141,16 +141,19 @@ Query parse_query(const std::string& text) {
 
 }  // namespace
 
-WebPage::WebPage(const std::string& address, const std::filesystem::path& certificates, boost::asio::io_context& io,
+WebPage::WebPage(const std::string& address, security::Trust* trust, boost::asio::io_context& io,
                  control::Controller& controller)
-    : server_(address, certificates, [&io, &controller](const Request& request, const Respond& respond) {
+    : server_(address, trust, [&io, &controller](const Request& request, const Respond& respond) {
         const std::pair<std::string, std::string> target = absl::StrSplit(request.target, '?');
         if (!target.first.starts_with("/api/")) return respond([target] { return file_at(target.first); });
-        if (!request.may_look) {
+        if (request.caller.empty()) {
           return respond([] { return refusal(401, "this needs a viewer's or an operator's pass: run `baton web`"); });
         }
-        boost::asio::post(io, [&controller, path = target.first, query = parse_query(target.second), respond] {
+        const auto call = [&controller, path = target.first, query = parse_query(target.second), respond] {
           answer(controller, path, query, respond);
+        };
+        boost::asio::post(io, [&controller, caller = control::Caller{request.caller}, call] {
+          controller.api().run_for({caller}, call);
         });
       }) {}
 

@@ -19,7 +19,7 @@ namespace baton::monitoring {
 // this is destroyed.
 class WebPage {
  public:
-  WebPage(const std::string& address, const std::filesystem::path& certificates, boost::asio::io_context& io,
+  WebPage(const std::string& address, security::Trust* trust, boost::asio::io_context& io,
           control::Controller& controller);
 
  private:

@@ -1,5 +1,5 @@
 baton_library(baton_security
-  SOURCES authority.cc certificates.cc files.cc identity.cc pass.cc pem.cc
+  SOURCES authority.cc certificates.cc files.cc identity.cc pass.cc pem.cc trust.cc
   USES OpenSSL::Crypto absl::strings CLI11::CLI11)
 
 baton_library(baton_security_grpc

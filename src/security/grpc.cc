@@ -83,6 +83,12 @@ std::shared_ptr<grpc::Channel> connect(const std::string& address, const std::st
   return grpc::CreateCustomChannel(address, credentials, arguments);
 }
 
+std::string_view certificate_of(const grpc::AuthContext* context) {
+  if (context == nullptr) return {};
+  const std::vector<grpc::string_ref> found = context->FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME);
+  return found.size() == 1 ? std::string_view{found[0].data(), found[0].size()} : std::string_view{};
+}
+
 std::optional<Identity> identity_of(const grpc::AuthContext* context) {
   if (context == nullptr || !context->IsPeerAuthenticated()) return std::nullopt;
   // gRPC has already printed the subject, as "CN=NAME,OU=ROLE". Parsing the certificate again costs more than a call.

@@ -30,6 +30,9 @@ std::shared_ptr<grpc::Channel> connect(const std::string& address, const std::st
                                        const std::shared_ptr<grpc::ChannelCredentials>& credentials,
                                        grpc::ChannelArguments arguments = {});
 
+// The other end's certificate, as PEM, for as long as `context` lives. Empty without TLS.
+std::string_view certificate_of(const grpc::AuthContext* context);
+
 // Nothing if the connection has no TLS, or the certificate names no role.
 std::optional<Identity> identity_of(const grpc::AuthContext* context);
 

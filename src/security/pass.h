@@ -8,17 +8,17 @@
 #include <optional>
 #include <string>
 
-#include "security/certificates.h"
+#include "security/trust.h"
 
 namespace baton::security {
-
-using WallTime = std::chrono::system_clock::time_point;
 
 inline constexpr std::chrono::days kLongestPass{7};
 
 struct Pass {
   Identity holder;
   WallTime expires_at;
+  // The holder's, as PEM.
+  std::string certificate;
 };
 
 // The text is safe in a URL. Throws std::runtime_error.

@@ -52,6 +52,16 @@ Certificate parse_certificate(std::string_view pem) {
   return certificate;
 }
 
+std::vector<Certificate> parse_certificates(std::string_view pem) {
+  const Buffer buffer = reading(pem);
+  std::vector<Certificate> certificates;
+  while (X509* next = PEM_read_bio_X509(buffer.get(), nullptr, nullptr, nullptr)) certificates.emplace_back(next);
+  const bool read_to_the_end = ERR_GET_REASON(ERR_peek_last_error()) == PEM_R_NO_START_LINE;
+  require(read_to_the_end && !certificates.empty(), "parse the authority");
+  ERR_clear_error();
+  return certificates;
+}
+
 std::string to_pem(const Key& key) {
   const Buffer buffer = writing();
   const EC_KEY* pair = EVP_PKEY_get0_EC_KEY(key.get());
@@ -60,8 +70,12 @@ std::string to_pem(const Key& key) {
 }
 
 std::string to_pem(const Certificate& certificate) {
+  return to_pem(certificate.get());
+}
+
+std::string to_pem(X509* certificate) {
   const Buffer buffer = writing();
-  require(PEM_write_bio_X509(buffer.get(), certificate.get()), "encode a certificate");
+  require(PEM_write_bio_X509(buffer.get(), certificate), "encode a certificate");
   return contents(buffer);
 }
 

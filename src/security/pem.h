@@ -7,6 +7,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace baton::security {
 
@@ -31,7 +32,10 @@ Key generate_key();
 
 Key parse_key(std::string_view pem);
 Certificate parse_certificate(std::string_view pem);
+// One or more, as in a ca.crt while one authority replaces another.
+std::vector<Certificate> parse_certificates(std::string_view pem);
 std::string to_pem(const Key& key);
 std::string to_pem(const Certificate& certificate);
+std::string to_pem(X509* certificate);
 
 }  // namespace baton::security

@@ -19,6 +19,13 @@ constexpr size_t kMostPassedOver = 512;
 constexpr Duration kQueueTimeout = 2s;
 constexpr Duration kCallTimeout = 3s;
 
+// etcd says these before it proposes anything. The second comes from its gRPC server, which measures a request first.
+bool is_rejection(const grpc::Status& status) {
+  return status.error_code() == grpc::StatusCode::INVALID_ARGUMENT ||
+         (status.error_code() == grpc::StatusCode::RESOURCE_EXHAUSTED &&
+          status.error_message().starts_with("grpc: received message larger than max"));
+}
+
 }  // namespace
 
 void Committer::enqueue(Transaction transaction, std::function<void(Outcome)> done) {
@@ -95,8 +102,9 @@ void Committer::send(Batch batch) {
 
 void Committer::on_response(Batch batch, const grpc::Status& status, etcdserverpb::TxnResponse& response) {
   const size_t count = batch.transactions.size();
-  // etcd says this before it proposes anything. Sent one by one, only the malformed transaction fails.
-  if (status.error_code() == grpc::StatusCode::INVALID_ARGUMENT && count > 1) {
+  // Sent one by one, only the transaction that is at fault fails.
+  const bool rejected = is_rejection(status);
+  if (rejected && count > 1) {
     for (Pending& pending : batch.transactions) pending.suspect = true;
     queue_.splice(queue_.begin(), batch.transactions);
     return;
@@ -108,7 +116,7 @@ void Committer::on_response(Batch batch, const grpc::Status& status, etcdserverp
   }
   int position = 0;
   for (const Pending& pending : batch.transactions) {
-    pending.done(answered ? take_outcome(response, position++) : Outcome{});
+    pending.done(answered ? take_outcome(response, position++) : Outcome{.rejected = rejected});
   }
 }
 

@@ -53,6 +53,8 @@ struct Outcome {
   Revision revision = 0;
   // What all the reads found, in their order.
   std::vector<Entry> entries;
+  // With kUnknown: the store turned it away as too large or malformed, and would do so again.
+  bool rejected = false;
 };
 
 // Callbacks run on the caller's one thread, and never before the method returns.

@@ -43,3 +43,19 @@ tests:
           - { labels: '{alertname="BatonMigrationsFailing"}', value: 1 }
           - { labels: '{alertname="BatonDrainStuck"}', value: 1 }
           - { labels: '{alertname="BatonHostsUnreachable"}', value: 1 }
+
+  - name: certificates near their end, where people's may be short on purpose
+    interval: 1m
+    input_series:
+      - { series: 'baton_certificate_remaining_seconds{of="own"}', values: "20000000x60" }
+      - { series: 'baton_certificate_remaining_seconds{of="operator"}', values: "3600x60" }
+      - { series: 'baton_certificate_remaining_seconds{of="authority"}', values: "1000000x60" }
+      - { series: 'baton_certificate_remaining_seconds{of="host",instance="a"}', values: "20000000x60" }
+      - { series: 'baton_certificate_remaining_seconds{of="host",instance="b"}', values: "80000x60" }
+    promql_expr_test:
+      - expr: count by (alertname, of) (ALERTS{alertstate="firing",alertname=~"BatonCertificate.*"})
+        eval_time: 60m
+        exp_samples:
+          - { labels: '{alertname="BatonCertificateExpiring",of="authority"}', value: 1 }
+          - { labels: '{alertname="BatonCertificateExpiring",of="host"}', value: 1 }
+          - { labels: '{alertname="BatonCertificateAboutToExpire",of="host"}', value: 1 }

@@ -80,6 +80,11 @@ TEST_F(EtcdStoreTest, AMalformedTransactionDoesNotFailItsBatch) {
                           Field(&Outcome::kind, kCommitted)));
 }
 
+TEST_F(EtcdStoreTest, ATransactionThatIsTooLargeIsRejectedForGoodAndAlone) {
+  EXPECT_THAT(client_.commit_all({put("a"), put("huge", std::string(10 << 20, 'x'))}),
+              ElementsAre(Field(&Outcome::kind, kCommitted), Field(&Outcome::rejected, true)));
+}
+
 TEST_F(EtcdStoreTest, WithNoStoreTheOutcomeIsUnknown) {
   cluster_.kill_all();
   EXPECT_EQ(client_.commit_all({put("a")})[0].kind, kUnknown);

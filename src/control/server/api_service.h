@@ -1,4 +1,4 @@
-// Serves proto/baton/v1/api.proto: checks the caller's role, and passes the call to the core thread.
+// Serves proto/baton/v1/api.proto: checks the caller's role and limits, and passes the call to the core thread.
 #pragma once
 
 #include "baton/v1/api.grpc.pb.h"
@@ -8,74 +8,115 @@
 
 namespace baton::control {
 
-class ApiService final : public v1::Baton::CallbackService {
+// One unary call, from its admission until its response has been sent. It holds its part of the caller's account.
+class UnaryCall final : public grpc::ServerUnaryReactor {
  public:
-  ApiService(CoreThread& core, Api& api, Doorkeeper doorkeeper) : core_(core), api_(api), doorkeeper_(doorkeeper) {}
+  UnaryCall(grpc::CallbackServerContext& context, grpc::ByteBuffer& response)
+      : context_(context), response_(response) {}
 
-#define BATON_SERVE(Call, method, Request, Response)                                               \
-  grpc::ServerUnaryReactor* Call(grpc::CallbackServerContext* context, const v1::Request* request, \
-                                 v1::Response* response) override {                                \
-    return serve(&Api::method, *context, *request, *response);                                     \
-  }
-  BATON_SERVE(GetHost, get_host, GetRequest, Host)
-  BATON_SERVE(ListHosts, list_hosts, ListHostsRequest, ListHostsResponse)
-  BATON_SERVE(FenceHost, fence_host, FenceHostRequest, Host)
-  BATON_SERVE(UndrainHosts, undrain_hosts, UndrainHostsRequest, UndrainHostsResponse)
-  BATON_SERVE(CreateVm, create_vm, CreateVmRequest, Vm)
-  BATON_SERVE(CreateVms, create_vms, CreateVmsRequest, CreateVmsResponse)
-  BATON_SERVE(GetVm, get_vm, GetRequest, Vm)
-  BATON_SERVE(ListVms, list_vms, ListVmsRequest, ListVmsResponse)
-  BATON_SERVE(DeleteVm, delete_vm, ChangeRequest, Vm)
-  BATON_SERVE(StartMigration, start_migration, StartMigrationRequest, Migration)
-  BATON_SERVE(GetMigration, get_migration, GetRequest, Migration)
-  BATON_SERVE(ListMigrations, list_migrations, ListMigrationsRequest, ListMigrationsResponse)
-  BATON_SERVE(CancelMigration, cancel_migration, ChangeRequest, Migration)
-  BATON_SERVE(UpdateMigration, update_migration, UpdateMigrationRequest, Migration)
-  BATON_SERVE(StartDrain, start_drain, StartDrainRequest, Drain)
-  BATON_SERVE(GetDrain, get_drain, GetRequest, Drain)
-  BATON_SERVE(ListDrains, list_drains, ListDrainsRequest, ListDrainsResponse)
-  BATON_SERVE(PauseDrain, pause_drain, ChangeRequest, Drain)
-  BATON_SERVE(ResumeDrain, resume_drain, ChangeRequest, Drain)
-  BATON_SERVE(CancelDrain, cancel_drain, ChangeRequest, Drain)
-  BATON_SERVE(ListAudit, list_audit, Page, ListAuditResponse)
-#undef BATON_SERVE
+  // Checks the caller and its limits, and parses the request. If it returns false, the call has been answered.
+  bool admit(Doorkeeper& doorkeeper, const CoreThread& core, bool reads, const grpc::ByteBuffer& bytes,
+             google::protobuf::Message& request);
+  const Admitted& caller() const { return caller_; }
 
-  grpc::ServerWriteReactor<v1::Migration>* WatchMigrations(grpc::CallbackServerContext* context,
-                                                           const v1::MigrationFilter* filter) override;
+  // After either, the object may be gone.
+  void respond(const google::protobuf::Message& response);
+  void fail(const absl::Status& status) { Finish(to_grpc(status, context_)); }
 
  private:
+  absl::Status hold(Resource resource, size_t amount);
+  // gRPC would otherwise pass OnDone to another thread.
+  bool InternalInlineable() override { return true; }
+  void OnDone() override { delete this; }
+
+  grpc::CallbackServerContext& context_;
+  grpc::ByteBuffer& response_;
+  Admitted caller_;
+  bool reads_ = false;
+  std::vector<Account::Hold> holds_;
+};
+
+// Requests are taken as bytes, so that the caller and the size are checked before anything is parsed.
+class ApiService final : public v1::Baton::Service {
+ public:
+  ApiService(CoreThread& core, Api& api, Doorkeeper& doorkeeper);
+
+ private:
+  static int index_of(const std::string& call);
+  grpc::ServerWriteReactor<v1::Migration>* watch(grpc::CallbackServerContext& context, const grpc::ByteBuffer& bytes);
+  // The revocations that would cover the caller's certificate or this controller's.
+  std::set<std::string> certificates_in_use(const Admitted& caller);
+
   // A call that takes a Caller changes something, and so is for operators. A viewer may make the others.
-  template <typename Method, typename Request, typename Response>
-  grpc::ServerUnaryReactor* serve(Method method, grpc::CallbackServerContext& context, const Request& request,
-                                  Response& response) {
+  template <typename Request, typename Response, typename Method>
+  void serve(Method method, UnaryCall& call, const grpc::ByteBuffer& bytes) {
     constexpr bool kReads = std::is_invocable_v<Method, Api&, Request, Reply<Response>>;
-    grpc::ServerUnaryReactor* reactor = context.DefaultReactor();
-    const absl::StatusOr<Caller> caller = admit(context, kReads);
-    if (!caller.ok()) {
-      reactor->Finish(to_grpc(caller.status(), context));
-      return reactor;
-    }
-    // Sent from the core thread, so that it does not wait behind a round of heartbeats.
-    Reply<Response> reply = [reactor, &context, &response](absl::StatusOr<Response> result) {
-      if (result.ok()) response = std::move(*result);
-      reactor->Finish(to_grpc(result.status(), context));
-    };
-    core_.run([this, method, caller = *caller, request, reply = std::move(reply)]() mutable {
+    Request request;
+    if (!call.admit(doorkeeper_, core_, kReads, bytes, request)) return;
+    const Caller caller = caller_of(call.caller().identity);
+    auto step = [this, method, caller, &call, request = std::move(request)]() mutable {
+      // Sent from the core thread, so that it does not wait behind a round of heartbeats.
+      Reply<Response> reply = [&call](const absl::StatusOr<Response>& result) {
+        result.ok() ? call.respond(*result) : call.fail(result.status());
+      };
       // With UBSan, GCC 12 miscompiles `.*` here.
       if constexpr (kReads) {
         std::invoke(method, api_, std::move(request), std::move(reply));
+      } else if constexpr (std::is_same_v<Request, v1::RevokeCertificateRequest>) {
+        std::invoke(method, api_, caller, certificates_in_use(call.caller()), std::move(request), std::move(reply));
       } else {
         std::invoke(method, api_, caller, std::move(request), std::move(reply));
       }
+    };
+    core_.run([this, principal = doorkeeper_.principal_of(call.caller()), step = std::move(step)]() mutable {
+      api_.run_for(std::move(principal), std::move(step));
     });
-    return reactor;
   }
 
-  absl::StatusOr<Caller> admit(const grpc::CallbackServerContext& context, bool reads) const;
+  template <typename Request, typename Response, typename Method>
+  void add(const std::string& name, Method method) {
+    const auto handle = [this, method](grpc::CallbackServerContext* context, const grpc::ByteBuffer* request,
+                                       grpc::ByteBuffer* response) {
+      auto* call = new UnaryCall(*context, *response);
+      serve<Request, Response>(method, *call, *request);
+      return call;
+    };
+    MarkMethodRawCallback(index_of(name),
+                          new grpc::internal::CallbackUnaryHandler<grpc::ByteBuffer, grpc::ByteBuffer>(handle));
+  }
+
+  void add_unary_calls() {
+#define BATON_SERVE(Call, method, Request, Response) add<v1::Request, v1::Response>(#Call, &Api::method);
+    BATON_SERVE(GetHost, get_host, GetRequest, Host)
+    BATON_SERVE(ListHosts, list_hosts, ListHostsRequest, ListHostsResponse)
+    BATON_SERVE(FenceHost, fence_host, FenceHostRequest, Host)
+    BATON_SERVE(UndrainHosts, undrain_hosts, UndrainHostsRequest, UndrainHostsResponse)
+    BATON_SERVE(CreateVm, create_vm, CreateVmRequest, Vm)
+    BATON_SERVE(CreateVms, create_vms, CreateVmsRequest, CreateVmsResponse)
+    BATON_SERVE(GetVm, get_vm, GetRequest, Vm)
+    BATON_SERVE(ListVms, list_vms, ListVmsRequest, ListVmsResponse)
+    BATON_SERVE(DeleteVm, delete_vm, ChangeRequest, Vm)
+    BATON_SERVE(StartMigration, start_migration, StartMigrationRequest, Migration)
+    BATON_SERVE(GetMigration, get_migration, GetRequest, Migration)
+    BATON_SERVE(ListMigrations, list_migrations, ListMigrationsRequest, ListMigrationsResponse)
+    BATON_SERVE(CancelMigration, cancel_migration, ChangeRequest, Migration)
+    BATON_SERVE(UpdateMigration, update_migration, UpdateMigrationRequest, Migration)
+    BATON_SERVE(StartDrain, start_drain, StartDrainRequest, Drain)
+    BATON_SERVE(GetDrain, get_drain, GetRequest, Drain)
+    BATON_SERVE(ListDrains, list_drains, ListDrainsRequest, ListDrainsResponse)
+    BATON_SERVE(PauseDrain, pause_drain, ChangeRequest, Drain)
+    BATON_SERVE(ResumeDrain, resume_drain, ChangeRequest, Drain)
+    BATON_SERVE(CancelDrain, cancel_drain, ChangeRequest, Drain)
+    BATON_SERVE(RevokeCertificate, revoke_certificate, RevokeCertificateRequest, Revocation)
+    BATON_SERVE(LiftRevocation, lift_revocation, ChangeRequest, Revocation)
+    BATON_SERVE(ListRevocations, list_revocations, Page, ListRevocationsResponse)
+    BATON_SERVE(ListAudit, list_audit, Page, ListAuditResponse)
+#undef BATON_SERVE
+  }
 
   CoreThread& core_;
   Api& api_;
-  const Doorkeeper doorkeeper_;
+  Doorkeeper& doorkeeper_;
   std::atomic<uint64_t> watches_ = 0;
 };
 

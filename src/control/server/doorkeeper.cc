@@ -3,21 +3,59 @@
 
 #include <absl/strings/cord.h>
 #include <fmt/core.h>
+#include <grpcpp/impl/codegen/proto_utils.h>
 
 #include <algorithm>
 
+#include "control/bounds.h"
 #include "security/grpc.h"
 
 namespace baton::control {
 
-absl::StatusOr<security::Identity> Doorkeeper::admit(const grpc::CallbackServerContext& context,
-                                                     std::initializer_list<security::Role> roles) const {
-  if (!tls_) return security::Identity{*roles.begin(), ""};
-  const std::optional<security::Identity> identity = security::identity_of(context.auth_context().get());
-  if (!identity) return absl::UnauthenticatedError("the certificate names no role; make one with `baton certs`");
-  if (std::ranges::count(roles, identity->role) > 0) return *identity;
+Doorkeeper::Doorkeeper(const std::filesystem::path& certificates) {
+  if (certificates.empty()) return;
+  trust_ = std::make_unique<security::Trust>(certificates);
+  connections_ = std::make_unique<Connections>(*trust_);
+}
+
+absl::StatusOr<Admitted> Doorkeeper::admit(const grpc::CallbackServerContext& context,
+                                           std::initializer_list<security::Role> roles, Bytes received) {
+  if (!trust_) {
+    const security::Identity nobody{*roles.begin(), ""};
+    return Admitted{.identity = nobody, .account = accounts_.of(nobody)};
+  }
+  const auto [connection, certificate] =
+      connections_->identify(context.peer(), security::certificate_of(context.auth_context().get()));
+  Connections::on_message(connection.get(), received);
+  if (!certificate) return absl::UnauthenticatedError("the certificate names no role; make one with `baton certs`");
+  if (const std::string why = trust_->objection_to(*certificate); !why.empty()) return absl::UnauthenticatedError(why);
+  const security::Identity& identity = certificate->identity;
+  if (std::ranges::count(roles, identity.role) > 0) {
+    return Admitted{identity, certificate, connection, accounts_.of(identity)};
+  }
   return absl::PermissionDeniedError(fmt::format("{} may not make this call; it takes a certificate with the role {}",
-                                                 to_string(*identity), to_string(*roles.begin())));
+                                                 to_string(identity), to_string(*roles.begin())));
+}
+
+Principal Doorkeeper::principal_of(const Admitted& caller) const {
+  if (!caller.certificate) return {caller_of(caller.identity)};
+  return {caller_of(caller.identity), [this, certificate = caller.certificate] {
+            const std::string why = trust_->objection_to(*certificate);
+            return why.empty() ? absl::OkStatus() : absl::UnauthenticatedError(why);
+          }};
+}
+
+absl::Status parse_bounded(const grpc::ByteBuffer& bytes, Bytes largest, google::protobuf::Message& message) {
+  if (Bytes{bytes.Length()} > largest) {
+    return absl::InvalidArgumentError(fmt::format("this {} takes {} bytes; it may take {} at most",
+                                                  message.GetTypeName(), bytes.Length(), largest.count()));
+  }
+  // Parsing empties the buffer that it is given. A copy shares the bytes.
+  grpc::ByteBuffer copy{bytes};
+  if (!grpc::SerializationTraits<google::protobuf::Message>::Deserialize(&copy, &message).ok()) {
+    return absl::InternalError("the bytes that came are not a " + message.GetTypeName());
+  }
+  return enforce_bounds(message);
 }
 
 Caller caller_of(const security::Identity& identity) {

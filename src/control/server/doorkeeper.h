@@ -2,27 +2,49 @@
 #pragma once
 
 #include <grpcpp/server_context.h>
+#include <grpcpp/support/byte_buffer.h>
 
 #include <initializer_list>
 
 #include "control/api.h"
-#include "security/identity.h"
+#include "control/server/accounts.h"
+#include "control/server/connections.h"
 
 namespace baton::control {
 
+// A caller that may make its call.
+struct Admitted {
+  // With an empty name, and no certificate or connection, if there is no TLS.
+  security::Identity identity;
+  std::shared_ptr<const security::PeerCertificate> certificate;
+  std::shared_ptr<Connections::Connection> connection;
+  std::shared_ptr<Account> account;
+};
+
 class Doorkeeper {
  public:
-  // Without TLS, everyone may do everything.
-  explicit Doorkeeper(bool tls) : tls_(tls) {}
+  // With no `certificates` there is no TLS, and everyone may do everything.
+  explicit Doorkeeper(const std::filesystem::path& certificates);
 
-  // The caller, with an empty name if there is no TLS. It must have one of the roles, the first of which is named
-  // in a refusal.
-  absl::StatusOr<security::Identity> admit(const grpc::CallbackServerContext& context,
-                                           std::initializer_list<security::Role> roles) const;
+  // The caller must have one of the roles, the first of which is named in a refusal. `received` is the size of the
+  // request, if it has arrived.
+  absl::StatusOr<Admitted> admit(const grpc::CallbackServerContext& context,
+                                 std::initializer_list<security::Role> roles, Bytes received = {});
+
+  Principal principal_of(const Admitted& caller) const;
+
+  // Both are null without TLS.
+  security::Trust* trust() { return trust_.get(); }
+  Connections* connections() { return connections_.get(); }
 
  private:
-  bool tls_;
+  std::unique_ptr<security::Trust> trust_;
+  std::unique_ptr<Connections> connections_;
+  Accounts accounts_;
 };
+
+// Parses a message from outside, and enforces its bounds. The size is checked first, since parsing can multiply it.
+absl::Status parse_bounded(const grpc::ByteBuffer& bytes, Bytes largest, google::protobuf::Message& message);
 
 Caller caller_of(const security::Identity& identity);
 grpc::Status to_grpc(const absl::Status& status);

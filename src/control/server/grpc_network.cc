@@ -1,6 +1,8 @@
-// Lets a host act only as itself, and holds back one that sends faster than the core can listen.
+// Lets a host act only as itself, and holds back one that sends faster than the core can listen or than its
+// account allows.
 #include "control/server/grpc_network.h"
 
+#include "base/log.h"
 #include "control/server/outbox.h"
 #include "control/validation.h"
 #include "security/grpc.h"
@@ -8,25 +10,57 @@
 namespace baton::control {
 namespace {
 
-constexpr size_t kMostQueued = 20'000;
 constexpr int kMostUnheard = 64;
 constexpr Duration kHelloWithin = 10s;
 constexpr int kMostGossipInFlight = 32;
 constexpr Duration kGossipGoesStale = 1s;
 
-using HostReactor = grpc::ServerBidiReactor<cluster::HostMessage, cluster::ControllerMessage>;
+// How often a controller whose certificate was refused is called again, to see whether it has a new one.
+constexpr Duration kRedialEvery = 2s;
+
+// A heartbeat with news of 10,000 VMs fits.
+constexpr Bytes kLargestHostMessage = 4_MiB;
+// What a message costs a host's account beyond its size. At 4 MiB/s, these allow 8 registrations, 2,000 changes or
+// 16,000 other messages a second.
+constexpr Bytes kHelloCost = 512_KiB;
+constexpr Bytes kChangeCost = 2_KiB;
+constexpr Bytes kMessageCost{256};
+
+Bytes cost_of(const cluster::HostMessage& message) {
+  if (message.has_hello()) return kHelloCost;
+  return message.has_change() ? kChangeCost : kMessageCost;
+}
 
 }  // namespace
 
 class GrpcNetwork::HostStream final : public Outbox<HostReactor, cluster::ControllerMessage> {
  public:
-  // `host` is empty without TLS.
-  HostStream(GrpcNetwork& network, std::string host)
-      : Outbox(network.core_, kMostQueued), network_(network), id_(++network.sessions_), host_(std::move(host)) {}
+  HostStream(GrpcNetwork& network, const Admitted& host)
+      : Outbox(network.core_, host.account),
+        network_(network),
+        id_(++network.sessions_),
+        host_(host.identity.name),
+        connection_(host.connection) {}
 
   void begin() {
+    auto hold = account_->hold(Resource::kStreams);
+    if (!hold.ok()) return end(to_grpc(hold.status()));
+    hold_ = *std::move(hold);
     core_.run([self = self()] { self->enrol(); });
-    StartRead(&incoming_);
+    const Duration debt = account_->charge({}, core_.now());
+    debt == Duration::zero() ? read_next() : core_.run([self = self(), debt] { self->read_after(debt); });
+  }
+
+  // On the core thread.
+  void relay(cluster::ControllerMessage message) {
+    // A small change can have a whole record written to the store, and a journal read from it.
+    if (message.has_change()) account_->charge(Bytes{message.ByteSizeLong()}, core_.now());
+    // Before its Welcome, this controller's mirror may be behind what the host already knows.
+    if (message.has_welcome() || (revoked_ && revoked_ != network_.revoked_)) {
+      revoked_ = network_.revoked_;
+      *message.mutable_revoked() = *revoked_;
+    }
+    send(std::move(message));
   }
 
  private:
@@ -42,10 +76,24 @@ class GrpcNetwork::HostStream final : public Outbox<HostReactor, cluster::Contro
 
   void OnReadDone(bool ok) override {
     if (!ok) return end(grpc::Status::OK);
-    if (const absl::Status status = check(incoming_); !status.ok()) return end(to_grpc(status));
+    const Bytes size{incoming_.Length()};
+    Connections::on_message(connection_.get(), size);
+    cluster::HostMessage message;
+    absl::Status status = parse_bounded(incoming_, kLargestHostMessage, message);
+    incoming_.Clear();
+    if (status.ok()) status = check(message);
+    // A refusal costs as much as a Hello, so that a host cannot fill the log with them.
+    const Duration debt = account_->charge(size + (status.ok() ? cost_of(message) : kHelloCost), core_.now());
+    if (!status.ok()) {
+      log::warning("refused a host's message", {{"host", host_}, {"why", std::string{status.message()}}});
+      return end(to_grpc(status));
+    }
     greeted_ = true;
-    const bool hold = ++unheard_ >= kMostUnheard;
-    core_.run([self = self(), message = std::move(incoming_), hold] { self->deliver(message, hold); });
+    const bool hold = ++unheard_ >= kMostUnheard || debt > Duration::zero();
+    core_.run([self = self(), message = std::move(message), hold, debt] {
+      self->deliver(message);
+      if (hold) self->read_after(debt);
+    });
     if (!hold) read_next();
   }
 
@@ -58,11 +106,16 @@ class GrpcNetwork::HostStream final : public Outbox<HostReactor, cluster::Contro
     return validate(message.hello().spec());
   }
 
-  void deliver(const cluster::HostMessage& message, bool held) {
+  void deliver(const cluster::HostMessage& message) {
     --unheard_;
     hello_timer_.reset();
     if (network_.streams_.contains(id_)) network_.controller_->on_host_message(id_, message);
-    if (held) read_next();
+  }
+
+  void read_after(Duration debt) {
+    if (debt == Duration::zero()) return read_next();
+    const auto timer = std::make_shared<boost::asio::steady_timer>(core_.io(), debt);
+    timer->async_wait([self = self(), timer](const boost::system::error_code&) { self->read_next(); });
   }
 
   void read_next() {
@@ -78,45 +131,71 @@ class GrpcNetwork::HostStream final : public Outbox<HostReactor, cluster::Contro
 
   GrpcNetwork& network_;
   const SessionId id_;
+  // Empty without TLS.
   const std::string host_;
-  cluster::HostMessage incoming_;
+  const std::shared_ptr<Connections::Connection> connection_;
+  Account::Hold hold_;
+  grpc::ByteBuffer incoming_;
+  // As the host was last told; null until its Welcome.
+  std::shared_ptr<const cluster::Revoked> revoked_;
   bool greeted_ = false;
   std::atomic<int> unheard_ = 0;
   std::optional<boost::asio::steady_timer> hello_timer_;
 };
 
-GrpcNetwork::GrpcNetwork(CoreThread& core, store::Calls& calls, Doorkeeper doorkeeper,
-                         std::shared_ptr<grpc::ChannelCredentials> credentials)
-    : core_(core), calls_(calls), doorkeeper_(doorkeeper), credentials_(std::move(credentials)) {}
+GrpcNetwork::GrpcNetwork(CoreThread& core, store::Calls& calls, Doorkeeper& doorkeeper)
+    : core_(core), calls_(calls), doorkeeper_(doorkeeper) {
+  constexpr int kAttach = 0;
+  MarkMethodRawCallback(kAttach, new grpc::internal::CallbackBidiHandler<grpc::ByteBuffer, cluster::ControllerMessage>(
+                                     [this](grpc::CallbackServerContext* context) { return attach(*context); }));
+}
 
-HostReactor* GrpcNetwork::Attach(grpc::CallbackServerContext* context) {
-  const auto identity = doorkeeper_.admit(*context, {security::Role::kHost});
-  const auto stream = std::make_shared<HostStream>(*this, identity.ok() ? identity->name : "");
+GrpcNetwork::HostReactor* GrpcNetwork::attach(const grpc::CallbackServerContext& context) {
+  const absl::StatusOr<Admitted> host = doorkeeper_.admit(context, {security::Role::kHost});
+  const auto stream = std::make_shared<HostStream>(*this, host.value_or(Admitted{}));
   HostReactor* reactor = stream->release();
-  identity.ok() ? stream->begin() : stream->end(to_grpc(identity.status()));
+  host.ok() ? stream->begin() : stream->end(to_grpc(host.status()));
   return reactor;
 }
 
+void GrpcNetwork::set_revoked(const std::set<std::string>& names) {
+  if (doorkeeper_.trust()) doorkeeper_.trust()->set_revoked(names);
+  auto revoked = std::make_shared<cluster::Revoked>();
+  for (const std::string& name : names) {
+    if (name.starts_with("host:") || name.starts_with("controller:")) revoked->add_names(name);
+  }
+  if (!std::ranges::equal(revoked->names(), revoked_->names())) revoked_ = std::move(revoked);
+}
+
 void GrpcNetwork::send(SessionId session, cluster::ControllerMessage message) {
-  if (const auto stream = streams_.find(session); stream != streams_.end()) stream->second->send(std::move(message));
+  if (const auto stream = streams_.find(session); stream != streams_.end()) stream->second->relay(std::move(message));
 }
 
 void GrpcNetwork::hang_up(SessionId session) {
   if (const auto stream = streams_.extract(session)) stream.mapped()->end(grpc::Status::OK);
 }
 
+void GrpcNetwork::dial(Route& route, const std::string& address) {
+  grpc::ChannelArguments arguments;
+  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 200);
+  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 500);
+  // TCP's own backoff would keep a connection silent long after a partition has healed.
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, 2000);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 2000);
+  if (doorkeeper_.trust()) route.own = doorkeeper_.trust()->own();
+  const auto credentials =
+      route.own ? security::static_client_credentials(route.own->files) : grpc::InsecureChannelCredentials();
+  route.stub =
+      cluster::Colleague::NewStub(security::connect(address, security::kControllerName, credentials, arguments));
+  route.dialled_at = core_.now();
+}
+
 void GrpcNetwork::gossip(const std::string& address, const cluster::Gossip& gossip) {
   Route& route = routes_[address];
-  if (!route.stub) {
-    grpc::ChannelArguments arguments;
-    arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 200);
-    arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 500);
-    // TCP's own backoff would keep a connection silent long after a partition has healed.
-    arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, 2000);
-    arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 2000);
-    route.stub =
-        cluster::Colleague::NewStub(security::connect(address, security::kControllerName, credentials_, arguments));
-  }
+  const security::Trust* trust = doorkeeper_.trust();
+  const bool refused = route.peer && !trust->objection_to(*route.peer).empty();
+  if (refused && core_.now() < route.dialled_at + kRedialEvery) return;
+  if (!route.stub || refused || (trust && trust->own() != route.own)) dial(route, address);
   if (route.in_flight >= kMostGossipInFlight) return;
   ++route.in_flight;
 
@@ -130,16 +209,24 @@ void GrpcNetwork::gossip(const std::string& address, const cluster::Gossip& goss
   call->context->set_deadline(std::chrono::system_clock::now() + kGossipGoesStale);
   // gRPC drives a reconnection promptly only while a call is waiting for it.
   call->context->set_wait_for_ready(true);
-  void* done = calls_.tag(call->context, [&route, call](bool) { --route.in_flight; });
-  core_.hand_off([&stub = *route.stub, &queue = calls_.queue(), call, gossip, done] {
-    call->reader = stub.AsyncTell(call->context.get(), gossip, &queue);
-    call->reader->Finish(&call->told, &call->status, done);
+  void* done = calls_.tag(call->context, [&route, call, trust](bool) {
+    --route.in_flight;
+    if (!trust || !call->status.ok()) return;
+    const auto other_end = call->context->auth_context();
+    const std::string_view pem = security::certificate_of(other_end.get());
+    if (!route.peer || route.peer->pem != pem) route.peer = trust->track(std::string{pem});
   });
+  // One that was refused is told nothing until it has shown a good certificate.
+  core_.hand_off(
+      [stub = route.stub, &queue = calls_.queue(), call, gossip = refused ? cluster::Gossip{} : gossip, done] {
+        call->reader = stub->AsyncTell(call->context.get(), gossip, &queue);
+        call->reader->Finish(&call->told, &call->status, done);
+      });
 }
 
 grpc::ServerUnaryReactor* ColleagueService::Tell(grpc::CallbackServerContext* context, const cluster::Gossip* gossip,
                                                  cluster::Told* /*told*/) {
-  const auto identity = doorkeeper_.admit(*context, {security::Role::kController});
+  const auto identity = doorkeeper_.admit(*context, {security::Role::kController}, Bytes{gossip->ByteSizeLong()});
   if (identity.ok() && !core_.overloaded()) core_.run([this, gossip = *gossip] { controller_.on_gossip(gossip); });
   grpc::ServerUnaryReactor* reactor = context->DefaultReactor();
   reactor->Finish(to_grpc(identity.status()));

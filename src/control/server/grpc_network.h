@@ -14,10 +14,9 @@
 
 namespace baton::control {
 
-class GrpcNetwork final : public Network, public cluster::Cluster::CallbackService {
+class GrpcNetwork final : public Network, public cluster::Cluster::Service {
  public:
-  GrpcNetwork(CoreThread& core, store::Calls& calls, Doorkeeper doorkeeper,
-              std::shared_ptr<grpc::ChannelCredentials> credentials);
+  GrpcNetwork(CoreThread& core, store::Calls& calls, Doorkeeper& doorkeeper);
 
   // Before the server starts.
   void deliver_to(Controller& controller) { controller_ = &controller; }
@@ -25,31 +24,39 @@ class GrpcNetwork final : public Network, public cluster::Cluster::CallbackServi
   void send(SessionId session, cluster::ControllerMessage message) override;
   void hang_up(SessionId session) override;
   void gossip(const std::string& address, const cluster::Gossip& gossip) override;
-
-  grpc::ServerBidiReactor<cluster::HostMessage, cluster::ControllerMessage>* Attach(
-      grpc::CallbackServerContext* context) override;
+  void set_revoked(const std::set<std::string>& names) override;
 
  private:
+  // A host's messages are taken as bytes, so that their size is checked before they are parsed.
+  using HostReactor = grpc::ServerBidiReactor<grpc::ByteBuffer, cluster::ControllerMessage>;
   class HostStream;
   struct Route {
-    std::unique_ptr<cluster::Colleague::Stub> stub;
+    std::shared_ptr<cluster::Colleague::Stub> stub;
     int in_flight = 0;
+    // This controller's certificates when it made the stub, and the other end's. Both are null without TLS.
+    std::shared_ptr<const security::Trust::Own> own;
+    std::shared_ptr<const security::PeerCertificate> peer;
+    Time dialled_at;
   };
+
+  HostReactor* attach(const grpc::CallbackServerContext& context);
+  void dial(Route& route, const std::string& address);
 
   CoreThread& core_;
   store::Calls& calls_;
-  const Doorkeeper doorkeeper_;
-  const std::shared_ptr<grpc::ChannelCredentials> credentials_;
+  Doorkeeper& doorkeeper_;
   Controller* controller_ = nullptr;
   std::atomic<uint64_t> sessions_ = 0;
   // These belong to the core thread.
   std::unordered_map<SessionId, std::shared_ptr<HostStream>> streams_;
   std::map<std::string, Route> routes_;
+  // What hosts need to know of the revocations. It is replaced whenever that changes.
+  std::shared_ptr<const cluster::Revoked> revoked_ = std::make_shared<cluster::Revoked>();
 };
 
 class ColleagueService final : public cluster::Colleague::CallbackService {
  public:
-  ColleagueService(CoreThread& core, Controller& controller, Doorkeeper doorkeeper)
+  ColleagueService(CoreThread& core, Controller& controller, Doorkeeper& doorkeeper)
       : core_(core), controller_(controller), doorkeeper_(doorkeeper) {}
 
   grpc::ServerUnaryReactor* Tell(grpc::CallbackServerContext* context, const cluster::Gossip* gossip,
@@ -58,7 +65,7 @@ class ColleagueService final : public cluster::Colleague::CallbackService {
  private:
   CoreThread& core_;
   Controller& controller_;
-  const Doorkeeper doorkeeper_;
+  Doorkeeper& doorkeeper_;
 };
 
 }  // namespace baton::control

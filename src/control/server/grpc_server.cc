@@ -59,12 +59,13 @@ GrpcServer::GrpcServer(const std::filesystem::path& certificates, std::initializ
 
 // A call to ourselves waits in the same queue as the handshakes, so its answer says that they have moved on.
 // It has a private connection, which need not pass the turnstile. That it is refused does not matter.
-Turnstile::Server GrpcServer::behind_turnstile() {
+Turnstile::Server GrpcServer::behind_turnstile(Connections* connections) {
   std::array<int, 2> ends{};
   BATON_CHECK(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, ends.data()) == 0);
   grpc::AddInsecureChannelFromFd(server_.get(), ends[0]);
   const std::shared_ptr ourselves = cluster::Colleague::NewStub(grpc::CreateInsecureChannelFromFd("self", ends[1]));
-  const auto admit = [this](Descriptor connection) {
+  const auto admit = [this, connections](Descriptor connection) {
+    if (connections) connections->on_accepted(connection.get());
     grpc::experimental::ExternalConnectionAcceptor::NewConnectionParameters parameters;
     parameters.fd = connection.release();
     acceptor_->HandleNewConnection(&parameters);

@@ -5,6 +5,7 @@
 
 #include <filesystem>
 
+#include "control/server/connections.h"
 #include "control/server/turnstile.h"
 
 namespace baton::control {
@@ -16,7 +17,8 @@ class GrpcServer {
 
   grpc::HealthCheckServiceInterface& health() { return *server_->GetHealthCheckService(); }
   // The server must outlive the turnstile.
-  Turnstile::Server behind_turnstile();
+  // `connections` may be null.
+  Turnstile::Server behind_turnstile(Connections* connections);
 
  private:
   std::unique_ptr<grpc::experimental::ExternalConnectionAcceptor> acceptor_;

@@ -77,6 +77,53 @@ class Recorder final : public monitoring::Metrics {
   }
 };
 
+// Keeps the metrics of certificates' expiry fresh, and logs whose is the first to go, which no label says.
+class ExpiryMonitor {
+ public:
+  ExpiryMonitor(boost::asio::io_context& io, Doorkeeper& doorkeeper, const std::filesystem::path& store_certs,
+                monitoring::Metrics& metrics)
+      : doorkeeper_(doorkeeper), store_(store_certs), metrics_(metrics), timer_(io) {
+    update();
+  }
+
+ private:
+  // As in the alert.
+  static constexpr std::chrono::days kWarnWithin{14};
+  static constexpr Duration kWarnEvery = 10min;
+
+  void update() {
+    store_.refresh();
+    const auto own = doorkeeper_.trust()->own();
+    const auto store = store_.own();
+    std::map<std::string, security::WallTime> expiries{{"own", own->certificate.expires_at},
+                                                       {"authority", own->authority_expires_at},
+                                                       {"store_client", store->certificate.expires_at},
+                                                       {"store_authority", store->authority_expires_at}};
+    for (const auto& [role, certificate] : doorkeeper_.connections()->expiries()) {
+      expiries[std::string{to_string(role)}] = certificate.expires_at;
+      warn_if_due(certificate);
+    }
+    metrics_.set_expiries(expiries);
+    timer_.expires_after(1s);
+    timer_.async_wait([this](const boost::system::error_code&) { update(); });
+  }
+
+  void warn_if_due(const security::CertificateSummary& certificate) {
+    const auto left = certificate.expires_at - std::chrono::system_clock::now();
+    Time& next = next_warning_[certificate.identity.role];
+    if (left > kWarnWithin || Time::clock::now() < next) return;
+    next = Time::clock::now() + kWarnEvery;
+    log::warning("a certificate expires soon",
+                 {{"certificate", revocation_names(certificate)[1]}, {"in", to_string(left)}});
+  }
+
+  Doorkeeper& doorkeeper_;
+  security::Trust store_;
+  monitoring::Metrics& metrics_;
+  boost::asio::steady_timer timer_;
+  std::map<security::Role, Time> next_warning_;
+};
+
 void keep_updating(monitoring::Metrics& metrics, const Controller& controller, boost::asio::steady_timer& timer) {
   metrics.update(controller.stats());
   timer.expires_after(1s);
@@ -93,9 +140,9 @@ void keep_updating(monitoring::Metrics& metrics, const Controller& controller, b
     health->SetServingStatus(true);
     log::info("serving", {{"address", flags.listen}});
   });
-  const Doorkeeper doorkeeper(!flags.security.directory().empty());
+  Doorkeeper doorkeeper(flags.security.directory());
   store::EtcdStore store(core.io(), {.members = flags.store, .certificates = flags.store_certs});
-  GrpcNetwork network(core, store.calls(), doorkeeper, security::client_credentials(flags.security.directory()));
+  GrpcNetwork network(core, store.calls(), doorkeeper);
   Recorder recorder(flags.metrics);
   controller.emplace(flags.options, Ports{core, store, network, recorder});
   network.deliver_to(*controller);
@@ -107,12 +154,15 @@ void keep_updating(monitoring::Metrics& metrics, const Controller& controller, b
   health->SetServingStatus(v1::Baton::service_full_name(), false);
   health->SetServingStatus(false);
   Turnstile turnstile(flags.listen);
-  turnstile.open(server.behind_turnstile());
+  turnstile.open(server.behind_turnstile(doorkeeper.connections()));
 
   std::optional<monitoring::WebPage> page;
-  if (!flags.web.empty()) page.emplace(flags.web, flags.security.directory(), core.io(), *controller);
+  if (!flags.web.empty()) page.emplace(flags.web, doorkeeper.trust(), core.io(), *controller);
   boost::asio::steady_timer metrics_timer(core.io());
   if (!flags.metrics.empty()) keep_updating(recorder, *controller, metrics_timer);
+
+  std::optional<ExpiryMonitor> expiry;
+  if (doorkeeper.trust()) expiry.emplace(core.io(), doorkeeper, flags.store_certs, recorder);
 
   boost::asio::signal_set signals(core.io(), SIGINT, SIGTERM);
   signals.async_wait([&](const boost::system::error_code&, int) { core.io().stop(); });

@@ -1,4 +1,5 @@
-// The sending side of a server's stream: a bounded queue in front of gRPC's one write at a time.
+// The sending side of a server's stream: a queue in front of gRPC's one write at a time, which counts towards the
+// bytes that its caller may hold.
 #pragma once
 
 #include <grpcpp/server_context.h>
@@ -8,6 +9,7 @@
 #include <mutex>
 #include <optional>
 
+#include "control/server/accounts.h"
 #include "control/server/core_thread.h"
 
 namespace baton::control {
@@ -20,10 +22,10 @@ class Outbox : public Reactor, public std::enable_shared_from_this<Outbox<Reacto
   void send(Message message) {
     const std::lock_guard lock(mutex_);
     if (ending_) return;
-    if (queue_.size() < most_queued_) {
-      queue_.push_back(std::move(message));
+    if (auto hold = account_->hold(Resource::kBytes, sizeof message + message.ByteSizeLong()); hold.ok()) {
+      queue_.push_back({std::move(message), *std::move(hold)});
     } else {
-      queue_.resize(1);  // The first is being written.
+      if (!queue_.empty()) queue_.resize(1);  // The first is being written.
       ending_ = {grpc::StatusCode::RESOURCE_EXHAUSTED, "the stream was not being read fast enough; open it again"};
     }
     wake();
@@ -43,7 +45,8 @@ class Outbox : public Reactor, public std::enable_shared_from_this<Outbox<Reacto
   }
 
  protected:
-  Outbox(CoreThread& core, size_t most_queued) : core_(core), most_queued_(most_queued) {}
+  // `account` may be null for a stream that is only ended.
+  Outbox(CoreThread& core, std::shared_ptr<Account> account) : core_(core), account_(std::move(account)) {}
 
   // Runs `operation`, and keeps the stream from finishing meanwhile, unless it is ending.
   void unless_ending(auto operation) {
@@ -53,6 +56,7 @@ class Outbox : public Reactor, public std::enable_shared_from_this<Outbox<Reacto
   virtual void on_over() = 0;
 
   CoreThread& core_;
+  const std::shared_ptr<Account> account_;
 
  private:
   void wake() {
@@ -62,7 +66,7 @@ class Outbox : public Reactor, public std::enable_shared_from_this<Outbox<Reacto
   void write_next() {
     std::unique_lock lock(mutex_);
     if (!queue_.empty()) {
-      const Message* next = &queue_.front();
+      const Message* next = &queue_.front().first;
       lock.unlock();
       this->StartWrite(next);
     } else if (ending_) {
@@ -90,9 +94,8 @@ class Outbox : public Reactor, public std::enable_shared_from_this<Outbox<Reacto
     on_over();
   }
 
-  const size_t most_queued_;
   std::recursive_mutex mutex_;
-  std::deque<Message> queue_;
+  std::deque<std::pair<Message, Account::Hold>> queue_;
   // A write, or the finish, is under way.
   bool busy_ = false;
   std::optional<grpc::Status> ending_;

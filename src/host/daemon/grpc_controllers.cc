@@ -48,7 +48,8 @@ GrpcPoller::~GrpcPoller() {
 // One stream. Its reads and writes follow each other on the poller's thread, so a busy agent does not slow them.
 class GrpcControllers::Call : public std::enable_shared_from_this<Call> {
  public:
-  Call(boost::asio::io_context& io, Listener& listener) : io_(io), listener_(&listener) {}
+  Call(boost::asio::io_context& io, Listener& listener, Inspector inspector)
+      : io_(io), listener_(&listener), inspector_(std::move(inspector)) {}
 
   void start(const std::shared_ptr<grpc::Channel>& channel, grpc::CompletionQueue& queue) {
     const std::scoped_lock lock{mutex_};
@@ -104,11 +105,17 @@ class GrpcControllers::Call : public std::enable_shared_from_this<Call> {
 
   void on_read(bool ok) {
     if (!ok) return finish();
+    if (inspector_ && !certificate_) certificate_ = security::certificate_of(context_.auth_context().get());
     boost::asio::post(io_, [self = shared_from_this(), message = std::move(incoming_)] { self->deliver(message); });
     if (++undelivered_ < kMostUndelivered) read();
   }
 
   void deliver(const cluster::ControllerMessage& message) {
+    if (const std::string why = listener_ && inspector_ ? inspector_(*certificate_, message) : ""; !why.empty()) {
+      Listener* listener = listener_;
+      drop();
+      return listener->on_controller_lost(why);
+    }
     if (listener_) listener_->on_controller_message(message);
     const std::scoped_lock lock{mutex_};
     if (undelivered_-- == kMostUndelivered && !over_) read();
@@ -129,6 +136,9 @@ class GrpcControllers::Call : public std::enable_shared_from_this<Call> {
   boost::asio::io_context& io_;
   // Touched only on the agent's thread.
   Listener* listener_;
+  const Inspector inspector_;
+  // Set once, before the first message is delivered.
+  std::optional<std::string> certificate_;
 
   std::mutex mutex_;
   grpc::ClientContext context_;
@@ -142,8 +152,9 @@ class GrpcControllers::Call : public std::enable_shared_from_this<Call> {
   bool over_ = false;
 };
 
-GrpcControllers::GrpcControllers(boost::asio::io_context& io, GrpcPoller& poller, Credentials credentials)
-    : io_(io), poller_(poller), credentials_(std::move(credentials)) {}
+GrpcControllers::GrpcControllers(boost::asio::io_context& io, GrpcPoller& poller, Credentials credentials,
+                                 Inspector inspector)
+    : io_(io), poller_(poller), credentials_(std::move(credentials)), inspector_(std::move(inspector)) {}
 
 GrpcControllers::~GrpcControllers() {
   disconnect();
@@ -151,7 +162,7 @@ GrpcControllers::~GrpcControllers() {
 
 void GrpcControllers::connect(const std::string& address, Listener& listener) {
   disconnect();
-  call_ = std::make_shared<Call>(io_, listener);
+  call_ = std::make_shared<Call>(io_, listener, inspector_);
   // Making a channel parses certificates for milliseconds, and the agent's thread may have a VM paused.
   boost::asio::post(poller_.dialler(), [call = call_, address, credentials = credentials_(), &queue = poller_.queue()] {
     call->start(open_channel(address, credentials), queue);

@@ -39,8 +39,11 @@ class GrpcControllers final : public Controllers {
  public:
   // Asked at each `connect`, so that certificates can be replaced.
   using Credentials = std::function<std::shared_ptr<grpc::ChannelCredentials>()>;
+  // Sees each message, with the controller's certificate as PEM, before the agent does. To end the stream instead,
+  // it says why.
+  using Inspector = std::function<std::string(const std::string& certificate, const cluster::ControllerMessage&)>;
 
-  GrpcControllers(boost::asio::io_context& io, GrpcPoller& poller, Credentials credentials);
+  GrpcControllers(boost::asio::io_context& io, GrpcPoller& poller, Credentials credentials, Inspector inspector = {});
   ~GrpcControllers() override;
 
   void connect(const std::string& address, Listener& listener) override;
@@ -53,6 +56,7 @@ class GrpcControllers final : public Controllers {
   boost::asio::io_context& io_;
   GrpcPoller& poller_;
   const Credentials credentials_;
+  const Inspector inspector_;
   std::shared_ptr<Call> call_;
 };
 

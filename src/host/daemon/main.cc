@@ -12,11 +12,11 @@
 #include "base/system_error.h"
 #include "host/agent.h"
 #include "host/daemon/asio_clock.h"
+#include "host/daemon/certificate_guard.h"
 #include "host/daemon/flags.h"
 #include "host/daemon/grpc_controllers.h"
 #include "host/daemon/metrics.h"
 #include "host/daemon/recorder.h"
-#include "security/grpc.h"
 #include "transport/tcp/tcp_peers.h"
 
 namespace baton::host {
@@ -44,25 +44,15 @@ Descriptor lock_run_dir(const std::filesystem::path& run_dir) {
   return lock;
 }
 
-// The directory's certificates as they are now, or as they last were while they are half replaced.
-GrpcControllers::Credentials newest_credentials(const std::filesystem::path& directory) {
-  return [directory, last = security::static_client_credentials(directory)]() mutable {
-    try {
-      last = security::static_client_credentials(directory);
-    } catch (const std::runtime_error& error) {
-      log::warning("the new certificates are unusable, so the old ones stay", {{"why", error.what()}});
-    }
-    return last;
-  };
-}
-
 class Daemon {
  public:
   explicit Daemon(const Settings& settings)
       : run_dir_lock_(lock_run_dir(settings.hypervisor.run_dir)),
         metrics_(settings.metrics),
         clock_(io_, [this] { agent_.on_wake(); }),
-        controllers_(io_, poller_, newest_credentials(settings.peers.certificates)),
+        guard_(settings.peers.certificates, settings.hypervisor.run_dir),
+        controllers_(io_, poller_, std::bind_front(&CertificateGuard::credentials, &guard_),
+                     std::bind_front(&CertificateGuard::inspect, &guard_)),
         hypervisor_(io_, settings.hypervisor),
         peers_(io_, settings.peers, std::bind_front(&hypervisor::ProcessHypervisor::shared_state, &hypervisor_),
                std::bind_front(&Daemon::on_peer_refused, this)),
@@ -77,7 +67,9 @@ class Daemon {
       log::info("stopping, and leaving the VMs running", {{"signal", signal}});
       stop(kStopped);
     });
+    if (guard_.trust()) peers_.enforce(*guard_.trust());
     agent_.start();
+    if (guard_.trust()) keep_checking_certificates();
     if (metrics_.served()) keep_metrics_fresh();
     log::info("serving", {{"peer_port", peers_.port()}});
     io_.run();
@@ -97,6 +89,16 @@ class Daemon {
     metrics_timer_.async_wait([this](boost::system::error_code) { keep_metrics_fresh(); });
   }
 
+  void keep_checking_certificates() {
+    guard_.trust()->refresh();
+    peers_.end_untrusted_links();
+    const auto own = guard_.trust()->own();
+    metrics_.set_expiry("own", own->certificate.expires_at);
+    metrics_.set_expiry("authority", own->authority_expires_at);
+    certificate_timer_.expires_after(1s);
+    certificate_timer_.async_wait([this](boost::system::error_code) { keep_checking_certificates(); });
+  }
+
   // A flood of strangers is counted in full, but cannot fill the log.
   void on_peer_refused(const std::string& address, const std::string& why) {
     metrics_.on_peer_refused();
@@ -110,8 +112,10 @@ class Daemon {
   boost::asio::signal_set signals_{io_, SIGTERM, SIGINT};
   Metrics metrics_;
   boost::asio::steady_timer metrics_timer_{io_};
+  boost::asio::steady_timer certificate_timer_{io_};
   AsioClock clock_;
   GrpcPoller poller_;
+  CertificateGuard guard_;
   GrpcControllers controllers_;
   hypervisor::ProcessHypervisor hypervisor_;
   transport::TcpPeers peers_;

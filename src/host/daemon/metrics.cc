@@ -86,6 +86,12 @@ void Metrics::update(const Agent::Stats& stats) {
   set("baton_host_link_bytes_per_second", "What the link carried when it was last busy.", stats.link_rate.bytes_per_s);
 }
 
+void Metrics::set_expiry(const std::string& of, std::chrono::system_clock::time_point expires_at) {
+  gauges(*registry_, "baton_host_certificate_remaining_seconds", "Until a certificate expires, by this host's clock.")
+      .Add({{"of", of}})
+      .Set(to_seconds(expires_at - std::chrono::system_clock::now()));
+}
+
 prometheus::Gauge& Metrics::attempts_in(Role role, v1::Phase phase) {
   return attempts_.Add({{"role", std::string{name_of(role)}}, {"phase", std::string{name_of(phase)}}});
 }

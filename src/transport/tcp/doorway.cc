@@ -111,7 +111,7 @@ std::string Doorway::objection_to(const peer::Frame& frame, const Stream& stream
     return fmt::format("the Hello is for {}, but this host is {}", hello.destination(), options_.name.value);
   }
   if (hello.channel() > kMaxChannels) return fmt::format("a link has at most {} channels", kMaxChannels);
-  return handlers_.objection_to(hello);
+  return handlers_.objection_to(hello, stream);
 }
 
 uint32_t Doorway::best_version(const peer::Hello& hello) const {

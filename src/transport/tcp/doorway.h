@@ -17,7 +17,7 @@ class Doorway {
  public:
   struct Handlers {
     // Why a Hello cannot be accepted, though its sender is who it says. Empty if it can.
-    std::function<std::string(const peer::Hello&)> objection_to;
+    std::function<std::string(const peer::Hello&, const Stream&)> objection_to;
     // The handler sends the Welcome.
     std::function<void(const peer::Hello&, uint32_t version, std::unique_ptr<Stream>)> on_hello;
     std::function<void(const std::string& address, const std::string& why)> on_refused;

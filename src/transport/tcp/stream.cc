@@ -77,6 +77,10 @@ std::optional<HostName> Stream::certified_peer() const {
   return HostName{identity->name};
 }
 
+std::string Stream::peer_certificate() const {
+  return tls_ ? security::to_pem(SSL_get0_peer_certificate(tls_.get())) : "";
+}
+
 size_t Stream::read(std::span<std::byte> into) {
   if (!tls_) return socket_.read(into);
   size_t count = 0;

@@ -24,6 +24,8 @@ class Stream {
   bool shake_hands();
   // The host that the peer's certificate names, or nothing without TLS. Throws if it is not a host's.
   std::optional<HostName> certified_peer() const;
+  // As PEM; empty without TLS.
+  std::string peer_certificate() const;
 
   // These return 0 if the socket must first receive, or flush.
   size_t read(std::span<std::byte> into);

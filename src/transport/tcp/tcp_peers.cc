@@ -37,6 +37,7 @@ struct TcpPeers::Link {
   // Hello's `link`.
   uint64_t token = 0;
   std::array<std::unique_ptr<Connection>, kMaxChannels + 1> connections;
+  LinkCertificates certificates;
 
   // The rest is only for a link that this host dialled.
   bool dialled = false;
@@ -107,6 +108,12 @@ void TcpPeers::revoke(const VmName& vm) {
   admissions_->revoke(vm);
 }
 
+void TcpPeers::end_untrusted_links() {
+  for (const auto& [id, link] : links_) {
+    if (std::string why = link->certificates.reason_to_end(trust_); !why.empty()) fail_soon(id, std::move(why));
+  }
+}
+
 TcpPeers::Link* TcpPeers::find(LinkId id) {
   const auto found = links_.find(id);
   return found == links_.end() ? nullptr : found->second.get();
@@ -149,6 +156,7 @@ void TcpPeers::on_frame(LinkId id, Channel channel, const peer::Frame& frame) {
   Link& link = *links_.at(id);
   if (link.dialled && !link.welcomed[channel]) return on_welcome(link, channel, frame);
   if (frame.has_hello() || frame.has_welcome()) return fail(id, "garbled frame: a second Hello or Welcome");
+  link.certificates.on_frame(frame);
   listener_->on_frame(id, channel, frame);
 }
 
@@ -232,6 +240,8 @@ void TcpPeers::on_welcome(Link& link, Channel channel, const peer::Frame& frame)
   link.welcomed[channel] = true;
   link.welcome_timers.erase(channel);
   if (channel != kControl) return;
+  const std::string objection = link.certificates.add(trust_, link.connections[kControl]->stream());
+  if (!objection.empty()) return fail(link.id, objection);
 
   say_hello(link, kFirstChannel);
   for (auto& [on, early] : std::exchange(link.early, {})) send_on(link, on, std::move(early));
@@ -245,11 +255,11 @@ TcpPeers::Link* TcpPeers::find_accepted(const peer::Hello& hello) {
   return nullptr;
 }
 
-std::string TcpPeers::objection_to(const peer::Hello& hello) {
+std::string TcpPeers::objection_to(const peer::Hello& hello, const Stream& stream) {
   const Link* link = find_accepted(hello);
   if (!link && hello.channel() != kControl) return "the channel's link is not up; open its control connection first";
   if (link && link->connections[hello.channel()]) return "the link already has that connection";
-  return "";
+  return LinkCertificates{}.add(trust_, stream);
 }
 
 void TcpPeers::on_hello(const peer::Hello& hello, uint32_t version, std::unique_ptr<Stream> stream) {
@@ -257,6 +267,7 @@ void TcpPeers::on_hello(const peer::Hello& hello, uint32_t version, std::unique_
   const bool is_new = hello.channel() == kControl;
   if (is_new) make_room_for_link_from(source);
   Link& link = is_new ? add_link(source, hello.link()) : *find_accepted(hello);
+  link.certificates.add(trust_, *stream);
 
   peer::Frame frame;
   frame.mutable_welcome()->set_version(version);

@@ -16,6 +16,7 @@
 #include "transport/peers.h"
 #include "transport/tcp/admissions.h"
 #include "transport/tcp/doorway.h"
+#include "transport/tcp/link_certificates.h"
 #include "transport/tcp/options.h"
 #include "transport/tcp/workers.h"
 
@@ -43,6 +44,10 @@ class TcpPeers final : public Peers {
   void admit(LinkId link, const VmName& vm, AttemptNumber attempt) override;
   void revoke(const VmName& vm) override;
 
+  // From now on, a peer's certificate must also satisfy `trust`: when it connects, and at each call of the second.
+  void enforce(const security::Trust& trust) { trust_ = &trust; }
+  void end_untrusted_links();
+
   uint16_t port() const { return doorway_.port(); }
   // A test point: flips one bit of the attempt's next chunk of state, sent or landed, outside TLS.
   void corrupt_next_chunk(const VmName& vm, AttemptNumber attempt) { admissions_->order_corruption(vm, attempt); }
@@ -67,7 +72,7 @@ class TcpPeers final : public Peers {
 
   // A link that the peer dialled.
   Link* find_accepted(const peer::Hello& hello);
-  std::string objection_to(const peer::Hello& hello);
+  std::string objection_to(const peer::Hello& hello, const Stream& stream);
   void on_hello(const peer::Hello& hello, uint32_t version, std::unique_ptr<Stream> stream);
   void make_room_for_link_from(const HostName& peer);
 
@@ -76,6 +81,7 @@ class TcpPeers final : public Peers {
   const FindState find_state_;
   const std::shared_ptr<Admissions> admissions_ = std::make_shared<Admissions>();
   TlsContext tls_;
+  const security::Trust* trust_ = nullptr;
   Workers workers_;
   Doorway doorway_;
   boost::asio::ip::tcp::resolver resolver_;

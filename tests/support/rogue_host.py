@@ -1,0 +1,60 @@
+"""Speaks to a controller with a real host's certificate, as someone who had taken that host over would."""
+
+import contextlib
+import queue
+import random
+import threading
+import time
+
+import grpc
+from workload.messages import generated
+
+from .api import ATTACH, channel
+from .cluster import PATIENCE_S
+
+HostMessage, ControllerMessage = generated("cluster").HostMessage, generated("cluster").ControllerMessage
+
+
+class RogueHost(contextlib.AbstractContextManager):
+    def __init__(self, cluster, name):
+        self._outgoing, self._incoming = queue.Queue(), queue.Queue()
+        self._channel = channel(cluster, cluster.dir / f"certs/host-{name}")
+        attach = self._channel.stream_stream(ATTACH, HostMessage.SerializeToString, ControllerMessage.FromString)
+        self.call = attach(iter(self._outgoing.get, None))
+        spec = {"name": name, "rack": "rack-0", "peer_address": "127.0.0.1:1", "vm_slots": 64, "protocol": 2}
+        self.send(hello={"spec": spec, "instance": random.getrandbits(64)})
+        for work in (self._read, self._beat):
+            threading.Thread(target=work, daemon=True).start()
+        assert self.next("welcome"), self.call.details()
+
+    def __exit__(self, *_):
+        self._outgoing.put(None)
+        self._channel.close()
+
+    def send(self, **fields):
+        self._outgoing.put(HostMessage(**fields))
+
+    def next(self, kind):
+        """The next message of that kind, or None once the stream has ended."""
+        while message := self._incoming.get(timeout=PATIENCE_S):
+            if message.HasField(kind):
+                return getattr(message, kind)
+        self._incoming.put(None)
+        return None
+
+    def change(self, vm, **change):
+        """Returns the VM's record afterwards, or None if the stream ended."""
+        self.send(change={"vm": vm, "change": change})
+        reply = self.next("change")
+        return reply and reply.view.record
+
+    def _read(self):
+        with contextlib.suppress(grpc.RpcError):
+            for message in self.call:
+                self._incoming.put(message)
+        self._incoming.put(None)
+
+    def _beat(self):
+        while not self.call.done():
+            self.send(heartbeat={})
+            time.sleep(0.2)
