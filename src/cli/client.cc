@@ -118,6 +118,11 @@ std::vector<v1::Host> Client::list(v1::ListHostsRequest request, size_t limit) {
                 [&] { return call(&Stub::ListHosts, request); });
 }
 
+std::vector<v1::Rack> Client::list(v1::ListRacksRequest request, size_t limit) {
+  return gather(*request.mutable_page(), limit, &v1::ListRacksResponse::mutable_racks,
+                [&] { return call(&Stub::ListRacks, request); });
+}
+
 std::vector<v1::Vm> Client::list(v1::ListVmsRequest request, size_t limit) {
   return gather(*request.mutable_page(), limit, &v1::ListVmsResponse::mutable_vms,
                 [&] { return call(&Stub::ListVms, request); });

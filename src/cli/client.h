@@ -46,6 +46,7 @@ class Client {
 
   // Each gathers pages until it has `limit` items or there are no more.
   std::vector<v1::Host> list(v1::ListHostsRequest request, size_t limit);
+  std::vector<v1::Rack> list(v1::ListRacksRequest request, size_t limit);
   std::vector<v1::Vm> list(v1::ListVmsRequest request, size_t limit);
   std::vector<v1::Migration> list(v1::ListMigrationsRequest request, size_t limit);
   std::vector<v1::Drain> list(v1::ListDrainsRequest request, size_t limit);

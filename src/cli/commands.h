@@ -11,6 +11,9 @@ using Stub = Client::Stub;
 // up, down, certs, web and audit.
 void add_cluster_commands(CLI::App& app, Context& context);
 void add_host_commands(CLI::App& app, Context& context);
+// host set.
+void add_host_set_command(CLI::App& host, Context& context);
+void add_rack_commands(CLI::App& app, Context& context);
 void add_vm_commands(CLI::App& app, Context& context);
 // vm write and vm read.
 void add_guest_commands(CLI::App& vm, Context& context);

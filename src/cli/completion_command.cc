@@ -42,6 +42,7 @@ Words values_of(const CLI::Option& option, Context& context) {
     if (name == "HOST" || name == "--host" || name == "--to" || name == "--on") {
       return names_listed_by<v1::ListHostsRequest>(context);
     }
+    if (name == "RACK" || name == "--rack") return names_listed_by<v1::ListRacksRequest>(context);
     if (name == "VM" || name == "--vm") return names_listed_by<v1::ListVmsRequest>(context);
     if (name == "DRAIN" || name == "--drain") return names_listed_by<v1::ListDrainsRequest>(context);
     if (name == "MIGRATION") return names_listed_by<v1::ListMigrationsRequest>(context);

@@ -1,4 +1,4 @@
-// baton drain: starts one, and has list, show, watch, pause, resume and cancel for those that exist.
+// baton drain: starts one, and has list, show, watch, set, pause, resume and cancel for those that exist.
 #include <fmt/core.h>
 
 #include "cli/commands.h"
@@ -63,6 +63,9 @@ void add_limits(CLI::App& command, v1::DrainLimits& limits) {
                                   "At most this many migrations at once (default: what the links can carry)");
   add_cap("--per-host", &v1::DrainLimits::set_per_host, "At most this many from one host");
   add_cap("--per-rack", &v1::DrainLimits::set_per_rack, "At most this many from one rack");
+  add_link_rate(
+      command, "--cap", [&](uint64_t rate) { limits.set_cap_bytes_per_s(rate); },
+      "The most that its migrations may send together, such as 10Gbit/s");
   const auto set_at_once = [&] { limits.set_at_once(true); };
   command.add_flag_callback("--at-once", set_at_once, "Start that many whatever the links can carry")->needs(parallel);
 }
@@ -114,6 +117,19 @@ void add_change(CLI::App& drain, Context& context, const std::string& verb, cons
   });
 }
 
+void add_set(CLI::App& drain, Context& context) {
+  using Request = v1::UpdateDrainRequest;
+  CLI::App& command = add_command(drain, "set", "Change a drain's cap", {"baton drain set DRAIN --cap 2Gbit/s"});
+  auto& request = on_run<Request>(command, [&](Request given) {
+    given.set_idempotency_key(context.idempotency_key());
+    context.print(detail_view(context.client().call(&Stub::UpdateDrain, given)));
+  });
+  add_text(command, "DRAIN", request.mutable_name(), "Its name, from 'baton drain list'")->required();
+  const auto set_cap = [&](uint64_t rate) { request.set_cap_bytes_per_s(rate); };
+  add_link_rate(command, "--cap", set_cap, "The most that its migrations may send together; 0 removes the cap")
+      ->required();
+}
+
 }  // namespace
 
 void add_drain_commands(CLI::App& app, Context& context) {
@@ -128,6 +144,7 @@ void add_drain_commands(CLI::App& app, Context& context) {
   add_start_flags(drain, arguments);
 
   add_list(drain, context);
+  add_set(drain, context);
   add_named(drain, "show", "Show one drain, with what blocks it",
             [&](const std::string& name) { show(context, name); });
   add_named(drain, "watch", "Follow a drain to its end", [&](const std::string& name) {

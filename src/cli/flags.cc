@@ -3,6 +3,8 @@
 
 #include <absl/strings/ascii.h>
 
+#include <cmath>
+
 #include "cli/error.h"
 #include "cli/quantities.h"
 
@@ -54,6 +56,13 @@ CLI::Option* add_size(CLI::App& command, const std::string& name, const std::fun
 CLI::Option* add_rate(CLI::App& command, const std::string& name, const std::function<void(Rate)>& set,
                       const std::string& help) {
   return add_quantity(command, name, parse_rate, set, help)->type_name("SIZE/s");
+}
+
+CLI::Option* add_link_rate(CLI::App& command, const std::string& name, const std::function<void(uint64_t)>& set,
+                           const std::string& help) {
+  // Rounded up, so that a tiny cap is refused, and not taken for none.
+  const auto set_bytes_per_s = [set](Rate rate) { set(static_cast<uint64_t>(std::ceil(rate.bytes_per_s))); };
+  return add_rate(command, name, set_bytes_per_s, help)->type_name("RATE");
 }
 
 CLI::Option* add_text(CLI::App& command, const std::string& name, std::string* field, const std::string& help) {

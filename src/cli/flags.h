@@ -30,6 +30,9 @@ CLI::Option* add_size(CLI::App& command, const std::string& name, const std::fun
                       const std::string& help);
 CLI::Option* add_rate(CLI::App& command, const std::string& name, const std::function<void(Rate)>& set,
                       const std::string& help);
+// A capacity or a cap, in bytes a second.
+CLI::Option* add_link_rate(CLI::App& command, const std::string& name, const std::function<void(uint64_t)>& set,
+                           const std::string& help);
 
 // A string flag or argument that fills a field of a message.
 CLI::Option* add_text(CLI::App& command, const std::string& name, std::string* field, const std::string& help);

@@ -76,6 +76,7 @@ void add_host_commands(CLI::App& app, Context& context) {
   CLI::App& host = add_command(app, "host", "List, show, fence and undrain hosts", {"baton host list"});
   host.require_subcommand(1);
   for (const auto add : {add_list, add_show, add_fence, add_undrain}) add(host, context);
+  add_host_set_command(host, context);
 }
 
 }  // namespace baton::cli

@@ -90,6 +90,7 @@ Exit run(int argc, char** argv) {
   add_global_flags(app, context.flags);
   add_cluster_commands(app, context);
   add_host_commands(app, context);
+  add_rack_commands(app, context);
   add_vm_commands(app, context);
   add_drain_commands(app, context);
   add_migration_commands(app, context);

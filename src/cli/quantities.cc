@@ -8,6 +8,7 @@
 #include <map>
 #include <optional>
 
+#include "base/bit_rate.h"
 #include "cli/error.h"
 
 namespace baton::cli {
@@ -37,10 +38,11 @@ Bytes parse_size(std::string_view text) {
 
 Rate parse_rate(std::string_view text) {
   if (text == "0") return {};
+  if (const auto rate = parse_bit_rate(text)) return *rate;
   if (text.ends_with("/s")) {
     if (const auto size = to_size(text.substr(0, text.size() - 2))) return {size->real()};
   }
-  throw Error(Exit::kBadInput, fmt::format("'{}' is not a rate; write one like 4MiB/s", text));
+  throw Error(Exit::kBadInput, fmt::format("'{}' is not a rate; write one like 4MiB/s or 25Gbit/s", text));
 }
 
 Duration parse_duration(std::string_view text) {

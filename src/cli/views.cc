@@ -9,6 +9,7 @@
 #include <cmath>
 #include <map>
 
+#include "base/bit_rate.h"
 #include "base/units.h"
 #include "cli/table.h"
 
@@ -23,6 +24,11 @@ std::string lowered(const std::string& name, absl::string_view prefix = "") {
 
 std::string size(uint64_t bytes) {
   return baton::to_string(Bytes{bytes});
+}
+
+// Empty for a capacity or a cap that is not set.
+std::string link_rate(uint64_t bytes_per_s) {
+  return bytes_per_s == 0 ? "" : format_bit_rate(Rate::of(Bytes{bytes_per_s}, 1s));
 }
 
 // These three are empty for what has not happened.
@@ -185,6 +191,15 @@ std::string table(std::span<const v1::Host> hosts) {
   return table.text();
 }
 
+std::string table(std::span<const v1::Rack> racks) {
+  Table table({"NAME", "HOSTS", "UPLINK", "CAP"});
+  for (const v1::Rack& rack : racks) {
+    table.add({rack.name(), to_string(rack.hosts()), link_rate(rack.uplink().capacity_bytes_per_s()),
+               link_rate(rack.uplink().cap_bytes_per_s())});
+  }
+  return table.text();
+}
+
 std::string table(std::span<const v1::Vm> vms) {
   Table table({"NAME", "STATE", "HOST", "MEMORY", "DEVICES", "MIGRATION", "NOTE"});
   for (const v1::Vm& vm : vms) {
@@ -250,6 +265,8 @@ std::string details(const v1::Host& host) {
       {"Site", spec.site()},
       {"Labels", joined(pairs(spec.labels()))},
       {"Address", spec.peer_address()},
+      {"Link", link_rate(host.link().capacity_bytes_per_s())},
+      {"Cap", link_rate(host.link().cap_bytes_per_s())},
       {"Protocol", word(spec.protocol())},
       {"Device models", joined(spec.device_models())},
       {"Slots", fmt::format("{} in use and {} reserved, of {}", host.vms(), host.reserved_slots(), spec.vm_slots())},
@@ -315,6 +332,7 @@ std::string details(const v1::Drain& drain) {
       {"Now", drain.waiting_for()},
       {"Priority", to_string(drain.priority())},
       {"Limits", limits_of(drain.limits())},
+      {"Cap", link_rate(drain.limits().cap_bytes_per_s())},
       {"Settings", settings_of(drain.settings())},
       {"Started", moment(drain.created_at())},
       {"Took", span_between(drain.created_at(), drain.finished_at())},

@@ -24,6 +24,7 @@ bool is_over(const v1::Migration& migration);
 bool is_over(const v1::Drain& drain);
 
 std::string table(std::span<const v1::Host> hosts);
+std::string table(std::span<const v1::Rack> racks);
 std::string table(std::span<const v1::Vm> vms);
 std::string table(std::span<const v1::Migration> migrations);
 std::string table(std::span<const v1::Drain> drains);

@@ -6,6 +6,7 @@ baton_library(baton_control
           reachability.cc redirection.cc reports.cc selection.cc sessions.cc timers.cc validation.cc views.cc
           views_of_drains.cc watches.cc
           api_revocations.cc bounds.cc call_queue.cc
+          api_bandwidth.cc
   USES baton_migration absl::statusor absl::strings absl::cord xxhash)
 
 add_subdirectory(server)

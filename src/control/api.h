@@ -43,6 +43,12 @@ class Api {
   void fence_host(const Caller& caller, v1::FenceHostRequest request, Reply<v1::Host> reply);
   void undrain_hosts(const Caller& caller, v1::UndrainHostsRequest request, Reply<v1::UndrainHostsResponse> reply);
 
+  void set_host_bandwidth(const Caller& caller, v1::SetHostBandwidthRequest request,
+                          Reply<v1::SetBandwidthResponse> reply);
+  void set_rack_bandwidth(const Caller& caller, v1::SetRackBandwidthRequest request,
+                          Reply<v1::SetBandwidthResponse> reply);
+  void list_racks(v1::ListRacksRequest request, Reply<v1::ListRacksResponse> reply);
+
   void create_vm(const Caller& caller, v1::CreateVmRequest request, Reply<v1::Vm> reply);
   void create_vms(const Caller& caller, v1::CreateVmsRequest request, Reply<v1::CreateVmsResponse> reply);
   void get_vm(v1::GetRequest request, Reply<v1::Vm> reply);
@@ -61,6 +67,7 @@ class Api {
   void start_drain(const Caller& caller, v1::StartDrainRequest request, Reply<v1::Drain> reply);
   void get_drain(v1::GetRequest request, Reply<v1::Drain> reply);
   void list_drains(v1::ListDrainsRequest request, Reply<v1::ListDrainsResponse> reply);
+  void update_drain(const Caller& caller, v1::UpdateDrainRequest request, Reply<v1::Drain> reply);
   void pause_drain(const Caller& caller, v1::ChangeRequest request, Reply<v1::Drain> reply);
   void resume_drain(const Caller& caller, v1::ChangeRequest request, Reply<v1::Drain> reply);
   void cancel_drain(const Caller& caller, v1::ChangeRequest request, Reply<v1::Drain> reply);

@@ -1,4 +1,5 @@
 // The API's calls on drains. A drain is one record, which also bars its hosts.
+#include "control/bandwidth.h"
 #include "control/keys.h"
 #include "control/paging.h"
 #include "control/parts.h"
@@ -57,6 +58,17 @@ absl::StatusOr<Calls::Write> plan_state(const Parts& parts, const std::string& n
   return write;
 }
 
+absl::StatusOr<Calls::Write> plan_drain_cap(const Fleet& fleet, const v1::UpdateDrainRequest& request) {
+  const Drain* drain = fleet.drain(request.name());
+  if (!drain) return not_found("drain", request.name());
+  if (is_over(drain->stored())) return refused("drain {} is already over; start another", drain->name);
+  cluster::DrainRecord record = drain->record;
+  record.mutable_drain()->mutable_limits()->set_cap_bytes_per_s(request.cap_bytes_per_s());
+  Calls::Write write{.names = {drain->name}, .detail = audit_text("cap", request.cap_bytes_per_s())};
+  swap_in(write.transaction, keys::kDrain + drain->name, drain->revision, record);
+  return write;
+}
+
 void set_state(Parts& parts, Calls::Request call, const std::string& name, v1::Drain::State state,
                Reply<v1::Drain> reply) {
   parts.calls.change(
@@ -69,6 +81,7 @@ void set_state(Parts& parts, Calls::Request call, const std::string& name, v1::D
 void Api::start_drain(const Caller& caller, v1::StartDrainRequest request, Reply<v1::Drain> reply) {
   absl::Status status = validate(request.selector());
   status.Update(validate(request.settings()));
+  status.Update(validate_rate("cap_bytes_per_s", request.limits().cap_bytes_per_s()));
   if (!status.ok()) return reply(status);
   if (request.dry_run()) {
     return parts_.calls.read(std::move(reply), [this, request]() -> absl::StatusOr<v1::Drain> {
@@ -99,6 +112,19 @@ void Api::list_drains(v1::ListDrainsRequest request, Reply<v1::ListDrainsRespons
     }));
     return response;
   });
+}
+
+void Api::update_drain(const Caller& caller, v1::UpdateDrainRequest request, Reply<v1::Drain> reply) {
+  if (!request.has_cap_bytes_per_s()) {
+    return reply(absl::InvalidArgumentError("there is nothing to change; give cap_bytes_per_s, or 0 for no cap"));
+  }
+  if (absl::Status status = validate_rate("cap_bytes_per_s", request.cap_bytes_per_s()); !status.ok()) {
+    return reply(status);
+  }
+  parts_.calls.change(
+      {caller, "UpdateDrain", request}, std::move(reply),
+      [this, request] { return plan_drain_cap(parts_.context.fleet, request); },
+      [this](const auto& names) { return drain_named(parts_, names[0]); });
 }
 
 void Api::pause_drain(const Caller& caller, v1::ChangeRequest request, Reply<v1::Drain> reply) {

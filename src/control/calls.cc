@@ -106,7 +106,8 @@ void Calls::commit(const std::shared_ptr<Change>& change, Write write) {
   receipt.mutable_entry()->set_caller(change->request.caller.value);
   receipt.mutable_entry()->set_call(change->request.call);
   receipt.mutable_entry()->set_subject(subject_of(write.names) +
-                                       (write.about.empty() ? "" : " of " + subject_of(write.about)));
+                                       (write.about.empty() ? "" : " of " + subject_of(write.about)) +
+                                       (write.detail.empty() ? "" : ": " + write.detail));
   receipt.set_fingerprint(change->request.fingerprint);
   receipt.mutable_names()->Add(write.names.begin(), write.names.end());
   swap_in(write.transaction, keys::kReceipt + change->request.key, 0, receipt);

@@ -32,6 +32,8 @@ class Calls {
     std::vector<std::string> names;
     // For the audit trail, which outlives migrations and drains: their VM, or their hosts.
     std::vector<std::string> about;
+    // For the audit trail too: the values that were set.
+    std::string detail;
     // Called once the outcome is in.
     std::function<void(const store::Outcome&)> afterwards;
   };

@@ -37,6 +37,15 @@ Row& fill(std::map<std::string, Row>& table, const std::string& name, const std:
   return row;
 }
 
+const v1::Bandwidth& bandwidth_in(const BandwidthTable& table, const std::string& name) {
+  const StoredBandwidth* stored = find(table, name);
+  return stored ? stored->record : v1::Bandwidth::default_instance();
+}
+
+Rate rate_of(uint64_t bytes_per_s) {
+  return Rate::of(Bytes{bytes_per_s}, 1s);
+}
+
 Likeness likeness_of(const v1::VmSpec& spec) {
   const auto proportion = [&](uint64_t bytes) {
     return bytes == 0 ? INT64_MIN : std::lround(4 * std::log2(Bytes{bytes}.real() / Bytes{spec.memory_bytes()}.real()));
@@ -126,6 +135,27 @@ store::Condition Fleet::no_new_bars() const {
   return {.key = keys::kNewestDrain, .revision = std::min(newest_drain_, caught_up_)};
 }
 
+Rate Fleet::link_capacity(const Host& host) const {
+  const uint64_t declared = bandwidth_in(links_, host.name).capacity_bytes_per_s();
+  return rate_of(declared != 0 ? declared : host.spec().link_bytes_per_s());
+}
+
+Rate Fleet::host_cap(const Host& host) const {
+  return rate_of(bandwidth_in(links_, host.name).cap_bytes_per_s());
+}
+
+Rate Fleet::uplink_capacity(const std::string& rack) const {
+  return rate_of(bandwidth_in(uplinks_, rack).capacity_bytes_per_s());
+}
+
+Rate Fleet::rack_cap(const std::string& rack) const {
+  return rate_of(bandwidth_in(uplinks_, rack).cap_bytes_per_s());
+}
+
+Rate Fleet::drain_cap(const Drain& drain) {
+  return rate_of(drain.stored().limits().cap_bytes_per_s());
+}
+
 void Fleet::apply(const std::string& key, const std::string* value, Revision revision) {
   const std::string prefix = key.substr(0, key.find('/', keys::kMirrored.size()) + 1);
   const std::string name = key.substr(prefix.size());
@@ -138,6 +168,8 @@ void Fleet::apply(const std::string& key, const std::string* value, Revision rev
   if (prefix == keys::kHost) return apply_host(name, value, revision);
   if (prefix == keys::kDrain) return apply_drain(name, value, revision);
   if (prefix == keys::kRevocation) return apply_revocation(name, value, revision);
+  if (prefix == keys::kLink) return apply_bandwidth(links_, name, value, revision);
+  if (prefix == keys::kUplink) return apply_bandwidth(uplinks_, name, value, revision);
   if (prefix == keys::kReceipt) return apply_receipt(name, value, revision);
   if (key == keys::kNewestDrain) newest_drain_ = std::max(newest_drain_, revision);
   if (value && prefix == keys::kBooking) return apply_booking(host_entry(name), {key, *value, revision});
@@ -253,6 +285,17 @@ void Fleet::apply_drain(const std::string& name, const std::string* value, Revis
   }
   if (!value) return void(drains_.erase(name));
   for (Listener* listener : listeners_) listener->on_drain(drain);
+}
+
+void Fleet::apply_bandwidth(BandwidthTable& table, const std::string& name, const std::string* value,
+                            Revision revision) {
+  if (!is_news(table, name, value, revision)) return;
+  if (value) {
+    fill(table, name, *value, revision);
+  } else {
+    table.erase(name);
+  }
+  for (Listener* listener : listeners_) listener->on_bandwidth();
 }
 
 void Fleet::apply_receipt(const std::string& name, const std::string* value, Revision revision) {

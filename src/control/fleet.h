@@ -74,6 +74,14 @@ struct Drain {
   const v1::Drain& stored() const { return record.drain(); }
 };
 
+// What operators have set for a host's link or a rack's uplink.
+struct StoredBandwidth {
+  std::string name;
+  v1::Bandwidth record;
+  Revision revision = 0;
+};
+using BandwidthTable = std::map<std::string, StoredBandwidth>;
+
 struct Receipt {
   std::string name;
   cluster::Receipt record;
@@ -113,6 +121,7 @@ const Value* find(const std::map<std::string, Value>& table, const std::string& 
 class Index {
  public:
   const Names& operator[](const std::string& group) const;
+  const std::map<std::string, Names>& groups() const { return groups_; }
   void set(const std::string& group, const std::string& name, bool member);
 
  private:
@@ -134,6 +143,8 @@ class Fleet : public store::Store::Follower {
     virtual void on_migration(const Migration& /*migration*/) {}
     virtual void on_migration_expired(const std::string& /*name*/) {}
     virtual void on_drain(const Drain& /*drain*/) {}
+    // An operator changed a link's or an uplink's capacity or cap. A drain's cap comes with on_drain.
+    virtual void on_bandwidth() {}
     virtual void on_member(const Member& /*member*/) {}
     virtual void on_clock(const cluster::ClockReading& /*reading*/) {}
     virtual void on_revocations() {}
@@ -173,6 +184,17 @@ class Fleet : public store::Store::Follower {
   // or it could land after a drain of that host has found it empty.
   store::Condition no_new_bars() const;
 
+  // Bytes a second on the wire, each way; 0 if unset. A link's capacity is the operator's, or else the host's own.
+  Rate link_capacity(const Host& host) const;
+  Rate host_cap(const Host& host) const;
+  Rate uplink_capacity(const std::string& rack) const;
+  Rate rack_cap(const std::string& rack) const;
+  static Rate drain_cap(const Drain& drain);
+  const BandwidthTable& links() const { return links_; }
+  const BandwidthTable& uplinks() const { return uplinks_; }
+
+  // The hosts of each, by its name.
+  const std::map<std::string, Names>& racks() const { return hosts_by_rack_.groups(); }
   const Names& hosts_in_rack(const std::string& rack) const { return hosts_by_rack_[rack]; }
   const Names& unreachable_hosts() const { return unreachable_; }
   const Names& fenced_hosts() const { return fenced_; }
@@ -196,6 +218,7 @@ class Fleet : public store::Store::Follower {
   void apply_revocation(const std::string& name, const std::string* value, Revision revision);
   void apply_member(const std::string& name, const std::string* value, Revision revision);
   void apply_clock(const std::string* value, Revision revision);
+  void apply_bandwidth(BandwidthTable& table, const std::string& name, const std::string* value, Revision revision);
   static void apply_booking(Host& host, store::Entry booking);
   void index(const Vm& vm, bool present);
   void index(const Migration& migration, bool present);
@@ -215,6 +238,8 @@ class Fleet : public store::Store::Follower {
   std::map<std::string, Vm> vms_;
   std::map<std::string, Migration> migrations_;
   std::map<std::string, Drain> drains_;
+  BandwidthTable links_;
+  BandwidthTable uplinks_;
   std::map<std::string, Receipt> receipts_;
   std::map<std::string, Revocation> revocations_;
   std::map<std::string, Member> members_;

@@ -19,6 +19,9 @@ inline const std::string kReceipt = kMirrored + "receipt/";      // Receipt, by 
 inline const std::string kMember = kMirrored + "member/";        // MemberRecord
 // v1.Revocation, by its name.
 inline const std::string kRevocation = kMirrored + "revocation/";
+// v1::Bandwidth: what operators have set for a host's link, and for a rack's uplink.
+inline const std::string kLink = kMirrored + "link/";
+inline const std::string kUplink = kMirrored + "uplink/";
 // By host: the controller that last booked a slot there. See booking.h.
 inline const std::string kBooking = kMirrored + "booking/";
 // The name of the controller that plans. Its revision is that planner's term.

@@ -5,6 +5,7 @@
 
 #include <cmath>
 
+#include "base/bit_rate.h"
 #include "base/ids.h"
 #include "base/units.h"
 
@@ -36,6 +37,7 @@ class Checks {
   }
   void size(std::string_view field, uint64_t bytes) { within(field, Bytes{bytes}.real(), 0, kMostState.real()); }
   void name(std::string_view what, const std::string& name) { status_.Update(validate_name(what, name)); }
+  void also(const absl::Status& status) { status_.Update(status); }
   const absl::Status& status() const { return status_; }
 
  private:
@@ -81,10 +83,27 @@ absl::Status validate_name(std::string_view what, const std::string& name) {
       "a {} name must be 1 to 63 letters, digits, '-', '_' or '.', and must not start with '-' or '.'", what));
 }
 
+absl::Status validate_rate(std::string_view field, uint64_t bytes_per_s) {
+  if (is_plausible_link_rate(Rate::of(Bytes{bytes_per_s}, 1s))) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format("{} is {}; it must be 0, or come to between {} and {}", field,
+                                                bytes_per_s, format_bit_rate(kSlowestLink),
+                                                format_bit_rate(kFastestLink)));
+}
+
+absl::Status validate(const v1::Bandwidth& bandwidth) {
+  if (!bandwidth.has_capacity_bytes_per_s() && !bandwidth.has_cap_bytes_per_s()) {
+    return absl::InvalidArgumentError("there is nothing to change; give capacity_bytes_per_s or cap_bytes_per_s");
+  }
+  absl::Status status = validate_rate("capacity_bytes_per_s", bandwidth.capacity_bytes_per_s());
+  status.Update(validate_rate("cap_bytes_per_s", bandwidth.cap_bytes_per_s()));
+  return status;
+}
+
 absl::Status validate(const v1::HostSpec& spec) {
   Checks checks;
   checks.name("host", spec.name());
   checks.name("rack", spec.rack());
+  checks.also(validate_rate("link_bytes_per_s", spec.link_bytes_per_s()));
   checks.that(spec.ByteSizeLong() <= kLargestHostSpec, "the host's labels and models take more than 16 KiB");
   checks.that(!spec.peer_address().empty(), "the host gave no address for its peers");
   return checks.status();

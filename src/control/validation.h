@@ -9,6 +9,9 @@ namespace baton::control {
 
 // `what` is "VM", "host" and so on.
 absl::Status validate_name(std::string_view what, const std::string& name);
+// A capacity or a cap, for which 0 means none.
+absl::Status validate_rate(std::string_view field, uint64_t bytes_per_s);
+absl::Status validate(const v1::Bandwidth& bandwidth);
 absl::Status validate(const v1::HostSpec& spec);
 absl::Status validate(const v1::VmSpec& spec);
 absl::Status validate(const v1::Settings& settings);

@@ -3,6 +3,7 @@
 
 #include <fmt/ranges.h>
 
+#include "control/bandwidth.h"
 #include "control/course.h"
 
 namespace baton::control {
@@ -18,6 +19,7 @@ std::string waiting_for_host(const std::string& host, std::string_view action) {
 v1::Host Views::of(const Host& host) const {
   v1::Host view;
   *view.mutable_spec() = host.spec();
+  *view.mutable_link() = bandwidth_of(fleet_.link_capacity(host), fleet_.host_cap(host));
   view.set_state(host.record.fenced() ? v1::Host::FENCED : host.up() ? v1::Host::UP : v1::Host::UNREACHABLE);
   view.set_run(host.record.run());
   view.set_barred(host.bars > 0);

@@ -20,6 +20,14 @@ TEST(Quantities, RatesAreSizesPerSecond) {
   EXPECT_THROW(parse_rate("4MiB"), Error);
 }
 
+TEST(Quantities, RatesMayBeInBits) {
+  EXPECT_EQ(parse_rate("25Gbit/s").in(1s), Bytes{3'125'000'000});
+  EXPECT_EQ(parse_rate("1.5Mbit").in(1s), Bytes{187'500});
+  for (const auto* rate : {"Gbit/s", "-1Gbit/s", "nanMbit", "1e30Tbit/s", "25Gb/s"}) {
+    EXPECT_THROW(parse_rate(rate), Error) << rate;
+  }
+}
+
 TEST(Quantities, DurationsCombineUnits) {
   EXPECT_EQ(parse_duration("300ms"), 300ms);
   EXPECT_EQ(parse_duration("1h30m"), 90min);

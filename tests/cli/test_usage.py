@@ -25,7 +25,7 @@ def test_every_command_has_examples_that_it_accepts(tmp_path):
     for command, page in pages.items():
         assert "Examples:" in page, command
         # The others would really start a cluster, or write certificates.
-        for example in re.findall(r"^  baton ((?:host|vm|drain|migrat|audit).*?)(?:  |$)", page, re.M):
+        for example in re.findall(r"^  baton ((?:host|rack|vm|drain|migrat|audit).*?)(?:  |$)", page, re.M):
             done = baton(*NOBODY, "--dir", tmp_path, *shlex.split(example), status=None, cwd=PROGRAMS.parents[1])
             assert "--help" not in done.stderr and done.returncode in (3, 5), (example, done.stderr)
 
@@ -43,6 +43,9 @@ def test_every_command_has_examples_that_it_accepts(tmp_path):
         ("drain --label gpu", "KEY=VALUE"),
         ("drain list --parallel 2", "--parallel"),
         ("host fence host-0", "--powered-off"),
+        ("host set host-0", "say what to change"),
+        ("host set --cap 1Gbit/s", "say which hosts"),
+        ("rack set rack-0 --uplink-rate 100", "'100' is not a rate"),
         ("migration set web", "say what to change"),
     ],
 )

@@ -50,6 +50,17 @@ def is_running(tmp_path, words):
     return any(words in command for command in processes(tmp_path).values())
 
 
+@needs_root
+def test_declared_capacities_go_through_the_api(start, tmp_path):
+    settings = ["network={declared=true, rack_uplink_mbit=800}", "hosts.old.link_mbit=400"]
+    finish(start(SMOKE, "--set", *settings))
+    declared = [event for event in events_in(tmp_path / "out") if event["ev"] == "declared"]
+    assert [(event["call"], event["bytes_per_s"]) for event in declared] == [
+        ("SetHostBandwidth", 50_000_000),
+        ("SetRackBandwidth", 100_000_000),
+    ]
+
+
 def test_smoke_drains_a_host_and_leaves_the_fixed_records(start, tmp_path):
     finish(start(SMOKE))
     summary, events = summary_in(tmp_path / "out"), events_in(tmp_path / "out")

@@ -5,7 +5,7 @@ import functools
 import time
 
 from . import schema
-from .clients import readers, writers
+from .clients import capacities, readers, writers
 from .clients.actions import Operator
 from .clients.api import Api, Refused
 from .clients.reports import Reports
@@ -100,6 +100,9 @@ class Run:
         for node in self._fleet.with_role("host") + self._fleet.with_role("hollow"):
             node.start()
         await self._all_hosts_up()
+        if self._plan.workload.network.declared:
+            self._waiting_for = "the links' capacities to be accepted"
+            await capacities.declare(self._plan, self._api, self._history)
         self._waiting_for = "the VMs to be created"
         await self._create_vms()
         await self._all_vms_running()

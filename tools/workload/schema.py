@@ -56,7 +56,7 @@ class Network:
     rtt_ms: float = 0
     jitter_ms: float = 0
     loss: float = key(0.0, below=1)
-    declared: bool = not_supported(False)
+    declared: bool = False
 
 
 @table

@@ -6,6 +6,7 @@
 #include <CLI/CLI.hpp>
 #include <random>
 
+#include "base/bit_rate.h"
 #include "transport/tcp/frame.h"
 #include "transport/tcp/socket.h"
 
@@ -61,6 +62,7 @@ Flags::Flags(CLI::App& app) {
   app.allow_config_extras(CLI::config_extras_mode::error);
   add_identity(app);
   add_places(app);
+  add_network(app);
   security_.add_to(app);
   app.add_option("--log-level", settings_.log_level)
       ->check(CLI::IsMember({"debug", "info", "warning", "error"}))
@@ -104,6 +106,25 @@ void Flags::add_places(CLI::App& app) {
       ->type_name("DIR");
 }
 
+void Flags::add_network(CLI::App& app) {
+  const auto set_link_rate = [this](const std::string& text) { link_rate_ = parse_bit_rate(text).value(); };
+  app.add_option_function<std::string>("--link-rate", set_link_rate,
+                                       "What its link carries each way, unless 'baton host set' says otherwise")
+      ->type_name("RATE")
+      ->check(must_be("a link's rate, such as 25Gbit/s", [](const std::string& text) {
+        const std::optional<Rate> rate = parse_bit_rate(text);
+        return rate && is_plausible_link_rate(*rate);
+      }));
+  const auto add_mark = [&](const std::string& name, int& mark, const std::string& traffic) {
+    constexpr int kHighestDscp = 63;
+    app.add_option(name, mark, "The DSCP for " + traffic)->check(CLI::Range(0, kHighestDscp))->capture_default_str();
+  };
+  transport::DscpMarks& marks = settings_.peers.dscp;
+  add_mark("--dscp-control", marks.control, "control messages to other hosts");
+  add_mark("--dscp-pause", marks.pause, "state that is sent while its VM is paused");
+  add_mark("--dscp-bulk", marks.bulk, "state that is sent while its VM runs");
+}
+
 void Flags::add_tuning(CLI::App& app) {
   transport::Tuning& tuning = settings_.agent.tuning;
   add_size(app, "--queued", tuning.queued, "What the host keeps queued at its bottleneck");
@@ -140,6 +161,7 @@ v1::HostSpec Flags::spec() const {
   if (is_wildcard(spec.peer_address())) {
     throw std::runtime_error(fmt::format("no other host can dial {}; give --advertise", spec.peer_address()));
   }
+  spec.set_link_bytes_per_s(link_rate_.in(1s).count());
   spec.set_vm_slots(slots_);
   for (const std::string& model : models_) {
     if (!model.empty()) spec.add_device_models(model);

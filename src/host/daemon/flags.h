@@ -33,6 +33,7 @@ class Flags {
  private:
   void add_identity(CLI::App& app);
   void add_places(CLI::App& app);
+  void add_network(CLI::App& app);
   void add_tuning(CLI::App& app);
   v1::HostSpec spec() const;
 
@@ -42,6 +43,7 @@ class Flags {
   std::string site_;
   std::vector<std::string> labels_;
   std::string advertise_;
+  Rate link_rate_;
   uint32_t slots_ = 0;
   std::vector<std::string> models_;
   std::string protocol_ = "reusable";

@@ -10,12 +10,21 @@
 
 namespace baton::transport {
 
+// Differentiated services code points, from 0 to 63. 0 is best effort.
+struct DscpMarks {
+  int control = 0;
+  // State that is sent while its VM is paused.
+  int pause = 0;
+  int bulk = 0;
+};
+
 struct TcpOptions {
   HostName name;
   // HOST:PORT. Port 0 picks a free one.
   std::string listen;
   // Holds ca.crt, tls.crt and tls.key. Empty means no TLS, and peers are taken at their word.
   std::filesystem::path certificates;
+  DscpMarks dscp;
   // The protocol versions that this host speaks.
   std::vector<uint32_t> versions = {1, 2};
   // Empty, or one that the kernel does not offer, leaves the system's default.

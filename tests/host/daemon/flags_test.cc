@@ -45,6 +45,15 @@ TEST(HostFlags, TakeUnitsAndAConfigurationFile) {
   EXPECT_THAT(settings.agent.spec.device_models(), ElementsAre("a1", "b2"));
 }
 
+TEST(HostFlags, DescribeTheNetwork) {
+  const Settings settings = parse("--insecure --link-rate 25Gbit/s --dscp-control 48 --dscp-pause 46 --dscp-bulk 8");
+  EXPECT_EQ(settings.agent.spec.link_bytes_per_s(), 3'125'000'000u);
+  EXPECT_THAT(settings.peers.dscp, ::testing::FieldsAre(48, 46, 8));
+  expect_refusal("--insecure --link-rate 25", "such as 25Gbit/s");
+  expect_refusal("--insecure --link-rate 1kbit/s", "such as 25Gbit/s");
+  expect_refusal("--insecure --dscp-bulk 64", "--dscp-bulk");
+}
+
 TEST(HostFlags, SayWhatIsWrong) {
   expect_refusal("", "--certs");
   expect_refusal("--insecure --label pool", "KEY=VALUE");
