@@ -1,24 +1,28 @@
 """The benchmark's cases are valid workloads, and its report judges runs as it says."""
 
+import threading
+import time
+import tomllib
 from types import SimpleNamespace
 
 import pytest
 
-from bench import cases
+from bench import cases, draws, schedule, verdicts
 from bench.results import Results
-from workload.load import load
+from workload.checker.floor import predicted_floor_s
+from workload.load import from_document
+from workload.plan import Plan
 
 pytest.importorskip("matplotlib", reason="the report needs it: run `scripts/install bench`")
 from bench import report  # noqa: E402
 
-EVERY_CASE = [case for part in cases.PARTS.values() for case in part]
+EVERY_CASE = cases.named("*")
 BATON = SimpleNamespace(name="Baton", version="1")
 BASELINE = SimpleNamespace(name="Baseline", version="0")
 
 
 def workload_of(case):
-    path, *settings = case.arguments()
-    return load(path, overrides=settings[1::2])
+    return from_document(tomllib.loads(case.as_toml()))
 
 
 def summary(ratio=1.1, ok=True):
@@ -55,9 +59,9 @@ def test_the_device_series_changes_the_number_of_devices_and_not_their_state():
 @pytest.mark.parametrize(
     "second_run, verdict",
     [
-        (summary(1.2), "1.2 against 1.2, met"),
-        (summary(1.3), "1.3 against 1.2, **missed**"),
-        (summary(ok=False), "1.1 against 1.2, **missed**"),
+        (summary(1.13), "1.13 against 1.13, met"),
+        (summary(1.14), "1.14 against 1.13, **missed**"),
+        (summary(ok=False), "1.1 against 1.13, **missed**"),
     ],
 )
 def test_a_target_is_met_only_if_every_run_counts_and_the_worst_meets_it(tmp_path, second_run, verdict):
@@ -77,6 +81,58 @@ def test_a_figure_is_placed_against_the_whole_range_of_the_baseline(tmp_path, ra
     for figure in (1.1, 1.2):
         earlier.add(drain, BASELINE, seed=1, cores=2, summary=summary(figure))
     assert f"{ratio}, is {where} the baseline's range (1.1 to 1.2)" in page_for(tmp_path, [(drain, summary(ratio))])
+
+
+def test_cases_are_chosen_by_part_name_or_pattern():
+    assert len(cases.named("network")) == 19
+    assert [case.name for case in cases.named("bbr-?")] == ["bbr-1", "bbr-4"]
+    network = workload_of(*cases.named("cubic-4-declared")).network
+    assert (network.tenant_flows, network.tenant_cc, network.declared, network.rtt_ms) == (4, "cubic", True, 2)
+    assert not cases.named("no-such-case")
+
+
+@pytest.mark.parametrize(
+    "kept, verdict", [(0.25, "met"), (0.24, "missed: tenants_kept"), (None, "missed: tenants_kept")]
+)
+def test_a_row_misses_if_tenants_kept_too_little_or_were_not_measured(kept, verdict):
+    (case,), results = cases.named("bbr-1"), Results(None)
+    results.add(case, BATON, seed=1, cores=2, summary=summary() | {"tenants_kept": kept})
+    assert list(verdicts.target_rows(results, [case]))[1][-1] == verdict
+
+
+def test_random_networks_are_valid_sized_and_span_the_ranges():
+    workloads = [workload_of(cases.drawn(seed)) for seed in range(300)]
+    assert workloads[7] == workload_of(*cases.named("random-7"))
+    assert all(5.8 < predicted_floor_s(Plan(workload)) < 10.2 for workload in workloads)
+    links = [group.link_mbit for workload in workloads for group in workload.hosts]
+    assert (min(links), max(links)) == (draws.SLOWEST_MBIT, draws.FASTEST_MBIT)
+    queues = [workload.network.queue_ms for workload in workloads]
+    assert 1 <= min(queues) < 1.2 and 180 < max(queues) <= 200
+
+
+def test_a_random_network_whose_run_does_not_count_is_ranked_worst(tmp_path):
+    runs = [summary(1.5), summary(1.01, ok=False), summary(1.1), summary(2.5), summary(1.2)]
+    page = page_for(tmp_path, [(cases.drawn(seed), run) for seed, run in enumerate(runs)])
+    assert "the median is 1.5 times the floor. 2 took over 2 times or do not count" in page
+    assert page.index("bench random-1 ") < page.index("bench random-3 ") < page.index("bench random-0 ")
+
+
+def test_a_large_case_counts_as_several_jobs():
+    running, peaks, lock = [], [], threading.Lock()
+
+    def job(weight):
+        def work():
+            with lock:
+                running.append(weight)
+                peaks.append(sum(running))
+            time.sleep(0.02)
+            with lock:
+                running.remove(weight)
+
+        return SimpleNamespace(state_gib=lambda: weight * schedule.STATE_GIB_FOR_ONE_JOB), work
+
+    schedule.run_all([job(weight) for weight in (1, 3, 3, 1, 1, 4, 1)], jobs=4)
+    assert len(peaks) == 7 and max(peaks) == 4
 
 
 def test_every_plot_is_drawn_even_if_figures_are_missing(tmp_path):

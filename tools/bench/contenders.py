@@ -1,9 +1,11 @@
 """The things that are measured. Each runs a case once, and returns figures shaped like summary.json."""
 
 import json
+import os
 import shutil
 import subprocess
 import sys
+import tempfile
 from pathlib import Path
 
 from workload import REPOSITORY
@@ -22,25 +24,47 @@ def _git(*arguments):
     return _output("git", "-C", REPOSITORY, *arguments, check=True)
 
 
+def _built(tree):
+    subprocess.run([tree / "scripts" / "build"], check=True)
+    return tree / "build" / "bin"
+
+
+def _private_copy(programs):
+    """So that a build in the meantime does not change what is being measured."""
+    WORK.mkdir(parents=True, exist_ok=True)
+    copy = tempfile.TemporaryDirectory(prefix="programs-", dir=WORK)
+    for program in programs.glob("baton*"):
+        shutil.copy2(program, copy.name)
+    return copy
+
+
 class Baton:
-    def __init__(self, name, version, tree):
+    """Any commit's programs, under this tree's runner, so that all are judged alike."""
+
+    def __init__(self, name, version, programs):
         self.name = name
         self.version = version
-        self._tree = tree
-        subprocess.run([tree / "scripts" / "build"], check=True)
+        self._programs = _private_copy(programs)
+        self._takes_capacities = "--uplink-rate" in _output(
+            programs / "baton", "rack", "set", "--help", stderr=subprocess.DEVNULL
+        )
+        if not self._takes_capacities:
+            print(f"{name} ({version}) cannot be told capacities, so it runs every case with declared = false.")
 
     @classmethod
     def this_tree(cls):
+        if programs := os.environ.get("BATON_BIN"):
+            return cls(THIS_TREE, "unknown", Path(programs))
         if not (REPOSITORY / ".git").exists():
-            return cls(THIS_TREE, "unknown", REPOSITORY)
+            return cls(THIS_TREE, "unknown", _built(REPOSITORY))
         changed = _git("status", "--porcelain", "--", "src", "proto")
-        return cls(THIS_TREE, _git("rev-parse", "--short", "HEAD") + ("+" if changed else ""), REPOSITORY)
+        return cls(THIS_TREE, _git("rev-parse", "--short", "HEAD") + ("+" if changed else ""), _built(REPOSITORY))
 
     @classmethod
     def at_commit(cls, revision):
-        """Or at a folder that holds one, where there is no repository."""
+        """Or at a folder that holds one's source or its programs. The folder's name then stands for the version."""
         if (folder := Path(revision).resolve()).is_dir():
-            return cls(OTHER_COMMIT, folder.name, folder)
+            return cls(OTHER_COMMIT, folder.name, folder if (folder / "baton-host").exists() else _built(folder))
         commit = _git("rev-parse", "--short", f"{revision}^{{commit}}")
         tree = WORK / commit
         if not tree.exists():
@@ -49,13 +73,19 @@ class Baton:
             _git("archive", "--output", archive, commit)
             shutil.unpack_archive(archive, tree)
             archive.unlink()
-        return cls(OTHER_COMMIT, commit, tree)
+        return cls(OTHER_COMMIT, commit, _built(tree))
 
-    def run(self, case, seed):
+    def run(self, case, seed, overrides):
+        """Leaves the workload file, the records and the logs in build/bench/runs."""
         out = WORK / "runs" / f"{case.name}-{self.name}-{seed}"
         shutil.rmtree(out, ignore_errors=True)
-        command = [self._tree / "scripts" / "workload", *case.arguments(), "--seed", str(seed), "--out", out]
-        status = subprocess.run(command, stdout=subprocess.DEVNULL).returncode
+        out.mkdir(parents=True)
+        (out / "workload.toml").write_text(case.as_toml())
+        command = [REPOSITORY / "scripts" / "workload", out / "workload.toml", "--seed", str(seed), "--out", out]
+        for override in [*overrides, *([] if self._takes_capacities else ["network.declared=false"])]:
+            command += ["--set", override]
+        environment = os.environ | {"BATON_BIN": self._programs.name}
+        status = subprocess.run(command, stdout=subprocess.DEVNULL, env=environment).returncode
         if status not in (0, 1) or not (out / "summary.json").exists():
             return {"ok": False, "violations": [f"scripts/workload exited {status} with no summary"]}
         summary = json.loads((out / "summary.json").read_text())
@@ -72,7 +102,7 @@ class Qemu:
         self.version = _output("qemu-system-x86_64", "--version").split()[3]
         self._channels = channels
 
-    def run(self, _case, _seed):
+    def run(self, _case, _seed, _overrides):
         script = REPOSITORY / "tools" / "qemu" / "qemu_peer.py"
         printed = _output(sys.executable, script, "--tls", "--downtime-ms", "10", "--channels", str(self._channels))
         result = json.loads(printed or '{"status": "crashed"}')

@@ -13,6 +13,7 @@ TITLES = {
     "migration_s.max": "Longest migration, s",
     "outage_after_heal_s.p99": "Outage after healing p99, s",
     "faults": "Faults",
+    "tenants_kept": "Tenants kept",
     "peak_at_once": "At once",
     "sent_over_state": "Sent over state",
     "cpu_s_per_gib": "CPU, s a GiB",

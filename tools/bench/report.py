@@ -3,7 +3,7 @@
 from functools import partial
 from statistics import median
 
-from . import cases, plots
+from . import cases, plots, verdicts
 from .contenders import OTHER_COMMIT, QEMU, THIS_TREE
 from .figures import AGAINST_QEMU, COSTS, TITLES, show
 
@@ -34,6 +34,7 @@ def write(results, folder):
     (folder / "results").mkdir(parents=True, exist_ok=True)
     paragraphs = [_INTRODUCTION, f"Cores: {', '.join(map(str, results.core_counts()))}. " + _broken_promises(results)]
     for title, measured, section in (
+        ("On real networks", cases.NETWORK, _networks),
         ("Drains", cases.TARGETS, _drains),
         ("One VM, against QEMU", [cases.ONE_VM], _one_vm),
         ("2,000 migrations under faults", [cases.WITH_FAULTS], _under_faults),
@@ -46,7 +47,24 @@ def write(results, folder):
     ):
         is_measured = any(results.contenders(case) for case in measured)
         paragraphs += [f"## {title}", *(section(results, folder) if is_measured else ["Not measured."])]
+    paragraphs += ["## Random networks", *(list(_draws(results)) or ["Not measured."])]
     (folder / "results.md").write_text("\n\n".join(paragraphs) + "\n")
+
+
+def _networks(results, _folder):
+    yield "The worst run, and in brackets the target. `scripts/bench network --list` says what each case runs."
+    yield _markdown(verdicts.target_rows(results, cases.NETWORK))
+
+
+def _draws(results):
+    for sentence, worst in verdicts.draw_summaries(results):
+        yield f"{sentence} The worst:"
+        yield _markdown(worst)
+
+
+def _markdown(rows):
+    heading, *body = rows
+    return "\n".join("| " + " | ".join(row) + " |" for row in [heading, ["---"] * len(heading), *body])
 
 
 def _drains(results, folder):
@@ -77,7 +95,6 @@ def _picture(folder, name, figure):
 
 def _table(results, measured, figures):
     rows = [["Case", "Contender", "Seeds", "Runs that count", *(TITLES[figure] for figure in figures)]]
-    rows.append(["---"] * len(rows[0]))
     for case in measured:
         for contender in results.contenders(case):
             runs = results.runs(case, contender)
@@ -85,7 +102,7 @@ def _table(results, measured, figures):
             cells = [", ".join(map(show, results.values(case, contender, figure))) for figure in figures]
             seeds = ", ".join(str(run["seed"]) for run in runs)
             rows.append([case.name, f"{contender} ({runs[0]['version']})", seeds, counted, *cells])
-    return "\n".join("| " + " | ".join(row) + " |" for row in rows)
+    return _markdown(rows)
 
 
 def _verdict(results, case, figure, limit, worst=max):
@@ -111,11 +128,11 @@ def _against_baseline(results, case, figure):
 
 
 def _verdicts(results, case):
-    verdicts = [
+    ceilings = [
         _verdict(results, case, figure, limit) + _against_baseline(results, case, figure)
         for figure, limit in case.at_most.items()
     ]
-    return verdicts + [_verdict(results, case, figure, limit, worst=min) for figure, limit in case.at_least.items()]
+    return ceilings + [_verdict(results, case, figure, limit, worst=min) for figure, limit in case.at_least.items()]
 
 
 def _against_target(results, case):
@@ -138,9 +155,9 @@ def _against_qemu(results):
     if not times:
         return "QEMU completed no run."
     best = min(times, key=lambda name: median(times[name]))
-    verdicts = [_verdict(results, case, figure, max(results.values(case, best, figure))) for figure in AGAINST_QEMU]
+    lines = [_verdict(results, case, figure, max(results.values(case, best, figure))) for figure in AGAINST_QEMU]
     return (
         "Time and CPU include starting the destination and allocating its memory, which QEMU does first and Baton\n"
         f"does meanwhile. CPU includes the guest. Worst run against worst run of the fastest QEMU ({best}):\n\n"
-        + "\n".join(verdicts)
+        + "\n".join(lines)
     )

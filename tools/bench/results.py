@@ -5,17 +5,25 @@ import json
 
 class Results:
     def __init__(self, path):
+        """With no path, nothing is read or saved."""
         self._path = path
-        self._runs = [json.loads(line) for line in path.read_text().splitlines()] if path.exists() else []
+        self._runs = [json.loads(line) for line in path.read_text().splitlines()] if path and path.exists() else []
 
     def forget(self, case, contender):
         self._runs = [run for run in self._runs if (run["case"], run["contender"]) != (case.name, contender.name)]
 
+    def forget_all_named(self, prefix):
+        self._runs = [run for run in self._runs if not run["case"].startswith(prefix)]
+
+    def all_named(self, prefix):
+        return [run for run in self._runs if run["case"].startswith(prefix)]
+
     def add(self, case, contender, seed, cores, summary):
         run = {"case": case.name, "contender": contender.name, "version": contender.version, "seed": seed}
         self._runs.append(run | {"cores": cores} | summary)
-        self._path.parent.mkdir(parents=True, exist_ok=True)
-        self._path.write_text("".join(json.dumps(run) + "\n" for run in self._runs))
+        if self._path:
+            self._path.parent.mkdir(parents=True, exist_ok=True)
+            self._path.write_text("".join(json.dumps(run) + "\n" for run in self._runs))
 
     def core_counts(self):
         return sorted({run["cores"] for run in self._runs})

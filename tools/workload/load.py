@@ -14,7 +14,7 @@ def load(path, seed=None, overrides=()):
     except (OSError, ValueError) as error:
         raise CannotRun(f"cannot read the workload {path}: {error}") from error
     for override in overrides:
-        _apply(document, override)
+        apply_override(document, override)
     if seed is not None:
         document["seed"] = seed
     return from_document(document)
@@ -35,7 +35,7 @@ def from_document(document):
     return workload
 
 
-def _apply(document, override):
+def apply_override(document, override):
     """KEY=VALUE. The key is dotted; a list's item is picked by its index or its `group`."""
     path, equals, text = override.partition("=")
     if not equals:

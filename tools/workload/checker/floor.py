@@ -33,6 +33,19 @@ def scored_drains(timeline):
     return [_score(timeline, capacities, requests) for requests in _overlapping_requests(timeline)]
 
 
+def predicted_floor_s(plan):
+    """Before any run: if every VM moves at once to the groups of hosts that have none, which must be in other racks."""
+    capacities = _Capacities(plan)
+    sources = {vm.host.group.group for vm in plan.vms.values()}
+    destinations = [host for host in plan.hosts.values() if host.group.group not in sources]
+    moves = [Move(vm, vm.host, destinations[0], vm.nonzero_bytes, ran=0) for vm in plan.vms.values()]
+    return _least_s(capacities, destinations, moves)
+
+
+def _least_s(capacities, destinations, moves):
+    return max(_leaving_s(capacities, moves), _arriving_s(capacities, destinations, moves), _loading_s(moves))
+
+
 def _overlapping_requests(timeline):
     """Lists of drains, each with its moves. A move that two drains asked for belongs to the earlier."""
     groups, counted, busy_until = [], set(), -math.inf
@@ -51,9 +64,7 @@ def _score(timeline, capacities, requests):
     floor_s, moves = 0, []
     for drain, its_moves in reversed(requests):
         moves += its_moves
-        destinations = _eligible_destinations(timeline, drain, moves)
-        least_s = max(_leaving_s(capacities, moves), _arriving_s(capacities, destinations, moves), _loading_s(moves))
-        if least_s:
+        if least_s := _least_s(capacities, _eligible_destinations(timeline, drain, moves), moves):
             floor_s = max(floor_s, drain.asked - first_asked + least_s)
     return ScoredDrain(first_asked, max(move.ran for move in moves), floor_s or None)
 
