@@ -4,6 +4,7 @@ import itertools
 import json
 import os
 import shlex
+import subprocess
 from dataclasses import dataclass, fields
 from pathlib import Path
 
@@ -112,8 +113,12 @@ class Fleet:
         members = ",".join(f"{each}={self.endpoint(each)}:{self._ports[each] + 1}" for each in self.plan.store_members)
         disk = self._disk(name, "store", "store_all")
         self._add(name, "store", disk, {"--members": members, "--data-dir": disk.data})
-        if name == self.plan.store_members[0]:
+        if name == self.plan.store_members[0] and self._has_flag("baton-store", "--create"):
             self.nodes[name].run_once("--create")
+
+    def _has_flag(self, program, flag):
+        """The benchmarks run older commits' programs under this runner."""
+        return flag in subprocess.run([self.paths.programs / program, "--help"], capture_output=True, text=True).stdout
 
     def _add_controller(self, name):
         flags = {"--listen": self.endpoint(name), "--store": ",".join(map(self.endpoint, self.plan.store_members))}
