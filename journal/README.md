@@ -18,6 +18,7 @@ a 32-core machine that was busy with other work, and say so. Those from a quiet 
 **Being right**
 
 - [handover](handover.md): the direct grant, against a commit in etcd
+- [hung-devices](hung-devices.md): a hung device against a slow one, and redialling a VM
 - [stall-detector](stall-detector.md): four detectors on the same schedules
 - [legacy-acknowledgment](legacy-acknowledgment.md): spent first, or last
 - [state-as-a-function](state-as-a-function.md): why a journal compacts to one entry

@@ -36,6 +36,12 @@ groups:
         annotations:
           summary: "State kept arriving corrupt. The VM stayed on its source; suspect one of the two hosts' memory."
 
+      - alert: BatonDeviceFault
+        expr: sum(increase(baton_migrations_failed_total{reason="device"}[1h])) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "A device hung or died, so its VM could not be moved. `baton migration explain VM` names the device."
+
       - alert: BatonMigrationsFailing
         expr: |
           sum by (reason) (increase(baton_migrations_failed_total{reason!="cancelled"}[15m]))

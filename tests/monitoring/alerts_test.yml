@@ -30,6 +30,7 @@ tests:
       - { series: baton_pauses_over_budget_total, values: "0x55 1x5" }
       - { series: baton_migrations_completed_total, values: "7x60" }
       - { series: 'baton_migrations_failed_total{reason="checksum"}', values: "0+1x60" }
+      - { series: 'baton_migrations_failed_total{reason="device"}', values: "0+1x60" }
       - { series: 'baton_hosts{state="unreachable"}', values: "1x60" }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -40,7 +41,8 @@ tests:
           - { labels: '{alertname="BatonNoPlanner"}', value: 1 }
           - { labels: '{alertname="BatonPauseOverBudget"}', value: 1 }
           - { labels: '{alertname="BatonChecksumMismatch"}', value: 1 }
-          - { labels: '{alertname="BatonMigrationsFailing"}', value: 1 }
+          - { labels: '{alertname="BatonDeviceFault"}', value: 1 }
+          - { labels: '{alertname="BatonMigrationsFailing"}', value: 2 }
           - { labels: '{alertname="BatonDrainStuck"}', value: 1 }
           - { labels: '{alertname="BatonHostsUnreachable"}', value: 1 }
 

@@ -83,6 +83,7 @@ def reasons_are_true(record):
             "REASON_CANCELLED": migration["drain"] or record.first_sent("CancelMigration", name=name) < report.t,
             "REASON_PEER_LOST": struck,
             "REASON_CHECKSUM": any(fault.kind == "corrupt" for fault in struck),
+            "REASON_DEVICE": struck,
             "REASON_LEGACY_REGROWTH": any(_is_legacy(record, host) for host in hosts - {""}),
         }
         yield (
