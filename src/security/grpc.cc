@@ -9,6 +9,8 @@
 #include <openssl/crypto.h>
 #include <openssl/ssl.h>
 
+#include <cstdlib>
+
 namespace baton::security {
 namespace {
 
@@ -20,6 +22,11 @@ namespace tls = grpc::experimental;
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   return true;
 }();
+
+// gRPC's own resolver asks DNS for a name's IPv6 address even if /etc/hosts has an IPv4 one, and waits 9 s if no server
+// answers. The C library's follows nsswitch.conf, as every other program does. gRPC takes this only from the
+// environment.
+[[maybe_unused]] const bool kUsesSystemResolver = ::setenv("GRPC_DNS_RESOLVER", "native", /*replace=*/0) == 0;
 
 // gRPC never joins its threads, so some may still be inside OpenSSL while the process exits. By default OpenSSL frees
 // its locks and tables then, under their feet. Only the first call to initialise it can say otherwise.
@@ -76,7 +83,7 @@ std::shared_ptr<grpc::ChannelCredentials> static_client_credentials(const Certif
 std::shared_ptr<grpc::Channel> connect(const std::string& address, const std::string& server_name,
                                        const std::shared_ptr<grpc::ChannelCredentials>& credentials,
                                        grpc::ChannelArguments arguments) {
-  arguments.SetSslTargetNameOverride(server_name);
+  if (!server_name.empty()) arguments.SetSslTargetNameOverride(server_name);
   arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
   // A proxy in the environment is meant for the outside world, not for the cluster.
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);

@@ -26,6 +26,7 @@ std::shared_ptr<grpc::ChannelCredentials> static_client_credentials(const std::f
 std::shared_ptr<grpc::ChannelCredentials> static_client_credentials(const Certificates& certificates);
 
 // A channel with a connection of its own, to a server that must hold `server_name`, such as kControllerName.
+// If that is empty, it must hold the name or IP address that is dialled.
 std::shared_ptr<grpc::Channel> connect(const std::string& address, const std::string& server_name,
                                        const std::shared_ptr<grpc::ChannelCredentials>& credentials,
                                        grpc::ChannelArguments arguments = {});

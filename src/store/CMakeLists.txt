@@ -15,7 +15,7 @@ baton_proto(baton_etcd_api
   USES protobuf::libprotobuf PkgConfig::GRPC)
 
 baton_library(baton_store
-  SOURCES batch.cc calls.cc committer.cc etcd_store.cc mirror.cc router.cc
+  SOURCES batch.cc calls.cc committer.cc etcd_store.cc keyspace.cc mirror.cc router.cc
   USES baton_etcd_api baton_log baton_security_grpc absl::btree absl::flat_hash_map Boost::headers)
 
 add_subdirectory(member)

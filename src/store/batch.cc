@@ -83,14 +83,43 @@ void add_to_batch(const Transaction& transaction, etcdserverpb::TxnRequest& batc
   }
 }
 
-Outcome take_outcome(etcdserverpb::TxnResponse& response, int position) {
+size_t operations_in(const Transaction& transaction) {
+  return std::max(transaction.conditions.size(),
+                  transaction.puts.size() + transaction.erases.size() + transaction.reads.size());
+}
+
+void finish_batch(const Keyspace& keyspace, etcdserverpb::TxnRequest& batch) {
+  const auto has_any = [&](auto is_kind) {
+    return std::ranges::any_of(batch.success(), [&](const etcdserverpb::RequestOp& nested) {
+      return std::ranges::any_of(nested.request_txn().success(), is_kind);
+    });
+  };
+  const bool puts = has_any(&etcdserverpb::RequestOp::has_request_put);
+  // etcd checks its quota only for a request with a put that is not nested. A batch has no conditions of its own, so
+  // this one is never carried out.
+  if (puts) batch.add_failure()->mutable_request_put()->set_key(keyspace.whole().key);
+  if (!keyspace.shared()) return;
+  if (puts || has_any(&etcdserverpb::RequestOp::has_request_delete_range)) {
+    add_to_batch({.puts = {{keyspace.counter()}}}, batch);
+  }
+  encode(Range{keyspace.counter()}, *batch.add_success()->mutable_request_range());
+}
+
+Revision revision_after(const Keyspace& keyspace, const etcdserverpb::TxnResponse& response) {
+  if (!keyspace.shared()) return response.header().revision();
+  // An etcd that has never been written to is at revision 1.
+  const etcdserverpb::RangeResponse& counter = response.responses().rbegin()->response_range();
+  return counter.kvs().empty() ? 1 : counter.kvs(0).mod_revision();
+}
+
+Outcome take_outcome(const Keyspace& keyspace, etcdserverpb::TxnResponse& response, int position) {
   etcdserverpb::TxnResponse& nested = *response.mutable_responses(position)->mutable_response_txn();
   Outcome outcome{.kind = nested.succeeded() ? Outcome::Kind::kCommitted : Outcome::Kind::kConflict,
-                  .revision = static_cast<Revision>(response.header().revision())};
+                  .revision = revision_after(keyspace, response)};
   for (etcdserverpb::ResponseOp& part : *nested.mutable_responses()) {
     if (!part.has_response_range()) continue;
     for (mvccpb::KeyValue& pair : *part.mutable_response_range()->mutable_kvs()) {
-      outcome.entries.push_back(take_entry(pair));
+      outcome.entries.push_back(keyspace.from_etcd(take_entry(pair)));
     }
   }
   return outcome;

@@ -8,7 +8,7 @@
 
 #include "base/units.h"
 #include "etcd/etcdserver/etcdserverpb/rpc.pb.h"
-#include "store/store.h"
+#include "store/keyspace.h"
 
 namespace baton::store {
 
@@ -46,8 +46,19 @@ Bytes size_of(const Transaction& transaction);
 // revision only if it changes a key.
 void add_to_batch(const Transaction& transaction, etcdserverpb::TxnRequest& batch);
 
+// The most operations that it has in any one of its lists.
+size_t operations_in(const Transaction& transaction);
+
+// How many operations `finish_batch` may add.
+inline constexpr size_t kFinishingOperations = 2;
+// Call it last. It makes the batch subject to etcd's quota, and in a shared etcd it raises and reads the counter.
+void finish_batch(const Keyspace& keyspace, etcdserverpb::TxnRequest& batch);
+
+// In a shared etcd, that of the counter.
+Revision revision_after(const Keyspace& keyspace, const etcdserverpb::TxnResponse& response);
+
 // Moves the entries out of `response`.
-Outcome take_outcome(etcdserverpb::TxnResponse& response, int position);
+Outcome take_outcome(const Keyspace& keyspace, etcdserverpb::TxnResponse& response, int position);
 
 Entry take_entry(mvccpb::KeyValue& pair);
 

@@ -10,6 +10,8 @@ namespace {
 
 constexpr size_t kBatchesInFlight = 3;
 constexpr Bytes kBatchSize = 256_KiB;
+// The default of etcd's --max-txn-ops. It bounds a batch's transactions plus the operations of any one of them.
+constexpr size_t kMostOperationsInSharedEtcd = 128;
 // Between one batch and the next: for each transaction of the first, and at most. A full batch earns none.
 constexpr Duration kRestForEach = 3ms;
 constexpr Duration kLongestRest = 10ms;
@@ -29,14 +31,15 @@ bool is_rejection(const grpc::Status& status) {
 }  // namespace
 
 void Committer::enqueue(Transaction transaction, std::function<void(Outcome)> done) {
-  queue_.push_back({std::move(transaction), std::move(done), std::chrono::steady_clock::now() + kQueueTimeout});
+  queue_.push_back(
+      {keyspace_.to_etcd(std::move(transaction)), std::move(done), std::chrono::steady_clock::now() + kQueueTimeout});
 }
 
 void Committer::flush() {
   while (router_.route() && !resting_ && in_flight_.size() < kBatchesInFlight) {
     Batch batch = take_batch();
     if (batch.transactions.empty()) return;
-    if (batch.size < kBatchSize) rest_after(batch);
+    if (!batch.full) rest_after(batch);
     send(std::move(batch));
   }
 }
@@ -52,11 +55,12 @@ void Committer::rest_after(const Batch& batch) {
 }
 
 void Committer::on_tick(Time now) {
-  while (!queue_.empty() && queue_.front().expires_at <= now) {
-    const auto done = std::move(queue_.front().done);
-    queue_.pop_front();
-    done(Outcome{});
+  std::list<Pending> failed;
+  for (auto next = queue_.begin(); next != queue_.end() && (next->expires_at <= now || router_.at_quota());) {
+    const auto pending = next++;
+    if (pending->expires_at <= now || is_over_quota(pending->transaction)) failed.splice(failed.end(), queue_, pending);
   }
+  for (const Pending& pending : failed) pending.done(Outcome{});
   flush();
 }
 
@@ -69,17 +73,22 @@ Committer::Batch Committer::take_batch() {
   Batch batch;
   Footprint passed_over;
   size_t passes = 0;
-  for (auto next = queue_.begin(); next != queue_.end() && batch.size < kBatchSize && passes < kMostPassedOver;) {
+  for (auto next = queue_.begin(); next != queue_.end() && !batch.full && passes < kMostPassedOver;) {
     const auto pending = next++;
     const Transaction& transaction = pending->transaction;
     const auto conflicts = [&](const Batch& other) { return other.footprint.conflicts_with(transaction); };
-    if (passed_over.conflicts_with(transaction) || conflicts(batch) || std::ranges::any_of(in_flight_, conflicts)) {
+    if (is_over_quota(transaction) || passed_over.conflicts_with(transaction) || conflicts(batch) ||
+        std::ranges::any_of(in_flight_, conflicts)) {
       passed_over.add(transaction);
       ++passes;
       continue;
     }
     if (pending->suspect && !batch.transactions.empty()) break;
+    batch.full = !fits(transaction, batch);
+    if (batch.full) break;
     batch.size += size_of(transaction);
+    batch.full = batch.size >= kBatchSize;
+    batch.operations = std::max(batch.operations, operations_in(transaction));
     batch.footprint.add(transaction);
     batch.transactions.splice(batch.transactions.end(), queue_, pending);
     if (pending->suspect) break;
@@ -87,9 +96,21 @@ Committer::Batch Committer::take_batch() {
   return batch;
 }
 
+bool Committer::fits(const Transaction& transaction, const Batch& batch) const {
+  if (!keyspace_.shared() || batch.transactions.empty()) return true;
+  const size_t largest = std::max({batch.operations, operations_in(transaction), size_t{1}});
+  return batch.transactions.size() + 1 + kFinishingOperations + largest <= kMostOperationsInSharedEtcd;
+}
+
+// etcd would refuse the whole batch for it. Reads and erasures go on.
+bool Committer::is_over_quota(const Transaction& transaction) const {
+  return router_.at_quota() && !transaction.puts.empty();
+}
+
 void Committer::send(Batch batch) {
   etcdserverpb::TxnRequest request;
   for (const Pending& pending : batch.transactions) add_to_batch(pending.transaction, request);
+  finish_batch(keyspace_, request);
   const auto sent = in_flight_.insert(in_flight_.end(), std::move(batch));
   sent->call = calls_.unary(router_.kv(), &etcdserverpb::KV::Stub::AsyncTxn, request, kCallTimeout,
                             [this, sent](const grpc::Status& status, etcdserverpb::TxnResponse& response) {
@@ -110,13 +131,15 @@ void Committer::on_response(Batch batch, const grpc::Status& status, etcdserverp
     return;
   }
   if (status.error_code() == grpc::StatusCode::UNAVAILABLE) router_.on_unavailable(status.error_message());
-  const bool answered = status.ok() && std::cmp_equal(response.responses_size(), count);
-  if (!answered) {
+  const bool answered = status.ok() && std::cmp_greater_equal(response.responses_size(), count);
+  if (answered) {
+    revision_ = std::max(revision_, revision_after(keyspace_, response));
+  } else {
     log::warning("store transactions have an unknown outcome", {{"count", count}, {"error", status.error_message()}});
   }
   int position = 0;
   for (const Pending& pending : batch.transactions) {
-    pending.done(answered ? take_outcome(response, position++) : Outcome{.rejected = rejected});
+    pending.done(answered ? take_outcome(keyspace_, response, position++) : Outcome{.rejected = rejected});
   }
 }
 

@@ -13,7 +13,8 @@ namespace baton::store {
 
 class Committer {
  public:
-  Committer(boost::asio::io_context& io, Calls& calls, Router& router) : calls_(calls), router_(router), rest_(io) {}
+  Committer(boost::asio::io_context& io, Calls& calls, Router& router, const Keyspace& keyspace)
+      : calls_(calls), router_(router), keyspace_(keyspace), rest_(io) {}
 
   void enqueue(Transaction transaction, std::function<void(Outcome)> done);
   // Sends what can be sent.
@@ -21,6 +22,9 @@ class Committer {
 
   void on_tick(Time now);
   void on_new_route();
+
+  // The highest of any outcome.
+  Revision revision() const { return revision_; }
 
  private:
   struct Pending {
@@ -34,16 +38,23 @@ class Committer {
     std::list<Pending> transactions;
     Footprint footprint;
     Bytes size;
+    // Of its largest transaction.
+    size_t operations = 0;
+    bool full = false;
     Calls::Handle call;
   };
 
   Batch take_batch();
+  bool fits(const Transaction& transaction, const Batch& batch) const;
+  bool is_over_quota(const Transaction& transaction) const;
   void send(Batch batch);
   void rest_after(const Batch& batch);
   void on_response(Batch batch, const grpc::Status& status, etcdserverpb::TxnResponse& response);
 
   Calls& calls_;
   Router& router_;
+  const Keyspace& keyspace_;
+  Revision revision_ = 0;
   // Bounded by time: nothing waits here for longer than kQueueTimeout.
   std::list<Pending> queue_;
   std::list<Batch> in_flight_;

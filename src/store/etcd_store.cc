@@ -1,9 +1,13 @@
 // Joins the router, the committer and the mirror into one client.
 #include "store/etcd_store.h"
 
+#include <grpcpp/security/tls_credentials_options.h>
+
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 
+#include "security/files.h"
+#include "security/grpc.h"
 #include "store/committer.h"
 #include "store/mirror.h"
 
@@ -12,6 +16,24 @@ namespace {
 
 constexpr Duration kTick = 100ms;
 constexpr Duration kCompactionTimeout = 10s;
+// In a shared etcd, only a transaction tells which revision the watch should have reached.
+constexpr Duration kAskRevisionEvery = 1s;
+
+// Like Baton's own certificates, these files are read again for new connections within a second of being replaced.
+std::shared_ptr<grpc::ChannelCredentials> credentials_from(const EtcdStore::Tls& files) {
+  if (files.authority.empty()) return grpc::InsecureChannelCredentials();
+  // gRPC would only log a file that it cannot read, and then fail every handshake.
+  for (const std::filesystem::path& file : {files.authority, files.certificate, files.key}) {
+    if (!file.empty()) security::read_file(file);
+  }
+  constexpr unsigned kRefreshSeconds = 1;
+  grpc::experimental::TlsChannelCredentialsOptions options;
+  options.set_certificate_provider(std::make_shared<grpc::experimental::FileWatcherCertificateProvider>(
+      files.key, files.certificate, files.authority, kRefreshSeconds));
+  options.watch_root_certs();
+  if (!files.certificate.empty()) options.watch_identity_key_cert_pairs();
+  return grpc::experimental::TlsCredentials(options);
+}
 
 }  // namespace
 
@@ -20,10 +42,13 @@ class EtcdStore::Client : public std::enable_shared_from_this<Client> {
  public:
   Client(boost::asio::io_context& io, const Options& options)
       : history_(options.history),
+        keyspace_(options.prefix),
         timer_(io),
         calls_(io),
-        router_(calls_, options.members, options.certificates, [this] { on_new_route(); }),
-        committer_(io, calls_, router_) {}
+        router_(calls_, options.members, keyspace_.shared() ? "" : security::kStoreName,
+                keyspace_.shared() ? credentials_from(options.tls) : security::client_credentials(options.certificates),
+                [this] { on_new_route(); }),
+        committer_(io, calls_, router_, keyspace_) {}
 
   void commit(Transaction transaction, std::function<void(Outcome)> done) {
     committer_.enqueue(std::move(transaction), std::move(done));
@@ -42,8 +67,8 @@ class EtcdStore::Client : public std::enable_shared_from_this<Client> {
     const Time now = std::chrono::steady_clock::now();
     router_.probe();
     committer_.on_tick(now);
-    mirror_.on_tick(now);
-    if (now >= compact_at_ && router_.route()) compact(now);
+    mirror_.on_tick(now, keyspace_.shared() ? committer_.revision() : router_.revision());
+    if (now >= upkeep_at_ && router_.route()) keyspace_.shared() ? ask_revision(now) : compact(now);
     timer_.expires_after(kTick);
     timer_.async_wait([weak = weak_from_this()](boost::system::error_code) {
       if (const auto self = weak.lock()) self->on_tick();
@@ -61,9 +86,14 @@ class EtcdStore::Client : public std::enable_shared_from_this<Client> {
     mirror_.on_new_route();
   }
 
+  void ask_revision(Time now) {
+    upkeep_at_ = now + kAskRevisionEvery;
+    commit({}, [](const Outcome&) {});
+  }
+
   // Drops what was already history last time. Every client does this, so "already compacted" is no error.
   void compact(Time now) {
-    compact_at_ = now + history_;
+    upkeep_at_ = now + history_;
     etcdserverpb::CompactionRequest request;
     request.set_revision(static_cast<int64_t>(std::exchange(compact_to_, router_.revision())));
     if (request.revision() == 0) return;
@@ -71,13 +101,14 @@ class EtcdStore::Client : public std::enable_shared_from_this<Client> {
   }
 
   const Duration history_;
+  const Keyspace keyspace_;
   boost::asio::steady_timer timer_;
   Calls calls_;
   Router router_;
   Committer committer_;
-  Mirror mirror_{calls_, router_};
+  Mirror mirror_{calls_, router_, keyspace_};
   bool flush_posted_ = false;
-  Time compact_at_;
+  Time upkeep_at_;
   Revision compact_to_ = 0;
 };
 

@@ -1,4 +1,5 @@
-// The store, on a cluster of etcd. It also keeps etcd's history compacted.
+// The store, on a cluster of etcd. That is either Baton's own, whose history this keeps compacted, or a stock
+// one that someone else operates and that may have other tenants.
 #pragma once
 
 #include <boost/asio/io_context.hpp>
@@ -15,6 +16,14 @@ class Calls;
 // Use it, and destroy it, on the thread that runs the io_context or after that has stopped.
 class EtcdStore final : public Store {
  public:
+  // PEM files, for an etcd with certificates that Baton did not issue.
+  struct Tls {
+    // Empty: no TLS.
+    std::filesystem::path authority;
+    // Empty: the client shows none.
+    std::filesystem::path certificate;
+    std::filesystem::path key;
+  };
   struct Options {
     // Each is HOST:PORT.
     std::vector<std::string> members;
@@ -22,6 +31,9 @@ class EtcdStore final : public Store {
     std::filesystem::path certificates;
     // A follower that falls further behind than this may need a new listing.
     Duration history = 30s;
+    // Set only for an etcd that someone else operates. All keys go under it, and `tls` replaces `certificates`.
+    std::string prefix;
+    Tls tls;
   };
 
   // Throws std::runtime_error if the certificates cannot be used.

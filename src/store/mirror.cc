@@ -16,16 +16,6 @@ constexpr Duration kIdleMemberTimeout = 3s;
 constexpr Duration kSilence = 1s;
 constexpr int kMostDoublings = 4;
 
-// To etcd, this is both the first key and, as the end of a range, no end.
-const std::string kNoBound(1, '\0');
-
-std::string end_of(std::string prefix) {
-  while (prefix.ends_with('\xff')) prefix.pop_back();
-  if (prefix.empty()) return kNoBound;
-  ++prefix.back();
-  return prefix;
-}
-
 }  // namespace
 
 struct Mirror::Watch {
@@ -40,10 +30,10 @@ void Mirror::follow(std::string prefix, Store::Follower& follower) {
   interrupt();
 }
 
-void Mirror::on_tick(Time now) {
-  if (needs_listing_ || !call_ || revision_ >= router_.revision()) current_at_ = now;
+void Mirror::on_tick(Time now, Revision latest) {
+  if (needs_listing_ || !call_ || revision_ >= latest) current_at_ = now;
   if (now - current_at_ > kSilence * (1 << silences_)) {
-    log::warning("the store's watch has gone silent", {{"at", revision_}, {"store_at", router_.revision()}});
+    log::warning("the store's watch has gone silent", {{"at", revision_}, {"store_at", latest}});
     silences_ = std::min(silences_ + 1, kMostDoublings);
     current_at_ = now;
     interrupt();
@@ -60,7 +50,7 @@ void Mirror::resume() {
   if (call_ || subscriptions_.empty() || !router_.route()) return;
   if (!needs_listing_) return watch();
   idle_member_failed_ = false;
-  list(0, subscriptions_[0].prefix, 0);
+  keyspace_.shared() ? read_counter() : list_from_start(0, 0);
 }
 
 void Mirror::interrupt() {
@@ -75,11 +65,28 @@ void Mirror::repair(std::string_view why) {
   resume();
 }
 
+// This picks the revision for the listing.
+void Mirror::read_counter() {
+  etcdserverpb::RangeRequest request;
+  request.set_key(keyspace_.counter());
+  call_ = calls_.unary(router_.kv(), &etcdserverpb::KV::Stub::AsyncRange, request, kPageTimeout,
+                       [this, round = round_](const grpc::Status& status, const etcdserverpb::RangeResponse& found) {
+                         if (round != round_) return;
+                         if (!status.ok()) return interrupt();
+                         counter_version_ = found.kvs().empty() ? 0 : found.kvs(0).version();
+                         list_from_start(0, found.header().revision());
+                       });
+}
+
+void Mirror::list_from_start(size_t subscription, Revision revision) {
+  list(subscription, keyspace_.to_etcd_range(subscriptions_[subscription].prefix).key, revision);
+}
+
 // The first page, with no revision, picks one for all the rest.
 void Mirror::list(size_t subscription, const std::string& from, Revision revision) {
   etcdserverpb::RangeRequest request;
-  request.set_key(from.empty() ? kNoBound : from);
-  request.set_range_end(end_of(subscriptions_[subscription].prefix));
+  request.set_key(from);
+  request.set_range_end(keyspace_.to_etcd_range(subscriptions_[subscription].prefix).end);
   request.set_limit(kKeysInPage);
   request.set_revision(static_cast<int64_t>(revision));
   etcdserverpb::KV::Stub* idle = revision == 0 || idle_member_failed_ ? nullptr : router_.idle_kv();
@@ -104,14 +111,14 @@ void Mirror::on_page(size_t index, Revision revision, etcdserverpb::RangeRespons
   const std::string next = page.more() ? page.kvs().rbegin()->key() + '\0' : "";
   revision_ = revision;
   for (mvccpb::KeyValue& pair : *page.mutable_kvs()) {
-    const Entry entry = take_entry(pair);
+    const Entry entry = keyspace_.from_etcd(take_entry(pair));
     const Known before = std::exchange(subscription.keys[entry.key], {entry.revision, revision});
     if (before.revision != entry.revision) subscription.follower->on_put(entry);
   }
   if (!page.more()) erase_unlisted(subscription, revision);
   if (round != round_) return;
   if (page.more()) return list(index, next, revision);
-  if (index + 1 < subscriptions_.size()) return list(index + 1, subscriptions_[index + 1].prefix, revision);
+  if (index + 1 < subscriptions_.size()) return list_from_start(index + 1, revision);
   needs_listing_ = false;
   watch();
   announce();
@@ -127,8 +134,8 @@ void Mirror::erase_unlisted(Subscription& subscription, Revision revision) {
 
 void Mirror::watch() {
   etcdserverpb::WatchRequest request;
-  request.mutable_create_request()->set_key(kNoBound);
-  request.mutable_create_request()->set_range_end(kNoBound);
+  request.mutable_create_request()->set_key(keyspace_.whole().key);
+  request.mutable_create_request()->set_range_end(keyspace_.whole().end);
   // From the revision that is already here, not the next: if etcd has compacted at exactly a watch's first revision,
   // it leaves out that revision's erasures without a word.
   request.mutable_create_request()->set_start_revision(static_cast<int64_t>(revision_));
@@ -156,13 +163,14 @@ void Mirror::read(const std::shared_ptr<Watch>& watch) {
 // etcd never splits a revision between two responses.
 void Mirror::on_events(etcdserverpb::WatchResponse& response) {
   if (response.canceled()) return repair("the watch was compacted");
+  if (!counter_follows_on(response)) return repair("the watch skipped a write");
   const Revision before = revision_;
   for (mvccpb::Event& event : *response.mutable_events()) {
     const Revision revision = event.kv().mod_revision();
     if (revision <= before) continue;
-    if (revision > revision_ + 1) return repair("the watch skipped a revision");
+    if (!keyspace_.shared() && revision > revision_ + 1) return repair("the watch skipped a revision");
     revision_ = revision;
-    deliver(event);
+    if (event.kv().key() != keyspace_.counter()) deliver(event);
   }
   if (revision_ == before) return;
   current_at_ = std::chrono::steady_clock::now();
@@ -170,8 +178,16 @@ void Mirror::on_events(etcdserverpb::WatchResponse& response) {
   announce();
 }
 
+bool Mirror::counter_follows_on(const etcdserverpb::WatchResponse& response) {
+  for (const mvccpb::Event& event : response.events()) {
+    if (event.kv().key() != keyspace_.counter() || std::cmp_less_equal(event.kv().mod_revision(), revision_)) continue;
+    if (event.kv().version() != ++counter_version_) return false;
+  }
+  return true;
+}
+
 void Mirror::deliver(mvccpb::Event& event) {
-  const Entry entry = take_entry(*event.mutable_kv());
+  const Entry entry = keyspace_.from_etcd(take_entry(*event.mutable_kv()));
   for (size_t i = 0; i < subscriptions_.size(); ++i) {
     Subscription& subscription = subscriptions_[i];
     if (!entry.key.starts_with(subscription.prefix)) continue;

@@ -2,23 +2,27 @@
 //
 // The one watch covers every key, whatever the followers' prefixes. Each revision changes some key, so revisions
 // arrive without gaps: a lost event shows at once, and followers catch up even when the writes are not theirs.
+// In a shared etcd it covers every key of Baton's, and the counter's versions arrive without gaps (see keyspace.h).
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
 
+#include "store/keyspace.h"
 #include "store/router.h"
 
 namespace baton::store {
 
 class Mirror {
  public:
-  Mirror(Calls& calls, Router& router) : calls_(calls), router_(router) {}
+  Mirror(Calls& calls, Router& router, const Keyspace& keyspace)
+      : calls_(calls), router_(router), keyspace_(keyspace) {}
 
   void follow(std::string prefix, Store::Follower& follower);
 
-  void on_tick(Time now);
+  // `latest` is a revision that the watch should reach.
+  void on_tick(Time now, Revision latest);
   void on_new_route();
 
  private:
@@ -39,6 +43,8 @@ class Mirror {
   void interrupt();
   void repair(std::string_view why);
 
+  void read_counter();
+  void list_from_start(size_t subscription, Revision revision);
   void list(size_t subscription, const std::string& from, Revision revision);
   void on_page(size_t subscription, Revision revision, etcdserverpb::RangeResponse& page);
   static void erase_unlisted(Subscription& subscription, Revision revision);
@@ -46,11 +52,13 @@ class Mirror {
   void watch();
   void read(const std::shared_ptr<Watch>& watch);
   void on_events(etcdserverpb::WatchResponse& response);
+  bool counter_follows_on(const etcdserverpb::WatchResponse& response);
   void deliver(mvccpb::Event& event);
   void announce();
 
   Calls& calls_;
   Router& router_;
+  const Keyspace& keyspace_;
   // A follower may add another from within a callback.
   std::deque<Subscription> subscriptions_;
   bool needs_listing_ = false;
@@ -58,6 +66,8 @@ class Mirror {
   bool idle_member_failed_ = false;
   // Followers have seen nothing later. Unless a listing is needed, they have seen everything up to it.
   Revision revision_ = 0;
+  // In a shared etcd, as of that revision.
+  int64_t counter_version_ = 0;
   // The listing or watch under way. Answers to any other call are ignored.
   Calls::Handle call_;
   // Rises with each interruption.

@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "security/grpc.h"
+#include "store/quota.h"
 
 namespace baton::store {
 namespace {
@@ -19,9 +20,12 @@ bool timed_out(const grpc::Status& status) {
 
 }  // namespace
 
-Router::Router(Calls& calls, const std::vector<std::string>& addresses, const std::filesystem::path& certificates,
-               std::function<void()> on_new_route)
-    : calls_(calls), credentials_(security::client_credentials(certificates)), on_new_route_(std::move(on_new_route)) {
+Router::Router(Calls& calls, const std::vector<std::string>& addresses, std::string server_name,
+               std::shared_ptr<grpc::ChannelCredentials> credentials, std::function<void()> on_new_route)
+    : calls_(calls),
+      server_name_(std::move(server_name)),
+      credentials_(std::move(credentials)),
+      on_new_route_(std::move(on_new_route)) {
   for (const std::string& address : addresses) members_.push_back({.address = address, .connection = connect(address)});
 }
 
@@ -31,7 +35,7 @@ std::shared_ptr<Router::Connection> Router::connect(const std::string& address) 
   arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 100);
   arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
   arguments.SetMaxReceiveMessageSize(-1);
-  const auto channel = security::connect(address, security::kStoreName, credentials_, arguments);
+  const auto channel = security::connect(address, server_name_, credentials_, arguments);
   return std::make_shared<Connection>(Connection{etcdserverpb::KV::NewStub(channel),
                                                  etcdserverpb::Watch::NewStub(channel),
                                                  etcdserverpb::Maintenance::NewStub(channel)});
@@ -71,6 +75,10 @@ void Router::on_status(Member& member, const grpc::Status& status, const etcdser
   member.leader = response.leader();
   member.term = response.raftterm();
   revision_ = std::max<Revision>(revision_, response.header().revision());
+  if (status.ok() && route_ && &member == &members_[route_->member]) {
+    const bool was_at_quota = std::exchange(at_quota_, has_quota_alarm(response));
+    if (at_quota_ && !was_at_quota) log::error("the store has reached its quota", {{"bytes", response.dbsize()}});
+  }
   if (!timed_out(status)) {
     member.spare = nullptr;
   } else if (!member.spare) {

@@ -3,7 +3,6 @@
 
 #include <grpcpp/security/credentials.h>
 
-#include <filesystem>
 #include <optional>
 #include <string>
 #include <vector>
@@ -24,8 +23,9 @@ struct Route {
 
 class Router {
  public:
-  Router(Calls& calls, const std::vector<std::string>& addresses, const std::filesystem::path& certificates,
-         std::function<void()> on_new_route);
+  // With no `server_name`, each member's certificate must name its address.
+  Router(Calls& calls, const std::vector<std::string>& addresses, std::string server_name,
+         std::shared_ptr<grpc::ChannelCredentials> credentials, std::function<void()> on_new_route);
 
   // Call often: this sets how soon a new leader is found.
   void probe();
@@ -43,6 +43,8 @@ class Router {
 
   // The highest that any member has shown.
   Revision revision() const { return revision_; }
+  // Whether etcd refuses puts, because its database has reached its quota.
+  bool at_quota() const { return at_quota_; }
 
  private:
   struct Connection {
@@ -70,12 +72,14 @@ class Router {
   std::optional<Route> choose(Time now);
 
   Calls& calls_;
+  std::string server_name_;
   std::shared_ptr<grpc::ChannelCredentials> credentials_;
   std::function<void()> on_new_route_;
   std::vector<Member> members_;
   std::optional<Route> route_;
   Time leader_seen_at_ = std::chrono::steady_clock::now();
   Revision revision_ = 0;
+  bool at_quota_ = false;
 };
 
 }  // namespace baton::store

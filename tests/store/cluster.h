@@ -24,7 +24,7 @@ class Cluster {
   std::filesystem::path disk(size_t member) const { return scratch_.path() / members_[member].name; }
   EtcdStore::Options options() const;
 
-  void start(size_t member) { start(member, members_); }
+  void start(size_t member, const char* flag = nullptr) { start(member, members_, flag); }
   // With a `--members` of its own.
   void start(size_t member, const std::vector<member::Address>& members, const char* flag = nullptr);
   // For a flag that makes baton-store exit. True if it succeeded.

@@ -68,7 +68,8 @@ class LossyProxy : etcd::KV::Service, etcd::Maintenance::Service, etcd::Watch::S
   std::unique_ptr<grpc::Server> server_;
 };
 
-class LostEventsTest : public ::testing::Test {
+// The parameter is the prefix: empty for an etcd of Baton's own.
+class LostEventsTest : public ::testing::TestWithParam<const char*> {
  protected:
   void SetUp() override {
     client_.store.follow("", replica_);
@@ -90,17 +91,20 @@ class LostEventsTest : public ::testing::Test {
 
   Cluster cluster_{1};
   LossyProxy proxy_{once_serving(cluster_)};
-  Client client_{{.members = {proxy_.address()}}};
+  Client client_{{.members = {proxy_.address()}, .prefix = GetParam()}};
   Replica replica_;
   Revision lost_ = 0;
 };
 
-TEST_F(LostEventsTest, AGapInTheRevisionsIsRepaired) {
+INSTANTIATE_TEST_SUITE_P(Etcd, LostEventsTest, ::testing::Values("", "baton/"),
+                         [](const auto& test) { return test.index == 0 ? "Own" : "Shared"; });
+
+TEST_P(LostEventsTest, AGapInTheRevisionsIsRepaired) {
   catch_up(client_.commit({.puts = {{"next", "v"}}}).revision);
   EXPECT_THAT(replica_.values, ElementsAre(Key("lost"), Key("next")));
 }
 
-TEST_F(LostEventsTest, ALostEventIsRecoveredEvenIfNothingFollowsIt) {
+TEST_P(LostEventsTest, ALostEventIsRecoveredEvenIfNothingFollowsIt) {
   catch_up(lost_);
   EXPECT_THAT(replica_.values, ElementsAre(Key("lost")));
 }

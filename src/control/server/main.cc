@@ -26,8 +26,8 @@ size_t make_room_for_hosts() {
 struct Flags {
   Options options;
   std::string listen;
-  std::vector<std::string> store;
-  std::string store_certs;
+  store::EtcdStore::Options store;
+  bool etcd_insecure = false;
   std::string web;
   std::string metrics;
   std::string log_level = "info";
@@ -39,8 +39,7 @@ struct Flags {
     app.add_option("--name", options.name, "Unique among the controllers")->required();
     app.add_option("--listen", listen, "For the API, hosts and other controllers")->required()->type_name("HOST:PORT");
     app.add_option("--advertise", options.address, "Where others reach it, if not at --listen")->type_name("HOST:PORT");
-    app.add_option("--store", store, "The store's members")->required()->delimiter(',')->type_name("HOST:PORT");
-    app.add_option("--store-certs", store_certs, "A store-client's certificate directory")->type_name("DIR");
+    add_store_flags(app);
     app.add_option("--web", web, "Where to serve the web page")->type_name("HOST:PORT");
     app.add_option("--metrics", metrics, "Where to serve Prometheus metrics")->type_name("HOST:PORT");
     app.add_option("--fleet-limit", options.fleet_limit, "Migrations under way at once, in the whole fleet")
@@ -52,13 +51,38 @@ struct Flags {
     security.add_to(app);
   }
 
+  void add_store_flags(CLI::App& app) {
+    app.add_option("--store", store.members, "The store's members")->required()->delimiter(',')->type_name("HOST:PORT");
+    auto* own = app.add_option("--store-certs", store.certificates, "A store-client's certificate directory");
+    own->type_name("DIR");
+    auto* prefix = app.add_option("--etcd-prefix", store.prefix, "--store is a stock etcd: keep all keys under this");
+    prefix->type_name("PREFIX/")->excludes(own);
+    auto* authority = app.add_option("--etcd-ca", store.tls.authority, "The authority of that etcd's certificates");
+    authority->type_name("FILE")->needs(prefix);
+    auto* key = app.add_option("--etcd-key", store.tls.key, "The key of --etcd-cert")->type_name("FILE");
+    auto* certificate = app.add_option("--etcd-cert", store.tls.certificate, "A client certificate for that etcd");
+    key->needs(certificate->type_name("FILE")->needs(authority, key));
+    app.add_flag("--etcd-insecure", etcd_insecure, "That etcd has no TLS")->needs(prefix)->excludes(authority);
+  }
+
+  void check_store_flags() const {
+    if (!store.prefix.empty() && !store.prefix.ends_with('/')) {
+      throw std::runtime_error("--etcd-prefix must end with '/', or it would take in other tenants' keys");
+    }
+    if (security.directory().empty()) return;
+    if (store.prefix.empty() && store.certificates.empty()) {
+      throw std::runtime_error("give --store-certs DIR (make one with `baton certs --role store-client`)");
+    }
+    if (!store.prefix.empty() && store.tls.authority.empty() && !etcd_insecure) {
+      throw std::runtime_error("give --etcd-ca FILE, or --etcd-insecure if that etcd has no TLS");
+    }
+  }
+
   void complete() {
     if (!is_valid_name(options.name)) {
       throw std::runtime_error("--name may hold only letters, digits, '-', '_' and '.'");
     }
-    if (!security.directory().empty() && store_certs.empty()) {
-      throw std::runtime_error("give --store-certs DIR (make one with `baton certs --role store-client`)");
-    }
+    check_store_flags();
     if (options.address.empty()) options.address = listen;
     options.most_hosts = make_room_for_hosts();
     options.keep_finished = std::chrono::seconds{keep_finished_s};
@@ -141,7 +165,7 @@ void keep_updating(monitoring::Metrics& metrics, const Controller& controller, b
     log::info("serving", {{"address", flags.listen}});
   });
   Doorkeeper doorkeeper(flags.security.directory());
-  store::EtcdStore store(core.io(), {.members = flags.store, .certificates = flags.store_certs});
+  store::EtcdStore store(core.io(), flags.store);
   GrpcNetwork network(core, store.calls(), doorkeeper);
   Recorder recorder(flags.metrics);
   controller.emplace(flags.options, Ports{core, store, network, recorder});

@@ -1,14 +1,13 @@
 // Surveys the other members, and starts or stops etcd as the rules say.
 #include "store/member/supervisor.h"
 
-#include <absl/strings/match.h>
-
 #include <thread>
 
 #include "base/log.h"
 #include "security/authority.h"
 #include "security/files.h"
 #include "security/grpc.h"
+#include "store/quota.h"
 
 namespace baton::member {
 namespace {
@@ -240,8 +239,7 @@ void Supervisor::on_status(const etcdserverpb::StatusResponse& status) {
     disk_.set_founding_allowed(false);
     log::info("serving", {{"cluster", report_->cluster_id()}});
   }
-  const auto is_full = [](const std::string& error) { return absl::StrContains(error, "NOSPACE"); };
-  if (now() >= reclaim_at_ && std::ranges::any_of(status.errors(), is_full)) {
+  if (now() >= reclaim_at_ && store::has_quota_alarm(status)) {
     log::error("the store has reached its quota, and refuses writes. If that lasts, raise --quota on every member",
                {{"bytes", status.dbsize()}, {"bytes_in_use", status.dbsizeinuse()}});
     admin_->reclaim_space(status);

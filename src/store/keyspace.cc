@@ -1,0 +1,46 @@
+// Adds the prefix to keys and ranges, and takes it off again.
+#include "store/keyspace.h"
+
+namespace baton::store {
+namespace {
+
+std::string end_of(std::string prefix) {
+  while (prefix.ends_with('\xff')) prefix.pop_back();
+  if (prefix.empty()) return kNoBound;
+  ++prefix.back();
+  return prefix;
+}
+
+}  // namespace
+
+Transaction Keyspace::to_etcd(Transaction transaction) const {
+  if (!shared()) return transaction;
+  for (Condition& condition : transaction.conditions) condition.key = key_to_etcd(condition.key);
+  for (Entry& put : transaction.puts) put.key = key_to_etcd(put.key);
+  for (std::vector<Range>* ranges : {&transaction.erases, &transaction.reads}) {
+    for (Range& range : *ranges) {
+      range.key = key_to_etcd(range.key);
+      if (!range.end.empty()) range.end = range.end == kNoBound ? end_of(prefix_) : prefix_ + range.end;
+    }
+  }
+  return transaction;
+}
+
+Range Keyspace::to_etcd_range(const std::string& prefix) const {
+  return {key_to_etcd(prefix), end_of(prefix_ + prefix)};
+}
+
+Range Keyspace::whole() const {
+  return {shared() ? prefix_ : kNoBound, end_of(prefix_)};
+}
+
+Entry Keyspace::from_etcd(Entry entry) const {
+  entry.key.erase(0, prefix_.size());
+  return entry;
+}
+
+std::string Keyspace::key_to_etcd(const std::string& key) const {
+  return prefix_ + (key.empty() ? kNoBound : key);
+}
+
+}  // namespace baton::store

@@ -1,0 +1,16 @@
+// Recognises an etcd whose database has reached its quota.
+#pragma once
+
+#include <algorithm>
+
+#include "etcd/etcdserver/etcdserverpb/rpc.pb.h"
+
+namespace baton::store {
+
+// While this alarm is raised, etcd refuses every put.
+inline bool has_quota_alarm(const etcdserverpb::StatusResponse& status) {
+  return std::ranges::any_of(status.errors(),
+                             [](const std::string& error) { return error.find("NOSPACE") != std::string::npos; });
+}
+
+}  // namespace baton::store

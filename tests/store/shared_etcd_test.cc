@@ -1,0 +1,78 @@
+// The client, under a prefix in an etcd that has other tenants. tests/store/test_stock_etcd.py runs whole clusters so.
+#include <gmock/gmock.h>
+
+#include "security/certificates.h"
+#include "tests/store/client.h"
+#include "tests/store/cluster.h"
+
+namespace baton::store {
+namespace {
+
+using ::testing::Each;
+using ::testing::ElementsAre;
+using ::testing::Field;
+using ::testing::Pair;
+
+class SharedEtcdTest : public ::testing::Test {
+ protected:
+  EtcdStore::Options under_prefix() const {
+    const std::filesystem::path files = cluster_.options().certificates;
+    return {.members = cluster_.options().members,
+            .history = 0s,
+            .prefix = "b/",
+            .tls = {files / security::kAuthorityFile, files / security::kCertificateFile, files / security::kKeyFile}};
+  }
+
+  void catch_up(Revision revision) {
+    ASSERT_TRUE(client_.run_until([&] { return replica_.caught_up >= revision; }));
+  }
+
+  Cluster cluster_{1};
+  Client tenant_{cluster_.options()};
+  Client client_{under_prefix()};
+  Replica replica_;
+};
+
+TEST_F(SharedEtcdTest, OtherTenantsKeysAreNeitherSeenNorTouched) {
+  const Range everything{"", std::string(1, '\0')};
+  tenant_.commit({.puts = {{"a", "theirs"}, {"b", "theirs"}, {"b0", "theirs"}}});
+  client_.commit({.conditions = {{"a"}}, .puts = {{"a", "1"}}});
+  client_.store.follow("", replica_);
+  catch_up(1);
+  tenant_.commit({.puts = {{"c", "theirs"}}});
+  catch_up(client_.commit({.puts = {{"z", "2"}}}).revision);
+  EXPECT_THAT(replica_.values, ElementsAre(Pair("a", "1"), Pair("z", "2")));
+  EXPECT_THAT(client_.commit({.reads = {everything}}).entries,
+              ElementsAre(Field(&Entry::key, "a"), Field(&Entry::key, "z")));
+
+  catch_up(client_.commit({.erases = {everything}}).revision);
+  EXPECT_TRUE(replica_.values.empty());
+  EXPECT_EQ(tenant_.commit({.reads = {{"a"}, {"b"}, {"b0"}, {"c"}}}).entries.size(), 4);
+}
+
+TEST_F(SharedEtcdTest, AFollowerReachesTheRevisionOfAReadThoughOnlyOthersHaveWritten) {
+  client_.store.follow("", replica_);
+  catch_up(client_.commit({.puts = {{"a", "1"}}}).revision);
+  tenant_.commit({.puts = {{"a", "theirs"}}});
+  catch_up(client_.commit({.reads = {{"a"}}}).revision);
+}
+
+TEST_F(SharedEtcdTest, ABatchStaysWithinEtcdsDefaultLimitOnOperations) {
+  std::vector<Transaction> many(1000);
+  for (size_t i = 0; i < many.size(); ++i) many[i].puts = {{std::to_string(i), "v"}};
+  client_.await_store();
+  std::map<Revision, size_t> batches;
+  for (const Outcome& outcome : client_.commit_all(many)) ++batches[outcome.revision];
+  EXPECT_THAT(batches, Each(Pair(::testing::Gt(0), ::testing::Le(125))));
+  EXPECT_LE(batches.size(), 10);
+}
+
+TEST_F(SharedEtcdTest, OtherTenantsHistoryIsNotCompacted) {
+  const Revision first = client_.commit({.puts = {{"a", "1"}}}).revision;
+  client_.commit({.puts = {{"a", "2"}}});
+  client_.run_for(2500ms);
+  EXPECT_FALSE(cluster_.has_compacted(first));
+}
+
+}  // namespace
+}  // namespace baton::store
