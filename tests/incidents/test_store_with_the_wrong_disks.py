@@ -1,0 +1,104 @@
+"""Members start with disks that are another cluster's, or empty. No copy of any cluster's records may be lost."""
+
+import hashlib
+import shutil
+
+import pytest
+from support.store import (
+    MEMBERS,
+    assert_store_works_and_remembers,
+    await_log,
+    await_serving,
+    disk,
+    edit_command,
+    logged,
+    run_once,
+    start_with_a_write,
+    stop,
+)
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_with_a_write(start_cluster)
+
+
+def contents(directory):
+    return {path: hashlib.sha256(path.read_bytes()).digest() for path in directory.rglob("*") if path.is_file()}
+
+
+def test_a_foreign_disk_with_a_later_term_stays_out_and_is_kept(cluster, start_cluster):
+    other = start_cluster("--store-members", "1", "--hosts", "1")
+    for _ in range(8):  # Each start is an election.
+        stop(other, "store-0")
+        other.run("up")
+        await_serving(other, "store-0")
+    stop(other, "store-0")
+    stop(cluster, "controller-0", *MEMBERS)
+    foreign = disk(cluster, "store-2")
+    shutil.rmtree(foreign)
+    shutil.move(disk(other, "store-0"), foreign)
+    before = contents(foreign)
+
+    cluster.run("up")
+    assert_store_works_and_remembers(cluster)
+    await_log(cluster, "store-2", "belongs to another cluster")
+    assert contents(foreign) == before
+
+
+def test_members_whose_volumes_are_not_mounted_found_nothing(cluster):
+    stop(cluster, *MEMBERS)
+    for member in MEMBERS:
+        disk(cluster, member).rename(cluster.dir / member / "volume")
+        # With this in it, `baton up` does not take the directory for a new one, and create a store.
+        (disk(cluster, member) / "lost+found").mkdir(parents=True)
+    with cluster.background("up"):
+        await_log(cluster, "store-0", "every member's disk is empty")
+    assert not any(logged(cluster, member, "founding") for member in MEMBERS)
+
+    stop(cluster, *MEMBERS)
+    for member in MEMBERS:
+        shutil.rmtree(disk(cluster, member))
+        (cluster.dir / member / "volume").rename(disk(cluster, member))
+    cluster.run("up")
+    assert_store_works_and_remembers(cluster)
+
+
+def test_the_last_disk_founds_the_store_only_when_an_operator_accepts_the_loss(cluster):
+    stop(cluster, *MEMBERS)
+    for member in MEMBERS[:2]:
+        shutil.rmtree(disk(cluster, member))
+    with cluster.background("up"):
+        await_log(cluster, "store-2", "--accept-data-loss")
+    assert not any(logged(cluster, member, "founding") for member in MEMBERS)
+
+    stop(cluster, "store-2")
+    assert "already belongs to a cluster" in run_once(cluster, "store-2", "--create").stderr
+    assert run_once(cluster, "store-2", "--accept-data-loss").returncode == 0
+    cluster.run("up")
+    await_serving(cluster, *MEMBERS)
+    assert_store_works_and_remembers(cluster)
+    assert not (disk(cluster, "store-2") / "founding-allowed").exists()
+
+
+def test_a_member_that_is_ahead_of_the_store_keeps_its_copy(cluster):
+    """The other two go back to a backup while it is away, and a stand-in with an empty disk lets them start."""
+    stop(cluster, "controller-0", *MEMBERS)
+    for member in MEMBERS[:2]:
+        shutil.copytree(disk(cluster, member), cluster.dir / member / "backup")
+    for _ in range(4):
+        cluster.run("up")
+        await_serving(cluster, *MEMBERS)
+        stop(cluster, "controller-0", *MEMBERS)
+    for member in MEMBERS[:2]:
+        shutil.rmtree(disk(cluster, member))
+        (cluster.dir / member / "backup").rename(disk(cluster, member))
+    own = cluster.program("store-2")["command"]
+    edit_command(cluster, "store-2", lambda command: [word.replace("/data", "/stand-in") for word in command])
+    with cluster.background("up"):
+        await_serving(cluster, *MEMBERS)
+    stop(cluster, "store-2")
+    edit_command(cluster, "store-2", lambda _: own)
+    with cluster.background("up"):
+        await_log(cluster, "store-2", "was ahead of the store")
+    assert list(disk(cluster, "store-2").glob("diverged-*/member/wal/*.wal"))
