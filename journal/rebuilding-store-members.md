@@ -68,3 +68,33 @@ dropped the connection of any that failed. `slow_handshake_test.cc` holds each o
 We had guessed only the first cause. Dropping connections had one use: after a partition, a new one does not wait out
 TCP's backoff. A `TCP_USER_TIMEOUT` of 1 s keeps that, since a starved machine's kernel still acknowledges in time.
 Towards an address that drops every packet, `strace` shows a new attempt each second.
+
+## Disks that are foreign, empty or full
+
+Three reproductions showed what the rules above assume: that every disk is this store's, and that it works.
+
+- A disk from an earlier cluster on the same machines had a higher term. It founded the store, and the other two joined it and
+  deleted their copies.
+- A member with a full disk was first in line. It added itself to the lone founder and could not start etcd, so the quorum
+  was lost, and the same happened after each new founding.
+- After a change of addresses, the founder's log still named its old one, so nobody could join. The founder now updates it first.
+
+**Whose disk is it?** A name in the configuration does not tell, since a cluster that is installed again on the same
+machines has the same configuration. etcd's own cluster id is a hash of the first member's address, so it has the same
+fault. We draw a random id when an operator creates the store, and believe the majority of the disks. That also ended
+something that used to be a stated limit: with two disks of three empty, the store started from the third without a word.
+
+**A joiner that fails.** etcd's answer is to add a member as a learner, which does not count toward the quorum. We read
+the source and did not build it: `--force-new-cluster` takes a learner for a voter, or misses it, so a learner's log could
+never found the store, and telling such a log from a voter's would have meant parsing more of it. Instead a member checks
+its disk first, and one that has failed goes last.
+
+**The best log is on a disk that cannot be written.** Waiting for it keeps two healthy members down. Ignoring it is as safe
+as losing it, but throws away evidence. So the member reports its commit mark, and is passed over only if the founder has
+every entry up to that.
+
+**Not waiting for every member** stays unsafe, for the reason above. The operator's override is to take the member out of
+`--members`, which cannot be left switched on by mistake as a flag could.
+
+**Size.** We meant to make `baton-store` smaller, and it grew. What could go is the reading and writing of etcd's log, and that
+is what protects against an old disk. Those who would rather not have it can now run on a stock etcd.

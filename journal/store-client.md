@@ -62,3 +62,18 @@ At first a probe that timed out replaced its connection, since TCP is slow to no
 40,000 hosts attached at once on an overloaded machine, the probes timed out because the controller's own gRPC threads
 were busy. The new connections queued behind 10,000 handshakes, descriptors ran out, and the controller had no store for
 80 s while etcd sat idle. Now the old connection stays, a spare is tried beside it, and whichever answers first is kept.
+
+## The quota did not hold
+
+With a quota of 64 MiB, one host filled three disks of 400 MiB. etcd 3.4 adds up the puts in a transaction's two branches
+but not those of nested transactions, lets a request that costs nothing through, and so never checked a batch. Giving up
+nesting would have cost the batching. A batch now has a put in its failure branch, which never runs, since a batch has no
+conditions of its own.
+
+## Sharing an etcd
+
+The mirror finds lost events by gaps in the revisions, which needs a watch on every key. A tenant may not have that.
+etcd's progress notifications would say how far a watch has got, but not whether it lost anything on the way. So in a shared
+etcd each writing batch also puts one key, whose version counts Baton's writes alone. Our first version told followers the
+revision of their listing, which includes other tenants' writes, so the next outcome would have seemed to go backwards. Both now use the
+revision of that key. Baton's own etcd keeps the old way, which costs no extra put.

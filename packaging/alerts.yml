@@ -17,6 +17,20 @@ groups:
         annotations:
           summary: "No controller can write to the store, so guests' writes and migrations are waiting."
 
+      - alert: BatonStoreNearlyFull
+        expr: max(etcd_mvcc_db_total_size_in_use_in_bytes{job="baton-store"} / etcd_server_quota_backend_bytes) > 0.8
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "The store has used {{ $value | humanizePercentage }} of its quota, at which it will refuse writes."
+
+      - alert: BatonStoreMemberDown
+        expr: up{job="baton-store"} == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The store is running without {{ $labels.instance }}. That member's log says why."
+
       - alert: BatonNoPlanner
         expr: absent(baton_controller_planner == 1)
         for: 1m

@@ -73,7 +73,7 @@ void Mirror::read_counter() {
                        [this, round = round_](const grpc::Status& status, const etcdserverpb::RangeResponse& found) {
                          if (round != round_) return;
                          if (!status.ok()) return interrupt();
-                         counter_version_ = found.kvs().empty() ? 0 : found.kvs(0).version();
+                         counter_ = found.kvs().empty() ? mvccpb::KeyValue{} : found.kvs(0);
                          list_from_start(0, found.header().revision());
                        });
 }
@@ -128,7 +128,7 @@ void Mirror::erase_unlisted(Subscription& subscription, Revision revision) {
   for (auto next = subscription.keys.begin(); next != subscription.keys.end();) {
     const auto key = next++;
     if (key->second.listed_at == revision) continue;
-    subscription.follower->on_erase(subscription.keys.extract(key).key(), revision);
+    subscription.follower->on_erase(subscription.keys.extract(key).key(), followers_revision());
   }
 }
 
@@ -181,7 +181,8 @@ void Mirror::on_events(etcdserverpb::WatchResponse& response) {
 bool Mirror::counter_follows_on(const etcdserverpb::WatchResponse& response) {
   for (const mvccpb::Event& event : response.events()) {
     if (event.kv().key() != keyspace_.counter() || std::cmp_less_equal(event.kv().mod_revision(), revision_)) continue;
-    if (event.kv().version() != ++counter_version_) return false;
+    if (event.kv().version() != counter_.version() + 1) return false;
+    counter_ = event.kv();
   }
   return true;
 }
@@ -202,8 +203,14 @@ void Mirror::deliver(mvccpb::Event& event) {
 
 void Mirror::announce() {
   for (size_t i = 0; i < subscriptions_.size() && !needs_listing_; ++i) {
-    subscriptions_[i].follower->on_caught_up(revision_);
+    subscriptions_[i].follower->on_caught_up(followers_revision());
   }
+}
+
+// Outcomes leave out the revisions that other tenants have used since Baton's last write, so followers must not be told
+// of those: the next outcome would seem to go backwards.
+Revision Mirror::followers_revision() const {
+  return keyspace_.shared() ? std::max<Revision>(counter_.mod_revision(), 1) : revision_;
 }
 
 }  // namespace baton::store

@@ -47,7 +47,7 @@ class Mirror {
   void list_from_start(size_t subscription, Revision revision);
   void list(size_t subscription, const std::string& from, Revision revision);
   void on_page(size_t subscription, Revision revision, etcdserverpb::RangeResponse& page);
-  static void erase_unlisted(Subscription& subscription, Revision revision);
+  void erase_unlisted(Subscription& subscription, Revision revision);
 
   void watch();
   void read(const std::shared_ptr<Watch>& watch);
@@ -55,6 +55,7 @@ class Mirror {
   bool counter_follows_on(const etcdserverpb::WatchResponse& response);
   void deliver(mvccpb::Event& event);
   void announce();
+  Revision followers_revision() const;
 
   Calls& calls_;
   Router& router_;
@@ -67,7 +68,7 @@ class Mirror {
   // Followers have seen nothing later. Unless a listing is needed, they have seen everything up to it.
   Revision revision_ = 0;
   // In a shared etcd, as of that revision.
-  int64_t counter_version_ = 0;
+  mvccpb::KeyValue counter_;
   // The listing or watch under way. Answers to any other call are ignored.
   Calls::Handle call_;
   // Rises with each interruption.

@@ -8,6 +8,9 @@ tests:
     input_series:
       - { series: 'baton_store_healthy{instance="a"}', values: "1x60" }
       - { series: 'baton_store_healthy{instance="b"}', values: "0x60" }
+      - { series: 'etcd_mvcc_db_total_size_in_use_in_bytes{job="baton-store"}', values: "79x60" }
+      - { series: 'etcd_server_quota_backend_bytes{job="baton-store"}', values: "100x60" }
+      - { series: 'up{job="baton-store"}', values: "1x57 0x3" }
       - { series: 'baton_controller_planner{instance="a"}', values: "1x60" }
       - { series: 'baton_controller_planner{instance="b"}', values: "0x60" }
       - { series: baton_drains_running, values: "1x60" }
@@ -24,6 +27,9 @@ tests:
     interval: 1m
     input_series:
       - { series: baton_store_healthy, values: "0x60" }
+      - { series: 'etcd_mvcc_db_total_size_in_use_in_bytes{job="baton-store"}', values: "81x60" }
+      - { series: 'etcd_server_quota_backend_bytes{job="baton-store"}', values: "100x60" }
+      - { series: 'up{job="baton-store"}', values: "0x60" }
       - { series: baton_controller_planner, values: "0x60" }
       - { series: baton_drains_running, values: "1x60" }
       - { series: baton_handovers_in_doubt, values: "1x60" }
@@ -38,6 +44,8 @@ tests:
         exp_samples:
           - { labels: '{alertname="BatonHandoverInDoubt"}', value: 1 }
           - { labels: '{alertname="BatonStoreUnavailable"}', value: 1 }
+          - { labels: '{alertname="BatonStoreNearlyFull"}', value: 1 }
+          - { labels: '{alertname="BatonStoreMemberDown"}', value: 1 }
           - { labels: '{alertname="BatonNoPlanner"}', value: 1 }
           - { labels: '{alertname="BatonPauseOverBudget"}', value: 1 }
           - { labels: '{alertname="BatonChecksumMismatch"}', value: 1 }

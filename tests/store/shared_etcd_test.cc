@@ -57,6 +57,14 @@ TEST_F(SharedEtcdTest, AFollowerReachesTheRevisionOfAReadThoughOnlyOthersHaveWri
   catch_up(client_.commit({.reads = {{"a"}}}).revision);
 }
 
+TEST_F(SharedEtcdTest, NoOutcomeIsBehindWhatAFollowerHasBeenTold) {
+  client_.commit({.puts = {{"a", "1"}}});
+  tenant_.commit({.puts = {{"a", "theirs"}}});
+  client_.store.follow("", replica_);
+  catch_up(1);
+  EXPECT_EQ(client_.commit({}).revision, replica_.caught_up);
+}
+
 TEST_F(SharedEtcdTest, ABatchStaysWithinEtcdsDefaultLimitOnOperations) {
   std::vector<Transaction> many(1000);
   for (size_t i = 0; i < many.size(); ++i) many[i].puts = {{std::to_string(i), "v"}};

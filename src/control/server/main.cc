@@ -106,7 +106,8 @@ class ExpiryMonitor {
  public:
   ExpiryMonitor(boost::asio::io_context& io, Doorkeeper& doorkeeper, const std::filesystem::path& store_certs,
                 monitoring::Metrics& metrics)
-      : doorkeeper_(doorkeeper), store_(store_certs), metrics_(metrics), timer_(io) {
+      : doorkeeper_(doorkeeper), metrics_(metrics), timer_(io) {
+    if (!store_certs.empty()) store_.emplace(store_certs);
     update();
   }
 
@@ -116,13 +117,15 @@ class ExpiryMonitor {
   static constexpr Duration kWarnEvery = 10min;
 
   void update() {
-    store_.refresh();
     const auto own = doorkeeper_.trust()->own();
-    const auto store = store_.own();
     std::map<std::string, security::WallTime> expiries{{"own", own->certificate.expires_at},
-                                                       {"authority", own->authority_expires_at},
-                                                       {"store_client", store->certificate.expires_at},
-                                                       {"store_authority", store->authority_expires_at}};
+                                                       {"authority", own->authority_expires_at}};
+    if (store_) {
+      store_->refresh();
+      const auto store = store_->own();
+      expiries["store_client"] = store->certificate.expires_at;
+      expiries["store_authority"] = store->authority_expires_at;
+    }
     for (const auto& [role, certificate] : doorkeeper_.connections()->expiries()) {
       expiries[std::string{to_string(role)}] = certificate.expires_at;
       warn_if_due(certificate);
@@ -142,7 +145,8 @@ class ExpiryMonitor {
   }
 
   Doorkeeper& doorkeeper_;
-  security::Trust store_;
+  // Nothing on a stock etcd, whose certificates are not Baton's.
+  std::optional<security::Trust> store_;
   monitoring::Metrics& metrics_;
   boost::asio::steady_timer timer_;
   std::map<security::Role, Time> next_warning_;
@@ -186,7 +190,7 @@ void keep_updating(monitoring::Metrics& metrics, const Controller& controller, b
   if (!flags.metrics.empty()) keep_updating(recorder, *controller, metrics_timer);
 
   std::optional<ExpiryMonitor> expiry;
-  if (doorkeeper.trust()) expiry.emplace(core.io(), doorkeeper, flags.store_certs, recorder);
+  if (doorkeeper.trust()) expiry.emplace(core.io(), doorkeeper, flags.store.certificates, recorder);
 
   boost::asio::signal_set signals(core.io(), SIGINT, SIGTERM);
   signals.async_wait([&](const boost::system::error_code&, int) { core.io().stop(); });

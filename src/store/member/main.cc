@@ -33,8 +33,7 @@ struct Options {
         ->delimiter(',')
         ->type_name("NAME=IP:CLIENTPORT:PEERPORT");
     app.add_option("--data-dir", data_directory, "This member's disk")->required()->type_name("DIR");
-    auto* creating =
-        app.add_flag("--create", create, "Mark this empty disk as a new cluster's first, print its id, and exit");
+    auto* creating = app.add_flag("--create", create, "Mark this empty disk as a new cluster's first, and exit");
     app.add_flag("--accept-data-loss", accept_data_loss, "Let the store start though most disks are lost, and exit")
         ->excludes(creating);
     app.add_option("--quota", etcd.quota_bytes, "The store refuses writes beyond this size. The default is 8GiB")
@@ -59,7 +58,7 @@ void create_store(const std::string& data_directory) {
   const std::string id = fmt::format("{:016x}", absl::Uniform<uint64_t>(random));
   disk.set_cluster_id(id);
   disk.set_founding_allowed(true);
-  fmt::print("{}\n", id);
+  log::info("this disk will found a new store; now start every member", {{"cluster", id}});
 }
 
 void accept_data_loss(const std::string& data_directory) {
