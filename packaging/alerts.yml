@@ -91,3 +91,10 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "A certificate ({{ $labels.of }}) expires in {{ $value | humanizeDuration }}. Replace it now."
+
+      - alert: BatonClocksDisagree
+        expr: max(baton_controller_clock_skew_seconds) - min(baton_controller_clock_skew_seconds) > 30
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Controllers' wall clocks differ by {{ $value }} s. Times in lists and logs will mislead; check NTP."

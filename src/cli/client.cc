@@ -9,6 +9,7 @@
 
 #include "cli/error.h"
 #include "security/grpc.h"
+#include "security/grpc_clock.h"
 
 namespace baton::cli {
 namespace {
@@ -75,7 +76,10 @@ std::vector<Item> gather(v1::Page& page, size_t limit, google::protobuf::Repeate
 }  // namespace
 
 Client::Client(const Access& access, Duration patience)
-    : controllers_(access.controllers), credentials_(credentials_in(access.certs)), patience_(patience) {
+    : controllers_(access.controllers),
+      credentials_(credentials_in(access.certs)),
+      certificate_problem_(security::validity_problem(access.certs)),
+      patience_(patience) {
   dial(0);
 }
 
@@ -93,13 +97,14 @@ void Client::retry(const std::function<grpc::Status(Stub&, grpc::ClientContext&)
   for (size_t tries = 1;; ++tries) {
     const std::string& address = controllers_[current_];
     grpc::ClientContext context;
-    context.set_deadline(std::chrono::system_clock::now() + std::min(allowed, std::max(left(), kFirstTry)));
+    context.set_deadline(security::deadline_in(std::min(allowed, std::max(left(), kFirstTry))));
     const grpc::Status status = attempt(*stub_, context);
     if (status.ok()) return;
 
     const Exit exit = exit_for(status.error_code());
     const std::optional<Duration> hint = pushback(context);
     if (exit != Exit::kUnreachable && !hint) throw Error(exit, status.error_message());
+    if (exit == Exit::kUnreachable && !certificate_problem_.empty()) throw Error(exit, certificate_problem_);
     dial((current_ + 1) % controllers_.size());
     const bool round_over = tries % controllers_.size() == 0;
     if (round_over && left() <= 0s) {

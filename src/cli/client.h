@@ -62,6 +62,8 @@ class Client {
 
   std::vector<std::string> controllers_;
   std::shared_ptr<grpc::ChannelCredentials> credentials_;
+  // Empty unless the certificate is not valid now, in which case no retry can help.
+  std::string certificate_problem_;
   Duration patience_;
   size_t current_ = 0;
   std::unique_ptr<Stub> stub_;

@@ -147,7 +147,11 @@ WebPage::WebPage(const std::string& address, security::Trust* trust, boost::asio
         const std::pair<std::string, std::string> target = absl::StrSplit(request.target, '?');
         if (!target.first.starts_with("/api/")) return respond([target] { return file_at(target.first); });
         if (request.caller.empty()) {
-          return respond([] { return refusal(401, "this needs a viewer's or an operator's pass: run `baton web`"); });
+          return respond([] {
+            return refusal(401,
+                           "this needs a viewer's or an operator's pass that is current by this controller's clock: "
+                           "run `baton web`");
+          });
         }
         const auto call = [&controller, path = target.first, query = parse_query(target.second), respond] {
           answer(controller, path, query, respond);

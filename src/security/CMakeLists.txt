@@ -3,5 +3,7 @@ baton_library(baton_security
   USES OpenSSL::Crypto absl::strings CLI11::CLI11)
 
 baton_library(baton_security_grpc
-  SOURCES grpc.cc
+  SOURCES grpc.cc grpc_clock.cc
   USES baton_security OpenSSL::SSL PkgConfig::GRPC absl::strings absl::synchronization)
+# Only other libraries call grpc_clock.cc's syscall(), so the linker would leave it out.
+target_link_options(baton_security_grpc INTERFACE -Wl,--undefined=syscall)

@@ -19,8 +19,9 @@ namespace {
 using namespace std::string_literals;
 
 constexpr std::chrono::days kAuthorityLifetime{3650};
-// A new certificate must work on a machine whose clock is behind.
-constexpr std::chrono::seconds kBackdating = std::chrono::hours{1};
+// In seconds since 1970. A certificate must work on a machine whose clock is behind by any amount, and a later start
+// would protect nothing, since its key does not exist before it is issued.
+constexpr time_t kValidFrom = 0;
 
 struct Profile {
   std::string unit;
@@ -76,7 +77,7 @@ Certificate sign(const Profile& profile, const Key& key, X509* issuer, const Key
   require(certificate && RAND_bytes(reinterpret_cast<unsigned char*>(&serial), sizeof serial) == 1 &&
               ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), serial | 1) &&
               X509_set_version(certificate, X509_VERSION_3) &&
-              X509_gmtime_adj(X509_getm_notBefore(certificate), -kBackdating.count()) &&
+              ASN1_TIME_set(X509_getm_notBefore(certificate), kValidFrom) &&
               X509_gmtime_adj(X509_getm_notAfter(certificate), std::chrono::seconds{profile.lifetime}.count()) &&
               add_field(X509_get_subject_name(certificate), NID_organizationalUnitName, profile.unit) &&
               add_field(X509_get_subject_name(certificate), NID_commonName, profile.common_name) &&

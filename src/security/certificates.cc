@@ -26,6 +26,19 @@ Certificates load_certificates(const std::filesystem::path& directory) try {
                            "; make them with `baton certs`");
 }
 
+std::string validity_problem(const std::filesystem::path& directory) {
+  if (directory.empty()) return "";
+  const Certificate certificate = parse_certificate(load_certificates(directory).certificate);
+  const bool early = X509_cmp_current_time(X509_get0_notBefore(certificate.get())) > 0;
+  if (!early && X509_cmp_current_time(X509_get0_notAfter(certificate.get())) > 0) return "";
+  const Buffer limit = writing();
+  ASN1_TIME_print(limit.get(), early ? X509_get0_notBefore(certificate.get()) : X509_get0_notAfter(certificate.get()));
+  return absl::StrCat("the certificate in ", directory.string(), early ? " is valid only from " : " has expired, on ",
+                      contents(limit),
+                      ", going by this machine's clock; correct the clock or, if it is right, issue a ",
+                      "new certificate with `baton certs`");
+}
+
 void save_certificates(const std::filesystem::path& directory, const Certificates& certificates) {
   std::filesystem::create_directories(directory);
   replace_file(directory / kAuthorityFile, certificates.authority, kPublic);

@@ -31,4 +31,8 @@ void save_certificates(const std::filesystem::path& directory, const Certificate
 using Edition = std::string;
 Edition edition_of(const std::filesystem::path& directory);
 
+// If this machine's clock is outside the validity of the directory's certificate, says so and what to do. Otherwise,
+// or with no directory, it is empty. A handshake that fails for this reason does not say so.
+std::string validity_problem(const std::filesystem::path& directory);
+
 }  // namespace baton::security

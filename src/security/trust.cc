@@ -74,6 +74,8 @@ struct Trust::State : Own {
   std::set<std::string> authorities;
   std::unique_ptr<X509_STORE, Freer<X509_STORE_free>> store{X509_STORE_new()};
   WallTime reload_at = WallTime::max();
+  // The latest expiry among the others. If the clock is set back before it, that authority is good again.
+  WallTime reload_before = WallTime::min();
   // Rises whenever an authority goes.
   uint64_t version = 1;
   // Until then, a peer may turn up whose handshake relied on the authority that went.
@@ -94,7 +96,10 @@ std::shared_ptr<const Trust::State> Trust::load(const State* previous) const {
   for (const Certificate& authority : parse_certificates(state->files.authority)) {
     const WallTime expires_at = expiry_of(authority.get());
     state->authority_expires_at = std::min(state->authority_expires_at, expires_at);
-    if (expires_at <= std::chrono::system_clock::now()) continue;
+    if (expires_at <= std::chrono::system_clock::now()) {
+      state->reload_before = std::max(state->reload_before, expires_at);
+      continue;
+    }
     state->reload_at = std::min(state->reload_at, expires_at);
     state->authorities.insert(to_pem(authority));
     require(X509_STORE_add_cert(state->store.get(), authority.get()) == 1, "trust the authority");
@@ -109,7 +114,9 @@ std::shared_ptr<const Trust::State> Trust::load(const State* previous) const {
 
 void Trust::refresh() {
   const std::shared_ptr<const State> previous = state();
-  if (edition_of(directory_) == previous->edition && std::chrono::system_clock::now() < previous->reload_at) return;
+  const WallTime now = std::chrono::system_clock::now();
+  if (edition_of(directory_) == previous->edition && previous->reload_before <= now && now < previous->reload_at)
+    return;
   try {
     std::shared_ptr<const State> next = load(previous.get());
     const std::scoped_lock lock{mutex_};
@@ -147,7 +154,8 @@ std::shared_ptr<const PeerCertificate> Trust::track(std::string pem) const {
 
 std::string Trust::objection_to(const PeerCertificate& peer) const {
   const auto objection = [&](const char* what) { return "the certificate of " + to_string(peer.identity) + what; };
-  if (peer.expires_at < std::chrono::system_clock::now()) return objection(" has expired; issue a new one");
+  if (peer.expires_at < std::chrono::system_clock::now())
+    return objection(" has expired; issue a new one, or correct the clock of the machine that refused it");
   std::shared_ptr<const State> current;
   {
     const std::scoped_lock lock{mutex_};

@@ -12,6 +12,7 @@
 #include <unordered_set>
 
 #include "base/units.h"
+#include "security/grpc_clock.h"
 
 namespace baton::store {
 
@@ -38,7 +39,7 @@ class Calls {
       grpc::Status status;
     };
     auto call = std::make_shared<Call>();
-    call->context->set_deadline(std::chrono::system_clock::now() + timeout);
+    call->context->set_deadline(security::deadline_in(timeout));
     call->reader = (stub.*start)(call->context.get(), request, &queue_);
     call->reader->Finish(&call->response, &call->status,
                          tag(call->context, [call, done](bool) mutable { done(call->status, call->response); }));

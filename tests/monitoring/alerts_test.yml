@@ -32,6 +32,8 @@ tests:
       - { series: 'up{job="baton-store"}', values: "0x60" }
       - { series: baton_controller_planner, values: "0x60" }
       - { series: baton_drains_running, values: "1x60" }
+      - { series: 'baton_controller_clock_skew_seconds{instance="a"}', values: "0x60" }
+      - { series: 'baton_controller_clock_skew_seconds{instance="b"}', values: "-180x60" }
       - { series: baton_handovers_in_doubt, values: "1x60" }
       - { series: baton_pauses_over_budget_total, values: "0x55 1x5" }
       - { series: baton_migrations_completed_total, values: "7x60" }
@@ -52,6 +54,7 @@ tests:
           - { labels: '{alertname="BatonDeviceFault"}', value: 1 }
           - { labels: '{alertname="BatonMigrationsFailing"}', value: 2 }
           - { labels: '{alertname="BatonDrainStuck"}', value: 1 }
+          - { labels: '{alertname="BatonClocksDisagree"}', value: 1 }
           - { labels: '{alertname="BatonHostsUnreachable"}', value: 1 }
 
   - name: certificates near their end, where people's may be short on purpose

@@ -115,11 +115,14 @@ class Cluster:
         command = self.program(name)["command"]
         return command[command.index(flag) + 1]
 
-    def restart(self, name, *more_flags):
-        """Stops one program as systemd would, and starts it again."""
+    def restart(self, name, *more_flags, environment=None):
+        """Stops one program as systemd would, and starts it again. It keeps `environment` from then on."""
         self.kill(name, signal.SIGTERM)
         state = self._state()
-        next(program for program in state["programs"] if program["name"] == name)["command"] += more_flags
+        command = next(program for program in state["programs"] if program["name"] == name)["command"]
+        command += more_flags
+        if environment:
+            command[:0] = ["/usr/bin/env", *(f"{key}={value}" for key, value in environment.items())]
         (self.dir / "cluster.json").write_text(json.dumps(state))
         self.run("up")
 

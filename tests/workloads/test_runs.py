@@ -109,7 +109,7 @@ def test_every_promise_holds_under_every_kind_of_fault(start, tmp_path):
     finish(start(HERE / "every-fault.toml"))
     summary, events = summary_in(tmp_path / "out"), events_in(tmp_path / "out")
     faults = [event for event in events if event["ev"] == "fault"]
-    assert len({fault["kind"] for fault in faults}) == 13
+    assert len({fault["kind"] for fault in faults}) == 14
     assert summary["faults_missed"] == 0
     assert sum(event["ev"] == "heal" for event in events) == len(faults)
     assert all(fault["phase"] == fault["aimed_at"] for fault in faults if fault["aimed_at"] not in ("any", "precopy"))

@@ -14,6 +14,7 @@ from .hollow.processes import describe
 from .machine import linux
 from .machine.disk import Disk, LoopDisk
 from .machine.node import Node
+from .machine.wall_clock import WallClock
 
 _FIRST_PORT = 7000
 # Only a store member takes so many.
@@ -33,6 +34,7 @@ class Paths:
     history: Path
     test_points: Path
     snapshots: Path
+    clocks: Path
 
     @classmethod
     def under(cls, scratch, programs, **elsewhere):
@@ -153,7 +155,6 @@ class Fleet:
         (disk.data / "hosts.json").write_text(json.dumps(describe(self.plan, hosts)))
         self.paths.run.mkdir(exist_ok=True)
         orders = Orders(self.paths.run / f"{name}.sock")
-        self.hollow_hosts.update((host.name, HollowHost(host.name, orders)) for host in hosts)
         flags = {
             "--listen": self.endpoint(name),
             "--controllers": ",".join(self.controller_endpoints),
@@ -164,6 +165,7 @@ class Fleet:
         if self.plan.workload.faults:
             flags["--test-points"] = self.paths.test_points
         self._add(name, "hollow", disk, flags)
+        self.hollow_hosts.update((host.name, HollowHost(host.name, orders, self.nodes[name].clock)) for host in hosts)
 
     def _disk(self, name, *targets):
         """A filesystem of its own, if a power loss is aimed at any of the `targets` that could mean this node."""
@@ -184,7 +186,15 @@ class Fleet:
         if role == "host":
             command += shlex.split(os.environ.get("BATON_HOST_FLAGS", ""))
         log = self.paths.logs / f"{name}.log"
-        self.nodes[name] = Node(name, role, command, network=self.network, log=log, disk=disk, run_dir=run_dir)
+        self.nodes[name] = Node(
+            name, role, command, network=self.network, log=log, disk=disk, run_dir=run_dir, clock=self._clock(name)
+        )
+
+    def _clock(self, name):
+        if not self.plan.workload.steps_clocks:
+            return None
+        self.paths.clocks.mkdir(exist_ok=True)
+        return WallClock(self.paths.clocks / name, self.paths.programs)
 
 
 def _needs_test_points(workload):

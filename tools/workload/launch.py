@@ -5,7 +5,7 @@ import os
 
 from . import CannotRun, history, reference, results, schema
 from .fleet import Fleet, Paths
-from .machine import delay, linux, sandbox, tenant_flows, tenants
+from .machine import delay, linux, sandbox, tenant_flows, tenants, wall_clock
 from .machine.network import Fabric, Loopback
 from .run import Run
 
@@ -34,6 +34,8 @@ def _needs_namespaces(plan):
 
 def _check_machine(plan, programs):
     needed = (*_PROGRAMS, "baton-hollow") if plan.hollow_processes else _PROGRAMS
+    if plan.workload.steps_clocks:
+        needed = (*needed, wall_clock.LIBRARY)
     if missing := [name for name in needed if not os.access(programs / name, os.X_OK)]:
         raise CannotRun(f"{programs} lacks {', '.join(missing)}; run scripts/build")
     state = sum(vm.nonzero_bytes for vm in plan.real_vms)

@@ -26,6 +26,8 @@ TENANT_WARM_UP_S = TENANT_BASELINE_S + 1
 FINAL_REASONS = ("stalled", "pause_budget", "legacy_regrowth", "incompatible")
 REASONS = (*FINAL_REASONS, "deadline", "peer_lost", "checksum", "no_capacity", "device", "cancelled")
 _NOT_SUPPORTED = "this version of Baton and its runner does not support it yet; remove it from the workload"
+# About 30 years, which leaves the clock after 1970.
+_LARGEST_CLOCK_STEP_S = 1e9
 
 
 class Invalid(CannotRun):
@@ -178,7 +180,7 @@ VERBS = {"drain": Drain, "undrain": Undrain, "migrate": Migrate, "cancel": Cance
 
 @table
 class Fault:
-    kind: str = key(one_of=("cut_off", "slow_link", "hang_device", *PAIR_FAULTS, *STOPPAGES))
+    kind: str = key(one_of=("cut_off", "slow_link", "hang_device", "clock_step", *PAIR_FAULTS, *STOPPAGES))
     target: str = "any"
     phase: str = key("any", one_of=("any", *PHASES))
     at_s: float = 0
@@ -187,6 +189,7 @@ class Fault:
     for_s: float = 2
     mbit: float = key(10, above=0)
     age_s: float = 5
+    step_s: float = key(3600, least=-_LARGEST_CLOCK_STEP_S, most=_LARGEST_CLOCK_STEP_S)
 
 
 @table
@@ -205,6 +208,10 @@ class Workload:
     vms: tuple[VmGroup, ...] = ()
     actions: tuple[Action, ...] = ()
     faults: tuple[Fault, ...] = ()
+
+    @property
+    def steps_clocks(self):
+        return any(fault.kind == "clock_step" for fault in self.faults)
 
 
 def parse(kind, value, path="", limits=None):

@@ -6,6 +6,7 @@
 #include "control/server/outbox.h"
 #include "control/validation.h"
 #include "security/grpc.h"
+#include "security/grpc_clock.h"
 
 namespace baton::control {
 namespace {
@@ -206,7 +207,7 @@ void GrpcNetwork::gossip(const std::string& address, const cluster::Gossip& goss
     grpc::Status status;
   };
   const auto call = std::make_shared<Call>();
-  call->context->set_deadline(std::chrono::system_clock::now() + kGossipGoesStale);
+  call->context->set_deadline(security::deadline_in(kGossipGoesStale));
   // gRPC drives a reconnection promptly only while a call is waiting for it.
   call->context->set_wait_for_ready(true);
   void* done = calls_.tag(call->context, [&route, call, trust](bool) {

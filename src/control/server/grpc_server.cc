@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "baton/cluster_service.grpc.pb.h"
 #include "security/grpc.h"
+#include "security/grpc_clock.h"
 
 namespace baton::control {
 namespace {
@@ -30,7 +31,7 @@ void set_limits(grpc::ServerBuilder& builder) {
 void help_until_answered(cluster::Colleague::Stub& ourselves) {
   grpc::CompletionQueue queue;
   grpc::ClientContext context;
-  context.set_deadline(std::chrono::system_clock::now() + 250ms);
+  context.set_deadline(security::deadline_in(250ms));
   cluster::Told told;
   grpc::Status status;
   const auto call = ourselves.AsyncTell(&context, {}, &queue);

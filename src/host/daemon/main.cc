@@ -137,6 +137,9 @@ int main(int argc, char** argv) try {
 
   log::start("baton-host", settings.agent.spec.name(), settings.log_level);
   const log::InBackground log_writer;
+  if (const std::string problem = security::validity_problem(settings.peers.certificates); !problem.empty()) {
+    log::warning("connections will fail", {{"why", problem}});
+  }
   std::signal(SIGPIPE, SIG_IGN);
   // Each VM takes several descriptors, and so does each link.
   raise_descriptor_limit();

@@ -5,6 +5,7 @@
 
 #include "base/units.h"
 #include "security/grpc.h"
+#include "security/grpc_clock.h"
 
 namespace baton::member {
 namespace {
@@ -19,7 +20,7 @@ constexpr Duration kDefragmentTimeout = 5min;
 constexpr double kDefragmentBelowUse = 0.9;
 
 struct Within : grpc::ClientContext {
-  explicit Within(Duration timeout) { set_deadline(std::chrono::system_clock::now() + timeout); }
+  explicit Within(Duration timeout) { set_deadline(security::deadline_in(timeout)); }
   grpc::ClientContext* get() { return this; }
 };
 

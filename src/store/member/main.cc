@@ -80,6 +80,9 @@ void run(Options options) {
       security::load_certificates(etcd.certificates).identity.role != security::Role::kStore) {
     throw std::runtime_error("--certs must have the role store: make them with `baton certs --role store`");
   }
+  if (const std::string problem = security::validity_problem(etcd.certificates); !problem.empty()) {
+    log::warning("connections will fail", {{"why", problem}});
+  }
   if (::access(etcd.program.c_str(), X_OK) != 0) {
     throw std::runtime_error("cannot run " + etcd.program.string() + ": install etcd-server, or give --etcd");
   }

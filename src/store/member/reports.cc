@@ -4,6 +4,7 @@
 #include <grpcpp/server_builder.h>
 
 #include "security/grpc.h"
+#include "security/grpc_clock.h"
 #include "store/member/etcd_admin.h"
 
 namespace baton::member {
@@ -54,7 +55,7 @@ Survey Reports::survey() {
   for (size_t i = 0; i < calls.size(); ++i) {
     Call& call = calls[i];
     if (!peers_[i].stub) connect(peers_[i]);
-    call.context.set_deadline(std::chrono::system_clock::now() + 1s);
+    call.context.set_deadline(security::deadline_in(1s));
     call.reader = peers_[i].stub->AsyncGetReport(&call.context, {}, &queue);
     call.reader->Finish(&call.report, &call.status, &call);
   }

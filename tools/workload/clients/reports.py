@@ -19,6 +19,8 @@ class Reports:
         self._history = history
         self._find_leftovers = find_leftovers
         self._ended = {}
+        # By name: when an unfinished migration was first seen to have left the queue.
+        self._seen_started = {}
         self._inspections = 0
         self._tasks = None
         # By name, as last seen.
@@ -44,6 +46,8 @@ class Reports:
             known = self.unfinished.get(migration.name, migration)
             if migration.name not in self._ended and migration.state >= known.state:
                 self.unfinished[migration.name] = migration
+                if migration.started_at:
+                    self._seen_started.setdefault(migration.name, time.monotonic())
         elif migration.name not in self._ended:
             self._ended[migration.name] = migration.state
             self.unfinished.pop(migration.name, None)
@@ -61,9 +65,10 @@ class Reports:
 
     async def _report(self, migration, seen):
         failed = migration.state == pb.Migration.FAILED
-        # One that ends in the queue never leaves it, and is timed from its creation.
-        left_queue_ms = migration.started_at or migration.created_at
-        since_1970 = time.time() - time.monotonic()
+        # A controller's wall clock may be wrong, so only the difference of two of its times is used. One that ends in
+        # the queue never leaves it, and is timed from its creation.
+        took_s = (migration.finished_at - (migration.started_at or migration.created_at)) / 1000
+        started = min(seen - took_s, self._seen_started.pop(migration.name, seen))
         self._history.record(
             "report",
             t=seen,
@@ -76,7 +81,7 @@ class Reports:
             leftovers=await self._find_leftovers(migration) if failed else [],
             detail=migration.failure.detail,
             drain=migration.drain,
-            t_started=min(seen, left_queue_ms / 1000 - since_1970) if left_queue_ms else seen,
+            t_started=started,
             attempts=migration.attempts,
             sent_bytes=migration.tally.sent_bytes,
             stale_acks=migration.tally.stale_acks,

@@ -204,6 +204,18 @@ class Corrupt(Effect):
         self._shot.held.release("corrupt")
 
 
+class ClockStep(Effect):
+    def _strike(self):
+        self.details["step_s"] = self._fault.step_s
+        for node in self._shot.nodes:
+            node.clock.step(self._fault.step_s)
+
+    async def undo(self):
+        for node in self._shot.nodes:
+            node.clock.step(-self._fault.step_s)
+        await super().undo()
+
+
 EFFECTS = {
     "kill": Kill,
     "crash": Crash,
@@ -218,4 +230,5 @@ EFFECTS = {
     "destroy": Destroy,
     "hang_device": HangDevice,
     "corrupt": Corrupt,
+    "clock_step": ClockStep,
 }

@@ -61,8 +61,10 @@ class HollowHost:
     run_dir = None
     disk = NoDisk()
 
-    def __init__(self, name, orders):
+    def __init__(self, name, orders, clock):
         self.name = name
+        # Its process's, which it shares with the other hosts there.
+        self.clock = clock
         self.faults = collections.Counter()
         self._orders = orders
 

@@ -42,12 +42,14 @@ class Census:
 
 
 class Node:
-    def __init__(self, name, role, command, *, network, log, disk, run_dir=None):
+    def __init__(self, name, role, command, *, network, log, disk, run_dir=None, clock=None):
         self.name = name
         self.role = role
         self.disk = disk
         self.run_dir = run_dir
         self.log = log
+        # A WallClock, or None if it has the machine's.
+        self.clock = clock
         # The faults that now hold it, by kind.
         self.faults = collections.Counter()
         # It was destroyed long enough ago for an operator to replace it.
@@ -71,7 +73,12 @@ class Node:
         with open(self.log, "ab") as log, self._network.entered(self.name):
             self._programs.append(
                 subprocess.Popen(
-                    self._command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
+                    self._command,
+                    stdin=subprocess.DEVNULL,
+                    stdout=log,
+                    stderr=log,
+                    start_new_session=True,
+                    env=os.environ | self.clock.environment if self.clock else None,
                 )
             )
         self._meant_to_run = True

@@ -1,0 +1,45 @@
+# Time without wall clocks
+
+## The problem
+
+Controllers wrote their wall time into records, and other controllers subtracted it from theirs. With one controller
+three minutes ahead, migrations failed at once with `deadline`, since a source was told that its migration was already
+three minutes old. The same subtraction erased finished records early, and made a drain count migrations from before it
+began. Names were made from wall time too, so lists were out of order. The simulator had missed all this because its
+controllers' clocks agreed to within 500 ms.
+
+## The options
+
+| Option | Why not |
+| --- | --- |
+| Refuse to serve when clocks disagree | It turns a wrong clock into an outage, and cannot tell which clock is wrong |
+| Each planner times everything from when it first saw it | Every takeover would restart every deadline, and a daily restart would keep receipts for ever |
+| A hybrid logical clock | It follows the clock that is furthest ahead, so one wrong clock still expires everything |
+| Monotonic time, where everyone follows the highest reading | A controller that wakes from a pause has counted time that a newly started one has not. The clock would jump, and cut deadlines short |
+| Let hosts carry the time through an outage of all controllers | One faulty or hostile host could expire every record |
+| **The planner's monotonic clock, through the store; order by revision** | Chosen |
+
+It costs one small write every 300 ms, whatever the fleet's size, and three pairs of integers in a migration's record.
+Order does not use cluster time, because a controller's estimate of it is late by a trip to the store, and a client can
+make its next call sooner than that.
+
+## What it gives up
+
+Cluster time stands still while no controller runs. A source that already knows of a migration keeps its deadline through
+that. One that does not cannot: the simulator found a seed in which every controller lost power for 15 s before the source
+had heard of its attempt, and the VM then moved 17 s into a deadline of 10. No running process had seen that time pass,
+so only a wall clock could have told. The checker now times such a source from when it first heard, if a controller
+started or took over in between. In every other case it is as strict as before.
+
+## What we did not expect
+
+- **gRPC's timers wait on the wall clock**, through Abseil. A controller whose clock was set back by 50 minutes while the
+  store was down did not reconnect. Monotonic deadlines on calls do not help. Replacing `gpr_cv_wait` would miss the
+  timers that use Abseil directly, so the programs define `syscall()` and move such waits to the monotonic clock. A step in
+  the microseconds between Abseil's reading the clock and that call would still lengthen one wait.
+- A preloaded library that shifts only `clock_gettime` cannot show that fault faithfully, since the kernel would go on
+  waiting by the true clock. That is why the runner has a library of its own, which also shifts futex waits.
+- `from_ms` clamps at about 397 days. The first version would have stopped the clock of a cluster of that age.
+- Certificates were valid from an hour before they were issued, which is exactly the runner's default step. An earlier
+  start gives nothing away, so they are now valid from 1970.
+- A clock that ran past the authority's expiry and was then put right left the authority untrusted until a restart.
