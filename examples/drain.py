@@ -1,4 +1,4 @@
-"""Drains a host through Baton's API, with nothing of Baton's but its .proto files.
+"""Drains a host through Baton's API, and exits with 0 only if it is then safe to reboot. It needs only the .proto files.
 
     protoc -I proto --python_out=. --grpc_out=. --plugin=protoc-gen-grpc=/usr/bin/grpc_python_plugin \\
         proto/baton/v1/*.proto
@@ -35,6 +35,16 @@ def call(method, request, tries=10):
             time.sleep(1)
 
 
+def await_safe_to_reboot(baton, host, tries=60):
+    """A moment after its last VM has left, the host's agent confirms that it is empty."""
+    for _ in range(tries):
+        found = call(baton.GetHost, api_pb2.GetRequest(name=host))
+        if found.safe_to_reboot:
+            return 0
+        time.sleep(0.5)
+    return f"do not reboot {host}: {found.why_not_safe}"
+
+
 def main(address, certificates, host):
     baton = connect(address, certificates)
     request = api_pb2.StartDrainRequest(selector={"hosts": [host]}, idempotency_key=str(uuid.uuid4()))
@@ -45,7 +55,9 @@ def main(address, certificates, host):
         print(f"{drain.percent_done:3.0f}%  {drain.vms_moved} of {drain.vms_total} VMs moved")
     for blocker in drain.blockers:
         print(f"{blocker.vm} is blocked: {blocker.failure.detail}")
-    return 0 if drain.vms_moved == drain.vms_total else 1
+    if drain.state != api_pb2.Drain.FINISHED:
+        return f"the drain is {api_pb2.Drain.State.Name(drain.state)}; do not reboot {host}"
+    return await_safe_to_reboot(baton, host)
 
 
 if __name__ == "__main__":

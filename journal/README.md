@@ -20,6 +20,7 @@ a 32-core machine that was busy with other work, and say so. Those from a quiet 
 - [handover](handover.md): the direct grant, against a commit in etcd
 - [hung-devices](hung-devices.md): a hung device against a slow one, and redialling a VM
 - [clocks](clocks.md): the planner's monotonic clock and the store's revision, in place of wall clocks
+- [safe-to-reboot](safe-to-reboot.md): cordons with owners, and what it takes to call a host empty
 - [stall-detector](stall-detector.md): four detectors on the same schedules
 - [legacy-acknowledgment](legacy-acknowledgment.md): spent first, or last
 - [state-as-a-function](state-as-a-function.md): why a journal compacts to one entry

@@ -71,6 +71,13 @@ groups:
         annotations:
           summary: "A drain is running, but no VM has moved. `baton drain show` says what holds it up."
 
+      - alert: BatonDrainIncomplete
+        expr: max(baton_drains_incomplete) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A drain left VMs on its hosts, which must not be rebooted. See `baton drain list --state incomplete`."
+
       - alert: BatonHostsUnreachable
         expr: max(baton_hosts{state="unreachable"}) > 0
         for: 5m

@@ -18,7 +18,16 @@ export const note = (text, tone = "faint") => text && html("p", { class: tone },
 
 export const link = (kind, name, text = name) => html("a", { href: `#${kind}=${name}` }, text);
 
-const TONES = { RUNNING: "work", COMPLETED: "good", FINISHED: "good", FAILED: "bad", IN_DOUBT: "bad" };
+const TONES = {
+  RUNNING: "work",
+  COMPLETED: "good",
+  FINISHED: "good",
+  SAFE: "good",
+  FAILED: "bad",
+  INCOMPLETE: "bad",
+  IN_DOUBT: "bad",
+  NOT_SAFE: "bad",
+};
 
 export const badge = (name) => html("span", { class: `state ${TONES[name] ?? "waiting"}` }, words(name));
 

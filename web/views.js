@@ -35,6 +35,24 @@ function drainsSection(drains) {
   return section("Drains", drains.length > 0 ? table(drains, columns) : note("None. Start one with: baton drain HOST"));
 }
 
+// The first hosts of one cordon or, with no name, of any. In a large fleet a page can be empty and yet have a next.
+async function cordonedSection(get, cordon = "") {
+  let page = await get("cordoned", { cordon });
+  while (page.hosts.length === 0 && page.next_page_token) {
+    page = await get("cordoned", { cordon, token: page.next_page_token });
+  }
+  const describe = ({ name, owner, reason, drain }) =>
+    html("div", {}, drain ? link("drain", drain) : name, ` by ${owner}: ${reason}`);
+  const columns = {
+    Host: (host) => host.spec.name,
+    VMs: (host) => count(host.vms),
+    "To reboot": (host) => [badge(host.safe_to_reboot ? "SAFE" : "NOT_SAFE"), ` ${host.why_not_safe}`],
+    Cordons: (host) => host.cordons.map(describe),
+  };
+  const rest = page.next_page_token && note("There may be more: see baton host list --cordoned.");
+  return page.hosts.length > 0 && section("Cordoned hosts", table(page.hosts, columns), rest);
+}
+
 async function migrationsSection(get, title, filter) {
   const { migrations, next_page_token: more } = await get("migrations", filter);
   const columns = {
@@ -51,6 +69,7 @@ async function migrationsSection(get, title, filter) {
 // Of one drain or, with no name, of the fleet.
 function activity(get, drain = "") {
   return Promise.all([
+    cordonedSection(get, drain),
     get("pauses", { drain }).then((pauses) => section("Pauses against the budget", pausesChart(pauses))),
     migrationsSection(get, "Migrations under way", { drain, state: "RUNNING" }),
     migrationsSection(get, "Cleaning up", { drain, state: "CLEANING_UP" }),
@@ -59,12 +78,14 @@ function activity(get, drain = "") {
 }
 
 export async function fleetView(get) {
-  const lists = ["RUNNING", "PAUSED", "FINISHED", "CANCELLED"].map((state) => get("drains", { state }));
+  const lists = ["RUNNING", "PAUSED", "FINISHED", "INCOMPLETE", "CANCELLED"].map((state) => get("drains", { state }));
   const [summary, sections, ...pages] = await Promise.all([get("summary"), activity(get), ...lists]);
   const [running, paused, ...over] = pages.map((page) => page.drains);
   const counts = figures([
     ["Hosts", count(summary.hosts)],
     ["Unreachable", count(summary.unreachable_hosts), alarming(summary.unreachable_hosts)],
+    ["Cordoned", count(summary.cordoned_hosts)],
+    ["Safe to reboot", count(summary.hosts_safe_to_reboot)],
     ["VMs", count(summary.vms)],
     ["Migrating", count(summary.running_migrations)],
     ["Queued", count(summary.queued_migrations)],
@@ -74,6 +95,11 @@ export async function fleetView(get) {
   ]);
   const recent = over.flat().sort(newestFirst).slice(0, 10);
   return [section("", counts), drainsSection([...running, ...paused, ...recent]), ...sections];
+}
+
+function leftBehind({ state, vms_total: total, vms_moved: moved }) {
+  const over = state === "INCOMPLETE" || state === "CANCELLED";
+  return over && moved < total && `It is over, and ${count(total - moved)} of its ${count(total)} VMs did not move.`;
 }
 
 export async function drainView(get, name) {
@@ -93,7 +119,7 @@ export async function drainView(get, name) {
   });
   return [
     html("h1", {}, `Drain of ${selection(drain.selector)} `, badge(drain.state)),
-    section("", counts, note(drain.waiting_for, "waiting")),
+    section("", counts, note(drain.waiting_for, "waiting"), note(leftBehind(drain), "bad")),
     drain.blockers.length > 0 && section("Blocked", blockers),
     ...sections,
   ];
@@ -109,7 +135,7 @@ function migrationFigures({ state, progress: now, tally = {}, settings, attempts
     running && ["Time", `${duration(now.at_ms)} of ${duration(settings.deadline_ms)}`],
     running && ["Predicted pause", `${duration(now.predicted_pause_us / 1000)} of ${budget}`],
     running && now.throttle_percent > 0 && ["Throttle", `${now.throttle_percent}%`, "waiting"],
-    state === "COMPLETED" && ["Pause", `${duration(pause)} of ${budget}`, alarming(pause - settings.pause_budget_ms)],
+    state === "COMPLETED" && ["Pause", `${pause ? duration(pause) : "unknown"} of ${budget}`, alarming(pause - settings.pause_budget_ms)],
     ["Sent", bytes(total("sent_bytes"))],
     ["Regrowths", count(total("regrowths"))],
     ["Stale answers", count(total("stale_acks"))],

@@ -9,5 +9,6 @@ baton_program(baton
   SOURCES main.cc context.cc flags.cc cluster_commands.cc completion_command.cc drain_commands.cc
           guest_commands.cc host_commands.cc migration_commands.cc revocation_commands.cc vm_commands.cc
           bandwidth_commands.cc
+          cordon_commands.cc reboot_check.cc
   USES baton_cli CLI11::CLI11)
 target_compile_definitions(baton PRIVATE BATON_VERSION="${PROJECT_VERSION}")

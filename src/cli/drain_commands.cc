@@ -2,13 +2,15 @@
 #include <fmt/core.h>
 
 #include "cli/commands.h"
+#include "cli/reboot_check.h"
 #include "cli/screen.h"
 
 namespace baton::cli {
 namespace {
 
 Exit exit_for(const v1::Drain& drain) {
-  return drain.state() == v1::Drain::CANCELLED || drain.vms_blocked() != 0 ? Exit::kFailed : Exit::kOk;
+  const bool would_finish = drain.state() == v1::Drain::DRY_RUN && drain.vms_blocked() == 0;
+  return drain.state() == v1::Drain::FINISHED || would_finish ? Exit::kOk : Exit::kFailed;
 }
 
 // Some of the migrations under way, for a terminal, where they can be redrawn.
@@ -23,14 +25,38 @@ std::string some_migrations(Context& context, const v1::Drain& drain) {
   return migrations.empty() ? "" : "\n" + activity(migrations);
 }
 
-void follow(Context& context, const std::string& name) {
-  HighWater high_water;
+v1::Drain follow(Context& context, const std::string& name) {
+  v1::Drain drain;
   context.follow([&] {
-    const v1::Drain drain = high_water(context.client().get(&Stub::GetDrain, name));
+    drain = context.client().get(&Stub::GetDrain, name);
     if (!is_over(drain)) return View{progress(drain) + some_migrations(context, drain), to_json(drain)};
     context.exit = exit_for(drain);
     return View{outcome(drain), to_json(drain), true};
   });
+  return drain;
+}
+
+// Scripts reboot a host once `baton drain` has succeeded, so it succeeds only when that is safe.
+// A fenced host is powered off already.
+void require_safe_to_reboot(Context& context, const v1::Drain& drain) {
+  v1::ListHostsRequest request;
+  request.set_cordon(drain.name());
+  const auto look = [&] {
+    std::vector<v1::Host> hosts = context.client().list(request, SIZE_MAX);
+    if (hosts.size() < drain.hosts()) {
+      throw Error(Exit::kFailed, fmt::format("hosts of drain {} have been undrained since it finished, and may take "
+                                             "VMs again; 'baton audit' says by whom",
+                                             drain.name()));
+    }
+    std::erase_if(hosts, [](const v1::Host& host) { return host.state() == v1::Host::FENCED; });
+    return hosts;
+  };
+  const std::vector<v1::Host> hosts = await_safe_to_reboot(look, context.flags.timeout);
+  if (all_safe_to_reboot(hosts)) return;
+  context.say(reboot_report(hosts));
+  throw Error(Exit::kFailed, fmt::format("drain {} has finished, but not all its hosts are safe to reboot; "
+                                         "see 'baton host safe-to-reboot --help'",
+                                         drain.name()));
 }
 
 struct StartArguments {
@@ -52,7 +78,8 @@ void start(Context& context, StartArguments arguments) {
   const std::string started = fmt::format("Started drain {}.", drain.name());
   if (arguments.no_wait) return context.print({started + "\n", to_json(drain)});
   context.say(started + " Ctrl-C stops watching, not the drain.\n");
-  follow(context, drain.name());
+  const v1::Drain over = follow(context, drain.name());
+  if (over.state() == v1::Drain::FINISHED) require_safe_to_reboot(context, over);
 }
 
 void add_limits(CLI::App& command, v1::DrainLimits& limits) {
@@ -79,6 +106,7 @@ void add_start_flags(CLI::App& command, StartArguments& arguments) {
   command.add_option_function<int32_t>(
       "--priority", [&](int32_t priority) { request.set_priority(priority); },
       "Where drains compete, the higher goes first (default 0)");
+  add_text(command, "--reason", request.mutable_reason(), "Why, for whoever meets its cordon")->type_name("TEXT");
   add_limits(command, *request.mutable_limits());
   add_settings(command, *request.mutable_settings());
 }
@@ -103,9 +131,8 @@ void add_named(CLI::App& drain, const std::string& verb, const std::string& desc
 }
 
 void show(Context& context, const std::string& name) {
-  HighWater high_water;
   context.show([&] {
-    const v1::Drain drain = high_water(context.client().get(&Stub::GetDrain, name));
+    const v1::Drain drain = context.client().get(&Stub::GetDrain, name);
     return View{details(drain), to_json(drain), is_over(drain)};
   });
 }
@@ -134,7 +161,7 @@ void add_set(CLI::App& drain, Context& context) {
 
 void add_drain_commands(CLI::App& app, Context& context) {
   CLI::App& drain =
-      add_command(app, "drain", "Move every VM off some hosts, and bar them until 'baton host undrain'",
+      add_command(app, "drain", "Move every VM off some hosts, and cordon them until 'baton host undrain'",
                   {"baton drain host-0", "baton drain --rack rack-1 --dry-run",
                    "baton drain --label kernel=6.1 --per-rack 20 --priority 5 --no-wait", "baton drain list"});
   drain.require_subcommand(0, 1);

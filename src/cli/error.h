@@ -8,7 +8,7 @@ namespace baton::cli {
 
 enum class Exit {
   kOk = 0,
-  // It was tried and did not work out: a migration failed, or a drain left VMs behind.
+  // It was tried and did not work out: a migration failed, a drain left VMs behind, or a host is not safe to reboot.
   kFailed = 1,
   kBadInput = 2,
   kNotFound = 3,

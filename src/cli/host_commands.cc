@@ -1,5 +1,4 @@
-// baton host: list, show, fence and undrain.
-#include <absl/strings/str_join.h>
+// baton host: list, show and fence. cordon_commands.cc has the rest.
 #include <fmt/core.h>
 
 #include "cli/commands.h"
@@ -15,6 +14,8 @@ void add_list(CLI::App& host, Context& context) {
     context.show([&] { return list_view(context.client().list(given.request, given.limit)); });
   });
   add_selector(command, *arguments.request.mutable_selector());
+  command.add_flag_callback(
+      "--cordoned", [&] { arguments.request.set_only_cordoned(true); }, "Only those that have a cordon");
   add_limit(command, arguments.limit);
 }
 
@@ -54,28 +55,13 @@ void add_fence(CLI::App& host, Context& context) {
       "The run that 'baton host show' gave; refused if the host has started again since");
 }
 
-void undrain(Context& context, v1::UndrainHostsRequest request) {
-  if (is_empty(request.selector())) throw Error(Exit::kBadInput, "say which hosts: by name, --rack or --label");
-  request.set_idempotency_key(context.idempotency_key());
-  const v1::UndrainHostsResponse response = context.client().call(&Stub::UndrainHosts, request);
-  context.print({"May take VMs: " + absl::StrJoin(response.hosts(), " ") + "\n", to_json(response)});
-}
-
-void add_undrain(CLI::App& host, Context& context) {
-  using Request = v1::UndrainHostsRequest;
-  CLI::App& command =
-      add_command(host, "undrain", "Let drained hosts take VMs again, and cancel what is left of their drains",
-                  {"baton host undrain host-0", "baton host undrain --rack rack-1"});
-  auto& request = on_run<Request>(command, [&](const Request& given) { undrain(context, given); });
-  add_selector(command, *request.mutable_selector());
-}
-
 }  // namespace
 
 void add_host_commands(CLI::App& app, Context& context) {
-  CLI::App& host = add_command(app, "host", "List, show, fence and undrain hosts", {"baton host list"});
+  CLI::App& host = add_command(app, "host", "List, show, cordon and fence hosts; ask whether they are safe to reboot",
+                               {"baton host list"});
   host.require_subcommand(1);
-  for (const auto add : {add_list, add_show, add_fence, add_undrain}) add(host, context);
+  for (const auto add : {add_list, add_show, add_fence, add_cordon_commands}) add(host, context);
   add_host_set_command(host, context);
 }
 

@@ -16,7 +16,7 @@ constexpr auto kFooter = R"(Examples:
 
 Exit status:
   0  done                                     4  refused as things stand
-  1  a migration failed, or VMs were left     5  no answer: the outcome is unknown
+  1  it failed, or a host is not safe         5  no answer: the outcome is unknown
   2  bad input                                6  your certificate does not allow it
   3  not found)";
 

@@ -58,6 +58,15 @@ std::string joined(const auto& items) {
   return fmt::format("{}", fmt::join(items, ","));
 }
 
+// "a,b,c,d,+96". `total` may be more than there are `items`.
+std::string first_few(const auto& items, size_t total) {
+  constexpr size_t kMostShown = 4;
+  const size_t shown = std::min<size_t>(items.size(), kMostShown);
+  const std::string text =
+      fmt::format("{}", fmt::join(items.begin(), std::next(items.begin(), static_cast<int>(shown)), ","));
+  return total > shown ? fmt::format("{},+{}", text, total - shown) : text;
+}
+
 std::vector<std::string> pairs(const google::protobuf::Map<std::string, std::string>& labels) {
   std::vector<std::string> all;
   for (const auto& [key, value] : std::map(labels.begin(), labels.end())) all.push_back(key + "=" + value);
@@ -68,13 +77,28 @@ std::string selected(const v1::HostSelector& selector) {
   std::vector<std::string> parts(selector.hosts().begin(), selector.hosts().end());
   for (const std::string& rack : selector.racks()) parts.push_back("rack:" + rack);
   for (const std::string& label : pairs(selector.labels())) parts.push_back(label);
-  constexpr size_t kShown = 4;
-  if (parts.size() <= kShown) return joined(parts);
-  return fmt::format("{},+{}", joined(std::span(parts).first(kShown)), parts.size() - kShown);
+  return first_few(parts, parts.size());
+}
+
+// "operator:alice (new kernel)" for each.
+std::string cordons_in_brief(const v1::Host& host) {
+  std::vector<std::string> parts;
+  for (const v1::Cordon& cordon : host.cordons())
+    parts.push_back(fmt::format("{} ({})", cordon.owner(), cordon.reason()));
+  return first_few(parts, parts.size());
+}
+
+std::string cordons_of(const v1::Host& host) {
+  if (host.cordons().empty()) return "";
+  Table cordons({"CORDON", "OWNER", "SINCE", "REASON"});
+  for (const v1::Cordon& cordon : host.cordons()) {
+    cordons.add({cordon.name(), cordon.owner(), moment(cordon.created_at()), cordon.reason()});
+  }
+  return "\n" + cordons.text();
 }
 
 std::string state_of(const v1::Host& host) {
-  return word(host.state()) + (host.barred() ? ",barred" : "");
+  return word(host.state()) + (host.cordoned() ? ",cordoned" : "");
 }
 
 std::string state_of(const v1::Migration& migration) {
@@ -94,6 +118,12 @@ std::string note_on(const v1::Migration& migration) {
 std::string time_left(const v1::Drain& drain) {
   if (!drain.has_seconds_left() || drain.state() != v1::Drain::RUNNING) return "";
   return baton::to_string(from_seconds(std::max(std::ceil(drain.seconds_left()), 2.0)));
+}
+
+std::string how_it_ended(const v1::Drain& drain) {
+  if (drain.state() == v1::Drain::CANCELLED) return "was cancelled";
+  if (drain.state() == v1::Drain::FINISHED) return "finished";
+  return "is INCOMPLETE, leaving " + counted(drain.vms_total() - drain.vms_moved(), "VM") + " behind";
 }
 
 std::string settings_of(const v1::Settings& settings) {
@@ -182,11 +212,12 @@ bool is_over(const v1::Drain& drain) {
 }
 
 std::string table(std::span<const v1::Host> hosts) {
-  Table table({"NAME", "STATE", "RACK", "VMS", "SLOTS", "PROTOCOL", "MODELS", "LABELS"});
+  Table table({"NAME", "STATE", "RACK", "VMS", "SLOTS", "REBOOT", "PROTOCOL", "MODELS", "LABELS", "CORDONS"});
   for (const v1::Host& host : hosts) {
     const v1::HostSpec& spec = host.spec();
     table.add({spec.name(), state_of(host), spec.rack(), to_string(host.vms()), to_string(spec.vm_slots()),
-               word(spec.protocol()), joined(spec.device_models()), joined(pairs(spec.labels()))});
+               host.safe_to_reboot() ? "safe" : "unsafe", word(spec.protocol()), joined(spec.device_models()),
+               joined(pairs(spec.labels())), cordons_in_brief(host)});
   }
   return table.text();
 }
@@ -257,9 +288,10 @@ std::string activity(std::span<const v1::Migration> migrations) {
 
 std::string details(const v1::Host& host) {
   const v1::HostSpec& spec = host.spec();
-  return labelled({
+  const std::string text = labelled({
       {"Name", spec.name()},
       {"State", state_of(host)},
+      {"Safe to reboot", host.safe_to_reboot() ? "yes" : "no: " + host.why_not_safe()},
       {"Run", to_string(host.run())},
       {"Rack", spec.rack()},
       {"Site", spec.site()},
@@ -271,6 +303,7 @@ std::string details(const v1::Host& host) {
       {"Device models", joined(spec.device_models())},
       {"Slots", fmt::format("{} in use and {} reserved, of {}", host.vms(), host.reserved_slots(), spec.vm_slots())},
   });
+  return text + cordons_of(host);
 }
 
 std::string details(const v1::Vm& vm) {
@@ -366,11 +399,23 @@ std::string outcome(const v1::Drain& drain) {
                                      : "; nothing has moved yet to base an estimate of the time on";
     text = fmt::format("Dry run: {} of {} would move{}.\n", drain.vms_total() - drain.vms_blocked(), vms, estimate);
   } else {
-    text = fmt::format("Drain {} {} after {}: {} of {} moved.\n", drain.name(),
-                       drain.state() == v1::Drain::CANCELLED ? "was cancelled" : "finished",
+    text = fmt::format("Drain {} {} after {}: {} of {} moved.\n", drain.name(), how_it_ended(drain),
                        span_between(drain.created_at(), drain.finished_at()), drain.vms_moved(), vms);
   }
   return text + blockers_of(drain);
+}
+
+std::string outcome(const v1::UncordonHostsResponse& response) {
+  const auto& lifted = response.lifted();
+  std::string text = lifted.empty() ? "Lifted no cordon.\n" : "Lifted " + first_few(lifted, lifted.size()) + ".\n";
+  if (!response.hosts().empty()) text += fmt::format("May take VMs: {}\n", fmt::join(response.hosts(), " "));
+  if (response.remaining().empty()) return text;
+  Table remaining({"CORDON", "OWNER", "HOSTS", "REASON"});
+  for (const v1::UncordonHostsResponse::Remaining& each : response.remaining()) {
+    const v1::Cordon& cordon = each.cordon();
+    remaining.add({cordon.name(), cordon.owner(), first_few(each.hosts(), each.host_count()), cordon.reason()});
+  }
+  return text + "Still cordoned:\n" + remaining.text();
 }
 
 }  // namespace baton::cli

@@ -44,5 +44,7 @@ std::string progress(const v1::Drain& drain);
 
 // What became of a drain that is over, or would become of a dry run.
 std::string outcome(const v1::Drain& drain);
+// Which cordons were lifted, and which remain.
+std::string outcome(const v1::UncordonHostsResponse& response);
 
 }  // namespace baton::cli

@@ -76,6 +76,15 @@ std::vector<v1::CreateVmRequest> requests_of(Context& context, const std::vector
   return requests;
 }
 
+// A VM also stops starting when its host becomes unreachable, or when somebody deletes it.
+void require_running(const std::vector<v1::Vm>& vms) {
+  for (const v1::Vm& vm : vms) {
+    if (vm.state() == v1::Vm::RUNNING || vm.state() == v1::Vm::MIGRATING) continue;
+    throw Error(Exit::kFailed, fmt::format("{0} was created, but its state is {1}; 'baton vm show {0}' says why",
+                                           vm.name(), word(vm.state())));
+  }
+}
+
 void create(Context& context, const CreateArguments& arguments) {
   constexpr size_t kBatch = 100;
   const std::vector<v1::CreateVmRequest> requests = requests_of(context, groups_of(arguments));
@@ -94,6 +103,7 @@ void create(Context& context, const CreateArguments& arguments) {
     });
   }
   context.print(list_view(vms));
+  if (!arguments.no_wait) require_running(vms);
 }
 
 double to_fractional_ms(Duration duration) {

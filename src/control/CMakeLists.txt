@@ -7,6 +7,7 @@ baton_library(baton_control
           views_of_drains.cc watches.cc
           api_revocations.cc bounds.cc call_queue.cc
           api_bandwidth.cc
+          api_cordons.cc cordons.cc reboot_safety.cc
   USES baton_migration absl::statusor absl::strings absl::cord xxhash)
 
 add_subdirectory(server)

@@ -41,7 +41,10 @@ class Api {
   void get_host(v1::GetRequest request, Reply<v1::Host> reply);
   void list_hosts(v1::ListHostsRequest request, Reply<v1::ListHostsResponse> reply);
   void fence_host(const Caller& caller, v1::FenceHostRequest request, Reply<v1::Host> reply);
-  void undrain_hosts(const Caller& caller, v1::UndrainHostsRequest request, Reply<v1::UndrainHostsResponse> reply);
+
+  void cordon_hosts(const Caller& caller, v1::CordonHostsRequest request, Reply<v1::Cordon> reply);
+  void uncordon_hosts(const Caller& caller, v1::UncordonHostsRequest request, Reply<v1::UncordonHostsResponse> reply);
+  void undrain_hosts(const Caller& caller, v1::UncordonHostsRequest request, Reply<v1::UncordonHostsResponse> reply);
 
   void set_host_bandwidth(const Caller& caller, v1::SetHostBandwidthRequest request,
                           Reply<v1::SetBandwidthResponse> reply);

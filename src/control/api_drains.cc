@@ -1,5 +1,6 @@
-// The API's calls on drains. A drain is one record, which also bars its hosts.
+// The API's calls on drains. A drain is one record, written together with the cordon on its hosts.
 #include "control/bandwidth.h"
+#include "control/cordons.h"
 #include "control/keys.h"
 #include "control/paging.h"
 #include "control/parts.h"
@@ -27,7 +28,7 @@ v1::Drain describe(const v1::StartDrainRequest& request, const Names& hosts) {
   return drain;
 }
 
-absl::StatusOr<Calls::Write> plan_start(Context& context, const v1::StartDrainRequest& request) {
+absl::StatusOr<Calls::Write> plan_start(Context& context, const Caller& caller, const v1::StartDrainRequest& request) {
   const absl::StatusOr<Names> hosts = select_hosts(request.selector(), context.fleet);
   if (!hosts.ok()) return hosts.status();
   size_t unfinished = 0;
@@ -42,7 +43,10 @@ absl::StatusOr<Calls::Write> plan_start(Context& context, const v1::StartDrainRe
   record.mutable_hosts()->Add(hosts->begin(), hosts->end());
   Calls::Write write{.names = {drain.name()}, .about = {hosts->begin(), hosts->end()}};
   swap_in(write.transaction, keys::kDrain + drain.name(), 0, record);
-  write.transaction.puts.push_back({keys::kNewestDrain, drain.name()});
+
+  v1::Cordon cordon = new_cordon(drain.name(), caller, request.reason().empty() ? "drain" : request.reason(), context);
+  cordon.set_drain(drain.name());
+  if (absl::Status status = add_cordon(write.transaction, cordon, *hosts, context.fleet); !status.ok()) return status;
   return write;
 }
 
@@ -52,7 +56,7 @@ absl::StatusOr<Calls::Write> plan_state(const Parts& parts, const std::string& n
   Calls::Write write{.names = {name}};
   if (drain->stored().state() == state) return write;
   if (is_over(drain->stored())) return refused("drain {} is already over; start another", name);
-  cluster::DrainRecord record = state == v1::Drain::CANCELLED ? parts.views.ended(*drain, state) : drain->record;
+  cluster::DrainRecord record = state == v1::Drain::CANCELLED ? parts.views.cancelled(*drain) : drain->record;
   record.mutable_drain()->set_state(state);
   swap_in(write.transaction, keys::kDrain + name, drain->revision, record);
   return write;
@@ -82,6 +86,7 @@ void Api::start_drain(const Caller& caller, v1::StartDrainRequest request, Reply
   absl::Status status = validate(request.selector());
   status.Update(validate(request.settings()));
   status.Update(validate_rate("cap_bytes_per_s", request.limits().cap_bytes_per_s()));
+  status.Update(validate_reason(request.reason()));
   if (!status.ok()) return reply(status);
   if (request.dry_run()) {
     return parts_.calls.read(std::move(reply), [this, request]() -> absl::StatusOr<v1::Drain> {
@@ -92,7 +97,7 @@ void Api::start_drain(const Caller& caller, v1::StartDrainRequest request, Reply
   }
   parts_.calls.change(
       {caller, "StartDrain", request}, std::move(reply),
-      [this, request] { return plan_start(parts_.context, request); },
+      [this, caller, request] { return plan_start(parts_.context, caller, request); },
       [this](const auto& names) { return drain_named(parts_, names[0]); });
 }
 

@@ -5,7 +5,6 @@
 #include "control/paging.h"
 #include "control/parts.h"
 #include "control/selection.h"
-#include "control/validation.h"
 
 namespace baton::control {
 namespace {
@@ -28,23 +27,6 @@ absl::StatusOr<Calls::Write> plan_fence(const Fleet& fleet, const v1::FenceHostR
   record.set_fenced(true);
   Calls::Write write{.transaction = {.puts = {{keys::kRun + host->name, keys::kFenced}}}, .names = {host->name}};
   swap_in(write.transaction, keys::kHost + host->name, host->revision, record);
-  return write;
-}
-
-absl::StatusOr<Calls::Write> plan_undrain(const Parts& parts, const v1::HostSelector& selector) {
-  const absl::StatusOr<Names> hosts = select_hosts(selector, parts.context.fleet);
-  if (!hosts.ok()) return hosts.status();
-  Calls::Write write{.names = {hosts->begin(), hosts->end()}};
-  for (const auto& [name, drain] : parts.context.fleet.drains()) {
-    std::vector<std::string> kept;
-    std::ranges::set_difference(drain.hosts, *hosts, std::back_inserter(kept));
-    if (kept.size() == drain.hosts.size()) continue;
-    const bool ends = kept.empty() && !is_over(drain.stored());
-    cluster::DrainRecord record = ends ? parts.views.ended(drain, v1::Drain::CANCELLED) : drain.record;
-    record.mutable_hosts()->Assign(kept.begin(), kept.end());
-    if (!is_over(record.drain())) record.mutable_drain()->set_hosts(kept.size());
-    swap_in(write.transaction, keys::kDrain + name, drain.revision, record);
-  }
   return write;
 }
 
@@ -80,8 +62,10 @@ void Api::list_hosts(v1::ListHostsRequest request, Reply<v1::ListHostsResponse> 
     v1::ListHostsResponse response;
     const auto add = [&](const std::string& name) {
       const Host* host = fleet.host(name);
-      if (host) *response.add_hosts() = parts_.views.of(*host);
-      return host != nullptr;
+      if (!host || (request.only_cordoned() && !host->cordoned())) return false;
+      if (!request.cordon().empty() && !has_cordon(*host, request.cordon())) return false;
+      *response.add_hosts() = parts_.views.of(*host);
+      return true;
     };
     response.set_next_page_token(request.selector().ByteSizeLong() == 0
                                      ? fill_page(fleet.hosts(), request.page(), add)
@@ -99,18 +83,6 @@ void Api::fence_host(const Caller& caller, v1::FenceHostRequest request, Reply<v
   };
   parts_.calls.change({caller, "FenceHost", request}, std::move(reply), std::move(plan),
                       [this](const auto& names) { return host_named(parts_, names[0]); });
-}
-
-void Api::undrain_hosts(const Caller& caller, v1::UndrainHostsRequest request, Reply<v1::UndrainHostsResponse> reply) {
-  if (absl::Status status = validate(request.selector()); !status.ok()) return reply(status);
-  parts_.calls.change(
-      {caller, "UndrainHosts", request}, std::move(reply),
-      [this, request] { return plan_undrain(parts_, request.selector()); },
-      [](const auto& names) {
-        v1::UndrainHostsResponse response;
-        *response.mutable_hosts() = names;
-        return response;
-      });
 }
 
 void Api::list_audit(v1::Page page, Reply<v1::ListAuditResponse> reply) {

@@ -54,7 +54,7 @@ absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest
   record.set_first_epoch(record.epoch());
   record.set_last_attempt(record.epoch());
 
-  Calls::Write write{.transaction = {.conditions = {fleet.no_new_bars()}}, .names = {request.name()}};
+  Calls::Write write{.transaction = {.conditions = {fleet.no_new_cordons()}}, .names = {request.name()}};
   book(write.transaction, host, parts.context);
   swap_in(write.transaction, keys::kVm + request.name(), 0, record);
   const HoldId hold = parts.placement.hold(request.name(), host, Bytes{}, nullptr);

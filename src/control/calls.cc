@@ -105,8 +105,8 @@ void Calls::commit(const std::shared_ptr<Change>& change, Write write) {
   receipt.mutable_entry()->set_at(context_.wall_ms());
   receipt.mutable_entry()->set_caller(change->request.caller.value);
   receipt.mutable_entry()->set_call(change->request.call);
-  receipt.mutable_entry()->set_subject(subject_of(write.names) +
-                                       (write.about.empty() ? "" : " of " + subject_of(write.about)) +
+  const char* link = write.names.empty() || write.about.empty() ? "" : " of ";
+  receipt.mutable_entry()->set_subject(subject_of(write.names) + link + subject_of(write.about) +
                                        (write.detail.empty() ? "" : ": " + write.detail));
   receipt.set_fingerprint(change->request.fingerprint);
   receipt.mutable_names()->Add(write.names.begin(), write.names.end());

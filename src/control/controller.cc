@@ -4,12 +4,19 @@
 #include <ranges>
 
 #include "control/parts.h"
+#include "control/reboot_safety.h"
 
 namespace baton::control {
 namespace {
 
 // An alarm rings at least ten times a second, so a longer gap means that the process was stopped.
 constexpr Duration kLongestGap = 1s;
+
+bool still_cordons_vms(const Drain& drain, const Fleet& fleet) {
+  const Cordon* cordon = fleet.cordon(drain.name);
+  const auto has_vms = [&](const std::string& host) { return fleet.hosts().at(host).owned > 0; };
+  return cordon && std::ranges::any_of(cordon->hosts, has_vms);
+}
 
 }  // namespace
 
@@ -47,8 +54,8 @@ bool Parts::hear(const Host& host, const cluster::HostHeartbeat& heartbeat) {
 
 void Parts::on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbeat) {
   const bool changed = hear(host, heartbeat);
-  if (changed || !heartbeat.vms().empty() || heartbeat.has_received_bytes_per_s()) {
-    gossiper.pass_on(host, heartbeat, changed && host.bars > 0 && !membership.planning());
+  if (changed || !heartbeat.vms().empty() || heartbeat.has_received_bytes_per_s() || heartbeat.has_inventory()) {
+    gossiper.pass_on(host, heartbeat, changed && host.cordoned() && !membership.planning());
   }
 }
 
@@ -138,7 +145,14 @@ Stats Controller::stats() const {
     stats.handovers_in_doubt += parts_->views.state_of(*vm) == v1::Vm::IN_DOUBT;
     stats.work_left += Bytes{parts_->reports.of_migration(name).progress.left_bytes()};
   }
-  for (const auto& [name, drain] : fleet.drains()) stats.running_drains += drain.stored().state() == v1::Drain::RUNNING;
+  for (const auto& [name, drain] : fleet.drains()) {
+    stats.running_drains += drain.stored().state() == v1::Drain::RUNNING;
+    stats.incomplete_drains += drain.stored().state() == v1::Drain::INCOMPLETE && still_cordons_vms(drain, fleet);
+  }
+  stats.cordoned_hosts = fleet.cordoned_hosts().size();
+  for (const Host* host : fleet.cordoned_hosts()) {
+    stats.hosts_safe_to_reboot += reboot_hazard(*host, parts_->context, parts_->reports) == RebootHazard::kNone;
+  }
   return stats;
 }
 

@@ -23,12 +23,16 @@ struct Stats {
   size_t hosts = 0;
   size_t unreachable_hosts = 0;
   size_t fenced_hosts = 0;
+  size_t cordoned_hosts = 0;
+  size_t hosts_safe_to_reboot = 0;
   size_t vms = 0;
   size_t queued_migrations = 0;
   size_t running_migrations = 0;
   size_t cleaning_migrations = 0;
   size_t handovers_in_doubt = 0;
   size_t running_drains = 0;
+  // Those that ended INCOMPLETE, and whose cordon is still on a host that has VMs.
+  size_t incomplete_drains = 0;
   // Over all open attempts, as their sources last reported.
   Bytes work_left;
 };
@@ -49,7 +53,7 @@ class Controller {
 
   Api& api() { return api_; }
   bool ready() const;
-  // Takes time in proportion to the unfinished migrations.
+  // Takes time in proportion to the unfinished migrations and the cordoned hosts.
   Stats stats() const;
 
  private:

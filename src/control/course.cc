@@ -125,9 +125,9 @@ class Steering {
     const Host* destination = fleet_.host(attempt.destination());
     std::optional<cluster::Ending> ending = lost(source, attempt.source_run(), destination);
     if (!ending) ending = lost(destination, attempt.destination_run(), source);
-    if (!ending && destination && destination->bars > 0 && !record().pinned() && can_start_again()) {
+    if (!ending && destination && destination->cordoned() && !record().pinned() && can_start_again()) {
       ending = failed_ending(v1::REASON_NO_CAPACITY, Retry::kMayHelp,
-                             fmt::format("host {} is being drained", destination->name));
+                             fmt::format("host {} was cordoned", destination->name));
     }
     if (!ending && age() >= deadline() + kWellPastDeadline) ending = out_of_time();
     if (!ending) return revisit_in(deadline() + kWellPastDeadline - age());
@@ -236,7 +236,7 @@ class Steering {
     if (choice.reason == v1::REASON_NONE) return revisit_in(kLookForRoomEvery);
     // If the last destination was lost and there is no other, that is the cause worth reporting.
     const Host* last = fleet_.host(migration().destination());
-    const bool still_lost = last && !last->up() && last->bars == 0;
+    const bool still_lost = last && !last->up() && !last->cordoned();
     if (migration().failure().reason() == v1::REASON_PEER_LOST && still_lost) {
       return fail_with(v1::Failure{migration().failure()});
     }

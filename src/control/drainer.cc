@@ -299,12 +299,13 @@ void Drainer::finish_if_done(Job& job, const Drain& drain) {
 
   job.finishing = true;
   store::Transaction transaction{.conditions = {helpers_.membership.term()}};
-  const cluster::DrainRecord record = helpers_.views.ended(drain, v1::Drain::FINISHED);
+  const cluster::DrainRecord record = helpers_.views.completed(drain);
   swap_in(transaction, keys::kDrain + drain.name, drain.revision, record);
   const std::string summary =
       fmt::format("{} moved, {} blocked", record.drain().vms_moved(), record.drain().vms_blocked());
-  context_.commit(std::move(transaction), [this, name = drain.name, summary](const store::Outcome& outcome) {
-    if (committed(outcome)) context_.observer.on_note("drain_finished", name, summary);
+  const char* event = record.drain().state() == v1::Drain::FINISHED ? "drain_finished" : "drain_incomplete";
+  context_.commit(std::move(transaction), [this, name = drain.name, event, summary](const store::Outcome& outcome) {
+    if (committed(outcome)) context_.observer.on_note(event, name, summary);
     if (const auto job = jobs_.find(name); job != jobs_.end()) job->second.finishing = false;
   });
 }

@@ -118,7 +118,7 @@ void Fleet::absorb(const store::Entry& entry, Revision as_of) {
   // Once the watch is past `as_of`, it may have erased the key.
   if (as_of < caught_up_) return;
   const auto erasable = [this] {
-    return vms_.size() + migrations_.size() + drains_.size() + receipts_.size() + revocations_.size();
+    return vms_.size() + migrations_.size() + drains_.size() + cordons_.size() + receipts_.size() + revocations_.size();
   };
   const size_t before = erasable();
   put(entry);
@@ -130,9 +130,9 @@ const Host* Fleet::host(const std::string& name) const {
   return host && host->registered() ? host : nullptr;
 }
 
-store::Condition Fleet::no_new_bars() const {
-  // An outcome can bring a drain ahead of the watch, and so ahead of an earlier drain.
-  return {.key = keys::kNewestDrain, .revision = std::min(newest_drain_, caught_up_)};
+store::Condition Fleet::no_new_cordons() const {
+  // An outcome can bring a cordon ahead of the watch, and so ahead of an earlier cordon.
+  return {.key = keys::kNewestCordon, .revision = std::min(newest_cordon_, caught_up_)};
 }
 
 Rate Fleet::link_capacity(const Host& host) const {
@@ -170,8 +170,9 @@ void Fleet::apply(const std::string& key, const std::string* value, Revision rev
   if (prefix == keys::kRevocation) return apply_revocation(name, value, revision);
   if (prefix == keys::kLink) return apply_bandwidth(links_, name, value, revision);
   if (prefix == keys::kUplink) return apply_bandwidth(uplinks_, name, value, revision);
+  if (prefix == keys::kCordon) return apply_cordon(name, value, revision);
   if (prefix == keys::kReceipt) return apply_receipt(name, value, revision);
-  if (key == keys::kNewestDrain) newest_drain_ = std::max(newest_drain_, revision);
+  if (key == keys::kNewestCordon) newest_cordon_ = std::max(newest_cordon_, revision);
   if (value && prefix == keys::kBooking) return apply_booking(host_entry(name), {key, *value, revision});
   if (value && key == keys::kPlanner && revision > planner_.revision) planner_ = {key, *value, revision};
 }
@@ -272,19 +273,30 @@ void Fleet::index(const Migration& migration, bool present) {
 
 void Fleet::apply_drain(const std::string& name, const std::string* value, Revision revision) {
   if (!is_news(drains_, name, value, revision)) return;
-  const Names before = std::move(drains_[name].hosts);
-  Drain& drain = fill(drains_, name, value ? *value : "", revision);
+  if (!value) return void(drains_.erase(name));
+  Drain& drain = fill(drains_, name, *value, revision);
   drain.hosts = {drain.record.hosts().begin(), drain.record.hosts().end()};
+  for (const auto& host : drain.hosts) host_entry(host);
+  for (Listener* listener : listeners_) listener->on_drain(drain);
+}
+
+void Fleet::apply_cordon(const std::string& name, const std::string* value, Revision revision) {
+  if (!is_news(cordons_, name, value, revision)) return;
+  const Names before = std::move(cordons_[name].hosts);
+  Cordon& cordon = fill(cordons_, name, value ? *value : "", revision);
+  cordon.hosts = {cordon.record.hosts().begin(), cordon.record.hosts().end()};
 
   std::vector<std::string> changed;
-  std::ranges::set_symmetric_difference(before, drain.hosts, std::back_inserter(changed));
+  std::ranges::set_symmetric_difference(before, cordon.hosts, std::back_inserter(changed));
   for (const auto& host_name : changed) {
     Host& host = host_entry(host_name);
-    host.bars += drain.hosts.contains(host_name) ? 1 : -1;
+    const bool gained = cordon.hosts.contains(host_name);
+    set_member(host.cordons, &cordon, gained);
+    set_member(cordoned_, &host, host.cordoned());
+    if (gained) host.cordoned_at = std::max(host.cordoned_at, revision);
     for (Listener* listener : listeners_) listener->on_host(host);
   }
-  if (!value) return void(drains_.erase(name));
-  for (Listener* listener : listeners_) listener->on_drain(drain);
+  if (!value) cordons_.erase(name);
 }
 
 void Fleet::apply_bandwidth(BandwidthTable& table, const std::string& name, const std::string* value,

@@ -2,6 +2,7 @@
 // It may lag, so whatever is decided from it is written by compare-and-swap.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <string>
@@ -35,6 +36,15 @@ struct Vm {
   const Host* owner = nullptr;
 };
 
+struct Cordon {
+  std::string name;
+  cluster::CordonRecord record;
+  Revision revision = 0;
+  Names hosts;
+
+  const v1::Cordon& stored() const { return record.cordon(); }
+};
+
 // A host is never removed. It may be known from a VM's record before its own arrives.
 struct Host {
   std::string name;
@@ -43,8 +53,9 @@ struct Host {
   store::Entry booking;
   // The revision at which `booking` took its present value.
   Revision booked_since = 0;
-  // How many drains bar it.
-  uint32_t bars = 0;
+  std::set<const Cordon*, ByName> cordons;
+  // The newest revision at which the mirror saw it gain a cordon.
+  Revision cordoned_at = 0;
   // Each VM whose record names it takes a slot. `unsettled` counts those that may give theirs up.
   std::set<const Vm*, ByName> vms;
   uint32_t owned = 0;
@@ -54,6 +65,7 @@ struct Host {
 
   const v1::HostSpec& spec() const { return record.spec(); }
   bool registered() const { return revision != 0; }
+  bool cordoned() const { return !cordons.empty(); }
   bool up() const { return registered() && !record.fenced() && !record.unreachable(); }
 };
 
@@ -105,7 +117,11 @@ inline bool is_finished(const v1::Migration& migration) {
 }
 
 inline bool is_over(const v1::Drain& drain) {
-  return drain.state() == v1::Drain::FINISHED || drain.state() == v1::Drain::CANCELLED;
+  return drain.state() != v1::Drain::RUNNING && drain.state() != v1::Drain::PAUSED;
+}
+
+inline bool has_cordon(const Host& host, const std::string& name) {
+  return std::ranges::count(host.cordons, name, &Cordon::name) > 0;
 }
 
 // Each host that the record names, once.
@@ -134,7 +150,7 @@ class Fleet : public store::Store::Follower {
   class Listener {
    public:
     virtual ~Listener() = default;
-    // Its record changed, or whether it is barred.
+    // Its record changed, or it gained or lost a cordon.
     virtual void on_host(const Host& /*host*/) {}
     // What it holds changed.
     virtual void on_host_load(const Host& /*host*/) {}
@@ -171,6 +187,7 @@ class Fleet : public store::Store::Follower {
   const Vm* vm(const std::string& name) const { return find(vms_, name); }
   const Migration* migration(const std::string& name) const { return find(migrations_, name); }
   const Drain* drain(const std::string& name) const { return find(drains_, name); }
+  const Cordon* cordon(const std::string& name) const { return find(cordons_, name); }
 
   const std::map<std::string, Host>& hosts() const { return hosts_; }
   const std::map<std::string, Vm>& vms() const { return vms_; }
@@ -180,9 +197,9 @@ class Fleet : public store::Store::Follower {
   const std::map<std::string, Revocation>& revocations() const { return revocations_; }
   const std::map<std::string, Member>& members() const { return members_; }
   const store::Entry& planner() const { return planner_; }
-  // Makes a transaction fail if a drain has begun that the mirror lacks. Each that gives a host a VM needs this,
-  // or it could land after a drain of that host has found it empty.
-  store::Condition no_new_bars() const;
+  // Makes a transaction fail if a cordon has been made that the mirror lacks. Each that gives a host a VM needs this,
+  // or the VM could land on a host that has been called safe to reboot.
+  store::Condition no_new_cordons() const;
 
   // Bytes a second on the wire, each way; 0 if unset. A link's capacity is the operator's, or else the host's own.
   Rate link_capacity(const Host& host) const;
@@ -197,6 +214,7 @@ class Fleet : public store::Store::Follower {
   const std::map<std::string, Names>& racks() const { return hosts_by_rack_.groups(); }
   const Names& hosts_in_rack(const std::string& rack) const { return hosts_by_rack_[rack]; }
   const Names& unreachable_hosts() const { return unreachable_; }
+  const std::set<const Host*, ByName>& cordoned_hosts() const { return cordoned_; }
   const Names& fenced_hosts() const { return fenced_; }
   const Names& migrations_of_vm(const std::string& vm) const { return migrations_by_vm_[vm]; }
   const Names& migrations_of_host(const std::string& host) const { return migrations_by_host_[host]; }
@@ -214,6 +232,7 @@ class Fleet : public store::Store::Follower {
   void apply_vm(const std::string& name, const std::string* value, Revision revision);
   void apply_migration(const std::string& name, const std::string* value, Revision revision);
   void apply_drain(const std::string& name, const std::string* value, Revision revision);
+  void apply_cordon(const std::string& name, const std::string* value, Revision revision);
   void apply_receipt(const std::string& name, const std::string* value, Revision revision);
   void apply_revocation(const std::string& name, const std::string* value, Revision revision);
   void apply_member(const std::string& name, const std::string* value, Revision revision);
@@ -240,16 +259,18 @@ class Fleet : public store::Store::Follower {
   std::map<std::string, Drain> drains_;
   BandwidthTable links_;
   BandwidthTable uplinks_;
+  std::map<std::string, Cordon> cordons_;
   std::map<std::string, Receipt> receipts_;
   std::map<std::string, Revocation> revocations_;
   std::map<std::string, Member> members_;
   store::Entry planner_;
-  Revision newest_drain_ = 0;
+  Revision newest_cordon_ = 0;
   Revision newest_reading_ = 0;
 
   Index hosts_by_rack_;
   Names unreachable_;
   Names fenced_;
+  std::set<const Host*, ByName> cordoned_;
   Index migrations_by_vm_;
   Index migrations_by_host_;
   Index migrations_by_drain_;

@@ -1,9 +1,6 @@
 // Sweeps a bounded amount each second, oldest first.
 #include "control/janitor.h"
 
-#include <ranges>
-#include <unordered_set>
-
 #include "control/keys.h"
 
 namespace baton::control {
@@ -51,19 +48,12 @@ void Janitor::sweep_receipts() {
   }
 }
 
-// A drain's record is what bars its hosts, so an old one stays for as long as it is the newest that bars any of them.
+// A drain is kept for as long as its cordon, which it explains.
 void Janitor::sweep_drains() {
-  const auto is_old = [this](const Drain& drain) {
-    return is_over(drain.stored()) && is_older(drain.record.finished(), context_.options.keep_finished);
-  };
-  const auto drains = context_.fleet.drains() | std::views::values;
-  if (std::ranges::none_of(drains, is_old)) return;
-  std::unordered_set<std::string_view> barred_by_newer;
-  for (const Drain& drain : drains | std::views::reverse) {
-    const size_t barred = barred_by_newer.size();
-    barred_by_newer.insert(drain.hosts.begin(), drain.hosts.end());
-    const bool needed = barred_by_newer.size() > barred;
-    if (!needed && is_old(drain) && !erase(keys::kDrain + drain.name, drain.revision)) return;
+  for (const auto& [name, drain] : context_.fleet.drains()) {
+    if (!is_over(drain.stored()) || context_.fleet.cordon(name)) continue;
+    if (!is_older(drain.record.finished(), context_.options.keep_finished)) continue;
+    if (!erase(keys::kDrain + name, drain.revision)) return;
   }
 }
 

@@ -1,4 +1,4 @@
-// Erases finished migrations, drains that bar no host, and receipts, once they are old or too many.
+// Erases finished migrations, drains whose cordon is lifted, and receipts, once they are old or too many.
 #pragma once
 
 #include "control/membership.h"

@@ -15,6 +15,7 @@ inline const std::string kHost = kMirrored + "host/";            // HostRecord
 inline const std::string kVm = kMirrored + "vm/";                // VmRecord
 inline const std::string kMigration = kMirrored + "migration/";  // MigrationRecord
 inline const std::string kDrain = kMirrored + "drain/";          // DrainRecord
+inline const std::string kCordon = kMirrored + "cordon/";        // CordonRecord
 inline const std::string kReceipt = kMirrored + "receipt/";      // Receipt, by idempotency key
 inline const std::string kMember = kMirrored + "member/";        // MemberRecord
 // v1.Revocation, by its name.
@@ -27,8 +28,8 @@ inline const std::string kBooking = kMirrored + "booking/";
 // The name of the controller that plans. Its revision is that planner's term.
 inline const std::string kPlanner = kMirrored + "planner";
 inline const std::string kClock = kMirrored + "clock";  // ClockReading
-// The name of the drain that began last. See Fleet::no_new_bars.
-inline const std::string kNewestDrain = kMirrored + "newest-drain";
+// The name of the cordon that was made last. See Fleet::no_new_cordons.
+inline const std::string kNewestCordon = kMirrored + "newest-cordon";
 
 // These are small, and are compared by value, so that a host's write needs no read first.
 inline const std::string kRun = "run/";        // by host: its latest run, or kFenced

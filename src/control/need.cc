@@ -44,7 +44,7 @@ v1::Failure no_place(v1::Reason reason, const Need& need, const std::string& hos
   if (reason == v1::REASON_NO_CAPACITY) {
     failure.set_detail(host.empty() ? "no host that could take it has a free slot"
                                     : fmt::format("host {} has no slot to offer", host));
-    failure.set_advice("add or undrain a host, or delete a VM");
+    failure.set_advice("add or uncordon a host, or delete a VM");
     return failure;
   }
   const std::string wanted = fmt::format("device models [{}]{}{}", fmt::join(need.models, ", "),
@@ -52,7 +52,7 @@ v1::Failure no_place(v1::Reason reason, const Need& need, const std::string& hos
                                          need.pool.value_or("").empty() ? "" : " in pool " + *need.pool);
   failure.set_detail(host.empty() ? fmt::format("no host that could take it offers {}", wanted)
                                   : fmt::format("host {} does not offer {}", host, wanted));
-  failure.set_advice("add or undrain a host that does");
+  failure.set_advice("add or uncordon a host that does");
   return failure;
 }
 

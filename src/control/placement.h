@@ -104,7 +104,7 @@ class Placement : public Fleet::Listener {
   // Hosts that offer the same.
   struct Kind {
     v1::HostSpec offer;
-    // Those that are neither barred nor fenced, and those of them on which a slot may come free.
+    // Those that are neither cordoned nor fenced, and those of them on which a slot may come free.
     size_t hosts = 0;
     size_t hopeful = 0;
     size_t free_slots = 0;

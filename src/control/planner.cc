@@ -20,7 +20,7 @@ bool is_pressing(const Vm& vm, const Fleet& fleet) {
   if (!vm.owner->up()) return true;
   if (vm.record.has_attempt()) {
     const Host* destination = fleet.host(vm.record.attempt().destination());
-    return !destination || !destination->up() || destination->bars > 0;
+    return !destination || !destination->up() || destination->cordoned();
   }
   const Migration* migration = fleet.migration(vm.record.migration());
   return migration && migration->stored().state() != v1::Migration::QUEUED;
@@ -167,7 +167,7 @@ bool Planner::start(const Vm& vm, const Drain& drain) {
 void Planner::write(const Vm& vm, Course course, store::Transaction transaction) {
   transaction.conditions.push_back(membership_.term());
   if (course.placed) {
-    transaction.conditions.push_back(context_.fleet.no_new_bars());
+    transaction.conditions.push_back(context_.fleet.no_new_cordons());
     book_to_place(transaction, *course.placed, placement_.free_slots(*course.placed) <= 1, context_);
   }
   for (const auto& host : course.fenced) transaction.conditions.push_back({keys::kRun + host, keys::kFenced});

@@ -18,6 +18,8 @@ class Reports : public Fleet::Listener {
     // Host::attempts_ended when the backlog arrived.
     uint64_t attempts_ended = 0;
     Time heard_at = Time::min();
+    // Empty unless its agent knew at `heard_at` that the host is cordoned.
+    cluster::Inventory inventory;
   };
   struct OfVm {
     std::string started_from;

@@ -43,7 +43,10 @@ absl::StatusOr<const Host*> usable_host(const std::string& name, const Need& nee
                                         const Placement& placement) {
   const Host* host = fleet.host(name);
   if (!host) return not_found("host", name);
-  if (host->bars > 0) return refused("host {} is barred by a drain; undrain it, or choose another", name);
+  if (host->cordoned()) {
+    const v1::Cordon& cordon = (*host->cordons.begin())->stored();
+    return refused("host {} is cordoned by {} ({}); choose another", name, cordon.owner(), cordon.reason());
+  }
   if (!host->up()) {
     return refused("host {} is {}; choose another", name, host->record.fenced() ? "fenced" : "unreachable");
   }

@@ -152,6 +152,7 @@ void Sessions::welcome(Session& session, const Host& host) {
     *records.mutable_records()->add_views() = record_view(vm->name, &vm->record, vm->revision, context_.clock);
   }
   context_.network.send(session.id, std::move(records));
+  announce_cordon(session);
   listener_.on_attached(host);
 }
 
@@ -243,7 +244,8 @@ std::vector<std::string> Sessions::hosts_to_vouch_for() const {
 
 void Sessions::on_host(const Host& host) {
   Session* session = session_of(host.name);
-  if (!session || (session->run.is(host.record.run()) && !host.record.fenced())) return;
+  if (!session) return;
+  if (session->run.is(host.record.run()) && !host.record.fenced()) return announce_cordon(*session);
   context_.network.send(session->id, superseded(host.record.fenced()));
   close(*session);
 }
@@ -293,10 +295,19 @@ void Sessions::on_pulse(Session& session) {
   session.alarm.ring_by(due - due.time_since_epoch() % std::min<Duration>(session.pulse.heartbeat / 20, 100ms));
 }
 
+// The agent answers with an inventory, without which the host is not safe to reboot.
+void Sessions::announce_cordon(Session& session) {
+  const Host& host = *session.host;
+  if (has_cordon(host, session.cordon)) return;
+  const std::string cordon = host.cordoned() ? (*host.cordons.begin())->name : "";
+  if (std::exchange(session.cordon, cordon) != cordon) send_heartbeat(session);
+}
+
 void Sessions::send_heartbeat(const Session& session) {
   cluster::ControllerMessage message;
   cluster::ControllerHeartbeat& heartbeat = *message.mutable_heartbeat();
   heartbeat.set_weight(session.weight);
+  heartbeat.set_cordon(session.cordon);
   heartbeat.set_heartbeat_ms(to_ms(session.pulse.heartbeat));
   heartbeat.set_silence_ms(to_ms(session.pulse.silence));
   heartbeat.set_spread_ms(to_ms(session.pulse.spread));

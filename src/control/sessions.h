@@ -66,6 +66,7 @@ class Sessions : public Fleet::Listener {
     size_t writes_in_flight = 0;
     cluster::Records unsent;
     // As the host was last told.
+    std::string cordon;
     float weight = 0;
     Time weight_lapses;
   };
@@ -80,6 +81,7 @@ class Sessions : public Fleet::Listener {
   void welcome(Session& session, const Host& host);
   HostWrites::Done relay_to(Session& session);
   void on_pulse(Session& session);
+  void announce_cordon(Session& session);
   void send_heartbeat(const Session& session);
   void send_records();
   void send_guests_home();

@@ -5,6 +5,7 @@
 
 #include "control/bandwidth.h"
 #include "control/course.h"
+#include "control/reboot_safety.h"
 
 namespace baton::control {
 namespace {
@@ -22,7 +23,10 @@ v1::Host Views::of(const Host& host) const {
   *view.mutable_link() = bandwidth_of(fleet_.link_capacity(host), fleet_.host_cap(host));
   view.set_state(host.record.fenced() ? v1::Host::FENCED : host.up() ? v1::Host::UP : v1::Host::UNREACHABLE);
   view.set_run(host.record.run());
-  view.set_barred(host.bars > 0);
+  view.set_cordoned(host.cordoned());
+  for (const Cordon* cordon : host.cordons) *view.add_cordons() = cordon->stored();
+  view.set_why_not_safe(why_not_safe_to_reboot(host, context_, reports_));
+  view.set_safe_to_reboot(view.why_not_safe().empty());
   view.set_vms(host.owned);
   view.set_reserved_slots(host.vms.size() - host.owned);
   return view;

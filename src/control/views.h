@@ -21,8 +21,11 @@ class Views {
   v1::Vm::State state_of(const Vm& vm) const;
   // The answer to a dry run of this drain.
   v1::Drain rehearsal(v1::Drain drain, const Names& hosts) const;
-  // The drain's last record, with its counts as they are now.
-  cluster::DrainRecord ended(const Drain& drain, v1::Drain::State state) const;
+  // The last record of a drain that has nothing more to try: FINISHED if every VM moved, and otherwise INCOMPLETE.
+  cluster::DrainRecord completed(const Drain& drain) const;
+  cluster::DrainRecord cancelled(const Drain& drain) const;
+  // The record of an unfinished drain once some of its hosts are undrained. Their VMs stay in its counts.
+  cluster::DrainRecord without_hosts(const Drain& drain, const Names& undrained) const;
 
  private:
   struct Census;
@@ -35,6 +38,7 @@ class Views {
   bool in_doubt(const Vm& vm) const;
   std::string doubt_of(const Vm& vm) const;
   std::string wait_of(const Migration& migration, const Vm& vm) const;
+  cluster::DrainRecord last_record(const Drain& drain) const;
   const v1::Drain& recount(const Drain& drain) const;
   void count_host(const Host& host, const Drain& drain, Census& census) const;
   std::string wait_of(const Drain& drain, const Census& census) const;
@@ -43,7 +47,7 @@ class Views {
   const Fleet& fleet_;
   const Reports& reports_;
   const Placement& placement_;
-  // For each drain: so that its progress never falls, and a large one is not counted for every call.
+  // For each drain: so that a large one is not counted for every call.
   mutable std::map<std::string, Shown> shown_;
 };
 

@@ -10,6 +10,8 @@ namespace {
 constexpr int kMostBlockers = 1000;
 // By default, etcd takes 1.5 MiB in one write.
 constexpr Bytes kLargestRecord = 1_MiB;
+// So that 100 always means FINISHED.
+constexpr double kMostPercentUnfinished = 99.9;
 // Counting a host takes about a twentieth of this.
 constexpr Duration kFreshForEachHost = 200us;
 // A drain this young may not have been planned yet.
@@ -34,8 +36,6 @@ void allow_for(v1::Drain& view, Bytes left, Rate rate) {
 
 struct Views::Census {
   v1::Drain view;
-  double total_bytes = 0;
-  double left_bytes = 0;
   const Host* unreachable = nullptr;
   // On a host that has sent everything once, and so waits on its devices and not on its link.
   Duration longest_load{};
@@ -45,9 +45,11 @@ void Views::count_host(const Host& host, const Drain& drain, Census& census) con
   v1::Drain& view = census.view;
   double left = 0;
   for (const Vm* vm : host.vms) {
+    // One that is on its way here will have to leave again.
+    const bool arriving = vm->record.attempt().destination() == host.name && !drain.hosts.contains(vm->owner->name);
+    if (arriving) view.set_vms_total(view.vms_total() + 1);
     if (vm->owner != &host || vm->record.deleting()) continue;
     view.set_vms_total(view.vms_total() + 1);
-    census.total_bytes += vm->size.real();
     if (!host.up()) census.unreachable = &host;
     if (!vm->record.migration().empty()) {
       view.set_vms_moving(view.vms_moving() + 1);
@@ -58,7 +60,6 @@ void Views::count_host(const Host& host, const Drain& drain, Census& census) con
       left += vm->size.real();
     }
   }
-  census.left_bytes += left;
   allow_for(view, Bytes{static_cast<uint64_t>(left)}, reports_.link_rate(host.name));
   const cluster::Backlog& backlog = reports_.of_host(host.name).backlog;
   if (backlog.attempts() > 0 && backlog.unsent_attempts() == 0) {
@@ -75,7 +76,6 @@ void Views::count_host(const Host& host, const Drain& drain, Census& census) con
     if (vm && drain.hosts.contains(vm->record.owner())) continue;
     view.set_vms_total(view.vms_total() + 1);
     completed ? view.set_vms_moved(view.vms_moved() + 1) : view.set_vms_moving(view.vms_moving() + 1);
-    if (vm) census.total_bytes += vm->size.real();
   }
 }
 
@@ -97,13 +97,15 @@ std::string Views::wait_of(const Drain& drain, const Census& census) const {
 
 const v1::Drain& Views::recount(const Drain& drain) const {
   Census census{.view = drain.stored()};
+  census.view.set_vms_total(drain.record.undrained_vms_total());
+  census.view.set_vms_moved(drain.record.undrained_vms_moved());
   for (const auto& host : drain.hosts) count_host(fleet_.hosts().at(host), drain, census);
   if (!shown_.contains(drain.name)) {
     std::erase_if(shown_, [this](const auto& each) { return !fleet_.drain(each.first); });
   }
   Shown& shown = shown_[drain.name];
-  const double percent = census.total_bytes > 0 ? 100 * (1 - census.left_bytes / census.total_bytes) : 0;
-  census.view.set_percent_done(std::clamp(percent, shown.view.percent_done(), 99.9));
+  const double percent = 100.0 * census.view.vms_moved() / std::max(census.view.vms_total(), 1U);
+  census.view.set_percent_done(std::min(percent, kMostPercentUnfinished));
   // Bytes do not tell when a load will end.
   if (to_seconds(census.longest_load) > census.view.seconds_left()) census.view.clear_seconds_left();
   census.view.set_waiting_for(wait_of(drain, census));
@@ -112,20 +114,14 @@ const v1::Drain& Views::recount(const Drain& drain) const {
 }
 
 v1::Drain Views::of(const Drain& drain) const {
+  if (is_over(drain.stored())) return drain.stored();
   const Shown* shown = find(shown_, drain.name);
-  if (is_over(drain.stored())) {
-    // The controller that cancelled it may have heard of less progress than this one has shown.
-    v1::Drain view = drain.stored();
-    if (shown) view.set_percent_done(std::max(view.percent_done(), shown->view.percent_done()));
-    return view;
-  }
   return shown && shown->revision == drain.revision && context_.now() < shown->stale_at ? shown->view : recount(drain);
 }
 
-cluster::DrainRecord Views::ended(const Drain& drain, v1::Drain::State state) const {
+cluster::DrainRecord Views::last_record(const Drain& drain) const {
   cluster::DrainRecord record = drain.record;
   v1::Drain& view = *record.mutable_drain() = recount(drain);
-  view.set_state(state);
   *record.mutable_finished() = context_.moment();
   view.set_finished_at(label_after(view.created_at(), record.created(), record.finished()));
   view.set_vms_moving(0);
@@ -135,7 +131,34 @@ cluster::DrainRecord Views::ended(const Drain& drain, v1::Drain::State state) co
   while (!view.blockers().empty() && Bytes{record.ByteSizeLong()} > kLargestRecord) {
     view.mutable_blockers()->DeleteSubrange(view.blockers_size() / 2, (view.blockers_size() + 1) / 2);
   }
-  if (state == v1::Drain::FINISHED) view.set_percent_done(100);
+  return record;
+}
+
+cluster::DrainRecord Views::completed(const Drain& drain) const {
+  cluster::DrainRecord record = last_record(drain);
+  v1::Drain& view = *record.mutable_drain();
+  const bool all_moved = view.vms_moved() == view.vms_total();
+  view.set_state(all_moved ? v1::Drain::FINISHED : v1::Drain::INCOMPLETE);
+  if (all_moved) view.set_percent_done(100);
+  return record;
+}
+
+cluster::DrainRecord Views::cancelled(const Drain& drain) const {
+  cluster::DrainRecord record = last_record(drain);
+  record.mutable_drain()->set_state(v1::Drain::CANCELLED);
+  return record;
+}
+
+cluster::DrainRecord Views::without_hosts(const Drain& drain, const Names& undrained) const {
+  Census census{.view = drain.stored()};
+  cluster::DrainRecord record = drain.record;
+  record.clear_hosts();
+  for (const auto& host : drain.hosts) {
+    undrained.contains(host) ? count_host(fleet_.hosts().at(host), drain, census) : record.add_hosts(host);
+  }
+  record.mutable_drain()->set_hosts(record.hosts_size());
+  record.set_undrained_vms_total(record.undrained_vms_total() + census.view.vms_total());
+  record.set_undrained_vms_moved(record.undrained_vms_moved() + census.view.vms_moved());
   return record;
 }
 

@@ -78,6 +78,8 @@ void Agent::on_controller_message(const cluster::ControllerMessage& message) {
     case cluster::ControllerMessage::kHeartbeat: {
       const float weight = message.heartbeat().weight();
       scheduler_.set_weight(weight > 0 && weight < 1 ? weight : 1);
+      if (cordon_ != message.heartbeat().cordon()) heartbeat_due_ = now();
+      cordon_ = message.heartbeat().cordon();
       break;
     }
     case cluster::ControllerMessage::kRecords:

@@ -89,6 +89,7 @@ class Agent : private Controllers::Listener,
   void measure_lateness(Time now, Time due);
   void send_heartbeat(Time now);
   cluster::Backlog backlog(Time now);
+  cluster::Inventory inventory() const;
   void add_vm_reports(Time now, bool with_progress, cluster::HostHeartbeat& heartbeat);
   void pace_checkpoints(Time now);
   Time now() const { return ports_.clock.now(); }
@@ -112,6 +113,8 @@ class Agent : private Controllers::Listener,
   // A controller has listed its records. Until then, a VM with no process and no record may yet be this host's.
   bool knows_its_vms_ = false;
 
+  // One of the host's cordons, as a controller last said. Empty if it has none.
+  std::string cordon_;
   Time heartbeat_due_ = kNever;
   Time reported_at_{};
   // The state that has arrived, and is yet to be reported.

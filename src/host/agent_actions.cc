@@ -121,6 +121,8 @@ void Agent::advance(Vm& vm, Time now) {
   if (finished) {
     if (knows_its_vms_) ports_.hypervisor.forget(name);
     vms_.erase(name);
+    // Somebody may be waiting to hear that the host is safe to reboot.
+    if (vms_.empty() && !cordon_.empty()) heartbeat_due_ = now;
   } else if (std::exchange(vm.due, due) != due && due != kNever) {
     timers_.insert({due, name});
   }

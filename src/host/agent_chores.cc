@@ -62,6 +62,7 @@ void Agent::send_heartbeat(Time now) {
     receiving_since_ = std::exchange(received_, {}).none() ? std::nullopt : std::optional{now};
   }
   *heartbeat.mutable_backlog() = backlog(now);
+  if (!cordon_.empty()) *heartbeat.mutable_inventory() = inventory();
   add_vm_reports(now, with_progress, heartbeat);
   const Duration usual = session_.heartbeat_every();
   heartbeat_due_ = now + (heartbeat.backlog().attempts() > 0 ? std::min(progress_every, usual) : usual);
@@ -83,6 +84,16 @@ cluster::Backlog Agent::backlog(Time now) {
   backlog.set_has_room(scheduler_.has_room(now));
   backlog.set_bytes_per_s(scheduler_.rate().in(1s).count());
   return backlog;
+}
+
+// Every VM that the agent tracks counts, whether or not it has a record: each has a process here, or may get one.
+cluster::Inventory Agent::inventory() const {
+  cluster::Inventory inventory;
+  inventory.set_run(facts_.run.value);
+  inventory.set_cordon(cordon_);
+  inventory.set_vms(vms_.size());
+  if (!vms_.empty()) inventory.set_example(vms_.begin()->first.value);
+  return inventory;
 }
 
 void Agent::add_vm_reports(Time now, bool with_progress, cluster::HostHeartbeat& heartbeat) {

@@ -97,12 +97,13 @@ void Session::send(cluster::HostMessage message) {
 }
 
 void Session::send_heartbeat(Time now, cluster::HostMessage message) {
-  std::string backlog = message.heartbeat().backlog().SerializeAsString();
-  const bool news = !message.heartbeat().vms().empty() || backlog != last_backlog_;
+  const cluster::HostHeartbeat& heartbeat = message.heartbeat();
+  std::string status = heartbeat.backlog().SerializeAsString() + heartbeat.inventory().SerializeAsString();
+  const bool news = !heartbeat.vms().empty() || status != last_status_;
   const bool next_is_in_time = now + heartbeat_every_ < last_heartbeat_at_ + idle_;
   if (!news && next_is_in_time) return;
   last_heartbeat_at_ = now;
-  last_backlog_ = std::move(backlog);
+  last_status_ = std::move(status);
   send(std::move(message));
 }
 

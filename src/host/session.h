@@ -56,7 +56,7 @@ class Session {
   Duration spread_{};
   Duration idle_{};
   Time last_heartbeat_at_ = Time::min();
-  std::string last_backlog_;
+  std::string last_status_;
 };
 
 }  // namespace baton::host

@@ -57,6 +57,10 @@ void Metrics::update(const control::Stats& stats) {
       to_seconds(stats.wall_skew));
   set("baton_vms", "VMs in the fleet.", stats.vms);
   set("baton_drains_running", "Drains that are neither paused nor over.", stats.running_drains);
+  set("baton_drains_incomplete", "Drains that ended with VMs still on hosts that they cordon.",
+      stats.incomplete_drains);
+  set("baton_hosts_cordoned", "Hosts that take no new VMs.", stats.cordoned_hosts);
+  set("baton_hosts_safe_to_reboot", "Cordoned hosts that are known to be empty.", stats.hosts_safe_to_reboot);
   set("baton_handovers_in_doubt", "VMs given up, with no word from their destination.", stats.handovers_in_doubt);
   set("baton_work_left_bytes", "State that open attempts have yet to move.", stats.work_left.real());
 

@@ -59,6 +59,8 @@ std::string summary_json(const control::Stats& stats) {
                         {"store_healthy", stats.store_healthy},
                         {"hosts", stats.hosts},
                         {"unreachable_hosts", stats.unreachable_hosts},
+                        {"cordoned_hosts", stats.cordoned_hosts},
+                        {"hosts_safe_to_reboot", stats.hosts_safe_to_reboot},
                         {"vms", stats.vms},
                         {"queued_migrations", stats.queued_migrations},
                         {"running_migrations", stats.running_migrations},
@@ -94,6 +96,16 @@ v1::GetRequest get_request(Query& query) {
   return request;
 }
 
+// The hosts of one cordon or, with no name, of any.
+v1::ListHostsRequest cordoned_hosts_request(const std::string& cordon, const std::string& page_token) {
+  v1::ListHostsRequest request;
+  request.mutable_page()->set_size(kRows);
+  request.mutable_page()->set_token(page_token);
+  request.set_cordon(cordon);
+  request.set_only_cordoned(true);
+  return request;
+}
+
 v1::ListDrainsRequest drains_request(Query& query) {
   v1::ListDrainsRequest request;
   request.mutable_page()->set_size(kRows);
@@ -116,6 +128,8 @@ void answer(control::Controller& controller, const std::string& path, Query quer
   control::Api& api = controller.api();
   if (path == "/api/summary") {
     respond([stats = controller.stats()] { return Response{.body = summary_json(stats)}; });
+  } else if (path == "/api/cordoned") {
+    api.list_hosts(cordoned_hosts_request(query["cordon"], query["token"]), reply_with<v1::ListHostsResponse>(respond));
   } else if (path == "/api/drains") {
     api.list_drains(drains_request(query), reply_with<v1::ListDrainsResponse>(respond));
   } else if (path == "/api/drain") {

@@ -11,7 +11,16 @@ SPEC = {"devices": [{"count": 1, "model": "a1", "can_regrow": True}]}
 
 def host(name, **fields):
     spec = {"name": name, "rack": "r", "vm_slots": 1, "device_models": ["a1"], "protocol": "PROTOCOL_REUSABLE"}
-    return {"spec": spec, "state": "UP", "run": "1", "barred": False, "vms": 0, "reserved_slots": 0, **fields}
+    return {
+        "spec": spec,
+        "state": "UP",
+        "run": "1",
+        "cordoned": False,
+        "safe_to_reboot": False,
+        "vms": 0,
+        "reserved_slots": 0,
+        **fields,
+    }
 
 
 def vm(on, epoch):
@@ -93,7 +102,7 @@ def _drain():
         "drain": call(3, "StartDrain", drain("RUNNING", 0), selector=selector, limits=limits, idempotency_key="k2"),
         "source": attempt(3.1, "attempt", 1, "a", "source"),
         "destination": attempt(3.1, "attempt", 1, "b", "destination"),
-        "barred": call(3.15, "ListHosts", {"hosts": [host("a", barred=True)]}),
+        "cordoned": call(3.15, "ListHosts", {"hosts": [host("a", cordoned=True)]}),
         "declare": event(3.2, "declare", host="a", device=0, generation=1),
         "request": event(3.3, "request", request=1, **about),
         "pause drain": call(3.32, "PauseDrain", drain("PAUSED", 10), name="d", idempotency_key="k3"),
@@ -110,6 +119,7 @@ def _drain():
         "grant": {**attempt(4.05, "attempt", 1, "a", "source"), "phase": "handover"},
         "completed": call(4.3, "GetMigration", migration("m1", "COMPLETED"), name="m1"),
         "finished": call(4.5, "GetDrain", drain("FINISHED", 100), name="d"),
+        "safe": call(4.55, "ListHosts", {"hosts": [host("a", cordoned=True, safe_to_reboot=True)]}),
         "emptied": call(4.6, "ListVms", {"vms": [vm("b", 2)]}),
         "undrain": call(5, "UndrainHosts", {}, selector=selector, idempotency_key="k5"),
     }

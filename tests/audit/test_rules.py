@@ -66,8 +66,10 @@ DOCTORED = [
         "two legacy hosts",
         {f"{HOST_B}.protocol": LEGACY, "hosts.answer.hosts.0.spec.protocol": LEGACY},
     ),
-    ("drained_hosts_are_barred", "by the API", {"barred.answer.hosts.0": host("a")}),
-    ("drained_hosts_are_barred", "in fact", {"drain.request.selector": {"hosts": ["b"]}, "drain.t": 1.5}),
+    ("drained_hosts_are_cordoned", "by the API", {"cordoned.answer.hosts.0": host("a")}),
+    ("drained_hosts_are_cordoned", "in fact", {"drain.request.selector": {"hosts": ["b"]}, "drain.t": 1.5}),
+    ("hosts_called_safe_stay_empty", "a VM is listed there", {"emptied.answer.vms.0.host": "a"}),
+    ("hosts_called_safe_stay_empty", "a VM starts there", {"x": run(4.8, "a", "replay", 2900, 1)}),
     ("drain_limits_hold", "two at once", {"running.answer.migrations": TWO_RUNNING}),
     (
         "drain_limits_hold",

@@ -40,9 +40,9 @@ def test_on_a_terminal_progress_is_redrawn_in_place_with_each_migration(cluster)
 def test_a_drained_host_takes_no_vm_until_it_is_undrained(cluster):
     cluster.run("vm", "create", "web", "--on", "host-0", *SMALL)
     cluster.run("drain", "host-0")
-    assert "barred" in cluster.run("host", "show", "host-0").stdout
+    assert "cordoned" in cluster.run("host", "show", "host-0").stdout
     cluster.run("migrate", "web", "--to", "host-0", status=4)
-    assert cluster.json("host", "undrain", "host-0") == {"hosts": ["host-0"]}
+    assert cluster.json("host", "undrain", "host-0")["hosts"] == ["host-0"]
     cluster.run("migrate", "web", "--to", "host-0")
 
 
@@ -65,11 +65,20 @@ def test_vms_that_do_not_fit_are_foretold_by_a_dry_run_and_listed_by_the_drain(s
     cluster = start_cluster("--hosts", "2", "--slots", "2")
     cluster.run("vm", "create", "web", "--count", 3, "--on", "host", *SMALL)
     assert "1 of 2 VMs on 1 host would move" in cluster.run("drain", "host-0", "--dry-run", status=1).stdout
-    assert not cluster.json("drain", "list") and not cluster.json("host", "show", "host-0")["barred"]
+    assert not cluster.json("drain", "list") and not cluster.json("host", "show", "host-0")["cordoned"]
 
     told = cluster.run("drain", "host-0", "--deadline", "10s", status=1).stdout
     [stayed] = vms_on(cluster, "host-0")
     assert re.search(rf"^{stayed} +host-0 +no_capacity", told, re.M)
+
+
+def test_a_drain_that_moves_nothing_is_not_called_finished(start_cluster):
+    cluster = start_cluster("--hosts", "1")
+    cluster.run("vm", "create", "web", "--count", 2, *SMALL)
+    drain = cluster.json("drain", "host-0", status=1)
+    assert (drain["state"], drain["percent_done"], drain["vms_moved"], drain["vms_total"]) == ("INCOMPLETE", 0, 0, 2)
+    assert "INCOMPLETE, leaving 2 VMs behind" in cluster.run("drain", "watch", drain["name"], status=1).stdout
+    assert re.search(r"incomplete +host-0 +0% +0/2", cluster.run("drain", "list", "--state", "incomplete").stdout)
 
 
 def test_a_drain_can_be_paused_resumed_and_cancelled(cluster):

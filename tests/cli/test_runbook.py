@@ -27,6 +27,17 @@ def remembers(cluster):
     return cluster.run("vm", "read", "web", 1, "--timeout", "2m").stdout == "11\n"
 
 
+def test_rebooting_a_host(cluster):
+    empty, give_back = steps(cluster, "Rebooting a host", HOST="host-0")
+    create_remembering_vm(cluster)
+    empty()
+    assert not cluster.vm_processes("host-0")
+    cluster.crash("host-0")
+    cluster.run("up")
+    assert "May take VMs: host-0" in give_back()
+    assert remembers(cluster)
+
+
 def test_a_stuck_drain(cluster):
     cluster.run("vm", "create", "web", "--on", "host-0", *SLOW)
     drain = cluster.json("drain", "host-0", "--no-wait")["name"]
@@ -37,7 +48,7 @@ def test_a_stuck_drain(cluster):
     assert "pause budget 2000 ms, deadline 30 min" in retune()
     call_off()
     assert cluster.json("drain", "show", drain)["state"] == "CANCELLED"
-    assert not cluster.json("host", "show", "host-0")["barred"]
+    assert not cluster.json("host", "show", "host-0")["cordoned"]
 
     eventually(lambda: cluster.run("vm", "delete", "web", status=None).returncode == 0, "the migration to end")
     create_remembering_vm(cluster)

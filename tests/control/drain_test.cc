@@ -37,10 +37,10 @@ TEST_F(DrainTest, DoesNotWaitForEverOnAVmThatAFenceSentToItsHostByAWriteOfUnknow
   call(&Api::start_drain, "selector { hosts: 'a' }").IgnoreError();
   store.weather = {};
   wait(5s);
-  EXPECT_EQ(call(&Api::list_drains, "")->drains(0).state(), v1::Drain::FINISHED);
+  EXPECT_EQ(call(&Api::list_drains, "")->drains(0).state(), v1::Drain::INCOMPLETE);
 }
 
-TEST_F(DrainTest, ItEmptiesItsHostsAndBarsThemUntilTheyAreUndrained) {
+TEST_F(DrainTest, ItEmptiesItsHostsAndCordonsThemUntilTheyAreUndrained) {
   add_destinations(2, 2);
   add_vms(10, "a");
   add_vms(3, "b");
@@ -55,18 +55,59 @@ TEST_F(DrainTest, ItEmptiesItsHostsAndBarsThemUntilTheyAreUndrained) {
   EXPECT_TRUE(call(&Api::start_migration, "vm: 'a-vm0' destination: 'b'").ok());
 }
 
-TEST_F(Rig, AnOldDrainIsForgottenOnceNewerOnesBarAllItsHosts) {
+TEST_F(Rig, AnOldDrainIsForgottenOnceItsCordonIsLifted) {
   start_controller({.keep_finished = 10s});
   for (const char* name : {"a", "b"}) add_host(name);
   const std::string both = start_drain("selector { hosts: ['a', 'b'] }");
-  std::string latest;
-  for (int i = 0; i < 5; ++i) latest = start_drain("selector { hosts: 'a' }");
+  for (int i = 0; i < 5; ++i) start_drain("selector { hosts: 'a' }");
+  call(&Api::undrain_hosts, "selector { hosts: 'a' }").value();
   wait(5s);
   EXPECT_EQ(call(&Api::list_drains, "")->drains_size(), 6);
   wait(10s);
-  EXPECT_THAT(call(&Api::list_drains, "")->drains(),
-              testing::ElementsAre(testing::Property(&Drain::name, both), testing::Property(&Drain::name, latest)));
-  for (const char* name : {"a", "b"}) EXPECT_TRUE(call(&Api::get_host, named(name))->barred()) << name;
+  EXPECT_THAT(call(&Api::list_drains, "")->drains(), testing::ElementsAre(testing::Property(&Drain::name, both)));
+  EXPECT_TRUE(call(&Api::get_host, named("b"))->cordoned());
+}
+
+TEST_F(DrainTest, OnlyVmsThatHaveMovedCountAsProgress) {
+  add_destinations(1, 1);
+  add_vm("vm", "a");
+  const std::string name = start_drain(kOld);
+  report_progress("vm", "total_bytes: 100 left_bytes: 10");
+  EXPECT_EQ(drain(name).percent_done(), 0);
+  fail("vm", v1::REASON_STALLED, /*retry=*/false);
+  wait(1s);
+  EXPECT_EQ(drain(name).state(), Drain::INCOMPLETE);
+  EXPECT_EQ(drain(name).percent_done(), 0);
+  EXPECT_EQ(asked->controller.stats().incomplete_drains, 1);
+  call(&Api::undrain_hosts, kOld).value();
+  EXPECT_EQ(asked->controller.stats().incomplete_drains, 0);
+}
+
+TEST_F(DrainTest, AHostThatIsUndrainedWithVmsOnItLeavesTheDrainIncomplete) {
+  add_destinations(1, 1);
+  add_vms(1, "a");
+  add_vms(1, "b");
+  const std::string name = start_drain(kOld);
+  call(&Api::undrain_hosts, "selector { hosts: 'b' }").value();
+  wait(50ms);
+  fail("b-vm0", v1::REASON_CANCELLED, /*retry=*/false);
+  complete_all();
+  EXPECT_EQ(drain(name).state(), Drain::INCOMPLETE);
+  EXPECT_EQ(drain(name).vms_moved(), 1);
+  EXPECT_EQ(drain(name).vms_total(), 2);
+}
+
+TEST_F(DrainTest, AHostThatIsUndrainedOnceItIsEmptyKeepsItsPlaceInTheCounts) {
+  add_destinations(1, 1);
+  add_vms(1, "a");
+  add_vms(1, "b");
+  const std::string name = start_drain(kOld);
+  complete("b-vm0");
+  call(&Api::undrain_hosts, "selector { hosts: 'b' }").value();
+  EXPECT_EQ(drain(name).percent_done(), 50);
+  complete_all();
+  EXPECT_EQ(drain(name).state(), Drain::FINISHED);
+  EXPECT_EQ(drain(name).vms_moved(), 2);
 }
 
 TEST_F(DrainTest, ItGivesNoTimeLeftWhileItWaitsOnASlowLoad) {
@@ -89,7 +130,7 @@ TEST_F(DrainTest, OverlappingDrainsDoNotOverbookAndListWhatFitsNowhere) {
   add_host("small", {.rack = "x", .slots = 3});
   add_vms(5, "a");
   EXPECT_EQ(call(&Api::start_drain, kOld + "dry_run: true")->vms_blocked(), 2);
-  EXPECT_FALSE(call(&Api::get_host, named("a"))->barred());
+  EXPECT_FALSE(call(&Api::get_host, named("a"))->cordoned());
 
   const std::string first = start_drain(kAllAtOnce);
   const std::string second = start_drain(kAllAtOnce);
@@ -97,7 +138,7 @@ TEST_F(DrainTest, OverlappingDrainsDoNotOverbookAndListWhatFitsNowhere) {
   complete_all();
   wait(1s);
   for (const auto& name : {first, second}) {
-    ASSERT_EQ(drain(name).state(), Drain::FINISHED);
+    ASSERT_EQ(drain(name).state(), Drain::INCOMPLETE);
     ASSERT_EQ(drain(name).vms_blocked(), 2);
     EXPECT_EQ(drain(name).blockers(0).failure().reason(), v1::REASON_NO_CAPACITY);
   }
@@ -127,7 +168,8 @@ TEST_F(DrainTest, AStalledVmIsBlockedAndACancelledOneIsTriedAgain) {
   wait(1s);
   complete_all();
   const Drain over = drain(name);
-  EXPECT_EQ(over.state(), Drain::FINISHED);
+  EXPECT_EQ(over.state(), Drain::INCOMPLETE);
+  EXPECT_EQ(over.percent_done(), 50);
   EXPECT_EQ(over.vms_moved(), 1);
   ASSERT_EQ(over.blockers_size(), 1);
   EXPECT_EQ(over.blockers(0).vm(), "a-vm0");

@@ -19,6 +19,13 @@ void PuppetHost::beat() {
   *message.mutable_heartbeat()->mutable_backlog() = backlog;
   if (received_bytes_per_s > 0) message.mutable_heartbeat()->set_received_bytes_per_s(received_bytes_per_s);
   if (!attached) return;
+  if (!cordon.empty()) {
+    cluster::Inventory& inventory = *message.mutable_heartbeat()->mutable_inventory();
+    inventory.set_run(run);
+    inventory.set_cordon(cordon);
+    inventory.set_vms(stray_vms);
+    inventory.set_example("stray");
+  }
   if (sends_reports) {
     for (const auto& report : std::exchange(reports, {})) *message.mutable_heartbeat()->add_vms() = report;
   }
@@ -66,6 +73,7 @@ void PuppetHost::on_message(const cluster::ControllerMessage& message) {
   if (message.has_welcome()) run = message.welcome().run();
   attached |= message.has_welcome();
   if (message.has_heartbeat()) weight = message.heartbeat().weight();
+  if (message.has_heartbeat()) cordon = message.heartbeat().cordon();
   if (message.has_superseded()) superseded = message.superseded();
   if (message.has_change()) last_change = message.change();
   if (message.has_append()) last_append = message.append().appended();

@@ -30,6 +30,8 @@ class PuppetHost {
   bool sends_reports = true;
   cluster::Backlog backlog;
   uint64_t received_bytes_per_s = 0;
+  // VM processes that no record accounts for.
+  uint32_t stray_vms = 0;
   std::vector<cluster::HostHeartbeat::VmReport> reports;
 
   // Its stream, and what it has been told.
@@ -38,6 +40,7 @@ class PuppetHost {
   uint64_t run = 0;
   bool attached = false;
   float weight = 0;
+  std::string cordon;
   std::map<std::string, cluster::RecordView> views;
   std::optional<cluster::Superseded> superseded;
   cluster::ChangeReply last_change;

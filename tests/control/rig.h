@@ -47,7 +47,7 @@ class Rig : public testing::Test {
   absl::StatusOr<Response> call(void (Api::*method)(const Caller&, Request, Reply<Response>),
                                 const std::string& request) {
     return await<Response>(
-        [&](auto reply) { (asked->controller.api().*method)(kCaller, parse<Request>(request), reply); });
+        [&](auto reply) { (asked->controller.api().*method)(caller, parse<Request>(request), reply); });
   }
 
   // Each of these waits for the cluster to settle. Those that return a name fail the test on an error.
@@ -71,6 +71,7 @@ class Rig : public testing::Test {
   std::vector<cluster::VmRecord> open_attempts() const;
 
   inline static const Caller kCaller{"operator:alice"};
+  Caller caller = kCaller;
   model::EventQueue queue;
   simulator::MemoryStore store{queue, 1};
   std::list<Node> nodes;

@@ -14,6 +14,7 @@ tests:
       - { series: 'baton_controller_planner{instance="a"}', values: "1x60" }
       - { series: 'baton_controller_planner{instance="b"}', values: "0x60" }
       - { series: baton_drains_running, values: "1x60" }
+      - { series: baton_drains_incomplete, values: "0x56 1x4" }
       - { series: baton_handovers_in_doubt, values: "0x60" }
       - { series: baton_pauses_over_budget_total, values: "3x60" }
       - { series: baton_migrations_completed_total, values: "0+100x60" }
@@ -34,6 +35,7 @@ tests:
       - { series: baton_drains_running, values: "1x60" }
       - { series: 'baton_controller_clock_skew_seconds{instance="a"}', values: "0x60" }
       - { series: 'baton_controller_clock_skew_seconds{instance="b"}', values: "-180x60" }
+      - { series: baton_drains_incomplete, values: "1x60" }
       - { series: baton_handovers_in_doubt, values: "1x60" }
       - { series: baton_pauses_over_budget_total, values: "0x55 1x5" }
       - { series: baton_migrations_completed_total, values: "7x60" }
@@ -55,6 +57,7 @@ tests:
           - { labels: '{alertname="BatonMigrationsFailing"}', value: 2 }
           - { labels: '{alertname="BatonDrainStuck"}', value: 1 }
           - { labels: '{alertname="BatonClocksDisagree"}', value: 1 }
+          - { labels: '{alertname="BatonDrainIncomplete"}', value: 1 }
           - { labels: '{alertname="BatonHostsUnreachable"}', value: 1 }
 
   - name: certificates near their end, where people's may be short on purpose

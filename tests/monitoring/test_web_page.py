@@ -93,6 +93,19 @@ def test_a_drain_says_what_blocks_it_and_what_would_help(page, link, eventful):
     page.screenshot("drain")
 
 
+def test_a_drain_that_left_a_vm_behind_is_not_shown_as_a_success(page, link):
+    text = page.open(link, "Cordoned hosts")
+    assert page.each(".state.bad", "innerText")[:2] == ["incomplete", "not safe"]
+    assert "80%" in text and "it holds VM trainer-0" in text and "by operator:local: drain" in text
+
+
+def test_each_cordon_is_shown_with_its_owner_and_its_reason_as_text(page, link, eventful):
+    name = eventful.json("host", "cordon", "host-0", "--reason", "<b>new disks</b>")["name"]
+    page.open(link, f"{name} by operator:local: <b>new disks</b>")
+    page.screenshot("cordons")
+    eventful.run("host", "uncordon", "--cordon", name)
+
+
 def test_a_livelock_shows_as_lanes_that_are_never_all_answered(page, link, eventful):
     page.open(link, "Migrations under way")
     page.click(f"a[href='#migration={eventful.livelock}']")

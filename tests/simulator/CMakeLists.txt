@@ -5,7 +5,7 @@ baton_test(memory_store_test SOURCES memory_store_test.cc USES baton_memory_stor
 baton_library(baton_simulator
   SOURCES alone.cc campaign.cc controller.cc controller_stream.cc copy_checker.cc drain_checker.cc faults.cc
           gate_checker.cc host.cc migration_checker.cc network.cc operator.cc peer_links.cc records.cc scenario.cc
-          clock_checker.cc storm.cc trial.cc world.cc
+          clock_checker.cc reboot_checker.cc storm.cc trial.cc world.cc
   USES baton_agent baton_control baton_memory_store)
 
 add_executable(baton-simulate main.cc)

@@ -6,17 +6,20 @@
 #include "tests/simulator/drain_checker.h"
 #include "tests/simulator/gate_checker.h"
 #include "tests/simulator/migration_checker.h"
+#include "tests/simulator/reboot_checker.h"
 
 namespace baton::simulator {
 
 struct Checkers {
-  explicit Checkers(World& world) : gates(world), copies(world), migrations(world), drains(world), clocks(world) {}
+  explicit Checkers(World& world)
+      : gates(world), copies(world), migrations(world), drains(world), clocks(world), reboots(world) {}
 
   GateChecker gates;
   CopyChecker copies;
   MigrationChecker migrations;
   DrainChecker drains;
   ClockChecker clocks;
+  RebootChecker reboots;
 };
 
 }  // namespace baton::simulator

@@ -7,16 +7,16 @@ namespace baton::simulator {
 
 class Client {
  public:
-  explicit Client(World& world) : world_(world) {}
+  explicit Client(World& world, const std::string& name = "simulator") : world_(world), caller_{"operator:" + name} {}
 
   // `done` hears the first definite answer.
   template <typename Request, typename Response>
   void change(
       void (control::Api::*method)(const control::Caller&, Request, control::Reply<Response>), Request request,
       std::type_identity_t<control::Reply<Response>> done = [](const auto&) {}) {
-    request.set_idempotency_key(fmt::format("key-{}", ++keys_));
+    request.set_idempotency_key(fmt::format("{}-{}", caller_.value, ++keys_));
     world_.log.trace("client", "{} {}", Request::descriptor()->name(), request.ShortDebugString());
-    call<Response>([=](control::Api& api, auto reply) { (api.*method)(kCaller, request, std::move(reply)); },
+    call<Response>([=, this](control::Api& api, auto reply) { (api.*method)(caller_, request, std::move(reply)); },
                    std::move(done), request.idempotency_key());
   }
 
@@ -28,13 +28,13 @@ class Client {
     call<Response>([=](control::Api& api, auto reply) { (api.*method)(request, std::move(reply)); }, std::move(done));
   }
 
+  const control::Caller& caller() const { return caller_; }
   size_t unanswered() const { return unanswered_; }
   // The keys of calls that were refused at their first try. After a later refusal, an earlier try may yet take effect.
   const std::vector<std::string>& refused_keys() const { return refused_keys_; }
   const std::vector<std::string>& accepted_keys() const { return accepted_keys_; }
 
  private:
-  static inline const control::Caller kCaller{"operator:simulator"};
   static constexpr Duration kPatience = 3s;
   static constexpr Duration kBackoff = 200ms;
 
@@ -83,6 +83,7 @@ class Client {
   }
 
   World& world_;
+  const control::Caller caller_;
   uint64_t keys_ = 0;
   size_t unanswered_ = 0;
   std::vector<std::string> refused_keys_;

@@ -6,8 +6,9 @@
 namespace baton::simulator {
 namespace {
 
-bool has_emptied(const cluster::DrainRecord& record, const std::string& host) {
-  return record.drain().state() == v1::Drain::FINISHED && std::ranges::count(record.hosts(), host) > 0;
+// It went on until it had nothing more to try.
+bool ran_its_course(const cluster::DrainRecord& record) {
+  return record.drain().state() == v1::Drain::FINISHED || record.drain().state() == v1::Drain::INCOMPLETE;
 }
 
 bool is_blocked(const cluster::DrainRecord& record, const std::string& vm) {
@@ -17,11 +18,19 @@ bool is_blocked(const cluster::DrainRecord& record, const std::string& vm) {
 }  // namespace
 
 void DrainChecker::on_drain(const cluster::DrainRecord& before, const cluster::DrainRecord& after) {
-  if (before.drain().state() == v1::Drain::FINISHED) return;
+  const v1::Drain& drain = after.drain();
+  if (ran_its_course(before) || !ran_its_course(after)) return;
+  const bool finished = drain.state() == v1::Drain::FINISHED;
+  if (finished != (drain.vms_moved() == drain.vms_total()) || finished != (drain.percent_done() == 100)) {
+    world_.log.violate("drain", "{} is {} at {}%, with {} of {} VMs moved", drain.name(),
+                       v1::Drain::State_Name(drain.state()), drain.percent_done(), drain.vms_moved(),
+                       drain.vms_total());
+  }
   for (const auto& [name, vm] : world_.records.vms) {
-    if (vm.deleting() || !has_emptied(after, vm.owner()) || is_blocked(after, name)) continue;
-    world_.log.violate("drain", "{} is finished, but {} is still on {} and is not listed as blocked",
-                       after.drain().name(), name, vm.owner());
+    if (vm.deleting() || std::ranges::count(after.hosts(), vm.owner()) == 0) continue;
+    if (!finished && is_blocked(after, name)) continue;
+    world_.log.violate("drain", "{} is {}, but {} is still on {}{}", drain.name(), v1::Drain::State_Name(drain.state()),
+                       name, vm.owner(), finished ? "" : " and is not listed as blocked");
   }
 }
 
@@ -45,7 +54,7 @@ void DrainChecker::on_vm_record(const cluster::VmRecord& before, const cluster::
                        owned, slots);
   }
   for (const auto& [name, drain] : world_.records.drains) {
-    if (!has_emptied(drain, after.owner())) continue;
+    if (!ran_its_course(drain) || !world_.records.has_cordon(after.owner(), name)) continue;
     world_.log.violate("drain", "{} has come to {}, which {} has emptied", after.name(), after.owner(), name);
   }
 }

@@ -1,5 +1,5 @@
-// A drain that says that it is finished has moved each VM or listed it as blocked, and its hosts then stay empty.
-// It keeps to its limit. No host is given more VMs than it has slots.
+// A FINISHED drain has moved each VM, and an INCOMPLETE one lists those that it left. No VM then comes to its hosts
+// while its cordon is on them. It keeps to its limit. No host is given more VMs than it has slots.
 #pragma once
 
 #include "tests/simulator/world.h"

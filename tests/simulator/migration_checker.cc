@@ -44,7 +44,7 @@ struct Prospects {
 Prospects prospects_of(const Records& records, const VmName& vm, const std::string& source) {
   Prospects prospects;
   for (const auto& [name, host] : records.hosts) {
-    if (name == source || host.fenced() || records.is_barred(name)) continue;
+    if (name == source || host.fenced() || records.is_cordoned(name)) continue;
     if (is_full(records, name, vm)) {
       ++prospects.full;
     } else if (host.spec().protocol() == v1::PROTOCOL_REUSABLE) {
@@ -186,7 +186,7 @@ void MigrationChecker::note_who_is_cornered() {
 void MigrationChecker::note_if_cornered(const v1::Migration& report, Migration& migration) const {
   const Records& records = world_.records;
   const bool cornered =
-      report.failure().reason() == v1::REASON_NO_CAPACITY && records.is_barred(report.destination()) &&
+      report.failure().reason() == v1::REASON_NO_CAPACITY && records.is_cordoned(report.destination()) &&
       (records.pinned.contains(report.name()) || prospects_of(records, migration.vm, report.source()).with_room == 0);
   migration.cornered_until = cornered ? kNever : std::min(migration.cornered_until, world_.now());
 }
@@ -235,7 +235,7 @@ bool MigrationChecker::waits_for_a_slot(const std::string& name, const Migration
   const bool full = is_full(records, report.destination(), migration.vm);
   if (records.pinned.contains(name)) return full;
   const Prospects prospects = prospects_of(records, migration.vm, report.source());
-  return prospects.with_room == 0 && (full || (records.is_barred(report.destination()) && prospects.full > 0));
+  return prospects.with_room == 0 && (full || (records.is_cordoned(report.destination()) && prospects.full > 0));
 }
 
 // A lost wake-up would otherwise pass for a missed deadline, which any earlier fault excuses.

@@ -21,13 +21,13 @@ class WantOfRoom : public testing::Test {
     write_vm("lodger", "owner: 'host-2'");
     write_vm("easy", "owner: 'host-0' attempt { number: 1 migration: 'm' destination: 'host-1' }");
     report("RUNNING");
-    write(control::keys::kDrain + "d", parse<cluster::DrainRecord>("hosts: 'host-1'"));
+    write(control::keys::kCordon + "d", parse<cluster::CordonRecord>("hosts: 'host-1'"));
     write_vm("easy", "owner: 'host-0'");
     report("RUNNING");
   }
 
   void free_the_slot() { write_vm("lodger", "owner: 'host-0'"); }
-  void undrain() { write(control::keys::kDrain + "d", cluster::DrainRecord{}); }
+  void undrain() { write(control::keys::kCordon + "d", cluster::CordonRecord{}); }
   void wait(Duration time) { world_.run_for(time); }
   const std::optional<std::string>& violation() const { return world_.log.violation(); }
 

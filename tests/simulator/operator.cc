@@ -27,6 +27,7 @@ void Operator::keep_vms() {
 }
 
 void Operator::work_until(Time end) {
+  work_ends_ = end;
   for (const Scenario::Vm& vm : scenario_.vms) kept_.insert(vm.name);
   const auto keep_doing = [this, end](Duration mean_gap, std::function<void()> task) {
     world_.repeat([this, mean_gap] { return world_.random.up_to(mean_gap * 2); },
@@ -58,10 +59,12 @@ void Operator::migrate(const VmName& vm, const std::string& destination) {
   });
 }
 
-void Operator::undrain_all() {
-  v1::UndrainHostsRequest request;
+void Operator::lift_all_cordons() {
+  v1::UncordonHostsRequest request;
   for (const Host& host : world_.hosts) request.mutable_selector()->add_hosts(host.name().value);
   client_.change(&Api::undrain_hosts, request);
+  request.set_owner(colleague_.caller().value);
+  client_.change(&Api::uncordon_hosts, request);
 }
 
 void Operator::fence(const HostName& host, std::function<void()> done) {
@@ -179,10 +182,42 @@ void Operator::drain() {
 void Operator::on_drain_started(const std::string& name, const v1::HostSelector& hosts) {
   if (!world_.records.drains.contains(name)) world_.log.violate("promise 6", "{} is not in the store", name);
   if (world_.random.chance(0.3)) world_.after(world_.random.up_to(1s), [this, name] { steer_drain(name); });
+  watch_for_safety(hosts.hosts(0), name);
+  if (world_.random.chance(0.2)) cordon_as_colleague(hosts);
   if (world_.random.chance(0.1)) return;
-  v1::UndrainHostsRequest undrain;
+  v1::UncordonHostsRequest undrain;
   *undrain.mutable_selector() = hosts;
   world_.after(world_.random.spread(500ms, 8s), [this, undrain] { client_.change(&Api::undrain_hosts, undrain); });
+}
+
+// The drain's owner undrains the host meanwhile, which must leave this cordon alone.
+void Operator::cordon_as_colleague(const v1::HostSelector& hosts) {
+  if (world_.now() >= work_ends_) return;
+  v1::CordonHostsRequest request;
+  *request.mutable_selector() = hosts;
+  request.set_reason("repairs");
+  colleague_.change(&Api::cordon_hosts, request, [this](const absl::StatusOr<v1::Cordon>& cordon) {
+    if (!cordon.ok()) return;
+    world_.after(world_.random.spread(500ms, 8s), [this, name = cordon->name()] {
+      // After that, lift_all_cordons may have lifted it.
+      if (world_.now() < work_ends_ && !world_.records.cordons.contains(name)) {
+        world_.log.violate("promise 6", "cordon {} is gone, although its owner did not lift it", name);
+      }
+      v1::UncordonHostsRequest lift;
+      lift.set_cordon(name);
+      colleague_.change(&Api::uncordon_hosts, lift);
+    });
+  });
+}
+
+// As a script does that waits to reboot the host. It asks often, to catch the first moment at which it may.
+void Operator::watch_for_safety(const std::string& host, const std::string& cordon) {
+  if (world_.now() >= work_ends_ || !world_.records.has_cordon(host, cordon)) return;
+  client_.get(&Api::get_host, host, [this, host, cordon](const absl::StatusOr<v1::Host>& shown) {
+    if (shown.ok()) world_.witnesses.tell(&Witness::on_host_shown, *shown);
+    if (shown.ok() && shown->safe_to_reboot()) return;
+    world_.after(world_.random.spread(1ms, 200ms), [this, host, cordon] { watch_for_safety(host, cordon); });
+  });
 }
 
 void Operator::steer_drain(const std::string& name) {

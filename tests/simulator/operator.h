@@ -8,20 +8,22 @@ namespace baton::simulator {
 
 class Operator {
  public:
-  Operator(World& world, const Scenario& scenario) : world_(world), scenario_(scenario), client_(world) {}
+  Operator(World& world, const Scenario& scenario)
+      : world_(world), scenario_(scenario), client_(world), colleague_(world, "colleague") {}
 
   // Creates each VM, and again whenever it has been deleted.
   void keep_vms();
   // Asks for migrations, drains and the rest at random, and has guests' clients write, until then.
   void work_until(Time end);
   void migrate(const VmName& vm, const std::string& destination = {});
-  void undrain_all();
+  // Whoever's they are.
+  void lift_all_cordons();
   // The host must be powered off, and stay so until `done`.
   void fence(const HostName& host, std::function<void()> done);
   // A dead agent's Hello may still be on its way, and register a run that must be fenced in its turn.
   void keep_fenced(const HostName& host);
 
-  bool idle() const { return client_.unanswered() == 0; }
+  bool idle() const { return client_.unanswered() + colleague_.unanswered() == 0; }
   // Call it once idle: no call took effect twice, or although it was refused.
   void check_requests();
 
@@ -34,12 +36,17 @@ class Operator {
   void drain();
   void on_drain_started(const std::string& name, const v1::HostSelector& hosts);
   void steer_drain(const std::string& name);
+  void cordon_as_colleague(const v1::HostSelector& hosts);
+  void watch_for_safety(const std::string& host, const std::string& cordon);
   void delete_vm();
   void write_to(const VmName& vm);
 
   World& world_;
   const Scenario& scenario_;
   Client client_;
+  // A second operator, who only cordons hosts.
+  Client colleague_;
+  Time work_ends_;
   std::set<VmName> creating_;
   // Nobody has ever asked to delete these.
   std::set<VmName> kept_;

@@ -34,9 +34,12 @@ Records::Records(MemoryStore& store, const Witnesses& witnesses, Log& log) : wit
   store.on_write = [this](const std::string& key, const store::Entry* entry) { on_write(key, entry); };
 }
 
-bool Records::is_barred(const std::string& host) const {
-  const auto bars_it = [&](const auto& drain) { return std::ranges::count(drain.second.hosts(), host) > 0; };
-  return std::ranges::any_of(drains, bars_it);
+bool Records::is_cordoned(const std::string& host) const {
+  return std::ranges::any_of(cordons, [&](const auto& cordon) { return has_cordon(host, cordon.first); });
+}
+
+bool Records::has_cordon(const std::string& host, const std::string& cordon) const {
+  return cordons.contains(cordon) && std::ranges::count(cordons.at(cordon).hosts(), host) > 0;
 }
 
 void Records::on_write(std::string_view key, const store::Entry* entry) {
@@ -61,6 +64,8 @@ void Records::on_write(std::string_view key, const store::Entry* entry) {
                host.unreachable() ? ", unreachable" : "");
   } else if (entry && key.starts_with(control::keys::kReceipt)) {
     receipts[name] = decode<cluster::Receipt>(*entry);
+  } else if (key.starts_with(control::keys::kCordon)) {
+    on_cordon(name, entry);
   } else if (entry && key.starts_with(control::keys::kDrain)) {
     const auto before = std::exchange(drains[name], decode<cluster::DrainRecord>(*entry));
     on_drain(before, drains[name]);
@@ -87,10 +92,19 @@ void Records::on_migration(const v1::Migration& before, const v1::Migration& aft
   witnesses_.tell(&Witness::on_migration, before, after);
 }
 
+void Records::on_cordon(const std::string& name, const store::Entry* entry) {
+  if (!entry) {
+    log_.trace("store", "cordon {} is lifted", name);
+    return void(cordons.erase(name));
+  }
+  const cluster::CordonRecord& record = cordons[name] = decode<cluster::CordonRecord>(*entry);
+  log_.trace("store", "cordon {} of {} on [{}]", name, record.cordon().owner(), fmt::join(record.hosts(), ", "));
+}
+
 void Records::on_drain(const cluster::DrainRecord& before, const cluster::DrainRecord& after) {
   const std::string& state = v1::Drain::State_Name(after.drain().state());
   log_.reach("drain", state);
-  log_.trace("store", "{} {}, barring [{}]", after.drain().name(), state, fmt::join(after.hosts(), ", "));
+  log_.trace("store", "{} {}, of [{}]", after.drain().name(), state, fmt::join(after.hosts(), ", "));
   witnesses_.tell(&Witness::on_drain, before, after);
 }
 

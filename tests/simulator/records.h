@@ -18,13 +18,15 @@ class Records {
  public:
   Records(MemoryStore& store, const Witnesses& witnesses, Log& log);
 
-  bool is_barred(const std::string& host) const;
+  bool is_cordoned(const std::string& host) const;
+  bool has_cordon(const std::string& host, const std::string& cordon) const;
 
   // Each by name.
   std::map<std::string, cluster::VmRecord> vms;
   std::map<std::string, cluster::HostRecord> hosts;
   std::map<std::string, v1::Migration> migrations;
   std::map<std::string, cluster::DrainRecord> drains;
+  std::map<std::string, cluster::CordonRecord> cordons;
   // The migrations whose destination an operator chose.
   std::set<std::string> pinned;
   // By idempotency key.
@@ -34,6 +36,7 @@ class Records {
   void on_write(std::string_view key, const store::Entry* entry);
   void on_vm(const cluster::VmRecord& before, const cluster::VmRecord& after);
   void on_migration(const v1::Migration& before, const v1::Migration& after);
+  void on_cordon(const std::string& name, const store::Entry* entry);
   void on_drain(const cluster::DrainRecord& before, const cluster::DrainRecord& after);
 
   const Witnesses& witnesses_;

@@ -45,12 +45,12 @@ class Trial {
   void settle() {
     demand(kTimeToSettle, [this] { return complain_if(!storm_.healed(), "a fence is not answered"); });
     world_.log.trace("trial", "every fault has healed");
-    // A fenced host's VMs go to no host that a drain bars.
+    // A fenced host's VMs go to no host that is cordoned.
     const auto fenced = [](const auto& host) { return host.second.fenced(); };
-    if (std::ranges::any_of(world_.records.hosts, fenced) || world_.random.chance(0.3)) people_.undrain_all();
+    if (std::ranges::any_of(world_.records.hosts, fenced) || world_.random.chance(0.3)) people_.lift_all_cordons();
     demand(kTimeToRunAgain, [this] { return not_running(); });
     demand(kTimeToSettle, [this] { return people_.idle() ? unfinished() : "a request is not answered"; });
-    people_.undrain_all();
+    people_.lift_all_cordons();
     demand(kTimeToSettle, [this] { return unsettled(); });
     people_.check_requests();
   }

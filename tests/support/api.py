@@ -48,7 +48,7 @@ class Api:
     def everything(self):
         """All that a call could change, without what changes by itself."""
         return {
-            "hosts": [(host.spec.name, host.state, host.barred, host.vms) for host in self.ListHosts().hosts],
+            "hosts": [(host.spec.name, host.state, host.cordoned, host.vms) for host in self.ListHosts().hosts],
             "vms": [(vm.name, vm.spec, vm.host, vm.epoch, vm.migration) for vm in self.ListVms().vms],
             "migrations": [(each.name, each.state, each.settings) for each in self.ListMigrations().migrations],
             "drains": [(drain.name, drain.state) for drain in self.ListDrains().drains],

@@ -72,7 +72,7 @@ class Story:
 
     def failing(self, reason):
         self.without("stop", "switchover", "run").change("report", state="failed", reason=reason)
-        return self.change("drain_over", blocked={"vm-0": reason})
+        return self.change("drain_over", state="incomplete", blocked={"vm-0": reason})
 
     def summary(self):
         events = sorted(self.events.values(), key=lambda event: event["t"])
@@ -89,7 +89,7 @@ def legacy(story):
 
 def undone(story, reason):
     story.run("run", 2.49, "old-0", "resume", epoch=1).change("report", state="failed", reason=reason)
-    return story.change("drain_over", blocked={"vm-0": reason})
+    return story.change("drain_over", state="incomplete", blocked={"vm-0": reason})
 
 
 def retuned(story, t, budget_ms):
@@ -101,7 +101,7 @@ def recovering(story, **fields):
 
 
 def fenced(story):
-    story.failing("peer_lost").fault("destroy", ["old-0"], 2, 39).change("drain_over", blocked={})
+    story.failing("peer_lost").fault("destroy", ["old-0"], 2, 39).change("drain_over", state="finished", blocked={})
     return story.run("again", 40.1, "new-0", "replay", expected="a")
 
 
@@ -178,9 +178,11 @@ BROKEN = {
     "not listed as blocked": Story(expect="abort").failing("stalled").change("drain_over", blocked={}),
     "vm-0 still on its hosts": fenced(Story()).change("heal destroy", t=40.05),
     "blocked by peer_lost": Story().failing("peer_lost").fault("crash", ["new-0"], 2, 3),
+    "calls itself finished": Story(expect="abort").failing("stalled").change("drain_over", state="finished"),
+    "calls itself incomplete": Story().change("drain_over", state="incomplete"),
     "which nobody asked for": Story().change("drain_over", state="cancelled"),
     "tried vm-0 again after stalled": tried_again(Story(expect="abort").failing("stalled")),
-    "which d2 had barred": Story().add("drain 2", 0.01, drain="d2", hosts=["new-0"], at_s=0),
+    "which d2 had cordoned": Story().add("drain 2", 0.01, drain="d2", hosts=["new-0"], at_s=0),
     "guests lost 1050 ms": Story().add("throttled", 2, **ATTEMPT, lost_ms=950),
     "limit_s ran out": Story().without("end").add("trouble", 43, what="limit_s ran out"),
     "stops before the end": Story().without("end"),
@@ -207,7 +209,7 @@ BROKEN = {
     "(t=2.450), while the VM was still": undone(Story(), "peer_lost")
     .change("report", t=2.45)
     .fault("cut_off", ["new-0"], 2, 3),
-    "which d3 had barred": Story()
+    "which d3 had cordoned": Story()
     .add("drain 3", -15, drain="d3", hosts=["new-0"], at_s=0)
     .fault("kill", ["controller0"], -14, -13),
     "over its budget of 60": retuned(Story(), -15, 60).fault("kill", ["controller0"], -14, -13),

@@ -63,7 +63,7 @@ class Operators:
 
     def _drains_and_surveys(self):
         hosts = list(self._plan.hosts)
-        # Each drainer has hosts of its own, so that it is known when one is barred.
+        # Each drainer has hosts of its own, so that it is known when one is cordoned.
         return [partial(self._drain, hosts[0::2]), partial(self._drain, hosts[1::2]), self._survey, self._survey]
 
     def _other_jobs(self):

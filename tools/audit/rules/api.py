@@ -101,7 +101,7 @@ def reads_never_go_back(record):
         endings = {each.value["state"] for each in seen}.intersection(FINISHED)
         yield len(endings) <= 1, f"{name} both completed and failed"
     for name, seen in record.sightings["drain"].items():
-        yield from _never_falls(name, "being over", seen, lambda value: value["state"] in ("FINISHED", "CANCELLED"))
+        yield from _never_falls(name, "being over", seen, lambda value: value["state"] not in ("RUNNING", "PAUSED"))
     for name, seen in record.sightings["vm"].items():
         # A repeat of DeleteVm has only the name to give, once the VM is gone.
         seen = [each for each in seen if each.value["host"] or each.method != "DeleteVm"]
@@ -168,4 +168,4 @@ def everything_settles(record):
         yield vm["state"] == "RUNNING", f"{vm['name']} is {vm['state']} at the end: {vm['waiting_for']}"
     for host in record.finally_listed("ListHosts", "hosts"):
         at_rest = host["state"] == "FENCED" or host["state"] == "UP" and not host["reserved_slots"]
-        yield at_rest and not host["barred"], f"at the end: {host}"
+        yield at_rest and not host["cordoned"], f"at the end: {host}"

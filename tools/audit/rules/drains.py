@@ -1,9 +1,9 @@
-"""What a drain promises: its hosts are barred, its limits hold, and it finishes only when it has."""
+"""What a drain promises: its hosts are cordoned, its limits hold, and it finishes only when it has."""
 
 import collections
 import math
 
-# An attempt that was opened just before a bar may be heard of this much later, and be over before it is withdrawn.
+# An attempt that was opened just before a cordon may be heard of this much later, and be over before it is withdrawn.
 _IN_FLIGHT_S = 1
 
 
@@ -16,14 +16,14 @@ def _drains(record):
         yield call, hosts, min((each["t_call"] for each in undrains if each["t"] > call["t"]), default=math.inf)
 
 
-def drained_hosts_are_barred(record):
+def drained_hosts_are_cordoned(record):
     arrivals = record.arrivals()
     for call, hosts, undrained in _drains(record):
         drained = call["t"]
         for host in hosts:
             for seen in record.sightings["host"][host]:
                 if drained < seen.asked and seen.t < undrained:
-                    yield seen.value["barred"], f"{host} was drained at {drained}, yet not barred at {seen.t}"
+                    yield seen.value["cordoned"], f"{host} was drained at {drained}, yet not cordoned at {seen.t}"
         for run, attempt in arrivals:
             if attempt and run["host"] in hosts and drained < run["t"] < undrained:
                 yield (
@@ -33,7 +33,7 @@ def drained_hosts_are_barred(record):
 
 
 def _was_in_flight(record, attempt, drained):
-    """Whether it could have been opened before the bar. Not if an operator asked for its migration after that."""
+    """Whether it could have been opened before the cordon. Not if an operator asked for its migration after that."""
     starts = [call for call in record.accepted("StartMigration") if call["answer"]["name"] == attempt.migration]
     if starts:
         asked = record.first_sent("StartMigration", idempotency_key=starts[0]["request"]["idempotency_key"])
@@ -72,18 +72,37 @@ def paused_drains_start_nothing(record):
 
 
 def finished_drains_are_empty(record):
-    """Of all but the VMs that they list as blocked."""
+    """An INCOMPLETE one is too, but for the VMs that it lists as blocked."""
     for call, hosts, undrained in _drains(record):
         name = call["answer"]["name"]
-        if not (finished := [each for each in record.sightings["drain"][name] if each.value["state"] == "FINISHED"]):
+        finished = [
+            seen for seen in record.sightings["drain"][name] if seen.value["state"] in ("FINISHED", "INCOMPLETE")
+        ]
+        if not finished:
             continue
-        blocked = {each["vm"] for each in finished[0].value["blockers"] if each["failure"]["reason"] != "REASON_NONE"}
+        blockers = finished[0].value["blockers"] if finished[0].value["state"] == "INCOMPLETE" else []
+        blocked = {each["vm"] for each in blockers if each["failure"]["reason"] != "REASON_NONE"}
         for listing in record.accepted("ListVms"):
             if finished[0].t < listing["t_call"] and listing["t"] < undrained:
                 left = {
                     vm["name"] for vm in listing["answer"]["vms"] if vm["host"] in hosts and vm["state"] != "DELETING"
                 }
                 yield left <= blocked, f"{name} had finished by {finished[0].t}, yet left {left - blocked}"
+
+
+def hosts_called_safe_stay_empty(record):
+    """From when a host is first called safe to reboot until it is undrained, no VM starts on it or is listed there."""
+    for call, hosts, undrained in _drains(record):
+        for host in hosts:
+            sightings = (seen for seen in record.sightings["host"][host] if call["t"] < seen.asked)
+            safe = min((seen.t for seen in sightings if seen.value["safe_to_reboot"]), default=math.inf)
+            for run in record.events("run"):
+                if safe < run["t"] < undrained:
+                    yield run["host"] != host, f"{host} was called safe to reboot at {safe}, yet ran {run['vm']}"
+            for listing in record.accepted("ListVms"):
+                if safe < listing["t_call"] and listing["t"] < undrained:
+                    held = [vm["name"] for vm in listing["answer"]["vms"] if vm["host"] == host]
+                    yield not held, f"{host} was called safe to reboot at {safe}, yet held {held}"
 
 
 def final_reasons_are_not_retried(record):

@@ -99,7 +99,7 @@ def _is_easy(spec):
     return writes < _EASY_BYTES_PER_S and all(each.get("times") for each in regrowths)
 
 
-def _may_be_barred(record, host, since, until):
+def _may_be_cordoned(record, host, since, until):
     def about_it(calls):
         return [c for c in calls if host in c["request"]["selector"]["hosts"] and not c["request"].get("dry_run")]
 
@@ -112,7 +112,7 @@ def _its_kind_was_drained(record, migration, since, until):
     needs = {group["model"] for group in record.specs[migration["vm"]].get("devices", [])}
     fit = {host for host, spec in record.host_specs.items() if needs.issubset(spec["device_models"])}
     return len(fit) < len(record.host_specs) and all(
-        _may_be_barred(record, host, since, until) or record.struck([host], 0, until, ["destroy"])
+        _may_be_cordoned(record, host, since, until) or record.struck([host], 0, until, ["destroy"])
         for host in fit - {migration["source"]}
     )
 

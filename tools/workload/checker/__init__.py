@@ -32,7 +32,7 @@ _RULES = (
     ("expect", expectations.migrations_end_as_expected),
     ("expect", expectations.drains_move_all_that_can_move),
     ("expect", expectations.final_reasons_are_not_retried),
-    ("expect", expectations.barred_hosts_receive_nothing),
+    ("expect", expectations.cordoned_hosts_receive_nothing),
     ("guest lost", expectations.guests_lose_little),
 )
 

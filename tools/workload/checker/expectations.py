@@ -7,7 +7,7 @@ from .figures import percentile
 
 _MOST_GUEST_LOST_MS = 1000
 # For an attempt that was being opened as the drain was asked for.
-_BARRING_S = 1.0
+_CORDONING_S = 1.0
 
 
 def ran_to_its_end(timeline):
@@ -42,8 +42,11 @@ def _unexpected_failure(group, reason):
 
 def drains_move_all_that_can_move(timeline):
     for drain in _drains_that_ran_their_course(timeline):
-        if drain.over["state"] != "finished":
-            yield f"{drain.name} ended as {drain.over['state']}, which nobody asked for"
+        state, any_blocked = drain.over["state"], drain.over["blocked"] or drain.over["unlisted"]
+        if state not in ("finished", "incomplete"):
+            yield f"{drain.name} ended as {state}, which nobody asked for"
+        elif (state == "incomplete") != bool(any_blocked):
+            yield f"{drain.name} calls itself {state}, with {len(drain.over['blocked'])} VMs listed as blocked"
         tries = _tries_by_vm(timeline, drain)
         for vm in timeline.plan.vms.values():
             if timeline.host_of(vm, timeline.drained_at(drain, vm)) in drain.hosts:
@@ -84,12 +87,12 @@ def _why_it_should_have_moved(drain, vm, tries):
     return problem and f"blocked by {reason}, but {problem}"
 
 
-def barred_hosts_receive_nothing(timeline):
+def cordoned_hosts_receive_nothing(timeline):
     for drain in timeline.drains.values():
         for attempt in timeline.attempts.values():
-            barred = attempt.destination in drain.hosts and drain.asked < attempt.began < drain.undrained
-            if barred and timeline.unexcused_s(drain.asked, attempt.began) > _BARRING_S:
-                yield f"{attempt.label} began towards {attempt.destination}, which {drain.name} had barred"
+            cordoned = attempt.destination in drain.hosts and drain.asked < attempt.began < drain.undrained
+            if cordoned and timeline.unexcused_s(drain.asked, attempt.began) > _CORDONING_S:
+                yield f"{attempt.label} began towards {attempt.destination}, which {drain.name} had cordoned"
 
 
 def guests_lose_little(timeline):

@@ -129,15 +129,15 @@ def _arriving_s(capacities, destinations, moves):
 
 def _eligible_destinations(timeline, drain, moves):
     """Those that took a VM, and those that could have."""
-    barred = set()
+    cordoned = set()
     for other in timeline.drains.values():
         if other.at_s <= drain.at_s and drain.asked < other.undrained:
-            barred |= other.hosts
+            cordoned |= other.hosts
     needs = {(move.vm.hollow, frozenset(each.model for each in move.vm.group.devices if each.count)) for move in moves}
     used = {move.destination.name for move in moves}
     for host in timeline.plan.hosts.values():
         fits = any(hollow == host.group.hollow and models <= set(host.group.device_models) for hollow, models in needs)
-        if host.name in used or (fits and host.group.vm_slots and host.name not in barred):
+        if host.name in used or (fits and host.group.vm_slots and host.name not in cordoned):
             yield host
 
 

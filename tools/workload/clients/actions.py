@@ -74,7 +74,7 @@ class Operator:
         self._tasks.create_task(self._follow(drain))
 
     async def _follow(self, drain):
-        while drain.state not in (pb.Drain.FINISHED, pb.Drain.CANCELLED):
+        while drain.state in (pb.Drain.RUNNING, pb.Drain.PAUSED):
             self.unfinished_drains[drain.name] = drain
             await asyncio.sleep(_POLL_S)
             drain = await self._api.call("GetDrain", pb.GetRequest(name=drain.name))
@@ -90,7 +90,7 @@ class Operator:
     async def _undrain(self, action):
         hosts = [host.name for host in self._plan.hosts_of(action.undrain, action.hosts)]
         self._history.record("undrain", hosts=hosts)
-        request = pb.UndrainHostsRequest(selector=pb.HostSelector(hosts=hosts))
+        request = pb.UncordonHostsRequest(selector=pb.HostSelector(hosts=hosts))
         await self._api.call("UndrainHosts", request, timeout_s=5)
 
     async def _migrate(self, action, draws, clock):
