@@ -6,6 +6,7 @@ import { lanesChart } from "./lanes.js";
 
 const alarming = (number) => (number > 0 ? "bad" : "");
 const hasFailure = ({ failure }) => failure && failure.reason !== "REASON_NONE";
+const hasFailed = ({ state }) => state === "FAILED" || state === "CLEANING_UP";
 const why = ({ failure }) => `${words(failure.reason)}: ${failure.detail}`;
 const badgeOf = (migration) => badge(migration.in_doubt ? "IN_DOUBT" : migration.state);
 const newestFirst = (a, b) => (a.name < b.name ? 1 : -1);
@@ -59,7 +60,7 @@ async function migrationsSection(get, title, filter) {
     VM: (migration) => link("migration", migration.name, migration.vm),
     Path: (migration) => `${migration.source} → ${migration.destination || "?"}`,
     State: badgeOf,
-    Done: (migration) => progress(migration.percent_done),
+    Done: (migration) => (hasFailed(migration) ? "–" : progress(migration.percent_done)),
     Why: (migration) => migration.waiting_for || (hasFailure(migration) && why(migration)),
   };
   const rest = more && note("There are more: see baton migration list.");

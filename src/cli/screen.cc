@@ -11,6 +11,8 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "base/system_error.h"
+
 namespace baton::cli {
 namespace {
 
@@ -36,7 +38,8 @@ bool output_is_terminal() {
 
 void print(const std::string& text) {
   fmt::print("{}", text);
-  std::fflush(stdout);
+  // A script must not take an empty file for an empty list.
+  if (std::fflush(stdout) != 0) throw_system_error("cannot write to standard output");
 }
 
 void Screen::draw(const std::string& frame) {

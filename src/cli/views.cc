@@ -109,6 +109,12 @@ std::string reason_of(const v1::Failure& failure) {
   return failure.reason() == v1::REASON_NONE ? "" : word(failure.reason()) + ": " + failure.detail();
 }
 
+// Empty for one that has failed, since what it had copied is thrown away.
+std::string done_of(const v1::Migration& migration) {
+  const bool failed = migration.state() == v1::Migration::FAILED || migration.state() == v1::Migration::CLEANING_UP;
+  return failed ? "" : percent(migration.percent_done());
+}
+
 // Why it failed, or what it waits for.
 std::string note_on(const v1::Migration& migration) {
   if (migration.state() == v1::Migration::FAILED) return word(migration.failure().reason());
@@ -246,7 +252,7 @@ std::string table(std::span<const v1::Migration> migrations) {
   Table table({"NAME", "VM", "FROM", "TO", "STATE", "DONE", "TOOK", "PAUSE", "NOTE"});
   for (const v1::Migration& migration : migrations) {
     table.add({migration.name(), migration.vm(), migration.source(), migration.destination(), state_of(migration),
-               percent(migration.percent_done()), span_between(migration.started_at(), migration.finished_at()),
+               done_of(migration), span_between(migration.started_at(), migration.finished_at()),
                span_us(migration.tally().pause_us()), note_on(migration)});
   }
   return table.text();
@@ -281,7 +287,7 @@ std::string table(std::span<const v1::Revocation> revocations) {
 std::string activity(std::span<const v1::Migration> migrations) {
   Table table({"VM", "TO", "DONE", "NOTE"});
   for (const v1::Migration& migration : migrations) {
-    table.add({migration.vm(), migration.destination(), percent(migration.percent_done()), note_on(migration)});
+    table.add({migration.vm(), migration.destination(), done_of(migration), note_on(migration)});
   }
   return table.text();
 }
@@ -335,7 +341,7 @@ std::string details(const v1::Migration& migration) {
       {"To", migration.destination()},
       {"Drain", migration.drain()},
       {"State", state_of(migration)},
-      {"Done", percent(migration.percent_done())},
+      {"Done", done_of(migration)},
       {"Now", migration.waiting_for()},
       {is_over(migration) ? "Failure" : "Last attempt", reason_of(migration.failure())},
       {"Advice", migration.failure().advice()},

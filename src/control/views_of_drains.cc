@@ -26,6 +26,14 @@ void add_blocker(v1::Drain& view, const Vm& vm, const v1::Failure& failure) {
   *blocker.mutable_failure() = failure;
 }
 
+v1::Failure source_is_down(const Host& host) {
+  v1::Failure failure;
+  failure.set_reason(v1::REASON_PEER_LOST);
+  failure.set_detail(fmt::format("host {} is {}", host.name, host.record.fenced() ? "fenced" : "unreachable"));
+  failure.set_advice("a VM can migrate only from a host that is up");
+  return failure;
+}
+
 // The slowest host sets the time.
 void allow_for(v1::Drain& view, Bytes left, Rate rate) {
   if (!rate.known() || left.none()) return;
@@ -165,12 +173,16 @@ cluster::DrainRecord Views::without_hosts(const Drain& drain, const Names& undra
 v1::Drain Views::rehearsal(v1::Drain drain, const Names& hosts) const {
   drain.set_state(v1::Drain::DRY_RUN);
   for (const auto& [vm, reason] : placement_.rehearse(hosts)) {
-    add_blocker(drain, *vm, no_place(reason, Need::to_migrate(*vm)));
+    if (vm->owner->up()) add_blocker(drain, *vm, no_place(reason, Need::to_migrate(*vm)));
   }
   for (const auto& name : hosts) {
     const Host& host = *fleet_.host(name);
     Bytes bytes;
-    for (const Vm* vm : host.vms) bytes += vm->owner == &host ? vm->size : Bytes{};
+    for (const Vm* vm : host.vms) {
+      if (vm->owner != &host) continue;
+      bytes += vm->size;
+      if (!host.up()) add_blocker(drain, *vm, source_is_down(host));
+    }
     drain.set_vms_total(drain.vms_total() + host.owned);
     allow_for(drain, bytes, reports_.link_rate(name));
   }

@@ -19,7 +19,8 @@ Metrics::Metrics(const std::string& address)
     : events_(counters("baton_controller_events_total", "Things that the controller thought worth a line in its log.")),
       failed_(counters("baton_migrations_failed_total", "Migrations that left their VM where it was.")),
       completed_(counters("baton_migrations_completed_total", "Migrations that moved their VM.").Add({})),
-      over_budget_(counters("baton_pauses_over_budget_total", "Switchovers whose pause exceeded its budget.").Add({})),
+      over_budget_(
+          counters("baton_pauses_over_budget_total", "Migrations whose last pause exceeded its budget.").Add({})),
       stale_acks_(counters("baton_stale_acks_total", "Acknowledgments ignored by finished migrations.").Add({})),
       regrowths_(counters("baton_regrowths_total", "Regrowths of a device during finished migrations.").Add({})),
       pauses_undone_(counters("baton_pauses_undone_total", "Pauses undone by finished migrations.").Add({})),
@@ -102,15 +103,16 @@ void Metrics::on_migration_finished(const v1::Migration& migration) {
   stale_acks_.Increment(tally.stale_acks());
   regrowths_.Increment(tally.regrowths());
   pauses_undone_.Increment(tally.pauses_undone());
+  // A migration that fails after the grant has paused its guest too, and usually for far longer.
+  const Duration pause = from_us(tally.pause_us());
+  if (pause > from_ms(migration.settings().pause_budget_ms())) over_budget_.Increment();
   if (migration.state() != v1::Migration::COMPLETED) {
     return failed_.Add({{"reason", label_of(migration.failure().reason())}}).Increment();
   }
   completed_.Increment();
   // A source that died before it reported leaves no figures.
   if (tally.pause_us() == 0) return;
-  const Duration pause = from_us(tally.pause_us());
   pause_.Observe(to_seconds(pause));
-  if (pause > from_ms(migration.settings().pause_budget_ms())) over_budget_.Increment();
   if (tally.predicted_pause_us() == 0) return;
   prediction_error_.Observe(to_seconds(pause) / to_seconds(from_us(tally.predicted_pause_us())));
 }

@@ -90,6 +90,7 @@ def test_a_drain_says_what_blocks_it_and_what_would_help(page, link, eventful):
     failure = eventful.finished["blockers"][0]["failure"]
     text = page.wait_for("Drain of host-0")
     assert failure["detail"] in text and failure["advice"] in text
+    assert len(page.each("progress")) == 1, "only the drain has a bar, and its failed migration has none"
     page.screenshot("drain")
 
 
