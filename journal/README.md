@@ -21,6 +21,8 @@ a 32-core machine that was busy with other work, and say so. Those from a quiet 
 - [hung-devices](hung-devices.md): a hung device against a slow one, and redialling a VM
 - [clocks](clocks.md): the planner's monotonic clock and the store's revision, in place of wall clocks
 - [safe-to-reboot](safe-to-reboot.md): cordons with owners, and what it takes to call a host empty
+- [proof-that-a-run-ended](proof-that-a-run-ended.md): what tells a restarted host from its clone
+- [failed-starts](failed-starts.md): when a VM that is down may be given to another host
 - [stall-detector](stall-detector.md): four detectors on the same schedules
 - [legacy-acknowledgment](legacy-acknowledgment.md): spent first, or last
 - [state-as-a-function](state-as-a-function.md): why a journal compacts to one entry

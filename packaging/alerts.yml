@@ -78,6 +78,20 @@ groups:
         annotations:
           summary: "A drain left VMs on its hosts, which must not be rebooted. See `baton drain list --state incomplete`."
 
+      - alert: BatonAgentRefused
+        expr: max(baton_agents_refused) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "An agent cannot show that its host's earlier VMs are gone. `baton host show` says what to do."
+
+      - alert: BatonVmsCannotStart
+        expr: max(baton_vms_unstartable) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "VMs that no host has been able to start: {{ $value }}. `baton vm list --state failed` says why."
+
       - alert: BatonHostsUnreachable
         expr: max(baton_hosts{state="unreachable"}) > 0
         for: 5m

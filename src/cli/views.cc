@@ -98,7 +98,8 @@ std::string cordons_of(const v1::Host& host) {
 }
 
 std::string state_of(const v1::Host& host) {
-  return word(host.state()) + (host.cordoned() ? ",cordoned" : "");
+  return word(host.state()) + (host.cordoned() ? ",cordoned" : "") +
+         (host.refused_agent().empty() ? "" : ",agent_refused");
 }
 
 std::string state_of(const v1::Migration& migration) {
@@ -299,6 +300,7 @@ std::string details(const v1::Host& host) {
       {"State", state_of(host)},
       {"Safe to reboot", host.safe_to_reboot() ? "yes" : "no: " + host.why_not_safe()},
       {"Run", to_string(host.run())},
+      {"Refused agent", host.refused_agent()},
       {"Rack", spec.rack()},
       {"Site", spec.site()},
       {"Labels", joined(pairs(spec.labels()))},

@@ -85,6 +85,22 @@ void require_running(const std::vector<v1::Vm>& vms) {
   }
 }
 
+// A VM that one host has failed to start is soon given to another, if there is one to try.
+v1::Vm await_start(Context& context, const std::string& name) {
+  constexpr Duration kTimeToReassign = 5s;
+  v1::Vm vm;
+  Time last_starting = Time::clock::now();
+  wait_until(name + " is still starting", [&] {
+    vm = context.client().get(&Stub::GetVm, name);
+    if (vm.state() == v1::Vm::STARTING) last_starting = Time::clock::now();
+    if (vm.state() != v1::Vm::FAILED) return vm.state() != v1::Vm::STARTING;
+    if (Time::clock::now() < last_starting + kTimeToReassign) return false;
+    throw Error(Exit::kFailed,
+                fmt::format("VM {} was created, but {}. Repair that host, or delete the VM", name, vm.waiting_for()));
+  });
+  return vm;
+}
+
 void create(Context& context, const CreateArguments& arguments) {
   constexpr size_t kBatch = 100;
   const std::vector<v1::CreateVmRequest> requests = requests_of(context, groups_of(arguments));
@@ -95,12 +111,10 @@ void create(Context& context, const CreateArguments& arguments) {
     context.client().call(&Stub::CreateVms, request);
   }
   std::vector<v1::Vm> vms;
+  vms.reserve(requests.size());
   for (const v1::CreateVmRequest& request : requests) {
-    v1::Vm& vm = vms.emplace_back();
-    wait_until(request.name() + " is still starting", [&] {
-      vm = context.client().get(&Stub::GetVm, request.name());
-      return arguments.no_wait || vm.state() != v1::Vm::STARTING;
-    });
+    vms.push_back(arguments.no_wait ? context.client().get(&Stub::GetVm, request.name())
+                                    : await_start(context, request.name()));
   }
   context.print(list_view(vms));
   if (!arguments.no_wait) require_running(vms);

@@ -36,6 +36,8 @@ const std::unordered_map<const FieldDescriptor*, Bound>& declared_bounds() {
         // As many as a migration's timeline keeps.
         {"baton.v1.Progress.events", {.elements = 400, .truncate = true}},
         {"baton.cluster.HostHeartbeat.VmReport.trouble", kExplanation},
+        // A VM's record keeps one for each of up to 16 hosts.
+        {"baton.cluster.Change.reason", {.bytes = 400, .truncate = true}},
         // The largest snapshot of a VM with 256 devices. host_writes.cc allows a smaller VM less.
         {"baton.journal.Entry.content", {.bytes = 272 << 10}},
         // What is left is still no valid name, and the call can say of what kind.

@@ -59,11 +59,18 @@ void Parts::on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbe
   }
 }
 
+void Parts::on_agent_refused(const cluster::RefusedAgent& agent) {
+  if (!reports.refused_agent(agent.host())) context.observer.on_note("agent_refused", agent.host(), agent.why());
+  reports.on_agent_refused(agent);
+  gossiper.pass_on(agent);
+}
+
 void Parts::on_gossip(const cluster::Gossip& gossip) {
   membership.on_gossip(gossip);
   for (const auto& report : gossip.reports()) {
     if (const Host* host = context.fleet.host(report.host())) hear(*host, report.heartbeat());
   }
+  for (const auto& agent : gossip.refused_agents()) reports.on_agent_refused(agent);
   for (const auto& guest : gossip.guests()) reachability.on_vouched_for(guest);
   for (const auto& weight : gossip.weights()) sessions.set_weight(weight.host(), weight.weight());
 }
@@ -134,7 +141,9 @@ Stats Controller::stats() const {
               .hosts = fleet.hosts().size(),
               .unreachable_hosts = fleet.unreachable_hosts().size(),
               .fenced_hosts = fleet.fenced_hosts().size(),
+              .refused_agents = parts_->reports.count_refused_agents(),
               .vms = fleet.vms().size(),
+              .unstartable_vms = fleet.unstartable_vms().size(),
               .running_migrations = fleet.running_migrations()};
   for (const auto& name : fleet.unfinished_migrations()) {
     const v1::Migration& migration = fleet.migration(name)->stored();

@@ -25,7 +25,10 @@ struct Stats {
   size_t fenced_hosts = 0;
   size_t cordoned_hosts = 0;
   size_t hosts_safe_to_reboot = 0;
+  size_t refused_agents = 0;
   size_t vms = 0;
+  // They have failed to start, and have not run since.
+  size_t unstartable_vms = 0;
   size_t queued_migrations = 0;
   size_t running_migrations = 0;
   size_t cleaning_migrations = 0;

@@ -27,6 +27,12 @@ constexpr Duration kJustHeard = 1s;
 // The share of a deadline for which a host of an attempt may be unreachable.
 constexpr double kAbsenceShare = 1.0 / 3;
 
+std::vector<std::string> hosts_that_failed_to_start(const cluster::VmRecord& vm) {
+  std::vector<std::string> hosts;
+  for (const cluster::StartFailure& failure : vm.start_failures()) hosts.push_back(failure.host());
+  return hosts;
+}
+
 class Steering {
  public:
   Steering(Course& course, Context& context, const Reports& reports, const Placement& placement)
@@ -47,6 +53,7 @@ class Steering {
   }
 
   void steer_migration(bool may_start) {
+    if (record().restarts()) return await_restart();
     if (is_dropped_by_its_drain()) record().set_cancel(true);
     if (vm_.has_attempt()) withdraw_if_hopeless();
     if (vm_.has_attempt() && course_.redirect) redirect();
@@ -66,15 +73,64 @@ class Steering {
       course_.erase_vm = migration::removable(vm_, HostName{vm_.owner()});
       return;
     }
+    Placement::Wish wish{.need = Need::to_recover(*fleet_.vm(vm_.name())),
+                         .excluded = hosts_named(vm_),
+                         .shunned = hosts_that_failed_to_start(vm_)};
+    if (course_.migration && record().pinned()) wish.shunned.push_back(migration().destination());
+    const Host* host = placement_.choose(wish).host;
+    host ? reassign_to(*host) : revisit_in(kLookForRoomEvery);
+  }
+
+  // Each host is given one turn. With none left, the VM stays with the last, whose next failure prompts another look.
+  void reassign_if_start_failed() {
+    if (!migration::is_down_after_failed_start(vm_) || vm_.deleting() || !vm_.migration().empty()) return;
+    if (vm_.start_failures_size() >= migration::kMostStartFailures) return;
     Placement::Wish wish{.need = Need::to_recover(*fleet_.vm(vm_.name())), .excluded = hosts_named(vm_)};
-    if (course_.migration && record().pinned()) wish.shunned = {migration().destination()};
-    course_.placed = placement_.choose(wish).host;
-    if (!course_.placed) return revisit_in(kLookForRoomEvery);
-    migration::reassign(vm_, HostName{course_.placed->name});
-    course_.notes.emplace_back("vm_reassigned", "to " + vm_.owner());
+    std::ranges::copy(hosts_that_failed_to_start(vm_), std::back_inserter(wish.excluded));
+    if (const Host* host = placement_.choose(wish).host) reassign_to(*host);
   }
 
  private:
+  void reassign_to(const Host& host) {
+    course_.placed = &host;
+    migration::reassign(vm_, HostName{host.name});
+    course_.notes.emplace_back("vm_reassigned", "to " + host.name);
+  }
+
+  // A VM with no process has no state to send. Its migration is a start on the destination.
+  void restart_on(const Host& destination) {
+    leave_queue();
+    migration().set_state(v1::Migration::RUNNING);
+    migration().set_destination(destination.name);
+    record().set_restarts(true);
+    reassign_to(destination);
+  }
+
+  // The destination owns the VM already, so to fail this migration undoes nothing.
+  void await_restart() {
+    const std::string& host = migration().destination();
+    const bool owned = vm_.owner() == host && !is_fenced(host);
+    if (owned && vm_.start_failures().empty()) {
+      migration().clear_failure();
+      return finish(v1::Migration::COMPLETED);
+    }
+    if (!owned) {
+      fail_with(
+          failed_ending(v1::REASON_PEER_LOST, Retry::kUseless, fmt::format("host {} was fenced", host)).failure());
+    } else if (const cluster::StartFailure* failure = migration::owners_start_failure(vm_)) {
+      fail_with(failed_ending(v1::REASON_NO_CAPACITY, Retry::kUseless, migration::describe(*failure),
+                              "repair that host, or choose another")
+                    .failure());
+    } else if (age() >= deadline()) {
+      fail_with(
+          failed_ending(v1::REASON_DEADLINE, Retry::kUseless, fmt::format("host {} has yet to start the VM", host))
+              .failure());
+    } else {
+      return revisit_in(deadline() - age());
+    }
+    record().set_restarts(false);
+  }
+
   cluster::MigrationRecord& record() { return *course_.migration; }
   v1::Migration& migration() { return *record().mutable_migration(); }
   Duration deadline() { return from_ms(migration().settings().deadline_ms()); }
@@ -227,12 +283,14 @@ class Steering {
     if (now_ms < record().retry_at()) return revisit_in(from_ms(record().retry_at() - now_ms));
     const Host* source = fleet_.host(vm_.owner());
     const bool source_clean = !migration::has_leftover(vm_, HostName{vm_.owner()});
-    if (!source || !source->up() || !source_clean || vm_.epoch_run() == 0) return;
+    const bool down = migration::is_down_after_failed_start(vm_);
+    const bool started = vm_.epoch_run() != 0 && vm_.start_failures().empty();
+    if (!source || !source->up() || !source_clean || !(started || down)) return;
     if (migration().state() == v1::Migration::QUEUED && !may_start) return revisit_in(kLookForRoomEvery);
 
-    const Need need = Need::to_migrate(*fleet_.vm(vm_.name()));
+    const Need need = (down ? Need::to_recover : Need::to_migrate)(*fleet_.vm(vm_.name()));
     const Placement::Choice choice = choose_destination(*source, need);
-    if (choice.host) return open_attempt(*source, *choice.host);
+    if (choice.host) return down ? restart_on(*choice.host) : open_attempt(*source, *choice.host);
     if (choice.reason == v1::REASON_NONE) return revisit_in(kLookForRoomEvery);
     // If the last destination was lost and there is no other, that is the cause worth reporting.
     const Host* last = fleet_.host(migration().destination());
@@ -247,11 +305,13 @@ class Steering {
     const std::vector<std::string> involved = hosts_named(vm_);
     if (!record().pinned()) {
       const Drain* drain = fleet_.drain(migration().drain());
+      std::vector<std::string> avoided = hosts_that_failed_to_start(vm_);
+      std::ranges::copy(record().shunned(), std::back_inserter(avoided));
       return placement_.choose({.need = need,
                                 .size = fleet_.vm(vm_.name())->size,
                                 .source = &source,
                                 .excluded = involved,
-                                .shunned = {record().shunned().begin(), record().shunned().end()},
+                                .shunned = std::move(avoided),
                                 .at_once = drain && drain->stored().limits().at_once()});
     }
     const Host* destination = fleet_.host(migration().destination());
@@ -259,11 +319,14 @@ class Steering {
     return placement_.consider(*destination, need);
   }
 
+  void leave_queue() {
+    if (migration().state() != v1::Migration::QUEUED) return;
+    *record().mutable_started() = context_.moment();
+    migration().set_started_at(label_after(migration().created_at(), record().created(), record().started()));
+  }
+
   void open_attempt(const Host& source, const Host& destination) {
-    if (migration().state() == v1::Migration::QUEUED) {
-      *record().mutable_started() = context_.moment();
-      migration().set_started_at(label_after(migration().created_at(), record().created(), record().started()));
-    }
+    leave_queue();
     count_latest_attempt();
     *record().mutable_earlier() = migration().tally();
 
@@ -315,6 +378,7 @@ void advance(Course& course, Context& context, const Reports& reports, const Pla
   steering.apply_fences();
   if (course.migration) steering.steer_migration(may_start);
   steering.rehome_if_owner_is_fenced();
+  steering.reassign_if_start_failed();
 }
 
 cluster::MigrationRecord new_migration(Context& context, const Vm& vm, const v1::Settings& settings) {

@@ -236,6 +236,7 @@ void Fleet::apply_vm(const std::string& name, const std::string* value, Revision
 
 void Fleet::index(const Vm& vm, bool present) {
   const int step = present ? 1 : -1;
+  if (!vm.record.start_failures().empty()) set_member(unstartable_, vm.name, present);
   for (const auto& name : hosts_named(vm.record)) {
     Host& host = host_entry(name);
     const bool owner = name == vm.record.owner();

@@ -216,6 +216,8 @@ class Fleet : public store::Store::Follower {
   const Names& unreachable_hosts() const { return unreachable_; }
   const std::set<const Host*, ByName>& cordoned_hosts() const { return cordoned_; }
   const Names& fenced_hosts() const { return fenced_; }
+  // Those that have failed to start, and have not run since.
+  const Names& unstartable_vms() const { return unstartable_; }
   const Names& migrations_of_vm(const std::string& vm) const { return migrations_by_vm_[vm]; }
   const Names& migrations_of_host(const std::string& host) const { return migrations_by_host_[host]; }
   const Names& migrations_of_drain(const std::string& drain) const { return migrations_by_drain_[drain]; }
@@ -271,6 +273,7 @@ class Fleet : public store::Store::Follower {
   Names unreachable_;
   Names fenced_;
   std::set<const Host*, ByName> cordoned_;
+  Names unstartable_;
   Index migrations_by_vm_;
   Index migrations_by_host_;
   Index migrations_by_drain_;

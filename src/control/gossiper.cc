@@ -27,6 +27,12 @@ void Gossiper::pass_on(const Host& host, const cluster::HostHeartbeat& heartbeat
   if (urgent) hurry();
 }
 
+void Gossiper::pass_on(const cluster::RefusedAgent& agent) {
+  const auto& unsent = unsent_.refused_agents();
+  if (std::ranges::count(unsent, agent.host(), &cluster::RefusedAgent::host) == 0)
+    *unsent_.add_refused_agents() = agent;
+}
+
 void Gossiper::pass_on_weight(const std::string& host, float weight) {
   auto& entry = *unsent_.add_weights();
   entry.set_host(host);

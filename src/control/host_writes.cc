@@ -92,6 +92,8 @@ void HostWrites::register_run(const cluster::Hello& hello, std::function<void()>
   const Host* host = context_.fleet.host(name);
   cluster::HostRecord record = host ? host->record : cluster::HostRecord{};
   *record.mutable_spec() = hello.spec();
+  record.clear_machine();
+  if (hello.has_machine()) *record.mutable_machine() = hello.machine();
   record.set_run(record.run() + 1);
   record.set_fenced(false);
   record.set_unreachable(false);
@@ -165,6 +167,7 @@ void HostWrites::on_change_outcome(Change change, const store::Outcome& outcome)
   *reply.mutable_change() = change.request.change();
   reply.mutable_change()->clear_ending();
   reply.mutable_change()->clear_arrival();
+  reply.mutable_change()->clear_reason();
   *reply.mutable_view() =
       record_view(vm, entry ? &record : nullptr, entry ? entry->revision : outcome.revision, context_.clock);
   if (migration::recovered(record, change.author.host, change.author.run, reply.change())) {

@@ -15,6 +15,7 @@ struct Parts : Sessions::Listener, Fleet::Listener {
   void on_attached(const Host& host) override { reachability.on_session_changed(host); }
   void on_detached(const Host& host) override { reachability.on_session_changed(host); }
   void on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbeat) override;
+  void on_agent_refused(const cluster::RefusedAgent& agent) override;
   // From the host itself or by gossip. Returns whether its backlog has changed.
   bool hear(const Host& host, const cluster::HostHeartbeat& heartbeat);
   void on_revocations() override;

@@ -17,7 +17,7 @@ bool same(const google::protobuf::MessageLite& left, const google::protobuf::Mes
 
 // Its deadline is running, or it is down, and nothing moves until the planner has looked at it.
 bool is_pressing(const Vm& vm, const Fleet& fleet) {
-  if (!vm.owner->up()) return true;
+  if (!vm.owner->up() || !vm.record.start_failures().empty()) return true;
   if (vm.record.has_attempt()) {
     const Host* destination = fleet.host(vm.record.attempt().destination());
     return !destination || !destination->up() || destination->cordoned();
@@ -58,6 +58,7 @@ void Planner::on_planner_changed() {
     return;
   }
   for (const auto& name : fleet.unfinished_migrations()) review_soon(fleet.migration(name)->stored().vm());
+  for (const auto& name : fleet.unstartable_vms()) review_soon(name);
   for (const auto& name : fleet.fenced_hosts()) on_host(*fleet.host(name));
 }
 
@@ -124,7 +125,7 @@ void Planner::review(const Vm& vm, bool redirect) {
   revisits_.erase(vm.name);
   count_late_tally(vm);
   const Migration* migration = fleet.migration(vm.record.migration());
-  if (vm.record.migration().empty() && fleet.fenced_hosts().empty()) return;
+  if (vm.record.migration().empty() && fleet.fenced_hosts().empty() && vm.record.start_failures().empty()) return;
   // The two records are written together, and the mirror may have only one of them yet.
   if (!vm.record.migration().empty()) {
     if (!migration || is_finished(migration->stored())) return;
@@ -183,7 +184,8 @@ void Planner::write(const Vm& vm, Course course, store::Transaction transaction)
   Doubt doubt{vm.name, course.vm.migration(), vm.revision};
   if (course.placed)
     doubt.hold = placement_.hold(vm.name, *course.placed, opens ? vm.size : Bytes{}, opens ? vm.owner : nullptr);
-  if (opens && course.migration->migration().attempts() == 1) {
+  const bool restarts = course.placed && course.migration && course.migration->restarts();
+  if (restarts || (opens && course.migration->migration().attempts() == 1)) {
     starting_[vm.name] = vm.owner->name;
     starting_by_source_.set(vm.owner->name, vm.name, true);
   }

@@ -8,7 +8,8 @@ constexpr int kMostSamples = 240;
 constexpr int kMostEvents = 400;
 constexpr size_t kMostPastMigrations = 2000;
 constexpr size_t kMostLikenesses = 10'000;
-constexpr Duration kLongestBoot = 20s;
+// A refused agent asks again every second.
+constexpr Duration kRefusalLasts = 5s;
 
 template <typename Report>
 const Report& or_empty(const std::map<std::string, Report>& reports, const std::string& name) {
@@ -55,6 +56,20 @@ bool Reports::on_heartbeat(const Host& host, const cluster::HostHeartbeat& heart
   return changed;
 }
 
+void Reports::on_agent_refused(const cluster::RefusedAgent& agent) {
+  if (context_.fleet.host(agent.host())) refusals_[agent.host()] = {agent, context_.now()};
+}
+
+const cluster::RefusedAgent* Reports::refused_agent(const std::string& host) const {
+  const Refusal* refusal = find(refusals_, host);
+  if (!refusal || context_.now() > refusal->at + kRefusalLasts) return nullptr;
+  return refusal->agent.run() == context_.fleet.host(host)->record.run() ? &refusal->agent : nullptr;
+}
+
+size_t Reports::count_refused_agents() const {
+  return std::ranges::count_if(refusals_, [this](const auto& entry) { return refused_agent(entry.first) != nullptr; });
+}
+
 void Reports::on_load_time(const Vm& vm, Duration time) {
   if (load_times_.size() == kMostLikenesses) load_times_.clear();
   Duration& longest = load_times_[vm.likeness];
@@ -88,8 +103,7 @@ void Reports::on_progress(const std::string& migration, const v1::Progress& prog
 
 void Reports::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision /*revision*/) {
   if (!vm) return void(vms_.erase(before.name()));
-  const bool first_boot = !before.name().empty() && before.epoch_run() == 0 && vm->record.epoch_run() != 0;
-  if (first_boot && !vms_.contains(vm->name)) vms_[vm->name].booting_until = context_.now() + kLongestBoot;
+  if (before.owner() != vm->record.owner() && vms_.contains(vm->name)) vms_[vm->name].trouble.clear();
 
   if (before.migration() == vm->record.migration() || !migrations_.contains(before.migration())) return;
   past_.push_back(before.migration());

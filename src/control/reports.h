@@ -26,8 +26,6 @@ class Reports : public Fleet::Listener {
     // That of the process which began so.
     uint64_t epoch = 0;
     std::string trouble;
-    // Its first process is expected until then.
-    Time booting_until = Time::min();
   };
   struct OfMigration {
     v1::Progress progress;
@@ -39,6 +37,11 @@ class Reports : public Fleet::Listener {
 
   // Returns whether the host's backlog differs from its last.
   bool on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbeat);
+  void on_agent_refused(const cluster::RefusedAgent& agent);
+
+  // Null unless an agent has lately been refused in place of the host's present run.
+  const cluster::RefusedAgent* refused_agent(const std::string& host) const;
+  size_t count_refused_agents() const;
 
   // Each is empty if nothing has been heard.
   const OfHost& of_host(const std::string& name) const;
@@ -50,6 +53,11 @@ class Reports : public Fleet::Listener {
   std::optional<Duration> load_time(const Vm& vm) const;
 
  private:
+  struct Refusal {
+    cluster::RefusedAgent agent;
+    Time at;
+  };
+
   void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
   void on_migration_expired(const std::string& name) override { migrations_.erase(name); }
   void on_load_time(const Vm& vm, Duration time);
@@ -58,6 +66,7 @@ class Reports : public Fleet::Listener {
   Context& context_;
   std::map<std::string, OfHost> hosts_;
   std::map<std::string, OfVm> vms_;
+  std::map<std::string, Refusal> refusals_;
   std::map<std::string, OfMigration> migrations_;
   // Migrations that are over and still have their whole report, oldest first.
   std::deque<std::string> past_;

@@ -1,6 +1,8 @@
 // Greets hosts, relays their writes, and pushes them the records that name them.
 #include "control/sessions.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <cmath>
 
@@ -20,6 +22,14 @@ constexpr size_t kLookedAtOnce = 1000;
 // How long the store must have been out of this controller's reach before it sends its own hosts away.
 constexpr Duration kGiveUpHostsAfter = 1500ms;
 constexpr Duration kWeightLasts = 5s;
+// A refused agent asks again every second.
+constexpr Duration kRefusedAgentSilence = 10s;
+// In bytes. An honest agent's evidence and answer together take about half as much.
+constexpr size_t kLargestEvidence = 1024;
+
+size_t evidence_bytes(const cluster::Hello& hello) {
+  return hello.machine().ByteSizeLong() + hello.answer().ByteSizeLong();
+}
 
 }  // namespace
 
@@ -67,15 +77,36 @@ void Sessions::on_message(SessionId id, const cluster::HostMessage& message) {
   if (!from && message.has_hello()) return on_hello(id, message.hello());
   if (!from) return context_.network.hang_up(id);
   from->heard = context_.now();
-  if (!from->host) return;  // A host asks again after its Welcome.
+  if (!from->host) return on_message_before_welcome(*from, message);
   if (message.has_heartbeat()) return listener_.on_heartbeat(*from->host, message.heartbeat());
-  if (from->writes_in_flight == kMostWritesInFlight) return;
+  relay_write(*from, {HostName{from->host->name}, from->run}, message);
+}
 
-  const HostWrites::Author author{HostName{from->host->name}, from->run};
+// Whatever is dropped here, a host sends again after its Welcome.
+void Sessions::on_message_before_welcome(Session& session, const cluster::HostMessage& message) {
+  if (message.has_hello() && std::exchange(session.challenged, false)) {
+    *session.hello.mutable_machine() = message.hello().machine();
+    *session.hello.mutable_answer() = message.hello().answer();
+    return admit_when_fresh(session.id, true);
+  }
+  if (!session.restricted) return;
+  const Host& host = *context_.fleet.host(session.hello.spec().name());
+  if (!session.run.is(host.record.run()) || host.record.fenced()) return close(session);
+  if (message.has_heartbeat()) {
+    return refuse(session, host, "it is of an older version, which cannot tell whether VMs are left; upgrade it");
+  }
+  // Every change to a record rests on knowing which processes exist. Only the epoch's own process makes an append.
+  cluster::HostMessage harmless = message;
+  if (harmless.has_change()) harmless.mutable_change()->clear_change();
+  relay_write(session, {HostName{host.name}, session.run}, harmless);
+}
+
+void Sessions::relay_write(Session& session, const HostWrites::Author& author, const cluster::HostMessage& message) {
+  if (session.writes_in_flight == kMostWritesInFlight) return;
   if (message.has_change() && is_valid_name(message.change().vm())) {
-    writes_.change(author, message.change(), relay_to(*from));
+    writes_.change(author, message.change(), relay_to(session));
   } else if (message.has_append() && is_valid_name(message.append().vm())) {
-    writes_.append(author, message.append(), relay_to(*from));
+    writes_.append(author, message.append(), relay_to(session));
   }
 }
 
@@ -119,7 +150,8 @@ void Sessions::admit(Session& session, bool may_register) {
   const Host* host = context_.fleet.host(hello.spec().name());
   const auto& instances = (host ? host->record : cluster::HostRecord::default_instance()).instances();
   if (hello.run() == 0 && std::ranges::count(instances, hello.instance()) == 0) {
-    if (!may_register) return close(session);
+    if (!may_register || evidence_bytes(hello) > kLargestEvidence) return close(session);
+    if (host && !may_replace(session, *host)) return;
     return writes_.register_run(hello, [this, id = session.id] { admit_when_fresh(id, false); });
   }
   if (!host || instances.empty() || hello.run() > host->record.run()) return close(session);
@@ -128,6 +160,52 @@ void Sessions::admit(Session& session, bool may_register) {
   if (latest && !host->record.fenced()) return welcome(session, *host);
   context_.network.send(session.id, superseded(host->record.fenced()));
   close(session);
+}
+
+bool Sessions::may_replace(Session& session, const Host& host) {
+  const cluster::Hello& hello = session.hello;
+  const cluster::HostRecord& record = host.record;
+  // A run of an older version left nothing to check.
+  const bool nothing_to_ask = !record.has_machine() || (record.fenced() && !hello.has_machine());
+  const bool answered = hello.answer().revision() == static_cast<uint64_t>(host.revision);
+  const bool proven = nothing_to_ask || (answered && hello.answer().obstacle().empty());
+  // Virtual machines can be cloned with all their identifiers. One that is still heard has not rebooted.
+  const bool contradicted = attached(host.name) && hello.machine().boot_id() != record.machine().boot_id();
+  if (proven && !contradicted) return true;
+  if (proven) {
+    refuse(session, host, "the host's agent is still connected. Give a clone a name and a certificate of its own");
+  } else if (answered) {
+    refuse(session, host, hello.answer().obstacle());
+  }
+
+  cluster::ControllerMessage message;
+  if (hello.has_machine()) {
+    session.challenged = true;
+    cluster::Challenge& challenge = *message.mutable_challenge();
+    challenge.set_revision(host.revision);
+    challenge.set_run(record.run());
+    challenge.set_fenced(record.fenced());
+    if (record.has_machine()) *challenge.mutable_machine() = record.machine();
+  } else {
+    session.restricted = true;
+    session.run = RunNumber{record.run()};
+    const Pulse pulse = Pulse::for_fleet(context_.fleet.hosts().size());
+    message.mutable_welcome()->set_heartbeat_ms(to_ms(pulse.heartbeat));
+    message.mutable_welcome()->set_silence_ms(to_ms(pulse.silence));
+  }
+  context_.network.send(session.id, std::move(message));
+  session.heard = context_.now();
+  session.alarm.ring_within(kRefusedAgentSilence);
+  return false;
+}
+
+void Sessions::refuse(const Session& session, const Host& host, std::string_view why) {
+  cluster::RefusedAgent agent;
+  agent.set_host(host.name);
+  agent.set_run(host.record.run());
+  agent.set_why(
+      fmt::format("the agent at {} may not run as {}: {}", session.hello.spec().peer_address(), host.name, why));
+  listener_.on_agent_refused(agent);
 }
 
 void Sessions::welcome(Session& session, const Host& host) {
@@ -285,6 +363,10 @@ void Sessions::set_weight(const std::string& host, float weight) {
 }
 
 void Sessions::on_pulse(Session& session) {
+  if (!session.host) {
+    const Time given_up = session.heard + kRefusedAgentSilence;
+    return context_.now() >= given_up ? close(session) : session.alarm.ring_by(given_up);
+  }
   if (context_.now() > session.heard + session.pulse.patience) return close(session);
   if (context_.now() > session.weight_lapses) session.weight = 0;
   const bool busy = std::ranges::any_of(session.host->vms, [](const Vm* vm) { return vm->record.has_attempt(); });

@@ -34,6 +34,7 @@ class Sessions : public Fleet::Listener {
     virtual void on_attached(const Host& host) = 0;
     virtual void on_detached(const Host& host) = 0;
     virtual void on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbeat) = 0;
+    virtual void on_agent_refused(const cluster::RefusedAgent& agent) = 0;
   };
 
   Sessions(Context& context, const Membership& membership, Barrier& barrier, Listener& listener);
@@ -59,6 +60,10 @@ class Sessions : public Fleet::Listener {
     cluster::Hello hello;
     // Null until it is welcomed.
     const Host* host = nullptr;
+    // It has been sent a Challenge, and has not answered.
+    bool challenged = false;
+    // Its agent is too old to answer one, and so has no run of its own.
+    bool restricted = false;
     RunNumber run;
     Pulse pulse;
     Time heard;
@@ -78,6 +83,11 @@ class Sessions : public Fleet::Listener {
   // Carries on with the session once the mirror is fresh.
   void admit_when_fresh(SessionId id, bool may_register);
   void admit(Session& session, bool may_register);
+  // Whether its agent has shown that it may replace the host's latest run. If not, the agent is told.
+  bool may_replace(Session& session, const Host& host);
+  void refuse(const Session& session, const Host& host, std::string_view why);
+  void on_message_before_welcome(Session& session, const cluster::HostMessage& message);
+  void relay_write(Session& session, const HostWrites::Author& author, const cluster::HostMessage& message);
   void welcome(Session& session, const Host& host);
   HostWrites::Done relay_to(Session& session);
   void on_pulse(Session& session);

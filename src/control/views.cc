@@ -6,6 +6,7 @@
 #include "control/bandwidth.h"
 #include "control/course.h"
 #include "control/reboot_safety.h"
+#include "migration/record.h"
 
 namespace baton::control {
 namespace {
@@ -28,6 +29,7 @@ v1::Host Views::of(const Host& host) const {
   view.set_why_not_safe(why_not_safe_to_reboot(host, context_, reports_));
   view.set_safe_to_reboot(view.why_not_safe().empty());
   view.set_vms(host.owned);
+  if (const auto* agent = reports_.refused_agent(host.name)) view.set_refused_agent(agent->why());
   view.set_reserved_slots(host.vms.size() - host.owned);
   return view;
 }
@@ -47,11 +49,15 @@ v1::Vm::State Views::state_of(const Vm& vm) const {
   if (vm.record.deleting()) return v1::Vm::DELETING;
   if (in_doubt(vm)) return v1::Vm::IN_DOUBT;
   if (!vm.owner->up()) return v1::Vm::UNKNOWN;
-  if (vm.record.epoch_run() == 0) return v1::Vm::STARTING;
-  if (!vm.record.migration().empty()) return v1::Vm::MIGRATING;
-  const Reports::OfVm& report = reports_.of_vm(vm.name);
-  const bool booting = report.started_from.empty() && !report.trouble.empty();
-  return booting || context_.now() < report.booting_until ? v1::Vm::STARTING : v1::Vm::RUNNING;
+  if (migration::owners_start_failure(vm.record)) return v1::Vm::FAILED;
+  if (!is_said_to_run(vm)) return v1::Vm::STARTING;
+  return vm.record.migration().empty() ? v1::Vm::RUNNING : v1::Vm::MIGRATING;
+}
+
+bool Views::is_said_to_run(const Vm& vm) const {
+  if (vm.record.running_run() == vm.owner->record.run()) return true;
+  // An agent of an older version says so only in a heartbeat.
+  return !vm.owner->record.has_machine() && reports_.of_vm(vm.name).epoch >= vm.record.epoch();
 }
 
 v1::Vm Views::of(const Vm& vm) const {
@@ -70,6 +76,8 @@ v1::Vm Views::of(const Vm& vm) const {
     view.set_waiting_for(fmt::format("waiting for room on another host, since {} is fenced", vm.owner->name));
   } else if (!vm.owner->up()) {
     view.set_waiting_for(waiting_for_host(vm.owner->name, "return"));
+  } else if (!vm.record.start_failures().empty()) {
+    view.set_waiting_for(migration::describe(*vm.record.start_failures().rbegin()));
   } else {
     view.set_waiting_for(reports_.of_vm(vm.name).trouble);
   }
@@ -92,7 +100,7 @@ std::string Views::wait_of(const Migration& migration, const Vm& vm) const {
     return progress.attempt() == vm.record.attempt().number() ? progress.waiting_for()
                                                               : "waiting for its hosts to begin";
   }
-  if (vm.record.epoch_run() == 0) return "waiting for the VM to boot";
+  if (vm.record.epoch_run() == 0 || migration.record.restarts()) return "waiting for the VM to boot";
   if (migration.stored().attempts() > 0) return "waiting for its next attempt, and a destination with room";
   if (fleet_.running_migrations() >= context_.options.fleet_limit) {
     return fmt::format("waiting for one of the fleet's {} running migrations to end", fleet_.running_migrations());

@@ -34,6 +34,25 @@ model::Options prompt_vms() {
 
 }  // namespace
 
+// A hollow host's VMs live in this process, so each start of the process is a boot. Within one, an agent adopts them
+// all.
+class HollowHost::Machine final : public host::Machine {
+ public:
+  Machine(const std::string& name, uint64_t boot) {
+    description_.set_firmware_uuid("hollow-" + name);
+    description_.set_boot_id(std::to_string(boot));
+    description_.add_lock_files("hollow");
+  }
+
+  cluster::Machine describe() const override { return description_; }
+  void lock(uint32_t /*lock_id*/) override {}
+  void unlock() override {}
+  size_t count_other_processes(uint32_t /*lock_id*/) const override { return 0; }
+
+ private:
+  cluster::Machine description_;
+};
+
 // One run of the host's agent, with the ports that die with it.
 class HollowHost::Run final : private host::Clock {
  public:
@@ -49,7 +68,7 @@ class HollowHost::Run final : private host::Clock {
                 .tuning = coarse_tuning(host.link_rate_),
                 .checkpoint_rate = {},
                 .provoke_acks = true},
-               host::Ports{*this, line_, host.hypervisor_, links_, host.witness_}) {
+               host::Ports{*this, line_, host.hypervisor_, links_, host.witness_, *host.machine_}) {
     agent_.start();
   }
 
@@ -100,7 +119,8 @@ HollowHost::HollowHost(Commons& commons, const Share::Host& plan, Cable& uplink,
                 // After the commands with which it stopped its VMs.
                 .on_superseded = [this] { lane_.soon([this] { kill_agent(); }); },
                 .controller_address = [this] { return run_->line().address(); }}),
-      hypervisor_(lane_, witness_, prompt_vms()) {
+      hypervisor_(lane_, witness_, prompt_vms()),
+      machine_(std::make_unique<Machine>(spec_.name(), commons.random())) {
   spec_.set_peer_address(commons.trunks.address());
   // Placement never moves a VM out of its pool, so no real VM is sent here, and no byte-free one to a real host.
   (*spec_.mutable_labels())["pool"] = "hollow";

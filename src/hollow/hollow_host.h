@@ -37,6 +37,7 @@ class HollowHost {
   void on_trunk_broken(const std::string& address, const std::string& why);
 
  private:
+  class Machine;
   class Run;
 
   void kill_agent();
@@ -55,6 +56,7 @@ class HollowHost {
   bool paused_ = false;
   Witness witness_;
   model::Hypervisor hypervisor_;
+  std::unique_ptr<Machine> machine_;
   std::unique_ptr<Run> run_;
 };
 

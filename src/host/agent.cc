@@ -34,7 +34,7 @@ Agent::Agent(Options options, Ports ports)
     : options_(std::move(options)),
       ports_(ports),
       facts_(facts_of(options_)),
-      session_(options_, ports_.controllers, *this),
+      session_(options_, ports_.controllers, *this, ports_.machine),
       scheduler_(options_.tuning, options_.instance, ports_.peers, ports_.hypervisor),
       turns_(options_.tuning.slack),
       links_(options_.tuning, ports_.peers, scheduler_) {}
@@ -74,6 +74,11 @@ void Agent::on_controller_message(const cluster::ControllerMessage& message) {
     case cluster::ControllerMessage::kWelcome:
       heartbeat_due_ = now();
       ports_.observer.on_note({}, "attached", "as run " + std::to_string(facts_.run.value));
+      break;
+    case cluster::ControllerMessage::kChallenge:
+      if (std::exchange(noted_obstacle_, session_.obstacle()) != session_.obstacle() && !noted_obstacle_.empty()) {
+        ports_.observer.on_note({}, "agent_refused", noted_obstacle_);
+      }
       break;
     case cluster::ControllerMessage::kHeartbeat: {
       const float weight = message.heartbeat().weight();

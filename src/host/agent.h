@@ -110,6 +110,7 @@ class Agent : private Controllers::Listener,
   Time woke_at_{};
   int vms_in_pause_ = 0;
   bool superseded_ = false;
+  std::string noted_obstacle_;
   // A controller has listed its records. Until then, a VM with no process and no record may yet be this host's.
   bool knows_its_vms_ = false;
 

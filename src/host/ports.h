@@ -40,6 +40,19 @@ class Controllers {
   virtual void send(cluster::HostMessage message) = 0;
 };
 
+// The machine that the agent runs on, and the kernel locks by which a host's processes show that they are alive.
+class Machine {
+ public:
+  virtual ~Machine() = default;
+  // Without a `lock_id`.
+  virtual cluster::Machine describe() const = 0;
+  // Takes the agent's lock in place of any that it holds. VMs that are launched from now on take theirs under this id.
+  virtual void lock(uint32_t lock_id) = 0;
+  virtual void unlock() = 0;
+  // How many processes hold a lock under this id, other than this agent and the VMs that it has adopted.
+  virtual size_t count_other_processes(uint32_t lock_id) const = 0;
+};
+
 enum class Role { kSource, kDestination };
 
 // Hears what the agent does, for logs, histories and test points. It has no say in any of it.
@@ -72,6 +85,7 @@ struct Ports {
   hypervisor::Hypervisor& hypervisor;
   transport::Peers& peers;
   Observer& observer;
+  Machine& machine;
 };
 
 }  // namespace baton::host

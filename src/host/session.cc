@@ -6,12 +6,21 @@
 #include "base/check.h"
 
 namespace baton::host {
+namespace {
 
-Session::Session(const Options& options, Controllers& controllers, Controllers::Listener& listener)
+// A challenge that was not met is tried again soon, since processes that were killed take a moment to exit.
+constexpr Duration kShortestAnswerDelay = 20ms;
+// Controllers forget a refused agent that has been silent for a few times this long.
+constexpr Duration kLongestAnswerDelay = 1s;
+
+}  // namespace
+
+Session::Session(const Options& options, Controllers& controllers, Controllers::Listener& listener, Machine& machine)
     : options_(options),
       controllers_(controllers),
       listener_(listener),
       jitter_(options.instance),
+      restart_check_(machine, static_cast<uint32_t>(options.instance)),
       in_turn_(options.controllers) {
   BATON_CHECK(!in_turn_.empty());
   std::ranges::rotate(in_turn_, in_turn_.begin() + static_cast<ptrdiff_t>(jitter_.number() % in_turn_.size()));
@@ -25,6 +34,7 @@ void Session::on_message(Time now, const cluster::ControllerMessage& message) {
     if (failures_ <= 1) due_ = now;
     return;
   }
+  if (message.has_challenge()) return on_challenge(now, message.challenge());
   if (message.has_welcome()) {
     const cluster::Welcome& welcome = message.welcome();
     state_ = State::kAttached;
@@ -42,6 +52,14 @@ void Session::on_message(Time now, const cluster::ControllerMessage& message) {
   if (attached()) due_ = now + silence_;
 }
 
+void Session::on_challenge(Time now, const cluster::Challenge& challenge) {
+  const bool repeated = challenge.revision() == challenge_.revision();
+  answer_delay_ = repeated ? std::clamp(2 * answer_delay_, kShortestAnswerDelay, kLongestAnswerDelay) : Duration{};
+  challenge_ = challenge;
+  state_ = State::kChallenged;
+  due_ = now + answer_delay_;
+}
+
 void Session::keep_pace(uint32_t heartbeat_ms, uint32_t silence_ms) {
   heartbeat_every_ = std::max<Duration>(from_ms(heartbeat_ms), 10ms);
   silence_ = std::max<Duration>(from_ms(silence_ms), scaled(heartbeat_every_, 1.25));
@@ -57,6 +75,10 @@ void Session::on_lost(Time now, Duration spread_already) {
 }
 
 Time Session::advance(Time now) {
+  if (now >= due_ && state_ == State::kChallenged) {
+    restart_check_.examine(challenge_);
+    send_hello(now);
+  }
   if (now >= due_ && state_ == State::kCalling && silences_left_ > 1) {
     --silences_left_;
     // A controller that lost power and came back has forgotten the call, and says so only when it is sent something.
@@ -77,18 +99,23 @@ Time Session::advance(Time now) {
 void Session::call(Time now) {
   const std::string address = preferred_.empty() ? in_turn_.front() : std::exchange(preferred_, {});
   std::ranges::stable_partition(in_turn_, [&](const std::string& other) { return other != address; });
+  controllers_.connect(address, listener_);
+  send_hello(now);
+}
+
+void Session::send_hello(Time now) {
   state_ = State::kCalling;
   // A host that has never been welcomed does not know how big a crowd it is calling with.
   silences_left_ = run_.value == 0 ? 1 << std::min(timeouts_, 3U) : 1;
   // Giving up on a controller that is working through a crowd would only add to the crowd.
   due_ = now + silence_ + spread_;
-  controllers_.connect(address, listener_);
 
   cluster::HostMessage message;
   cluster::Hello& hello = *message.mutable_hello();
   *hello.mutable_spec() = options_.spec;
   hello.set_run(run_.value);
   hello.set_instance(options_.instance);
+  if (run_.value == 0) restart_check_.add_evidence(hello);
   controllers_.send(std::move(message));
 }
 

@@ -4,12 +4,13 @@
 #include "base/jitter.h"
 #include "host/options.h"
 #include "host/ports.h"
+#include "host/restart_check.h"
 
 namespace baton::host {
 
 class Session {
  public:
-  Session(const Options& options, Controllers& controllers, Controllers::Listener& listener);
+  Session(const Options& options, Controllers& controllers, Controllers::Listener& listener, Machine& machine);
 
   // Sees every message first.
   void on_message(Time now, const cluster::ControllerMessage& message);
@@ -25,21 +26,28 @@ class Session {
 
   bool attached() const { return state_ == State::kAttached; }
   RunNumber run() const { return run_; }
+  // Why this agent may not take over from the host's last run; empty if nothing is known to stop it.
+  const std::string& obstacle() const { return restart_check_.obstacle(); }
   Duration heartbeat_every() const { return heartbeat_every_; }
 
  private:
-  enum class State { kWaiting, kCalling, kAttached };
+  enum class State { kWaiting, kCalling, kChallenged, kAttached };
 
   void keep_pace(uint32_t heartbeat_ms, uint32_t silence_ms);
   void call(Time now);
+  void on_challenge(Time now, const cluster::Challenge& challenge);
+  void send_hello(Time now);
 
   const Options& options_;
   Controllers& controllers_;
   Controllers::Listener& listener_;
   Jitter jitter_;
+  RestartCheck restart_check_;
+  cluster::Challenge challenge_;
+  Duration answer_delay_{};
 
   State state_ = State::kWaiting;
-  // When to call, or else to stop waiting for the controller.
+  // When to call, to answer a challenge, or else to stop waiting for the controller.
   Time due_{};
   // The one that it called longest ago is first. Calling a paused controller again would cost a whole call.
   std::vector<std::string> in_turn_;

@@ -4,5 +4,5 @@ baton_library(baton_vm_link
   USES baton_base baton_vm_messages Threads::Threads)
 
 baton_library(baton_process_hypervisor
-  SOURCES mapped_state.cc process_hypervisor.cc reservations.cc shared_dirty_log.cc vm_process.cc
-  USES baton_vm_link Boost::boost protobuf::libprotobuf)
+  SOURCES mapped_state.cc process_hypervisor.cc process_locks.cc reservations.cc shared_dirty_log.cc vm_process.cc
+  USES baton_vm_link Boost::boost xxhash protobuf::libprotobuf)

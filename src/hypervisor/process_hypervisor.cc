@@ -22,11 +22,18 @@ void remove_checkpoints(const CheckpointFiles& files) {
   ::unlink(files.partial.c_str());
 }
 
+const std::filesystem::path& made_private(const std::filesystem::path& folder) {
+  make_private_folder(folder);
+  return folder;
+}
+
 }  // namespace
 
 ProcessHypervisor::ProcessHypervisor(boost::asio::io_context& io, ProcessOptions options)
-    : io_(io), options_(std::move(options)), workers_(std::make_shared<Workers>()) {
-  make_private_folder(options_.run_dir);
+    : io_(io),
+      options_(std::move(options)),
+      locks_(made_private(options_.run_dir)),
+      workers_(std::make_shared<Workers>()) {
   make_private_folder(options_.data_dir);
   // The devices of a VM that was killed become this process's to reap, since a container may have no other that does.
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
@@ -55,7 +62,8 @@ void ProcessHypervisor::launch(const VmName& vm) {
   track(vm)->launch({.path = options_.vm_program,
                      .arguments = {"--vm", vm.value, "--host", options_.host.value, "--run-dir", options_.run_dir,
                                    "--data-dir", options_.data_dir, "--history", options_.history},
-                     .own_process_group = true});
+                     .own_process_group = true},
+                    [this, vm] { return locks_.lock_for(vm); });
 }
 
 std::shared_ptr<VmProcess> ProcessHypervisor::track(const VmName& vm) {
@@ -106,6 +114,13 @@ void ProcessHypervisor::forget_all_but(std::set<VmName> kept) {
       if (!kept.contains(vm)) remove_checkpoints(CheckpointFiles(data_dir, vm));
     }
   });
+}
+
+std::vector<VmName> ProcessHypervisor::vms() const {
+  std::vector<VmName> names;
+  names.reserve(processes_.size());
+  for (const auto& [name, process] : processes_) names.push_back(name);
+  return names;
 }
 
 DirtyLog& ProcessHypervisor::dirty_log(const VmName& vm) {

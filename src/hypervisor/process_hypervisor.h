@@ -7,6 +7,7 @@
 #include <unordered_map>
 
 #include "hypervisor/hypervisor.h"
+#include "hypervisor/process_locks.h"
 #include "hypervisor/reservations.h"
 #include "hypervisor/shared_state.h"
 
@@ -45,12 +46,17 @@ class ProcessHypervisor final : public Hypervisor {
   // Not null from `precopying` or `receiving` until that attempt is over. Any thread may drop the last reference.
   std::shared_ptr<SharedState> shared_state(const VmName& vm);
 
+  ProcessLocks& locks() { return locks_; }
+  // Those that were adopted or launched, and have not exited.
+  std::vector<VmName> vms() const;
+
  private:
   std::shared_ptr<VmProcess> track(const VmName& vm);
   void on_event(const VmName& vm, const vm::Event& event);
 
   boost::asio::io_context& io_;
   const ProcessOptions options_;
+  ProcessLocks locks_;
   std::shared_ptr<Workers> workers_;
   Listener* listener_ = nullptr;
   std::unordered_map<VmName, std::shared_ptr<VmProcess>> processes_;

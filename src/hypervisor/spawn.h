@@ -10,6 +10,7 @@
 namespace baton::hypervisor {
 
 // The descriptors that baton-vm starts with: its channel, its name's lock, and the socket that later agents dial.
+// Those of process_locks.h follow, and it must leave them open.
 inline constexpr int kChannelFd = 3;
 inline constexpr int kLockFd = 4;
 inline constexpr int kAgentListenerFd = 5;

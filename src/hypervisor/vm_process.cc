@@ -26,12 +26,14 @@ Descriptor open_pidfd(pid_t pid) {
 }
 
 // The lock is taken and the socket listens before the process exists, so a later agent never finds it half made.
-pid_t start_in(const RunFolder& folder, Program program, const Descriptor& socket) {
+pid_t start_in(const RunFolder& folder, Program program, const Descriptor& socket,
+               const std::vector<Descriptor>& process_locks) {
   make_private_folder(folder.path());
   const Descriptor lock = folder.try_lock();
   if (!lock) throw_system_error("cannot lock " + folder.path().string() + "; is the VM already on this host?");
   const Descriptor listener = folder.listen(kAgentSocket);
   program.descriptors = {socket.get(), lock.get(), listener.get()};
+  for (const Descriptor& process_lock : process_locks) program.descriptors.push_back(process_lock.get());
   return spawn(program);
 }
 
@@ -87,7 +89,7 @@ VmProcess::~VmProcess() {
   if (socket_.is_open()) socket_.release();
 }
 
-void VmProcess::launch(Program program) {
+void VmProcess::launch(Program program, std::function<std::vector<Descriptor>()> take_locks) {
   Descriptor theirs;
   try {
     auto ends = socket_pair();
@@ -98,9 +100,10 @@ void VmProcess::launch(Program program) {
     return delegate(
         workers_->launcher, [failure = std::move(failure)] { return failure; }, &VmProcess::on_launched);
   }
-  auto job = [folder = folder_, program = std::move(program), theirs = std::move(theirs)]() -> Launched {
+  auto job = [folder = folder_, program = std::move(program), theirs = std::move(theirs),
+              take_locks = std::move(take_locks)]() -> Launched {
     try {
-      return {.pid = start_in(folder, program, theirs)};
+      return {.pid = start_in(folder, program, theirs, take_locks())};
     } catch (const std::exception& error) {
       return {.error = error.what()};
     }

@@ -29,7 +29,8 @@ class VmProcess : public std::enable_shared_from_this<VmProcess> {
   ~VmProcess();
 
   // Call one of these, once.
-  void launch(Program program);
+  // The process inherits what `take_locks` returns. A worker calls that.
+  void launch(Program program, std::function<std::vector<Descriptor>()> take_locks);
   void adopt();
 
   void send(const vm::Command& command);

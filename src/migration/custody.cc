@@ -10,6 +10,9 @@ namespace {
 // A request that has had no effect is repeated this often: its outcome was unknown, or a view of it was lost.
 constexpr Duration kRequestAgain = 700ms;
 
+// After a failed start is recorded, a controller has this long to give the VM to another host before this one retries.
+constexpr Duration kTimeToReassign = 2s;
+
 bool same_request(const cluster::Change& one, const cluster::Change& other) {
   return one.kind() == other.kind() && one.attempt() == other.attempt() && one.epoch() == other.epoch();
 }
@@ -21,7 +24,9 @@ Custody::Custody(const HostFacts& host, bool adopted)
 
 void Custody::on_view(Time now, const cluster::RecordView& view) {
   if (view.revision() <= view_.revision()) return;
+  const bool new_epoch = view.record().epoch() != record().epoch();
   view_ = view;
+  if (new_epoch && is_down_after_failed_start(record())) no_start_before_ = now + kTimeToReassign;
   confirmed_ = false;
   if (!view.record().has_attempt()) return;
   // An age is never overstated, but a view may be slow, and controllers cannot count the time for which all were down.
@@ -96,6 +101,7 @@ void Custody::on_found(Time now, const vm::Standing& standing, Actions& actions)
 void Custody::on_vm_exit(Time now, Actions& actions) {
   if (process_ == Process::kSilent && !trouble_.empty()) {
     no_start_before_ = now + 250ms * (1 << std::min(failed_starts_++, 3U));
+    failed_epoch_ = newest_epoch_started_;
   }
   if (process_ != Process::kDying) actions.note("process_lost", trouble_);
   if (source_) source_->on_process_lost(actions);
@@ -125,6 +131,7 @@ Time Custody::advance(Time now, const Flow& flow, Actions& actions) {
   const bool had_attempt = source_ || destination_;
   Wish wish = reconcile(now, actions);
   if (!wish) wish = release(actions);
+  if (!wish) wish = report_start();
   if (!wish && wants_look_) wish = change(Change::LOOK, 0);
 
   // A destination runs before the record says so, and the journal would refuse it until then.

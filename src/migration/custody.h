@@ -71,6 +71,8 @@ class Custody {
   Wish with_process(Time now, Actions& actions);
   Wish as_owner(Time now, Actions& actions);
   Wish release(Actions& actions);
+  Wish report_start() const;
+  Wish report_failed_start() const;
   Time request(Time now, const Wish& wish, Actions& actions);
 
   void start(const cluster::ChangeReply& reply, Actions& actions);
@@ -84,7 +86,7 @@ class Custody {
   cluster::RecordView view_;
   // The latest migration that a view has shown an attempt of, and when it left the queue.
   std::string timed_migration_;
-  Time queue_left_at_{};
+  Time queue_left_at_ = kNever;
   // The view came from a write transaction. Otherwise, that it holds no record proves nothing.
   bool confirmed_ = false;
   bool wants_look_ = false;
@@ -102,6 +104,8 @@ class Custody {
   uint64_t newest_epoch_started_ = 0;
   Time no_start_before_{};
   uint32_t failed_starts_ = 0;
+  // The epoch of the last process that this agent started in vain.
+  uint64_t failed_epoch_ = 0;
   std::string trouble_;
 
   // The newest attempt that this agent has taken part in. It takes part in each only once.

@@ -9,6 +9,9 @@
 namespace baton::migration {
 namespace {
 
+// They take under a second together, so a passing shortage does not move a VM, and a broken host does not keep it long.
+constexpr uint32_t kStartsBeforeReport = 3;
+
 std::optional<cluster::Ending> reason_to_refuse(const HostFacts& host, const v1::VmSpec& spec) {
   for (const v1::DeviceGroup& group : spec.devices()) {
     if (group.count() == 0 || std::ranges::count(host.spec.device_models(), group.model()) > 0) continue;
@@ -39,12 +42,30 @@ Custody::Wish Custody::without_process(Time now, Actions& actions) {
     // Rules 3 and 6: the lost process may have given up, so this host may neither close the record nor trust it.
     if (record().has_attempt()) return change(Change::ASK, attempt.number());
     if (record().deleting()) return removable(record(), host_.name) ? Wish{change(Change::REMOVE, 0)} : std::nullopt;
+    if (Wish report = report_failed_start()) return report;
     if (now < no_start_before_) return std::nullopt;
     recovering_ = record().epoch();
   }
   Change recover = change(Change::RECOVER, 0);
   recover.set_epoch(*recovering_);
   return recover;
+}
+
+// The hypervisor has said that the process is gone, and this agent starts only one for each epoch.
+Custody::Wish Custody::report_failed_start() const {
+  const bool first_failure = record().start_failures().empty();
+  if (failed_epoch_ != record().epoch() || (first_failure && failed_starts_ < kStartsBeforeReport)) return std::nullopt;
+  Change report = change(Change::START_FAILED, 0);
+  report.set_epoch(failed_epoch_);
+  report.set_reason(trouble_);
+  return report;
+}
+
+Custody::Wish Custody::report_start() const {
+  if (!owns() || standing_.gave_up_to() != 0 || host_.run.is(record().running_run())) return std::nullopt;
+  Change report = change(Change::STARTED, 0);
+  report.set_epoch(standing_.epoch());
+  return report;
 }
 
 Custody::Wish Custody::receive(Actions& actions) {

@@ -66,6 +66,12 @@ void raise_epoch(VmRecord& record, const HostName& owner, RunNumber run) {
   record.set_owner(owner.value);
   record.set_epoch(record.epoch() + 1);
   record.set_epoch_run(run.value);
+  record.clear_running_run();
+}
+
+void note_running(VmRecord& record, RunNumber run) {
+  record.set_running_run(run.value);
+  record.clear_start_failures();
 }
 
 bool apply_to_attempt(VmRecord& record, const HostName& host, RunNumber run, const Change& change) {
@@ -86,6 +92,7 @@ bool apply_to_attempt(VmRecord& record, const HostName& host, RunNumber run, con
       if (!destination || record.attempt().state() == Attempt::OPEN) return false;
       end_attempt(record, {});
       raise_epoch(record, host, run);
+      note_running(record, run);
       return true;
     default:
       return false;
@@ -109,11 +116,38 @@ bool recover(VmRecord& record, const HostName& host, RunNumber run, const Change
   return true;
 }
 
+bool started(VmRecord& record, const HostName& host, RunNumber run, const Change& change) {
+  if (!host.is(record.owner()) || record.epoch() != change.epoch() || record.epoch_run() == 0) return false;
+  if (run.is(record.running_run())) return false;
+  note_running(record, run);
+  return true;
+}
+
+bool start_failed(VmRecord& record, const HostName& host, RunNumber run, const Change& change) {
+  if (!host.is(record.owner()) || !run.is(record.epoch_run()) || record.epoch() != change.epoch()) return false;
+  if (record.has_attempt() || record.running_run() != 0) return false;
+  const bool never_booted = record.epoch() == record.first_epoch() + 1;
+  raise_epoch(record, host, RunNumber{});
+  if (never_booted) record.set_first_epoch(record.epoch());
+
+  auto& failures = *record.mutable_start_failures();
+  const auto earlier = std::ranges::find(failures, host.value, &cluster::StartFailure::host);
+  if (earlier != failures.end()) failures.erase(earlier);
+  if (failures.size() == kMostStartFailures) failures.erase(failures.begin());
+  cluster::StartFailure& failure = *failures.Add();
+  failure.set_host(host.value);
+  failure.set_reason(change.reason());
+  failure.set_epoch(record.epoch());
+  return true;
+}
+
 }  // namespace
 
 bool apply_change(VmRecord& record, const HostName& host, RunNumber run, const Change& change) {
   if (change.kind() == Change::RELEASE) return release(record, host, change);
   if (change.kind() == Change::RECOVER) return recover(record, host, run, change);
+  if (change.kind() == Change::STARTED) return started(record, host, run, change);
+  if (change.kind() == Change::START_FAILED) return start_failed(record, host, run, change);
   return apply_to_attempt(record, host, run, change);
 }
 
@@ -134,6 +168,20 @@ bool has_leftover(const VmRecord& record, const HostName& host) {
 
 bool names_host(const VmRecord& record, const HostName& host) {
   return host.is(record.owner()) || host.is(record.attempt().destination()) || has_leftover(record, host);
+}
+
+const cluster::StartFailure* owners_start_failure(const VmRecord& record) {
+  const auto& failures = record.start_failures();
+  return !failures.empty() && failures.rbegin()->host() == record.owner() ? &*failures.rbegin() : nullptr;
+}
+
+bool is_down_after_failed_start(const VmRecord& record) {
+  const cluster::StartFailure* failure = owners_start_failure(record);
+  return failure && failure->epoch() == record.epoch();
+}
+
+std::string describe(const cluster::StartFailure& failure) {
+  return "host " + failure.host() + " could not start it: " + failure.reason();
 }
 
 bool open_attempt(VmRecord& record, Attempt attempt) {

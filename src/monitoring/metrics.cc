@@ -57,6 +57,8 @@ void Metrics::update(const control::Stats& stats) {
   set("baton_controller_clock_skew_seconds", "How far its wall clock is ahead of the planner's.",
       to_seconds(stats.wall_skew));
   set("baton_vms", "VMs in the fleet.", stats.vms);
+  set("baton_vms_unstartable", "VMs that failed to start, and have not run since.", stats.unstartable_vms);
+  set("baton_agents_refused", "Hosts whose name another agent asks for, without proof.", stats.refused_agents);
   set("baton_drains_running", "Drains that are neither paused nor over.", stats.running_drains);
   set("baton_drains_incomplete", "Drains that ended with VMs still on hosts that they cordon.",
       stats.incomplete_drains);

@@ -5,6 +5,8 @@
 
 #include <set>
 
+#include "tests/simulator/machine.h"
+
 namespace baton::host {
 namespace {
 
@@ -43,7 +45,8 @@ struct Abandoned {
 
   const Options options;
   Calls calls;
-  Session session{options, calls, calls};
+  simulator::Machine machine;
+  Session session{options, calls, calls, machine};
   Time now{1h};
 };
 

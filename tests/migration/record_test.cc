@@ -36,6 +36,25 @@ TEST_F(RecordTest, AnOversizedExplanationIsNotKeptButItsReasonIs) {
   EXPECT_LT(record.ByteSizeLong(), 1024);
 }
 
+TEST_F(RecordTest, AVmIsKnownToBeDownOnlyBetweenAFailedStartAndTheNextTry) {
+  withdraw_attempt(record, {});
+  ASSERT_TRUE(change("a", "kind: RECOVER epoch: 5"));
+  EXPECT_FALSE(change("b", "kind: START_FAILED epoch: 6"));
+  EXPECT_FALSE(change("a", "kind: START_FAILED epoch: 6", /*run=*/2));
+  EXPECT_TRUE(change("a", "kind: START_FAILED epoch: 6 reason: 'no memory'"));
+  EXPECT_TRUE(is_down_after_failed_start(record));
+  EXPECT_FALSE(recovered(record, HostName{"a"}, RunNumber{1}, parse<cluster::Change>("kind: RECOVER epoch: 5")));
+
+  ASSERT_TRUE(change("a", "kind: RECOVER epoch: 7"));
+  EXPECT_FALSE(change("a", "kind: START_FAILED epoch: 6"));
+  EXPECT_FALSE(is_down_after_failed_start(record));
+  EXPECT_EQ(owners_start_failure(record)->reason(), "no memory");
+
+  EXPECT_TRUE(change("a", "kind: STARTED epoch: 8"));
+  EXPECT_EQ(owners_start_failure(record), nullptr);
+  EXPECT_FALSE(change("a", "kind: START_FAILED epoch: 8"));
+}
+
 TEST_F(RecordTest, AControllerCannotWithdrawAnArmedAttempt) {
   change("a", "kind: ARM attempt: 3");
   EXPECT_FALSE(withdraw_attempt(record, {}));

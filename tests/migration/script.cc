@@ -41,6 +41,7 @@ Transcript Script::record_is(const std::string& fields) {
   auto view = parse<cluster::RecordView>(
       "record { last_attempt: 3 spec { memory_bytes: 4096 devices { count: 1 model: 'a1' } } " + fields + "}");
   view.set_revision(++revision_);
+  view.mutable_record()->set_running_run(facts_.run.value);
   custody_.on_view(now_, view);
   return advance();
 }

@@ -37,6 +37,8 @@ tests:
       - { series: 'baton_controller_clock_skew_seconds{instance="b"}', values: "-180x60" }
       - { series: baton_drains_incomplete, values: "1x60" }
       - { series: baton_handovers_in_doubt, values: "1x60" }
+      - { series: baton_agents_refused, values: "1x60" }
+      - { series: baton_vms_unstartable, values: "1x60" }
       - { series: baton_pauses_over_budget_total, values: "0x55 1x5" }
       - { series: baton_migrations_completed_total, values: "7x60" }
       - { series: 'baton_migrations_failed_total{reason="checksum"}', values: "0+1x60" }
@@ -58,6 +60,8 @@ tests:
           - { labels: '{alertname="BatonDrainStuck"}', value: 1 }
           - { labels: '{alertname="BatonClocksDisagree"}', value: 1 }
           - { labels: '{alertname="BatonDrainIncomplete"}', value: 1 }
+          - { labels: '{alertname="BatonAgentRefused"}', value: 1 }
+          - { labels: '{alertname="BatonVmsCannotStart"}', value: 1 }
           - { labels: '{alertname="BatonHostsUnreachable"}', value: 1 }
 
   - name: certificates near their end, where people's may be short on purpose

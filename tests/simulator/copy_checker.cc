@@ -6,6 +6,7 @@ namespace baton::simulator {
 void CopyChecker::on_run(const Place& place, const model::Snapshot& state, std::string_view from) {
   Vm& vm = vms_[place.vm];
   check_alone(place, vm);
+  vm.has_run_on.insert(place.host.value);
   const bool moved_intact = from != "migration" || state == vm.last_stop;
   const bool resumed_intact = from != "resume" || state == vm.copies.at(place.host).stopped_at;
   if (!moved_intact || !resumed_intact) {
@@ -62,6 +63,11 @@ void CopyChecker::on_confirmed(const Place& place, uint64_t sequence) {
 void CopyChecker::on_vm_record(const cluster::VmRecord& before, const cluster::VmRecord& after) {
   Vm& vm = vms_[VmName{after.name()}];
   if (before.has_attempt() && after.has_ending() && !after.ending().has_failure()) vm.confirmed_step = vm.arrival_step;
+  if (after.running_run() != before.running_run() && after.running_run() != 0 &&
+      !vm.has_run_on.contains(after.owner())) {
+    world_.log.violate("listing", "{} is recorded as running on {}, which never ran it", after.name(), after.owner());
+  }
+  if (before.epoch() != after.epoch() && after.running_run() == 0) vm.has_run_on.erase(after.owner());
   if (!before.name().empty()) return;
   // A new VM may have the name of one that was deleted.
   vm.confirmed = {};

@@ -44,6 +44,8 @@ class CopyChecker final : public Witness {
     // The step at which it last arrived anywhere; and at which it last arrived where the store says that it did.
     uint64_t arrival_step = 0;
     uint64_t confirmed_step = 0;
+    // The hosts that have run it since they last took a new epoch.
+    std::set<std::string> has_run_on;
   };
 
   void check_alone(const Place& place, const Vm& vm);

@@ -82,6 +82,7 @@ Undo empty_disk(const Target& at) {
 Undo destroy(const Target& at) {
   at.host.vms().wipe_disk();
   at.host.crash(/*power_lost=*/true);
+  at.host.replace_machine();
   return [at](const std::function<void()>& healed) {
     at.people.fence(at.host.name(), [at, healed] {
       const bool needed = &at.host == &at.world.hosts[0] || &at.host == &at.world.hosts[1];
@@ -199,6 +200,17 @@ Undo run_out_of_memory(const Target& at) {
   return counted(at.host.short_of_memory);
 }
 
+// The VM's process dies, on a host that can start no other.
+Undo fail_starts(const Target& at) {
+  at.host.kill_vm(at.vm);
+  return counted(at.host.broken);
+}
+
+Undo clone_host(const Target& at) {
+  at.host.start_clone();
+  return undone_by([at] { at.host.stop_clone(); });
+}
+
 Undo crash_controller(const Target& at) {
   at.controller.stop(/*power_lost=*/at.world.random.chance(0.5));
   return undone_by([at] { at.controller.start(); });
@@ -284,6 +296,8 @@ constexpr std::array kKinds = std::to_array<FaultKind>({
     {"corrupt", Hits::kHost, corrupt},
     {"garble_estimates", Hits::kHost, garble_estimates},
     {"run_out_of_memory", Hits::kHost, run_out_of_memory},
+    {"fail_starts", Hits::kHost, fail_starts},
+    {"clone_host", Hits::kNothing, clone_host},
     {"orphan_writes", Hits::kHostAndControlPlane, orphan_writes},
     {"crash_controller", Hits::kControlPlane, crash_controller},
     {"pause_controller", Hits::kControlPlane, pause_controller},

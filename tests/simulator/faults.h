@@ -21,7 +21,7 @@ struct Target {
 struct FaultKind {
   // It calls `healed` once the fault is over, which may take a while.
   using Undo = std::function<void(std::function<void()> healed)>;
-  // kNothing strikes a controller, and excuses nothing.
+  // kNothing excuses nothing.
   enum class Hits { kHost, kHostAndPeer, kControlPlane, kHostAndControlPlane, kNothing };
 
   const char* name;

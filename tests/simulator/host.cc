@@ -15,7 +15,7 @@ struct Host::Run final : host::Clock {
         peers(std::make_shared<PeerLinks>(PeerLinks::Surroundings{host.around_.network, host.around_.hosts,
                                                                   host.around_.log, host.node_, host.vms_,
                                                                   host.options_.spec.protocol()})),
-        agent(host.options_, {*this, controllers, host.vms_, *peers, observer}) {}
+        agent(host.options_, {*this, controllers, host.vms_, *peers, observer, host.machine_}) {}
 
   Time now() const override { return executor.now(); }
   void wake_at(Time time) override { alarm.set(time); }
@@ -37,6 +37,7 @@ Host::Host(Surroundings around, host::Options agent, model::Options vms, Rate li
       node_{.name = name_.value, .executor = agent_executor_, .rate = link},
       vms_(vm_executor_, *this, with_faults(std::move(vms))) {
   around_.hosts[node_.name].node = &node_;
+  machine_.install(name_.value);
 }
 
 Host::~Host() = default;
@@ -44,7 +45,9 @@ Host::~Host() = default;
 void Host::stop_agent() {
   ++stops_;
   if (!run_) return;
-  if (!absence_) absence_ = around_.faults.begin(name_);
+  if (!absence_ && !is_clone_) absence_ = around_.faults.begin(name_);
+  machine_.unlock();
+  stop_clone_if_nothing_holds_it_off();
   run_->controllers.disconnect();
   run_->peers->abandon();
   run_.reset();
@@ -58,6 +61,57 @@ void Host::crash(bool power_lost) {
   stop_agent();
   vms_.crash();
   striking_ = false;
+  running_vms_.clear();
+  stop_clone_if_nothing_holds_it_off();
+  if (power_lost) machine_.reboot();
+}
+
+void Host::replace_machine() {
+  stop_clone();
+  machine_.install(std::to_string(random_.bits()));
+}
+
+void Host::start_clone() {
+  if (!run_ || absence_ || (clone_ && clone_->stops_ == 0)) return;
+  if (!clone_) {
+    host::Options options = options_;
+    options.spec.set_name(name_.value + "-clone");
+    clone_ = std::make_unique<Host>(around_, options, model::Options{}, node_.rate, random_.bits());
+    clone_->options_.spec.set_name(name_.value);
+    clone_->is_clone_ = true;
+  }
+  Machine& machine = clone_->machine_ = {};
+  machine.install("clone");
+  switch (random_.below(5)) {
+    case 0:
+      machine.description.set_firmware_uuid(machine_.description.firmware_uuid());
+      break;
+    case 1:
+      machine.description.clear_firmware_uuid();
+      machine.description.clear_mac_addresses();
+      break;
+    case 2:
+      // A container that shares no file with the host's processes.
+      machine.description = machine_.description;
+      machine.description.set_lock_files(0, "container");
+      machine.count_others = [](uint32_t /*lock_id*/) { return size_t{0}; };
+      break;
+    case 3:
+      machine.description = machine_.description;
+      machine.count_others = [this](uint32_t id) { return running_vms_.size() + (machine_.agents_lock == id ? 1 : 0); };
+      break;
+    default:
+      break;
+  }
+  clone_->start_agent();
+}
+
+void Host::stop_clone() {
+  if (clone_ && clone_->stops_ == 0) clone_->stop_agent();
+}
+
+void Host::stop_clone_if_nothing_holds_it_off() {
+  if (clone_ && clone_->machine_.count_others && absence_ && running_vms_.empty()) stop_clone();
 }
 
 void Host::start_agent() {
@@ -102,7 +156,7 @@ model::Options Host::with_faults(model::Options options) {
   options.largest_device_window = options_.tuning.largest_device_window;
   options.agents_scheduler = &agent_executor_;
   options.distort = [this](const VmName&, vm::DeviceStatus& status) { garble(status); };
-  options.out_of_memory = [this](const VmName&) { return short_of_memory > 0 && random_.chance(0.7); };
+  options.out_of_memory = [this](const VmName&) { return broken > 0 || (short_of_memory > 0 && random_.chance(0.7)); };
   return options;
 }
 
@@ -126,6 +180,7 @@ void Host::garble(vm::DeviceStatus& status) {
 }
 
 void Host::on_run(const VmName& vm, const model::Snapshot& state, std::string_view from) {
+  running_vms_.insert(vm);
   around_.log.reach("run", from);
   around_.log.trace(name_.value, "{} RUNS from {} at step {}, input {}", vm.value, from, state.step, state.sequence);
   around_.witnesses.tell(&Witness::on_run, Place{name_, vm}, state, from);
@@ -137,6 +192,8 @@ void Host::on_stop(const VmName& vm, const model::Snapshot& state, AttemptNumber
 }
 
 void Host::on_exit(const VmName& vm) {
+  running_vms_.erase(vm);
+  stop_clone_if_nothing_holds_it_off();
   around_.log.trace(name_.value, "{} exits", vm.value);
   around_.witnesses.tell(&Witness::on_exit, Place{name_, vm}, striking_);
 }
@@ -194,6 +251,7 @@ void Host::on_attempt_over(const Subject& subject, const v1::Tally& /*tally*/) {
 
 void Host::on_note(const Subject& subject, std::string_view event, std::string_view detail) {
   if (event == "attached") end_absence();
+  if (event == "attached" && is_clone_) around_.log.violate("promise 2", "{} has replaced its original", name_.value);
   if (event == "protocol_error") around_.log.violate("misuse", "{} met a protocol error: {}", name_.value, detail);
   around_.log.reach("host", event);
   around_.log.trace(name_.value, "{} {} {}", attempt_label(subject.vm, subject.attempt), event, detail);

@@ -6,6 +6,7 @@
 #include "host/options.h"
 #include "tests/simulator/controller.h"
 #include "tests/simulator/fault_history.h"
+#include "tests/simulator/machine.h"
 #include "tests/simulator/peer_links.h"
 #include "tests/simulator/witness.h"
 
@@ -42,18 +43,27 @@ class Host final : private model::Observer, private host::Observer {
   void start_agent();
   // It has crashed and been fenced, and will never be started: that is no longer a fault.
   void retire();
+  // The next agent runs on other hardware.
+  void replace_machine();
+  // An operator's mistake: a second agent with this host's name and certificate, on another machine or on this one
+  // with another run directory. It is stopped before a fence, or the end of this host's processes, would let it in.
+  void start_clone();
+  void stop_clone();
   void kill_vm(const VmName& vm);
   void reset_connections();
   void corrupt_next_chunk(std::function<void()> when_done);
   // While these are above zero, devices garble their estimates, and new processes may find no memory.
   int garbling = 0;
   int short_of_memory = 0;
+  // While this is, no process starts.
+  int broken = 0;
 
  private:
   struct Run;
 
   model::Options with_faults(model::Options options);
   void end_absence();
+  void stop_clone_if_nothing_holds_it_off();
   void garble(vm::DeviceStatus& status);
 
   void on_run(const VmName& vm, const model::Snapshot& state, std::string_view from) override;
@@ -86,6 +96,10 @@ class Host final : private model::Observer, private host::Observer {
   std::optional<size_t> absence_;
   bool striking_ = false;
   std::set<std::pair<VmName, AttemptNumber>> attempts_;
+  Machine machine_;
+  std::set<VmName> running_vms_;
+  bool is_clone_ = false;
+  std::unique_ptr<Host> clone_;
   std::unique_ptr<Run> run_;
 };
 

@@ -3,6 +3,7 @@
 
 #include "control/keys.h"
 #include "hypervisor/shape.h"
+#include "migration/record.h"
 
 namespace baton::simulator {
 namespace {
@@ -90,6 +91,11 @@ void MigrationChecker::on_stop(const Place& place, const model::Snapshot& /*stat
 }
 
 void MigrationChecker::on_run(const Place& place, const model::Snapshot& /*state*/, std::string_view from) {
+  const auto record = world_.records.vms.find(place.vm.value);
+  if (record != world_.records.vms.end() && (from != "migration" && from != "resume")) {
+    const auto migration = migrations_.find(record->second.migration());
+    if (migration != migrations_.end()) migration->second.restarted_on = place.host;
+  }
   const auto pause = pauses_.extract(place.vm);
   if (!pause) return;
   check_pause(place.vm, pause.mapped());
@@ -130,7 +136,10 @@ void MigrationChecker::on_phase(const HostName& host, const Subject& subject, v1
   migration.timed_by_source_from = clock_handovers() == migration.handovers_at_start ? migration.started : world_.now();
 }
 
-void MigrationChecker::on_vm_record(const cluster::VmRecord& /*before*/, const cluster::VmRecord& after) {
+void MigrationChecker::on_vm_record(const cluster::VmRecord& before, const cluster::VmRecord& after) {
+  if (migration::is_down_after_failed_start(before) && before.owner() != after.owner() && !after.migration().empty()) {
+    migrations_[after.migration()].moved_while_down = true;
+  }
   note_who_is_cornered();
   if (!after.has_attempt()) return;
   const cluster::Attempt& recorded = after.attempt();
@@ -260,6 +269,9 @@ void MigrationChecker::check_finished(const v1::Migration& report, const Migrati
   if (!completed) {
     check_clean(report.name(), migration);
     return check_excused(report, migration);
+  }
+  if (migration.moved_while_down && migration.restarted_on.is(report.destination())) {
+    return world_.log.reach("checker", "moved by a restart");
   }
   const Attempt* last = migration.attempts.empty() ? nullptr : &attempts_.at({migration.vm, migration.attempts.back()});
   if (!last || !last->ran || !last->destination.is(report.destination())) {

@@ -51,6 +51,9 @@ class MigrationChecker final : public Witness {
     uint64_t handovers_at_start = 0;
     std::optional<Time> timed_by_source_from;
     bool retuned = false;
+    // Its VM had failed to start, and was given to another host; and where the VM last began a new process.
+    bool moved_while_down = false;
+    HostName restarted_on;
     Time lacked_a_slot_at{};
     // Cornered: a drain has taken its destination away, and no other host that it may go to has room.
     Time cornered_until{};

@@ -3,6 +3,7 @@
 
 #include "base/check.h"
 #include "control/keys.h"
+#include "migration/record.h"
 
 namespace baton::simulator {
 namespace {
@@ -25,7 +26,8 @@ std::string name_of_change(const cluster::VmRecord& before, const cluster::VmRec
   }
   if (attempt_state(before) != attempt_state(after)) return attempt_state(before) + " to " + attempt_state(after);
   if (before.name().empty() || before.epoch() == after.epoch()) return "";
-  return before.owner() == after.owner() ? "recovered" : "reassigned";
+  if (before.owner() == after.owner()) return after.epoch_run() == 0 ? "failed to start" : "recovered";
+  return migration::is_down_after_failed_start(before) ? "reassigned after a failed start" : "reassigned";
 }
 
 }  // namespace

@@ -83,10 +83,10 @@ void Storm::strike(Aim aim) {
   const FaultKind& kind = *world_.random.pick(kinds_);
   Controller& controller = world_.random.pick(world_.controllers);
   const std::vector<size_t> noted = note_fault(kind.hits, aim);
-  const std::string what =
-      kind.hits == FaultKind::Hits::kControlPlane || kind.hits == FaultKind::Hits::kNothing
-          ? fmt::format("{} {}", kind.name, controller.node().name)
-          : fmt::format("{} {} (peer {}, {})", kind.name, aim.host.value, aim.peer.value, aim.vm.value);
+  const std::string what = kind.hits == FaultKind::Hits::kControlPlane
+                               ? fmt::format("{} {}", kind.name, controller.node().name)
+                               : fmt::format("{} {} (peer {}, {}, {})", kind.name, aim.host.value, aim.peer.value,
+                                             aim.vm.value, controller.node().name);
   world_.log.trace("FAULT", "{}", what);
   world_.log.reach("fault", kind.name);
   world_.log.reach("aim", aim.moment);

@@ -16,13 +16,16 @@ HostMessage, ControllerMessage = generated("cluster").HostMessage, generated("cl
 
 
 class RogueHost(contextlib.AbstractContextManager):
-    def __init__(self, cluster, name):
+    def __init__(self, cluster, name, answers_challenges=True):
         self._outgoing, self._incoming = queue.Queue(), queue.Queue()
         self._channel = channel(cluster, cluster.dir / f"certs/host-{name}")
         attach = self._channel.stream_stream(ATTACH, HostMessage.SerializeToString, ControllerMessage.FromString)
         self.call = attach(iter(self._outgoing.get, None))
         spec = {"name": name, "rack": "rack-0", "peer_address": "127.0.0.1:1", "vm_slots": 64, "protocol": 2}
-        self.send(hello={"spec": spec, "instance": random.getrandbits(64)})
+        self._hello = {"spec": spec, "instance": random.getrandbits(64)}
+        if answers_challenges:
+            self._hello["machine"] = {"boot_id": "rogue"}
+        self.send(hello=self._hello)
         for work in (self._read, self._beat):
             threading.Thread(target=work, daemon=True).start()
         assert self.next("welcome"), self.call.details()
@@ -51,6 +54,9 @@ class RogueHost(contextlib.AbstractContextManager):
     def _read(self):
         with contextlib.suppress(grpc.RpcError):
             for message in self.call:
+                if message.HasField("challenge"):  # It claims to be on the same machine, and to have found nothing.
+                    asked = message.challenge
+                    self.send(hello=self._hello | {"machine": asked.machine, "answer": {"revision": asked.revision}})
                 self._incoming.put(message)
         self._incoming.put(None)
 

@@ -71,6 +71,9 @@ Flags::Flags(CLI::App& app) {
   app.add_option("--history", settings_.hypervisor.history, "Append events to this file, for a checker")
       ->type_name("FILE")
       ->group(kTesting);
+  app.add_option("--machine-root", settings_.machine_root, "Read the machine's identity from proc/ and sys/ in here")
+      ->type_name("DIR")
+      ->group(kTesting);
   app.add_option("--test-points", settings_.test_points, "Let a test hold the agent at the start of a phase")
       ->type_name("DIR")
       ->group(kTesting);

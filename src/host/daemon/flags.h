@@ -18,6 +18,8 @@ struct Settings {
   transport::TcpOptions peers;
   hypervisor::ProcessOptions hypervisor;
   std::filesystem::path test_points;
+  // Where proc/ and sys/ describe the machine.
+  std::filesystem::path machine_root = "/";
   std::string metrics;
   std::string log_level = "info";
 };

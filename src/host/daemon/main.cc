@@ -15,6 +15,7 @@
 #include "host/daemon/certificate_guard.h"
 #include "host/daemon/flags.h"
 #include "host/daemon/grpc_controllers.h"
+#include "host/daemon/linux_machine.h"
 #include "host/daemon/metrics.h"
 #include "host/daemon/recorder.h"
 #include "transport/tcp/tcp_peers.h"
@@ -37,7 +38,7 @@ Descriptor lock_run_dir(const std::filesystem::path& run_dir) {
   while (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
     if (Time::clock::now() > deadline) {
       throw std::runtime_error(
-          fmt::format("another agent is using {}; stop it, or give another --run-dir", run_dir.string()));
+          fmt::format("another agent is using {}; a host has one agent, so stop that one first", run_dir.string()));
     }
     std::this_thread::sleep_for(10ms);
   }
@@ -54,13 +55,14 @@ class Daemon {
         controllers_(io_, poller_, std::bind_front(&CertificateGuard::credentials, &guard_),
                      std::bind_front(&CertificateGuard::inspect, &guard_)),
         hypervisor_(io_, settings.hypervisor),
+        machine_(settings.machine_root, hypervisor_),
         peers_(io_, settings.peers, std::bind_front(&hypervisor::ProcessHypervisor::shared_state, &hypervisor_),
                std::bind_front(&Daemon::on_peer_refused, this)),
         recorder_(settings.peers.name, History{settings.hypervisor.history},
                   TestPoints{settings.test_points, settings.peers.name}, metrics_,
                   {.corrupt = std::bind_front(&transport::TcpPeers::corrupt_next_chunk, &peers_),
                    .on_superseded = [this] { stop(kFailed); }}),
-        agent_(settings.agent, Ports{clock_, controllers_, hypervisor_, peers_, recorder_}) {}
+        agent_(settings.agent, Ports{clock_, controllers_, hypervisor_, peers_, recorder_, machine_}) {}
 
   int run() {
     signals_.async_wait([this](boost::system::error_code, int signal) {
@@ -118,6 +120,7 @@ class Daemon {
   CertificateGuard guard_;
   GrpcControllers controllers_;
   hypervisor::ProcessHypervisor hypervisor_;
+  LinuxMachine machine_;
   transport::TcpPeers peers_;
   Recorder recorder_;
   Agent agent_;

@@ -78,7 +78,8 @@ void Recorder::on_attempt_over(const Subject& subject, const v1::Tally& tally) {
 }
 
 void Recorder::on_note(const Subject& subject, std::string_view event, std::string_view detail) {
-  log_about(subject, log::Level::kInfo, event, {{"detail", detail}});
+  const log::Level level = event == "agent_refused" ? log::Level::kWarning : log::Level::kInfo;
+  log_about(subject, level, event, {{"detail", detail}});
   metrics_.on_note(subject, event, detail);
 }
 

@@ -1,0 +1,71 @@
+// Reads the identifiers that a copy of the machine's disk does not carry.
+#include "host/daemon/linux_machine.h"
+
+#include <fstream>
+#include <set>
+
+#include "base/log.h"
+
+namespace baton::host {
+namespace {
+
+namespace fs = std::filesystem;
+
+// One match is enough, and each is kept in the host's record.
+constexpr int kMostMacAddresses = 8;
+
+// Empty if the file cannot be read.
+std::string first_word(const fs::path& path) {
+  std::string word;
+  std::ifstream(path) >> word;
+  return word;
+}
+
+std::string firmware_uuid(const fs::path& root) {
+  std::string uuid = first_word(root / "sys/class/dmi/id/product_uuid");
+  // Only root may read that, so the systemd unit passes a copy.
+  const char* credentials = ::secure_getenv("CREDENTIALS_DIRECTORY");
+  if (uuid.empty() && credentials) uuid = first_word(fs::path(credentials) / "product_uuid");
+  // Firmware that has none reports all zeros or all ones.
+  const auto only = [&](const char* digits) { return uuid.find_first_not_of(digits) == std::string::npos; };
+  return only("0-") || only("fF-") ? "" : uuid;
+}
+
+// Empty unless the address is the card's own. Software chooses that of a virtual function, and the USB interface
+// to a management controller often has the same one in every server.
+std::string permanent_address(const fs::path& interface) {
+  std::error_code ignored;
+  const fs::path device = interface / "device";
+  if (!exists(device, ignored) || exists(device / "physfn", ignored)) return {};
+  if (read_symlink(device / "subsystem", ignored).filename() == "usb") return {};
+  const bool unchanged = first_word(interface / "addr_assign_type") == "0";
+  return first_word(interface / (unchanged ? "address" : "bonding_slave/perm_hwaddr"));
+}
+
+std::set<std::string> mac_addresses(const fs::path& root) {
+  std::set<std::string> addresses;
+  std::error_code ignored;
+  for (const auto& interface : fs::directory_iterator(root / "sys/class/net", ignored)) {
+    std::string address = permanent_address(interface.path());
+    if (address.find_first_not_of("0:") != std::string::npos) addresses.insert(std::move(address));
+  }
+  return addresses;
+}
+
+}  // namespace
+
+LinuxMachine::LinuxMachine(const fs::path& root, hypervisor::ProcessHypervisor& hypervisor) : hypervisor_(hypervisor) {
+  const fs::path boot_id = root / "proc/sys/kernel/random/boot_id";
+  description_.set_boot_id(first_word(boot_id));
+  if (description_.boot_id().empty()) throw std::runtime_error("cannot read " + boot_id.string() + "; mount /proc");
+  description_.set_firmware_uuid(firmware_uuid(root));
+  for (const std::string& address : mac_addresses(root)) {
+    if (description_.mac_addresses_size() < kMostMacAddresses) description_.add_mac_addresses(address);
+  }
+  for (const std::string& file : hypervisor.locks().file_ids()) description_.add_lock_files(file);
+  if (description_.firmware_uuid().empty() && description_.mac_addresses().empty()) {
+    log::warning("no firmware UUID or network card identifies this machine, so after a reboot it must be fenced");
+  }
+}
+
+}  // namespace baton::host

@@ -1,0 +1,26 @@
+// The Machine of a real host: what Linux says of the hardware and of this boot, and the locks of the host's processes.
+#pragma once
+
+#include "host/ports.h"
+#include "hypervisor/process_hypervisor.h"
+
+namespace baton::host {
+
+class LinuxMachine final : public Machine {
+ public:
+  // Reads proc/ and sys/ under `root`. Throws std::runtime_error if there is no boot id.
+  LinuxMachine(const std::filesystem::path& root, hypervisor::ProcessHypervisor& hypervisor);
+
+  cluster::Machine describe() const override { return description_; }
+  void lock(uint32_t lock_id) override { hypervisor_.locks().lock_as_agent(lock_id); }
+  void unlock() override { hypervisor_.locks().unlock(); }
+  size_t count_other_processes(uint32_t lock_id) const override {
+    return hypervisor_.locks().count_others(lock_id, hypervisor_.vms());
+  }
+
+ private:
+  hypervisor::ProcessHypervisor& hypervisor_;
+  cluster::Machine description_;
+};
+
+}  // namespace baton::host

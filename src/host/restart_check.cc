@@ -1,0 +1,97 @@
+// Compares this machine with that of the host's last run, and words what stands in the way.
+#include "host/restart_check.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace baton::host {
+namespace {
+
+using Strings = google::protobuf::RepeatedPtrField<std::string>;
+
+Strings in_both(const Strings& ours, const Strings& theirs) {
+  Strings common;
+  for (const std::string& each : ours) {
+    if (std::ranges::count(theirs, each) > 0) *common.Add() = each;
+  }
+  return common;
+}
+
+enum class Hardware { kSame, kDifferent, kUnknown };
+
+// Some vendors give every board the same UUID, so a difference in either identifier outweighs a match in the other.
+Hardware compare_hardware(const cluster::Machine& here, const cluster::Machine& earlier) {
+  const bool have_uuids = !here.firmware_uuid().empty() && !earlier.firmware_uuid().empty();
+  const bool have_macs = !here.mac_addresses().empty() && !earlier.mac_addresses().empty();
+  if (have_uuids && here.firmware_uuid() != earlier.firmware_uuid()) return Hardware::kDifferent;
+  if (have_macs && in_both(here.mac_addresses(), earlier.mac_addresses()).empty()) return Hardware::kDifferent;
+  return have_uuids || have_macs ? Hardware::kSame : Hardware::kUnknown;
+}
+
+std::string ask_for_a_fence(const cluster::Challenge& challenge, std::string_view why) {
+  return fmt::format(
+      "{0}, so the VMs of run {1} may be running. If this is a clone, give it a name and a certificate of its own. If "
+      "run {1} is powered off, fence it with `baton host fence --run {1}`",
+      why, challenge.run());
+}
+
+}  // namespace
+
+RestartCheck::RestartCheck(Machine& machine, uint32_t lock_id) : machine_(machine), here_(machine.describe()) {
+  here_.set_lock_id(lock_id);
+  machine_.lock(lock_id);
+}
+
+void RestartCheck::examine(const cluster::Challenge& challenge) {
+  // An answer that was sent may yet register this agent, so its lock must stay until the host's record has changed.
+  if (answer_.revision() == challenge.revision() && obstacle().empty()) return;
+  machine_.unlock();
+  const uint32_t lock_id = challenge.has_machine() ? challenge.machine().lock_id() : here_.lock_id();
+  here_ = machine_.describe();
+  here_.set_lock_id(lock_id);
+  answer_.set_revision(challenge.revision());
+  answer_.set_obstacle(find_obstacle(challenge));
+}
+
+std::string RestartCheck::find_obstacle(const cluster::Challenge& challenge) {
+  const cluster::Machine& earlier = challenge.machine();
+  const Hardware hardware = compare_hardware(here_, earlier);
+  const bool same_kernel = hardware != Hardware::kDifferent && here_.boot_id() == earlier.boot_id();
+  // Adopted VMs hold locks only on the earlier files, and new ones only on ours.
+  const Strings common_files = same_kernel ? in_both(here_.lock_files(), earlier.lock_files()) : Strings{};
+  if (!common_files.empty()) *here_.mutable_lock_files() = common_files;
+
+  // A run of an older version left nothing to check.
+  if (challenge.fenced() || !challenge.has_machine() || (!same_kernel && hardware == Hardware::kSame)) {
+    machine_.lock(here_.lock_id());
+    return {};
+  }
+  if (!common_files.empty()) return take_locks(challenge);
+  if (same_kernel) return ask_for_a_fence(challenge, "it is in a container that cannot see the last run's locks");
+  if (hardware == Hardware::kDifferent) return ask_for_a_fence(challenge, "it is on another machine");
+  return ask_for_a_fence(challenge, "neither a firmware UUID nor a network card shows that it is on the same machine");
+}
+
+std::string RestartCheck::take_locks(const cluster::Challenge& challenge) {
+  // The first look keeps an agent that is bound to fail from getting in another's way. The second catches one that
+  // took its lock at the same time.
+  size_t others = machine_.count_other_processes(here_.lock_id());
+  if (others == 0) {
+    machine_.lock(here_.lock_id());
+    others = machine_.count_other_processes(here_.lock_id());
+  }
+  if (others == 0) return {};
+  machine_.unlock();
+  return fmt::format(
+      "this machine still has processes of run {} that its --run-dir does not lead to ({} of them). Stop this agent if "
+      "the host has another. If not, give it the --run-dir that they were started with, or end them",
+      challenge.run(), others);
+}
+
+void RestartCheck::add_evidence(cluster::Hello& hello) const {
+  *hello.mutable_machine() = here_;
+  *hello.mutable_answer() = answer_;
+}
+
+}  // namespace baton::host

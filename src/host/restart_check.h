@@ -1,0 +1,35 @@
+// Decides whether a new agent may take over from its host's last run.
+//
+// An agent takes a VM that it did not adopt to be dead: it starts the VM again, and settles its handover. So it must
+// first know that each process of the last run has ended or is adopted. Any of these shows that:
+//   - an operator has fenced the run;
+//   - the hardware is the same, and the kernel has booted again;
+//   - the kernel is the same, and nothing else holds the locks that those processes took.
+#pragma once
+
+#include "host/ports.h"
+
+namespace baton::host {
+
+class RestartCheck {
+ public:
+  // `lock_id` is used only if this turns out to be the host's first agent.
+  RestartCheck(Machine& machine, uint32_t lock_id);
+
+  // Looks at the machine afresh, unless it has already met this challenge.
+  void examine(const cluster::Challenge& challenge);
+  void add_evidence(cluster::Hello& hello) const;
+  // Empty unless the latest challenge could not be met.
+  const std::string& obstacle() const { return answer_.obstacle(); }
+
+ private:
+  std::string find_obstacle(const cluster::Challenge& challenge);
+  std::string take_locks(const cluster::Challenge& challenge);
+
+  Machine& machine_;
+  // As the host's record is to hold it.
+  cluster::Machine here_;
+  cluster::ChallengeAnswer answer_;
+};
+
+}  // namespace baton::host

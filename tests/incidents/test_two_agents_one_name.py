@@ -1,0 +1,194 @@
+"""An agent takes over a host only once the processes of the host's last run are known to be gone."""
+
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+import urllib.request
+
+import pytest
+from support.cluster import PATIENCE_S, SMALL, eventually
+from support.rogue_host import RogueHost
+
+
+def describe_machine(root, boot, uuid=None, mac=None):
+    """Writes what the kernel would say of a machine, for --machine-root."""
+    files = {"proc/sys/kernel/random/boot_id": boot}
+    if uuid:
+        files["sys/class/dmi/id/product_uuid"] = uuid
+    if mac:
+        files |= {f"sys/class/net/eth0/{name}": text for name, text in (("address", mac), ("addr_assign_type", "0"))}
+        files["sys/class/net/eth0/device/vendor"] = "0x8086"
+    shutil.rmtree(root, ignore_errors=True)
+    for name, text in files.items():
+        (root / name).parent.mkdir(parents=True, exist_ok=True)
+        (root / name).write_text(text + "\n")
+    return root
+
+
+def move_to_machine(cluster, **identifiers):
+    """Host-0, which must have no VM yet, is replaced by a machine with these identifiers."""
+    root = describe_machine(cluster.dir / "machine", **identifiers)
+    cluster.crash("host-0")
+    cluster.run("host", "fence", "host-0", "--powered-off")
+    cluster.start("host-0", "--machine-root", str(root))
+    eventually(lambda: host(cluster)["state"] == "UP", "host-0 to rejoin")
+    return root
+
+
+def create_db(cluster):
+    cluster.run("vm", "create", "db", "--on", "host-0", *SMALL)
+    cluster.run("vm", "write", "db", 1, 111)
+
+
+def db_remembers(cluster):
+    return cluster.run("vm", "read", "db", 1, "--timeout", "2m").stdout == "111\n"
+
+
+def host(cluster):
+    return cluster.json("host", "show", "host-0")
+
+
+def refusal(cluster, words):
+    return eventually(lambda: words in (why := host(cluster).get("refused_agent", "")) and why, f"'{words}'")
+
+
+def wipe(*directories):
+    for directory in directories:
+        shutil.rmtree(directory)
+        directory.mkdir()
+
+
+@contextlib.contextmanager
+def agent(cluster, name, flags=None, prefix=()):
+    """Runs host-0's command, with other values for some flags. Its processes count as those of `name`."""
+    command = cluster.program("host-0")["command"]
+    for flag, value in (flags or {}).items():
+        if flag in command:
+            command[command.index(flag) + 1] = value
+        else:
+            command += [flag, value]
+    (cluster.dir / name).mkdir(exist_ok=True)
+    with open(cluster.dir / name / "log", "a") as log:
+        process = subprocess.Popen([*prefix, *command], cwd=cluster.dir / name, stdout=log, stderr=log)
+    try:
+        yield
+    finally:
+        cluster.crash(name)
+        process.wait()
+
+
+def clone(cluster, machine=None):
+    """With host-0's name and certificate, and a copy of its disk."""
+    shutil.copytree(cluster.dir / "host-0/data", cluster.dir / "clone/data")
+    flags = {"--run-dir": cluster.dir / "clone/run", "--data-dir": cluster.dir / "clone/data"}
+    flags |= {
+        flag: cluster.flag("host-0", flag).replace("127.0.0.1", "127.0.0.2") for flag in ("--listen", "--metrics")
+    }
+    if machine:
+        flags["--machine-root"] = describe_machine(cluster.dir / "other-machine", **machine)
+    return agent(cluster, "clone", flags)
+
+
+def test_a_second_agent_on_the_machine_starts_nothing_and_is_reported(cluster):
+    create_db(cluster)
+    run, processes = host(cluster)["run"], cluster.vm_processes()
+    with clone(cluster):
+        eventually(lambda: cluster.vm_processes("clone") or host(cluster).get("refused_agent"), "the clone to call")
+        assert cluster.vm_processes() == processes
+        assert "127.0.0.2" in refusal(cluster, "--run-dir")
+        assert "up,agent_refused" in cluster.run("host", "list").stdout
+        eventually(lambda: "agent_refused" in (cluster.dir / "clone/log").read_text(), "the clone to say why")
+        page = f"http://{cluster.flag('controller-0', '--metrics')}/metrics"
+        eventually(lambda: b"baton_agents_refused 1" in urllib.request.urlopen(page, timeout=PATIENCE_S).read(), "it")
+        cluster.run("vm", "write", "db", 2, 222)
+        assert host(cluster)["run"] == run
+
+        # The VM outlives its agent, and goes on keeping the clone out but not the agent's successor.
+        cluster.kill("host-0")
+        eventually(lambda: host(cluster)["state"] == "UNREACHABLE", "the agent to be missed")
+        assert host(cluster)["run"] == run
+        cluster.run("up")
+        cluster.run("vm", "write", "db", 3, 333)
+        assert cluster.vm_processes() == processes
+    eventually(lambda: not host(cluster)["refused_agent"], "the report to lapse")
+
+
+@pytest.mark.parametrize(
+    "machine",
+    [{"uuid": "b", "mac": "00:1b"}, {"uuid": "a", "mac": "00:1b"}, {}],
+    ids=["another machine", "a board with the same UUID", "no identifiers"],
+)
+def test_another_machine_takes_over_only_after_a_fence(start_cluster, machine):
+    cluster = start_cluster("--hosts", "1")
+    move_to_machine(cluster, boot="1", uuid="a", mac="00:1a")
+    create_db(cluster)
+    run = host(cluster)["run"]
+    with clone(cluster, machine | {"boot": "2"}):
+        refusal(cluster, f"baton host fence --run {run}")
+        cluster.crash("host-0")
+        eventually(lambda: host(cluster)["state"] == "UNREACHABLE", "the host to be missed")
+        assert not cluster.vm_processes() and host(cluster)["run"] == run
+
+        cluster.run("host", "fence", "host-0", "--powered-off", "--run", run)
+        eventually(lambda: cluster.json("vm", "show", "db")["state"] == "RUNNING", "the VM to resume")
+        assert cluster.vm_processes() == cluster.vm_processes("clone") != set()
+
+
+def test_an_exact_copy_of_a_machine_does_not_displace_an_agent_that_is_connected(cluster):
+    move_to_machine(cluster, boot="1", uuid="a")
+    create_db(cluster)
+    with clone(cluster, {"boot": "2", "uuid": "a"}):
+        refusal(cluster, "still connected")
+        assert not cluster.vm_processes("clone")
+
+
+@pytest.mark.parametrize("identifiers", [{"uuid": "a"}, {"mac": "00:1a"}], ids=["firmware UUID", "network card"])
+def test_a_reboot_with_an_empty_disk_recovers_unattended(cluster, identifiers):
+    root = move_to_machine(cluster, boot="1", **identifiers)
+    create_db(cluster)
+    cluster.crash("host-0")
+    wipe(cluster.dir / "host-0/run", cluster.dir / "host-0/data")
+    describe_machine(root, boot="2", **identifiers)
+    cluster.run("up")
+    assert db_remembers(cluster) and cluster.host_of("db") == "host-0"
+
+
+def test_a_vm_that_has_lost_its_run_directory_is_not_started_again_until_it_ends(cluster):
+    create_db(cluster)
+    [process] = cluster.vm_processes()
+    cluster.restart("host-0")  # So that an agent before the last one started the VM.
+    cluster.kill("host-0")
+    wipe(cluster.dir / "host-0/run")
+    with agent(cluster, "host-0"):
+        eventually(lambda: len(cluster.vm_processes()) > 1 or host(cluster).get("refused_agent"), "the agent to call")
+        eventually(lambda: cluster.json("vm", "show", "db")["state"] == "UNKNOWN", "the VM to be in doubt", 30)
+        assert cluster.vm_processes() == {process}
+
+        os.kill(process, signal.SIGKILL)
+        assert db_remembers(cluster)
+
+
+def test_an_agent_that_brings_no_evidence_can_read_a_record_and_not_change_it(cluster):
+    create_db(cluster)
+    run = host(cluster)["run"]
+    with RogueHost(cluster, "host-0", answers_challenges=False) as old_agent:
+        before = old_agent.change("db")
+        assert before.owner == "host-0"
+        assert old_agent.change("db", kind="RECOVER", epoch=before.epoch) == before
+        refusal(cluster, "older version")
+        cluster.run("vm", "write", "db", 2, 222)
+        assert host(cluster)["run"] == run
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="namespaces need root")
+@pytest.mark.parametrize("namespaces", [("--mount", "--pid", "--mount-proc", "--ipc"), ("--map-root-user",)])
+def test_an_agent_in_a_container_sees_the_machines_vms_and_their_end(cluster, namespaces):
+    create_db(cluster)
+    cluster.kill("host-0")
+    with agent(cluster, "container", {"--run-dir": cluster.dir / "container/run"}, ("unshare", "--fork", *namespaces)):
+        refusal(cluster, "--run-dir")
+        assert not cluster.vm_processes("container")
+        cluster.crash("host-0")
+        eventually(lambda: cluster.vm_processes("container"), "the VM to resume")
