@@ -183,10 +183,6 @@ void MigrationChecker::on_migration(const v1::Migration& before, const v1::Migra
   }
 }
 
-void MigrationChecker::on_drain(const cluster::DrainRecord& /*before*/, const cluster::DrainRecord& /*after*/) {
-  note_who_is_cornered();
-}
-
 void MigrationChecker::note_who_is_cornered() {
   for (const std::string& name : unfinished_)
     note_if_cornered(world_.records.migrations.at(name), migrations_.at(name));

@@ -32,7 +32,7 @@ class MigrationChecker final : public Witness {
   void on_phase(const HostName& host, const Subject& subject, v1::Phase phase) override;
   void on_vm_record(const cluster::VmRecord& before, const cluster::VmRecord& after) override;
   void on_migration(const v1::Migration& before, const v1::Migration& after) override;
-  void on_drain(const cluster::DrainRecord& before, const cluster::DrainRecord& after) override;
+  void on_cordons_changed() override { note_who_is_cornered(); }
 
  private:
   struct Attempt {
@@ -55,7 +55,7 @@ class MigrationChecker final : public Witness {
     bool moved_while_down = false;
     HostName restarted_on;
     Time lacked_a_slot_at{};
-    // Cornered: a drain has taken its destination away, and no other host that it may go to has room.
+    // Cornered: its destination has been cordoned, and no other host that it may go to has room.
     Time cornered_until{};
     bool ended_cornered = false;
     std::vector<AttemptNumber> attempts;

@@ -68,6 +68,7 @@ void Records::on_write(std::string_view key, const store::Entry* entry) {
     receipts[name] = decode<cluster::Receipt>(*entry);
   } else if (key.starts_with(control::keys::kCordon)) {
     on_cordon(name, entry);
+    witnesses_.tell(&Witness::on_cordons_changed);
   } else if (entry && key.starts_with(control::keys::kDrain)) {
     const auto before = std::exchange(drains[name], decode<cluster::DrainRecord>(*entry));
     on_drain(before, drains[name]);

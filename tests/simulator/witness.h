@@ -43,6 +43,7 @@ class Witness {
   virtual void on_vm_record(const cluster::VmRecord& /*before*/, const cluster::VmRecord& /*after*/) {}
   virtual void on_migration(const v1::Migration& /*before*/, const v1::Migration& /*after*/) {}
   virtual void on_drain(const cluster::DrainRecord& /*before*/, const cluster::DrainRecord& /*after*/) {}
+  virtual void on_cordons_changed() {}
 
   // A client has been shown a host.
   virtual void on_host_shown(const v1::Host& /*host*/) {}
