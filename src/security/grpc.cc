@@ -51,6 +51,12 @@ std::shared_ptr<tls::CertificateProviderInterface> watch(const std::filesystem::
                                                                directory / kAuthorityFile, kRefreshSeconds);
 }
 
+std::string_view only_property(const grpc::AuthContext* context, const char* name) {
+  if (context == nullptr) return {};
+  const std::vector<grpc::string_ref> found = context->FindPropertyValues(name);
+  return found.size() == 1 ? std::string_view{found[0].data(), found[0].size()} : std::string_view{};
+}
+
 }  // namespace
 
 std::shared_ptr<grpc::ServerCredentials> server_credentials(const std::filesystem::path& directory) {
@@ -91,9 +97,11 @@ std::shared_ptr<grpc::Channel> connect(const std::string& address, const std::st
 }
 
 std::string_view certificate_of(const grpc::AuthContext* context) {
-  if (context == nullptr) return {};
-  const std::vector<grpc::string_ref> found = context->FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME);
-  return found.size() == 1 ? std::string_view{found[0].data(), found[0].size()} : std::string_view{};
+  return only_property(context, GRPC_X509_PEM_CERT_PROPERTY_NAME);
+}
+
+std::string_view chain_of(const grpc::AuthContext* context) {
+  return only_property(context, GRPC_X509_PEM_CERT_CHAIN_PROPERTY_NAME);
 }
 
 std::optional<Identity> identity_of(const grpc::AuthContext* context) {

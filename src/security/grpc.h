@@ -33,6 +33,8 @@ std::shared_ptr<grpc::Channel> connect(const std::string& address, const std::st
 
 // The other end's certificate, as PEM, for as long as `context` lives. Empty without TLS.
 std::string_view certificate_of(const grpc::AuthContext* context);
+// For a client: the server's certificate and those that it sent with it.
+std::string_view chain_of(const grpc::AuthContext* context);
 
 // Nothing if the connection has no TLS, or the certificate names no role.
 std::optional<Identity> identity_of(const grpc::AuthContext* context);

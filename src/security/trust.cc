@@ -9,6 +9,7 @@
 
 #include <algorithm>
 
+#include "security/files.h"
 #include "security/pem.h"
 
 namespace baton::security {
@@ -61,6 +62,20 @@ std::optional<CertificateSummary> summarize(const std::string& pem) {
   const std::optional<Identity> identity = identity_of(certificate.get());
   if (!identity) return std::nullopt;
   return CertificateSummary{*identity, serial_of(certificate.get()), expiry_of(certificate.get())};
+}
+
+std::optional<WallTime> chain_expiry(const std::string& pem) try {
+  WallTime first = WallTime::max();
+  for (const Certificate& each : parse_certificates(pem)) first = std::min(first, expiry_of(each.get()));
+  return first;
+} catch (const std::runtime_error&) {
+  return std::nullopt;
+}
+
+std::optional<WallTime> file_expiry(const std::filesystem::path& path) try {
+  return chain_expiry(read_file(path));
+} catch (const std::runtime_error&) {
+  return std::nullopt;
 }
 
 std::array<std::string, 2> revocation_names(const CertificateSummary& certificate) {

@@ -26,6 +26,12 @@ struct CertificateSummary {
 // Nothing unless it is a certificate with a role. It verifies nothing.
 std::optional<CertificateSummary> summarize(const std::string& pem);
 
+// Of the certificate that expires first. Nothing unless the text holds one or more.
+std::optional<WallTime> chain_expiry(const std::string& pem);
+
+// The same for a file, or nothing if it cannot be read.
+std::optional<WallTime> file_expiry(const std::filesystem::path& path);
+
 // The two revocations that would cover it: "ROLE:NAME", and "ROLE:NAME:SERIAL".
 std::array<std::string, 2> revocation_names(const CertificateSummary& certificate);
 

@@ -62,6 +62,7 @@ class EtcdStore::Client : public std::enable_shared_from_this<Client> {
   void follow(std::string prefix, Follower& follower) { mirror_.follow(std::move(prefix), follower); }
 
   Calls& calls() { return calls_; }
+  Router& router() { return router_; }
 
   void on_tick() {
     const Time now = std::chrono::steady_clock::now();
@@ -125,6 +126,10 @@ void EtcdStore::commit(Transaction transaction, std::function<void(Outcome)> don
 
 void EtcdStore::follow(std::string prefix, Follower& follower) {
   client_->follow(std::move(prefix), follower);
+}
+
+std::optional<std::chrono::system_clock::time_point> EtcdStore::certificate_expiry() {
+  return client_->router().certificate_expiry();
 }
 
 Calls& EtcdStore::calls() {

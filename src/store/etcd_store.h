@@ -46,6 +46,8 @@ class EtcdStore final : public Store {
 
   // For the process's other gRPC calls, which then need no second thread that polls.
   Calls& calls();
+  // See Router::certificate_expiry.
+  std::optional<std::chrono::system_clock::time_point> certificate_expiry();
 
  private:
   class Client;

@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "security/grpc.h"
+#include "security/trust.h"
 #include "store/quota.h"
 
 namespace baton::store {
@@ -13,6 +14,10 @@ namespace {
 constexpr Duration kProbeTimeout = 1500ms;
 // Longer than an election. Followers that still name a leader after this can reach it, though we cannot.
 constexpr Duration kDetourAfter = 1s;
+
+// Each costs a handshake.
+constexpr Duration kCheckCertificateEvery = 1min;
+constexpr Duration kCheckCertificateTimeout = 10s;
 
 bool timed_out(const grpc::Status& status) {
   return status.error_code() == grpc::StatusCode::DEADLINE_EXCEEDED;
@@ -56,6 +61,28 @@ void Router::probe(Member& member, const std::shared_ptr<Connection>& connection
                  if (connection == member.spare) on_spare_status(member, status);
                  if (connection == member.connection) on_status(member, status, response);
                });
+}
+
+std::optional<std::chrono::system_clock::time_point> Router::certificate_expiry() {
+  std::optional<std::chrono::system_clock::time_point> first;
+  for (Member& member : members_) {
+    if (member.id != 0 && Time::clock::now() >= member.check_certificate_at) check_certificate(member);
+    if (member.certificate_expiry && (!first || member.certificate_expiry < first)) first = member.certificate_expiry;
+  }
+  return first;
+}
+
+// On a new connection, since the one in use may be older than the member's certificate.
+void Router::check_certificate(Member& member) {
+  member.check_certificate_at = Time::clock::now() + kCheckCertificateEvery;
+  const auto connection = connect(member.address);
+  const auto call = std::make_shared<Calls::Handle>();
+  *call = calls_.unary(*connection->maintenance, &etcdserverpb::Maintenance::Stub::AsyncStatus, {},
+                       kCheckCertificateTimeout, [&member, connection, call](const grpc::Status& status, auto&) {
+                         if (!status.ok()) return;
+                         const std::string chain{security::chain_of((*call)->auth_context().get())};
+                         member.certificate_expiry = security::chain_expiry(chain);
+                       });
 }
 
 // TCP backs off while a connection is silent, so a new one notices sooner that the member is back. But the silence

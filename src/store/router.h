@@ -41,6 +41,9 @@ class Router {
   // Another member that knows the same leader, or null. It too needs a route.
   etcdserverpb::KV::Stub* idle_kv();
 
+  // When the first of the members' certificates expires, as far as is known. Each call may start to look again.
+  std::optional<std::chrono::system_clock::time_point> certificate_expiry();
+
   // The highest that any member has shown.
   Revision revision() const { return revision_; }
   // Whether etcd refuses puts, because its database has reached its quota.
@@ -62,8 +65,11 @@ class Router {
     uint64_t id = 0;
     uint64_t leader = 0;
     uint64_t term = 0;
+    std::optional<std::chrono::system_clock::time_point> certificate_expiry;
+    Time check_certificate_at;
   };
 
+  void check_certificate(Member& member);
   std::shared_ptr<Connection> connect(const std::string& address) const;
   void probe(Member& member, const std::shared_ptr<Connection>& connection);
   void on_spare_status(Member& member, const grpc::Status& status);

@@ -4,6 +4,7 @@ import re
 import shutil
 import socket
 
+from support.certificates import issue
 from support.cluster import PATIENCE_S, REPOSITORY, SLOW, SMALL, eventually
 
 
@@ -119,3 +120,13 @@ def test_the_last_etcd_member_names_those_that_it_needs(start_cluster):
     cluster.crash("store-2")
     needed = re.compile(r'needs this member.*"member":"(.+?)"')
     eventually(lambda: set(needed.findall(log.read_text()[earlier:])) == {"store-1", "store-2"}, "their names")
+
+
+def test_a_stolen_certificate(cluster):
+    stolen = issue(cluster.dir / "certs", "operator", "alice")
+    revoke, lift = steps(cluster, "A stolen certificate", CERTIFICATE=stolen)
+    as_thief = ["--controllers", cluster.controllers[0], "--certs", stolen, "host", "list"]
+    assert "operator:alice:" in revoke()
+    assert "was revoked" in cluster.run(*as_thief, status=6).stderr
+    lift()
+    cluster.run(*as_thief)

@@ -175,5 +175,6 @@ def test_the_metrics_show_a_certificate_that_expires_soon_until_it_is_replaced(c
     eventually(lambda: "host:host-1:" in log_of(cluster, "controller-0"), "the log to name it")
     assert metric(cluster, "host-1", 'baton_host_certificate_remaining_seconds{of="own"}') < 3 * 86400
     assert all(days_left(of) > 300 for of in ("own", "authority", "store_client", "store_authority"))
+    eventually(lambda: 300 < days_left("store") < 400, "the store member's own certificate, and not the one it signed")
     issue(cluster.dir / "certs", "host", "host-1")
     eventually(lambda: days_left("host") > 300, "the controller to see the new one")

@@ -6,6 +6,7 @@
 #include "base/descriptor.h"
 #include "base/log.h"
 #include "control/server/api_service.h"
+#include "control/server/expiry_monitor.h"
 #include "control/server/grpc_network.h"
 #include "control/server/grpc_server.h"
 #include "monitoring/metrics.h"
@@ -101,57 +102,6 @@ class Recorder final : public monitoring::Metrics {
   }
 };
 
-// Keeps the metrics of certificates' expiry fresh, and logs whose is the first to go, which no label says.
-class ExpiryMonitor {
- public:
-  ExpiryMonitor(boost::asio::io_context& io, Doorkeeper& doorkeeper, const std::filesystem::path& store_certs,
-                monitoring::Metrics& metrics)
-      : doorkeeper_(doorkeeper), metrics_(metrics), timer_(io) {
-    if (!store_certs.empty()) store_.emplace(store_certs);
-    update();
-  }
-
- private:
-  // As in the alert.
-  static constexpr std::chrono::days kWarnWithin{14};
-  static constexpr Duration kWarnEvery = 10min;
-
-  void update() {
-    const auto own = doorkeeper_.trust()->own();
-    std::map<std::string, security::WallTime> expiries{{"own", own->certificate.expires_at},
-                                                       {"authority", own->authority_expires_at}};
-    if (store_) {
-      store_->refresh();
-      const auto store = store_->own();
-      expiries["store_client"] = store->certificate.expires_at;
-      expiries["store_authority"] = store->authority_expires_at;
-    }
-    for (const auto& [role, certificate] : doorkeeper_.connections()->expiries()) {
-      expiries[std::string{to_string(role)}] = certificate.expires_at;
-      warn_if_due(certificate);
-    }
-    metrics_.set_expiries(expiries);
-    timer_.expires_after(1s);
-    timer_.async_wait([this](const boost::system::error_code&) { update(); });
-  }
-
-  void warn_if_due(const security::CertificateSummary& certificate) {
-    const auto left = certificate.expires_at - std::chrono::system_clock::now();
-    Time& next = next_warning_[certificate.identity.role];
-    if (left > kWarnWithin || Time::clock::now() < next) return;
-    next = Time::clock::now() + kWarnEvery;
-    log::warning("a certificate expires soon",
-                 {{"certificate", revocation_names(certificate)[1]}, {"in", to_string(left)}});
-  }
-
-  Doorkeeper& doorkeeper_;
-  // Nothing on a stock etcd, whose certificates are not Baton's.
-  std::optional<security::Trust> store_;
-  monitoring::Metrics& metrics_;
-  boost::asio::steady_timer timer_;
-  std::map<security::Role, Time> next_warning_;
-};
-
 void keep_updating(monitoring::Metrics& metrics, const Controller& controller, boost::asio::steady_timer& timer) {
   metrics.update(controller.stats());
   timer.expires_after(1s);
@@ -190,7 +140,8 @@ void keep_updating(monitoring::Metrics& metrics, const Controller& controller, b
   if (!flags.metrics.empty()) keep_updating(recorder, *controller, metrics_timer);
 
   std::optional<ExpiryMonitor> expiry;
-  if (doorkeeper.trust()) expiry.emplace(core.io(), doorkeeper, flags.store.certificates, recorder);
+  const auto publish = std::bind_front(&Recorder::set_expiries, &recorder);
+  if (doorkeeper.trust()) expiry.emplace(core.io(), doorkeeper, store, flags.store.certificates, publish);
 
   boost::asio::signal_set signals(core.io(), SIGINT, SIGTERM);
   signals.async_wait([&](const boost::system::error_code&, int) { core.io().stop(); });

@@ -29,7 +29,10 @@ std::shared_ptr<grpc::ChannelCredentials> CertificateGuard::credentials() {
 std::string CertificateGuard::inspect(const std::string& certificate, const cluster::ControllerMessage& message) {
   if (!trust_) return "";
   // Hosts then reconnect one by one as their files are replaced, and not all at once when the old authority goes.
-  if (trust_->own()->certificate.serial != own_serial_) return "this host has a new certificate";
+  const auto own = trust_->own();
+  if (own->certificate.serial != own_serial_ && own->certificate.expires_at > std::chrono::system_clock::now()) {
+    return "this host has a new certificate";
+  }
   if (!controller_ || controller_->pem != certificate) controller_ = trust_->track(certificate);
   if (!controller_) return "the controller's certificate names no role";
   std::string objection = trust_->objection_to(*controller_);

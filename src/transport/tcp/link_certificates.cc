@@ -11,25 +11,24 @@ constexpr Duration kLongestGrace = 5s;
 
 }  // namespace
 
-std::string LinkCertificates::add(const security::Trust* trust, const Stream& stream) {
+std::string LinkCertificates::add(const security::Trust* trust, std::string pem) {
   if (!trust) return "";
-  auto certificate = trust->track(stream.peer_certificate());
+  auto certificate = trust->track(std::move(pem));
   if (!certificate) return "the peer's certificate names no role";
   certificates_.push_back(certificate);
   return trust->objection_to(*certificate);
 }
 
-void LinkCertificates::on_frame(const peer::Frame& frame) {
+void LinkCertificates::on_frame(Time now, const peer::Frame& frame) {
   if (frame.has_turn_request() || frame.has_turn() || frame.has_finish() || frame.has_prepared()) {
-    handover_until_ = Time::clock::now() + kHandoverLasts;
+    handover_until_ = now + kHandoverLasts;
   }
 }
 
-std::string LinkCertificates::reason_to_end(const security::Trust* trust) {
+std::string LinkCertificates::reason_to_end(Time now, const security::Trust* trust) {
   for (const auto& certificate : certificates_) {
     std::string objection = trust->objection_to(*certificate);
     if (objection.empty()) continue;
-    const Time now = Time::clock::now();
     if (!refused_since_) refused_since_ = now;
     return now < std::min(handover_until_, *refused_since_ + kLongestGrace) ? "" : objection;
   }

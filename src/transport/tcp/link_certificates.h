@@ -7,7 +7,6 @@
 #include "base/units.h"
 #include "baton/peer.pb.h"
 #include "security/trust.h"
-#include "transport/tcp/stream.h"
 
 namespace baton::transport {
 
@@ -15,12 +14,12 @@ namespace baton::transport {
 class LinkCertificates {
  public:
   // After a connection's handshake. Returns why it is not acceptable, or empty.
-  std::string add(const security::Trust* trust, const Stream& stream);
-  void on_frame(const peer::Frame& frame);
+  std::string add(const security::Trust* trust, std::string pem);
+  void on_frame(Time now, const peer::Frame& frame);
 
   // Empty while the link may stay. Ending it in a handover would be safe, but would leave a guest paused until the
   // store has settled the attempt. So a handover that is under way gets a few seconds to finish.
-  std::string reason_to_end(const security::Trust* trust);
+  std::string reason_to_end(Time now, const security::Trust* trust);
 
  private:
   std::vector<std::shared_ptr<const security::PeerCertificate>> certificates_;

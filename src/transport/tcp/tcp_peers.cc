@@ -110,7 +110,8 @@ void TcpPeers::revoke(const VmName& vm) {
 
 void TcpPeers::end_untrusted_links() {
   for (const auto& [id, link] : links_) {
-    if (std::string why = link->certificates.reason_to_end(trust_); !why.empty()) fail_soon(id, std::move(why));
+    std::string why = link->certificates.reason_to_end(Time::clock::now(), trust_);
+    if (!why.empty()) fail_soon(id, std::move(why));
   }
 }
 
@@ -156,7 +157,7 @@ void TcpPeers::on_frame(LinkId id, Channel channel, const peer::Frame& frame) {
   Link& link = *links_.at(id);
   if (link.dialled && !link.welcomed[channel]) return on_welcome(link, channel, frame);
   if (frame.has_hello() || frame.has_welcome()) return fail(id, "garbled frame: a second Hello or Welcome");
-  link.certificates.on_frame(frame);
+  link.certificates.on_frame(Time::clock::now(), frame);
   listener_->on_frame(id, channel, frame);
 }
 
@@ -240,7 +241,7 @@ void TcpPeers::on_welcome(Link& link, Channel channel, const peer::Frame& frame)
   link.welcomed[channel] = true;
   link.welcome_timers.erase(channel);
   if (channel != kControl) return;
-  const std::string objection = link.certificates.add(trust_, link.connections[kControl]->stream());
+  const std::string objection = link.certificates.add(trust_, link.connections[kControl]->stream().peer_certificate());
   if (!objection.empty()) return fail(link.id, objection);
 
   say_hello(link, kFirstChannel);
@@ -259,7 +260,7 @@ std::string TcpPeers::objection_to(const peer::Hello& hello, const Stream& strea
   const Link* link = find_accepted(hello);
   if (!link && hello.channel() != kControl) return "the channel's link is not up; open its control connection first";
   if (link && link->connections[hello.channel()]) return "the link already has that connection";
-  return LinkCertificates{}.add(trust_, stream);
+  return LinkCertificates{}.add(trust_, stream.peer_certificate());
 }
 
 void TcpPeers::on_hello(const peer::Hello& hello, uint32_t version, std::unique_ptr<Stream> stream) {
@@ -267,7 +268,7 @@ void TcpPeers::on_hello(const peer::Hello& hello, uint32_t version, std::unique_
   const bool is_new = hello.channel() == kControl;
   if (is_new) make_room_for_link_from(source);
   Link& link = is_new ? add_link(source, hello.link()) : *find_accepted(hello);
-  link.certificates.add(trust_, *stream);
+  link.certificates.add(trust_, stream->peer_certificate());
 
   peer::Frame frame;
   frame.mutable_welcome()->set_version(version);
