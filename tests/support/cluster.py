@@ -118,9 +118,9 @@ class Cluster:
     def restart(self, name, *more_flags, environment=None):
         """Stops one program as systemd would, and starts it again. It keeps `environment` from then on."""
         self.kill(name, signal.SIGTERM)
-        self.start(name, *more_flags)
+        self.start(name, *more_flags, environment=environment)
 
-    def start(self, name, *more_flags):
+    def start(self, name, *more_flags, environment=None):
         """Starts a program that has stopped."""
         state = self._state()
         command = next(program for program in state["programs"] if program["name"] == name)["command"]
