@@ -47,4 +47,5 @@ for ever. `baton drain` does wait, and fails if a host is not safe, since script
 ## Checks
 
 In the simulator an operator polls each drained host until it is called safe, and `reboot_checker.cc` then watches it.
-The first campaign, of 22,231 migrations, had 733 such answers and no violation.
+A campaign of 446,611 migrations had 14,735 such answers and no violation. A mutant that calls a cordoned host safe as
+soon as it owns no VM is caught.
