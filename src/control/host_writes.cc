@@ -94,6 +94,7 @@ void HostWrites::register_run(const cluster::Hello& hello, std::function<void()>
   *record.mutable_spec() = hello.spec();
   record.clear_machine();
   if (hello.has_machine()) *record.mutable_machine() = hello.machine();
+  if (record.fenced()) record.set_fenced_run(record.run());
   record.set_run(record.run() + 1);
   record.set_fenced(false);
   record.set_unreachable(false);

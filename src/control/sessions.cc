@@ -27,6 +27,11 @@ constexpr Duration kRefusedAgentSilence = 10s;
 // In bytes. An honest agent's evidence and answer together take about half as much.
 constexpr size_t kLargestEvidence = 1024;
 
+// A run that was fenced while it lived must stop its VMs, even if another machine has taken its name since.
+bool was_fenced(const Host& host, uint64_t run) {
+  return host.record.fenced() || (run != 0 && run <= host.record.fenced_run());
+}
+
 size_t evidence_bytes(const cluster::Hello& hello) {
   return hello.machine().ByteSizeLong() + hello.answer().ByteSizeLong();
 }
@@ -118,6 +123,8 @@ HostWrites::Done Sessions::relay_to(Session& session) {
     --to->writes_in_flight;
     if (!reply) return;
     const bool last = reply->has_superseded();
+    // The transaction cannot tell whether this run was fenced before it was replaced. The next Hello finds that out.
+    if (last && !reply->superseded().fenced()) return close(*to);
     context_.network.send(id, std::move(*reply));
     if (last) close(*to);
   };
@@ -158,7 +165,7 @@ void Sessions::admit(Session& session, bool may_register) {
 
   const bool latest = hello.run() == 0 ? *instances.rbegin() == hello.instance() : hello.run() == host->record.run();
   if (latest && !host->record.fenced()) return welcome(session, *host);
-  context_.network.send(session.id, superseded(host->record.fenced()));
+  context_.network.send(session.id, superseded(was_fenced(*host, hello.run())));
   close(session);
 }
 
@@ -324,7 +331,7 @@ void Sessions::on_host(const Host& host) {
   Session* session = session_of(host.name);
   if (!session) return;
   if (session->run.is(host.record.run()) && !host.record.fenced()) return announce_cordon(*session);
-  context_.network.send(session->id, superseded(host.record.fenced()));
+  context_.network.send(session->id, superseded(was_fenced(host, session->run.value)));
   close(*session);
 }
 

@@ -63,17 +63,19 @@ std::string RestartCheck::find_obstacle(const cluster::Challenge& challenge) {
   if (!common_files.empty()) *here_.mutable_lock_files() = common_files;
 
   // A run of an older version left nothing to check.
-  if (challenge.fenced() || !challenge.has_machine() || (!same_kernel && hardware == Hardware::kSame)) {
+  if (challenge.fenced() || !challenge.has_machine()) {
     machine_.lock(here_.lock_id());
     return {};
   }
-  if (!common_files.empty()) return take_locks(challenge);
+  // The locks count after a reboot too, since a store that was restored may not know of a run in this boot.
+  const bool rebooted = !same_kernel && hardware == Hardware::kSame;
+  if (rebooted || !common_files.empty()) return take_locks();
   if (same_kernel) return ask_for_a_fence(challenge, "it is in a container that cannot see the last run's locks");
   if (hardware == Hardware::kDifferent) return ask_for_a_fence(challenge, "it is on another machine");
   return ask_for_a_fence(challenge, "neither a firmware UUID nor a network card shows that it is on the same machine");
 }
 
-std::string RestartCheck::take_locks(const cluster::Challenge& challenge) {
+std::string RestartCheck::take_locks() {
   // The first look keeps an agent that is bound to fail from getting in another's way. The second catches one that
   // took its lock at the same time.
   size_t others = machine_.count_other_processes(here_.lock_id());
@@ -84,9 +86,10 @@ std::string RestartCheck::take_locks(const cluster::Challenge& challenge) {
   if (others == 0) return {};
   machine_.unlock();
   return fmt::format(
-      "this machine still has processes of run {} that its --run-dir does not lead to ({} of them). Stop this agent if "
+      "this machine still has processes of the host that its --run-dir does not lead to ({} of them). Stop this agent "
+      "if "
       "the host has another. If not, give it the --run-dir that they were started with, or end them",
-      challenge.run(), others);
+      others);
 }
 
 void RestartCheck::add_evidence(cluster::Hello& hello) const {

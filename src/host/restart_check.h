@@ -24,7 +24,7 @@ class RestartCheck {
 
  private:
   std::string find_obstacle(const cluster::Challenge& challenge);
-  std::string take_locks(const cluster::Challenge& challenge);
+  std::string take_locks();
 
   Machine& machine_;
   // As the host's record is to hold it.

@@ -12,6 +12,11 @@ from support.cluster import PATIENCE_S, SMALL, eventually
 from support.rogue_host import RogueHost
 
 
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="namespaces need root")
+# Runs a program where it shares no lock with the processes outside.
+ISOLATED = ("unshare", "--fork", "--map-root-user", "--time")
+
+
 def describe_machine(root, boot, uuid=None, mac=None):
     """Writes what the kernel would say of a machine, for --machine-root."""
     files = {"proc/sys/kernel/random/boot_id": boot}
@@ -79,7 +84,7 @@ def agent(cluster, name, flags=None, prefix=()):
         process.wait()
 
 
-def clone(cluster, machine=None):
+def clone(cluster, machine=None, prefix=()):
     """With host-0's name and certificate, and a copy of its disk."""
     shutil.copytree(cluster.dir / "host-0/data", cluster.dir / "clone/data")
     flags = {"--run-dir": cluster.dir / "clone/run", "--data-dir": cluster.dir / "clone/data"}
@@ -88,7 +93,7 @@ def clone(cluster, machine=None):
     }
     if machine:
         flags["--machine-root"] = describe_machine(cluster.dir / "other-machine", **machine)
-    return agent(cluster, "clone", flags)
+    return agent(cluster, "clone", flags, prefix)
 
 
 def test_a_second_agent_on_the_machine_starts_nothing_and_is_reported(cluster):
@@ -136,10 +141,41 @@ def test_another_machine_takes_over_only_after_a_fence(start_cluster, machine):
         assert cluster.vm_processes() == cluster.vm_processes("clone") != set()
 
 
+def test_a_host_that_was_fenced_alive_and_replaced_stops_its_copies_when_it_wakes(start_cluster):
+    cluster = start_cluster("--hosts", "1")
+    create_db(cluster)
+    with clone(cluster, {"boot": "2", "uuid": "b"}):
+        refusal(cluster, "baton host fence")
+        with cluster.paused("host-0"):
+            eventually(lambda: host(cluster)["state"] == "UNREACHABLE", "the host to be missed")
+            cluster.run("host", "fence", "host-0", "--powered-off")
+            eventually(lambda: cluster.vm_processes("clone"), "the VM to resume")
+        eventually(lambda: not cluster.processes("host-0"), "the old copy to be stopped", 30)
+
+
+def test_a_record_from_an_earlier_boot_does_not_excuse_processes_of_this_one(cluster):
+    move_to_machine(cluster, boot="1", uuid="a")
+    create_db(cluster)
+    cluster.kill("host-0")
+    with clone(cluster, {"boot": "2", "uuid": "a"}):
+        refusal(cluster, "--run-dir")
+        assert not cluster.vm_processes("clone")
+
+
+@needs_root
+def test_an_agent_that_cannot_see_the_locks_does_not_take_them_to_be_free(cluster):
+    create_db(cluster)
+    cluster.kill("host-0")
+    with clone(cluster, prefix=ISOLATED):
+        refusal(cluster, "cannot see the last run's locks")
+        assert not cluster.vm_processes("clone")
+
+
+@needs_root
 def test_an_exact_copy_of_a_machine_does_not_displace_an_agent_that_is_connected(cluster):
     move_to_machine(cluster, boot="1", uuid="a")
     create_db(cluster)
-    with clone(cluster, {"boot": "2", "uuid": "a"}):
+    with clone(cluster, {"boot": "2", "uuid": "a"}, ISOLATED):
         refusal(cluster, "still connected")
         assert not cluster.vm_processes("clone")
 
@@ -182,7 +218,7 @@ def test_an_agent_that_brings_no_evidence_can_read_a_record_and_not_change_it(cl
         assert host(cluster)["run"] == run
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="namespaces need root")
+@needs_root
 @pytest.mark.parametrize("namespaces", [("--mount", "--pid", "--mount-proc", "--ipc"), ("--map-root-user",)])
 def test_an_agent_in_a_container_sees_the_machines_vms_and_their_end(cluster, namespaces):
     create_db(cluster)
