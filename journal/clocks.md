@@ -40,6 +40,8 @@ started or took over in between. In every other case it is as strict as before.
 - A preloaded library that shifts only `clock_gettime` cannot show that fault faithfully, since the kernel would go on
   waiting by the true clock. That is why the runner has a library of its own, which also shifts futex waits.
 - `from_ms` clamps at about 397 days. The first version would have stopped the clock of a cluster of that age.
+- Revisions start again when a backup is restored into a new store, so new records would have sorted before the old.
+  Each controller now adds an offset, which it works out from the records that it mirrors.
 - Certificates were valid from an hour before they were issued, which is exactly the runner's default step. An earlier
   start gives nothing away, so they are now valid from 1970.
 - A clock that ran past the authority's expiry and was then put right left the authority untrusted until a restart.

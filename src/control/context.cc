@@ -10,8 +10,6 @@ namespace {
 
 // A controller writes a few times a second even when it is idle.
 constexpr Duration kHealthyWithin = 1500ms;
-// A moment's order is a revision of the store, and then this many bits of a counter that starts at random.
-constexpr int kCounterBits = 20;
 
 // What a transaction would change in the mirror.
 store::Transaction mirrored_writes(const store::Transaction& transaction) {
@@ -35,9 +33,8 @@ Context::Context(Options options, Ports ports)
       moments_made_(random_()) {}
 
 cluster::Moment Context::moment() const {
-  const Revision revision = std::max(fleet.caught_up(), fleet.shown());
   cluster::Moment moment;
-  moment.set_order(revision << kCounterBits | moments_made_++ % (uint64_t{1} << kCounterBits));
+  moment.set_order(fleet.next_order(moments_made_++));
   moment.set_cluster_ms(clock.now_ms());
   return moment;
 }

@@ -19,7 +19,7 @@ class Context {
   Time now() const { return timers.now(); }
   // Only for a label that people read.
   uint64_t wall_ms() const { return timers.wall_ms(); }
-  // Now. Its order is above that of every moment that was written up to the newest revision in the mirror.
+  // Now. Its order is above that of every moment in the mirror.
   cluster::Moment moment() const;
   // Names sort by when they were made. The caller's transaction must check that the name is free.
   std::string new_name(std::string_view prefix) const;

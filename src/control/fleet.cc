@@ -12,6 +12,9 @@
 namespace baton::control {
 namespace {
 
+// How many of an order's bits are a counter. The rest leave room for a century of 5,000 revisions a second.
+constexpr int kCounterBits = 20;
+
 template <typename Set>
 void set_member(Set& set, const typename Set::value_type& member, bool present) {
   if (present) {
@@ -177,6 +180,16 @@ void Fleet::apply(const std::string& key, const std::string* value, Revision rev
   if (value && key == keys::kPlanner && revision > planner_.revision) planner_ = {key, *value, revision};
 }
 
+uint64_t Fleet::next_order(uint64_t counter) const {
+  return (std::max(caught_up_, shown_) + order_offset_) << kCounterBits | counter % (uint64_t{1} << kCounterBits);
+}
+
+// A moment is stored at a later revision than the one in its order, unless it was restored from a backup.
+void Fleet::stay_after(const cluster::Moment& moment, Revision stored_at) {
+  const Revision next = (moment.order() >> kCounterBits) + 1;
+  if (next > stored_at) order_offset_ = std::max(order_offset_, next - stored_at);
+}
+
 void Fleet::apply_clock(const std::string* value, Revision revision) {
   cluster::ClockReading reading;
   if (!value || revision <= newest_reading_ || !reading.ParseFromString(*value)) return;
@@ -254,6 +267,7 @@ void Fleet::apply_migration(const std::string& name, const std::string* value, R
     return void(migrations_.erase(name));
   }
   const Migration& migration = fill(migrations_, name, *value, revision);
+  stay_after(migration.record.has_finished() ? migration.record.finished() : migration.record.created(), revision);
   index(migration, true);
   for (Listener* listener : listeners_) listener->on_migration(migration);
 }
@@ -276,6 +290,7 @@ void Fleet::apply_drain(const std::string& name, const std::string* value, Revis
   if (!is_news(drains_, name, value, revision)) return;
   if (!value) return void(drains_.erase(name));
   Drain& drain = fill(drains_, name, *value, revision);
+  stay_after(drain.record.created(), revision);
   drain.hosts = {drain.record.hosts().begin(), drain.record.hosts().end()};
   for (const auto& host : drain.hosts) host_entry(host);
   for (Listener* listener : listeners_) listener->on_drain(drain);
@@ -315,7 +330,9 @@ void Fleet::apply_receipt(const std::string& name, const std::string* value, Rev
   if (!is_news(receipts_, name, value, revision)) return;
   if (const Receipt* before = find(receipts_, name)) receipts_by_age_.erase({before->record.created().order(), name});
   if (!value) return void(receipts_.erase(name));
-  receipts_by_age_.emplace(fill(receipts_, name, *value, revision).record.created().order(), name);
+  const cluster::Moment& created = fill(receipts_, name, *value, revision).record.created();
+  stay_after(created, revision);
+  receipts_by_age_.emplace(created.order(), name);
 }
 
 void Fleet::apply_revocation(const std::string& name, const std::string* value, Revision revision) {

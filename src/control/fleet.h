@@ -181,6 +181,8 @@ class Fleet : public store::Store::Follower {
   Revision caught_up() const { return caught_up_; }
   // The newest change that a client or a host could have been shown.
   Revision shown() const { return shown_; }
+  // For a new moment: the newest revision here, and then the low bits of `counter` to tell apart those that share it.
+  uint64_t next_order(uint64_t counter) const;
 
   // Null if there is none.
   const Host* host(const std::string& name) const;
@@ -238,6 +240,7 @@ class Fleet : public store::Store::Follower {
   void apply_receipt(const std::string& name, const std::string* value, Revision revision);
   void apply_revocation(const std::string& name, const std::string* value, Revision revision);
   void apply_member(const std::string& name, const std::string* value, Revision revision);
+  void stay_after(const cluster::Moment& moment, Revision stored_at);
   void apply_clock(const std::string* value, Revision revision);
   void apply_bandwidth(BandwidthTable& table, const std::string& name, const std::string* value, Revision revision);
   static void apply_booking(Host& host, store::Entry booking);
@@ -249,6 +252,8 @@ class Fleet : public store::Store::Follower {
   bool ready_ = false;
   Revision caught_up_ = 0;
   Revision shown_ = 0;
+  // Added to revisions in the orders of moments. It is 0 unless records have come from a store with higher revisions.
+  Revision order_offset_ = 0;
   // Erasures that the watch has yet to reach, so that it cannot bring a key back.
   std::map<std::string, Revision> erased_;
   // Keys that only an outcome has brought. One that the watch passes without delivering was erased while the watch

@@ -144,6 +144,26 @@ TEST_P(ClockTest, APlannerThatWakesWithALaterClockCutsNoDeadlineShort) {
   EXPECT_EQ(migration(name).state(), Migration::RUNNING);
 }
 
+TEST_F(Rig, NewRecordsFollowThoseThatWereRestoredFromAStoreWithHigherRevisions) {
+  const auto restored = parse<cluster::MigrationRecord>(
+      "migration { name: 'm-0000010000000000' vm: 'gone' source: 'a' destination: 'b' state: COMPLETED } "
+      "created { order: 0x10000000000 } finished { order: 0x10000500000 }");
+  const auto client = store.connect();
+  client->commit({.puts = {{keys::kMigration + restored.migration().name(), restored.SerializeAsString()}}},
+                 [](const auto&) {});
+  wait(1s);
+  start_controllers(2);
+  for (const char* name : {"a", "b"}) add_host(name);
+  add_vm("vm", "a");
+  asked = &other_than(planner());
+  const std::string name = start_drain("selector { hosts: 'a' }");
+  complete_all();
+  wait(1s);
+  EXPECT_EQ(drain(name).vms_total(), 1);
+  EXPECT_EQ(drain(name).vms_moved(), 1);
+  EXPECT_EQ(call(&Api::list_migrations, "")->migrations(0).name(), restored.migration().name());
+}
+
 TEST_F(Rig, ClusterTimeRunsOnInAStoreThatIsYearsOld) {
   cluster::ClockReading reading;
   reading.set_generation(7);
