@@ -31,6 +31,33 @@ groups:
         annotations:
           summary: "The store is running without {{ $labels.instance }}. That member's log says why."
 
+      - alert: BatonWrongStore
+        expr: max(baton_store_wrong) > 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "A controller's store is empty, or another cluster's. `baton cluster show` says what to do."
+
+      - alert: BatonRestoreWaiting
+        expr: max(baton_vms_to_correct) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "The store was restored, and {{ $value }} VMs wait for hosts to report. See `baton cluster show`."
+
+      - alert: BatonStoreRolledBack
+        expr: max(changes(baton_store_restored_at_revision[1h])) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "The store has lost writes. Repeat the deletions, drains and revocations that came after its backup."
+
+      - alert: BatonUnrecordedVms
+        expr: max(baton_vms_unrecorded) > 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "VMs that the records do not account for: {{ $value }}. See `baton vm list --state unrecorded`."
+
       - alert: BatonNoPlanner
         expr: absent(baton_controller_planner == 1)
         for: 1m

@@ -67,6 +67,12 @@ async function migrationsSection(get, title, filter) {
   return migrations.length > 0 && section(title, table(migrations, columns), rest);
 }
 
+async function unrecordedSection(get) {
+  const { vms } = await get("unrecorded");
+  const columns = { VM: (vm) => vm.name, Host: (vm) => vm.host, "What to do": (vm) => vm.waiting_for };
+  return section("VMs that the records do not account for", table(vms, columns));
+}
+
 // Of one drain or, with no name, of the fleet.
 function activity(get, drain = "") {
   return Promise.all([
@@ -95,7 +101,8 @@ export async function fleetView(get) {
     ["Store", ...(summary.store_healthy ? ["healthy", "good"] : ["out of reach", "bad"])],
   ]);
   const recent = over.flat().sort(newestFirst).slice(0, 10);
-  return [section("", counts), drainsSection([...running, ...paused, ...recent]), ...sections];
+  const unrecorded = summary.unrecorded_vms > 0 && (await unrecordedSection(get));
+  return [section("", counts), unrecorded, drainsSection([...running, ...paused, ...recent]), ...sections];
 }
 
 function leftBehind({ state, vms_total: total, vms_moved: moved }) {

@@ -23,6 +23,8 @@ struct Id {
   bool is(const Value& bare) const { return value == bare; }
 };
 
+// Passes is_valid_name(). An operator chooses it, once, and gives it to every controller.
+using ClusterId = Id<struct ClusterTag, std::string>;
 using VmName = Id<struct VmTag, std::string>;
 using HostName = Id<struct HostTag, std::string>;
 // Rises with each attempt to move one VM.

@@ -10,6 +10,10 @@ using Stub = Client::Stub;
 
 // up, down, certs, web and audit.
 void add_cluster_commands(CLI::App& app, Context& context);
+// cluster create, show, backup and restore.
+void add_record_commands(CLI::App& app, Context& context);
+// vm adopt and vm end.
+void add_unrecorded_commands(CLI::App& vm, Context& context);
 void add_host_commands(CLI::App& app, Context& context);
 // host set.
 void add_host_set_command(CLI::App& host, Context& context);

@@ -2,10 +2,12 @@
 #include "cli/local_cluster.h"
 
 #include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
 #include <fstream>
 #include <nlohmann/json.hpp>
+#include <random>
 #include <thread>
 
 #include "cli/error.h"
@@ -66,6 +68,7 @@ LocalCluster LocalCluster::create(const fs::path& dir, const ClusterShape& shape
 }
 
 void LocalCluster::plan(const ClusterShape& shape) {
+  id_ = fmt::format("local-{:08x}", std::random_device{}());
   certify(security::Role::kOperator, "local");
   certify(security::Role::kViewer, "local");
   FreePorts ports(dir_);
@@ -108,7 +111,7 @@ void LocalCluster::plan_controllers(const ClusterShape& shape, const std::vector
     const std::string web = ports.address();
     if (web_.empty()) web_ = web;
     add("baton-controller", name,
-        {"--listen", controllers_.back(), "--web", web, "--metrics", ports.address(), "--store",
+        {"--cluster-id", id_, "--listen", controllers_.back(), "--web", web, "--metrics", ports.address(), "--store",
          absl::StrJoin(store, ","), "--certs", certify(security::Role::kController, name), "--store-certs",
          certify(security::Role::kStoreClient, name)});
   }
@@ -143,6 +146,8 @@ LocalCluster LocalCluster::open(const fs::path& dir) {
     const auto state = nlohmann::json::parse(std::ifstream(dir / kStateFile));
     state.at("controllers").get_to(cluster.controllers_);
     state.at("runs").get_to(cluster.runs_);
+    state.at("id").get_to(cluster.id_);
+    state.at("restore").get_to(cluster.restore_);
     state.at("web").get_to(cluster.web_);
     state.at("programs").get_to(cluster.programs_);
     state.at("sessions").get_to(cluster.sessions_);
@@ -153,8 +158,8 @@ LocalCluster LocalCluster::open(const fs::path& dir) {
 }
 
 void LocalCluster::save() const {
-  const nlohmann::json state{
-      {"controllers", controllers_}, {"runs", runs_}, {"web", web_}, {"programs", programs_}, {"sessions", sessions_}};
+  const nlohmann::json state{{"id", id_},   {"restore", restore_},   {"controllers", controllers_}, {"runs", runs_},
+                             {"web", web_}, {"programs", programs_}, {"sessions", sessions_}};
   const fs::path draft = dir_ / "cluster.json.new";
   std::ofstream file(draft);
   file.exceptions(std::ios::failbit | std::ios::badbit);
@@ -205,6 +210,7 @@ void LocalCluster::wait_for_hosts(const std::vector<std::string>& started) {
   for (; std::chrono::steady_clock::now() < give_up; std::this_thread::sleep_for(50ms)) {
     for (const Program& program : programs_) check_running(program);
     try {
+      create_cluster_if_absent(client);
       std::map<std::string, uint64_t> up;
       for (const v1::Host& host : client.list(v1::ListHostsRequest{}, SIZE_MAX)) {
         if (runs_.contains(host.spec().name()) && is_up(host)) up[host.spec().name()] = host.run();
@@ -220,6 +226,25 @@ void LocalCluster::wait_for_hosts(const std::vector<std::string>& started) {
   }
   throw Error(Exit::kFailed, fmt::format("the cluster did not start within {}: {}. The logs are {}/*/log",
                                          to_string(kStartsWithin), trouble, dir_.string()));
+}
+
+// A store that is new, or was restored, has forgotten the hosts' latest runs.
+void LocalCluster::create_cluster_if_absent(Client& client) {
+  const v1::Cluster cluster = client.get(&Client::Stub::GetCluster, "");
+  const bool absent = cluster.state() == v1::Cluster::NOT_CREATED;
+  if (std::exchange(restore_, cluster.restore()) != cluster.restore() || absent) {
+    for (auto& [host, run] : runs_) run = 0;
+  }
+  if (!absent) return;
+  v1::ChangeRequest request;
+  request.set_name(id_);
+  client.call(&Client::Stub::CreateCluster, request);
+}
+
+store::EtcdStore::Options LocalCluster::store() const {
+  const auto& command = std::ranges::find(programs_, "controller-0", &Program::name)->command;
+  const auto flag = [&](const char* name) { return *std::next(std::ranges::find(command, name)); };
+  return {.members = absl::StrSplit(flag("--store"), ','), .certificates = flag("--store-certs")};
 }
 
 void LocalCluster::check_running(const Program& program) const {

@@ -14,6 +14,7 @@
 #include "cli/free_ports.h"
 #include "cli/processes.h"
 #include "security/identity.h"
+#include "store/etcd_store.h"
 
 namespace baton::cli {
 
@@ -50,6 +51,7 @@ class LocalCluster {
   void remove();
 
   Access access() const;
+  store::EtcdStore::Options store() const;
   const std::filesystem::path& dir() const { return dir_; }
   const std::string& web() const { return web_; }
   std::filesystem::path run_dir(const std::string& host) const { return dir_ / host / "run"; }
@@ -70,11 +72,15 @@ class LocalCluster {
   // Only if no member runs, and none has anything on its disk.
   void create_store_if_empty() const;
   void wait_for_hosts(const std::vector<std::string>& started);
+  void create_cluster_if_absent(Client& client);
   void check_running(const Program& program) const;
 
   std::filesystem::path dir_;
   std::vector<std::string> controllers_;
   std::string web_;
+  std::string id_;
+  // v1.Cluster.restore, when `runs_` was noted.
+  uint64_t restore_ = 0;
   // Each host's run when it was last seen up. A host that has just died looks up for a while, with that run.
   std::map<std::string, uint64_t> runs_;
   std::vector<Program> programs_;

@@ -89,6 +89,7 @@ Exit run(int argc, char** argv) {
   app.formatter(std::make_shared<PlainHelp>())->group("Commands");
   add_global_flags(app, context.flags);
   add_cluster_commands(app, context);
+  add_record_commands(app, context);
   add_host_commands(app, context);
   add_rack_commands(app, context);
   add_vm_commands(app, context);

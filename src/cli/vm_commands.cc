@@ -237,7 +237,8 @@ void add_vm_commands(CLI::App& app, Context& context) {
   CLI::App& vm = add_command(app, "vm", "Create, list, show and delete VMs; write to and read from a guest",
                              {"baton vm create web --count 4", "baton vm list"});
   vm.require_subcommand(1);
-  for (const auto add : {add_create, add_list, add_show, add_delete, add_guest_commands}) add(vm, context);
+  for (const auto add : {add_create, add_list, add_show, add_delete, add_unrecorded_commands, add_guest_commands})
+    add(vm, context);
 }
 
 }  // namespace baton::cli

@@ -1,3 +1,6 @@
+# The command line writes the cluster's record too, when it restores a backup.
+baton_library(baton_timelines SOURCES timelines.cc USES baton_migration)
+
 # The core has no I/O, so the simulator links it too.
 baton_library(baton_control
   SOURCES api_drains.cc api_hosts.cc api_migrations.cc api_vms.cc barrier.cc booking.cc calls.cc cluster_clock.cc
@@ -5,9 +8,10 @@ baton_library(baton_control
           membership.cc need.cc pacing.cc placement.cc placement_index.cc placement_rehearsal.cc planner.cc
           reachability.cc redirection.cc reports.cc selection.cc sessions.cc timers.cc validation.cc views.cc
           views_of_drains.cc watches.cc
+          api_cluster.cc census.cc checked_store.cc inventories.cc restorer.cc
           api_revocations.cc bounds.cc call_queue.cc
           api_bandwidth.cc
           api_cordons.cc cordons.cc reboot_safety.cc
-  USES baton_migration absl::statusor absl::strings absl::cord xxhash)
+  USES baton_migration baton_timelines absl::statusor absl::strings absl::cord xxhash)
 
 add_subdirectory(server)

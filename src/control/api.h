@@ -38,6 +38,9 @@ class Api {
   // Runs `call` in the caller's turn, and so too the rest of whichever of these calls it makes. See call_queue.h.
   void run_for(Principal principal, std::function<void()> call);
 
+  void create_cluster(const Caller& caller, v1::ChangeRequest request, Reply<v1::Cluster> reply);
+  void get_cluster(v1::GetRequest request, Reply<v1::Cluster> reply);
+
   void get_host(v1::GetRequest request, Reply<v1::Host> reply);
   void list_hosts(v1::ListHostsRequest request, Reply<v1::ListHostsResponse> reply);
   void fence_host(const Caller& caller, v1::FenceHostRequest request, Reply<v1::Host> reply);
@@ -57,6 +60,8 @@ class Api {
   void get_vm(v1::GetRequest request, Reply<v1::Vm> reply);
   void list_vms(v1::ListVmsRequest request, Reply<v1::ListVmsResponse> reply);
   void delete_vm(const Caller& caller, v1::ChangeRequest request, Reply<v1::Vm> reply);
+  void adopt_vm(const Caller& caller, v1::UnrecordedVmRequest request, Reply<v1::Vm> reply);
+  void end_unrecorded_vm(const Caller& caller, v1::UnrecordedVmRequest request, Reply<v1::Vm> reply);
 
   void start_migration(const Caller& caller, v1::StartMigrationRequest request, Reply<v1::Migration> reply);
   void get_migration(v1::GetRequest request, Reply<v1::Migration> reply);

@@ -42,6 +42,10 @@ absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest
   if (fleet.vm(request.name())) {
     return absl::AlreadyExistsError(fmt::format("there is already a VM named {}; choose another name", request.name()));
   }
+  if (parts.context.census.unrecorded().contains(request.name())) {
+    return absl::AlreadyExistsError(fmt::format(
+        "a host holds an unrecorded VM named {}; adopt or end that one, or choose another name", request.name()));
+  }
   const absl::StatusOr<const Host*> chosen = first_host(parts, request);
   if (!chosen.ok()) return chosen.status();
   const Host& host = **chosen;
@@ -49,6 +53,8 @@ absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest
   cluster::VmRecord record;
   record.set_name(request.name());
   *record.mutable_spec() = request.spec();
+  record.set_id(parts.context.new_id());
+  parts.context.census.stamp(record);
   record.set_owner(host.name);
   record.set_epoch(std::max(fleet.caught_up(), fleet.shown()));
   record.set_first_epoch(record.epoch());
@@ -77,6 +83,33 @@ absl::StatusOr<Calls::Write> plan_delete(const Fleet& fleet, const std::string& 
   Calls::Write write{.names = {name}};
   swap_in(write.transaction, vm->record, vm->revision, record);
   return write;
+}
+
+v1::Vm unrecorded_view(const std::string& host, const cluster::Copy& copy) {
+  v1::Vm view;
+  view.set_name(copy.vm());
+  *view.mutable_spec() = copy.spec();
+  view.set_state(v1::Vm::UNRECORDED);
+  view.set_host(host);
+  view.set_epoch(copy.epoch());
+  view.set_waiting_for(
+      copy.end() ? "waiting for its host to end it"
+                 : fmt::format("it is {2}; `baton vm adopt {0} --on {1}` or `baton vm end {0} --on {1}`", copy.vm(),
+                               host, copy.given_up() ? "paused, having given the VM up" : "left running"));
+  return view;
+}
+
+// They follow the recorded VMs, on the last page. If there are too many, the rest show once these are dealt with.
+void add_unrecorded(const Census& census, const v1::ListVmsRequest& request, v1::ListVmsResponse& response) {
+  const bool wanted = request.states().empty() || std::ranges::count(request.states(), v1::Vm::UNRECORDED) > 0;
+  if (!wanted || !response.next_page_token().empty()) return;
+  const int most = response.vms_size() + kMostInOneCall;
+  for (const auto& [name, holders] : census.unrecorded()) {
+    for (const auto& [host, copy] : holders) {
+      if (response.vms_size() == most) return;
+      if (request.host().empty() || request.host() == host) *response.add_vms() = unrecorded_view(host, copy);
+    }
+  }
 }
 
 // Creates the VMs of one host one after another, so that they do not conflict, and different hosts' side by side.
@@ -155,8 +188,13 @@ void Api::list_vms(v1::ListVmsRequest request, Reply<v1::ListVmsResponse> reply)
       *response.add_vms() = parts_.views.of(vm);
       return true;
     };
+    if (request.states_size() == 1 && request.states(0) == v1::Vm::UNRECORDED) {
+      add_unrecorded(parts_.context.census, request, response);
+      return response;
+    }
     if (request.host().empty()) {
       response.set_next_page_token(fill_page(fleet.vms(), request.page(), add));
+      add_unrecorded(parts_.context.census, request, response);
       return response;
     }
     const Host* host = fleet.host(request.host());
@@ -166,6 +204,7 @@ void Api::list_vms(v1::ListVmsRequest request, Reply<v1::ListVmsResponse> reply)
       if (vm->owner == host) owned.insert(vm->name);
     }
     response.set_next_page_token(fill_page(owned, request.page(), add));
+    add_unrecorded(parts_.context.census, request, response);
     return response;
   });
 }

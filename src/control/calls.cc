@@ -57,6 +57,8 @@ uint64_t Calls::fingerprint_of(const google::protobuf::MessageLite& message) {
 }
 
 void Calls::when_fresh(std::function<void(const absl::Status&)> then) {
+  // Another controller may have the right store.
+  if (context_.store.state() != v1::Cluster::READY) return then(absl::UnavailableError(context_.store.advice()));
   if (in_flight_ >= kMostInFlight) return then(overloaded("calls under way"));
   ++in_flight_;
   barrier_.await([this, principal = queue_.running_for(), then = std::move(then)](bool fresh) mutable {

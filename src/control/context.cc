@@ -28,7 +28,8 @@ Context::Context(Options options, Ports ports)
       observer(ports.observer),
       timers(ports.clock),
       clock(fleet, timers, this->options.instance),
-      store_(ports.store),
+      store(this->options, ports.store, timers, observer),
+      census(fleet, store),
       random_(this->options.instance),
       moments_made_(random_()) {}
 
@@ -48,7 +49,7 @@ Duration Context::jittered(Duration delay) {
 }
 
 void Context::follow_store() {
-  store_.follow(keys::kMirrored, fleet);
+  store.follow(keys::kMirrored, fleet);
 }
 
 void Context::commit(store::Transaction transaction, std::function<void(const store::Outcome&)> done) {
@@ -68,7 +69,7 @@ void Context::commit(store::Transaction transaction, std::function<void(const st
     for (const auto& entry : outcome.entries) fleet.absorb(entry, outcome.revision);
     done(outcome);
   };
-  store_.commit(std::move(transaction), std::move(on_outcome));
+  store.commit(std::move(transaction), std::move(on_outcome));
 }
 
 bool Context::healthy() const {

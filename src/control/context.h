@@ -4,6 +4,7 @@
 #include <functional>
 #include <random>
 
+#include "control/census.h"
 #include "control/cluster_clock.h"
 #include "control/fleet.h"
 #include "control/options.h"
@@ -23,6 +24,7 @@ class Context {
   cluster::Moment moment() const;
   // Names sort by when they were made. The caller's transaction must check that the name is free.
   std::string new_name(std::string_view prefix) const;
+  uint64_t new_id() { return random_(); }
   // Between a half and the whole of `delay`.
   Duration jittered(Duration delay);
 
@@ -39,12 +41,14 @@ class Context {
   Observer& observer;
   Timers timers;
   Fleet fleet;
+  // Transactions go through commit(), so that the mirror learns of them.
+  CheckedStore store;
+  Census census;
   ClusterClock clock;
   // See booking.h.
   uint64_t creations_in_doubt = 0;
 
  private:
-  store::Store& store_;
   std::mt19937_64 random_;
   mutable uint64_t moments_made_;
   // When the newest transaction that got an answer was sent.

@@ -34,6 +34,7 @@ Parts::Parts(Options options, Ports ports)
       drainer(context, {membership, reports, views, placement, planner,
                         [this](const std::string& host, float weight) { set_weight(host, weight); }}),
       janitor(context, membership),
+      restorer(context, membership),
       calls(context, barrier),
       watches(context, calls, views),
       last_event(context.now()) {
@@ -145,6 +146,12 @@ Stats Controller::stats() const {
               .vms = fleet.vms().size(),
               .unstartable_vms = fleet.unstartable_vms().size(),
               .running_migrations = fleet.running_migrations()};
+  const Census& census = parts_->context.census;
+  stats.wrong_store = parts_->context.store.state() != v1::Cluster::READY;
+  stats.restored_at_revision = parts_->context.store.record().restored_at();
+  stats.hosts_awaited = census.awaited().size();
+  stats.vms_to_correct = census.vms_to_correct().size();
+  stats.unrecorded_vms = census.unrecorded().size();
   for (const auto& name : fleet.unfinished_migrations()) {
     const v1::Migration& migration = fleet.migration(name)->stored();
     stats.queued_migrations += migration.state() == v1::Migration::QUEUED;

@@ -14,6 +14,8 @@ struct Stats {
   // It has a complete mirror of the store, and so can answer.
   bool ready = false;
   bool store_healthy = false;
+  // The store is empty, or another cluster's.
+  bool wrong_store = false;
   bool planner = false;
   size_t live_controllers = 0;
   size_t sessions = 0;
@@ -29,6 +31,11 @@ struct Stats {
   size_t vms = 0;
   // They have failed to start, and have not run since.
   size_t unstartable_vms = 0;
+  // As in v1::Cluster.
+  size_t hosts_awaited = 0;
+  size_t vms_to_correct = 0;
+  size_t unrecorded_vms = 0;
+  uint64_t restored_at_revision = 0;
   size_t queued_migrations = 0;
   size_t running_migrations = 0;
   size_t cleaning_migrations = 0;

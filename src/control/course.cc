@@ -68,6 +68,7 @@ class Steering {
 
   void rehome_if_owner_is_fenced() {
     if (!is_fenced(vm_.owner()) || vm_.has_attempt()) return;
+    if (!vm_.deleting() && context_.census.is_unverified(vm_)) return revisit_in(kLookForHostsEvery);
     course_.fenced.push_back(vm_.owner());
     if (vm_.deleting()) {
       course_.erase_vm = migration::removable(vm_, HostName{vm_.owner()});
@@ -85,6 +86,7 @@ class Steering {
   void reassign_if_start_failed() {
     if (!migration::is_down_after_failed_start(vm_) || vm_.deleting() || !vm_.migration().empty()) return;
     if (vm_.start_failures_size() >= migration::kMostStartFailures) return;
+    if (context_.census.is_unverified(vm_)) return revisit_in(kLookForHostsEvery);
     Placement::Wish wish{.need = Need::to_recover(*fleet_.vm(vm_.name())), .excluded = hosts_named(vm_)};
     std::ranges::copy(hosts_that_failed_to_start(vm_), std::back_inserter(wish.excluded));
     if (const Host* host = placement_.choose(wish).host) reassign_to(*host);
@@ -284,6 +286,7 @@ class Steering {
     const Host* source = fleet_.host(vm_.owner());
     const bool source_clean = !migration::has_leftover(vm_, HostName{vm_.owner()});
     const bool down = migration::is_down_after_failed_start(vm_);
+    if (down && context_.census.is_unverified(vm_)) return revisit_in(kLookForHostsEvery);
     const bool started = vm_.epoch_run() != 0 && vm_.start_failures().empty();
     if (!source || !source->up() || !source_clean || !(started || down)) return;
     if (migration().state() == v1::Migration::QUEUED && !may_start) return revisit_in(kLookForRoomEvery);

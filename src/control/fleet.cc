@@ -176,6 +176,7 @@ void Fleet::apply(const std::string& key, const std::string* value, Revision rev
   if (prefix == keys::kCordon) return apply_cordon(name, value, revision);
   if (prefix == keys::kReceipt) return apply_receipt(name, value, revision);
   if (key == keys::kNewestCordon) newest_cordon_ = std::max(newest_cordon_, revision);
+  if (value && prefix == keys::kInventory) return apply_inventory(host_entry(name), *value, revision);
   if (value && prefix == keys::kBooking) return apply_booking(host_entry(name), {key, *value, revision});
   if (value && key == keys::kPlanner && revision > planner_.revision) planner_ = {key, *value, revision};
 }
@@ -195,6 +196,15 @@ void Fleet::apply_clock(const std::string* value, Revision revision) {
   if (!value || revision <= newest_reading_ || !reading.ParseFromString(*value)) return;
   newest_reading_ = revision;
   for (Listener* listener : listeners_) listener->on_clock(reading);
+}
+
+void Fleet::apply_inventory(Host& host, const std::string& value, Revision revision) {
+  if (revision <= host.inventory_revision) return;
+  cluster::InventoryRecord before;
+  before.Swap(&host.inventory);
+  host.inventory.ParseFromString(value);
+  host.inventory_revision = revision;
+  for (Listener* listener : listeners_) listener->on_inventory(before, host);
 }
 
 void Fleet::apply_booking(Host& host, store::Entry booking) {

@@ -50,6 +50,8 @@ struct Host {
   std::string name;
   cluster::HostRecord record;
   Revision revision = 0;
+  cluster::InventoryRecord inventory;
+  Revision inventory_revision = 0;
   store::Entry booking;
   // The revision at which `booking` took its present value.
   Revision booked_since = 0;
@@ -152,6 +154,7 @@ class Fleet : public store::Store::Follower {
     virtual ~Listener() = default;
     // Its record changed, or it gained or lost a cordon.
     virtual void on_host(const Host& /*host*/) {}
+    virtual void on_inventory(const cluster::InventoryRecord& /*before*/, const Host& /*host*/) {}
     // What it holds changed.
     virtual void on_host_load(const Host& /*host*/) {}
     // `before` is empty for a new VM, and `vm` is null for one that is gone.
@@ -243,6 +246,7 @@ class Fleet : public store::Store::Follower {
   void stay_after(const cluster::Moment& moment, Revision stored_at);
   void apply_clock(const std::string* value, Revision revision);
   void apply_bandwidth(BandwidthTable& table, const std::string& name, const std::string* value, Revision revision);
+  void apply_inventory(Host& host, const std::string& value, Revision revision);
   static void apply_booking(Host& host, store::Entry booking);
   void index(const Vm& vm, bool present);
   void index(const Migration& migration, bool present);

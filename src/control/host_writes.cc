@@ -52,7 +52,10 @@ void add_to_journal(store::Transaction& transaction, const std::string& vm, cons
   const std::string key = keys::journal_entry(vm, entry.to());
   transaction.puts.push_back({keys::kLength + vm, std::to_string(entry.to())});
   transaction.puts.push_back({key, entry.SerializeAsString()});
-  if (entry.compacts()) transaction.erases.push_back({keys::journal(vm).key, key});
+  if (!entry.compacts() && entry.from() > 0) return;
+  // Later entries can only be those of a restored store, from a history that this VM never had.
+  transaction.erases.push_back({keys::journal(vm).key, key});
+  transaction.erases.push_back({key + '\0', keys::journal(vm).end});
 }
 
 cluster::ControllerMessage append_reply(const std::string& vm, uint64_t epoch, bool owner, uint64_t length) {
@@ -68,12 +71,14 @@ cluster::ControllerMessage append_reply(const std::string& vm, uint64_t epoch, b
 }  // namespace
 
 cluster::RecordView record_view(const std::string& vm, const cluster::VmRecord* record, Revision revision,
-                                const ClusterClock& clock) {
+                                const Context& context) {
+  const ClusterClock& clock = context.clock;
   cluster::RecordView view;
   view.set_vm(vm);
   view.set_revision(revision);
   if (!record) return view;
   *view.mutable_record() = *record;
+  view.set_unverified(context.census.is_unverified(*record));
   // A transaction can bring a new planner's record before the watch brings that planner's clock, which may be behind.
   if (record->has_attempt() && record->attempt().clock_generation() <= clock.generation()) {
     view.set_migration_age_ms(to_ms(clock.since(record->attempt().started_at())));
@@ -135,9 +140,10 @@ void HostWrites::try_change(Change change, const cluster::VmRecord& record, Revi
     transaction.reads.push_back(keys::journal(vm));
 
   cluster::VmRecord after = record;
-  if (wanted.kind() == cluster::Change::REMOVE && migration::removable(record, author.host)) {
+  const bool current = !context_.census.needs_correction(record);
+  if (current && wanted.kind() == cluster::Change::REMOVE && migration::removable(record, author.host)) {
     erase_vm(transaction, vm, revision);
-  } else if (revision != 0 && !must_wait(wanted, record, context_.fleet) &&
+  } else if (current && revision != 0 && !must_wait(wanted, record, context_.fleet) &&
              migration::apply_change(after, author.host, author.run, wanted)) {
     swap_in(transaction, record, revision, after);
     // It follows every input that the source ever had, so the journal's length needs no check.
@@ -170,7 +176,7 @@ void HostWrites::on_change_outcome(Change change, const store::Outcome& outcome)
   reply.mutable_change()->clear_arrival();
   reply.mutable_change()->clear_reason();
   *reply.mutable_view() =
-      record_view(vm, entry ? &record : nullptr, entry ? entry->revision : outcome.revision, context_.clock);
+      record_view(vm, entry ? &record : nullptr, entry ? entry->revision : outcome.revision, context_);
   if (migration::recovered(record, change.author.host, change.author.run, reply.change())) {
     const std::string journal = keys::journal(vm).key;
     for (const auto& read : outcome.entries) {
@@ -186,7 +192,8 @@ void HostWrites::append(Author author, const cluster::AppendRequest& request, Do
   const journal::Entry& entry = request.append().entry();
   if (!may_journal(author, vm, entry)) return done(std::nullopt);
   const bool writes = entry.to() > entry.from() || (entry.compacts() && entry.to() == entry.from() && entry.to() > 0);
-  if (!writes) return explain_refused_append(std::move(author), vm, epoch, std::move(done));
+  // One that writes nothing asks how long the journal is, whatever it was before.
+  if (!writes) return explain_refused_append(std::move(author), vm, epoch, UINT64_MAX, std::move(done));
 
   store::Condition length{.key = keys::kLength + vm};
   if (entry.from() > 0) length.value = std::to_string(entry.from());
@@ -194,19 +201,19 @@ void HostWrites::append(Author author, const cluster::AppendRequest& request, Do
       .conditions = {is_latest_run(author), {keys::kEpoch + vm, keys::epoch_value(author.host.value, epoch)}, length}};
   add_to_journal(transaction, vm, entry);
 
-  context_.commit(std::move(transaction), [this, author = std::move(author), vm, epoch, to = entry.to(),
-                                           done = std::move(done)](const store::Outcome& outcome) {
+  context_.commit(std::move(transaction), [this, author = std::move(author), vm, epoch, from = entry.from(),
+                                           to = entry.to(), done = std::move(done)](const store::Outcome& outcome) {
     if (unknown(outcome)) return done(std::nullopt);
     if (committed(outcome)) return done(append_reply(vm, epoch, true, to));
-    explain_refused_append(author, vm, epoch, done);
+    explain_refused_append(author, vm, epoch, from, done);
   });
 }
 
 // A second transaction, so that the usual append reads nothing.
-void HostWrites::explain_refused_append(Author author, std::string vm, uint64_t epoch, Done done) {
+void HostWrites::explain_refused_append(Author author, std::string vm, uint64_t epoch, uint64_t from, Done done) {
   store::Transaction transaction{
       .reads = {{keys::kRun + author.host.value}, {keys::kEpoch + vm}, {keys::kLength + vm}}};
-  context_.commit(std::move(transaction), [author = std::move(author), vm = std::move(vm), epoch,
+  context_.commit(std::move(transaction), [author = std::move(author), vm = std::move(vm), epoch, from,
                                            done = std::move(done)](const store::Outcome& outcome) {
     if (unknown(outcome)) return done(std::nullopt);
     if (auto refused = refusal(author, outcome)) return done(std::move(refused));
@@ -214,7 +221,10 @@ void HostWrites::explain_refused_append(Author author, std::string vm, uint64_t 
     const store::Entry* stored_length = found(outcome, keys::kLength + vm);
     uint64_t length = 0;
     if (stored_length && !absl::SimpleAtoi(stored_length->value, &length)) return done(std::nullopt);
-    done(append_reply(vm, epoch, holder && holder->value == keys::epoch_value(author.host.value, epoch), length));
+    auto reply =
+        append_reply(vm, epoch, holder && holder->value == keys::epoch_value(author.host.value, epoch), length);
+    reply.mutable_append()->mutable_appended()->set_may_have_shrunk(length < from);
+    done(std::move(reply));
   });
 }
 

@@ -35,7 +35,7 @@ class HostWrites {
   // `record` is what the store is believed to hold at `revision`, where 0 means no such VM.
   void try_change(Change change, const cluster::VmRecord& record, Revision revision);
   void on_change_outcome(Change change, const store::Outcome& outcome);
-  void explain_refused_append(Author author, std::string vm, uint64_t epoch, Done done);
+  void explain_refused_append(Author author, std::string vm, uint64_t epoch, uint64_t from, Done done);
   bool may_journal(const Author& author, const std::string& vm, const journal::Entry& entry);
 
   Context& context_;
@@ -44,7 +44,7 @@ class HostWrites {
 
 // A null `record` means that there was no such VM.
 cluster::RecordView record_view(const std::string& vm, const cluster::VmRecord* record, Revision revision,
-                                const ClusterClock& clock);
+                                const Context& context);
 cluster::ControllerMessage superseded(bool fenced);
 
 }  // namespace baton::control

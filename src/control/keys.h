@@ -3,6 +3,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <string>
 
 #include "store/store.h"
@@ -23,6 +24,8 @@ inline const std::string kRevocation = kMirrored + "revocation/";
 // v1::Bandwidth: what operators have set for a host's link, and for a rack's uplink.
 inline const std::string kLink = kMirrored + "link/";
 inline const std::string kUplink = kMirrored + "uplink/";
+inline const std::string kInventory = kMirrored + "inventory/";  // InventoryRecord, by host
+inline const std::string kCluster = kMirrored + "cluster";       // ClusterRecord
 // By host: the controller that last booked a slot there. See booking.h.
 inline const std::string kBooking = kMirrored + "booking/";
 // The name of the controller that plans. Its revision is that planner's term.
@@ -32,10 +35,28 @@ inline const std::string kClock = kMirrored + "clock";  // ClockReading
 inline const std::string kNewestCordon = kMirrored + "newest-cordon";
 
 // These are small, and are compared by value, so that a host's write needs no read first.
-inline const std::string kRun = "run/";        // by host: its latest run, or kFenced
-inline const std::string kEpoch = "epoch/";    // by VM: epoch_value()
-inline const std::string kLength = "length/";  // by VM: the inputs in its journal; absent for none
+inline const std::string kRun = "run/";           // by host: its latest run, or kFenced
+inline const std::string kEpoch = "epoch/";       // by VM: epoch_value()
+inline const std::string kLength = "length/";     // by VM: the inputs in its journal; absent for none
+inline const std::string kTimeline = "timeline";  // the id of the cluster's newest timeline
 inline const std::string kFenced = "fenced";
+
+// Holds a random number while a backup is being restored. Each write of the restore is conditional on it.
+inline const std::string kRestoring = "restoring";
+// Every key that a backup restores begins with one of these.
+inline const std::vector<std::string> kDataPrefixes{kMirrored, kRun, kEpoch, kLength, "journal/"};
+
+// The other keys are about the store that a backup came from, and the programs that were running then.
+inline bool is_restored(const std::string& key) {
+  if (key == kCluster || key.starts_with(kMember) || key.starts_with(kInventory)) return false;
+  return std::ranges::any_of(kDataPrefixes, [&](const std::string& prefix) { return key.starts_with(prefix); });
+}
+
+// The first key after all that begin with a prefix, which ends with '/'.
+inline std::string end_of(std::string prefix) {
+  ++prefix.back();
+  return prefix;
+}
 
 inline std::string epoch_value(const std::string& owner, uint64_t epoch) {
   return fmt::format("{}:{}", owner, epoch);

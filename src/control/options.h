@@ -3,12 +3,15 @@
 
 #include <string>
 
+#include "base/ids.h"
 #include "base/units.h"
 
 namespace baton::control {
 
 struct Options {
   std::string name;
+  // The only cluster whose store it will use.
+  ClusterId cluster;
   // Where hosts and other controllers reach it.
   std::string address;
   // Must differ each time that a controller starts. All its randomness comes from this.

@@ -5,6 +5,7 @@
 #include "control/gossiper.h"
 #include "control/janitor.h"
 #include "control/reachability.h"
+#include "control/restorer.h"
 #include "control/watches.h"
 
 namespace baton::control {
@@ -41,6 +42,7 @@ struct Parts : Sessions::Listener, Fleet::Listener {
   Planner planner;
   Drainer drainer;
   Janitor janitor;
+  Restorer restorer;
 
   // For the API.
   Calls calls;

@@ -123,6 +123,7 @@ void Planner::redirect(const Vm& vm) {
 void Planner::review(const Vm& vm, bool redirect) {
   const Fleet& fleet = context_.fleet;
   revisits_.erase(vm.name);
+  if (context_.census.needs_correction(vm.record)) return;
   count_late_tally(vm);
   const Migration* migration = fleet.migration(vm.record.migration());
   if (vm.record.migration().empty() && fleet.fenced_hosts().empty() && vm.record.start_failures().empty()) return;
@@ -152,6 +153,7 @@ void Planner::review(const Vm& vm, bool redirect) {
 
 bool Planner::start(const Vm& vm, const Drain& drain) {
   if (is_writing(vm.name) || !vm.record.migration().empty() || !vm.owner->up()) return false;
+  if (context_.census.needs_correction(vm.record)) return false;
   Course course{.vm = vm.record, .migration = new_migration(context_, vm, drain.stored().settings())};
   v1::Migration& migration = *course.migration->mutable_migration();
   migration.set_drain(drain.name);

@@ -48,6 +48,9 @@ class Observer {
   // At the one controller that recorded it, once the source's tally is in or cannot be waited for.
   virtual void on_migration_finished(const v1::Migration& /*migration*/) {}
   virtual void on_transaction(store::Outcome::Kind /*kind*/, Duration /*took*/) {}
+  // The store no longer holds what this controller has read from it. The controller has stopped using the store, and
+  // must be replaced by a new one.
+  virtual void on_store_replaced() {}
 };
 
 struct Ports {

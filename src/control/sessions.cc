@@ -62,9 +62,11 @@ Sessions::Sessions(Context& context, const Membership& membership, Barrier& barr
       barrier_(barrier),
       listener_(listener),
       writes_(context),
+      inventories_(context, barrier),
       flush_(context.timers, [this] { send_records(); }),
       rebalance_(context.timers, [this] { send_guests_home(); }) {
   context.fleet.add_listener(*this);
+  context.store.on_timeline([this] { on_timeline(); });
 }
 
 Sessions::Session* Sessions::session(SessionId id) {
@@ -84,6 +86,7 @@ void Sessions::on_message(SessionId id, const cluster::HostMessage& message) {
   from->heard = context_.now();
   if (!from->host) return on_message_before_welcome(*from, message);
   if (message.has_heartbeat()) return listener_.on_heartbeat(*from->host, message.heartbeat());
+  if (message.has_inventory()) return inventories_.on_inventory(from->host->name, message.inventory());
   relay_write(*from, {HostName{from->host->name}, from->run}, message);
 }
 
@@ -91,6 +94,7 @@ void Sessions::on_message(SessionId id, const cluster::HostMessage& message) {
 void Sessions::on_message_before_welcome(Session& session, const cluster::HostMessage& message) {
   if (message.has_hello() && std::exchange(session.challenged, false)) {
     *session.hello.mutable_machine() = message.hello().machine();
+    *session.hello.mutable_inventory() = message.hello().inventory();
     *session.hello.mutable_answer() = message.hello().answer();
     return admit_when_fresh(session.id, true);
   }
@@ -135,6 +139,13 @@ void Sessions::on_hello(SessionId id, const cluster::Hello& hello) {
     context_.observer.on_note("host_refused", hello.spec().name().substr(0, 64), std::string(status.message()));
     return context_.network.hang_up(id);
   }
+  if (!hello.cluster_id().empty() && !context_.options.cluster.is(hello.cluster_id())) {
+    context_.observer.on_note("host_refused", hello.spec().name(), "it belongs to another cluster");
+    cluster::ControllerMessage refusal;
+    refusal.set_other_cluster(context_.options.cluster.value);
+    context_.network.send(id, std::move(refusal));
+    return context_.network.hang_up(id);
+  }
   if (!context_.fleet.ready() || context_.now() < hellos_from_) return context_.network.hang_up(id);
   Session& session = sessions_.try_emplace(id, *this, id).first->second;
   session.hello = hello;
@@ -146,9 +157,52 @@ void Sessions::on_hello(SessionId id, const cluster::Hello& hello) {
 void Sessions::admit_when_fresh(SessionId id, bool may_register) {
   barrier_.await([this, id, may_register](bool fresh) {
     Session* waiting = session(id);
-    if (waiting && fresh) admit(*waiting, may_register);
+    if (waiting && fresh && !turn_away_if_outdated(*waiting)) admit(*waiting, may_register);
     if (waiting && !fresh) close(*waiting);
   });
+}
+
+// An agent that has seen what the store no longer holds proves that the store was rolled back. It starts again only
+// once that is on record, since it then forgets the proof.
+bool Sessions::turn_away_if_outdated(Session& session) {
+  const cluster::StorePosition& seen = session.hello.seen();
+  const cluster::StorePosition& position = context_.store.position();
+  if (seen.timeline() == 0) return false;
+  const Continuity kept = continuity(seen, context_.store.record(), position.revision());
+  if (kept == Continuity::kKept && seen.restore() == position.restore()) return false;
+
+  const std::string& name = session.hello.spec().name();
+  const Host* host = context_.fleet.host(name);
+  const bool restore_explains_it =
+      position.restore() != 0 && (!host || host->inventory.restore() != position.restore());
+  if (kept == Continuity::kLost && !restore_explains_it) {
+    // The barrier may have been passed without the store, and the host may have come from a controller that knows more.
+    context_.commit({}, [this, seen, name, restore = restore_](const store::Outcome& outcome) {
+      if (unknown(outcome) || restore != restore_) return;
+      if (continuity(seen, context_.store.record(), outcome.revision) != Continuity::kLost) return;
+      context_.store.declare_restore(name + " has seen writes that the store no longer holds");
+    });
+  } else {
+    cluster::ControllerMessage message;
+    *message.mutable_start_again() = position;
+    context_.network.send(session.id, std::move(message));
+  }
+  close(session);
+  return true;
+}
+
+// After a restore each agent must start again, which its next Hello leads to. Otherwise it only has to report.
+void Sessions::on_timeline() {
+  const uint64_t restore = context_.store.position().restore();
+  const bool restored = std::exchange(restore_, restore) != restore;
+  for (auto next = sessions_.begin(); next != sessions_.end();) {
+    Session& session = (next++)->second;
+    if (restored) {
+      close(session);
+    } else if (session.host) {
+      send_heartbeat(session);
+    }
+  }
 }
 
 // A Hello registers at most once. If it were tried again later, a dead agent's could supersede its successor.
@@ -229,12 +283,16 @@ void Sessions::welcome(Session& session, const Host& host) {
   greeting.mutable_welcome()->set_run(session.run.value);
   greeting.mutable_welcome()->set_heartbeat_ms(to_ms(session.pulse.heartbeat));
   greeting.mutable_welcome()->set_silence_ms(to_ms(session.pulse.silence));
+  greeting.mutable_welcome()->set_cluster_id(context_.options.cluster.value);
+  *greeting.mutable_welcome()->mutable_position() = context_.store.position();
   context_.network.send(session.id, std::move(greeting));
+  inventories_.on_inventory(host.name, session.hello.inventory());
+  session.hello.clear_inventory();
 
   cluster::ControllerMessage records;
   records.mutable_records()->set_everything(true);
   for (const Vm* vm : host.vms) {
-    *records.mutable_records()->add_views() = record_view(vm->name, &vm->record, vm->revision, context_.clock);
+    *records.mutable_records()->add_views() = record_view(vm->name, &vm->record, vm->revision, context_);
   }
   context_.network.send(session.id, std::move(records));
   announce_cordon(session);
@@ -270,6 +328,7 @@ void Sessions::on_lost(SessionId id) {
   const Host& host = *node.mapped().host;
   by_host_.erase(host.name);
   guests_.erase(host.name);
+  inventories_.on_detached(host.name);
   listener_.on_detached(host);
 }
 
@@ -345,7 +404,7 @@ void Sessions::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision rev
     if (!session) continue;
     if (session->unsent.views().empty()) with_unsent_.push_back(session->id);
     *session->unsent.add_views() =
-        record_view(vm ? vm->name : before.name(), vm ? &vm->record : nullptr, revision, context_.clock);
+        record_view(vm ? vm->name : before.name(), vm ? &vm->record : nullptr, revision, context_);
     flush_.ring_soon();
   }
 }
@@ -379,6 +438,7 @@ void Sessions::on_pulse(Session& session) {
   const bool busy = std::ranges::any_of(session.host->vms, [](const Vm* vm) { return vm->record.has_attempt(); });
   session.pulse = Pulse::for_fleet(context_.fleet.hosts().size(), busy);
   send_heartbeat(session);
+  send_orders_to_end(session);
   // On a grid, so that heartbeats go out in batches: waking a thread costs more than sending one.
   const Time due = context_.now() + session.pulse.heartbeat;
   session.alarm.ring_by(due - due.time_since_epoch() % std::min<Duration>(session.pulse.heartbeat / 20, 100ms));
@@ -392,11 +452,21 @@ void Sessions::announce_cordon(Session& session) {
   if (std::exchange(session.cordon, cordon) != cordon) send_heartbeat(session);
 }
 
+void Sessions::send_orders_to_end(const Session& session) {
+  for (const cluster::Copy& copy : session.host->inventory.copies()) {
+    if (!copy.end()) continue;
+    cluster::ControllerMessage message;
+    *message.mutable_end_copy() = copy;
+    context_.network.send(session.id, std::move(message));
+  }
+}
+
 void Sessions::send_heartbeat(const Session& session) {
   cluster::ControllerMessage message;
   cluster::ControllerHeartbeat& heartbeat = *message.mutable_heartbeat();
   heartbeat.set_weight(session.weight);
   heartbeat.set_cordon(session.cordon);
+  *heartbeat.mutable_position() = context_.store.position();
   heartbeat.set_heartbeat_ms(to_ms(session.pulse.heartbeat));
   heartbeat.set_silence_ms(to_ms(session.pulse.silence));
   heartbeat.set_spread_ms(to_ms(session.pulse.spread));

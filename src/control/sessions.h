@@ -8,6 +8,7 @@
 
 #include "control/barrier.h"
 #include "control/host_writes.h"
+#include "control/inventories.h"
 
 namespace baton::control {
 
@@ -82,6 +83,8 @@ class Sessions : public Fleet::Listener {
   void on_hello(SessionId id, const cluster::Hello& hello);
   // Carries on with the session once the mirror is fresh.
   void admit_when_fresh(SessionId id, bool may_register);
+  bool turn_away_if_outdated(Session& session);
+  void on_timeline();
   void admit(Session& session, bool may_register);
   // Whether its agent has shown that it may replace the host's latest run. If not, the agent is told.
   bool may_replace(Session& session, const Host& host);
@@ -93,6 +96,7 @@ class Sessions : public Fleet::Listener {
   void on_pulse(Session& session);
   void announce_cordon(Session& session);
   void send_heartbeat(const Session& session);
+  void send_orders_to_end(const Session& session);
   void send_records();
   void send_guests_home();
   bool has_lost_store(Duration at_least) const;
@@ -107,6 +111,8 @@ class Sessions : public Fleet::Listener {
   Barrier& barrier_;
   Listener& listener_;
   HostWrites writes_;
+  Inventories inventories_;
+  uint64_t restore_ = 0;
   std::map<SessionId, Session> sessions_;
   std::map<std::string, Session*> by_host_;
   Names guests_;

@@ -45,9 +45,17 @@ std::string Views::doubt_of(const Vm& vm) const {
   return waiting_for_host(asked ? vm.record.attempt().destination() : vm.record.owner(), "say whether it runs the VM");
 }
 
+// Its owner is known not to run it, and another host may.
+bool Views::awaits_census(const Vm& vm) const {
+  const bool accounted_for = vm.owner->record.fenced() || context_.census.has_reported(vm.owner->name);
+  return accounted_for && context_.census.is_unverified(vm.record);
+}
+
 v1::Vm::State Views::state_of(const Vm& vm) const {
   if (vm.record.deleting()) return v1::Vm::DELETING;
+  if (context_.census.needs_correction(vm.record)) return v1::Vm::UNKNOWN;
   if (in_doubt(vm)) return v1::Vm::IN_DOUBT;
+  if (awaits_census(vm)) return v1::Vm::UNKNOWN;
   if (!vm.owner->up()) return v1::Vm::UNKNOWN;
   if (migration::owners_start_failure(vm.record)) return v1::Vm::FAILED;
   if (!is_said_to_run(vm)) return v1::Vm::STARTING;
@@ -68,7 +76,13 @@ v1::Vm Views::of(const Vm& vm) const {
   view.set_host(vm.record.owner());
   view.set_epoch(vm.record.epoch());
   view.set_migration(vm.record.migration());
-  if (in_doubt(vm)) {
+  if (context_.census.needs_correction(vm.record) || (awaits_census(vm) && !in_doubt(vm))) {
+    const Names& awaited = context_.census.awaited();
+    view.set_waiting_for(context_.census.has_namesake(vm.record)
+                             ? "a host holds an unrecorded VM of this name; end that one, or delete this one"
+                         : awaited.empty() ? "waiting for its record to be corrected, since the store was restored"
+                                           : waiting_for_host(*awaited.begin(), "say whether it holds the VM"));
+  } else if (in_doubt(vm)) {
     view.set_waiting_for(doubt_of(vm));
   } else if (vm.record.deleting() && !vm.record.leftovers().empty()) {
     view.set_waiting_for(waiting_for_host(vm.record.leftovers(0).host(), "drop its old copy"));

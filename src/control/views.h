@@ -38,6 +38,7 @@ class Views {
   bool in_doubt(const Vm& vm) const;
   // By the present run of its owner.
   bool is_said_to_run(const Vm& vm) const;
+  bool awaits_census(const Vm& vm) const;
   std::string doubt_of(const Vm& vm) const;
   std::string wait_of(const Migration& migration, const Vm& vm) const;
   cluster::DrainRecord last_record(const Drain& drain) const;

@@ -4,8 +4,12 @@
 namespace baton::host {
 namespace {
 
+// A VM's process describes itself within milliseconds, unless it is stopped.
+constexpr Duration kWaitForProcesses = 2s;
+
 migration::HostFacts facts_of(const Options& options) {
   return {.name = HostName{options.spec.name()},
+          .cluster = options.cluster,
           .spec = options.spec,
           .seed = options.instance,
           .tick = options.tuning.tick,
@@ -34,7 +38,8 @@ Agent::Agent(Options options, Ports ports)
     : options_(std::move(options)),
       ports_(ports),
       facts_(facts_of(options_)),
-      session_(options_, ports_.controllers, *this, ports_.machine),
+      session_(options_, ports_.controllers, *this, ports_.machine,
+               [this](cluster::Hello& hello) { complete_hello(hello); }),
       scheduler_(options_.tuning, options_.instance, ports_.peers, ports_.hypervisor),
       turns_(options_.tuning.slack),
       links_(options_.tuning, ports_.peers, scheduler_) {}
@@ -44,6 +49,8 @@ void Agent::start() {
     vm_named(name, /*adopted=*/true);
     ++facts_.processes;
   }
+  checkpoints_found_ = ports_.hypervisor.checkpoints();
+  if (facts_.processes > 0) call_regardless_at_ = now() + kWaitForProcesses;
   ports_.peers.listen(*this);
   if (options_.checkpoint_rate.known()) checkpoint_due_ = now();
   settle();
@@ -68,11 +75,14 @@ void Agent::on_wake() {
 
 void Agent::on_controller_message(const cluster::ControllerMessage& message) {
   if (superseded_) return;
+  if (message.has_other_cluster()) return void(join(ClusterId{message.other_cluster()}));
+  if (message.has_welcome() && !join(ClusterId{message.welcome().cluster_id()})) return;
   session_.on_message(now(), message);
   facts_.run = session_.run();
   switch (message.kind_case()) {
     case cluster::ControllerMessage::kWelcome:
       heartbeat_due_ = now();
+      note_position(message.welcome().position());
       ports_.observer.on_note({}, "attached", "as run " + std::to_string(facts_.run.value));
       break;
     case cluster::ControllerMessage::kChallenge:
@@ -81,6 +91,7 @@ void Agent::on_controller_message(const cluster::ControllerMessage& message) {
       }
       break;
     case cluster::ControllerMessage::kHeartbeat: {
+      note_position(message.heartbeat().position());
       const float weight = message.heartbeat().weight();
       scheduler_.set_weight(weight > 0 && weight < 1 ? weight : 1);
       if (cordon_ != message.heartbeat().cordon()) heartbeat_due_ = now();
@@ -92,6 +103,7 @@ void Agent::on_controller_message(const cluster::ControllerMessage& message) {
       break;
     case cluster::ControllerMessage::kChange: {
       Vm& vm = vm_named(VmName{message.change().view().vm()});
+      note_revision(message.change().view().revision());
       vm.custody.on_reply(now(), message.change(), actions_);
       touch(vm);
       break;
@@ -102,6 +114,14 @@ void Agent::on_controller_message(const cluster::ControllerMessage& message) {
       ports_.hypervisor.send(VmName{message.append().vm()}, std::move(command));
       break;
     }
+    case cluster::ControllerMessage::kEndCopy: {
+      Vm& vm = vm_named(VmName{message.end_copy().vm()});
+      vm.custody.end_unrecorded(message.end_copy(), actions_);
+      touch(vm);
+      break;
+    }
+    case cluster::ControllerMessage::kStartAgain:
+      return start_again();
     case cluster::ControllerMessage::kSuperseded:
       return on_superseded(message.superseded());
     default:
@@ -114,18 +134,19 @@ void Agent::on_records(const cluster::Records& records) {
   std::set<VmName> listed;
   for (const cluster::RecordView& view : records.views()) {
     Vm& vm = vm_named(VmName{view.vm()});
+    note_revision(view.revision());
     vm.custody.on_view(now(), view);
     touch(vm);
     if (records.everything()) listed.insert(vm.subject.vm);
   }
   if (!records.everything()) return;
+  // Their records are looked up, in case the VMs left while no agent was there to see it.
+  for (const VmName& name : std::exchange(checkpoints_found_, {})) vm_named(name);
   for (auto& [name, vm] : vms_) {
     vm.custody.on_attached(listed.contains(name));
     vm.news = true;
     touch(vm);
   }
-  knows_its_vms_ = true;
-  ports_.hypervisor.forget_all_but(std::move(listed));
 }
 
 void Agent::on_superseded(const cluster::Superseded& superseded) {
@@ -162,6 +183,7 @@ void Agent::on_vm_event(const VmName& name, const vm::Event& event) {
     checkpoint_open_ = false;
     if (!event.checkpointed().empty()) ports_.observer.on_note({.vm = name}, "checkpoint_failed", event.checkpointed());
   }
+  if (event.has_found() && facts_.cluster.value.empty()) facts_.cluster.value = event.found().identity().cluster_id();
   vm.news |= event.has_running() || event.has_found() || event.has_failed();
   vm.custody.on_vm_event(now(), event, actions_);
   touch(vm);

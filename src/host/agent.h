@@ -52,6 +52,7 @@ class Agent : private Controllers::Listener,
     bool touched = false;
     bool counted_as_unsent = false;
     bool in_pause = false;
+    bool reported_as_unrecorded = false;
     // The next heartbeat should say how its process began.
     bool news = false;
   };
@@ -84,6 +85,15 @@ class Agent : private Controllers::Listener,
   void carry_out(Vm& vm);
   struct Performer;
 
+  void complete_hello(cluster::Hello& hello);
+  void note_position(const cluster::StorePosition& position);
+  void note_revision(uint64_t revision) { seen_.set_revision(std::max(seen_.revision(), revision)); }
+  bool join(const ClusterId& cluster);
+  void start_again();
+  cluster::CopyList take_inventory();
+  void send_inventory();
+  bool may_call() const;
+
   void report_once_measured();
   void count_received(Bytes bytes);
   void measure_lateness(Time now, Time due);
@@ -111,8 +121,13 @@ class Agent : private Controllers::Listener,
   int vms_in_pause_ = 0;
   bool superseded_ = false;
   std::string noted_obstacle_;
-  // A controller has listed its records. Until then, a VM with no process and no record may yet be this host's.
-  bool knows_its_vms_ = false;
+  // The latest state of the store that a controller has shown it.
+  cluster::StorePosition seen_;
+  bool inventory_due_ = false;
+  // Until then it waits for an adopted process to say which cluster this is, if it does not know.
+  Time call_regardless_at_{};
+  ClusterId refused_by_;
+  std::vector<VmName> checkpoints_found_;
 
   // One of the host's cordons, as a controller last said. Empty if it has none.
   std::string cordon_;

@@ -70,7 +70,7 @@ void Agent::touch(Vm& vm) {
 
 void Agent::settle() {
   links_.confirm_chunks(now());
-  const Time session_due = session_.advance(now());
+  const Time session_due = may_call() ? session_.advance(now()) : call_regardless_at_;
   facts_.attached = session_.attached();
   // Sending can end a round, which can begin the next. Whatever is left after a few goes waits for on_wake.
   constexpr int kGoes = 4;
@@ -84,6 +84,7 @@ void Agent::settle() {
     }
     if (touched_.empty() && pump_due > now()) break;
   }
+  if (inventory_due_) send_inventory();
   if (now() >= heartbeat_due_) send_heartbeat(now());
 
   const Time vm_due = !touched_.empty() ? now() : timers_.empty() ? kNever : timers_.begin()->first;
@@ -115,11 +116,13 @@ void Agent::advance(Vm& vm, Time now) {
   const Time due = vm.custody.advance(now, flow, actions_);
   carry_out(vm);
   follow_attempt(vm);
+  inventory_due_ |= vm.reported_as_unrecorded != vm.custody.unrecorded();
 
   const bool finished = vm.custody.finished() && !vm.touched;
   if (due != vm.due || finished) timers_.erase({vm.due, name});
   if (finished) {
-    if (knows_its_vms_) ports_.hypervisor.forget(name);
+    // The record has the VM elsewhere. Without one, its checkpoints may be all that is left of it.
+    if (vm.custody.has_verified_record()) ports_.hypervisor.forget(name);
     vms_.erase(name);
     // Somebody may be waiting to hear that the host is safe to reboot.
     if (vms_.empty() && !cordon_.empty()) heartbeat_due_ = now;

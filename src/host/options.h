@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/ids.h"
 #include "baton/v1/api.pb.h"
 #include "transport/tuning.h"
 
@@ -12,6 +13,8 @@ namespace baton::host {
 struct Options {
   v1::HostSpec spec;
   std::vector<std::string> controllers;
+  // The only cluster that it will attach to. Empty: that of its VMs, or else the first that it reaches.
+  ClusterId cluster;
   // Must differ each time that an agent starts. All its randomness comes from this.
   uint64_t instance = 0;
   transport::Tuning tuning;

@@ -77,6 +77,10 @@ class Observer {
   virtual void on_note(const Subject& /*subject*/, std::string_view /*event*/, std::string_view /*detail*/) {}
   // The store refuses this run's writes, and the agent has stopped work. The process should exit.
   virtual void on_superseded() {}
+  // The host has attached to this cluster, and its next agents should be given no other.
+  virtual void on_joined(const ClusterId& /*cluster*/) {}
+  // The store was restored, and the agent has stopped work. A new one should be started at once.
+  virtual void on_outdated() { on_superseded(); }
 };
 
 struct Ports {

@@ -15,10 +15,12 @@ constexpr Duration kLongestAnswerDelay = 1s;
 
 }  // namespace
 
-Session::Session(const Options& options, Controllers& controllers, Controllers::Listener& listener, Machine& machine)
+Session::Session(const Options& options, Controllers& controllers, Controllers::Listener& listener, Machine& machine,
+                 std::function<void(cluster::Hello&)> complete_hello)
     : options_(options),
       controllers_(controllers),
       listener_(listener),
+      complete_hello_(std::move(complete_hello)),
       jitter_(options.instance),
       restart_check_(machine, static_cast<uint32_t>(options.instance)),
       in_turn_(options.controllers) {
@@ -116,6 +118,7 @@ void Session::send_hello(Time now) {
   hello.set_run(run_.value);
   hello.set_instance(options_.instance);
   if (run_.value == 0) restart_check_.add_evidence(hello);
+  if (complete_hello_) complete_hello_(hello);
   controllers_.send(std::move(message));
 }
 

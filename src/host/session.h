@@ -1,6 +1,8 @@
 // Keeps an agent attached to some controller: whom to call, when to give up on them, and when to call again.
 #pragma once
 
+#include <functional>
+
 #include "base/jitter.h"
 #include "host/options.h"
 #include "host/ports.h"
@@ -10,7 +12,8 @@ namespace baton::host {
 
 class Session {
  public:
-  Session(const Options& options, Controllers& controllers, Controllers::Listener& listener, Machine& machine);
+  Session(const Options& options, Controllers& controllers, Controllers::Listener& listener, Machine& machine,
+          std::function<void(cluster::Hello&)> complete_hello = {});
 
   // Sees every message first.
   void on_message(Time now, const cluster::ControllerMessage& message);
@@ -41,6 +44,7 @@ class Session {
   const Options& options_;
   Controllers& controllers_;
   Controllers::Listener& listener_;
+  const std::function<void(cluster::Hello&)> complete_hello_;
   Jitter jitter_;
   RestartCheck restart_check_;
   cluster::Challenge challenge_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <set>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/units.h"
@@ -51,8 +52,8 @@ class Hypervisor {
   virtual void kill(const VmName& vm) = 0;
   // Deletes the checkpoints of a VM that has left the host.
   virtual void forget(const VmName& vm) = 0;
-  // The same, for whichever left while no agent was there to see it.
-  virtual void forget_all_but(std::set<VmName> kept) = 0;
+  // The VMs that have checkpoints on the host's disk.
+  virtual std::vector<VmName> checkpoints() const = 0;
   // Valid from `precopying` until the next begin_precopy or on_vm_exit.
   virtual DirtyLog& dirty_log(const VmName& vm) = 0;
 };

@@ -106,14 +106,15 @@ void ProcessHypervisor::forget(const VmName& vm) {
   boost::asio::post(workers_->cleaner, [files = CheckpointFiles(options_.data_dir, vm)] { remove_checkpoints(files); });
 }
 
-void ProcessHypervisor::forget_all_but(std::set<VmName> kept) {
-  boost::asio::post(workers_->cleaner, [data_dir = options_.data_dir, kept = std::move(kept)] {
-    std::error_code error;
-    for (std::filesystem::directory_iterator file(data_dir, error), end; file != end; file.increment(error)) {
-      const VmName vm{file->path().stem().string()};
-      if (!kept.contains(vm)) remove_checkpoints(CheckpointFiles(data_dir, vm));
-    }
-  });
+std::vector<VmName> ProcessHypervisor::checkpoints() const {
+  std::vector<VmName> found;
+  std::error_code error;
+  for (std::filesystem::directory_iterator file(options_.data_dir, error), end; file != end; file.increment(error)) {
+    const VmName vm{file->path().stem().string()};
+    const CheckpointFiles files(options_.data_dir, vm);
+    if (is_valid_name(vm.value) && (file->path() == files.whole || file->path() == files.partial)) found.push_back(vm);
+  }
+  return found;
 }
 
 std::vector<VmName> ProcessHypervisor::vms() const {

@@ -40,7 +40,7 @@ class ProcessHypervisor final : public Hypervisor {
   void send(const VmName& vm, vm::Command command) override;
   void kill(const VmName& vm) override;
   void forget(const VmName& vm) override;
-  void forget_all_but(std::set<VmName> kept) override;
+  std::vector<VmName> checkpoints() const override;
   DirtyLog& dirty_log(const VmName& vm) override;
 
   // Not null from `precopying` or `receiving` until that attempt is over. Any thread may drop the last reference.

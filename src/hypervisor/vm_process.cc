@@ -132,6 +132,8 @@ void VmProcess::adopt() {
   // If not, it is either dying or has only just been started.
   adopting_ = !pidfd || !socket;
   if (adopting_) return clean_up();
+  // An agent that has replaced its own program is still the parent, and must reap the VM.
+  child_group_ = pid;
   attach(std::move(socket));
   watch(std::move(pidfd));
 }

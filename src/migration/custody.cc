@@ -23,8 +23,14 @@ Custody::Custody(const HostFacts& host, bool adopted)
     : host_(host), process_(adopted ? Process::kSilent : Process::kNone) {}
 
 void Custody::on_view(Time now, const cluster::RecordView& view) {
+  if (view.revision() == view_.revision()) view_.set_unverified(view.unverified());
   if (view.revision() <= view_.revision()) return;
   const bool new_epoch = view.record().epoch() != record().epoch();
+  // A new VM of the same name may count its epochs and attempts from lower down.
+  if (view.record().id() != record().id() && !has_process()) {
+    newest_epoch_started_ = joined_ = reinstated_ = 0;
+    checkpoints_deleted_ = false;
+  }
   view_ = view;
   if (new_epoch && is_down_after_failed_start(record())) no_start_before_ = now + kTimeToReassign;
   confirmed_ = false;
@@ -56,6 +62,7 @@ void Custody::start(const cluster::ChangeReply& reply, Actions& actions) {
   vm::Start& start = *actions.to_vm({}).mutable_start();
   *start.mutable_spec() = record().spec();
   *start.mutable_journal() = reply.journal();
+  *start.mutable_identity() = identity();
   start.set_epoch(record().epoch());
   start.set_first_boot(record().epoch() == record().first_epoch() + 1);
   if (!start.first_boot()) actions.note("recovering");
@@ -63,6 +70,7 @@ void Custody::start(const cluster::ChangeReply& reply, Actions& actions) {
 
 void Custody::on_attached(bool listed) {
   requested_.reset();
+  asked_journal_length_ = false;
   wants_look_ |= !listed;
 }
 
@@ -113,6 +121,7 @@ void Custody::on_vm_exit(Time now, Actions& actions) {
   }
   process_ = Process::kNone;
   standing_.Clear();
+  unrecorded_ = asked_journal_length_ = false;
   renouncing_ = renounced_ = 0;
   held_append_.reset();
 }
@@ -152,6 +161,13 @@ void Custody::keep_journal(Actions& actions) {
     appended.set_epoch(standing_.epoch());
     appended.set_owner(true);
     appended.set_length(length);
+  }
+  // The store may have lost the journal's end, and an idle VM would not find out. An empty append asks its length.
+  const bool found_by_restore = standing_.epoch() == record().epoch_after_restore() && !view_.unverified();
+  if (found_by_restore && host_.attached && !std::exchange(asked_journal_length_, true)) {
+    journal::Append question;
+    question.set_epoch(standing_.epoch());
+    actions.add(action::ToJournal{question});
   }
   if (held_append_ && host_.attached) actions.add(action::ToJournal{*std::exchange(held_append_, {})});
 }
@@ -214,7 +230,37 @@ cluster::Change Custody::change(Change::Kind kind, uint64_t attempt) const {
 }
 
 bool Custody::owns() const {
-  return process_ == Process::kHeld && host_.name.is(record().owner()) && record().epoch() == standing_.epoch();
+  return process_ == Process::kHeld && is_same_vm() && host_.name.is(record().owner()) &&
+         record().epoch() == standing_.epoch();
+}
+
+bool Custody::is_same_vm() const {
+  const vm::Identity& identity = standing_.identity();
+  // A process that an earlier version started names no cluster.
+  const bool our_cluster = identity.cluster_id().empty() || host_.cluster.is(identity.cluster_id());
+  return view_.has_record() && our_cluster && identity.vm_id() == record().id();
+}
+
+vm::Identity Custody::identity() const {
+  vm::Identity identity;
+  identity.set_cluster_id(host_.cluster.value);
+  identity.set_vm_id(record().id());
+  return identity;
+}
+
+std::optional<cluster::Copy> Custody::copy() const {
+  if (process_ != Process::kHeld) return std::nullopt;
+  cluster::Copy copy;
+  copy.set_vm_id(standing_.identity().vm_id());
+  copy.set_epoch(standing_.epoch());
+  copy.set_arrived_by(standing_.arrived_by());
+  copy.set_given_up(given_up());
+  copy.set_newest_attempt(std::max({standing_.newest_attempt(), standing_.gave_up_to(), renounced_}));
+  copy.set_unrecorded(unrecorded_);
+  if (!unrecorded_) return copy;
+  *copy.mutable_spec() = standing_.spec();
+  copy.set_cluster_id(standing_.identity().cluster_id());
+  return copy;
 }
 
 bool Custody::at_rest() const {

@@ -26,6 +26,8 @@ class Custody {
   void on_attached(bool listed);
   void on_vm_event(Time now, const vm::Event& event, Actions& actions);
   void on_vm_exit(Time now, Actions& actions);
+  // An operator's order. It does nothing unless that is this copy, and the records still do not account for it.
+  void end_unrecorded(const cluster::Copy& copy, Actions& actions);
   // Call after any event, to this or to its source or destination, and at the time that it returns.
   Time advance(Time now, const Flow& flow, Actions& actions);
 
@@ -42,6 +44,14 @@ class Custody {
   bool at_rest() const;
   // Nothing of the VM is left here, and the record asks nothing of this host.
   bool finished() const;
+  // The VM has a record, and it can be acted on.
+  bool has_verified_record() const { return view_.has_record() && !view_.unverified(); }
+  // There is a process, which has yet to describe itself.
+  bool silent() const { return process_ == Process::kSilent; }
+  // The records do not account for the process, so it is left as it is.
+  bool unrecorded() const { return unrecorded_; }
+  // Absent unless there is a process that has run the VM. The caller adds the VM's name.
+  std::optional<cluster::Copy> copy() const;
   // How the process began, and why the last one failed.
   const std::string& started_from() const { return standing_.from(); }
   uint64_t process_epoch() const { return standing_.epoch(); }
@@ -69,6 +79,7 @@ class Custody {
   Wish without_process(Time now, Actions& actions);
   Wish receive(Actions& actions);
   Wish with_process(Time now, Actions& actions);
+  Wish leave_unrecorded(Actions& actions);
   Wish as_owner(Time now, Actions& actions);
   Wish release(Actions& actions);
   Wish report_start() const;
@@ -81,6 +92,9 @@ class Custody {
   Change change(Change::Kind kind, uint64_t attempt) const;
   bool record_holds(AttemptNumber attempt) const { return attempt.is(record().attempt().number()); }
   bool owns() const;
+  // The record is of the VM that the process runs, and not of another with the same name.
+  bool is_same_vm() const;
+  vm::Identity identity() const;
 
   const HostFacts& host_;
   cluster::RecordView view_;
@@ -93,6 +107,9 @@ class Custody {
 
   Process process_ = Process::kNone;
   vm::Standing standing_;
+  bool unrecorded_ = false;
+  bool asked_journal_length_ = false;
+  bool checkpoints_deleted_ = false;
   // The newest attempt that the process has been told to renounce; that it has; that it was reinstated after.
   uint64_t renouncing_ = 0;
   uint64_t renounced_ = 0;

@@ -30,7 +30,9 @@ std::optional<cluster::Ending> reason_to_refuse(const HostFacts& host, const v1:
 Custody::Wish Custody::reconcile(Time now, Actions& actions) {
   if (process_ == Process::kNone) return without_process(now, actions);
   if (process_ == Process::kHeld) return with_process(now, actions);
-  if (process_ == Process::kSilent && record().deleting()) kill("the VM is being deleted", actions);
+  // A process that was adopted may turn out to be another VM of the same name.
+  const bool started_here = newest_epoch_started_ != 0;
+  if (process_ == Process::kSilent && started_here && record().deleting()) kill("the VM is being deleted", actions);
   return std::nullopt;
 }
 
@@ -41,9 +43,11 @@ Custody::Wish Custody::without_process(Time now, Actions& actions) {
     if (!host_.name.is(record().owner())) return std::nullopt;
     // Rules 3 and 6: the lost process may have given up, so this host may neither close the record nor trust it.
     if (record().has_attempt()) return change(Change::ASK, attempt.number());
+    if (record().deleting() && !std::exchange(checkpoints_deleted_, true)) actions.add(action::Forget{});
     if (record().deleting()) return removable(record(), host_.name) ? Wish{change(Change::REMOVE, 0)} : std::nullopt;
     if (Wish report = report_failed_start()) return report;
     if (now < no_start_before_) return std::nullopt;
+    if (view_.unverified()) return change(Change::LOOK, 0);
     recovering_ = record().epoch();
   }
   Change recover = change(Change::RECOVER, 0);
@@ -90,26 +94,48 @@ Custody::Wish Custody::receive(Actions& actions) {
   actions.add(action::Launch{});
   vm::Receive& receive = *actions.to_vm(destination_->attempt()).mutable_receive();
   *receive.mutable_spec() = record().spec();
+  *receive.mutable_identity() = identity();
   receive.set_epoch(record().epoch() + 1);
   return std::nullopt;
 }
 
+// Promise 7: a copy is ended only if the record of that very VM says that it has moved on, or is being deleted.
 Custody::Wish Custody::with_process(Time now, Actions& actions) {
-  if (!view_.has_record()) {
-    if (!confirmed_) return change(Change::LOOK, 0);
-    kill("the VM no longer exists", actions);
+  if (!is_same_vm()) return leave_unrecorded(actions);
+  if (record().epoch() > standing_.epoch()) {
+    if (view_.unverified()) return change(Change::LOOK, 0);
+    if (!given_up() && standing_.epoch() < record().epoch_after_restore()) return leave_unrecorded(actions);
+    kill(given_up() ? "" : "another process has the right to run the VM", actions);
     return std::nullopt;
   }
   const uint64_t arrived_by = standing_.arrived_by();
-  const bool view_is_older_than_process = record().last_attempt() < std::max(arrived_by, standing_.gave_up_to()) ||
-                                          (arrived_by == 0 && record().epoch() < standing_.epoch());
-  if (view_is_older_than_process) return change(Change::LOOK, 0);
-
+  const bool view_has_caught_up = record().last_attempt() >= std::max(arrived_by, standing_.gave_up_to());
   // Rule 5: the destination runs the VM at once, and then records itself as owner.
-  if (arrived_by != 0 && record_holds(AttemptNumber{arrived_by})) return change(Change::CLAIM, arrived_by);
-  if (owns()) return as_owner(now, actions);
-  kill(standing_.gave_up_to() != 0 ? "" : "another process has the right to run the VM", actions);
-  return std::nullopt;
+  if (arrived_by != 0 && record_holds(AttemptNumber{arrived_by}) && !unrecorded_)
+    return change(Change::CLAIM, arrived_by);
+  if (view_has_caught_up && owns()) {
+    unrecorded_ = false;
+    return as_owner(now, actions);
+  }
+  return view_.unverified() ? change(Change::LOOK, 0) : leave_unrecorded(actions);
+}
+
+Custody::Wish Custody::leave_unrecorded(Actions& actions) {
+  if (!confirmed_) return change(Change::LOOK, 0);
+  if (!std::exchange(unrecorded_, true)) {
+    actions.note("unrecorded", "the records do not account for this VM, so it is left as it is; see `baton vm list`");
+  }
+  if (!host_.name.is(record().attempt().destination())) return std::nullopt;
+  Change refusal = change(Change::REFUSE, record().attempt().number());
+  *refusal.mutable_ending() = failed_ending(v1::REASON_INCOMPATIBLE, Retry::kMayHelp,
+                                            host_.name.value + " holds an unrecorded VM of the same name",
+                                            "end that one, or choose another destination");
+  return refusal;
+}
+
+void Custody::end_unrecorded(const cluster::Copy& copy, Actions& actions) {
+  const bool same = copy.vm_id() == standing_.identity().vm_id() && copy.epoch() == standing_.epoch();
+  if (unrecorded_ && same) kill("an operator ended this unrecorded copy", actions);
 }
 
 Custody::Wish Custody::as_owner(Time now, Actions& actions) {
@@ -119,6 +145,7 @@ Custody::Wish Custody::as_owner(Time now, Actions& actions) {
     if (record_holds(AttemptNumber{gave_up_to})) {
       return !source_ || source_->wants_to_ask(now) ? Wish{change(Change::ASK, gave_up_to)} : std::nullopt;
     }
+    if (view_.unverified()) return change(Change::LOOK, 0);
     if (std::exchange(reinstated_, gave_up_to) != gave_up_to) {
       actions.note("reinstated");
       actions.to_vm(AttemptNumber{gave_up_to}).mutable_reinstate();
@@ -151,7 +178,7 @@ Custody::Wish Custody::release(Actions& actions) {
   const auto leftover = std::ranges::find(record().leftovers(), host_.name.value, &cluster::Leftover::host);
   if (leftover == record().leftovers().end()) return std::nullopt;
   const uint64_t attempt = leftover->attempt();
-  bool clean = !has_process();
+  bool clean = !has_process() || unrecorded_;
   if (source_ || destination_) {
     clean = joined_ > attempt;
   } else if (owns() && standing_.gave_up_to() == 0) {

@@ -9,6 +9,8 @@ namespace baton::migration {
 
 struct HostFacts {
   HostName name;
+  // Empty until the host has attached to one, or a VM's process has named one.
+  ClusterId cluster;
   // 0 until a controller has registered it.
   RunNumber run;
   v1::HostSpec spec;

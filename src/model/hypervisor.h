@@ -23,9 +23,7 @@ class Hypervisor final : public hypervisor::Hypervisor, private Process::Host {
   void send(const VmName& vm, vm::Command command) override;
   void kill(const VmName& vm) override;
   void forget(const VmName& vm) override { checkpoints_.erase(vm); }
-  void forget_all_but(std::set<VmName> kept) override {
-    std::erase_if(checkpoints_, [&](const VmName& vm) { return !kept.contains(vm); });
-  }
+  std::vector<VmName> checkpoints() const override { return {checkpoints_.begin(), checkpoints_.end()}; }
   hypervisor::DirtyLog& dirty_log(const VmName& vm) override;
 
   // Call it when the chunk is handed to send_chunk, before the device's window moves on.

@@ -147,6 +147,7 @@ bool Process::write(uint64_t value) {
 
 void Process::on_start(const vm::Start& start) {
   if (!build(start.spec(), start.epoch())) return;
+  identity_ = start.identity();
   if (!machine_->replay(start.journal())) {
     misuse("it was started with a journal that has a gap");
     return fail("its journal has a gap");
@@ -158,7 +159,12 @@ void Process::on_start(const vm::Start& start) {
 }
 
 void Process::on_appended(const journal::Appended& appended) {
-  if (!machine_ || appended.epoch() != epoch_ || !appended.owner() || appended.length() <= machine_->durable()) return;
+  if (!machine_ || appended.epoch() != epoch_ || !appended.owner()) return;
+  if (appended.may_have_shrunk() && appended.length() < machine_->durable()) {
+    machine_->set_durable(appended.length());
+    return append();
+  }
+  if (appended.length() <= machine_->durable()) return;
   if (appended.length() > machine_->snapshot().sequence) return misuse("its journal holds inputs that it never had");
   machine_->set_durable(appended.length());
   observer().on_confirmed(name_, appended.length());
@@ -255,6 +261,9 @@ vm::Standing Process::standing() const {
   standing.set_arrived_by(arrived_by_.value);
   if (state_ == State::kGivenUp) standing.set_gave_up_to(attempt_.value);
   standing.set_from(from_);
+  *standing.mutable_identity() = identity_;
+  if (machine_) *standing.mutable_spec() = machine_->spec();
+  standing.set_newest_attempt(std::max(renounced_, attempt_).value);
   if (arrival_) *standing.mutable_arrival() = *arrival_;
   return standing;
 }

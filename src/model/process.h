@@ -45,6 +45,8 @@ class Process : public std::enable_shared_from_this<Process> {
   void land(const peer::Chunk& chunk, const Payload& payload);
   hypervisor::DirtyLog& dirty_log();
 
+  uint64_t inputs() const { return machine_ ? machine_->snapshot().sequence : 0; }
+  uint64_t vm_id() const { return identity_.vm_id(); }
   State state() const { return state_; }
   // The attempt that it is sending or receiving, or has given up to; otherwise 0.
   AttemptNumber attempt() const { return attempt_; }
@@ -111,6 +113,7 @@ class Process : public std::enable_shared_from_this<Process> {
   uint32_t throttle_percent_ = 0;
   std::optional<Machine> machine_;
   uint64_t epoch_ = 0;
+  vm::Identity identity_;
   const char* from_ = "";
   AttemptNumber attempt_;
   AttemptNumber arrived_by_;

@@ -18,6 +18,7 @@ void Process::land(const peer::Chunk& chunk, const Payload& payload) {
 void Process::on_receive(AttemptNumber attempt, const vm::Receive& receive) {
   if (state_ == State::kEmpty) attempt_ = attempt;
   if (!build(receive.spec(), receive.epoch())) return;
+  identity_ = receive.identity();
   state_ = State::kIncoming;
   incoming_ = std::make_unique<Incoming>(machine_->spec(), options().largest_device_window);
   vm::Event answer = event();

@@ -51,6 +51,7 @@ void Metrics::update(const control::Stats& stats) {
   set("baton_controller_planner", "1 at the controller that opens attempts and runs drains.", stats.planner);
   set("baton_controller_sessions", "Hosts that are attached to this controller.", stats.sessions);
   set("baton_store_healthy", "1 while this controller can write to the store.", stats.store_healthy);
+  set("baton_store_wrong", "1 while its store is empty, or another cluster's.", stats.wrong_store);
   // Until then it knows only a part of the fleet.
   if (!stats.ready) return;
   set("baton_controllers", "Live controllers.", stats.live_controllers);
@@ -59,6 +60,11 @@ void Metrics::update(const control::Stats& stats) {
   set("baton_vms", "VMs in the fleet.", stats.vms);
   set("baton_vms_unstartable", "VMs that failed to start, and have not run since.", stats.unstartable_vms);
   set("baton_agents_refused", "Hosts whose name another agent asks for, without proof.", stats.refused_agents);
+  set("baton_store_restored_at_revision", "When the store was last found to have lost writes; 0 if never.",
+      stats.restored_at_revision);
+  set("baton_vms_unrecorded", "VMs that hosts hold and the records do not account for.", stats.unrecorded_vms);
+  set("baton_vms_to_correct", "VMs whose records a restore has yet to check against the hosts.", stats.vms_to_correct);
+  set("baton_hosts_awaited", "Hosts that have not reported what they hold in this timeline.", stats.hosts_awaited);
   set("baton_drains_running", "Drains that are neither paused nor over.", stats.running_drains);
   set("baton_drains_incomplete", "Drains that ended with VMs still on hosts that they cordon.",
       stats.incomplete_drains);

@@ -62,6 +62,7 @@ std::string summary_json(const control::Stats& stats) {
                         {"cordoned_hosts", stats.cordoned_hosts},
                         {"hosts_safe_to_reboot", stats.hosts_safe_to_reboot},
                         {"vms", stats.vms},
+                        {"unrecorded_vms", stats.unrecorded_vms},
                         {"queued_migrations", stats.queued_migrations},
                         {"running_migrations", stats.running_migrations},
                         {"handovers_in_doubt", stats.handovers_in_doubt},
@@ -130,6 +131,10 @@ void answer(control::Controller& controller, const std::string& path, Query quer
     respond([stats = controller.stats()] { return Response{.body = summary_json(stats)}; });
   } else if (path == "/api/cordoned") {
     api.list_hosts(cordoned_hosts_request(query["cordon"], query["token"]), reply_with<v1::ListHostsResponse>(respond));
+  } else if (path == "/api/unrecorded") {
+    v1::ListVmsRequest request;
+    request.add_states(v1::Vm::UNRECORDED);
+    api.list_vms(request, reply_with<v1::ListVmsResponse>(respond));
   } else if (path == "/api/drains") {
     api.list_drains(drains_request(query), reply_with<v1::ListDrainsResponse>(respond));
   } else if (path == "/api/drain") {

@@ -78,6 +78,11 @@ void JournalWriter::on_appended(const journal::Appended& appended, Time now) {
   if (!appended.owner()) {
     // A destination runs a moment before the store records that it does.
     if (tries_ > 0) send_at_ = now + backoff(10ms, tries_, 6);
+  } else if (appended.may_have_shrunk() && appended.length() < durable_) {
+    // The store has lost inputs that were confirmed, so they go again at once.
+    durable_ = appended.length();
+    tries_ = 0;
+    hurry(now);
   } else if (appended.length() > durable_ && appended.length() <= fold_.sequence()) {
     durable_ = appended.length();
     tries_ = 0;

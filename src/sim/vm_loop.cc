@@ -84,6 +84,8 @@ void VmLoop::on_command(const vm::Command& command) {
 }
 
 void VmLoop::on_start(const vm::Start& start, Bytes promised) {
+  *given_.mutable_identity() = start.identity();
+  *given_.mutable_spec() = start.spec();
   check_room_for(start.spec(), promised, available_memory());
   VmState& state = machine_.emplace(identity_, start.spec(), start.epoch()).state();
   wire::Handover point;
@@ -103,13 +105,16 @@ void VmLoop::on_start(const vm::Start& start, Bytes promised) {
 
 void VmLoop::on_receive(uint64_t attempt, const vm::Receive& receive, Bytes promised) {
   arriving_by_ = attempt;
+  *given_.mutable_identity() = receive.identity();
+  *given_.mutable_spec() = receive.spec();
   check_room_for(receive.spec(), promised, available_memory());
   machine_.emplace(identity_, receive.spec(), receive.epoch());
   destination_.emplace(*machine_, agent_, attempt);
 }
 
 void VmLoop::on_first_run(std::string_view from, uint64_t arrived_by) {
-  vm::Standing standing;
+  vm::Standing standing = given_;
+  standing.set_newest_attempt(arrived_by);
   standing.set_epoch(machine_->epoch());
   standing.set_arrived_by(arrived_by);
   standing.set_from(std::string(from));
@@ -129,6 +134,7 @@ void VmLoop::on_first_run(std::string_view from, uint64_t arrived_by) {
 void VmLoop::on_new_agent() {
   vm::Event event;
   *event.mutable_found() = source_->standing();
+  event.mutable_found()->set_newest_attempt(source_->newest_attempt());
   agent_.tell(0, std::move(event));
   machine_->journal().on_new_agent(now());
 }

@@ -40,6 +40,8 @@ class VmLoop {
   Poller poller_;
   GuestSocket guest_;
 
+  // The parts of its Standing that the agent gave it.
+  vm::Standing given_;
   uint64_t arriving_by_ = 0;
   std::optional<Machine> machine_;
   // At most one of these.

@@ -130,3 +130,29 @@ def test_a_stolen_certificate(cluster):
     assert "was revoked" in cluster.run(*as_thief, status=6).stderr
     lift()
     cluster.run(*as_thief)
+
+
+def test_backing_up_and_restoring(cluster, tmp_path):
+    names = {"FILE": tmp_path / "backup", "HOST": "host-2", "VM": "newer"}
+    back_up, restore, look, adopt = steps(cluster, "Backing up and restoring the store", **names)
+    create_remembering_vm(cluster)
+    cluster.run("vm", "create", "dead", "--on", "host-0", *SMALL)
+    cluster.run("vm", "write", "dead", 1, 33)
+    back_up()
+    cluster.run("migrate", "web", "--to", "host-1")
+    cluster.run("vm", "create", "newer", "--on", "host-2", *SMALL)
+    survivors = cluster.vm_processes("host-1") | cluster.vm_processes("host-2")
+
+    for name in ("store-0", "host-0"):
+        cluster.crash(name)
+    shutil.rmtree(cluster.dir / "store-0/data")
+    with cluster.paused("controller-0"), cluster.background("up"):
+        restore()
+    eventually(lambda: cluster.json("cluster", "show", "--timeout", "2m")["state"] == "READY", "the restore to end")
+    eventually(lambda: "newer" in look(), "the newer VM to be listed")
+    adopt()
+
+    assert cluster.host_of("web") == "host-1" and remembers(cluster)
+    assert cluster.run("vm", "read", "dead", 1, "--timeout", "2m").stdout == "33\n"
+    cluster.run("vm", "write", "newer", 1, 1)
+    assert cluster.vm_processes("host-1") | cluster.vm_processes("host-2") == survivors

@@ -138,8 +138,9 @@ TEST_F(Rig, ACreationThatReachesTheStoreLateFindsItsSlotTaken) {
   create("late");
   // The read that comes before its write has left by then.
   wait(100us);
-  store.weather = {.late_requests = 1, .earliness = 5s, .lateness = 6s};
-  wait(5ms);
+  // The write leaves within one latency, and is told that its outcome is unknown no sooner than one more after that.
+  store.weather = {.latency = 100ms, .late_requests = 1, .earliness = 5s, .lateness = 6s};
+  wait(110ms);
   // Its retry must wait for a read too, so a rival is the first to find the slot free.
   store.weather = {.latency = 100ms};
   for (int i = 0; i < 300; ++i) {

@@ -25,6 +25,7 @@ Duration cpu_time() {
 class Bench : model::Scheduler, Clock, Network, Observer {
  public:
   void fill_store() {
+    store_.create_cluster();
     for (int i = 0; i < kHosts; ++i) {
       cluster::HostRecord host;
       host.set_run(1);
@@ -111,7 +112,8 @@ class Bench : model::Scheduler, Clock, Network, Observer {
   simulator::MemoryStore store_{queue_, 1};
   const std::unique_ptr<store::Store> filler_ = store_.connect();
   const std::unique_ptr<store::Store> client_ = store_.connect(*this);
-  Controller controller_{{.name = "bench"}, {*this, *client_, *this, *this}};
+  Controller controller_{{.name = "bench", .cluster = simulator::MemoryStore::kCluster},
+                         {*this, *client_, *this, *this}};
   v1::GetRequest last_drain_;
   Duration total_{};
   Duration longest_{};

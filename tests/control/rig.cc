@@ -23,6 +23,8 @@ v1::VmSpec vm_spec(Bytes memory, const std::string& model, bool can_regrow) {
 
 Node& Rig::start_controller(Options options) {
   if (options.name.empty()) options.name = fmt::format("c{}", nodes.size());
+  if (nodes.empty()) store.create_cluster();
+  options.cluster = simulator::MemoryStore::kCluster;
   options.address = options.name;
   options.instance = nodes.size() + 1;
   Node& node = nodes.emplace_back(*this, std::move(options));

@@ -79,3 +79,21 @@ tests:
           - { labels: '{alertname="BatonCertificateExpiring",of="authority"}', value: 1 }
           - { labels: '{alertname="BatonCertificateExpiring",of="host"}', value: 1 }
           - { labels: '{alertname="BatonCertificateAboutToExpire",of="host"}', value: 1 }
+
+  - name: one controller has an empty store, and another's was restored
+    interval: 1m
+    input_series:
+      - { series: baton_controller_planner, values: "1x60" }
+      - { series: 'baton_store_wrong{instance="a"}', values: "1x60" }
+      - { series: 'baton_store_wrong{instance="b"}', values: "0x60" }
+      - { series: baton_store_restored_at_revision, values: "0x50 700x10" }
+      - { series: baton_vms_to_correct, values: "0x50 4x10" }
+      - { series: baton_vms_unrecorded, values: "0x50 1x10" }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 60m
+        exp_samples:
+          - { labels: '{alertname="BatonWrongStore"}', value: 1 }
+          - { labels: '{alertname="BatonStoreRolledBack"}', value: 1 }
+          - { labels: '{alertname="BatonRestoreWaiting"}', value: 1 }
+          - { labels: '{alertname="BatonUnrecordedVms"}', value: 1 }

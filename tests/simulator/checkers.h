@@ -7,17 +7,19 @@
 #include "tests/simulator/gate_checker.h"
 #include "tests/simulator/migration_checker.h"
 #include "tests/simulator/reboot_checker.h"
+#include "tests/simulator/survival_checker.h"
 
 namespace baton::simulator {
 
 struct Checkers {
   explicit Checkers(World& world)
-      : gates(world), copies(world), migrations(world), drains(world), clocks(world), reboots(world) {}
+      : gates(world), copies(world), migrations(world), drains(world), survival(world), clocks(world), reboots(world) {}
 
   GateChecker gates;
   CopyChecker copies;
   MigrationChecker migrations;
   DrainChecker drains;
+  SurvivalChecker survival;
   ClockChecker clocks;
   RebootChecker reboots;
 };

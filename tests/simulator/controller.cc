@@ -15,13 +15,15 @@ Duration draw_clock_error(Random& random) {
 }
 
 ControllerRun::ControllerRun(const ControllerSurroundings& around, Node& node, uint64_t instance,
-                             const Duration& wall_error)
-    : around_(around),
+                             const Duration& wall_error, std::function<void()> start_again)
+    : start_again_(std::move(start_again)),
+      around_(around),
       node_(node),
       wall_error_(wall_error),
       alarm_(node.executor, [this] { core_.on_wake(); }),
       store_(around.store.connect(node.executor)),
-      core_({.name = node.name, .address = node.name, .instance = instance}, {*this, *store_, *this, *this}) {}
+      core_({.name = node.name, .cluster = MemoryStore::kCluster, .address = node.name, .instance = instance},
+            {*this, *store_, *this, *this}) {}
 
 void ControllerRun::abandon() {
   for (const auto& [id, session] : sessions_) session.pipe->lose_tail();
@@ -100,10 +102,17 @@ void Controller::start() {
     node_.powered = true;
     ++runs_begun_;
     const uint64_t instance = random_.bits();
-    run_ = std::make_shared<ControllerRun>(around_, node_, instance, wall_error);
+    run_ = std::make_shared<ControllerRun>(around_, node_, instance, wall_error, [this] { start_again(); });
     around_.directory[node_.name].server = run_;
     run_->store().set_cut_off(store_cuts_ > 0);
     run_->core().start();
+  });
+}
+
+void Controller::start_again() {
+  around_.queue.at(around_.queue.now(), [this] {
+    stop(/*power_lost=*/false);
+    start();
   });
 }
 

@@ -39,7 +39,8 @@ Duration draw_clock_error(Random& random);
 // One controller process, and its ports.
 class ControllerRun final : private control::Clock, private control::Network, private control::Observer {
  public:
-  ControllerRun(const ControllerSurroundings& around, Node& node, uint64_t instance, const Duration& wall_error);
+  ControllerRun(const ControllerSurroundings& around, Node& node, uint64_t instance, const Duration& wall_error,
+                std::function<void()> start_again);
   // Its hosts hear that their streams are lost, if the machine still has power.
   void abandon();
 
@@ -64,6 +65,9 @@ class ControllerRun final : private control::Clock, private control::Network, pr
   void gossip(const std::string& address, const cluster::Gossip& gossip) override;
   void on_note(std::string_view event, std::string_view subject, std::string_view detail) override;
 
+  void on_store_replaced() override { start_again_(); }
+
+  const std::function<void()> start_again_;
   ControllerSurroundings around_;
   Node& node_;
   const Duration& wall_error_;
@@ -87,6 +91,7 @@ class Controller {
   // It begins stopped. Stops add up, and so do cuts: it starts when each has been undone.
   void stop(bool power_lost);
   void start();
+  void start_again();
   void cut_from_store(bool cut);
 
   // How far the machine's wall clock is ahead. Half of all machines are wrong from the start.

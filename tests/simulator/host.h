@@ -82,6 +82,7 @@ class Host final : private model::Observer, private host::Observer {
   void on_attempt_over(const Subject& subject, const v1::Tally& tally) override;
   void on_note(const Subject& subject, std::string_view event, std::string_view detail) override;
   void on_superseded() override;
+  void on_joined(const ClusterId& cluster) override { options_.cluster = cluster; }
 
   Surroundings around_;
   host::Options options_;

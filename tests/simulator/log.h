@@ -44,11 +44,14 @@ class Log {
   // `promise` is as in "promise 2", or "progress".
   template <typename... Arguments>
   void violate(std::string_view promise, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-    if (violation_) return;
+    if (violation_ || promise == waived_) return;
     std::string text = fmt::format("{}: {}", promise, fmt::format(format, std::forward<Arguments>(arguments)...));
     trace("checker", "VIOLATION {}", text);
     violation_ = std::move(text);
   }
+
+  // For a trial in which that promise cannot be kept.
+  void waive(std::string promise) { waived_ = std::move(promise); }
 
   const Coverage& coverage() const { return coverage_; }
   const std::optional<std::string>& violation() const { return violation_; }
@@ -58,6 +61,7 @@ class Log {
   Time start_;
   Tracing tracing_;
   Coverage coverage_;
+  std::string waived_;
   std::optional<std::string> violation_;
 };
 

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "base/check.h"
+#include "control/timelines.h"
 
 namespace baton::simulator {
 namespace {
@@ -71,9 +72,28 @@ std::unique_ptr<MemoryStore::Client> MemoryStore::connect(model::Scheduler& call
   return std::make_unique<Connection>(*this, caller);
 }
 
+void MemoryStore::create_cluster(const ClusterId& cluster) {
+  carry_out(control::create_cluster(cluster, random_.bits()));
+}
+
+MemoryStore::Disk MemoryStore::swap_disk(Disk disk) {
+  BATON_CHECK(down_);
+  ++swaps_;
+  held_by_outage_.clear();
+  std::swap(entries_, disk.entries);
+  std::swap(revision_, disk.revision);
+  std::swap(log_, disk.log);
+  return disk;
+}
+
+void MemoryStore::hold_down(bool down) {
+  held_down_ = down;
+  set_down(down);
+}
+
 void MemoryStore::set_down(bool down) {
-  down_ = down;
-  if (down) return;
+  down_ = down || held_down_;
+  if (down_) return;
   for (store::Transaction& held : std::exchange(held_by_outage_, {})) carry_out_unheard(std::move(held), latency());
   announce();
 }
@@ -105,8 +125,8 @@ void MemoryStore::submit(const std::shared_ptr<Caller>& caller, store::Transacti
 }
 
 void MemoryStore::carry_out_unheard(store::Transaction transaction, Duration delay) {
-  scheduler_.at(scheduler_.now() + delay, [this, transaction = std::move(transaction)] {
-    if (!down_) carry_out(transaction);
+  scheduler_.at(scheduler_.now() + delay, [this, transaction = std::move(transaction), swaps = swaps_] {
+    if (!down_ && swaps == swaps_) carry_out(transaction);
   });
 }
 
@@ -163,11 +183,11 @@ void MemoryStore::announce_to(const std::shared_ptr<Caller>& caller) {
   // News that finds the follower still behind is delivered together with the next, as by a fresh listing.
   const bool relist = caller->last_news > now + weather.latency && random_.chance(0.5);
   caller->last_news = std::max(caller->last_news, now + (lags ? random_.up_to(weather.lag) : latency()));
-  caller->scheduler.at(caller->last_news,
-                       [this, caller = std::weak_ptr{caller}, writes = log_.size(), revision = revision_, relist] {
-                         if (caller.expired()) return;
-                         catch_up(*caller.lock(), relist ? log_.size() : writes, relist ? revision_ : revision, relist);
-                       });
+  caller->scheduler.at(caller->last_news, [this, caller = std::weak_ptr{caller}, writes = log_.size(),
+                                           revision = revision_, relist, swaps = swaps_] {
+    if (caller.expired() || swaps != swaps_) return;
+    catch_up(*caller.lock(), relist ? log_.size() : writes, relist ? revision_ : revision, relist);
+  });
 }
 
 bool MemoryStore::held(const std::string& key, size_t writes) const {

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/ids.h"
 #include "model/environment.h"
 #include "store/store.h"
 #include "tests/simulator/random.h"
@@ -44,8 +45,30 @@ class MemoryStore {
   std::unique_ptr<Client> connect(model::Scheduler& callers);
   std::unique_ptr<Client> connect() { return connect(scheduler_); }
 
+  // Writes the cluster's record, as `baton cluster create` would.
+  void create_cluster(const ClusterId& cluster = kCluster);
+  inline static const ClusterId kCluster{"simulated"};
+
+  struct Write {
+    store::Entry entry;
+    bool erased = false;
+  };
+  // All that the store's disks hold. The default is an empty store's.
+  struct Disk {
+    std::map<std::string, store::Entry> entries;
+    store::Revision revision = 1;
+    std::vector<Write> log;
+  };
+  Disk copy_disk() const { return {entries_, revision_, log_}; }
+  // The store must be down. Whatever was on its way to it or from it is lost. Returns the disk that it had.
+  Disk swap_disk(Disk disk);
+  // At once, as an operator's tool would.
+  void write(const store::Transaction& transaction) { carry_out(transaction); }
+
   // An outage. Some of the transactions that time out during it are carried out when it ends.
   void set_down(bool down);
+  // The same, but the end of another outage does not end this one.
+  void hold_down(bool down);
 
   const std::map<std::string, store::Entry>& entries() const { return entries_; }
   store::Revision revision() const { return revision_; }
@@ -59,10 +82,6 @@ class MemoryStore {
  private:
   class Connection;
   struct Caller;
-  struct Write {
-    store::Entry entry;
-    bool erased = false;
-  };
 
   void submit(const std::shared_ptr<Caller>& caller, store::Transaction transaction,
               std::function<void(store::Outcome)> done);
@@ -88,6 +107,8 @@ class MemoryStore {
   std::vector<std::weak_ptr<Caller>> callers_;
   Time busy_until_{};
   bool down_ = false;
+  bool held_down_ = false;
+  uint64_t swaps_ = 0;
   std::vector<store::Transaction> held_by_outage_;
 };
 

@@ -68,6 +68,8 @@ void Operator::lift_all_cordons() {
 }
 
 void Operator::fence(const HostName& host, std::function<void()> done) {
+  // The store may have lost the host's record.
+  if (!world_.records.hosts.contains(host.value)) return done();
   v1::FenceHostRequest request;
   request.set_name(host.value);
   request.set_run(world_.records.hosts.at(host.value).run());
@@ -79,7 +81,8 @@ void Operator::fence(const HostName& host, std::function<void()> done) {
 
 void Operator::keep_fenced(const HostName& host) {
   world_.after(1s, [this, host] {
-    if (world_.records.hosts.at(host.value).fenced()) return keep_fenced(host);
+    const auto record = world_.records.hosts.find(host.value);
+    if (record == world_.records.hosts.end() || record->second.fenced()) return keep_fenced(host);
     world_.log.reach("operator", "fenced again");
     const size_t fault = world_.faults.begin(host);
     fence(host, [this, host, fault] {

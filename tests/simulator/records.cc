@@ -44,6 +44,15 @@ bool Records::has_cordon(const std::string& host, const std::string& cordon) con
   return cordons.contains(cordon) && std::ranges::count(cordons.at(cordon).hosts(), host) > 0;
 }
 
+void Records::read_again(const MemoryStore& store) {
+  vms.clear();
+  hosts.clear();
+  migrations.clear();
+  drains.clear();
+  cordons.clear();
+  for (const auto& [key, entry] : store.entries()) on_write(key, &entry);
+}
+
 void Records::on_write(std::string_view key, const store::Entry* entry) {
   const std::string name{key.substr(key.rfind('/') + 1)};
   if (key.starts_with(control::keys::kVm)) {

@@ -20,6 +20,8 @@ class Records {
 
   bool is_cordoned(const std::string& host) const;
   bool has_cordon(const std::string& host, const std::string& cordon) const;
+  // The store has another disk.
+  void read_again(const MemoryStore& store);
 
   // Each by name.
   std::map<std::string, cluster::VmRecord> vms;

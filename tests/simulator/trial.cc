@@ -133,6 +133,8 @@ class Trial {
 }  // namespace
 
 TrialResult run_trial(uint64_t seed, Tracing tracing) {
+  constexpr uint64_t kSeedsForEachMistake = 10;
+  if (seed % kSeedsForEachMistake == 0) return run_store_mistake_trial(seed, tracing);
   return Trial(seed, tracing).run();
 }
 

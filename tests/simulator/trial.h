@@ -15,5 +15,7 @@ struct TrialResult {
 };
 
 TrialResult run_trial(uint64_t seed, Tracing tracing = {});
+// run_trial() plays one seed in ten this way.
+TrialResult run_store_mistake_trial(uint64_t seed, Tracing tracing = {});
 
 }  // namespace baton::simulator

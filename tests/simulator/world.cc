@@ -36,6 +36,7 @@ World::World(const Fleet& fleet, uint64_t seed, Tracing tracing)
       network(queue, fleet.network, random.bits()),
       store(queue, random.bits()),
       records(store, witnesses, log) {
+  store.create_cluster();
   store.weather.latency = fleet.store_latency;
   for (uint32_t i = 0; i < fleet.controllers; ++i) {
     const ControllerSurroundings around{queue, network, controller_directory_, store, log};

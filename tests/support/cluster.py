@@ -115,6 +115,13 @@ class Cluster:
         command = self.program(name)["command"]
         return command[command.index(flag) + 1]
 
+    def set_flag(self, name, flag, value):
+        """It takes effect when the program next starts."""
+        state = self._state()
+        command = next(program for program in state["programs"] if program["name"] == name)["command"]
+        command[command.index(flag) + 1] = value
+        (self.dir / "cluster.json").write_text(json.dumps(state))
+
     def restart(self, name, *more_flags, environment=None):
         """Stops one program as systemd would, and starts it again. It keeps `environment` from then on."""
         self.kill(name, signal.SIGTERM)

@@ -20,6 +20,8 @@ _FIRST_PORT = 7000
 # Only a store member takes so many.
 _PORTS_PER_NODE = 3
 
+CLUSTER_ID = "workload"
+
 
 @dataclass(frozen=True)
 class Paths:
@@ -124,6 +126,7 @@ class Fleet:
 
     def _add_controller(self, name):
         flags = {"--listen": self.endpoint(name), "--store": ",".join(map(self.endpoint, self.plan.store_members))}
+        flags["--cluster-id"] = CLUSTER_ID
         if self.plan.workload.tls:
             flags["--store-certs"] = self.credentials("store-client", name)
         self._add(name, "controller", self._disk(name, "controller"), flags)

@@ -87,6 +87,8 @@ class ApiService final : public v1::Baton::Service {
 
   void add_unary_calls() {
 #define BATON_SERVE(Call, method, Request, Response) add<v1::Request, v1::Response>(#Call, &Api::method);
+    BATON_SERVE(CreateCluster, create_cluster, ChangeRequest, Cluster)
+    BATON_SERVE(GetCluster, get_cluster, GetRequest, Cluster)
     BATON_SERVE(GetHost, get_host, GetRequest, Host)
     BATON_SERVE(ListHosts, list_hosts, ListHostsRequest, ListHostsResponse)
     BATON_SERVE(FenceHost, fence_host, FenceHostRequest, Host)
@@ -101,6 +103,8 @@ class ApiService final : public v1::Baton::Service {
     BATON_SERVE(GetVm, get_vm, GetRequest, Vm)
     BATON_SERVE(ListVms, list_vms, ListVmsRequest, ListVmsResponse)
     BATON_SERVE(DeleteVm, delete_vm, ChangeRequest, Vm)
+    BATON_SERVE(AdoptVm, adopt_vm, UnrecordedVmRequest, Vm)
+    BATON_SERVE(EndUnrecordedVm, end_unrecorded_vm, UnrecordedVmRequest, Vm)
     BATON_SERVE(StartMigration, start_migration, StartMigrationRequest, Migration)
     BATON_SERVE(GetMigration, get_migration, GetRequest, Migration)
     BATON_SERVE(ListMigrations, list_migrations, ListMigrationsRequest, ListMigrationsResponse)

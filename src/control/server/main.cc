@@ -5,6 +5,7 @@
 
 #include "base/descriptor.h"
 #include "base/log.h"
+#include "base/restart.h"
 #include "control/server/api_service.h"
 #include "control/server/expiry_monitor.h"
 #include "control/server/grpc_network.h"
@@ -13,7 +14,7 @@
 #include "monitoring/web_page.h"
 #include "security/flags.h"
 #include "security/grpc.h"
-#include "store/etcd_store.h"
+#include "store/flags.h"
 
 namespace baton::control {
 namespace {
@@ -27,8 +28,7 @@ size_t make_room_for_hosts() {
 struct Flags {
   Options options;
   std::string listen;
-  store::EtcdStore::Options store;
-  bool etcd_insecure = false;
+  store::Flags store;
   std::string web;
   std::string metrics;
   std::string log_level = "info";
@@ -38,9 +38,10 @@ struct Flags {
   void add_to(CLI::App& app) {
     app.set_config("--config", "", "A TOML file with any of these options");
     app.add_option("--name", options.name, "Unique among the controllers")->required();
+    app.add_option("--cluster-id", options.cluster.value, "The only cluster whose store it will use")->required();
     app.add_option("--listen", listen, "For the API, hosts and other controllers")->required()->type_name("HOST:PORT");
     app.add_option("--advertise", options.address, "Where others reach it, if not at --listen")->type_name("HOST:PORT");
-    add_store_flags(app);
+    store.add_to(app)->required();
     app.add_option("--web", web, "Where to serve the web page")->type_name("HOST:PORT");
     app.add_option("--metrics", metrics, "Where to serve Prometheus metrics")->type_name("HOST:PORT");
     app.add_option("--fleet-limit", options.fleet_limit, "Migrations under way at once, in the whole fleet")
@@ -52,38 +53,11 @@ struct Flags {
     security.add_to(app);
   }
 
-  void add_store_flags(CLI::App& app) {
-    app.add_option("--store", store.members, "The store's members")->required()->delimiter(',')->type_name("HOST:PORT");
-    auto* own = app.add_option("--store-certs", store.certificates, "A store-client's certificate directory");
-    own->type_name("DIR");
-    auto* prefix = app.add_option("--etcd-prefix", store.prefix, "--store is a stock etcd: keep all keys under this");
-    prefix->type_name("PREFIX/")->excludes(own);
-    auto* authority = app.add_option("--etcd-ca", store.tls.authority, "The authority of that etcd's certificates");
-    authority->type_name("FILE")->needs(prefix);
-    auto* key = app.add_option("--etcd-key", store.tls.key, "The key of --etcd-cert")->type_name("FILE");
-    auto* certificate = app.add_option("--etcd-cert", store.tls.certificate, "A client certificate for that etcd");
-    key->needs(certificate->type_name("FILE")->needs(authority, key));
-    app.add_flag("--etcd-insecure", etcd_insecure, "That etcd has no TLS")->needs(prefix)->excludes(authority);
-  }
-
-  void check_store_flags() const {
-    if (!store.prefix.empty() && !store.prefix.ends_with('/')) {
-      throw std::runtime_error("--etcd-prefix must end with '/', or it would take in other tenants' keys");
-    }
-    if (security.directory().empty()) return;
-    if (store.prefix.empty() && store.certificates.empty()) {
-      throw std::runtime_error("give --store-certs DIR (make one with `baton certs --role store-client`)");
-    }
-    if (!store.prefix.empty() && store.tls.authority.empty() && !etcd_insecure) {
-      throw std::runtime_error("give --etcd-ca FILE, or --etcd-insecure if that etcd has no TLS");
-    }
-  }
-
   void complete() {
-    if (!is_valid_name(options.name)) {
-      throw std::runtime_error("--name may hold only letters, digits, '-', '_' and '.'");
+    if (!is_valid_name(options.name) || !is_valid_name(options.cluster.value)) {
+      throw std::runtime_error("--name and --cluster-id may hold only letters, digits, '-', '_' and '.'");
     }
-    check_store_flags();
+    store.check(security.directory().empty());
     if (options.address.empty()) options.address = listen;
     options.most_hosts = make_room_for_hosts();
     options.keep_finished = std::chrono::seconds{keep_finished_s};
@@ -97,9 +71,15 @@ class Recorder final : public monitoring::Metrics {
   using Metrics::Metrics;
 
   void on_note(std::string_view event, std::string_view subject, std::string_view detail) override {
-    log::info(event, {{"subject", subject}, {"detail", detail}});
+    if (event == "wrong_store" || event == "store_replaced" || event == "store_rolled_back") {
+      log::error(event, {{"subject", subject}, {"detail", detail}});
+    } else {
+      log::info(event, {{"subject", subject}, {"detail", detail}});
+    }
     Metrics::on_note(event, subject, detail);
   }
+
+  void on_store_replaced() override { start_this_program_again(); }
 };
 
 void keep_updating(monitoring::Metrics& metrics, const Controller& controller, boost::asio::steady_timer& timer) {
@@ -119,7 +99,7 @@ void keep_updating(monitoring::Metrics& metrics, const Controller& controller, b
     log::info("serving", {{"address", flags.listen}});
   });
   Doorkeeper doorkeeper(flags.security.directory());
-  store::EtcdStore store(core.io(), flags.store);
+  store::EtcdStore store(core.io(), flags.store.options);
   GrpcNetwork network(core, store.calls(), doorkeeper);
   Recorder recorder(flags.metrics);
   controller.emplace(flags.options, Ports{core, store, network, recorder});
@@ -141,7 +121,7 @@ void keep_updating(monitoring::Metrics& metrics, const Controller& controller, b
 
   std::optional<ExpiryMonitor> expiry;
   const auto publish = std::bind_front(&Recorder::set_expiries, &recorder);
-  if (doorkeeper.trust()) expiry.emplace(core.io(), doorkeeper, store, flags.store.certificates, publish);
+  if (doorkeeper.trust()) expiry.emplace(core.io(), doorkeeper, store, flags.store.options.certificates, publish);
 
   boost::asio::signal_set signals(core.io(), SIGINT, SIGTERM);
   signals.async_wait([&](const boost::system::error_code&, int) { core.io().stop(); });

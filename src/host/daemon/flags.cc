@@ -102,6 +102,9 @@ void Flags::add_places(CLI::App& app) {
   add_address("--listen", settings_.peers.listen, "Where to listen for other hosts")->required();
   add_address("--advertise", advertise_, "Where they reach it, if that differs");
   add_address("--controllers", settings_.agent.controllers, "Any of the controllers")->required()->delimiter(',');
+  app.add_option("--cluster-id", settings_.agent.cluster.value,
+                 "The only cluster to attach to. Default: the one that the host first attached to")
+      ->type_name("ID");
   add_address("--metrics", settings_.metrics, "Serve Prometheus metrics here");
   app.add_option("--data-dir", settings_.hypervisor.data_dir, "For checkpoints")->required()->type_name("DIR");
   app.add_option("--run-dir", settings_.hypervisor.run_dir, "For locks and sockets, such as /run/baton")

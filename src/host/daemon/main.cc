@@ -6,8 +6,10 @@
 #include <CLI/CLI.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <csignal>
+#include <fstream>
 
 #include "base/log.h"
+#include "base/restart.h"
 #include "base/scheduling.h"
 #include "base/system_error.h"
 #include "host/agent.h"
@@ -25,6 +27,27 @@ namespace {
 
 constexpr int kStopped = 0;
 constexpr int kFailed = 1;
+// Not an exit status: the process replaces itself.
+constexpr int kStartAgain = -1;
+
+// No VM's name starts with a dot.
+constexpr const char* kClusterIdFile = ".cluster-id";
+
+ClusterId kept_cluster_id(const std::filesystem::path& data_dir) {
+  ClusterId cluster;
+  std::string line;
+  // A line without its end was cut short by a crash or a full disk.
+  std::ifstream file(data_dir / kClusterIdFile);
+  if (std::getline(file, line) && !file.eof() && is_valid_name(line)) cluster.value = line;
+  return cluster;
+}
+
+void keep_cluster_id(const std::filesystem::path& data_dir, const ClusterId& cluster) {
+  if (kept_cluster_id(data_dir) == cluster) return;
+  if (std::ofstream(data_dir / kClusterIdFile) << cluster.value << std::endl) return;
+  log::warning("cannot write the cluster's id to the data directory; give --cluster-id, or repair the disk",
+               {{"directory", data_dir.string()}});
+}
 
 // Two agents would both adopt the same VMs.
 Descriptor lock_run_dir(const std::filesystem::path& run_dir) {
@@ -61,7 +84,9 @@ class Daemon {
         recorder_(settings.peers.name, History{settings.hypervisor.history},
                   TestPoints{settings.test_points, settings.peers.name}, metrics_,
                   {.corrupt = std::bind_front(&transport::TcpPeers::corrupt_next_chunk, &peers_),
-                   .on_superseded = [this] { stop(kFailed); }}),
+                   .on_superseded = [this] { stop(kFailed); },
+                   .on_joined = std::bind_front(keep_cluster_id, settings.hypervisor.data_dir),
+                   .on_outdated = [this] { stop(kStartAgain); }}),
         agent_(settings.agent, Ports{clock_, controllers_, hypervisor_, peers_, recorder_, machine_}) {}
 
   int run() {
@@ -136,10 +161,12 @@ int main(int argc, char** argv) try {
   CLI::App app{"Baton's agent: runs one host's VMs, and moves them to and from other hosts.", "baton-host"};
   host::Flags flags{app};
   CLI11_PARSE(app, argc, argv);
-  const host::Settings settings = flags.settings();
+  host::Settings settings = flags.settings();
+  if (settings.agent.cluster.value.empty())
+    settings.agent.cluster = host::kept_cluster_id(settings.hypervisor.data_dir);
 
   log::start("baton-host", settings.agent.spec.name(), settings.log_level);
-  const log::InBackground log_writer;
+  std::optional<log::InBackground> log_writer(std::in_place);
   if (const std::string problem = security::validity_problem(settings.peers.certificates); !problem.empty()) {
     log::warning("connections will fail", {{"why", problem}});
   }
@@ -148,7 +175,10 @@ int main(int argc, char** argv) try {
   raise_descriptor_limit();
   // The VMs inherit this too.
   set_haste(Haste::kShortTurns);
-  return host::Daemon{settings}.run();
+  const int status = host::Daemon{settings}.run();
+  log_writer.reset();
+  if (status == host::kStartAgain) start_this_program_again();
+  return status;
 } catch (const std::exception& error) {
   fmt::print(stderr, "baton-host: {}\n", error.what());
   return baton::host::kFailed;

@@ -15,6 +15,8 @@ class Recorder final : public Observer {
     // A test point's order: flip a bit in the attempt's next chunk.
     std::function<void(const VmName&, AttemptNumber)> corrupt;
     std::function<void()> on_superseded;
+    std::function<void(const ClusterId&)> on_joined;
+    std::function<void()> on_outdated;
   };
 
   Recorder(HostName host, History history, TestPoints test_points, Observer& metrics, Handlers handlers);
@@ -25,6 +27,8 @@ class Recorder final : public Observer {
   void on_attempt_over(const Subject& subject, const v1::Tally& tally) override;
   void on_note(const Subject& subject, std::string_view event, std::string_view detail) override;
   void on_superseded() override;
+  void on_joined(const ClusterId& cluster) override { handlers_.on_joined(cluster); }
+  void on_outdated() override { handlers_.on_outdated(); }
 
  private:
   const HostName host_;

@@ -1,0 +1,224 @@
+// The file's format, and the order of a restore's writes: the cluster's record is erased first and written last, so
+// that no controller acts on a store that is half restored.
+#include "cli/backup.h"
+
+#include <fcntl.h>
+#include <google/protobuf/io/zero_copy_stream_impl.h>
+#include <google/protobuf/util/delimited_message_util.h>
+#include <xxhash.h>
+
+#include <cstring>
+#include <fstream>
+#include <random>
+
+#include "base/descriptor.h"
+#include "cli/error.h"
+#include "control/keys.h"
+#include "control/timelines.h"
+
+namespace baton::cli {
+namespace {
+
+namespace fs = std::filesystem;
+namespace keys = control::keys;
+using Contents = std::map<std::string, std::string>;
+
+// Within a stock etcd's limits on one transaction, of 128 operations and 1.5 MiB.
+constexpr size_t kPutsInOneWrite = 100;
+constexpr size_t kBytesInOneWrite = 256 << 10;
+using keys::kRestoring;
+
+// Waits for each answer in turn.
+class Connection : private store::Store::Follower {
+ public:
+  Connection(const store::EtcdStore::Options& options, Duration patience) : store_(io_, options), patience_(patience) {}
+
+  Contents read_everything() {
+    store_.follow("", *this);
+    wait_until(listed_);
+    return std::move(contents_);
+  }
+
+  // The transaction is repeated while its outcome is unknown, so it must be idempotent.
+  store::Outcome commit(const store::Transaction& transaction) {
+    const Time give_up = Time::clock::now() + patience_;
+    store::Outcome outcome;
+    while (outcome.kind == store::Outcome::Kind::kUnknown) {
+      if (Time::clock::now() > give_up) throw silence();
+      bool answered = false;
+      store_.commit(transaction, [&](store::Outcome result) {
+        outcome = std::move(result);
+        answered = true;
+      });
+      while (!answered) io_.run_one();
+    }
+    return outcome;
+  }
+
+ private:
+  void on_put(const store::Entry& entry) override {
+    heard_at_ = Time::clock::now();
+    if (!listed_) contents_[entry.key] = entry.value;
+  }
+  void on_erase(const std::string& key, store::Revision /*revision*/) override { contents_.erase(key); }
+  void on_caught_up(store::Revision /*revision*/) override { listed_ = true; }
+
+  void wait_until(const bool& done) {
+    for (heard_at_ = Time::clock::now(); !done; io_.run_one()) {
+      if (Time::clock::now() > heard_at_ + patience_) throw silence();
+    }
+  }
+
+  Error silence() const {
+    return {Exit::kUnreachable, fmt::format("the store did not answer within {}; check --store and --store-certs, and "
+                                            "run the command again",
+                                            to_string(patience_))};
+  }
+
+  boost::asio::io_context io_;
+  store::EtcdStore store_;
+  const Duration patience_;
+  Contents contents_;
+  bool listed_ = false;
+  Time heard_at_;
+};
+
+uint64_t checksum_of(const Contents& contents) {
+  uint64_t hash = 0;
+  for (const auto& [key, value] : contents) {
+    hash = XXH3_64bits_withSeed(value.data(), value.size(), XXH3_64bits_withSeed(key.data(), key.size(), hash));
+  }
+  return hash;
+}
+
+ClusterId cluster_in(const Contents& contents) {
+  const auto record = contents.find(keys::kCluster);
+  return record == contents.end() ? ClusterId{} : ClusterId{control::parse_cluster_record({{}, record->second}).id()};
+}
+
+BackupSummary summary_of(const Contents& contents) {
+  const auto count = [&](const std::string& prefix) {
+    return static_cast<size_t>(
+        std::ranges::count_if(contents, [&](const auto& entry) { return entry.first.starts_with(prefix); }));
+  };
+  return {cluster_in(contents), count(keys::kVm), count(keys::kHost)};
+}
+
+void write_file(const fs::path& file, const Contents& contents) {
+  const fs::path draft = file.string() + ".partial";
+  const Descriptor descriptor{::open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600)};
+  bool written = static_cast<bool>(descriptor);
+  {
+    google::protobuf::io::FileOutputStream stream(descriptor.get());
+    cluster::BackupItem item;
+    for (const auto& [key, value] : contents) {
+      item.set_key(key);
+      item.set_value(value);
+      written = written && google::protobuf::util::SerializeDelimitedToZeroCopyStream(item, &stream);
+    }
+    item.Clear();
+    item.set_checksum(checksum_of(contents));
+    written = written && google::protobuf::util::SerializeDelimitedToZeroCopyStream(item, &stream) && stream.Flush();
+  }
+  const Descriptor folder{::open(fs::absolute(file).parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
+  if (written && ::fsync(descriptor.get()) == 0 && ::rename(draft.c_str(), file.c_str()) == 0 &&
+      ::fsync(folder.get()) == 0) {
+    return;
+  }
+  throw Error(Exit::kFailed, fmt::format("cannot write {}: {}", file.string(), std::strerror(errno)));
+}
+
+Contents read_file(const fs::path& file) {
+  std::ifstream input(file, std::ios::binary);
+  if (!input) throw Error(Exit::kNotFound, fmt::format("cannot read {}", file.string()));
+  google::protobuf::io::IstreamInputStream stream(&input);
+  Contents contents;
+  for (cluster::BackupItem item; google::protobuf::util::ParseDelimitedFromZeroCopyStream(&item, &stream, nullptr);
+       item.Clear()) {
+    if (item.key().empty() && item.checksum() == checksum_of(contents) && contents.contains(keys::kCluster)) {
+      return contents;
+    }
+    contents[item.key()] = item.value();
+  }
+  throw Error(Exit::kBadInput, fmt::format("{} is damaged, or is not a backup; use another", file.string()));
+}
+
+void check_may_replace(const Contents& present, const ClusterId& cluster) {
+  const BackupSummary holds = summary_of(present);
+  if (!holds.cluster.value.empty() && holds.cluster != cluster) {
+    throw Error(Exit::kRefused, fmt::format("the store holds cluster '{}', and the backup is of '{}'; check --store",
+                                            holds.cluster.value, cluster.value));
+  }
+  if (holds.vms > 0 && !present.contains(kRestoring)) {
+    throw Error(Exit::kRefused,
+                fmt::format("the store holds the records of {} VMs, which may be newer than the backup. "
+                            "Keep its disks, and restore into an empty store",
+                            holds.vms));
+  }
+}
+
+void must_commit(Connection& connection, const store::Transaction& transaction) {
+  if (connection.commit(transaction).kind == store::Outcome::Kind::kCommitted) return;
+  throw Error(Exit::kFailed,
+              "the store changed during the restore; check `baton cluster show`, and if the cluster is "
+              "not there, run the command again");
+}
+
+// Once the timeline's key is gone, no controller's write succeeds.
+void clear(Connection& connection, const ClusterId& cluster, const store::Condition& ours) {
+  const store::Range vms{keys::kVm, keys::end_of(keys::kVm)};
+  const store::Outcome before = connection.commit({.reads = {{keys::kCluster}, {kRestoring}, vms}});
+  Contents present;
+  for (const store::Entry& entry : before.entries) present[entry.key] = entry.value;
+  check_may_replace(present, cluster);
+
+  store::Transaction erasure{.puts = {{ours.key, *ours.value}}, .erases = {{keys::kTimeline}}};
+  for (const std::string& prefix : keys::kDataPrefixes) erasure.erases.push_back({prefix, keys::end_of(prefix)});
+  must_commit(connection, erasure);
+}
+
+}  // namespace
+
+BackupSummary back_up(const store::EtcdStore::Options& store, const fs::path& file, Duration patience) {
+  if (fs::exists(file)) {
+    throw Error(Exit::kRefused,
+                fmt::format("{} exists, and may be the last good backup; give a new name", file.string()));
+  }
+  const Contents contents = Connection(store, patience).read_everything();
+  if (!contents.contains(keys::kCluster)) {
+    throw Error(Exit::kRefused, "the store holds no cluster, so there is nothing to back up; check --store");
+  }
+  write_file(file, contents);
+  return summary_of(contents);
+}
+
+BackupSummary restore(const store::EtcdStore::Options& store, const fs::path& file, Duration patience) {
+  const Contents contents = read_file(file);
+  std::random_device entropy;
+  const uint64_t timeline = uint64_t{entropy()} << 32 | entropy();
+  const store::Condition ours{kRestoring, std::to_string(timeline)};
+  Connection connection(store, patience);
+  clear(connection, cluster_in(contents), ours);
+
+  store::Transaction batch{.conditions = {ours}};
+  size_t bytes = 0;
+  for (const auto& [key, value] : contents) {
+    if (!keys::is_restored(key)) continue;
+    if (batch.puts.size() == kPutsInOneWrite || bytes + value.size() > kBytesInOneWrite) {
+      must_commit(connection, batch);
+      batch.puts.clear();
+      bytes = 0;
+    }
+    batch.puts.push_back({key, value});
+    bytes += value.size();
+  }
+  must_commit(connection, batch);
+
+  store::Transaction last = control::create_cluster(cluster_in(contents), timeline, control::LostWrites::kCertain);
+  last.conditions.push_back(ours);
+  last.erases.push_back({kRestoring});
+  must_commit(connection, last);
+  return summary_of(contents);
+}
+
+}  // namespace baton::cli

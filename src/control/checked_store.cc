@@ -1,0 +1,206 @@
+// Holds and releases the traffic, and makes the checks.
+#include "control/checked_store.h"
+
+#include "control/context.h"
+#include "control/keys.h"
+
+namespace baton::control {
+namespace {
+
+// A controller writes several times a second, and an election in etcd takes less than this. Nobody can take a backup,
+// and replace the store with it, in less.
+constexpr Duration kLongestSilence = 1500ms;
+// An unanswered check is made again, since the store may have a new leader by now.
+constexpr Duration kCheckEvery = 200ms;
+// The store's client answers sooner than this, so an older answer was waiting for a controller that was paused.
+constexpr Duration kOldestAnswer = 5s;
+// As long as the store's client would wait for a leader.
+constexpr Duration kLongestHold = 2s;
+
+}  // namespace
+
+CheckedStore::CheckedStore(const Options& options, store::Store& store, Timers& timers, Observer& observer)
+    : options_(options),
+      store_(store),
+      timers_(timers),
+      observer_(observer),
+      random_(~options.instance),
+      alarm_(timers, [this] { tick(); }) {}
+
+void CheckedStore::follow(std::string prefix, store::Store::Follower& follower) {
+  prefix_ = std::move(prefix);
+  follower_ = &follower;
+  alarm_.ring_soon();
+}
+
+bool CheckedStore::is_open() {
+  if (record_revision_ != 0 && !needs_timeline_ && timers_.now() > answered_at_ + kLongestSilence) {
+    needs_timeline_ = true;
+    ++closings_;
+    close();
+  }
+  return open_;
+}
+
+void CheckedStore::close() {
+  if (!std::exchange(open_, false)) return;
+  ++closings_;
+  alarm_.ring_soon();
+}
+
+void CheckedStore::commit(store::Transaction transaction, std::function<void(store::Outcome)> done) {
+  send({std::move(transaction), std::move(done), timers_.now() + kLongestHold});
+}
+
+void CheckedStore::send(Request request) {
+  if (!is_open()) return held_requests_.push_back(std::move(request));
+  store::Transaction guarded = request.transaction;
+  // A caller that reads nothing, and expects conflicts, learns nothing false from one more.
+  if (!guarded.reads.empty() || guarded.conditions.empty()) guarded.reads.push_back({keys::kTimeline});
+  guarded.conditions.push_back({keys::kTimeline, std::to_string(position_.timeline())});
+  store_.commit(std::move(guarded),
+                [this, request = std::move(request), sent_at = position_](store::Outcome outcome) mutable {
+                  on_outcome(std::move(request), sent_at, std::move(outcome));
+                });
+}
+
+void CheckedStore::on_outcome(Request request, const cluster::StorePosition& sent_at, store::Outcome outcome) {
+  if (!unknown(outcome) && outcome.revision < sent_at.revision()) give_up();
+  is_open();
+  if (unknown(outcome) || needs_timeline_ || given_up_) return request.done({});
+  answered_at_ = timers_.now();
+
+  const bool has_read = !request.transaction.reads.empty() || request.transaction.conditions.empty();
+  if (has_read) {
+    const store::Entry* timeline = found(outcome, keys::kTimeline);
+    if (!timeline || timeline->value != std::to_string(sent_at.timeline())) {
+      // It changed nothing, so it can be sent again once the store has been checked.
+      if (sent_at.timeline() == position_.timeline()) close();
+      return send(std::move(request));
+    }
+    outcome.entries.pop_back();
+  }
+  if (has_read || committed(outcome)) saw(outcome.revision);
+  request.done(std::move(outcome));
+}
+
+void CheckedStore::on_put(const store::Entry& entry) {
+  if (entry.key == keys::kCluster && entry.revision > record_revision_) {
+    announced_revision_ = entry.revision;
+    close();
+  }
+  if (is_open()) return follower_->on_put(entry);
+  held_events_.emplace_back([this, entry] { follower_->on_put(entry); });
+}
+
+void CheckedStore::on_erase(const std::string& key, store::Revision revision) {
+  if (key == keys::kCluster) give_up();
+  if (is_open()) return follower_->on_erase(key, revision);
+  held_events_.emplace_back([this, key, revision] { follower_->on_erase(key, revision); });
+}
+
+void CheckedStore::on_caught_up(store::Revision revision) {
+  if (!is_open()) return void(held_events_.emplace_back([this, revision] { on_caught_up(revision); }));
+  saw(revision);
+  follower_->on_caught_up(revision);
+}
+
+void CheckedStore::tick() {
+  if (open_) return;
+  alarm_.ring_within(kCheckEvery);
+  for (size_t left = held_requests_.size(); left > 0 && held_requests_.front().expires <= timers_.now(); --left) {
+    const auto done = std::move(held_requests_.front().done);
+    held_requests_.pop_front();
+    done({});
+  }
+  if (!given_up_) check({.reads = {{keys::kCluster}}}, /*begins_timeline=*/false);
+}
+
+void CheckedStore::check(store::Transaction transaction, bool begins_timeline) {
+  store_.commit(std::move(transaction), [this, begins_timeline, closings = closings_,
+                                         sent = timers_.now()](const store::Outcome& outcome) {
+    is_open();
+    const bool current = !open_ && !given_up_ && closings == closings_ && timers_.now() < sent + kOldestAnswer;
+    if (current && !unknown(outcome)) on_checked(outcome, begins_timeline);
+  });
+}
+
+// `began_timeline`: this controller did, or lost the race to another, whose timeline serves as well.
+void CheckedStore::on_checked(const store::Outcome& outcome, bool began_timeline) {
+  const store::Entry* entry = found(outcome, keys::kCluster);
+  const std::string& ours = options_.cluster.value;
+  if (!entry) {
+    return refuse(v1::Cluster::NOT_CREATED,
+                  fmt::format("the store holds no cluster. If cluster {0} has ever run, mount the store's disks or run "
+                              "`baton cluster restore`; if it is new, run `baton cluster create {0}`",
+                              ours));
+  }
+  cluster::ClusterRecord record = parse_cluster_record(*entry);
+  if (record.id() != ours || record.timelines().empty()) {
+    return refuse(v1::Cluster::OTHER_CLUSTER,
+                  fmt::format("the store holds cluster '{}', not '{}'; correct the controller's --store or "
+                              "--cluster-id, or mount the right disks",
+                              record.id(), ours));
+  }
+  if (record_revision_ != 0 && continuity(position_, record, outcome.revision) != Continuity::kKept) return give_up();
+  state_ = v1::Cluster::READY;
+  advice_.clear();
+  if (needs_timeline_ && !began_timeline) {
+    return check(begin_timeline(std::move(record), entry->revision, random_(), LostWrites::kNotKnown), true);
+  }
+  if (entry->revision >= announced_revision_) open(std::move(record), entry->revision);
+}
+
+void CheckedStore::refuse(v1::Cluster::State state, std::string advice) {
+  if (record_revision_ != 0) return give_up();
+  state_ = state;
+  if (std::exchange(advice_, std::move(advice)) != advice_) observer_.on_note("wrong_store", options_.name, advice_);
+}
+
+void CheckedStore::give_up() {
+  close();
+  if (std::exchange(given_up_, true)) return;
+  observer_.on_note("store_replaced", options_.name,
+                    "the store has lost writes that this controller saw; the controller starts again");
+  observer_.on_store_replaced();
+}
+
+void CheckedStore::open(cluster::ClusterRecord record, store::Revision record_revision) {
+  const store::Revision before = std::exchange(record_revision_, record_revision);
+  record_ = std::move(record);
+  position_.set_timeline(record_.timelines().rbegin()->id());
+  position_.set_restore(record_.restore());
+  saw(record_revision);
+  open_ = true;
+  needs_timeline_ = false;
+  answered_at_ = timers_.now();
+
+  if (before == 0) store_.follow(prefix_, *this);
+  if (before != record_revision) {
+    for (const auto& listener : listeners_) listener();
+  }
+  for (const auto& event : std::exchange(held_events_, {})) event();
+  for (Request& request : std::exchange(held_requests_, {})) send(std::move(request));
+}
+
+void CheckedStore::create(std::function<void(bool)> done) {
+  store::Transaction creation = create_cluster(options_.cluster, random_());
+  creation.conditions.push_back({keys::kRestoring});
+  store_.commit(std::move(creation), [this, done = std::move(done)](const store::Outcome& outcome) {
+    if (committed(outcome)) observer_.on_note("cluster_created", options_.cluster.value, "");
+    if (!unknown(outcome) && record_revision_ == 0) on_checked(outcome, committed(outcome));
+    done(!unknown(outcome));
+  });
+}
+
+void CheckedStore::declare_restore(const std::string& evidence) {
+  if (!is_open() || std::exchange(declaring_, true)) return;
+  store_.commit(begin_timeline(record_, record_revision_, random_(), LostWrites::kCertain),
+                [this, evidence](const store::Outcome& outcome) {
+                  declaring_ = false;
+                  if (committed(outcome)) observer_.on_note("store_rolled_back", options_.cluster.value, evidence);
+                  close();
+                });
+}
+
+}  // namespace baton::control

@@ -1,0 +1,93 @@
+// Stands between a controller and its store, and lets nothing through unless that is the store it was using before.
+//
+// Every transaction is made conditional on the cluster's newest timeline, so none can change an empty store or another
+// cluster's. After any stretch without an answer, in which the store could have been replaced, traffic is held in both
+// directions until the cluster's record has been read again and a new timeline has begun.
+#pragma once
+
+#include <deque>
+#include <random>
+
+#include "control/options.h"
+#include "control/timelines.h"
+#include "control/timers.h"
+
+namespace baton::control {
+
+class CheckedStore final : public store::Store, private store::Store::Follower {
+ public:
+  CheckedStore(const Options& options, store::Store& store, Timers& timers, Observer& observer);
+
+  void commit(store::Transaction transaction, std::function<void(store::Outcome)> done) override;
+  // Takes one follower, and begins the first check.
+  void follow(std::string prefix, store::Store::Follower& follower) override;
+
+  // The listener is called for each new timeline, before anything that was written in it is delivered.
+  void on_timeline(std::function<void()> listener) { listeners_.push_back(std::move(listener)); }
+  // Writes the cluster's record, if the store has none. `done` learns whether the store answered.
+  void create(std::function<void(bool)> done);
+  // Records that the store has lost writes. If that fails, whoever has the evidence will bring it again.
+  void declare_restore(const std::string& evidence);
+
+  // NOT_CREATED or OTHER_CLUSTER if the last check found that, and then `advice` explains it.
+  v1::Cluster::State state() const { return state_; }
+  const std::string& advice() const { return advice_; }
+  // Empty until a check has passed.
+  const cluster::ClusterRecord& record() const { return record_; }
+  // The latest that has been let through.
+  const cluster::StorePosition& position() const { return position_; }
+  store::Revision timeline_began() const { return record_revision_; }
+
+ private:
+  struct Request {
+    store::Transaction transaction;
+    std::function<void(store::Outcome)> done;
+    Time expires;
+  };
+
+  void on_put(const store::Entry& entry) override;
+  void on_erase(const std::string& key, store::Revision revision) override;
+  void on_caught_up(store::Revision revision) override;
+
+  bool is_open();
+  void close();
+  void send(Request request);
+  void on_outcome(Request request, const cluster::StorePosition& sent_at, store::Outcome outcome);
+  void tick();
+  void check(store::Transaction transaction, bool begins_timeline);
+  void on_checked(const store::Outcome& outcome, bool began_timeline);
+  void refuse(v1::Cluster::State state, std::string advice);
+  void give_up();
+  void open(cluster::ClusterRecord record, store::Revision record_revision);
+  void saw(store::Revision revision) { position_.set_revision(std::max(position_.revision(), revision)); }
+
+  const Options& options_;
+  store::Store& store_;
+  Timers& timers_;
+  Observer& observer_;
+  std::mt19937_64 random_;
+  Alarm alarm_;
+  std::string prefix_;
+  store::Store::Follower* follower_ = nullptr;
+  std::vector<std::function<void()>> listeners_;
+
+  v1::Cluster::State state_ = v1::Cluster::READY;
+  std::string advice_;
+  cluster::ClusterRecord record_;
+  store::Revision record_revision_ = 0;
+  // Of the newest cluster record that the watch has brought. Events stay held until a check has read it.
+  store::Revision announced_revision_ = 0;
+  cluster::StorePosition position_;
+
+  bool open_ = false;
+  bool given_up_ = false;
+  bool needs_timeline_ = true;
+  bool declaring_ = false;
+  // Counts the times that it has closed, so that the answer to an earlier check is ignored.
+  uint64_t closings_ = 0;
+  Time answered_at_;
+  std::deque<Request> held_requests_;
+  std::deque<std::function<void()>> held_events_;
+};
+
+}  // namespace baton::control

@@ -1,0 +1,54 @@
+// Writes and reads the cluster's record.
+#include "control/timelines.h"
+
+#include <algorithm>
+
+#include "control/keys.h"
+
+namespace baton::control {
+namespace {
+
+// A host that is away for more timelines than this has its agent started again, which costs no VM anything.
+constexpr int kTimelinesKept = 256;
+
+}  // namespace
+
+cluster::ClusterRecord parse_cluster_record(const store::Entry& entry) {
+  cluster::ClusterRecord record;
+  if (!record.ParseFromString(entry.value) || record.timelines().empty()) return {};
+  cluster::ClusterRecord::Timeline& newest = *record.mutable_timelines()->rbegin();
+  newest.set_began(entry.revision);
+  if (record.restore() == newest.id()) record.set_restored_at(entry.revision);
+  return record;
+}
+
+store::Transaction begin_timeline(cluster::ClusterRecord record, store::Revision revision, uint64_t timeline,
+                                  LostWrites lost) {
+  if (record.timelines_size() == kTimelinesKept) record.mutable_timelines()->DeleteSubrange(0, 1);
+  record.add_timelines()->set_id(timeline);
+  if (lost == LostWrites::kCertain) record.set_restore(timeline);
+  return {.conditions = {{.key = keys::kCluster, .revision = revision}},
+          .puts = {{keys::kCluster, record.SerializeAsString()}, {keys::kTimeline, std::to_string(timeline)}},
+          .reads = {{keys::kCluster}}};
+}
+
+store::Transaction create_cluster(const ClusterId& id, uint64_t timeline, LostWrites lost) {
+  cluster::ClusterRecord record;
+  record.set_id(id.value);
+  return begin_timeline(std::move(record), 0, timeline, lost);
+}
+
+Continuity continuity(const cluster::StorePosition& position, const cluster::ClusterRecord& record,
+                      store::Revision revision) {
+  const auto& timelines = record.timelines();
+  const auto timeline = std::ranges::find(timelines, position.timeline(), &cluster::ClusterRecord::Timeline::id);
+  if (timeline == timelines.end()) {
+    const bool forgotten = timelines.size() == kTimelinesKept && position.revision() < timelines[0].began();
+    return forgotten ? Continuity::kTooOldToTell : Continuity::kLost;
+  }
+  const auto next = std::next(timeline);
+  const store::Revision last = next == timelines.end() ? revision : next->began() - 1;
+  return position.revision() <= last ? Continuity::kKept : Continuity::kLost;
+}
+
+}  // namespace baton::control

@@ -1,0 +1,28 @@
+// The cluster's record and its timelines: how they are written, and how they show that the store was rolled back.
+#pragma once
+
+#include "base/ids.h"
+#include "baton/control.pb.h"
+#include "store/store.h"
+
+namespace baton::control {
+
+// Fills in the revisions that the record's writer could not know.
+cluster::ClusterRecord parse_cluster_record(const store::Entry& entry);
+
+enum class LostWrites { kNotKnown, kCertain };
+
+// Replaces `record`, which the store holds at `revision` (0: it holds none), with one that has another timeline.
+// The transaction reads the record back.
+store::Transaction begin_timeline(cluster::ClusterRecord record, store::Revision revision, uint64_t timeline,
+                                  LostWrites lost);
+// Does nothing to a store that has a cluster record.
+store::Transaction create_cluster(const ClusterId& id, uint64_t timeline, LostWrites lost = LostWrites::kNotKnown);
+
+enum class Continuity { kKept, kLost, kTooOldToTell };
+
+// Whether a store that holds `record`, and has reached `revision`, ever passed through `position`.
+Continuity continuity(const cluster::StorePosition& position, const cluster::ClusterRecord& record,
+                      store::Revision revision);
+
+}  // namespace baton::control

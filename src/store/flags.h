@@ -1,0 +1,45 @@
+// The flags that say how to reach the store, for the controller and for the command line's backups.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include "store/etcd_store.h"
+
+namespace baton::store {
+
+struct Flags {
+  EtcdStore::Options options;
+  bool etcd_insecure = false;
+
+  // Returns --store.
+  CLI::Option* add_to(CLI::App& app) {
+    auto* members = app.add_option("--store", options.members, "The store's members")->delimiter(',');
+    auto* own = app.add_option("--store-certs", options.certificates, "A store-client's certificate directory");
+    own->type_name("DIR");
+    auto* prefix = app.add_option("--etcd-prefix", options.prefix, "--store is a stock etcd: keep all keys under this");
+    prefix->type_name("PREFIX/")->excludes(own);
+    auto* authority = app.add_option("--etcd-ca", options.tls.authority, "The authority of that etcd's certificates");
+    authority->type_name("FILE")->needs(prefix);
+    auto* key = app.add_option("--etcd-key", options.tls.key, "The key of --etcd-cert")->type_name("FILE");
+    auto* certificate = app.add_option("--etcd-cert", options.tls.certificate, "A client certificate for that etcd");
+    key->needs(certificate->type_name("FILE")->needs(authority, key));
+    app.add_flag("--etcd-insecure", etcd_insecure, "That etcd has no TLS")->needs(prefix)->excludes(authority);
+    return members->type_name("HOST:PORT");
+  }
+
+  // Throws std::runtime_error. `insecure`: the user has asked for no TLS anywhere.
+  void check(bool insecure) const {
+    if (!options.prefix.empty() && !options.prefix.ends_with('/')) {
+      throw std::runtime_error("--etcd-prefix must end with '/', or it would take in other tenants' keys");
+    }
+    if (insecure) return;
+    if (options.prefix.empty() && options.certificates.empty()) {
+      throw std::runtime_error("give --store-certs DIR (make one with `baton certs --role store-client`)");
+    }
+    if (!options.prefix.empty() && options.tls.authority.empty() && !etcd_insecure) {
+      throw std::runtime_error("give --etcd-ca FILE, or --etcd-insecure if that etcd has no TLS");
+    }
+  }
+};
+
+}  // namespace baton::store

@@ -1,0 +1,55 @@
+// What controllers do about a store that may have been replaced, in the cases that need exact timing.
+#include <fmt/core.h>
+
+#include "control/timelines.h"
+#include "tests/control/rig.h"
+
+namespace baton::control {
+namespace {
+
+cluster::StorePosition position(uint64_t timeline, uint64_t revision) {
+  return parse<cluster::StorePosition>(fmt::format("timeline: {} revision: {}", timeline, revision));
+}
+
+TEST(Timelines, APositionStaysCheckableHoweverFarTheStoreAdvances) {
+  const auto record = parse<cluster::ClusterRecord>("timelines { id: 1 began: 2 } timelines { id: 2 began: 100 }");
+  EXPECT_EQ(continuity(position(1, 99), record, 5000), Continuity::kKept);
+  EXPECT_EQ(continuity(position(1, 100), record, 5000), Continuity::kLost);
+  EXPECT_EQ(continuity(position(2, 5000), record, 5000), Continuity::kKept);
+  EXPECT_EQ(continuity(position(2, 5001), record, 5000), Continuity::kLost);
+  EXPECT_EQ(continuity(position(3, 50), record, 5000), Continuity::kLost);
+}
+
+TEST_F(Rig, AControllerWritesNothingToAStoreThatWasEmptiedUnderIt) {
+  start_controller();
+  add_host("a");
+  add_vm("vm", "a");
+  store.set_down(true);
+  store.swap_disk({});
+  store.set_down(false);
+  wait(10s);
+  EXPECT_THAT(store.entries(), testing::IsEmpty());
+}
+
+TEST_F(Rig, TheVmsOfAFencedHostWaitForAHostThatHasNotReportedSinceTheControllersStarted) {
+  Node& first = start_controller();
+  for (const char* name : {"dead", "away", "spare"}) add_host(name);
+  add_vm("vm", "dead");
+  host("dead").go_silent();
+  host("away").go_silent();
+  first.kill();
+  asked = &start_controller();
+  wait(15s);
+
+  ASSERT_TRUE(call(&Api::fence_host, named("dead")).ok());
+  wait(5s);
+  EXPECT_EQ(record("vm").owner(), "dead");
+  EXPECT_THAT(call(&Api::get_vm, named("vm"))->waiting_for(), testing::HasSubstr("waiting for host away"));
+
+  ASSERT_TRUE(call(&Api::fence_host, named("away")).ok());
+  wait(2s);
+  EXPECT_EQ(record("vm").owner(), "spare");
+}
+
+}  // namespace
+}  // namespace baton::control
