@@ -17,13 +17,26 @@ constexpr Duration kFreshForEachHost = 200us;
 // A drain this young may not have been planned yet.
 constexpr Duration kGettingStarted = 1s;
 
-void add_blocker(v1::Drain& view, const Vm& vm, const v1::Failure& failure) {
+void add_blocker(v1::Drain& view, const std::string& vm, const Host& host, const v1::Failure& failure) {
   view.set_vms_blocked(view.vms_blocked() + 1);
   if (view.blockers_size() == kMostBlockers) return;
   auto& blocker = *view.add_blockers();
-  blocker.set_vm(vm.name);
-  blocker.set_host(vm.record.owner());
+  blocker.set_vm(vm);
+  blocker.set_host(host.name);
   *blocker.mutable_failure() = failure;
+}
+
+// A VM that has no record cannot migrate, and a drain that leaves it behind has not emptied its host.
+void count_unrecorded_vms(v1::Drain& view, const Host& host) {
+  for (const cluster::Copy& copy : host.inventory.copies()) {
+    if (!copy.unrecorded() || host.record.fenced()) continue;
+    v1::Failure failure;
+    failure.set_reason(v1::REASON_INCOMPATIBLE);
+    failure.set_detail("the host holds it, but the records do not account for it");
+    failure.set_advice("`baton vm adopt` or `baton vm end` it, then drain again");
+    view.set_vms_total(view.vms_total() + 1);
+    add_blocker(view, copy.vm(), host, failure);
+  }
 }
 
 v1::Failure source_is_down(const Host& host) {
@@ -51,6 +64,7 @@ struct Views::Census {
 
 void Views::count_host(const Host& host, const Drain& drain, Census& census) const {
   v1::Drain& view = census.view;
+  count_unrecorded_vms(view, host);
   double left = 0;
   for (const Vm* vm : host.vms) {
     // One that is on its way here will have to leave again.
@@ -63,7 +77,7 @@ void Views::count_host(const Host& host, const Drain& drain, Census& census) con
       view.set_vms_moving(view.vms_moving() + 1);
       left += vm->size.real() * (1 - reports_.of_migration(vm->record.migration()).percent_done / 100);
     } else if (const v1::Failure* failure = standing_of(*vm, drain, fleet_, placement_).blocked_by) {
-      add_blocker(view, *vm, *failure);
+      add_blocker(view, vm->name, host, *failure);
     } else {
       left += vm->size.real();
     }
@@ -173,15 +187,16 @@ cluster::DrainRecord Views::without_hosts(const Drain& drain, const Names& undra
 v1::Drain Views::rehearsal(v1::Drain drain, const Names& hosts) const {
   drain.set_state(v1::Drain::DRY_RUN);
   for (const auto& [vm, reason] : placement_.rehearse(hosts)) {
-    if (vm->owner->up()) add_blocker(drain, *vm, no_place(reason, Need::to_migrate(*vm)));
+    if (vm->owner->up()) add_blocker(drain, vm->name, *vm->owner, no_place(reason, Need::to_migrate(*vm)));
   }
   for (const auto& name : hosts) {
     const Host& host = *fleet_.host(name);
+    count_unrecorded_vms(drain, host);
     Bytes bytes;
     for (const Vm* vm : host.vms) {
       if (vm->owner != &host) continue;
       bytes += vm->size;
-      if (!host.up()) add_blocker(drain, *vm, source_is_down(host));
+      if (!host.up()) add_blocker(drain, vm->name, host, source_is_down(host));
     }
     drain.set_vms_total(drain.vms_total() + host.owned);
     allow_for(drain, bytes, reports_.link_rate(name));

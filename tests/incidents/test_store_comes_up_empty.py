@@ -103,3 +103,20 @@ def test_an_agent_with_an_empty_disk_learns_its_cluster_from_its_vms():
             log = cluster.dir / "host-0/log"
             eventually(lambda: f"this host belongs to cluster '{ours}'" in log.read_text(), "the agent to refuse")
         assert cluster.vm_processes() == processes
+
+
+def test_a_host_with_an_unrecorded_vm_is_neither_drained_nor_safe_to_reboot():
+    with Cluster("--hosts", 2) as cluster:
+        create_vms(cluster)
+        unmount_store(cluster)
+        for name in ("controller-0", *HOSTS):
+            cluster.kill(name, signal.SIGTERM)
+        cluster.run("up")
+        eventually(lambda: states(cluster) == {"db": "UNRECORDED", "web": "UNRECORDED"}, "both to be listed")
+
+        drain = cluster.json("drain", "host-1", status=1)
+        assert (drain["state"], [each["vm"] for each in drain["blockers"]]) == ("INCOMPLETE", ["web"])
+        eventually(lambda: "holds VM web" in cluster.json("host", "show", "host-1")["why_not_safe"], "the agent's word")
+        cluster.run("vm", "end", "web", "--on", "host-1")
+        cluster.run("host", "safe-to-reboot", "host-1", "--wait", "2m")
+        assert not cluster.vm_processes("host-1")
