@@ -155,7 +155,8 @@ void Agent::on_superseded(const cluster::Superseded& superseded) {
   // The operator's word that this host is off was wrong, and its VMs may already run elsewhere.
   if (superseded.fenced()) {
     for (const auto& [name, vm] : vms_) {
-      if (vm.custody.has_process()) ports_.hypervisor.kill(name);
+      // No other host would start an unrecorded VM.
+      if (vm.custody.has_process() && !vm.custody.unrecorded()) ports_.hypervisor.kill(name);
     }
   }
   ports_.observer.on_note({}, "superseded", superseded.fenced() ? "this run was fenced" : "a later run is registered");

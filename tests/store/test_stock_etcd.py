@@ -164,3 +164,21 @@ def test_a_drain_and_a_recovery_outlive_the_leader(etcd, start_cluster):
     keys = etcd.ctl("get", "", "--from-key", "--keys-only").split()
     assert [key for key in keys if not key.startswith(PREFIX)] == ["/teams/other/busy", "/teams/other/kept"]
     assert not any(logged(cluster, controller, "the watch skipped") for controller in CONTROLLERS)
+
+
+@pytest.mark.parametrize("etcd", ["client certificates"], indirect=True)
+def test_a_backup_restores_batons_keys_and_no_others(etcd, start_cluster, tmp_path):
+    cluster = start_cluster("--controller-count", "2")
+    move_to(etcd, cluster)
+    cluster.run("vm", "create", "db", "--on", "host-0", *SMALL)
+    cluster.run("cluster", "backup", tmp_path / "backup", *etcd.controller_flags())
+    assert b"theirs" not in (tmp_path / "backup").read_bytes()
+    cluster.run("migrate", "db", "--to", "host-1")
+
+    assert etcd.ctl("del", "--prefix", PREFIX)
+    cluster.run("cluster", "restore", tmp_path / "backup", *etcd.controller_flags())
+    eventually(
+        lambda: cluster.json("vm", "show", "db", "--timeout", "2m")["host"] == "host-1", "the record to be right"
+    )
+    cluster.run("vm", "write", "db", 1, 1)
+    assert "theirs" in etcd.ctl("get", "/teams/other/kept")

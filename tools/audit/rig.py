@@ -52,9 +52,9 @@ class _Rig:
         self._document = document
         self._history = history.History(fleet.paths.history)
         self._tracker = Tracker(fleet.paths.history)
-        # The runner's client only fences destroyed hosts, which is part of that fault.
-        fencer = Api(fleet.controller_endpoints, fleet.operator_credentials)
-        self._faults = Faults(fleet, self._tracker, fencer, self._history)
+        # The runner's client only creates the cluster, and fences destroyed hosts, which is part of that fault.
+        self._api = Api(fleet.controller_endpoints, fleet.operator_credentials)
+        self._faults = Faults(fleet, self._tracker, self._api, self._history)
 
     async def execute(self, seconds):
         watchers = (
@@ -77,6 +77,7 @@ class _Rig:
     async def _stages(self, seconds):
         for node in self._fleet.nodes.values():
             node.start()
+        await self._fleet.create_cluster(self._api)
         paths = self._fleet.paths
         common = {"document": self._document, "history": paths.history, "run_root": paths.run}
         api = {"endpoints": self._fleet.controller_endpoints, "certificates": self._fleet.operator_credentials}

@@ -15,12 +15,13 @@ from .machine import linux
 from .machine.disk import Disk, LoopDisk
 from .machine.node import Node
 from .machine.wall_clock import WallClock
+from .messages import pb
 
 _FIRST_PORT = 7000
 # Only a store member takes so many.
 _PORTS_PER_NODE = 3
 
-CLUSTER_ID = "workload"
+_CLUSTER_ID = "workload"
 
 
 @dataclass(frozen=True)
@@ -107,6 +108,10 @@ class Fleet:
             else:
                 self._add_host(self.plan.hosts[name])
 
+    async def create_cluster(self, api):
+        if self._has_flag("baton-controller", "--cluster-id"):
+            await api.call("CreateCluster", pb.ChangeRequest(name=_CLUSTER_ID))
+
     def stop(self):
         """Freezes all before it kills any, so that none takes the end of the run for a fault."""
         frozen = [(node, node.freeze()) for node in self.nodes.values()]
@@ -126,7 +131,8 @@ class Fleet:
 
     def _add_controller(self, name):
         flags = {"--listen": self.endpoint(name), "--store": ",".join(map(self.endpoint, self.plan.store_members))}
-        flags["--cluster-id"] = CLUSTER_ID
+        if self._has_flag("baton-controller", "--cluster-id"):
+            flags["--cluster-id"] = _CLUSTER_ID
         if self.plan.workload.tls:
             flags["--store-certs"] = self.credentials("store-client", name)
         self._add(name, "controller", self._disk(name, "controller"), flags)

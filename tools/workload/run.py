@@ -11,7 +11,6 @@ from .clients.api import Api, Refused
 from .clients.reports import Reports
 from .clock import Clock
 from .faults.schedule import Faults
-from .fleet import CLUSTER_ID
 from .history import History
 from .messages import pb
 from .observers import control_load, leftovers
@@ -97,7 +96,7 @@ class Run:
         self._waiting_for = "the store and a controller to answer"
         for node in self._fleet.with_role("store") + self._fleet.with_role("controller"):
             node.start()
-        await self._api.call("CreateCluster", pb.ChangeRequest(name=CLUSTER_ID))
+        await self._fleet.create_cluster(self._api)
         await self._api.call("ListHosts", pb.ListHostsRequest())
         for node in self._fleet.with_role("host") + self._fleet.with_role("hollow"):
             node.start()
