@@ -81,7 +81,7 @@ Three reproductions showed what the rules above assume: that every disk is this 
 
 **Whose disk is it?** A name in the configuration does not tell, since a cluster that is installed again on the same
 machines has the same configuration. etcd's own cluster id is a hash of the first member's address, so it has the same
-fault. We draw a random id when an operator creates the store, and believe the majority of the disks. That also ended
+fault. We add a random part to the name when an operator creates the store, and believe the majority of the disks. That also ended
 something that used to be a stated limit: with two disks of three empty, the store started from the third without a word.
 
 **A joiner that fails.** etcd's answer is to add a member as a learner, which does not count toward the quorum. We read

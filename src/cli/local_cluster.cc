@@ -177,7 +177,8 @@ void LocalCluster::create_store_if_empty() const {
   };
   if (members.empty() || std::ranges::any_of(members, is_in_use)) return;
   Program creator = members.front();
-  creator.command.emplace_back("--create");
+  // The cluster itself is created through a controller, which also tells when the hosts' runs start from 1 again.
+  creator.command.insert(creator.command.end(), {"--create", "--store-only", "--cluster-id", id_});
   const Session session = start_session(creator.command, dir_ / creator.name);
   while (session.leader_runs()) std::this_thread::sleep_for(5ms);
   if (fs::exists(dir_ / creator.name / "data/cluster-id")) return;

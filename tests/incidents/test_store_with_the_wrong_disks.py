@@ -4,6 +4,7 @@ import hashlib
 import shutil
 
 import pytest
+from support.cluster import eventually
 from support.store import (
     MEMBERS,
     assert_store_works_and_remembers,
@@ -102,3 +103,19 @@ def test_a_member_that_is_ahead_of_the_store_keeps_its_copy(cluster):
     with cluster.background("up"):
         await_log(cluster, "store-2", "was ahead of the store")
     assert list(disk(cluster, "store-2").glob("diverged-*/member/wal/*.wal"))
+
+
+def test_creating_the_store_creates_its_cluster_and_a_member_of_another_stays_out(cluster):
+    stop(cluster, "controller-0", *MEMBERS)
+    for member, cluster_id in zip(MEMBERS, ("another", "production", "production")):
+        shutil.rmtree(disk(cluster, member))
+        edit_command(cluster, member, lambda command: [*command, "--cluster-id", cluster_id])
+    cluster.set_flag("controller-0", "--cluster-id", "production")
+    assert run_once(cluster, "store-1", "--create").returncode == 0
+    # `baton up` asks for a cluster with the id that it drew, so it cannot be what creates this one.
+    with cluster.background("up"):
+        await_serving(cluster, "store-1", "store-2")
+        await_log(cluster, "store-0", "the other members serve another cluster")
+        shown = eventually(lambda: cluster.run("--json", "cluster", "show", status=None).stdout, "the controller")
+    assert "production" in shown and "NOT_CREATED" not in shown
+    assert not (disk(cluster, "store-0") / "cluster-id").exists()

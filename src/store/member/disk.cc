@@ -19,6 +19,7 @@ namespace fs = std::filesystem;
 
 // etcd allocates two log segments of 64 MB each as it starts.
 constexpr Bytes kRoomForLog = 128_MiB;
+constexpr char kNewCluster[] = "new cluster\n";
 
 Disk::Disk(const fs::path& directory) : directory_(fs::absolute(directory)) {
   fs::create_directories(directory_);
@@ -36,6 +37,10 @@ std::string Disk::cluster_id() const {
   return fs::exists(id_file()) ? std::string{absl::StripAsciiWhitespace(security::read_file(id_file()))} : "";
 }
 
+bool Disk::is_for_new_cluster() const {
+  return founding_allowed() && security::read_file(permit()) == kNewCluster;
+}
+
 LogSummary Disk::log() const {
   return std::ranges::max(summarize_log(kept()), summarize_log(live()), {}, &LogSummary::last);
 }
@@ -44,8 +49,11 @@ void Disk::set_cluster_id(const std::string& id) {
   if (id != cluster_id()) write(id_file(), id + "\n");
 }
 
-void Disk::set_founding_allowed(bool allowed) {
-  if (allowed) return write(permit(), "");
+void Disk::allow_founding(bool for_new_cluster) {
+  write(permit(), for_new_cluster ? kNewCluster : "");
+}
+
+void Disk::end_founding() {
   if (fs::remove(permit())) sync();
 }
 

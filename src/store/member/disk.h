@@ -23,15 +23,17 @@ class Disk {
   // etcd must hold this open too.
   int lock() const { return lock_.get(); }
 
-  // These three only read, so they work on a disk that is full or read-only.
+  // These only read, so they work on a disk that is full or read-only.
   // Empty if the disk has none.
   std::string cluster_id() const;
   bool founding_allowed() const { return std::filesystem::exists(permit()); }
+  bool is_for_new_cluster() const;
   // Of the better copy. Call it only while etcd is stopped.
   LogSummary log() const;
 
   void set_cluster_id(const std::string& id);
-  void set_founding_allowed(bool allowed);
+  void allow_founding(bool for_new_cluster);
+  void end_founding();
   // Throws unless the disk takes a write, and has room for etcd's log and a database of this size.
   void check_writable(Bytes database);
 

@@ -6,6 +6,7 @@
 #include "base/units.h"
 #include "security/grpc.h"
 #include "security/grpc_clock.h"
+#include "store/batch.h"
 
 namespace baton::member {
 namespace {
@@ -91,6 +92,13 @@ void EtcdAdmin::set_peer_url(uint64_t member_id, const std::string& peer_url) {
   update.add_peerurls(peer_url);
   etcdserverpb::MemberUpdateResponse updated;
   require(cluster_.MemberUpdate(Within{kFirstCallTimeout}.get(), update, &updated), "record this member's address");
+}
+
+void EtcdAdmin::commit(const store::Transaction& transaction) {
+  etcdserverpb::TxnRequest request;
+  store::add_to_batch(transaction, request);
+  etcdserverpb::TxnResponse response;
+  require(etcdserverpb::KV::Stub{channel_}.Txn(Within{kFirstCallTimeout}.get(), request, &response), "write to etcd");
 }
 
 void EtcdAdmin::reclaim_space(const etcdserverpb::StatusResponse& status) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "etcd/etcdserver/etcdserverpb/rpc.grpc.pb.h"
+#include "store/store.h"
 
 namespace baton::member {
 
@@ -35,6 +36,9 @@ class EtcdAdmin {
   // For a founder, before anyone joins. Its log names the address that it had before, which may have changed.
   // Throws std::runtime_error.
   void set_peer_url(uint64_t member_id, const std::string& peer_url);
+
+  // Ignores a conflict. Throws std::runtime_error.
+  void commit(const store::Transaction& transaction);
 
   // A database that reaches its quota raises an alarm, and etcd refuses writes until that is cleared. This gives back
   // the database's free pages and clears the alarm. If there is still no room, the next write raises it again.

@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "base/log.h"
+#include "control/timelines.h"
 #include "security/certificates.h"
 #include "security/flags.h"
 #include "store/member/supervisor.h"
@@ -18,9 +19,11 @@ volatile std::sig_atomic_t stop_requested = 0;
 struct Options {
   std::string name;
   std::vector<std::string> members;
+  std::string cluster_id;
   std::string data_directory;
   std::string log_level = "info";
   bool create = false;
+  bool store_only = false;
   bool accept_data_loss = false;
   security::Flags security;
   EtcdSettings etcd;
@@ -32,8 +35,11 @@ struct Options {
         ->required()
         ->delimiter(',')
         ->type_name("NAME=IP:CLIENTPORT:PEERPORT");
+    app.add_option("--cluster-id", cluster_id, "As the controllers have it. No other cluster's disk is used");
     app.add_option("--data-dir", data_directory, "This member's disk")->required()->type_name("DIR");
     auto* creating = app.add_flag("--create", create, "Mark this empty disk as a new cluster's first, and exit");
+    app.add_flag("--store-only", store_only, "Create no cluster in it, so that a backup can be restored")
+        ->needs(creating);
     app.add_flag("--accept-data-loss", accept_data_loss, "Let the store start though most disks are lost, and exit")
         ->excludes(creating);
     app.add_option("--quota", etcd.quota_bytes, "The store refuses writes beyond this size. The default is 8GiB")
@@ -49,15 +55,16 @@ struct Options {
   }
 };
 
-void create_store(const std::string& data_directory) {
+void create_store(const std::string& data_directory, const std::string& cluster_id, bool store_only) {
   Disk disk{data_directory};
   if (!disk.cluster_id().empty() || disk.log().last != Position{}) {
     throw std::runtime_error(data_directory + " already belongs to a cluster: --create needs an empty --data-dir");
   }
   absl::BitGen random;
-  const std::string id = fmt::format("{:016x}", absl::Uniform<uint64_t>(random));
+  const std::string id =
+      fmt::format("{}{}{:016x}", cluster_id, cluster_id.empty() ? "" : "/", absl::Uniform<uint64_t>(random));
   disk.set_cluster_id(id);
-  disk.set_founding_allowed(true);
+  disk.allow_founding(/*for_new_cluster=*/!store_only);
   log::info("this disk will found a new store; now start every member", {{"cluster", id}});
 }
 
@@ -66,12 +73,22 @@ void accept_data_loss(const std::string& data_directory) {
   if (disk.log().last == Position{}) {
     throw std::runtime_error(data_directory + " holds no data: run --accept-data-loss on a member whose disk is left");
   }
-  disk.set_founding_allowed(true);
+  disk.allow_founding(/*for_new_cluster=*/false);
+}
+
+// What `baton cluster create` would write, so that creating the store is an operator's only step.
+store::Transaction first_write(const std::string& cluster_id) {
+  if (cluster_id.empty()) return {};
+  absl::BitGen random;
+  return control::create_cluster(ClusterId{cluster_id}, absl::Uniform<uint64_t>(random));
 }
 
 void run(Options options) {
   log::start("baton-store", options.name, options.log_level);
-  if (options.create) return create_store(options.data_directory);
+  if (!options.cluster_id.empty() && !is_valid_name(options.cluster_id)) {
+    throw std::runtime_error("--cluster-id may hold only letters, digits, '-', '_' and '.'");
+  }
+  if (options.create) return create_store(options.data_directory, options.cluster_id, options.store_only);
   if (options.accept_data_loss) return accept_data_loss(options.data_directory);
   EtcdSettings& etcd = options.etcd;
   etcd.verbose = log::enabled(log::Level::kDebug);
@@ -87,7 +104,9 @@ void run(Options options) {
     throw std::runtime_error("cannot run " + etcd.program.string() + ": install etcd-server, or give --etcd");
   }
   for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { stop_requested = 1; });
-  Supervisor supervisor{parse_members(options.name, options.members), options.data_directory, etcd};
+  Members members = parse_members(options.name, options.members);
+  members.cluster_id = options.cluster_id;
+  Supervisor supervisor{members, options.data_directory, etcd, first_write(options.cluster_id)};
   supervisor.run([] { return stop_requested != 0; });
 }
 

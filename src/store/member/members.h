@@ -19,6 +19,8 @@ struct Address {
 };
 
 struct Members {
+  // As configured. It may be empty.
+  std::string cluster_id;
   Address self;
   std::vector<Address> others;
 

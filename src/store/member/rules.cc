@@ -48,7 +48,9 @@ size_t count_all(const Report& self, const Survey& others, Test test) {
 bool is_outnumbered(const Report& self, const Survey& others) {
   return std::ranges::any_of(others, [&](const auto& other) {
     if (!other || !is_foreign(self, other->cluster_id())) return false;
-    const auto is_theirs = [&](const Report& each) { return each.cluster_id() == other->cluster_id(); };
+    const auto is_theirs = [&](const Report& each) {
+      return each.cluster_id() == other->cluster_id() && !each.unfit();
+    };
     return other->has_leader() || (has_log(*other) && 2 * count_all(self, others, is_theirs) > others.size() + 1);
   });
 }
@@ -85,6 +87,11 @@ Obstacle obstacle_to_founding(const Report& self, const Survey& others) {
     return is_ours(each) && outranks(each, self) && each.commit_index() > self.last_index();
   };
   return any(knows_more) ? Obstacle::kBestLogUnusable : Obstacle::kNone;
+}
+
+bool names_another_cluster(const std::string& disk_id, const std::string& configured_id) {
+  const size_t slash = disk_id.find('/');
+  return !configured_id.empty() && slash != std::string::npos && disk_id.substr(0, slash) != configured_id;
 }
 
 uint64_t founding_term(const Survey& others) {

@@ -34,6 +34,9 @@ inline bool should_found(const Report& self, const Survey& others) {
   return obstacle_to_founding(self, others) == Obstacle::kNone;
 }
 
+// Whether a disk's id, which is CLUSTER-ID/RANDOM, names some other cluster. One that names none may be any cluster's.
+bool names_another_cluster(const std::string& disk_id, const std::string& configured_id);
+
 // The term that a founder starts from. Its log must outrank those of the unfit members that it passed over.
 uint64_t founding_term(const Survey& others);
 

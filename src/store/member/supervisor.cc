@@ -52,9 +52,11 @@ const char* advice_on(Obstacle obstacle) {
 
 }  // namespace
 
-Supervisor::Supervisor(Members members, const std::filesystem::path& data_directory, EtcdSettings settings)
+Supervisor::Supervisor(Members members, const std::filesystem::path& data_directory, EtcdSettings settings,
+                       store::Transaction first_write)
     : members_(std::move(members)),
       settings_(std::move(settings)),
+      first_write_(std::move(first_write)),
       disk_(data_directory),
       credentials_(security::client_credentials(settings_.certificates)),
       reports_(members_, settings_.certificates, credentials_) {}
@@ -130,7 +132,13 @@ void Supervisor::wait() {
 }
 
 void Supervisor::check_fitness(const Survey& survey) {
-  if (now() >= check_disk_at_ && obstacle_to_founding(*report_, survey) != Obstacle::kForeignDisk) {
+  const auto is_wrong = [&](const std::string& id) { return names_another_cluster(id, members_.cluster_id); };
+  const auto led = std::ranges::find_if(survey, [](const auto& other) { return other && other->has_leader(); });
+  if (is_wrong(report_->cluster_id())) {
+    disk_error_ = "its disk belongs to another cluster than --cluster-id: " + report_->cluster_id();
+  } else if (led != survey.end() && is_wrong(led->value().cluster_id())) {
+    disk_error_ = "the other members serve another cluster than --cluster-id: " + led->value().cluster_id();
+  } else if (now() >= check_disk_at_ && obstacle_to_founding(*report_, survey) != Obstacle::kForeignDisk) {
     uint64_t database_bytes = 0;
     for (const auto& other : survey) database_bytes = std::max(database_bytes, other ? other->database_bytes() : 0);
     try {
@@ -152,7 +160,7 @@ void Supervisor::complain(const Survey& survey) {
   if (now() < complain_at_) return;
   complain_at_ = now() + kComplainEvery;
   if (!disk_error_.empty()) {
-    log::error("this member stays out until its disk is repaired, or has room", {{"error", disk_error_}});
+    log::error("this member stays out until this is put right", {{"error", disk_error_}});
   }
   const char* advice = etcd_ ? nullptr : advice_on(obstacle_to_founding(*report_, survey));
   if (advice != nullptr) log::error(advice, {{"cluster", report_->cluster_id()}});
@@ -173,10 +181,15 @@ void Supervisor::found(const Survey& survey) {
   start_etcd({});
 }
 
+void Supervisor::finish_founding(uint64_t member_id) {
+  admin_->set_peer_url(member_id, settings_.url(members_.self.for_peers()));
+  if (disk_.is_for_new_cluster()) admin_->commit(first_write_);
+}
+
 void Supervisor::join(const Address& through, const std::string& cluster_id) {
   enter(Report::JOINING);
   log::info("joining", {{"through", through.name}});
-  disk_.set_founding_allowed(false);
+  disk_.end_founding();
   disk_.set_cluster_id(cluster_id);
   report_->set_cluster_id(cluster_id);
   disk_.set_aside();
@@ -185,7 +198,6 @@ void Supervisor::join(const Address& through, const std::string& cluster_id) {
   const std::vector<std::string> peer_urls = other.replace_member(settings_.url(members_.self.for_peers()));
   asking_to_join_ = false;
   start_etcd(peer_urls);
-  join_by_ = now() + join_patience_;
 }
 
 void Supervisor::start_etcd(const std::vector<std::string>& peer_urls) {
@@ -202,9 +214,9 @@ void Supervisor::watch_etcd() {
   if (status) on_status(*status);
   report_->set_has_leader(status && status->leader() != 0);
   reports_.publish(report_);
-  if (report_->state() == Report::JOINING && now() > join_by_) {
-    join_patience_ *= 2;
-    throw std::runtime_error("etcd has joined, but does not serve");
+  if (report_->state() != Report::SERVING && now() > started_at_ + start_patience_) {
+    start_patience_ *= 2;
+    throw std::runtime_error("etcd has started, but does not serve");
   }
   follow_certificates();
 
@@ -224,9 +236,7 @@ void Supervisor::watch_etcd() {
 void Supervisor::on_status(const etcdserverpb::StatusResponse& status) {
   report_->set_database_bytes(status.dbsize());
   const bool was_serving = report_->state() == Report::SERVING && open_to_clients_;
-  if (report_->state() == Report::FOUNDING) {
-    admin_->set_peer_url(status.header().member_id(), settings_.url(members_.self.for_peers()));
-  }
+  if (report_->state() == Report::FOUNDING) finish_founding(status.header().member_id());
   if (report_->state() != Report::SERVING) {
     enter(Report::SERVING);
     disk_.retire_kept();
@@ -236,7 +246,7 @@ void Supervisor::on_status(const etcdserverpb::StatusResponse& status) {
     certify_etcd();
   }
   if (open_to_clients_ && !was_serving) {
-    disk_.set_founding_allowed(false);
+    disk_.end_founding();
     log::info("serving", {{"cluster", report_->cluster_id()}});
   }
   if (now() >= reclaim_at_ && store::has_quota_alarm(status)) {

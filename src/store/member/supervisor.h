@@ -19,7 +19,9 @@ namespace baton::member {
 
 class Supervisor {
  public:
-  Supervisor(Members members, const std::filesystem::path& data_directory, EtcdSettings settings);
+  // If this member founds the store of a new cluster, it commits `first_write` there.
+  Supervisor(Members members, const std::filesystem::path& data_directory, EtcdSettings settings,
+             store::Transaction first_write);
 
   void run(const std::function<bool()>& stop_requested);
 
@@ -31,6 +33,7 @@ class Supervisor {
   void wait();
   void check_fitness(const Survey& survey);
   void complain(const Survey& survey);
+  void finish_founding(uint64_t member_id);
   void found(const Survey& survey);
   void join(const Address& through, const std::string& cluster_id);
   void on_failure(const std::string& error);
@@ -43,6 +46,7 @@ class Supervisor {
 
   const Members members_;
   const EtcdSettings settings_;
+  const store::Transaction first_write_;
   Disk disk_;
   std::shared_ptr<grpc::ChannelCredentials> credentials_;
   Reports reports_;
@@ -53,9 +57,9 @@ class Supervisor {
   // While waiting, when no other member last had a leader. Otherwise, when any member last had one.
   Time since_;
   Time complain_at_;
-  // It doubles with each join that runs out of it, so that a copy of any size finishes in the end.
-  Duration join_patience_ = 20s;
-  Time join_by_;
+  // How long etcd has to start serving. It doubles each time that it runs out, so that a database of any size loads in
+  // the end.
+  Duration start_patience_ = 20s;
   bool asking_to_join_ = false;
   Time started_at_;
   uint32_t failures_ = 0;
