@@ -1,6 +1,7 @@
 """The web page of a real cluster, in a real Chromium. With BATON_SCREENSHOTS=DIR, each view is saved there."""
 
 import base64
+import contextlib
 import hashlib
 import os
 import shutil
@@ -48,12 +49,18 @@ def key_pin(certificates):
 
 @pytest.fixture
 def page(eventful):
+    with page_of(eventful) as opened:
+        yield opened
+
+
+@contextlib.contextmanager
+def page_of(cluster):
     try:
         socket.gethostbyname("localhost")
     except socket.gaierror:
         pytest.skip("Selenium reaches its driver at localhost, which /etc/hosts lacks")
     options = webdriver.ChromeOptions()
-    pin = key_pin(eventful.dir / "certs/controller-controller-0")
+    pin = key_pin(cluster.dir / "certs/controller-controller-0")
     for flag in ("headless", "no-sandbox", "no-proxy-server", f"ignore-certificate-errors-spki-list={pin}"):
         options.add_argument(f"--{flag}")
     with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as browser:
@@ -130,3 +137,13 @@ def test_it_follows_the_cluster_without_a_reload(page, link, eventful):
 def test_markup_in_an_address_is_shown_as_text(page, link):
     page.open(link + "&migration=<img id=injected src=x>", "Cannot show this")
     assert not page.each("#injected")
+
+
+def test_an_unrecorded_vm_is_shown_with_what_to_do(cluster):
+    cluster.run("vm", "create", "web", "--on", "host-0", *SMALL)
+    for name in ("store-0", "controller-0"):
+        cluster.crash(name)
+    shutil.rmtree(cluster.dir / "store-0/data")
+    cluster.run("up")
+    with page_of(cluster) as page:
+        page.open(cluster.json("web")["link"], "baton vm adopt web --on host-0")
