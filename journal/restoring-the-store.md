@@ -39,3 +39,15 @@ it ends every attempt, so what the hosts then report no longer changes.
 
 The cluster's id and the id of `baton-store`'s disks are separate. A restore puts the same cluster into a new store, and
 the members must then refuse a disk of the old one.
+
+## What the simulator found
+
+The first 100,000 migrations with faults passed. 400,000 more showed two faults, in eight seeds.
+
+- **A rollback that never happened** (2 seeds). A destination reported a copy that had just begun to run. The copy died, the
+  destination refused the attempt, and the controller then read the report as a copy ahead of its record. A host now
+  holds its report back until the store has answered the claim.
+- **A fence that stood for a report** (6 seeds; five were traced). A host's machine had been replaced since the backup, so
+  the restored store refused its agent until the old machine was fenced again. That fence completed the census a moment
+  before the new machine could report, and its VMs were started a second time. A fence no longer counts while another
+  agent waits for the name, and a restore waits a few seconds after the last host is accounted for.

@@ -16,8 +16,8 @@ absl::StatusOr<v1::Host> host_named(const Parts& parts, const std::string& name)
 }
 
 // The planner draws the consequences, so they follow even if this controller dies now.
-absl::StatusOr<Calls::Write> plan_fence(const Fleet& fleet, const v1::FenceHostRequest& request) {
-  const Host* host = fleet.host(request.name());
+absl::StatusOr<Calls::Write> plan_fence(const Parts& parts, const v1::FenceHostRequest& request) {
+  const Host* host = parts.context.fleet.host(request.name());
   if (!host) return not_found("host", request.name());
   if (request.run() != 0 && request.run() != host->record.run()) {
     return refused("host {} is on run {}, not {}; check that it is really powered off", host->name, host->record.run(),
@@ -25,6 +25,7 @@ absl::StatusOr<Calls::Write> plan_fence(const Fleet& fleet, const v1::FenceHostR
   }
   cluster::HostRecord record = host->record;
   record.set_fenced(true);
+  record.set_successor_waiting(parts.reports.refused_agent(host->name) != nullptr);
   Calls::Write write{.transaction = {.puts = {{keys::kRun + host->name, keys::kFenced}}}, .names = {host->name}};
   swap_in(write.transaction, keys::kHost + host->name, host->revision, record);
   return write;
@@ -79,7 +80,7 @@ void Api::fence_host(const Caller& caller, v1::FenceHostRequest request, Reply<v
   auto plan = [this, request]() mutable {
     const Host* host = parts_.context.fleet.host(request.name());
     if (host && request.run() == 0) request.set_run(host->record.run());
-    return plan_fence(parts_.context.fleet, request);
+    return plan_fence(parts_, request);
   };
   parts_.calls.change({caller, "FenceHost", request}, std::move(reply), std::move(plan),
                       [this](const auto& names) { return host_named(parts_, names[0]); });

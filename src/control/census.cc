@@ -28,7 +28,8 @@ void Census::on_timeline() {
 
 void Census::on_host(const Host& host) {
   // A fence that came with a restored store is no proof: the host may have been started again since the backup.
-  const bool powered_off = host.record.fenced() && host.revision > store_.record().restored_at();
+  const bool powered_off =
+      host.record.fenced() && !host.record.successor_waiting() && host.revision > store_.record().restored_at();
   index(host.inventory, host.name, !powered_off);
   if (!host.registered() || powered_off || has_reported(host.name)) {
     awaited_.erase(host.name);

@@ -64,6 +64,7 @@ void Restorer::work() {
   alarm_.ring_within(kLookEvery);
   if (!membership_.planning()) return;
   const Pulse pulse = Pulse::for_fleet(context_.fleet.hosts().size());
+  if (!context_.census.complete()) calls_until_ = kNever;
   calls_until_ = std::min(calls_until_, context_.now() + 2 * (pulse.silence + pulse.spread));
   const bool all_heard = context_.census.complete() && context_.now() >= calls_until_;
   for (const std::string& name : context_.census.vms_to_correct()) {

@@ -29,7 +29,7 @@ class Restorer {
   const Membership& membership_;
   Alarm alarm_;
   Names writing_;
-  // Until then, hosts that the store has never heard of may still be calling.
+  // Until then, hosts that the store has never heard of, or has just fenced, may still be calling.
   Time calls_until_;
 };
 

@@ -51,7 +51,7 @@ void Agent::start_again() {
 cluster::CopyList Agent::take_inventory() {
   cluster::CopyList inventory;
   for (auto& [name, vm] : vms_) {
-    if (vm.custody.silent()) inventory.set_partial(true);
+    if (vm.custody.is_unsettled()) inventory.set_partial(true);
     vm.reported_as_unrecorded = vm.custody.unrecorded();
     std::optional<cluster::Copy> copy = vm.custody.copy();
     if (!copy) continue;
@@ -63,8 +63,8 @@ cluster::CopyList Agent::take_inventory() {
 }
 
 void Agent::send_inventory() {
-  const auto silent = [](const auto& entry) { return entry.second.custody.silent(); };
-  if (!session_.attached() || std::ranges::any_of(vms_, silent)) return;
+  const auto unsettled = [](const auto& entry) { return entry.second.custody.is_unsettled(); };
+  if (!session_.attached() || std::ranges::any_of(vms_, unsettled)) return;
   cluster::HostMessage message;
   *message.mutable_inventory() = take_inventory();
   session_.send(std::move(message));

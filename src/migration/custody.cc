@@ -46,6 +46,7 @@ void Custody::on_view(Time now, const cluster::RecordView& view) {
 void Custody::on_reply(Time now, const cluster::ChangeReply& reply, Actions& actions) {
   on_view(now, reply.view());
   if (reply.view().revision() >= view_.revision()) confirmed_ = true;
+  if (reply.change().kind() == Change::CLAIM && process_ == Process::kHeld) arrival_judged_ = true;
   if (reply.change().kind() == Change::LOOK) wants_look_ = false;
   if (reply.change().kind() != Change::RECOVER || recovering_ != reply.change().epoch()) return;
   recovering_.reset();
@@ -121,7 +122,7 @@ void Custody::on_vm_exit(Time now, Actions& actions) {
   }
   process_ = Process::kNone;
   standing_.Clear();
-  unrecorded_ = asked_journal_length_ = false;
+  unrecorded_ = arrival_judged_ = asked_journal_length_ = false;
   renouncing_ = renounced_ = 0;
   held_append_.reset();
 }

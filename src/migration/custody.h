@@ -46,8 +46,12 @@ class Custody {
   bool finished() const;
   // The VM has a record, and it can be acted on.
   bool has_verified_record() const { return view_.has_record() && !view_.unverified(); }
-  // There is a process, which has yet to describe itself.
-  bool silent() const { return process_ == Process::kSilent; }
+  // There is a process that cannot be reported yet. It has not described itself; or it has arrived and the store has
+  // not answered since, so that its death and refusal could still make the report look like proof of a rollback.
+  bool is_unsettled() const {
+    return process_ == Process::kSilent ||
+           (process_ == Process::kHeld && standing_.arrived_by() != 0 && !arrival_judged_);
+  }
   // The records do not account for the process, so it is left as it is.
   bool unrecorded() const { return unrecorded_; }
   // Absent unless there is a process that has run the VM. The caller adds the VM's name.
@@ -108,6 +112,7 @@ class Custody {
   Process process_ = Process::kNone;
   vm::Standing standing_;
   bool unrecorded_ = false;
+  bool arrival_judged_ = false;
   bool asked_journal_length_ = false;
   bool checkpoints_deleted_ = false;
   // The newest attempt that the process has been told to renounce; that it has; that it was reinstated after.

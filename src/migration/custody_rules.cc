@@ -101,6 +101,8 @@ Custody::Wish Custody::receive(Actions& actions) {
 
 // Promise 7: a copy is ended only if the record of that very VM says that it has moved on, or is being deleted.
 Custody::Wish Custody::with_process(Time now, Actions& actions) {
+  const bool claim_pending = record_holds(AttemptNumber{standing_.arrived_by()}) && is_same_vm();
+  arrival_judged_ |= owns() || (confirmed_ && !claim_pending);
   if (!is_same_vm()) return leave_unrecorded(actions);
   if (record().epoch() > standing_.epoch()) {
     if (view_.unverified()) return change(Change::LOOK, 0);
