@@ -35,9 +35,9 @@ After a restore, controllers and agents replace their processes, and do not repa
 of each record by revision, and agents also remember runs and attempts. Starting again is a path that they already had, and
 it ends every attempt, so what the hosts then report no longer changes.
 
-## Two ids
+## The store's own id
 
-The cluster's id and the id of `baton-store`'s disks are separate. A restore puts the same cluster into a new store, and
+The id on `baton-store`'s disks is the cluster's id with a random part added. A restore puts the same cluster into a new store, and
 the members must then refuse a disk of the old one.
 
 ## What the simulator found
@@ -51,3 +51,7 @@ The first 100,000 migrations with faults passed. 400,000 more showed two faults,
   the restored store refused its agent until the old machine was fenced again. That fence completed the census a moment
   before the new machine could report, and its VMs were started a second time. A fence no longer counts while another
   agent waits for the name, and a restore waits a few seconds after the last host is accounted for.
+
+3,500 more seeds with a mistake in each found a limit. In three, a cluster was created again on an empty store, and a host's
+clone registered before the host. Nothing is left that could tell the two apart, so the simulator no longer runs a clone of a
+host that the store has no record of.

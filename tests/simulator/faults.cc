@@ -207,7 +207,7 @@ Undo fail_starts(const Target& at) {
 }
 
 Undo clone_host(const Target& at) {
-  at.host.start_clone();
+  if (at.world.records.hosts.contains(at.host.name().value)) at.host.start_clone();
   return undone_by([at] { at.host.stop_clone(); });
 }
 

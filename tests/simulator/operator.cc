@@ -61,7 +61,7 @@ void Operator::migrate(const VmName& vm, const std::string& destination) {
 
 void Operator::lift_all_cordons() {
   v1::UncordonHostsRequest request;
-  for (const Host& host : world_.hosts) request.mutable_selector()->add_hosts(host.name().value);
+  for (const auto& [host, record] : world_.records.hosts) request.mutable_selector()->add_hosts(host);
   client_.change(&Api::undrain_hosts, request);
   request.set_owner(colleague_.caller().value);
   client_.change(&Api::uncordon_hosts, request);

@@ -93,6 +93,10 @@ StoreMistakes::Disk StoreMistakes::restart_on(Disk disk) {
   world_.run_for(down_for);
   Disk before = world_.store.swap_disk(std::move(disk));
   world_.records.read_again(world_.store);
+  // docs/limits.md: a store with no record of a host cannot tell it from its clone.
+  for (Host& host : world_.hosts) {
+    if (!world_.records.hosts.contains(host.name().value)) host.stop_clone();
+  }
   world_.store.hold_down(false);
   world_.log.trace("MISTAKE", "the store is up");
   return before;
