@@ -50,7 +50,8 @@ The first 100,000 migrations with faults passed. 400,000 more showed two faults,
 - **A fence that stood for a report** (6 seeds; five were traced). A host's machine had been replaced since the backup, so
   the restored store refused its agent until the old machine was fenced again. That fence completed the census a moment
   before the new machine could report, and its VMs were started a second time. A fence no longer counts while another
-  agent waits for the name, and a restore waits a few seconds after the last host is accounted for.
+  agent that holds VMs waits for the name, and a restore waits a few seconds after the last host is accounted for. At first
+  any waiting agent had that effect, and in 8 seeds of the next campaign VMs stayed down, waiting for a clone that had left.
 
 3,500 more seeds with a mistake in each found a limit. In three, a cluster was created again on an empty store, and a host's
 clone registered before the host. Nothing is left that could tell the two apart, so the simulator no longer runs a clone of a

@@ -25,7 +25,8 @@ absl::StatusOr<Calls::Write> plan_fence(const Parts& parts, const v1::FenceHostR
   }
   cluster::HostRecord record = host->record;
   record.set_fenced(true);
-  record.set_successor_waiting(parts.reports.refused_agent(host->name) != nullptr);
+  const cluster::RefusedAgent* successor = parts.reports.refused_agent(host->name);
+  record.set_successor_waiting(successor != nullptr && successor->holds_vms());
   Calls::Write write{.transaction = {.puts = {{keys::kRun + host->name, keys::kFenced}}}, .names = {host->name}};
   swap_in(write.transaction, keys::kHost + host->name, host->revision, record);
   return write;

@@ -264,6 +264,7 @@ void Sessions::refuse(const Session& session, const Host& host, std::string_view
   cluster::RefusedAgent agent;
   agent.set_host(host.name);
   agent.set_run(host.record.run());
+  agent.set_holds_vms(session.hello.inventory().partial() || !session.hello.inventory().copies().empty());
   agent.set_why(
       fmt::format("the agent at {} may not run as {}: {}", session.hello.spec().peer_address(), host.name, why));
   listener_.on_agent_refused(agent);
