@@ -286,7 +286,9 @@ class Steering {
     const Host* source = fleet_.host(vm_.owner());
     const bool source_clean = !migration::has_leftover(vm_, HostName{vm_.owner()});
     const bool down = migration::is_down_after_failed_start(vm_);
-    if (down && context_.census.is_unverified(vm_)) return revisit_in(kLookForHostsEvery);
+    // An owner that has reported without this VM has nothing to send, and may not start it yet.
+    const bool missing = down || context_.census.has_reported(vm_.owner());
+    if (missing && context_.census.is_unverified(vm_)) return revisit_in(kLookForHostsEvery);
     const bool started = vm_.epoch_run() != 0 && vm_.start_failures().empty();
     if (!source || !source->up() || !source_clean || !(started || down)) return;
     if (migration().state() == v1::Migration::QUEUED && !may_start) return revisit_in(kLookForRoomEvery);

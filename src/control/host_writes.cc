@@ -145,6 +145,8 @@ void HostWrites::try_change(Change change, const cluster::VmRecord& record, Revi
     erase_vm(transaction, vm, revision);
   } else if (current && revision != 0 && !must_wait(wanted, record, context_.fleet) &&
              migration::apply_change(after, author.host, author.run, wanted)) {
+    // The new owner runs the VM, whatever it reported earlier in this timeline.
+    if (wanted.kind() == cluster::Change::CLAIM) context_.census.stamp(after);
     swap_in(transaction, record, revision, after);
     // It follows every input that the source ever had, so the journal's length needs no check.
     const bool arrives = wanted.kind() == cluster::Change::CLAIM && wanted.arrival().compacts();

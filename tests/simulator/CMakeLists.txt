@@ -10,11 +10,11 @@ baton_library(baton_simulator
   USES baton_agent baton_control baton_memory_store)
 
 add_executable(baton-simulate main.cc)
-target_link_libraries(baton-simulate PRIVATE baton_simulator CLI11::CLI11)
+target_link_libraries(baton-simulate PRIVATE baton_simulator baton_allocator CLI11::CLI11)
 
 baton_test(simulator_test
-  SOURCES alone_test.cc crowded_link_test.cc late_attempt_test.cc migration_checker_test.cc pause_budget_test.cc
-          simulator_test.cc stage.cc starved_control_plane_test.cc
+  SOURCES alone_test.cc census_test.cc crowded_link_test.cc late_attempt_test.cc migration_checker_test.cc
+          pause_budget_test.cc simulator_test.cc stage.cc starved_control_plane_test.cc
   USES baton_simulator)
 string(COMPARE NOTEQUAL "${BATON_SANITIZE}" "" sanitized)
 target_compile_definitions(simulator_test PRIVATE BATON_SANITIZED=${sanitized})

@@ -133,7 +133,7 @@ class StoreMistakeTrial {
   GateChecker gates_{world_};
   SurvivalChecker survival_{world_};
   Operator people_{world_, scenario_};
-  Client client_{world_};
+  Client client_{world_, "restorer"};
   Storm storm_{world_, people_};
   StoreMistakes mistakes_{world_};
 };

@@ -1,0 +1,81 @@
+// VMs that have no process while the controllers, having started again, wait for some host to report.
+#include <gtest/gtest.h>
+
+#include "tests/simulator/stage.h"
+
+namespace baton::simulator {
+namespace {
+
+// Three hosts, and one VM on the first.
+Scenario one_vm() {
+  Scenario scenario;
+  scenario.fleet.hosts.resize(3, {.link = Rate::of(10_MiB, 1s)});
+  scenario.settings.set_deadline_ms(10'000);
+  scenario.add_vm(host_name(0), 4_KiB);
+  return scenario;
+}
+
+class CensusTest : public testing::Test {
+ protected:
+  // Begins a new timeline, in which no host has reported.
+  void restart_controller() {
+    world.controllers[0].stop(/*power_lost=*/false);
+    world.controllers[0].start();
+    world.run_for(10s);
+  }
+
+  std::optional<HostName> running_on() const { return stage.checkers.copies.running_on(vm_name(0)); }
+
+  Stage stage{one_vm(), /*seed=*/1};
+  World& world = stage.world;
+  std::deque<Host>& hosts = world.hosts;
+};
+
+TEST_F(CensusTest, AFenceCountsAlthoughACloneWithNoVmsWasJustRefused) {
+  hosts[2].start_clone();
+  world.run_for(1s);
+  ASSERT_TRUE(world.log.coverage().contains("controller/agent_refused"));
+  hosts[2].stop_clone();
+  hosts[2].crash(/*power_lost=*/true);
+  stage.people.fence(hosts[2].name(), [] {});
+  world.run_for(1s);
+
+  hosts[0].crash(/*power_lost=*/false);
+  hosts[0].start_agent();
+  restart_controller();
+  EXPECT_EQ(running_on(), hosts[0].name());
+}
+
+TEST_F(CensusTest, AMigrationWaitsInTheQueueUntilItsVmMayStart) {
+  hosts[2].stop_agent();
+  hosts[0].crash(/*power_lost=*/false);
+  hosts[0].start_agent();
+  restart_controller();
+  ASSERT_EQ(running_on(), std::nullopt);
+
+  stage.people.migrate(vm_name(0), host_name(1));
+  world.run_for(20s);
+  hosts[2].start_agent();
+  stage.run_until_migrations_finish(10s);
+  stage.expect_completed(1);
+}
+
+TEST_F(CensusTest, AVmThatLeftDuringItsHostsReportAndCameBackIsNotHeldBack) {
+  hosts[2].stop_agent();
+  stage.people.migrate(vm_name(0), host_name(1));
+  // The source has given the VM up, and the store does not know it yet.
+  while (running_on() != hosts[1].name()) world.run_for(10us);
+  hosts[1].stop_agent();
+  restart_controller();
+  hosts[1].start_agent();
+  world.run_for(5s);
+
+  for (const size_t destination : {0, 1}) {
+    stage.people.migrate(vm_name(0), host_name(destination));
+    world.run_for(5s);
+  }
+  stage.expect_completed(3);
+}
+
+}  // namespace
+}  // namespace baton::simulator
