@@ -3,7 +3,7 @@ baton_library(baton_timelines SOURCES timelines.cc USES baton_migration)
 
 # The core has no I/O, so the simulator links it too.
 baton_library(baton_control
-  SOURCES api_drains.cc api_hosts.cc api_migrations.cc api_vms.cc barrier.cc booking.cc calls.cc cluster_clock.cc
+  SOURCES allocator.cc api_drains.cc api_hosts.cc api_migrations.cc api_vms.cc barrier.cc booking.cc calls.cc cluster_clock.cc
           context.cc controller.cc course.cc drain_rules.cc drainer.cc fleet.cc gossiper.cc host_writes.cc intakes.cc janitor.cc
           membership.cc need.cc pacing.cc placement.cc placement_index.cc placement_rehearsal.cc planner.cc
           reachability.cc redirection.cc reports.cc selection.cc sessions.cc timers.cc validation.cc views.cc

@@ -4,6 +4,7 @@
 #include <functional>
 #include <random>
 
+#include "base/shared_period.h"
 #include "control/census.h"
 #include "control/cluster_clock.h"
 #include "control/fleet.h"
@@ -45,6 +46,8 @@ class Context {
   CheckedStore store;
   Census census;
   ClusterClock clock;
+  // When hosts probe their round trips. Every controller follows the planner.
+  SharedPeriod probes{kProbePeriod};
   // See booking.h.
   uint64_t creations_in_doubt = 0;
 

@@ -30,9 +30,10 @@ Parts::Parts(Options options, Ports ports)
       sessions(context, membership, barrier, *this),
       reachability(context, membership, sessions),
       gossiper(context, membership, sessions),
+      bandwidth(context, [this](const std::string& host) { sessions.send_heartbeat(host); }),
       planner(context, membership, reports, placement, [this](const Host& host) { drainer.reconsider(host); }),
       drainer(context, {membership, reports, views, placement, planner,
-                        [this](const std::string& host, float weight) { set_weight(host, weight); }}),
+                        [this](const cluster::Gossip::Weight& weight) { set_weight(weight); }}),
       janitor(context, membership),
       restorer(context, membership),
       calls(context, barrier),
@@ -53,9 +54,21 @@ bool Parts::hear(const Host& host, const cluster::HostHeartbeat& heartbeat) {
   return changed;
 }
 
+void Parts::on_detached(const Host& host) {
+  reachability.on_session_changed(host);
+  bandwidth.on_detached(host);
+}
+
+void Parts::add_bandwidth(const Host& host, cluster::ControllerHeartbeat& heartbeat) {
+  *heartbeat.mutable_allowance() = bandwidth.allowance(host);
+  heartbeat.set_next_probe_us(to_us(context.probes.next(context.now()) - context.now()));
+}
+
 void Parts::on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbeat) {
+  bandwidth.on_heartbeat(host, heartbeat);
   const bool changed = hear(host, heartbeat);
-  if (changed || !heartbeat.vms().empty() || heartbeat.has_received_bytes_per_s() || heartbeat.has_inventory()) {
+  if (changed || !heartbeat.vms().empty() || heartbeat.has_traffic() || heartbeat.has_received_bytes_per_s() ||
+      heartbeat.has_inventory()) {
     gossiper.pass_on(host, heartbeat, changed && host.cordoned() && !membership.planning());
   }
 }
@@ -73,7 +86,12 @@ void Parts::on_gossip(const cluster::Gossip& gossip) {
   }
   for (const auto& agent : gossip.refused_agents()) reports.on_agent_refused(agent);
   for (const auto& guest : gossip.guests()) reachability.on_vouched_for(guest);
-  for (const auto& weight : gossip.weights()) sessions.set_weight(weight.host(), weight.weight());
+  for (const auto& weight : gossip.weights()) {
+    if (sessions.attached(weight.host())) bandwidth.on_weight(weight);
+  }
+  if (gossip.has_next_probe_us() && !membership.planning()) {
+    context.probes.hear(context.now(), from_us(gossip.next_probe_us()));
+  }
 }
 
 void Parts::on_membership_changed() {
@@ -83,8 +101,8 @@ void Parts::on_membership_changed() {
   drainer.on_planner_changed();
 }
 
-void Parts::set_weight(const std::string& host, float weight) {
-  sessions.attached(host) ? sessions.set_weight(host, weight) : gossiper.pass_on_weight(host, weight);
+void Parts::set_weight(const cluster::Gossip::Weight& weight) {
+  sessions.attached(weight.host()) ? bandwidth.on_weight(weight) : gossiper.pass_on(weight);
 }
 
 void Parts::notice_gap() {

@@ -341,7 +341,6 @@ class Steering {
     attempt.set_destination(destination.name);
     attempt.set_destination_run(destination.record.run());
     attempt.set_destination_address(destination.spec().peer_address());
-    attempt.set_same_site(source.spec().site() == destination.spec().site());
     *attempt.mutable_settings() = migration().settings();
     attempt.set_started_at(record().started().cluster_ms());
     attempt.set_clock_generation(context_.clock.generation());

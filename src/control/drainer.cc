@@ -7,6 +7,7 @@
 #include <limits>
 #include <queue>
 
+#include "control/allocator.h"
 #include "control/drain_rules.h"
 #include "control/keys.h"
 #include "control/redirection.h"
@@ -212,17 +213,35 @@ void Drainer::publish_demand() {
 void Drainer::publish_weights(const std::vector<const Drain*>& drains) {
   Names weighed;
   for (const Drain* drain : drains) {
-    const Job& job = jobs_.at(drain->name);
-    Bytes most{1};
-    for (const auto& [host, source] : job.sources) most = std::max(most, source.bytes_left());
-    const double scale = drain->stored().priority() < drains.front()->stored().priority() ? kOutranked : 1;
-    // A host should have its weight before its first attempt, unless most hosts will not be sending for a long time.
-    const bool ahead = job.sources.size() <= context_.options.fleet_limit;
-    for (const auto& [host, source] : job.sources) {
-      if ((ahead ? source.remaining : source.running) == 0 || !weighed.insert(host).second) continue;
-      const double weight = scale * source.bytes_left().real() / most.real();
-      helpers_.set_weight(host, static_cast<float>(std::max(weight, kLeastWeight)));
-    }
+    publish_weights(*drain, drain->stored().priority() < drains.front()->stored().priority() ? kOutranked : 1, weighed);
+  }
+}
+
+void Drainer::publish_weights(const Drain& drain, double scale, Names& weighed) {
+  const Job& job = jobs_.at(drain.name);
+  Bytes most{1};
+  for (const auto& [host, source] : job.sources) most = std::max(most, source.bytes_left());
+  const auto weight_of = [&](const Source& source) {
+    return std::max(scale * source.bytes_left().real() / most.real(), kLeastWeight);
+  };
+  std::vector<RateClaim> claims;
+  for (const auto& [host, source] : job.sources) {
+    if (source.running > 0) claims.push_back({weight_of(source), demand_of(helpers_.reports.of_host(host).traffic)});
+  }
+  const Rate cap = payload_of(Fleet::drain_cap(drain));
+  const std::vector<Rate> caps = divide(cap, claims);
+  // A host should have its weight before its first attempt, unless most hosts will not be sending for a long time.
+  const bool ahead = job.sources.size() <= context_.options.fleet_limit || cap.known();
+  const Rate to_start_with{cap.bytes_per_s / static_cast<double>(job.sources.size())};
+  auto next_cap = caps.begin();
+  for (const auto& [host, source] : job.sources) {
+    const Rate part = source.running > 0 ? *next_cap++ : to_start_with;
+    if ((ahead ? source.remaining : source.running) == 0 || !weighed.insert(host).second) continue;
+    cluster::Gossip::Weight weight;
+    weight.set_host(host);
+    weight.set_weight(static_cast<float>(weight_of(source)));
+    weight.set_cap_bytes_per_s(part.in(1s).count());
+    helpers_.set_weight(weight);
   }
 }
 

@@ -20,7 +20,7 @@ class Drainer : public Fleet::Listener {
     const Views& views;
     Placement& placement;
     Planner& planner;
-    std::function<void(const std::string& host, float weight)> set_weight;
+    std::function<void(const cluster::Gossip::Weight& weight)> set_weight;
   };
 
   Drainer(Context& context, Helpers helpers);
@@ -66,6 +66,7 @@ class Drainer : public Fleet::Listener {
   void survey_idle_vm(Source& source, const Vm& vm, const Drain& drain);
   void publish_demand();
   void publish_weights(const std::vector<const Drain*>& drains);
+  void publish_weights(const Drain& drain, double scale, Names& weighed);
   void start_migrations(Job& job, const Drain& drain);
   bool start_next(Source& source, const Drain& drain);
   void finish_if_done(Job& job, const Drain& drain);

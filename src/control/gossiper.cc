@@ -34,10 +34,8 @@ void Gossiper::pass_on(const cluster::RefusedAgent& agent) {
   if (std::ranges::none_of(unsent_.refused_agents(), says_the_same)) *unsent_.add_refused_agents() = agent;
 }
 
-void Gossiper::pass_on_weight(const std::string& host, float weight) {
-  auto& entry = *unsent_.add_weights();
-  entry.set_host(host);
-  entry.set_weight(weight);
+void Gossiper::pass_on(const cluster::Gossip::Weight& weight) {
+  *unsent_.add_weights() = weight;
   hurry();
 }
 
@@ -56,6 +54,7 @@ void Gossiper::send() {
   gossip.set_healthy(has_room && context_.fleet.ready() && context_.healthy_for() >= kSteadyAfter);
   gossip.set_shown_revision(context_.fleet.shown());
   gossip.set_stamp(membership_.stamp());
+  if (membership_.planning()) gossip.set_next_probe_us(to_us(context_.probes.next(sent_) - sent_));
   if (sent_ >= guests_due_) {
     guests_due_ = sent_ + kGuestsEvery;
     for (const auto& guest : sessions_.hosts_to_vouch_for()) gossip.add_guests(guest);

@@ -13,7 +13,7 @@ class Gossiper {
   // A drain may be waiting for an `urgent` one.
   void pass_on(const Host& host, const cluster::HostHeartbeat& heartbeat, bool urgent);
   void pass_on(const cluster::RefusedAgent& agent);
-  void pass_on_weight(const std::string& host, float weight);
+  void pass_on(const cluster::Gossip::Weight& weight);
 
  private:
   void hurry();

@@ -1,6 +1,7 @@
 // The parts of a controller, and how news passes between them.
 #pragma once
 
+#include "control/allocator.h"
 #include "control/drainer.h"
 #include "control/gossiper.h"
 #include "control/janitor.h"
@@ -14,15 +15,16 @@ struct Parts : Sessions::Listener, Fleet::Listener {
   Parts(Options options, Ports ports);
 
   void on_attached(const Host& host) override { reachability.on_session_changed(host); }
-  void on_detached(const Host& host) override { reachability.on_session_changed(host); }
+  void on_detached(const Host& host) override;
   void on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbeat) override;
   void on_agent_refused(const cluster::RefusedAgent& agent) override;
+  void add_bandwidth(const Host& host, cluster::ControllerHeartbeat& heartbeat) override;
   // From the host itself or by gossip. Returns whether its backlog has changed.
   bool hear(const Host& host, const cluster::HostHeartbeat& heartbeat);
   void on_revocations() override;
   void on_gossip(const cluster::Gossip& gossip);
   void on_membership_changed();
-  void set_weight(const std::string& host, float weight);
+  void set_weight(const cluster::Gossip::Weight& weight);
   // Every event begins here, to find out whether the process was stopped since the last.
   void notice_gap();
 
@@ -37,6 +39,7 @@ struct Parts : Sessions::Listener, Fleet::Listener {
   Sessions sessions;
   Reachability reachability;
   Gossiper gossiper;
+  BandwidthAllocator bandwidth;
 
   // Idle unless this controller is the planner.
   Planner planner;

@@ -51,7 +51,7 @@ bool Reports::on_heartbeat(const Host& host, const cluster::HostHeartbeat& heart
 
   OfHost& last = hosts_[host.name];
   const bool changed = last.backlog.SerializeAsString() != heartbeat.backlog().SerializeAsString();
-  last = {heartbeat.backlog(), host.attempts_ended, context_.now(), heartbeat.inventory()};
+  last = {heartbeat.backlog(), heartbeat.traffic(), host.attempts_ended, context_.now(), heartbeat.inventory()};
   if (last.backlog.bytes_per_s() > 0) last_rate_ = {static_cast<double>(last.backlog.bytes_per_s())};
   return changed;
 }

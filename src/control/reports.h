@@ -15,6 +15,7 @@ class Reports : public Fleet::Listener {
  public:
   struct OfHost {
     cluster::Backlog backlog;
+    cluster::Traffic traffic;
     // Host::attempts_ended when the backlog arrived.
     uint64_t attempts_ended = 0;
     Time heard_at = Time::min();

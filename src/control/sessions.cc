@@ -4,7 +4,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <cmath>
 
 #include "control/validation.h"
 
@@ -21,7 +20,6 @@ constexpr size_t kGuestsAtOnce = 30;
 constexpr size_t kLookedAtOnce = 1000;
 // How long the store must have been out of this controller's reach before it sends its own hosts away.
 constexpr Duration kGiveUpHostsAfter = 1500ms;
-constexpr Duration kWeightLasts = 5s;
 // A refused agent asks again every second.
 constexpr Duration kRefusedAgentSilence = 10s;
 // In bytes. An honest agent's evidence and answer together take about half as much.
@@ -420,13 +418,8 @@ void Sessions::send_records() {
   }
 }
 
-void Sessions::set_weight(const std::string& host, float weight) {
-  Session* session = session_of(host);
-  if (!session) return;
-  session->weight_lapses = context_.now() + kWeightLasts;
-  if (std::abs(weight - session->weight) < 0.02f * weight) return;
-  session->weight = weight;
-  send_heartbeat(*session);
+void Sessions::send_heartbeat(const std::string& host) {
+  if (const Session* session = session_of(host)) send_heartbeat(*session);
 }
 
 void Sessions::on_pulse(Session& session) {
@@ -435,7 +428,6 @@ void Sessions::on_pulse(Session& session) {
     return context_.now() >= given_up ? close(session) : session.alarm.ring_by(given_up);
   }
   if (context_.now() > session.heard + session.pulse.patience) return close(session);
-  if (context_.now() > session.weight_lapses) session.weight = 0;
   const bool busy = std::ranges::any_of(session.host->vms, [](const Vm* vm) { return vm->record.has_attempt(); });
   session.pulse = Pulse::for_fleet(context_.fleet.hosts().size(), busy);
   send_heartbeat(session);
@@ -465,9 +457,9 @@ void Sessions::send_orders_to_end(const Session& session) {
 void Sessions::send_heartbeat(const Session& session) {
   cluster::ControllerMessage message;
   cluster::ControllerHeartbeat& heartbeat = *message.mutable_heartbeat();
-  heartbeat.set_weight(session.weight);
   heartbeat.set_cordon(session.cordon);
   *heartbeat.mutable_position() = context_.store.position();
+  listener_.add_bandwidth(*session.host, heartbeat);
   heartbeat.set_heartbeat_ms(to_ms(session.pulse.heartbeat));
   heartbeat.set_silence_ms(to_ms(session.pulse.silence));
   heartbeat.set_spread_ms(to_ms(session.pulse.spread));

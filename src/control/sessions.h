@@ -36,6 +36,8 @@ class Sessions : public Fleet::Listener {
     virtual void on_detached(const Host& host) = 0;
     virtual void on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbeat) = 0;
     virtual void on_agent_refused(const cluster::RefusedAgent& agent) = 0;
+    // Adds what the host should know about sharing the network.
+    virtual void add_bandwidth(const Host& host, cluster::ControllerHeartbeat& heartbeat) = 0;
   };
 
   Sessions(Context& context, const Membership& membership, Barrier& barrier, Listener& listener);
@@ -45,8 +47,8 @@ class Sessions : public Fleet::Listener {
   void on_shards_changed();
   // This process was not running for a while, so its hosts' silence means nothing and their Hellos may be stale.
   void on_woken();
-  // It lapses unless it is set again.
-  void set_weight(const std::string& host, float weight);
+  // Ahead of its time, since there is news for it. Does nothing if the host is not attached here.
+  void send_heartbeat(const std::string& host);
 
   bool attached(const std::string& host) const { return by_host_.contains(host); }
   // Those that another controller might otherwise call unreachable.
@@ -73,8 +75,6 @@ class Sessions : public Fleet::Listener {
     cluster::Records unsent;
     // As the host was last told.
     std::string cordon;
-    float weight = 0;
-    Time weight_lapses;
   };
 
   void on_host(const Host& host) override;

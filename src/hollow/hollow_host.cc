@@ -16,13 +16,13 @@ using IdleGrid = std::chrono::duration<int64_t, std::deci>;
 transport::Tuning coarse_tuning(Rate link) {
   const Rate rate = link.known() ? link : from_mbit(100'000);
   const Bytes grain = std::max(rate.in(20ms), 8_KiB);
-  return {.queued = grain * 2,
-          .slack = 25ms,
+  return {.slack = 25ms,
           .smallest_chunk = grain,
+          .worthwhile_chunk = grain * 2,
           .largest_chunk = grain,
           .largest_device_window = kLargestDeviceWindow,
           .channels = 1,
-          .grants_meet_queues = false,
+          .control_meets_queues = false,
           .tick = 250ms,
           .ping_every = 1s,
           .silence = 5s};

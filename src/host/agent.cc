@@ -40,7 +40,7 @@ Agent::Agent(Options options, Ports ports)
       facts_(facts_of(options_)),
       session_(options_, ports_.controllers, *this, ports_.machine,
                [this](cluster::Hello& hello) { complete_hello(hello); }),
-      scheduler_(options_.tuning, options_.instance, ports_.peers, ports_.hypervisor),
+      scheduler_(options_.tuning, ports_.peers, ports_.hypervisor),
       turns_(options_.tuning.slack),
       links_(options_.tuning, ports_.peers, scheduler_) {}
 
@@ -92,8 +92,7 @@ void Agent::on_controller_message(const cluster::ControllerMessage& message) {
       break;
     case cluster::ControllerMessage::kHeartbeat: {
       note_position(message.heartbeat().position());
-      const float weight = message.heartbeat().weight();
-      scheduler_.set_weight(weight > 0 && weight < 1 ? weight : 1);
+      scheduler_.on_heartbeat(now(), message.heartbeat());
       if (cordon_ != message.heartbeat().cordon()) heartbeat_due_ = now();
       cordon_ = message.heartbeat().cordon();
       break;

@@ -133,6 +133,7 @@ class Agent : private Controllers::Listener,
   std::string cordon_;
   Time heartbeat_due_ = kNever;
   Time reported_at_{};
+  uint64_t reservation_reported_ = 0;
   // The state that has arrived, and is yet to be reported.
   std::optional<Time> receiving_since_;
   Bytes received_;

@@ -46,7 +46,7 @@ struct Agent::Performer {
                   began.peer};
     if (!began.as_source) return;
     const cluster::Attempt& attempt = vm.custody.record().attempt();
-    vm.link = agent.links_.join(agent.now(), began.peer, attempt.destination_address(), attempt.same_site());
+    vm.link = agent.links_.join(agent.now(), began.peer, attempt.destination_address());
   }
   void operator()(const action::Entered& entered) const { ports.observer.on_phase(vm.subject, entered.phase); }
   void operator()(const action::Requested& requested) const {
@@ -78,14 +78,14 @@ void Agent::settle() {
   for (int go = 0; go < kGoes; ++go) {
     for (const VmName& name : std::exchange(touched_, {})) advance(vms_.at(name), now());
     grant_turns();
-    pump_due = scheduler_.pump(now());
+    pump_due = scheduler_.pump(now(), session_.attached());
     for (const VmName& name : scheduler_.take_stirred()) {
       if (const auto found = vms_.find(name); found != vms_.end()) touch(found->second);
     }
     if (touched_.empty() && pump_due > now()) break;
   }
   if (inventory_due_) send_inventory();
-  if (now() >= heartbeat_due_) send_heartbeat(now());
+  if (now() >= heartbeat_due_ || scheduler_.reservation() != reservation_reported_) send_heartbeat(now());
 
   const Time vm_due = !touched_.empty() ? now() : timers_.empty() ? kNever : timers_.begin()->first;
   wake_by(std::min({session_due, pump_due, vm_due, links_.due(), heartbeat_due_, checkpoint_due_}));
@@ -94,7 +94,7 @@ void Agent::settle() {
 void Agent::grant_turns() {
   for (const VmName& name : turns_.grant()) {
     Vm& vm = vms_.at(name);
-    const bool shared = stats().receiving > 1 && options_.tuning.grants_meet_queues;
+    const bool shared = stats().receiving > 1 && options_.tuning.control_meets_queues;
     vm.custody.destination()->on_turn(now(), shared ? longest_queue() : Duration{}, actions_);
     touch(vm);
   }
@@ -102,7 +102,8 @@ void Agent::grant_turns() {
 
 // That other attempts may keep on this host's link.
 Duration Agent::longest_queue() const {
-  return transport::Ceilings{options_.tuning.slack}.right_of_way;
+  constexpr int kSlacks = 8;
+  return kSlacks * options_.tuning.slack;
 }
 
 void Agent::wake_by(Time time) {
@@ -140,7 +141,7 @@ migration::Flow Agent::brief_source(Vm& vm, Time now) {
   migration::Flow flow = scheduler_.describe(now, vm.subject.vm);
   // Other attempts may fill the queue at any moment, even those that the scheduler has yet to hear of.
   if (links_.attempts() > 1) flow.own_queue = std::max(flow.own_queue, longest_queue());
-  if (!options_.tuning.grants_meet_queues) flow.own_queue = {};
+  if (!options_.tuning.control_meets_queues) flow.own_queue = {};
   return flow;
 }
 

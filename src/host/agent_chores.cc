@@ -47,6 +47,7 @@ void Agent::measure_lateness(Time now, Time due) {
 }
 
 void Agent::send_heartbeat(Time now) {
+  reservation_reported_ = scheduler_.reservation();
   if (!session_.attached()) {
     heartbeat_due_ = kNever;
     return;
@@ -63,6 +64,7 @@ void Agent::send_heartbeat(Time now) {
   }
   *heartbeat.mutable_backlog() = backlog(now);
   if (!cordon_.empty()) *heartbeat.mutable_inventory() = inventory();
+  if (heartbeat.backlog().attempts() > 0) *heartbeat.mutable_traffic() = scheduler_.traffic(now);
   add_vm_reports(now, with_progress, heartbeat);
   const Duration usual = session_.heartbeat_every();
   heartbeat_due_ = now + (heartbeat.backlog().attempts() > 0 ? std::min(progress_every, usual) : usual);

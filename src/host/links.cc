@@ -12,7 +12,7 @@ constexpr uint64_t kTendingsToAPing = 3;
 
 }  // namespace
 
-LinkId Links::join(Time now, const HostName& peer, const std::string& address, bool same_site) {
+LinkId Links::join(Time now, const HostName& peer, const std::string& address) {
   // A link that has missed pings is probably to a host that has since restarted.
   const auto usable = [&](const auto& entry) {
     const Link& link = entry.second;
@@ -22,7 +22,7 @@ LinkId Links::join(Time now, const HostName& peer, const std::string& address, b
   if (found == links_.end()) {
     const LinkId id = peers_.dial(peer, address);
     found = links_.emplace(id, Link{.peer = peer, .address = address, .heard_at = now}).first;
-    scheduler_.add_link(id, same_site);
+    scheduler_.add_link(id);
   }
   ++found->second.attempts;
   return found->first;

@@ -32,7 +32,7 @@ class Links {
       : tuning_(tuning), peers_(peers), scheduler_(scheduler) {}
 
   // A link to that destination, which may not be up yet. Each call needs a `leave`.
-  LinkId join(Time now, const HostName& peer, const std::string& address, bool same_site);
+  LinkId join(Time now, const HostName& peer, const std::string& address);
   void leave(Time now, LinkId id);
   // How many attempts this host is the source of.
   size_t attempts() const;

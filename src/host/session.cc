@@ -129,7 +129,7 @@ void Session::send(cluster::HostMessage message) {
 void Session::send_heartbeat(Time now, cluster::HostMessage message) {
   const cluster::HostHeartbeat& heartbeat = message.heartbeat();
   std::string status = heartbeat.backlog().SerializeAsString() + heartbeat.inventory().SerializeAsString();
-  const bool news = !heartbeat.vms().empty() || status != last_status_;
+  const bool news = !heartbeat.vms().empty() || heartbeat.has_traffic() || status != last_status_;
   const bool next_is_in_time = now + heartbeat_every_ < last_heartbeat_at_ + idle_;
   if (!news && next_is_in_time) return;
   last_heartbeat_at_ = now;

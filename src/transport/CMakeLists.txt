@@ -2,5 +2,5 @@ add_subdirectory(tcp)
 
 # Sharing a link, with no I/O.
 baton_library(baton_scheduler
-  SOURCES outflow.cc path.cc right_of_way.cc scheduler.cc scheduler_pump.cc
+  SOURCES outflow.cc path.cc reservation.cc scheduler.cc traffic_meter.cc window.cc
   USES baton_migration)

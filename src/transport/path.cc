@@ -1,4 +1,4 @@
-// The window's arithmetic. journal/sharing-a-link.md has the measurements behind it.
+// Spreads chunks over channels, and turns their acknowledgments into samples for the window.
 #include "transport/path.h"
 
 #include <ranges>
@@ -8,199 +8,183 @@
 namespace baton::transport {
 namespace {
 
-// A link that is dialled while queues stand would take them for distance, add its own share on top, and teach the
-// next link a longer delay still. Within a site the distance is known to be less than this.
-constexpr Duration kAcrossASite = 500us;
-// But a delay that is longer than any ordinary queue, and never varies, is distance whatever the hosts' sites say.
-constexpr Duration kAcrossARegion = 30ms;
-constexpr uint32_t kSteadyPongs = 6;
-// Bounds what a link holds in buffers: enough for 25 Gbit/s over 20 ms.
-constexpr uint64_t kMaxChunksInWindow = 96;
-// In round trips. So many sources can share a queue that holds one chunk.
-constexpr double kMostRests = 16;
-// In slacks. Beyond this the hosts themselves are the bottleneck, and more in flight would only delay a pause.
-constexpr int kLongestOtherWait = 12;
-// In slacks. A queue that stands this long while the path sends next to nothing is somebody else's.
-constexpr int kLongestYielding = 4000;
+// Another channel is opened once the kernel has held the window back for this many round trips.
+constexpr double kTripsBeforeAnotherChannel = 4;
+// But not if losses keep congestion windows below this. More connections would then only lose more.
+constexpr Bytes kLeastCongestionWindow = 10_KiB;
 
-Bytes whole_pages(double bytes) {
-  return hypervisor::kPage * static_cast<uint64_t>(std::llround(bytes / hypervisor::kPage.real()));
+Bytes whole_pages(Bytes bytes) {
+  return hypervisor::kPage * (bytes.count() / hypervisor::kPage.count());
 }
 
 }  // namespace
 
-Path::Path(const Tuning& tuning, bool same_site)
-    : tuning_(tuning), same_site_(same_site), lanes_(1), meter_(50 * tuning.slack) {}
-
-Duration Path::base() const {
-  if (shortest_trip_ == Duration::max()) return {};
-  if (!same_site_) return shortest_trip_;
-  return std::min(shortest_trip_, steady_pongs_ >= kSteadyPongs ? kAcrossARegion : kAcrossASite);
+void Path::start_from(const Path& other, Duration first_trip) {
+  if (first_trip > 2 * other.usual_trip() || first_trip < other.idle_.shortest() / 2) return;
+  idle_ = other.idle_;
+  // One fewer, so that the number falls again when the need has passed.
+  channels_for_kernel_ = std::max(other.channels_for_kernel_, Channel{2}) - 1;
 }
 
-void Path::set_share(Time now, const Share& share, Rate expected) {
-  // What was learned of the path before an idle spell, or with the right of way, may no longer hold.
-  const bool was_idle = in_flight_.none() && now - last_busy_ > 10 * (base() + tuning_.slack);
-  if (was_idle || (share_.right_of_way && !share.right_of_way)) {
-    const Rate rate = meter_.rate().known() ? std::min(expected, meter_.rate()) : expected;
-    window_ = (std::min(rate.in(base() + tuning_.slack), tuning_.queued * 4) + share.bytes).real();
+Duration Path::allowed_queue() const {
+  const double factor = urgent() ? std::max(fairness_factor(present_rate()), 1.0) : fairness_factor(present_rate());
+  return scaled(idle_.short_queue(tuning_.slack), service_.priority * factor) +
+         (service_.gives_way ? Duration{} : idle_.competing_queue(tuning_.slack));
+}
+
+Duration Path::usual_trip() const {
+  return idle_.value() + idle_.short_queue(tuning_.slack) + idle_.competing_queue(tuning_.slack);
+}
+
+void Path::serve(Time now, const Service& service) {
+  const bool was_urgent = urgent();
+  service_ = service;
+  const Duration trip = usual_trip();
+  const bool was_idle = in_flight_.none() && now - last_busy_ > 10 * trip;
+  if (service.expected.known() && (was_idle || (was_urgent && !urgent()))) {
+    const Rate rate = meter_.settled() ? std::min(service.expected, meter_.rate()) : service.expected;
+    window_.resize(std::max(rate.in(trip), tuning_.smallest_chunk));
     last_trip_ = Duration::max();
+    present_rate_ = rate;
     last_busy_ = now;
   }
-  if (share.urgent && !share_.urgent) window_ = std::max(window_, share.bytes.real());
-  if (share.right_of_way) had_way_at_ = now;
-  share_ = share;
-}
-
-Channel Path::channels() const {
-  return std::clamp(static_cast<Channel>(window_ / tuning_.window_per_channel.real()), Channel{1},
-                    std::clamp(tuning_.channels, Channel{1}, kMaxChannels));
-}
-
-Bytes Path::chunk_size() const {
-  // On a long path most of the window is distance. A chunk must still pass the bottleneck within the slack.
-  const double near = to_seconds(tuning_.slack) /
-                      to_seconds(base() + foreign_queue_ + (share_.right_of_way ? share_.ceiling : tuning_.slack));
-  double wanted = window_ * near / (2 * std::max(channels() * near, 1.0));
-  if (share_.in_company) {
-    wanted = std::max(wanted, std::min(window_ * std::min(1.25 * near, 1.0), tuning_.worthwhile_burst.real()));
+  if (urgent() && !was_urgent) {
+    window_.resize(std::max({window_.size(), service.expected.in(trip), tuning_.smallest_chunk * 2}));
   }
-  return std::clamp(whole_pages(wanted), tuning_.smallest_chunk, tuning_.largest_chunk);
+  if (in_flight_.none()) trip_ = std::max(trip_, trip);
 }
 
-Bytes Path::room(Time now) const {
-  if (now < rests_until()) return {};
-  const double free = window_ - in_flight_.real();
-  const double least = share_.urgent || in_flight_.none() ? 0 : 0.6 * chunk_size().real();
-  return free > least ? std::max(whole_pages(free), tuning_.smallest_chunk) : Bytes{};
+// More of them spread the work of a fast link over more threads.
+Channel Path::channels_wanted() const {
+  const Bytes on_a_short_path = present_rate_.in(4 * tuning_.slack);
+  const auto for_threads = static_cast<Channel>(on_a_short_path.count() / tuning_.window_per_channel.count());
+  const Channel wanted =
+      std::max(std::max(for_threads, Channel{1}) + (service_.busy_host ? 1 : 0), channels_for_kernel_);
+  return std::clamp(std::min(wanted, tuning_.channels), Channel{1}, kMaxChannels);
 }
 
-bool Path::take_probe(Time now) {
-  const bool due = now - probed_at_ >= 100 * tuning_.slack && now >= rests_until();
-  if (!due || !in_flight_.none() || window_ >= tuning_.smallest_chunk.real()) return false;
-  probed_at_ = now;
-  return true;
+std::optional<Channel> Path::channel_to_open() const {
+  if (channels_.size() >= channels_wanted()) return std::nullopt;
+  return static_cast<Channel>(channels_.size() + 1);
 }
 
-Channel Path::on_sent(Parcel parcel) {
-  // Channel 1 shares a thread with the agent, which has better things to do once there are several others, or
-  // once the host's paths together carry more than that thread can.
-  const Channel count =
-      std::min({channels() + (share_.busy_host ? 1 : 0), std::max(tuning_.channels, 1U), kMaxChannels});
-  if (lanes_.size() < count) lanes_.resize(count);
-  const auto first = lanes_.begin() + (count > 3 || (count > 1 && share_.busy_host) ? 1 : 0);
-  const auto lane = std::ranges::min_element(first, lanes_.begin() + count, {}, &Lane::in_flight);
-  in_flight_ += parcel.bytes;
-  lane->in_flight += parcel.bytes;
-  parcel.saturated = in_flight_.real() >= window_ / 2;
+std::optional<Path::Room> Path::room(Time now) const {
+  if (now < paced_until()) return std::nullopt;
+  // Few large writes cost less than many small ones, so it waits until most of a chunk fits.
+  const Bytes window = window_.size();
+  const Bytes wanted = std::max(std::min(window / 2, tuning_.worthwhile_chunk), window / (2 * channels_.size() + 2));
+  // But a chunk is a burst, which must fit the queue that is allowed.
+  const Bytes burst = Rate::of(window, trip_).in(allowed_queue() * 2 / 3);
+  const Bytes chunk = std::clamp(std::min(wanted, burst), tuning_.smallest_chunk, tuning_.largest_chunk);
+  const Bytes free = window - in_flight_;
+  if (!in_flight_.none() && (free.none() || (!urgent() && free < chunk * 3 / 4))) return std::nullopt;
+
+  // Channel 1 shares a thread with the agent, which has better things to do once the host is busy.
+  const bool spare_first = service_.busy_host && channels_.size() > 1 && channels_[1].received > 0;
+  const auto load = [&](size_t index) {
+    const ChannelState& channel = channels_[index];
+    const bool usable = index == 0 ? !spare_first : channel.received > 0;
+    return usable
+               ? (channel.in_flight + tuning_.smallest_chunk).real() / std::max(channel.congestion_window.real(), 1.0)
+               : HUGE_VAL;
+  };
+  const size_t best = std::ranges::min(std::views::iota(size_t{0}, channels_.size()), {}, load);
+  Bytes bytes = std::min(free, chunk + chunk / 4);
+  const Bytes congestion_window = channels_[best].congestion_window;
+  if (channels_.size() > 1 && !congestion_window.none()) bytes = std::min(bytes, congestion_window);
+  return Room{static_cast<Channel>(best + 1),
+              std::clamp(whole_pages(bytes), tuning_.smallest_chunk, tuning_.largest_chunk)};
+}
+
+void Path::on_sent(Channel channel, Chunk chunk) {
+  if (channels_.size() < channel) channels_.resize(channel);
+  in_flight_ += chunk.bytes;
+  channels_[channel - 1].in_flight += chunk.bytes;
+  chunk.saturated = in_flight_ >= window_.size() / 2;
   // A burst is as full as its last chunk makes it.
-  for (Parcel& earlier : lane->parcels | std::views::reverse) {
-    if (earlier.sent_at != parcel.sent_at || earlier.saturated) break;
-    earlier.saturated = parcel.saturated;
+  for (ChannelState& each : channels_) {
+    for (Chunk& earlier : each.chunks | std::views::reverse) {
+      if (earlier.sent_at != chunk.sent_at || earlier.saturated) break;
+      earlier.saturated = chunk.saturated;
+    }
   }
-  parcel.right_of_way = share_.right_of_way;
-  last_busy_ = parcel.sent_at;
-  lane->parcels.push_back(parcel);
-  return static_cast<Channel>(lane - lanes_.begin()) + 1;
+  chunk.delivered_before = delivered_;
+  last_busy_ = chunk.sent_at;
+  channels_[channel - 1].chunks.push_back(chunk);
 }
 
-std::optional<std::vector<Path::Parcel>> Path::on_received(Time now, const peer::Received& received,
-                                                           std::optional<Wire> wire) {
-  if (received.channel() == 0 || received.channel() > lanes_.size()) return std::nullopt;
-  Lane& lane = lanes_[received.channel() - 1];
-  if (received.chunks() > lane.received + lane.parcels.size()) return std::nullopt;
-  // A channel's first chunks also waited for its handshake.
-  const bool timed = received.channel() == 1 || lane.received > 1;
-  std::vector<Parcel> parcels;
+std::optional<std::vector<Path::Chunk>> Path::on_received(Time now, const peer::Received& received,
+                                                          std::optional<TcpInfo> tcp) {
+  if (received.channel() == 0 || received.channel() > channels_.size()) return std::nullopt;
+  ChannelState& channel = channels_[received.channel() - 1];
+  if (received.chunks() > channel.received + channel.chunks.size()) return std::nullopt;
+  // A channel's first chunk also waited for its handshake.
+  const bool timed = channel.received > 0;
+  std::vector<Chunk> chunks;
   Bytes landed;
-  for (; lane.received < received.chunks(); ++lane.received) {
-    const Parcel& parcel = parcels.emplace_back(lane.parcels.front());
-    lane.parcels.pop_front();
-    landed += parcel.bytes;
-    if (!parcel.right_of_way) meter_.on_delivered(now, parcel.sent_at, parcel.bytes, parcel.saturated);
+  for (; channel.received < received.chunks(); ++channel.received) {
+    const Chunk& chunk = chunks.emplace_back(channel.chunks.front());
+    channel.chunks.pop_front();
+    landed += chunk.bytes;
+    if (!chunk.reserved) meter_.on_delivered(now, chunk.sent_at, chunk.bytes, chunk.saturated);
   }
-  lane.in_flight -= landed;
+  channel.in_flight -= landed;
   in_flight_ -= landed;
-  if (timed && !parcels.empty()) {
-    lane.trip = now - parcels.back().sent_at;
-    const Duration on_return = received.has_stamp() ? return_queue_.on_answer(now, received.stamp()) : Duration{};
-    const Delay delay = measure_delay(quickest_trip(now, lane), on_return, wire, landed);
-    adjust_window(landed, parcels.back().saturated, delay);
-    watch_for_foreign_queue(now);
-    // On a very slow link the delay is the chunk's own, and resting would only leave the link idle.
-    const bool in_crowd = probe_trip_ - base() > (lane.trip - base()) / 3;
-    const double rests = in_crowd ? std::max(tuning_.smallest_chunk.real() / window_ - 1, 0.0) : 0;
-    rests_until_ = now + scaled(std::min(lane.trip, share_.ceiling), rests);
+  delivered_ += landed;
+  if (tcp) channel.congestion_window = tcp->rate.in(std::max(tcp->round_trip, usual_trip()));
+  if (timed && !chunks.empty()) {
+    Window::Sample sample = measure(now, received, now - chunks.back().sent_at, tcp);
+    sample.bytes = landed;
+    sample.saturated = chunks.back().saturated;
+    const Chunk& last = chunks.back();
+    const Rate rate = Rate::of(delivered_ - last.delivered_before, now - last.sent_at);
+    const double weight = present_rate_.known() ? std::min(landed.real() / window_.size().real(), 1.0) / 2 : 1;
+    const double paced = std::min(window_.size().real() / tuning_.smallest_chunk.real(), 1.0);
+    present_rate_.bytes_per_s += weight * (paced * rate.bytes_per_s - present_rate_.bytes_per_s);
+    if (tcp) watch_kernel(sample, *tcp);
+    window_.on_sample(sample, allowed_queue());
+    const double trips_to_wait = tuning_.smallest_chunk.real() / window_.size().real() - 1;
+    paced_until_ =
+        now + scaled(std::min(sample.trip, idle_.value() + 2 * allowed_queue()), std::max(trips_to_wait, 0.0));
   }
-  last_busy_ = std::max(now, rests_until_);
-  return parcels;
+  last_busy_ = std::max(now, paced_until_);
+  return chunks;
 }
 
-// A queue in the network delays every channel, and a thread that is busy or descheduled delays only its own.
-Duration Path::quickest_trip(Time now, const Lane& latest) const {
-  Duration quickest = latest.trip;
-  for (const Lane& lane : lanes_) {
-    if (!lane.parcels.empty()) quickest = std::min(quickest, std::max(lane.trip, now - lane.parcels.front().sent_at));
-  }
-  return quickest;
+Window::Sample Path::measure(Time now, const peer::Received& received, Duration trip,
+                             const std::optional<TcpInfo>& tcp) {
+  // One late chunk is more likely a lost packet, or a host that was slow to run, than a queue.
+  Window::Sample sample{.trip = std::min(trip, std::exchange(last_trip_, trip))};
+  Duration in_network = tcp ? std::min(sample.trip, tcp->round_trip) : sample.trip;
+  if (wants_ping_ahead() && !pongs_.empty()) sample.trip = in_network = std::min(in_network, pongs_.front());
+  const Duration on_return = received.has_stamp() ? return_queue_.on_answer(now, received.stamp()) : Duration{};
+  sample.queued = std::max(in_network - on_return - idle_.value(), Duration::zero());
+  sample.in_hosts = sample.trip - in_network;
+  sample.held_back = tcp && tcp->rate.time_for(tcp->unsent) > idle_.short_queue(tuning_.slack);
+  const Duration queued = tuning_.paced_rates ? std::exchange(sample.queued, {}) : sample.queued;
+  constexpr int kSmoothing = 4;
+  trip_ += (sample.trip - trip_) / kSmoothing;
+  queueing_ += (queued - queueing_) / kSmoothing;
+  return sample;
 }
 
-Path::Delay Path::measure_delay(Duration trip, Duration on_return, std::optional<Wire> wire, Bytes landed) {
-  shortest_trip_ = std::min(shortest_trip_, trip);
-  // The part of the trip that is distance, or a queue on the way out.
-  Duration outward = std::max(trip - on_return, base());
-  if (wire) outward = std::min(outward, wire->round_trip + meter_.rate().time_for(wire->unsent));
-  // A path that rests has few samples, so each counts for more.
-  const int smoothing = landed.real() > window_ ? 2 : 8;
-  queueing_ += (outward - base() - queueing_) / (queueing_ == Duration::zero() ? 1 : smoothing);
-
-  // One late chunk is more likely a host that was slow to run than a queue.
-  Delay delay{.whole = std::max<Duration>(std::min(trip, std::exchange(last_trip_, trip)), 1us),
-              .unavoidable = base() + foreign_queue_};
-  if (share_.right_of_way) return delay;
-  // Waits for a core, and any queue on the way back.
-  delay.unavoidable += std::clamp(delay.whole - outward, Duration::zero(), kLongestOtherWait * tuning_.slack);
-  // A long path's delay varies with its length, and each lost packet adds a round trip to the chunks behind it.
-  if (is_far()) delay.unavoidable += base() / 3;
-  return delay;
+// Each connection backs off by itself when it loses a packet, so more of them carry more.
+void Path::watch_kernel(const Window::Sample& sample, const TcpInfo& tcp) {
+  const bool all_open = channels_.size() >= channels_for_kernel_ && channels_.back().received > 0;
+  const bool held_back = sample.held_back && !tcp.slow_start && sample.queued < allowed_queue() * 3 / 4;
+  const bool worthwhile = all_open && tcp.rate.in(tcp.round_trip) >= kLeastCongestionWindow;
+  const double trips = std::min(sample.bytes.real() / window_.size().real(), 1.0);
+  kernel_short_for_ = std::max(kernel_short_for_ + (held_back && worthwhile ? trips : -trips / 2), 0.0);
+  if (kernel_short_for_ < kTripsBeforeAnotherChannel) return;
+  kernel_short_for_ = 0;
+  channels_for_kernel_ = std::min(static_cast<Channel>(channels_.size() + 1), tuning_.channels);
 }
 
-void Path::adjust_window(Bytes landed, bool saturated, const Delay& delay) {
-  // On worker threads the wait for a core cannot be told apart, so it is allowed for outright.
-  const int allowance = channels() > 1 && !share_.right_of_way ? 2 : 1;
-  const double headroom = to_seconds(delay.unavoidable + allowance * share_.ceiling) / to_seconds(delay.whole);
-  const double at_ceiling = window_ * std::min(headroom < 1 && !share_.urgent ? headroom * headroom : headroom, 3.0);
-  const double at_share =
-      window_ * to_seconds(delay.unavoidable + allowance * tuning_.slack) / to_seconds(delay.whole) +
-      share_.bytes.real();
-  const double target = share_.right_of_way ? at_ceiling : std::min(at_ceiling, at_share);
-  if (target > window_ && !saturated) return;
-  // Half of the way in each round trip.
-  window_ += (target - window_) * std::min(landed.real() / std::max(window_, 1.0), 1.0) / 2;
-  window_ = std::clamp(window_, tuning_.smallest_chunk.real() / kMostRests,
-                       (tuning_.largest_chunk * kMaxChunksInWindow).real());
-}
-
-// Traffic that does not yield to delay, or a path whose delay just varies, would starve this one for good.
-void Path::watch_for_foreign_queue(Time now) {
-  foreign_queue_ = std::clamp(queueing_, Duration::zero(), foreign_queue_);
-  // Other hosts' ordinary traffic never keeps that much queued.
-  const bool yielding = window_ < tuning_.smallest_chunk.real() && queueing_ > 2 * share_.ceiling;
-  yielding_since_ = yielding ? std::min(yielding_since_, now) : kNever;
-  if (yielding && now - yielding_since_ > kLongestYielding * tuning_.slack) foreign_queue_ = queueing_;
-}
-
-Duration Path::on_pong(Time now, Time pinged_at) {
-  const Duration trip = now - pinged_at;
-  shortest_trip_ = std::min(shortest_trip_, trip);
-  if (pinged_at == probed_at_) probe_trip_ = trip;
-  const bool steady = shortest_trip_ > 4 * tuning_.slack && trip < scaled(shortest_trip_, 1.04);
-  if (steady_pongs_ < kSteadyPongs) steady_pongs_ = steady ? steady_pongs_ + 1 : 0;
-  if (pinged_at > had_way_at_ + share_.ceiling || pongs_.empty()) {
-    pongs_.insert(pongs_.begin(), trip);
-    pongs_.resize(std::min<size_t>(pongs_.size(), 3));
-  }
-  return trip - base();
+void Path::on_pong(Duration trip, bool probe) {
+  probe ? idle_.on_probe(trip) : idle_.on_round_trip(trip);
+  if ((probe || (urgent() && !in_flight_.none())) && !pongs_.empty()) return;
+  pongs_.insert(pongs_.begin(), trip);
+  pongs_.resize(std::min<size_t>(pongs_.size(), 3));
 }
 
 // The median, since one lost packet says little about the next.
@@ -211,10 +195,23 @@ Duration Path::round_trip() const {
   return sorted[(sorted.size() - 1) / 2];
 }
 
+// Alone, its own queue is all that must drain. Beside other traffic, one whole trip shows what share that has. A long
+// queue gets longer still, so that traffic which is slower than the link, and never backs off, does not pass for TCP.
+Duration Path::time_to_drain() const {
+  constexpr int kSlacksInALongQueue = 12;
+  const Duration own = std::max(trip_ - idle_.value(), Duration::zero());
+  const Duration queue = std::max(own - present_rate_.time_for(tuning_.smallest_chunk), Duration::zero());
+  const Duration beyond_short = std::max(queue - idle_.short_queue(tuning_.slack), Duration::zero());
+  const Duration beyond_long = std::max(queue - kSlacksInALongQueue * tuning_.slack, Duration::zero());
+  return std::min(own + 2 * (beyond_short + idle_.variation()) + tuning_.slack, std::max(trip_, own + tuning_.slack)) +
+         2 * beyond_long;
+}
+
 bool Path::lagging(Time now) const {
-  const Duration overdue = 2 * base() + 40 * tuning_.slack;
-  return std::ranges::any_of(
-      lanes_, [&](const Lane& lane) { return !lane.parcels.empty() && now - lane.parcels.front().sent_at > overdue; });
+  const Duration overdue = 4 * idle_.value() + 40 * tuning_.slack;
+  return std::ranges::any_of(channels_, [&](const ChannelState& channel) {
+    return !channel.chunks.empty() && now - channel.chunks.front().sent_at > overdue;
+  });
 }
 
 }  // namespace baton::transport

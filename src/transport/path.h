@@ -1,9 +1,5 @@
-// How much a source keeps in flight to one destination.
-//
-// Nobody tells a host where its bottleneck is, or how wide. So each path keeps a set number of bytes, its share,
-// queued there, wherever it is: the window settles at rate * (base delay + slack) + share, as FAST TCP's does.
-// That keeps the bottleneck busy and its queue short, and paths that meet there get rates in proportion to
-// their shares. Whatever the shares add up to, a path also backs off when the queue is longer than its ceiling.
+// What a source has in flight to one destination: its chunks, the channels that carry them, and their round trips.
+// window.h decides how much that may be.
 #pragma once
 
 #include <deque>
@@ -12,113 +8,114 @@
 
 #include "transport/rate_meter.h"
 #include "transport/return_queue.h"
-#include "transport/tuning.h"
+#include "transport/window.h"
 
 namespace baton::transport {
 
 class Path {
  public:
-  struct Share {
-    Bytes bytes;
-    Duration ceiling{};
-    // It need not grow into its share.
-    bool urgent = false;
-    // It keeps the queue at its ceiling, whatever that takes.
-    bool right_of_way = false;
+  // How the scheduler wants the path served just now.
+  struct Service {
+    // See priority_of.
+    double priority = 1;
+    // A guess at its rate, for when it has been idle or has become urgent.
+    Rate expected;
     // See Tuning::one_thread.
     bool busy_host = false;
-    // Another path keeps the host's link busy while this one waits for an answer, so it may send all at once.
-    bool in_company = false;
+    // Another host has reserved the bandwidth, so rule 3 does not apply.
+    bool gives_way = false;
   };
 
-  struct Parcel {
+  struct Chunk {
     // The scheduler's serial number for its attempt.
     uint64_t entry = 0;
     std::optional<uint32_t> device;
     bool padding = false;
+    // It was sent under a bandwidth reservation, so its speed is not the path's usual one.
+    bool reserved = false;
     Bytes bytes;
     Time sent_at{};
-    // These two are set by on_sent.
+    // Set by on_sent: see Window::Sample; and how much of the path's state had arrived by then.
     bool saturated = false;
-    bool right_of_way = false;
+    Bytes delivered_before;
   };
 
-  Path(const Tuning& tuning, bool same_site);
+  // Where the next chunk should go, and how large it may be.
+  struct Room {
+    Channel channel = 0;
+    Bytes bytes;
+  };
 
-  // Called while it is being served. `expected` is a guess at its rate, for when it has been idle.
-  void set_share(Time now, const Share& share, Rate expected);
-  // What may be sent now: nothing until that is about a chunk, since few large writes cost less than many small.
-  Bytes room(Time now) const;
-  // A window that is smaller than any chunk is kept by resting between chunks.
-  Time rests_until() const { return share_.urgent ? Time{} : rests_until_; }
-  // True if a ping should go now, ahead of the next chunk, to learn whether resting would do any good.
-  bool take_probe(Time now);
+  explicit Path(const Tuning& tuning) : tuning_(tuning), window_(tuning), channels_(1), meter_(50 * tuning.slack) {}
+
+  // A new link's first pings may meet other migrations' queues. If they fit what `other` has found, it starts from
+  // that.
+  void start_from(const Path& other, Duration first_trip);
+  void serve(Time now, const Service& service);
+  // A channel that should be opened now, with a little padding. State goes on it only once that has arrived.
+  std::optional<Channel> channel_to_open() const;
+  std::optional<Room> room(Time now) const;
+  // A window that is smaller than any chunk is kept by waiting between chunks.
+  Time paced_until() const { return urgent() ? Time{} : paced_until_; }
+  // Such a chunk's trip may be mostly its own length, so a ping should go just ahead of it.
+  bool wants_ping_ahead() const { return window_.size() < tuning_.smallest_chunk; }
+  void on_sent(Channel channel, Chunk chunk);
+  // Returns the chunks that this covers. Nothing if it counts more than were sent, which is a protocol error.
+  std::optional<std::vector<Chunk>> on_received(Time now, const peer::Received& received,
+                                                std::optional<TcpInfo> tcp = {});
+  void on_pong(Duration trip, bool probe);
+
   Bytes in_flight() const { return in_flight_; }
-  Bytes chunk_size() const;
-  // Returns the channel to send it on.
-  Channel on_sent(Parcel parcel);
-  // Returns the parcels that this covers. Nothing if it counts more than were sent, which is a protocol error.
-  std::optional<std::vector<Parcel>> on_received(Time now, const peer::Received& received,
-                                                 std::optional<Wire> wire = {});
-  // Returns the time that the ping spent in queues.
-  Duration on_pong(Time now, Time pinged_at);
-
   // Its oldest chunk is long overdue, so nothing else should wait for it.
   bool lagging(Time now) const;
+  // While it was busy; and in the last few round trips.
   Rate rate() const { return meter_.rate(); }
-  // With the queues of ordinary traffic, and with none.
+  Rate present_rate() const { return present_rate_; }
+  const IdleRoundTrip& idle() const { return idle_; }
+  // With the queues that it usually has.
   Duration round_trip() const;
-  Duration base() const;
-  // Most of its round trip is distance.
-  bool is_far() const { return base() > 5 * tuning_.slack; }
-  Duration shortest_trip() const { return shortest_trip_; }
-  // What its chunks have lately been meeting. Zero until one has arrived.
+  // The migrations' queue that its chunks have lately been meeting.
   Duration queueing() const { return queueing_; }
+  // How long before a probe it must stop sending.
+  Duration time_to_drain() const;
 
  private:
-  struct Lane {
-    std::deque<Parcel> parcels;
+  struct ChannelState {
+    std::deque<Chunk> chunks;
     Bytes in_flight;
     uint64_t received = 0;
-    // Of the last chunk to arrive.
-    Duration trip = Duration::max();
+    // What the kernel would send on it in the next round trip. 0 if that is not known.
+    Bytes congestion_window;
   };
 
-  // A chunk's round trip, and the part of it that a smaller window would not shorten.
-  struct Delay {
-    Duration whole{};
-    Duration unavoidable{};
-  };
-
-  Channel channels() const;
-  Duration quickest_trip(Time now, const Lane& latest) const;
-  void watch_for_foreign_queue(Time now);
-  Delay measure_delay(Duration trip, Duration on_return, std::optional<Wire> wire, Bytes landed);
-  void adjust_window(Bytes landed, bool saturated, const Delay& delay);
+  bool urgent() const { return service_.priority >= kUrgentPriority; }
+  Duration allowed_queue() const;
+  Duration usual_trip() const;
+  Channel channels_wanted() const;
+  Window::Sample measure(Time now, const peer::Received& received, Duration trip, const std::optional<TcpInfo>& tcp);
+  void watch_kernel(const Window::Sample& sample, const TcpInfo& tcp);
 
   const Tuning& tuning_;
-  bool same_site_;
-  std::vector<Lane> lanes_;
+  IdleRoundTrip idle_;
+  Window window_;
+  Service service_;
+  std::vector<ChannelState> channels_;
   Bytes in_flight_;
   Time last_busy_{};
-  Time rests_until_{};
-  Time probed_at_{};
-  // Of the last ping that had none of this path's own bytes ahead of it.
-  Duration probe_trip_ = Duration::max();
-  double window_ = 0;
-  Share share_;
-  Time had_way_at_{};
+  Time paced_until_{};
 
-  // Of ordinary traffic.
+  // How many channels it takes for the kernel to fill the window, and for how many round trips they have not.
+  Channel channels_for_kernel_ = 1;
+  double kernel_short_for_ = 0;
+
+  Bytes delivered_;
+  Rate present_rate_;
   RateMeter meter_;
   ReturnQueue return_queue_;
+  // Of the last chunk; and smoothed.
   Duration last_trip_ = Duration::max();
+  Duration trip_{};
   Duration queueing_{};
-  // The part of that which backing off did not remove. It counts as distance.
-  Duration foreign_queue_{};
-  Time yielding_since_ = kNever;
-  Duration shortest_trip_ = Duration::max();
-  uint32_t steady_pongs_ = 0;
   // The last three, newest first.
   std::vector<Duration> pongs_;
 };

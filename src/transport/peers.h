@@ -15,11 +15,14 @@ using Channel = uint32_t;
 
 inline constexpr Channel kMaxChannels = 16;
 
-// What the kernel knows of a connection. Unlike a chunk's own trip, it leaves out the time that the two hosts'
-// threads took to be scheduled.
-struct Wire {
+// What the kernel knows of a connection.
+struct TcpInfo {
+  // Unlike a chunk's own trip, it leaves out the time that the two hosts' threads took to be scheduled.
   Duration round_trip{};
-  // Written to the connection, and waiting for their turn.
+  // What its congestion control lets it send just now, and whether that is still doubling with each round trip.
+  Rate rate;
+  bool slow_start = false;
+  // Written to the connection, and waiting for that.
   Bytes unsent;
 };
 
@@ -55,8 +58,10 @@ class Peers {
   // zeros if it is padding. A channel is opened when it is first used, and chunks wait for it.
   virtual void send_chunk(LinkId link, Channel channel, peer::Frame frame) = 0;
 
-  // Empty if there is no kernel to ask, or it cannot be asked from this thread.
-  virtual std::optional<Wire> wire(LinkId /*link*/, Channel /*channel*/) { return std::nullopt; }
+  // Whether the chunks that follow on this link are a paused VM's. They may then get another DSCP mark.
+  virtual void mark_paused(LinkId /*link*/, bool /*paused*/) {}
+  // Empty if there is no kernel to ask.
+  virtual std::optional<TcpInfo> tcp_info(LinkId /*link*/, Channel /*channel*/) { return std::nullopt; }
 
   // Lets chunks of this attempt, from this link alone, land in the VM's state. One that does not fit the VM
   // takes the link down.

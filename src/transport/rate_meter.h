@@ -24,6 +24,9 @@ class RateMeter {
     if (settled()) best_ = std::max(best_, rate());
   }
 
+  // A chunk has arrived that is not to count.
+  void skip(Time now) { last_delivery_ = now; }
+
   bool settled() const { return seconds_ >= memory_ / 4; }
   Rate rate() const { return {bytes_ / std::max(seconds_, memory_ / 200)}; }
   Rate best() const { return best_.known() ? best_ : rate(); }

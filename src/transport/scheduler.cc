@@ -1,21 +1,33 @@
-// What the scheduler hears and tells. scheduler_pump.cc has what it sends.
+// Each pump lists what the attempts ask for, chooses whom to serve, and fills their paths' windows.
 #include "transport/scheduler.h"
 
 #include "hypervisor/shape.h"
 #include "transport/pause_turns.h"
 
 namespace baton::transport {
+namespace {
 
-Scheduler::Scheduler(const Tuning& tuning, uint64_t seed, Peers& peers, hypervisor::Hypervisor& hypervisor)
+using migration::Urgency;
+using Scope = Outflow::Scope;
+
+// With two destinations at once, one that is busy with another source does not leave this link idle.
+constexpr size_t kUsualRoutes = 2;
+// A second attempt fills the link while the first waits for its devices.
+constexpr uint32_t kAttemptsOnARoute = 2;
+constexpr size_t kPingsInALook = 4;
+
+}  // namespace
+
+Scheduler::Scheduler(const Tuning& tuning, Peers& peers, hypervisor::Hypervisor& hypervisor)
     : tuning_(tuning),
-      ceilings_(tuning.slack),
       peers_(peers),
       hypervisor_(hypervisor),
       meter_(100 * tuning.slack),
-      way_(tuning.slack, seed) {}
+      probes_(tuning.slack),
+      reservation_(tuning.slack) {}
 
-void Scheduler::add_link(LinkId link, bool same_site) {
-  routes_.emplace(link, Route{Path{tuning_, same_site}});
+void Scheduler::add_link(LinkId link) {
+  routes_.emplace(link, Route{Path{tuning_}});
 }
 
 void Scheduler::remove_link(LinkId link) {
@@ -54,19 +66,19 @@ Outflow* Scheduler::outflow(const VmName& vm) {
   return entry ? &entry->outflow : nullptr;
 }
 
-bool Scheduler::holds_way(const Entry& entry) const {
-  return way_.state() == RightOfWay::State::kHolding && contender_->serial == entry.serial;
+// A reservation that needs no measuring leaves the link to the others until the VM is paused.
+bool Scheduler::uses_reservation(const Entry& entry) const {
+  const migration::Demand& demand = entry.outflow.demand();
+  return reservation_.held_by(entry.serial) && (demand.measure_way || demand.urgency == Urgency::kPaused);
 }
 
-// A hold that needs no measuring leaves the link to the others until the VM is paused.
-bool Scheduler::presses(const Entry& entry) const {
-  const migration::Demand& demand = entry.outflow.demand();
-  return holds_way(entry) && (demand.measure_way || demand.urgency == migration::Urgency::kPaused);
+Rate Scheduler::rate() const {
+  return cap_.rate().known() ? std::min(meter_.rate(), cap_.rate()) : meter_.rate();
 }
 
 Rate Scheduler::link_rate() const {
   constexpr Rate kUntilMeasured{10e6};
-  return meter_.rate().known() ? meter_.rate() : kUntilMeasured;
+  return rate().known() ? rate() : kUntilMeasured;
 }
 
 bool Scheduler::has_room(Time now) const {
@@ -74,32 +86,37 @@ bool Scheduler::has_room(Time now) const {
   return widened && meter_.rate().bytes_per_s < 0.75 * meter_.best().bytes_per_s;
 }
 
-Duration Scheduler::shortest_served_queue() const {
-  std::optional<Duration> shortest;
-  for (const auto& [link, route] : routes_) {
-    const Duration queueing = route.path.queueing();
-    if (route.serving > 0 && queueing > Duration::zero()) shortest = std::min(shortest.value_or(queueing), queueing);
-  }
-  return std::min(shortest.value_or(Duration::zero()), ceilings_.ordinary);
-}
-
 bool Scheduler::on_received(Time now, LinkId link, const peer::Received& received) {
   Path& path = routes_.at(link).path;
-  const auto parcels = path.on_received(now, received, peers_.wire(link, received.channel()));
-  if (!parcels) return false;
-  for (const Path::Parcel& parcel : *parcels) {
-    if (!parcel.right_of_way) meter_.on_delivered(now, parcel.sent_at, parcel.bytes, parcel.saturated);
-    Entry* entry = find(parcel.entry);
+  const auto chunks = path.on_received(now, received, peers_.tcp_info(link, received.channel()));
+  if (!chunks) return false;
+  for (const Path::Chunk& chunk : *chunks) {
+    traffic_.on_delivered(chunk.bytes);
+    if (!chunk.reserved) meter_.on_delivered(now, chunk.sent_at, chunk.bytes, chunk.saturated);
+    Entry* entry = find(chunk.entry);
     if (!entry) continue;
     Outflow& outflow = entry->outflow;
-    if (!parcel.padding) outflow.on_landed(parcel.device, parcel.bytes);
-    if (presses(*entry) && now - contender_->pressing_since > 20 * tuning_.slack + 4 * path.base()) {
-      contender_->meter.on_delivered(now, parcel.sent_at, parcel.bytes, true);
+    if (!chunk.padding) outflow.on_landed(chunk.device, chunk.bytes);
+    if (chunk.reserved && uses_reservation(*entry)) {
+      reservation_.on_delivered(now, chunk.sent_at, chunk.bytes, path.idle().value());
     }
-    if (outflow.demand().to_the_end || parcel.right_of_way || !outflow.has_work(Outflow::Scope::kEverything))
+    if (outflow.demand().to_the_end || chunk.reserved || !outflow.has_work(Scope::kEverything)) {
       stirred_.push_back(entry->vm);
+    }
   }
   return true;
+}
+
+void Scheduler::on_heartbeat(Time now, const cluster::ControllerHeartbeat& heartbeat) {
+  if (heartbeat.has_next_probe_us()) probes_.hear(now, from_us(heartbeat.next_probe_us()));
+  if (!heartbeat.has_allowance()) return;
+  allowance_ = heartbeat.allowance();
+  Rate cap{static_cast<double>(allowance_.cap_bytes_per_s())};
+  if (tuning_.paced_rates && !cap.known() && allowance_.weight() < 0.95 && allowance_.reservation() == 0) {
+    cap = Rate{1.15 * static_cast<double>(allowance_.share_bytes_per_s())};
+  }
+  cap_.set(now, cap);
+  reservation_.on_granted(allowance_.reservation());
 }
 
 void Scheduler::ping(Time now, LinkId link) {
@@ -111,12 +128,13 @@ void Scheduler::ping(Time now, LinkId link) {
 
 void Scheduler::on_pong(Time now, LinkId link, Time pinged_at) {
   Route& route = routes_.at(link);
-  const Duration queueing = route.path.on_pong(now, pinged_at);
-  if (Entry* entry = contender_ ? find(contender_->serial) : nullptr; entry && entry->link == link) {
-    if (way_.on_sample(now, pinged_at, queueing)) ++entry->uncontested_holds;
-    if (holds_way(*entry)) stirred_.push_back(entry->vm);
-  }
-  if (route.waiting() && pinged_at > widened_at_) weigh_spare_room(now, route, queueing);
+  const Duration trip = now - pinged_at;
+  const bool probe = probes_.is_probe(pinged_at);
+  if (!route.path.idle().known() && last_path_) route.path.start_from(*last_path_, trip);
+  route.path.on_pong(trip, probe);
+  if (probe && route.serving > 0) last_path_.emplace(route.path);
+  if (route.waiting() && !probe && pinged_at > widened_at_)
+    weigh_spare_room(now, route, trip - route.path.idle().value());
 }
 
 // A waiting path that does not meet the queue that the served ones meet has room, however busy they are. A queue comes
@@ -124,7 +142,12 @@ void Scheduler::on_pong(Time now, LinkId link, Time pinged_at) {
 void Scheduler::weigh_spare_room(Time now, Route& route, Duration queueing) {
   constexpr uint32_t kPingsToWiden = 3;
   constexpr uint32_t kPingsToNarrow = 4;
-  const bool room = queueing < std::max(tuning_.slack, shortest_served_queue()) / 2;
+  std::optional<Duration> served;
+  for (const auto& [link, other] : routes_) {
+    if (other.serving > 0) served = std::min(served.value_or(Duration::max()), other.path.queueing());
+  }
+  const bool capped = traffic_.report().limit() == cluster::Traffic::CAP;
+  const bool room = !capped && queueing < std::max(tuning_.slack, served.value_or(Duration{})) / 2;
   route.pings_with_room = room ? route.pings_with_room + 1 : 0;
   pings_without_room_ = room ? 0 : pings_without_room_ + 1;
   if (room) look_for_spare_at_ = std::min(look_for_spare_at_, now + 3 * tuning_.slack);
@@ -137,23 +160,32 @@ void Scheduler::weigh_spare_room(Time now, Route& route, Duration queueing) {
   // The waiting paths seem to share the bottleneck. There, more paths only mean smaller chunks, and so more work.
   pings_without_room_ = 0;
   const auto trickles = [&](const auto& entry) {
-    return entry->route->spare && entry->route->path.rate().in(ceilings_.ordinary) < tuning_.worthwhile_burst;
+    return entry->route->spare && entry->route->path.rate().in(4 * tuning_.slack) < tuning_.worthwhile_chunk;
   };
   const auto youngest = std::ranges::find_if(entries_.rbegin(), entries_.rend(), trickles);
   if (youngest != entries_.rend()) (*youngest)->route->spare = false;
 }
 
-// What a pause on that path would get without the right of way.
+// What a pause on that path would get without a reservation.
 Rate Scheduler::ordinary_rate(const Path& path) const {
   // A pause has the host's whole link, of which this path may have had only half.
-  const Rate link = link_rate();
+  const Rate link = meter_.rate().known() ? meter_.rate() : link_rate();
   const Rate measured =
       path.rate().known() ? std::max(path.rate(), std::min(link, Rate{path.rate().bytes_per_s * 2})) : link;
-  // A host of little weight has little of its link, but a pause has the same share wherever it comes from.
-  const Rate by_share = std::min(meter_.best(), Rate::of(tuning_.queued * 2, ceilings_.right_of_way));
-  // An attempt that always has the right of way never measures the ordinary rate again.
+  // A host with a small share has little of its link, but a pause has priority wherever it comes from.
+  const Rate by_priority = std::min(meter_.best(), Rate::of(tuning_.worthwhile_chunk, 5 * tuning_.slack));
+  // An attempt that always has a reservation never measures the ordinary rate again.
   constexpr double kHostsInACrowd = 16;
-  return std::max({measured, by_share, Rate{way_rate_.bytes_per_s / kHostsInACrowd}});
+  return std::max({measured, by_priority, Rate{reservation_.worth().bytes_per_s / kHostsInACrowd}});
+}
+
+cluster::Traffic Scheduler::traffic(Time now) const {
+  cluster::Traffic traffic = traffic_.report();
+  if (traffic.limit() == cluster::Traffic::NETWORK && has_room(now)) traffic.set_limit(cluster::Traffic::DESTINATIONS);
+  traffic.set_competing(last_path_ && last_path_->idle().variation() > 2 * tuning_.slack);
+  traffic.set_reservation(reservation_.number());
+  traffic.set_reserved_bytes_per_s(reservation_.worth().in(1s).count());
+  return traffic;
 }
 
 migration::Flow Scheduler::describe(Time now, const VmName& vm) {
@@ -164,17 +196,18 @@ migration::Flow Scheduler::describe(Time now, const VmName& vm) {
   const Path& path = entry->route->path;
   const Rate link = link_rate();
   flow.ordinary_rate = ordinary_rate(path);
-  flow.way_queue = ceilings_.right_of_way;
-  flow.has_way = holds_way(*entry);
-  flow.way_measured = flow.has_way && contender_->meter.settled();
-  flow.uncontested_holds = entry->uncontested_holds;
-  flow.pause_rate = flow.way_measured ? contender_->meter.rate() : std::max(flow.ordinary_rate, way_rate_);
+  flow.way_queue = scaled(path.idle().short_queue(tuning_.slack), kUrgentPriority);
+  flow.has_way = reservation_.held_by(entry->serial);
+  flow.way_measured = flow.has_way && reservation_.measured();
+  flow.uncontested_holds = entry->reservations_granted;
+  const Rate worth = reservation_.worth();
+  flow.pause_rate = flow.way_measured ? *reservation_.measured() : std::max(flow.ordinary_rate, worth);
   // Where destinations have proved alike, so is any that keeps up with the others. Half allows for one collision.
-  const bool alike = alike_ways_ >= 2 && path.rate().bytes_per_s >= link.bytes_per_s / 3;
-  flow.sure_rate = Rate{std::max(flow.ordinary_rate.bytes_per_s / 1.25, alike ? way_rate_.bytes_per_s / 2 : 0)};
-  flow.best_rate = std::max({meter_.best(), link, way_rate_});
+  const bool alike = reservation_.destinations_are_alike() && path.rate().bytes_per_s >= link.bytes_per_s / 3;
+  flow.sure_rate = Rate{std::max(flow.ordinary_rate.bytes_per_s / 1.25, alike ? worth.bytes_per_s / 2 : 0)};
+  flow.best_rate = std::max({meter_.best(), link, worth});
   flow.round_trip = path.round_trip();
-  flow.distance = std::min(path.shortest_trip(), flow.round_trip);
+  flow.distance = std::min(path.idle().shortest(), flow.round_trip);
   flow.held_back = entry->held_back;
   for (const auto& [id, route] : routes_) {
     if (!route.path.lagging(now)) flow.own_queue += std::max(link, flow.pause_rate).time_for(route.path.in_flight());
@@ -183,10 +216,221 @@ migration::Flow Scheduler::describe(Time now, const VmName& vm) {
   Duration taken{};
   for (const auto& other : entries_) {
     const migration::Demand& demand = other->outflow.demand();
-    if (other.get() != entry && demand.urgency == migration::Urgency::kPaused) taken += demand.pause_transfer;
+    if (other.get() != entry && demand.urgency == Urgency::kPaused) taken += demand.pause_transfer;
   }
   flow.room_to_pause = pause_has_room(taken, entry->outflow.demand().pause_transfer, tuning_.slack);
   return flow;
+}
+
+Time Scheduler::pump(Time now, bool controller_listens) {
+  tend_reservation(now, controller_listens);
+  const Time probes_due = tend_probes(now);
+  std::vector<Claim> chosen = claims();
+  const size_t asked = chosen.size();
+  const size_t routes = std::max<size_t>(choose(now, chosen), 1);
+  look_for_spare_routes(now);
+  Time due = std::min({reservation_.due(), probes_due, look_for_spare_at_});
+  for (const Claim& claim : chosen) {
+    Path& path = claim.entry->route->path;
+    if (claim.urgency == claim.entry->route->urgency) path.serve(now, service(claim, routes));
+    serve(now, claim);
+    if (path.paced_until() > now) due = std::min(due, path.paced_until());
+    // Its place can go to another.
+    if (!uses_reservation(*claim.entry) && !claim.entry->outflow.has_work(claim.scope)) due = now;
+  }
+  const bool capped = !chosen.empty() && cap_.open_at() > now;
+  if (capped) due = std::min(due, cap_.open_at());
+  using cluster::Traffic;
+  traffic_.set_limit(now, capped ? Traffic::CAP : chosen.empty() ? Traffic::IDLE : Traffic::NETWORK);
+  // Those who are held back must get their chance if a path falls silent.
+  return chosen.size() < asked ? std::min(due, now + 20 * tuning_.slack) : due;
+}
+
+// Attempts that want a reservation take turns at the host's one.
+void Scheduler::tend_reservation(Time now, bool controller_listens) {
+  Entry* entry = reservation_.requested() ? find(reservation_.entry()) : nullptr;
+  if (reservation_.requested() && (!entry || entry->outflow.demand().way_ticket != reservation_.ticket())) {
+    const bool alone = reservation_.granted() || !controller_listens;
+    if (entry && reservation_.held_by(entry->serial) && alone) ++entry->reservations_granted;
+    reservation_.release(entry ? std::optional{entry->link.value} : std::nullopt);
+    entry = nullptr;
+  }
+  if (!entry) {
+    for (const auto& other : entries_) {
+      if (other->outflow.demand().way_ticket == 0) continue;
+      if (!entry || other->last_reserved < entry->last_reserved) entry = other.get();
+    }
+    if (!entry) return;
+    entry->last_reserved = now;
+    reservation_.request(now, entry->serial, entry->outflow.demand().way_ticket, entry->outflow.demand().patience);
+  }
+  if (reservation_.advance(now, controller_listens)) stirred_.push_back(entry->vm);
+}
+
+Time Scheduler::tend_probes(Time now) {
+  // A paused VM cannot wait for a probe, and a heavy one would spoil it.
+  if (routes_.empty() || !tuning_.control_meets_queues || allowance_.rack_is_reserved() || tuning_.paced_rates)
+    return kNever;
+  Duration lead{};
+  for (const auto& [link, route] : routes_) {
+    if (route.serving > 0) lead = std::max(lead, route.path.time_to_drain());
+  }
+  if (probes_.advance(now, lead)) {
+    for (const auto& [link, route] : routes_) {
+      if (route.path.idle().known()) ping(now, link);
+    }
+  }
+  return probes_.due(now);
+}
+
+// Every route is pinged a few times a second anyway. A host whose destinations have proved to be the bottleneck
+// cannot wait that long each time that one of them is free.
+void Scheduler::look_for_spare_routes(Time now) {
+  const bool due = now >= look_for_spare_at_;
+  if (due) look_for_spare_at_ = kNever;
+  const size_t spare_before = std::exchange(spare_routes_, 0);
+  size_t waiting = 0;
+  size_t pinged = 0;
+  for (auto& [link, route] : routes_) {
+    route.spare &= route.serving > 0 || route.wanted;
+    spare_routes_ += route.spare ? 1 : 0;
+    if (!route.waiting()) continue;
+    ++waiting;
+    const bool promising = route.pings_with_room > 0;
+    if (due && (promising || spare_before >= kUsualRoutes) && pinged++ < kPingsInALook) ping(now, link);
+  }
+  if (waiting > 0 && spare_routes_ >= kUsualRoutes)
+    look_for_spare_at_ = std::min(look_for_spare_at_, now + 5 * tuning_.slack);
+}
+
+std::vector<Scheduler::Claim> Scheduler::claims() {
+  for (auto& [link, route] : routes_) {
+    route.serving = 0;
+    route.wanted = false;
+  }
+  std::vector<Claim> claims;
+  Bytes ahead;
+  for (const auto& entry : entries_) {
+    Outflow& outflow = entry->outflow;
+    const migration::Demand& demand = outflow.demand();
+    // State that may regrow waits until the attempt's turn is near: what is replaced before it is read costs nothing.
+    // Within a long turn it waits behind memory too, most of which never changes.
+    const Bytes soon = link_rate().in(demand.lead + 250 * tuning_.slack);
+    // What takes only a moment does not wait for its turn.
+    const bool brief = outflow.round_left() <= tuning_.worthwhile_chunk;
+    const Urgency urgency = brief ? std::min(demand.urgency, Urgency::kLaterRound) : demand.urgency;
+    const bool first_round = urgency == Urgency::kFirstRound;
+    const bool near = brief || outflow.begun() || ahead <= soon;
+    if (!first_round || outflow.memory_left() <= (near ? soon : Bytes{})) outflow.release_devices();
+    if (first_round) ahead += outflow.round_left();
+    const Scope initial = near ? Scope::kInitial : Scope::kScouts;
+    const bool paused = demand.urgency == Urgency::kPaused;
+    entry->held_back = demand.way_ticket != 0 && !paused && !reservation_.held_by(entry->serial);
+
+    if (uses_reservation(*entry)) {
+      claims.push_back({entry.get(), paused ? Urgency::kPaused : Urgency::kRightOfWay, Scope::kEverything});
+    } else if (!paused && outflow.has_work(initial)) {
+      claims.push_back({entry.get(), outflow.flooding() ? Urgency::kFlooding : Urgency::kInitial, initial});
+    } else if (!entry->held_back && outflow.has_work(Scope::kEverything)) {
+      claims.push_back({entry.get(), urgency, Scope::kEverything, !near});
+    }
+  }
+  std::ranges::stable_sort(claims, {}, &Claim::urgency);
+  return claims;
+}
+
+size_t Scheduler::usual_routes() const {
+  // On a crowded path, fewer chunks in flight is the only way left to a shorter queue.
+  if (link_rate().in(4 * tuning_.slack) < tuning_.smallest_chunk * kUsualRoutes) return 1;
+  if (entries_.empty() || !meter_.settled()) return kUsualRoutes;
+  // Two VMs at once each take twice as long, and get twice as dirty. That costs more than a moment's idling once
+  // they take long anyway; though an idle moment is dearer to the hosts that will be the last to finish.
+  const bool among_the_last = allowance_.weight() == 0 || allowance_.weight() > 0.9;
+  const Duration long_turn = (among_the_last ? 2000 : 500) * tuning_.slack;
+  return link_rate().time_for(mean_state_size_) > long_turn ? 1 : kUsualRoutes;
+}
+
+// Keeps the claims that are to be served, and returns how many paths that are not lagging they use.
+size_t Scheduler::choose(Time now, std::vector<Claim>& claims) {
+  const size_t most_usual = usual_routes();
+  size_t usual = 0;
+  size_t routes = 0;
+  bool link_is_taken = false;
+  std::erase_if(claims, [&](const Claim& claim) {
+    Route& route = *claim.entry->route;
+    const bool may_join = route.serving < kAttemptsOnARoute && (!claim.early || route.spare);
+    const bool room = route.serving > 0 ? may_join : route.spare || usual < most_usual;
+    if (claim.urgency > Urgency::kRightOfWay && (link_is_taken || !room)) {
+      claim.entry->held_back = route.wanted = true;
+      return true;
+    }
+    const bool lagging = route.path.lagging(now);
+    if (route.serving++ == 0) {
+      route.urgency = claim.urgency;
+      routes += lagging ? 0 : 1;
+      usual += lagging || route.spare ? 0 : 1;
+    }
+    link_is_taken |= !lagging && claim.urgency <= Urgency::kRightOfWay;
+    return false;
+  });
+  return routes;
+}
+
+Path::Service Scheduler::service(const Claim& claim, size_t routes) const {
+  const bool busy_host = meter_.rate() > tuning_.one_thread;
+  if (uses_reservation(*claim.entry)) {
+    return {kUrgentPriority, std::max(meter_.rate(), reservation_.worth()), busy_host};
+  }
+  if (claim.urgency == Urgency::kPaused) return {kUrgentPriority, ordinary_rate(claim.entry->route->path), busy_host};
+  Rate present;
+  for (const auto& [link, route] : routes_) {
+    if (route.serving > 0) present.bytes_per_s += route.path.present_rate().bytes_per_s;
+  }
+  const Rate share{static_cast<double>(allowance_.share_bytes_per_s())};
+  return {priority_of(present, share), Rate{rate().bytes_per_s / static_cast<double>(routes)}, busy_host,
+          allowance_.rack_is_reserved()};
+}
+
+void Scheduler::serve(Time now, const Claim& claim) {
+  Entry& entry = *claim.entry;
+  Path& path = entry.route->path;
+  if (vm::Command command; entry.outflow.plan_read(claim.scope, *command.mutable_read())) {
+    command.set_attempt(entry.attempt.value);
+    hypervisor_.send(entry.vm, std::move(command));
+  }
+  const bool paused = claim.urgency == Urgency::kPaused;
+  const bool reserved = uses_reservation(entry);
+  if (probes_.silent(now) && !paused && !allowance_.rack_is_reserved()) return;
+  peers_.mark_paused(entry.link, entry.route->urgency == Urgency::kPaused);
+  while (const std::optional<Channel> channel = paused ? std::nullopt : path.channel_to_open()) {
+    peer::Frame frame;
+    frame.mutable_chunk()->set_bytes(1);
+    send(entry, *channel, std::move(frame), {.padding = true, .reserved = true, .sent_at = now});
+  }
+
+  const bool had_work = entry.outflow.has_work(Scope::kEverything);
+  while (const std::optional<Path::Room> room = paused || now >= cap_.open_at() ? path.room(now) : std::nullopt) {
+    peer::Frame frame;
+    peer::Chunk& chunk = *frame.mutable_chunk();
+    const bool padding = !entry.outflow.next_chunk(claim.scope, room->bytes, chunk);
+    // With a reservation, padding measures what the pause will get.
+    if (padding && (claim.urgency != Urgency::kRightOfWay || entry.outflow.has_work(claim.scope))) break;
+    if (padding) chunk.set_bytes(room->bytes.count());
+    if (path.wants_ping_ahead()) ping(now, entry.link);
+    const auto device = chunk.has_device() ? std::optional{chunk.device()} : std::nullopt;
+    send(entry, room->channel, std::move(frame),
+         {.entry = entry.serial, .device = device, .padding = padding, .reserved = reserved, .sent_at = now});
+  }
+  if (had_work && !entry.outflow.has_work(Scope::kEverything)) stirred_.push_back(entry.vm);
+}
+
+void Scheduler::send(Entry& entry, Channel channel, peer::Frame frame, Path::Chunk chunk) {
+  chunk.bytes = Bytes{frame.chunk().bytes()};
+  frame.set_vm(entry.vm.value);
+  frame.set_attempt(entry.attempt.value);
+  entry.route->path.on_sent(channel, chunk);
+  cap_.on_sent(chunk.sent_at, chunk.bytes);
+  peers_.send_chunk(entry.link, channel, std::move(frame));
 }
 
 }  // namespace baton::transport

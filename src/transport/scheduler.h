@@ -1,7 +1,7 @@
 // Shares a host's link among the attempts that leave it. It does no I/O of its own, and has no clock.
 //
 // It sends to only a few destinations at a time, and finishes some VMs early rather than all of them late, since
-// state that waits gets dirty again. Queues stay short (see Path), so control frames need no priority.
+// state that waits gets dirty again. Queues stay short (window.h), so control frames need no priority.
 #pragma once
 
 #include <map>
@@ -11,15 +11,17 @@
 #include "hypervisor/hypervisor.h"
 #include "transport/outflow.h"
 #include "transport/path.h"
-#include "transport/right_of_way.h"
+#include "transport/probes.h"
+#include "transport/reservation.h"
+#include "transport/traffic_meter.h"
 
 namespace baton::transport {
 
 class Scheduler {
  public:
-  Scheduler(const Tuning& tuning, uint64_t seed, Peers& peers, hypervisor::Hypervisor& hypervisor);
+  Scheduler(const Tuning& tuning, Peers& peers, hypervisor::Hypervisor& hypervisor);
 
-  void add_link(LinkId link, bool same_site);
+  void add_link(LinkId link);
   // Removes its attempts too.
   void remove_link(LinkId link);
   // Attempts are served in the order in which they are `due`. Call at `precopying`.
@@ -32,15 +34,19 @@ class Scheduler {
   [[nodiscard]] bool on_received(Time now, LinkId link, const peer::Received& received);
   void ping(Time now, LinkId link);
   void on_pong(Time now, LinkId link, Time pinged_at);
-  // See cluster::ControllerHeartbeat.
-  void set_weight(double weight) { weight_ = weight; }
+  // The last allowance holds until the next, however long that takes.
+  void on_heartbeat(Time now, const cluster::ControllerHeartbeat& heartbeat);
 
   // Sends and reads whatever is due. Call after anything has changed, and at the time that it returns.
-  Time pump(Time now);
+  Time pump(Time now, bool controller_listens);
   // The VMs whose flow has changed in a way that their source should see, since the last call.
   std::vector<VmName> take_stirred() { return std::exchange(stirred_, {}); }
   migration::Flow describe(Time now, const VmName& vm);
-  Rate rate() const { return meter_.rate(); }
+  cluster::Traffic traffic(Time now) const;
+  // See cluster::Traffic.
+  uint64_t reservation() const { return reservation_.number(); }
+  // While its link was busy.
+  Rate rate() const;
   // Its destinations, and not its own link, are what keeps it from sending faster.
   bool has_room(Time now) const;
   // It has yet to be added, or was held back at the last pump.
@@ -74,8 +80,8 @@ class Scheduler {
     Time due{};
     Outflow outflow;
     bool held_back = false;
-    uint32_t uncontested_holds = 0;
-    Time last_contended{};
+    uint32_t reservations_granted = 0;
+    Time last_reserved{};
   };
 
   // What an attempt asks of the link just now.
@@ -87,36 +93,23 @@ class Scheduler {
     bool early = false;
   };
 
-  // The attempt on whose behalf `way_` is not idle.
-  struct Contender {
-    uint64_t serial = 0;
-    uint64_t ticket = 0;
-    // Seen paused, so that the end of its demand is a success.
-    bool paused = false;
-    // Of this hold alone, once the window has had time to grow.
-    RateMeter meter;
-    Time pressing_since = kNever;
-  };
-
   Entry* find(const VmName& vm) const;
   Entry* find(uint64_t serial) const;
-  bool holds_way(const Entry& entry) const;
-  bool presses(const Entry& entry) const;
-  void tend_way(Time now);
-  void learn_from_hold(const Entry* entry);
+  bool uses_reservation(const Entry& entry) const;
+  void tend_reservation(Time now, bool controller_listens);
+  Time tend_probes(Time now);
   void look_for_spare_routes(Time now);
   void weigh_spare_room(Time now, Route& route, Duration queueing);
   std::vector<Claim> claims();
   size_t usual_routes() const;
   size_t choose(Time now, std::vector<Claim>& claims);
-  Path::Share share(const Claim& claim, size_t routes) const;
+  Path::Service service(const Claim& claim, size_t routes) const;
   void serve(Time now, const Claim& claim);
+  void send(Entry& entry, Channel channel, peer::Frame frame, Path::Chunk chunk);
   Rate link_rate() const;
   Rate ordinary_rate(const Path& path) const;
-  Duration shortest_served_queue() const;
 
   const Tuning& tuning_;
-  Ceilings ceilings_;
   Peers& peers_;
   hypervisor::Hypervisor& hypervisor_;
 
@@ -127,23 +120,22 @@ class Scheduler {
   // Of the last several attempts.
   Bytes mean_state_size_;
   std::vector<VmName> stirred_;
+  // The path that last carried state, as it then was.
+  std::optional<Path> last_path_;
 
-  // Of ordinary traffic.
+  // Of what was sent without a reservation.
   RateMeter meter_;
-  double weight_ = 1;
+  TrafficMeter traffic_;
+  cluster::Allowance allowance_;
+  Cap cap_;
+  Probes probes_;
+  Reservation reservation_;
+
   Time widened_at_{};
   // In a row, on any waiting path.
   uint32_t pings_without_room_ = 0;
   size_t spare_routes_ = 0;
   Time look_for_spare_at_ = kNever;
-
-  RightOfWay way_;
-  std::optional<Contender> contender_;
-  // What the right of way has lately been worth.
-  Rate way_rate_;
-  // The link of the last hold that was measured, and how many links in a row have measured about the same.
-  LinkId way_link_;
-  uint32_t alike_ways_ = 0;
 };
 
 }  // namespace baton::transport

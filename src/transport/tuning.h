@@ -8,13 +8,11 @@ namespace baton::transport {
 
 // The defaults suit real bytes. Hosts whose VMs have none use far larger grains, to make fewer events.
 struct Tuning {
-  // What a host of weight 1 keeps queued at its bottleneck. Hosts share a bottleneck in proportion to this.
-  Bytes queued = 48_KiB;
-  // Delay that is put down to the hosts' own scheduling, and not to a queue.
+  // The delay that the hosts' own scheduling may cause. Most of the transport's times are multiples of it.
   Duration slack = 1ms;
   Bytes smallest_chunk = 8_KiB;
-  // A burst of this size costs the two hosts little more than a small one does.
-  Bytes worthwhile_burst = 64_KiB;
+  // A chunk of this size costs the two hosts little more than a small one does.
+  Bytes worthwhile_chunk = 64_KiB;
   Bytes largest_chunk = 1_MiB;
   // See hypervisor::window_size. Both ends must agree on it.
   Bytes largest_device_window = 8_MiB;
@@ -23,8 +21,11 @@ struct Tuning {
   Channel channels = 8;
   // A host that sends faster than this keeps its chunks off the agent's own thread.
   Rate one_thread = Rate::of(150_MiB, 1s);
-  // Off only where control frames overtake every chunk. No part of a pause is then kept for the grant's wait.
-  bool grants_meet_queues = true;
+  // Off only where control frames overtake every chunk. Round trips then need no probes, and no part of a pause is
+  // kept for the grant's wait.
+  bool control_meets_queues = true;
+  // The rival design: no limit on queues, and each host paced to its share, except those that will finish last.
+  bool paced_rates = false;
   // How often an attempt is looked at when nothing has happened to it.
   Duration tick = 50ms;
   Duration ping_every = 250ms;

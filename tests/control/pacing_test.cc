@@ -75,15 +75,6 @@ TEST_F(DrainTest, LimitsForEachHostAndRackHold) {
   EXPECT_EQ(open_from("b"), 1);
 }
 
-TEST_F(DrainTest, EachHostsWeightIsItsShareOfTheBusiestOnesBytes) {
-  add_destinations(1, 1);
-  add_vms(8, "a");
-  add_vms(2, "b");
-  start_drain(kOld);
-  EXPECT_FLOAT_EQ(host("a").weight, 1);
-  EXPECT_FLOAT_EQ(host("b").weight, 0.25);
-}
-
 TEST_F(DrainTest, ARetryDoesNotWaitBehindItsStartsAtASlowStore) {
   add_two_thousand_vms();
   add_vm("hurried", "n0");

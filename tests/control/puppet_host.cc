@@ -17,6 +17,7 @@ void PuppetHost::beat() {
   if (!node) call(*std::next(rig_.nodes.begin(), static_cast<int>(calls_++ % rig_.nodes.size())));
   cluster::HostMessage message;
   *message.mutable_heartbeat()->mutable_backlog() = backlog;
+  if (traffic) *message.mutable_heartbeat()->mutable_traffic() = *traffic;
   if (received_bytes_per_s > 0) message.mutable_heartbeat()->set_received_bytes_per_s(received_bytes_per_s);
   if (!attached) return;
   if (!cordon.empty()) {
@@ -72,7 +73,10 @@ void PuppetHost::on_message(const cluster::ControllerMessage& message) {
   heard_ = rig_.queue.now();
   if (message.has_welcome()) run = message.welcome().run();
   attached |= message.has_welcome();
-  if (message.has_heartbeat()) weight = message.heartbeat().weight();
+  if (message.has_heartbeat()) {
+    allowance = message.heartbeat().allowance();
+    next_probe = rig_.queue.now() + from_us(message.heartbeat().next_probe_us());
+  }
   if (message.has_heartbeat()) cordon = message.heartbeat().cordon();
   if (message.has_superseded()) superseded = message.superseded();
   if (message.has_change()) last_change = message.change();

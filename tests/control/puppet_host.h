@@ -29,6 +29,7 @@ class PuppetHost {
   bool releases = true;
   bool sends_reports = true;
   cluster::Backlog backlog;
+  std::optional<cluster::Traffic> traffic;
   uint64_t received_bytes_per_s = 0;
   // VM processes that no record accounts for.
   uint32_t stray_vms = 0;
@@ -39,7 +40,8 @@ class PuppetHost {
   SessionId session;
   uint64_t run = 0;
   bool attached = false;
-  float weight = 0;
+  cluster::Allowance allowance;
+  Time next_probe;
   std::string cordon;
   std::map<std::string, cluster::RecordView> views;
   std::optional<cluster::Superseded> superseded;

@@ -1,12 +1,18 @@
 // Queueing, loss and resending.
 #include "tests/simulator/network.h"
 
+#include <cmath>
+
 namespace baton::simulator {
 namespace {
 
 // TCP's shortest wait before it resends. The wait doubles while the way stays cut.
 constexpr Duration kResend = 200ms;
 constexpr Duration kLongestResend = 1600ms;
+// A tenant's flow is made of large segments, so that it costs few events. It backs off as far as Cubic does.
+constexpr int kSegmentsInAQueue = 12;
+constexpr double kSegmentsMoreEachRoundTrip = 0.1;
+constexpr double kKeptAfterALoss = 0.7;
 
 }  // namespace
 
@@ -15,22 +21,69 @@ Duration Network::flight(const Node& from, const Node& to) {
   return shape_.delay + random_.up_to(shape_.jitter) + (lost ? kResend : Duration{});
 }
 
+Duration Network::queues_between(const Node& from, const Node& to) const {
+  Duration queued = wait_behind(from.sending_until) + wait_behind(to.receiving_until);
+  if (from.uplink == to.uplink) return queued;
+  if (from.uplink) queued += wait_behind(from.uplink->sending_until);
+  if (to.uplink) queued += wait_behind(to.uplink->receiving_until);
+  return queued;
+}
+
+void Network::carry(Node& from, Node& to, Bytes size, std::function<void(Time)> then) {
+  const Time first_sent = std::max(queue_.now(), from.sending_until);
+  const Time last_sent = from.sending_until = first_sent + from.rate.time_for(size);
+  // The links that follow serve messages in the order that they reach them, which is not known yet.
+  queue_.at(first_sent, [this, &from, &to, size, last_sent, then = std::move(then)] {
+    if (is_cut(from, to)) return then(std::max(last_sent, to.receiving_until));
+    Time through = last_sent;
+    const auto cross = [&](Rate rate, Time& busy_until) {
+      busy_until = std::max(queue_.now(), busy_until) + rate.time_for(size);
+      through = std::max(through, busy_until);
+    };
+    if (from.uplink && from.uplink != to.uplink) cross(from.uplink->rate, from.uplink->sending_until);
+    if (to.uplink && from.uplink != to.uplink) cross(to.uplink->rate, to.uplink->receiving_until);
+    cross(to.rate, to.receiving_until);
+    then(through);
+  });
+}
+
+const Bytes& Network::add_tenant_flow(Node& from, Node& to) {
+  const Rate narrowest = std::min({from.rate, to.rate, from.uplink ? from.uplink->rate : from.rate});
+  TenantFlow& flow = tenant_flows_.emplace_back(TenantFlow{from, to, narrowest.in(shape_.queue / kSegmentsInAQueue)});
+  send_segments(flow);
+  return flow.delivered;
+}
+
+void Network::send_segments(TenantFlow& flow) {
+  for (; flow.in_flight < std::floor(flow.window); ++flow.in_flight) {
+    carry(flow.from, flow.to, flow.segment, [this, &flow, sent_at = queue_.now()](Time through) {
+      queue_.at(through + 2 * shape_.delay,
+                [this, &flow, sent_at, through] { on_segment_acknowledged(flow, sent_at, through - sent_at); });
+    });
+  }
+}
+
+void Network::on_segment_acknowledged(TenantFlow& flow, Time sent_at, Duration queued) {
+  --flow.in_flight;
+  flow.delivered += flow.segment;
+  if (queued <= shape_.queue) {
+    flow.window += kSegmentsMoreEachRoundTrip / flow.window;
+  } else if (sent_at > flow.backed_off_at) {
+    flow.window = std::max(1.0, flow.window * kKeptAfterALoss);
+    flow.backed_off_at = queue_.now();
+  }
+  send_segments(flow);
+}
+
 void Network::Pipe::send(std::function<void()> deliver) {
   messages_.push_back({++sent_, kNever, std::move(deliver)});
-  const Duration queued = network_.wait_behind(from_.sending_until) + network_.wait_behind(to_.receiving_until);
-  arrive_at(sent_, network_.queue_.now() + queued + network_.flight(from_, to_));
+  arrive_at(sent_, network_.queue_.now() + network_.queues_between(from_, to_) + network_.flight(from_, to_));
 }
 
 void Network::Pipe::send(Bytes size, std::function<void()> deliver) {
   messages_.push_back({++sent_, kNever, std::move(deliver)});
-  const Time first_sent = std::max(network_.queue_.now(), from_.sending_until);
-  const Time last_sent = from_.sending_until = first_sent + from_.rate.time_for(size);
-  // The receiver's link serves messages in the order that they reach it, which is not known yet.
-  network_.queue_.at(first_sent, [this, self = shared_from_this(), number = sent_, size, last_sent] {
-    if (!network_.is_cut(from_, to_)) {
-      to_.receiving_until = std::max(network_.queue_.now(), to_.receiving_until) + to_.rate.time_for(size);
-    }
-    arrive_at(number, std::max(last_sent, to_.receiving_until) + network_.flight(from_, to_));
+  network_.carry(from_, to_, size, [this, self = shared_from_this(), number = sent_](Time through) {
+    arrive_at(number, through + network_.flight(from_, to_));
   });
 }
 

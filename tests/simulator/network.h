@@ -1,6 +1,8 @@
-// The simulated network: a link for each machine, and connections over them that behave as TCP's do.
+// The simulated network: a link for each machine, an uplink for each rack, tenants' flows, and connections over them
+// that behave as TCP's do.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <set>
@@ -10,6 +12,13 @@
 #include "tests/simulator/random.h"
 
 namespace baton::simulator {
+
+// What a rack's machines share on their way to any other, each way.
+struct Uplink {
+  Rate rate;
+  Time sending_until{};
+  Time receiving_until{};
+};
 
 // A machine, as the network sees it. Its name is also its address.
 struct Node {
@@ -24,6 +33,8 @@ struct Node {
   bool powered = true;
   Time sending_until{};
   Time receiving_until{};
+  // Null if its rack's is too wide to matter.
+  Uplink* uplink = nullptr;
 };
 
 // Who listens at each address. A server that has gone leaves its node.
@@ -80,12 +91,34 @@ class Network {
 
   std::shared_ptr<Pipe> pipe(Node& from, Node& to) { return std::make_shared<Pipe>(*this, from, to); }
 
+  // Starts an endless flow of a tenant's. As Cubic does, it sends ever more until the queue is full, and then backs
+  // off. The count of the bytes that it has delivered lasts as long as the network.
+  const Bytes& add_tenant_flow(Node& from, Node& to);
+
   // One way. Cuts add up: each must be healed.
   void cut(const Node& from, const Node& to) { cuts_.emplace(&from, &to); }
   void heal(const Node& from, const Node& to) { cuts_.erase(cuts_.find({&from, &to})); }
   bool is_cut(const Node& from, const Node& to) const { return cuts_.contains({&from, &to}); }
 
  private:
+  struct TenantFlow {
+    Node& from;
+    Node& to;
+    Bytes segment;
+    // Both are in segments.
+    double window = 1;
+    double in_flight = 0;
+    Time backed_off_at{};
+    Bytes delivered;
+  };
+
+  void send_segments(TenantFlow& flow);
+  void on_segment_acknowledged(TenantFlow& flow, Time sent_at, Duration queued);
+  // Takes up the sender's link and then the rest of the way. Calls `then` with the time at which the last byte is
+  // through.
+  void carry(Node& from, Node& to, Bytes size, std::function<void(Time)> then);
+  // What a small message would wait in all the queues on its way.
+  Duration queues_between(const Node& from, const Node& to) const;
   Duration flight(const Node& from, const Node& to);
   Duration wait_behind(Time busy_until) const { return std::clamp(busy_until - queue_.now(), {}, shape_.queue); }
 
@@ -93,6 +126,7 @@ class Network {
   Shape shape_;
   Random random_;
   std::multiset<std::pair<const Node*, const Node*>> cuts_;
+  std::deque<TenantFlow> tenant_flows_;
 };
 
 }  // namespace baton::simulator

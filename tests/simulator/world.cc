@@ -14,8 +14,6 @@ host::Options agent_options(const Fleet& fleet, size_t number) {
   host::Options options{.tuning = fleet.tuning, .provoke_acks = true};
   options.spec.set_name(host_name(number));
   options.spec.set_rack(fmt::format("rack-{}", number % fleet.racks));
-  // Hosts of one site must be less than a millisecond apart.
-  if (2 * fleet.network.delay >= 1ms) options.spec.set_site(fmt::format("site-{}", number));
   options.spec.set_peer_address(options.spec.name());
   options.spec.set_vm_slots(fleet.hosts[number].slots);
   options.spec.set_protocol(fleet.hosts[number].protocol);
@@ -45,6 +43,11 @@ World::World(const Fleet& fleet, uint64_t seed, Tracing tracing)
   for (size_t i = 0; i < fleet.hosts.size(); ++i) {
     const Host::Surroundings around{queue, network, host_directory_, controller_directory_, witnesses, faults, log};
     hosts.emplace_back(around, agent_options(fleet, i), fleet.vms, fleet.hosts[i].link, random.bits()).start_agent();
+  }
+  if (fleet.uplink.known()) uplinks_.resize(fleet.racks, Uplink{fleet.uplink});
+  for (size_t i = 0; i < hosts.size() && !uplinks_.empty(); ++i) hosts[i].node().uplink = &uplinks_[i % fleet.racks];
+  for (const auto& [from, to] : fleet.tenant_flows) {
+    tenant_bytes.push_back(&network.add_tenant_flow(hosts.at(from).node(), hosts.at(to).node()));
   }
 }
 

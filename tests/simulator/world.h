@@ -22,6 +22,10 @@ struct Fleet {
   std::vector<HostPlan> hosts;
   std::vector<std::string> device_models{"a1"};
   uint32_t racks = 1;
+  // Of each rack. 0 is too wide to matter.
+  Rate uplink;
+  // Endless flows of tenants', each from the host of the first number to that of the second.
+  std::vector<std::pair<size_t, size_t>> tenant_flows;
   uint32_t controllers = 1;
   Network::Shape network;
   Duration store_latency = 1ms;
@@ -55,8 +59,11 @@ class World {
   Network network;
   MemoryStore store;
   Records records;
+  // What each of the tenants' flows has delivered.
+  std::vector<const Bytes*> tenant_bytes;
 
  private:
+  std::vector<Uplink> uplinks_;
   Directory<PeerLinks> host_directory_;
   Directory<ControllerRun> controller_directory_;
   uint64_t fingerprint_ = 0;

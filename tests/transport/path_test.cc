@@ -3,72 +3,106 @@
 
 #include <gtest/gtest.h>
 
+#include <functional>
 #include <map>
+
+#include "transport/probes.h"
 
 namespace baton::transport {
 namespace {
 
+// Its queue has no limit and it drops nothing, so only the windows keep the queue short.
 class Bottleneck {
  public:
   Bottleneck(Rate rate, Duration round_trip) : rate_(rate), round_trip_(round_trip) {}
 
-  void add_path(Bytes share) { senders_.push_back({Path{tuning_, /*same_site=*/round_trip_ < 1ms}, share}); }
+  // A host whose controller has given it that fraction of the bottleneck, or no share.
+  void add_path(double share = 0) {
+    Sender& sender =
+        senders_.emplace_back(Sender{Path{tuning_}, Probes{tuning_.slack}, Rate{share * rate_.bytes_per_s}});
+    ping(sender, /*then_send=*/true);
+  }
 
-  // As if other traffic kept that much queued from now on.
-  void lengthen(Duration delay) { round_trip_ += delay; }
+  // A tenant's flow, which has enough in flight to keep up to that much queued when it is alone.
+  void add_tenant(Duration queue) {
+    constexpr int kSegments = 100;
+    for (int i = 0; i < kSegments; ++i) send_tenant_segment(rate_.in(round_trip_ + queue) / kSegments);
+  }
 
   // Measures afresh, over this long.
   void run(Duration length) {
     length_ = length;
     longest_queue_ = {};
-    for (size_t index = 0; index < senders_.size(); ++index) {
-      senders_[index].delivered = {};
-      fill(index);
-    }
+    for (Sender& sender : senders_) sender.delivered = {};
     for (const Time end = now_ + length; now_ < end;) {
-      const auto [time, arrival] = *arrivals_.begin();
-      arrivals_.erase(arrivals_.begin());
-      now_ = time;
-      if (arrival.channel != kEndOfRest) confirm(senders_[arrival.sender], arrival.channel);
-      fill(arrival.sender);
+      auto event = events_.extract(events_.begin());
+      now_ = event.key();
+      event.mapped()();
     }
   }
 
   // Of the bottleneck's capacity.
   double fraction(size_t path) const { return senders_[path].delivered.real() / rate_.in(length_).real(); }
+  double used() const {
+    double sum = 0;
+    for (size_t path = 0; path < senders_.size(); ++path) sum += fraction(path);
+    return sum;
+  }
   Duration longest_queue() const { return longest_queue_; }
 
  private:
   struct Sender {
     Path path;
-    Bytes share;
+    Probes probes;
+    Rate share;
     Bytes delivered;
     std::map<Channel, uint64_t> received;
-  };
-  struct Arrival {
-    size_t sender = 0;
-    Channel channel = 0;
+    Time wakes_at{};
   };
 
-  static constexpr Channel kEndOfRest = 0;
-
-  void confirm(Sender& sender, Channel channel) {
-    peer::Received received;
-    received.set_channel(channel);
-    received.set_chunks(++sender.received[channel]);
-    sender.delivered += sender.path.on_received(now_, received).value().at(0).bytes;
+  void cross(Bytes bytes, std::function<void()> answered) {
+    free_at_ = std::max(free_at_, now_) + rate_.time_for(bytes);
+    longest_queue_ = std::max(longest_queue_, free_at_ - now_);
+    events_.emplace(free_at_ + round_trip_, std::move(answered));
   }
 
-  void fill(size_t index) {
-    Path& path = senders_[index].path;
-    path.set_share(now_, {senders_[index].share, 15ms}, {});
-    if (path.rests_until() > now_) arrivals_.emplace(path.rests_until(), Arrival{index, kEndOfRest});
-    if (path.take_probe(now_)) path.on_pong(std::max(free_at_, now_) + round_trip_, now_);
-    while (!path.room(now_).none()) {
-      const Bytes bytes = std::min(path.room(now_), path.chunk_size());
-      free_at_ = std::max(free_at_, now_) + rate_.time_for(bytes);
-      longest_queue_ = std::max(longest_queue_, free_at_ - now_);
-      arrivals_.emplace(free_at_ + round_trip_, Arrival{index, path.on_sent({.bytes = bytes, .sent_at = now_})});
+  // Its window is a sawtooth, as TCP's is.
+  void send_tenant_segment(Bytes largest) {
+    constexpr Duration kTooth = 1700ms;
+    const double grown = to_seconds(now_.time_since_epoch() % kTooth) / to_seconds(kTooth);
+    cross(Bytes{static_cast<uint64_t>(largest.real() * (0.7 + 0.3 * grown))},
+          [this, largest] { send_tenant_segment(largest); });
+  }
+
+  void ping(Sender& sender, bool then_send = false) {
+    cross({}, [this, &sender, then_send, sent_at = now_] {
+      sender.path.on_pong(now_ - sent_at, sender.probes.is_probe(sent_at));
+      if (then_send) fill(sender);
+    });
+  }
+
+  void send(Sender& sender, Channel channel, Bytes bytes) {
+    sender.path.on_sent(channel, {.bytes = bytes, .sent_at = now_});
+    cross(bytes, [this, &sender, channel] {
+      peer::Received received;
+      received.set_channel(channel);
+      received.set_chunks(++sender.received[channel]);
+      sender.delivered += sender.path.on_received(now_, received).value().at(0).bytes;
+      fill(sender);
+    });
+  }
+
+  void fill(Sender& sender) {
+    Path& path = sender.path;
+    path.serve(now_, {.priority = priority_of(path.present_rate(), sender.share)});
+    if (sender.probes.advance(now_, path.time_to_drain())) ping(sender);
+    const Time due = std::min(sender.probes.due(now_), path.paced_until() > now_ ? path.paced_until() : kNever);
+    if (std::exchange(sender.wakes_at, due) != due) events_.emplace(due, [this, &sender] { fill(sender); });
+    if (sender.probes.silent(now_)) return;
+    while (const auto channel = path.channel_to_open()) send(sender, *channel, Bytes{1});
+    while (const auto room = path.room(now_)) {
+      if (path.wants_ping_ahead()) ping(sender);
+      send(sender, room->channel, room->bytes);
     }
   }
 
@@ -76,78 +110,107 @@ class Bottleneck {
   Rate rate_;
   Duration round_trip_;
   std::deque<Sender> senders_;
-  std::multimap<Time, Arrival> arrivals_;
-  Time now_ = Time{} + 1h;
+  std::multimap<Time, std::function<void()>> events_;
+  Time now_ = Time{} + 1h + 100ms;
   Time free_at_{};
   Duration length_{};
   Duration longest_queue_{};
 };
 
-TEST(Path, FillsALinkOfAnyWidthOrLengthAndKeepsItsQueueShort) {
-  for (const auto& [mbit, round_trip] : {std::pair<double, Duration>{100, 100us}, {25000, 100us}, {1000, 20ms}}) {
-    Bottleneck link(Rate{mbit * 125e3}, round_trip);
-    link.add_path(96_KiB);
-    link.run(1s);
-    link.run(1s);
-    EXPECT_GT(link.fraction(0), 0.98) << mbit;
-    EXPECT_LT(link.longest_queue(), 15ms) << mbit;
+TEST(Window, FillsALinkOfAnyWidthOrLengthAndKeepsItsQueueShort) {
+  for (const double mbit : {30, 1000, 25000}) {
+    for (const Duration round_trip : {Duration{100us}, Duration{2ms}, Duration{20ms}}) {
+      SCOPED_TRACE(testing::Message() << mbit << " Mbit/s, " << to_string(round_trip));
+      Bottleneck link(Rate{mbit * 125e3}, round_trip);
+      link.add_path();
+      link.run(2s);
+      link.run(2s);
+      EXPECT_GT(link.used(), 0.98);
+      EXPECT_LT(link.longest_queue(), 15ms + round_trip / 2);
+    }
   }
 }
 
-TEST(Path, SharesABottleneckInProportionToItsShare) {
-  Bottleneck link(Rate{100e6}, 100us);
-  link.add_path(96_KiB);
-  link.add_path(32_KiB);
-  link.run(1s);
-  link.run(1s);
-  EXPECT_NEAR(link.fraction(0), 0.75, 0.07);
+TEST(Window, SharesABottleneckAsTheControllerDividedIt) {
+  for (const Duration round_trip : {Duration{100us}, Duration{5ms}}) {
+    Bottleneck link(Rate{100e6}, round_trip);
+    link.add_path(0.75);
+    link.add_path(0.25);
+    link.run(2s);
+    link.run(2s);
+    EXPECT_NEAR(link.fraction(0), 0.75, 0.07) << to_string(round_trip);
+  }
 }
 
-TEST(Path, ThatJoinsAStandingQueueTakesNoMoreThanItsShare) {
+TEST(Window, TakesWhatAnotherHostsShareLeavesUnused) {
+  Bottleneck link(Rate{100e6}, 2ms);
+  link.add_path(0.05);
+  link.run(2s);
+  link.run(2s);
+  EXPECT_GT(link.used(), 0.97);
+}
+
+TEST(Window, ThatJoinsAStandingQueueEndsUpWithAboutAnEqualPart) {
   Bottleneck link(Rate{100e6}, 100us);
   for (int path = 0; path < 8; ++path) {
-    link.add_path(96_KiB);
+    link.add_path();
     link.run(500ms);
   }
+  link.run(2s);
   link.run(1s);
-  EXPECT_NEAR(link.fraction(7), 1.0 / 8, 0.03);
+  for (size_t path = 0; path < 8; ++path) EXPECT_NEAR(link.fraction(path), 1.0 / 8, 1.0 / 16) << path;
   EXPECT_LT(link.longest_queue(), 15ms);
 }
 
-TEST(Path, InACrowdRestsBetweenChunksRatherThanLengthenTheQueue) {
+TEST(Window, InACrowdWaitsBetweenChunksRatherThanLengthenTheQueue) {
   Bottleneck link(Rate{25e6}, 100us);
   // A smallest chunk from each would be a queue of 65 ms.
-  constexpr size_t kCrowd = 200;
-  for (size_t path = 0; path < kCrowd; ++path) link.add_path(8_KiB);
-  link.run(2s);
+  for (int path = 0; path < 200; ++path) link.add_path();
+  link.run(4s);
   link.run(1s);
-  double used = 0;
-  for (size_t path = 0; path < kCrowd; ++path) used += link.fraction(path);
-  EXPECT_GT(used, 0.95);
+  EXPECT_GT(link.used(), 0.95);
   EXPECT_LT(link.longest_queue(), 30ms);
 }
 
-TEST(Path, DoesNotRestOnALinkSoSlowThatOneChunkIsALongQueue) {
+TEST(Window, DoesNotWaitOnALinkSoSlowThatOneChunkIsALongQueue) {
   Bottleneck link(Rate{250e3}, 100us);
-  link.add_path(48_KiB);
-  link.run(1s);
+  link.add_path();
   link.run(2s);
-  EXPECT_GT(link.fraction(0), 0.95);
+  link.run(4s);
+  EXPECT_GT(link.used(), 0.95);
 }
 
-TEST(Path, IsNotStarvedByAQueueThatBackingOffDoesNotShorten) {
-  Bottleneck link(Rate{10e6}, 100us);
-  link.add_path(48_KiB);
-  link.run(1s);
-  link.lengthen(80ms);
-  link.run(15s);
-  link.run(1s);
-  EXPECT_GT(link.fraction(0), 0.8);
+TEST(Window, TakesAboutHalfBesideAFlowThatKeepsAQueueWhicheverCameFirst) {
+  for (const Duration queue : {Duration{10ms}, Duration{40ms}}) {
+    for (const bool tenant_first : {false, true}) {
+      SCOPED_TRACE(to_string(queue) + (tenant_first ? ", tenant first" : ""));
+      Bottleneck link(Rate{100e6}, 2ms);
+      if (tenant_first) link.add_tenant(queue);
+      for (int path = 0; path < 4; ++path) link.add_path();
+      link.run(2s);
+      if (!tenant_first) link.add_tenant(queue);
+      link.run(5s);
+      link.run(4s);
+      EXPECT_NEAR(link.used(), 0.5, 0.1);
+    }
+  }
+}
+
+TEST(IdleRoundTrip, IsNotRaisedByOneSlowProbe) {
+  IdleRoundTrip idle;
+  idle.on_probe(2ms);
+  idle.on_probe(80ms);
+  EXPECT_EQ(idle.value(), 2ms);
+  idle.on_probe(12ms);
+  EXPECT_EQ(idle.value(), 12ms);
+  idle.on_probe(2ms);
+  idle.on_probe(2ms);
+  EXPECT_EQ(idle.value(), 2ms);
 }
 
 TEST(Path, RejectsACountOfChunksThatWereNeverSent) {
   const Tuning tuning;
-  Path path(tuning, true);
+  Path path(tuning);
   peer::Received received;
   received.set_channel(1);
   received.set_chunks(1);

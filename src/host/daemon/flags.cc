@@ -84,7 +84,7 @@ void Flags::add_identity(CLI::App& app) {
       ->required()
       ->check(name_check());
   app.add_option("--rack", rack_, "Hosts of one rack share its uplink")->required()->check(name_check());
-  app.add_option("--site", site_, "Hosts of one site are less than a millisecond apart");
+  app.add_option("--site", site_, "Its data centre, for operators to read");
   app.add_option("--label", labels_, "A drain can choose hosts by these")
       ->type_name("KEY=VALUE")
       ->check(must_be("KEY=VALUE", [](const std::string& text) { return text.find('=', 1) != std::string::npos; }));
@@ -133,12 +133,13 @@ void Flags::add_network(CLI::App& app) {
 
 void Flags::add_tuning(CLI::App& app) {
   transport::Tuning& tuning = settings_.agent.tuning;
-  add_size(app, "--queued", tuning.queued, "What the host keeps queued at its bottleneck");
+  // Accepted, so that a configuration file that has it still loads.
+  app.add_option("--queued", "Has no effect")->group("");
   add_size(app, "--smallest-chunk", tuning.smallest_chunk, "The least state in a frame, on a slow link");
   add_size(app, "--largest-chunk", tuning.largest_chunk, "The most, on a fast one");
   add_size(app, "--window-per-channel", tuning.window_per_channel,
            "A link adds a channel for each this much in flight");
-  add_duration(app, "--slack", tuning.slack, "Delay that is put down to the hosts, and not to a queue");
+  add_duration(app, "--slack", tuning.slack, "The delay that the hosts' own scheduling may cause");
   add_duration(app, "--tick", tuning.tick, "How often an idle attempt is looked at");
   add_duration(app, "--ping-every", tuning.ping_every, "How often a link is tested");
   add_duration(app, "--silence", tuning.silence, "A link that is silent for this long is down");
@@ -146,10 +147,13 @@ void Flags::add_tuning(CLI::App& app) {
   const auto add = [&](const std::string& name, auto& value, const std::string& help) {
     return app.add_option(name, value, help)->capture_default_str()->group(kTuning);
   };
+  add("--paced-rates", tuning.paced_rates, "The rival design, for comparison");
   add("--channels", tuning.channels, "The most data connections on a link")
       ->check(CLI::Range(transport::Channel{1}, transport::kMaxChannels));
   add("--workers", settings_.peers.workers, "The most threads for channels")->check(CLI::Range(0, 64));
-  add("--congestion-control", settings_.peers.congestion_control, "TCP's algorithm, if the kernel offers it");
+  add("--congestion-control", settings_.peers.congestion_control,
+      "TCP's algorithms, which a link's channels take in turn")
+      ->delimiter(',');
   add("--checkpoint-rate", settings_.agent.checkpoint_rate.bytes_per_s, "Bytes a second; 0 writes no checkpoints")
       ->check(CLI::NonNegativeNumber.description(""));
 }

@@ -25,7 +25,6 @@ class Connection {
 
   void start(std::unique_ptr<Stream> stream);
   void send(Outgoing frame);
-  std::optional<Wire> wire() const { return at_home_ ? pump_->wire() : std::nullopt; }
 
   // Only if the worker is `home`, from inside on_frame.
   const Stream& stream() const { return pump_->stream(); }

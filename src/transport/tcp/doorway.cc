@@ -65,8 +65,11 @@ void Doorway::accept() {
       io_, io_, Pump::Setup{.greeting = true},
       Connection::Handlers{[this, number](const peer::Frame& frame) { on_frame(number, frame); },
                            [this, number](const std::string& why) { drop(number, why); }});
-  connection->start(std::make_unique<Stream>(Socket{std::move(descriptor), options_.congestion_control},
-                                             tls_.session(TlsContext::Side::kServer)));
+  // A destination sends no state.
+  Socket socket{std::move(descriptor), options_.congestion_control_of(0)};
+  socket.handle().set_dscp(options_.dscp.control);
+  socket.handle().retransmit_sooner();
+  connection->start(std::make_unique<Stream>(std::move(socket), tls_.session(TlsContext::Side::kServer)));
   strangers_[number] = {from.address().to_string(), Time::clock::now() + options_.hello_timeout, std::move(connection)};
   if (strangers_.size() == 1) watch_deadlines();
 }

@@ -49,7 +49,6 @@ class Pump : public std::enable_shared_from_this<Pump> {
   std::unique_ptr<Stream> take_stream();
 
   const Stream& stream() const { return *stream_; }
-  std::optional<Wire> wire() const { return stream_ ? stream_->socket().wire() : std::nullopt; }
 
  private:
   using Step = void (Pump::*)();

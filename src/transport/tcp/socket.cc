@@ -1,9 +1,8 @@
 // The system calls of a connection, and its borrowed buffers.
 #include "transport/tcp/socket.h"
 
-#include <linux/sockios.h>
+#include <netinet/in.h>
 #include <netinet/tcp.h>
-#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -16,6 +15,19 @@ namespace baton::transport {
 namespace {
 
 constexpr size_t kSpareBlocks = 4;
+// TCP's usual 200 ms is most of a pause. The acknowledgment of a lone packet must come well within the timeout.
+constexpr Duration kShortestRetransmissionTimeout = 20ms;
+constexpr Duration kLongestDelayedAck = 8ms;
+// Linux has had these two options since 6.15, and Debian 12's headers lack their names.
+constexpr int kTcpRtoMinUs = 45;
+constexpr int kTcpDelackMaxUs = 46;
+// The slow start threshold of a connection that has yet to meet congestion.
+constexpr uint32_t kNoThreshold = 0x7fffffff;
+
+// The connection works without any of the options that are set this way.
+void set_option(int descriptor, int level, int option, auto value) {
+  ::setsockopt(descriptor, level, option, &value, sizeof value);
+}
 
 [[noreturn]] void throw_errno() {
   throw ConnectionError(std::generic_category().message(errno));
@@ -64,11 +76,42 @@ void BorrowedBuffer::give_back_if_empty() {
   block_.reset();
 }
 
-Socket::Socket(Descriptor descriptor, const std::string& congestion_control) : descriptor_(std::move(descriptor)) {
-  const int on = 1;
-  ::setsockopt(descriptor_.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+std::optional<TcpInfo> SocketHandle::tcp_info() const {
+  // The C library's structure ends before these fields, which Linux has had since 4.6.
+  struct : ::tcp_info {
+    uint64_t pacing_rate, max_pacing_rate, bytes_acked, bytes_received;
+    uint32_t segs_out, segs_in, notsent_bytes;
+  } info{};
+  socklen_t size = sizeof info;
+  if (::getsockopt(descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0 || info.tcpi_rtt == 0) return std::nullopt;
+  const Duration round_trip = from_us(info.tcpi_rtt);
+  const bool slow_start = info.tcpi_snd_ssthresh >= kNoThreshold;
+  const Rate by_window = Rate::of(Bytes{info.tcpi_snd_mss} * info.tcpi_snd_cwnd * (slow_start ? 2 : 1), round_trip);
+  return TcpInfo{.round_trip = round_trip,
+                 .rate = std::min(by_window, Rate{static_cast<double>(info.pacing_rate)}),
+                 .slow_start = slow_start,
+                 .unsent = Bytes{info.notsent_bytes}};
+}
+
+// Whichever option does not suit the socket's address family is refused, or has no effect.
+void SocketHandle::set_dscp(int mark) const {
+  constexpr int kEcnBits = 2;
+  set_option(descriptor(), IPPROTO_IP, IP_TOS, mark << kEcnBits);
+  set_option(descriptor(), IPPROTO_IPV6, IPV6_TCLASS, mark << kEcnBits);
+}
+
+void SocketHandle::retransmit_sooner() const {
+  set_option(descriptor(), IPPROTO_TCP, kTcpRtoMinUs, static_cast<int>(to_us(kShortestRetransmissionTimeout)));
+}
+
+Socket::Socket(Descriptor descriptor, const std::string& congestion_control) : handle_(std::move(descriptor)) {
+  const int fd = handle_.descriptor();
+  set_option(fd, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(fd, IPPROTO_TCP, kTcpDelackMaxUs, static_cast<int>(to_us(kLongestDelayedAck)));
+  // Any limit makes the kernel spread a window over its round trip, so that a burst does not overflow a short queue.
+  set_option(fd, SOL_SOCKET, SO_MAX_PACING_RATE, UINT64_MAX / 2);
   if (congestion_control.empty()) return;
-  ::setsockopt(descriptor_.get(), IPPROTO_TCP, TCP_CONGESTION, congestion_control.data(),
+  ::setsockopt(fd, IPPROTO_TCP, TCP_CONGESTION, congestion_control.data(),
                static_cast<socklen_t>(congestion_control.size()));
 }
 
@@ -79,15 +122,6 @@ Socket Socket::connect(const Endpoint& endpoint, const std::string& congestion_c
   const int result = ::connect(socket.descriptor(), endpoint.data(), static_cast<socklen_t>(endpoint.size()));
   if (result != 0 && errno != EINPROGRESS) throw_errno();
   return socket;
-}
-
-std::optional<Wire> Socket::wire() const {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  int unsent = 0;
-  if (::getsockopt(descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return std::nullopt;
-  if (::ioctl(descriptor(), SIOCOUTQNSD, &unsent) != 0) return std::nullopt;
-  return Wire{from_us(info.tcpi_rtt), Bytes{static_cast<uint64_t>(unsent) + out_.data().size()}};
 }
 
 size_t Socket::read(std::span<std::byte> into) {

@@ -39,6 +39,21 @@ class BorrowedBuffer {
   size_t end_ = 0;
 };
 
+// A socket's options and statistics. Any thread may use it, and it keeps the socket open.
+class SocketHandle {
+ public:
+  explicit SocketHandle(Descriptor descriptor) : descriptor_(std::make_shared<Descriptor>(std::move(descriptor))) {}
+
+  int descriptor() const { return descriptor_->get(); }
+  std::optional<TcpInfo> tcp_info() const;
+  void set_dscp(int mark) const;
+  // For small messages. A connection that carries state would also lose its congestion window sooner when it is idle.
+  void retransmit_sooner() const;
+
+ private:
+  std::shared_ptr<const Descriptor> descriptor_;
+};
+
 // Methods that reach the kernel throw ConnectionError.
 class Socket {
  public:
@@ -48,9 +63,8 @@ class Socket {
   // Returns at once. Until the connection is made, flush sends nothing; if it fails, flush and receive say so.
   static Socket connect(const Endpoint& endpoint, const std::string& congestion_control);
 
-  int descriptor() const { return descriptor_.get(); }
-
-  std::optional<Wire> wire() const;
+  int descriptor() const { return handle_.descriptor(); }
+  const SocketHandle& handle() const { return handle_; }
 
   // These two touch only the buffers, and return how many bytes they copied.
   size_t read(std::span<std::byte> into);
@@ -65,7 +79,7 @@ class Socket {
   bool flush();
 
  private:
-  Descriptor descriptor_;
+  SocketHandle handle_;
   BorrowedBuffer in_;
   BorrowedBuffer out_;
   bool drained_ = false;

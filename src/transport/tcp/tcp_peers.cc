@@ -43,6 +43,8 @@ struct TcpPeers::Link {
   bool dialled = false;
   Endpoint endpoint;
   std::bitset<kMaxChannels + 1> welcomed;
+  std::map<Channel, SocketHandle> channel_sockets;
+  int channel_dscp = 0;
   // For each connection that has yet to be welcomed.
   std::map<Channel, boost::asio::steady_timer> welcome_timers;
   // What the agent sent before the link was up.
@@ -94,10 +96,17 @@ void TcpPeers::send_chunk(LinkId id, Channel channel, peer::Frame frame) {
   send_on(*link, channel, std::move(outgoing));
 }
 
-std::optional<Wire> TcpPeers::wire(LinkId id, Channel channel) {
+void TcpPeers::mark_paused(LinkId id, bool paused) {
+  Link* link = find(id);
+  const int mark = paused ? options_.dscp.pause : options_.dscp.bulk;
+  if (!link || std::exchange(link->channel_dscp, mark) == mark) return;
+  for (const auto& [channel, socket] : link->channel_sockets) socket.set_dscp(mark);
+}
+
+std::optional<TcpInfo> TcpPeers::tcp_info(LinkId id, Channel channel) {
   const Link* link = find(id);
-  if (!link || channel > kMaxChannels || !link->connections[channel]) return std::nullopt;
-  return link->connections[channel]->wire();
+  if (!link || !link->channel_sockets.contains(channel)) return std::nullopt;
+  return link->channel_sockets.at(channel).tcp_info();
 }
 
 void TcpPeers::admit(LinkId link, const VmName& vm, AttemptNumber attempt) {
@@ -173,6 +182,7 @@ LinkId TcpPeers::dial(const HostName& peer, const std::string& address) {
   Link& link = add_link(peer, tokens_());
   const LinkId id = link.id;
   link.dialled = true;
+  link.channel_dscp = options_.dscp.bulk;
   await_welcome(link, kControl, options_.dial_timeout, "no answer from " + address);
 
   const HostAndPort parts = split_address(address);
@@ -200,8 +210,11 @@ void TcpPeers::on_resolved(LinkId id, const Endpoint& endpoint) {
 void TcpPeers::connect(Link& link, Channel channel) {
   Connection& connection = add_connection(link, channel);
   try {
-    connection.start(std::make_unique<Stream>(Socket::connect(link.endpoint, options_.congestion_control),
-                                              tls_.session(TlsContext::Side::kClient)));
+    Socket socket = Socket::connect(link.endpoint, options_.congestion_control_of(channel));
+    socket.handle().set_dscp(channel == kControl ? options_.dscp.control : link.channel_dscp);
+    if (channel == kControl) socket.handle().retransmit_sooner();
+    if (channel != kControl) link.channel_sockets.emplace(channel, socket.handle());
+    connection.start(std::make_unique<Stream>(std::move(socket), tls_.session(TlsContext::Side::kClient)));
   } catch (const ConnectionError& error) {
     fail_soon(link.id, error.what());
   }

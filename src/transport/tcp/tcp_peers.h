@@ -40,7 +40,8 @@ class TcpPeers final : public Peers {
   void send(LinkId link, const peer::Frame& frame) override;
   void send_twice(LinkId link, const peer::Frame& frame) override;
   void send_chunk(LinkId link, Channel channel, peer::Frame frame) override;
-  std::optional<Wire> wire(LinkId link, Channel channel) override;
+  void mark_paused(LinkId link, bool paused) override;
+  std::optional<TcpInfo> tcp_info(LinkId link, Channel channel) override;
   void admit(LinkId link, const VmName& vm, AttemptNumber attempt) override;
   void revoke(const VmName& vm) override;
 

@@ -38,9 +38,10 @@ TEST(HostFlags, DescribeTheHost) {
 
 TEST(HostFlags, TakeUnitsAndAConfigurationFile) {
   const testing::Scratch scratch;
-  std::ofstream{scratch.path() / "host.toml"} << "insecure = true\nqueued = \"64KiB\"\nmodels = [\"a1\", \"b2\"]\n";
+  std::ofstream{scratch.path() / "host.toml"}
+      << "insecure = true\nlargest-chunk = \"64KiB\"\nqueued = \"48KiB\"\nmodels = [\"a1\", \"b2\"]\n";
   const Settings settings = parse("--silence 1500ms --config " + (scratch.path() / "host.toml").string());
-  EXPECT_EQ(settings.agent.tuning.queued, 64_KiB);
+  EXPECT_EQ(settings.agent.tuning.largest_chunk, 64_KiB);
   EXPECT_EQ(settings.agent.tuning.silence, 1500ms);
   EXPECT_THAT(settings.agent.spec.device_models(), ElementsAre("a1", "b2"));
 }

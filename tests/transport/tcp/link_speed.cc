@@ -24,7 +24,7 @@ struct Plan {
   // Pages lie together in runs of this many.
   uint64_t run_pages = 256;
   uint64_t gib = 8;
-  std::string congestion_control = TcpOptions{}.congestion_control;
+  std::vector<std::string> congestion_control = TcpOptions{}.congestion_control;
 };
 
 class Memory final : public hypervisor::SharedState {

@@ -1,0 +1,79 @@
+// Divides each rack's bandwidth among the hosts that send from it: shares, operators' caps and reservations.
+//
+// This decides only who should get how much. Hosts find out for themselves how much there is (transport/window.h), so
+// a wrong or missing allowance costs time and nothing else.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <span>
+
+#include "control/context.h"
+
+namespace baton::control {
+
+// One party to the division of a rate.
+struct RateClaim {
+  double weight = 1;
+  // More than this would go unused.
+  Rate demand;
+};
+
+// Weighted max-min fairness. What is left once every demand is met is divided by weight too.
+std::vector<Rate> divide(Rate total, std::span<const RateClaim> claims);
+// What a host could use, going by what it last sent. It leaves room for that to grow.
+Rate demand_of(const cluster::Traffic& traffic);
+// The state that fits a capacity or a cap, which count packets' headers too.
+Rate payload_of(Rate on_the_wire);
+
+class BandwidthAllocator {
+ public:
+  // `tell` is called when a host should hear of its allowance.
+  BandwidthAllocator(Context& context, std::function<void(const std::string& host)> tell);
+
+  // These two are for the hosts that are attached to this controller.
+  void on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbeat);
+  void on_detached(const Host& host);
+  // From the planner. It lapses unless it is set again.
+  void on_weight(const cluster::Gossip::Weight& weight);
+
+  cluster::Allowance allowance(const Host& host) const;
+
+ private:
+  struct Sender {
+    const Host* host = nullptr;
+    cluster::Traffic traffic;
+    Time heard_at;
+    // When it asked for the reservation in `traffic`.
+    Time asked_at;
+    // As it was last told.
+    cluster::Allowance allowance;
+  };
+  struct Rack {
+    std::map<std::string, Sender> senders;
+    // The most that its hosts have lately sent together, and what the last of them measured with a reservation.
+    Rate peak;
+    Rate reserved;
+  };
+  struct DrainPart {
+    float weight = 1;
+    Rate cap;
+    Time lapses_at;
+  };
+
+  void tick();
+  void allocate(const std::string& name, Rack& rack);
+  std::vector<Rate> grant_reservations(const std::vector<Sender*>& senders, const Rack& rack, Rate capacity) const;
+  DrainPart drain_part(const Host& host) const;
+  Rate own_cap(const Host& host) const;
+  void update(Sender& sender, const cluster::Allowance& allowance);
+
+  Context& context_;
+  std::function<void(const std::string& host)> tell_;
+  // Those that have a sender.
+  std::map<std::string, Rack> racks_;
+  std::map<std::string, DrainPart> drain_parts_;
+  Alarm tick_;
+};
+
+}  // namespace baton::control

@@ -1,0 +1,80 @@
+// The model from which a source's sending follows: how much may be in flight to one destination.
+//
+// The kernel's congestion control reacts to loss. Left to itself it would fill every queue on the way, and a pause has
+// to cross those queues twice. So a window above it limits the queue that migrations add:
+//
+//   1. Once a second every host stops sending at the same moment, and pings. That measures the *idle round trip*:
+//      distance, jitter and other traffic's queues, with nothing of any migration's in it.
+//   2. Migrations may add a few milliseconds to it. That keeps the bottleneck busy, whatever its rate.
+//   3. If other traffic keeps a queue there, migrations may add as much as the idle round trip again. A FIFO queue
+//      serves each sender in proportion to what it has in flight, so they then get half of the bottleneck.
+//   4. A host that gets less than its share may add more, and one that gets more than its share, less.
+//
+// Each acknowledged chunk moves the window toward the size at which the path's queue would be what it is allowed.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "transport/tuning.h"
+
+namespace baton::transport {
+
+class IdleRoundTrip {
+ public:
+  // Of any ping; and of one that was sent while no host was sending state.
+  void on_round_trip(Duration trip) { shortest_ = std::min(shortest_, trip); }
+  void on_probe(Duration trip);
+
+  bool known() const { return shortest_ != Duration::max(); }
+  Duration shortest() const { return known() ? shortest_ : Duration{}; }
+  Duration value() const { return std::max(shortest(), values_.front()); }
+  // The part of it that is known to be a queue or jitter, since it comes and goes.
+  Duration variation() const { return std::max(std::ranges::max(values_) - shortest(), Duration::zero()); }
+  // What rule 2 allows, and what rule 3 allows beyond that.
+  Duration short_queue(Duration slack) const;
+  Duration competing_queue(Duration slack) const;
+
+ private:
+  Duration shortest_ = Duration::max();
+  // The last few probes, and what was made of each. The newest is first.
+  std::array<Duration, 3> probes_{};
+  std::array<Duration, 4> values_{};
+};
+
+class Window {
+ public:
+  // A chunk's round trip, and what it was made of.
+  struct Sample {
+    Bytes bytes;
+    Duration trip{};
+    // In queues that migrations made on its way out, and in the two hosts.
+    Duration queued{};
+    Duration in_hosts{};
+    // The window was well filled when it was sent. Otherwise it says nothing of whether more would fit.
+    bool saturated = false;
+    // The kernel is not sending what it has been given as fast as it comes.
+    bool held_back = false;
+  };
+
+  explicit Window(const Tuning& tuning);
+
+  Bytes size() const { return Bytes{static_cast<uint64_t>(size_)}; }
+  void resize(Bytes size);
+  void on_sample(const Sample& sample, Duration allowed_queue);
+
+ private:
+  const Tuning& tuning_;
+  double size_;
+  // For how many round trips the path's queue has been next to empty.
+  double empty_for_;
+};
+
+// Rule 4: the factor on the allowed queue for a host that gets `rate`, and should get `share`.
+double priority_of(Rate rate, Rate share);
+// And for a paused VM, or one with a bandwidth reservation. It is above any other.
+inline constexpr double kUrgentPriority = 2;
+// And for a path that carries `rate`, so that paths which meet with equal priorities end up with equal rates.
+double fairness_factor(Rate rate);
+
+}  // namespace baton::transport

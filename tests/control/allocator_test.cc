@@ -1,0 +1,120 @@
+// How a rack's controller divides its bandwidth: shares, caps and reservations.
+#include "control/allocator.h"
+
+#include <gmock/gmock.h>
+
+#include "tests/control/drain_rig.h"
+
+namespace baton::control {
+namespace {
+
+using cluster::Traffic;
+
+TEST(Divide, MeetsSmallDemandsAndSplitsTheRestByWeight) {
+  const std::vector<RateClaim> claims{{1, Rate{10}}, {1, Rate{1000}}, {2, Rate{1000}}};
+  EXPECT_THAT(divide(Rate{100}, claims), testing::ElementsAre(Rate{10}, Rate{30}, Rate{60}));
+}
+
+TEST(Divide, HandsOutWhatNobodyAsksFor) {
+  const std::vector<RateClaim> claims{{1, Rate{10}}, {1, Rate{20}}};
+  EXPECT_THAT(divide(Rate{100}, claims), testing::ElementsAre(Rate{45}, Rate{55}));
+}
+
+class AllocatorTest : public DrainTest {
+ protected:
+  Traffic& sending(const std::string& name, uint64_t bytes_per_s, Traffic::Limit limit = Traffic::NETWORK) {
+    Traffic& traffic = host(name).traffic.emplace();
+    traffic.set_bytes_per_s(bytes_per_s);
+    traffic.set_limit(limit);
+    return traffic;
+  }
+  double share(const std::string& name) { return static_cast<double>(host(name).allowance.share_bytes_per_s()); }
+  double cap(const std::string& name) { return static_cast<double>(host(name).allowance.cap_bytes_per_s()); }
+  bool holds(const std::string& name) {
+    return host(name).allowance.reservation() != 0 &&
+           host(name).allowance.reservation() == host(name).traffic->reservation();
+  }
+  void drain_eight_and_two(const std::string& more = "") {
+    add_destinations(1, 1);
+    add_vms(8, "a");
+    add_vms(2, "b");
+    start_drain(kOld + more);
+  }
+};
+
+TEST_F(AllocatorTest, SharesWhatARackSendsInProportionToEachHostsBytesLeft) {
+  drain_eight_and_two();
+  sending("a", 50'000'000);
+  sending("b", 50'000'000);
+  wait(2s);
+  EXPECT_NEAR(share("a"), 80e6, 2e6);
+  EXPECT_NEAR(share("b"), 20e6, 1e6);
+  EXPECT_EQ(cap("a"), 0);
+}
+
+TEST_F(AllocatorTest, ADrainsCapGoesToTheHostsThatCanUseIt) {
+  drain_eight_and_two("limits { cap_bytes_per_s: 100000000 }");
+  const double all = payload_of(Rate{100e6}).bytes_per_s;
+  sending("a", 10'000'000);
+  sending("b", 20'000'000, Traffic::CAP);
+  host("a").backlog.set_attempts(1);
+  host("b").backlog.set_attempts(1);
+  wait(2s);
+  EXPECT_NEAR(cap("a") + cap("b"), all, 0.02 * all);
+  EXPECT_GT(cap("a"), 10e6);
+  EXPECT_GT(cap("b"), 80e6);
+}
+
+TEST_F(AllocatorTest, ARacksCapHoldsEvenBeforeItsHostsHaveReported) {
+  ASSERT_TRUE(call(&Api::set_rack_bandwidth, "racks: 'old' bandwidth { cap_bytes_per_s: 100000000 }").ok());
+  wait(2s);
+  EXPECT_NEAR(cap("a") + cap("b"), payload_of(Rate{100e6}).bytes_per_s, 10);
+  sending("a", 40'000'000, Traffic::CAP);
+  wait(2s);
+  EXPECT_NEAR(cap("a"), payload_of(Rate{100e6}).bytes_per_s, 10);
+}
+
+TEST_F(AllocatorTest, ReservationsTakeTurnsAndTheOtherHostGivesWay) {
+  sending("b", 50'000'000);
+  sending("a", 50'000'000).set_reservation(1);
+  wait(1s);
+  host("b").traffic->set_reservation(7);
+  wait(1s);
+  EXPECT_TRUE(holds("a"));
+  EXPECT_FALSE(holds("b"));
+  EXPECT_LT(share("b"), 5e6);
+  host("a").traffic->set_reservation(2);
+  wait(1s);
+  EXPECT_FALSE(holds("a"));
+  EXPECT_TRUE(holds("b"));
+}
+
+TEST_F(AllocatorTest, HostsWhoseOwnLinksAreTheLimitHoldReservationsTogether) {
+  for (const char* name : {"a", "b"}) sending(name, 50'000'000).set_reserved_bytes_per_s(50'000'000);
+  wait(1s);
+  for (const char* name : {"a", "b"}) host(name).traffic->set_reservation(1);
+  wait(1s);
+  EXPECT_TRUE(holds("a") && holds("b"));
+}
+
+TEST_F(AllocatorTest, AHostThatFallsSilentLosesItsReservation) {
+  sending("a", 50'000'000).set_reservation(1);
+  wait(1s);
+  sending("b", 50'000'000).set_reservation(1);
+  host("a").go_silent();
+  wait(3s);
+  EXPECT_TRUE(holds("b"));
+}
+
+TEST_F(AllocatorTest, EveryControllerTellsItsHostsOfTheSameMomentToProbe) {
+  add_destinations(8, 1);
+  wait(5s);
+  for (const auto& [name, each] : hosts) {
+    const Duration apart =
+        (each.next_probe - host("a").next_probe + 100 * kProbePeriod + kProbePeriod / 2) % kProbePeriod;
+    EXPECT_LT(std::chrono::abs(apart - kProbePeriod / 2), 2ms) << name;
+  }
+}
+
+}  // namespace
+}  // namespace baton::control
