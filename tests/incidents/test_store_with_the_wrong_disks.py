@@ -119,3 +119,45 @@ def test_creating_the_store_creates_its_cluster_and_a_member_of_another_stays_ou
         shown = eventually(lambda: cluster.run("--json", "cluster", "show", status=None).stdout, "the controller")
     assert "production" in shown and "NOT_CREATED" not in shown
     assert not (disk(cluster, "store-0") / "cluster-id").exists()
+
+
+def test_a_member_that_lists_only_itself_does_not_found_a_second_store(cluster):
+    stop(cluster, "store-0")
+    everyone = cluster.flag("store-0", "--members")
+    cluster.set_flag("store-0", "--members", everyone.split(",")[0])
+    with cluster.background("up"):
+        eventually(lambda: any(logged(cluster, "store-0", word) for word in ("founding", "--members")), "its decision")
+    assert not logged(cluster, "store-0", "founding")
+    assert_store_works_and_remembers(cluster)
+
+    stop(cluster, "store-0")
+    cluster.set_flag("store-0", "--members", everyone)
+    cluster.run("up")
+    await_serving(cluster, "store-0")
+
+
+def test_a_member_keeps_its_longer_log_when_a_store_of_old_disks_has_the_later_term(cluster):
+    stop(cluster, "controller-0", *MEMBERS)
+    for member in MEMBERS[:2]:
+        shutil.copytree(disk(cluster, member), cluster.dir / member / "backup")
+    cluster.run("up")
+    await_serving(cluster, *MEMBERS)
+    for value in range(500):
+        assert cluster.ask_guest("host-0", "db", f"write 2 {value}")
+    stop(cluster, "controller-0", *MEMBERS)
+
+    for member in MEMBERS[:2]:
+        shutil.rmtree(disk(cluster, member))
+        (cluster.dir / member / "backup").rename(disk(cluster, member))
+    own = cluster.flag("store-2", "--data-dir")
+    cluster.set_flag("store-2", "--data-dir", str(cluster.dir / "store-2/stand-in"))
+    # Without a controller the store takes few writes, however long this lasts.
+    edit_command(cluster, "controller-0", lambda _: ["/bin/sleep", "1h"])
+    for stopped in (MEMBERS, MEMBERS, ["store-2"]):  # Each start of them all is an election.
+        with cluster.background("up"):
+            await_serving(cluster, *MEMBERS)
+        stop(cluster, *stopped)
+    cluster.set_flag("store-2", "--data-dir", own)
+    with cluster.background("up"):
+        await_serving(cluster, "store-2")
+    assert list(disk(cluster, "store-2").glob("diverged-*/member/wal/*.wal"))

@@ -2,6 +2,7 @@
 #include "store/member/disk.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
 #include <fcntl.h>
 #include <sys/file.h>
@@ -41,12 +42,21 @@ bool Disk::is_for_new_cluster() const {
   return founding_allowed() && security::read_file(permit()) == kNewCluster;
 }
 
+uint32_t Disk::member_count() const {
+  uint32_t count = 0;
+  return fs::exists(count_file()) && absl::SimpleAtoi(security::read_file(count_file()), &count) ? count : 0;
+}
+
 LogSummary Disk::log() const {
   return std::ranges::max(summarize_log(kept()), summarize_log(live()), {}, &LogSummary::last);
 }
 
 void Disk::set_cluster_id(const std::string& id) {
   if (id != cluster_id()) write(id_file(), id + "\n");
+}
+
+void Disk::set_member_count(uint32_t count) {
+  if (count != member_count()) write(count_file(), absl::StrCat(count, "\n"));
 }
 
 void Disk::allow_founding(bool for_new_cluster) {
@@ -71,7 +81,7 @@ void Disk::check_writable(Bytes database) {
 void Disk::set_aside() {
   if (!fs::exists(live())) return;
   if (fs::exists(kept()) && summarize_log(live()).last <= summarize_log(kept()).last) return discard(live());
-  discard(kept());
+  retire_kept();
   rename(live(), kept());
 }
 
@@ -84,8 +94,10 @@ void Disk::revive(uint64_t term) {
 
 void Disk::retire_kept() {
   if (!fs::exists(kept())) return;
-  const Position of_kept = summarize_log(kept()).last;
-  if (of_kept <= summarize_log(live()).last) return discard(kept());
+  const auto [of_kept, committed] = summarize_log(kept());
+  const Position of_live = summarize_log(live()).last;
+  // A store that was founded from old disks soon has the higher term, but not the entries.
+  if (of_kept <= of_live && committed <= of_live.index) return discard(kept());
   const fs::path saved = directory_ / absl::StrCat("diverged-", of_kept.term, "-", of_kept.index);
   discard(saved);
   rename(kept(), saved);

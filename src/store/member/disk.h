@@ -28,10 +28,13 @@ class Disk {
   std::string cluster_id() const;
   bool founding_allowed() const { return std::filesystem::exists(permit()); }
   bool is_for_new_cluster() const;
+  // How many members the store had when this disk last served it. 0 if it does not say.
+  uint32_t member_count() const;
   // Of the better copy. Call it only while etcd is stopped.
   LogSummary log() const;
 
   void set_cluster_id(const std::string& id);
+  void set_member_count(uint32_t count);
   void allow_founding(bool for_new_cluster);
   void end_founding();
   // Throws unless the disk takes a write, and has room for etcd's log and a database of this size.
@@ -41,13 +44,14 @@ class Disk {
   void set_aside();
   // Before etcd founds the store: makes the better copy live and wholly committed, in a term no lower than `term`.
   void revive(uint64_t term);
-  // Once the live copy has caught up. A kept copy that is still ahead of it has entries that the store lacks, so it is
-  // renamed and left for an operator.
+  // Once the live copy has caught up. A kept copy that is still ahead of it, or has committed more entries than it
+  // has, holds some that the store lacks. It is renamed and left for an operator.
   void retire_kept();
 
  private:
   std::filesystem::path kept() const { return directory_ / "kept"; }
   std::filesystem::path id_file() const { return directory_ / "cluster-id"; }
+  std::filesystem::path count_file() const { return directory_ / "member-count"; }
   std::filesystem::path permit() const { return directory_ / "founding-allowed"; }
   void discard(const std::filesystem::path& copy);
   void write(const std::filesystem::path& file, const std::string& contents);

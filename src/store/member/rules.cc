@@ -76,7 +76,9 @@ Obstacle obstacle_to_founding(const Report& self, const Survey& others) {
   const size_t usable = count_all(self, others, [&](const Report& each) { return is_ours(each) && !each.unfit(); });
   const bool allowed = any([&](const Report& each) { return is_ours(each) && each.founding_allowed(); }) &&
                        !any([&](const Report& each) { return is_foreign(each, self.cluster_id()); });
-  if (2 * usable <= others.size() + 1 && !allowed) return Obstacle::kTooFewDisks;
+  // Members that were left out of this one's --members may still be serving, unless they are a minority.
+  const size_t members = std::max<size_t>(others.size() + 1, self.member_count());
+  if (2 * usable <= members && !allowed) return Obstacle::kTooFewDisks;
 
   const auto is_rival = [&](const Report& each) { return is_candidate(each) && !is_foreign(each, self.cluster_id()); };
   if (any([&](const Report& each) { return is_rival(each) && !each.unfit() && outranks(each, self); })) {

@@ -40,8 +40,9 @@ const char* advice_on(Obstacle obstacle) {
       return "this disk belongs to another cluster, so this member stays out and leaves it untouched. "
              "Restart it with the right disk, or with an empty one";
     case Obstacle::kTooFewDisks:
-      return "only a minority of the members have a usable disk of this cluster. Mount or repair the others. "
-             "If they are lost, stop this member and run baton-store here once with --accept-data-loss";
+      return "only a minority of the members have a usable disk of this cluster. Mount or repair the others, and "
+             "check that --members lists them. If they are lost, stop this member and run baton-store here once with "
+             "--accept-data-loss";
     case Obstacle::kBestLogUnusable:
       return "a member that cannot run etcd has committed writes that no other disk has. "
              "Repair its disk, or copy its data directory to one that works";
@@ -112,6 +113,7 @@ void Supervisor::begin_waiting() {
   report.set_last_index(summary.last.index);
   report.set_commit_index(*commit_index_);
   report.set_failures(failures_);
+  report.set_member_count(disk_.member_count());
   report_ = report;
   enter(Report::WAITING);
   check_disk_at_ = now();
@@ -246,6 +248,7 @@ void Supervisor::on_status(const etcdserverpb::StatusResponse& status) {
     certify_etcd();
   }
   if (open_to_clients_ && !was_serving) {
+    disk_.set_member_count(members_.size());
     disk_.end_founding();
     log::info("serving", {{"cluster", report_->cluster_id()}});
   }
