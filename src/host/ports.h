@@ -44,7 +44,7 @@ class Controllers {
 class Machine {
  public:
   virtual ~Machine() = default;
-  // Without a `lock_id`.
+  // Its `lock_id` is the one that the last agent left with its VMs, or 0.
   virtual cluster::Machine describe() const = 0;
   // Takes the agent's lock in place of any that it holds. VMs that are launched from now on take theirs under this id.
   virtual void lock(uint32_t lock_id) = 0;

@@ -39,8 +39,9 @@ std::string ask_for_a_fence(const cluster::Challenge& challenge, std::string_vie
 }  // namespace
 
 RestartCheck::RestartCheck(Machine& machine, uint32_t lock_id) : machine_(machine), here_(machine.describe()) {
-  here_.set_lock_id(lock_id);
-  machine_.lock(lock_id);
+  // VMs keep the locks that they started with, so the id must outlast a lost store, and a change of the host's name.
+  if (here_.lock_id() == 0) here_.set_lock_id(lock_id);
+  machine_.lock(here_.lock_id());
 }
 
 void RestartCheck::examine(const cluster::Challenge& challenge) {

@@ -34,7 +34,13 @@ ProcessHypervisor::ProcessHypervisor(boost::asio::io_context& io, ProcessOptions
       options_(std::move(options)),
       locks_(made_private(options_.run_dir)),
       workers_(std::make_shared<Workers>()) {
-  make_private_folder(options_.data_dir);
+  // It holds only checkpoints, each of which reports its own failure. A host whose disk has failed needs its agent all
+  // the more, to confirm its guests' writes and to be drained.
+  std::error_code ignored;
+  std::filesystem::create_directories(options_.data_dir, ignored);
+  if (std::filesystem::is_directory(options_.data_dir, ignored)) {
+    std::filesystem::permissions(options_.data_dir, std::filesystem::perms::owner_all, ignored);
+  }
   // The devices of a VM that was killed become this process's to reap, since a container may have no other that does.
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
 }

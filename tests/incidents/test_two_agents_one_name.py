@@ -9,37 +9,13 @@ import urllib.request
 
 import pytest
 from support.cluster import PATIENCE_S, SMALL, eventually
+from support.machines import describe_machine, move_to_machine
 from support.rogue_host import RogueHost
 
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="namespaces need root")
 # Runs a program where it shares no lock with the processes outside.
 ISOLATED = ("unshare", "--fork", "--map-root-user", "--time")
-
-
-def describe_machine(root, boot, uuid=None, mac=None):
-    """Writes what the kernel would say of a machine, for --machine-root."""
-    files = {"proc/sys/kernel/random/boot_id": boot}
-    if uuid:
-        files["sys/class/dmi/id/product_uuid"] = uuid
-    if mac:
-        files |= {f"sys/class/net/eth0/{name}": text for name, text in (("address", mac), ("addr_assign_type", "0"))}
-        files["sys/class/net/eth0/device/vendor"] = "0x8086"
-    shutil.rmtree(root, ignore_errors=True)
-    for name, text in files.items():
-        (root / name).parent.mkdir(parents=True, exist_ok=True)
-        (root / name).write_text(text + "\n")
-    return root
-
-
-def move_to_machine(cluster, **identifiers):
-    """Host-0, which must have no VM yet, is replaced by a machine with these identifiers."""
-    root = describe_machine(cluster.dir / "machine", **identifiers)
-    cluster.crash("host-0")
-    cluster.run("host", "fence", "host-0", "--powered-off")
-    cluster.start("host-0", "--machine-root", str(root))
-    eventually(lambda: host(cluster)["state"] == "UP", "host-0 to rejoin")
-    return root
 
 
 def create_db(cluster):
@@ -204,6 +180,21 @@ def test_a_vm_that_has_lost_its_run_directory_is_not_started_again_until_it_ends
 
         os.kill(process, signal.SIGKILL)
         assert db_remembers(cluster)
+
+
+def test_a_vm_that_was_adopted_into_a_new_store_is_not_started_again_without_its_run_directory(cluster):
+    create_db(cluster)
+    processes = cluster.vm_processes()
+    for name in ("store-0", "controller-0", "host-0"):
+        cluster.kill(name, signal.SIGTERM)
+    wipe(cluster.dir / "store-0/data")
+    cluster.run("up")
+    eventually(lambda: cluster.run("vm", "adopt", "db", "--on", "host-0", status=None).returncode == 0, "the adoption")
+    cluster.kill("host-0")
+    wipe(cluster.dir / "host-0/run")
+    with agent(cluster, "host-0"):
+        eventually(lambda: cluster.vm_processes() != processes or host(cluster).get("refused_agent"), "its call")
+        assert cluster.vm_processes() == processes
 
 
 def test_an_agent_that_brings_no_evidence_can_read_a_record_and_not_change_it(cluster):

@@ -1,6 +1,8 @@
 // Reads the identifiers that a copy of the machine's disk does not carry.
 #include "host/daemon/linux_machine.h"
 
+#include <absl/strings/numbers.h>
+
 #include <fstream>
 #include <set>
 
@@ -13,6 +15,8 @@ namespace fs = std::filesystem;
 
 // One match is enough, and each is kept in the host's record.
 constexpr int kMostMacAddresses = 8;
+// In the run directory. No VM's name starts with a dot.
+constexpr const char* kLockIdFile = ".lock-id";
 
 // Empty if the file cannot be read.
 std::string first_word(const fs::path& path) {
@@ -54,7 +58,9 @@ std::set<std::string> mac_addresses(const fs::path& root) {
 
 }  // namespace
 
-LinuxMachine::LinuxMachine(const fs::path& root, hypervisor::ProcessHypervisor& hypervisor) : hypervisor_(hypervisor) {
+LinuxMachine::LinuxMachine(const fs::path& root, const fs::path& run_dir, hypervisor::ProcessHypervisor& hypervisor)
+    : hypervisor_(hypervisor), lock_id_file_(run_dir / kLockIdFile) {
+  if (uint32_t id = 0; absl::SimpleAtoi(first_word(lock_id_file_), &id)) description_.set_lock_id(id);
   const fs::path boot_id = root / "proc/sys/kernel/random/boot_id";
   description_.set_boot_id(first_word(boot_id));
   if (description_.boot_id().empty()) throw std::runtime_error("cannot read " + boot_id.string() + "; mount /proc");
@@ -66,6 +72,14 @@ LinuxMachine::LinuxMachine(const fs::path& root, hypervisor::ProcessHypervisor& 
   if (description_.firmware_uuid().empty() && description_.mac_addresses().empty()) {
     log::warning("no firmware UUID or network card identifies this machine, so after a reboot it must be fenced");
   }
+}
+
+void LinuxMachine::lock(uint32_t lock_id) {
+  hypervisor_.locks().lock_as_agent(lock_id);
+  if (description_.lock_id() == lock_id) return;
+  description_.set_lock_id(lock_id);
+  // The store has it too, so a run directory that is full is no reason to stop.
+  std::ofstream(lock_id_file_) << lock_id << '\n';
 }
 
 }  // namespace baton::host

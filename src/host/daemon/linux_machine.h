@@ -9,10 +9,11 @@ namespace baton::host {
 class LinuxMachine final : public Machine {
  public:
   // Reads proc/ and sys/ under `root`. Throws std::runtime_error if there is no boot id.
-  LinuxMachine(const std::filesystem::path& root, hypervisor::ProcessHypervisor& hypervisor);
+  LinuxMachine(const std::filesystem::path& root, const std::filesystem::path& run_dir,
+               hypervisor::ProcessHypervisor& hypervisor);
 
   cluster::Machine describe() const override { return description_; }
-  void lock(uint32_t lock_id) override { hypervisor_.locks().lock_as_agent(lock_id); }
+  void lock(uint32_t lock_id) override;
   void unlock() override { hypervisor_.locks().unlock(); }
   size_t count_other_processes(uint32_t lock_id) const override {
     return hypervisor_.locks().count_others(lock_id, hypervisor_.vms());
@@ -20,6 +21,7 @@ class LinuxMachine final : public Machine {
 
  private:
   hypervisor::ProcessHypervisor& hypervisor_;
+  const std::filesystem::path lock_id_file_;
   cluster::Machine description_;
 };
 

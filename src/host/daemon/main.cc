@@ -78,7 +78,7 @@ class Daemon {
         controllers_(io_, poller_, std::bind_front(&CertificateGuard::credentials, &guard_),
                      std::bind_front(&CertificateGuard::inspect, &guard_)),
         hypervisor_(io_, settings.hypervisor),
-        machine_(settings.machine_root, hypervisor_),
+        machine_(settings.machine_root, settings.hypervisor.run_dir, hypervisor_),
         peers_(io_, settings.peers, std::bind_front(&hypervisor::ProcessHypervisor::shared_state, &hypervisor_),
                std::bind_front(&Daemon::on_peer_refused, this)),
         recorder_(settings.peers.name, History{settings.hypervisor.history},
