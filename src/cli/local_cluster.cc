@@ -146,8 +146,9 @@ LocalCluster LocalCluster::open(const fs::path& dir) {
     const auto state = nlohmann::json::parse(std::ifstream(dir / kStateFile));
     state.at("controllers").get_to(cluster.controllers_);
     state.at("runs").get_to(cluster.runs_);
-    state.at("id").get_to(cluster.id_);
-    state.at("restore").get_to(cluster.restore_);
+    // A cluster that an earlier version started has neither, and must still be reachable to be stopped.
+    cluster.id_ = state.value("id", cluster.id_);
+    cluster.restore_ = state.value("restore", cluster.restore_);
     state.at("web").get_to(cluster.web_);
     state.at("programs").get_to(cluster.programs_);
     state.at("sessions").get_to(cluster.sessions_);

@@ -46,7 +46,7 @@ absl::Status check_adoptable(const Context& context, const cluster::Copy& copy) 
     return refused("that copy belongs to cluster '{}', and cannot join this one", copy.cluster_id());
   }
   if (copy.end()) return refused("that copy is being ended");
-  if (copy.given_up() && (!context.census.complete() || context.census.unrecorded().at(copy.vm()).size() > 1)) {
+  if (copy.given_up() && (!context.census.complete() || context.census.copies().at(copy.vm()).size() > 1)) {
     return refused(
         "that copy gave the VM up to another host, which may be running it; wait until every host has "
         "reported (`baton cluster show`), and adopt the running copy if there is one");

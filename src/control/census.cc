@@ -62,7 +62,15 @@ void Census::index(const cluster::InventoryRecord& inventory, const std::string&
 
 bool Census::has_namesake(const cluster::VmRecord& record) const {
   const auto* holders = find(copies_, record.name());
-  return holders && std::ranges::any_of(*holders, [&](const auto& held) { return held.second.vm_id() != record.id(); });
+  const auto is_other = [&](const auto& held) { return !held.second.silent() && held.second.vm_id() != record.id(); };
+  return holders && std::ranges::any_of(*holders, is_other);
+}
+
+const std::string* Census::silent_holder(const cluster::VmRecord& record) const {
+  const auto* holders = find(copies_, record.name());
+  if (!holders) return nullptr;
+  const auto silent = std::ranges::find_if(*holders, [](const auto& held) { return held.second.silent(); });
+  return silent == holders->end() ? nullptr : &silent->first;
 }
 
 bool Census::has_reported(const std::string& name) const {
@@ -76,7 +84,8 @@ bool Census::complete() const {
 
 bool Census::is_unverified(const cluster::VmRecord& record) const {
   if (needs_correction(record)) return true;
-  if ((complete() && !has_namesake(record)) || record.timeline() == store_.position().timeline()) return false;
+  const bool uncontested = complete() && !has_namesake(record) && !silent_holder(record);
+  if (uncontested || record.timeline() == store_.position().timeline()) return false;
   return !has_reported(record.owner()) ||
          std::ranges::count(fleet_.host(record.owner())->inventory.missing(), record.name()) > 0;
 }

@@ -28,6 +28,8 @@ class Census : public Fleet::Listener {
   bool is_unverified(const cluster::VmRecord& record) const;
   // A host holds another VM of the same name, which probably replaced this one in writes that were lost.
   bool has_namesake(const cluster::VmRecord& record) const;
+  // A host with a process of this name that has not said which copy it is; null if there is none.
+  const std::string* silent_holder(const cluster::VmRecord& record) const;
   // Marks a record as made from what is known now.
   void stamp(cluster::VmRecord& record) const;
 

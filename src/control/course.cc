@@ -75,7 +75,7 @@ class Steering {
       return;
     }
     Placement::Wish wish{.need = Need::to_recover(*fleet_.vm(vm_.name())),
-                         .excluded = hosts_named(vm_),
+                         .excluded = hosts_that_cannot_start_it(),
                          .shunned = hosts_that_failed_to_start(vm_)};
     if (course_.migration && record().pinned()) wish.shunned.push_back(migration().destination());
     const Host* host = placement_.choose(wish).host;
@@ -87,12 +87,21 @@ class Steering {
     if (!migration::is_down_after_failed_start(vm_) || vm_.deleting() || !vm_.migration().empty()) return;
     if (vm_.start_failures_size() >= migration::kMostStartFailures) return;
     if (context_.census.is_unverified(vm_)) return revisit_in(kLookForHostsEvery);
-    Placement::Wish wish{.need = Need::to_recover(*fleet_.vm(vm_.name())), .excluded = hosts_named(vm_)};
+    Placement::Wish wish{.need = Need::to_recover(*fleet_.vm(vm_.name())), .excluded = hosts_that_cannot_start_it()};
     std::ranges::copy(hosts_that_failed_to_start(vm_), std::back_inserter(wish.excluded));
     if (const Host* host = placement_.choose(wish).host) reassign_to(*host);
   }
 
  private:
+  // A host runs one process under a name, and leaves an unrecorded one as it is.
+  std::vector<std::string> hosts_that_cannot_start_it() const {
+    std::vector<std::string> hosts = hosts_named(vm_);
+    if (const auto* holders = find(context_.census.unrecorded(), vm_.name())) {
+      for (const auto& [host, copy] : *holders) hosts.push_back(host);
+    }
+    return hosts;
+  }
+
   void reassign_to(const Host& host) {
     course_.placed = &host;
     migration::reassign(vm_, HostName{host.name});

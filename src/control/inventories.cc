@@ -36,6 +36,11 @@ const cluster::Copy& as_listed(const cluster::Copy& copy, const cluster::Invento
   return listed == stored.copies().end() ? cluster::Copy::default_instance() : *listed;
 }
 
+bool was_silent(const cluster::Copy& copy, const cluster::InventoryRecord& stored) {
+  return std::ranges::any_of(
+      stored.copies(), [&](const cluster::Copy& earlier) { return earlier.silent() && earlier.vm() == copy.vm(); });
+}
+
 }  // namespace
 
 Inventories::Inventories(Context& context, Barrier& barrier)
@@ -71,7 +76,8 @@ bool Inventories::store(const Host& host, const cluster::CopyList& inventory) {
   // A rollback always brings a new timeline, so a copy that strays from its record later is only listed.
   for (const cluster::Copy& copy : inventory.copies()) {
     const Vm* vm = context_.fleet.vm(copy.vm());
-    if (!vm || context_.census.has_reported(host.name) || context_.census.needs_correction(vm->record)) continue;
+    if (!vm || context_.census.needs_correction(vm->record)) continue;
+    if (context_.census.has_reported(host.name) && !was_silent(copy, host.inventory)) continue;
     if (as_listed(copy, host.inventory).unrecorded() || !is_ahead(copy, host.name, vm->record)) continue;
     context_.store.declare_restore(
         fmt::format("{} holds a copy of {} that is newer than its record", host.name, vm->name));
@@ -99,7 +105,7 @@ cluster::InventoryRecord Inventories::record_of(const Host& host, const cluster:
   size_t size = 0;
   for (const cluster::Copy& copy : inventory.copies()) {
     const Vm* vm = context_.fleet.vm(copy.vm());
-    const bool known = vm && vm->record.id() == copy.vm_id();
+    const bool known = vm && !copy.silent() && vm->record.id() == copy.vm_id();
     if (!seen.insert(copy.vm()).second) continue;
     if (known && !copy.given_up() && !copy.unrecorded()) running.insert(copy.vm());
     const bool needed = known && context_.census.needs_correction(vm->record);
@@ -109,7 +115,7 @@ cluster::InventoryRecord Inventories::record_of(const Host& host, const cluster:
     kept.set_end(as_listed(copy, host.inventory).end());
     if (needed) kept.clear_spec();
     size += kept.ByteSizeLong();
-    if (needed || size < kLargestRecord) *record.add_copies() = std::move(kept);
+    if (needed || (vm && copy.silent()) || size < kLargestRecord) *record.add_copies() = std::move(kept);
   }
   if (context_.census.has_reported(host.name)) {
     *record.mutable_missing() = host.inventory.missing();

@@ -13,6 +13,8 @@ constexpr Duration kBeat = 300ms;
 constexpr uint32_t kDeadAfterBeats = 8;
 // Sooner if its gossip has stopped too.
 constexpr uint32_t kDeadAndSilentAfterBeats = 4;
+// A controller that has died leaves at most a few writes on their way to the store. More show that it is alive.
+constexpr uint32_t kNameTakenAfterBeats = 8;
 constexpr uint32_t kForgottenAfterBeats = 2000;
 // Hosts are sent only to a controller that has been heard this recently.
 constexpr Duration kJustHeard = 350ms;
@@ -87,12 +89,22 @@ store::Condition Membership::term() const {
 void Membership::on_member(const Member& member) {
   if (member.name == context_.options.name) {
     for (auto& [name, colleague] : colleagues_) ++colleague.beats_missed;
+    check_name(member.record);
   } else {
     Colleague& colleague = colleagues_[member.name];
     colleague.address = member.record.address();
     colleague.beats_missed = 0;
   }
   review_.ring_soon();
+}
+
+// Two controllers of one name would take the planner's role from each other for ever, and so stop cluster time.
+void Membership::check_name(const cluster::MemberRecord& record) {
+  const bool older = std::pair{record.started(), record.instance()} <
+                     std::pair{static_cast<uint64_t>(started_), context_.options.instance};
+  if (announced_ && older && ++beats_of_namesake_ == kNameTakenAfterBeats) {
+    context_.observer.on_name_taken(record.address());
+  }
 }
 
 void Membership::on_caught_up() {
@@ -106,7 +118,10 @@ void Membership::beat() {
   if (context_.now() < beat_overdue_) return;
   beat_overdue_ = context_.now() + 3 * kBeat;
   cluster::MemberRecord record;
+  if (started_ == 0) started_ = context_.fleet.caught_up();
   record.set_address(context_.options.address);
+  record.set_started(started_);
+  record.set_instance(context_.options.instance);
   context_.commit({.puts = {{keys::kMember + context_.options.name, record.SerializeAsString()}}},
                   [this](const store::Outcome& outcome) {
                     beat_overdue_ = Time::min();

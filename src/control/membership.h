@@ -52,6 +52,7 @@ class Membership : public Fleet::Listener {
  private:
   void on_member(const Member& member) override;
   void on_caught_up() override;
+  void check_name(const cluster::MemberRecord& record);
   void beat();
   void write_clock_reading();
   void review();
@@ -69,6 +70,10 @@ class Membership : public Fleet::Listener {
   // The next beat waits for the last one's answer until then.
   Time beat_overdue_ = Time::min();
   bool announced_ = false;
+  // See MemberRecord.started.
+  Revision started_ = 0;
+  // How often an older controller has written our member record since we started.
+  uint32_t beats_of_namesake_ = 0;
 
   Revision term_ = 0;
   bool claiming_ = false;

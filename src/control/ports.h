@@ -51,6 +51,8 @@ class Observer {
   // The store no longer holds what this controller has read from it. The controller has stopped using the store, and
   // must be replaced by a new one.
   virtual void on_store_replaced() {}
+  // A controller that started earlier is running under this one's name, at that address. This one must stop.
+  virtual void on_name_taken(std::string_view /*address*/) {}
 };
 
 struct Ports {

@@ -73,7 +73,8 @@ void Restorer::work() {
     const Vm& vm = *context_.fleet.vm(name);
     const Holder holder = best_copy(vm);
     const bool certain = holder.copy && !holder.copy->given_up() && holder.copy->epoch() >= vm.record.epoch();
-    const bool contested = !holder.copy && !vm.record.deleting() && context_.census.has_namesake(vm.record);
+    const bool contested = context_.census.silent_holder(vm.record) ||
+                           (!holder.copy && !vm.record.deleting() && context_.census.has_namesake(vm.record));
     if (certain || (all_heard && !contested)) correct(vm, holder);
   }
 }
@@ -86,7 +87,7 @@ Restorer::Holder Restorer::best_copy(const Vm& vm) const {
   const auto* holders = find(context_.census.copies(), vm.name);
   if (!holders) return best;
   for (const auto& [name, copy] : *holders) {
-    if (copy.vm_id() != vm.record.id() || !context_.census.has_reported(name)) continue;
+    if (copy.silent() || copy.vm_id() != vm.record.id() || !context_.census.has_reported(name)) continue;
     // The VM ran on after that copy gave it up, so the journal is the newer of the two.
     if (copy.given_up() && copy.epoch() < vm.record.epoch()) continue;
     if (!best.copy || rank(copy) > rank(*best.copy)) best = {context_.fleet.host(name), &copy};

@@ -16,6 +16,17 @@ std::string waiting_for_host(const std::string& host, std::string_view action) {
                      action);
 }
 
+std::string why_unverified(const cluster::VmRecord& record, const Census& census) {
+  if (census.has_namesake(record)) {
+    return "a host holds an unrecorded VM of this name; end that one, or delete this one";
+  }
+  if (const std::string* host = census.silent_holder(record)) {
+    return fmt::format("waiting for its process on host {} to answer; if that is stopped, continue or kill it", *host);
+  }
+  if (census.awaited().empty()) return "waiting for its record to be corrected, since the store was restored";
+  return waiting_for_host(*census.awaited().begin(), "say whether it holds the VM");
+}
+
 }  // namespace
 
 v1::Host Views::of(const Host& host) const {
@@ -77,11 +88,7 @@ v1::Vm Views::of(const Vm& vm) const {
   view.set_epoch(vm.record.epoch());
   view.set_migration(vm.record.migration());
   if (context_.census.needs_correction(vm.record) || (awaits_census(vm) && !in_doubt(vm))) {
-    const Names& awaited = context_.census.awaited();
-    view.set_waiting_for(context_.census.has_namesake(vm.record)
-                             ? "a host holds an unrecorded VM of this name; end that one, or delete this one"
-                         : awaited.empty() ? "waiting for its record to be corrected, since the store was restored"
-                                           : waiting_for_host(*awaited.begin(), "say whether it holds the VM"));
+    view.set_waiting_for(why_unverified(vm.record, context_.census));
   } else if (in_doubt(vm)) {
     view.set_waiting_for(doubt_of(vm));
   } else if (vm.record.deleting() && !vm.record.leftovers().empty()) {

@@ -108,6 +108,9 @@ void Agent::on_controller_message(const cluster::ControllerMessage& message) {
       break;
     }
     case cluster::ControllerMessage::kAppend: {
+      if (const auto vm = vms_.find(VmName{message.append().vm()}); vm != vms_.end()) {
+        vm->second.custody.on_journal_length();
+      }
       vm::Command command;
       *command.mutable_appended() = message.append().appended();
       ports_.hypervisor.send(VmName{message.append().vm()}, std::move(command));

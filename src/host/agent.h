@@ -52,7 +52,12 @@ class Agent : private Controllers::Listener,
     bool touched = false;
     bool counted_as_unsent = false;
     bool in_pause = false;
+    // What the last inventory said of its process. Another is due when that is no longer so.
     bool reported_as_unrecorded = false;
+    bool reported_as_silent = false;
+    bool reported_without_id = false;
+    // Since when its process has not described itself.
+    std::optional<Time> silent_since;
     // The next heartbeat should say how its process began.
     bool news = false;
   };
@@ -90,6 +95,8 @@ class Agent : private Controllers::Listener,
   void note_revision(uint64_t revision) { seen_.set_revision(std::max(seen_.revision(), revision)); }
   bool join(const ClusterId& cluster);
   void start_again();
+  void check_inventory(Vm& vm);
+  bool holds_up_inventory(const Vm& vm) const;
   cluster::CopyList take_inventory();
   void send_inventory();
   bool may_call() const;

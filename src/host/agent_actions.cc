@@ -117,7 +117,7 @@ void Agent::advance(Vm& vm, Time now) {
   const Time due = vm.custody.advance(now, flow, actions_);
   carry_out(vm);
   follow_attempt(vm);
-  inventory_due_ |= vm.reported_as_unrecorded != vm.custody.unrecorded();
+  check_inventory(vm);
 
   const bool finished = vm.custody.finished() && !vm.touched;
   if (due != vm.due || finished) timers_.erase({vm.due, name});

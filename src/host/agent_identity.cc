@@ -5,6 +5,13 @@
 #include "host/agent.h"
 
 namespace baton::host {
+namespace {
+
+// An adopted process describes itself within milliseconds. One that takes longer than this is stopped or is still
+// booting, and the recovery of VMs throughout the cluster must not wait for it.
+constexpr Duration kWaitForDescription = 2s;
+
+}  // namespace
 
 bool Agent::may_call() const {
   return !facts_.cluster.value.empty() || now() >= call_regardless_at_;
@@ -48,12 +55,27 @@ void Agent::start_again() {
   ports_.observer.on_outdated();
 }
 
+void Agent::check_inventory(Vm& vm) {
+  const migration::Custody& custody = vm.custody;
+  vm.silent_since = custody.silent() ? std::optional{vm.silent_since.value_or(now())} : std::nullopt;
+  inventory_due_ |= vm.reported_as_unrecorded != custody.unrecorded() || (vm.reported_as_silent && !custody.silent()) ||
+                    (vm.reported_without_id && custody.vm_id() != 0);
+}
+
+bool Agent::holds_up_inventory(const Vm& vm) const {
+  const bool overdue = vm.custody.silent() && vm.silent_since && now() >= *vm.silent_since + kWaitForDescription;
+  return vm.custody.is_unsettled() && !overdue;
+}
+
 cluster::CopyList Agent::take_inventory() {
   cluster::CopyList inventory;
   for (auto& [name, vm] : vms_) {
-    if (vm.custody.is_unsettled()) inventory.set_partial(true);
+    if (holds_up_inventory(vm)) inventory.set_partial(true);
     vm.reported_as_unrecorded = vm.custody.unrecorded();
+    vm.reported_as_silent = vm.custody.silent();
     std::optional<cluster::Copy> copy = vm.custody.copy();
+    vm.reported_without_id = copy && copy->vm_id() == 0;
+    if (vm.reported_as_silent) copy.emplace().set_silent(true);
     if (!copy) continue;
     copy->set_vm(name.value);
     *inventory.add_copies() = std::move(*copy);
@@ -63,7 +85,7 @@ cluster::CopyList Agent::take_inventory() {
 }
 
 void Agent::send_inventory() {
-  const auto unsettled = [](const auto& entry) { return entry.second.custody.is_unsettled(); };
+  const auto unsettled = [this](const auto& entry) { return holds_up_inventory(entry.second); };
   if (!session_.attached() || std::ranges::any_of(vms_, unsettled)) return;
   cluster::HostMessage message;
   *message.mutable_inventory() = take_inventory();

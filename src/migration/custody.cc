@@ -20,7 +20,7 @@ bool same_request(const cluster::Change& one, const cluster::Change& other) {
 }  // namespace
 
 Custody::Custody(const HostFacts& host, bool adopted)
-    : host_(host), process_(adopted ? Process::kSilent : Process::kNone) {}
+    : host_(host), process_(adopted ? Process::kSilent : Process::kNone), journal_unchecked_(adopted) {}
 
 void Custody::on_view(Time now, const cluster::RecordView& view) {
   if (view.revision() == view_.revision()) view_.set_unverified(view.unverified());
@@ -122,7 +122,7 @@ void Custody::on_vm_exit(Time now, Actions& actions) {
   }
   process_ = Process::kNone;
   standing_.Clear();
-  unrecorded_ = arrival_judged_ = asked_journal_length_ = false;
+  unrecorded_ = arrival_judged_ = asked_journal_length_ = journal_unchecked_ = false;
   renouncing_ = renounced_ = 0;
   held_append_.reset();
 }
@@ -164,8 +164,10 @@ void Custody::keep_journal(Actions& actions) {
     appended.set_length(length);
   }
   // The store may have lost the journal's end, and an idle VM would not find out. An empty append asks its length.
+  // Nothing else shows a rollback that happened while no agent was there to remember the store.
   const bool found_by_restore = standing_.epoch() == record().epoch_after_restore() && !view_.unverified();
-  if (found_by_restore && host_.attached && !std::exchange(asked_journal_length_, true)) {
+  const bool may_be_short = found_by_restore || (journal_unchecked_ && at_rest());
+  if (may_be_short && host_.attached && !std::exchange(asked_journal_length_, true)) {
     journal::Append question;
     question.set_epoch(standing_.epoch());
     actions.add(action::ToJournal{question});
@@ -237,9 +239,12 @@ bool Custody::owns() const {
 
 bool Custody::is_same_vm() const {
   const vm::Identity& identity = standing_.identity();
-  // A process that an earlier version started names no cluster.
+  if (!view_.has_record()) return false;
+  // A process that an agent of an earlier version started knows neither id, even if its record has one. Its epoch
+  // stands in: VMs of one name count theirs from the different revisions at which they were created.
   const bool our_cluster = identity.cluster_id().empty() || host_.cluster.is(identity.cluster_id());
-  return view_.has_record() && our_cluster && identity.vm_id() == record().id();
+  const bool epoch_fits = standing_.epoch() > record().first_epoch() && standing_.epoch() <= record().epoch() + 1;
+  return our_cluster && (identity.vm_id() == record().id() || (!standing_.has_identity() && epoch_fits));
 }
 
 vm::Identity Custody::identity() const {
@@ -252,14 +257,14 @@ vm::Identity Custody::identity() const {
 std::optional<cluster::Copy> Custody::copy() const {
   if (process_ != Process::kHeld) return std::nullopt;
   cluster::Copy copy;
-  copy.set_vm_id(standing_.identity().vm_id());
+  copy.set_vm_id(vm_id());
   copy.set_epoch(standing_.epoch());
   copy.set_arrived_by(standing_.arrived_by());
   copy.set_given_up(given_up());
   copy.set_newest_attempt(std::max({standing_.newest_attempt(), standing_.gave_up_to(), renounced_}));
   copy.set_unrecorded(unrecorded_);
   if (!unrecorded_) return copy;
-  *copy.mutable_spec() = standing_.spec();
+  if (standing_.has_spec()) *copy.mutable_spec() = standing_.spec();
   copy.set_cluster_id(standing_.identity().cluster_id());
   return copy;
 }

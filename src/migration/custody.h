@@ -24,6 +24,7 @@ class Custody {
   void on_reply(Time now, const cluster::ChangeReply& reply, Actions& actions);
   // A new stream to a controller has begun. `listed`: its list of this host's records had this one.
   void on_attached(bool listed);
+  void on_journal_length() { journal_unchecked_ = false; }
   void on_vm_event(Time now, const vm::Event& event, Actions& actions);
   void on_vm_exit(Time now, Actions& actions);
   // An operator's order. It does nothing unless that is this copy, and the records still do not account for it.
@@ -46,6 +47,8 @@ class Custody {
   bool finished() const;
   // The VM has a record, and it can be acted on.
   bool has_verified_record() const { return view_.has_record() && !view_.unverified(); }
+  // There is a process, which has yet to describe itself.
+  bool silent() const { return process_ == Process::kSilent; }
   // There is a process that cannot be reported yet. It has not described itself; or it has arrived and the store has
   // not answered since, so that its death and refusal could still make the report look like proof of a rollback.
   bool is_unsettled() const {
@@ -56,6 +59,8 @@ class Custody {
   bool unrecorded() const { return unrecorded_; }
   // Absent unless there is a process that has run the VM. The caller adds the VM's name.
   std::optional<cluster::Copy> copy() const;
+  // Of the VM that the process runs; 0 if that is not known.
+  uint64_t vm_id() const { return is_same_vm() ? record().id() : standing_.identity().vm_id(); }
   // How the process began, and why the last one failed.
   const std::string& started_from() const { return standing_.from(); }
   uint64_t process_epoch() const { return standing_.epoch(); }
@@ -114,6 +119,8 @@ class Custody {
   bool unrecorded_ = false;
   bool arrival_judged_ = false;
   bool asked_journal_length_ = false;
+  // The process was adopted, and the store has not since said how long its journal is.
+  bool journal_unchecked_ = false;
   bool checkpoints_deleted_ = false;
   // The newest attempt that the process has been told to renounce; that it has; that it was reinstated after.
   uint64_t renouncing_ = 0;

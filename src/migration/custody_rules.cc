@@ -127,6 +127,8 @@ Custody::Wish Custody::leave_unrecorded(Actions& actions) {
   if (!std::exchange(unrecorded_, true)) {
     actions.note("unrecorded", "the records do not account for this VM, so it is left as it is; see `baton vm list`");
   }
+  // The process is not the one that the record describes, so the record can go, and the copy be adopted in its place.
+  if (removable(record(), host_.name)) return change(Change::REMOVE, 0);
   if (!host_.name.is(record().attempt().destination())) return std::nullopt;
   Change refusal = change(Change::REFUSE, record().attempt().number());
   *refusal.mutable_ending() = failed_ending(v1::REASON_INCOMPATIBLE, Retry::kMayHelp,
@@ -136,7 +138,7 @@ Custody::Wish Custody::leave_unrecorded(Actions& actions) {
 }
 
 void Custody::end_unrecorded(const cluster::Copy& copy, Actions& actions) {
-  const bool same = copy.vm_id() == standing_.identity().vm_id() && copy.epoch() == standing_.epoch();
+  const bool same = copy.vm_id() == vm_id() && copy.epoch() == standing_.epoch();
   if (unrecorded_ && same) kill("an operator ended this unrecorded copy", actions);
 }
 

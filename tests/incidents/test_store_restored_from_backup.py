@@ -1,11 +1,13 @@
 """A store that goes back in time, with or without Baton's knowledge, runs no VM twice and ends none."""
 
+import os
 import shutil
 import signal
 
 import pytest
 
 from support.cluster import SMALL, Cluster, eventually
+from support.machines import describe_machine, move_to_machine
 
 HOSTS = ("host-0", "host-1", "host-2")
 
@@ -21,6 +23,18 @@ def roll_store_back(cluster, *also_stopped):
         cluster.kill(name, signal.SIGTERM)
     shutil.rmtree(cluster.dir / "store-0/data")
     shutil.copytree(cluster.dir / "store-0/copy", cluster.dir / "store-0/data")
+
+
+def restore(cluster, backup):
+    cluster.crash("store-0")
+    shutil.rmtree(cluster.dir / "store-0/data")
+    # With its controller paused, `baton up` starts an empty store and cannot create a cluster in it.
+    with cluster.paused("controller-0"), cluster.background("up"):
+        cluster.run("cluster", "restore", backup, "--timeout", "2m")
+
+
+def await_unrecorded(cluster):
+    eventually(lambda: cluster.json("vm", "list", "--state", "unrecorded", "--timeout", "2m"), "an unrecorded VM")
 
 
 def listing(cluster):
@@ -54,6 +68,28 @@ def test_a_vm_that_moved_after_the_copy_was_made_runs_only_where_it_moved_to(res
         cluster.run("migrate", "db", "--to", "host-0")
 
 
+def test_an_idle_vm_rewrites_its_journal_after_a_rollback_that_nothing_else_shows(cluster):
+    cluster.run("vm", "create", "db", "--on", "host-0", *SMALL)
+    cluster.run("vm", "write", "db", 1, 111)
+    copy_store(cluster)
+    cluster.run("vm", "write", "db", 1, 222)
+    roll_store_back(cluster, "controller-0", *HOSTS)
+    with cluster.background("up"):
+        eventually(lambda: listing(cluster)["db"][0] == "RUNNING", "the VM to be adopted")
+
+    def journal():
+        backup = cluster.dir / "backup"
+        backup.unlink(missing_ok=True)
+        cluster.run("cluster", "backup", backup)
+        return backup.read_bytes()
+
+    # Each write is one input, and an entry's key ends with the number of its last.
+    eventually(lambda: f"journal/db/{2:020}".encode() in journal(), "the journal to be whole again", 60)
+    cluster.crash("host-0")
+    cluster.run("up")
+    assert cluster.run("vm", "read", "db", 1, "--timeout", "2m").stdout == "222\n"
+
+
 def test_a_host_that_is_away_holds_back_only_the_vms_that_it_could_have():
     with Cluster() as cluster:
         for vm in ("stayed", "moved"):
@@ -84,3 +120,81 @@ def test_a_backup_is_refused_if_it_is_damaged_or_would_replace_records(cluster, 
     backup.write_bytes(backup.read_bytes().replace(b"host-0", b"host-9"))
     assert "damaged" in cluster.run("cluster", "restore", backup, status=2).stderr
     assert listing(cluster)["db"][0] == "RUNNING"
+
+
+def test_fencing_a_replaced_machine_again_does_not_restart_the_vms_of_its_replacement(cluster, tmp_path):
+    root = move_to_machine(cluster, boot="1", uuid="a")
+    cluster.run("vm", "create", "db", "--on", "host-1", *SMALL)
+    cluster.run("cluster", "backup", tmp_path / "backup")
+    cluster.crash("host-0")
+    cluster.run("host", "fence", "host-0", "--powered-off")
+    describe_machine(root, boot="2", uuid="b")
+    cluster.run("up")
+    cluster.run("migrate", "db", "--to", "host-0")
+    cluster.run("vm", "write", "db", 1, 222)
+    processes = cluster.vm_processes("host-0")
+
+    restore(cluster, tmp_path / "backup")
+    eventually(lambda: cluster.json("host", "show", "host-0", "--timeout", "2m").get("refused_agent"), "the refusal")
+    cluster.run("host", "fence", "host-0", "--powered-off")
+    eventually(lambda: cluster.json("vm", "show", "db")["state"] == "RUNNING", "the record to be corrected")
+    assert cluster.vm_processes() == processes
+    assert cluster.run("vm", "read", "db", 1).stdout == "222\n"
+
+
+def test_a_vm_can_replace_the_record_of_an_earlier_one_of_its_name_on_its_host(cluster, tmp_path):
+    cluster.run("vm", "create", "db", "--on", "host-0", *SMALL)
+    cluster.run("cluster", "backup", tmp_path / "backup")
+    cluster.run("vm", "delete", "db")
+    cluster.run("vm", "create", "db", "--on", "host-0", *SMALL)
+    cluster.run("vm", "write", "db", 1, 222)
+    processes = cluster.vm_processes()
+
+    restore(cluster, tmp_path / "backup")
+    await_unrecorded(cluster)
+    cluster.run("vm", "delete", "db")
+    cluster.run("vm", "adopt", "db", "--on", "host-0")
+    cluster.run("vm", "write", "db", 2, 333, "--timeout", "2m")
+    assert cluster.vm_processes() == processes
+    cluster.crash("host-0")
+    cluster.run("up")
+    assert cluster.run("vm", "read", "db", 1, "--timeout", "2m").stdout == "222\n"
+
+
+def test_a_wrong_fence_does_not_end_a_vm_that_no_other_host_would_start(cluster, tmp_path):
+    cluster.run("cluster", "backup", tmp_path / "backup")
+    cluster.run("vm", "create", "db", "--on", "host-0", *SMALL)
+    processes = cluster.vm_processes()
+    restore(cluster, tmp_path / "backup")
+    await_unrecorded(cluster)
+
+    cluster.run("host", "fence", "host-0", "--powered-off")
+    eventually(lambda: cluster.program("host-0")["pid"] not in cluster.processes(), "the agent to exit")
+    cluster.run("up")
+    await_unrecorded(cluster)
+    assert cluster.vm_processes() == processes
+
+
+def test_a_stopped_process_holds_back_only_the_vm_of_its_name(cluster):
+    for vm in ("moved", "dead"):
+        cluster.run("vm", "create", vm, "--on", "host-0", *SMALL)
+    copy_store(cluster)
+    cluster.run("migrate", "moved", "--to", "host-1")
+    cluster.run("vm", "write", "moved", 1, 222)
+    [stopped] = cluster.vm_processes("host-1")
+
+    # No agent remembers anything, so only the stopped process could show that the store is old.
+    cluster.crash("host-0")
+    roll_store_back(cluster, "controller-0", "host-1", "host-2")
+    os.kill(stopped, signal.SIGSTOP)
+    with cluster.background("up"):
+        eventually(lambda: cluster.vm_processes("host-0"), "the other VM to resume", 60)
+        eventually(lambda: listing(cluster)["dead"] == ("RUNNING", "host-0"), "it to be listed")
+    assert "process on host host-1" in cluster.json("vm", "show", "moved")["waiting_for"]
+    processes = cluster.vm_processes()
+    assert len(processes) == 2
+
+    os.kill(stopped, signal.SIGCONT)
+    eventually(lambda: listing(cluster)["moved"] == ("RUNNING", "host-1"), "the record to follow the host")
+    assert cluster.vm_processes() == processes
+    assert cluster.run("vm", "read", "moved", 1).stdout == "222\n"

@@ -178,6 +178,16 @@ TEST(RestartedSource, DoesNotTakeAViewFromBeforeTheAttemptForARefusal) {
   EXPECT_THAT(host.vm("found { epoch: 5 gave_up_to: 4 }"), ElementsAre("store LOOK"));
 }
 
+TEST(RestartedSource, KnowsAProcessWithoutIdsByItsEpoch) {
+  Script host("a", /*adopted=*/true, /*run=*/2);
+  host.record_is("id: 7 owner: 'a' first_epoch: 4 epoch: 5 deleting: true");
+  EXPECT_THAT(host.vm("found { epoch: 5 }"), Contains("kill"));
+
+  Script other("a", /*adopted=*/true, /*run=*/2);
+  other.record_is("id: 7 owner: 'b' first_epoch: 8 epoch: 9");
+  EXPECT_THAT(other.vm("found { epoch: 5 }"), ElementsAre("store LOOK"));
+}
+
 TEST(RestartedSource, WithNoProcessSettlesTheRecordBeforeItRecovers) {
   Script host("a", /*adopted=*/false, /*run=*/2);
   EXPECT_THAT(host.attempt_is("ARMED"), ElementsAre("store ASK"));

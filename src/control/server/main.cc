@@ -1,4 +1,6 @@
 // baton-controller: serves the API, the hosts and the other controllers on one port.
+#include <sysexits.h>
+
 #include <CLI/CLI.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <random>
@@ -80,6 +82,13 @@ class Recorder final : public monitoring::Metrics {
   }
 
   void on_store_replaced() override { start_this_program_again(); }
+
+  // The systemd unit does not restart after this status, since each start makes every host report.
+  void on_name_taken(std::string_view address) override {
+    log::error("another controller is running under this name; give this one a --name and certificates of its own",
+               {{"other", address}});
+    std::_Exit(EX_CONFIG);
+  }
 };
 
 void keep_updating(monitoring::Metrics& metrics, const Controller& controller, boost::asio::steady_timer& timer) {
