@@ -126,6 +126,8 @@ std::optional<std::vector<Path::Chunk>> Path::on_received(Time now, const peer::
     const Chunk& chunk = chunks.emplace_back(channel.chunks.front());
     channel.chunks.pop_front();
     landed += chunk.bytes;
+    last_sent_at_ = chunk.sent_at;
+    last_landed_at_ = now;
     if (!chunk.reserved) meter_.on_delivered(now, chunk.sent_at, chunk.bytes, chunk.saturated);
   }
   channel.in_flight -= landed;
@@ -180,8 +182,13 @@ void Path::watch_kernel(const Window::Sample& sample, const TcpInfo& tcp) {
   channels_for_kernel_ = std::min(static_cast<Channel>(channels_.size() + 1), tuning_.channels);
 }
 
-void Path::on_pong(Duration trip, bool probe) {
-  probe ? idle_.on_probe(trip) : idle_.on_round_trip(trip);
+void Path::on_pong(Time now, Time pinged_at, bool probe) {
+  const Duration trip = now - pinged_at;
+  idle_.on_round_trip(trip);
+  // The wait behind its own last chunk is not other traffic. If it counted, a queue too long to drain would last for ever.
+  const Duration behind_own = last_sent_at_ < pinged_at ? last_landed_at_ - idle_.shortest() - pinged_at : Duration{};
+  // Reservations can put probes off for long, but any ping can show that a queue has gone.
+  if (probe || trip < idle_.value() / 2) idle_.on_probe(trip - std::max(behind_own, Duration::zero()));
   if ((probe || (urgent() && !in_flight_.none())) && !pongs_.empty()) return;
   pongs_.insert(pongs_.begin(), trip);
   pongs_.resize(std::min<size_t>(pongs_.size(), 3));

@@ -63,7 +63,7 @@ class Path {
   // Returns the chunks that this covers. Nothing if it counts more than were sent, which is a protocol error.
   std::optional<std::vector<Chunk>> on_received(Time now, const peer::Received& received,
                                                 std::optional<TcpInfo> tcp = {});
-  void on_pong(Duration trip, bool probe);
+  void on_pong(Time now, Time pinged_at, bool probe);
 
   Bytes in_flight() const { return in_flight_; }
   // Its oldest chunk is long overdue, so nothing else should wait for it.
@@ -102,6 +102,9 @@ class Path {
   std::vector<ChannelState> channels_;
   Bytes in_flight_;
   Time last_busy_{};
+  // Of the chunk that arrived last.
+  Time last_sent_at_{};
+  Time last_landed_at_{};
   Time paced_until_{};
 
   // How many channels it takes for the kernel to fill the window, and for how many round trips they have not.

@@ -131,7 +131,7 @@ void Scheduler::on_pong(Time now, LinkId link, Time pinged_at) {
   const Duration trip = now - pinged_at;
   const bool probe = probes_.is_probe(pinged_at);
   if (!route.path.idle().known() && last_path_) route.path.start_from(*last_path_, trip);
-  route.path.on_pong(trip, probe);
+  route.path.on_pong(now, pinged_at, probe);
   if (probe && route.serving > 0) last_path_.emplace(route.path);
   if (route.waiting() && !probe && pinged_at > widened_at_)
     weigh_spare_room(now, route, trip - route.path.idle().value());
@@ -252,10 +252,19 @@ void Scheduler::tend_reservation(Time now, bool controller_listens) {
   if (reservation_.requested() && (!entry || entry->outflow.demand().way_ticket != reservation_.ticket())) {
     const bool alone = reservation_.granted() || !controller_listens;
     if (entry && reservation_.held_by(entry->serial) && alone) ++entry->reservations_granted;
+    // One that was of no use is followed by as long a turn for the attempts that it held back.
+    if (entry && uses_reservation(*entry) && entry->outflow.demand().urgency != Urgency::kPaused) {
+      others_turn_until_ = now + (now - reservation_held_at_);
+    }
     reservation_.release(entry ? std::optional{entry->link.value} : std::nullopt);
     entry = nullptr;
   }
   if (!entry) {
+    const auto has_ordinary_work = [](const auto& other) {
+      return other->outflow.demand().way_ticket == 0 && other->outflow.has_work(Scope::kEverything);
+    };
+    if (now < others_turn_until_ && std::ranges::any_of(entries_, has_ordinary_work)) return;
+    others_turn_until_ = {};
     for (const auto& other : entries_) {
       if (other->outflow.demand().way_ticket == 0) continue;
       if (!entry || other->last_reserved < entry->last_reserved) entry = other.get();
@@ -264,7 +273,9 @@ void Scheduler::tend_reservation(Time now, bool controller_listens) {
     entry->last_reserved = now;
     reservation_.request(now, entry->serial, entry->outflow.demand().way_ticket, entry->outflow.demand().patience);
   }
-  if (reservation_.advance(now, controller_listens)) stirred_.push_back(entry->vm);
+  if (!reservation_.advance(now, controller_listens)) return;
+  reservation_held_at_ = now;
+  stirred_.push_back(entry->vm);
 }
 
 Time Scheduler::tend_probes(Time now) {

@@ -130,6 +130,8 @@ class Scheduler {
   Cap cap_;
   Probes probes_;
   Reservation reservation_;
+  Time reservation_held_at_{};
+  Time others_turn_until_{};
 
   Time widened_at_{};
   // In a row, on any waiting path.

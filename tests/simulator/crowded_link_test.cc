@@ -72,5 +72,20 @@ TEST(CrowdedLink, AVmThatKeepsRegrowingSoonGoesBehindTheOthers) {
   EXPECT_EQ(stage.world.records.vms.at(vm_name(1).value).owner(), host_name(1));
 }
 
+TEST(CrowdedLink, ReservationsThatComeToNothingLeaveOtherVmsHalfOfTheLink) {
+  Scenario scenario = crowded_link();
+  scenario.fleet.hosts.assign(2, {.link = Rate::of(12_MiB, 1s)});
+  scenario.settings.set_deadline_ms(to_ms(kLongDeadline));
+  scenario.settings.set_max_throttle_percent(0);
+  for (int i = 1; i < kVms; ++i) scenario.vms[i].spec = parse<v1::VmSpec>(R"(
+      memory_bytes: 8000000 behaviour { hot_fraction: 0.8 dirty_bytes_per_s: 1e11 })");
+  Stage stage(scenario, /*seed=*/1);
+  for (int i = 1; i < kVms; ++i) stage.people.migrate(vm_name(i));
+  stage.world.run_for(6s);
+  stage.people.migrate(vm_name(0));
+  stage.world.run_for(2s);
+  EXPECT_EQ(stage.world.records.vms.at(vm_name(0).value).owner(), host_name(1));
+}
+
 }  // namespace
 }  // namespace baton::simulator

@@ -29,6 +29,11 @@ class Bottleneck {
     for (int i = 0; i < kSegments; ++i) send_tenant_segment(rate_.in(round_trip_ + queue) / kSegments);
   }
 
+  // As if the path's last probes had taken that long, because a host was slow to run.
+  void mislead(size_t path, Duration trip) {
+    for (int i = 0; i < 3; ++i) senders_[path].path.on_pong(now_ + trip, now_, /*probe=*/true);
+  }
+
   // Measures afresh, over this long.
   void run(Duration length) {
     length_ = length;
@@ -76,7 +81,7 @@ class Bottleneck {
 
   void ping(Sender& sender, bool then_send = false) {
     cross({}, [this, &sender, then_send, sent_at = now_] {
-      sender.path.on_pong(now_ - sent_at, sender.probes.is_probe(sent_at));
+      sender.path.on_pong(now_, sent_at, sender.probes.is_probe(sent_at));
       if (then_send) fill(sender);
     });
   }
@@ -194,6 +199,28 @@ TEST(Window, TakesAboutHalfBesideAFlowThatKeepsAQueueWhicheverCameFirst) {
       EXPECT_NEAR(link.used(), 0.5, 0.1);
     }
   }
+}
+
+TEST(Window, DoesNotTakeItsOwnQueueForOtherTrafficsAfterSomeSlowProbes) {
+  Bottleneck link(Rate{50e6}, 100us);
+  link.add_path();
+  link.run(1s);
+  link.mislead(0, 300ms);
+  link.run(20s);
+  link.run(2s);
+  EXPECT_LT(link.longest_queue(), 15ms);
+}
+
+TEST(Path, ForgetsAQueueThatOrdinaryPingsNoLongerMeet) {
+  const Tuning tuning;
+  Path path(tuning);
+  const Time now = Time{} + 1h;
+  path.on_pong(now, now - 1ms, /*probe=*/false);
+  for (int i = 0; i < 3; ++i) path.on_pong(now, now - 60ms, /*probe=*/true);
+  for (int i = 0; i < 3; ++i) path.on_pong(now, now - 40ms, /*probe=*/false);
+  EXPECT_EQ(path.idle().value(), 60ms);
+  for (int i = 0; i < 3; ++i) path.on_pong(now, now - 2ms, /*probe=*/false);
+  EXPECT_EQ(path.idle().value(), 2ms);
 }
 
 TEST(IdleRoundTrip, IsNotRaisedByOneSlowProbe) {
