@@ -20,6 +20,7 @@ bool few_rounds_remain(const Situation& situation, Duration until) {
 }  // namespace
 
 bool Rounds::advance(const Situation& situation, Demand& demand, Actions& actions) {
+  if (!situation.flow.has_way) unreserved_at_ = situation.now;
   const bool landed = situation.flow.round == demand.round && situation.flow.round_landed;
   if (round_ && !round_->landed) {
     if (!landed) {
@@ -92,7 +93,8 @@ void Rounds::judge_round(const Situation& situation, Actions& actions) {
   just_failed_ = true;
   holds_at_failure_ = situation.flow.uncontested_holds;
   // With no remedy left it only waits for the guest to calm down, and must not keep the link from others.
-  if (link_is_no_remedy()) rest_until_ = situation.now + 4 * last_round_took_;
+  // Short rounds follow one another until the reservation has been measured, so all of that counts.
+  if (link_is_no_remedy()) rest_until_ = situation.now + 4 * (situation.now - unreserved_at_);
 }
 
 void Rounds::escalate(const Situation& situation, Actions& actions) {

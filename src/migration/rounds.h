@@ -75,6 +75,8 @@ class Rounds {
   // Flow::uncontested_holds when a round last failed with the right of way, until the next round.
   std::optional<uint32_t> holds_at_failure_;
   uint32_t failures_alone_ = 0;
+  // When it last had no bandwidth reservation.
+  Time unreserved_at_{};
   Time rest_until_{};
   uint32_t throttle_ = 0;
   uint32_t rounds_at_ceiling_ = 0;

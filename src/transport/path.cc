@@ -185,7 +185,8 @@ void Path::watch_kernel(const Window::Sample& sample, const TcpInfo& tcp) {
 void Path::on_pong(Time now, Time pinged_at, bool probe) {
   const Duration trip = now - pinged_at;
   idle_.on_round_trip(trip);
-  // The wait behind its own last chunk is not other traffic. If it counted, a queue too long to drain would last for ever.
+  // The wait behind its own last chunk is not other traffic. If it counted, a queue too long to drain would last for
+  // ever.
   const Duration behind_own = last_sent_at_ < pinged_at ? last_landed_at_ - idle_.shortest() - pinged_at : Duration{};
   // Reservations can put probes off for long, but any ping can show that a queue has gone.
   if (probe || trip < idle_.value() / 2) idle_.on_probe(trip - std::max(behind_own, Duration::zero()));

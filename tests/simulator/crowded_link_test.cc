@@ -77,7 +77,8 @@ TEST(CrowdedLink, ReservationsThatComeToNothingLeaveOtherVmsHalfOfTheLink) {
   scenario.fleet.hosts.assign(2, {.link = Rate::of(12_MiB, 1s)});
   scenario.settings.set_deadline_ms(to_ms(kLongDeadline));
   scenario.settings.set_max_throttle_percent(0);
-  for (int i = 1; i < kVms; ++i) scenario.vms[i].spec = parse<v1::VmSpec>(R"(
+  for (int i = 1; i < kVms; ++i)
+    scenario.vms[i].spec = parse<v1::VmSpec>(R"(
       memory_bytes: 8000000 behaviour { hot_fraction: 0.8 dirty_bytes_per_s: 1e11 })");
   Stage stage(scenario, /*seed=*/1);
   for (int i = 1; i < kVms; ++i) stage.people.migrate(vm_name(i));
@@ -85,6 +86,23 @@ TEST(CrowdedLink, ReservationsThatComeToNothingLeaveOtherVmsHalfOfTheLink) {
   stage.people.migrate(vm_name(0));
   stage.world.run_for(2s);
   EXPECT_EQ(stage.world.records.vms.at(vm_name(0).value).owner(), host_name(1));
+}
+
+TEST(CrowdedLink, AGuestThatNothingCanHelpLeavesItsDestinationToOtherHosts) {
+  Scenario scenario{.fleet = {.racks = 1, .controllers = 1}};
+  scenario.fleet.hosts.resize(3, {.link = Rate::of(6_MiB, 1s)});
+  scenario.settings.set_deadline_ms(to_ms(kLongDeadline));
+  scenario.settings.set_max_throttle_percent(0);
+  scenario.add_vm(host_name(0), 4_MiB);
+  // Most of its pages are zero, so its rounds are over sooner than a reservation can be measured.
+  scenario.add_vm(host_name(1), 4_MiB).spec = parse<v1::VmSpec>(R"(
+      memory_bytes: 4000000 behaviour { hot_fraction: 0.8 dirty_bytes_per_s: 1e11 page_skew: 1 zero_fraction: 0.9 })");
+  Stage stage(scenario, /*seed=*/1);
+  stage.people.migrate(vm_name(1), host_name(2));
+  stage.world.run_for(6s);
+  stage.people.migrate(vm_name(0), host_name(2));
+  stage.world.run_for(2s);
+  EXPECT_EQ(stage.world.records.vms.at(vm_name(0).value).owner(), host_name(2));
 }
 
 }  // namespace
