@@ -15,7 +15,9 @@ class Client {
       void (control::Api::*method)(const control::Caller&, Request, control::Reply<Response>), Request request,
       std::type_identity_t<control::Reply<Response>> done = [](const auto&) {}) {
     request.set_idempotency_key(fmt::format("{}-{}", caller_.value, ++keys_));
-    world_.log.trace("client", "{} {}", Request::descriptor()->name(), request.ShortDebugString());
+    if (world_.log.traces()) {
+      world_.log.trace("client", "{} {}", Request::descriptor()->name(), request.ShortDebugString());
+    }
     call<Response>([=, this](control::Api& api, auto reply) { (api.*method)(caller_, request, std::move(reply)); },
                    std::move(done), request.idempotency_key());
   }

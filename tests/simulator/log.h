@@ -26,6 +26,8 @@ class Log {
  public:
   Log(const model::Scheduler& clock, Tracing tracing) : clock_(clock), start_(clock.now()), tracing_(tracing) {}
 
+  bool traces() const { return tracing_.out != nullptr; }
+
   template <typename... Arguments>
   void trace(std::string_view who, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
     if (!tracing_.out || violation_) return;
