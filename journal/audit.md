@@ -252,3 +252,37 @@ The retry's delay is unchanged.
 **That 1512 then passed shows little**: a seed does not fix the timing, and in that run no VM landed late on a drained host.
 On 1521 and 1522, 14 did, up to 11 s after the bar, and no rule broke. `MigrationTest.OneThatHasNoTimeToStartAgainLandsAndIsMovedOn`
 has the case itself.
+
+## Operators' and machines' mistakes
+
+By a reader who wrote none of the work on promise 7, on real processes, starting from fe0f593. Each fault below has a test
+in `tests/incidents`, except the upgrade, which needs the old programs; `RestartedSource.KnowsAProcessWithoutIdsByItsEpoch`
+has its rule.
+
+| Mistake | What broke |
+| --- | --- |
+| Restore a backup from before a machine was replaced, and fence it again as the runbook says | The replacement's VM ran twice, and a read returned the older value. The simulator found this at the same time |
+| Fence a live host that holds an unrecorded VM | Its only copy was ended. The same commit fixed this |
+| Restore a backup from before a VM was deleted and created again on its host | The old record could not be deleted, so the VM could never be adopted |
+| Roll the store back while every agent is down and nothing has moved | An idle VM never rewrote its journal, so a crash would have lost a confirmed write |
+| Stop one VM's process, and restart its agent and the controller | Its host reported nothing, a VM on another host stayed down, and the advice was to fence the healthy host |
+| Lose the store, or rename the host; later wipe `/run` | The new record had a new lock id, and the VM ran twice |
+| Give an agent another host's run directory | It adopted that host's VM, and listed it as unrecorded, to be ended |
+| Restart an agent whose data directory is read-only | It exited, so writes waited and the host could not be drained |
+| Restart one store member with only itself in `--members` | It founded a second store, and the controller took that for a rollback |
+| Found a store from two old disks, and then mount the good one | The good copy was deleted for its lower term. Now it is kept, but only until the store has as many entries |
+| Two controllers of one name | Each logged about 3,500 changes of planner in an 18 s trial, and a drain of 0.3 s was said to take 2 ms |
+| Upgrade from d48674e, controllers first | VMs that an old agent started meanwhile had no id, and their writes hung once it was upgraded. Either order loses the bars of old drains, as [install.md](../docs/install.md#upgrading) now says |
+
+These held:
+
+- 24 restores and unannounced rollbacks in two runs, several to the same backup, while four VMs migrated and took writes,
+  with a host frozen or programs restarted at random. No read was stale, no VM was restarted, and each ended with one copy.
+- Backups that are empty, truncated or another cluster's; a second restore; `cluster create` on a live cluster.
+- `migrate` and `drain` exit with 3, not 0, when a restore takes away what they wait for.
+- Hosts that swap addresses, change racks, share a data directory, or are renamed or moved to another cluster with VMs alive.
+- A full run directory and data directory, and a run directory that is wiped under a live agent.
+- Fencing the live source, or the live destination, of a migration in precopy.
+- Upgrading the hosts first, or the store's members one at a time.
+
+Not tried: revocation and clocks beyond their own tests, a store of five, and any of this on more than three hosts.

@@ -77,6 +77,9 @@ std::string RestartCheck::find_obstacle(const cluster::Challenge& challenge) {
 }
 
 std::string RestartCheck::take_locks() {
+  if (machine_.has_vms_of_another_host(here_.lock_id())) {
+    return "its --run-dir holds the VMs of another host. Give it its own, and that host its directory back";
+  }
   // The first look keeps an agent that is bound to fail from getting in another's way. The second catches one that
   // took its lock at the same time.
   size_t others = machine_.count_other_processes(here_.lock_id());

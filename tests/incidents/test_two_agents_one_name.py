@@ -197,6 +197,20 @@ def test_a_vm_that_was_adopted_into_a_new_store_is_not_started_again_without_its
         assert cluster.vm_processes() == processes
 
 
+def test_an_agent_that_is_given_another_hosts_run_directory_does_not_take_its_vms(cluster):
+    cluster.run("vm", "create", "db", "--on", "host-1", *SMALL)
+    run, processes = host(cluster)["run"], cluster.vm_processes()
+    for name in ("host-0", "host-1"):
+        cluster.kill(name)
+    with agent(cluster, "mistaken", {"--run-dir": cluster.flag("host-1", "--run-dir")}):
+        eventually(lambda: host(cluster)["run"] != run or host(cluster).get("refused_agent"), "its call")
+        assert "VMs of another host" in host(cluster)["refused_agent"]
+        assert [vm["host"] for vm in cluster.json("vm", "list")] == ["host-1"]
+    cluster.run("up")
+    cluster.run("vm", "write", "db", 1, 111)
+    assert cluster.vm_processes() == processes
+
+
 def test_an_agent_that_brings_no_evidence_can_read_a_record_and_not_change_it(cluster):
     create_db(cluster)
     run = host(cluster)["run"]

@@ -76,8 +76,7 @@ LinuxMachine::LinuxMachine(const fs::path& root, const fs::path& run_dir, hyperv
 
 void LinuxMachine::lock(uint32_t lock_id) {
   hypervisor_.locks().lock_as_agent(lock_id);
-  if (description_.lock_id() == lock_id) return;
-  description_.set_lock_id(lock_id);
+  if (first_word(lock_id_file_) == std::to_string(lock_id)) return;
   // The store has it too, so a run directory that is full is no reason to stop.
   std::ofstream(lock_id_file_) << lock_id << '\n';
 }
