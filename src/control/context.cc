@@ -27,9 +27,9 @@ Context::Context(Options options, Ports ports)
       network(ports.network),
       observer(ports.observer),
       timers(ports.clock),
-      clock(fleet, timers, this->options.instance),
       store(this->options, ports.store, timers, observer),
       census(fleet, store),
+      clock(fleet, timers, this->options.instance),
       random_(this->options.instance),
       moments_made_(random_()) {}
 
