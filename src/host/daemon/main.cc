@@ -166,7 +166,7 @@ int main(int argc, char** argv) try {
     settings.agent.cluster = host::kept_cluster_id(settings.hypervisor.data_dir);
 
   log::start("baton-host", settings.agent.spec.name(), settings.log_level);
-  std::optional<log::InBackground> log_writer(std::in_place);
+  auto log_writer = std::make_unique<log::InBackground>();
   if (const std::string problem = security::validity_problem(settings.peers.certificates); !problem.empty()) {
     log::warning("connections will fail", {{"why", problem}});
   }
