@@ -37,15 +37,18 @@ class __attribute__((visibility("hidden"))) SystemCall {
 
   // Whether it waits on a futex until the wall clock reaches some time.
   bool has_wall_deadline() const {
-    return number_ == SYS_futex && (arguments_[kOperation] & FUTEX_CLOCK_REALTIME) != 0 && arguments_[kDeadline] != 0 &&
-           (arguments_[kOperation] & FUTEX_CMD_MASK) == FUTEX_WAIT_BITSET;
+    // The caller passed an int, so the rest of the register may hold anything.
+    const int operation = static_cast<int>(arguments_[kOperation]);
+    return number_ == SYS_futex && (operation & FUTEX_CMD_MASK) == FUTEX_WAIT_BITSET &&
+           (operation & FUTEX_CLOCK_REALTIME) != 0 && arguments_[kDeadline] != 0;
   }
   Duration time_to_wall_deadline() const {
     timespec now{};
     ::clock_gettime(CLOCK_REALTIME, &now);
     // NOLINTNEXTLINE(performance-no-int-to-ptr): a system call's arguments are all integers.
     const timespec& deadline = *reinterpret_cast<const timespec*>(arguments_[kDeadline]);
-    return to_duration({.tv_sec = deadline.tv_sec - now.tv_sec, .tv_nsec = deadline.tv_nsec - now.tv_nsec});
+    const time_t seconds = std::clamp(deadline.tv_sec, time_t{0}, now.tv_sec + kLongestWaitSeconds) - now.tv_sec;
+    return to_duration({.tv_sec = seconds, .tv_nsec = deadline.tv_nsec - now.tv_nsec});
   }
 
   long make() const {
@@ -66,6 +69,8 @@ class __attribute__((visibility("hidden"))) SystemCall {
   // Positions among the arguments of futex(2).
   static constexpr size_t kOperation = 1;
   static constexpr size_t kDeadline = 3;
+  // A century. A caller may give the largest time_t to mean "never", which would overflow a count of nanoseconds.
+  static constexpr time_t kLongestWaitSeconds = std::chrono::years{100} / 1s;
 
   long number_;
   std::array<long, 6> arguments_{};
