@@ -13,17 +13,21 @@ class QuotaTest : public ::testing::Test {
   void SetUp() override {
     cluster_.kill_all();
     start_all_with("--quota=8MiB");
-    const std::string value((256_KiB).count(), 'v');
     for (size_t refusals = 0; stored_ < 128 && refusals < 5;) {
-      const Outcome outcome = client_.commit_all({{.puts = {{"big/" + std::to_string(stored_), value}}}})[0];
-      const bool committed = outcome.kind == Outcome::Kind::kCommitted;
-      stored_ += committed;
-      refusals = committed ? 0 : refusals + 1;
+      refusals = store_a_big_value() ? 0 : refusals + 1;
       // etcd learns its database's size when it flushes, every 100 ms.
       client_.run_for(20ms);
     }
     ASSERT_GT(stored_, 8);
     ASSERT_LT(stored_, 64);
+  }
+
+  bool store_a_big_value() {
+    const std::string value((256_KiB).count(), 'v');
+    const Outcome outcome = client_.commit_all({{.puts = {{"big/" + std::to_string(stored_), value}}}})[0];
+    const bool committed = outcome.kind == Outcome::Kind::kCommitted;
+    stored_ += committed;
+    return committed;
   }
 
   void start_all_with(const char* flag) {
@@ -52,6 +56,8 @@ TEST_F(QuotaTest, ReadsAndErasuresGoOnAndTheSpaceComesBackUnattended) {
   std::vector<Outcome> outcomes;
   ASSERT_TRUE(client_.run_until([&] {
     outcomes = client_.commit_all({put, {.reads = {{"big/0"}}}});
+    // The quota counts free pages too. The members may have made room by giving those back, so fill that as well.
+    if (outcomes[0].kind == Outcome::Kind::kCommitted) store_a_big_value();
     return outcomes[0].kind == Outcome::Kind::kUnknown && outcomes[1].entries.size() == 1;
   }));
   client_.commit({.erases = {{"big/", "big0"}}});
