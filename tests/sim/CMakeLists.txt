@@ -6,8 +6,8 @@ baton_test(sim_test
   USES sim_test_support)
 
 baton_test(sim_process_test
-  SOURCES admission_test.cc handover_test.cc history_file.cc hung_device_test.cc
-          launch_test.cc migration_test.cc mover.cc recovery_test.cc test_host.cc
+  SOURCES admission_test.cc handover_test.cc history_file.cc hung_device_test.cc launch_test.cc migration_test.cc
+          mover.cc recovery_test.cc test_host.cc
   USES baton_process_hypervisor sim_test_support)
 target_compile_definitions(sim_process_test PRIVATE BATON_VM_PROGRAM="$<TARGET_FILE:baton-vm>")
 add_dependencies(sim_process_test baton-vm)
