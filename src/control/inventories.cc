@@ -18,7 +18,10 @@ bool is_ahead(const cluster::Copy& copy, const std::string& host, const cluster:
   if (copy.vm_id() != record.id() || record.epoch() > copy.epoch()) return false;
   if (copy.newest_attempt() > record.last_attempt()) return true;
   const bool owned = record.epoch() == copy.epoch() && record.owner() == host;
-  const bool arriving = record.attempt().destination() == host && record.attempt().number() == copy.arrived_by();
+  // No copy runs before its attempt is armed. One that is still open has only been given a lost attempt's number.
+  const cluster::Attempt& attempt = record.attempt();
+  const bool arriving = attempt.destination() == host && attempt.number() == copy.arrived_by() &&
+                        attempt.state() != cluster::Attempt::OPEN;
   return !owned && !arriving;
 }
 

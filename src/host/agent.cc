@@ -91,6 +91,8 @@ void Agent::on_controller_message(const cluster::ControllerMessage& message) {
       }
       break;
     case cluster::ControllerMessage::kHeartbeat: {
+      // Noting a restore without starting again would make the next Hello look like that of an agent which had.
+      if (message.heartbeat().position().restore() != seen_.restore()) return start_again();
       note_position(message.heartbeat().position());
       scheduler_.on_heartbeat(now(), message.heartbeat());
       if (cordon_ != message.heartbeat().cordon()) heartbeat_due_ = now();

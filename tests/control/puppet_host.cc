@@ -41,6 +41,7 @@ void PuppetHost::call(Node& controller) {
   rig_.sessions[session] = this;
   cluster::HostMessage message;
   *message.mutable_hello()->mutable_spec() = spec;
+  *message.mutable_hello()->mutable_inventory() = copies;
   message.mutable_hello()->set_run(run);
   message.mutable_hello()->set_instance(instance_);
   send(message);

@@ -33,6 +33,8 @@ class PuppetHost {
   uint64_t received_bytes_per_s = 0;
   // VM processes that no record accounts for.
   uint32_t stray_vms = 0;
+  // For its next Hello.
+  cluster::CopyList copies;
   std::vector<cluster::HostHeartbeat::VmReport> reports;
 
   // Its stream, and what it has been told.

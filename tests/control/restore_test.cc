@@ -51,5 +51,19 @@ TEST_F(Rig, TheVmsOfAFencedHostWaitForAHostThatHasNotReportedSinceTheControllers
   EXPECT_EQ(record("vm").owner(), "spare");
 }
 
+TEST_F(Rig, ACopyThatHasArrivedShowsARollbackAlthoughItsAttemptHasBeenOpenedAgain) {
+  Node& first = start_controller();
+  for (const char* name : {"a", "b"}) add_host(name);
+  add_vm("vm", "a");
+  migrate("vm");
+  const cluster::VmRecord opened = record("vm");
+  host("b").copies = parse<cluster::CopyList>(fmt::format("copies {{ vm: 'vm' vm_id: {} epoch: {} arrived_by: {} }}",
+                                                          opened.id(), opened.epoch() + 1, opened.attempt().number()));
+  first.kill();
+  asked = &start_controller();
+  wait(5s);
+  EXPECT_NE(call(&Api::get_cluster, "")->restore(), 0);
+}
+
 }  // namespace
 }  // namespace baton::control

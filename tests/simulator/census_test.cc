@@ -1,6 +1,8 @@
-// VMs that have no process while the controllers, having started again, wait for some host to report.
+// What happens while controllers wait for hosts to report, because they have started again or the store was restored.
 #include <gtest/gtest.h>
 
+#include "control/keys.h"
+#include "control/timelines.h"
 #include "tests/simulator/stage.h"
 
 namespace baton::simulator {
@@ -75,6 +77,22 @@ TEST_F(CensusTest, AVmThatLeftDuringItsHostsReportAndCameBackIsNotHeldBack) {
     world.run_for(5s);
   }
   stage.expect_completed(3);
+}
+
+// The controller hangs up on one sender after another, and each time tells the rest of their new shares.
+TEST(Restore, StartsEveryAgentAgainEvenOneThatHearsOfItInAHeartbeat) {
+  Scenario scenario;
+  scenario.fleet.hosts.resize(4, {.link = Rate::of(1_MiB, 1s)});
+  for (size_t i = 0; i < 2; ++i) scenario.add_vm(host_name(i), 20_MiB);
+  Stage stage(scenario, /*seed=*/1);
+  for (size_t i = 0; i < 2; ++i) stage.people.migrate(vm_name(i), host_name(2 + i));
+  stage.world.run_for(3s);
+
+  const store::Entry entry = stage.world.store.entries().at(control::keys::kCluster);
+  stage.world.store.write(control::begin_timeline(control::parse_cluster_record(entry), entry.revision, /*timeline=*/1,
+                                                  control::LostWrites::kCertain));
+  stage.world.run_for(3s);
+  for (const auto& [name, host] : stage.world.records.hosts) EXPECT_EQ(host.run(), 2) << name;
 }
 
 }  // namespace

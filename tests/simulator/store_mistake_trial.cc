@@ -58,14 +58,22 @@ class StoreMistakeTrial {
     for (Host& host : world_.hosts) {
       if (!world_.records.hosts.contains(host.name().value)) continue;
       client_.get(&Api::get_host, host.name().value, [this, &host](const absl::StatusOr<v1::Host>& found) {
-        const bool replaced = found.ok() && !found->refused_agent().empty();
-        if (replaced || !host.node().powered) people_.fence(host.name(), [] {});
+        if (!host.node().powered) return people_.fence(host.name(), [] {});
+        if (found.ok() && !found->refused_agent().empty()) fence_replaced_machine(*found);
       });
       for (const Scenario::Vm& vm : scenario_.vms) {
         if (host.vms().find(vm.name) && !runs_as_recorded(host, vm.name)) resolve({host.name(), vm.name});
       }
     }
     people_.lift_all_cordons();
+  }
+
+  // Only the run that was shown is powered off. If the fence is refused, a later one has begun on the new machine.
+  void fence_replaced_machine(const v1::Host& host) {
+    v1::FenceHostRequest request;
+    request.set_name(host.spec().name());
+    request.set_run(host.run());
+    client_.change(&Api::fence_host, request);
   }
 
   void resolve(const Place& place) {
