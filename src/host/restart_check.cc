@@ -55,6 +55,12 @@ void RestartCheck::examine(const cluster::Challenge& challenge) {
   answer_.set_obstacle(find_obstacle(challenge));
 }
 
+void RestartCheck::on_welcome() {
+  if (obstacle().empty()) return;
+  answer_.Clear();
+  machine_.lock(here_.lock_id());
+}
+
 std::string RestartCheck::find_obstacle(const cluster::Challenge& challenge) {
   const cluster::Machine& earlier = challenge.machine();
   const Hardware hardware = compare_hardware(here_, earlier);

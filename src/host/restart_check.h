@@ -18,6 +18,8 @@ class RestartCheck {
 
   // Looks at the machine afresh, unless it has already met this challenge.
   void examine(const cluster::Challenge& challenge);
+  // A store that has lost the host's record lets in even an agent that was refused, and so had given up its lock.
+  void on_welcome();
   void add_evidence(cluster::Hello& hello) const;
   // Empty unless the latest challenge could not be met.
   const std::string& obstacle() const { return answer_.obstacle(); }

@@ -39,6 +39,7 @@ void Session::on_message(Time now, const cluster::ControllerMessage& message) {
   if (message.has_challenge()) return on_challenge(now, message.challenge());
   if (message.has_welcome()) {
     const cluster::Welcome& welcome = message.welcome();
+    restart_check_.on_welcome();
     state_ = State::kAttached;
     run_ = RunNumber{welcome.run()};
     keep_pace(welcome.heartbeat_ms(), welcome.silence_ms());

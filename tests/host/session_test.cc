@@ -79,5 +79,24 @@ TEST(Session, CallsAnotherPromptlyOnceItHasWaitedOutACall) {
   }
 }
 
+TEST(Session, HoldsItsLockIfItIsWelcomedAfterAChallengeThatItCouldNotMeet) {
+  const Options options{.controllers = {"a"}, .instance = 1};
+  Calls calls;
+  simulator::Machine machine;
+  Session session{options, calls, calls, machine};
+  const Time now{1h};
+  session.advance(now);
+  cluster::ControllerMessage message;
+  message.mutable_challenge()->set_revision(1);
+  message.mutable_challenge()->mutable_machine()->set_boot_id("another machine's");
+  session.on_message(now, message);
+  session.advance(now);
+  ASSERT_FALSE(machine.agents_lock);
+
+  message.mutable_welcome()->set_run(1);
+  session.on_message(now, message);
+  EXPECT_TRUE(machine.agents_lock);
+}
+
 }  // namespace
 }  // namespace baton::host
