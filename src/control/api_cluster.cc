@@ -59,6 +59,10 @@ absl::StatusOr<Calls::Write> plan_adopt(Context& context, const v1::UnrecordedVm
   if (!copy.ok()) return copy.status();
   if (absl::Status status = check_adoptable(context, **copy); !status.ok()) return status;
   const Host& host = *context.fleet.host(request.host());
+  // An older inventory may have come back with an old store, and the VM may have left that host in the lost writes.
+  if (!context.census.has_reported(host.name)) {
+    return refused("host {} has yet to confirm that it still holds that copy; repeat this once it is up", host.name);
+  }
 
   cluster::VmRecord record;
   record.set_name(request.name());

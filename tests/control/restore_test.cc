@@ -65,5 +65,29 @@ TEST_F(Rig, ACopyThatHasArrivedShowsARollbackAlthoughItsAttemptHasBeenOpenedAgai
   EXPECT_NE(call(&Api::get_cluster, "")->restore(), 0);
 }
 
+TEST_F(Rig, ACopyIsAdoptedOnlyIfItsHostHasReportedItSinceTheStoreCouldHaveBeenReplaced) {
+  const auto report_copy = [this] {
+    cluster::HostMessage message;
+    cluster::Copy& copy = *message.mutable_inventory()->add_copies();
+    copy = parse<cluster::Copy>("vm: 'vm' vm_id: 7 epoch: 3 unrecorded: true spec { memory_bytes: 4096 }");
+    copy.set_cluster_id(simulator::MemoryStore::kCluster.value);
+    host("a").send(message);
+    wait(1s);
+  };
+  Node& first = start_controller();
+  add_host("a");
+  report_copy();
+  host("a").go_silent();
+  first.kill();
+  asked = &start_controller();
+  wait(15s);
+  EXPECT_THAT(call(&Api::adopt_vm, "name: 'vm' host: 'a'"), Fails(absl::StatusCode::kFailedPrecondition));
+
+  host("a").speak_again();
+  wait(5s);
+  report_copy();
+  EXPECT_TRUE(call(&Api::adopt_vm, "name: 'vm' host: 'a'").ok());
+}
+
 }  // namespace
 }  // namespace baton::control
