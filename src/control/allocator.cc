@@ -5,6 +5,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "control/sessions.h"
+
 namespace baton::control {
 namespace {
 
@@ -71,8 +73,9 @@ Rate payload_of(Rate on_the_wire) {
   return {on_the_wire.bytes_per_s * kPayloadShare};
 }
 
-BandwidthAllocator::BandwidthAllocator(Context& context, std::function<void(const std::string& host)> tell)
-    : context_(context), tell_(std::move(tell)), tick_(context.timers, [this] { tick(); }) {}
+BandwidthAllocator::BandwidthAllocator(Context& context, const Sessions& sessions,
+                                       std::function<void(const std::string& host)> tell)
+    : context_(context), sessions_(sessions), tell_(std::move(tell)), tick_(context.timers, [this] { tick(); }) {}
 
 void BandwidthAllocator::on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbeat) {
   if (!heartbeat.has_traffic()) return on_detached(host);
@@ -125,7 +128,7 @@ void BandwidthAllocator::allocate(const std::string& name, Rack& rack) {
     sent.bytes_per_s += rate_of(sender.traffic.bytes_per_s()).bytes_per_s;
   }
   rack.peak = std::max(rack.peak, sent);
-  const Rate rack_cap = payload_of(context_.fleet.rack_cap(name));
+  const Rate rack_cap = local_part_of_cap(name);
   const Rate declared = payload_of(context_.fleet.uplink_capacity(name));
   const Rate capacity = lower(declared.known() ? declared : rack.peak, rack_cap);
   const std::vector<Rate> reserved = grant_reservations(senders, rack, capacity);
@@ -183,8 +186,29 @@ std::vector<Rate> BandwidthAllocator::grant_reservations(const std::vector<Sende
 }
 
 BandwidthAllocator::DrainPart BandwidthAllocator::drain_part(const Host& host) const {
-  const DrainPart* part = find(drain_parts_, host.name);
-  return part ? *part : DrainPart{};
+  if (const DrainPart* part = find(drain_parts_, host.name)) return *part;
+  // The planner has not been heard from, as when the host has just come from a controller that failed.
+  DrainPart equal;
+  for (const Cordon* cordon : host.cordons) {
+    const Drain* drain = context_.fleet.drain(cordon->stored().drain());
+    if (!drain || drain->hosts.empty()) continue;
+    if (drain->stored().state() != v1::Drain::RUNNING && drain->stored().state() != v1::Drain::PAUSED) continue;
+    const Rate whole = payload_of(Fleet::drain_cap(*drain));
+    equal.cap = lower(equal.cap, {whole.bytes_per_s / static_cast<double>(drain->hosts.size())});
+  }
+  return equal;
+}
+
+// A host that is not attached here may be sending under another controller, so an equal part is set aside for it.
+Rate BandwidthAllocator::local_part_of_cap(const std::string& rack) const {
+  const Rate whole = payload_of(context_.fleet.rack_cap(rack));
+  if (!whole.known()) return whole;
+  double here = 0;
+  double elsewhere = 0;
+  for (const std::string& host : context_.fleet.hosts_in_rack(rack)) {
+    if (!context_.fleet.fenced_hosts().contains(host)) ++(sessions_.attached(host) ? here : elsewhere);
+  }
+  return {whole.bytes_per_s * std::max(here, 1.0) / (std::max(here, 1.0) + elsewhere)};
 }
 
 // The host's own, or its part of its drain's.

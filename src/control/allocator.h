@@ -12,6 +12,8 @@
 
 namespace baton::control {
 
+class Sessions;
+
 // One party to the division of a rate.
 struct RateClaim {
   double weight = 1;
@@ -29,7 +31,7 @@ Rate payload_of(Rate on_the_wire);
 class BandwidthAllocator {
  public:
   // `tell` is called when a host should hear of its allowance.
-  BandwidthAllocator(Context& context, std::function<void(const std::string& host)> tell);
+  BandwidthAllocator(Context& context, const Sessions& sessions, std::function<void(const std::string& host)> tell);
 
   // These two are for the hosts that are attached to this controller.
   void on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbeat);
@@ -66,9 +68,11 @@ class BandwidthAllocator {
   std::vector<Rate> grant_reservations(const std::vector<Sender*>& senders, const Rack& rack, Rate capacity) const;
   DrainPart drain_part(const Host& host) const;
   Rate own_cap(const Host& host) const;
+  Rate local_part_of_cap(const std::string& rack) const;
   void update(Sender& sender, const cluster::Allowance& allowance);
 
   Context& context_;
+  const Sessions& sessions_;
   std::function<void(const std::string& host)> tell_;
   // Those that have a sender.
   std::map<std::string, Rack> racks_;

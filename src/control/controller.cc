@@ -30,7 +30,7 @@ Parts::Parts(Options options, Ports ports)
       sessions(context, membership, barrier, *this),
       reachability(context, membership, sessions),
       gossiper(context, membership, sessions),
-      bandwidth(context, [this](const std::string& host) { sessions.send_heartbeat(host); }),
+      bandwidth(context, sessions, [this](const std::string& host) { sessions.send_heartbeat(host); }),
       planner(context, membership, reports, placement, [this](const Host& host) { drainer.reconsider(host); }),
       drainer(context, {membership, reports, views, placement, planner,
                         [this](const cluster::Gossip::Weight& weight) { set_weight(weight); }}),

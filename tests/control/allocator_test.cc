@@ -74,6 +74,34 @@ TEST_F(AllocatorTest, ARacksCapHoldsEvenBeforeItsHostsHaveReported) {
   EXPECT_NEAR(cap("a"), payload_of(Rate{100e6}).bytes_per_s, 10);
 }
 
+TEST_F(AllocatorTest, ARacksCapHoldsWhileItsHostsAreAtDifferentControllers) {
+  ASSERT_TRUE(call(&Api::set_rack_bandwidth, "racks: 'old' bandwidth { cap_bytes_per_s: 100000000 }").ok());
+  for (const char* name : {"a", "b"}) sending(name, 40'000'000, Traffic::CAP);
+  // A host that has lately been redirected is served wherever it calls.
+  for (int calls = 0; calls < 2; ++calls) {
+    host("b").on_lost();
+    host("b").call(other_than(*host("a").node));
+    wait(1s);
+  }
+  ASSERT_NE(host("a").node, host("b").node);
+  EXPECT_NEAR(cap("a") + cap("b"), payload_of(Rate{100e6}).bytes_per_s, 10);
+}
+
+TEST_F(AllocatorTest, ADrainsCapHoldsWhileThePlannerIsReplaced) {
+  drain_eight_and_two("limits { cap_bytes_per_s: 100000000 }");
+  for (const char* name : {"a", "b"}) sending(name, 40'000'000, Traffic::CAP);
+  for (int failure = 0; failure < 2; ++failure) {
+    wait(2s);
+    Node& failing = *host("a").node;
+    failing.kill();
+    for (int look = 0; look < 100; ++look) {
+      wait(50ms);
+      ASSERT_GT(cap("a"), 0) << "after " << look << " looks";
+    }
+    start_controller();
+  }
+}
+
 TEST_F(AllocatorTest, ReservationsTakeTurnsAndTheOtherHostGivesWay) {
   sending("b", 50'000'000);
   sending("a", 50'000'000).set_reservation(1);
