@@ -36,6 +36,20 @@ void IdleRoundTrip::on_probe(Duration trip) {
   std::ranges::sort(sorted);
   std::shift_right(values_.begin(), values_.end(), 1);
   values_.front() = sorted[1];
+  notice_longer_route();
+}
+
+// A TCP flow's queue comes and goes. A long delay that does neither is distance, and needs no draining or matching.
+void IdleRoundTrip::notice_longer_route() {
+  // Shorter detours cost too little to risk taking a queue for one.
+  constexpr Duration kShortestDetour = 10ms;
+  // Far steadier than such a queue, and for longer than it takes to grow and shrink.
+  constexpr int kDetourOverVariation = 32;
+  constexpr int kSteadyProbes = 4;
+  const auto [least, most] = std::ranges::minmax(values_);
+  const bool steady = least - shortest_ > std::max(kShortestDetour, kDetourOverVariation * (most - least));
+  steady_probes_ = steady ? steady_probes_ + 1 : 0;
+  if (steady_probes_ >= kSteadyProbes) shortest_ = least;
 }
 
 Duration IdleRoundTrip::short_queue(Duration slack) const {

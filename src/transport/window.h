@@ -36,7 +36,10 @@ class IdleRoundTrip {
   Duration competing_queue(Duration slack) const;
 
  private:
+  void notice_longer_route();
+
   Duration shortest_ = Duration::max();
+  int steady_probes_ = 0;
   // The last few probes, and what was made of each. The newest is first.
   std::array<Duration, 3> probes_{};
   std::array<Duration, 4> values_{};

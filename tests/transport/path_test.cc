@@ -34,6 +34,9 @@ class Bottleneck {
     for (int i = 0; i < 3; ++i) senders_[path].path.on_pong(now_ + trip, now_, /*probe=*/true);
   }
 
+  // As if the route had changed, or other traffic kept that much queued from now on.
+  void lengthen(Duration delay) { round_trip_ += delay; }
+
   // Measures afresh, over this long.
   void run(Duration length) {
     length_ = length;
@@ -131,7 +134,7 @@ TEST(Window, FillsALinkOfAnyWidthOrLengthAndKeepsItsQueueShort) {
       link.run(2s);
       link.run(2s);
       EXPECT_GT(link.used(), 0.98);
-      EXPECT_LT(link.longest_queue(), 15ms + round_trip / 2);
+      EXPECT_LT(link.longest_queue(), mbit >= 1000 ? 15ms : 15ms + round_trip / 2);
     }
   }
 }
@@ -163,7 +166,7 @@ TEST(Window, ThatJoinsAStandingQueueEndsUpWithAboutAnEqualPart) {
   }
   link.run(2s);
   link.run(1s);
-  for (size_t path = 0; path < 8; ++path) EXPECT_NEAR(link.fraction(path), 1.0 / 8, 1.0 / 16) << path;
+  for (size_t path = 0; path < 8; ++path) EXPECT_NEAR(link.fraction(path), 1.0 / 8, 0.03) << path;
   EXPECT_LT(link.longest_queue(), 15ms);
 }
 
@@ -171,7 +174,7 @@ TEST(Window, InACrowdWaitsBetweenChunksRatherThanLengthenTheQueue) {
   Bottleneck link(Rate{25e6}, 100us);
   // A smallest chunk from each would be a queue of 65 ms.
   for (int path = 0; path < 200; ++path) link.add_path();
-  link.run(4s);
+  link.run(2s);
   link.run(1s);
   EXPECT_GT(link.used(), 0.95);
   EXPECT_LT(link.longest_queue(), 30ms);
@@ -180,9 +183,19 @@ TEST(Window, InACrowdWaitsBetweenChunksRatherThanLengthenTheQueue) {
 TEST(Window, DoesNotWaitOnALinkSoSlowThatOneChunkIsALongQueue) {
   Bottleneck link(Rate{250e3}, 100us);
   link.add_path();
+  link.run(1s);
   link.run(2s);
-  link.run(4s);
   EXPECT_GT(link.used(), 0.95);
+}
+
+TEST(Window, IsNotStarvedByADelayThatBackingOffDoesNotShorten) {
+  Bottleneck link(Rate{10e6}, 100us);
+  link.add_path();
+  link.run(1s);
+  link.lengthen(80ms);
+  link.run(15s);
+  link.run(1s);
+  EXPECT_GT(link.used(), 0.8);
 }
 
 TEST(Window, TakesAboutHalfBesideAFlowThatKeepsAQueueWhicheverCameFirst) {
