@@ -17,9 +17,12 @@ MemoryStore::Disk disk_with(const std::vector<store::Transaction>& writes) {
   return store.copy_disk();
 }
 
-bool has_fenced_host(const MemoryStore::Disk& disk) {
-  return std::ranges::any_of(disk.entries,
-                             [](const auto& entry) { return entry.second.value == control::keys::kFenced; });
+// Whether a host that is fenced in the backup has run again since, or is about to.
+bool has_returned_host(const MemoryStore::Disk& backup, World& world) {
+  return std::ranges::any_of(world.hosts, [&](Host& host) {
+    const auto run = backup.entries.find(control::keys::kRun + host.name().value);
+    return run != backup.entries.end() && run->second.value == control::keys::kFenced && host.node().powered;
+  });
 }
 
 }  // namespace
@@ -42,7 +45,7 @@ void StoreMistakes::make_one() {
     visit({});
     backups_.clear();
     world_.store.create_cluster();
-  } else if (draw < 0.5 || has_fenced_host(backup)) {
+  } else if (draw < 0.5 || has_returned_host(backup, world_)) {
     // docs/limits.md: only a restore that Baton is told of is safe if a host has returned from a fence since.
     restore(backup);
   } else {
