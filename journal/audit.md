@@ -286,3 +286,51 @@ These held:
 - Upgrading the hosts first, or the store's members one at a time.
 
 Not tried: revocation and clocks beyond their own tests, a store of five, and any of this on more than three hosts.
+
+## The seventh audit
+
+By a reader who wrote none of the service, nor any of the changes judged here: those to existing checks since d48674e.
+
+| Change | At least as strict? |
+| --- | --- |
+| Simulator: a pause is late from when the source first heard, if a controller started or took over before that | Weaker, by at most the time until the source heard, and documented. Without wall clocks nobody can know how long no controller ran. It is a little wider than that needs, since any controller's start earns it |
+| Runner: `t_started` is the report's time less the migration's length, or its first sighting if earlier | Yes. The old one read a controller's wall clock, which may now be wrong. It can be late only by a watch's delay |
+| Runner: faults excuse a bounded delay; arrivals need a switchover, and restarts a crash | Stricter. The one new excuse needs a hung device and a second try |
+| `FINISHED` became `INCOMPLETE` in three tests, the simulator and the audit | Stricter: a `FINISHED` drain may no longer list blockers |
+| `AnOldDrainIsForgotten...`; the undrain's JSON is checked only for `hosts` | Yes. A newer drain must no longer replace an older one's cordon, and the answer only gained fields |
+| Simulator: `COMPLETED` with no attempt | Yes. It needs a recorded failed start and a real run on the destination. The documents did not say that this can happen; now they do |
+| `script.cc` sets `running_run`; `rogue_host.py` answers a challenge | Yes. Both follow the protocol, and no assertion changed |
+| `OfEqualLogsExactlyOneFounds` has logs that are not empty | Yes. Empty disks must now found nothing, which a new test checks |
+| `ACreationThatReachesTheStoreLate...` has other latencies | Yes. It still fails when the fix that it guards is taken out |
+| One seed in ten makes mistakes with the store | Yes. A campaign counts only the other seeds' migrations, so it checks as many as before |
+| In those seeds, no clone runs for a host that the store has no record of | Weaker, but such a store cannot tell the two apart. [limits.md](../docs/limits.md) says so |
+| Nor is a backup with a fenced host put back unannounced | **Too wide.** Only a host that has returned since is undecidable. Now only that is left out |
+| Their operator fences only the run that it was shown | Yes. Before, it could fence a live machine, which no system survives |
+| `EachHostsWeightIs...` became `SharesWhatARackSends...` | Yes. It checks the same 4 to 1, on what hosts are now told |
+| `path_test.cc`: wider bounds, and longer to settle | **No.** The old bound on a queue at 1 Gbit/s and above, the old tolerance on equal parts, and the old times for a crowd and a slow link are back, and hold. One stays weaker: the last of eight paths to join has 0.159 of the link in its first second, where 0.155 was the limit, and 0.121 in the next |
+| `path_test.cc`: a path whose delay grows by 80 ms was no longer tested | **No, and it failed**: 0.78 of the link, against 0.8. The longer route was taken for a queue for ever, and drained before every probe. The test is back, and a long, steady delay now counts as distance |
+| Tests skip if `baton-delay` fails to start | **No.** A bug in our own program would have been a skip. Now only `iptables` failing is one |
+| Audit: `device` is a true reason after any fault of its hosts | Narrowed: another VM's hung device is no cause |
+
+### What the new rules found
+
+The machine's load average was 55 to 115 on 32 cores throughout.
+
+**A VM ran twice, and the second copy had lost every write** (`--restores`, seed 2011). The store had been created again, and was
+then rolled back to before that VM was adopted. It so listed an unrecorded copy on a host that the VM had since left, and that
+host was frozen and could not correct it. `AdoptVm` believed the list, and the host later started the VM from its empty journal.
+Now a copy is adopted only if its host has reported since the store could last have been replaced. The simulator's operator adopts
+only copies that exist, and only at the end, so it could not find this.
+
+**A rack sent up to 1.51 times its cap** (`--capped`, seed 2003). A restarted host stayed at another controller, as it may for 10 s,
+and each controller handed out the whole cap. Now each sets aside an equal part for every host that is not attached to it. Reading
+that code also showed that a host whose controller failed had no part of its drain's cap, and so no cap, until the planner was heard from.
+`AllocatorTest` has both, and each test fails without its fix.
+
+The audit was wrong three times; the first two records were judged again, not rerun.
+
+- It took an attempt's number to be unique, but a store that has lost records gives it out again (seed 2002).
+- It wanted a migration that a restore ends as `COMPLETED` to be the one that had moved the VM. Promise 4 asks only that the
+  destination runs it, and a restored store cannot know more (seed 2005).
+- Its operator took a refused repeat of `CreateVm` to mean that no VM was made, which [api.md](../docs/api.md) denies (seed 2001,
+  where the rules crashed). It now repeats the call until it is accepted.

@@ -1,7 +1,7 @@
 """A short record in which every promise holds, for the tests to doctor.
 
-A drain moves `vm` from host a to b. A second migration is retuned, cancelled, and fails. Then b crashes, and
-`vm` recovers.
+A drain moves `vm` from host a to b. A second migration is retuned, cancelled, and fails. Host a is cordoned
+for a while, and capped. Then b crashes, and `vm` recovers.
 """
 
 import copy
@@ -16,6 +16,7 @@ def host(name, **fields):
         "state": "UP",
         "run": "1",
         "cordoned": False,
+        "cordons": [],
         "safe_to_reboot": False,
         "vms": 0,
         "reserved_slots": 0,
@@ -28,7 +29,8 @@ def vm(on, epoch):
 
 
 def drain(state, percent_done):
-    return {"name": "d", "state": state, "percent_done": percent_done, "blockers": []}
+    counts = {"vms_total": 1, "vms_moved": int(state == "FINISHED")}
+    return {"name": "d", "state": state, "percent_done": percent_done, "blockers": [], **counts}
 
 
 def migration(name, state, budget_ms=300, **fields):
@@ -63,7 +65,7 @@ def event(t, ev, **fields):
 
 def call(t, method, answer, status="OK", **request):
     sent = {"t": t, "t_call": t - 0.01, "ev": "call", "method": method, "controller": 0, "request": request}
-    return {**sent, "status": status, "answer": answer}
+    return {**sent, "caller": "alice", "status": status, "answer": answer}
 
 
 def run(t, on, source, step, sequence):
@@ -148,8 +150,27 @@ def _cancel():
     }
 
 
+def _cordon_and_cap():
+    cordon, selector = {"name": "c", "owner": "operator:alice"}, {"hosts": ["a"]}
+    cordoned = host("a", cordoned=True, cordons=[cordon], safe_to_reboot=True)
+    lift = {"method": "UncordonHosts", "answer": {}, "cordon": "c"}
+    cap = {"selector": selector, "bandwidth": {"cap_bytes_per_s": 1e6}}
+    return {
+        "cordon": call(7, "CordonHosts", cordon, selector=selector, idempotency_key="k10"),
+        "stranger": {**call(7.1, **lift, status="FAILED_PRECONDITION", idempotency_key="k11"), "caller": "bob"},
+        "held": call(7.2, "GetHost", cordoned, name="a"),
+        "empty": {"t": 7.3, "ev": "safe", "host": "a", "found": []},
+        "lift": call(7.4, **lift, idempotency_key="k12"),
+        "lifted": call(7.5, "GetHost", host("a"), name="a"),
+        "cap": call(8, "SetHostBandwidth", {}, **cap, idempotency_key="k13"),
+        "wire": {"t": 9, "ev": "wire", "sent_bytes": {"a": 0}},
+        "wire again": {"t": 13, "ev": "wire", "sent_bytes": {"a": 4e6}},
+    }
+
+
 def _crash_and_last_look():
     changes = "CreateVm StartDrain PauseDrain ResumeDrain UndrainHosts StartMigration UpdateMigration CancelMigration"
+    changes += " CordonHosts UncordonHosts SetHostBandwidth"
     return {
         "crash": {"t": 20, "ev": "fault", "kind": "crash", "hosts": ["b"], "id": 1},
         "heal": {"t": 21, "ev": "heal", "id": 1},
@@ -168,7 +189,7 @@ def _crash_and_last_look():
 
 def told(changes):
     """The events, with each `label.key.key` set to its value. A bare label is replaced, or dropped by None."""
-    events = copy.deepcopy({**_boot(), **_drain(), **_cancel(), **_crash_and_last_look()})
+    events = copy.deepcopy({**_boot(), **_drain(), **_cancel(), **_cordon_and_cap(), **_crash_and_last_look()})
     for path, value in changes.items():
         *parents, last = (int(step) if step.isdigit() else step for step in path.split("."))
         place = events

@@ -4,7 +4,7 @@ import pytest
 from audit import rules
 from audit.record import Record
 
-from .story import SPEC, at_ease, call, event, guest, haste, host, migration, run, told, vm
+from .story import SPEC, at_ease, call, drain, event, guest, haste, host, migration, run, told, vm
 
 STALLED = migration("m1", "FAILED", failure={"reason": "REASON_STALLED", "detail": "stuck"})
 TWO_RUNNING = [migration("m1", "RUNNING"), migration("m2", "RUNNING", drain="d")]
@@ -12,6 +12,7 @@ HOST_B = "hosts.answer.hosts.1.spec"
 LEGACY = "PROTOCOL_LEGACY"
 KILL = {"t": 6.22, "ev": "fault", "kind": "kill", "hosts": ["b"], "id": 2}
 RIVAL = {"name": "vm", "spec": SPEC, "idempotency_key": "rival"}
+OTHER_HANG = {"t": 3.9, "ev": "fault", "kind": "hang_device", "hosts": ["a"], "vm": "other", "id": 2}
 NAME_ONLY = {"name": "vm", "host": "", "epoch": "0"}
 
 # The rule, what is wrong, and the changes to the story that make it so.
@@ -27,6 +28,8 @@ DOCTORED = [
     ("state_matches_the_reference", "a wrong hash at the end", {"hash.digest": "other"}),
     ("live_copies_are_preferred", "a replay with no crash", {"crash.kind": "pause"}),
     ("pauses_fit_the_budget", "a long pause", {"arrival.t_all": 4.31}),
+    ("pauses_fit_the_budget", "another VM's device hangs", {"x": OTHER_HANG, "arrival.t_all": 4.31}),
+    ("pauses_fit_the_budget", "a clock steps", {"x": {**OTHER_HANG, "kind": "clock_step"}, "arrival.t_all": 4.31}),
     ("only_a_handover_stretches_a_pause", "a dead agent", {"x": KILL, "undone.t_all": 6.6}),
     ("haste_is_given_back", "by an agent", {"x": haste(9, ("a", None)), "y": haste(9.5, ("a", None))}),
     ("haste_is_given_back", "after an undone pause", {"x": haste(7.5, ("b", "vm")), "y": haste(8, ("b", "vm"))}),
@@ -70,6 +73,14 @@ DOCTORED = [
     ("drained_hosts_are_cordoned", "in fact", {"drain.request.selector": {"hosts": ["b"]}, "drain.t": 1.5}),
     ("hosts_called_safe_stay_empty", "a VM is listed there", {"emptied.answer.vms.0.host": "a"}),
     ("hosts_called_safe_stay_empty", "a VM starts there", {"x": run(4.8, "a", "replay", 2900, 1)}),
+    ("drained_hosts_are_cordoned", "with no drain", {"held.answer.cordoned": False}),
+    ("safe_hosts_have_no_vm_process", "one is left", {"empty.found": ["vm"]}),
+    ("only_its_owner_lifts_a_cordon", "a stranger may", {"stranger.status": "OK"}),
+    ("only_its_owner_lifts_a_cordon", "it vanishes", {"held.answer.cordons": []}),
+    ("only_its_owner_lifts_a_cordon", "it stays", {"lifted.answer.cordons": [{"name": "c"}]}),
+    ("drain_states_match_the_counts", "finished too soon", {"finished.answer.vms_moved": 0}),
+    ("drain_states_match_the_counts", "it changes", {"finished.answer": drain("INCOMPLETE", 0)}),
+    ("caps_hold", "a quarter too much", {"wire again.sent_bytes.a": 5e6}),
     ("drain_limits_hold", "two at once", {"running.answer.migrations": TWO_RUNNING}),
     (
         "drain_limits_hold",
@@ -116,6 +127,15 @@ def test_a_doctored_record_breaks_the_rule(rule, changes):
 
 def test_every_rule_is_shown_to_fail():
     assert {rule for rule, _, _ in DOCTORED} == set(rules.RULES)
+
+
+@pytest.mark.parametrize(
+    "rule, changes",
+    [("live_copies_are_preferred", {}), ("guests_answer_at_the_end", {"recovery": None, "hash": None})],
+    ids=["it starts again", "it stays down"],
+)
+def test_a_store_that_lost_records_is_no_excuse_for_ending_a_vm(rule, changes):
+    assert judge({"crash.kind": "store_rolled_back", "crash.hosts": ["store0"], **changes})[rule]["violations"]
 
 
 def test_a_write_of_unknown_outcome_may_land_late_or_never():

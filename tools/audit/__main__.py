@@ -29,6 +29,9 @@ def _arguments():
     shape.add_argument("--peak", type=int, default=0, metavar="N", help="drain N VMs at once, to and fro (needs root)")
     shape.add_argument("--lopsided", action="store_true", help="drain onto links that differ tenfold (needs root)")
     shape.add_argument("--contested", action="store_true", help="race for last slots and for names, and reuse those")
+    shape.add_argument("--restores", action="store_true", help="empty the store, roll it back, and restore it")
+    shape.add_argument("--capped", action="store_true", help="drain under caps, and count the bytes (needs root)")
+    parser.add_argument("--tenants", action="store_true", help="add delay, jitter and tenants' TCP flows (needs root)")
     parser.add_argument("--out", type=Path, help="where record.jsonl, verdict.json and logs/ go")
     parser.add_argument("--recheck", action="store_true", help="only judge the record that is already in --out")
     return parser.parse_args()
@@ -36,9 +39,20 @@ def _arguments():
 
 def _scenario(arguments, privileged):
     if not privileged:
-        if arguments.peak or arguments.lopsided:
-            raise CannotRun("--peak and --lopsided need root, to cap the links")
+        if arguments.peak or arguments.lopsided or arguments.capped or arguments.tenants:
+            raise CannotRun("--peak, --lopsided, --capped and --tenants need root, to cap the links")
         print("Not root, so there are no link caps, link faults or power losses")
+    if arguments.capped and arguments.tenants:
+        raise CannotRun("--capped counts all that a host sends, so it cannot be combined with --tenants")
+    document = _shape(arguments, privileged)
+    return scenario.with_tenants(document) if arguments.tenants else document
+
+
+def _shape(arguments, privileged):
+    if arguments.restores:
+        return scenario.restores(arguments.seed, privileged)
+    if arguments.capped:
+        return scenario.capped(arguments.seed)
     if arguments.contested:
         return scenario.contested(arguments.seed, privileged)
     if arguments.peak:

@@ -14,7 +14,7 @@ def _most_at_once(record):
 
 def of(record):
     return {
-        "faults": len(record.faults),
+        "faults": len(record.events("fault")),
         "API calls": len(record.events("call")),
         "guest calls": len(record.events("read")) + len(record.events("write")),
         "moves": len(record.arrivals()),

@@ -7,6 +7,8 @@ from dataclasses import dataclass, field
 from . import namesakes
 
 CRASHES = ("crash", "power_loss", "old_disk", "empty_disk", "destroy")
+# The mistakes with the store after which it lacks changes that it had confirmed.
+LOSSES_OF_RECORDS = ("store_rolled_back", "store_restored", "store_created_again")
 FINISHED = ("COMPLETED", "FAILED")
 UNKNOWN_OUTCOMES = ("UNAVAILABLE", "DEADLINE_EXCEEDED")
 # Hosts take up to 3 s of silence to notice a fault, and a little longer to find their controller again.
@@ -33,10 +35,15 @@ class Fault:
     hosts: list
     t: float
     healed: float = math.inf
+    vm: str | None = None
 
     @property
     def of_control_plane(self):
         return self.hosts[0].startswith(("controller", "store"))
+
+    def spares(self, vm):
+        """A hung device is a fault of one VM, not of its host."""
+        return self.kind == "hang_device" and vm != self.vm
 
     def overlaps(self, since, until):
         return self.t <= until and self.healed >= since
@@ -67,7 +74,7 @@ class Record:
         self.sightings = {kind: collections.defaultdict(list) for kind in _KINDS.values()}
         self.attempts = {}
         self.attempts_of = collections.defaultdict(list)
-        for event in sorted(namesakes.tell_apart(events), key=lambda event: event["t"]):
+        for event in _with_distinct_attempts(sorted(namesakes.tell_apart(events), key=lambda event: event["t"])):
             self._by_kind[event["ev"]].append(event)
             if "vm" in event and event["ev"] != "fault":
                 self.of_vm[event["vm"]].append(event)
@@ -76,11 +83,16 @@ class Record:
             elif event["ev"] in ("attempt", "attempt_over"):
                 self._on_attempt(event)
         healed = {heal["id"]: heal["t"] for heal in self.events("heal")}
+        # A wall clock that steps excuses nothing.
         self.faults = [
-            Fault(each["kind"], each["hosts"], each["t"], healed.get(each["id"], math.inf))
+            Fault(each["kind"], each["hosts"], each["t"], healed.get(each["id"], math.inf), each.get("vm"))
             for each in self.events("fault")
+            if each["kind"] != "clock_step"
         ]
-        self.specs = {call["request"]["name"]: call["request"]["spec"] for call in self.accepted("CreateVm")}
+        self.lost_records = any(fault.kind in LOSSES_OF_RECORDS for fault in self.faults)
+        # A store that forgets a creation refuses its repeat, since the VM is running.
+        creations = self.calls("CreateVm") if self.lost_records else self.accepted("CreateVm")
+        self.specs = {call["request"]["name"]: call["request"]["spec"] for call in creations}
         self.host_specs = {name: seen[0].value["spec"] for name, seen in self.sightings["host"].items()}
         self.last_look = min((event["t"] for event in self.events("last_look")), default=math.inf)
 
@@ -131,6 +143,9 @@ class Record:
             if kinds is None or fault.kind in kinds
         ]
 
+    def struck_vm(self, vm, hosts, since, until):
+        return [fault for fault in self.struck(hosts, since, until) if not fault.spares(vm)]
+
     def crashed(self, host, since, until):
         return any(fault.t >= since for fault in self.struck([host], since, until, CRASHES))
 
@@ -170,6 +185,17 @@ class Record:
         self.attempts[label].began.setdefault(host, event["t"])
         if event["ev"] == "attempt_over":
             self.attempts[label].over.setdefault(host, event["t"])
+
+
+def _with_distinct_attempts(events):
+    """A store that has lost records may give an attempt's number out again. Each later use gets a label of its own."""
+    uses, lost_records = collections.defaultdict(list), False
+    for event in events:
+        lost_records |= event["ev"] == "fault" and event["kind"] in LOSSES_OF_RECORDS
+        migrations = uses[event.get("attempt")]
+        if event["ev"] == "attempt" and event["migration"] not in migrations and (lost_records or not migrations):
+            migrations.append(event["migration"])
+        yield {**event, "attempt": f"{event['attempt']}/{len(migrations)}"} if len(migrations) > 1 else event
 
 
 def _resources_in(call):

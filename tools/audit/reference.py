@@ -14,7 +14,7 @@ def add_expected(events, programs):
     inputs = collections.defaultdict(list)
     asked, lines = [], []
     for event in events:
-        if event["ev"] == "call" and event["method"] == "CreateVm" and event["status"] == "OK":
+        if event["ev"] == "call" and event["method"] == "CreateVm":
             spec = ParseDict(event["request"]["spec"], spec_pb.VmSpec())
             specs[event["request"]["name"]] = base64.b64encode(spec.SerializeToString()).decode()
     for event in events:

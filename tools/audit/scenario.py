@@ -3,7 +3,9 @@
 import math
 import random
 
-_HOST_FAULTS = ("kill", "crash", "pause", "old_disk", "empty_disk", "corrupt")
+from .record import CRASHES
+
+_HOST_FAULTS = ("kill", "crash", "pause", "old_disk", "empty_disk", "corrupt", "hang_device", "clock_step")
 _PRIVILEGED_FAULTS = ("power_loss", "cut_off", "cut_peer", "cut_replies", "slow_link")
 # The short phases are where the rules are subtle.
 _PHASES = ("setup", "precopy", "paused", "paused", "handover", "handover", "handover", "cleanup", "cleanup")
@@ -12,6 +14,10 @@ _RACING = [
     {"mib": 0.05, "on": "pause", "chance": 0.4, "times": 1},
 ]
 _PEAK_VMS_PER_HOST = 20
+# Longer than a heartbeat's timeout, than a migration's deadline, and than an idempotency key is kept.
+_CLOCK_STEPS_S = (-7, 7, -3600, 3600, 2 * 86400)
+# The VMs of this group are created one by one while the faults strike, and so are missing from earlier backups.
+LATE_GROUP = "late"
 
 
 def draw(seed, privileged):
@@ -42,6 +48,46 @@ def contested(seed, privileged):
     document["hosts"].append(tight)
     document["faults"].append(lingering)
     return {**document, "name": "contested"}
+
+
+def restores(seed, privileged):
+    """The same, while an operator replaces the store's disks. No host crashes, so no VM may ever restart."""
+    document = draw(seed, privileged)
+    faults = [each for each in document["faults"] if each["kind"] not in CRASHES and "store" not in each["target"]]
+    # An agent that starts beside running VMs has only the store to tell it whether they belong there.
+    faults.append({"kind": "kill", "target": "any", "every_s": 2, "for_s": 1})
+    vms = [*document["vms"], _group(LATE_GROUP, 12, "b", _device())]
+    return {**document, "name": "restores", "vms": vms, "faults": faults}
+
+
+def with_tenants(document):
+    """Puts any scenario on a network with delay and jitter, whose links it shares with tenants' TCP flows."""
+    draws = random.Random(f"network {document['seed']}")
+    network = {
+        "rtt_ms": draws.choice([1, 2, 10]),
+        "jitter_ms": draws.choice([0.5, 2]),
+        "tenant_flows": 1,
+        "tenant_cc": draws.choice(["cubic", "bbr"]),
+        "declared": draws.choice([False, True]),
+    }
+    # Nobody carries this action out. The flows start from the hosts that a workload drains.
+    senders = {"drain": document["hosts"][0]["group"], "hosts": 4}
+    return {**document, "network": {**document.get("network", {}), **network}, "actions": [senders]}
+
+
+def capped(seed):
+    """Two halves whose links are several times wider than the caps that their drains are given."""
+    draws = random.Random(seed)
+    half = {"count": 4, "racks": 2, "vm_slots": 30, "link_mbit": 400}
+    return {
+        "name": "capped",
+        "seed": seed,
+        "controllers": 3,
+        "store_members": 3,
+        "hosts": [{"group": "east", **half}, {"group": "west", **half}],
+        "vms": [_group("racing", 40, "east", _device(regrow=_RACING), memory_mib=4, dirty_mib_s=0.05)],
+        "faults": _host_faults(draws, privileged=True) + _control_faults(draws, privileged=True),
+    }
 
 
 def peak(seed, vms):
@@ -124,6 +170,7 @@ def _host_faults(draws, privileged):
             "at_s": draws.uniform(0, 12),
             "every_s": draws.uniform(12, 30),
             "for_s": draws.choice([0.1, 0.5, 1, 2, 5]),
+            "step_s": draws.choice(_CLOCK_STEPS_S),
         }
 
     kinds = _HOST_FAULTS + _PRIVILEGED_FAULTS if privileged else _HOST_FAULTS
@@ -145,4 +192,5 @@ def _control_faults(draws, privileged):
         fault(draws.choice(["kill", "pause", *cuts]), "store", 25),
         fault(draws.choice(["old_disk", "empty_disk"]), "store", 50),
         fault("power_loss" if privileged else "crash", "store_all", 60),
+        *({**fault("clock_step", "controller", 19), "step_s": step_s} for step_s in draws.sample(_CLOCK_STEPS_S, 2)),
     ]

@@ -45,7 +45,7 @@ def _check_machine(plan, programs):
         )
 
 
-def _start_emulators(fabric, plan, paths):
+def start_emulators(fabric, plan, paths):
     """The processes that delay the network's packets and send the tenants'."""
     return [
         *delay.start(fabric, plan, paths.programs),
@@ -54,7 +54,7 @@ def _start_emulators(fabric, plan, paths):
     ]
 
 
-def _stop_emulators(processes):
+def stop_emulators(processes):
     if any(process.poll() is not None for process in processes):
         raise CannotRun("the network's delay or tenants stopped before the run's end, so the run would not count")
     for process in processes:
@@ -66,7 +66,7 @@ def _run(plan, paths, isolated, out):
     fleet = Fleet(plan, paths, network)
     fleet.make_certificates()
     fleet.add(plan.nodes)
-    emulators = _start_emulators(network, plan, paths) if isolated else []
+    emulators = start_emulators(network, plan, paths) if isolated else []
 
     async def execute():
         await Run(fleet).execute()
@@ -74,7 +74,7 @@ def _run(plan, paths, isolated, out):
             await node.all_gone()  # The reference VMs need the memory.
 
     asyncio.run(execute())
-    _stop_emulators(emulators)
+    stop_emulators(emulators)
     events = history.read(paths.history)
     reference.add_expected(plan, events, paths.programs)
     return results.conclude(plan, events, out)

@@ -37,12 +37,13 @@ def _plain(message):
 
 
 class Client:
-    def __init__(self, endpoints, certificates, history, draws):
+    def __init__(self, endpoints, certificates, history, draws, caller):
         files = [Path(certificates, name).read_bytes() for name in ("ca.crt", "tls.key", "tls.crt")]
         credentials = grpc.ssl_channel_credentials(*files)
         self._channels = [grpc.aio.secure_channel(endpoint, credentials, _OPTIONS) for endpoint in endpoints]
         self._history = history
         self._draws = draws
+        self._caller = caller
         self._serials = itertools.count(1)
 
     async def read(self, method, **request):
@@ -51,7 +52,7 @@ class Client:
 
     async def change(self, method, **request):
         """The answer, or None if it is refused. It may first be sent to two controllers at once, and hung up on."""
-        request = {"idempotency_key": f"key-{next(self._serials)}", **request}
+        request = {"idempotency_key": f"{self._caller}-{next(self._serials)}", **request}
         if self._draws.random() < 0.4:
             patience = [self._draws.choice([0.002, 0.01, _TIMEOUT_S]) for _ in range(2)]
             await asyncio.gather(*(self._try(method, request, seconds) for seconds in patience))
@@ -62,7 +63,7 @@ class Client:
 
     async def change_for_certain(self, method, **request):
         """Like `change`, but after a refusal no earlier try is left that may yet take effect."""
-        request = {"idempotency_key": f"key-{next(self._serials)}", **request}
+        request = {"idempotency_key": f"{self._caller}-{next(self._serials)}", **request}
         while True:
             known, answer = await self._try(method, request, _TIMEOUT_S)
             if known or (answer := await self._until_known(method, request)):
@@ -108,6 +109,7 @@ class Client:
             f"/baton.v1.Baton/{method}", request_type.SerializeToString, answer_type.FromString
         )
         sent = {"method": method, "controller": controller, "request": request, "t_call": time.monotonic()}
+        sent["caller"] = self._caller
         try:
             answer = _plain(await call(ParseDict(request, request_type()), timeout=timeout_s, wait_for_ready=True))
         except grpc.RpcError as error:

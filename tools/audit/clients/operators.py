@@ -8,11 +8,12 @@ from functools import partial
 from google.protobuf.json_format import MessageToDict
 from workload.history import History
 from workload.load import from_document
-from workload.machine.worker import serve
+from workload.machine.worker import serve, sleep_unless
 from workload.plan import Plan
 from workload.specs import vm_spec
 
 from .. import namesakes
+from ..scenario import LATE_GROUP
 from . import guest_sockets
 from .api import Client
 
@@ -21,12 +22,16 @@ _UNFINISHED = ["QUEUED", "RUNNING", "CLEANING_UP"]
 _PAGE = {"size": 1000}
 _SETTLE_WITHIN_S = 60
 _BULK = 0.95
+# For all of a drain: about an eighth of what its hosts' links carry.
+_CAP_BYTES_PER_S = 24_000_000
 
 
 class Operators:
-    def __init__(self, plan, client, history, run_root, finishing):
+    def __init__(self, plan, client, colleague, history, run_root, finishing):
         self._plan = plan
         self._client = client
+        # A client with another certificate, and so the owner of other cordons.
+        self._colleague = colleague
         self._history = history
         self._run_root = run_root
         self._finishing = finishing
@@ -41,7 +46,7 @@ class Operators:
 
         while len(await self._client.read_all("ListHosts", "hosts")) < len(self._plan.hosts):
             await asyncio.sleep(0.1)
-        vms = iter(self._plan.vms.values())
+        vms = (vm for vm in self._plan.vms.values() if vm.group.group != LATE_GROUP)
         await asyncio.gather(*(create(vms) for _ in range(_MOVERS)))
         await self._settle()
 
@@ -51,7 +56,7 @@ class Operators:
                 await job()
                 await self._dawdle(0.2)
 
-        jobs = [self._migrate] * _MOVERS + [self._create_and_delete, *self._drains_and_surveys(), *self._other_jobs()]
+        jobs = [*self._movers(), *self._drains_and_surveys(), *self._other_jobs()]
         await asyncio.gather(*map(repeat, jobs))
 
     async def take_last_look(self):
@@ -61,13 +66,16 @@ class Operators:
             await self._read_every_page(method, lambda page: {"page": page})
         await self._read_every_page("ListAudit", lambda page: page)
 
+    def _movers(self):
+        return [self._migrate] * _MOVERS
+
     def _drains_and_surveys(self):
         hosts = list(self._plan.hosts)
         # Each drainer has hosts of its own, so that it is known when one is cordoned.
         return [partial(self._drain, hosts[0::2]), partial(self._drain, hosts[1::2]), self._survey, self._survey]
 
     def _other_jobs(self):
-        return []
+        return [self._create_and_delete, self._hold_a_host]
 
     async def _migrate(self):
         request = {"vm": self._draws.choice(list(self._plan.vms)), "settings": self._settings()}
@@ -128,14 +136,31 @@ class Operators:
     async def _create_and_delete(self):
         name = f"visitor-{next(self._serials)}"
         request = {"name": name, "spec": self._spec(self._plan.vms["racing-0"]), "idempotency_key": name}
-        if not await self._client.change("CreateVm", **request):
-            return
+        # After a refusal an earlier try may still take effect, so only an acceptance settles whether the VM exists.
+        while not await self._client.change("CreateVm", **request):
+            await self._dawdle(0.5)
         await self._client.read("GetVm", name=name)
         await self._client.change("CreateVm", **{**request, "name": f"{name}-impostor"})
         await self._dawdle(1)
         while not await self._client.change("DeleteVm", name=name) and await self._client.read("GetVm", name=name):
             await self._dawdle(0.5)
         await self._client.read("GetVm", name=name)
+
+    async def _hold_a_host(self):
+        """The colleague cordons one, usually one that is being drained, and looks at it whenever it is called safe."""
+        cordoned = await self._colleague.read_all("ListHosts", "hosts", only_cordoned=True)
+        names = [host["spec"]["name"] for host in cordoned] if cordoned and self._chance(0.8) else self._plan.hosts
+        host = self._draws.choice(list(names))
+        cordon = await self._colleague.change_for_certain("CordonHosts", selector={"hosts": [host]}, reason="repairs")
+        if not cordon:
+            return
+        await self._client.change("UncordonHosts", cordon=cordon["name"])
+        for _ in range(self._draws.randrange(30)):
+            if (await self._colleague.read("GetHost", name=host))["safe_to_reboot"]:
+                self._history.record("safe", host=host, found=await guest_sockets.vms_on(self._run_root, host))
+            await self._dawdle(0.4)
+        await self._colleague.change("UncordonHosts", cordon=cordon["name"])
+        await self._client.read("GetHost", name=host)
 
     async def _survey(self):
         await self._client.read_all("ListHosts", "hosts")
@@ -184,9 +209,12 @@ class PeakOperators(Operators):
         return [partial(self._drain_half, itertools.cycle(["east", "west"]))]
 
     async def _drain_half(self, halves):
-        half = next(halves)
-        selector = {"hosts": [name for name in self._plan.hosts if name.startswith(half)]}
-        limits = {"parallel": len(self._plan.vms), "at_once": True}
+        await self._drain_all(self._selector_of(next(halves)), parallel=len(self._plan.vms), at_once=True)
+
+    def _selector_of(self, half):
+        return {"hosts": [name for name in self._plan.hosts if name.startswith(half)]}
+
+    async def _drain_all(self, selector, **limits):
         drain = await self._client.change("StartDrain", selector=selector, limits=limits)
         # The next wave does not wait for stragglers. The last wave has no next, and runs to its end.
         while not _has_moved_the_bulk(drain) or self._finishing.is_set():
@@ -212,11 +240,72 @@ class LopsidedOperators(PeakOperators):
         return {**super()._settings(), "deadline_ms": self._draws.choice([2000, 50_000])}
 
 
+class CappingOperators(PeakOperators):
+    """Only drains move VMs, each under a cap on its hosts, on their racks, or on the drain itself."""
+
+    def _movers(self):
+        return []
+
+    def _drains_and_surveys(self):
+        kinds = self._draws.sample(["host", "rack", "drain"], 3)
+        return [partial(self._drain_under_a_cap, itertools.cycle(["east", "west"]), itertools.cycle(kinds))]
+
+    async def _drain_under_a_cap(self, halves, kinds):
+        selector, kind = self._selector_of(next(halves)), next(kinds)
+        if kind == "drain":
+            return await self._drain_all(selector, cap_bytes_per_s=_CAP_BYTES_PER_S)
+        if kind == "host":
+            names = selector["hosts"]
+            set_cap = partial(self._client.change, "SetHostBandwidth", selector=selector)
+        else:
+            names = sorted({self._plan.hosts[host].rack for host in selector["hosts"]})
+            set_cap = partial(self._client.change, "SetRackBandwidth", racks=names)
+        await set_cap(bandwidth={"cap_bytes_per_s": _CAP_BYTES_PER_S // len(names)})
+        await self._drain_all(selector)
+        await set_cap(bandwidth={"cap_bytes_per_s": 0})
+
+
+class RestoringOperators(Operators):
+    """The same, on a store that forgets. They create VMs, delete none, and adopt what the records have lost."""
+
+    async def work(self):
+        await asyncio.gather(super().work(), self._create_late_vms())
+
+    async def take_last_look(self):
+        # An old store brings back cordons that were lifted, and a host that is away holds back what it may have.
+        give_up = time.monotonic() + _SETTLE_WITHIN_S
+        while time.monotonic() < give_up and not await self._has_every_record():
+            await self._adopt()
+            await self._dawdle(0.4)
+        await self._client.change("UndrainHosts", selector={"hosts": list(self._plan.hosts)})
+        await super().take_last_look()
+
+    def _other_jobs(self):
+        return [self._adopt]
+
+    async def _create_late_vms(self):
+        for vm in (vm for vm in self._plan.vms.values() if vm.group.group == LATE_GROUP):
+            await sleep_unless(self._finishing, self._draws.uniform(0, 8))
+            # A creation can itself be lost, before its host has heard of it.
+            while not guest_sockets.hosts_with(self._run_root, vm.name):
+                await self._client.change("CreateVm", name=vm.name, spec=self._spec(vm))
+                await self._dawdle(1)
+
+    async def _adopt(self):
+        """As the runbook says. It never ends a copy, so any that is ended was ended by the service."""
+        for vm in await self._client.read_all("ListVms", "vms", states=["UNRECORDED"]):
+            await self._client.change("AdoptVm", name=vm["name"], host=vm["host"])
+
+    async def _has_every_record(self):
+        listed = [(vm["name"], vm["state"]) for vm in await self._client.read_all("ListVms", "vms")]
+        return sorted(listed) == [(name, "RUNNING") for name in sorted(self._plan.vms)]
+
+
 class ContestingOperators(Operators):
     """The same, while others race to create a VM, move it, delete it as soon as they may, and use its name again."""
 
     def _other_jobs(self):
-        return [partial(self._use_name, name) for name in namesakes.NAMES]
+        return [*super()._other_jobs(), *(partial(self._use_name, name) for name in namesakes.NAMES)]
 
     async def _use_name(self, name):
         spec = self._spec(self._plan.vms["racing-0"])
@@ -242,13 +331,17 @@ _BY_SCENARIO = {
     "peak": PeakOperators,
     "lopsided": LopsidedOperators,
     "contested": ContestingOperators,
+    "capped": CappingOperators,
+    "restores": RestoringOperators,
 }
 
 
 async def main(finishing, document, history, run_root, endpoints, certificates):
     plan, history = Plan(from_document(document)), History(history)
-    client = Client(endpoints, certificates, history, plan.random("client"))
-    operators = _BY_SCENARIO[document["name"]](plan, client, history, run_root, finishing)
+    client, colleague = (
+        Client(endpoints, path, history, plan.random(name), name) for name, path in certificates.items()
+    )
+    operators = _BY_SCENARIO[document["name"]](plan, client, colleague, history, run_root, finishing)
     await operators.set_up()
     async with asyncio.TaskGroup() as tasks:
         watches = [tasks.create_task(client.watch(controller)) for controller in range(len(endpoints))]

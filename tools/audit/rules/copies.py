@@ -93,7 +93,7 @@ def pauses_fit_the_budget(record):
     for stop, run, attempt in _pauses(record):
         if not attempt:
             yield False, f"{stop['vm']} stopped on {stop['host']} at {stop['t']} in no attempt"
-        elif not record.struck([attempt.source, attempt.destination], attempt.t, run["t_all"]):
+        elif not record.struck_vm(attempt.vm, [attempt.source, attempt.destination], attempt.t, run["t_all"]):
             yield _fits(record, stop, run, attempt)
 
 

@@ -3,6 +3,8 @@
 import collections
 import math
 
+from .cordons import plain_cordons
+
 # An attempt that was opened just before a cordon may be heard of this much later, and be over before it is withdrawn.
 _IN_FLIGHT_S = 1
 
@@ -16,9 +18,14 @@ def _drains(record):
         yield call, hosts, min((each["t_call"] for each in undrains if each["t"] > call["t"]), default=math.inf)
 
 
+def _cordons(record):
+    return [*_drains(record), *plain_cordons(record)]
+
+
 def drained_hosts_are_cordoned(record):
+    """So are those that were cordoned with no drain."""
     arrivals = record.arrivals()
-    for call, hosts, undrained in _drains(record):
+    for call, hosts, undrained in _cordons(record):
         drained = call["t"]
         for host in hosts:
             for seen in record.sightings["host"][host]:
@@ -90,9 +97,22 @@ def finished_drains_are_empty(record):
                 yield left <= blocked, f"{name} had finished by {finished[0].t}, yet left {left - blocked}"
 
 
+def drain_states_match_the_counts(record):
+    """FINISHED means that every VM has moved, and INCOMPLETE that one has not. Neither ever changes."""
+    for name, sightings in record.sightings["drain"].items():
+        endings = {seen.value["state"] for seen in sightings} - {"RUNNING", "PAUSED"}
+        yield len(endings) <= 1, f"{name} ended in more than one way: {endings}"
+        for drain in (seen.value for seen in sightings if seen.value["state"] in ("FINISHED", "INCOMPLETE")):
+            all_moved = drain["vms_moved"] == drain["vms_total"] and not drain["blockers"]
+            yield (
+                all_moved == (drain["state"] == "FINISHED"),
+                f"{name} was {drain['state']} with {drain['vms_moved']} of {drain['vms_total']} VMs moved",
+            )
+
+
 def hosts_called_safe_stay_empty(record):
     """From when a host is first called safe to reboot until it is undrained, no VM starts on it or is listed there."""
-    for call, hosts, undrained in _drains(record):
+    for call, hosts, undrained in _cordons(record):
         for host in hosts:
             sightings = (seen for seen in record.sightings["host"][host] if call["t"] < seen.asked)
             safe = min((seen.t for seen in sightings if seen.value["safe_to_reboot"]), default=math.inf)

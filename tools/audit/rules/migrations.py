@@ -3,6 +3,7 @@
 import collections
 
 from ..record import AFTERMATH_S, CRASHES
+from .cordons import plain_cordons
 
 # docs/runner.md: how late a pause may begin, and a migration be reported, after its deadline.
 _PAUSE_GRACE_S = 1
@@ -28,8 +29,10 @@ def completed_only_once_it_runs(record):
     arrivals = _arrivals_by_migration(record)
     for report in record.first_seen("COMPLETED"):
         name, destination = report.value["name"], report.value["destination"]
+        # A restored store may not know which migration took the VM there.
+        runs = [run for run in record.of_vm[report.value["vm"]] if run["ev"] == "run"] if record.lost_records else []
         yield (
-            any(run["host"] == destination and run["t_all"] <= report.t for run in arrivals[name]),
+            any(run["host"] == destination and run["t_all"] <= report.t for run in arrivals[name] + runs),
             f"{name} was reported completed at {report.t}, before it ran on {destination}",
         )
 
@@ -76,7 +79,7 @@ def reasons_are_true(record):
         hosts = _hosts(record, migration)
         # A watch may report its end before any call has shown it.
         began = min(each.t for each in [report, record.sightings["migration"][name][0], *record.attempts_of[name]])
-        struck = record.struck(hosts, began - AFTERMATH_S, report.t)
+        struck = record.struck_vm(migration["vm"], hosts, began - AFTERMATH_S, report.t)
         possible = {
             "REASON_NONE": False,
             # An undrain cancels too.
@@ -103,6 +106,8 @@ def _may_be_cordoned(record, host, since, until):
     def about_it(calls):
         return [c for c in calls if host in c["request"]["selector"]["hosts"] and not c["request"].get("dry_run")]
 
+    if any(host in hosts and call["t_call"] < until and since < end for call, hosts, end in plain_cordons(record)):
+        return True
     undrained = max((c["t_call"] for c in about_it(record.accepted("UndrainHosts")) if c["t"] < since), default=0)
     return any(undrained < call["t"] and call["t_call"] < until for call in about_it(record.calls("StartDrain")))
 
@@ -125,7 +130,7 @@ def easy_migrations_complete(record):
         ample = int(settings["deadline_ms"]) >= _AMPLE_DEADLINE_MS and settings["pause_budget_ms"] >= _AMPLE_BUDGET_MS
         if not attempts or not ample or not _is_easy(record.specs[migration["vm"]]):
             continue
-        if not record.struck(_hosts(record, migration), attempts[0].t - AFTERMATH_S, report.t):
+        if not record.struck_vm(migration["vm"], _hosts(record, migration), attempts[0].t - AFTERMATH_S, report.t):
             delayed = reason == "REASON_DEADLINE" and record.control_plane_struck(attempts[0].t, report.t)
             excused = reason in ("REASON_CANCELLED", "REASON_NO_CAPACITY", "REASON_LEGACY_REGROWTH") or delayed
             if reason == "REASON_INCOMPATIBLE":
