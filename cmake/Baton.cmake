@@ -7,8 +7,8 @@ if(BATON_SANITIZE)
   add_link_options(-fsanitize=${BATON_SANITIZE})
 endif()
 if(BATON_SANITIZE AND CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
-  # It would warn of each of Asio's fences.
-  add_compile_options(-Wno-tsan)
+  # It would warn of each of Asio's fences, and of Asio's empty allocators as uninitialized.
+  add_compile_options(-Wno-tsan -Wno-maybe-uninitialized)
 endif()
 if(BATON_FUZZ)
   add_compile_options(-fsanitize=fuzzer-no-link)
