@@ -31,7 +31,8 @@ function drainsSection(drains) {
     Moved: (drain) => `${count(drain.vms_moved)} of ${count(drain.vms_total)}`,
     Blocked: (drain) => html("span", { class: alarming(drain.vms_blocked) }, count(drain.vms_blocked)),
     "Time left": timeLeft,
-    "Held up by": ({ waiting_for, blockers: [first] }) => waiting_for || (first && `${first.vm}, ${why(first)}`),
+    "Held up by": ({ waiting_for, bottleneck, blockers: [first] }) =>
+      [waiting_for || (first && `${first.vm}, ${why(first)}`), bottleneck?.description].filter(Boolean).join("; "),
   };
   return section("Drains", drains.length > 0 ? table(drains, columns) : note("None. Start one with: baton drain HOST"));
 }
@@ -120,6 +121,7 @@ export async function drainView(get, name) {
     ["Moving", count(drain.vms_moving)],
     ["Blocked", count(drain.vms_blocked), alarming(drain.vms_blocked)],
   ]);
+  const bottleneck = drain.bottleneck && `Bottleneck: ${drain.bottleneck.description}`;
   const blockers = table(drain.blockers, {
     VM: (blocker) => blocker.vm,
     Host: (blocker) => blocker.host,
@@ -127,7 +129,7 @@ export async function drainView(get, name) {
   });
   return [
     html("h1", {}, `Drain of ${selection(drain.selector)} `, badge(drain.state)),
-    section("", counts, note(drain.waiting_for, "waiting"), note(leftBehind(drain), "bad")),
+    section("", counts, note(bottleneck), note(drain.waiting_for, "waiting"), note(leftBehind(drain), "bad")),
     drain.blockers.length > 0 && section("Blocked", blockers),
     ...sections,
   ];

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <charconv>
+#include <cmath>
 
 namespace baton {
 namespace {
@@ -36,6 +37,12 @@ std::string format_bit_rate(Rate rate) {
   const auto* unit =
       std::find_if(kUnits.begin(), kUnits.end() - 1, [&](const Unit& each) { return rate.bytes_per_s >= each.bytes; });
   return fmt::format("{:.4g} {}/s", rate.bytes_per_s / unit->bytes, unit->name);
+}
+
+std::string format_rough_bit_rate(Rate rate) {
+  const double bits = 8 * rate.bytes_per_s;
+  const double step = bits < 1 ? 1 : std::pow(10, std::floor(std::log10(bits)) - 2);
+  return format_bit_rate({std::round(bits / step) * step / 8});
 }
 
 }  // namespace baton

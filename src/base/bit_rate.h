@@ -22,5 +22,7 @@ constexpr bool is_plausible_link_rate(Rate rate) {
 std::optional<Rate> parse_bit_rate(std::string_view text);
 // "25 Gbit/s".
 std::string format_bit_rate(Rate rate);
+// For a rate that was measured: the same, to three digits.
+std::string format_rough_bit_rate(Rate rate);
 
 }  // namespace baton

@@ -370,6 +370,7 @@ std::string details(const v1::Drain& drain) {
       {"VMs", fmt::format("{} moved, {} moving and {} blocked, of {}", drain.vms_moved(), drain.vms_moving(),
                           drain.vms_blocked(), drain.vms_total())},
       {"Time left", time_left(drain)},
+      {"Bottleneck", drain.bottleneck().description()},
       {"Now", drain.waiting_for()},
       {"Priority", to_string(drain.priority())},
       {"Limits", limits_of(drain.limits())},

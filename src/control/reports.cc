@@ -49,6 +49,10 @@ bool Reports::on_heartbeat(const Host& host, const cluster::HostHeartbeat& heart
     }
   }
 
+  for (SendRates* rates : {&present_rates_, &usual_rates_}) {
+    heartbeat.has_traffic() ? rates->on_traffic(context_.now(), host.name, heartbeat.traffic())
+                            : rates->on_rest(host.name);
+  }
   OfHost& last = hosts_[host.name];
   const bool changed = last.backlog.SerializeAsString() != heartbeat.backlog().SerializeAsString();
   last = {heartbeat.backlog(), heartbeat.traffic(), host.attempts_ended, context_.now(), heartbeat.inventory()};

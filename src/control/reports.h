@@ -5,6 +5,7 @@
 #include <map>
 
 #include "control/context.h"
+#include "control/send_rates.h"
 
 namespace baton::control {
 
@@ -48,6 +49,8 @@ class Reports : public Fleet::Listener {
   const OfHost& of_host(const std::string& name) const;
   const OfVm& of_vm(const std::string& name) const;
   const OfMigration& of_migration(const std::string& name) const;
+  const SendRates& present_rates() const { return present_rates_; }
+  const SendRates& usual_rates() const { return usual_rates_; }
   // The host's own rate, or else the last that any host reported.
   Rate link_rate(const std::string& host) const;
   // How long the devices of VMs like this one have taken to load; nothing if none has been tried.
@@ -72,6 +75,9 @@ class Reports : public Fleet::Listener {
   // Migrations that are over and still have their whole report, oldest first.
   std::deque<std::string> past_;
   Rate last_rate_;
+  // The first spans several probes and handovers. The second spans the swings of a contest with tenants' TCP.
+  SendRates present_rates_{3s};
+  SendRates usual_rates_{15s};
   std::map<Likeness, Duration> load_times_;
 };
 

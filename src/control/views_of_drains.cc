@@ -1,6 +1,7 @@
 // A drain as the API shows it: its counts, its blockers, and how long it has left.
 #include <fmt/core.h>
 
+#include "control/drain_forecast.h"
 #include "control/drain_rules.h"
 #include "control/views.h"
 
@@ -47,6 +48,17 @@ v1::Failure source_is_down(const Host& host) {
   return failure;
 }
 
+// Returns what is left of a VM that is migrating. An attempt that was lost leaves all of it.
+Bytes count_progress(const Vm& vm, const Reports& reports, const Fleet& fleet, DrainForecast& forecast) {
+  const cluster::Attempt& attempt = vm.record.attempt();
+  if (const Host* destination = fleet.host(attempt.destination())) forecast.add_destination(*destination);
+  const v1::Progress& progress = reports.of_migration(vm.record.migration()).progress;
+  if (progress.attempt() != attempt.number() || progress.total_bytes() == 0) return vm.size;
+  const Bytes left = std::min(vm.size, Bytes{progress.left_bytes()});
+  forecast.add_progress(vm.size - left, Bytes{progress.tally().sent_bytes()});
+  return left;
+}
+
 // The slowest host sets the time.
 void allow_for(v1::Drain& view, Bytes left, Rate rate) {
   if (!rate.known() || left.none()) return;
@@ -57,15 +69,14 @@ void allow_for(v1::Drain& view, Bytes left, Rate rate) {
 
 struct Views::Census {
   v1::Drain view;
+  DrainForecast forecast;
   const Host* unreachable = nullptr;
-  // On a host that has sent everything once, and so waits on its devices and not on its link.
-  Duration longest_load{};
 };
 
 void Views::count_host(const Host& host, const Drain& drain, Census& census) const {
   v1::Drain& view = census.view;
   count_unrecorded_vms(view, host);
-  double left = 0;
+  DrainForecast::Work work;
   for (const Vm* vm : host.vms) {
     // One that is on its way here will have to leave again.
     const bool arriving = vm->record.attempt().destination() == host.name && !drain.hosts.contains(vm->owner->name);
@@ -75,18 +86,16 @@ void Views::count_host(const Host& host, const Drain& drain, Census& census) con
     if (!host.up()) census.unreachable = &host;
     if (!vm->record.migration().empty()) {
       view.set_vms_moving(view.vms_moving() + 1);
-      left += vm->size.real() * (1 - reports_.of_migration(vm->record.migration()).percent_done / 100);
+      ++work.moving;
+      work.left += count_progress(*vm, reports_, fleet_, census.forecast);
     } else if (const v1::Failure* failure = standing_of(*vm, drain, fleet_, placement_).blocked_by) {
       add_blocker(view, vm->name, host, *failure);
     } else {
-      left += vm->size.real();
+      ++work.queued;
+      work.left += vm->size;
     }
   }
-  allow_for(view, Bytes{static_cast<uint64_t>(left)}, reports_.link_rate(host.name));
-  const cluster::Backlog& backlog = reports_.of_host(host.name).backlog;
-  if (backlog.attempts() > 0 && backlog.unsent_attempts() == 0) {
-    census.longest_load = std::max(census.longest_load, from_ms(backlog.longest_load_ms()));
-  }
+  census.forecast.add_host(host, work);
 
   for (const auto& name : fleet_.migrations_of_host(host.name)) {
     const v1::Migration& migration = fleet_.migration(name)->stored();
@@ -94,6 +103,7 @@ void Views::count_host(const Host& host, const Drain& drain, Census& census) con
     if (migration.source() != host.name || migration.state() == v1::Migration::FAILED) continue;
     const bool completed = migration.state() == v1::Migration::COMPLETED;
     if (completed && fleet_.migration(name)->record.finished().order() < drain.record.created().order()) continue;
+    if (completed && vm) census.forecast.add_progress(vm->size, Bytes{migration.tally().sent_bytes()});
     // One that is still on any of the drain's hosts has been counted there.
     if (vm && drain.hosts.contains(vm->record.owner())) continue;
     view.set_vms_total(view.vms_total() + 1);
@@ -118,7 +128,7 @@ std::string Views::wait_of(const Drain& drain, const Census& census) const {
 }
 
 const v1::Drain& Views::recount(const Drain& drain) const {
-  Census census{.view = drain.stored()};
+  Census census{.view = drain.stored(), .forecast = {context_, reports_, drain}};
   census.view.set_vms_total(drain.record.undrained_vms_total());
   census.view.set_vms_moved(drain.record.undrained_vms_moved());
   for (const auto& host : drain.hosts) count_host(fleet_.hosts().at(host), drain, census);
@@ -128,8 +138,7 @@ const v1::Drain& Views::recount(const Drain& drain) const {
   Shown& shown = shown_[drain.name];
   const double percent = 100.0 * census.view.vms_moved() / std::max(census.view.vms_total(), 1U);
   census.view.set_percent_done(std::min(percent, kMostPercentUnfinished));
-  // Bytes do not tell when a load will end.
-  if (to_seconds(census.longest_load) > census.view.seconds_left()) census.view.clear_seconds_left();
+  census.forecast.write_to(census.view);
   census.view.set_waiting_for(wait_of(drain, census));
   shown = {std::move(census.view), drain.revision, context_.now() + kFreshForEachHost * std::ssize(drain.hosts)};
   return shown.view;
@@ -148,6 +157,7 @@ cluster::DrainRecord Views::last_record(const Drain& drain) const {
   view.set_finished_at(label_after(view.created_at(), record.created(), record.finished()));
   view.set_vms_moving(0);
   view.clear_seconds_left();
+  view.clear_bottleneck();
   view.clear_waiting_for();
   // Hosts word the failures, and a drain whose record the store refuses could never end. The counts stay whole.
   while (!view.blockers().empty() && Bytes{record.ByteSizeLong()} > kLargestRecord) {
@@ -172,7 +182,7 @@ cluster::DrainRecord Views::cancelled(const Drain& drain) const {
 }
 
 cluster::DrainRecord Views::without_hosts(const Drain& drain, const Names& undrained) const {
-  Census census{.view = drain.stored()};
+  Census census{.view = drain.stored(), .forecast = {context_, reports_, drain}};
   cluster::DrainRecord record = drain.record;
   record.clear_hosts();
   for (const auto& host : drain.hosts) {

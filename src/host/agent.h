@@ -28,6 +28,10 @@ class Agent : private Controllers::Listener,
     uint32_t in_doubt = 0;
     Bytes unsent;
     Rate link_rate;
+    // As its controller last gave them; 0 for none.
+    Rate share;
+    Rate cap;
+    Duration idle_round_trip{};
   };
 
   Agent(Options options, Ports ports);

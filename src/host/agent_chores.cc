@@ -14,6 +14,9 @@ constexpr Duration kCheckpointRest = 2s;
 
 Agent::Stats Agent::stats() const {
   Stats stats{.attached = session_.attached(), .processes = facts_.processes, .link_rate = scheduler_.rate()};
+  stats.share = Rate::of(Bytes{scheduler_.allowance().share_bytes_per_s()}, 1s);
+  stats.cap = Rate::of(Bytes{scheduler_.allowance().cap_bytes_per_s()}, 1s);
+  stats.idle_round_trip = scheduler_.idle_round_trip();
   for (const auto& [name, vm] : vms_) {
     if (vm.custody.destination()) ++stats.receiving;
     if (vm.custody.given_up()) ++stats.in_doubt;

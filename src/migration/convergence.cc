@@ -86,10 +86,7 @@ std::optional<cluster::Ending> Convergence::verdict(const Situation& situation) 
   if ((too_far && situation.past_half_time()) || seeker_.nothing_could_fit(situation))
     return explain_pause_budget(situation);
   if (stalled(situation)) return explain_stall(situation);
-  // Cleaning up takes a moment, and belongs inside the deadline.
-  if (situation.age < situation.limits.deadline - std::min<Duration>(situation.limits.deadline / 50, 250ms)) {
-    return std::nullopt;
-  }
+  if (situation.age < last_moment(situation.limits)) return std::nullopt;
   if (seeker_.has_misfit() && !situation.could_fit(seeker_.pause_rate(situation)))
     return explain_pause_budget(situation);
   return explain_deadline(situation);

@@ -18,6 +18,10 @@ class Convergence {
   void on_measured(Time now) { rounds_.on_measured(now); }
   void on_pause(Time now) { gaps_.on_pause(now); }
 
+  // The age at which an attempt gives up. Cleaning up takes a moment, and belongs inside the deadline.
+  static Duration last_moment(const Limits& limits) {
+    return limits.deadline - std::min<Duration>(limits.deadline / 50, 250ms);
+  }
   // Why to abort now, if it is time to.
   std::optional<cluster::Ending> verdict(const Situation& situation) const;
   // In plain words, what precopy has yet to achieve. Empty if nothing.

@@ -1,10 +1,44 @@
 // What an operator is told. Every abort says what was seen, with the figures, and what would help.
 #include <fmt/core.h>
 
+#include "base/bit_rate.h"
 #include "migration/convergence.h"
 #include "migration/ending.h"
 
 namespace baton::migration {
+namespace {
+
+// It has state to send, and even with all that its host sends, that would take it past its deadline.
+bool is_starved(const Situation& situation) {
+  const Flow& flow = situation.flow;
+  if (flow.constraint == Constraint::kNothing || !flow.host_rate.known()) return false;
+  if (!(flow.has_work || flow.held_back) || situation.fits()) return false;
+  return situation.age + flow.host_rate.time_for(situation.copyable()) > Convergence::last_moment(situation.limits);
+}
+
+std::string_view cause_of(Constraint constraint) {
+  if (constraint == Constraint::kCap) return "an operator's cap";
+  if (constraint == Constraint::kOtherTraffic) return "other traffic on the path";
+  return "the network";
+}
+
+std::string_view remedy_for(Constraint constraint) {
+  if (constraint == Constraint::kCap) return "raise the cap on its host, rack or drain";
+  if (constraint == Constraint::kOtherTraffic) return "migrate when there is less other traffic, or use a faster link";
+  return "use a faster link";
+}
+
+std::string describe_starvation(const Situation& situation) {
+  const Flow& flow = situation.flow;
+  return fmt::format(
+      "starved of bandwidth: it has had {} on average, and {} holds its host's migrations to {}, at "
+      "which the {} that is left needs {}",
+      format_rough_bit_rate(Rate::of(flow.sent, situation.age)), cause_of(flow.constraint),
+      format_rough_bit_rate(flow.host_rate), to_string(situation.copyable()),
+      to_string(flow.host_rate.time_for(situation.copyable())));
+}
+
+}  // namespace
 
 cluster::Ending Convergence::explain_pause_budget(const Situation& situation) const {
   const Rate rate = seeker_.pause_rate(situation);
@@ -27,11 +61,14 @@ cluster::Ending Convergence::explain_pause_budget(const Situation& situation) co
 
 cluster::Ending Convergence::explain_deadline(const Situation& situation) const {
   const std::string why = obstacle(situation);
-  return blaming(failed_ending(v1::REASON_DEADLINE, Retry::kUseless,
-                               fmt::format("time ran out after {}: {}", to_string(situation.age),
-                                           why.empty() ? "it was ready, and waiting for the store or its turn" : why),
-                               "allow a longer deadline, or run fewer migrations at once"),
-                 situation.devices.waiting());
+  const std::string advice = "allow a longer deadline, or run fewer migrations at once";
+  return blaming(
+      failed_ending(v1::REASON_DEADLINE, Retry::kUseless,
+                    fmt::format("time ran out after {}: {}", to_string(situation.age),
+                                why.empty() ? "it was ready, and waiting for the store or its turn" : why),
+                    is_starved(situation) ? fmt::format("{}; or else {}", remedy_for(situation.flow.constraint), advice)
+                                          : advice),
+      situation.devices.waiting());
 }
 
 cluster::Ending Convergence::explain_stall(const Situation& situation) const {
@@ -41,12 +78,13 @@ cluster::Ending Convergence::explain_stall(const Situation& situation) const {
                                                                                  : "the allowed throttle is not enough";
   const auto regrowing = situation.devices.regrown_since(situation.now - detector_.stagnant());
   if (regrowing.empty() || rounds_.out_of_remedies(situation)) {
-    return failed_ending(v1::REASON_STALLED, Retry::kUseless,
-                         fmt::format("the guest dirties at least {} and the link carries {}, so {} is always left; {}",
-                                     to_string(rounds_.dirty_rate()), to_string(situation.flow.pause_rate),
-                                     to_string(situation.left()), throttling),
-                         fmt::format("allow a pause of {} or more throttling, or use a faster link",
-                                     to_string(scaled(situation.predicted_pause(), 1.5))));
+    return failed_ending(
+        v1::REASON_STALLED, Retry::kUseless,
+        fmt::format("the guest dirties at least {} and the link carries {}, so {} is always left; {}",
+                    to_string(rounds_.dirty_rate()), to_string(situation.flow.pause_rate), to_string(situation.left()),
+                    throttling),
+        fmt::format("allow a pause of {} or more throttling, or {}",
+                    to_string(scaled(situation.predicted_pause(), 1.5)), remedy_for(situation.flow.constraint)));
   }
   const Duration interval =
       calming_.interval() > Duration::zero() ? calming_.interval() : situation.age / situation.devices.regrowths();
@@ -65,6 +103,7 @@ std::string Convergence::obstacle(const Situation& situation) const {
   if (const auto failing = situation.devices.unbelievable(); !failing.empty()) {
     return fmt::format("the last query of {} failed", name_devices(failing));
   }
+  if (is_starved(situation)) return describe_starvation(situation);
   if (situation.flow.held_back) {
     return fmt::format("waiting for its share of the link, with {} left", left);
   }

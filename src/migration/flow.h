@@ -37,6 +37,9 @@ struct Demand {
   Duration pause_transfer{};
 };
 
+// What keeps a host from sending faster. With kNothing, it has had nothing to send for most of the time.
+enum class Constraint { kNothing, kNetwork, kOtherTraffic, kCap };
+
 struct Flow {
   // The latest that has begun.
   uint64_t round = 0;
@@ -47,6 +50,9 @@ struct Flow {
   Bytes memory_left;
   Bytes sent;
   uint64_t memory_chunks = 0;
+  // Of all the host's attempts together.
+  Rate host_rate;
+  Constraint constraint = Constraint::kNothing;
 
   // What a pause would get: without the right of way; with it, if need be; and at the very best.
   Rate ordinary_rate;

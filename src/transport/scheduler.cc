@@ -16,6 +16,13 @@ constexpr size_t kUsualRoutes = 2;
 constexpr uint32_t kAttemptsOnARoute = 2;
 constexpr size_t kPingsInALook = 4;
 
+migration::Constraint constraint_of(const cluster::Traffic& traffic) {
+  using enum migration::Constraint;
+  if (traffic.limit() == cluster::Traffic::IDLE) return kNothing;
+  if (traffic.limit() == cluster::Traffic::CAP) return kCap;
+  return traffic.competing() ? kOtherTraffic : kNetwork;
+}
+
 }  // namespace
 
 Scheduler::Scheduler(const Tuning& tuning, Peers& peers, hypervisor::Hypervisor& hypervisor)
@@ -183,6 +190,7 @@ cluster::Traffic Scheduler::traffic(Time now) const {
   cluster::Traffic traffic = traffic_.report();
   if (traffic.limit() == cluster::Traffic::NETWORK && has_room(now)) traffic.set_limit(cluster::Traffic::DESTINATIONS);
   traffic.set_competing(last_path_ && last_path_->idle().variation() > 2 * tuning_.slack);
+  traffic.set_delivered_bytes(traffic_.delivered().count());
   traffic.set_reservation(reservation_.number());
   traffic.set_reserved_bytes_per_s(reservation_.worth().in(1s).count());
   return traffic;
@@ -209,6 +217,8 @@ migration::Flow Scheduler::describe(Time now, const VmName& vm) {
   flow.round_trip = path.round_trip();
   flow.distance = std::min(path.idle().shortest(), flow.round_trip);
   flow.held_back = entry->held_back;
+  flow.host_rate = rate();
+  flow.constraint = constraint_of(traffic(now));
   for (const auto& [id, route] : routes_) {
     if (!route.path.lagging(now)) flow.own_queue += std::max(link, flow.pause_rate).time_for(route.path.in_flight());
   }

@@ -45,6 +45,9 @@ class Scheduler {
   cluster::Traffic traffic(Time now) const;
   // See cluster::Traffic.
   uint64_t reservation() const { return reservation_.number(); }
+  const cluster::Allowance& allowance() const { return allowance_; }
+  // Of the path that last carried state; 0 if none has.
+  Duration idle_round_trip() const { return last_path_ ? last_path_->idle().value() : Duration{}; }
   // While its link was busy.
   Rate rate() const;
   // Its destinations, and not its own link, are what keeps it from sending faster.

@@ -12,7 +12,11 @@ class TrafficMeter {
  public:
   // What is holding the host back from now on.
   void set_limit(Time now, cluster::Traffic::Limit limit);
-  void on_delivered(Bytes bytes) { present_.bytes += bytes; }
+  void on_delivered(Bytes bytes) {
+    present_.bytes += bytes;
+    delivered_ += bytes;
+  }
+  Bytes delivered() const { return delivered_; }
   // Over the last few tenths of a second. The rate is 0 until the host has been sending for that long.
   cluster::Traffic report() const { return report_; }
 
@@ -23,6 +27,7 @@ class TrafficMeter {
     Duration length{};
   };
 
+  Bytes delivered_;
   Interval present_;
   Interval last_;
   cluster::Traffic::Limit limit_ = cluster::Traffic::IDLE;

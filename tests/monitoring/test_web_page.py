@@ -139,6 +139,19 @@ def test_markup_in_an_address_is_shown_as_text(page, link):
     assert not page.each("#injected")
 
 
+def test_a_capped_drain_names_its_cap_as_the_bottleneck_here_and_on_the_command_line(cluster):
+    cluster.run("vm", "create", "web", "--on", "host-0", "--memory", "64MiB")
+    drain = cluster.json("drain", "host-0", "--cap", "2Mbit/s", "--deadline", "1h", "--no-wait")["name"]
+    named = "the drain's cap of 2 Mbit/s; migrations get"
+    eventually(lambda: named in cluster.run("drain", "show", drain).stdout, "the command line to name the cap")
+    with page_of(cluster) as page:
+        page.open(cluster.json("web")["link"], named)
+        page.screenshot("capped-fleet")
+        page.click("a[href^='#drain=']")
+        page.wait_for(f"Bottleneck: {named}")
+        page.screenshot("capped-drain")
+
+
 def test_an_unrecorded_vm_is_shown_with_what_to_do(cluster):
     cluster.run("vm", "create", "web", "--on", "host-0", *SMALL)
     for name in ("store-0", "controller-0"):

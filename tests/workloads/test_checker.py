@@ -295,6 +295,14 @@ def test_tenants_flows_halve_only_the_links_that_they_cross():
     assert story.summary()["floor_s"] == pytest.approx(80 / 15, abs=1e-4)
 
 
+@pytest.mark.parametrize(
+    "t, seconds_left, error", [(5, 1000, None), (20, 25, 0.25), (20, None, 1), (39, 1 + 39 / 50, 0.1)]
+)
+def test_time_left_is_judged_after_a_fifth_of_the_drain_and_against_at_least_a_fifth(t, seconds_left, error):
+    story = Story().add("forecast", t, drain="d1", seconds_left=seconds_left, bottleneck="host_link")
+    assert story.summary()["time_left_error"] == error
+
+
 def test_tenants_kept_compares_the_drain_with_the_time_just_before_it():
     story = with_tenants(Story())
     for t, received_bytes in ((-5, 0), (-1, 0), (1, 2000), (2.5, 2600), (10, 90_000)):

@@ -26,6 +26,7 @@ def _lines(summary):
     failed = ", ".join(f"{count} {reason}" for reason, count in summary["failed"].items() if count) or "none"
     yield "migrations", f"{summary['completed']} completed, {summary['peak_at_once']} at once; failed: {failed}"
     yield "drain", _say(summary, drain_s="{:.2f} s", floor_s="floor {:.2f} s", drain_over_floor="{:.3f} times that")
+    yield "forecast", _say(summary, time_left_error="time left off by up to {:.0%}", bottleneck="bottleneck {}")
     yield "tenants", _say(summary, tenants_kept="kept {:.2f} of their goodput")
     yield "retries", _say(summary, attempts_lost="{} attempts lost")
     yield "pause", _spread(summary["pause_ms"], "ms")

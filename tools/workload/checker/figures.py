@@ -4,7 +4,7 @@ import collections
 import itertools
 import math
 
-from . import control_plane, floor, tenants
+from . import control_plane, floor, forecasts, tenants
 
 
 def percentile(values, rank):
@@ -26,6 +26,8 @@ def compute(timeline):
         "peak_at_once": _peak_at_once(timeline),
         "completed_per_hour": _ratio(len(completed) * 3600, busy_s),
         **_worst_drain(drains),
+        "time_left_error": _rounded(forecasts.worst_error(timeline)),
+        "bottleneck": forecasts.usual_bottleneck(timeline),
         "tenants_kept": _rounded(tenants.goodput_kept(timeline, drains)),
         "attempts_lost": _attempts_lost(timeline),
         # These four belong to rollouts and real guests, which the runner does not support yet.

@@ -11,6 +11,7 @@ from ..plan import zipf_weights
 from .api import Refused
 
 _POLL_S = 0.1
+_FORECAST_EVERY_S = 0.45
 # The API takes no more than these, and no run would notice the difference.
 _LONGEST_PAUSE_MS = 600_000
 _LONGEST_DEADLINE_S = 7 * 24 * 3600
@@ -74,8 +75,12 @@ class Operator:
         self._tasks.create_task(self._follow(drain))
 
     async def _follow(self, drain):
+        forecast_due = 0
         while drain.state in (pb.Drain.RUNNING, pb.Drain.PAUSED):
             self.unfinished_drains[drain.name] = drain
+            if time.monotonic() >= forecast_due:
+                forecast_due = time.monotonic() + _FORECAST_EVERY_S
+                self._record_forecast(drain)
             await asyncio.sleep(_POLL_S)
             drain = await self._api.call("GetDrain", pb.GetRequest(name=drain.name))
         self.unfinished_drains.pop(drain.name, None)
@@ -85,6 +90,15 @@ class Operator:
             state=pb.Drain.State.Name(drain.state).lower(),
             blocked={blocker.vm: reason_name(blocker.failure) for blocker in drain.blockers},
             unlisted=max(0, drain.vms_blocked - len(drain.blockers)),
+        )
+
+    def _record_forecast(self, drain):
+        self._history.record(
+            "forecast",
+            drain=drain.name,
+            seconds_left=drain.seconds_left if drain.HasField("seconds_left") else None,
+            bottleneck=pb.Bottleneck.Kind.Name(drain.bottleneck.kind).lower(),
+            description=drain.bottleneck.description,
         )
 
     async def _undrain(self, action):
