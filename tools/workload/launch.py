@@ -12,13 +12,14 @@ from .run import Run
 _PROGRAMS = ("baton", "baton-store", "baton-controller", "baton-host", "baton-vm", "baton-device", "baton-reference")
 
 
-def launch(plan, programs, out):
-    """Returns the exit status."""
+def launch(plan, programs, out, alongside=None):
+    """Returns the exit status. A test may give `alongside`, which makes a coroutine of the fleet, to act meanwhile."""
     _check_machine(plan, programs)
     isolated = _needs_namespaces(plan)
 
     def work(scratch):
-        return _run(plan, Paths.under(scratch.memory, programs, logs=out / "logs", disks=scratch.disk), isolated, out)
+        paths = Paths.under(scratch.memory, programs, logs=out / "logs", disks=scratch.disk)
+        return _run(plan, paths, isolated, out, alongside)
 
     return sandbox.run(work, isolated)
 
@@ -61,7 +62,7 @@ def stop_emulators(processes):
         process.kill()
 
 
-def _run(plan, paths, isolated, out):
+def _run(plan, paths, isolated, out, alongside):
     network = Fabric(plan) if isolated else Loopback()
     fleet = Fleet(plan, paths, network)
     fleet.make_certificates()
@@ -69,7 +70,11 @@ def _run(plan, paths, isolated, out):
     emulators = start_emulators(network, plan, paths) if isolated else []
 
     async def execute():
-        await Run(fleet).execute()
+        async with asyncio.TaskGroup() as tasks:
+            other = tasks.create_task(alongside(fleet)) if alongside else None
+            await Run(fleet).execute()
+            if other:
+                other.cancel()
         for node in fleet.nodes.values():
             await node.all_gone()  # The reference VMs need the memory.
 
