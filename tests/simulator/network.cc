@@ -24,8 +24,9 @@ Duration Network::flight(const Node& from, const Node& to) {
 Duration Network::queues_between(const Node& from, const Node& to) const {
   Duration queued = wait_behind(from.sending_until) + wait_behind(to.receiving_until);
   if (from.uplink == to.uplink) return queued;
-  if (from.uplink) queued += wait_behind(from.uplink->sending_until);
-  if (to.uplink) queued += wait_behind(to.uplink->receiving_until);
+  // `carry` books the same bytes on both uplinks at once, so their waits overlap.
+  if (from.uplink) queued = std::max(queued, wait_behind(from.uplink->sending_until));
+  if (to.uplink) queued = std::max(queued, wait_behind(to.uplink->receiving_until));
   return queued;
 }
 
@@ -49,7 +50,8 @@ void Network::carry(Node& from, Node& to, Bytes size, std::function<void(Time)> 
 
 const Bytes& Network::add_tenant_flow(Node& from, Node& to) {
   const Rate narrowest = std::min({from.rate, to.rate, from.uplink ? from.uplink->rate : from.rate});
-  TenantFlow& flow = tenant_flows_.emplace_back(TenantFlow{from, to, narrowest.in(shape_.queue / kSegmentsInAQueue)});
+  const Duration most = shape_.tenant_window > Duration::zero() ? shape_.tenant_window : shape_.queue;
+  TenantFlow& flow = tenant_flows_.emplace_back(TenantFlow{from, to, narrowest.in(most / kSegmentsInAQueue)});
   send_segments(flow);
   return flow.delivered;
 }
@@ -68,6 +70,7 @@ void Network::on_segment_acknowledged(TenantFlow& flow, Time sent_at, Duration q
   flow.delivered += flow.segment;
   if (queued <= shape_.queue) {
     flow.window += kSegmentsMoreEachRoundTrip / flow.window;
+    if (shape_.tenant_window > Duration::zero()) flow.window = std::min<double>(flow.window, kSegmentsInAQueue);
   } else if (sent_at > flow.backed_off_at) {
     flow.window = std::max(1.0, flow.window * kKeptAfterALoss);
     flow.backed_off_at = queue_.now();

@@ -54,6 +54,9 @@ class Network {
     Duration jitter = 20us;
     // Of each link's queue. A sender's own buffers hold the rest, where it delays no other connection.
     Duration queue = 20ms;
+    // Not 0: a tenant's flow keeps no more in flight than its path carries in this time, as with a small socket buffer.
+    // Without that it overflows the queue, and only it backs off, since no migration's bytes are ever dropped here.
+    Duration tenant_window{};
   };
 
   // One direction of one connection. It delivers in order, and resends for as long as the way is cut.

@@ -37,6 +37,7 @@ void Operator::work_until(Time end) {
                   });
   };
   keep_doing(scenario_.request_every, [this] { ask_something(); });
+  if (scenario_.lowest_cap.known()) keep_doing(1s, [this] { change_a_cap(); });
   for (const Scenario::Vm& vm : scenario_.vms) {
     if (vm.write_every) keep_doing(*vm.write_every, [this, &vm] { write_to(vm.name); });
   }
@@ -228,6 +229,27 @@ void Operator::steer_drain(const std::string& name) {
   client_.change(&Api::pause_drain, change_of(name), [this, name](const auto&) {
     world_.after(world_.random.up_to(2s), [this, name] { client_.change(&Api::resume_drain, change_of(name)); });
   });
+}
+
+void Operator::change_a_cap() {
+  const uint64_t cap = scenario_.lowest_cap.in(1s).count() * world_.random.one_of({0, 1, 1, 4});
+  world_.log.reach("operator", "changed a cap");
+  if (!world_.records.drains.empty() && world_.random.chance(0.3)) {
+    v1::UpdateDrainRequest request;
+    request.set_name(world_.records.drains.rbegin()->first);
+    request.set_cap_bytes_per_s(cap);
+    client_.change(&Api::update_drain, request);
+  } else if (world_.random.chance(0.5)) {
+    v1::SetRackBandwidthRequest request;
+    request.add_racks(fmt::format("rack-{}", world_.random.below(scenario_.fleet.racks)));
+    request.mutable_bandwidth()->set_cap_bytes_per_s(cap);
+    client_.change(&Api::set_rack_bandwidth, request);
+  } else {
+    v1::SetHostBandwidthRequest request;
+    request.mutable_selector()->add_hosts(world_.random.pick(world_.hosts).name().value);
+    request.mutable_bandwidth()->set_cap_bytes_per_s(cap);
+    client_.change(&Api::set_host_bandwidth, request);
+  }
 }
 
 void Operator::delete_vm() {

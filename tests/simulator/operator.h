@@ -38,6 +38,7 @@ class Operator {
   void steer_drain(const std::string& name);
   void cordon_as_colleague(const v1::HostSelector& hosts);
   void watch_for_safety(const std::string& host, const std::string& cordon);
+  void change_a_cap();
   void delete_vm();
   void write_to(const VmName& vm);
 

@@ -5,6 +5,8 @@ namespace baton::simulator {
 namespace {
 
 constexpr double kMbit = 1e6 / 8;
+// The slowest link that draw_fleet gives.
+constexpr double kLowestCapMbit = 50;
 
 enum class Temper { kCalm, kRacing, kRestless, kWriter, kLivelocked, kSpoiled, kTooBig };
 
@@ -31,6 +33,19 @@ Fleet draw_fleet(Random& random) {
   if (random.chance(0.3)) fleet.tuning.window_per_channel = 32_KiB;
   if (random.chance(0.3)) fleet.tuning.largest_device_window = 64_KiB;
   return fleet;
+}
+
+// No uplink or cap is narrower than a link could be, so that an easy VM stays easy.
+void add_competition(Random& random, Scenario& scenario) {
+  Fleet& fleet = scenario.fleet;
+  const Rate slowest = std::ranges::min(fleet.hosts, {}, &Fleet::HostPlan::link).link;
+  if (random.chance(0.25)) fleet.uplink = {slowest.bytes_per_s * random.one_of({1.0, 2.0, 4.0})};
+  if (random.chance(0.2)) scenario.lowest_cap = {kLowestCapMbit * kMbit};
+  // A tenant's flow costs events for as long as the trial lasts, and the fewest where queues are long.
+  if (fleet.network.queue >= 20ms && random.chance(0.1)) {
+    const size_t from = random.below(fleet.hosts.size());
+    fleet.tenant_flows.emplace_back(from, (from + 1 + random.below(fleet.hosts.size() - 1)) % fleet.hosts.size());
+  }
 }
 
 v1::Regrowth& add_regrowth(Random& random, v1::DeviceGroup& group, v1::Regrowth::Trigger on, uint32_t times) {
@@ -149,6 +164,7 @@ Scenario draw_scenario(uint64_t seed) {
   scenario.settings.set_pause_budget_ms(random.one_of({300, 300, 300, 150}));
   scenario.storm = random.spread(8s, 30s);
   scenario.request_every = crowd ? random.spread(5ms, 50ms) : random.spread(30ms, 300ms);
+  add_competition(random, scenario);
   return scenario;
 }
 

@@ -26,6 +26,8 @@ struct Scenario {
   Fleet fleet;
   std::vector<Vm> vms;
   v1::Settings settings;
+  // Not 0: operators now and then cap a host, a rack or a drain at this or more, or lift the cap.
+  Rate lowest_cap;
   // For how long operators ask for things, and faults strike.
   Duration storm{};
   Duration request_every{};

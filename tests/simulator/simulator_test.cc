@@ -65,6 +65,7 @@ constexpr std::array kRareBranches = {
     "mistake/backup restored",
     "mistake/foreign store",
     "mistake/store rolled back",
+    "operator/changed a cap",
     "record/ARMED to FAILED",
     "record/ASKED to FAILED",
     "record/ASKED to MOVED",

@@ -1,0 +1,220 @@
+// Drains beside tenants' flows and under operators' caps, and what the API says of them.
+#include <gmock/gmock.h>
+
+#include "control/allocator.h"
+#include "tests/simulator/stage.h"
+#include "tests/support/text_format.h"
+
+namespace baton::simulator {
+namespace {
+
+using control::Api;
+using testing::AllOf;
+using testing::HasSubstr;
+using v1::Bottleneck;
+
+constexpr Rate kLink{200e6 / 8};
+constexpr Bytes kVmSize = 16_MiB;
+// Hosts 0, 2 and 4 make up rack-0, which is drained into rack-1.
+constexpr std::array kVmsOnEachSource{20, 10, 4};
+constexpr Bytes kAllState = kVmSize * 34;
+
+Scenario uneven_rack() {
+  Scenario scenario{.fleet = {.racks = 2, .controllers = 2, .network = {.delay = 1ms, .jitter = 200us}}};
+  scenario.fleet.hosts.resize(2 * kVmsOnEachSource.size(), {.link = kLink});
+  for (size_t source = 0; source < kVmsOnEachSource.size(); ++source) {
+    for (int i = 0; i < kVmsOnEachSource[source]; ++i) scenario.add_vm(host_name(2 * source), kVmSize);
+  }
+  return scenario;
+}
+
+// The tenants keep a queue of their own, and the switch has room for more.
+Scenario with_tenants(Scenario scenario, std::vector<std::pair<size_t, size_t>> flows) {
+  scenario.fleet.tenant_flows = std::move(flows);
+  scenario.fleet.network.queue = 100ms;
+  scenario.fleet.network.tenant_window = 10ms;
+  return scenario;
+}
+
+class SharedNetwork : public testing::Test {
+ protected:
+  void boot(Scenario scenario) {
+    stage_.emplace(std::move(scenario), /*seed=*/1);
+    client_.emplace(stage_->world, "tester");
+  }
+
+  template <typename Request, typename Response>
+  void ask(void (Api::*method)(const control::Caller&, Request, control::Reply<Response>), const std::string& text) {
+    client_->change(method, parse<Request>(text),
+                    [](const auto& answer) { EXPECT_TRUE(answer.ok()) << answer.status(); });
+    await_answers();
+  }
+
+  template <typename Response>
+  Response get(void (Api::*method)(v1::GetRequest, control::Reply<Response>), const std::string& name) {
+    Response response;
+    client_->get(method, name, [&](const absl::StatusOr<Response>& answer) { response = answer.value(); });
+    await_answers();
+    return response;
+  }
+
+  // Drains rack-0 to the end, and keeps what the API said on the way.
+  void drain(const std::string& limits = "") {
+    began_ = world().now();
+    ask(&Api::start_drain, "selector { racks: 'rack-0' } limits { " + limits + " }");
+    const std::string name = world().records.drains.begin()->first;
+    for (v1::Drain view; view.state() == v1::Drain::RUNNING && world().now() < began_ + 300s;) {
+      world().run_for(100ms);
+      views_[world().now()] = view = get(&Api::get_drain, name);
+    }
+    took_ = world().now() - began_;
+    stage_->expect_completed(stage_->scenario.vms.size());
+  }
+
+  // From a fifth of the drain's time until a fifth is left.
+  void expect_forecast(Bottleneck::Kind kind, bool inferred, Rate rate) {
+    size_t views = 0;
+    size_t right = 0;
+    double worst_error = 0;
+    for (const auto& [time, view] : views_) {
+      const Duration left = began_ + took_ - time;
+      if (left > scaled(took_, 0.8) || left < scaled(took_, 0.2)) continue;
+      worst_error = std::max(worst_error, std::abs(view.seconds_left() / to_seconds(left) - 1));
+      const Bottleneck& named = view.bottleneck();
+      const double of_rate = Bytes{named.bytes_per_s()}.real() / rate.bytes_per_s;
+      right += named.kind() == kind && named.inferred() == inferred && std::abs(of_rate - 1) < 0.25 ? 1 : 0;
+      ++views;
+    }
+    EXPECT_LE(worst_error, 0.2);
+    EXPECT_GT(right, views * 9 / 10) << views_.lower_bound(began_ + took_ / 2)->second.bottleneck().DebugString();
+  }
+
+  void expect_kept_to(Rate cap, Bytes state) const {
+    EXPECT_NEAR(Rate::of(state, took_).bytes_per_s / control::payload_of(cap).bytes_per_s, 1, 0.05);
+  }
+
+  // Returns what it said on the way.
+  std::string migrate_until_its_deadline() {
+    ask(&Api::start_migration, "vm: 'vm-0' destination: 'host-1' settings { deadline_ms: 8000 }");
+    world().run_for(5s);
+    const std::string said = get(&Api::get_migration, world().records.migrations.begin()->first).waiting_for();
+    stage_->run_until_migrations_finish(10s);
+    EXPECT_EQ(failure().reason(), v1::REASON_DEADLINE);
+    return said;
+  }
+  const v1::Failure& failure() { return world().records.migrations.begin()->second.failure(); }
+
+  World& world() { return stage_->world; }
+  Duration took() const { return took_; }
+
+ private:
+  void await_answers() {
+    world().run_until([&] { return client_->unanswered() == 0; }, 10s);
+    world().run_for(1ms);
+  }
+
+  std::optional<Stage> stage_;
+  std::optional<Client> client_;
+  Time began_;
+  Duration took_{};
+  std::map<Time, v1::Drain> views_;
+};
+
+TEST_F(SharedNetwork, TheBusiestHostsLinkIsTheBottleneckWhereTheUplinkIsWide) {
+  boot(uneven_rack());
+  drain();
+  expect_forecast(Bottleneck::HOST_LINK, /*inferred=*/true, kLink);
+}
+
+TEST_F(SharedNetwork, ANarrowUplinkIsTheBottleneckThoughEachHostSendsAtAnotherRate) {
+  Scenario scenario = uneven_rack();
+  scenario.fleet.uplink = kLink;
+  boot(scenario);
+  drain();
+  expect_forecast(Bottleneck::RACK_UPLINK, /*inferred=*/true, kLink);
+}
+
+TEST_F(SharedNetwork, AnUplinkThatIsDeclaredIsNamedWithoutDoubt) {
+  Scenario scenario = uneven_rack();
+  scenario.fleet.uplink = kLink;
+  boot(scenario);
+  ask(&Api::set_rack_bandwidth, "racks: 'rack-0' bandwidth { capacity_bytes_per_s: 25000000 }");
+  drain();
+  expect_forecast(Bottleneck::RACK_UPLINK, /*inferred=*/false, kLink);
+}
+
+TEST_F(SharedNetwork, AHostWithFewVmsAndASlowLinkIsTheBottleneck) {
+  Scenario scenario = uneven_rack();
+  const Rate slow{kLink.bytes_per_s / 10};
+  scenario.fleet.hosts[4].link = slow;
+  boot(scenario);
+  drain();
+  expect_forecast(Bottleneck::HOST_LINK, /*inferred=*/true, slow);
+}
+
+TEST_F(SharedNetwork, ALimitOnMigrationsThatLeavesLinksIdleIsTheBottleneck) {
+  Scenario scenario = uneven_rack();
+  for (size_t i = 0; i < scenario.vms.size(); ++i) scenario.vms[i].first_host = host_name(2 * (i % 3));
+  boot(scenario);
+  drain("parallel: 1");
+  expect_forecast(Bottleneck::MIGRATION_LIMIT, /*inferred=*/false, kLink);
+}
+
+TEST_F(SharedNetwork, ADrainBesideTenantsFinishesAndTheyKeepAQuarter) {
+  Scenario scenario = with_tenants(uneven_rack(), {{0, 1}, {2, 3}});
+  scenario.fleet.uplink = kLink;
+  boot(scenario);
+  const auto delivered = [&] { return *world().tenant_bytes[0] + *world().tenant_bytes[1]; };
+  const Bytes before = delivered();
+  drain();
+  EXPECT_GE(Rate::of(delivered() - before, took()).bytes_per_s, kLink.bytes_per_s / 4);
+  EXPECT_LE(took(), 3 * kLink.time_for(kAllState));
+  expect_forecast(Bottleneck::OTHER_TRAFFIC, /*inferred=*/true, Rate::of(kAllState, took()));
+}
+
+TEST_F(SharedNetwork, ADrainKeepsToItsCap) {
+  boot(uneven_rack());
+  drain("cap_bytes_per_s: 15000000");
+  expect_kept_to(Rate{15e6}, kAllState);
+  expect_forecast(Bottleneck::DRAIN_CAP, /*inferred=*/false, Rate{15e6});
+}
+
+TEST_F(SharedNetwork, ARackKeepsToItsCap) {
+  boot(uneven_rack());
+  ask(&Api::set_rack_bandwidth, "racks: 'rack-0' bandwidth { cap_bytes_per_s: 15000000 }");
+  drain();
+  expect_kept_to(Rate{15e6}, kAllState);
+  expect_forecast(Bottleneck::RACK_CAP, /*inferred=*/false, Rate{15e6});
+}
+
+TEST_F(SharedNetwork, AHostKeepsToItsCap) {
+  boot(uneven_rack());
+  ask(&Api::set_host_bandwidth, "selector { hosts: 'host-2' } bandwidth { cap_bytes_per_s: 5000000 }");
+  drain();
+  expect_kept_to(Rate{5e6}, kVmSize * kVmsOnEachSource[1]);
+  expect_forecast(Bottleneck::HOST_CAP, /*inferred=*/false, Rate{5e6});
+}
+
+TEST_F(SharedNetwork, AMigrationThatACapStarvesSaysSo) {
+  boot(uneven_rack());
+  ask(&Api::set_host_bandwidth, "selector { hosts: 'host-0' } bandwidth { cap_bytes_per_s: 1000000 }");
+  const auto blames_the_cap =
+      AllOf(HasSubstr("starved of bandwidth"), HasSubstr("cap holds"), HasSubstr("7.72 Mbit/s"));
+  EXPECT_THAT(migrate_until_its_deadline(), blames_the_cap);
+  EXPECT_THAT(failure().detail(), blames_the_cap);
+  EXPECT_THAT(failure().advice(), HasSubstr("raise the cap"));
+}
+
+TEST_F(SharedNetwork, AMigrationThatTenantsStarveSaysSo) {
+  // A queue that never varies cannot be told from distance, so this flow fills the queue and backs off.
+  Scenario scenario = uneven_rack();
+  scenario.fleet.tenant_flows = {{0, 1}};
+  scenario.vms[0].spec.set_memory_bytes((400_MiB).count());
+  boot(scenario);
+  EXPECT_THAT(migrate_until_its_deadline(), AllOf(HasSubstr("starved of bandwidth"), HasSubstr("other traffic")));
+  EXPECT_THAT(failure().detail(), HasSubstr("other traffic"));
+  EXPECT_THAT(failure().advice(), HasSubstr("less other traffic"));
+}
+
+}  // namespace
+}  // namespace baton::simulator
