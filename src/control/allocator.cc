@@ -23,6 +23,12 @@ constexpr double kLeastChange = 0.02;
 constexpr double kLeastLeftOver = 0.02;
 // Measured rates are rough, so reservations may add up to a little more than the capacity.
 constexpr double kOverbooking = 1.1;
+// A host is offered this much more than it has been using, so that it can show that it would use more.
+constexpr double kRoomToGrow = 1.1;
+// A host that has held a reservation for this long has reported what it can really use of it.
+constexpr Duration kTimeToShow = 1s;
+// Hosts need not give way to reservations that leave them this much of the rack.
+constexpr double kAmpleLeftOver = 0.5;
 constexpr Rate kUnlimited{1e15};
 
 // Of two limits, either of which may be unset.
@@ -32,6 +38,15 @@ Rate lower(Rate left, Rate right) {
 
 Rate rate_of(uint64_t bytes_per_s) {
   return {static_cast<double>(bytes_per_s)};
+}
+
+// What a rack should get while other traffic competes. Its hosts press harder if they have less, and less if more.
+Rate due_beside_others(Rate sent, Rate peak, Rate declared) {
+  constexpr double kShareOfPeak = 0.8;
+  // With more than this share of the uplink, the other traffic is not asking for its half.
+  constexpr double kUncontested = 0.7;
+  if (!declared.known()) return std::max(sent, Rate{kShareOfPeak * peak.bytes_per_s});
+  return sent.bytes_per_s > kUncontested * declared.bytes_per_s ? sent : Rate{declared.bytes_per_s / 2};
 }
 
 bool differs(uint64_t before, uint64_t after) {
@@ -60,7 +75,6 @@ std::vector<Rate> divide(Rate total, std::span<const RateClaim> claims) {
 }
 
 Rate demand_of(const cluster::Traffic& traffic) {
-  constexpr double kRoomToGrow = 1.1;
   // Enough for a host that has just found something to send to notice that its cap holds it back.
   constexpr Rate kLeast = Rate::of(64_KiB, 1s);
   if (traffic.limit() == cluster::Traffic::CAP || traffic.bytes_per_s() == 0) return kUnlimited;
@@ -123,8 +137,10 @@ void BandwidthAllocator::tick() {
 void BandwidthAllocator::allocate(const std::string& name, Rack& rack) {
   std::vector<Sender*> senders;
   Rate sent;
+  size_t competing = 0;
   for (auto& [host, sender] : rack.senders) {
     senders.push_back(&sender);
+    competing += sender.traffic.competing() ? 1 : 0;
     sent.bytes_per_s += rate_of(sender.traffic.bytes_per_s()).bytes_per_s;
   }
   rack.peak = std::max(rack.peak, sent);
@@ -143,17 +159,20 @@ void BandwidthAllocator::allocate(const std::string& name, Rack& rack) {
     const double weight = drain_part(*sender.host).weight;
     if (reserved[i].known()) unreserved -= reserved[i].bytes_per_s / std::max(capacity, reserved[i]).bytes_per_s;
     // A host that the network holds back may only be losing to its neighbours, so it keeps its whole share.
-    for_shares.push_back({weight, sender.traffic.limit() == cluster::Traffic::IDLE ? std::min(most, demand) : most});
+    const bool idle = sender.traffic.limit() == cluster::Traffic::IDLE;
+    for_shares.push_back({weight, reserved[i].known() ? Rate{} : idle ? std::min(most, demand) : most});
     for_caps.push_back(reserved[i].known() ? RateClaim{weight / kLeastLeftOver, most}
                                            : RateClaim{weight, std::min(most, demand)});
   }
-  const auto shares = divide({sent.bytes_per_s * std::max(unreserved, kLeastLeftOver)}, for_shares);
+  const Rate usual = 2 * competing > senders.size() ? due_beside_others(sent, rack.peak, declared) : sent;
+  const Rate left_over{capacity.bytes_per_s * std::max(unreserved, kLeastLeftOver)};
+  const auto shares = divide(unreserved < 1 ? left_over : usual, for_shares);
   const auto caps = divide(rack_cap, for_caps);
   for (size_t i = 0; i < senders.size(); ++i) {
     cluster::Allowance allowance;
     allowance.set_share_bytes_per_s(std::max(shares[i], reserved[i]).in(1s).count());
     allowance.set_cap_bytes_per_s(lower(caps[i], own_cap(*senders[i]->host)).in(1s).count());
-    allowance.set_rack_is_reserved(unreserved < 1);
+    allowance.set_rack_reservation(unreserved < kAmpleLeftOver ? rack.reservations : 0);
     allowance.set_weight(drain_part(*senders[i]->host).weight);
     if (reserved[i].known()) allowance.set_reservation(senders[i]->traffic.reservation());
     update(*senders[i], allowance);
@@ -161,7 +180,7 @@ void BandwidthAllocator::allocate(const std::string& name, Rack& rack) {
 }
 
 // First come, first served, and as many at once as the rack can carry. Returns what each sender is to get.
-std::vector<Rate> BandwidthAllocator::grant_reservations(const std::vector<Sender*>& senders, const Rack& rack,
+std::vector<Rate> BandwidthAllocator::grant_reservations(const std::vector<Sender*>& senders, Rack& rack,
                                                          Rate capacity) const {
   std::vector<size_t> queue;
   for (size_t i = 0; i < senders.size(); ++i) {
@@ -172,14 +191,18 @@ std::vector<Rate> BandwidthAllocator::grant_reservations(const std::vector<Sende
   std::vector<Rate> reserved(senders.size());
   Rate taken;
   for (const size_t i : queue) {
-    const Sender& sender = *senders[i];
+    Sender& sender = *senders[i];
     const Rate link = payload_of(context_.fleet.link_capacity(*sender.host));
     const Rate measured = rate_of(sender.traffic.reserved_bytes_per_s());
+    const bool is_new = sender.allowance.reservation() != sender.traffic.reservation();
+    if (is_new) sender.granted_at = context_.now();
     const Rate expected = lower(link, measured.known() ? measured : rack.reserved);
     const Rate rate = std::max(expected.known() ? expected : capacity, Rate{1});
     const bool fits = !taken.known() || taken.bytes_per_s + rate.bytes_per_s <= kOverbooking * capacity.bytes_per_s;
-    if (!fits && sender.allowance.reservation() != sender.traffic.reservation()) break;
-    reserved[i] = rate;
+    if (is_new && !fits) break;
+    if (is_new) ++rack.reservations;
+    const bool has_shown = sender.heard_at - sender.granted_at > kTimeToShow;
+    reserved[i] = has_shown ? lower(rate, demand_of(sender.traffic)) : rate;
     taken.bytes_per_s += rate.bytes_per_s;
   }
   return reserved;
@@ -219,7 +242,7 @@ Rate BandwidthAllocator::own_cap(const Host& host) const {
 void BandwidthAllocator::update(Sender& sender, const cluster::Allowance& allowance) {
   const cluster::Allowance& told = sender.allowance;
   const bool news = allowance.reservation() != told.reservation() ||
-                    allowance.rack_is_reserved() != told.rack_is_reserved() ||
+                    allowance.rack_reservation() != told.rack_reservation() ||
                     differs(told.share_bytes_per_s(), allowance.share_bytes_per_s()) ||
                     differs(told.cap_bytes_per_s(), allowance.cap_bytes_per_s());
   if (!news) return;

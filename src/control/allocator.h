@@ -46,8 +46,9 @@ class BandwidthAllocator {
     const Host* host = nullptr;
     cluster::Traffic traffic;
     Time heard_at;
-    // When it asked for the reservation in `traffic`.
+    // When it asked for the reservation in `traffic`, and was granted it.
     Time asked_at;
+    Time granted_at;
     // As it was last told.
     cluster::Allowance allowance;
   };
@@ -56,6 +57,8 @@ class BandwidthAllocator {
     // The most that its hosts have lately sent together, and what the last of them measured with a reservation.
     Rate peak;
     Rate reserved;
+    // How many it has been granted.
+    uint64_t reservations = 0;
   };
   struct DrainPart {
     float weight = 1;
@@ -65,7 +68,7 @@ class BandwidthAllocator {
 
   void tick();
   void allocate(const std::string& name, Rack& rack);
-  std::vector<Rate> grant_reservations(const std::vector<Sender*>& senders, const Rack& rack, Rate capacity) const;
+  std::vector<Rate> grant_reservations(const std::vector<Sender*>& senders, Rack& rack, Rate capacity) const;
   DrainPart drain_part(const Host& host) const;
   Rate own_cap(const Host& host) const;
   Rate local_part_of_cap(const std::string& rack) const;

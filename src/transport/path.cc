@@ -9,9 +9,12 @@ namespace baton::transport {
 namespace {
 
 // Another channel is opened once the kernel has held the window back for this many round trips.
-constexpr double kTripsBeforeAnotherChannel = 4;
-// But not if losses keep congestion windows below this. More connections would then only lose more.
-constexpr Bytes kLeastCongestionWindow = 10_KiB;
+constexpr double kTripsBeforeAnotherChannel = 2;
+// A path whose idle round trip is longer than this starts with two channels.
+constexpr int kSlacksInALongPath = 8;
+// But no more than a few if losses keep congestion windows below this. More connections would only lose more.
+constexpr size_t kFewChannels = 4;
+constexpr Bytes kLeastCongestionWindow = 8_KiB;
 
 Bytes whole_pages(Bytes bytes) {
   return hypervisor::kPage * (bytes.count() / hypervisor::kPage.count());
@@ -28,8 +31,8 @@ void Path::start_from(const Path& other, Duration first_trip) {
 
 Duration Path::allowed_queue() const {
   const double factor = urgent() ? std::max(fairness_factor(present_rate()), 1.0) : fairness_factor(present_rate());
-  return scaled(idle_.short_queue(tuning_.slack), service_.priority * factor) +
-         (service_.gives_way ? Duration{} : idle_.competing_queue(tuning_.slack));
+  const Duration competing = service_.gives_way ? Duration{} : idle_.competing_queue(tuning_.slack);
+  return scaled(idle_.short_queue(tuning_.slack), service_.priority * factor) + scaled(competing, service_.priority);
 }
 
 Duration Path::usual_trip() const {
@@ -54,12 +57,17 @@ void Path::serve(Time now, const Service& service) {
   if (in_flight_.none()) trip_ = std::max(trip_, trip);
 }
 
-// More of them spread the work of a fast link over more threads.
+void Path::slow_to(Rate rate) {
+  if (!urgent()) window_.resize(std::min(window_.size(), std::max(rate.in(usual_trip()), tuning_.smallest_chunk)));
+}
+
+// More of them spread the work of a fast link over more threads. Neighbouring channels have different congestion
+// controls: a busy host needs both away from the agent's thread, and on a long path Cubic alone recovers too slowly.
 Channel Path::channels_wanted() const {
   const Bytes on_a_short_path = present_rate_.in(4 * tuning_.slack);
   const auto for_threads = static_cast<Channel>(on_a_short_path.count() / tuning_.window_per_channel.count());
-  const Channel wanted =
-      std::max(std::max(for_threads, Channel{1}) + (service_.busy_host ? 1 : 0), channels_for_kernel_);
+  const Channel least = service_.busy_host ? 3 : idle_.value() > kSlacksInALongPath * tuning_.slack ? 2 : 1;
+  const Channel wanted = std::max({for_threads + (service_.busy_host ? 1 : 0), least, channels_for_kernel_});
   return std::clamp(std::min(wanted, tuning_.channels), Channel{1}, kMaxChannels);
 }
 
@@ -80,7 +88,7 @@ std::optional<Path::Room> Path::room(Time now) const {
   if (!in_flight_.none() && (free.none() || (!urgent() && free < chunk * 3 / 4))) return std::nullopt;
 
   // Channel 1 shares a thread with the agent, which has better things to do once the host is busy.
-  const bool spare_first = service_.busy_host && channels_.size() > 1 && channels_[1].received > 0;
+  const bool spare_first = service_.busy_host && channels_.size() > 2 && channels_[2].received > 0;
   const auto load = [&](size_t index) {
     const ChannelState& channel = channels_[index];
     const bool usable = index == 0 ? !spare_first : channel.received > 0;
@@ -157,15 +165,18 @@ Window::Sample Path::measure(Time now, const peer::Received& received, Duration 
                              const std::optional<TcpInfo>& tcp) {
   // One late chunk is more likely a lost packet, or a host that was slow to run, than a queue.
   Window::Sample sample{.trip = std::min(trip, std::exchange(last_trip_, trip))};
-  Duration in_network = tcp ? std::min(sample.trip, tcp->round_trip) : sample.trip;
-  if (wants_ping_ahead() && !pongs_.empty()) sample.trip = in_network = std::min(in_network, pongs_.front());
   const Duration on_return = received.has_stamp() ? return_queue_.on_answer(now, received.stamp()) : Duration{};
-  sample.queued = std::max(in_network - on_return - idle_.value(), Duration::zero());
-  sample.in_hosts = sample.trip - in_network;
-  sample.held_back = tcp && tcp->rate.time_for(tcp->unsent) > idle_.short_queue(tuning_.slack);
+  Duration in_network = std::max(sample.trip - on_return, idle_.shortest());
+  if (tcp) in_network = std::min(in_network, tcp->round_trip);
+  if (wants_ping_ahead() && !pongs_.empty()) sample.trip = in_network = std::min(in_network, pongs_.front());
+  sample.queued = std::max(in_network - idle_.value(), Duration::zero());
+  const Duration elsewhere = std::max(sample.trip - in_network, Duration::zero());
+  if (tcp) sample.unsent = std::min(tcp->rate.time_for(tcp->unsent), elsewhere);
+  sample.in_hosts = elsewhere - sample.unsent;
   const Duration queued = tuning_.paced_rates ? std::exchange(sample.queued, {}) : sample.queued;
   constexpr int kSmoothing = 4;
   trip_ += (sample.trip - trip_) / kSmoothing;
+  if (tcp) tcp_round_trip_ = tcp->round_trip;
   queueing_ += (queued - queueing_) / kSmoothing;
   return sample;
 }
@@ -173,8 +184,10 @@ Window::Sample Path::measure(Time now, const peer::Received& received, Duration 
 // Each connection backs off by itself when it loses a packet, so more of them carry more.
 void Path::watch_kernel(const Window::Sample& sample, const TcpInfo& tcp) {
   const bool all_open = channels_.size() >= channels_for_kernel_ && channels_.back().received > 0;
-  const bool held_back = sample.held_back && !tcp.slow_start && sample.queued < allowed_queue() * 3 / 4;
-  const bool worthwhile = all_open && tcp.rate.in(tcp.round_trip) >= kLeastCongestionWindow;
+  const bool held_back =
+      sample.unsent > 2 * tuning_.slack && !tcp.slow_start && sample.queued < allowed_queue() * 3 / 4;
+  const bool worthwhile =
+      all_open && (channels_.size() < kFewChannels || tcp.rate.in(tcp.round_trip) >= kLeastCongestionWindow);
   const double trips = std::min(sample.bytes.real() / window_.size().real(), 1.0);
   kernel_short_for_ = std::max(kernel_short_for_ + (held_back && worthwhile ? trips : -trips / 2), 0.0);
   if (kernel_short_for_ < kTripsBeforeAnotherChannel) return;
@@ -189,7 +202,12 @@ void Path::on_pong(Time now, Time pinged_at, bool probe) {
   // ever.
   const Duration behind_own = last_sent_at_ < pinged_at ? last_landed_at_ - idle_.shortest() - pinged_at : Duration{};
   // Reservations can put probes off for long, but any ping can show that a queue has gone.
-  if (probe || trip < idle_.value() / 2) idle_.on_probe(trip - std::max(behind_own, Duration::zero()));
+  if (probe || trip < idle_.value() / 2) {
+    // A ping that took longer than chunks did just before it was lost, or waited for a host.
+    const std::optional<Duration> of_chunks = std::exchange(tcp_round_trip_, std::nullopt);
+    idle_.on_probe(std::min(trip - std::max(behind_own, Duration::zero()), of_chunks.value_or(trip)),
+                   of_chunks.has_value());
+  }
   if ((probe || (urgent() && !in_flight_.none())) && !pongs_.empty()) return;
   pongs_.insert(pongs_.begin(), trip);
   pongs_.resize(std::min<size_t>(pongs_.size(), 3));

@@ -52,6 +52,8 @@ class Path {
   // that.
   void start_from(const Path& other, Duration first_trip);
   void serve(Time now, const Service& service);
+  // At once, unless it is urgent. It may speed up again afterwards.
+  void slow_to(Rate rate);
   // A channel that should be opened now, with a little padding. State goes on it only once that has arrived.
   std::optional<Channel> channel_to_open() const;
   std::optional<Room> room(Time now) const;
@@ -65,6 +67,8 @@ class Path {
                                                 std::optional<TcpInfo> tcp = {});
   void on_pong(Time now, Time pinged_at, bool probe);
 
+  // It is still speeding up, so what it carries says nothing yet.
+  bool starting() const { return window_.doubling() && delivered_ < tuning_.largest_chunk * 16; }
   Bytes in_flight() const { return in_flight_; }
   // Its oldest chunk is long overdue, so nothing else should wait for it.
   bool lagging(Time now) const;
@@ -119,6 +123,8 @@ class Path {
   Duration last_trip_ = Duration::max();
   Duration trip_{};
   Duration queueing_{};
+  // Since the last probe.
+  std::optional<Duration> tcp_round_trip_;
   // The last three, newest first.
   std::vector<Duration> pongs_;
 };

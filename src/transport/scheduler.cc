@@ -117,7 +117,11 @@ bool Scheduler::on_received(Time now, LinkId link, const peer::Received& receive
 void Scheduler::on_heartbeat(Time now, const cluster::ControllerHeartbeat& heartbeat) {
   if (heartbeat.has_next_probe_us()) probes_.hear(now, from_us(heartbeat.next_probe_us()));
   if (!heartbeat.has_allowance()) return;
-  allowance_ = heartbeat.allowance();
+  const cluster::Allowance before = std::exchange(allowance_, heartbeat.allowance());
+  // Its windows would shrink anyway once they met the holder's queue, but a pause cannot wait for that.
+  if (allowance_.rack_reservation() != before.rack_reservation() && gives_way()) {
+    for (auto& [link, route] : routes_) route.path.slow_to(share());
+  }
   Rate cap{static_cast<double>(allowance_.cap_bytes_per_s())};
   if (tuning_.paced_rates && !cap.known() && allowance_.weight() < 0.95 && allowance_.reservation() == 0) {
     cap = Rate{1.15 * static_cast<double>(allowance_.share_bytes_per_s())};
@@ -150,11 +154,13 @@ void Scheduler::weigh_spare_room(Time now, Route& route, Duration queueing) {
   constexpr uint32_t kPingsToWiden = 3;
   constexpr uint32_t kPingsToNarrow = 4;
   std::optional<Duration> served;
+  bool settled = traffic_.report().limit() != cluster::Traffic::CAP;
   for (const auto& [link, other] : routes_) {
-    if (other.serving > 0) served = std::min(served.value_or(Duration::max()), other.path.queueing());
+    if (other.serving == 0) continue;
+    served = std::min(served.value_or(Duration::max()), other.path.queueing());
+    settled &= !other.path.starting() || other.path.lagging(now);
   }
-  const bool capped = traffic_.report().limit() == cluster::Traffic::CAP;
-  const bool room = !capped && queueing < std::max(tuning_.slack, served.value_or(Duration{})) / 2;
+  const bool room = settled && queueing < std::max(tuning_.slack, served.value_or(Duration{})) / 2;
   route.pings_with_room = room ? route.pings_with_room + 1 : 0;
   pings_without_room_ = room ? 0 : pings_without_room_ + 1;
   if (room) look_for_spare_at_ = std::min(look_for_spare_at_, now + 3 * tuning_.slack);
@@ -164,12 +170,10 @@ void Scheduler::weigh_spare_room(Time now, Route& route, Duration queueing) {
     widened_at_ = now;
   }
   if (pings_without_room_ < kPingsToNarrow) return;
-  // The waiting paths seem to share the bottleneck. There, more paths only mean smaller chunks, and so more work.
+  // The waiting paths seem to share the bottleneck. There, more paths only make each VM take longer.
   pings_without_room_ = 0;
-  const auto trickles = [&](const auto& entry) {
-    return entry->route->spare && entry->route->path.rate().in(4 * tuning_.slack) < tuning_.worthwhile_chunk;
-  };
-  const auto youngest = std::ranges::find_if(entries_.rbegin(), entries_.rend(), trickles);
+  const auto youngest =
+      std::ranges::find_if(entries_.rbegin(), entries_.rend(), [](const auto& entry) { return entry->route->spare; });
   if (youngest != entries_.rend()) (*youngest)->route->spare = false;
 }
 
@@ -210,9 +214,9 @@ migration::Flow Scheduler::describe(Time now, const VmName& vm) {
   flow.uncontested_holds = entry->reservations_granted;
   const Rate worth = reservation_.worth();
   flow.pause_rate = flow.way_measured ? *reservation_.measured() : std::max(flow.ordinary_rate, worth);
-  // Where destinations have proved alike, so is any that keeps up with the others. Half allows for one collision.
+  // Where destinations have proved alike, so is any that keeps up with the others.
   const bool alike = reservation_.destinations_are_alike() && path.rate().bytes_per_s >= link.bytes_per_s / 3;
-  flow.sure_rate = Rate{std::max(flow.ordinary_rate.bytes_per_s / 1.25, alike ? worth.bytes_per_s / 2 : 0)};
+  flow.sure_rate = Rate{std::max(flow.ordinary_rate.bytes_per_s / 1.25, alike ? worth.bytes_per_s / 1.5 : 0)};
   flow.best_rate = std::max({meter_.best(), link, worth});
   flow.round_trip = path.round_trip();
   flow.distance = std::min(path.idle().shortest(), flow.round_trip);
@@ -290,7 +294,7 @@ void Scheduler::tend_reservation(Time now, bool controller_listens) {
 
 Time Scheduler::tend_probes(Time now) {
   // A paused VM cannot wait for a probe, and a heavy one would spoil it.
-  if (routes_.empty() || !tuning_.control_meets_queues || allowance_.rack_is_reserved() || tuning_.paced_rates)
+  if (routes_.empty() || !tuning_.control_meets_queues || allowance_.rack_reservation() != 0 || tuning_.paced_rates)
     return kNever;
   Duration lead{};
   for (const auto& [link, route] : routes_) {
@@ -400,16 +404,15 @@ size_t Scheduler::choose(Time now, std::vector<Claim>& claims) {
 Path::Service Scheduler::service(const Claim& claim, size_t routes) const {
   const bool busy_host = meter_.rate() > tuning_.one_thread;
   if (uses_reservation(*claim.entry)) {
-    return {kUrgentPriority, std::max(meter_.rate(), reservation_.worth()), busy_host};
+    return {kUrgentPriority, std::max({meter_.rate(), reservation_.worth(), share()}), busy_host};
   }
   if (claim.urgency == Urgency::kPaused) return {kUrgentPriority, ordinary_rate(claim.entry->route->path), busy_host};
   Rate present;
   for (const auto& [link, route] : routes_) {
     if (route.serving > 0) present.bytes_per_s += route.path.present_rate().bytes_per_s;
   }
-  const Rate share{static_cast<double>(allowance_.share_bytes_per_s())};
-  return {priority_of(present, share), Rate{rate().bytes_per_s / static_cast<double>(routes)}, busy_host,
-          allowance_.rack_is_reserved()};
+  return {gives_way() ? kLowestPriority : priority_of(present, share()),
+          Rate{rate().bytes_per_s / static_cast<double>(routes)}, busy_host, gives_way()};
 }
 
 void Scheduler::serve(Time now, const Claim& claim) {
@@ -421,7 +424,7 @@ void Scheduler::serve(Time now, const Claim& claim) {
   }
   const bool paused = claim.urgency == Urgency::kPaused;
   const bool reserved = uses_reservation(entry);
-  if (probes_.silent(now) && !paused && !allowance_.rack_is_reserved()) return;
+  if (probes_.silent(now) && !paused && allowance_.rack_reservation() == 0) return;
   peers_.mark_paused(entry.link, entry.route->urgency == Urgency::kPaused);
   while (const std::optional<Channel> channel = paused ? std::nullopt : path.channel_to_open()) {
     peer::Frame frame;

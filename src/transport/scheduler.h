@@ -109,6 +109,9 @@ class Scheduler {
   Path::Service service(const Claim& claim, size_t routes) const;
   void serve(Time now, const Claim& claim);
   void send(Entry& entry, Channel channel, peer::Frame frame, Path::Chunk chunk);
+  Rate share() const { return {static_cast<double>(allowance_.share_bytes_per_s())}; }
+  // Another host of its rack holds a reservation.
+  bool gives_way() const { return allowance_.rack_reservation() != 0 && allowance_.reservation() == 0; }
   Rate link_rate() const;
   Rate ordinary_rate(const Path& path) const;
 

@@ -8,16 +8,23 @@ namespace {
 
 // Rule 2, in slacks; and the share of the idle round trip that is added, since a long path's delay varies more.
 constexpr double kShortQueue = 2.5;
-constexpr double kShareOfDistance = 0.2;
+constexpr double kShareOfDistance = 0.1;
 // Rule 3. A queue that TCP flows keep varies by about a quarter of its length, as they back off and grow again.
 constexpr int kQueueOverVariation = 4;
-// In slacks. A steady queue cannot be told from distance, so this much needs no variation to show for it.
+// With each probe. A long queue that TCP keeps can stand still for many seconds.
+constexpr double kVariationKept = 0.85;
+// In slacks. A steady queue cannot be told from distance, so a short path may add this much without any variation.
 constexpr int kHarmlessQueue = 6;
 
 // A window doubles, as in TCP's slow start, once its queue has been under this share of the allowed for this many
 // trips.
 constexpr double kNextToEmpty = 0.3;
 constexpr double kTripsBeforeDoubling = 2;
+// In slacks. Beyond these the kernel or the hosts are the bottleneck, and more in flight would only delay a pause.
+constexpr int kLongestUnsent = 6;
+constexpr int kLongestWaitInHosts = 12;
+// A lost packet holds up the chunks behind it for about this many round trips, and that is no reason to slow down.
+constexpr int kTripsToRecover = 2;
 // The share of the way to its target that a window goes in one round trip. More would make it oscillate.
 constexpr double kGain = 0.5;
 // So that a hundred sources fit a queue that holds only a few chunks.
@@ -28,14 +35,16 @@ constexpr uint64_t kMostChunks = 96;
 }  // namespace
 
 // The median, since one slow ping is more likely a host that was slow to run than a queue.
-void IdleRoundTrip::on_probe(Duration trip) {
+void IdleRoundTrip::on_probe(Duration trip, bool checked) {
   on_round_trip(trip);
+  if (checked && probes_.front() == Duration::zero()) probes_.front() = trip;
   std::shift_right(probes_.begin(), probes_.end(), 1);
   probes_.front() = trip;
   std::array sorted = probes_;
   std::ranges::sort(sorted);
   std::shift_right(values_.begin(), values_.end(), 1);
   values_.front() = sorted[1];
+  seen_to_vary_ = std::max(variation(), scaled(seen_to_vary_, kVariationKept));
   notice_longer_route();
 }
 
@@ -49,7 +58,9 @@ void IdleRoundTrip::notice_longer_route() {
   const auto [least, most] = std::ranges::minmax(values_);
   const bool steady = least - shortest_ > std::max(kShortestDetour, kDetourOverVariation * (most - least));
   steady_probes_ = steady ? steady_probes_ + 1 : 0;
-  if (steady_probes_ >= kSteadyProbes) shortest_ = least;
+  if (steady_probes_ < kSteadyProbes) return;
+  shortest_ = least;
+  seen_to_vary_ = {};
 }
 
 Duration IdleRoundTrip::short_queue(Duration slack) const {
@@ -58,13 +69,18 @@ Duration IdleRoundTrip::short_queue(Duration slack) const {
 
 Duration IdleRoundTrip::competing_queue(Duration slack) const {
   const Duration doubled = 2 * (shortest() + variation());
-  const Duration in_all =
-      std::min(doubled - value(), std::max(kQueueOverVariation * variation(), kHarmlessQueue * slack));
+  const Duration beyond_jitter = seen_to_vary_ - std::min(scaled(shortest(), kShareOfDistance), 2 * slack);
+  const Duration unproven = value() < 2 * kHarmlessQueue * slack ? kHarmlessQueue * slack : Duration{};
+  const Duration in_all = std::min(doubled - value(), std::max(kQueueOverVariation * beyond_jitter, unproven));
   return std::max(in_all - short_queue(slack), Duration::zero());
 }
 
 Window::Window(const Tuning& tuning)
     : tuning_(tuning), size_(tuning.worthwhile_chunk.real()), empty_for_(kTripsBeforeDoubling) {}
+
+bool Window::doubling() const {
+  return empty_for_ >= kTripsBeforeDoubling;
+}
 
 void Window::resize(Bytes size) {
   size_ =
@@ -73,24 +89,29 @@ void Window::resize(Bytes size) {
 
 void Window::on_sample(const Sample& sample, Duration allowed_queue) {
   const double trips = std::min(sample.bytes.real() / size_, 1.0);
-  // Beyond this the hosts are the bottleneck, or the kernel is holding bytes back, and more would only delay a pause.
-  const Duration excess_in_hosts = sample.in_hosts - 2 * allowed_queue;
-  const Duration spare = std::min(allowed_queue - sample.queued, -excess_in_hosts);
-  const bool empty =
-      sample.queued < scaled(allowed_queue, kNextToEmpty) && sample.in_hosts < allowed_queue && !sample.held_back;
+  const Duration for_losses = kTripsToRecover * (sample.trip - sample.in_hosts - sample.unsent);
+  const Duration spare = std::min({allowed_queue - sample.queued, kLongestUnsent * tuning_.slack - sample.unsent,
+                                   kLongestWaitInHosts * tuning_.slack + for_losses - sample.in_hosts});
+  const bool empty = sample.queued < scaled(allowed_queue, kNextToEmpty) && sample.unsent < tuning_.slack &&
+                     spare > std::min(allowed_queue, kLongestUnsent * tuning_.slack) / 2;
   empty_for_ = empty ? empty_for_ + trips : 0;
-  if (spare > Duration::zero() && (!sample.saturated || sample.held_back)) return;
+  if (spare > Duration::zero() && !sample.saturated) return;
 
-  const double factor = 1 + to_seconds(spare) / to_seconds(std::max<Duration>(sample.trip, 1us));
-  const double growth = empty_for_ > kTripsBeforeDoubling ? 1 : kGain * (std::clamp(factor, 0.0, 3.0) - 1);
+  const double trip = to_seconds(std::max<Duration>(sample.trip, 1us));
+  const double factor = 1 + to_seconds(spare) / trip;
+  // It learns of a queue one trip too late, so on a long path doubling would overflow it.
+  const double fastest = std::min(2 * to_seconds(allowed_queue) / trip, 1.0);
+  const double growth = doubling() ? fastest : kGain * (std::clamp(factor, 0.0, 3.0) - 1);
   resize(Bytes{static_cast<uint64_t>(size_ * (1 + growth * trips))});
 }
 
 double priority_of(Rate rate, Rate share) {
-  // The lowest still keeps an otherwise idle bottleneck busy.
-  constexpr double kLowest = 0.4;
   constexpr double kHighest = 1.5;
-  return rate.known() && share.known() ? std::clamp(share.bytes_per_s / rate.bytes_per_s, kLowest, kHighest) : 1;
+  // Steep enough to outweigh the differences between hosts' estimates of the idle round trip.
+  constexpr double kExponent = 1.5;
+  return rate.known() && share.known()
+             ? std::clamp(std::pow(share.bytes_per_s / rate.bytes_per_s, kExponent), kLowestPriority, kHighest)
+             : 1;
 }
 
 // It also suits the hardware: packets take longer on slow links, and fast switches have shorter queues.

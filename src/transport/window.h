@@ -24,7 +24,8 @@ class IdleRoundTrip {
  public:
   // Of any ping; and of one that was sent while no host was sending state.
   void on_round_trip(Duration trip) { shortest_ = std::min(shortest_, trip); }
-  void on_probe(Duration trip);
+  // `checked`: it is known to be no longer than the kernel's own round trip.
+  void on_probe(Duration trip, bool checked = false);
 
   bool known() const { return shortest_ != Duration::max(); }
   Duration shortest() const { return known() ? shortest_ : Duration{}; }
@@ -43,6 +44,8 @@ class IdleRoundTrip {
   // The last few probes, and what was made of each. The newest is first.
   std::array<Duration, 3> probes_{};
   std::array<Duration, 4> values_{};
+  // The greatest variation so far. It fades.
+  Duration seen_to_vary_{};
 };
 
 class Window {
@@ -51,18 +54,20 @@ class Window {
   struct Sample {
     Bytes bytes;
     Duration trip{};
-    // In queues that migrations made on its way out, and in the two hosts.
+    // In queues that migrations made on its way out; in the kernel, for its congestion control to let it go; and
+    // otherwise in the two hosts, which includes waiting for a lost packet.
     Duration queued{};
+    Duration unsent{};
     Duration in_hosts{};
     // The window was well filled when it was sent. Otherwise it says nothing of whether more would fit.
     bool saturated = false;
-    // The kernel is not sending what it has been given as fast as it comes.
-    bool held_back = false;
   };
 
   explicit Window(const Tuning& tuning);
 
   Bytes size() const { return Bytes{static_cast<uint64_t>(size_)}; }
+  // It is still looking for the bottleneck.
+  bool doubling() const;
   void resize(Bytes size);
   void on_sample(const Sample& sample, Duration allowed_queue);
 
@@ -75,7 +80,9 @@ class Window {
 
 // Rule 4: the factor on the allowed queue for a host that gets `rate`, and should get `share`.
 double priority_of(Rate rate, Rate share);
-// And for a paused VM, or one with a bandwidth reservation. It is above any other.
+// The lowest still keeps an otherwise idle bottleneck busy.
+inline constexpr double kLowestPriority = 0.4;
+// For a paused VM, or one with a bandwidth reservation. It is above any other.
 inline constexpr double kUrgentPriority = 2;
 // And for a path that carries `rate`, so that paths which meet with equal priorities end up with equal rates.
 double fairness_factor(Rate rate);

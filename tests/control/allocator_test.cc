@@ -103,8 +103,8 @@ TEST_F(AllocatorTest, ADrainsCapHoldsWhileThePlannerIsReplaced) {
 }
 
 TEST_F(AllocatorTest, ReservationsTakeTurnsAndTheOtherHostGivesWay) {
-  sending("b", 50'000'000);
-  sending("a", 50'000'000).set_reservation(1);
+  sending("b", 2'000'000);
+  sending("a", 98'000'000).set_reservation(1);
   wait(1s);
   host("b").traffic->set_reservation(7);
   wait(1s);
@@ -115,6 +115,22 @@ TEST_F(AllocatorTest, ReservationsTakeTurnsAndTheOtherHostGivesWay) {
   wait(1s);
   EXPECT_FALSE(holds("a"));
   EXPECT_TRUE(holds("b"));
+}
+
+TEST_F(AllocatorTest, WhatALongReservationLeavesUnusedGoesBackToTheOthers) {
+  sending("b", 80'000'000);
+  sending("a", 20'000'000).set_reservation(1);
+  wait(3s);
+  EXPECT_TRUE(holds("a"));
+  EXPECT_GT(share("b"), 70e6);
+  EXPECT_EQ(host("b").allowance.rack_reservation(), 0);
+}
+
+TEST_F(AllocatorTest, BesideOtherTrafficADeclaredUplinkIsSplitEvenly) {
+  ASSERT_TRUE(call(&Api::set_rack_bandwidth, "racks: 'old' bandwidth { capacity_bytes_per_s: 100000000 }").ok());
+  for (const char* name : {"a", "b"}) sending(name, 10'000'000).set_competing(true);
+  wait(2s);
+  EXPECT_NEAR(share("a") + share("b"), payload_of(Rate{50e6}).bytes_per_s, 1e6);
 }
 
 TEST_F(AllocatorTest, HostsWhoseOwnLinksAreTheLimitHoldReservationsTogether) {

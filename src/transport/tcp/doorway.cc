@@ -68,7 +68,7 @@ void Doorway::accept() {
   // A destination sends no state.
   Socket socket{std::move(descriptor), options_.congestion_control_of(0)};
   socket.handle().set_dscp(options_.dscp.control);
-  socket.handle().retransmit_sooner();
+  socket.handle().set_shortest_timeout(kControlTimeout);
   connection->start(std::make_unique<Stream>(std::move(socket), tls_.session(TlsContext::Side::kServer)));
   strangers_[number] = {from.address().to_string(), Time::clock::now() + options_.hello_timeout, std::move(connection)};
   if (strangers_.size() == 1) watch_deadlines();

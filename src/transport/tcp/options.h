@@ -28,8 +28,9 @@ struct TcpOptions {
   // The protocol versions that this host speaks.
   std::vector<uint32_t> versions = {1, 2};
   // A link's channels take these in turn, since each starves somewhere: Cubic on a path that loses packets, and BBR
-  // behind a long queue. One that the kernel does not offer leaves the system's default.
-  std::vector<std::string> congestion_control = {"cubic", "bbr"};
+  // behind a long queue. A link that needs many is losing packets. One that the kernel does not offer leaves the
+  // system's default.
+  std::vector<std::string> congestion_control = {"cubic", "bbr", "cubic", "bbr", "bbr", "bbr"};
   // For channels 2 and up. With 0, the agent's thread carries them too.
   size_t workers = 8;
   // From `dial` to the Welcome.
@@ -42,10 +43,10 @@ struct TcpOptions {
   // A source needs one link. The others are those that it has given up on, unknown to us.
   size_t most_links_from_a_peer = 8;
 
-  // The first is for the control connection and channel 1, and for channel 2, which stands in for 1 on a busy host.
+  // The control connection has channel 1's.
   std::string congestion_control_of(uint32_t channel) const {
-    return congestion_control.empty() ? ""
-                                      : congestion_control[(std::max(channel, 2U) - 2) % congestion_control.size()];
+    if (congestion_control.empty()) return "";
+    return congestion_control[(std::max(channel, 1U) - 1) % congestion_control.size()];
   }
 };
 

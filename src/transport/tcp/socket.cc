@@ -15,8 +15,7 @@ namespace baton::transport {
 namespace {
 
 constexpr size_t kSpareBlocks = 4;
-// TCP's usual 200 ms is most of a pause. The acknowledgment of a lone packet must come well within the timeout.
-constexpr Duration kShortestRetransmissionTimeout = 20ms;
+// The acknowledgment of a lone packet must come well within the shortest retransmission timeout.
 constexpr Duration kLongestDelayedAck = 8ms;
 // Linux has had these two options since 6.15, and Debian 12's headers lack their names.
 constexpr int kTcpRtoMinUs = 45;
@@ -100,8 +99,8 @@ void SocketHandle::set_dscp(int mark) const {
   set_option(descriptor(), IPPROTO_IPV6, IPV6_TCLASS, mark << kEcnBits);
 }
 
-void SocketHandle::retransmit_sooner() const {
-  set_option(descriptor(), IPPROTO_TCP, kTcpRtoMinUs, static_cast<int>(to_us(kShortestRetransmissionTimeout)));
+void SocketHandle::set_shortest_timeout(Duration timeout) const {
+  set_option(descriptor(), IPPROTO_TCP, kTcpRtoMinUs, static_cast<int>(to_us(timeout)));
 }
 
 Socket::Socket(Descriptor descriptor, const std::string& congestion_control) : handle_(std::move(descriptor)) {

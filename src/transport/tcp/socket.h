@@ -39,6 +39,11 @@ class BorrowedBuffer {
   size_t end_ = 0;
 };
 
+// TCP's usual shortest retransmission timeout, 200 ms, is most of a pause. A connection that is idle for one timeout
+// also loses half its congestion window, so those that carry state keep a longer one than control connections do.
+inline constexpr Duration kControlTimeout = 20ms;
+inline constexpr Duration kChannelTimeout = 50ms;
+
 // A socket's options and statistics. Any thread may use it, and it keeps the socket open.
 class SocketHandle {
  public:
@@ -47,8 +52,8 @@ class SocketHandle {
   int descriptor() const { return descriptor_->get(); }
   std::optional<TcpInfo> tcp_info() const;
   void set_dscp(int mark) const;
-  // For small messages. A connection that carries state would also lose its congestion window sooner when it is idle.
-  void retransmit_sooner() const;
+  // For retransmissions. Older kernels keep theirs.
+  void set_shortest_timeout(Duration timeout) const;
 
  private:
   std::shared_ptr<const Descriptor> descriptor_;

@@ -212,7 +212,7 @@ void TcpPeers::connect(Link& link, Channel channel) {
   try {
     Socket socket = Socket::connect(link.endpoint, options_.congestion_control_of(channel));
     socket.handle().set_dscp(channel == kControl ? options_.dscp.control : link.channel_dscp);
-    if (channel == kControl) socket.handle().retransmit_sooner();
+    socket.handle().set_shortest_timeout(channel == kControl ? kControlTimeout : kChannelTimeout);
     if (channel != kControl) link.channel_sockets.emplace(channel, socket.handle());
     connection.start(std::make_unique<Stream>(std::move(socket), tls_.session(TlsContext::Side::kClient)));
   } catch (const ConnectionError& error) {
