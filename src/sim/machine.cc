@@ -59,10 +59,8 @@ wire::Handover Machine::handover() const {
 
 void Machine::run(std::string_view from, wire::Mode mode) {
   BATON_CHECK(!running());
-  // A device that has yet to quiesce has no digest for this step. Both events then have the last one that it gave.
-  const bool cut_short = stopping();
-  const uint64_t digest_at_stop = cut_short ? digest() : 0;
-  if (cut_short) finish_stop();
+  const std::optional<Time> unfinished_stop = std::exchange(stopping_since_, std::nullopt);
+  const Time all_stopped = unfinished_stop ? all_since(*unfinished_stop) : Time{};
   const Time began = now();
   clock_.start(began);
   mode_ = mode;
@@ -76,11 +74,13 @@ void Machine::run(std::string_view from, wire::Mode mode) {
   } else {
     await_start();
   }
+  // A device that had yet to quiesce has only now given its digest for this step, unless it is one of the late ones.
+  if (unfinished_stop) record_stop(*unfinished_stop, all_stopped);
   identity_.history.record(began, "run",
                            {identity_.vm(),
                             identity_.host(),
                             {"step", clock_.step()},
-                            {"digest", to_hex(cut_short ? digest_at_stop : digest())},
+                            {"digest", to_hex(digest())},
                             {"from", from},
                             {"t_all", all_since(began)},
                             {"late_devices", uint64_t{devices_.count_busy()}},
@@ -115,12 +115,16 @@ Time Machine::begin_stop() {
 
 void Machine::finish_stop() {
   const Time began = std::exchange(stopping_since_, std::nullopt).value();
+  record_stop(began, all_since(began));
+}
+
+void Machine::record_stop(Time began, Time all_stopped) {
   identity_.history.record(began, "stop",
                            {identity_.vm(),
                             identity_.host(),
                             {"step", clock_.step()},
                             {"digest", to_hex(digest())},
-                            {"t_all", all_since(began)}});
+                            {"t_all", all_stopped}});
 }
 
 void Machine::hurry(Haste haste) {

@@ -60,6 +60,7 @@ class Machine {
 
  private:
   void await_start();
+  void record_stop(Time began, Time all_stopped);
   Time all_since(Time began) const;
 
   const Identity& identity_;

@@ -31,6 +31,19 @@ TEST_F(Handover, AnUndonePauseCarriesOnWithTheSameStreams) {
   EXPECT_TRUE(destination.matches_reference(spec));
 }
 
+TEST_F(Handover, APauseThatIsUndoneBeforeItsDevicesQuiesceRecordsTheTrueDigest) {
+  begin().load_initial_state();
+  // With so small a budget, the watchdog fires before any device can answer.
+  for (int pause = 0; pause < 10; ++pause) {
+    std::this_thread::sleep_for(20ms);
+    source.send(1, "pause { budget_us: 1 }");
+    source.await(Event::kResumed);
+  }
+  for (const auto& run : events("run")) {
+    EXPECT_EQ(run["digest"], expected_digest(world.history, spec, run["step"], run["sequence"])) << run;
+  }
+}
+
 TEST_F(Handover, TheWatchdogResumesAVmWhoseAgentSaysNothing) {
   begin().pause(30ms);
   EXPECT_FALSE(source.await(Event::kResumed).resumed().attempt_over());

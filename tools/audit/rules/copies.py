@@ -50,7 +50,12 @@ def moves_keep_the_state(record):
 
 
 def state_matches_the_reference(record):
+    """A device that hangs as a pause begins gives no digest for that step. Its VM's later events are judged."""
     for event in record.events("run") + record.events("hash"):
+        if event.get("from") == "resume" and event.get("late_devices"):
+            hangs = record.struck([event["host"]], event["t"], event["t_all"], ["hang_device"])
+            if any(not fault.spares(event["vm"]) for fault in hangs):
+                continue
         yield (
             event["digest"] == event.get("expected"),
             f"{event['vm']} on {event['host']} at step {event['step']} differs from a VM that never moved",
