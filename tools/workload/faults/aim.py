@@ -81,8 +81,8 @@ class Aim:
 
     async def _choose_device(self, shot):
         """False if the VM has no device process on that host, and will have none in this attempt."""
-        node, vm = shot.nodes[0], self._fleet.plan.vms[shot.vm]
-        if vm.hollow or vm.group.packed or not vm.device_count:
+        node, vm = shot.nodes[0], self._fleet.plan.vms.get(shot.vm)
+        if not vm or vm.hollow or vm.group.packed or not vm.device_count:
             return False
         while not (pids := [pid for pid, name in Census().of_vm(node, vm.name).items() if name == "baton-device"]):
             if shot.held:
