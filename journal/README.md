@@ -12,6 +12,7 @@ a 32-core machine that was busy with other work, and say so. Those from a quiet 
 - [taking-turns](taking-turns.md): hosts signal through a bottleneck's queue
 - [drain-scheduling](drain-scheduling.md): what a drain opens, when, and towards which host
 - [staying-in-the-rack](staying-in-the-rack.md): a neighbour is worth a slightly busier host
+- [time-left](time-left.md): what a drain's forecast rests on, and how far off it was
 - [data-path](data-path.md): buffered TLS against TLS straight on the socket
 - [memory-allocation](memory-allocation.md) and [short-turns](short-turns.md): what the kernel costs a destination, and a pause
 

@@ -110,7 +110,8 @@ void DrainForecast::add_host(const Host& host, const Work& work) {
   all_.add(group);
   hosts_.emplace_back(&host, group);
   best_peak_ = std::max(best_peak_, recent.peak);
-  if (backlog.attempts() > 0 && backlog.unsent_attempts() == 0) {
+  const bool idle = reports_.of_host(host.name).traffic.limit() == cluster::Traffic::IDLE;
+  if (idle && backlog.attempts() > 0 && backlog.unsent_attempts() == 0) {
     longest_last_load_ = std::max(longest_last_load_, group.longest_load);
   }
 }

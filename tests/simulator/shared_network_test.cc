@@ -97,7 +97,7 @@ class SharedNetwork : public testing::Test {
   std::string migrate_until_its_deadline() {
     ask(&Api::start_migration, "vm: 'vm-0' destination: 'host-1' settings { deadline_ms: 8000 }");
     world().run_for(5s);
-    const std::string said = get(&Api::get_migration, world().records.migrations.begin()->first).waiting_for();
+    std::string said = get(&Api::get_migration, world().records.migrations.begin()->first).waiting_for();
     stage_->run_until_migrations_finish(10s);
     EXPECT_EQ(failure().reason(), v1::REASON_DEADLINE);
     return said;
