@@ -42,7 +42,8 @@ holds for a full link, a full uplink, a slow host, each cap, a limit on migratio
   host had 120 Mbit/s of its 300 for the first third of the drain.
 - Bytes that are bound for a slow destination are not counted apart, so `mixed-destinations` takes longer than foretold.
 - With nothing declared, the name is a guess. `deep-queues` is held back by uplinks of one size on both sides, and is
-  blamed on either. A queue of other traffic that never varies looks like distance, and is not named.
+  blamed on either. A queue of other traffic that never varies looks like distance, and is not named. One that
+  was there before the first ping took six probes, a second apart, to be recognized in the simulator.
 
 ## Caps, measured
 

@@ -25,7 +25,8 @@ std::string_view cause_of(Constraint constraint) {
 std::string_view remedy_for(Constraint constraint) {
   if (constraint == Constraint::kCap) return "raise the cap on its host, rack or drain";
   if (constraint == Constraint::kOtherTraffic) return "migrate when there is less other traffic, or use a faster link";
-  return "use a faster link";
+  return constraint == Constraint::kNetwork ? "use a faster link, or look for other traffic on the path"
+                                            : "use a faster link";
 }
 
 std::string describe_starvation(const Situation& situation) {

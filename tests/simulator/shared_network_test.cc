@@ -93,10 +93,10 @@ class SharedNetwork : public testing::Test {
     EXPECT_NEAR(Rate::of(state, took_).bytes_per_s / control::payload_of(cap).bytes_per_s, 1, 0.05);
   }
 
-  // Returns what it said on the way.
+  // Returns what it said shortly before. Other traffic is recognized only once probes have seen its queue vary.
   std::string migrate_until_its_deadline() {
-    ask(&Api::start_migration, "vm: 'vm-0' destination: 'host-1' settings { deadline_ms: 8000 }");
-    world().run_for(5s);
+    ask(&Api::start_migration, "vm: 'vm-0' destination: 'host-1' settings { deadline_ms: 15000 }");
+    world().run_for(12s);
     std::string said = get(&Api::get_migration, world().records.migrations.begin()->first).waiting_for();
     stage_->run_until_migrations_finish(10s);
     EXPECT_EQ(failure().reason(), v1::REASON_DEADLINE);
