@@ -314,13 +314,21 @@ By a reader who wrote none of the service, nor any of the changes judged here: t
 
 ### What the new rules found
 
-The machine's load average was 55 to 115 on 32 cores throughout.
+The machine's load average was 55 to 185 on 32 cores throughout.
 
 **A VM ran twice, and the second copy had lost every write** (`--restores`, seed 2011). The store had been created again, and was
 then rolled back to before that VM was adopted. It so listed an unrecorded copy on a host that the VM had since left, and that
 host was frozen and could not correct it. `AdoptVm` believed the list, and the host later started the VM from its empty journal.
 Now a copy is adopted only if its host has reported since the store could last have been replaced. The simulator's operator adopts
 only copies that exist, and only at the end, so it could not find this.
+
+**Another ran twice** (`--restores --tenants`, seed 2019). The store was created again in the middle of a handover. The source
+reported its paused copy first, and the new store had never heard of the destination, so every host seemed to have reported.
+`AdoptVm` then resumed that copy. It now gives hosts 30 s to call. A destination that is away for longer is still unknown to such a
+store, which [limits.md](../docs/limits.md) says. The same run rightly left another such copy listed; the audit's operator now ends it.
+
+**A pause that was undone before its devices had quiesced recorded an old digest** (the second run of seed 2011). The state was
+right. The VM's process now takes the digest once they have answered, and the rule is excused only if that VM's device hangs.
 
 **A rack sent up to 1.51 times its cap** (`--capped`, seed 2003). A restarted host stayed at another controller, as it may for 10 s,
 and each controller handed out the whole cap. Now each sets aside an equal part for every host that is not attached to it. Reading

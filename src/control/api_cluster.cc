@@ -9,6 +9,8 @@ namespace baton::control {
 namespace {
 
 constexpr size_t kMostHostsNamed = 100;
+// A new store awaits no host that it has never heard of. Any that is up, or only restarting, has called by then.
+constexpr Duration kTimeForHostsToCall = 30s;
 
 v1::Cluster cluster_view(const Context& context) {
   const Census& census = context.census;
@@ -46,10 +48,13 @@ absl::Status check_adoptable(const Context& context, const cluster::Copy& copy) 
     return refused("that copy belongs to cluster '{}', and cannot join this one", copy.cluster_id());
   }
   if (copy.end()) return refused("that copy is being ended");
-  if (copy.given_up() && (!context.census.complete() || context.census.copies().at(copy.vm()).size() > 1)) {
+  const bool all_heard = context.census.complete() && context.healthy_for() >= kTimeForHostsToCall;
+  if (copy.given_up() && (!all_heard || context.census.copies().at(copy.vm()).size() > 1)) {
     return refused(
         "that copy gave the VM up to another host, which may be running it; wait until every host has "
-        "reported (`baton cluster show`), and adopt the running copy if there is one");
+        "reported (`baton cluster show`) and the store has served for {}, check that `baton host list` lacks no "
+        "host, and adopt the running copy if there is one",
+        to_string(kTimeForHostsToCall));
   }
   return absl::OkStatus();
 }

@@ -89,5 +89,19 @@ TEST_F(Rig, ACopyIsAdoptedOnlyIfItsHostHasReportedItSinceTheStoreCouldHaveBeenRe
   EXPECT_TRUE(call(&Api::adopt_vm, "name: 'vm' host: 'a'").ok());
 }
 
+TEST_F(Rig, ACopyThatWasGivenUpIsNotAdoptedBeforeUnknownHostsHaveHadTimeToCall) {
+  start_controller();
+  add_host("source");
+  cluster::HostMessage message;
+  cluster::Copy& copy = *message.mutable_inventory()->add_copies();
+  copy = parse<cluster::Copy>("vm: 'vm' vm_id: 7 epoch: 3 unrecorded: true given_up: true spec { memory_bytes: 1 }");
+  copy.set_cluster_id(simulator::MemoryStore::kCluster.value);
+  host("source").send(message);
+  wait(10s);
+  EXPECT_THAT(call(&Api::adopt_vm, "name: 'vm' host: 'source'"), Fails(absl::StatusCode::kFailedPrecondition));
+  wait(30s);
+  EXPECT_TRUE(call(&Api::adopt_vm, "name: 'vm' host: 'source'").ok());
+}
+
 }  // namespace
 }  // namespace baton::control

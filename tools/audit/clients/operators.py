@@ -292,9 +292,13 @@ class RestoringOperators(Operators):
                 await self._dawdle(1)
 
     async def _adopt(self):
-        """As the runbook says. It never ends a copy, so any that is ended was ended by the service."""
+        """As the runbook says. It ends only a copy that gave its VM up to one which is recorded and runs."""
         for vm in await self._client.read_all("ListVms", "vms", states=["UNRECORDED"]):
-            await self._client.change("AdoptVm", name=vm["name"], host=vm["host"])
+            copy = {"name": vm["name"], "host": vm["host"]}
+            if not await self._client.change("AdoptVm", **copy) and "given the VM up" in vm["waiting_for"]:
+                recorded = await self._client.read("GetVm", name=vm["name"])
+                if recorded and recorded["state"] == "RUNNING" and recorded["host"] != vm["host"]:
+                    await self._client.change("EndUnrecordedVm", **copy)
 
     async def _has_every_record(self):
         listed = [(vm["name"], vm["state"]) for vm in await self._client.read_all("ListVms", "vms")]
