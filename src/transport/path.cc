@@ -13,7 +13,7 @@ constexpr double kTripsBeforeAnotherChannel = 2;
 // A path whose idle round trip is longer than this starts with two channels.
 constexpr int kSlacksInALongPath = 8;
 // But no more than a few if losses keep congestion windows below this. More connections would only lose more.
-constexpr size_t kFewChannels = 4;
+constexpr size_t kFewChannels = 3;
 constexpr Bytes kLeastCongestionWindow = 8_KiB;
 
 Bytes whole_pages(Bytes bytes) {
@@ -141,7 +141,13 @@ std::optional<std::vector<Path::Chunk>> Path::on_received(Time now, const peer::
   channel.in_flight -= landed;
   in_flight_ -= landed;
   delivered_ += landed;
-  if (tcp) channel.congestion_window = tcp->rate.in(std::max(tcp->round_trip, usual_trip()));
+  if (tcp) {
+    channel.congestion_window = tcp->rate.in(std::max(tcp->round_trip, usual_trip()));
+    // Where the queue is in this host, the kernel lets each connection have only a little in it, whatever its window.
+    const Bytes taken = std::max(channel.in_flight + landed - tcp->unsent, tuning_.smallest_chunk);
+    if (tcp->unsent > landed && !tcp->slow_start)
+      channel.congestion_window = std::min(channel.congestion_window, taken * 2);
+  }
   if (timed && !chunks.empty()) {
     Window::Sample sample = measure(now, received, now - chunks.back().sent_at, tcp);
     sample.bytes = landed;
@@ -171,7 +177,10 @@ Window::Sample Path::measure(Time now, const peer::Received& received, Duration 
   if (wants_ping_ahead() && !pongs_.empty()) sample.trip = in_network = std::min(in_network, pongs_.front());
   sample.queued = std::max(in_network - idle_.value(), Duration::zero());
   const Duration elsewhere = std::max(sample.trip - in_network, Duration::zero());
-  if (tcp) sample.unsent = std::min(tcp->rate.time_for(tcp->unsent), elsewhere);
+  if (tcp) {
+    const Rate rate = present_rate_.known() ? std::min(tcp->rate, present_rate_) : tcp->rate;
+    sample.unsent = std::min(rate.time_for(tcp->unsent), elsewhere);
+  }
   sample.in_hosts = elsewhere - sample.unsent;
   const Duration queued = tuning_.paced_rates ? std::exchange(sample.queued, {}) : sample.queued;
   constexpr int kSmoothing = 4;
@@ -183,9 +192,12 @@ Window::Sample Path::measure(Time now, const peer::Received& received, Duration 
 
 // Each connection backs off by itself when it loses a packet, so more of them carry more.
 void Path::watch_kernel(const Window::Sample& sample, const TcpInfo& tcp) {
+  // Slow start will soon end the wait, unless the congestion window is not what causes it.
+  constexpr double kFarAbove = 4;
   const bool all_open = channels_.size() >= channels_for_kernel_ && channels_.back().received > 0;
-  const bool held_back =
-      sample.unsent > 2 * tuning_.slack && !tcp.slow_start && sample.queued < allowed_queue() * 3 / 4;
+  const bool held_back = sample.unsent > 2 * tuning_.slack &&
+                         (!tcp.slow_start || tcp.rate.bytes_per_s > kFarAbove * present_rate_.bytes_per_s) &&
+                         sample.queued < allowed_queue() * 3 / 4;
   const bool worthwhile =
       all_open && (channels_.size() < kFewChannels || tcp.rate.in(tcp.round_trip) >= kLeastCongestionWindow);
   const double trips = std::min(sample.bytes.real() / window_.size().real(), 1.0);
