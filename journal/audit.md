@@ -309,6 +309,8 @@ By a reader who wrote none of the service, nor any of the changes judged here: t
 | `EachHostsWeightIs...` became `SharesWhatARackSends...` | Yes. It checks the same 4 to 1, on what hosts are now told |
 | `path_test.cc`: wider bounds, and longer to settle | **No.** The old bound on a queue at 1 Gbit/s and above, the old tolerance on equal parts, and the old times for a crowd and a slow link are back, and hold. One stays weaker: the last of eight paths to join has 0.159 of the link in its first second, where 0.155 was the limit, and 0.121 in the next |
 | `path_test.cc`: a path whose delay grows by 80 ms was no longer tested | **No, and it failed**: 0.78 of the link, against 0.8. The longer route was taken for a queue for ever, and drained before every probe. The test is back, and a long, steady delay now counts as distance |
+| `ReservationsTakeTurns...`: the holder sends 98% of the rack, not half | Yes. What a holder leaves unused now goes back to the others on purpose, which a new test checks |
+| `SharedNetwork`: a migration gets 15 s, not 8, to blame other traffic | Weaker. A queue that was there before the first ping takes six probes to tell from distance, as [time-left](time-left.md) says |
 | Tests skip if `baton-delay` fails to start | **No.** A bug in our own program would have been a skip. Now only `iptables` failing is one |
 | Audit: `device` is a true reason after any fault of its hosts | Narrowed: another VM's hung device is no cause |
 
@@ -342,3 +344,14 @@ The audit was wrong three times; the first two records were judged again, not re
   destination runs it, and a restored store cannot know more (seed 2005).
 - Its operator took a refused repeat of `CreateVm` to mean that no VM was made, which [api.md](../docs/api.md) denies (seed 2001,
   where the rules crashed). It now repeats the call until it is accepted.
+
+Seed 2023 first crashed the runner, which tried to hang a device of a VM that its workload did not describe.
+
+| Seeds, on the programs of the moment | Broken |
+| --- | --- |
+| 2001, 2022; 2004, 2015, 2028 (tenants); 2008, 2023 (contested); 2009 (lopsided, tenants); 2014 (200 at once) | Nothing |
+| Capped: 2003 and 2006 as found; 2003, 2010, 2020, 2024, 2026 and 2027 after the fix | **`caps_hold` on 2003, before the fix** |
+| Restores: 2002, 2005, 2011 to 2013, 2016 to 2018, 2021; with tenants, 2007, 2019 and 2025 | **2011, twice, and 2019**, as above. After its fix, 2019 passed |
+
+A seed does not fix the timing, so such a pass shows little; each fix has a test of its own. That two of twelve seeds ran a VM
+twice suggests that `--restores` has more to find. Nothing was run at 2,000 migrations at once.
