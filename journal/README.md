@@ -76,9 +76,8 @@ open an `at_once` drain's later attempts more slowly. On fast links it is the ke
 - **A drain onto legacy hosts starts each VM again whenever a device regrows late.** One took 5.4 times its floor.
 - **A pause that does not fit a bottleneck which other hosts keep contesting is not refused early**, if it would fit the
   host's own link. It goes on trying until its deadline.
-- **A few attempts between equal hosts are redirected for nothing**: 0 to 16 of 2,000.
-- **Single migrations all start at once**, so more of them than an uplink carries miss their deadlines together. Only a
-  drain is paced.
+- **Single migrations are paced host by host**, so many hosts that send one each can overfill an uplink and miss their
+  deadlines together.
 - **A broken link restarts its attempt from the first byte.** For a very large VM, resuming would pay.
 - **The store tests' own probe gives a handshake 1 s.** That failed `EachInTurnComesBackWithAnEmptyDisk/5` once, under
   ThreadSanitizer at a load of 280 on 12 cores. The members no longer have that limit.

@@ -68,3 +68,52 @@ The third row was not the new condition's fault. The busiest source counted free
 thin ones kept resetting the count, and so it never found that it had room.
 
 What remains is the start, before rates are known, and the last VMs on thin links, which are not worth moving.
+
+## Knowing that a host is slow, and when that matters
+
+The rule above had two faults. It asked whether the *source* had room, and the busiest source never has. In a trace of
+`mixed-destinations` at a 2 ms round trip, that source kept its attempts on the thin hosts, began them last, and ended
+alone on a 60 Mbit/s link. And it took a host that had been sent little for a slow one, which lost attempts between
+equal hosts.
+
+Now an attempt is judged by when it would end: behind all else that its source has to send, and then at its
+destination's rate. Placement uses the same estimate, so a slow host gets only what it can finish before the drain ends.
+The simulator's figures are means of time over the floor, for four seeds of a shape like `mixed-destinations`, and for
+24 drawn fleets with uneven destinations. Its floor counts no headers, so real runs are higher.
+
+| In the simulator | Mixed | Drawn fleets: mean, worst |
+| --- | --- | --- |
+| Before | 1.26 | 1.24, 3.22 |
+| Judged by when it would end | 1.12 | 1.22, 3.19 |
+| The same, with capacities declared | 1.07 | 1.07, 1.30 |
+| Undeclared, and armed by the path's rate | 1.12 | 1.10, 1.26 |
+
+The worst fleet was not placement's fault. A source armed its attempts a quarter of a second in, because it reckoned
+with the rate that a pause may hope for, and a controller cannot withdraw an armed attempt. It now reckons with what the
+path has carried, and does not arm an attempt that is still waiting for its turn.
+
+| What shows that a host's link is full | What went wrong |
+| --- | --- |
+| A source's path to it is under half as fast as another of that source's | 2 attempts lost in a real `deep-queues` |
+| And that other path alone is twice the host's peak | With 40 sources no single path is that fast: 3.9 times the floor in the simulator |
+| The sources' other paths add up to twice its rate, and that rate is steady in three reports | 4 of 500 lost in a real quarter of `drain-2000` |
+| The same, unbroken, for two reports; or six if its rack is among the busiest. **Kept** | None lost in that quarter |
+
+Steadiness tells the two cases apart best. A 60 Mbit/s link reported 56.4, 55.8, 56.4, 56.0, 56.8; a host among equals
+reported 27.9, 30.5, 34.1, 49.7, 62.0. Once the fleet receives under half of its peak, a source with only slow paths is
+compared with the fastest source instead. Without that, ten VMs on mostly thin hosts took six times their floor in the
+simulator, and with it 2.6 times: finding out takes two to three seconds, which is that drain's whole floor.
+
+**Left out.** A source whose two paths both lead to thin hosts opens no third while others keep its uplink full, since
+its pings meet their queue. Opening one whenever it gets under three quarters of its share took paced mixed drains from
+1.17 to 1.09 in the simulator. But three real quarters of `drain-2000` with it had a pause p99 of 48 to 80 ms, and sent
+1.04 times the state, against 46 ms and 1.03 in one without. The load average was 75 to 150, so that is no proof.
+
+**What remains** is the busiest source's share of a contested destination. Shares are worked out for each source rack,
+and nothing divides a destination's link by weight.
+
+## Single migrations
+
+Eight migrations of 4 MiB on a link of 1 MiB/s cannot all meet a deadline of 12 s that starts for all at once. One now
+stays queued until its source can send it, and what is due before it, in half its deadline. This goes by each host's own
+measured rate, so many hosts that send one VM each can still overfill an uplink together.

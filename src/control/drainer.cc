@@ -121,17 +121,15 @@ void Drainer::tick() {
   plan_soon();
 }
 
-// One at a time for each source and each destination, so that every decision sees the effect of the last.
 void Drainer::redirect_attempts() {
-  Names relieved;
+  std::vector<const Host*> sources;
   for (const auto& [name, job] : jobs_) {
     for (const auto& [host, source] : job.sources) {
-      if (source.running == 0 || !helpers_.planner.may_start()) continue;
-      const Vm* vm = worth_redirecting(*source.host, relieved, context_, helpers_.reports, helpers_.placement);
-      if (!vm) continue;
-      relieved.insert(vm->record.attempt().destination());
-      helpers_.planner.redirect(*vm);
+      if (source.running > 0) sources.push_back(source.host);
     }
+  }
+  for (const Vm* vm : worth_redirecting(sources, context_.fleet, helpers_.reports, helpers_.placement)) {
+    if (helpers_.planner.may_start()) helpers_.planner.redirect(*vm);
   }
 }
 
@@ -149,7 +147,10 @@ void Drainer::plan() {
   publish_demand();
 
   std::ranges::stable_sort(drains, std::greater{}, [](const Drain* drain) { return drain->stored().priority(); });
-  if (std::exchange(weights_due_, false)) publish_weights(drains);
+  if (std::exchange(weights_due_, false)) {
+    publish_weights(drains);
+    publish_bytes_left();
+  }
   for (const Drain* drain : drains) {
     start_migrations(jobs_.at(drain->name), *drain);
     finish_if_done(jobs_.at(drain->name), *drain);
@@ -183,6 +184,7 @@ void Drainer::survey(Source& source, const Drain& drain) {
   const Reports::OfHost& report = helpers_.reports.of_host(host.name);
   const uint64_t ended_since_report = host.attempts_ended - report.attempts_ended;
   source.pipeline = Pipeline(report.backlog, sizes_newest_first(std::move(open)), ended_since_report);
+  helpers_.placement.set_unsent(host, source.pipeline.unsent_bytes());
 }
 
 void Drainer::survey_idle_vm(Source& source, const Vm& vm, const Drain& drain) {
@@ -207,6 +209,14 @@ void Drainer::publish_demand() {
     }
   }
   helpers_.placement.set_demand(demand_);
+}
+
+void Drainer::publish_bytes_left() {
+  std::vector<std::pair<const Host*, Bytes>> sources;
+  for (const auto& [name, job] : jobs_) {
+    for (const auto& [host, source] : job.sources) sources.emplace_back(source.host, source.bytes_left());
+  }
+  helpers_.placement.set_bytes_left(sources);
 }
 
 // `drains` has the highest priority first. A host that is in several gets the weight of the first.
@@ -292,6 +302,7 @@ bool Drainer::start_next(Source& source, const Drain& drain) {
   ++source.running;
   source.queued_bytes -= vm.size;
   source.pipeline.add(vm.size);
+  helpers_.placement.set_unsent(*source.host, source.pipeline.unsent_bytes());
   const Need need = Need::to_migrate(vm);
   --source.demand[need];
   --demand_[need];

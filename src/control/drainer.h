@@ -65,6 +65,7 @@ class Drainer : public Fleet::Listener {
   void survey(Source& source, const Drain& drain);
   void survey_idle_vm(Source& source, const Vm& vm, const Drain& drain);
   void publish_demand();
+  void publish_bytes_left();
   void publish_weights(const std::vector<const Drain*>& drains);
   void publish_weights(const Drain& drain, double scale, Names& weighed);
   void start_migrations(Job& job, const Drain& drain);

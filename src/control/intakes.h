@@ -1,7 +1,8 @@
-// Learns how fast each host and each rack can receive, from the most that it has been seen to.
+// Estimates how fast each host and each rack can receive, from what is declared and from what they have received.
 //
-// That is too low for one that was never kept busy. The mistake is cheap: it is given less, and whatever it is given
-// instead goes to one that has shown that it can take it.
+// The most that a host has received is only a lower bound: it may never have been sent more. A full link shows in two
+// ways together: the host's rate is steady, and its sources get far more through their other paths. Placement can
+// afford to act on a lower bound. Redirection throws bytes away, and waits for that evidence.
 #pragma once
 
 #include <map>
@@ -13,18 +14,33 @@ namespace baton::control {
 
 class Intakes {
  public:
+  // What operators, or a host itself, have said of a link or an uplink, as rates of state. Either may be unknown.
+  struct Declared {
+    Rate capacity;
+    Rate cap;
+  };
+  // A host counts as slow if another is this many times as fast. A tenant's flow alone can halve what a link gives.
+  static constexpr double kSlowerBy = 3;
+
   // `rate` is what the host received since its last report. Returns whether it may have changed any width.
   bool on_report(const std::string& host, const std::string& rack, size_t hosts_in_rack, Rate rate);
+  // `source` kept its path to the host busy, and got far less through it than through another path, which had `other`.
+  void on_slow_path(const std::string& host, const std::string& source, Rate other);
+  // Returns whether the unit of widths has changed.
+  bool on_declared_link(Rate capacity);
 
-  // Both are in proportion to capacity. What has not been measured is taken to be as good as the best that has.
-  double host_width(const std::string& host) const;
-  double rack_width(const std::string& rack, size_t hosts_in_rack) const;
-  // It has come near its peak several times without passing it, so that is probably its limit.
-  bool has_shown_its_limit(const std::string& host) const;
+  // A width is a rate in multiples of this. It is unknown until some link has been declared or measured.
+  Rate unit() const { return fastest_declared_.known() ? fastest_declared_ : Rate{best_host_.rate}; }
+  // What is neither declared nor measured is taken to be as good as the best that has been measured.
+  double host_width(const std::string& host, const Declared& link) const;
+  // `links` is the sum of its hosts' widths.
+  double rack_width(const std::string& rack, size_t hosts_in_rack, double links, const Declared& uplink) const;
+  // The width is far below the best host's; and that is known to be the host's limit.
+  bool looks_slow(double width) const { return kSlowerBy * width < best_width(); }
+  bool is_slow(const std::string& host, const Declared& link) const;
   // The most that all hosts together have received.
   Rate fleet() const { return {fleet_.peak.rate}; }
-  // What a host of width 1 can receive.
-  Rate best_host() const { return {best_host_.rate}; }
+  bool fleet_is_mostly_idle() const { return fleet_.latest < fleet_.peak.rate / 2; }
 
  private:
   struct Peak {
@@ -33,11 +49,26 @@ class Intakes {
     void raise(double sample, double fading);
     double share_of(const Peak& best) const;
   };
+  struct SlowPath {
+    Rate other;
+    // In reports of the destination.
+    uint32_t age = 0;
+  };
   struct Gauge {
     double latest = 0;
     Peak peak;
-    uint32_t reports_near_peak = 0;
+    // How many reports in a row have shown a full link. The verdict holds until it clearly passes its peak.
+    uint32_t reports_at_limit = 0;
+    bool has_shown_its_limit = false;
+    // By source.
+    std::map<std::string, SlowPath> slow_paths;
+
+    void weigh_evidence(double previous, uint32_t reports_needed);
   };
+
+  double width_of(Rate rate) const { return rate.bytes_per_s / unit().bytes_per_s; }
+  double best_width() const { return best_host_.rate > 0 ? width_of({best_host_.rate}) : 1; }
+  double capped(double width, Rate cap) const;
 
   std::map<std::string, Gauge> hosts_;
   // Peaks here are divided by the rack's assumed width.
@@ -45,6 +76,9 @@ class Intakes {
   Gauge fleet_;
   Peak best_host_;
   Peak best_rack_;
+  // Not divided.
+  Peak busiest_rack_;
+  Rate fastest_declared_;
 };
 
 }  // namespace baton::control

@@ -4,11 +4,15 @@
 #include <algorithm>
 #include <span>
 
+#include "control/allocator.h"
+
 namespace baton::control {
 namespace {
 
 // How many racks, and hosts in each, are compared. It is more than the destinations that a source avoids.
 constexpr int kLookAt = 4;
+// Those on which the VM would arrive late do not count toward that, up to this many.
+constexpr int kMostPassedOver = 16;
 // A host with that many more VMs on their way to it is about as busy as one source keeps it.
 constexpr uint64_t kVmsOfLeewayInARack = 2;
 // How far ahead of the best host one may get for already having a link from the source.
@@ -56,7 +60,7 @@ const Host* Placement::acquaintance_as_good_as(const Host& best, const Wish& wis
 
   for (const Host* host : std::span(source->acquaintances).first(kLinksEnough - kDestinationsRemembered)) {
     const Seat& seat = seats_.at(host->name);
-    if (seat.kind != rival.kind || seat.free_slots == 0 || seat.incoming.none()) continue;
+    if (seat.kind != rival.kind || seat.free_slots == 0 || seat.incoming.none() || seat.slow) continue;
     if (contains(wish.excluded, host->name) || contains(wish.shunned, host->name)) continue;
     const Rack& rack = racks_.at(seat.rack);
     if (seat.rank.load > rival.rank.load + leeway / seat.width) continue;
@@ -71,6 +75,7 @@ Placement::Candidate Placement::best_of_kind(const Kind& kind, const Wish& wish)
   const bool legacy = wish.source && kind.offer.protocol() == v1::PROTOCOL_LEGACY;
   Candidate best;
   int compared = 0;
+  int passed_over = 0;
   for (const RackRank& rack : kind.rack_order) {
     Candidate candidate = best_in_rack(kind.racks.at(rack.name), wish);
     if (!candidate.host) continue;
@@ -78,8 +83,10 @@ Placement::Candidate Placement::best_of_kind(const Kind& kind, const Wish& wish)
         std::ranges::count(recent_destinations(wish), rack.name, [](const Host* host) { return host->spec().rack(); });
     candidate.cost.kept_for_others = kept;
     candidate.cost.legacy = legacy;
-    candidate.cost.rack_load = rack.load + (wish.size * (1 + repeats)).real() / racks_.at(rack.name).width;
+    const double load = rack.load + (wish.size * (1 + repeats)).real() / racks_.at(rack.name).width;
+    candidate.cost.rack_load = std::max(load, candidate.late_load);
     if (!best.host || candidate.cost < best.cost) best = candidate;
+    if (candidate.late_load > 0 && ++passed_over <= kMostPassedOver) continue;
     if (!candidate.cost.shunned && ++compared == kLookAt) break;
   }
   return best;
@@ -88,16 +95,26 @@ Placement::Candidate Placement::best_of_kind(const Kind& kind, const Wish& wish)
 Placement::Candidate Placement::best_in_rack(const std::set<HostRank>& hosts, const Wish& wish) const {
   Candidate best;
   int compared = 0;
+  int passed_over = 0;
   for (const HostRank& rank : hosts) {
     if (contains(wish.excluded, rank.name)) continue;
     const Host* host = fleet_.host(rank.name);
     const auto repeats = std::ranges::count(recent_destinations(wish), host);
-    const Cost cost{.shunned = contains(wish.shunned, rank.name),
-                    .host_load = rank.load + (wish.size * (1 + repeats)).real() / seats_.at(rank.name).width};
-    if (!best.host || cost < best.cost) best = {host, cost};
+    const double load = rank.load + (wish.size * (1 + repeats)).real() / seats_.at(rank.name).width;
+    const double late = late_load(*host, wish);
+    const Cost cost{.shunned = contains(wish.shunned, rank.name), .host_load = std::max(load, late)};
+    if (!best.host || cost < best.cost) best = {host, cost, late};
+    if (late > 0 && ++passed_over <= kMostPassedOver) continue;
     if (!cost.shunned && ++compared == kLookAt) break;
   }
   return best;
+}
+
+// However idle a slow host is, the VM must wait for its turn at its source, and then crawl.
+double Placement::late_load(const Host& host, const Wish& wish) const {
+  if (!wish.source || !intakes_.looks_slow(width(host))) return 0;
+  const Duration time = std::max(time_if_sent_last(*wish.source, host, wish.size), time_to_receive(host, wish.size));
+  return time > time_left_in_drains_ ? intakes_.unit().in(time).real() : 0;
 }
 
 const std::vector<const Host*>& Placement::recent_destinations(const Wish& wish) const {
@@ -141,10 +158,36 @@ v1::Reason Placement::why_nowhere(const Wish& wish) const {
   return eligible > 0 && compatible == 0 ? v1::REASON_INCOMPATIBLE : v1::REASON_NO_CAPACITY;
 }
 
+Duration Placement::time_for(Bytes bytes, double width) const {
+  const Rate rate{intakes_.unit().bytes_per_s * width};
+  return rate.known() ? rate.time_for(bytes) : Duration::zero();
+}
+
+// What a source has been sending may only show how slow its destinations are. So it is taken to be as fast as any.
+Duration Placement::time_to_send(const Host& source, Bytes bytes) const {
+  Rate rate = fastest_source_;
+  for (const Rate limit : {fleet_.link_capacity(source), fleet_.host_cap(source)}) {
+    if (limit.known()) rate = rate.known() ? std::min(rate, payload_of(limit)) : payload_of(limit);
+  }
+  return rate.known() ? rate.time_for(bytes) : Duration::zero();
+}
+
 Duration Placement::time_to_receive(const Host& host, Bytes more) const {
   const Seat& seat = seats_.at(host.name);
-  const Rate rate{intakes_.best_host().bytes_per_s * seat.width};
-  return rate.known() ? rate.time_for(seat.incoming + more) : Duration::zero();
+  return time_for(seat.incoming + more, seat.width);
+}
+
+Duration Placement::time_to_send(const Host& source) const {
+  const Seat* seat = find(seats_, source.name);
+  return seat ? time_to_send(source, seat->unsent) : Duration::zero();
+}
+
+Duration Placement::time_if_sent_alone(const Host& destination, Bytes size) const {
+  return time_for(size, width(destination));
+}
+
+Duration Placement::time_if_sent_last(const Host& source, const Host& destination, Bytes size) const {
+  return time_to_send(source) + time_if_sent_alone(destination, size);
 }
 
 Placement::Choice Placement::consider(const Host& host, const Need& need) const {

@@ -6,6 +6,7 @@
 
 #include <map>
 #include <set>
+#include <span>
 #include <tuple>
 #include <vector>
 
@@ -52,12 +53,20 @@ class Placement : public Fleet::Listener {
   // The same verdict, on one host.
   Choice consider(const Host& host, const Need& need) const;
   size_t free_slots(const Host& host) const { return seats_.at(host.name).free_slots; }
-  bool has_shown_its_limit(const Host& host) const { return intakes_.has_shown_its_limit(host.name); }
+  // It is known to receive far more slowly than the best host.
+  bool is_slow(const Host& host) const { return seats_.at(host.name).slow; }
   double width(const Host& host) const { return seats_.at(host.name).width; }
-  // For what is on its way to the host, and `more`. Zero until some host's rate is known.
+
+  // Each of these times is zero until some link has been declared or measured.
+  // For what is on its way to the host, and `more`.
   Duration time_to_receive(const Host& host, Bytes more) const;
-  // The same for all hosts together, if the bytes were perfectly spread.
-  Duration time_to_receive_all() const { return intakes_.fleet().time_for(incoming_); }
+  // For what the source's open attempts have yet to send, if its destinations keep up.
+  Duration time_to_send(const Host& source) const;
+  Duration time_if_sent_alone(const Host& destination, Bytes size) const;
+  Duration time_if_sent_last(const Host& source, const Host& destination, Bytes size) const;
+  // The least that the running drains can still take.
+  Duration time_left_in_drains() const { return time_left_in_drains_; }
+
   // The VMs of these hosts that would fit nowhere if the hosts were drained.
   std::vector<std::pair<const Vm*, v1::Reason>> rehearse(const Names& hosts) const;
 
@@ -67,6 +76,10 @@ class Placement : public Fleet::Listener {
   void release(const HoldId& id);
   // Hosts that only these VMs can use are kept for them.
   void set_demand(Demand demand) { demand_ = std::move(demand); }
+  // What a draining host's open attempts have yet to send.
+  void set_unsent(const Host& source, Bytes bytes) { seats_[source.name].unsent = bytes; }
+  // All that each draining host has yet to send. This also catches up with changes to declared capacities.
+  void set_bytes_left(std::span<const std::pair<const Host*, Bytes>> sources);
 
  private:
   // A source sends to about three attempts at a time, so the next should differ from the last two.
@@ -116,6 +129,8 @@ class Placement : public Fleet::Listener {
     size_t hosts = 0;
     Bytes incoming;
     uint64_t chosen = 0;
+    // The sum of its hosts' widths.
+    double links = 0;
     double width = 1;
     RackRank rank;
   };
@@ -127,10 +142,13 @@ class Placement : public Fleet::Listener {
     bool hopeful = false;
     Bytes incoming;
     double width = 1;
+    bool slow = false;
     HostRank rank;
     size_t held_slots = 0;
     Bytes held_bytes;
     uint64_t chosen = 0;
+    // As a source: see set_unsent.
+    Bytes unsent;
     // Where its latest VMs were sent, newest last.
     std::vector<const Host*> sent_to;
     // The same, further back and without repeats.
@@ -143,11 +161,15 @@ class Placement : public Fleet::Listener {
   struct Candidate {
     const Host* host = nullptr;
     Cost cost;
+    // Not 0: the host is so slow that the VM would arrive after the rest of the drain, as if it had this load.
+    double late_load = 0;
   };
 
   void on_host(const Host& host) override { recount(host); }
   void on_host_load(const Host& host) override { recount(host); }
+  void on_bandwidth() override { widths_are_stale_ = true; }
   void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
+  void note_slow_paths(const Host& source, const cluster::HostHeartbeat& heartbeat);
   void remember_destination(const Host& source, const Host& host);
   void recount(const Host& host);
   Bytes bytes_on_their_way(const Host& host) const;
@@ -156,6 +178,9 @@ class Placement : public Fleet::Listener {
 
   Candidate best_of_kind(const Kind& kind, const Wish& wish) const;
   Candidate best_in_rack(const std::set<HostRank>& hosts, const Wish& wish) const;
+  double late_load(const Host& host, const Wish& wish) const;
+  Duration time_for(Bytes bytes, double width) const;
+  Duration time_to_send(const Host& source, Bytes bytes) const;
   const Host* neighbour_as_good_as(const Candidate& best, const Wish& wish) const;
   const Host* acquaintance_as_good_as(const Host& best, const Wish& wish) const;
   bool kept_for_others(const Kind& kind, const Need& need) const;
@@ -171,7 +196,10 @@ class Placement : public Fleet::Listener {
   std::map<std::string, Seat> seats_;
   std::map<HoldId, Hold> holds_;
   Demand demand_;
-  Bytes incoming_;
+  Duration time_left_in_drains_{};
+  // The most that any host has sent.
+  Rate fastest_source_;
+  bool widths_are_stale_ = false;
   uint64_t choices_ = 0;
 };
 

@@ -1,7 +1,16 @@
 // Keeps placement's index in step with the mirror, at a cost that does not grow with the fleet.
+#include "control/allocator.h"
 #include "control/placement.h"
 
 namespace baton::control {
+namespace {
+
+// Paths that share a bottleneck get about equal rates. One that gets less than this share of another's has its own.
+constexpr double kSlowPathShare = 0.5;
+// With each report of any source, so that one false measurement is forgotten.
+constexpr double kSourceFading = 0.0001;
+
+}  // namespace
 
 Placement::Placement(Fleet& fleet, const Reports& reports) : fleet_(fleet), reports_(reports) {
   fleet.add_listener(*this);
@@ -12,10 +21,51 @@ void Placement::on_heartbeat(const Host& host, const cluster::HostHeartbeat& hea
     const Vm* vm = report.has_progress() ? fleet_.vm(report.vm()) : nullptr;
     if (const Host* destination = vm ? fleet_.host(vm->record.attempt().destination()) : nullptr) recount(*destination);
   }
+  note_slow_paths(host, heartbeat);
+  if (heartbeat.has_traffic()) {
+    const Rate sent = Rate::of(Bytes{heartbeat.traffic().bytes_per_s()}, 1s);
+    fastest_source_ = std::max(sent, Rate{fastest_source_.bytes_per_s * (1 - kSourceFading)});
+  }
   if (!heartbeat.has_received_bytes_per_s()) return;
   const std::string& rack = host.spec().rack();
   const Rate rate = Rate::of(Bytes{heartbeat.received_bytes_per_s()}, 1s);
   if (intakes_.on_report(host.name, rack, racks_[rack].hosts, rate)) recount(host);
+}
+
+void Placement::note_slow_paths(const Host& source, const cluster::HostHeartbeat& heartbeat) {
+  std::map<std::string, Rate> paths;
+  // Once little else is being sent, a source whose paths are all slow is compared with the fastest source.
+  Rate fastest = intakes_.fleet_is_mostly_idle() ? fastest_source_ : Rate{};
+  for (const auto& report : heartbeat.vms()) {
+    const Vm* vm = report.path_bytes_per_s() > 0 ? fleet_.vm(report.vm()) : nullptr;
+    if (!vm || vm->owner != &source || report.progress().attempt() != vm->record.attempt().number()) continue;
+    const Rate rate = Rate::of(Bytes{report.path_bytes_per_s()}, 1s);
+    paths[vm->record.attempt().destination()] = rate;
+    fastest = std::max(fastest, rate);
+  }
+  for (const auto& [destination, rate] : paths) {
+    if (rate.bytes_per_s < kSlowPathShare * fastest.bytes_per_s)
+      intakes_.on_slow_path(destination, source.name, fastest);
+  }
+}
+
+// The drains last as long as their busiest source sends, or as all destinations together take to receive.
+void Placement::set_bytes_left(std::span<const std::pair<const Host*, Bytes>> sources) {
+  if (sources.empty()) return void(time_left_in_drains_ = {});
+  if (std::exchange(widths_are_stale_, false)) {
+    for (const auto& [name, host] : fleet_.hosts()) intakes_.on_declared_link(payload_of(fleet_.link_capacity(host)));
+    for (const auto& [name, seat] : seats_) recount(*fleet_.host(name));
+  }
+  Bytes all;
+  Duration longest{};
+  for (const auto& [source, bytes] : sources) {
+    all += bytes;
+    longest = std::max(longest, time_to_send(*source, bytes));
+  }
+  double racks = 0;
+  for (const auto& [name, rack] : racks_) racks += rack.hosts > 0 ? rack.width : 0;
+  const Duration as_measured = intakes_.fleet().known() ? intakes_.fleet().time_for(all) : 0s;
+  time_left_in_drains_ = std::max({longest, as_measured, time_for(all, racks)});
 }
 
 Bytes Placement::bytes_on_their_way(const Host& host) const {
@@ -85,7 +135,10 @@ void Placement::recount(const Host& host) {
   seat.free_slots = eligible && host.up() ? room : 0;
   seat.hopeful = eligible && (room > 0 || host.unsettled > 0 || seat.held_slots > 0);
   seat.incoming = bytes_on_their_way(host) + seat.held_bytes;
-  seat.width = intakes_.host_width(host.name);
+  const Intakes::Declared link{payload_of(fleet_.link_capacity(host)), payload_of(fleet_.host_cap(host))};
+  widths_are_stale_ |= intakes_.on_declared_link(link.capacity);
+  seat.width = intakes_.host_width(host.name, link);
+  seat.slow = intakes_.is_slow(host.name, link);
   seat.rank = {seat.incoming.real() / seat.width, taken, seat.chosen, host.name};
   count(seat, true);
 }
@@ -106,8 +159,9 @@ void Placement::count(const Seat& seat, bool present) {
   Rack& rack = racks_[seat.rack];
   adjust(rack.hosts, size_t{1});
   adjust(rack.incoming, seat.incoming);
-  adjust(incoming_, seat.incoming);
-  rack.width = intakes_.rack_width(seat.rack, rack.hosts);
+  rack.links = rack.hosts == 0 ? 0 : rack.links + (present ? seat.width : -seat.width);
+  const Intakes::Declared uplink{payload_of(fleet_.uplink_capacity(seat.rack)), payload_of(fleet_.rack_cap(seat.rack))};
+  rack.width = rack.hosts == 0 ? 1 : intakes_.rack_width(seat.rack, rack.hosts, rack.links, uplink);
   const RackRank before = std::exchange(rack.rank, {rack.incoming.real() / rack.width, rack.chosen, seat.rack});
   for (auto& [offer, each] : kinds_) {
     each.rack_order.erase(before);

@@ -1,4 +1,4 @@
-// Finds the attempt that lags most, and asks whether starting again would pay. journal/drain-scheduling.md has more.
+// Finds the attempts that would end late, and asks whether starting again would pay. See journal/drain-scheduling.md.
 #include "control/redirection.h"
 
 namespace baton::control {
@@ -9,66 +9,82 @@ constexpr uint32_t kMostAttempts = 3;
 // From the decision until the next attempt is sending.
 constexpr Duration kChangeOver = 500ms;
 // Rates are only roughly known.
-constexpr double kMargin = 1.25;
-constexpr double kLaggard = 1.35;
-// How many times as fast the other host must be.
-constexpr double kLeastGain = 2;
-constexpr double kLeastUnsentShare = 0.5;
+constexpr double kMargin = 1.1;
+constexpr double kMostSentShare = 0.5;
 
 struct Laggard {
   const Vm* vm = nullptr;
-  // For how long its destination will be busy.
-  Duration wait{};
-  double unsent_share = 0;
+  const Host* destination = nullptr;
+  // Its source is sending to that destination now.
+  bool served = false;
+  // How long it will take where it is.
+  Duration time_left{};
 };
 
-// Nothing unless its attempt could be taken back at little cost.
+// Nothing unless its attempt will hold the drain up, and could be taken back at little cost.
 std::optional<Laggard> assess(const Vm& vm, const Fleet& fleet, const Reports& reports, const Placement& placement) {
   const cluster::Attempt& attempt = vm.record.attempt();
-  const Migration* migration = fleet.migration(attempt.migration());
   const Host* destination = fleet.host(attempt.destination());
-  if (!migration || !destination || !placement.has_shown_its_limit(*destination)) return std::nullopt;
-  if (migration->record.pinned() || migration->stored().attempts() >= kMostAttempts) return std::nullopt;
+  if (!destination || !placement.is_slow(*destination)) return std::nullopt;
+  const Migration* migration = fleet.migration(attempt.migration());
+  if (!migration || migration->record.pinned() || migration->stored().attempts() >= kMostAttempts) return std::nullopt;
   const v1::Progress& progress = reports.of_migration(migration->name).progress;
   if (attempt.state() != cluster::Attempt::OPEN || progress.attempt() != attempt.number()) return std::nullopt;
   // What has been sent, and not what is left: a guest that keeps writing is no reason to start again.
-  const double unsent_share = 1 - Bytes{progress.tally().sent_bytes()}.real() / vm.size.real();
-  if (unsent_share <= kLeastUnsentShare) return std::nullopt;
-  return Laggard{&vm, placement.time_to_receive(*destination, {}), unsent_share};
+  const Bytes sent{progress.tally().sent_bytes()};
+  if (sent.real() >= kMostSentShare * vm.size.real()) return std::nullopt;
+
+  const bool served = reports.of_migration(migration->name).path_rate.known();
+  const Duration time_left =
+      std::max(placement.time_to_receive(*destination, {}),
+               served ? 0s : placement.time_if_sent_last(*vm.owner, *destination, vm.size - sent));
+  if (time_left <= placement.time_left_in_drains()) return std::nullopt;
+  return Laggard{&vm, destination, served, time_left};
 }
 
-bool is_better_off_elsewhere(const Laggard& laggard, const Fleet& fleet, const Reports& reports,
-                             const Placement& placement) {
+bool is_better_off_elsewhere(const Laggard& laggard, const Reports& reports, const Placement& placement) {
   const Vm& vm = *laggard.vm;
   const cluster::Attempt& attempt = vm.record.attempt();
-  const Host& slow = *fleet.host(attempt.destination());
+  const Host& slow = *laggard.destination;
   const Placement::Wish wish{
       .need = Need::to_migrate(vm), .size = vm.size, .source = vm.owner, .excluded = {vm.owner->name, slow.name}};
   const Host* other = placement.choose(wish).host;
-  if (!other || placement.width(*other) < kLeastGain * placement.width(slow)) return false;
+  if (!other || placement.width(*other) < Intakes::kSlowerBy * placement.width(slow)) return false;
   if (other->spec().protocol() == v1::PROTOCOL_LEGACY) return false;
 
-  const Duration anew =
-      kChangeOver + std::max(placement.time_to_receive(*other, vm.size), reports.load_time(vm).value_or(0s));
+  const Duration anew = std::max({placement.time_to_receive(*other, vm.size), placement.time_to_send(*vm.owner),
+                                  kChangeOver + placement.time_if_sent_alone(*other, vm.size),
+                                  kChangeOver + reports.load_time(vm).value_or(0s)});
   const Duration age = from_ms(reports.of_migration(attempt.migration()).progress.at_ms());
   const bool in_time = age + 2 * anew < from_ms(attempt.settings().deadline_ms());
-  return in_time && scaled(anew, kMargin) < laggard.wait;
+  return in_time && scaled(anew, kMargin) < laggard.time_left;
 }
 
 }  // namespace
 
-const Vm* worth_redirecting(const Host& source, const Names& relieved, const Context& context, const Reports& reports,
-                            const Placement& placement) {
-  if (!reports.of_host(source.name).backlog.has_room()) return nullptr;
-  Laggard worst;
-  for (const Vm* vm : source.vms) {
-    if (vm->owner != &source || relieved.contains(vm->record.attempt().destination())) continue;
-    const std::optional<Laggard> next = assess(*vm, context.fleet, reports, placement);
-    if (next && std::tie(next->wait, next->unsent_share) > std::tie(worst.wait, worst.unsent_share)) worst = *next;
+std::vector<const Vm*> worth_redirecting(std::span<const Host* const> sources, const Fleet& fleet,
+                                         const Reports& reports, const Placement& placement) {
+  std::vector<Laggard> laggards;
+  for (const Host* source : sources) {
+    for (const Vm* vm : source->vms) {
+      if (vm->owner != source) continue;
+      if (const std::optional<Laggard> laggard = assess(*vm, fleet, reports, placement)) laggards.push_back(*laggard);
+    }
   }
-  // A destination that will be done no later than the rest holds nothing up, however slow it is.
-  if (!worst.vm || worst.wait < scaled(placement.time_to_receive_all(), kLaggard)) return nullptr;
-  return is_better_off_elsewhere(worst, context.fleet, reports, placement) ? worst.vm : nullptr;
+  // Those that still wait for their turn lose nothing. Small VMs suit a slow host best.
+  std::ranges::stable_sort(laggards, std::greater{}, [](const Laggard& laggard) {
+    return std::tuple{!laggard.served, laggard.time_left, laggard.vm->size};
+  });
+
+  std::vector<const Vm*> chosen;
+  std::set<const Host*> relieved;
+  for (const Laggard& laggard : laggards) {
+    if (relieved.contains(laggard.vm->owner) || relieved.contains(laggard.destination)) continue;
+    if (!is_better_off_elsewhere(laggard, reports, placement)) continue;
+    relieved.insert({laggard.vm->owner, laggard.destination});
+    chosen.push_back(laggard.vm);
+  }
+  return chosen;
 }
 
 }  // namespace baton::control

@@ -45,6 +45,7 @@ bool Reports::on_heartbeat(const Host& host, const cluster::HostHeartbeat& heart
     if (report.has_progress() && vm->owner == &host && vm->record.has_attempt() &&
         report.progress().attempt() == attempt.number()) {
       on_progress(attempt.migration(), report.progress());
+      migrations_[attempt.migration()].path_rate = Rate::of(Bytes{report.path_bytes_per_s()}, 1s);
       if (report.longest_load_ms() > 0) on_load_time(*vm, from_ms(report.longest_load_ms()));
     }
   }

@@ -33,6 +33,8 @@ class Reports : public Fleet::Listener {
     v1::Progress progress;
     v1::Migration::Timeline timeline;
     double percent_done = 0;
+    // See HostHeartbeat.VmReport.path_bytes_per_s.
+    Rate path_rate;
   };
 
   explicit Reports(Context& context);

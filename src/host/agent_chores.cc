@@ -86,7 +86,6 @@ cluster::Backlog Agent::backlog(Time now) {
     backlog.set_unsent_bytes(backlog.unsent_bytes() + source->unsent().count());
     if (scheduler_.is_waiting(name)) backlog.set_waiting_attempts(backlog.waiting_attempts() + 1);
   }
-  backlog.set_has_room(scheduler_.has_room(now));
   backlog.set_bytes_per_s(scheduler_.rate().in(1s).count());
   return backlog;
 }
@@ -110,6 +109,7 @@ void Agent::add_vm_reports(Time now, bool with_progress, cluster::HostHeartbeat&
     if (source) {
       *report.mutable_progress() = source->report(now);
       report.set_longest_load_ms(to_ms(source->longest_load(now)));
+      report.set_path_bytes_per_s(scheduler_.path_rate(name).in(1s).count());
     }
     if (!std::exchange(vm.news, false)) continue;
     report.set_started_from(vm.custody.started_from());

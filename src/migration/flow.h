@@ -60,6 +60,8 @@ struct Flow {
   // The least that the right of way should be worth, without measuring it.
   Rate sure_rate;
   Rate best_rate;
+  // What its path has carried while it was busy, which on a slow path is far less than a pause may hope for.
+  Rate path_rate;
   bool has_way = false;
   // The queue that the right of way keeps, and that a pause then starts behind.
   Duration way_queue{};

@@ -69,7 +69,9 @@ Time Source::precopy(const Situation& situation, Actions& actions) {
   }
 
   // An armed record can be closed only by its two hosts, so arm late; but not so late that the pause waits for it.
-  const bool nearly_sent = flow_.round_sent || situation.time_to_send(situation.copyable()) < 10 * host_.tick;
+  const Duration on_its_path = flow_.path_rate.known() ? flow_.path_rate.time_for(situation.copyable()) : 0s;
+  const Duration to_send = std::max(situation.time_to_send(situation.copyable()), on_its_path);
+  const bool nearly_sent = flow_.round_sent || (!flow_.held_back && to_send < 10 * host_.tick);
   wants_arm_ |= converged || (nearly_sent && devices_.expected_wait(situation.now).has_value());
 
   const bool all_else_ready = converged && may_pause;

@@ -75,6 +75,7 @@ class Path {
   // While it was busy; and in the last few round trips.
   Rate rate() const { return meter_.rate(); }
   Rate present_rate() const { return present_rate_; }
+  bool rate_is_settled() const { return meter_.settled(); }
   const IdleRoundTrip& idle() const { return idle_; }
   // With the queues that it usually has.
   Duration round_trip() const;

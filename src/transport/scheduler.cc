@@ -93,6 +93,12 @@ bool Scheduler::has_room(Time now) const {
   return widened && meter_.rate().bytes_per_s < 0.75 * meter_.best().bytes_per_s;
 }
 
+Rate Scheduler::path_rate(const VmName& vm) const {
+  const Entry* entry = find(vm);
+  if (!entry || entry->route->serving == 0 || !entry->route->path.rate_is_settled()) return {};
+  return entry->route->path.rate();
+}
+
 bool Scheduler::on_received(Time now, LinkId link, const peer::Received& received) {
   Path& path = routes_.at(link).path;
   const auto chunks = path.on_received(now, received, peers_.tcp_info(link, received.channel()));
@@ -218,6 +224,7 @@ migration::Flow Scheduler::describe(Time now, const VmName& vm) {
   const bool alike = reservation_.destinations_are_alike() && path.rate().bytes_per_s >= link.bytes_per_s / 3;
   flow.sure_rate = Rate{std::max(flow.ordinary_rate.bytes_per_s / 1.25, alike ? worth.bytes_per_s / 1.5 : 0)};
   flow.best_rate = std::max({meter_.best(), link, worth});
+  flow.path_rate = path.rate();
   flow.round_trip = path.round_trip();
   flow.distance = std::min(path.idle().shortest(), flow.round_trip);
   flow.held_back = entry->held_back;

@@ -52,6 +52,8 @@ class Scheduler {
   Rate rate() const;
   // Its destinations, and not its own link, are what keeps it from sending faster.
   bool has_room(Time now) const;
+  // What the VM's path is carrying. Unknown unless that path is being served, and has been kept busy for a while.
+  Rate path_rate(const VmName& vm) const;
   // It has yet to be added, or was held back at the last pump.
   bool is_waiting(const VmName& vm) const {
     const Entry* entry = find(vm);

@@ -36,6 +36,51 @@ TEST_F(DrainTest, ADestinationThatHasReceivedFasterIsGivenMore) {
   EXPECT_NEAR(call(&Api::get_host, named("n0"))->reserved_slots(), 16, 1);
 }
 
+class DeclaredTest : public DrainTest {
+ protected:
+  // Each destination has a rack of its own.
+  void SetUp() override {
+    DrainTest::SetUp();
+    add_destinations(2, 1);
+    add_vms(20, "a");
+  }
+  void set_link(const std::string& host, const std::string& bandwidth) {
+    call(&Api::set_host_bandwidth, fmt::format("selector {{ hosts: '{}' }} bandwidth {{ {} }}", host, bandwidth))
+        .value();
+  }
+  uint32_t placed_on_n0() {
+    wait(1s);
+    start_drain(kAllAtOnce);
+    return call(&Api::get_host, named("n0"))->reserved_slots();
+  }
+};
+
+TEST_F(DeclaredTest, AWiderLinkIsGivenMoreBeforeAnythingIsMeasured) {
+  set_link("n0", "capacity_bytes_per_s: 30000000");
+  set_link("n1", "capacity_bytes_per_s: 20000000");
+  EXPECT_NEAR(placed_on_n0(), 12, 1);
+}
+
+TEST_F(DeclaredTest, ACapCountsAsANarrowerLink) {
+  set_link("n0", "capacity_bytes_per_s: 40000000 cap_bytes_per_s: 10000000");
+  set_link("n1", "capacity_bytes_per_s: 40000000");
+  EXPECT_NEAR(placed_on_n0(), 4, 1);
+}
+
+TEST_F(DeclaredTest, ARackBehindANarrowUplinkIsGivenLess) {
+  set_link("n0", "capacity_bytes_per_s: 40000000");
+  set_link("n1", "capacity_bytes_per_s: 40000000");
+  call(&Api::set_rack_bandwidth, "racks: 'new0' bandwidth { capacity_bytes_per_s: 10000000 }").value();
+  EXPECT_NEAR(placed_on_n0(), 4, 1);
+}
+
+TEST_F(DeclaredTest, AHostThatHasReceivedMoreThanItsDeclaredCapacityIsBelieved) {
+  set_link("n0", "capacity_bytes_per_s: 1000000");
+  set_link("n1", "capacity_bytes_per_s: 40000000");
+  host("n0").received_bytes_per_s = 40'000'000;
+  EXPECT_NEAR(placed_on_n0(), 10, 1);
+}
+
 TEST_F(DrainTest, StartedAllAtOnceASourceUsesFewLinksAndTheDestinationsStillEndUpEven) {
   add_two_thousand_vms();
   start_drain(kAllAtOnce);

@@ -10,10 +10,14 @@ constexpr Duration kLookEvery = 20ms;
 // A healthy run has far fewer.
 constexpr uint64_t kMostEvents = 50'000'000;
 
+size_t rack_of(const Fleet& fleet, size_t host) {
+  return fleet.hosts[host].rack.value_or(host % fleet.racks);
+}
+
 host::Options agent_options(const Fleet& fleet, size_t number) {
   host::Options options{.tuning = fleet.tuning, .provoke_acks = true};
   options.spec.set_name(host_name(number));
-  options.spec.set_rack(fmt::format("rack-{}", number % fleet.racks));
+  options.spec.set_rack(fmt::format("rack-{}", rack_of(fleet, number)));
   options.spec.set_peer_address(options.spec.name());
   options.spec.set_vm_slots(fleet.hosts[number].slots);
   options.spec.set_protocol(fleet.hosts[number].protocol);
@@ -45,7 +49,7 @@ World::World(const Fleet& fleet, uint64_t seed, Tracing tracing)
     hosts.emplace_back(around, agent_options(fleet, i), fleet.vms, fleet.hosts[i].link, random.bits()).start_agent();
   }
   if (fleet.uplink.known()) uplinks_.resize(fleet.racks, Uplink{fleet.uplink});
-  for (size_t i = 0; i < hosts.size() && !uplinks_.empty(); ++i) hosts[i].node().uplink = &uplinks_[i % fleet.racks];
+  for (size_t i = 0; i < hosts.size() && !uplinks_.empty(); ++i) hosts[i].node().uplink = &uplinks_[rack_of(fleet, i)];
   for (const auto& [from, to] : fleet.tenant_flows) {
     tenant_bytes.push_back(&network.add_tenant_flow(hosts.at(from).node(), hosts.at(to).node()));
   }

@@ -16,6 +16,8 @@ struct Fleet {
     Rate link;
     v1::Protocol protocol = v1::PROTOCOL_REUSABLE;
     uint32_t slots = 64;
+    // Below `racks`. Hosts that name none are dealt out to the racks in turn.
+    std::optional<uint32_t> rack;
   };
 
   // They host devices of every model in `device_models`.
