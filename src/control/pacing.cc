@@ -20,8 +20,20 @@ constexpr Duration kSlowLoad = 1s;
 constexpr Rate kUnmeasured = Rate::of(2_MiB, 1s);
 // The share of a deadline that may go on waiting for the link and sending everything once.
 constexpr double kDeadlineShare = 1.0 / 3;
+// The same for a single migration. Somebody is waiting for that one, so it is held back less readily.
+constexpr double kDeadlineShareWhenSingle = 1.0 / 2;
+// What takes no longer than this makes no difference to the others.
+constexpr Duration kMoment = 100ms;
 
 }  // namespace
+
+bool can_meet_deadline(Bytes size, Bytes ahead, Rate rate, Duration deadline) {
+  // Waiting for the first measurement costs only a moment, so a guess gets the smaller share.
+  const double share = rate.known() ? kDeadlineShareWhenSingle : kDeadlineShare;
+  if (!rate.known()) rate = kUnmeasured;
+  if (ahead.none() || rate.time_for(size) < kMoment) return true;
+  return rate.time_for(ahead + size) <= scaled(deadline, share);
+}
 
 void order_departures(std::vector<const Vm*>& queue, std::set<Likeness> scouted, const Reports& reports) {
   std::ranges::stable_sort(queue, std::greater{}, &Vm::size);

@@ -14,6 +14,10 @@ namespace baton::control {
 // unless one is on its way already (`scouted`).
 void order_departures(std::vector<const Vm*>& queue, std::set<Likeness> scouted, const Reports& reports);
 
+// Whether a single migration of `size`, behind `ahead` on a link of that rate, should still be done well within its
+// deadline. If not, it had better stay queued, where its deadline does not run.
+bool can_meet_deadline(Bytes size, Bytes ahead, Rate rate, Duration deadline);
+
 class Pipeline {
  public:
   Pipeline() = default;

@@ -3,6 +3,7 @@
 
 #include "control/booking.h"
 #include "control/keys.h"
+#include "control/pacing.h"
 #include "migration/record.h"
 
 namespace baton::control {
@@ -24,6 +25,13 @@ bool is_pressing(const Vm& vm, const Fleet& fleet) {
   }
   const Migration* migration = fleet.migration(vm.record.migration());
   return migration && migration->stored().state() != v1::Migration::QUEUED;
+}
+
+// A guest that keeps writing must not keep other migrations queued.
+Bytes unsent_in_first_round(const Vm& vm, const Reports& reports) {
+  const v1::Progress& progress = reports.of_migration(vm.record.attempt().migration()).progress;
+  if (progress.attempt() != vm.record.attempt().number() || progress.phase() == v1::PHASE_SETUP) return vm.size;
+  return std::min(Bytes{progress.left_bytes()}, vm.size - Bytes{progress.tally().sent_bytes()});
 }
 
 }  // namespace
@@ -116,6 +124,26 @@ bool Planner::may_start() const {
   return writing_.size() < std::min(window_.size(context_.now()), kMostWritesInFlight / 2) && is_below_fleet_limit();
 }
 
+// A source serves its attempts in the order of their deadlines, so those that are due later are not in the way.
+bool Planner::source_has_time_for(const Vm& vm, const v1::Migration& migration) const {
+  // One with no process has no state to send.
+  if (migration::is_down_after_failed_start(vm.record)) return true;
+  const Host& source = *vm.owner;
+  const uint64_t due_ms = context_.clock.now_ms() + migration.settings().deadline_ms();
+  Bytes ahead;
+  for (const Vm* other : source.vms) {
+    const cluster::Attempt& attempt = other->record.attempt();
+    if (other->owner != &source) continue;
+    if (!other->record.has_attempt()) {
+      if (starting_.contains(other->name)) ahead += other->size;
+    } else if (attempt.started_at() + attempt.settings().deadline_ms() <= due_ms) {
+      ahead += unsent_in_first_round(*other, reports_);
+    }
+  }
+  const Duration deadline = from_ms(migration.settings().deadline_ms());
+  return can_meet_deadline(vm.size, ahead, reports_.link_rate(source.name), deadline);
+}
+
 void Planner::redirect(const Vm& vm) {
   if (membership_.planning() && !is_writing(vm.name)) review(vm, true);
 }
@@ -136,7 +164,9 @@ void Planner::review(const Vm& vm, bool redirect) {
 
   Course course{.vm = vm.record, .redirect = redirect};
   if (migration) course.migration = migration->record;
-  advance(course, context_, reports_, placement_, is_below_fleet_limit());
+  const bool queued = migration && migration->stored().state() == v1::Migration::QUEUED;
+  const bool may_start = is_below_fleet_limit() && (!queued || source_has_time_for(vm, migration->stored()));
+  advance(course, context_, reports_, placement_, may_start);
   if (course.revisit) review_after(vm.name, *course.revisit);
   if (!course.erase_vm && same(course.vm, vm.record) && (!migration || same(*course.migration, migration->record))) {
     return;

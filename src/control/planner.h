@@ -57,6 +57,7 @@ class Planner : public Fleet::Listener {
   void review_after(const std::string& vm, Duration delay);
   void work();
   bool is_below_fleet_limit() const;
+  bool source_has_time_for(const Vm& vm, const v1::Migration& migration) const;
   void review(const Vm& vm, bool redirect = false);
   void count_late_tally(const Vm& vm);
   void write(const Vm& vm, Course course, store::Transaction transaction);

@@ -30,6 +30,14 @@ TEST(CrowdedLink, AShortDeadlineDoesNotWaitBehindOlderMigrationsThatHaveTimeToSp
   stage.expect_completed(kVms);
 }
 
+TEST(CrowdedLink, MoreMigrationsThanTheLinkCarriesInOneDeadlineWaitInTheQueue) {
+  Stage stage(crowded_link(), /*seed=*/1);
+  stage.scenario.settings.set_deadline_ms(to_ms(kShortDeadline));
+  for (int i = 0; i < kVms; ++i) stage.people.migrate(vm_name(i));
+  stage.world.run_for(kLongDeadline);
+  stage.expect_completed(kVms);
+}
+
 TEST(CrowdedLink, AVmThatNeedsOnlyAMomentDoesNotWaitForItsTurn) {
   Scenario scenario = crowded_link();
   scenario.vms[0].spec.set_memory_bytes((32_KiB).count());
