@@ -89,3 +89,32 @@ at the earlier rates, a rarer fault may well remain. Three things we learned:
 The checker's own faults were both about a drain that leaves a VM nowhere to go. It called the VM stuck while it waited
 for the one slot left, and it faulted a true `no_capacity` because an undrain landed during the cleanup
 ([second reading](audit.md)).
+
+## After identity, restores and the new transport
+
+Cluster identity, restores, takeover proofs and the new transport had each passed short campaigns. Together they failed.
+Any change sends a seed down another path, so each seed below fails only on the code of its day; each fix has a directed test.
+
+| Seeds | What broke | Cause |
+| --- | --- | --- |
+| 11005070, 11020560 | Promise 2 | After a rollback the planner opened an attempt with a lost one's number and destination. The copy that had arrived by the lost one then looked as if it were arriving, and so did not show the rollback. An attempt that is not armed now explains no copy |
+| 11008560 | Promise 2 | While a controller hung up on its hosts after a restore, the allocator sent the rest a heartbeat. They noted the restore, never started again, and finished a handover after they had reported. An agent now starts again on such a heartbeat |
+| 20010980 | A clone took a host over | A refused agent gives up its lock. A store that was created again then let it in, without the lock |
+| 13017317, 13033518, 13085509, 13026946 | Promise 5, by 3 to 10 ms | Beside a tenant's TCP flow, the grant met a longer queue than the last pings had. The reserve now allows for the queue's growth, and for what the pause's last chunk met |
+| 1000605, 1000742 and five more | A VM stayed down | A clone with no VMs had been refused just before its host was fenced, so the fence did not count |
+| 2007443 | A migration failed for no fault of its own | Attempts were opened for a VM that could not start until another host had reported |
+| 5000578, 5002886 | An easy VM starved | The idle round trip counted the path's own queue, and so kept it; or stayed high while reservations put probes off |
+| 5000394, 5001149, 5001653, 5201451, 5211788 | An easy VM starved | Guests that could not converge held reservations without a break |
+
+**Changes to the simulated operator.** No checker, fault or bound was changed.
+
+- Seed 11006610. It fenced a replaced machine's run, Baton refused because the new machine had just begun a later run, and
+  it then fenced that one, which was alive. The refusal says to check that the host is powered off. It now fences only the
+  run that it was shown. Baton still accepts a fence of a run that it can hear.
+- The client that follows the runbook shared its idempotency keys with the usual one, so its first adoptions were refused
+  as repeats of other calls. It has a name of its own now.
+
+**Open.** Beside a tenant that keeps a queue, with a budget of 150 ms, an easy VM can wait for more than 6 s (13002127 and
+13005025 at f9ba687). Other migrations, and above all their reservations, add about as much queue as the tenant, and two
+such round trips do not fit the budget. A VM that is held up only by that does not ask for a reservation of its own. A
+longer wait after an unused reservation left 2 such failures in 1,028 seeds of that kind, against 3, so we did not keep it.

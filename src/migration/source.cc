@@ -103,7 +103,10 @@ void Source::on_prepared(const peer::Seal& seal, Actions& actions) {
   vm::GiveUp& give_up = *actions.to_vm(attempt_).mutable_give_up();
   *give_up.mutable_seal() = seal;
   // Other attempts took the link back when this one's last bytes left, so the grant may meet a queue that no ping has.
-  const Duration trip = std::max({flow_.round_trip, flow_.own_queue, turn_.value().queue}) + Situation::kStopAndStart;
+  const Duration known = std::max({flow_.round_trip, flow_.latest_trip, flow_.own_queue, turn_.value().queue});
+  // A queue that TCP flows keep grows by nearly half between one backing off and the next.
+  const Duration growth = (flow_.round_trip - flow_.distance) / 2;
+  const Duration trip = known + growth + Situation::kStopAndStart;
   // No watchdog covers what follows, and on a starved host each wake on the grant's way may be late.
   const Duration starved = std::min(3 * host_.lateness, limits_.pause_budget / 2);
   give_up.set_reserve_us(to_us(std::max(limits_.pause_budget / 6, trip + starved)));

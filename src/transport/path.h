@@ -79,6 +79,7 @@ class Path {
   const IdleRoundTrip& idle() const { return idle_; }
   // With the queues that it usually has.
   Duration round_trip() const;
+  Duration latest_trip() const { return last_landed_at_ - last_sent_at_; }
   // The migrations' queue that its chunks have lately been meeting.
   Duration queueing() const { return queueing_; }
   // How long before a probe it must stop sending.

@@ -34,6 +34,7 @@ class Script {
 
   Custody& custody() { return custody_; }
   HostFacts& facts() { return facts_; }
+  Flow& flow() { return flow_; }
   // The ending in the latest change that had one.
   const cluster::Ending& ending() const { return ending_; }
   // The latest to the VM's process.

@@ -113,6 +113,20 @@ TEST_F(SourceTest, KeepsMoreOfTheBudgetForTheGrantOnAHostThatWakesLate) {
   EXPECT_GE(from_us(host.command().give_up().reserve_us()), 120ms);
 }
 
+TEST_F(SourceTest, KeepsEnoughOfTheBudgetForAQueueThatGrowsAfterItWasPinged) {
+  host.flow().round_trip = 60ms;
+  reach_finishing();
+  host.peer(std::string("prepared") + kSeal);
+  EXPECT_GE(from_us(host.command().give_up().reserve_us()), 90ms);
+}
+
+TEST_F(SourceTest, KeepsEnoughOfTheBudgetForTheQueueThatItsLastChunkMet) {
+  host.flow().latest_trip = 80ms;
+  reach_finishing();
+  host.peer(std::string("prepared") + kSeal);
+  EXPECT_GE(from_us(host.command().give_up().reserve_us()), 80ms);
+}
+
 TEST_F(SourceTest, LeavesAThirdOfALightPausesBudgetForAStall) {
   reach_pausing();
   EXPECT_EQ(from_us(host.command().pause().early_us()), 100ms);
