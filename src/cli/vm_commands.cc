@@ -145,6 +145,14 @@ void add_device_flags(CLI::App& command, v1::DeviceGroup& devices, v1::Regrowth&
   add_size(command, "--initial", set_initial, "Initial state of each (default 1MiB)")->needs(count);
   add_size(command, "--bulk", set_bulk, "Bulk state of each")->needs(count);
   add_duration(command, "--load", set_load, "How long a destination takes to load initial state")->needs(count);
+  const auto set_bulk_load = [&](Rate rate) {
+    devices.mutable_behaviour()->set_bulk_load_bytes_per_s(rate.bytes_per_s);
+  };
+  const auto set_stop = [&](Duration time) { devices.set_stop_ms(to_fractional_ms(time)); };
+  const auto set_resume = [&](Duration time) { devices.set_resume_ms(to_fractional_ms(time)); };
+  add_rate(command, "--bulk-load", set_bulk_load, "How fast a destination loads bulk and final state")->needs(count);
+  add_duration(command, "--stop", set_stop, "How long each takes to stop")->needs(count);
+  add_duration(command, "--resume", set_resume, "How long each takes to run again")->needs(count);
 
   const auto set_size = [&](Bytes size) { regrowth.set_bytes(size.count()); };
   const auto set_every = [&](Duration time) { regrowth.set_every_ms(to_fractional_ms(time)); };

@@ -107,7 +107,10 @@ void read_devices(Keys& keys, v1::DeviceGroup& devices) {
   devices.set_initial_bytes(keys.bytes("initial_mib", 1, kMiB));
   devices.set_state_bytes(keys.bytes("state_mib", 0, kMiB));
   devices.set_final_bytes(keys.bytes("final_kib", 4, kKiB));
+  devices.set_stop_ms(keys.number("stop_ms", 0));
+  devices.set_resume_ms(keys.number("resume_ms", 0));
   v1::DeviceBehaviour& behaviour = *devices.mutable_behaviour();
+  behaviour.set_bulk_load_bytes_per_s(keys.number("bulk_load_mib_s", 0) * kMiB);
   behaviour.set_load_ms(keys.number("load_ms", 0));
   behaviour.set_load_bytes_per_s(keys.number("load_mib_s", 0) * kMiB);
   behaviour.set_dirty_bytes_per_s(keys.number("dirty_mib_s", 0) * kMiB);

@@ -12,6 +12,8 @@
 namespace baton::control {
 namespace {
 
+// A VM's process answers nobody while its devices resume, and its agent must not take it for dead.
+constexpr double kLongestStopOrResumeMs = 10'000;
 constexpr Bytes kMostState = 16384_GiB;
 constexpr uint32_t kMostDevices = 256;
 constexpr int kMostSchedules = 64;
@@ -60,7 +62,10 @@ void check(Checks& checks, const v1::DeviceGroup& group) {
   checks.size("devices.initial_bytes", group.initial_bytes());
   checks.size("devices.state_bytes", group.state_bytes());
   checks.size("devices.final_bytes", group.final_bytes());
+  checks.within("devices.stop_ms", group.stop_ms(), 0, kLongestStopOrResumeMs);
+  checks.within("devices.resume_ms", group.resume_ms(), 0, kLongestStopOrResumeMs);
   const v1::DeviceBehaviour& behaviour = group.behaviour();
+  checks.amount("devices.bulk_load_bytes_per_s", behaviour.bulk_load_bytes_per_s());
   checks.amount("devices.load_ms", behaviour.load_ms());
   checks.amount("devices.load_bytes_per_s", behaviour.load_bytes_per_s());
   checks.amount("devices.dirty_bytes_per_s", behaviour.dirty_bytes_per_s());

@@ -32,6 +32,27 @@ inline Bytes state_size(const v1::VmSpec& spec) {
   return size;
 }
 
+inline Duration stop_time(const v1::DeviceGroup& device) {
+  return from_seconds(device.stop_ms() / 1000);
+}
+
+inline Duration resume_time(const v1::DeviceGroup& device) {
+  return from_seconds(device.resume_ms() / 1000);
+}
+
+// Devices stop and resume in parallel, so the slowest decides.
+inline Duration stop_time(const v1::VmSpec& spec) {
+  Duration longest{};
+  for (const auto& group : spec.devices()) longest = std::max(longest, stop_time(group));
+  return longest;
+}
+
+inline Duration resume_time(const v1::VmSpec& spec) {
+  Duration longest{};
+  for (const auto& group : spec.devices()) longest = std::max(longest, resume_time(group));
+  return longest;
+}
+
 // A device's stream passes through a ring of this size on each host. It bounds what is read and not yet taken.
 // What can be read only in the pause should fit at once, since refilling the ring costs a round trip.
 inline Bytes window_size(const v1::DeviceGroup& device, Bytes largest = 8_MiB) {

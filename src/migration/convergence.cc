@@ -6,9 +6,10 @@
 namespace baton::migration {
 namespace {
 
-// Even a pause with nothing to send, and no queue, would overrun.
+// Even on a link of unlimited speed, with no queue, the pause would overrun.
 bool too_far_for_any_pause(const Situation& situation) {
-  const Duration least = scaled(situation.flow.distance, 1.5) + Situation::kStopAndStart;
+  const Duration least =
+      scaled(situation.flow.distance, 1.5) + situation.stop_and_resume() + situation.devices.time_to_load_final();
   return !situation.fits(least);
 }
 
@@ -81,6 +82,7 @@ void Convergence::set_throttle(Time now, uint32_t percent, Actions& actions) {
 }
 
 std::optional<cluster::Ending> Convergence::verdict(const Situation& situation) const {
+  if (auto refusal = refuse_slow_devices(situation)) return refusal;
   // A new link's first round trips may have met a queue, so the distance must have stood for a while.
   const bool too_far = too_far_since_ && situation.now - *too_far_since_ >= situation.limits.deadline / 8;
   if ((too_far && situation.past_half_time()) || seeker_.nothing_could_fit(situation))

@@ -9,6 +9,10 @@
 
 namespace baton::migration {
 
+// Why to abort at once, if some devices need more than the budget whatever the link does: by the times that they
+// declare, and by their load rates once those have been measured.
+std::optional<cluster::Ending> refuse_slow_devices(const Situation& situation);
+
 class Convergence {
  public:
   Convergence(AttemptNumber attempt, uint64_t seed) : attempt_(attempt), rounds_(attempt), seeker_(seed) {}

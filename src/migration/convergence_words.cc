@@ -41,6 +41,37 @@ std::string describe_starvation(const Situation& situation) {
 
 }  // namespace
 
+std::optional<cluster::Ending> refuse_slow_devices(const Situation& situation) {
+  const DeviceWatch& devices = situation.devices;
+  const auto load_of = [](const DeviceWatch::Device& device) {
+    return device.bulk_load.settled() ? device.bulk_load.time_for(device.final_size) : Duration{};
+  };
+  Duration load{};
+  for (const DeviceWatch::Device& device : devices.all()) load = std::max(load, load_of(device));
+  const Duration pause = situation.stop_and_resume() + load;
+  if (situation.fits(pause) || pause == Situation::kWakeUps) return std::nullopt;
+
+  // A device is named if it takes at least half as long as the slowest in a step that is a real part of the pause.
+  const auto matters = [&](Duration own, Duration slowest) { return 2 * own >= slowest && 8 * slowest >= pause; };
+  std::vector<uint32_t> slow;
+  for (uint32_t number = 0; const DeviceWatch::Device& device : devices.all()) {
+    if (matters(device.stop_time, devices.stop_time()) || matters(device.resume_time, devices.resume_time()) ||
+        matters(load_of(device), load)) {
+      slow.push_back(number);
+    }
+    ++number;
+  }
+  const std::string loading = load > Duration::zero() ? to_string(load) + " to load their final state, " : "";
+  return blaming(
+      failed_ending(v1::REASON_PAUSE_BUDGET, Retry::kUseless,
+                    fmt::format("the devices take {} to stop, {}and {} to run again, so the pause would take "
+                                "at least {}, and the budget is {}, less a fifth to spare",
+                                to_string(devices.stop_time()), loading, to_string(devices.resume_time()),
+                                to_string(pause), to_string(situation.limits.pause_budget)),
+                    fmt::format("allow a pause of {}", to_string(scaled(pause, 1.5)))),
+      slow);
+}
+
 cluster::Ending Convergence::explain_pause_budget(const Situation& situation) const {
   const Rate rate = seeker_.pause_rate(situation);
   const Bytes fixed = situation.devices.stop_copy();
@@ -50,13 +81,16 @@ cluster::Ending Convergence::explain_pause_budget(const Situation& situation) co
   for (uint32_t number = 0; number < devices.size(); ++number) {
     if (!fixed.none() && devices[number].stop_copy >= fixed / (2 * devices.size())) largest.push_back(number);
   }
+  const Duration own_time = situation.stop_and_resume() - Situation::kWakeUps + situation.devices.time_to_load_final();
+  const std::string own = own_time < 1ms ? "" : fmt::format(" and {} of the devices' own time", to_string(own_time));
   return blaming(
-      failed_ending(v1::REASON_PAUSE_BUDGET, Retry::kUseless,
-                    fmt::format("{} can be read only once the devices stop; at {}, with a round trip of {}, the pause "
-                                "would take {}, and the budget is {}, less a fifth to spare",
-                                to_string(fixed), to_string(rate), to_string(situation.flow.round_trip),
-                                to_string(pause), to_string(situation.limits.pause_budget)),
-                    fmt::format("allow a pause of {}, or use a faster link", to_string(scaled(pause, 1.5)))),
+      failed_ending(
+          v1::REASON_PAUSE_BUDGET, Retry::kUseless,
+          fmt::format("{} can be read only once the devices stop; at {}, with a round trip of {}{}, the pause "
+                      "would take {}, and the budget is {}, less a fifth to spare",
+                      to_string(fixed), to_string(rate), to_string(situation.flow.round_trip), own, to_string(pause),
+                      to_string(situation.limits.pause_budget)),
+          fmt::format("allow a pause of {}, or use a faster link", to_string(scaled(pause, 1.5)))),
       largest);
 }
 
@@ -77,6 +111,14 @@ cluster::Ending Convergence::explain_stall(const Situation& situation) const {
   const std::string_view throttling = situation.limits.max_throttle_percent == 0 ? "throttling is not allowed"
                                       : tried                                    ? "slowing the guest did not help"
                                                                                  : "the allowed throttle is not enough";
+  if (rounds_.out_of_remedies(situation) && situation.load_is_the_limit()) {
+    return failed_ending(
+        v1::REASON_STALLED, Retry::kUseless,
+        fmt::format("the guest rewrites device state as fast as the destination loads it, so {} of "
+                    "loading is always left; {}",
+                    to_string(situation.devices.time_to_load_dirty()), throttling),
+        fmt::format("allow a pause of {} or more throttling", to_string(scaled(situation.predicted_pause(), 1.5))));
+  }
   const auto regrowing = situation.devices.regrown_since(situation.now - detector_.stagnant());
   if (regrowing.empty() || rounds_.out_of_remedies(situation)) {
     return failed_ending(
@@ -115,6 +157,9 @@ std::string Convergence::obstacle(const Situation& situation) const {
         "the destination is still loading initial state for {}; loads take up to {}, and there have "
         "been {} regrowths",
         name_devices(waiting), to_string(situation.devices.longest_load(situation.now)), situation.devices.regrowths());
+  }
+  if (const Duration backlog = situation.devices.time_to_load_backlog(); backlog > situation.brief_load()) {
+    return fmt::format("the destination's devices need {} to load what they have been sent", to_string(backlog));
   }
   if (situation.fits()) return {};
   return fmt::format("the {} that is left would take a pause of {}, and the budget is {}", left,

@@ -103,8 +103,15 @@ void Destination::on_loading(const vm::Loading& loading, Actions& actions) {
     entry.set_device(device.device());
     entry.set_taken(device.taken());
     entry.set_loaded(device.loaded());
+    entry.set_bulk_bytes(device.bulk_bytes());
+    entry.set_bulk_us(device.bulk_us());
   }
-  if (stage_ == Stage::kReceiving) *actions.to_peer(attempt_).mutable_loading() = std::move(report);
+  // Once everything has landed, the source needs to hear only of devices that are slow to load it.
+  const bool behind =
+      std::ranges::any_of(report.devices(), [](const auto& device) { return device.loaded() < device.taken(); });
+  if (stage_ == Stage::kReceiving || (stage_ == Stage::kVerifying && behind)) {
+    *actions.to_peer(attempt_).mutable_loading() = std::move(report);
+  }
 }
 
 void Destination::on_verified(const peer::Seal& seal, Actions& actions) {

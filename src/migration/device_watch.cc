@@ -23,6 +23,13 @@ void add_batch(DeviceWatch::Device& device, uint64_t end, Time now) {
   ++device.loading.back().count;
 }
 
+// What has been read after the device's newest batch of initial state, and is not yet loaded. What lies before that
+// batch is part of the wait for its acknowledgment.
+Bytes bulk_backlog(const DeviceWatch::Device& device) {
+  if (device.declared) return {};
+  return device.loading.empty() ? device.unloaded() : Bytes{device.offset} - Bytes{device.loading.back().end};
+}
+
 int64_t count_batches(const std::vector<DeviceWatch::Batch>& batches) {
   int64_t count = 0;
   for (const DeviceWatch::Batch& batch : batches) count += batch.count;
@@ -31,8 +38,14 @@ int64_t count_batches(const std::vector<DeviceWatch::Batch>& batches) {
 
 }  // namespace
 
-DeviceWatch::DeviceWatch(const v1::VmSpec& spec) {
-  for (const v1::DeviceGroup* group : hypervisor::devices_of(spec)) devices_.push_back({group->can_regrow()});
+DeviceWatch::DeviceWatch(const v1::VmSpec& spec)
+    : stop_time_(hypervisor::stop_time(spec)), resume_time_(hypervisor::resume_time(spec)) {
+  for (const v1::DeviceGroup* group : hypervisor::devices_of(spec)) {
+    devices_.push_back({.can_regrow = group->can_regrow(),
+                        .final_size = Bytes{group->final_bytes()},
+                        .stop_time = hypervisor::stop_time(*group),
+                        .resume_time = hypervisor::resume_time(*group)});
+  }
 }
 
 void DeviceWatch::on_status(Time now, const vm::DeviceStatus& status) {
@@ -67,6 +80,7 @@ bool DeviceWatch::on_loading(Time now, const peer::Loading& loading) {
     if (report.taken() > device.offset || report.loaded() > report.taken()) return false;
     device.taken = std::max(device.taken, report.taken());
     device.loaded = std::max(device.loaded, report.loaded());
+    device.bulk_load.on_totals(Bytes{report.bulk_bytes()}, from_us(report.bulk_us()));
     const auto is_loaded = [&](const Batch& batch) { return batch.end <= device.loaded; };
     if (device.loading.empty() || !is_loaded(device.loading.front())) continue;
     const Duration took = now - load_began(device);
@@ -95,6 +109,29 @@ Bytes DeviceWatch::unloaded() const {
   Bytes total;
   for (const Device& device : devices_) total += device.unloaded();
   return total;
+}
+
+template <typename Amount>
+Duration DeviceWatch::time_to_load(Amount amount) const {
+  Duration longest{};
+  for (const Device& device : devices_) longest = std::max(longest, device.bulk_load.time_for(amount(device)));
+  return longest;
+}
+
+Duration DeviceWatch::time_to_load_rest() const {
+  return time_to_load([](const Device& device) { return bulk_backlog(device) + device.dirty + device.stop_copy; });
+}
+
+Duration DeviceWatch::time_to_load_dirty() const {
+  return time_to_load([](const Device& device) { return device.dirty; });
+}
+
+Duration DeviceWatch::time_to_load_backlog() const {
+  return time_to_load([](const Device& device) { return device.waiting() ? Bytes{} : device.unloaded(); });
+}
+
+Duration DeviceWatch::time_to_load_final() const {
+  return time_to_load([](const Device& device) { return device.final_size; });
 }
 
 template <typename Predicate>

@@ -7,6 +7,7 @@
 #include "base/units.h"
 #include "baton/peer.pb.h"
 #include "baton/vm.pb.h"
+#include "migration/load_meter.h"
 
 namespace baton::migration {
 
@@ -21,7 +22,13 @@ class DeviceWatch {
   };
 
   struct Device {
+    // These four are what its spec declares.
     bool can_regrow = false;
+    Bytes final_size;
+    Duration stop_time{};
+    Duration resume_time{};
+
+    LoadMeter bulk_load;
     uint64_t offset = 0;
     uint64_t taken = 0;
     uint64_t loaded = 0;
@@ -56,6 +63,16 @@ class DeviceWatch {
   Bytes stop_copy() const;
   Bytes unloaded() const;
 
+  // Devices work in parallel, so each of these is the slowest device's time. To stop, and to run again on either host.
+  Duration stop_time() const { return stop_time_; }
+  Duration resume_time() const { return resume_time_; }
+  // For the destination to load: all that a pause begun now would leave it; what another round would send; what
+  // it has been sent already, unless initial state holds that up; and the final state alone.
+  Duration time_to_load_rest() const;
+  Duration time_to_load_dirty() const;
+  Duration time_to_load_backlog() const;
+  Duration time_to_load_final() const;
+
   // Devices whose initial state is not all loaded; whose last query failed; that have regrown since then.
   std::vector<uint32_t> waiting() const;
   std::vector<uint32_t> unbelievable() const;
@@ -76,7 +93,12 @@ class DeviceWatch {
   template <typename Predicate>
   std::vector<uint32_t> those(Predicate predicate) const;
 
+  template <typename Amount>
+  Duration time_to_load(Amount amount) const;
+
   std::vector<Device> devices_;
+  Duration stop_time_;
+  Duration resume_time_;
   uint32_t regrowths_ = 0;
   Time last_regrowth_at_{};
 };

@@ -16,7 +16,7 @@ class Gaps {
     // Aiming means pausing with more left to send. Most attempts that miss a gap get the next one anyway.
     missed_one_ = situation.now - situation.limits.deadline / 40 >= first_missed_at_;
     open_ = situation.now >= counts_from_;
-    counts_from_ = situation.answered ? std::min(counts_from_, situation.now + situation.predict_pause({})) : kNever;
+    counts_from_ = situation.answered ? std::min(counts_from_, situation.now + situation.messaging_time()) : kNever;
     if (!open_) return;
     // A slow load says nothing about how often gaps come.
     if (situation.devices.regrowths() - regrowths_ >= 2) spacing_ = std::max(spacing_, situation.now - last_at_);

@@ -11,6 +11,8 @@ constexpr Duration kUpkeep = 200ms;
 constexpr Duration kFresh = 50ms;
 // Two hosts that collided may both give up at once, and each think that it was alone.
 constexpr uint32_t kFailuresBeforeThrottling = 2;
+// A round that leaves more than this share of its own size has failed.
+constexpr double kFailingYield = 0.85;
 constexpr uint32_t kNearMissesBeforeAimingLower = 8;
 
 bool few_rounds_remain(const Situation& situation, Duration until) {
@@ -21,7 +23,9 @@ bool few_rounds_remain(const Situation& situation, Duration until) {
 
 bool Rounds::advance(const Situation& situation, Demand& demand, Actions& actions) {
   if (!situation.flow.has_way) unreserved_at_ = situation.now;
-  const bool landed = situation.flow.round == demand.round && situation.flow.round_landed;
+  // A round is over once the devices have loaded it. Until then another would only queue behind it, as would a pause.
+  const bool loading = situation.devices.time_to_load_backlog() > situation.brief_load();
+  const bool landed = situation.flow.round == demand.round && situation.flow.round_landed && !loading;
   if (round_ && !round_->landed) {
     if (!landed) {
       watch_round(situation, actions);
@@ -34,7 +38,7 @@ bool Rounds::advance(const Situation& situation, Demand& demand, Actions& action
     actions.to_vm(attempt_).mutable_query();
     measuring_ = true;
   }
-  if (measuring_) return false;
+  if (measuring_ || loading) return false;
   if (round_) judge_round(situation, actions);
   throttle_ = situation.answers_are_near() ? std::min(throttle_, situation.limits.max_throttle_percent) : 0;
   if (!wants_round(situation)) {
@@ -86,8 +90,15 @@ void Rounds::judge_round(const Situation& situation, Actions& actions) {
   // Until the guest has been given the whole link, nothing says that its rounds cannot shrink.
   shrinking_ = yield < 0.75 || (outwritten_ && !round.had_way);
   if (small_enough(situation)) return;
+  // More of the link is no use if the destination's devices are what is too slow.
+  if (situation.load_is_the_limit()) {
+    if (situation.devices.time_to_load_dirty() <= scaled(round.load, kFailingYield)) return;
+    ++failures_alone_;
+    if (link_is_no_remedy()) escalate(situation, actions);
+    return;
+  }
   // Until the right of way has been measured, "does not fit" rests on an ordinary rate, which loss may have spoiled.
-  if (yield <= 0.85 || !round.had_way || !situation.flow.way_measured) return;
+  if (yield <= kFailingYield || !round.had_way || !situation.flow.way_measured) return;
   if (throttle_ > 0) return escalate(situation, actions);
 
   just_failed_ = true;
@@ -132,7 +143,7 @@ bool Rounds::small_enough(const Situation& situation) const {
   const bool can_do_better = situation.limits.max_throttle_percent > 0 && !throttling_failed_;
   const bool overdue = near_misses_ >= kNearMissesBeforeAimingLower && situation.age >= situation.limits.deadline / 8;
   if (!can_do_better || !overdue) return situation.fits();
-  return situation.fits(situation.cautious_pause() + situation.time_to_send(situation.copyable()));
+  return situation.fits(situation.cautious_pause() + situation.time_to_copy());
 }
 
 bool Rounds::wants_round(const Situation& situation) const {
@@ -144,7 +155,8 @@ bool Rounds::wants_round(const Situation& situation) const {
 
   // The budget is a ceiling. Go on while the rest is a real part of the pause, and a round still shrinks it.
   const Duration transfer = situation.time_to_send(situation.copyable());
-  if (transfer <= std::max<Duration>(situation.flow.round_trip / 2, 500us)) return false;
+  if (transfer <= std::max<Duration>(situation.flow.round_trip / 2, 500us) && !situation.load_is_the_limit())
+    return false;
   if (situation.copyable() <= situation.devices.stop_copy() / 8) return false;
   if (!shrinking_ && situation.copyable() < left_after_round_ * 2) return false;
   return situation.devices.waiting().empty() || situation.now - landed_at_ >= std::max(kUpkeep, 3 * last_round_took_);
@@ -158,7 +170,8 @@ void Rounds::begin_round(const Situation& situation, Demand& demand, Actions& ac
     if (alone) failures_alone_ += few_rounds_remain(situation, situation.half_time()) ? kFailuresBeforeThrottling : 1;
     if (alone && link_is_no_remedy()) escalate(situation, actions);
   }
-  round_ = Round{situation.now, situation.copyable(), situation.flow.sent, situation.flow.has_way};
+  round_ = Round{situation.now, situation.copyable(), situation.flow.sent, situation.flow.has_way,
+                 situation.devices.time_to_load_dirty()};
   ++demand.round;
   demand.urgency = Urgency::kLaterRound;
 }

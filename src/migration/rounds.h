@@ -42,6 +42,8 @@ class Rounds {
     Bytes size;
     Bytes sent_before;
     bool had_way = false;
+    // How long the destination's devices were expected to take over it.
+    Duration load{};
     bool landed = false;
   };
 

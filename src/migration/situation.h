@@ -31,23 +31,36 @@ struct Situation {
   Bytes copyable() const { return flow.memory_left + devices.copyable(); }
   Bytes left() const { return copyable() + devices.stop_copy() + devices.unloaded(); }
   Duration time_to_send(Bytes bytes) const { return flow.pause_rate.time_for(bytes); }
+  // How long another round would take, and whether the destination's devices are then slower than the link.
+  Duration time_to_copy() const { return std::max(time_to_send(copyable()), devices.time_to_load_dirty()); }
+  bool load_is_the_limit() const {
+    return devices.time_to_load_dirty() > std::max(time_to_send(copyable()), brief_load());
+  }
+  // A load that is too small a part of the budget to wait for.
+  Duration brief_load() const { return limits.pause_budget / 30; }
 
   // The last bytes and the grant each travel one way, and `prepared` the other. A queue may lie all on the way
-  // out, and so be met twice. Stopping, loading and starting the parts is the rest.
-  Duration predict_pause(Duration transfer) const {
+  // out, and so be met twice. Devices load their state while the rest is still being sent.
+  Duration predict_pause(Duration transfer, Duration load) const {
     const Duration padding = transfer > limits.pause_budget / 4 ? flow.way_queue : Duration::zero();
-    return padding + transfer + 2 * flow.round_trip - flow.distance / 2 + kStopAndStart;
+    return padding + std::max(transfer, load) + messaging_time() + devices.stop_time() + devices.resume_time();
   }
-  Duration predicted_pause() const { return predict_pause(time_to_send(left())); }
+  Duration messaging_time() const { return 2 * flow.round_trip - flow.distance / 2 + kWakeUps; }
+  Duration stop_and_resume() const { return devices.stop_time() + devices.resume_time() + kWakeUps; }
+  Duration predicted_pause() const { return predict_pause(time_to_send(left()), devices.time_to_load_rest()); }
   // Once a prediction has been wrong, what more rounds could remove counts double.
-  Duration cautious_pause() const { return predicted_pause() + (limits.wary ? time_to_send(copyable()) : Duration{}); }
+  Duration cautious_pause() const { return predicted_pause() + (limits.wary ? time_to_copy() : Duration{}); }
   // A pause that overruns is undone, and after stop-copy that costs the whole attempt. So leave slack.
   bool fits(Duration pause) const { return pause <= scaled(limits.pause_budget, 0.8); }
   bool fits() const { return fits(cautious_pause()); }
   // With the right of way, whatever that turns out to be worth.
-  bool sure_to_fit() const { return !limits.wary && fits(predict_pause(flow.sure_rate.time_for(left()))); }
+  bool sure_to_fit() const {
+    return !limits.wary && fits(predict_pause(flow.sure_rate.time_for(left()), devices.time_to_load_rest()));
+  }
   // No round can shrink what only a stopped device gives up.
-  Duration least_pause(Rate rate) const { return predict_pause(rate.time_for(devices.stop_copy())); }
+  Duration least_pause(Rate rate) const {
+    return predict_pause(rate.time_for(devices.stop_copy()), devices.time_to_load_final());
+  }
   bool could_fit(Rate rate) const { return fits(least_pause(rate)); }
   bool could_fit() const { return could_fit(flow.pause_rate); }
 
@@ -66,7 +79,8 @@ struct Situation {
   Duration half_time() const { return limits.deadline / 2 - std::min(scaled(limits.deadline, 0.03), kTimeToReport); }
   bool past_half_time() const { return age >= half_time(); }
 
-  static constexpr Duration kStopAndStart = 2ms;
+  // For the processes of both hosts to pass the pause's messages on, when the hosts are idle.
+  static constexpr Duration kWakeUps = 2ms;
   static constexpr Duration kTimeToReport = 1200ms;
 };
 

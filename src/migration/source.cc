@@ -106,10 +106,10 @@ void Source::on_prepared(const peer::Seal& seal, Actions& actions) {
   const Duration known = std::max({flow_.round_trip, flow_.latest_trip, flow_.own_queue, turn_.value().queue});
   // A queue that TCP flows keep grows by nearly half between one backing off and the next.
   const Duration growth = (flow_.round_trip - flow_.distance) / 2;
-  const Duration trip = known + growth + Situation::kStopAndStart;
+  const Duration trip = known + growth + Situation::kWakeUps;
   // No watchdog covers what follows, and on a starved host each wake on the grant's way may be late.
   const Duration starved = std::min(3 * host_.lateness, limits_.pause_budget / 2);
-  give_up.set_reserve_us(to_us(std::max(limits_.pause_budget / 6, trip + starved)));
+  give_up.set_reserve_us(to_us(std::max(limits_.pause_budget / 6, trip + starved) + devices_.resume_time()));
 }
 
 void Source::on_vm_event(Time now, const vm::Event& event, Actions& actions) {
@@ -181,6 +181,9 @@ void Source::on_resumed(Time now, const vm::Resumed& resumed, Actions& actions) 
                         to_string(devices_.longest_load(now)));
   actions.note(by_watchdog ? "pause_overran" : "pause_undone", cause);
   if (const auto voided = legacy_verdict()) return end(*voided, actions);
+
+  // A device with no bulk state shows its load rate only in a pause. The next attempt would have to find it out again.
+  if (auto refusal = refuse_slow_devices(situation(now))) return end(std::move(*refusal), actions);
 
   const bool out_of_time = undone >= 3 && !by_watchdog && situation(now + devices_.longest_load(now)).past_half_time();
   const bool too_many = undone >= kMaxUndonePauses || out_of_time;

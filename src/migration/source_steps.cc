@@ -47,6 +47,10 @@ Time Source::offer(const Situation& situation, Actions& actions) {
         actions);
     return kNever;
   }
+  if (auto refusal = refuse_slow_devices(situation)) {
+    end(std::move(*refusal), actions);
+    return kNever;
+  }
   if (!readiness_) return host_.next_tick(situation.now);
   if (situation.now >= repeat_at_) {
     actions.to_peer(attempt_).mutable_offer();
@@ -132,7 +136,7 @@ void Source::give_turn_back(Actions& actions) {
 }
 
 Time Source::check_again(const Situation& situation, Actions& actions) {
-  const Duration pause = situation.now - paused_at_ + situation.predicted_pause();
+  const Duration pause = situation.now - paused_at_ + situation.predicted_pause() - devices_.stop_time();
   // The first check left a fifth of the budget spare. Some of that may go now, rather than the whole pause.
   const bool fits = situation.fits(scaled(pause, 0.96) + margin_) && devices_.unbelievable().empty();
   if (fits && readiness_->open()) {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "hypervisor/shape.h"
+#include "model/rules.h"
 
 namespace baton::model {
 namespace {
@@ -42,10 +43,16 @@ std::optional<uint64_t> Loader::advance(Time now) {
     busy_until_ = kNever;
     loaded_ = taken_;
     news_ = true;
-    return batches_.extract(batches_.begin()).mapped().generation;
+    if (slice_.none()) return batches_.extract(batches_.begin()).mapped().generation;
+    bulk_loaded_ += std::exchange(slice_, {});
   }
   if (taken_ == offered_) return std::nullopt;
   news_ = true;
+  const uint64_t bulk_end = batches_.empty() ? offered_ : std::min(offered_, batches_.begin()->first);
+  if (behaviour_.bulk_load_bytes_per_s() > 0 && taken_ < bulk_end) {
+    take_slice(now, bulk_end);
+    return std::nullopt;
+  }
   if (batches_.empty() || batches_.begin()->first >= offered_) {
     loaded_ = taken_ = offered_;
     return std::nullopt;
@@ -57,12 +64,21 @@ std::optional<uint64_t> Loader::advance(Time now) {
   return std::nullopt;
 }
 
+void Loader::take_slice(Time now, uint64_t end) {
+  const Rate rate{behaviour_.bulk_load_bytes_per_s()};
+  slice_ = std::clamp(rate.in(kBulkSlice), Bytes{1}, Bytes{end - taken_});
+  taken_ += slice_.count();
+  busy_until_ = now + rate.time_for(slice_);
+}
+
 std::optional<vm::Loading::Device> Loader::news() {
   if (!std::exchange(news_, false)) return std::nullopt;
   vm::Loading::Device device;
   device.set_device(number_);
   device.set_taken(taken_);
   device.set_loaded(loaded_);
+  device.set_bulk_bytes(bulk_loaded_.count());
+  device.set_bulk_us(to_us(Rate{behaviour_.bulk_load_bytes_per_s()}.time_for(bulk_loaded_)));
   if (newest_batch_) device.set_newest_batch(*newest_batch_);
   return device;
 }

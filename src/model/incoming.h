@@ -11,7 +11,7 @@
 
 namespace baton::model {
 
-// A device that takes its stream in order, and takes no more while it loads a batch.
+// A device that takes its stream in order, and takes no more while it loads a batch or a slice of bulk state.
 class Loader {
  public:
   Loader(uint32_t number, const v1::DeviceGroup& group, Bytes window);
@@ -28,6 +28,8 @@ class Loader {
   std::optional<vm::Loading::Device> news();
 
  private:
+  void take_slice(Time now, uint64_t end);
+
   uint32_t number_;
   const v1::DeviceBehaviour& behaviour_;
   Bytes window_;
@@ -41,6 +43,9 @@ class Loader {
   std::map<uint64_t, Batch> batches_;
   std::optional<uint64_t> newest_batch_;
   Time busy_until_ = kNever;
+  // Of the bulk or final state that it is busy with; none while it is busy with a batch.
+  Bytes slice_;
+  Bytes bulk_loaded_;
   bool news_ = false;
 };
 

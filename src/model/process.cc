@@ -119,6 +119,7 @@ void Process::on_attempt_command(const vm::Command& command) {
 }
 
 void Process::on_agent_lost() {
+  held_events_.clear();
   if (state_ == State::kEmpty || state_ == State::kIncoming) return host_.kill(name_);
   if (state_ != State::kGivenUp && state_ != State::kDead) end_attempt();
 }
@@ -200,6 +201,7 @@ void Process::run(const char* from) {
   state_ = State::kRunning;
   from_ = from;
   resume_by_ = kNever;
+  occupy_devices(hypervisor::resume_time(machine_->spec()));
   // Before the guest's clock starts, since a real clock would move on between the two.
   observer().on_run(name_, machine_->snapshot(), from);
   machine_->set_speed(1 - throttle_percent_ / 100.0);
@@ -232,6 +234,7 @@ void Process::wake_at(Time time) {
 
 void Process::on_wake() {
   wake_at_ = kNever;
+  tell_held_events();
   if (now() >= resume_by_) undo_pause();
   if (now() >= hung_at_) on_device_hung();
   if (state_ == State::kDead) return;
@@ -247,6 +250,20 @@ void Process::fail(const std::string& why, bool corrupt) {
   failed.set_corrupt(corrupt);
   tell(std::move(failed));
   host_.kill(name_);
+}
+
+void Process::occupy_devices(Duration time) {
+  devices_ready_at_ = std::max(devices_ready_at_, now()) + time;
+}
+
+void Process::tell(vm::Event event) {
+  if (held_events_.empty() && now() >= devices_ready_at_) return host_.tell_agent(name_, std::move(event));
+  held_events_.push_back(std::move(event));
+  wake_at(devices_ready_at_);
+}
+
+void Process::tell_held_events() {
+  for (vm::Event& event : std::exchange(held_events_, {})) tell(std::move(event));
 }
 
 vm::Event Process::event() const {

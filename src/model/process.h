@@ -101,7 +101,9 @@ class Process : public std::enable_shared_from_this<Process> {
   vm::Event event() const;
   vm::Standing standing() const;
   peer::Seal seal() const;
-  void tell(vm::Event event) { host_.tell_agent(name_, std::move(event)); }
+  void occupy_devices(Duration time);
+  void tell(vm::Event event);
+  void tell_held_events();
   void tell_running(AttemptNumber attempt);
   Time now() const { return host_.environment().scheduler.now(); }
   Observer& observer() const { return host_.environment().observer; }
@@ -130,6 +132,9 @@ class Process : public std::enable_shared_from_this<Process> {
   uint32_t silent_device_ = 0;
   std::vector<vm::Command> queued_;
   Time hung_at_ = kNever;
+  // The agent hears nothing until the devices have finished stopping or resuming.
+  Time devices_ready_at_ = Time::min();
+  std::vector<vm::Event> held_events_;
   std::unique_ptr<Schedule> schedule_;
   // It outlasts its attempt, since the agent may still look at the dirty log.
   std::unique_ptr<Outgoing> outgoing_;

@@ -1,11 +1,12 @@
 // A byte-free VM's process as the source of an attempt.
 #include "base/check.h"
+#include "hypervisor/shape.h"
 #include "model/process.h"
 
 namespace baton::model {
 namespace {
 
-// The watchdog acts this long before the budget runs out, unless the budget is very short.
+// The watchdog leaves this much of the budget, beside the devices' time to resume, unless the budget is very short.
 constexpr Duration kWatchdogMargin = 10ms;
 
 }  // namespace
@@ -69,7 +70,9 @@ void Process::on_pause(const vm::Pause& pause) {
   machine_->set_speed(0);
   observer().on_stop(name_, machine_->snapshot(), attempt_);
   const Duration budget = from_us(pause.budget_us());
-  resume_by_ = now() + budget - std::min(kWatchdogMargin, budget / 10) - from_us(pause.early_us());
+  const Duration margin = std::min(kWatchdogMargin, budget / 10) + from_us(pause.early_us());
+  resume_by_ = now() + std::max(budget - margin - hypervisor::resume_time(machine_->spec()), Duration::zero());
+  occupy_devices(hypervisor::stop_time(machine_->spec()));
   wake_at(resume_by_);
   vm::Event answer = event();
   add_all_statuses(*answer.mutable_paused());
@@ -91,7 +94,9 @@ void Process::on_stop_copy() {
 void Process::on_give_up(const vm::GiveUp& give_up) {
   if (state_ != State::kGivenUp) {
     const bool same_pause = state_ == State::kStopped && give_up.seal() == seal();
-    if (!same_pause || now() + from_us(give_up.reserve_us()) > resume_by_) return undo_pause();
+    // The reserve and the watchdog have each allowed for resuming.
+    const Duration reserve = from_us(give_up.reserve_us()) - hypervisor::resume_time(machine_->spec());
+    if (!same_pause || now() + reserve > resume_by_) return undo_pause();
     state_ = State::kGivenUp;
     resume_by_ = kNever;
   }

@@ -10,6 +10,9 @@
 
 namespace baton::model {
 
+// A device with a limited load rate works through bulk and final state in slices of this length, and reports each.
+inline constexpr Duration kBulkSlice = 25ms;
+
 struct Firing {
   enum class Kind { kRegrow, kShrinkInitial, kShrinkBulk };
   Kind kind;

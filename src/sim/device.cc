@@ -2,12 +2,24 @@
 #include "sim/device.h"
 
 #include "base/check.h"
+#include "hypervisor/shape.h"
 
 namespace baton::sim {
+namespace {
 
-Device::Device(const Identity& identity, uint32_t number, v1::DeviceBehaviour behaviour, DeviceState& state,
-               Window window)
-    : identity_(identity), number_(number), behaviour_(std::move(behaviour)), state_(state), window_(window) {}
+bool is_running(wire::Mode mode) {
+  return mode == wire::RUNNING || mode == wire::PRE_COPY;
+}
+
+Duration transition_time(const v1::DeviceGroup& group, wire::Mode from, wire::Mode to) {
+  if (is_running(from) == is_running(to)) return {};
+  return is_running(to) ? hypervisor::resume_time(group) : hypervisor::stop_time(group);
+}
+
+}  // namespace
+
+Device::Device(const Identity& identity, uint32_t number, v1::DeviceGroup group, DeviceState& state, Window window)
+    : identity_(identity), number_(number), group_(std::move(group)), state_(state), window_(window) {}
 
 wire::DeviceReply Device::on_request(const wire::DeviceRequest& request) {
   wire::DeviceReply reply;
@@ -57,13 +69,13 @@ void Device::enter(const wire::DeviceRequest& request) {
     default:
       break;
   }
+  since_ = std::max(since_, now()) + transition_time(group_, mode_, request.mode());
   mode_ = request.mode();
-  since_ = now();
 }
 
 void Device::begin_resuming(uint64_t attempt) {
   BATON_CHECK(!has_run_);
-  reader_.emplace(state_, window_, behaviour_, [this, label = identity_.label(attempt)](uint64_t generation) {
+  reader_.emplace(state_, window_, group_.behaviour(), [this, label = identity_.label(attempt)](uint64_t generation) {
     identity_.history.record(now(), "loaded",
                              {identity_.vm(),
                               identity_.host(),

@@ -13,7 +13,7 @@ namespace baton::sim {
 // It acts only when asked. Each request says what mode and step it should be in, and it first catches up with that.
 class Device {
  public:
-  Device(const Identity& identity, uint32_t number, v1::DeviceBehaviour behaviour, DeviceState& state, Window window);
+  Device(const Identity& identity, uint32_t number, v1::DeviceGroup group, DeviceState& state, Window window);
 
   wire::DeviceReply on_request(const wire::DeviceRequest& request);
 
@@ -27,11 +27,12 @@ class Device {
 
   const Identity& identity_;
   const uint32_t number_;
-  const v1::DeviceBehaviour behaviour_;
+  const v1::DeviceGroup group_;
   DeviceState& state_;
   const Window window_;
 
   wire::Mode mode_ = wire::STOP;
+  // When it entered its mode. That lies in the future while it is stopping or resuming.
   Time since_;
   bool has_run_ = false;
 

@@ -30,6 +30,10 @@ std::pair<pid_t, hypervisor::Channel> start_process(const Arguments& arguments, 
   return {pid, hypervisor::Channel(std::move(ours))};
 }
 
+Time since(const wire::DeviceReply& reply) {
+  return Time{Duration{reply.since_ns()}};
+}
+
 bool is_news(const vm::Loading::Device& latest, const vm::Loading::Device& before) {
   return latest.taken() != before.taken() || latest.loaded() != before.loaded();
 }
@@ -49,8 +53,7 @@ DeviceBank::DeviceBank(const Identity& identity, const v1::VmSpec& spec, VmState
     Port& port = ports_[number];
     DeviceState& device = state.devices()[number];
     if (spec.behaviour().packed()) {
-      port.packed =
-          std::make_unique<Device>(identity, number, group->behaviour(), device, Window(state.shared().window(number)));
+      port.packed = std::make_unique<Device>(identity, number, *group, device, Window(state.shared().window(number)));
     } else {
       setup.set_device(number);
       *setup.mutable_group() = *group;
@@ -83,7 +86,7 @@ void DeviceBank::hurry(Haste haste) const {
 
 bool DeviceBank::await_replies(Duration longest) {
   const auto at_work = [](const Port& port) {
-    return port.detector && !port.detector->overdue() && is_at_work(port.pid);
+    return !port.pending.empty() || (port.detector && !port.detector->overdue() && is_at_work(port.pid));
   };
   const Time give_up_at = now() + longest;
   Time look_at = now() + kLookEvery;
@@ -108,6 +111,7 @@ void DeviceBank::watch(Poller& poller) const {
   for (const Port& port : ports_) {
     if (port.channel) poller.watch(*port.channel);
     if (port.detector) poller.wake_by(port.detector->next_sample());
+    if (!port.pending.empty()) poller.wake_by(since(port.pending.front()));
   }
 }
 
@@ -120,6 +124,7 @@ void DeviceBank::on_wake(const Poller& poller) {
       for (wire::DeviceReply reply; port.channel->take(reply);) on_reply(port, std::move(reply));
       if (!port.channel->open()) throw DeviceFailure({device}, "died; see whether the host ran out of memory");
     }
+    accept_due_replies(port);
     if (port.detector && woke >= port.detector->next_sample()) port.detector->on_sample(woke, is_at_work(port.pid));
   }
 }
@@ -128,15 +133,23 @@ void DeviceBank::on_reply(Port& port, wire::DeviceReply reply) {
   --port.unanswered;
   port.detector.reset();
   if (port.unanswered > 0) port.detector.emplace(now());
-  if (reply.has_status()) *statuses_.add_devices() = reply.status();
-  if (reply.has_loading() && !reply.garbled() && is_news(reply.loading(), port.last_reply.loading())) {
-    *loading_.add_devices() = reply.loading();
+  port.pending.push_back(std::move(reply));
+  accept_due_replies(port);
+}
+
+void DeviceBank::accept_due_replies(Port& port) {
+  for (; !port.pending.empty() && since(port.pending.front()) <= now(); port.pending.pop_front()) {
+    wire::DeviceReply& reply = port.pending.front();
+    if (reply.has_status()) *statuses_.add_devices() = reply.status();
+    if (reply.has_loading() && !reply.garbled() && is_news(reply.loading(), port.last_reply.loading())) {
+      *loading_.add_devices() = reply.loading();
+    }
+    port.last_reply = std::move(reply);
   }
-  port.last_reply = std::move(reply);
 }
 
 uint32_t DeviceBank::count_busy() const {
-  return static_cast<uint32_t>(std::ranges::count_if(ports_, [](const Port& port) { return port.unanswered > 0; }));
+  return static_cast<uint32_t>(std::ranges::count_if(ports_, &Port::busy));
 }
 
 std::vector<uint32_t> DeviceBank::hung() const {
@@ -159,7 +172,7 @@ uint64_t DeviceBank::digest() const {
 
 Time DeviceBank::all_since() const {
   Time latest;
-  for (const Port& port : ports_) latest = std::max(latest, Time{Duration{port.last_reply.since_ns()}});
+  for (const Port& port : ports_) latest = std::max(latest, since(port.last_reply));
   return latest;
 }
 

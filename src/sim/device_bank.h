@@ -1,6 +1,7 @@
 // A VM's devices, as its process reaches them: each over a socket, or by a call if they are packed.
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <optional>
 #include <stdexcept>
@@ -39,7 +40,7 @@ class DeviceBank {
   void watch(Poller& poller) const;
   void on_wake(const Poller& poller);
 
-  bool busy(uint32_t device) const { return ports_[device].unanswered > 0; }
+  bool busy(uint32_t device) const { return ports_[device].busy(); }
   uint32_t count_busy() const;
   bool idle() const { return count_busy() == 0; }
   // A device stays hung until its next reply.
@@ -66,12 +67,16 @@ class DeviceBank {
     int unanswered = 0;
     // Present while a request to its process is unanswered.
     std::optional<HangDetector> detector;
+    // Replies of a device that is still stopping or resuming. Each takes effect at its `since_ns`.
+    std::deque<wire::DeviceReply> pending;
     wire::DeviceReply last_reply;
 
+    bool busy() const { return unanswered > 0 || !pending.empty(); }
     bool hung() const { return detector && detector->hung(); }
   };
 
   void on_reply(Port& port, wire::DeviceReply reply);
+  void accept_due_replies(Port& port);
 
   std::vector<Port> ports_;
   vm::Devices statuses_;

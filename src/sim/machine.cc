@@ -18,7 +18,7 @@ constexpr Bytes kLargestBatch = 16_MiB;
 constexpr Duration kShortestSleep = 2ms;
 // While the agent reads the dirty bitmap, the guest is kept at most this far behind.
 constexpr Duration kLongestTrackedSleep = 50ms;
-// A guest that has been paused waits this long for a device that is at work but has yet to run.
+// A guest that has been paused waits this much longer than declared for a device that is at work but has yet to run.
 constexpr Duration kLongestResume = 1s;
 
 Rate device_write_rate(VmState& state, bool packed) {
@@ -70,7 +70,7 @@ void Machine::run(std::string_view from, wire::Mode mode) {
     devices_.post(device, start);
   }
   if (from == "resume" || from == "migration") {
-    devices_.await_replies(kLongestResume);
+    devices_.await_replies(hypervisor::stop_time(spec_) + hypervisor::resume_time(spec_) + kLongestResume);
   } else {
     await_start();
   }

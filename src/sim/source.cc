@@ -2,6 +2,7 @@
 #include "sim/source.h"
 
 #include "hypervisor/peer_messages.h"
+#include "hypervisor/shape.h"
 #include "sim/hash.h"
 
 namespace baton::sim {
@@ -12,9 +13,9 @@ constexpr Duration kReleaseGrace = 200ms;
 // So that little of the record is lost if the process is killed.
 constexpr Duration kMostUnrecordedLoss = 100ms;
 
-// Resuming needs every device's process to be scheduled, which takes a while on a busy host.
-Duration time_to_resume(Duration budget) {
-  return std::min(budget / 3, 15ms + budget / 10);
+// Beside the time that the devices declare, each one's process has to be scheduled, which takes a while on a busy host.
+Duration time_to_resume(const v1::VmSpec& spec, Duration budget) {
+  return hypervisor::resume_time(spec) + std::min(budget / 3, 15ms + budget / 10);
 }
 
 }  // namespace
@@ -179,7 +180,7 @@ void Source::stop_machine() {
   const Duration budget = from_us(pause_.budget_us());
   machine_.hurry(Haste::kWatchdog);
   budget_ends_ = machine_.begin_stop() + budget;
-  watchdog_ = budget_ends_ - time_to_resume(budget) - from_us(pause_.early_us());
+  watchdog_ = budget_ends_ - time_to_resume(machine_.spec(), budget) - from_us(pause_.early_us());
   phase_ = Phase::kPaused;
   record_throttling();
   continuation_ = &Source::tell_paused;

@@ -1,6 +1,8 @@
 // Reads records, which may be split anywhere, straight into the device's state.
 #include "sim/stream_reader.h"
 
+#include "model/rules.h"
+
 namespace baton::sim {
 namespace {
 
@@ -17,6 +19,7 @@ StreamReader::StreamReader(const DeviceState& state, Window window, const v1::De
       window_(window),
       load_ms_(behaviour.load_ms()),
       load_rate_{behaviour.load_bytes_per_s()},
+      bulk_rate_{behaviour.bulk_load_bytes_per_s()},
       on_loaded_(std::move(on_loaded)) {}
 
 void StreamReader::read(uint64_t landed, const std::function<Time()>& clock) {
@@ -29,13 +32,35 @@ void StreamReader::read(uint64_t landed, const std::function<Time()>& clock) {
       in_batch_ = batch_complete_ = false;
       loaded_at_.reset();
     }
+    if (slice_) {
+      if (clock() < *loaded_at_) return;
+      bulk_loaded_ += slice_->size;
+      bulk_time_ += *loaded_at_ - slice_->began;
+      slice_.reset();
+      loaded_at_.reset();
+    }
     if (landed <= taken_) return;
-    if (content_left_ > 0) {
-      read_content(landed - taken_);
+    if (content_left_ > 0 && !in_batch_) {
+      read_slice(landed, clock);
     } else {
-      read_header(landed - taken_);
+      read_record(landed - taken_);
     }
   }
+}
+
+// It ends where a batch of initial state begins. Loading it takes as long as copying it does, or as the rate demands.
+void StreamReader::read_slice(uint64_t landed, const std::function<Time()>& clock) {
+  const Time began = clock();
+  const uint64_t offset = taken_;
+  const uint64_t most = bulk_rate_.known() ? std::max<uint64_t>(bulk_rate_.in(model::kBulkSlice).count(), 1) : landed;
+  const uint64_t end = offset + std::min(landed - offset, most);
+  while (taken_ < end && !in_batch_ && !garbled_) read_record(end - taken_);
+  slice_ = {offset, Bytes{taken_ - offset}, began};
+  loaded_at_ = std::max(clock(), began + (bulk_rate_.known() ? bulk_rate_.time_for(slice_->size) : Duration{}));
+}
+
+void StreamReader::read_record(uint64_t available) {
+  content_left_ > 0 ? read_content(available) : read_header(available);
 }
 
 void StreamReader::read_header(uint64_t available) {
@@ -111,7 +136,9 @@ Duration StreamReader::load_time() const {
 vm::Loading::Device StreamReader::progress() const {
   vm::Loading::Device progress;
   progress.set_taken(taken_);
-  progress.set_loaded(in_batch_ ? *newest_batch_ : taken_);
+  progress.set_loaded(slice_ ? slice_->offset : (in_batch_ ? *newest_batch_ : taken_));
+  progress.set_bulk_bytes(bulk_loaded_.count());
+  progress.set_bulk_us(to_us(bulk_time_));
   if (newest_batch_) progress.set_newest_batch(*newest_batch_);
   return progress;
 }

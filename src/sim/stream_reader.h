@@ -1,4 +1,4 @@
-// A destination device's side of its stream: applies records, and takes its time over each batch of initial state.
+// A destination device's side of its stream: applies records, and takes its time to load them.
 #pragma once
 
 #include <functional>
@@ -18,12 +18,12 @@ class StreamReader {
 
   StreamReader(const DeviceState& state, Window window, const v1::DeviceBehaviour& behaviour, OnLoaded on_loaded);
 
-  // Goes on until it reaches `landed`, or has a batch to load, or finds the stream garbled.
+  // Goes on until it reaches `landed`, or has a batch or a slice of bulk state to load, or finds the stream garbled.
   void read(uint64_t landed, const std::function<Time()>& clock);
 
   // Sets all but `device`.
   vm::Loading::Device progress() const;
-  // When the batch in hand will be loaded.
+  // When the batch or slice in hand will be loaded.
   std::optional<Time> loaded_at() const { return loaded_at_; }
   bool garbled() const { return garbled_; }
 
@@ -32,12 +32,15 @@ class StreamReader {
   bool accepts_header() const;
   void obey_header();
   void read_content(uint64_t available);
+  void read_slice(uint64_t landed, const std::function<Time()>& clock);
+  void read_record(uint64_t available);
   Duration load_time() const;
 
   const DeviceState& state_;
   const Window window_;
   const double load_ms_;
   const Rate load_rate_;
+  const Rate bulk_rate_;
   const OnLoaded on_loaded_;
 
   uint64_t taken_ = 0;
@@ -55,6 +58,16 @@ class StreamReader {
   Bytes batch_size_;
   bool batch_complete_ = false;
   std::optional<Time> loaded_at_;
+
+  // The bulk or final state that has been taken and is not yet loaded, and when its load began.
+  struct Slice {
+    uint64_t offset = 0;
+    Bytes size;
+    Time began;
+  };
+  std::optional<Slice> slice_;
+  Bytes bulk_loaded_;
+  Duration bulk_time_{};
 };
 
 }  // namespace baton::sim

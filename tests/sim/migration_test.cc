@@ -17,9 +17,21 @@ void repeat(auto& rule, double every_ms, uint32_t times) {
   rule.set_times(times);
 }
 
+void slow_devices_down(v1::VmSpec& spec) {
+  spec.mutable_devices(0)->set_stop_ms(30);
+  spec.mutable_devices(0)->set_resume_ms(60);
+  device_behaviour(spec).set_bulk_load_bytes_per_s((4_MiB).real());
+}
+
 const std::vector<Variant> kVariants{
     {"WithAProcessForEachDevice", [](v1::VmSpec&) {}},
     {"Packed", [](v1::VmSpec& spec) { spec.mutable_behaviour()->set_packed(true); }},
+    {"WithSlowDevices", slow_devices_down},
+    {"WithSlowPackedDevices",
+     [](v1::VmSpec& spec) {
+       slow_devices_down(spec);
+       spec.mutable_behaviour()->set_packed(true);
+     }},
     {"WithNoDevices", [](v1::VmSpec& spec) { spec.clear_devices(); }},
     {"WithOnePage", [](v1::VmSpec& spec) { spec.set_memory_bytes(1); }},
     {"WithEmptyDevices", [](v1::VmSpec& spec) { spec.add_devices()->set_count(2); }},
@@ -79,6 +91,19 @@ TEST_F(Precopy, SendsNoZeroPages) {
   mover.complete();
   EXPECT_EQ(mover.memory_sent(), 3_MiB);
   EXPECT_EQ(destination.stat()["nonzero_bytes"], (3_MiB + (200_KiB + 512_KiB + 8_KiB) * 3).count());
+}
+
+TEST_F(Precopy, SlowDevicesTakeTheirTimeToLoadToStopAndToResume) {
+  slow_devices_down(spec);
+  Mover mover = begin();
+  mover.complete();
+
+  const vm::Loading::Device& loading = mover.loading(0);
+  EXPECT_GT(loading.bulk_bytes(), 0);
+  EXPECT_GE(from_us(loading.bulk_us()) + 1ms, Rate::of(4_MiB, 1s).time_for(Bytes{loading.bulk_bytes()}));
+  const auto seconds_until_all = [](const auto& event) { return double{event["t_all"]} - double{event["t"]}; };
+  EXPECT_GE(seconds_until_all(events("stop").back()), 0.029);
+  EXPECT_GE(seconds_until_all(events("run").back()), 0.059);
 }
 
 TEST_F(Precopy, DeclaresEachGenerationBeforeItIsLoaded) {

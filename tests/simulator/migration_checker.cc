@@ -75,7 +75,8 @@ MigrationChecker::MigrationChecker(World& world) : world_(world) {
 }
 
 void MigrationChecker::on_stop(const Place& place, const model::Snapshot& /*state*/, AttemptNumber attempt) {
-  pauses_[place.vm] = {attempt, world_.now()};
+  const v1::VmSpec& spec = world_.records.vms.at(place.vm.value).spec();
+  pauses_[place.vm] = {attempt, world_.now(), hypervisor::stop_time(spec), hypervisor::resume_time(spec)};
   const std::string& name = attempts_.at({place.vm, attempt}).migration;
   const Migration& migration = migrations_.at(name);
   // The source keeps the deadline by itself, whatever becomes of the controllers.
@@ -215,7 +216,8 @@ void MigrationChecker::sweep() {
 
 void MigrationChecker::check_pause(const VmName& vm, const Pause& pause) {
   const Attempt& attempt = attempts_.at({vm, pause.attempt});
-  const Duration length = world_.now() - pause.began;
+  // A pause lasts until the devices run again, and they can begin to resume only once they have stopped.
+  const Duration length = std::max(world_.now() - pause.began, pause.stop_time) + pause.resume_time;
   if (length <= attempt.budget) return;
   if (world_.faults.hit(attempt.source, pause.began) || world_.faults.hit(attempt.destination, pause.began)) return;
   world_.log.violate("promise 5", "{} has paused for {} against a budget of {}", attempt_label(vm, pause.attempt),

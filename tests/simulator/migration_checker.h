@@ -66,6 +66,8 @@ class MigrationChecker final : public Witness {
   struct Pause {
     AttemptNumber attempt;
     Time began;
+    Duration stop_time{};
+    Duration resume_time{};
   };
 
   void note_who_is_cornered();

@@ -122,6 +122,20 @@ Temper draw_temper(Random& random) {
   return random.one_of({Temper::kWriter, Temper::kLivelocked, Temper::kSpoiled, Temper::kTooBig});
 }
 
+// Gives some VMs devices that take time to stop, to load bulk state and to resume. Most still fit the smallest budget
+// with ease; the rest range from just fitting to far too slow.
+void slow_devices_down(Random& random, Scenario::Vm& vm) {
+  const bool hard = random.chance(0.4);
+  vm.easy = vm.easy && !hard;
+  for (v1::DeviceGroup& group : *vm.spec.mutable_devices()) {
+    if (random.chance(0.7)) group.set_stop_ms(hard ? random.spread(10, 200) : random.spread(1, 10));
+    if (random.chance(0.7)) group.set_resume_ms(hard ? random.spread(10, 200) : random.spread(1, 15));
+    if (random.chance(0.7)) {
+      group.mutable_behaviour()->set_bulk_load_bytes_per_s(hard ? random.spread(3e4, 2e6) : random.spread(2e6, 1e8));
+    }
+  }
+}
+
 Scenario::Vm draw_vm(Random& random, const Fleet& fleet, size_t number) {
   Scenario::Vm vm{.name = vm_name(number)};
   vm.spec.set_memory_bytes(random.spread(16_KiB, 2_MiB).count());
@@ -165,6 +179,9 @@ Scenario draw_scenario(uint64_t seed) {
   scenario.storm = random.spread(8s, 30s);
   scenario.request_every = crowd ? random.spread(5ms, 50ms) : random.spread(30ms, 300ms);
   add_competition(random, scenario);
+  for (Scenario::Vm& vm : scenario.vms) {
+    if (!vm.spec.devices().empty() && random.chance(0.25)) slow_devices_down(random, vm);
+  }
   return scenario;
 }
 

@@ -34,7 +34,7 @@ def test_every_workload_in_the_repository_is_valid(path):
         ("network.loss=1", "network.loss"),
         ("network.tenant_cc=vegas", "network.tenant_cc"),
         ("vms.0.backend=qemu", "vms.0.backend"),
-        ("vms.0.devices.0.stop_ms=30", "vms.0.devices.0.stop_ms"),
+        ("vms.0.devices.0.stop_ms=-30", "vms.0.devices.0.stop_ms"),
         ("actions=[{rollout='old'}]", "actions.0.rollout"),
         ("hosts=[]", "hosts"),
         ("hosts=[{count=2}]", "hosts.0.group"),

@@ -107,9 +107,9 @@ class DeviceGroup:
     state_mib: float = 0.0
     dirty_mib_s: float = 0.0
     final_kib: float = 4
-    bulk_load_mib_s: float = not_supported(0)
-    stop_ms: float = not_supported(0)
-    resume_ms: float = not_supported(0)
+    bulk_load_mib_s: float = 0
+    stop_ms: float = 0
+    resume_ms: float = 0
     regrow: tuple[Regrow, ...] = ()
     shrink: tuple[Shrink, ...] = ()
 

@@ -30,7 +30,10 @@ def _device_group(vm, devices):
         state_bytes=vm.scaled(devices.state_mib),
         final_bytes=round(devices.final_kib * 1024),
         can_regrow=bool(devices.regrow),
+        stop_ms=devices.stop_ms,
+        resume_ms=devices.resume_ms,
         behaviour=spec_pb.DeviceBehaviour(
+            bulk_load_bytes_per_s=devices.bulk_load_mib_s * MIB,
             load_ms=devices.load_ms,
             load_bytes_per_s=devices.load_mib_s * MIB,
             dirty_bytes_per_s=vm.scaled(devices.dirty_mib_s),

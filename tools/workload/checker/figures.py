@@ -39,6 +39,7 @@ def compute(timeline):
         "pause_without_fault_ms": _spread(pause.ms for pause in pauses if not pause.own_faults),
         # On one clock, and so the figure to trust across machines. It includes the trip of the destination's reply.
         "pause_at_source_ms": _spread(pause_us / 1000 for pause_us in source_pauses_us if pause_us),
+        **_prediction_errors(timeline),
         "pauses_undone": sum(pause.undone for pause in pauses),
         "guest_lost_ms": _spread(migration.guest_lost_ms for migration in timeline.counted_for_guest_loss()),
         "migration_s": _spread(migration.took_s for migration in completed),
@@ -65,6 +66,18 @@ def _ratio(amount, base):
 def _spread(values):
     values = sorted(values)
     return {name: _rounded(percentile(values, rank)) for name, rank in (("p50", 50), ("p99", 99), ("max", 100))}
+
+
+def _prediction_errors(timeline):
+    """How much longer, and how much shorter, each switchover's pause was than its source had predicted."""
+    measured = [
+        over for over in timeline.events["attempt_over"] if over.get("pause_us") and "predicted_pause_us" in over
+    ]
+    errors_ms = [(over["pause_us"] - over["predicted_pause_us"]) / 1000 for over in measured]
+    return {
+        "pause_over_prediction_ms": _spread(max(error, 0) for error in errors_ms),
+        "pause_under_prediction_ms": _spread(max(-error, 0) for error in errors_ms),
+    }
 
 
 def _worst_drain(drains):

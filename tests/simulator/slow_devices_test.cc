@@ -1,0 +1,93 @@
+// Devices that take time to stop, to load and to resume: the pause is predicted, and refused early if it cannot fit.
+#include <gmock/gmock.h>
+
+#include "tests/simulator/alone.h"
+
+namespace baton::simulator {
+namespace {
+
+const Rate kLoadRate = Rate::of(10_MiB, 1s);
+
+// Four devices, each of which needs two seconds to load its bulk state, on a link that delivers it far sooner.
+Alone with_slow_devices(double stop_ms, Duration final_load, double resume_ms) {
+  Alone alone{.link = Rate::of(500_MiB, 1s)};
+  alone.spec.set_memory_bytes((32_MiB).count());
+  v1::DeviceGroup& devices = *alone.spec.add_devices();
+  devices.set_count(4);
+  devices.set_model("a1");
+  devices.set_state_bytes(kLoadRate.in(2s).count());
+  devices.set_final_bytes(kLoadRate.in(final_load).count());
+  devices.set_stop_ms(stop_ms);
+  devices.set_resume_ms(resume_ms);
+  devices.mutable_behaviour()->set_bulk_load_bytes_per_s(kLoadRate.bytes_per_s);
+  devices.mutable_behaviour()->set_dirty_bytes_per_s(kLoadRate.bytes_per_s / 20);
+  alone.settings.set_deadline_ms(60'000);
+  return alone;
+}
+
+v1::Migration migrate(const Alone& alone) {
+  const AloneResult result = migrate_alone(alone);
+  EXPECT_EQ(result.violation, std::nullopt);
+  return result.migration;
+}
+
+Duration time_taken(const v1::Migration& migration) {
+  return from_ms(migration.finished_at() - migration.started_at());
+}
+
+TEST(SlowDevices, ThePauseIsPredictedAndHoldsLittleButTheirOwnTime) {
+  const v1::Migration migration = migrate(with_slow_devices(30, 50ms, 60));
+  ASSERT_EQ(migration.state(), v1::Migration::COMPLETED);
+  const double pause_us = static_cast<double>(migration.tally().pause_us());
+  EXPECT_EQ(migration.tally().pauses_undone(), 0);
+  EXPECT_THAT(pause_us, testing::AllOf(testing::Ge(140'000), testing::Le(165'000)));
+  EXPECT_NEAR(static_cast<double>(migration.tally().predicted_pause_us()), pause_us, 10'000);
+}
+
+TEST(SlowDevices, APauseThatIsNearlyAllStoppingOrAllResumingIsMade) {
+  for (const Alone& alone : {with_slow_devices(220, 1ms, 0), with_slow_devices(0, 1ms, 220)}) {
+    const v1::Migration migration = migrate(alone);
+    EXPECT_EQ(migration.state(), v1::Migration::COMPLETED);
+    EXPECT_EQ(migration.tally().pauses_undone(), 0);
+  }
+}
+
+TEST(SlowDevices, DeclaredTimesThatCannotFitAreRefusedBeforeAnythingIsSent) {
+  const v1::Migration migration = migrate(with_slow_devices(10, 1ms, 350));
+  EXPECT_EQ(migration.failure().reason(), v1::REASON_PAUSE_BUDGET);
+  EXPECT_THAT(migration.failure().detail(), testing::HasSubstr("350 ms to run again"));
+  EXPECT_THAT(migration.failure().devices(), testing::ElementsAre(0, 1, 2, 3));
+  EXPECT_EQ(migration.tally().sent_bytes(), 0);
+}
+
+TEST(SlowDevices, FinalStateThatLoadsTooSlowlyIsRefusedWithoutAPause) {
+  const v1::Migration migration = migrate(with_slow_devices(0, 400ms, 0));
+  EXPECT_EQ(migration.failure().reason(), v1::REASON_PAUSE_BUDGET);
+  EXPECT_EQ(migration.tally().pauses_undone(), 0);
+  EXPECT_LT(time_taken(migration), 1s);
+}
+
+TEST(SlowDevices, WithNoBulkStateToMeasureOnePauseFindsOutAndLeavesTimeToResume) {
+  Alone alone = with_slow_devices(0, 400ms, 40);
+  alone.spec.mutable_devices(0)->set_state_bytes(0);
+  const v1::Migration migration = migrate(alone);
+  EXPECT_EQ(migration.failure().reason(), v1::REASON_PAUSE_BUDGET);
+  EXPECT_EQ(migration.tally().pauses_undone(), 1);
+}
+
+TEST(SlowDevices, AGuestThatRewritesThemFasterThanTheyLoadIsThrottled) {
+  Alone alone = with_slow_devices(10, 10ms, 10);
+  alone.spec.mutable_devices(0)->mutable_behaviour()->set_dirty_bytes_per_s(3 * kLoadRate.bytes_per_s);
+  const v1::Migration throttled = migrate(alone);
+  EXPECT_EQ(throttled.state(), v1::Migration::COMPLETED);
+  EXPECT_EQ(throttled.tally().pauses_undone(), 0);
+
+  alone.settings.set_max_throttle_percent(0);
+  const v1::Migration refused = migrate(alone);
+  EXPECT_EQ(refused.failure().reason(), v1::REASON_STALLED);
+  EXPECT_THAT(refused.failure().detail(), testing::HasSubstr("as fast as the destination loads it"));
+  EXPECT_LE(time_taken(refused), 30s);
+}
+
+}  // namespace
+}  // namespace baton::simulator
