@@ -45,26 +45,75 @@ void for_each_word(Run run, Visit visit) {
 }
 
 // Whoever sees a bit set also sees what was written before it was set.
+//
+// Two levels of summary follow the bits, each with a bit for every word below it that may not be 0. So finding the set
+// bits costs in proportion to their number, plus one word for each GiB of pages. set() works upwards and drain()
+// downwards, and every access is sequentially consistent: a drain therefore finds each bit whose set() had returned
+// when it began, and leaves the summary set for any bit that it does not find.
 class SharedBitmap {
  public:
-  explicit SharedBitmap(std::span<uint64_t> words) : words_(words) {}
+  // How many words the bits and their summaries need.
+  static constexpr uint64_t storage_for(uint64_t bits) {
+    const uint64_t words = words_for(bits);
+    return words + words_for(words) + words_for(words_for(words));
+  }
+
+  SharedBitmap(std::span<uint64_t> storage, uint64_t bits)
+      : words_(storage.first(words_for(bits))),
+        summary_(storage.subspan(words_.size(), words_for(words_.size()))),
+        top_(storage.subspan(words_.size() + summary_.size())) {}
 
   size_t words() const { return words_.size(); }
   uint64_t word(size_t index) const { return std::atomic_ref(words_[index]).load(); }
-  // Clears a word, and returns what it held.
-  uint64_t take_word(size_t index) const { return word(index) == 0 ? 0 : std::atomic_ref(words_[index]).exchange(0); }
 
   // Returns how many of the bits were clear.
   uint64_t set(Run run) const {
     uint64_t fresh = 0;
     for_each_word(run, [&](size_t index, uint64_t mask) {
       fresh += std::popcount(mask & ~std::atomic_ref(words_[index]).fetch_or(mask));
+      // Both levels are always checked, since another writer may be stopped between them.
+      set_bit(summary_, index);
+      set_bit(top_, index / kWordBits);
     });
     return fresh;
   }
 
+  // Clears each word that is not 0, in ascending order, and calls visit(its index, what it held).
+  template <typename Visit>
+  void drain(Visit visit) const {
+    for (size_t top = 0; top < top_.size(); ++top) {
+      take_bits(top_, top, [&](size_t summary) {
+        take_bits(summary_, summary, [&](size_t index) {
+          if (const uint64_t held = take(words_[index]); held != 0) visit(index, held);
+        });
+      });
+    }
+  }
+
+  // Reads every word, so that it also clears what a process that died in drain() has left without a summary.
+  void clear() const {
+    for (const std::span<uint64_t> level : {top_, summary_, words_}) std::ranges::for_each(level, take);
+  }
+
  private:
+  // These two read before they write, so that a word that needs no change stays in every processor's cache.
+  static uint64_t take(uint64_t& word) {
+    return std::atomic_ref(word).load() == 0 ? 0 : std::atomic_ref(word).exchange(0);
+  }
+  static void set_bit(std::span<uint64_t> level, uint64_t bit) {
+    const std::atomic_ref word(level[bit / kWordBits]);
+    if (const uint64_t mask = mask_of({bit, 1}); (word.load() & mask) == 0) word.fetch_or(mask);
+  }
+
+  template <typename Visit>
+  static void take_bits(std::span<uint64_t> level, size_t index, Visit visit) {
+    for (uint64_t bits = take(level[index]); bits != 0; bits &= bits - 1)
+      visit(index * kWordBits + std::countr_zero(bits));
+  }
+
   std::span<uint64_t> words_;
+  std::span<uint64_t> summary_;
+  std::span<uint64_t> top_;
 };
 
 }  // namespace baton::hypervisor

@@ -17,15 +17,28 @@ void append(Run run, peer::Chunk& chunk) {
   chunk.set_bytes(chunk.bytes() + run.count * kPage.count());
 }
 
+void add_word(size_t index, std::deque<Run>& words) {
+  if (words.empty() || words.back().end() != index) words.push_back({index, 0});
+  ++words.back().count;
+}
+
+void drop_first_word(std::deque<Run>& words) {
+  ++words.front().first;
+  if (--words.front().count == 0) words.pop_front();
+}
+
 }  // namespace
 
 SharedDirtyLog::SharedDirtyLog(std::shared_ptr<const SharedLayout> layout) : layout_(std::move(layout)) {
   const SharedBitmap populated = layout_->populated();
-  round_.resize(populated.words());
-  for (size_t index = 0; index < round_.size(); ++index) {
-    round_[index] = populated.word(index);
-    pages_left_ += std::popcount(round_[index]);
+  round_.reserve(populated.words());
+  uint64_t pages = 0;
+  for (size_t index = 0; index < populated.words(); ++index) {
+    const uint64_t word = round_.emplace_back(populated.word(index));
+    pages += word == ~uint64_t{0} ? kWordBits : std::popcount(word);
+    if (word != 0) add_word(index, to_visit_);
   }
+  pages_left_ = pages;
 }
 
 Bytes SharedDirtyLog::round_left() const {
@@ -38,50 +51,55 @@ Bytes SharedDirtyLog::dirtied() const {
 
 void SharedDirtyLog::begin_round() {
   if (!layout_) return;
-  const SharedBitmap dirty = layout_->dirty();
-  int64_t cleared = 0;
-  for (size_t index = 0; index < round_.size(); ++index) {
-    const uint64_t written = dirty.take_word(index);
-    if (written == 0) continue;
-    cleared += std::popcount(written);
-    pages_left_ += std::popcount(written & ~round_[index]);
-    round_[index] |= written;
+  // Any words that the last round has left stay in their lists.
+  if (pages_left_ == 0) {
+    to_visit_.clear();
+    second_pass_.clear();
   }
+  int64_t cleared = 0;
+  layout_->dirty().drain([&](size_t index, uint64_t written) {
+    cleared += std::popcount(written);
+    add(index, written);
+  });
   layout_->dirty_count() -= cleared;
-  next_word_ = 0;
   first_pass_ = true;
+}
+
+// A word that is not 0 is always in one of the two lists.
+void SharedDirtyLog::add(size_t index, uint64_t pages) {
+  if (round_[index] == 0) add_word(index, to_visit_);
+  pages_left_ += std::popcount(pages & ~round_[index]);
+  round_[index] |= pages;
 }
 
 void SharedDirtyLog::take(Bytes most, peer::Chunk& chunk) {
   uint64_t room = std::max<uint64_t>(most.count() / kPage.count(), 1);
   while (room > 0 && pages_left_ > 0) {
-    if (next_word_ == round_.size()) {
-      next_word_ = 0;
+    if (to_visit_.empty()) {
+      to_visit_.swap(second_pass_);
       first_pass_ = false;
     }
-    if (round_[next_word_] == 0) {
-      ++next_word_;
-    } else {
-      room -= take_from_word(room, chunk);
-    }
+    room -= take_from_word(room, chunk);
   }
 }
 
 // Takes one run, or else moves on. Returns how many pages it took.
 uint64_t SharedDirtyLog::take_from_word(uint64_t most_pages, peer::Chunk& chunk) {
-  uint64_t& word = round_[next_word_];
-  const uint64_t written_again = layout_->dirty().word(next_word_);
+  const size_t index = to_visit_.front().first;
+  uint64_t& word = round_[index];
+  const uint64_t written_again = layout_->dirty().word(index);
   pages_left_ -= std::popcount(word & written_again);
   word &= ~written_again;
   if (word == 0 || (first_pass_ && written_again != 0)) {
-    ++next_word_;
+    if (word != 0) add_word(index, second_pass_);
+    drop_first_word(to_visit_);
     return 0;
   }
   Run run = lowest_run(word);
   run.count = std::min(run.count, most_pages);
   word &= ~mask_of(run);
   pages_left_ -= run.count;
-  append({next_word_ * kWordBits + run.first, run.count}, chunk);
+  append({index * kWordBits + run.first, run.count}, chunk);
   return run.count;
 }
 

@@ -13,7 +13,7 @@ uint64_t count_offset(const vm::Sharing& sharing) {
 }
 
 uint64_t bitmap_offset(const vm::Sharing& sharing, uint64_t index) {
-  return count_offset(sharing) + (1 + index * words_for(sharing.pages())) * sizeof(uint64_t);
+  return count_offset(sharing) + (1 + index * SharedBitmap::storage_for(sharing.pages())) * sizeof(uint64_t);
 }
 
 std::vector<uint64_t> window_offsets(const vm::Sharing& sharing) {
@@ -44,7 +44,7 @@ std::atomic_ref<int64_t> SharedLayout::dirty_count() const {
 }
 
 SharedBitmap SharedLayout::bitmap(uint64_t index) const {
-  return SharedBitmap{file_.words(bitmap_offset(sharing_, index), words_for(sharing_.pages()))};
+  return {file_.words(bitmap_offset(sharing_, index), SharedBitmap::storage_for(sharing_.pages())), sharing_.pages()};
 }
 
 std::span<std::byte> SharedLayout::window(size_t device) const {

@@ -76,25 +76,29 @@ void GuestMemory::on_written(uint64_t page) {
 
 void GuestMemory::track(bool tracking) {
   tracking_ = tracking;
-  const hypervisor::SharedBitmap dirty = shared_->dirty();
+  if (tracking) {
+    // An agent that died while it began a round may have left bits and the count in any state.
+    shared_->dirty().clear();
+    shared_->dirty_count() = 0;
+    return;
+  }
   int64_t cleared = 0;
-  for (size_t index = 0; index < dirty.words(); ++index) cleared += std::popcount(dirty.take_word(index));
+  shared_->dirty().drain([&](size_t /*index*/, uint64_t word) { cleared += std::popcount(word); });
   shared_->dirty_count() -= cleared;
 }
 
 // A page may land again while it is being hashed. Its bit is then set again, and so it is hashed again.
 void GuestMemory::hash_landed() {
-  const hypervisor::SharedBitmap landed = shared_->landed();
   std::vector<Run> runs;
   uint64_t pages = 0;
-  for (size_t index = 0; index < landed.words(); ++index) {
-    for (uint64_t word = landed.take_word(index); word != 0;) {
+  shared_->landed().drain([&](size_t index, uint64_t word) {
+    while (word != 0) {
       const Run run = hypervisor::lowest_run(word);
       word &= ~hypervisor::mask_of(run);
       runs.push_back({index * kWordBits + run.first, run.count});
       pages += run.count;
     }
-  }
+  });
   if (runs.empty()) return;
   in_parallel({0, runs.size()}, kPage * pages / runs.size(), [&](Run piece) {
     for (const Run run : std::span(runs).subspan(piece.first, piece.count)) {

@@ -183,7 +183,7 @@ void Outflow::describe(Time now, Duration tick, migration::Flow& flow) {
   flow.has_work = has_work(Scope::kEverything);
   const auto landed = [](const Stream& stream) { return stream.landed >= stream.round_end; };
   flow.round_landed = flow.round_sent && memory_in_flight_ == 0 && std::ranges::all_of(streams_, landed);
-  // Counting costs a pass over the bitmap, and matters only once the round is out.
+  // The count matters only once the round is out, and a hypervisor may have to work for it.
   if (flow.round_sent || dirtied_at_ == Time{} || now - dirtied_at_ >= tick) {
     dirtied_ = memory_.dirtied();
     dirtied_at_ = now;

@@ -1,6 +1,9 @@
 // What the agent makes of the memory that a VM shares with it: rounds of dirty pages, and places for chunks.
 #include <gmock/gmock.h>
 
+#include <random>
+#include <thread>
+
 #include "hypervisor/mapped_state.h"
 #include "hypervisor/shape.h"
 #include "hypervisor/shared_dirty_log.h"
@@ -73,6 +76,58 @@ TEST_F(SharedMemory, ANewRoundKeepsWhatWasLeftOfTheLast) {
   log.begin_round();
   EXPECT_EQ(log.round_left(), kPage * 7);
   EXPECT_THAT(take(log, 200), ElementsAre(0, 1, 4, 6));
+}
+
+TEST_F(SharedMemory, ANewRoundKeepsPagesThatTheLastHadPutOff) {
+  vm->populated().set({0, 192});
+  SharedDirtyLog log(vm);
+  write(5);
+  EXPECT_THAT(take(log, 10), ElementsAre(64, 10));
+  write(199);
+  log.begin_round();
+  EXPECT_THAT(take(log, 200), ElementsAre(74, 118, 199, 1, 0, 64));
+  EXPECT_EQ(log.round_left(), Bytes{});
+}
+
+// Writers put a new version in a page and then set its bit. The reader copies the versions of the pages that it finds.
+TEST(SharedBitmap, NoWriteIsMissedWhileWritersAndAReaderRace) {
+  constexpr uint64_t kPages = 3 * kWordBits * kWordBits * kWordBits;
+  constexpr uint64_t kPagesWritten = 48;
+  constexpr uint64_t kStride = kPages / kPagesWritten;
+  std::vector<uint64_t> storage(SharedBitmap::storage_for(kPages));
+  const SharedBitmap bitmap(storage, kPages);
+  std::array<std::atomic<uint64_t>, kPagesWritten> versions{};
+  std::array<uint64_t, kPagesWritten> copies{};
+  const auto copy = [&](size_t index, uint64_t /*word*/) {
+    copies[index * kWordBits / kStride] = versions[index * kWordBits / kStride];
+  };
+  for (uint32_t trial = 0; trial < 300; ++trial) {
+    std::atomic<int> writing = 2;
+    const auto write = [&](uint32_t seed) {
+      std::minstd_rand random(seed);
+      for (int count = 0; count < 2000; ++count) {
+        const uint64_t page = random() % kPagesWritten;
+        ++versions[page];
+        bitmap.set({page * kStride, 1});
+      }
+      --writing;
+    };
+    const std::jthread one(write, 2 * trial + 1);
+    const std::jthread other(write, 2 * trial + 2);
+    while (writing > 0) bitmap.drain(copy);
+    bitmap.drain(copy);
+    ASSERT_TRUE(std::equal(copies.begin(), copies.end(), versions.begin()));
+  }
+}
+
+TEST(SharedBitmap, ClearRemovesWhatAnInterruptedDrainHasLeft) {
+  constexpr uint64_t kPages = 200;
+  std::vector<uint64_t> storage(SharedBitmap::storage_for(kPages));
+  const SharedBitmap bitmap(storage, kPages);
+  bitmap.set({0, kPages});
+  EXPECT_ANY_THROW(bitmap.drain([](size_t, uint64_t) { throw std::runtime_error("the reader died"); }));
+  bitmap.clear();
+  EXPECT_THAT(storage, ::testing::Each(0));
 }
 
 TEST_F(SharedMemory, WhatLandsReachesTheVmAndIsMarked) {
