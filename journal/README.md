@@ -13,6 +13,8 @@ a 32-core machine that was busy with other work, and say so. Those from a quiet 
 - [drain-scheduling](drain-scheduling.md): what a drain opens, when, and towards which host
 - [staying-in-the-rack](staying-in-the-rack.md): a neighbour is worth a slightly busier host
 - [time-left](time-left.md): what a drain's forecast rests on, and how far off it was
+- [predicting-the-pause](predicting-the-pause.md): declared times, measured load rates, and how far off the result is
+- [dirty-bitmap](dirty-bitmap.md): a summary, so that a pause does not grow with the VM
 - [data-path](data-path.md): buffered TLS against TLS straight on the socket
 - [memory-allocation](memory-allocation.md) and [short-turns](short-turns.md): what the kernel costs a destination, and a pause
 

@@ -154,6 +154,7 @@ void Destination::on_turn(Time now, Duration queue, Actions& actions) {
   peer::Turn& turn = *actions.to_peer(attempt_).mutable_turn();
   turn.set_number(turn_->request.number());
   turn.set_queue_us(to_us(queue));
+  turn.set_lateness_us(to_us(host_.lateness));
 }
 
 Time Destination::advance(Time now, Actions& actions) {

@@ -69,7 +69,7 @@ void Source::on_frame(Time now, const peer::Frame& frame, Actions& actions) {
       return;
     case peer::Frame::kTurn:
       if (turn_ && turn_->number == frame.turn().number())
-        turn_ = {turn_->number, now, from_us(frame.turn().queue_us())};
+        turn_ = {turn_->number, now, from_us(frame.turn().queue_us()), from_us(frame.turn().lateness_us())};
       return;
     case peer::Frame::kPrepared:
       return on_prepared(frame.prepared(), actions);
@@ -108,7 +108,7 @@ void Source::on_prepared(const peer::Seal& seal, Actions& actions) {
   const Duration growth = (flow_.round_trip - flow_.distance) / 2;
   const Duration trip = known + growth + Situation::kWakeUps;
   // No watchdog covers what follows, and on a starved host each wake on the grant's way may be late.
-  const Duration starved = std::min(3 * host_.lateness, limits_.pause_budget / 2);
+  const Duration starved = std::min(3 * lateness(), limits_.pause_budget / 2);
   give_up.set_reserve_us(to_us(std::max(limits_.pause_budget / 6, trip + starved) + devices_.resume_time()));
 }
 
@@ -325,6 +325,7 @@ std::string Source::waiting_for(const Situation& situation) const {
   if (stage_ > Stage::kPrecopy) return "the VM is paused, and its last state is on its way";
   if (std::string obstacle = convergence_.obstacle(situation); !obstacle.empty()) return obstacle;
   if (!armed_) return "waiting for the store to record the attempt before the first pause";
+  if (postponed_at_ && situation.now < no_pause_before_) return "a host is short of CPU, so the pause is postponed";
   return "waiting for its turn to pause";
 }
 

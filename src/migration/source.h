@@ -72,10 +72,14 @@ class Source {
     uint64_t number = 0;
     std::optional<Time> granted_at;
     Duration queue{};
+    // The destination's; see HostFacts::lateness.
+    Duration lateness{};
   };
 
   Situation situation(Time now) const;
   bool streaming() const { return stage_ > Stage::kStarting && stage_ < Stage::kGranted; }
+  // Of whichever host is worse, as far as is known.
+  Duration lateness() const { return std::max(host_.lateness, turn_ ? turn_->lateness : Duration{}); }
   // In the whole migration.
   uint32_t pauses_undone() const { return undone_earlier_ + tally_.pauses_undone(); }
 
@@ -90,6 +94,7 @@ class Source {
   Time offer(const Situation& situation, Actions& actions);
   Time precopy(const Situation& situation, Actions& actions);
   Time take_turn(const Situation& situation, bool gate_open, Actions& actions);
+  bool postpone_for_late_hosts(const Situation& situation);
   void pause(const Situation& situation, Actions& actions);
   Duration margin_for_a_stall(const Situation& situation) const;
   Time check_again(const Situation& situation, Actions& actions);
@@ -132,6 +137,8 @@ class Source {
   uint64_t turns_ = 0;
   std::optional<Turn> turn_;
   Time no_pause_before_{};
+  // When a pause was first postponed because a host was running late.
+  std::optional<Time> postponed_at_;
   Time paused_at_{};
   // How much sooner than usual the watchdog is to end this pause.
   Duration margin_{};

@@ -12,6 +12,16 @@ namespace {
 constexpr uint32_t kUndoneBeforeWaiting = 2;
 // If that many pauses have had to be undone, the hosts may be slow for good, and need the whole budget.
 constexpr uint32_t kUndoneBeforeNoMargin = 2;
+// A pause is postponed while a host has lately been late by this fraction of the budget. An ordinary busy host is not.
+constexpr int kLatenessesInABudget = 5;
+// Long enough for the worst lateness to fade. A host that is still late then is always late, and must be drained too.
+constexpr Duration kLongestPostponement = 3s;
+
+// Late hosts answer pings late, which lengthens the prediction. That part of it is no work that the pause has to do,
+// and must not use up the margin that is kept for those very stalls.
+Duration pause_without_stalls(const Situation& situation, Duration lateness) {
+  return situation.predicted_pause() - 2 * std::min(situation.flow.round_trip - situation.flow.distance, lateness);
+}
 
 }  // namespace
 
@@ -86,6 +96,10 @@ Time Source::precopy(const Situation& situation, Actions& actions) {
 
 Time Source::take_turn(const Situation& situation, bool gate_open, Actions& actions) {
   const Duration transfer = situation.time_to_send(situation.left());
+  if (gate_open && postpone_for_late_hosts(situation)) {
+    give_turn_back(actions);
+    return no_pause_before_;
+  }
   if (!turn_) {
     if (!gate_open) return situation.now < no_pause_before_ ? no_pause_before_ : kNever;
     turn_ = Turn{.number = ++turns_};
@@ -106,6 +120,18 @@ Time Source::take_turn(const Situation& situation, bool gate_open, Actions& acti
   return kNever;
 }
 
+// Starvation comes in bursts, so a host that has just been late is likely to be late again.
+bool Source::postpone_for_late_hosts(const Situation& situation) {
+  // A legacy peer has spent its only acknowledgment by now, and any regrowth during a wait would end the attempt.
+  const bool may_wait = readiness_->dialect() == Dialect::kReusable && !situation.past_half_time();
+  if (!may_wait || lateness() < limits_.pause_budget / kLatenessesInABudget) return false;
+  postponed_at_ = postponed_at_.value_or(situation.now);
+  const Duration patience = std::min(kLongestPostponement, limits_.deadline / 20);
+  if (situation.now >= *postponed_at_ + patience) return false;
+  no_pause_before_ = situation.now + patience / 10;
+  return true;
+}
+
 void Source::pause(const Situation& situation, Actions& actions) {
   stage_ = Stage::kPausing;
   paused_at_ = situation.now;
@@ -118,8 +144,8 @@ void Source::pause(const Situation& situation, Actions& actions) {
   vm::Pause& command = *actions.to_vm(attempt_).mutable_pause();
   command.set_budget_us(to_us(limits_.pause_budget));
   // A host that is late to run the agent will be late to run the watchdog. A long pause has no time to give it.
-  const Duration spare = scaled(limits_.pause_budget, 0.8) - 2 * situation.predicted_pause();
-  command.set_early_us(to_us(std::max(std::min({host_.lateness, limits_.pause_budget / 3, spare}), margin_)));
+  const Duration spare = scaled(limits_.pause_budget, 0.8) - 2 * pause_without_stalls(situation, lateness());
+  command.set_early_us(to_us(std::max(std::min({lateness(), limits_.pause_budget / 3, spare}), margin_)));
 }
 
 // A light pause that has taken half its budget has met a stalled host, and one more stall would break the promise.
@@ -127,8 +153,10 @@ void Source::pause(const Situation& situation, Actions& actions) {
 Duration Source::margin_for_a_stall(const Situation& situation) const {
   const bool can_repeat = situation.age + 2 * flow_.ordinary_rate.time_for(state_size_) < situation.half_time();
   if (!can_repeat || pauses_undone() >= kUndoneBeforeNoMargin) return {};
-  const Duration spare = scaled(limits_.pause_budget, 0.8) - 4 * situation.predicted_pause();
-  return std::clamp(spare, Duration::zero(), limits_.pause_budget / 3);
+  const Duration spare = scaled(limits_.pause_budget, 0.8) - 4 * pause_without_stalls(situation, lateness());
+  // Hosts that are known to be late may well stall twice more.
+  const Duration most = limits_.pause_budget / 3 + std::min(lateness(), limits_.pause_budget / kLatenessesInABudget);
+  return std::clamp(spare, Duration::zero(), most);
 }
 
 void Source::give_turn_back(Actions& actions) {
@@ -136,7 +164,8 @@ void Source::give_turn_back(Actions& actions) {
 }
 
 Time Source::check_again(const Situation& situation, Actions& actions) {
-  const Duration pause = situation.now - paused_at_ + situation.predicted_pause() - devices_.stop_time();
+  const Duration pause =
+      situation.now - paused_at_ + pause_without_stalls(situation, lateness()) - devices_.stop_time();
   // The first check left a fifth of the budget spare. Some of that may go now, rather than the whole pause.
   const bool fits = situation.fits(scaled(pause, 0.96) + margin_) && devices_.unbelievable().empty();
   if (fits && readiness_->open()) {

@@ -44,6 +44,11 @@ class SourceTest : public testing::Test {
     ASSERT_THAT(host.peer(std::string("prepared") + kSeal), ElementsAre("vm give_up"));
     ASSERT_THAT(host.vm(std::string("gave_up") + kSeal), ElementsAre("peer grant"));
   }
+  // Lets time pass, and answers the query that follows.
+  Transcript after(Duration time) {
+    host.wait(time);
+    return host.vm(std::string("devices") + kQuiet);
+  }
 
   Script host{"a", /*adopted=*/true};
 };
@@ -141,6 +146,25 @@ TEST_F(SourceTest, WithNoTimeForAnotherAttemptSetsItsWatchdogEarlierOnlyByTheHos
   host.peer("ack { number: 1 offset: 100 }");
   ASSERT_THAT(host.peer("turn { number: 1 }"), ElementsAre("vm pause"));
   EXPECT_EQ(from_us(host.command().pause().early_us()), 40ms);
+}
+
+TEST_F(SourceTest, PostponesThePauseUntilItsOwnHostHasStoppedRunningLate) {
+  host.facts().lateness = 100ms;
+  reach_all_loaded();
+  host.attempt_is("ARMED");
+  EXPECT_THAT(host.peer("ack { number: 1 offset: 100 }"), IsEmpty());
+  host.facts().lateness = 10ms;
+  EXPECT_THAT(after(500ms), ElementsAre("peer turn_request"));
+}
+
+TEST_F(SourceTest, PostponesThePauseForALateDestinationButNotForEver) {
+  reach_all_loaded();
+  host.attempt_is("ARMED");
+  host.peer("ack { number: 1 offset: 100 }");
+  EXPECT_THAT(host.peer("turn { number: 1 lateness_us: 100000 }"), ElementsAre("peer turn_over"));
+  ASSERT_THAT(after(3s), ElementsAre("peer turn_request"));
+  ASSERT_THAT(host.peer("turn { number: 2 lateness_us: 100000 }"), ElementsAre("vm pause"));
+  EXPECT_GT(from_us(host.command().pause().early_us()), 100ms);
 }
 
 TEST_F(SourceTest, SendsNoGrantWhenTheWatchdogResumedFirst) {

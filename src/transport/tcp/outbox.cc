@@ -17,7 +17,7 @@ Bytes memory_of(const Outgoing& frame) {
 }  // namespace
 
 Outgoing Outgoing::of(const peer::Frame& frame) {
-  Outgoing outgoing;
+  Outgoing outgoing{.urgent = frame.has_grant() || frame.has_prepared()};
   append_header(frame, outgoing.header);
   for (size_t left = frame.chunk().bytes(); left > 0; left -= outgoing.payload.back().size()) {
     outgoing.payload.push_back(std::span{kZeros}.first(std::min(left, kZeros.size())));

@@ -27,6 +27,8 @@ struct Outgoing {
   std::vector<std::span<const std::byte>> payload;
   // Keeps the payload mapped.
   std::shared_ptr<hypervisor::SharedState> state;
+  // A paused VM waits for it, so it is written at once, and not after the thread's other work.
+  bool urgent = false;
 };
 
 class Outbox {

@@ -38,8 +38,14 @@ void Pump::start(std::unique_ptr<Stream> stream) {
 void Pump::push(Outgoing frame) {
   if (closed_) return;
   try {
+    const bool urgent = frame.urgent;
     outbox_.push(std::move(frame));
-    if (shaken_) write_soon();
+    if (!shaken_) return;
+    if (urgent) {
+      outbox_.write_to(*stream_);
+      stream_->socket().flush();
+    }
+    write_soon();
   } catch (const ConnectionError& error) {
     fail(error.what());
   }
