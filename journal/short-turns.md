@@ -67,3 +67,39 @@ Drain times did not differ beyond the noise. We chose 155, though 105 did best h
 of 78 ms, and in `drain-2000.toml` an attempt that is lost near the end costs 7 s. So this narrows the risk and does not
 remove it, and four runs cannot say by how much. It applies only to a migration's first two pauses, and only while there is
 time for another attempt.
+
+## Postponing the pause on a late host
+
+The imitation is now `tools/steal_cores.py`, with a workload of 1,000 small VMs:
+
+    python3 tools/steal_cores.py --seed N scripts/workload workloads/shapes/stolen-cores.toml --seed N --out DIR
+
+Four things changed.
+
+- The destination says in `Turn` how late it has been. The watchdog and the reserve for the grant had known only the
+  source's lateness, though two of the three wake-ups after giving up are on the destination.
+- No pause begins while either host has lately been late by a fifth of the budget, for at most 3 s.
+- If the hosts are still late then, a light pause is undone up to 60 ms sooner again, at 95 ms.
+- `Prepared` and `Grant` are written to the socket at once, where they had waited behind the agent's other work. The
+  wake-ups that remain after giving up are one for each process on the way, and we found none to remove.
+
+All runs were on 32 cores with a load average of 80 to 170 from other work.
+
+| | Runs | Broke promise 5 | Longest pause of each run, ms | Attempts lost | Drain, s |
+| --- | --- | --- | --- | --- | --- |
+| Before (seed 950) | 1 | 1 | 324 | 94 | 7.9 |
+| With those four (seeds 950 to 969) | 20 | 0 | 189 to 284 | 24 to 61 | 9.9 to 15.0 |
+| And with the round trip corrected (seeds 1 to 20) | 20 | 0 | 187 to 291 | 24 to 73 | 10.2 to 30.3 |
+
+**What we had missed.** Late hosts also answer pings late, so a tenth of the predictions were above 40 ms and some near
+150. Those pauses counted as heavy and got no margin, just when they needed it. The last row leaves that part of the round
+trip out when it sets the margin.
+
+The imitated theft has no memory, so waiting cannot dodge it for long, and real theft may come in longer bursts than 3 s.
+Two pauses of 290 ms show that the risk is smaller and not gone. Without theft, `drain.toml` on the same loaded machine
+postponed 1 pause in 200.
+
+**A flaw in the imitation.** At first devices were stopped apart from their VMs. A stopped process looks hung to its VM,
+where one on a stolen core looks runnable, so guests went on without devices and the final audits failed. Devices now
+share their VM's group. One run of the second row (seed 966) still failed two audits, probably because a device had been
+found before it had its own name and was put in another group; the tool now goes by the parent.

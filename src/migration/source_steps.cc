@@ -96,7 +96,8 @@ Time Source::precopy(const Situation& situation, Actions& actions) {
 
 Time Source::take_turn(const Situation& situation, bool gate_open, Actions& actions) {
   const Duration transfer = situation.time_to_send(situation.left());
-  if (gate_open && postpone_for_late_hosts(situation)) {
+  if (const bool first = !postponed_at_; gate_open && postpone_for_late_hosts(situation)) {
+    if (first) actions.note("pause_postponed", "a host has lately been late by " + to_string(lateness()));
     give_turn_back(actions);
     return no_pause_before_;
   }
