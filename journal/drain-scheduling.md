@@ -108,6 +108,10 @@ simulator, and with it 2.6 times: finding out takes two to three seconds, which 
 its pings meet their queue. Opening one whenever it gets under three quarters of its share took paced mixed drains from
 1.17 to 1.09 in the simulator. But three real quarters of `drain-2000` with it had a pause p99 of 48 to 80 ms, and sent
 1.04 times the state, against 46 ms and 1.03 in one without. The load average was 75 to 150, so that is no proof.
+For the busiest host alone, it made two real runs of `mixed-destinations` slower: 1.25 and 1.38, against 1.16 and 1.25.
+
+As kept, seeds 1, 2 and 4 of `mixed-destinations` at 2 ms took 1.16, 1.32 and 1.25 times the floor, at a load average of
+60 to 110. They lost 44 to 56 attempts, which had been placed on the thin hosts before any rate was known.
 
 **What remains** is the busiest source's share of a contested destination. Shares are worked out for each source rack,
 and nothing divides a destination's link by weight.
