@@ -182,11 +182,10 @@ Window::Sample Path::measure(Time now, const peer::Received& received, Duration 
     sample.unsent = std::min(rate.time_for(tcp->unsent), elsewhere);
   }
   sample.in_hosts = elsewhere - sample.unsent;
-  const Duration queued = tuning_.paced_rates ? std::exchange(sample.queued, {}) : sample.queued;
   constexpr int kSmoothing = 4;
   trip_ += (sample.trip - trip_) / kSmoothing;
   if (tcp) tcp_round_trip_ = tcp->round_trip;
-  queueing_ += (queued - queueing_) / kSmoothing;
+  queueing_ += (sample.queued - queueing_) / kSmoothing;
   return sample;
 }
 

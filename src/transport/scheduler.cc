@@ -128,11 +128,7 @@ void Scheduler::on_heartbeat(Time now, const cluster::ControllerHeartbeat& heart
   if (allowance_.rack_reservation() != before.rack_reservation() && gives_way()) {
     for (auto& [link, route] : routes_) route.path.slow_to(share());
   }
-  Rate cap{static_cast<double>(allowance_.cap_bytes_per_s())};
-  if (tuning_.paced_rates && !cap.known() && allowance_.weight() < 0.95 && allowance_.reservation() == 0) {
-    cap = Rate{1.15 * static_cast<double>(allowance_.share_bytes_per_s())};
-  }
-  cap_.set(now, cap);
+  cap_.set(now, Rate{static_cast<double>(allowance_.cap_bytes_per_s())});
   reservation_.on_granted(allowance_.reservation());
 }
 
@@ -302,8 +298,7 @@ void Scheduler::tend_reservation(Time now, bool controller_listens) {
 
 Time Scheduler::tend_probes(Time now) {
   // A paused VM cannot wait for a probe, and a heavy one would spoil it.
-  if (routes_.empty() || !tuning_.control_meets_queues || allowance_.rack_reservation() != 0 || tuning_.paced_rates)
-    return kNever;
+  if (routes_.empty() || !tuning_.control_meets_queues || allowance_.rack_reservation() != 0) return kNever;
   Duration lead{};
   for (const auto& [link, route] : routes_) {
     if (route.serving > 0) lead = std::max(lead, route.path.time_to_drain());

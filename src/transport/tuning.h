@@ -24,8 +24,6 @@ struct Tuning {
   // Off only where control frames overtake every chunk. Round trips then need no probes, and no part of a pause is
   // kept for the grant's wait.
   bool control_meets_queues = true;
-  // The rival design: no limit on queues, and each host paced to its share, except those that will finish last.
-  bool paced_rates = false;
   // How often an attempt is looked at when nothing has happened to it.
   Duration tick = 50ms;
   Duration ping_every = 250ms;

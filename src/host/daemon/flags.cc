@@ -147,7 +147,6 @@ void Flags::add_tuning(CLI::App& app) {
   const auto add = [&](const std::string& name, auto& value, const std::string& help) {
     return app.add_option(name, value, help)->capture_default_str()->group(kTuning);
   };
-  add("--paced-rates", tuning.paced_rates, "The rival design, for comparison");
   add("--channels", tuning.channels, "The most data connections on a link")
       ->check(CLI::Range(transport::Channel{1}, transport::kMaxChannels));
   add("--workers", settings_.peers.workers, "The most threads for channels")->check(CLI::Range(0, 64));
