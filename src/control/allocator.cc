@@ -44,9 +44,12 @@ Rate rate_of(uint64_t bytes_per_s) {
 Rate due_beside_others(Rate sent, Rate peak, Rate declared) {
   constexpr double kShareOfPeak = 0.8;
   // With more than this share of the uplink, the other traffic is not asking for its half.
-  constexpr double kUncontested = 0.7;
+  constexpr double kUncontested = 0.8;
   if (!declared.known()) return std::max(sent, Rate{kShareOfPeak * peak.bytes_per_s});
-  return sent.bytes_per_s > kUncontested * declared.bytes_per_s ? sent : Rate{declared.bytes_per_s / 2};
+  if (sent.bytes_per_s > kUncontested * declared.bytes_per_s) return sent;
+  // Hosts answer a difference only in proportion, so an excess is overstated.
+  const double half = declared.bytes_per_s / 2;
+  return {half * std::pow(half / std::max(sent.bytes_per_s, half), 2)};
 }
 
 bool differs(uint64_t before, uint64_t after) {
