@@ -47,9 +47,10 @@ Rate due_beside_others(Rate sent, Rate peak, Rate declared) {
   constexpr double kUncontested = 0.8;
   if (!declared.known()) return std::max(sent, Rate{kShareOfPeak * peak.bytes_per_s});
   if (sent.bytes_per_s > kUncontested * declared.bytes_per_s) return sent;
-  // Hosts answer a difference only in proportion, so an excess is overstated.
+  // Hosts answer a difference only in proportion, so it is overstated.
+  constexpr double kLargestShortfall = 1.15;
   const double half = declared.bytes_per_s / 2;
-  return {half * std::pow(half / std::max(sent.bytes_per_s, half), 2)};
+  return {half * std::pow(half / std::max(sent.bytes_per_s, half / kLargestShortfall), 2)};
 }
 
 bool differs(uint64_t before, uint64_t after) {

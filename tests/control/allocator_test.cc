@@ -128,9 +128,15 @@ TEST_F(AllocatorTest, WhatALongReservationLeavesUnusedGoesBackToTheOthers) {
 
 TEST_F(AllocatorTest, BesideOtherTrafficADeclaredUplinkIsSplitEvenly) {
   ASSERT_TRUE(call(&Api::set_rack_bandwidth, "racks: 'old' bandwidth { capacity_bytes_per_s: 100000000 }").ok());
-  for (const char* name : {"a", "b"}) sending(name, 10'000'000).set_competing(true);
-  wait(2s);
-  EXPECT_NEAR(share("a") + share("b"), payload_of(Rate{50e6}).bytes_per_s, 1e6);
+  const double half = payload_of(Rate{50e6}).bytes_per_s;
+  const auto shares_when_sending = [&](double all) {
+    for (const char* name : {"a", "b"}) sending(name, static_cast<uint64_t>(all / 2)).set_competing(true);
+    wait(2s);
+    return share("a") + share("b");
+  };
+  EXPECT_NEAR(shares_when_sending(half), half, 1e6);
+  EXPECT_GT(shares_when_sending(0.4 * half), half);
+  EXPECT_LT(shares_when_sending(1.3 * half), half);
 }
 
 TEST_F(AllocatorTest, HostsWhoseOwnLinksAreTheLimitHoldReservationsTogether) {
