@@ -118,3 +118,15 @@ Any change sends a seed down another path, so each seed below fails only on the 
 13005025 at f9ba687). Other migrations, and above all their reservations, add about as much queue as the tenant, and two
 such round trips do not fit the budget. A VM that is held up only by that does not ask for a reservation of its own. A
 longer wait after an unused reservation left 2 such failures in 1,028 seeds of that kind, against 3, so we did not keep it.
+
+**Ten million have not passed yet.** At 9063914, seeds 14000000 to 14034259 ran 1,907,251 migrations, of which 1,701,148 met
+a fault. No VM ran twice, was lost or overran its pause, but seven seeds failed:
+
+| Seeds | What happened |
+| --- | --- |
+| 14002244; 14016975 also has caps, and was not traced | Under a rack's cap, other hosts' reservations left a host 2% of it for seconds |
+| 14005043, 14006186 | Beside a tenant's queue of 50 ms, the idle round trip was taken to be 20 to 28 ms, so the window shrank to a paced trickle |
+| 14024599, 14026867 | A tenant and a budget of 150 ms, as above; not traced |
+| 14033899 | As 2007443, but before the owner had reported. Mended since; it has no directed test |
+
+Apart from those, 30,000 seeds with a mistake to the store in each, from 20000000, had one failure: the clone above.

@@ -295,8 +295,9 @@ class Steering {
     const Host* source = fleet_.host(vm_.owner());
     const bool source_clean = !migration::has_leftover(vm_, HostName{vm_.owner()});
     const bool down = migration::is_down_after_failed_start(vm_);
-    // An owner that has reported without this VM has nothing to send, and may not start it yet.
-    const bool missing = down || context_.census.has_reported(vm_.owner());
+    // An owner that has restarted or reported without this VM has nothing to send, and may not start it yet.
+    const bool ran_in_this_run = source && vm_.running_run() == source->record.run();
+    const bool missing = down || !ran_in_this_run || context_.census.has_reported(vm_.owner());
     if (missing && context_.census.is_unverified(vm_)) return revisit_in(kLookForHostsEvery);
     const bool started = vm_.epoch_run() != 0 && vm_.start_failures().empty();
     if (!source || !source->up() || !source_clean || !(started || down)) return;
