@@ -115,7 +115,7 @@ Undo kill_vm(const Target& at) {
 
 // Half of them last long enough to be noticed, however brief the other faults of the run are.
 Undo hang_device(const Target& at) {
-  const Undo wake = undone_by(at.host.vms().hang_device(at.vm, at.world.random.bits()));
+  Undo wake = undone_by(at.host.vms().hang_device(at.vm, at.world.random.bits()));
   if (at.world.random.chance(0.5)) return wake;
   return [at, wake](const std::function<void()>& healed) {
     at.world.after(2 * hypervisor::kDeviceHungAfter, [wake, healed] { wake(healed); });
