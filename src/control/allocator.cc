@@ -21,6 +21,10 @@ constexpr double kPeakFading = 0.005;
 constexpr double kLeastChange = 0.02;
 // Hosts that give way to a reservation keep this much of the rack, for their own light pauses and acknowledgments.
 constexpr double kLeastLeftOver = 0.02;
+// A cap leaves the network idle and does not hold a pause back, so there the others need not stop for a reservation.
+constexpr double kReservedWeightUnderACap = 2;
+// A host that has sent little keeps this much of an equal part of a cap, since it cannot ask for more at once.
+constexpr double kLeastOfAnEqualPart = 0.25;
 // Measured rates are rough, so reservations may add up to a little more than the capacity.
 constexpr double kOverbooking = 1.1;
 // A host is offered this much more than it has been using, so that it can show that it would use more.
@@ -156,6 +160,7 @@ void BandwidthAllocator::allocate(const std::string& name, Rack& rack) {
   double unreserved = 1;
   std::vector<RateClaim> for_shares;
   std::vector<RateClaim> for_caps;
+  const Rate least_of_cap{kLeastOfAnEqualPart * rack_cap.bytes_per_s / static_cast<double>(std::max<size_t>(senders.size(), 1))};
   for (size_t i = 0; i < senders.size(); ++i) {
     const Sender& sender = *senders[i];
     const Rate most = lower(own_cap(*sender.host), kUnlimited);
@@ -165,8 +170,8 @@ void BandwidthAllocator::allocate(const std::string& name, Rack& rack) {
     // A host that the network holds back may only be losing to its neighbours, so it keeps its whole share.
     const bool idle = sender.traffic.limit() == cluster::Traffic::IDLE;
     for_shares.push_back({weight, reserved[i].known() ? Rate{} : idle ? std::min(most, demand) : most});
-    for_caps.push_back(reserved[i].known() ? RateClaim{weight / kLeastLeftOver, most}
-                                           : RateClaim{weight, std::min(most, demand)});
+    for_caps.push_back(reserved[i].known() ? RateClaim{weight * kReservedWeightUnderACap, most}
+                                           : RateClaim{weight, std::min(most, std::max(demand, least_of_cap))});
   }
   const Rate usual = 2 * competing > senders.size() ? due_beside_others(sent, rack.peak, declared) : sent;
   const Rate left_over{capacity.bytes_per_s * std::max(unreserved, kLeastLeftOver)};

@@ -7,6 +7,7 @@ namespace {
 // Long enough to measure the right of way and get a turn to pause.
 constexpr Duration kShortestWait = 120ms;
 constexpr uint32_t kMisfitsToBeSure = 4;
+constexpr uint32_t kMostDoublings = 4;
 // Enough to try every step of the throttle.
 constexpr uint64_t kRoundsToReachALow = 5;
 
@@ -17,7 +18,9 @@ void WaySeeker::advance(const Situation& situation, const Need& need, Demand& de
   if (situation.could_fit() && (in_vain || situation.flow.way_measured)) alike_misfits_ = 0;
   if (in_vain) {
     if (!situation.could_fit()) count_misfit(situation);
-    not_before_ = situation.now + 2 * kShortestWait;
+    // Each costs every other migration of the rack its bandwidth, so they grow rarer while they are of no use.
+    const Duration rest = 2 * kShortestWait * (1 << std::min(unused_++, kMostDoublings));
+    not_before_ = situation.now + std::min(rest, std::max(2 * kShortestWait, situation.limits.deadline / 10));
     actions.note("right_of_way_unused");
   }
 

@@ -54,6 +54,7 @@ class WaySeeker {
   std::optional<Wait> wait_;
   std::optional<Low> low_;
   Time not_before_{};
+  uint32_t unused_ = 0;
 
   uint32_t misfits_ = 0;
   // In a row, at about the best rate of any. Hosts that collide measure something different each time.
