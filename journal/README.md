@@ -15,6 +15,7 @@ a 32-core machine that was busy with other work, and say so. Those from a quiet 
 - [time-left](time-left.md): what a drain's forecast rests on, and how far off it was
 - [predicting-the-pause](predicting-the-pause.md): declared times, measured load rates, and how far off the result is
 - [dirty-bitmap](dirty-bitmap.md): a summary, so that a pause does not grow with the VM
+- [resuming](resuming.md): an attempt outlives its link, and how long it waits for a new one
 - [data-path](data-path.md): buffered TLS against TLS straight on the socket
 - [memory-allocation](memory-allocation.md) and [short-turns](short-turns.md): what the kernel costs a destination, and a pause
 
@@ -80,7 +81,7 @@ open an `at_once` drain's later attempts more slowly. On fast links it is the ke
   host's own link. It goes on trying until its deadline.
 - **Single migrations are paced host by host**, so many hosts that send one each can overfill an uplink and miss their
   deadlines together.
-- **A broken link restarts its attempt from the first byte.** For a very large VM, resuming would pay.
+- **Whether there is another destination is judged once**, when an attempt is opened ([resuming.md](resuming.md)).
 - **The store tests' own probe gives a handshake 1 s.** That failed `EachInTurnComesBackWithAnEmptyDisk/5` once, under
   ThreadSanitizer at a load of 280 on 12 cores. The members no longer have that limit.
 - **etcd on a disk that is shared with the hosts** makes guests' writes, and recovery, take seconds.

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "migration/ending.h"
+#include "migration/interruption.h"
 #include "migration/record.h"
 
 namespace baton::control {
@@ -24,8 +25,6 @@ constexpr Duration kLookForRoomEvery = 250ms;
 constexpr Duration kLookForHostsEvery = 500ms;
 // A source reports its progress twice in this long.
 constexpr Duration kJustHeard = 1s;
-// The share of a deadline for which a host of an attempt may be unreachable.
-constexpr double kAbsenceShare = 1.0 / 3;
 
 std::vector<std::string> hosts_that_failed_to_start(const cluster::VmRecord& vm) {
   std::vector<std::string> hosts;
@@ -168,12 +167,12 @@ class Steering {
     return std::min(context_.clock.since(began), context_.healthy_for());
   }
 
-  // A host that is unreachable may only be waiting for a slow controller. Once two hosts are in touch, each ends the
-  // attempt if it loses the other, and sooner than a controller could. So theirs is left to them for a long while.
+  // A host that is unreachable may only be waiting for a slow controller. Once two hosts are in touch, the source
+  // decides how long a lost link is worth waiting for. So their attempt is left to them for as long as it may wait.
   std::optional<cluster::Ending> lost(const Host* host, uint64_t run, const Host* peer) {
     if (!host || (host->up() && host->record.run() <= run)) return std::nullopt;
     const bool offered_in_vain = host->name != vm_.owner() && is_still_offered();
-    if (!host->up() && !offered_in_vain && absence_of(*host, peer) < scaled(deadline(), kAbsenceShare)) {
+    if (!host->up() && !offered_in_vain && absence_of(*host, peer) < migration::longest_interruption(deadline())) {
       revisit_in(kLookForHostsEvery);
       return std::nullopt;
     }
@@ -334,6 +333,16 @@ class Steering {
     return placement_.consider(*destination, need);
   }
 
+  bool has_other_destination(const Host& source, const Host& destination) {
+    if (record().pinned()) return false;
+    const Need need = Need::to_migrate(*fleet_.vm(vm_.name()));
+    return std::ranges::any_of(fleet_.hosts(), [&](const auto& entry) {
+      const Host& host = entry.second;
+      if (&host == &source || &host == &destination || !host.up() || host.cordoned()) return false;
+      return placement_.consider(host, need).reason == v1::REASON_NONE;
+    });
+  }
+
   void leave_queue() {
     if (migration().state() != v1::Migration::QUEUED) return;
     *record().mutable_started() = context_.moment();
@@ -351,6 +360,7 @@ class Steering {
     attempt.set_destination(destination.name);
     attempt.set_destination_run(destination.record.run());
     attempt.set_destination_address(destination.spec().peer_address());
+    attempt.set_only_destination(!has_other_destination(source, destination));
     *attempt.mutable_settings() = migration().settings();
     attempt.set_started_at(record().started().cluster_ms());
     attempt.set_clock_generation(context_.clock.generation());

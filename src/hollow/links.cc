@@ -90,10 +90,10 @@ void Links::remove(LinkId id) {
   if (const auto node = links_.extract(id)) by_token_.erase(node.mapped().token);
 }
 
-void Links::fail(LinkId id, const std::string& why) {
+void Links::fail(LinkId id, const std::string& why, transport::LinkFailure failure) {
   if (!links_.contains(id)) return;
   hang_up(id);
-  listener_->on_link_down(id, why, /*incompatible=*/false);
+  listener_->on_link_down(id, why, failure);
 }
 
 void Links::post(LinkId id, Parcel parcel) {
@@ -193,7 +193,8 @@ void Links::on_trunk_broken(const std::string& address, const std::string& why) 
   for (auto& [id, link] : links_) {
     if (link.address != address || link.severed) continue;
     link.severed = true;
-    setup_.lane.soon(lifetime_.guard([this, id = id, why] { fail(id, why); }));
+    // The peer's process is gone.
+    setup_.lane.soon(lifetime_.guard([this, id = id, why] { fail(id, why, transport::LinkFailure::kRefused); }));
   }
 }
 

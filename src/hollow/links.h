@@ -69,7 +69,7 @@ class Links final : public transport::Peers {
 
   LinkId add(Link link);
   void remove(LinkId id);
-  void fail(LinkId id, const std::string& why);
+  void fail(LinkId id, const std::string& why, transport::LinkFailure failure = transport::LinkFailure::kBroken);
   void post(LinkId id, Parcel parcel);
   Parcel::Open greeting() const;
   void come_up(LinkId id, const Parcel::Open& theirs);

@@ -1,8 +1,12 @@
 // Events come in here. Each handler passes its event on, and ends with settle() or a wake that leads to it.
 #include "host/agent.h"
 
+#include "migration/ending.h"
+
 namespace baton::host {
 namespace {
+
+using transport::LinkFailure;
 
 // A VM's process describes itself within milliseconds, unless it is stopped.
 constexpr Duration kWaitForProcesses = 2s;
@@ -63,12 +67,7 @@ void Agent::on_wake() {
   for (auto timer = timers_.begin(); timer != timers_.end() && timer->first <= now; ++timer) {
     touch(vms_.at(timer->second));
   }
-  if (now >= links_.due()) {
-    for (const LinkId link : links_.tend(now)) {
-      ports_.peers.hang_up(link);
-      lose_link(link, "nothing was heard for " + to_string(options_.tuning.silence), /*incompatible=*/false);
-    }
-  }
+  if (now >= links_.due()) tend_links(now);
   if (now >= checkpoint_due_) pace_checkpoints(now);
   settle();
 }
@@ -209,25 +208,55 @@ void Agent::on_link_up(LinkId link, const HostName& peer, uint32_t version) {
   if (superseded_) return;
   links_.on_up(now(), link, peer, version);
   for (auto& [name, vm] : vms_) {
-    if (vm.link == link) touch(vm);
+    if (vm.link == link || awaits_link_to(vm, peer)) touch(vm);
   }
   settle();
 }
 
-void Agent::on_link_down(LinkId link, const std::string& why, bool incompatible) {
+void Agent::on_link_down(LinkId link, const std::string& why, LinkFailure failure) {
   if (superseded_) return;
-  lose_link(link, why, incompatible);
+  lose_link(link, why, failure);
   settle();
 }
 
-void Agent::lose_link(LinkId link, const std::string& why, bool incompatible) {
-  links_.remove(link);
+// An attempt that can resume leaves a stalled link early. The others have nothing to gain, and stay until it is down.
+void Agent::tend_links(Time now) {
+  for (const LinkId link : links_.tend(now)) {
+    ports_.peers.hang_up(link);
+    lose_link(link, "nothing was heard for " + to_string(options_.tuning.silence), LinkFailure::kBroken);
+  }
   for (auto& [name, vm] : vms_) {
-    if (vm.link != link) continue;
-    if (migration::Source* source = vm.custody.source()) source->on_link_down(why, incompatible, actions_);
-    if (migration::Destination* destination = vm.custody.destination()) destination->on_link_down(why, actions_);
+    const migration::Source* source = vm.custody.source();
+    if (!source || !source->can_resume() || !vm.link || !links_.is_stalled(*vm.link)) continue;
+    take_link_from_source(vm, "it stopped answering pings", LinkFailure::kBroken);
     touch(vm);
   }
+}
+
+void Agent::lose_link(LinkId link, const std::string& why, LinkFailure failure) {
+  const Links::Link* lost = links_.find(link);
+  const bool never_came_up = lost && lost->version == 0;
+  for (auto& [name, vm] : vms_) {
+    if (vm.link != link && !(never_came_up && link > vm.lost_link && awaits_link_to(vm, lost->peer))) continue;
+    if (vm.custody.source()) take_link_from_source(vm, why, failure);
+    if (vm.custody.destination()) vm.custody.destination()->on_link_down(now(), why, failure, actions_);
+    touch(vm);
+  }
+  links_.remove(link);
+}
+
+void Agent::take_link_from_source(Vm& vm, const std::string& why, LinkFailure failure) {
+  migration::Source& source = *vm.custody.source();
+  source.on_link_down(now(), why, failure, actions_);
+  if (!source.interrupted() || !vm.link) return;
+  scheduler_.suspend(vm.subject.vm);
+  vm.lost_link = *std::exchange(vm.link, std::nullopt);
+  links_.leave(now(), vm.lost_link);
+}
+
+bool Agent::awaits_link_to(const Vm& vm, const HostName& peer) {
+  const migration::Source* source = vm.custody.source();
+  return source && source->interrupted() && !vm.link && vm.subject.peer == peer;
 }
 
 void Agent::on_frame(LinkId link, transport::Channel channel, const peer::Frame& frame) {
@@ -237,32 +266,60 @@ void Agent::on_frame(LinkId link, transport::Channel channel, const peer::Frame&
     const std::string why = "the peer sent a frame that makes no sense on this link";
     ports_.observer.on_note({.peer = links_.find(link)->peer}, "protocol_error", why);
     ports_.peers.hang_up(link);
-    lose_link(link, why, /*incompatible=*/false);
+    lose_link(link, why, LinkFailure::kRefused);
   } else if (!frame.vm().empty()) {
-    route_frame(link, frame);
+    route_frame(link, channel, frame);
   }
   is_routine(frame) ? wake_by(now()) : settle();
 }
 
-// A frame reaches an attempt only from the link that the attempt uses. A destination takes that to be the first
-// on which the record's source offers the record's attempt. Frames of attempts that are over are dropped.
-void Agent::route_frame(LinkId id, const peer::Frame& frame) {
+// A frame reaches an attempt only from the link that the attempt uses. Frames of attempts that are over are dropped.
+void Agent::route_frame(LinkId id, transport::Channel channel, const peer::Frame& frame) {
   const auto found = vms_.find(VmName{frame.vm()});
-  if (found == vms_.end() || !found->second.subject.attempt.is(frame.attempt())) return;
+  const bool known = found != vms_.end() && found->second.subject.attempt.is(frame.attempt());
+  if (frame.has_resume() && !(known && found->second.custody.destination())) return refuse_resume(id, frame);
+  if (!known) return;
   Vm& vm = found->second;
-  if (migration::Destination* destination = vm.custody.destination()) {
-    const Links::Link& link = *links_.find(id);
-    if (!vm.link && frame.has_offer() && !link.dialled() && link.peer == vm.subject.peer) {
-      vm.link = id;
-      destination->on_link_up(link.version);
-    }
-    if (vm.link == id) destination->on_frame(frame, actions_);
-  } else if (migration::Source* source = vm.custody.source(); source && vm.link == id) {
-    transport::Outflow* outflow = scheduler_.outflow(found->first);
-    if (outflow && frame.has_loading()) outflow->on_loading(frame.loading());
-    source->on_frame(now(), frame, actions_);
-  }
+  if (vm.custody.destination()) route_to_destination(vm, id, channel, frame);
+  if (vm.custody.source() && vm.link == id) route_to_source(vm, id, frame);
   touch(vm);
+}
+
+// A destination uses the first link on which the record's source offers the record's attempt, and after that the link
+// of the latest resume.
+void Agent::route_to_destination(Vm& vm, LinkId id, transport::Channel channel, const peer::Frame& frame) {
+  migration::Destination& destination = *vm.custody.destination();
+  const Links::Link& link = *links_.find(id);
+  if (link.dialled() || link.peer != vm.subject.peer) return;
+  if (!vm.link && frame.has_offer()) {
+    vm.link = id;
+    destination.on_link_up(link.version);
+  }
+  if (frame.has_resume() && destination.accepts(frame.resume())) vm.link = id;
+  if (vm.link == id) destination.on_frame(frame, channel, actions_);
+}
+
+void Agent::route_to_source(Vm& vm, LinkId id, const peer::Frame& frame) {
+  migration::Source& source = *vm.custody.source();
+  if (frame.has_resumed() && source.interrupted() && !scheduler_.resume(vm.subject.vm, id, frame.resumed())) {
+    const std::string why = "the peer's count of the chunks that have landed cannot be right";
+    ports_.observer.on_note(vm.subject, "protocol_error", why);
+    return take_link_from_source(vm, why, LinkFailure::kRefused);
+  }
+  transport::Outflow* outflow = scheduler_.outflow(vm.subject.vm);
+  if (outflow && frame.has_loading()) outflow->on_loading(frame.loading());
+  source.on_frame(now(), frame, actions_);
+}
+
+// The source would learn it from the record too, but only once both hosts have a controller.
+void Agent::refuse_resume(LinkId id, const peer::Frame& frame) {
+  peer::Frame reply;
+  reply.set_vm(frame.vm());
+  reply.set_attempt(frame.attempt());
+  *reply.mutable_abort() = migration::abort_of(migration::failed_ending(
+      v1::REASON_PEER_LOST, migration::Retry::kMayHelp,
+      facts_.name.value + " no longer holds what it had received: it has restarted, or dropped its copy"));
+  ports_.peers.send(id, reply);
 }
 
 Agent::Vm& Agent::vm_named(const VmName& name, bool adopted) {

@@ -52,6 +52,8 @@ class Agent : private Controllers::Listener,
     // Of its latest attempt.
     Observer::Subject subject;
     std::optional<LinkId> link;
+    // The last that its source lost. An attempt never returns to a link, where its old chunks may still be.
+    LinkId lost_link;
     Time due = kNever;
     bool touched = false;
     bool counted_as_unsent = false;
@@ -71,13 +73,18 @@ class Agent : private Controllers::Listener,
   void on_vm_event(const VmName& name, const vm::Event& event) override;
   void on_vm_exit(const VmName& name) override;
   void on_link_up(LinkId link, const HostName& peer, uint32_t version) override;
-  void on_link_down(LinkId link, const std::string& why, bool incompatible) override;
+  void on_link_down(LinkId link, const std::string& why, transport::LinkFailure failure) override;
   void on_frame(LinkId link, transport::Channel channel, const peer::Frame& frame) override;
 
   void on_records(const cluster::Records& records);
   void on_superseded(const cluster::Superseded& superseded);
-  void route_frame(LinkId id, const peer::Frame& frame);
-  void lose_link(LinkId link, const std::string& why, bool incompatible);
+  void route_frame(LinkId id, transport::Channel channel, const peer::Frame& frame);
+  void route_to_destination(Vm& vm, LinkId id, transport::Channel channel, const peer::Frame& frame);
+  void route_to_source(Vm& vm, LinkId id, const peer::Frame& frame);
+  void refuse_resume(LinkId id, const peer::Frame& frame);
+  void tend_links(Time now);
+  void lose_link(LinkId link, const std::string& why, transport::LinkFailure failure);
+  void take_link_from_source(Vm& vm, const std::string& why, transport::LinkFailure failure);
 
   Vm& vm_named(const VmName& name, bool adopted = false);
   // Carries out what the VM's state machines have just asked, and has `settle` look at it again.
@@ -88,6 +95,8 @@ class Agent : private Controllers::Listener,
   void wake_by(Time time);
   void advance(Vm& vm, Time now);
   migration::Flow brief_source(Vm& vm, Time now);
+  void find_new_link(Vm& vm, Time now);
+  static bool awaits_link_to(const Vm& vm, const HostName& peer);
   void follow_attempt(Vm& vm);
   void follow_pause(Vm& vm, bool in_pause);
   void part_from_link(Vm& vm);

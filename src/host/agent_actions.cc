@@ -135,6 +135,7 @@ void Agent::advance(Vm& vm, Time now) {
 // Brings a source and the scheduler up to date with each other, and returns how its sending stands.
 migration::Flow Agent::brief_source(Vm& vm, Time now) {
   migration::Source& source = *vm.custody.source();
+  if (source.interrupted() && !vm.link) find_new_link(vm, now);
   const Links::Link* link = vm.link ? links_.find(*vm.link) : nullptr;
   if (link && link->version != 0) source.on_link_up(link->version);
   if (transport::Outflow* outflow = scheduler_.outflow(vm.subject.vm)) outflow->on_demand(source.demand());
@@ -143,6 +144,14 @@ migration::Flow Agent::brief_source(Vm& vm, Time now) {
   if (links_.attempts() > 1) flow.own_queue = std::max(flow.own_queue, longest_queue());
   if (!options_.tuning.control_meets_queues) flow.own_queue = {};
   return flow;
+}
+
+void Agent::find_new_link(Vm& vm, Time now) {
+  // If the record has moved on, the source is about to end the attempt.
+  const cluster::Attempt& attempt = vm.custody.record().attempt();
+  if (!vm.subject.attempt.is(attempt.number())) return;
+  vm.link = links_.rejoin(now, vm.subject.peer, attempt.destination_address(), vm.lost_link);
+  if (vm.link) vm.custody.source()->on_new_link(actions_);
 }
 
 // Keeps the scheduler, the turns and the link in step with the VM's part in an attempt.

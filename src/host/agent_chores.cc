@@ -81,7 +81,8 @@ cluster::Backlog Agent::backlog(Time now) {
     if (!source) continue;
     backlog.set_attempts(backlog.attempts() + 1);
     backlog.set_longest_load_ms(std::max(backlog.longest_load_ms(), to_ms(source->longest_load(now))));
-    if (source->unsent().none()) continue;
+    // One that has no link leaves the host's bandwidth to others.
+    if (source->unsent().none() || source->interrupted()) continue;
     backlog.set_unsent_attempts(backlog.unsent_attempts() + 1);
     backlog.set_unsent_bytes(backlog.unsent_bytes() + source->unsent().count());
     if (scheduler_.is_waiting(name)) backlog.set_waiting_attempts(backlog.waiting_attempts() + 1);

@@ -9,6 +9,10 @@ namespace {
 // A host with many links pings those that only wait their turn less often, and not all at once.
 constexpr size_t kFewLinks = 8;
 constexpr uint64_t kTendingsToAPing = 3;
+// By default the first of these is then 750 ms old, which allows TCP to resend it twice.
+constexpr uint32_t kPingsToStall = 3;
+// Each dial is a TLS handshake, so a host that has lost many peers dials only about this many in one ping period.
+constexpr int64_t kRedialsToAPing = 8;
 
 }  // namespace
 
@@ -19,13 +23,35 @@ LinkId Links::join(Time now, const HostName& peer, const std::string& address) {
     return link.peer == peer && link.address == address && now - link.heard_at < tuning_.silence / 3;
   };
   auto found = std::ranges::find_if(links_, usable);
-  if (found == links_.end()) {
-    const LinkId id = peers_.dial(peer, address);
-    found = links_.emplace(id, Link{.peer = peer, .address = address, .heard_at = now}).first;
-    scheduler_.add_link(id);
-  }
+  if (found == links_.end()) found = links_.find(dial(now, peer, address));
   ++found->second.attempts;
   return found->first;
+}
+
+// Dials overlap. TCP backs off within each, but some dial is always fresh, and a slow handshake is given its time.
+std::optional<LinkId> Links::rejoin(Time now, const HostName& peer, const std::string& address, LinkId last) {
+  for (auto& [id, link] : links_) {
+    if (id <= last || link.peer != peer || link.address != address || link.version == 0 || is_stalled(id)) continue;
+    ++link.attempts;
+    return id;
+  }
+  if (Time& redial_at = redial_at_[peer]; now >= redial_at) {
+    redial_at = now + tuning_.ping_every * (1 + std::ssize(redial_at_) / kRedialsToAPing);
+    dial(now, peer, address);
+  }
+  return std::nullopt;
+}
+
+LinkId Links::dial(Time now, const HostName& peer, const std::string& address) {
+  const LinkId id = peers_.dial(peer, address);
+  links_.emplace(id, Link{.peer = peer, .address = address, .heard_at = now, .unused_since = now});
+  scheduler_.add_link(id);
+  return id;
+}
+
+bool Links::is_stalled(LinkId id) const {
+  const Link* link = find(id);
+  return link && link->unanswered_pings > kPingsToStall;
 }
 
 void Links::leave(Time now, LinkId id) {
@@ -51,12 +77,19 @@ void Links::on_up(Time now, LinkId id, const HostName& peer, uint32_t version) {
   link.peer = peer;
   link.version = version;
   link.heard_at = now;
-  if (link.dialled()) scheduler_.ping(now, id);
+  if (!link.dialled()) return;
+  scheduler_.ping(now, id);
+  std::vector<LinkId> surplus;
+  for (const auto& [other_id, other] : links_) {
+    if (other.peer == peer && other.version == 0 && other.attempts == 0) surplus.push_back(other_id);
+  }
+  hang_up(surplus);
 }
 
 bool Links::on_frame(Time now, LinkId id, transport::Channel channel, const peer::Frame& frame) {
   Link& link = links_.at(id);
   link.heard_at = now;
+  link.unanswered_pings = 0;
   switch (frame.kind_case()) {
     case peer::Frame::kPing: {
       link.wants_stamps |= frame.ping().stamp_received();
@@ -116,18 +149,25 @@ std::vector<LinkId> Links::tend(Time now) {
     if (overslept) link.heard_at = std::max(link.heard_at, now - tuning_.silence / 2);
     if (now - link.heard_at > tuning_.silence) {
       silent.push_back(id);
-    } else if (link.dialled() && link.attempts == 0 && now - link.unused_since > tuning_.silence) {
+    } else if (link.dialled() && link.attempts == 0 && (is_stalled(id) || now - link.unused_since > tuning_.silence)) {
       unused.push_back(id);
     } else if (link.dialled() && link.version != 0) {
       const bool rests = links_.size() > kFewLinks && scheduler_.is_waiting(id);
-      if (!rests || (tendings_ + id.value) % kTendingsToAPing == 0) scheduler_.ping(now, id);
+      if (rests && (tendings_ + id.value) % kTendingsToAPing != 0) continue;
+      scheduler_.ping(now, id);
+      ++link.unanswered_pings;
     }
   }
-  for (const LinkId id : unused) {
+  hang_up(unused);
+  std::erase_if(redial_at_, [&](const auto& entry) { return now - entry.second > tuning_.silence; });
+  return silent;
+}
+
+void Links::hang_up(const std::vector<LinkId>& ids) {
+  for (const LinkId id : ids) {
     peers_.hang_up(id);
     remove(id);
   }
-  return silent;
 }
 
 }  // namespace baton::host

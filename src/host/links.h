@@ -21,6 +21,8 @@ class Links {
     uint32_t attempts = 0;
     Time heard_at{};
     Time unused_since{};
+    // Of the periodic ones, since it was last heard from.
+    uint32_t unanswered_pings = 0;
     // By channel.
     std::vector<uint64_t> chunks_received;
     bool wants_stamps = false;
@@ -33,11 +35,16 @@ class Links {
 
   // A link to that destination, which may not be up yet. Each call needs a `leave`.
   LinkId join(Time now, const HostName& peer, const std::string& address);
+  // For an attempt that has lost the link `last`: joins a newer one that is up, or else sees to it that one is being
+  // dialled. Call until it returns one.
+  std::optional<LinkId> rejoin(Time now, const HostName& peer, const std::string& address, LinkId last);
   void leave(Time now, LinkId id);
   // How many attempts this host is the source of.
   size_t attempts() const;
   // Null if it is down.
   const Link* find(LinkId id) const;
+  // It has missed several pings. TCP may by now be waiting seconds between tries, so a new link would be quicker.
+  bool is_stalled(LinkId id) const;
 
   void on_up(Time now, LinkId id, const HostName& peer, uint32_t version);
   // False on a protocol error.
@@ -51,11 +58,16 @@ class Links {
   Time due() const { return links_.empty() ? kNever : tended_at_ + tuning_.ping_every; }
 
  private:
+  LinkId dial(Time now, const HostName& peer, const std::string& address);
+  void hang_up(const std::vector<LinkId>& ids);
+
   const transport::Tuning& tuning_;
   transport::Peers& peers_;
   transport::Scheduler& scheduler_;
   std::map<LinkId, Link> links_;
   std::vector<std::pair<LinkId, transport::Channel>> unconfirmed_;
+  // For each peer that `rejoin` has lately dialled, when it may do so again.
+  std::map<HostName, Time> redial_at_;
   Time tended_at_{};
   uint64_t tendings_ = 0;
 };

@@ -19,8 +19,10 @@ Arrivals::Arrivals(const v1::VmSpec& spec, Bytes largest_device_window, Duration
   }
 }
 
-bool Arrivals::on_chunk(const peer::Chunk& chunk) {
+bool Arrivals::on_chunk(const peer::Chunk& chunk, uint32_t channel) {
   if (is_padding(chunk)) return true;
+  if (by_channel_.size() < channel) by_channel_.resize(channel);
+  ++by_channel_.at(channel - 1);
   if (!chunk.has_device()) {
     ++memory_chunks_;
     untold_memory_ += Bytes{chunk.bytes()};
@@ -42,8 +44,20 @@ bool Arrivals::on_chunk(const peer::Chunk& chunk) {
   return true;
 }
 
-void Arrivals::on_taken(uint32_t device, uint64_t offset) {
-  streams_.at(device).taken = offset;
+void Arrivals::on_progress(uint32_t device, uint64_t taken, uint64_t loaded) {
+  streams_.at(device).taken = taken;
+  streams_.at(device).loaded = loaded;
+}
+
+peer::Loading Arrivals::progress() const {
+  peer::Loading loading;
+  for (uint32_t number = 0; number < streams_.size(); ++number) {
+    peer::Loading::Device& device = *loading.add_devices();
+    device.set_device(number);
+    device.set_taken(streams_[number].taken);
+    device.set_loaded(streams_[number].loaded);
+  }
+  return loading;
 }
 
 void Arrivals::on_question(uint32_t device, uint64_t offset) {

@@ -55,6 +55,12 @@ bool Convergence::advance(const Situation& situation, bool may_pause, Demand& de
   return ready;
 }
 
+// Throttling cannot help while nothing is sent, and the time is no evidence of a stall.
+void Convergence::idle(const Situation& situation, Actions& actions) {
+  detector_.observe(situation, /*excused=*/true);
+  set_throttle(situation.now, 0, actions);
+}
+
 void Convergence::watch_for_stall(const Situation& situation, bool converged) {
   const Flow& flow = situation.flow;
   // A device whose batches pile up can keep the first round from ever ending, though the link is idle.

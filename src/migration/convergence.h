@@ -19,6 +19,8 @@ class Convergence {
 
   // True when, answers aside, it is time to pause. `may_pause`: the source has nothing else to wait for.
   bool advance(const Situation& situation, bool may_pause, Demand& demand, Actions& actions);
+  // Call instead of `advance` while the attempt has no link.
+  void idle(const Situation& situation, Actions& actions);
   void on_measured(Time now) { rounds_.on_measured(now); }
   void on_pause(Time now) { gaps_.on_pause(now); }
 

@@ -20,19 +20,43 @@ void Destination::on_link_up(uint32_t version) {
   dialect_ = dialect_of(host_.spec.protocol(), version);
 }
 
-void Destination::on_link_down(const std::string& why, Actions& actions) {
+void Destination::on_link_down(Time now, const std::string& why, LinkFailure failure, Actions& actions) {
+  if (failure != LinkFailure::kBroken || !can_resume()) return drop_for_lost_link(why, actions);
+  interruption_ = Interruption{now, why};
+  turn_.reset();
+  actions.add(action::Revoke{});
+}
+
+// Admitting the new link revokes the old one, and waits for any landing that is under way. So the counts are final
+// before they are sent, and no old copy of a page can land after a newer one.
+void Destination::resume(const peer::Resume& resume, Actions& actions) {
+  resumes_ = resume.number();
+  interruption_.reset();
+  turn_.reset();
+  actions.add(action::Admit{});
+  peer::Resumed& resumed = *actions.to_peer(attempt_).mutable_resumed();
+  resumed.set_number(resumes_);
+  resumed.mutable_chunks()->Assign(arrivals_.by_channel().begin(), arrivals_.by_channel().end());
+  *actions.to_peer(attempt_).mutable_loading() = arrivals_.progress();
+}
+
+void Destination::drop_for_lost_link(const std::string& why, Actions& actions) {
   drop(failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp,
                      fmt::format("the link from {} went down: {}", source_.value, why),
                      "check that host and the network to it"),
        actions);
 }
 
-void Destination::on_frame(const peer::Frame& frame, Actions& actions) {
-  if (frame.has_offer()) return;
+void Destination::on_frame(const peer::Frame& frame, uint32_t channel, Actions& actions) {
+  if (frame.has_offer()) {
+    if (stage_ < Stage::kReceiving) resumable_ = frame.offer().resumable() && dialect_ == Dialect::kReusable;
+    return;
+  }
+  if (frame.has_resume() && accepts(frame.resume())) return resume(frame.resume(), actions);
   if (frame.has_grant()) return on_grant(frame.grant(), actions);
   if (frame.has_abort()) return drop(ending_of(frame.abort()), actions);
   if (frame.has_turn_over()) return turn_.reset();
-  if (stage_ >= Stage::kStarting || (stage_ == Stage::kReceiving && take_frame(frame, actions))) return;
+  if (stage_ >= Stage::kStarting || (stage_ == Stage::kReceiving && take_frame(frame, channel, actions))) return;
   // Padding may trail the last of the state on another channel.
   if (frame.has_chunk() && is_padding(frame.chunk())) return;
   const std::string what = fmt::format("{} sent a frame of kind {} that is out of place or out of bounds",
@@ -41,11 +65,11 @@ void Destination::on_frame(const peer::Frame& frame, Actions& actions) {
   drop(failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp, what), actions);
 }
 
-bool Destination::take_frame(const peer::Frame& frame, Actions& actions) {
+bool Destination::take_frame(const peer::Frame& frame, uint32_t channel, Actions& actions) {
   const bool reusable = dialect_ == Dialect::kReusable;
   switch (frame.kind_case()) {
     case peer::Frame::kChunk:
-      return arrivals_.on_chunk(frame.chunk()) && (!finish_ || arrivals_.consistent_with(*finish_));
+      return arrivals_.on_chunk(frame.chunk(), channel) && (!finish_ || arrivals_.consistent_with(*finish_));
     case peer::Frame::kRequest: {
       const peer::Request& request = frame.request();
       arrivals_.on_question(request.device(), request.offset());
@@ -95,7 +119,7 @@ void Destination::on_vm_event(const vm::Event& event, Actions& actions) {
 void Destination::on_loading(const vm::Loading& loading, Actions& actions) {
   peer::Loading report;
   for (const vm::Loading::Device& device : loading.devices()) {
-    arrivals_.on_taken(device.device(), device.taken());
+    arrivals_.on_progress(device.device(), device.taken(), device.loaded());
     responder_.on_loaded(device.device(), device.loaded());
     legacy_.on_loaded(device.device(), device.loaded());
     if (device.has_newest_batch()) legacy_.on_batch(device.device(), device.newest_batch());
@@ -161,9 +185,12 @@ Time Destination::advance(Time now, Actions& actions) {
   if (stage_ == Stage::kReady && dialect_) {
     stage_ = Stage::kReceiving;
     actions.add(action::Admit{});
-    actions.to_peer(attempt_).mutable_accept();
+    actions.to_peer(attempt_).mutable_accept()->set_resumable(resumable_);
     actions.add(action::Entered{v1::PHASE_PRECOPY});
   }
+  // A source that is alive has ended the attempt by then. This is for one that is not.
+  const Time drop_at = interruption_ ? interruption_->since + longest_interruption(deadline_) : kNever;
+  if (now >= drop_at) drop_for_lost_link(interruption_->why, actions);
   answer(actions);
   if (stage_ != Stage::kReceiving) return kNever;
 
@@ -177,7 +204,7 @@ Time Destination::advance(Time now, Actions& actions) {
     *actions.to_vm(attempt_).mutable_verify() = *finish_;
   }
   if (turn_ && now >= turn_->expires) turn_.reset();
-  return std::min(turn_ ? turn_->expires : kNever, arrivals_.news_due());
+  return std::min({turn_ ? turn_->expires : kNever, arrivals_.news_due(), drop_at});
 }
 
 void Destination::answer(Actions& actions) {

@@ -4,6 +4,7 @@
 //                                                            |
 //                                                 the point of no return
 //
+// While it is receiving, it keeps its copy through the loss of the link if the source can resume.
 // Up to the grant, the destination may drop its copy at any time.
 #pragma once
 
@@ -12,6 +13,7 @@
 #include "migration/actions.h"
 #include "migration/arrivals.h"
 #include "migration/host_facts.h"
+#include "migration/interruption.h"
 #include "migration/readiness.h"
 #include "switchover/responder.h"
 
@@ -29,8 +31,13 @@ class Destination {
 
   // The link that the source's first offer came on.
   void on_link_up(uint32_t version);
-  void on_link_down(const std::string& why, Actions& actions);
-  void on_frame(const peer::Frame& frame, Actions& actions);
+  void on_link_down(Time now, const std::string& why, LinkFailure failure, Actions& actions);
+  // Whether the attempt should move to the link that this came on. If so, pass it to on_frame from there.
+  bool accepts(const peer::Resume& resume) const { return can_resume() && resume.number() > resumes_; }
+  // `channel`: the number of the connection that it came on.
+  void on_frame(const peer::Frame& frame, uint32_t channel, Actions& actions);
+  // The record, while it holds this attempt.
+  void on_record(const cluster::Attempt& attempt) { deadline_ = from_ms(attempt.settings().deadline_ms()); }
   void on_vm_event(const vm::Event& event, Actions& actions);
   // `queue`: see peer::Turn.
   void on_turn(Time now, Duration queue, Actions& actions);
@@ -56,7 +63,15 @@ class Destination {
     Time expires = kNever;
   };
 
-  bool take_frame(const peer::Frame& frame, Actions& actions);
+  struct Interruption {
+    Time since{};
+    std::string why;
+  };
+
+  bool can_resume() const { return resumable_ && stage_ == Stage::kReceiving && !finish_; }
+  void resume(const peer::Resume& resume, Actions& actions);
+  void drop_for_lost_link(const std::string& why, Actions& actions);
+  bool take_frame(const peer::Frame& frame, uint32_t channel, Actions& actions);
   void on_loading(const vm::Loading& loading, Actions& actions);
   void on_verified(const peer::Seal& seal, Actions& actions);
   void on_grant(const peer::Seal& seal, Actions& actions);
@@ -68,6 +83,10 @@ class Destination {
   Stage stage_ = Stage::kLaunching;
   // From the first offer.
   std::optional<Dialect> dialect_;
+  bool resumable_ = false;
+  uint64_t resumes_ = 0;
+  std::optional<Interruption> interruption_;
+  Duration deadline_{};
 
   Arrivals arrivals_;
   switchover::Responder responder_;

@@ -15,6 +15,13 @@ namespace {
 constexpr size_t kMaxEvents = 256;
 constexpr size_t kMaxProvoking = 4096;
 
+void send_request(const switchover::Request& request, Actions& actions) {
+  peer::Request& message = *actions.to_peer(AttemptNumber{request.attempt}).mutable_request();
+  message.set_device(request.device);
+  message.set_number(request.number);
+  message.set_offset(request.offset);
+}
+
 }  // namespace
 
 cluster::Ending legacy_regrowth_ending(const std::vector<uint32_t>& devices, const HostName& legacy_host) {
@@ -41,10 +48,14 @@ void Readiness::on_status(Duration age, const vm::DeviceStatus& status, Actions&
   if (dialect_ == Dialect::kLegacy) spend_markers(actions);
   if (dialect_ != Dialect::kReusable) return;
   actions.add(action::Requested{device, request->number});
-  peer::Request& message = *actions.to_peer(attempt_).mutable_request();
-  message.set_device(device);
-  message.set_number(request->number);
-  message.set_offset(request->offset);
+  send_request(*request, actions);
+}
+
+void Readiness::repeat_unanswered(Actions& actions) const {
+  for (uint32_t device = 0; device < ledger_.devices(); ++device) {
+    const auto request = ledger_.latest(device);
+    if (request && !ledger_.answered(device)) send_request(*request, actions);
+  }
 }
 
 void Readiness::on_all_else_ready(Actions& actions) {

@@ -39,6 +39,8 @@ class Readiness {
   [[nodiscard]] bool on_provoked(Duration age, Actions& actions);
   // Nothing else stands in the way of the pause, so now is the time to spend a legacy peer's acknowledgment.
   void on_all_else_ready(Actions& actions);
+  // A request or its answer may have been lost with a link. Numbers and offsets stay as they were.
+  void repeat_unanswered(Actions& actions) const;
 
   // No request is outstanding.
   bool open() const;

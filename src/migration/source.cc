@@ -3,6 +3,8 @@
 
 #include <fmt/core.h>
 
+#include <numeric>
+
 #include "hypervisor/peer_messages.h"
 #include "hypervisor/shape.h"
 #include "migration/ending.h"
@@ -12,6 +14,8 @@ namespace {
 
 // A tenant notices each undone pause, so a migration gets this many, ever further apart.
 constexpr uint32_t kMaxUndonePauses = 8;
+// A path that lets small frames through and no chunks would otherwise be redialled until the deadline.
+constexpr uint32_t kMaxFruitlessLinks = 4;
 
 Limits limits_of(const v1::Settings& settings) {
   return {from_ms(settings.pause_budget_ms()), from_ms(settings.deadline_ms()), settings.max_throttle_percent()};
@@ -27,6 +31,7 @@ Source::Source(const HostFacts& host, const cluster::VmRecord& record, Time queu
       state_size_(hypervisor::state_size(record.spec())),
       queue_left_at_(queue_left_at),
       undone_earlier_(record.attempt().earlier().pauses_undone()),
+      only_destination_(record.attempt().only_destination()),
       limits_(limits_of(record.attempt().settings())),
       devices_(record.spec()),
       convergence_(attempt_, host.seed + std::hash<std::string>{}(migration_)) {}
@@ -44,18 +49,69 @@ void Source::on_link_up(uint32_t version) {
                      host_.provoke_acks);
 }
 
-void Source::on_link_down(const std::string& why, bool incompatible, Actions& actions) {
+void Source::on_link_down(Time now, const std::string& why, LinkFailure failure, Actions& actions) {
+  if (failure == LinkFailure::kIncompatible) {
+    abandoned_ = true;
+    return end(failed_ending(v1::REASON_INCOMPATIBLE, Retry::kMayHelp,
+                             fmt::format("the link to {} went down: {}", destination_.value, why),
+                             "upgrade the older of the two hosts"),
+               actions);
+  }
+  if (failure == LinkFailure::kRefused || !can_resume()) return end_for_lost_link(why, actions);
+  if (!interruption_) return interrupt(now, why, actions);
+  // The choice is made only when a dial has just failed. With no controller, no other attempt could be opened.
+  const bool has_alternative = !only_destination_ && host_.attached;
+  if (has_alternative && now >= interruption_->worth_waiting_until) {
+    end_for_lost_link(fmt::format("{}; then {}", interruption_->why, why), actions);
+  }
+}
+
+void Source::interrupt(Time now, const std::string& why, Actions& actions) {
+  const TransferCosts costs{.held = flow_.ordinary_rate.time_for(std::min(flow_.sent, state_size_)),
+                            .whole = flow_.ordinary_rate.time_for(state_size_),
+                            .until_deadline = due() - now};
+  interruption_ = Interruption{now, now + time_worth_waiting(costs), why};
+  // The destination forgets the turn too.
+  turn_.reset();
+  actions.note("transfer_interrupted", why);
+}
+
+void Source::on_new_link(Actions& actions) {
+  actions.to_peer(attempt_).mutable_resume()->set_number(++resumes_);
+  readiness_->repeat_unanswered(actions);
+}
+
+void Source::on_transfer_resumed(Time now, const peer::Resumed& resumed, Actions& actions) {
+  if (!interrupted() || resumed.number() != resumes_) {
+    return protocol_error("an answer to a resume that was never sent", actions);
+  }
+  const uint64_t landed = std::reduce(resumed.chunks().begin(), resumed.chunks().end());
+  const bool sent_more = std::exchange(sent_at_resume_, flow_.sent) < flow_.sent;
+  const bool landed_more = std::exchange(landed_at_resume_, landed) < landed;
+  fruitless_links_ = sent_more && !landed_more ? fruitless_links_ + 1 : 0;
+  if (fruitless_links_ == kMaxFruitlessLinks) {
+    return end_for_lost_link(
+        fmt::format("{}; {} links in a row carried no state", interruption_->why, fruitless_links_), actions);
+  }
+  actions.note("transfer_resumed", "after " + to_string(now - interruption_->since));
+  interruption_.reset();
+}
+
+void Source::end_for_lost_link(const std::string& why, Actions& actions) {
   abandoned_ = true;
-  end(failed_ending(incompatible ? v1::REASON_INCOMPATIBLE : v1::REASON_PEER_LOST, Retry::kMayHelp,
+  end(failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp,
                     fmt::format("the link to {} went down: {}", destination_.value, why),
-                    incompatible ? "upgrade the older of the two hosts" : "check that host and the network to it"),
+                    "check that host and the network to it"),
       actions);
 }
 
 void Source::on_frame(Time now, const peer::Frame& frame, Actions& actions) {
   switch (frame.kind_case()) {
     case peer::Frame::kAccept:
-      return on_accept(actions);
+      return on_accept(frame.accept(), actions);
+    case peer::Frame::kResumed:
+      if (streaming()) on_transfer_resumed(now, frame.resumed(), actions);
+      return;
     case peer::Frame::kLoading:
       if (streaming() && !devices_.on_loading(now, frame.loading())) {
         protocol_error("progress beyond what was sent", actions);
@@ -84,8 +140,9 @@ void Source::on_frame(Time now, const peer::Frame& frame, Actions& actions) {
   }
 }
 
-void Source::on_accept(Actions& actions) {
+void Source::on_accept(const peer::Accept& accept, Actions& actions) {
   if (stage_ != Stage::kOffering || !readiness_) return;
+  resumable_ = accept.resumable() && readiness_->dialect() == Dialect::kReusable;
   stage_ = Stage::kStarting;
   vm::BeginPrecopy& begin = *actions.to_vm(attempt_).mutable_begin_precopy();
   begin.set_migration(migration_);
@@ -323,6 +380,10 @@ std::string Source::waiting_for(const Situation& situation) const {
   if (stage_ > Stage::kGranted) return "cleaning up on the source";
   if (granted()) return fmt::format("waiting for {} to record whether it runs the VM", destination_.value);
   if (stage_ > Stage::kPrecopy) return "the VM is paused, and its last state is on its way";
+  if (interrupted()) {
+    return fmt::format("waiting for a new link to {}, to resume the transfer: {}", destination_.value,
+                       interruption_->why);
+  }
   if (std::string obstacle = convergence_.obstacle(situation); !obstacle.empty()) return obstacle;
   if (!armed_) return "waiting for the store to record the attempt before the first pause";
   if (postponed_at_ && situation.now < no_pause_before_) return "a host is short of CPU, so the pause is postponed";

@@ -4,6 +4,7 @@
 //                              ^                     |                                     |
 //                              +------ resuming <----+                          the point of no return
 //
+// In precopy, an attempt outlives its link if both hosts can resume it. See interruption.h.
 // Up to giving up, the source may end the attempt at any time: renouncing -> over.
 #pragma once
 
@@ -11,6 +12,7 @@
 
 #include "migration/convergence.h"
 #include "migration/host_facts.h"
+#include "migration/interruption.h"
 #include "migration/readiness.h"
 
 namespace baton::migration {
@@ -21,7 +23,10 @@ class Source {
   Source(const HostFacts& host, const cluster::VmRecord& record, Time queue_left_at);
 
   void on_link_up(uint32_t version);
-  void on_link_down(const std::string& why, bool incompatible, Actions& actions);
+  // Its link is down or has gone silent; or, while it is `interrupted`, dialling the destination has failed.
+  void on_link_down(Time now, const std::string& why, LinkFailure failure, Actions& actions);
+  // While it is `interrupted`, it has been given a link that it has never used.
+  void on_new_link(Actions& actions);
   void on_frame(Time now, const peer::Frame& frame, Actions& actions);
   void on_vm_event(Time now, const vm::Event& event, Actions& actions);
   // The record, while it holds this attempt; and once it no longer does.
@@ -36,6 +41,10 @@ class Source {
   AttemptNumber attempt() const { return attempt_; }
   Time due() const { return queue_left_at_ + limits_.deadline; }
   const Demand& demand() const { return demand_; }
+  // It would outlive its link just now.
+  bool can_resume() const { return resumable_ && stage_ == Stage::kPrecopy; }
+  // From the loss of a link until the destination has answered on a new one.
+  bool interrupted() const { return interruption_ && stage_ == Stage::kPrecopy; }
   bool wants_arm() const { return wants_arm_ && !armed_ && !ending_; }
   // It has given up, and cannot count on the destination having heard.
   bool wants_to_ask(Time now) const;
@@ -76,6 +85,13 @@ class Source {
     Duration lateness{};
   };
 
+  struct Interruption {
+    Time since{};
+    // From then on, another destination would be the better choice.
+    Time worth_waiting_until{};
+    std::string why;
+  };
+
   Situation situation(Time now) const;
   bool streaming() const { return stage_ > Stage::kStarting && stage_ < Stage::kGranted; }
   // Of whichever host is worse, as far as is known.
@@ -83,7 +99,9 @@ class Source {
   // In the whole migration.
   uint32_t pauses_undone() const { return undone_earlier_ + tally_.pauses_undone(); }
 
-  void on_accept(Actions& actions);
+  void on_accept(const peer::Accept& accept, Actions& actions);
+  void interrupt(Time now, const std::string& why, Actions& actions);
+  void on_transfer_resumed(Time now, const peer::Resumed& resumed, Actions& actions);
   void on_devices(Time now, const vm::Devices& devices, Actions& actions);
   void on_resumed(Time now, const vm::Resumed& resumed, Actions& actions);
   void on_prepared(const peer::Seal& seal, Actions& actions);
@@ -92,6 +110,7 @@ class Source {
   void measure_pause(Time now);
 
   Time offer(const Situation& situation, Actions& actions);
+  Time await_link(const Situation& situation, Actions& actions);
   Time precopy(const Situation& situation, Actions& actions);
   Time take_turn(const Situation& situation, bool gate_open, Actions& actions);
   bool postpone_for_late_hosts(const Situation& situation);
@@ -103,6 +122,7 @@ class Source {
 
   void give_turn_back(Actions& actions);
   void end(cluster::Ending ending, Actions& actions);
+  void end_for_lost_link(const std::string& why, Actions& actions);
   void protocol_error(std::string_view what, Actions& actions);
   std::optional<cluster::Ending> legacy_verdict() const;
   std::string waiting_for(const Situation& situation) const;
@@ -114,6 +134,7 @@ class Source {
   Bytes state_size_;
   Time queue_left_at_;
   uint32_t undone_earlier_;
+  bool only_destination_;
   Limits limits_;
 
   Stage stage_ = Stage::kOffering;
@@ -129,6 +150,15 @@ class Source {
   // The link is down, or the destination or the record has said that the attempt is off.
   bool abandoned_ = false;
   std::optional<cluster::Ending> ending_;
+
+  bool resumable_ = false;
+  std::optional<Interruption> interruption_;
+  uint64_t resumes_ = 0;
+  // What had been sent, and how many chunks had landed, when it last resumed; and how many links in a row have been
+  // sent chunks and delivered none.
+  Bytes sent_at_resume_;
+  uint64_t landed_at_resume_ = 0;
+  uint32_t fruitless_links_ = 0;
 
   // For offers, and then for grants.
   Time repeat_at_{};

@@ -26,6 +26,7 @@ Duration pause_without_stalls(const Situation& situation, Duration lateness) {
 }  // namespace
 
 Time Source::advance(Time now, const Flow& flow, Actions& actions) {
+  if (interrupted()) return await_link(situation(now), actions);
   if (streaming()) {
     flow_ = flow;
     tally_.set_sent_bytes(flow.sent.count());
@@ -63,11 +64,19 @@ Time Source::offer(const Situation& situation, Actions& actions) {
   }
   if (!readiness_) return host_.next_tick(situation.now);
   if (situation.now >= repeat_at_) {
-    actions.to_peer(attempt_).mutable_offer();
+    actions.to_peer(attempt_).mutable_offer()->set_resumable(readiness_->dialect() == Dialect::kReusable);
     repeat_after_ = std::clamp<Duration>(2 * repeat_after_, host_.tick / 16, 2 * host_.tick);
     repeat_at_ = situation.now + repeat_after_;
   }
   return repeat_at_;
+}
+
+Time Source::await_link(const Situation& situation, Actions& actions) {
+  convergence_.idle(situation, actions);
+  const Duration waited = situation.now - interruption_->since;
+  if (waited < longest_interruption(limits_.deadline) && situation.now < due()) return host_.next_tick(situation.now);
+  end_for_lost_link(fmt::format("{}; no new link came up in {}", interruption_->why, to_string(waited)), actions);
+  return kNever;
 }
 
 Time Source::precopy(const Situation& situation, Actions& actions) {

@@ -1,5 +1,6 @@
 // Chunks may take any channel. A device's carry their offset. A page is sent once a round, and a round begins only
-// when the last one's pages have landed, so an old copy of a page can never pass a newer one.
+// when the last one's pages have landed, so an old copy of a page can never pass a newer one. A chunk that
+// was lost with its link counts as in flight until it has been sent again and has landed.
 #include "transport/outflow.h"
 
 #include "hypervisor/shape.h"
@@ -57,9 +58,17 @@ void Outflow::on_loading(const peer::Loading& loading) {
   refresh();
 }
 
-void Outflow::on_landed(std::optional<uint32_t> device, Bytes bytes) {
-  if (device) {
-    streams_[*device].landed += bytes.count();
+bool Outflow::on_resumed(const peer::Resumed& resumed) {
+  const auto landed = unconfirmed_.on_resumed(resumed);
+  if (!landed) return false;
+  for (const peer::Chunk& chunk : *landed) count_as_landed(chunk);
+  refresh();
+  return true;
+}
+
+void Outflow::count_as_landed(const peer::Chunk& chunk) {
+  if (chunk.has_device()) {
+    streams_[chunk.device()].landed += chunk.bytes();
   } else if (--memory_in_flight_ == 0 && round_ < demand_.round) {
     refresh();
   }
@@ -99,7 +108,8 @@ void Outflow::refresh() {
              (stream.reading && *stream.reading <= scope);
     };
     const bool memory = scope == Scope::kEverything && !memory_.round_left().none();
-    work_[static_cast<size_t>(scope)] = demand_.round > 0 && (memory || std::ranges::any_of(streams_, busy));
+    work_[static_cast<size_t>(scope)] =
+        demand_.round > 0 && (unconfirmed_.has_lost() || memory || std::ranges::any_of(streams_, busy));
   }
 }
 
@@ -138,6 +148,12 @@ bool Outflow::plan_read(Scope scope, vm::Read& read) {
 
 // Devices go in turn, and before what memory is left: theirs is the longer way, and the last of memory is the hottest.
 bool Outflow::next_chunk(Scope scope, Bytes most, peer::Chunk& chunk) {
+  if (unconfirmed_.has_lost()) {
+    chunk = unconfirmed_.take_lost();
+    sent_ += Bytes{chunk.bytes()};
+    refresh();
+    return true;
+  }
   for (size_t tried = 0; tried < streams_.size() && !chunk.has_device(); ++tried) {
     next_stream_ = (next_stream_ + 1) % streams_.size();
     Stream& stream = streams_[next_stream_];

@@ -7,6 +7,7 @@
 
 #include "hypervisor/hypervisor.h"
 #include "migration/flow.h"
+#include "transport/unconfirmed_chunks.h"
 
 namespace baton::transport {
 
@@ -26,8 +27,11 @@ class Outflow {
   void on_demand(const migration::Demand& demand);
   void on_devices(const vm::Devices& devices);
   void on_loading(const peer::Loading& loading);
-  // A chunk of that device, or else of memory, has arrived.
-  void on_landed(std::optional<uint32_t> device, Bytes bytes);
+  // What `next_chunk` gave has gone on that channel; and the oldest chunk on that channel has arrived.
+  void on_sent(Channel channel, const peer::Chunk& chunk) { unconfirmed_.on_sent(channel, chunk); }
+  void on_landed(Channel channel) { count_as_landed(unconfirmed_.on_landed(channel)); }
+  // The chunks that were lost with the last link will go before all others. False on a protocol error.
+  [[nodiscard]] bool on_resumed(const peer::Resumed& resumed);
 
   // Whether it has bytes to send, or could read some. A device that has no room at the destination has neither.
   bool has_work(Scope scope) const { return work_[static_cast<size_t>(scope)]; }
@@ -75,6 +79,7 @@ class Outflow {
   };
 
   void on_status(const vm::DeviceStatus& status);
+  void count_as_landed(const peer::Chunk& chunk);
   Scope for_devices(Scope scope) const { return devices_held_ ? Scope::kScouts : scope; }
   void refresh();
   void watch_for_flood();
@@ -84,6 +89,7 @@ class Outflow {
 
   hypervisor::DirtyLog& memory_;
   std::vector<Stream> streams_;
+  UnconfirmedChunks unconfirmed_;
   migration::Demand demand_;
   uint64_t round_ = 0;
   std::array<bool, 3> work_{};

@@ -29,7 +29,6 @@ class Path {
   struct Chunk {
     // The scheduler's serial number for its attempt.
     uint64_t entry = 0;
-    std::optional<uint32_t> device;
     bool padding = false;
     // It was sent under a bandwidth reservation, so its speed is not the path's usual one.
     bool reserved = false;

@@ -7,8 +7,11 @@
 #include "base/ids.h"
 #include "base/units.h"
 #include "baton/peer.pb.h"
+#include "migration/interruption.h"
 
 namespace baton::transport {
+
+using migration::LinkFailure;
 
 // A link's control connection is number 0, and its channels count from 1.
 using Channel = uint32_t;
@@ -36,8 +39,8 @@ class Peers {
     // Hello and Welcome have passed, and `peer` is who its certificate says. Also called for a link that the
     // peer dialled.
     virtual void on_link_up(LinkId link, const HostName& peer, uint32_t version) = 0;
-    // `incompatible`: the two hosts share no version. Not called after hang_up.
-    virtual void on_link_down(LinkId link, const std::string& why, bool incompatible) = 0;
+    // Not called after hang_up.
+    virtual void on_link_down(LinkId link, const std::string& why, LinkFailure failure) = 0;
     // A chunk is reported once its payload has landed, or has been thrown away for want of an `admit`.
     virtual void on_frame(LinkId link, Channel channel, const peer::Frame& frame) = 0;
   };
@@ -64,7 +67,7 @@ class Peers {
   virtual std::optional<TcpInfo> tcp_info(LinkId /*link*/, Channel /*channel*/) { return std::nullopt; }
 
   // Lets chunks of this attempt, from this link alone, land in the VM's state. One that does not fit the VM
-  // takes the link down.
+  // takes the link down. It revokes the VM's last admission.
   virtual void admit(LinkId link, const VmName& vm, AttemptNumber attempt) = 0;
   // Once this returns, nothing more lands in that VM.
   virtual void revoke(const VmName& vm) = 0;

@@ -50,12 +50,36 @@ void Scheduler::add(const VmName& vm, AttemptNumber attempt, const v1::VmSpec& s
                                              Outflow{spec, tuning_.largest_device_window, hypervisor_.dirty_log(vm)}});
   const uint64_t counted = std::min<uint64_t>(serials_, 16);
   mean_state_size_ = (mean_state_size_ * (counted - 1) + hypervisor::state_size(spec)) / counted;
-  const auto place = std::ranges::upper_bound(entries_, due, {}, [](const auto& other) { return other->due; });
+  insert(std::move(entry));
+}
+
+void Scheduler::insert(std::unique_ptr<Entry> entry) {
+  const auto place = std::ranges::upper_bound(entries_, entry->due, {}, [](const auto& other) { return other->due; });
   entries_.insert(place, std::move(entry));
 }
 
 void Scheduler::remove(const VmName& vm) {
   std::erase_if(entries_, [&](const auto& entry) { return entry->vm == vm; });
+  suspended_.erase(vm);
+}
+
+void Scheduler::suspend(const VmName& vm) {
+  const auto found = std::ranges::find_if(entries_, [&](const auto& entry) { return entry->vm == vm; });
+  if (found == entries_.end()) return;
+  suspended_[vm] = std::move(*found);
+  entries_.erase(found);
+}
+
+bool Scheduler::resume(const VmName& vm, LinkId link, const peer::Resumed& resumed) {
+  const auto found = suspended_.find(vm);
+  if (found == suspended_.end() || !found->second->outflow.on_resumed(resumed)) return false;
+  std::unique_ptr<Entry> entry = std::move(suspended_.extract(found).mapped());
+  // The old link may yet confirm chunks that the destination has thrown away. They must find no entry.
+  entry->serial = ++serials_;
+  entry->link = link;
+  entry->route = &routes_.at(link);
+  insert(std::move(entry));
+  return true;
 }
 
 Scheduler::Entry* Scheduler::find(const VmName& vm) const {
@@ -69,6 +93,7 @@ Scheduler::Entry* Scheduler::find(uint64_t serial) const {
 }
 
 Outflow* Scheduler::outflow(const VmName& vm) {
+  if (const auto found = suspended_.find(vm); found != suspended_.end()) return &found->second->outflow;
   Entry* entry = find(vm);
   return entry ? &entry->outflow : nullptr;
 }
@@ -109,7 +134,7 @@ bool Scheduler::on_received(Time now, LinkId link, const peer::Received& receive
     Entry* entry = find(chunk.entry);
     if (!entry) continue;
     Outflow& outflow = entry->outflow;
-    if (!chunk.padding) outflow.on_landed(chunk.device, chunk.bytes);
+    if (!chunk.padding) outflow.on_landed(received.channel());
     if (chunk.reserved && uses_reservation(*entry)) {
       reservation_.on_delivered(now, chunk.sent_at, chunk.bytes, path.idle().value());
     }
@@ -444,9 +469,9 @@ void Scheduler::serve(Time now, const Claim& claim) {
     if (padding && (claim.urgency != Urgency::kRightOfWay || entry.outflow.has_work(claim.scope))) break;
     if (padding) chunk.set_bytes(room->bytes.count());
     if (path.wants_ping_ahead()) ping(now, entry.link);
-    const auto device = chunk.has_device() ? std::optional{chunk.device()} : std::nullopt;
+    if (!padding) entry.outflow.on_sent(room->channel, chunk);
     send(entry, room->channel, std::move(frame),
-         {.entry = entry.serial, .device = device, .padding = padding, .reserved = reserved, .sent_at = now});
+         {.entry = entry.serial, .padding = padding, .reserved = reserved, .sent_at = now});
   }
   if (had_work && !entry.outflow.has_work(Scope::kEverything)) stirred_.push_back(entry.vm);
 }

@@ -27,6 +27,9 @@ class Scheduler {
   // Attempts are served in the order in which they are `due`. Call at `precopying`.
   void add(const VmName& vm, AttemptNumber attempt, const v1::VmSpec& spec, LinkId link, Time due);
   void remove(const VmName& vm);
+  // Sets an attempt aside while it has no link; and takes it up on a new one. False on a protocol error.
+  void suspend(const VmName& vm);
+  [[nodiscard]] bool resume(const VmName& vm, LinkId link, const peer::Resumed& resumed);
   // Null if the VM has not been added.
   Outflow* outflow(const VmName& vm);
 
@@ -98,6 +101,7 @@ class Scheduler {
     bool early = false;
   };
 
+  void insert(std::unique_ptr<Entry> entry);
   Entry* find(const VmName& vm) const;
   Entry* find(uint64_t serial) const;
   bool uses_reservation(const Entry& entry) const;
@@ -124,6 +128,7 @@ class Scheduler {
   std::map<LinkId, Route> routes_;
   // In the order of `due`.
   std::vector<std::unique_ptr<Entry>> entries_;
+  std::map<VmName, std::unique_ptr<Entry>> suspended_;
   uint64_t serials_ = 0;
   // Of the last several attempts.
   Bytes mean_state_size_;

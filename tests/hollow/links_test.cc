@@ -35,7 +35,7 @@ struct Endpoint final : transport::Peers::Listener {
     version = agreed;
     ++ups;
   }
-  void on_link_down(LinkId /*link*/, const std::string& why, bool /*incompatible*/) override {
+  void on_link_down(LinkId /*link*/, const std::string& why, transport::LinkFailure /*failure*/) override {
     ++(why == "the peer did not answer" ? unanswered : downs);
   }
   void on_frame(LinkId /*link*/, transport::Channel /*channel*/, const peer::Frame& frame) override {

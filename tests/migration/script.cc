@@ -69,7 +69,7 @@ Transcript Script::vm_exits() {
 Transcript Script::peer(const std::string& frame) {
   const auto parsed = parse<peer::Frame>("attempt: 3 " + frame);
   if (custody_.source()) custody_.source()->on_frame(now_, parsed, actions_);
-  if (custody_.destination()) custody_.destination()->on_frame(parsed, actions_);
+  if (custody_.destination()) custody_.destination()->on_frame(parsed, /*channel=*/1, actions_);
   return advance();
 }
 
@@ -79,9 +79,14 @@ Transcript Script::link_up(uint32_t version) {
   return advance();
 }
 
-Transcript Script::link_down() {
-  if (custody_.source()) custody_.source()->on_link_down("reset", false, actions_);
-  if (custody_.destination()) custody_.destination()->on_link_down("reset", actions_);
+Transcript Script::link_down(LinkFailure failure) {
+  if (custody_.source()) custody_.source()->on_link_down(now_, "reset", failure, actions_);
+  if (custody_.destination()) custody_.destination()->on_link_down(now_, "reset", failure, actions_);
+  return advance();
+}
+
+Transcript Script::new_link() {
+  custody_.source()->on_new_link(actions_);
   return advance();
 }
 

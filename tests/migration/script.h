@@ -27,14 +27,15 @@ class Script {
   Transcript vm_exits();
   Transcript peer(const std::string& frame);
   Transcript link_up(uint32_t version = v1::PROTOCOL_REUSABLE);
-  Transcript link_down();
+  Transcript link_down(LinkFailure failure = LinkFailure::kBroken);
+  Transcript new_link();
   Transcript wait(Duration time);
   // Everything that the source has asked to be sent so far has arrived.
   Transcript round_lands();
 
   Custody& custody() { return custody_; }
-  HostFacts& facts() { return facts_; }
   Flow& flow() { return flow_; }
+  HostFacts& facts() { return facts_; }
   // The ending in the latest change that had one.
   const cluster::Ending& ending() const { return ending_; }
   // The latest to the VM's process.

@@ -168,6 +168,18 @@ Undo reset(const Target& at) {
   return over_at_once();
 }
 
+// Links break again and again, at either end, and often while an attempt is resuming on them.
+Undo flap(const Target& at) {
+  const auto flapping = std::make_shared<bool>(true);
+  const Duration longest_gap = at.world.random.spread(20ms, 1s);
+  at.world.repeat([at, longest_gap] { return at.world.random.spread(1ms, longest_gap); },
+                  [at, flapping] {
+                    if (*flapping) (at.world.random.chance(0.5) ? at.host : at.peer).reset_links();
+                    return *flapping;
+                  });
+  return undone_by([flapping] { *flapping = false; });
+}
+
 // By a power of two, which can be undone exactly.
 Undo slow_link(const Target& at) {
   double& rate = at.host.node().rate.bytes_per_s;
@@ -291,6 +303,7 @@ constexpr std::array kKinds = std::to_array<FaultKind>({
     {"cut_one_way", Hits::kHostAndPeer, cut_one_way},
     {"cut_from_controllers", Hits::kHost, cut_from_controllers},
     {"reset", Hits::kHost, reset},
+    {"flap", Hits::kHostAndPeer, flap},
     {"slow_link", Hits::kHost, slow_link},
     {"lose_packets", Hits::kHost, lose_packets},
     {"corrupt", Hits::kHost, corrupt},

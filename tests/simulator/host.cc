@@ -148,6 +148,10 @@ void Host::reset_connections() {
   if (random_.chance(0.5)) run_->controllers.reset();
 }
 
+void Host::reset_links() {
+  if (run_) run_->peers->reset();
+}
+
 void Host::corrupt_next_chunk(std::function<void()> when_done) {
   if (run_) run_->peers->on_corrupting = std::move(when_done);
 }

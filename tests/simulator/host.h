@@ -51,6 +51,8 @@ class Host final : private model::Observer, private host::Observer {
   void stop_clone();
   void kill_vm(const VmName& vm);
   void reset_connections();
+  // Only those to other hosts.
+  void reset_links();
   void corrupt_next_chunk(std::function<void()> when_done);
   // While these are above zero, devices garble their estimates, and new processes may find no memory.
   int garbling = 0;

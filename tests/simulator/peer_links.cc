@@ -7,6 +7,8 @@
 namespace baton::simulator {
 namespace {
 
+using transport::LinkFailure;
+
 constexpr Duration kDialTimeout = 3s;
 
 }  // namespace
@@ -23,7 +25,8 @@ LinkId PeerLinks::dial(const HostName& /*peer*/, const std::string& address) {
   pipe(end, 0).send([&listing, near, far = end.far, around = around_] {
     if (const auto server = listing.server.lock()) return server->accept(near, around.node, around.protocol, *far);
     around.network.pipe(*listing.node, around.node)->send([near] {
-      if (const auto dialler = near.owner.lock()) dialler->go_down(near.link, "connection refused");
+      if (const auto dialler = near.owner.lock())
+        dialler->go_down(near.link, "connection refused", LinkFailure::kRefused);
     });
   });
   Executor& executor = around_.node.executor;
@@ -31,7 +34,7 @@ LinkId PeerLinks::dial(const HostName& /*peer*/, const std::string& address) {
     const auto self = near.owner.lock();
     if (!self || !self->ends_.contains(near.link) || self->ends_.at(near.link).up) return;
     self->hang_up(near.link);
-    self->listener_->on_link_down(near.link, "timed out", false);
+    self->listener_->on_link_down(near.link, "timed out", LinkFailure::kBroken);
   });
   return near.link;
 }
@@ -43,7 +46,7 @@ void PeerLinks::hang_up(LinkId link) {
   for (const auto& [channel, pipe] : end.pipes) pipe->lose_tail();
   if (!around_.node.powered) return;
   pipe(end, 0).send([far = end.far] {
-    if (const auto peer = far->owner.lock()) peer->go_down(far->link, "closed by the peer");
+    if (const auto peer = far->owner.lock()) peer->go_down(far->link, "closed by the peer", LinkFailure::kBroken);
   });
 }
 
@@ -69,7 +72,7 @@ void PeerLinks::reset() {
     const LinkId link = ends_.begin()->first;
     hang_up(link);
     around_.node.executor.at(around_.node.executor.now(), [weak = weak_from_this(), link] {
-      if (const auto self = weak.lock()) self->listener_->on_link_down(link, "connection reset", false);
+      if (const auto self = weak.lock()) self->listener_->on_link_down(link, "connection reset", LinkFailure::kBroken);
     });
   }
 }
@@ -95,8 +98,8 @@ void PeerLinks::come_up(LinkId link, uint32_t version) {
   listener_->on_link_up(link, HostName{end->second.far_node->name}, version);
 }
 
-void PeerLinks::go_down(LinkId link, const std::string& why) {
-  if (ends_.erase(link) > 0) listener_->on_link_down(link, why, false);
+void PeerLinks::go_down(LinkId link, const std::string& why, LinkFailure failure) {
+  if (ends_.erase(link) > 0) listener_->on_link_down(link, why, failure);
 }
 
 void PeerLinks::send_on(LinkId link, transport::Channel channel, const peer::Frame& frame) {

@@ -53,7 +53,7 @@ class PeerLinks final : public transport::Peers, public std::enable_shared_from_
 
   void accept(const Handle& dialler, Node& from, v1::Protocol theirs, Handle& accepted);
   void come_up(LinkId link, uint32_t version);
-  void go_down(LinkId link, const std::string& why);
+  void go_down(LinkId link, const std::string& why, transport::LinkFailure failure);
   void send_on(LinkId link, transport::Channel channel, const peer::Frame& frame);
   void receive(LinkId link, transport::Channel channel, const peer::Frame& frame, model::Payload payload);
   Network::Pipe& pipe(End& end, transport::Channel channel);

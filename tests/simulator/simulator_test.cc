@@ -60,6 +60,8 @@ constexpr std::array kRareBranches = {
     "host/reinstated",
     "host/stale_ack",
     "host/throttled",
+    "host/transfer_interrupted",
+    "host/transfer_resumed",
     "host/unrecorded",
     "host/waited_in_pause",
     "mistake/backup restored",

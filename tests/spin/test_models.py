@@ -101,3 +101,24 @@ def test_each_mistake_at_the_gate_switches_over_too_soon(search, mistake):
 def test_the_gate_model_ignores_answers_and_undoes_pauses(search):
     result = search("gate", "WITNESS", cycles=False)
     assert result.failure == "reached", result.output
+
+
+def test_a_resumed_transfer_ends_with_the_newest_state_and_its_answer(search):
+    result = search("resume", cycles=False)
+    assert result.exhaustive_and_clean, result.output
+
+
+@pytest.mark.parametrize(
+    "switch, failure",
+    [
+        ("OLD_LINK_LANDS", "violated"),
+        ("OBEY_STALE_RESUME", "violated"),
+        ("RESEND_NOTHING", "violated"),
+        ("RESEND_EVERYTHING", "violated"),
+        ("FORGET_REQUEST", "stuck"),
+        ("WITNESS", "reached"),
+    ],
+)
+def test_each_mistake_in_resuming_is_caught_and_the_rare_steps_are_taken(search, switch, failure):
+    result = search("resume", switch, cycles=False)
+    assert result.failure == failure, result.output

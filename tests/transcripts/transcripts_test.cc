@@ -28,7 +28,7 @@ std::string unhex(const std::string& word) {
 
 std::vector<Entry> all_entries() {
   std::vector<Entry> entries;
-  for (const std::string name : {"legacy", "reusable", "unknown-version"}) {
+  for (const std::string name : {"legacy", "reusable", "resumed", "unknown-version"}) {
     std::ifstream file(TRANSCRIPTS "/" + name + ".txt");
     EXPECT_TRUE(file) << name;
     for (std::string line; std::getline(file, line);) {

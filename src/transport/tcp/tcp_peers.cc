@@ -120,7 +120,7 @@ void TcpPeers::revoke(const VmName& vm) {
 void TcpPeers::end_untrusted_links() {
   for (const auto& [id, link] : links_) {
     std::string why = link->certificates.reason_to_end(Time::clock::now(), trust_);
-    if (!why.empty()) fail_soon(id, std::move(why));
+    if (!why.empty()) fail_soon(id, std::move(why), LinkFailure::kRefused);
   }
 }
 
@@ -170,12 +170,14 @@ void TcpPeers::on_frame(LinkId id, Channel channel, const peer::Frame& frame) {
   listener_->on_frame(id, channel, frame);
 }
 
-void TcpPeers::fail(LinkId id, const std::string& why, bool incompatible) {
-  if (links_.erase(id) > 0) listener_->on_link_down(id, why, incompatible);
+void TcpPeers::fail(LinkId id, const std::string& why, LinkFailure failure) {
+  // A connection reports only the text of its error.
+  if (why == std::generic_category().message(ECONNREFUSED)) failure = LinkFailure::kRefused;
+  if (links_.erase(id) > 0) listener_->on_link_down(id, why, failure);
 }
 
-void TcpPeers::fail_soon(LinkId id, std::string why) {
-  boost::asio::post(io_, lifetime_.guard([this, id, why = std::move(why)] { fail(id, why); }));
+void TcpPeers::fail_soon(LinkId id, std::string why, LinkFailure failure) {
+  boost::asio::post(io_, lifetime_.guard([this, id, why = std::move(why), failure] { fail(id, why, failure); }));
 }
 
 LinkId TcpPeers::dial(const HostName& peer, const std::string& address) {
@@ -246,16 +248,19 @@ void TcpPeers::await_welcome(Link& link, Channel channel, Duration timeout, cons
 void TcpPeers::on_welcome(Link& link, Channel channel, const peer::Frame& frame) {
   const peer::Welcome& welcome = frame.welcome();
   if (!frame.has_welcome()) return fail(link.id, "garbled frame: the first must be a Welcome");
-  if (welcome.version() == 0) return fail(link.id, "refused: " + welcome.refusal(), welcome.incompatible());
+  if (welcome.version() == 0) {
+    return fail(link.id, "refused: " + welcome.refusal(),
+                welcome.incompatible() ? LinkFailure::kIncompatible : LinkFailure::kRefused);
+  }
   if (std::ranges::count(options_.versions, welcome.version()) == 0) {
     return fail(link.id, fmt::format("it chose protocol version {}, which was not offered", welcome.version()),
-                /*incompatible=*/true);
+                LinkFailure::kIncompatible);
   }
   link.welcomed[channel] = true;
   link.welcome_timers.erase(channel);
   if (channel != kControl) return;
   const std::string objection = link.certificates.add(trust_, link.connections[kControl]->stream().peer_certificate());
-  if (!objection.empty()) return fail(link.id, objection);
+  if (!objection.empty()) return fail(link.id, objection, LinkFailure::kRefused);
 
   say_hello(link, kFirstChannel);
   for (auto& [on, early] : std::exchange(link.early, {})) send_on(link, on, std::move(early));

@@ -61,8 +61,8 @@ class TcpPeers final : public Peers {
   Connection& add_connection(Link& link, Channel channel);
   void send_on(Link& link, Channel channel, Outgoing frame);
   void on_frame(LinkId id, Channel channel, const peer::Frame& frame);
-  void fail(LinkId id, const std::string& why, bool incompatible = false);
-  void fail_soon(LinkId id, std::string why);
+  void fail(LinkId id, const std::string& why, LinkFailure failure = LinkFailure::kBroken);
+  void fail_soon(LinkId id, std::string why, LinkFailure failure = LinkFailure::kBroken);
 
   // A link that this host dialled.
   void on_resolved(LinkId id, const Endpoint& endpoint);

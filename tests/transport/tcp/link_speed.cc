@@ -57,7 +57,7 @@ class End : public Peers::Listener {
     peers.listen(*this);
   }
 
-  void on_link_down(LinkId /*link*/, const std::string& why, bool /*incompatible*/) override {
+  void on_link_down(LinkId /*link*/, const std::string& why, LinkFailure /*failure*/) override {
     throw std::runtime_error(why);
   }
 

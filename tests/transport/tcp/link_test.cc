@@ -45,7 +45,7 @@ TEST_F(Negotiation, RefusesAnUnknownVersionAsIncompatible) {
   TestHost& b = add_host("b");
   a.dial(b);
   run_until([&] { return !a.downs.empty(); });
-  EXPECT_TRUE(a.downs[0].incompatible);
+  EXPECT_EQ(a.downs[0].failure, LinkFailure::kIncompatible);
   EXPECT_THAT(a.downs[0].why, HasSubstr("b speaks only 1 and 2"));
   EXPECT_THAT(b.ups, IsEmpty());
 }
@@ -68,7 +68,7 @@ TEST_F(Dial, FailsIfNothingListensThere) {
   EXPECT_THAT(a.downs, IsEmpty());
   run_until([&] { return !a.downs.empty(); });
   EXPECT_THAT(a.downs[0].why, HasSubstr("Connection refused"));
-  EXPECT_FALSE(a.downs[0].incompatible);
+  EXPECT_EQ(a.downs[0].failure, LinkFailure::kRefused);
 }
 
 TEST_F(Dial, GivesUpOnAHostThatNeverAnswers) {
@@ -219,6 +219,17 @@ TEST_P(Link, LandsNothingOnceRevokeHasReturned) {
   await_frames(b, 4);
   b.peers.revoke(kVm);
   EXPECT_EQ(b.memory.use_count(), 1);
+  std::ranges::fill(b.memory->bytes, std::byte{0});
+  await_frames(b, 256);
+  EXPECT_TRUE(nothing_landed());
+}
+
+TEST_P(Link, LandsNothingFromAnOldLinkOnceANewOneIsAdmitted) {
+  link_up(a, b);
+  admit();
+  for (uint64_t i = 0; i < 256; ++i) a.peers.send_chunk(link, 1 + i % 4, chunk({i % 16 * 256, 256}));
+  await_frames(b, 4);
+  b.peers.admit(b.ups.at(1).link, kVm, AttemptNumber{1});
   std::ranges::fill(b.memory->bytes, std::byte{0});
   await_frames(b, 256);
   EXPECT_TRUE(nothing_landed());

@@ -40,7 +40,7 @@ struct TestHost final : Peers::Listener {
   struct Down {
     LinkId link;
     std::string why;
-    bool incompatible;
+    LinkFailure failure;
   };
   struct Arrival {
     Channel channel;
@@ -52,8 +52,8 @@ struct TestHost final : Peers::Listener {
   void on_link_up(LinkId link, const HostName& peer, uint32_t version) override {
     ups.push_back({link, peer, version});
   }
-  void on_link_down(LinkId link, const std::string& why, bool incompatible) override {
-    downs.push_back({link, why, incompatible});
+  void on_link_down(LinkId link, const std::string& why, LinkFailure failure) override {
+    downs.push_back({link, why, failure});
   }
   void on_frame(LinkId /*link*/, Channel channel, const peer::Frame& frame) override {
     frames.push_back({channel, frame});
