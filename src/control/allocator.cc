@@ -160,7 +160,8 @@ void BandwidthAllocator::allocate(const std::string& name, Rack& rack) {
   double unreserved = 1;
   std::vector<RateClaim> for_shares;
   std::vector<RateClaim> for_caps;
-  const Rate least_of_cap{kLeastOfAnEqualPart * rack_cap.bytes_per_s / static_cast<double>(std::max<size_t>(senders.size(), 1))};
+  const Rate least_of_cap{kLeastOfAnEqualPart * rack_cap.bytes_per_s /
+                          static_cast<double>(std::max<size_t>(senders.size(), 1))};
   for (size_t i = 0; i < senders.size(); ++i) {
     const Sender& sender = *senders[i];
     const Rate most = lower(own_cap(*sender.host), kUnlimited);

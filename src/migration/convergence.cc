@@ -1,4 +1,4 @@
-// Joins the rounds, the right of way and the throttle, and decides when to abort. convergence_words.cc says why.
+// Joins the rounds, a reservation and the throttle, and decides when to abort. convergence_words.cc says why.
 #include "migration/convergence.h"
 
 #include <fmt/core.h>
@@ -28,19 +28,20 @@ bool Convergence::advance(const Situation& situation, bool may_pause, Demand& de
   if (gaps_.missed_one()) rounds_.on_gap_missed();
   const bool converged = rounds_.advance(situation, demand, actions);
   const bool heavy = situation.flow.round_sent && situation.is_heavy(rounds_.irreducible(situation));
-  // What is left is lightest just after a round. Giving the right of way up then could lose it for good.
-  const bool for_pause = may_pause && (heavy || situation.flow.has_way);
-  const WaySeeker::Need need{.for_rounds = rounds_.wants_way(situation),
-                             .for_pause = for_pause,
-                             .sending = rounds_.sending(),
-                             .round_failed = rounds_.take_failure(),
-                             .gaps_are_short = gaps_.missed_one()};
-  seeker_.advance(situation, need, demand, actions);
+  // What is left is lightest just after a round. Giving its reservation up then could lose it for good.
+  const bool for_pause = may_pause && (heavy || situation.flow.has_reservation);
+  const Reserver::Need need{.for_rounds = rounds_.wants_reservation(situation),
+                            .for_pause = for_pause,
+                            .sending = rounds_.sending(),
+                            .round_failed = rounds_.take_failure(),
+                            .gaps_are_short = gaps_.missed_one()};
+  reserver_.advance(situation, need, demand, actions);
   // Once it has begun, measuring goes on to the end of the hold.
   const bool doubtful = need.for_rounds || !situation.sure_to_fit();
-  demand.measure_way = doubtful || (demand.measure_way && situation.flow.has_way);
-  const bool has_way = demand.measure_way ? situation.flow.way_measured : situation.flow.has_way;
-  const bool ready = converged && (!heavy || has_way);
+  demand.measure_reservation = doubtful || (demand.measure_reservation && situation.flow.has_reservation);
+  const bool has_reservation =
+      demand.measure_reservation ? situation.flow.reservation_measured : situation.flow.has_reservation;
+  const bool ready = converged && (!heavy || has_reservation);
 
   watch_for_stall(situation, converged);
   if (!too_far_for_any_pause(situation)) {
@@ -91,11 +92,11 @@ std::optional<cluster::Ending> Convergence::verdict(const Situation& situation) 
   if (auto refusal = refuse_slow_devices(situation)) return refusal;
   // A new link's first round trips may have met a queue, so the distance must have stood for a while.
   const bool too_far = too_far_since_ && situation.now - *too_far_since_ >= situation.limits.deadline / 8;
-  if ((too_far && situation.past_half_time()) || seeker_.nothing_could_fit(situation))
+  if ((too_far && situation.past_half_time()) || reserver_.nothing_could_fit(situation))
     return explain_pause_budget(situation);
   if (stalled(situation)) return explain_stall(situation);
   if (situation.age < last_moment(situation.limits)) return std::nullopt;
-  if (seeker_.has_misfit() && !situation.could_fit(seeker_.pause_rate(situation)))
+  if (reserver_.has_misfit() && !situation.could_fit(reserver_.pause_rate(situation)))
     return explain_pause_budget(situation);
   return explain_deadline(situation);
 }

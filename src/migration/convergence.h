@@ -3,9 +3,9 @@
 
 #include "migration/calming.h"
 #include "migration/gaps.h"
+#include "migration/reserver.h"
 #include "migration/rounds.h"
 #include "migration/stall_detector.h"
-#include "migration/way_seeker.h"
 
 namespace baton::migration {
 
@@ -15,7 +15,7 @@ std::optional<cluster::Ending> refuse_slow_devices(const Situation& situation);
 
 class Convergence {
  public:
-  Convergence(AttemptNumber attempt, uint64_t seed) : attempt_(attempt), rounds_(attempt), seeker_(seed) {}
+  Convergence(AttemptNumber attempt, uint64_t seed) : attempt_(attempt), rounds_(attempt), reserver_(seed) {}
 
   // True when, answers aside, it is time to pause. `may_pause`: the source has nothing else to wait for.
   bool advance(const Situation& situation, bool may_pause, Demand& demand, Actions& actions);
@@ -46,7 +46,7 @@ class Convergence {
 
   AttemptNumber attempt_;
   Rounds rounds_;
-  WaySeeker seeker_;
+  Reserver reserver_;
   Calming calming_;
   Gaps gaps_;
   StallDetector detector_;

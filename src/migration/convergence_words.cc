@@ -73,7 +73,7 @@ std::optional<cluster::Ending> refuse_slow_devices(const Situation& situation) {
 }
 
 cluster::Ending Convergence::explain_pause_budget(const Situation& situation) const {
-  const Rate rate = seeker_.pause_rate(situation);
+  const Rate rate = reserver_.pause_rate(situation);
   const Bytes fixed = situation.devices.stop_copy();
   const Duration pause = situation.least_pause(rate);
   std::vector<uint32_t> largest;

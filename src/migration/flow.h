@@ -9,9 +9,9 @@ namespace baton::migration {
 // A link serves these in order, and attempts of equal urgency in the order that they began.
 enum class Urgency {
   kPaused,
-  // The scheduler gives these two by itself: to the attempt that has the right of way; and to initial state, since
+  // The scheduler gives these two by itself: to the attempt that has a reservation; and to initial state, since
   // loading it overlaps everything else.
-  kRightOfWay,
+  kReserved,
   kInitial,
   kLaterRound,
   kFirstRound,
@@ -25,11 +25,11 @@ struct Demand {
   uint64_t round = 0;
   // The devices have stopped: read each stream to its end.
   bool to_the_end = false;
-  // Not 0: an ordinary share will not do, so send nothing but initial state until the attempt has the right of way
-  // (transport/right_of_way.h). A new ticket gives it up, and queues for it again.
-  uint64_t way_ticket = 0;
-  // It will not pause until it knows what the right of way is worth, so the hold is padded out to measure that.
-  bool measure_way = false;
+  // Not 0: an ordinary share will not do, so send nothing but initial state until the attempt has a reservation
+  // (transport/reservation.h). A new ticket gives it up, and queues for it again.
+  uint64_t reservation_ticket = 0;
+  // It will not pause until it knows what a reservation is worth, so the hold is padded out to measure that.
+  bool measure_reservation = false;
   Duration patience{};
   // How long before its first round ends the attempt needs the state that can regrow sent. Sooner is waste.
   Duration lead{};
@@ -54,21 +54,21 @@ struct Flow {
   Rate host_rate;
   Constraint constraint = Constraint::kNothing;
 
-  // What a pause would get: without the right of way; with it, if need be; and at the very best.
+  // What a pause would get: without a reservation; with it, if need be; and at the very best.
   Rate ordinary_rate;
   Rate pause_rate;
-  // The least that the right of way should be worth, without measuring it.
+  // The least that a reservation should be worth, without measuring it.
   Rate sure_rate;
   Rate best_rate;
   // What its path has carried while it was busy, which on a slow path is far less than a pause may hope for.
   Rate path_rate;
-  bool has_way = false;
-  // The queue that the right of way keeps, and that a pause then starts behind.
-  Duration way_queue{};
-  // `pause_rate` is what the right of way is yielding at this moment.
-  bool way_measured = false;
-  // How often the attempt gave the right of way up, and it turned out that no other host had had it too.
-  uint32_t uncontested_holds = 0;
+  bool has_reservation = false;
+  // The queue that a reservation keeps, and that a pause then starts behind.
+  Duration reserved_queue{};
+  // `pause_rate` is what a reservation is yielding at this moment.
+  bool reservation_measured = false;
+  // How many reservations the attempt has given up that were granted, and so shared with no other host.
+  uint32_t reservations_granted = 0;
   // With the queues that the path usually has, and the shortest ever.
   Duration round_trip{};
   Duration distance{};

@@ -1,4 +1,4 @@
-// The steps against a guest that outwrites its share, in order: the right of way, which is the whole bottleneck;
+// The steps against a guest that outwrites its share, in order: a reservation, which is the whole bottleneck;
 // then throttling, once rounds have failed with nobody else in the way.
 #include "migration/rounds.h"
 
@@ -22,7 +22,7 @@ bool few_rounds_remain(const Situation& situation, Duration until) {
 }  // namespace
 
 bool Rounds::advance(const Situation& situation, Demand& demand, Actions& actions) {
-  if (!situation.flow.has_way) unreserved_at_ = situation.now;
+  if (!situation.flow.has_reservation) unreserved_at_ = situation.now;
   // A round is over once the devices have loaded it. Until then another would only queue behind it, as would a pause.
   const bool loading = situation.devices.time_to_load_backlog() > situation.brief_load();
   const bool landed = situation.flow.round == demand.round && situation.flow.round_landed && !loading;
@@ -46,7 +46,7 @@ bool Rounds::advance(const Situation& situation, Demand& demand, Actions& action
     return landed && fitted_ && situation.devices.unbelievable().empty();
   }
   if (std::exchange(fitted_, false) && !situation.fits()) ++near_misses_;
-  if (!just_failed_ && (!outwritten_ || situation.flow.has_way)) begin_round(situation, demand, actions);
+  if (!just_failed_ && (!outwritten_ || situation.flow.has_reservation)) begin_round(situation, demand, actions);
   return false;
 }
 
@@ -65,7 +65,7 @@ void Rounds::watch_round(const Situation& situation, Actions& actions) {
     actions.note("outwritten");
   }
   // With time for only a few rounds, there is none to make sure that nobody else is in the way.
-  const bool losing = situation.flow.way_measured && sent >= round_->size / 4 && gained < sent / 8;
+  const bool losing = situation.flow.reservation_measured && sent >= round_->size / 4 && gained < sent / 8;
   if (losing && throttle_ == 0 && !situation.fits() && few_rounds_remain(situation, situation.limits.deadline)) {
     escalate(situation, actions);
   }
@@ -88,7 +88,7 @@ void Rounds::judge_round(const Situation& situation, Actions& actions) {
   const double yield = left_after_round_.real() / std::max(round.size.real(), 1.0);
   outwritten_ |= yield >= 0.75 && situation.is_heavy(left_after_round_);
   // Until the guest has been given the whole link, nothing says that its rounds cannot shrink.
-  shrinking_ = yield < 0.75 || (outwritten_ && !round.had_way);
+  shrinking_ = yield < 0.75 || (outwritten_ && !round.had_reservation);
   if (small_enough(situation)) return;
   // More of the link is no use if the destination's devices are what is too slow.
   if (situation.load_is_the_limit()) {
@@ -97,12 +97,12 @@ void Rounds::judge_round(const Situation& situation, Actions& actions) {
     if (link_is_no_remedy()) escalate(situation, actions);
     return;
   }
-  // Until the right of way has been measured, "does not fit" rests on an ordinary rate, which loss may have spoiled.
-  if (yield <= kFailingYield || !round.had_way || !situation.flow.way_measured) return;
+  // Until a reservation has been measured, "does not fit" rests on an ordinary rate, which loss may have spoiled.
+  if (yield <= kFailingYield || !round.had_reservation || !situation.flow.reservation_measured) return;
   if (throttle_ > 0) return escalate(situation, actions);
 
   just_failed_ = true;
-  holds_at_failure_ = situation.flow.uncontested_holds;
+  grants_at_failure_ = situation.flow.reservations_granted;
   // With no remedy left it only waits for the guest to calm down, and must not keep the link from others.
   // Short rounds follow one another until the reservation has been measured, so all of that counts.
   if (link_is_no_remedy()) rest_until_ = situation.now + 4 * (situation.now - unreserved_at_);
@@ -130,7 +130,7 @@ bool Rounds::out_of_remedies(const Situation& situation) const {
   return link_is_no_remedy() && !may_throttle && !situation.fits();
 }
 
-bool Rounds::wants_way(const Situation& situation) const {
+bool Rounds::wants_reservation(const Situation& situation) const {
   return outwritten_ && (round_ || wants_round(situation));
 }
 
@@ -163,14 +163,14 @@ bool Rounds::wants_round(const Situation& situation) const {
 }
 
 void Rounds::begin_round(const Situation& situation, Demand& demand, Actions& actions) {
-  if (const auto before = std::exchange(holds_at_failure_, std::nullopt)) {
+  if (const auto before = std::exchange(grants_at_failure_, std::nullopt)) {
     // A path that never sounds free must not put throttling off for good.
-    const bool alone = situation.flow.uncontested_holds > *before || situation.age >= situation.limits.deadline / 3;
+    const bool alone = situation.flow.reservations_granted > *before || situation.age >= situation.limits.deadline / 3;
     // If throttling is not going to help, that must be known by half time.
     if (alone) failures_alone_ += few_rounds_remain(situation, situation.half_time()) ? kFailuresBeforeThrottling : 1;
     if (alone && link_is_no_remedy()) escalate(situation, actions);
   }
-  round_ = Round{situation.now, situation.copyable(), situation.flow.sent, situation.flow.has_way,
+  round_ = Round{situation.now, situation.copyable(), situation.flow.sent, situation.flow.has_reservation,
                  situation.devices.time_to_load_dirty()};
   ++demand.round;
   demand.urgency = Urgency::kLaterRound;

@@ -19,9 +19,9 @@ class Rounds {
   // The devices were all loaded, and regrew before the pause. The next such gap is not to be spent on a shorter pause.
   void on_gap_missed() { gaps_are_short_ = true; }
 
-  // The guest outwrites an ordinary share, so there are no more rounds without the right of way.
-  bool wants_way(const Situation& situation) const;
-  // True once, after a round has failed even so: somebody else may have had the right of way too.
+  // The guest outwrites an ordinary share, so there are no more rounds without a reservation.
+  bool wants_reservation(const Situation& situation) const;
+  // True once, after a round has failed even so: somebody else may have had a reservation too.
   bool take_failure() { return std::exchange(just_failed_, false); }
   bool sending() const { return round_.has_value(); }
   // What is left that more rounds will not remove.
@@ -41,7 +41,7 @@ class Rounds {
     Time began{};
     Bytes size;
     Bytes sent_before;
-    bool had_way = false;
+    bool had_reservation = false;
     // How long the destination's devices were expected to take over it.
     Duration load{};
     bool landed = false;
@@ -74,8 +74,8 @@ class Rounds {
 
   bool outwritten_ = false;
   bool just_failed_ = false;
-  // Flow::uncontested_holds when a round last failed with the right of way, until the next round.
-  std::optional<uint32_t> holds_at_failure_;
+  // Flow::reservations_granted when a round last failed with a reservation, until the next round.
+  std::optional<uint32_t> grants_at_failure_;
   uint32_t failures_alone_ = 0;
   // When it last had no bandwidth reservation.
   Time unreserved_at_{};

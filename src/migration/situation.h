@@ -42,7 +42,7 @@ struct Situation {
   // The last bytes and the grant each travel one way, and `prepared` the other. A queue may lie all on the way
   // out, and so be met twice. Devices load their state while the rest is still being sent.
   Duration predict_pause(Duration transfer, Duration load) const {
-    const Duration padding = transfer > limits.pause_budget / 4 ? flow.way_queue : Duration::zero();
+    const Duration padding = transfer > limits.pause_budget / 4 ? flow.reserved_queue : Duration::zero();
     return padding + std::max(transfer, load) + messaging_time() + devices.stop_time() + devices.resume_time();
   }
   Duration messaging_time() const { return 2 * flow.round_trip - flow.distance / 2 + kWakeUps; }
@@ -53,7 +53,7 @@ struct Situation {
   // A pause that overruns is undone, and after stop-copy that costs the whole attempt. So leave slack.
   bool fits(Duration pause) const { return pause <= scaled(limits.pause_budget, 0.8); }
   bool fits() const { return fits(cautious_pause()); }
-  // With the right of way, whatever that turns out to be worth.
+  // With a reservation, whatever that turns out to be worth.
   bool sure_to_fit() const {
     return !limits.wary && fits(predict_pause(flow.sure_rate.time_for(left()), devices.time_to_load_rest()));
   }

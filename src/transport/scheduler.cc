@@ -101,7 +101,7 @@ Outflow* Scheduler::outflow(const VmName& vm) {
 // A reservation that needs no measuring leaves the link to the others until the VM is paused.
 bool Scheduler::uses_reservation(const Entry& entry) const {
   const migration::Demand& demand = entry.outflow.demand();
-  return reservation_.held_by(entry.serial) && (demand.measure_way || demand.urgency == Urgency::kPaused);
+  return reservation_.held_by(entry.serial) && (demand.measure_reservation || demand.urgency == Urgency::kPaused);
 }
 
 Rate Scheduler::rate() const {
@@ -235,12 +235,12 @@ migration::Flow Scheduler::describe(Time now, const VmName& vm) {
   const Path& path = entry->route->path;
   const Rate link = link_rate();
   flow.ordinary_rate = ordinary_rate(path);
-  flow.way_queue = scaled(path.idle().short_queue(tuning_.slack), kUrgentPriority);
-  flow.has_way = reservation_.held_by(entry->serial);
-  flow.way_measured = flow.has_way && reservation_.measured();
-  flow.uncontested_holds = entry->reservations_granted;
+  flow.reserved_queue = scaled(path.idle().short_queue(tuning_.slack), kUrgentPriority);
+  flow.has_reservation = reservation_.held_by(entry->serial);
+  flow.reservation_measured = flow.has_reservation && reservation_.measured();
+  flow.reservations_granted = entry->reservations_granted;
   const Rate worth = reservation_.worth();
-  flow.pause_rate = flow.way_measured ? *reservation_.measured() : std::max(flow.ordinary_rate, worth);
+  flow.pause_rate = flow.reservation_measured ? *reservation_.measured() : std::max(flow.ordinary_rate, worth);
   // Where destinations have proved alike, so is any that keeps up with the others.
   const bool alike = reservation_.destinations_are_alike() && path.rate().bytes_per_s >= link.bytes_per_s / 3;
   flow.sure_rate = Rate{std::max(flow.ordinary_rate.bytes_per_s / 1.25, alike ? worth.bytes_per_s / 1.5 : 0)};
@@ -292,7 +292,7 @@ Time Scheduler::pump(Time now, bool controller_listens) {
 // Attempts that want a reservation take turns at the host's one.
 void Scheduler::tend_reservation(Time now, bool controller_listens) {
   Entry* entry = reservation_.requested() ? find(reservation_.entry()) : nullptr;
-  if (reservation_.requested() && (!entry || entry->outflow.demand().way_ticket != reservation_.ticket())) {
+  if (reservation_.requested() && (!entry || entry->outflow.demand().reservation_ticket != reservation_.ticket())) {
     const bool alone = reservation_.granted() || !controller_listens;
     if (entry && reservation_.held_by(entry->serial) && alone) ++entry->reservations_granted;
     // One that was of no use is followed by as long a turn for the attempts that it held back.
@@ -304,17 +304,18 @@ void Scheduler::tend_reservation(Time now, bool controller_listens) {
   }
   if (!entry) {
     const auto has_ordinary_work = [](const auto& other) {
-      return other->outflow.demand().way_ticket == 0 && other->outflow.has_work(Scope::kEverything);
+      return other->outflow.demand().reservation_ticket == 0 && other->outflow.has_work(Scope::kEverything);
     };
     if (now < others_turn_until_ && std::ranges::any_of(entries_, has_ordinary_work)) return;
     others_turn_until_ = {};
     for (const auto& other : entries_) {
-      if (other->outflow.demand().way_ticket == 0) continue;
+      if (other->outflow.demand().reservation_ticket == 0) continue;
       if (!entry || other->last_reserved < entry->last_reserved) entry = other.get();
     }
     if (!entry) return;
     entry->last_reserved = now;
-    reservation_.request(now, entry->serial, entry->outflow.demand().way_ticket, entry->outflow.demand().patience);
+    reservation_.request(now, entry->serial, entry->outflow.demand().reservation_ticket,
+                         entry->outflow.demand().patience);
   }
   if (!reservation_.advance(now, controller_listens)) return;
   reservation_held_at_ = now;
@@ -378,10 +379,10 @@ std::vector<Scheduler::Claim> Scheduler::claims() {
     if (first_round) ahead += outflow.round_left();
     const Scope initial = near ? Scope::kInitial : Scope::kScouts;
     const bool paused = demand.urgency == Urgency::kPaused;
-    entry->held_back = demand.way_ticket != 0 && !paused && !reservation_.held_by(entry->serial);
+    entry->held_back = demand.reservation_ticket != 0 && !paused && !reservation_.held_by(entry->serial);
 
     if (uses_reservation(*entry)) {
-      claims.push_back({entry.get(), paused ? Urgency::kPaused : Urgency::kRightOfWay, Scope::kEverything});
+      claims.push_back({entry.get(), paused ? Urgency::kPaused : Urgency::kReserved, Scope::kEverything});
     } else if (!paused && outflow.has_work(initial)) {
       claims.push_back({entry.get(), outflow.flooding() ? Urgency::kFlooding : Urgency::kInitial, initial});
     } else if (!entry->held_back && outflow.has_work(Scope::kEverything)) {
@@ -413,7 +414,7 @@ size_t Scheduler::choose(Time now, std::vector<Claim>& claims) {
     Route& route = *claim.entry->route;
     const bool may_join = route.serving < kAttemptsOnARoute && (!claim.early || route.spare);
     const bool room = route.serving > 0 ? may_join : route.spare || usual < most_usual;
-    if (claim.urgency > Urgency::kRightOfWay && (link_is_taken || !room)) {
+    if (claim.urgency > Urgency::kReserved && (link_is_taken || !room)) {
       claim.entry->held_back = route.wanted = true;
       return true;
     }
@@ -423,7 +424,7 @@ size_t Scheduler::choose(Time now, std::vector<Claim>& claims) {
       routes += lagging ? 0 : 1;
       usual += lagging || route.spare ? 0 : 1;
     }
-    link_is_taken |= !lagging && claim.urgency <= Urgency::kRightOfWay;
+    link_is_taken |= !lagging && claim.urgency <= Urgency::kReserved;
     return false;
   });
   return routes;
@@ -466,7 +467,7 @@ void Scheduler::serve(Time now, const Claim& claim) {
     peer::Chunk& chunk = *frame.mutable_chunk();
     const bool padding = !entry.outflow.next_chunk(claim.scope, room->bytes, chunk);
     // With a reservation, padding measures what the pause will get.
-    if (padding && (claim.urgency != Urgency::kRightOfWay || entry.outflow.has_work(claim.scope))) break;
+    if (padding && (claim.urgency != Urgency::kReserved || entry.outflow.has_work(claim.scope))) break;
     if (padding) chunk.set_bytes(room->bytes.count());
     if (path.wants_ping_ahead()) ping(now, entry.link);
     if (!padding) entry.outflow.on_sent(room->channel, chunk);

@@ -1,8 +1,8 @@
-// A guest that has the right of way, and rewrites in each round all that the round sent.
+// A guest that has a reservation, and rewrites in each round all that the round sent.
 #include <gtest/gtest.h>
 
+#include "migration/reserver.h"
 #include "migration/rounds.h"
-#include "migration/way_seeker.h"
 
 namespace baton::migration {
 namespace {
@@ -29,8 +29,8 @@ class HeavyWriter : public testing::Test {
             .round_landed = true,
             .ordinary_rate = kLink,
             .pause_rate = kLink,
-            .has_way = true,
-            .way_measured = true};
+            .has_reservation = true,
+            .reservation_measured = true};
   Demand demand{.round = 1};
   DeviceWatch devices{v1::VmSpec{}};
   Actions actions;
@@ -51,31 +51,31 @@ TEST_F(HeavyWriter, IsThrottledIfItsRestKeepsOutgrowingTheBudgetJustBeforeThePau
   }
 }
 
-TEST_F(HeavyWriter, GivesUpTheRightOfWayWhenItsRoundsGainNothing) {
-  WaySeeker seeker(1);
+TEST_F(HeavyWriter, GivesUpItsReservationWhenItsRoundsGainNothing) {
+  Reserver reserver(1);
   int rounds = 0;
   do {
-    seeker.advance(leaving(400ms), {.for_rounds = true, .sending = true}, demand, actions);
+    reserver.advance(leaving(400ms), {.for_rounds = true, .sending = true}, demand, actions);
     send_a_round();
-  } while (demand.way_ticket != 0 && ++rounds < kManyRounds);
+  } while (demand.reservation_ticket != 0 && ++rounds < kManyRounds);
   EXPECT_LT(rounds, 10);
 }
 
-TEST_F(HeavyWriter, GivesUpTheRightOfWayWhenItsRoundWaitsForADevice) {
-  WaySeeker seeker(1);
+TEST_F(HeavyWriter, GivesUpItsReservationWhenItsRoundWaitsForADevice) {
+  Reserver reserver(1);
   const Time began = now;
   do {
-    seeker.advance(leaving(400ms), {.for_rounds = true, .sending = true}, demand, actions);
+    reserver.advance(leaving(400ms), {.for_rounds = true, .sending = true}, demand, actions);
     now += 50ms;
-  } while (demand.way_ticket != 0 && now - began < 1min);
+  } while (demand.reservation_ticket != 0 && now - began < 1min);
   EXPECT_LT(now - began, 3s);
 }
 
-TEST_F(HeavyWriter, KeepsTheRightOfWayWhileItsRoundsShrink) {
-  WaySeeker seeker(1);
+TEST_F(HeavyWriter, KeepsItsReservationWhileItsRoundsShrink) {
+  Reserver reserver(1);
   for (Duration transfer = 10s; transfer > 300ms; transfer = scaled(transfer, 0.85)) {
-    seeker.advance(leaving(transfer), {.for_rounds = true, .sending = true}, demand, actions);
-    ASSERT_EQ(demand.way_ticket, 1);
+    reserver.advance(leaving(transfer), {.for_rounds = true, .sending = true}, demand, actions);
+    ASSERT_EQ(demand.reservation_ticket, 1);
     send_a_round();
   }
 }

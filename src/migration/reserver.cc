@@ -1,10 +1,10 @@
 // Hosts that collide let go at random times, and one whose rate is rising holds on. So one of them is left.
-#include "migration/way_seeker.h"
+#include "migration/reserver.h"
 
 namespace baton::migration {
 namespace {
 
-// Long enough to measure the right of way and get a turn to pause.
+// Long enough to measure a reservation and get a turn to pause.
 constexpr Duration kShortestWait = 120ms;
 constexpr uint32_t kMisfitsToBeSure = 4;
 constexpr uint32_t kMostDoublings = 4;
@@ -13,34 +13,35 @@ constexpr uint64_t kRoundsToReachALow = 5;
 
 }  // namespace
 
-void WaySeeker::advance(const Situation& situation, const Need& need, Demand& demand, Actions& actions) {
+void Reserver::advance(const Situation& situation, const Need& need, Demand& demand, Actions& actions) {
   const bool in_vain = waited_in_vain(situation, need.sending);
-  if (situation.could_fit() && (in_vain || situation.flow.way_measured)) alike_misfits_ = 0;
+  if (situation.could_fit() && (in_vain || situation.flow.reservation_measured)) alike_misfits_ = 0;
   if (in_vain) {
     if (!situation.could_fit()) count_misfit(situation);
     // Each costs every other migration of the rack its bandwidth, so they grow rarer while they are of no use.
     const Duration rest = 2 * kShortestWait * (1 << std::min(unused_++, kMostDoublings));
     not_before_ = situation.now + std::min(rest, std::max(2 * kShortestWait, situation.limits.deadline / 10));
-    actions.note("right_of_way_unused");
+    actions.note("reservation_unused");
   }
 
   // Whether the pause could ever fit is worth knowing early. Otherwise, only ask when the gate could open.
   const std::optional<Duration> wait = situation.devices.expected_wait(situation.now);
   const bool gap_is_near = need.gaps_are_short && wait && *wait <= kShortestWait;
   const bool timely = situation.devices.waiting().empty() || gap_is_near || !situation.could_fit(pause_rate(situation));
-  const bool kept = demand.way_ticket != 0 && (need.sending || (need.for_pause && situation.answers_are_near()));
+  const bool kept =
+      demand.reservation_ticket != 0 && (need.sending || (need.for_pause && situation.answers_are_near()));
   const bool wanted = need.for_rounds || (need.for_pause && timely) || kept;
   if (!wanted || need.round_failed || situation.now < not_before_) {
-    demand.way_ticket = 0;
-  } else if (demand.way_ticket == 0) {
-    demand.way_ticket = ++tickets_;
+    demand.reservation_ticket = 0;
+  } else if (demand.reservation_ticket == 0) {
+    demand.reservation_ticket = ++tickets_;
     demand.patience = situation.limits.deadline / 10;
-    actions.note("right_of_way_sought");
+    actions.note("reservation_requested");
   }
 }
 
 // Rounds that reach no new low, or that wait for a device, could starve others for ever.
-bool WaySeeker::gains(const Situation& situation) {
+bool Reserver::gains(const Situation& situation) {
   if (!low_ || situation.left().real() < 0.9 * low_->left.real()) {
     low_ = Low{situation.left(), situation.now};
     return true;
@@ -48,16 +49,16 @@ bool WaySeeker::gains(const Situation& situation) {
   return !situation.fits() && situation.now - low_->at < situation.time_to_send(low_->left * kRoundsToReachALow);
 }
 
-bool WaySeeker::waited_in_vain(const Situation& situation, bool sending) {
-  if (!situation.flow.has_way) low_.reset();
-  if (!situation.flow.has_way || (gains(situation) && sending)) {
+bool Reserver::waited_in_vain(const Situation& situation, bool sending) {
+  if (!situation.flow.has_reservation) low_.reset();
+  if (!situation.flow.has_reservation || (gains(situation) && sending)) {
     wait_.reset();
     return false;
   }
   // The round trip is not measured during a hold, so one that a pause of the peer has inflated stays so.
   const Duration shortest = kShortestWait + 8 * std::min(situation.flow.round_trip, situation.limits.pause_budget / 4);
   if (!wait_) wait_ = Wait{situation.now + shortest + jitter_.below(2 * shortest)};
-  if (situation.flow.way_measured && situation.flow.pause_rate.bytes_per_s > 1.2 * wait_->rate.bytes_per_s) {
+  if (situation.flow.reservation_measured && situation.flow.pause_rate.bytes_per_s > 1.2 * wait_->rate.bytes_per_s) {
     wait_->rate = situation.flow.pause_rate;
     wait_->ends_at = std::max(wait_->ends_at, situation.now + shortest / 2);
   }
@@ -66,7 +67,7 @@ bool WaySeeker::waited_in_vain(const Situation& situation, bool sending) {
   return true;
 }
 
-void WaySeeker::count_misfit(const Situation& situation) {
+void Reserver::count_misfit(const Situation& situation) {
   const double ratio = situation.flow.pause_rate.bytes_per_s / std::max(best_misfit_.bytes_per_s, 1.0);
   best_misfit_ = std::max(best_misfit_, situation.flow.pause_rate);
   ++misfits_;
@@ -75,18 +76,18 @@ void WaySeeker::count_misfit(const Situation& situation) {
 }
 
 // Between holds the flow's rate is only a guess, and a hopeful one where the destination is slower than this host.
-Rate WaySeeker::pause_rate(const Situation& situation) const {
+Rate Reserver::pause_rate(const Situation& situation) const {
   return alike_misfits_ > 0 ? std::min(best_misfit_, situation.flow.pause_rate) : situation.flow.pause_rate;
 }
 
-bool WaySeeker::nothing_could_fit(const Situation& situation) const {
+bool Reserver::nothing_could_fit(const Situation& situation) const {
   const Flow& flow = situation.flow;
-  if (alike_misfits_ < kMisfitsToBeSure || flow.has_way) return false;
-  // While others have the right of way too, it may only be a matter of waiting for them.
+  if (alike_misfits_ < kMisfitsToBeSure || flow.has_reservation) return false;
+  // While others have a reservation too, it may only be a matter of waiting for them.
   const Rate at_best = std::max(best_misfit_, flow.best_rate);
-  const bool always_alone = flow.uncontested_holds + 1 >= misfits_;
+  const bool always_alone = flow.reservations_granted + 1 >= misfits_;
   if (always_alone && !situation.fits(at_best.time_for(situation.devices.stop_copy()) / 2)) return true;
-  const bool mostly_alone = 2 * flow.uncontested_holds > misfits_;
+  const bool mostly_alone = 2 * flow.reservations_granted > misfits_;
   return situation.past_half_time() && !situation.could_fit(mostly_alone ? best_misfit_ : at_best);
 }
 

@@ -1,5 +1,5 @@
-// When an attempt asks for the right of way (transport/right_of_way.h), when it lets go, and what it has learned
-// of the pause that the right of way would allow.
+// When an attempt asks for a reservation (transport/reservation.h), when it lets go, and what it has learned
+// of the pause that a reservation would allow.
 #pragma once
 
 #include "base/jitter.h"
@@ -8,32 +8,32 @@
 
 namespace baton::migration {
 
-class WaySeeker {
+class Reserver {
  public:
   struct Need {
     // Rounds that cannot shrink on an ordinary share; a pause that is too heavy for one.
     bool for_rounds = false;
     bool for_pause = false;
-    // A round is being sent; one has just failed in spite of the right of way.
+    // A round is being sent; one has just failed in spite of a reservation.
     bool sending = false;
     bool round_failed = false;
-    // Gaps between regrowths have been too short to get the right of way in.
+    // Gaps between regrowths have been too short to get a reservation in.
     bool gaps_are_short = false;
   };
 
-  explicit WaySeeker(uint64_t seed) : jitter_(seed) {}
+  explicit Reserver(uint64_t seed) : jitter_(seed) {}
 
   // Sets the demand's ticket.
   void advance(const Situation& situation, const Need& need, Demand& demand, Actions& actions);
 
-  // The right of way has been too little for what only a pause can send: ever; and so that there is no doubt.
+  // A reservation has been too little for what only a pause can send: ever; and so that there is no doubt.
   bool has_misfit() const { return misfits_ > 0; }
   bool nothing_could_fit(const Situation& situation) const;
   // What a pause would get, in the light of that.
   Rate pause_rate(const Situation& situation) const;
 
  private:
-  // The attempt has the right of way, and nothing to send that brings the pause nearer.
+  // The attempt has a reservation, and nothing to send that brings the pause nearer.
   struct Wait {
     Time ends_at{};
     Rate rate;
