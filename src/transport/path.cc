@@ -176,7 +176,9 @@ Window::Sample Path::measure(Time now, const peer::Received& received, Duration 
   if (tcp) in_network = std::min(in_network, tcp->round_trip);
   if (wants_ping_ahead() && !pongs_.empty()) sample.trip = in_network = std::min(in_network, pongs_.front());
   sample.queued = std::max(in_network - idle_.value(), Duration::zero());
-  const Duration elsewhere = std::max(sample.trip - in_network, Duration::zero());
+  // A queue that other traffic keeps on the way back delays the answers, but a smaller window would not shorten it.
+  const Duration queued_on_return = std::min(on_return, idle_.value() - idle_.shortest());
+  const Duration elsewhere = std::max(sample.trip - in_network - queued_on_return, Duration::zero());
   if (tcp) {
     const Rate rate = present_rate_.known() ? std::min(tcp->rate, present_rate_) : tcp->rate;
     sample.unsent = std::min(rate.time_for(tcp->unsent), elsewhere);

@@ -266,9 +266,10 @@ migration::Flow Scheduler::describe(Time now, const VmName& vm) {
 }
 
 Time Scheduler::pump(Time now, bool controller_listens) {
+  relieve_first_rounds(now);
   tend_reservation(now, controller_listens);
   const Time probes_due = tend_probes(now);
-  std::vector<Claim> chosen = claims();
+  std::vector<Claim> chosen = claims(now);
   const size_t asked = chosen.size();
   const size_t routes = std::max<size_t>(choose(now, chosen), 1);
   look_for_spare_routes(now);
@@ -289,6 +290,25 @@ Time Scheduler::pump(Time now, bool controller_listens) {
   return chosen.size() < asked ? std::min(due, now + 20 * tuning_.slack) : due;
 }
 
+// Later rounds and reservations go first because they soon end. Those of a VM that cannot converge never do, so first
+// rounds that have been kept waiting for several times their own length get a turn.
+void Scheduler::relieve_first_rounds(Time now) {
+  constexpr Duration kShortestWait = 1s;
+  constexpr uint64_t kWaitOverRound = 4;
+  const auto next = std::ranges::find_if(entries_, [](const auto& entry) {
+    const migration::Demand& demand = entry->outflow.demand();
+    return demand.urgency == Urgency::kFirstRound && demand.reservation_ticket == 0 &&
+           entry->outflow.has_work(Scope::kEverything);
+  });
+  if (next == entries_.end()) return first_rounds_waiting_since_.reset();
+  if (!first_rounds_waiting_since_) first_rounds_waiting_since_ = now;
+  const Duration waited = now - *first_rounds_waiting_since_;
+  if (waited < kShortestWait || waited < link_rate().time_for((*next)->outflow.round_left() * kWaitOverRound)) return;
+  first_rounds_waiting_since_ = now;
+  first_rounds_until_ = std::max(now, cap_.open_at()) + 2 * waited;
+  others_turn_until_ = std::max(others_turn_until_, first_rounds_until_);
+}
+
 // Attempts that want a reservation take turns at the host's one.
 void Scheduler::tend_reservation(Time now, bool controller_listens) {
   Entry* entry = reservation_.requested() ? find(reservation_.entry()) : nullptr;
@@ -297,7 +317,7 @@ void Scheduler::tend_reservation(Time now, bool controller_listens) {
     if (entry && reservation_.held_by(entry->serial) && alone) ++entry->reservations_granted;
     // One that was of no use is followed by as long a turn for the attempts that it held back.
     if (entry && uses_reservation(*entry) && entry->outflow.demand().urgency != Urgency::kPaused) {
-      others_turn_until_ = now + (now - reservation_held_at_);
+      others_turn_until_ = std::max(others_turn_until_, now + (now - reservation_held_at_));
     }
     reservation_.release(entry ? std::optional{entry->link.value} : std::nullopt);
     entry = nullptr;
@@ -357,7 +377,7 @@ void Scheduler::look_for_spare_routes(Time now) {
     look_for_spare_at_ = std::min(look_for_spare_at_, now + 5 * tuning_.slack);
 }
 
-std::vector<Scheduler::Claim> Scheduler::claims() {
+std::vector<Scheduler::Claim> Scheduler::claims(Time now) {
   for (auto& [link, route] : routes_) {
     route.serving = 0;
     route.wanted = false;
@@ -389,7 +409,11 @@ std::vector<Scheduler::Claim> Scheduler::claims() {
       claims.push_back({entry.get(), urgency, Scope::kEverything, !near});
     }
   }
-  std::ranges::stable_sort(claims, {}, &Claim::urgency);
+  const bool relieving = now < first_rounds_until_;
+  std::ranges::stable_sort(claims, {}, [&](const Claim& claim) {
+    const bool ahead = relieving && claim.entry->outflow.demand().urgency == Urgency::kFirstRound;
+    return ahead && claim.urgency != Urgency::kFlooding ? std::min(claim.urgency, Urgency::kInitial) : claim.urgency;
+  });
   return claims;
 }
 
@@ -471,6 +495,7 @@ void Scheduler::serve(Time now, const Claim& claim) {
     if (padding) chunk.set_bytes(room->bytes.count());
     if (path.wants_ping_ahead()) ping(now, entry.link);
     if (!padding) entry.outflow.on_sent(room->channel, chunk);
+    if (claim.urgency == Urgency::kFirstRound && !gives_way()) first_rounds_waiting_since_.reset();
     send(entry, room->channel, std::move(frame),
          {.entry = entry.serial, .padding = padding, .reserved = reserved, .sent_at = now});
   }

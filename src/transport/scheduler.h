@@ -109,7 +109,8 @@ class Scheduler {
   Time tend_probes(Time now);
   void look_for_spare_routes(Time now);
   void weigh_spare_room(Time now, Route& route, Duration queueing);
-  std::vector<Claim> claims();
+  void relieve_first_rounds(Time now);
+  std::vector<Claim> claims(Time now);
   size_t usual_routes() const;
   size_t choose(Time now, std::vector<Claim>& claims);
   Path::Service service(const Claim& claim, size_t routes) const;
@@ -145,6 +146,9 @@ class Scheduler {
   Reservation reservation_;
   Time reservation_held_at_{};
   Time others_turn_until_{};
+  // Since when first rounds have had work and sent none of it, and until when they go ahead of later rounds.
+  std::optional<Time> first_rounds_waiting_since_;
+  Time first_rounds_until_{};
 
   Time widened_at_{};
   // In a row, on any waiting path.
