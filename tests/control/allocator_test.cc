@@ -117,6 +117,14 @@ TEST_F(AllocatorTest, ReservationsTakeTurnsAndTheOtherHostGivesWay) {
   EXPECT_TRUE(holds("b"));
 }
 
+TEST_F(AllocatorTest, ABusyHostGivesWayToAReservation) {
+  sending("b", 50'000'000);
+  sending("a", 50'000'000).set_reservation(1);
+  wait(500ms);
+  EXPECT_TRUE(holds("a"));
+  EXPECT_LT(share("b"), 5e6);
+}
+
 TEST_F(AllocatorTest, WhatALongReservationLeavesUnusedGoesBackToTheOthers) {
   sending("b", 80'000'000);
   sending("a", 20'000'000).set_reservation(1);
