@@ -43,7 +43,8 @@ holds for a full link, a full uplink, a slow host, each cap, a limit on migratio
 - Bytes that are bound for a slow destination are not counted apart, so `mixed-destinations` takes longer than foretold.
 - With nothing declared, the name is a guess. `deep-queues` is held back by uplinks of one size on both sides, and is
   blamed on either. A queue of other traffic that never varies looks like distance, and is not named. One that
-  was there before the first ping took six probes, a second apart, to be recognized in the simulator.
+  was there before the first ping took six probes, a second apart, to be recognized in the simulator. So a starved
+  migration calls other traffic probable as soon as the idle round trip varies by more than the slack, which took four.
 
 ## Caps, measured
 

@@ -19,14 +19,17 @@ bool is_starved(const Situation& situation) {
 std::string_view cause_of(Constraint constraint) {
   if (constraint == Constraint::kCap) return "an operator's cap";
   if (constraint == Constraint::kOtherTraffic) return "other traffic on the path";
+  if (constraint == Constraint::kPerhapsOtherTraffic) {
+    return "the network (probably other traffic, since the idle round trip varies)";
+  }
   return "the network";
 }
 
 std::string_view remedy_for(Constraint constraint) {
   if (constraint == Constraint::kCap) return "raise the cap on its host, rack or drain";
   if (constraint == Constraint::kOtherTraffic) return "migrate when there is less other traffic, or use a faster link";
-  return constraint == Constraint::kNetwork ? "use a faster link, or look for other traffic on the path"
-                                            : "use a faster link";
+  return constraint == Constraint::kNothing ? "use a faster link"
+                                            : "use a faster link, or look for other traffic on the path";
 }
 
 std::string describe_starvation(const Situation& situation) {

@@ -38,7 +38,7 @@ struct Demand {
 };
 
 // What keeps a host from sending faster. With kNothing, it has had nothing to send for most of the time.
-enum class Constraint { kNothing, kNetwork, kOtherTraffic, kCap };
+enum class Constraint { kNothing, kNetwork, kPerhapsOtherTraffic, kOtherTraffic, kCap };
 
 struct Flow {
   // The latest that has begun.

@@ -16,11 +16,13 @@ constexpr size_t kUsualRoutes = 2;
 constexpr uint32_t kAttemptsOnARoute = 2;
 constexpr size_t kPingsInALook = 4;
 
-migration::Constraint constraint_of(const cluster::Traffic& traffic) {
+// `varies`: the idle round trip does. That is the first sign of other traffic, but too little to compete with it on.
+migration::Constraint constraint_of(const cluster::Traffic& traffic, bool varies) {
   using enum migration::Constraint;
   if (traffic.limit() == cluster::Traffic::IDLE) return kNothing;
   if (traffic.limit() == cluster::Traffic::CAP) return kCap;
-  return traffic.competing() ? kOtherTraffic : kNetwork;
+  if (traffic.competing()) return kOtherTraffic;
+  return varies ? kPerhapsOtherTraffic : kNetwork;
 }
 
 }  // namespace
@@ -251,7 +253,7 @@ migration::Flow Scheduler::describe(Time now, const VmName& vm) {
   if (path.idle().variation() > path.idle().short_queue(tuning_.slack)) flow.latest_trip = path.latest_trip();
   flow.held_back = entry->held_back;
   flow.host_rate = rate();
-  flow.constraint = constraint_of(traffic(now));
+  flow.constraint = constraint_of(traffic(now), path.idle().variation() > tuning_.slack);
   for (const auto& [id, route] : routes_) {
     if (!route.path.lagging(now)) flow.own_queue += std::max(link, flow.pause_rate).time_for(route.path.in_flight());
   }

@@ -93,10 +93,10 @@ class SharedNetwork : public testing::Test {
     EXPECT_NEAR(Rate::of(state, took_).bytes_per_s / control::payload_of(cap).bytes_per_s, 1, 0.05);
   }
 
-  // Returns what it said shortly before. Other traffic is recognized only once probes have seen its queue vary.
+  // Returns what it said on the way.
   std::string migrate_until_its_deadline() {
-    ask(&Api::start_migration, "vm: 'vm-0' destination: 'host-1' settings { deadline_ms: 15000 }");
-    world().run_for(12s);
+    ask(&Api::start_migration, "vm: 'vm-0' destination: 'host-1' settings { deadline_ms: 8000 }");
+    world().run_for(5s);
     std::string said = get(&Api::get_migration, world().records.migrations.begin()->first).waiting_for();
     stage_->run_until_migrations_finish(10s);
     EXPECT_EQ(failure().reason(), v1::REASON_DEADLINE);
@@ -203,6 +203,15 @@ TEST_F(SharedNetwork, AMigrationThatACapStarvesSaysSo) {
   EXPECT_THAT(migrate_until_its_deadline(), blames_the_cap);
   EXPECT_THAT(failure().detail(), blames_the_cap);
   EXPECT_THAT(failure().advice(), HasSubstr("raise the cap"));
+}
+
+TEST_F(SharedNetwork, AMigrationThatItsOwnLinkStarvesBlamesNoOtherTraffic) {
+  Scenario scenario = uneven_rack();
+  scenario.vms[0].spec.set_memory_bytes((800_MiB).count());
+  boot(scenario);
+  const auto blames_the_network = AllOf(HasSubstr("starved of bandwidth"), testing::Not(HasSubstr("other traffic")));
+  EXPECT_THAT(migrate_until_its_deadline(), blames_the_network);
+  EXPECT_THAT(failure().detail(), blames_the_network);
 }
 
 TEST_F(SharedNetwork, AMigrationThatTenantsStarveSaysSo) {
