@@ -26,10 +26,14 @@ make its next call sooner than that.
 ## What it gives up
 
 Cluster time stands still while no controller runs. A source that already knows of a migration keeps its deadline through
-that. One that does not cannot: the simulator found a seed in which every controller lost power for 15 s before the source
-had heard of its attempt, and the VM then moved 17 s into a deadline of 10. No running process had seen that time pass,
-so only a wall clock could have told. The checker now times such a source from when it first heard, if a controller
-started or took over in between. In every other case it is as strict as before.
+that. One that did not could not at first: the simulator found a seed in which every controller lost power for 15 s before
+the source had heard of its attempt, and the VM then moved 17 s into a deadline of 10. We wrongly concluded that only a wall
+clock could have told, and relaxed the checker. But the source itself had seen that time pass. Heartbeats now carry cluster
+time and the identity of the planner's term, and so does an attempt's start, so the source can place that start on its own
+monotonic clock. It uses this only for its own migrations, so a faulty host can expire nothing else. That was not enough:
+in another seed a restarted controller began a migration before its source had called back, and then failed again. So a
+migration now stays queued until its source has reported. The checker is strict again, and excuses no outage. What is left
+is a source that still never heard of that term, or whose agent has restarted.
 
 ## What we did not expect
 

@@ -25,6 +25,13 @@ uint64_t ClusterClock::now_ms() const {
   return to_ms(local() + offset_);
 }
 
+cluster::ClusterTime ClusterClock::now() const {
+  cluster::ClusterTime time;
+  time.set_clock_id(clock_id_);
+  time.set_cluster_ms(now_ms());
+  return time;
+}
+
 Duration ClusterClock::since(uint64_t cluster_ms) const {
   const uint64_t now = now_ms();
   return from_ms(now - std::min(now, cluster_ms));
@@ -57,6 +64,8 @@ void ClusterClock::on_clock(const cluster::ClockReading& reading) {
     offset_ = reading.generation() == generation_ ? std::max(least_offset, offset_ - drift) : least_offset;
   }
   generation_ = reading.generation();
+  // A restored store repeats generations, but the writer's instance is random.
+  clock_id_ = reading.writer() + reading.generation();
   planner_wall_offset_ = unclamped(reading.wall_ms()) - unclamped(reading.cluster_ms());
   is_set_ |= fleet_.ready();
 }

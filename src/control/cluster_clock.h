@@ -21,6 +21,8 @@ class ClusterClock : public Fleet::Listener {
   bool is_set() const { return is_set_; }
   uint64_t generation() const { return generation_; }
   uint64_t now_ms() const;
+  // With the identity of the clock, so that hosts can count the time that it loses: see migration/planner_clocks.h.
+  cluster::ClusterTime now() const;
   // Zero for a time that is still to come.
   Duration since(uint64_t cluster_ms) const;
   // How far this controller's wall clock is ahead of the planner's. It is only reported.
@@ -39,6 +41,7 @@ class ClusterClock : public Fleet::Listener {
   const uint64_t instance_;
   bool is_set_ = false;
   uint64_t generation_ = 0;
+  uint64_t clock_id_ = 0;
   // Cluster time less this machine's monotonic time.
   Duration offset_;
   Time last_reading_at_;

@@ -36,7 +36,9 @@ Context::Context(Options options, Ports ports)
 cluster::Moment Context::moment() const {
   cluster::Moment moment;
   moment.set_order(fleet.next_order(moments_made_++));
-  moment.set_cluster_ms(clock.now_ms());
+  const cluster::ClusterTime time = clock.now();
+  moment.set_cluster_ms(time.cluster_ms());
+  moment.set_clock_id(time.clock_id());
   return moment;
 }
 

@@ -18,6 +18,8 @@ using migration::Retry;
 constexpr uint32_t kMostChecksumFailures = 4;
 constexpr uint32_t kFewUndonePauses = 6;
 constexpr int kMostShunned = 8;
+// Some hosts cannot report all that they hold, and their migrations must not stay queued for that.
+constexpr Duration kTimeToCallBack = 5s;
 // The source enforces the deadline. This is for one that is alive and does not.
 constexpr Duration kWellPastDeadline = 15s;
 constexpr Duration kTimeForAnyRetry = 1min;
@@ -283,6 +285,12 @@ class Steering {
     return std::nullopt;
   }
 
+  // A source can count an outage toward the deadline only if it has heard the clock on which the migration started. So
+  // after a controller's start, a migration stays queued until its source has called, or has had time to.
+  bool has_called_back(const Host& source) const {
+    return context_.census.has_reported(source.name) || context_.healthy_for() >= kTimeToCallBack;
+  }
+
   void try_next_attempt(bool may_start) {
     // One that has not begun follows its VM, if a fence has that resume elsewhere.
     const bool follows = migration().state() == v1::Migration::QUEUED && !record().cancel();
@@ -300,7 +308,10 @@ class Steering {
     if (missing && context_.census.is_unverified(vm_)) return revisit_in(kLookForHostsEvery);
     const bool started = vm_.epoch_run() != 0 && vm_.start_failures().empty();
     if (!source || !source->up() || !source_clean || !(started || down)) return;
-    if (migration().state() == v1::Migration::QUEUED && !may_start) return revisit_in(kLookForRoomEvery);
+    if (migration().state() == v1::Migration::QUEUED) {
+      if (!may_start) return revisit_in(kLookForRoomEvery);
+      if (!has_called_back(*source)) return revisit_in(kLookForHostsEvery);
+    }
 
     const Need need = (down ? Need::to_recover : Need::to_migrate)(*fleet_.vm(vm_.name()));
     const Placement::Choice choice = choose_destination(*source, need);
@@ -363,6 +374,7 @@ class Steering {
     attempt.set_only_destination(!has_other_destination(source, destination));
     *attempt.mutable_settings() = migration().settings();
     attempt.set_started_at(record().started().cluster_ms());
+    attempt.set_started_clock_id(record().started().clock_id());
     attempt.set_clock_generation(context_.clock.generation());
     *attempt.mutable_earlier() = record().earlier();
     if (!migration::open_attempt(vm_, std::move(attempt))) return;

@@ -284,6 +284,7 @@ void Sessions::welcome(Session& session, const Host& host) {
   greeting.mutable_welcome()->set_silence_ms(to_ms(session.pulse.silence));
   greeting.mutable_welcome()->set_cluster_id(context_.options.cluster.value);
   *greeting.mutable_welcome()->mutable_position() = context_.store.position();
+  *greeting.mutable_welcome()->mutable_time() = context_.clock.now();
   context_.network.send(session.id, std::move(greeting));
   inventories_.on_inventory(host.name, session.hello.inventory());
   session.hello.clear_inventory();
@@ -459,6 +460,7 @@ void Sessions::send_heartbeat(const Session& session) {
   cluster::ControllerHeartbeat& heartbeat = *message.mutable_heartbeat();
   heartbeat.set_cordon(session.cordon);
   *heartbeat.mutable_position() = context_.store.position();
+  *heartbeat.mutable_time() = context_.clock.now();
   listener_.add_bandwidth(*session.host, heartbeat);
   heartbeat.set_heartbeat_ms(to_ms(session.pulse.heartbeat));
   heartbeat.set_silence_ms(to_ms(session.pulse.silence));

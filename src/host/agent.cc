@@ -82,6 +82,7 @@ void Agent::on_controller_message(const cluster::ControllerMessage& message) {
     case cluster::ControllerMessage::kWelcome:
       heartbeat_due_ = now();
       note_position(message.welcome().position());
+      facts_.planner_clocks.hear(now(), message.welcome().time());
       ports_.observer.on_note({}, "attached", "as run " + std::to_string(facts_.run.value));
       break;
     case cluster::ControllerMessage::kChallenge:
@@ -93,6 +94,7 @@ void Agent::on_controller_message(const cluster::ControllerMessage& message) {
       // Noting a restore without starting again would make the next Hello look like that of an agent which had.
       if (message.heartbeat().position().restore() != seen_.restore()) return start_again();
       note_position(message.heartbeat().position());
+      facts_.planner_clocks.hear(now(), message.heartbeat().time());
       scheduler_.on_heartbeat(now(), message.heartbeat());
       if (cordon_ != message.heartbeat().cordon()) heartbeat_due_ = now();
       cordon_ = message.heartbeat().cordon();

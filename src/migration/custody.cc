@@ -37,8 +37,10 @@ void Custody::on_view(Time now, const cluster::RecordView& view) {
   if (!view.record().has_attempt()) return;
   // An age is never overstated, but a view may be slow, and controllers cannot count the time for which all were down.
   // So the earliest estimate holds for all of a migration's attempts.
-  const Time estimate = now - from_ms(view.migration_age_ms());
-  const std::string& migration = view.record().attempt().migration();
+  const cluster::Attempt& attempt = view.record().attempt();
+  const Time estimate = std::min(now - from_ms(view.migration_age_ms()),
+                                 host_.planner_clocks.time_of(attempt.started_clock_id(), attempt.started_at()));
+  const std::string& migration = attempt.migration();
   queue_left_at_ = migration == timed_migration_ ? std::min(queue_left_at_, estimate) : estimate;
   timed_migration_ = migration;
 }

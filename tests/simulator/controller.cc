@@ -100,7 +100,6 @@ void Controller::start() {
   executor_.at(executor_.now(), [this] {
     if (stops_ > 0 || run_) return;
     node_.powered = true;
-    ++runs_begun_;
     const uint64_t instance = random_.bits();
     run_ = std::make_shared<ControllerRun>(around_, node_, instance, wall_error, [this] { start_again(); });
     around_.directory[node_.name].server = run_;

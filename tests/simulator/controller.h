@@ -86,7 +86,6 @@ class Controller {
   Executor& executor() { return executor_; }
   // Null while it is down.
   ControllerRun* run() { return run_.get(); }
-  uint64_t runs_begun() const { return runs_begun_; }
 
   // It begins stopped. Stops add up, and so do cuts: it starts when each has been undone.
   void stop(bool power_lost);
@@ -102,7 +101,6 @@ class Controller {
   Random random_;
   Executor executor_;
   Node node_;
-  uint64_t runs_begun_ = 0;
   int stops_ = 1;
   int store_cuts_ = 0;
   std::shared_ptr<ControllerRun> run_;

@@ -1,7 +1,6 @@
 // Compares what the store says of each migration with what its hosts did, and when.
 #include "tests/simulator/migration_checker.h"
 
-#include "control/keys.h"
 #include "hypervisor/shape.h"
 #include "migration/record.h"
 
@@ -80,9 +79,7 @@ void MigrationChecker::on_stop(const Place& place, const model::Snapshot& /*stat
   const std::string& name = attempts_.at({place.vm, attempt}).migration;
   const Migration& migration = migrations_.at(name);
   // The source keeps the deadline by itself, whatever becomes of the controllers.
-  const Time timed_from = migration.timed_by_source_from.value_or(*migration.started);
-  const bool overdue = world_.now() > timed_from + migration.deadline + kReportSlack;
-  if (overdue && !world_.faults.hit(place.host, *migration.started)) {
+  if (is_overdue(migration) && !world_.faults.hit(place.host, *migration.started)) {
     world_.log.violate("promise 3", "{} paused its VM after its deadline of {}", name, to_string(migration.deadline));
   }
   const cluster::Attempt& recorded = world_.records.vms.at(place.vm.value).attempt();
@@ -119,24 +116,6 @@ void MigrationChecker::on_declare(const Place& place, uint32_t device, uint64_t 
   migration.loading += migration.loading_until - from;
 }
 
-// Rises whenever a controller starts or takes over, and so has only the store to tell it the cluster time.
-uint64_t MigrationChecker::clock_handovers() const {
-  const auto planner = world_.store.entries().find(control::keys::kPlanner);
-  uint64_t count = planner == world_.store.entries().end() ? 0 : planner->second.revision;
-  for (const Controller& controller : world_.controllers) count += controller.runs_begun();
-  return count;
-}
-
-// A source times a migration from when it left the queue. But if it first hears of it after such a handover, it may be
-// that no running process has seen that time pass, and only a wall clock could tell. Then it counts from now at latest.
-void MigrationChecker::on_phase(const HostName& host, const Subject& subject, v1::Phase /*phase*/) {
-  const auto attempt = attempts_.find({subject.vm, subject.attempt});
-  if (attempt == attempts_.end() || attempt->second.source != host) return;
-  Migration& migration = migrations_.at(attempt->second.migration);
-  if (migration.timed_by_source_from) return;
-  migration.timed_by_source_from = clock_handovers() == migration.handovers_at_start ? migration.started : world_.now();
-}
-
 void MigrationChecker::on_vm_record(const cluster::VmRecord& before, const cluster::VmRecord& after) {
   if (migration::is_down_after_failed_start(before) && before.owner() != after.owner() && !after.migration().empty()) {
     migrations_[after.migration()].moved_while_down = true;
@@ -160,10 +139,7 @@ void MigrationChecker::on_migration(const v1::Migration& before, const v1::Migra
   Migration& migration = migrations_[after.name()];
   migration.vm = VmName{after.vm()};
   migration.deadline = std::max(migration.deadline, from_ms(after.settings().deadline_ms()));
-  if (!migration.started && after.state() != v1::Migration::QUEUED) {
-    migration.started = world_.now();
-    migration.handovers_at_start = clock_handovers();
-  }
+  if (!migration.started && after.state() != v1::Migration::QUEUED) migration.started = world_.now();
   if (!before.name().empty() && before.settings().SerializeAsString() != after.settings().SerializeAsString()) {
     migration.retuned = true;
     if (before.state() == v1::Migration::CLEANING_UP || is_finished(before)) {

@@ -29,7 +29,6 @@ class MigrationChecker final : public Witness {
   void on_run(const Place& place, const model::Snapshot& state, std::string_view from) override;
   void on_exit(const Place& place, bool by_fault) override;
   void on_declare(const Place& place, uint32_t device, uint64_t generation) override;
-  void on_phase(const HostName& host, const Subject& subject, v1::Phase phase) override;
   void on_vm_record(const cluster::VmRecord& before, const cluster::VmRecord& after) override;
   void on_migration(const v1::Migration& before, const v1::Migration& after) override;
   void on_cordons_changed() override { note_who_is_cornered(); }
@@ -47,9 +46,6 @@ class MigrationChecker final : public Witness {
     VmName vm;
     std::optional<Time> started;
     Duration deadline{};
-    // See on_phase.
-    uint64_t handovers_at_start = 0;
-    std::optional<Time> timed_by_source_from;
     bool retuned = false;
     // Its VM had failed to start, and was given to another host; and where the VM last began a new process.
     bool moved_while_down = false;
@@ -81,7 +77,6 @@ class MigrationChecker final : public Witness {
   void check_clean(const std::string& name, const Migration& migration);
   void check_excused(const v1::Migration& report, const Migration& migration);
   bool is_overdue(const Migration& migration) const;
-  uint64_t clock_handovers() const;
   bool own_hosts_hit(const v1::Migration& report, const Migration& migration) const;
 
   World& world_;

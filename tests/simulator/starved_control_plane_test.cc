@@ -75,5 +75,36 @@ TEST(StarvedControlPlane, CostsNoAttemptEvenWhenItCallsHealthyHostsUnreachable) 
   EXPECT_GT(misjudged, 0);
 }
 
+TEST(ControlPlaneOutage, CountsTowardTheDeadlineOfAMigrationThatItsSourceHadNotHeardOf) {
+  Scenario scenario{.fleet = {.racks = 2, .controllers = 2}};
+  scenario.fleet.hosts.resize(2, {.link = Rate::of(1_MiB, 1s)});
+  scenario.settings.set_deadline_ms(10'000);
+  scenario.add_vm(host_name(0), 1_MiB);
+  Stage stage(scenario, /*seed=*/1);
+  World& world = stage.world;
+  world.run_for(3s);
+
+  const size_t fault = world.faults.begin(FaultHistory::kControlPlane);
+  Node& source = world.hosts.front().node();
+  for (Controller& controller : world.controllers) world.network.cut(source, controller.node());
+  stage.people.migrate(vm_name(0), host_name(1));
+  const cluster::VmRecord& vm = world.records.vms.at(vm_name(0).value);
+  world.run_until([&] { return vm.has_attempt(); }, 1s);
+  ASSERT_TRUE(vm.has_attempt());
+  for (Controller& controller : world.controllers) controller.stop(/*power_lost=*/true);
+  world.run_for(15s);
+  for (Controller& controller : world.controllers) {
+    world.network.heal(source, controller.node());
+    controller.start();
+  }
+  world.faults.end(fault, world.now());
+
+  stage.run_until_migrations_finish(60s);
+  const v1::Migration& migration = world.records.migrations.begin()->second;
+  EXPECT_EQ(migration.state(), v1::Migration::FAILED);
+  EXPECT_EQ(migration.failure().reason(), v1::REASON_DEADLINE);
+  EXPECT_EQ(vm.owner(), host_name(0));
+}
+
 }  // namespace
 }  // namespace baton::simulator
