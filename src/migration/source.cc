@@ -165,8 +165,7 @@ void Source::on_prepared(const peer::Seal& seal, Actions& actions) {
   const Duration growth = (flow_.round_trip - flow_.distance) / 2;
   const Duration trip = known + growth + Situation::kWakeUps;
   // No watchdog covers what follows, and on a starved host each wake on the grant's way may be late.
-  // The margin by which the watchdog is early is for that too. Both together could leave no time to give up in.
-  const Duration starved = std::max(std::min(3 * lateness(), limits_.pause_budget / 2) - margin_, Duration::zero());
+  const Duration starved = std::min(3 * lateness(), limits_.pause_budget / 2);
   give_up.set_reserve_us(to_us(std::max(limits_.pause_budget / 6, trip + starved) + devices_.resume_time()));
 }
 

@@ -126,6 +126,7 @@ class Process : public std::enable_shared_from_this<Process> {
   Time repeat_append_at_ = kNever;
   // The watchdog resumes a paused VM by this time.
   Time resume_by_ = kNever;
+  Time budget_ends_{};
   Time wake_at_ = kNever;
   // The device that does not answer, the commands that wait for it, and when it will be called hung.
   int hangs_ = 0;

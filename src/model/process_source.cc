@@ -70,6 +70,7 @@ void Process::on_pause(const vm::Pause& pause) {
   machine_->set_speed(0);
   observer().on_stop(name_, machine_->snapshot(), attempt_);
   const Duration budget = from_us(pause.budget_us());
+  budget_ends_ = now() + budget;
   const Duration margin = std::min(kWatchdogMargin, budget / 10) + from_us(pause.early_us());
   resume_by_ = now() + std::max(budget - margin - hypervisor::resume_time(machine_->spec()), Duration::zero());
   occupy_devices(hypervisor::stop_time(machine_->spec()));
@@ -94,9 +95,7 @@ void Process::on_stop_copy() {
 void Process::on_give_up(const vm::GiveUp& give_up) {
   if (state_ != State::kGivenUp) {
     const bool same_pause = state_ == State::kStopped && give_up.seal() == seal();
-    // The reserve and the watchdog have each allowed for resuming.
-    const Duration reserve = from_us(give_up.reserve_us()) - hypervisor::resume_time(machine_->spec());
-    if (!same_pause || now() + reserve > resume_by_) return undo_pause();
+    if (!same_pause || now() + from_us(give_up.reserve_us()) > budget_ends_) return undo_pause();
     state_ = State::kGivenUp;
     resume_by_ = kNever;
   }
