@@ -6,10 +6,11 @@ a 32-core machine that was busy with other work, and say so. Those from a quiet 
 **The drain**
 
 - [baseline](baseline.md): the commit that later ones are measured against
-- [sharing-a-link](sharing-a-link.md): our own windows, weighted by each host's backlog, against BBR and Cubic
+- [real-networks](real-networks.md): the present transport, a limit on the added queue, against paced rates
+- [sharing-a-link](sharing-a-link.md): the first transport, now replaced, against BBR and Cubic
 - [short-of-cores](short-of-cores.md): the cliff in `drain-2000`, and six steps back from it
 - [sending-less](sending-less.md): one device scouts for its group, and the rest go late
-- [taking-turns](taking-turns.md): hosts signal through a bottleneck's queue
+- [taking-turns](taking-turns.md): hosts signalled through a bottleneck's queue, before controllers granted reservations
 - [drain-scheduling](drain-scheduling.md): what a drain opens, when, and towards which host
 - [staying-in-the-rack](staying-in-the-rack.md): a neighbour is worth a slightly busier host
 - [time-left](time-left.md): what a drain's forecast rests on, and how far off it was
@@ -51,7 +52,8 @@ a 32-core machine that was busy with other work, and say so. Those from a quiet 
 
 ## Open problems
 
-**The present bottleneck** of a drain is its busiest link, which is full from the third second to the last. Of the 9 or
+[real-networks.md](real-networks.md#what-is-left) has those of networks with delay and other traffic. On one without,
+**the bottleneck** of a drain is its busiest link, which is full from the third second to the last. Of the 9 or
 10 points over the floor in `drain-2000.toml`, 4.6 are TCP/IP headers, which the floor leaves out; 2.9 are state that
 changed after it was sent; and about 1.5 are the start, when 2,000 processes and their links are set up at once. To try:
 open an `at_once` drain's later attempts more slowly. On fast links it is the kernel, clearing the destination's pages.
@@ -66,21 +68,13 @@ open an `at_once` drain's later attempts more slowly. On fast links it is the ke
 
 **Weak spots that no target names**
 
-- **The default slack suits round trips under 1 ms.** On a network of 2 to 3 ms, 2,000 migrations took 76 s with it, and
-  22 s with `--slack 3ms`. Between sites, with loss, a drain is slower than it was ([many-machines.md](many-machines.md#again-with-shorter-queues)).
-  A host could learn the network's own delay while it is idle.
 - **Without real-time priority, a starved host can break promise 5.** Nothing may resume a VM after the grant. A stall
   of the whole machine can do so even with it.
-- **Heavy pauses and busy guests behind one uplink** drain in about 1.8 and 1.4 times the floor, blind placement onto
-  very different links in 1.3 to 1.7 (2.1 on a busy machine), and queues of 3 ms in 1.16. A controller that learned the links' capacities could schedule
-  turns outright.
 - **Under faults, the last few migrations of `drain-2000` end 20 s after the rest.** Each lost attempt costs its VM another
   7 s of loading. In the run that we traced, the very last VM lost two, and then waited for the store's power.
 - **A drain onto legacy hosts starts each VM again whenever a device regrows late.** One took 5.4 times its floor.
 - **A pause that does not fit a bottleneck which other hosts keep contesting is not refused early**, if it would fit the
   host's own link. It goes on trying until its deadline.
-- **Single migrations are paced host by host**, so many hosts that send one each can overfill an uplink and miss their
-  deadlines together.
 - **Whether there is another destination is judged once**, when an attempt is opened ([resuming.md](resuming.md)).
 - **The store tests' own probe gives a handshake 1 s.** That failed `EachInTurnComesBackWithAnEmptyDisk/5` once, under
   ThreadSanitizer at a load of 280 on 12 cores. The members no longer have that limit.

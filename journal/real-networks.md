@@ -49,7 +49,15 @@ near the limit of their cores at 5 Gbit/s, and their own hosts took cores away, 
 | `mixed-destinations`, 2 ms | 1.56, 1.53 | 1.49, 1.62 | 98, 125 | 133, 126 | | |
 | `drain` | 1.14, 1.13 | 1.15, 1.21 | 29, 23 | 127, 154 | | |
 | `deep-queues` | 1.09, 1.09 | 1.09, 1.12 | 12, 19 | 194, 218 | | |
-BENCHROWS
+
+The same commit on a machine with 32 slower cores, seeds 701 to 703, in turn. Its host kept its cores waiting for 67 to 546
+core-seconds a pair of runs, and `drain-2000` used all that was left, so that row measures the processors and not the network.
+
+| Case | Over floor: limited queue | Paced | Pause p99, ms: limited queue | Paced | Runs with a pause over budget: limited queue | Paced |
+| --- | --- | --- | --- | --- | --- | --- |
+| `drain-2000`, 2 ms | 2.31, 1.51, 1.50 | 1.74, 2.00, 2.05 | 602, 217, 196 | 176, 232, 187 | 2 | 2 |
+| 20 ms | 1.20, 1.30, 1.35 | 1.54, 1.45, 1.49 | 75, 87, 55 | 192, 198, 169 | 0 | 0 |
+
 We kept the limit on the queue. Its pauses are several times shorter, heavy pauses work at all, and tenants keep a
 fair part. Paced rates win beside BBR flows. They had far less tuning, and no rule for leaving tenants their half.
 
@@ -85,10 +93,40 @@ Single runs on those same machines.
   pairs of runs, 50 ms against 200 undid no pause against eight.
 - **Where the queue is on the sending host, the congestion window means nothing.** The kernel lets each connection have a
   few packets in it, so only the number of connections counts. Noticing that took `random-18` from 4.4 to 2.4.
-- **It is not less code.** LINECOUNT
+- **A queue on the way back passed for a slow host.** With a tenant's flow in the other direction, the answers waited 40 ms,
+  and the window fell to one chunk a round trip. Every real test had sent tenants the same way as the drain. The simulator
+  draws the direction, and found it (seed 41203249).
+- **Later rounds do not always end soon.** They go ahead of first rounds on that assumption, so one VM that could never
+  converge starved the others on its host. First rounds that have waited four times their own length now get a turn.
+- **We trimmed the grant's reserve to fix a failure that only the model had.** The model of a VM added the watchdog's margin
+  to the reserve, and the real one never did. A unit test caught the trimming, and the model was corrected instead.
+- **It is not less code.** `src/transport`, without its sockets and the reading of VMs, went from 1,284 lines to about 1,780,
+  and the controller's allocator adds 360. The window itself is smaller; probes, caps, channels and reservations are not.
+
+## On separate machines
+
+Fifteen virtual machines, installed from the package as [the guide](../docs/install.md) says, except that they had no systemd.
+Each unit's command was run by hand as its user, without real-time priority, which was refused there. Six hosts each sent
+1,344 MiB to six others, at 1 Gbit/s and with an MTU of 60,000. Plain TCP is the slowest of six Cubic connections that carried
+the same bytes just before. The target is 1.2. Each line is one run.
+
+| Round trip | Drain, s | Plain TCP, s | Ratio | Pause: median, longest, ms |
+| --- | --- | --- | --- | --- |
+| 2 ms | 13.6 | 11.6 | 1.18 | 17, 74 |
+| 5 ms | 13.9 | 12.0 | 1.16 | 26, 81 |
+| 20 ms | 16.3 | 14.7; the other five took under 12.0 | 1.11; 1.36 against those | 63, 159 |
+| 2 ms, two Cubic flows a host | 30.4 | 35.6 | 0.85 | 75, 142 |
+| 2 ms, an earlier commit | 12.6 | 11.4 | 1.10 | 12, 26 |
+| 20 ms, an earlier commit | 14.4 | 11.9 | 1.21 | 49, 62 |
+| 20 ms, two Cubic flows a host, an earlier commit | 28.1 | 34.7 | 0.81 | 95, 204 |
 
 ## What is left
 
+- **`drain-2000` with delay is short of processors.** On 32 cores it keeps 25 busy: agents take 38% of the machine, the
+  emulated delay 13%, VMs 6%, and etcd and the runner 4% each, with no function above 3%. Hosts that run late also make the
+  probes vary, so `baton drain show` blames other traffic where there is none. At a quarter of the size on five cores,
+  chunks of half a window on one path at a time took 1.46 to 2.07 times the floor. As it is, it took 1.80 once and did not
+  finish three times. Either change alone did little. We have not run that pair on the whole table, so it is not in.
 - A tenant's queue that never varies, and was there before the link, is taken for distance if it is over 12 ms. A long one
   that Cubic keeps is recognised only after several probes, which is much of a short drain.
 - On slow links with queues of a few packets, loss decides everything, and the window has nothing to go by. Beside BBR

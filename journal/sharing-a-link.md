@@ -1,5 +1,7 @@
 # Each agent paces its own link
 
+The window described here has been replaced; [real-networks.md](real-networks.md) says why.
+
 ## The problem
 
 A drain must keep the busiest link full, and a pause must cross that same link in a few milliseconds. The links are

@@ -1,5 +1,7 @@
 # Hosts take turns at a bottleneck, and signal through its queue
 
+The signalling described here has been replaced; [real-networks.md](real-networks.md) says why.
+
 ## The problem
 
 Some migrations need most of a shared uplink for a moment: a pause with 12 MiB that can be read only once the devices
