@@ -10,10 +10,18 @@ constexpr uint32_t kMisfitsToBeSure = 4;
 constexpr uint32_t kMostDoublings = 4;
 // Enough to try every step of the throttle.
 constexpr uint64_t kRoundsToReachALow = 5;
+// Where bandwidth is scarce, an attempt whose pause cannot fit has a reservation for at most a quarter of the time.
+constexpr int kRestOverHold = 3;
+
+// Under a cap or beside other traffic. The long queues there also make each hold last a second or more.
+bool bandwidth_is_scarce(const Flow& flow) {
+  return flow.constraint == Constraint::kCap || flow.constraint == Constraint::kOtherTraffic;
+}
 
 }  // namespace
 
 void Reserver::advance(const Situation& situation, const Need& need, Demand& demand, Actions& actions) {
+  if (!situation.flow.has_reservation) unreserved_at_ = situation.now;
   const bool in_vain = waited_in_vain(situation, need.sending);
   if (situation.could_fit() && (in_vain || situation.flow.reservation_measured)) alike_misfits_ = 0;
   if (in_vain) {
@@ -21,6 +29,11 @@ void Reserver::advance(const Situation& situation, const Need& need, Demand& dem
     // Each costs every other migration of the rack its bandwidth, so they grow rarer while they are of no use.
     const Duration rest = 2 * kShortestWait * (1 << std::min(unused_++, kMostDoublings));
     not_before_ = situation.now + std::min(rest, std::max(2 * kShortestWait, situation.limits.deadline / 10));
+    if (!situation.could_fit() && bandwidth_is_scarce(situation.flow)) {
+      const Duration held = situation.now - unreserved_at_;
+      const Duration longer = std::min(kRestOverHold * held, situation.limits.deadline / 4);
+      not_before_ = std::max(not_before_, situation.now + longer);
+    }
     actions.note("reservation_unused");
   }
 

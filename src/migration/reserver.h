@@ -53,6 +53,7 @@ class Reserver {
   uint64_t tickets_ = 0;
   std::optional<Wait> wait_;
   std::optional<Low> low_;
+  Time unreserved_at_{};
   Time not_before_{};
   uint32_t unused_ = 0;
 
