@@ -13,8 +13,8 @@ struct Host::Run final : host::Clock {
         alarm(executor, [this] { agent.on_wake(); }),
         controllers(host.around_.network, host.around_.controllers, host.node_),
         peers(std::make_shared<PeerLinks>(PeerLinks::Surroundings{host.around_.network, host.around_.hosts,
-                                                                  host.around_.log, host.node_, host.vms_,
-                                                                  host.options_.spec.protocol()})),
+                                                                  host.around_.log, host.around_.witnesses, host.node_,
+                                                                  host.vms_, host.options_.spec.protocol()})),
         agent(host.options_, {*this, controllers, host.vms_, *peers, observer, host.machine_}) {}
 
   Time now() const override { return executor.now(); }

@@ -224,10 +224,12 @@ bool MigrationChecker::waits_for_a_slot(const std::string& name, const Migration
 // A lost wake-up would otherwise pass for a missed deadline, which any earlier fault excuses.
 void MigrationChecker::check_moving(const std::string& name, Migration& migration) {
   if (waits_for_a_slot(name, migration)) migration.lacked_a_slot_at = world_.now();
-  const Duration allowed = std::max(kTimeForAnEasyVm, migration.loading + kTimeBesideLoading);
+  if (!easy_.contains(migration.vm) || migration.retuned || !migration.started) return;
+  // No service could give it the part of a cap that other VMs' state had to have.
+  const Duration allowed = std::max(cap_usage_.time_that_leaves(kTimeForAnEasyVm, world_.records.migrations.at(name)),
+                                    migration.loading + kTimeBesideLoading);
   const Time since = world_.now() - allowed;
-  if (!easy_.contains(migration.vm) || migration.retuned || migration.started.value_or(kNever) > since) return;
-  if (migration.lacked_a_slot_at > since || world_.faults.hit_anything(since)) return;
+  if (*migration.started > since || migration.lacked_a_slot_at > since || world_.faults.hit_anything(since)) return;
   world_.log.violate("progress", "{} of {} is unfinished after {} with no fault", name, migration.vm.value,
                      to_string(allowed));
 }

@@ -2,6 +2,7 @@
 // A report counts from the instant that the store commits it, since a client may read it from then on.
 #pragma once
 
+#include "tests/simulator/cap_usage.h"
 #include "tests/simulator/world.h"
 
 namespace baton::simulator {
@@ -29,6 +30,7 @@ class MigrationChecker final : public Witness {
   void on_run(const Place& place, const model::Snapshot& state, std::string_view from) override;
   void on_exit(const Place& place, bool by_fault) override;
   void on_declare(const Place& place, uint32_t device, uint64_t generation) override;
+  void on_state_sent(const Place& place, Bytes bytes) override { cap_usage_.on_state_sent(place, bytes); }
   void on_vm_record(const cluster::VmRecord& before, const cluster::VmRecord& after) override;
   void on_migration(const v1::Migration& before, const v1::Migration& after) override;
   void on_cordons_changed() override { note_who_is_cornered(); }
@@ -80,6 +82,7 @@ class MigrationChecker final : public Witness {
   bool own_hosts_hit(const v1::Migration& report, const Migration& migration) const;
 
   World& world_;
+  CapUsage cap_usage_{world_};
   std::set<VmName> easy_;
   std::map<std::pair<VmName, AttemptNumber>, Attempt> attempts_;
   std::map<std::string, Migration> migrations_;

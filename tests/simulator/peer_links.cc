@@ -61,6 +61,9 @@ void PeerLinks::send_chunk(LinkId link, transport::Channel channel, peer::Frame 
   if (end == ends_.end()) return;
   auto payload = is_padding(frame.chunk()) ? model::Payload{} : around_.vms.payload(VmName{frame.vm()}, frame.chunk());
   const Bytes size{frame.chunk().bytes()};
+  if (!is_padding(frame.chunk())) {
+    around_.witnesses.tell(&Witness::on_state_sent, Place{HostName{around_.node.name}, VmName{frame.vm()}}, size);
+  }
   pipe(end->second, channel)
       .send(size, [far = end->second.far, channel, frame = std::move(frame), payload = std::move(payload)]() mutable {
         if (const auto peer = far->owner.lock()) peer->receive(far->link, channel, frame, std::move(payload));

@@ -5,6 +5,7 @@
 #include "model/hypervisor.h"
 #include "tests/simulator/log.h"
 #include "tests/simulator/network.h"
+#include "tests/simulator/witness.h"
 #include "transport/peers.h"
 
 namespace baton::simulator {
@@ -15,6 +16,7 @@ class PeerLinks final : public transport::Peers, public std::enable_shared_from_
     Network& network;
     Directory<PeerLinks>& directory;
     Log& log;
+    Witnesses& witnesses;
     Node& node;
     model::Hypervisor& vms;
     v1::Protocol protocol;

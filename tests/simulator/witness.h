@@ -38,6 +38,8 @@ class Witness {
   virtual void on_phase(const HostName& /*host*/, const Subject& /*subject*/, v1::Phase /*phase*/) {}
   virtual void on_request(const Subject& /*subject*/, uint32_t /*device*/, uint64_t /*request*/) {}
   virtual void on_ack(const Subject& /*subject*/, uint32_t /*device*/, uint64_t /*request*/, bool /*accepted*/) {}
+  // A source has handed a chunk that is not padding to the network.
+  virtual void on_state_sent(const Place& /*place*/, Bytes /*bytes*/) {}
 
   // The store has committed a write. A record that is new was empty before.
   virtual void on_vm_record(const cluster::VmRecord& /*before*/, const cluster::VmRecord& /*after*/) {}
