@@ -130,3 +130,30 @@ a fault. No VM ran twice, was lost or overran its pause, but seven seeds failed:
 | 14033899 | As 2007443, but before the owner had reported. Mended since; it has no directed test |
 
 Apart from those, 30,000 seeds with a mistake to the store in each, from 20000000, had one failure: the clone above.
+
+**Pauses and progress under caps and beside tenants.** At 0b5328a about 3 seeds in a million migrations failed.
+
+- Seed 51302586 paused for 164 ms against 150. The reserve for the grant let the queue grow from the pings' 30 ms, though
+  the last chunk had met 46 ms. It now grows from the longer, and that pause is undone. The margin is thin: the reserve
+  became 73 ms and the grant took 91. The pause's own last chunk had taken 72 ms, but `prepared` overtook its confirmation.
+  The seed goes on to fail the bound on progress.
+- Beside a long queue, a VM whose pause could not fit held each reservation for about a second, and rested for less. Under
+  a cap or beside other traffic it now rests three times as long as it held, up to a quarter of its deadline. Holding its
+  padding back during other VMs' pauses mended none of three seeds, so we did not keep that.
+- **A bound was changed.** The 6 s for an easy VM were set before caps were drawn. The time that one copy of other VMs'
+  state takes of a cap on the migration, at the cap's whole rate, is no longer counted (`cap_usage.h`). Padding, and
+  whatever a migration sends beyond its VM's size, still count. With no cap in the store the bound is as it was.
+
+**Ten million still do not pass.** With those changes, about 25,300 seeds from each of 60000000, 60200000 and so on to
+61400000 ran 11,161,139 migrations, of which 10,000,327 met a fault. No pause overran, and 11 seeds failed:
+
+| Seeds | What happened |
+| --- | --- |
+| 60816470, 61412760 | **A VM ran twice.** The store had gone back to older records, and a host started the VM on their word while a later copy was on another host. Not mended |
+| 61402190 | After a mistake with the store, a migration found no host, just before two fenced ones came back |
+| 61201519 | A migration failed because a host had restarted, which the checker saw no fault for. Not traced |
+| 60405718, 60414065, 60613564, 60816267, 61204653, 61407706, 61423146 | An easy VM took more than 6 s. Not traced |
+
+The first four fail in the same way at 0b5328a, without those changes. Replay them there: later commits shift the
+events, and hide the first two without mending them. Seeds 50304548, 50502344 and 51504563 also still exceed the 6 s,
+with neither a cap nor a tenant, and so do 50405483, 51203841 and 51400078.
