@@ -126,7 +126,10 @@ the same bytes just before. The target is 1.2. Each line is one run.
   emulated delay 13%, VMs 6%, and etcd and the runner 4% each, with no function above 3%. Hosts that run late also make the
   probes vary, so `baton drain show` blames other traffic where there is none. At a quarter of the size on five cores,
   chunks of half a window on one path at a time took 1.46 to 2.07 times the floor. As it is, it took 1.80 once and did not
-  finish three times. Either change alone took 1.6 to 2.35. We have not run that pair on the whole table, so it is not in.
+  finish three times. Either change alone took 1.6 to 2.35. On six cores the pair
+  took 1.36 to 1.51 against 1.52 to 1.60. But `mixed-destinations` took 1.39 and 1.65 against 1.29 and 1.41, pauses beside a
+  Cubic flow were 152 and 194 ms against 40 and 80, and 67 random networks were no better on the whole. So it is not in.
+  To try: use it only where hosts run late.
 - A tenant's queue that never varies, and was there before the link, is taken for distance if it is over 12 ms. A long one
   that Cubic keeps is recognised only after several probes, which is much of a short drain.
 - On slow links with queues of a few packets, loss decides everything, and the window has nothing to go by. Beside BBR

@@ -149,7 +149,8 @@ Apart from those, 30,000 seeds with a mistake to the store in each, from 2000000
 
 | Seeds | What happened |
 | --- | --- |
-| 60816470, 61412760 | **A VM ran twice.** The store had gone back to older records, and a host started the VM on their word while a later copy was on another host. Not mended |
+| 61412760 | **A VM ran twice.** The store went back to an armed attempt. Its destination claimed it, though that copy had since given the VM up to the next attempt. The planner gave a new attempt that number before it had read the host's report, and its failure resumed the copy. Mended: such a copy no longer claims, and its report begins a restore |
+| 60816470 | **A VM ran twice.** The store went back, unannounced, to before the VM's present host had joined, and that host could reach no controller. Nothing that could be asked knew of it. This is a [stated limit](../docs/limits.md) |
 | 61402190 | After a mistake with the store, a migration found no host, just before two fenced ones came back |
 | 61201519 | A migration failed because a host had restarted, which the checker saw no fault for. Not traced |
 | 60405718, 60414065, 60613564, 60816267, 61204653, 61407706, 61423146 | An easy VM took more than 6 s. Not traced |

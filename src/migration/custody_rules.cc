@@ -101,7 +101,11 @@ Custody::Wish Custody::receive(Actions& actions) {
 
 // Promise 7: a copy is ended only if the record of that very VM says that it has moved on, or is being deleted.
 Custody::Wish Custody::with_process(Time now, Actions& actions) {
-  const bool claim_pending = record_holds(AttemptNumber{standing_.arrived_by()}) && is_same_vm();
+  // A copy that has since given the VM up must not bring an old record forward. The next attempt would get the number
+  // that it gave up to, and that one's failure would resume it. Its host reports it instead, which begins a restore.
+  const bool may_claim =
+      record_holds(AttemptNumber{standing_.arrived_by()}) && standing_.gave_up_to() <= record().last_attempt();
+  const bool claim_pending = may_claim && is_same_vm();
   arrival_judged_ |= owns() || (confirmed_ && !claim_pending);
   if (!is_same_vm()) return leave_unrecorded(actions);
   if (record().epoch() > standing_.epoch()) {
@@ -113,8 +117,7 @@ Custody::Wish Custody::with_process(Time now, Actions& actions) {
   const uint64_t arrived_by = standing_.arrived_by();
   const bool view_has_caught_up = record().last_attempt() >= std::max(arrived_by, standing_.gave_up_to());
   // Rule 5: the destination runs the VM at once, and then records itself as owner.
-  if (arrived_by != 0 && record_holds(AttemptNumber{arrived_by}) && !unrecorded_)
-    return change(Change::CLAIM, arrived_by);
+  if (arrived_by != 0 && may_claim && !unrecorded_) return change(Change::CLAIM, arrived_by);
   if (view_has_caught_up && owns()) {
     unrecorded_ = false;
     return as_owner(now, actions);

@@ -124,5 +124,11 @@ TEST(RestartedDestination, WaitsForAnAdoptedProcessAndClaimsIfItHasRun) {
   EXPECT_THAT(host.vm("found { epoch: 6 arrived_by: 3 }"), ElementsAre("store CLAIM"));
 }
 
+TEST(RestartedDestination, DoesNotClaimOnARecordFromBeforeItsCopyGaveUp) {
+  Script host("b", /*adopted=*/true, /*run=*/2);
+  host.attempt_is("ARMED");
+  EXPECT_THAT(host.vm("found { epoch: 6 arrived_by: 3 gave_up_to: 4 }"), ElementsAre("store LOOK"));
+}
+
 }  // namespace
 }  // namespace baton::migration
