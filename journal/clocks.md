@@ -35,6 +35,15 @@ in another seed a restarted controller began a migration before its source had c
 migration now stays queued until its source has reported. The checker is strict again, and excuses no outage. What is left
 is a source that still never heard of that term, or whose agent has restarted.
 
+Long campaigns still find the first of these. When this was written, seeds 201822, 401054 and 1100926 failed promise 3: the
+VM was paused 31.8, 12.6 and 12.8 s into deadlines of 15, 10 and 10 s. Waiting for the source's report is not enough, since
+the report may be older than the planner's term, and the wait ends after 5 s. We tried letting a source that has missed a
+term count from the last earlier clock that it heard. Those three seeds then passed, and promise 3 held in 2.5 million
+migrations that met a fault. But three other seeds (1162, 9035, 602456) then failed with `deadline` too soon, one after
+5.2 s of 10: such a source cannot tell whether cluster time stood still before the missed term or after it. We left that
+out. The exact remedy, not yet built, is for hosts to echo the identity of the clock that they last heard, and for a
+migration to stay queued until its source has echoed the current one.
+
 ## What we did not expect
 
 - **gRPC's timers wait on the wall clock**, through Abseil. A controller whose clock was set back by 50 minutes while the
