@@ -167,7 +167,7 @@ void Source::on_prepared(const peer::Seal& seal, Actions& actions) {
   const Duration trip = known + growth + Situation::kWakeUps;
   // No watchdog covers what follows, and on a starved host each wake on the grant's way may be late.
   const Duration starved = std::min(3 * lateness(), limits_.pause_budget / 2);
-  give_up.set_reserve_us(to_us(std::max(limits_.pause_budget / 6, trip + starved) + devices_.resume_time()));
+  give_up.set_reserve_us(to_us(std::max(limits_.pause_budget / 5, trip + starved) + devices_.resume_time()));
 }
 
 void Source::on_vm_event(Time now, const vm::Event& event, Actions& actions) {
