@@ -82,7 +82,9 @@ std::optional<Path::Room> Path::room(Time now) const {
   const Bytes window = window_.size();
   const Bytes wanted = std::max(std::min(window / 2, tuning_.worthwhile_chunk), window / (2 * channels_.size() + 2));
   // But a chunk is a burst, which must fit the queue that is allowed.
-  const Bytes burst = Rate::of(window, trip_).in(allowed_queue() * 2 / 3);
+  const bool may_burst = service_.short_of_cpu && !urgent();
+  const Bytes burst =
+      std::max(Rate::of(window, trip_).in(allowed_queue() * 2 / 3), may_burst ? tuning_.worthwhile_chunk : Bytes{});
   const Bytes chunk = std::clamp(std::min(wanted, burst), tuning_.smallest_chunk, tuning_.largest_chunk);
   const Bytes free = window - in_flight_;
   if (!in_flight_.none() && (free.none() || (!urgent() && free < chunk * 3 / 4))) return std::nullopt;
@@ -199,8 +201,8 @@ void Path::watch_kernel(const Window::Sample& sample, const TcpInfo& tcp) {
   const bool held_back = sample.unsent > 2 * tuning_.slack &&
                          (!tcp.slow_start || tcp.rate.bytes_per_s > kFarAbove * present_rate_.bytes_per_s) &&
                          sample.queued < allowed_queue() * 3 / 4;
-  const bool worthwhile =
-      all_open && (channels_.size() < kFewChannels || tcp.rate.in(tcp.round_trip) >= kLeastCongestionWindow);
+  const bool worthwhile = all_open && !service_.short_of_cpu &&
+                          (channels_.size() < kFewChannels || tcp.rate.in(tcp.round_trip) >= kLeastCongestionWindow);
   const double trips = std::min(sample.bytes.real() / window_.size().real(), 1.0);
   kernel_short_for_ = std::max(kernel_short_for_ + (held_back && worthwhile ? trips : -trips / 2), 0.0);
   if (kernel_short_for_ < kTripsBeforeAnotherChannel) return;

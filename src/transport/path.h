@@ -24,6 +24,8 @@ class Path {
     bool busy_host = false;
     // Another host has reserved the bandwidth, so rule 3 does not apply.
     bool gives_way = false;
+    // The host is short of processors, so it sends fewer and larger chunks, and opens no more channels.
+    bool short_of_cpu = false;
   };
 
   struct Chunk {

@@ -292,6 +292,12 @@ Time Scheduler::pump(Time now, bool controller_listens) {
   return chosen.size() < asked ? std::min(due, now + 20 * tuning_.slack) : due;
 }
 
+// One stall proves nothing, so no single report counts for more than a tenth of a second.
+void Scheduler::on_lateness(Time now, Duration lateness) {
+  const double weight = std::min(to_seconds(now - std::exchange(lateness_heard_at_, now)), 0.1);
+  late_share_ += weight * ((lateness >= 3 * tuning_.slack ? 1 : 0) - late_share_);
+}
+
 // Later rounds and reservations go first because they soon end. Those of a VM that cannot converge never do, so first
 // rounds that have been kept waiting for several times their own length get a turn.
 void Scheduler::relieve_first_rounds(Time now) {
@@ -423,6 +429,8 @@ size_t Scheduler::usual_routes() const {
   // On a crowded path, fewer chunks in flight is the only way left to a shorter queue.
   if (link_rate().in(4 * tuning_.slack) < tuning_.smallest_chunk * kUsualRoutes) return 1;
   if (entries_.empty() || !meter_.settled()) return kUsualRoutes;
+  // One window makes larger chunks than two halves, and a chunk costs much the same whatever its size.
+  if (short_of_cpu() && link_rate().in(4 * tuning_.slack) < tuning_.worthwhile_chunk * kUsualRoutes) return 1;
   // Two VMs at once each take twice as long, and get twice as dirty. That costs more than a moment's idling once
   // they take long anyway; though an idle moment is dearer to the hosts that will be the last to finish.
   const bool among_the_last = allowance_.weight() == 0 || allowance_.weight() > 0.9;
@@ -467,7 +475,7 @@ Path::Service Scheduler::service(const Claim& claim, size_t routes) const {
     if (route.serving > 0) present.bytes_per_s += route.path.present_rate().bytes_per_s;
   }
   return {gives_way() ? kLowestPriority : priority_of(present, share()),
-          Rate{rate().bytes_per_s / static_cast<double>(routes)}, busy_host, gives_way()};
+          Rate{rate().bytes_per_s / static_cast<double>(routes)}, busy_host, gives_way(), short_of_cpu()};
 }
 
 void Scheduler::serve(Time now, const Claim& claim) {

@@ -42,6 +42,8 @@ class Scheduler {
 
   // Sends and reads whatever is due. Call after anything has changed, and at the time that it returns.
   Time pump(Time now, bool controller_listens);
+  // How late the host has lately been in running the agent.
+  void on_lateness(Time now, Duration lateness);
   // The VMs whose flow has changed in a way that their source should see, since the last call.
   std::vector<VmName> take_stirred() { return std::exchange(stirred_, {}); }
   migration::Flow describe(Time now, const VmName& vm);
@@ -109,6 +111,7 @@ class Scheduler {
   Time tend_probes(Time now);
   void look_for_spare_routes(Time now);
   void weigh_spare_room(Time now, Route& route, Duration queueing);
+  bool short_of_cpu() const { return late_share_ > 0.5; }
   void relieve_first_rounds(Time now);
   std::vector<Claim> claims(Time now);
   size_t usual_routes() const;
@@ -149,6 +152,10 @@ class Scheduler {
   // Since when first rounds have had work and sent none of it, and until when they go ahead of later rounds.
   std::optional<Time> first_rounds_waiting_since_;
   Time first_rounds_until_{};
+
+  // The share of the last second or so in which the host was running late.
+  double late_share_ = 0;
+  Time lateness_heard_at_{};
 
   Time widened_at_{};
   // In a row, on any waiting path.
