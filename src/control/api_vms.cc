@@ -46,6 +46,11 @@ absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest
     return absl::AlreadyExistsError(fmt::format(
         "a host holds an unrecorded VM named {}; adopt or end that one, or choose another name", request.name()));
   }
+  // This may be the retry of a creation that the restore lost, whose VM still runs.
+  if (const std::string* awaited = parts.context.census.awaited_since_restore()) {
+    return absl::UnavailableError(fmt::format(
+        "the store was restored, and {} has yet to say which VMs it holds; wait for it, or fence it", *awaited));
+  }
   const absl::StatusOr<const Host*> chosen = first_host(parts, request);
   if (!chosen.ok()) return chosen.status();
   const Host& host = **chosen;

@@ -82,6 +82,14 @@ bool Census::complete() const {
   return awaited_.empty() && fleet_.caught_up() >= store_.timeline_began();
 }
 
+const std::string* Census::awaited_since_restore() const {
+  const uint64_t restore = store_.record().restore();
+  if (restore == 0) return nullptr;
+  const auto found = std::ranges::find_if(
+      awaited_, [&](const std::string& name) { return fleet_.host(name)->inventory.restore() != restore; });
+  return found == awaited_.end() ? nullptr : &*found;
+}
+
 bool Census::is_unverified(const cluster::VmRecord& record) const {
   if (needs_correction(record)) return true;
   const bool uncontested = complete() && !has_namesake(record) && !silent_holder(record);

@@ -20,6 +20,8 @@ class Census : public Fleet::Listener {
   // The hosts that have neither reported nor been fenced.
   const Names& awaited() const { return awaited_; }
   bool complete() const;
+  // One of those that has not reported since the store was restored either; null if there is none.
+  const std::string* awaited_since_restore() const;
 
   // The record predates a restore, and has yet to be corrected from the hosts' inventories.
   bool needs_correction(const cluster::VmRecord& record) const { return record.restore() != store_.record().restore(); }

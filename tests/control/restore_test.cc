@@ -65,6 +65,26 @@ TEST_F(Rig, ACopyThatHasArrivedShowsARollbackAlthoughItsAttemptHasBeenOpenedAgai
   EXPECT_NE(call(&Api::get_cluster, "")->restore(), 0);
 }
 
+TEST_F(Rig, NoVmIsCreatedAfterARestoreUntilEveryHostHasReported) {
+  Node& first = start_controller();
+  for (const char* name : {"a", "b", "away"}) add_host(name);
+  add_vm("vm", "a");
+  const cluster::VmRecord old = record("vm");
+  host("b").copies =
+      parse<cluster::CopyList>(fmt::format("copies {{ vm: 'vm' vm_id: {} epoch: {} }}", old.id(), old.epoch() + 1));
+  host("away").go_silent();
+  first.kill();
+  asked = &start_controller();
+  wait(15s);
+  ASSERT_NE(call(&Api::get_cluster, "")->restore(), 0);
+
+  const std::string request = "name: 'retried' host: 'a' spec { memory_bytes: 4096 }";
+  EXPECT_THAT(call(&Api::create_vm, request).status().message(), testing::HasSubstr("away has yet to say"));
+  ASSERT_TRUE(call(&Api::fence_host, named("away")).ok());
+  wait(10s);
+  EXPECT_THAT(call(&Api::create_vm, request).status().message(), testing::Not(testing::HasSubstr("away")));
+}
+
 TEST_F(Rig, ACopyIsAdoptedOnlyIfItsHostHasReportedItSinceTheStoreCouldHaveBeenReplaced) {
   const auto report_copy = [this] {
     cluster::HostMessage message;
