@@ -355,3 +355,13 @@ Seed 2023 first crashed the runner, which tried to hang a device of a VM that it
 
 A seed does not fix the timing, so such a pass shows little; each fix has a test of its own. That two of twelve seeds ran a VM
 twice suggests that `--restores` has more to find. Nothing was run at 2,000 migrations at once.
+
+## After transfers learned to resume
+
+Sixteen runs at 617b9e3, with seeds 73101 to 73108 and 73201 to 73208 and every option, had 1,480 faults and 4,634 moves. Twelve passed.
+
+| Seed | What broke | State |
+| --- | --- | --- |
+| 73203, `--restores` | A restore lost a VM's creation. The client's retry booted it again before its host had reported the first | Mended: no VM is created until every host has reported. The audit's reference also misaligned its digests after that error, and still would |
+| 73104, `--capped` | A host sent 1.31 times its cap in the quarter of a second after it was set | Open |
+| 73204, `--capped`; 73208, `--peak 200` | A destination's VMs kept real-time priority for about 3 s after their host was unfrozen | Open, and not traced |

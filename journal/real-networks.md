@@ -128,8 +128,8 @@ the same bytes just before. The target is 1.2. Each line is one run.
   chunks of half a window on one path at a time took 1.46 to 2.07 times the floor. As it is, it took 1.80 once and did not
   finish three times. Either change alone took 1.6 to 2.35. On six cores the pair
   took 1.36 to 1.51 against 1.52 to 1.60. But `mixed-destinations` took 1.39 and 1.65 against 1.29 and 1.41, pauses beside a
-  Cubic flow were 152 and 194 ms against 40 and 80, and 67 random networks were no better on the whole. So it is not in.
-  To try: use it only where hosts run late.
+  Cubic flow were 152 and 194 ms against 40 and 80, and 67 random networks were no better on the whole. So the pair is
+  used only while a host has been running 3 ms late for half of the last second, and such a host opens no more channels.
 - A tenant's queue that never varies, and was there before the link, is taken for distance if it is over 12 ms. A long one
   that Cubic keeps is recognised only after several probes, which is much of a short drain.
 - On slow links with queues of a few packets, loss decides everything, and the window has nothing to go by. Beside BBR

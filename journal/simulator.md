@@ -158,3 +158,13 @@ Apart from those, 30,000 seeds with a mistake to the store in each, from 2000000
 The first four fail in the same way at 0b5328a, without those changes. Replay them there: later commits shift the
 events, and hide the first two without mending them. Seeds 50304548, 50502344 and 51504563 also still exceed the 6 s,
 with neither a cap nor a tenant, and so do 50405483, 51203841 and 51400078.
+
+**The last campaign**, at 617b9e3, took about 26,000 seeds from each of 70000000, 70200000 and so on to 71400000: 11,289,984
+migrations, of which over ten million met a fault. No VM ran twice or was destroyed, and no pause overran, but 39 seeds failed.
+
+| Seeds | What happened |
+| --- | --- |
+| 20, such as 70016004 and 70200973 | A VM was paused after its deadline. We traced three earlier ones to outages of all controllers ([clocks.md](clocks.md)) |
+| 16, such as 70209645 and 70603955 | An easy VM took more than 6 s. Not traced |
+| 70007370, 70201681 | A VM was stuck, or not running, after all faults had healed. Not traced |
+| 70021388 | A migration ended with `deadline` after 9.7 s of 10. Not traced |

@@ -52,7 +52,10 @@ def write(results, folder):
 
 
 def _networks(results, _folder):
-    yield "The worst run, and in brackets the target. `scripts/bench network --list` says what each case runs."
+    yield (
+        "The worst run, and in brackets the target. `scripts/bench network --list` says what each case runs.\n"
+        "[The journal](../journal/real-networks.md#the-table) says on which machines, and how busy they were."
+    )
     yield _markdown(verdicts.target_rows(results, cases.NETWORK))
 
 
