@@ -89,8 +89,10 @@ class Attacker:
         expect("INTERNAL|UNIMPLEMENTED", "", lambda: call(UNPARSABLE + self.random.randbytes(200), timeout=PATIENCE_S))
 
     def api_oversized(self, _):
-        call = self.as_operator.channel.unary_unary("/baton.v1.Baton/CreateVms")
-        expect("RESOURCE_EXHAUSTED", "larger than", lambda: call(bytes(9 << 20), timeout=PATIENCE_S))
+        # A connection of its own, since a controller ends one that has sent 64 MiB which never became a message.
+        with Api(self.cluster).channel as channel:
+            call = channel.unary_unary("/baton.v1.Baton/CreateVms")
+            expect("RESOURCE_EXHAUSTED", "larger than", lambda: call(bytes(9 << 20), timeout=PATIENCE_S))
 
     def session_as_another_host(self, migration):
         self._attach(self.as_host, "PERMISSION_DENIED", "rogue", hello={"spec": {"name": migration.source}})
