@@ -103,6 +103,42 @@ Single runs on those same machines.
 - **It is not less code.** `src/transport`, without its sockets and the reading of VMs, went from 1,284 lines to about 1,780,
   and the controller's allocator adds 360. The window itself is smaller; probes, caps, channels and reservations are not.
 
+## The main number
+
+**On machines that are short of processors, the new transport is worse than the old one.** `drain-2000` with a round trip of 2 ms
+needs about 25 fast cores, and the quiet machine had 32 slow ones. The old window gave way to any delay, including that of busy
+hosts, and so spent less on pauses that were undone and on state sent twice. The new one keeps sending. The targets are 1.15 and 50 ms.
+
+| Commit, in turn | Seeds | Over floor | Pause p99, ms | Attempts lost | Core-seconds that the machine's host withheld |
+| --- | --- | --- | --- | --- | --- |
+| d48674e | 901 to 903 | 1.46, 1.43, 1.36 | 29, 27, 24 | 0, 0, 1 | 200, 146, 83 |
+| 3a8bb09 | 901 to 903 | 1.77, 1.56, 1.66 | 159, 162, 165 | 110, 85, 70 | 213, 64, 145 |
+| d48674e | 911 to 913 | 1.28, 1.26, 1.33 | 19, 18, 18 | 1, 0, 1 | 3, 23, 61 |
+| 76310ca, with larger chunks on late hosts | 911 to 913 | 1.35, 1.43, 1.63 | 122, 134, 151 | 33, 53, 129 | 2, 13, 155 |
+
+The baseline gained about as much between the two sets, so they do not show that the larger chunks helped.
+On 32 faster cores, two runs of 0b5328a took 1.25 and 1.18 times the floor, with a p99 of 89 and 90 ms.
+
+We found this late, because we had been trying it at a quarter of its size on eight cores, where it took 1.11 to 1.14. Five cores
+reproduce it. Single runs there, against 1.52 and 17 ms for d48674e:
+
+| Change | Over floor | Pause p99, ms |
+| --- | --- | --- |
+| None | 1.73 | 97 |
+| No allowance for other traffic's queue | 1.74 | 93 |
+| One channel | 1.64 | 83 |
+| Both, and larger chunks | 1.65 | 82 |
+| Both, and at most 4 ms of waiting in the hosts | 1.90 | 43 |
+
+Most of the lost attempts are dials that time out after 2 s, in the first seconds, while 2,000 processes start.
+
+## The table
+
+[The results](../docs/results.md#on-real-networks) have each row, in turn with d48674e. The two rows of `drain-2000` ran on 32 cores:
+the one with delay as above, and the other beside a build. Every other row had an 8-core virtual machine to itself, and 39 such machines were
+busy at once. They were slower then than at any other time: `real-network` took 1.18 to 1.85 in the table, 1.12 to 1.15 earlier, and 1.12
+to 1.35 in nine later runs. Read those rows as a comparison with the baseline more than as what a quiet machine would give.
+
 ## On separate machines
 
 Fifteen virtual machines, installed from the package as [the guide](../docs/install.md) says, except that they had no systemd.
