@@ -1,4 +1,4 @@
-# Model checking the gate and the handover
+# Model checking the gate, the handover and lost records
 
 **The problem.** The exhaustive check that came with the first design covered one attempt and whole-host crashes. As built, the protocol
 also has retries, agents that restart under live VM processes, run numbers and fencing. And hosts never read the store:
@@ -39,3 +39,76 @@ mistakes at the gate each give a switchover ahead of the load; one of them is si
 **Not covered.** A third host; time (the pause budget); the journal's contents, beyond "only the recorded epoch, or the
 granted destination, runs". The models are written by hand from the code, and nothing ties them to it. The simulator runs
 the code itself.
+
+## Lost records
+
+**The problem.** The rule for a store that has lost records was to be replaced, and the old one had no model. A first
+search of the new rule left out journals, signatures, lying hosts and views that are acted on late. `generations.pml`
+has them all, and was written before the code. Its header says what it assumes and what it leaves out.
+
+**What is checked.** Unless a row says otherwise, there are three listed hosts and one each of: backup, swap of the
+store's disk (announced or not), attempt, crash, fence and confirmed write. Every search is exhaustive and finds no error.
+
+| Bounds | States | In the tests |
+| --- | --- | --- |
+| One of each | 1,175,816 | yes |
+| The third host is a newcomer | 1,542,009 | yes |
+| 2 attempts, no write | 7,232,177 | yes |
+| The disks are swapped back; no fence | 2,033,060 | yes |
+| 2 backups and 2 swaps; no crash or fence | 1,116,821 | yes |
+| A liar, and `baton vm adopt` on a current record | 5,240,363 | yes |
+| A liar; swapped back; no crash or fence | 1,248,002 | yes |
+| Progress with a host away; a newcomer; no write | 1,850,455 | yes, with no cycles |
+| Progress; a controller restarts; no attempt or write | 200,119 | yes, with no cycles |
+| 2 crashes and 2 fences; no write | 4,305,188 | no |
+| 2 backups, 2 swaps and 2 attempts; a newcomer; no crash, fence or write | 9,408,696 | no |
+
+Three larger searches were stopped at about 10 million states with no error: 2 attempts with a write; a swap back with a
+fence; and 2 backups with a crash and a fence.
+
+**Found.** The rule as first written had three holes and two loose phrases. Each is now a switch that must fail.
+
+- *The generation cannot be the stamp* (`STAMP_IS_GENERATION`). `baton vm adopt` can replace a record's copy within one
+  generation. The displaced copies then still match the record, and epochs from two histories are compared again: one
+  of them becomes the owner's copy after a reassignment. So the record takes a new random stamp at every write that
+  makes it current. The new journal's key must be new as well (`JOURNAL_KEY_IS_GENERATION`).
+- *An operator's word can be in a backup* (`WORD_OUTLIVES_TIMELINE`). Once it is restored, it adopts a copy that has
+  given up while another runs. The first repair voided the word in a new generation, and the search broke that with an
+  unannounced rollback. It is void in any other timeline.
+- *Attempt numbers repeat after a restore, and agents no longer restart* (`WRITE_OMITS_STAMP`). A late refusal of the
+  lost attempt 1 closed the new attempt 1 after its grant. Every write by a host names the stamp.
+- *A host must end its attempts at any new generation*, even if the store holds its position
+  (`FORGET_ONLY_IF_POSITION_LOST`).
+- *"It runs nowhere" is too weak a word* (`WORD_COVERS_ONLY_RUNNING_COPIES`). A host that is away may hold a grant or a
+  reply to RECOVER, and act on it later. The operator must know that no such host can still start the VM. When the
+  record is current, that goes for attached hosts too.
+
+**What the other switches break.**
+
+| Switch | What goes wrong |
+| --- | --- |
+| `NO_MAJORITY`, `RESUME_WITHOUT_MAJORITY` | The old record starts or resumes the VM before any witness has called |
+| `HALF_IS_ENOUGH`, `NEWCOMERS_VOTE`, `ATTENDANCE_OUTLIVES_TIMELINE` | The same, through a majority with no witness in it |
+| `POSITION_ONLY_IN_MEMORY` | The same, once a witness has rebooted |
+| `WAIT_FOR_ALL` | After a controller's restart, an empty host that is away keeps the VM down |
+| `BELIEVE_UNSIGNED` | The liar begins a generation though nothing was lost |
+| `BELIEVE_EARLIER_GENERATIONS`, `LIST_OMITS_LOST_GENERATION` | It begins any number of them with one position |
+| `NO_RENOUNCING`, `ADOPT_GIVEN_UP` | An adopted source resumes while its destination runs |
+| `DESTINATION_KEEPS_COPY`, `START_OUTLIVES_GENERATION` | An attached host that listed nothing starts a second copy |
+| `OLD_RECORD_RECOVERS` | The old owner starts a second copy |
+| `OLD_RECORD_TAKES_APPENDS` | A write confirmed between the listing and the adoption is not in the new journal |
+| `ADOPT_WITHOUT_JOURNAL` | The adopted copy crashes, and comes back without its confirmed writes |
+| `OVERWRITE_OLD_JOURNAL` | An adoption erases a confirmed write |
+| `ATTEMPT_NUMBERS_GO_BACK` | An adopted copy waits for ever for the end of an attempt that the record never had |
+| `EPOCHS_ACROSS_GENERATIONS`, `ADOPTED_OMITS_HOST`, `ANY_HOST_MAY_WRITE` | The liar has the real copy ended |
+
+**What the rule gives up** is shown by switches too. The VM runs twice if fewer than half of the voters witness an
+unannounced rollback (`FEW_WITNESSES`), or if they are fenced first (`WITNESSES_FENCED_FIRST`). And a liar that has
+claimed a record can have an honest host run its fake beside the real copy (`COUNT_FAKES`), by migrating it or by being
+fenced. The real copy is then listed, and confirms nothing until an operator adopts it.
+
+**More than is needed.** Half of the voters are enough witnesses, since a strict majority must attend, so that is all
+the model assumes. With true fences, adoption needs no test of the copy's epoch, and the model has none.
+
+**Not covered.** A fourth host; progress beside a liar, which can hold a record until an operator steps in; and a liar
+that was given the VM, which it is trusted with.

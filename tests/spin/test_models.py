@@ -22,7 +22,7 @@ class Search:
 
     @property
     def failure(self):
-        """The flag whose assertion failed ("violated", "stuck" or "reached"), "cycle", or None."""
+        """The flag whose assertion failed (such as "violated", "stuck" or "reached"), "cycle", or None."""
         if assertion := re.search(r"assertion violated\W+(\w+)", self.output):
             return assertion.group(1)
         return "cycle" if "non-progress cycle" in self.output.split("(Spin Version")[0] else None
@@ -122,3 +122,80 @@ def test_a_resumed_transfer_ends_with_the_newest_state_and_its_answer(search):
 def test_each_mistake_in_resuming_is_caught_and_the_rare_steps_are_taken(search, switch, failure):
     result = search("resume", switch, cycles=False)
     assert result.failure == failure, result.output
+
+
+# One search with all of these at once would not finish. Each mistake is tried within bounds that the rule passes.
+GENERATION_BOUNDS = {
+    "one of each": "",
+    "a newcomer": "KNOWN=2",
+    "two moves": "ATTEMPTS=2 WRITES=0",
+    "swapped back": "SWAPS=2 FENCES=0",
+    "two backups": "BACKUPS=2 SWAPS=2 CRASHES=0 FENCES=0",
+    "a liar": "LIAR OVERRULES=1",
+    "a liar, swapped back": "LIAR SWAPS=2 CRASHES=0 FENCES=0",
+    "a host away": "PROGRESS KNOWN=2 WRITES=0",
+    "a host away, and a restart": "PROGRESS RESTARTS=1 ATTEMPTS=0 WRITES=0",
+}
+
+
+@pytest.mark.parametrize("bounds", GENERATION_BOUNDS)
+def test_lost_records_neither_double_nor_destroy_nor_strand_a_vm(search, bounds):
+    defines = GENERATION_BOUNDS[bounds].split()
+    result = search("generations", *defines, cycles="PROGRESS" in defines)
+    assert result.exhaustive_and_clean, result.output
+
+
+@pytest.mark.parametrize(
+    "mistake, bounds, failure",
+    [
+        ("NO_MAJORITY", "one of each", "ran_twice"),
+        ("RESUME_WITHOUT_MAJORITY", "two moves", "ran_twice"),
+        ("HALF_IS_ENOUGH", "a newcomer", "ran_twice"),
+        ("NEWCOMERS_VOTE", "a newcomer", "ran_twice"),
+        ("ATTENDANCE_OUTLIVES_TIMELINE", "one of each", "ran_twice"),
+        ("POSITION_ONLY_IN_MEMORY", "a newcomer", "ran_twice"),
+        ("WAIT_FOR_ALL", "a host away, and a restart", "stuck"),
+        ("BELIEVE_UNSIGNED", "a liar", "false_alarm"),
+        ("BELIEVE_EARLIER_GENERATIONS", "a liar", "false_alarm"),
+        ("LIST_OMITS_LOST_GENERATION", "a liar, swapped back", "false_alarm"),
+        ("NO_RENOUNCING", "one of each", "ran_twice"),
+        ("FORGET_ONLY_IF_POSITION_LOST", "one of each", "ran_twice"),
+        ("DESTINATION_KEEPS_COPY", "one of each", "ran_twice"),
+        ("START_OUTLIVES_GENERATION", "one of each", "ran_twice"),
+        ("WRITE_OMITS_STAMP", "two moves", "ran_twice"),
+        ("OLD_RECORD_RECOVERS", "one of each", "ran_twice"),
+        ("OLD_RECORD_TAKES_APPENDS", "one of each", "wrong_copy"),
+        ("ADOPT_GIVEN_UP", "one of each", "ran_twice"),
+        ("ADOPT_WITHOUT_JOURNAL", "one of each", "wrong_copy"),
+        ("OVERWRITE_OLD_JOURNAL", "a liar", "lost_write"),
+        ("JOURNAL_KEY_IS_GENERATION", "a liar", "lost_write"),
+        ("ATTEMPT_NUMBERS_GO_BACK", "a host away", "stuck"),
+        ("EPOCHS_ACROSS_GENERATIONS", "a liar", "ended_newest"),
+        ("ADOPTED_OMITS_HOST", "a liar", "ended_newest"),
+        ("STAMP_IS_GENERATION", "a liar", "ran_twice"),
+        ("ANY_HOST_MAY_WRITE", "a liar", "ended_newest"),
+        ("WORD_OUTLIVES_TIMELINE", "two backups", "ran_twice"),
+        # These drop an assumption, and so show what the rule gives up.
+        ("FEW_WITNESSES", "one of each", "ran_twice"),
+        ("WITNESSES_FENCED_FIRST", "a newcomer", "ran_twice"),
+        ("WORD_COVERS_ONLY_RUNNING_COPIES", "one of each", "ran_twice"),
+        ("COUNT_FAKES", "a liar", "ran_twice"),
+    ],
+)
+def test_each_weakening_of_the_rule_for_lost_records_is_caught(search, mistake, bounds, failure):
+    result = search("generations", mistake, *GENERATION_BOUNDS[bounds].split(), cycles=False)
+    assert result.failure == failure, result.output
+
+
+@pytest.mark.parametrize(
+    "steps, bounds",
+    [
+        ("NOTICED+ACTED_LATE+RECOVERED_ADOPTED", "one of each"),
+        ("RESUMED_ADOPTED+MOVED_ADOPTED", "two moves"),
+        ("MAJORITY+RECOVERED_BY_OPERATOR", "a host away, and a restart"),
+        ("REPLAYED+OVERRULED_LIAR", "a liar"),
+    ],
+)
+def test_the_model_of_lost_records_takes_its_rare_steps(search, steps, bounds):
+    result = search("generations", f"WITNESS={steps}", *GENERATION_BOUNDS[bounds].split(), cycles=False)
+    assert result.failure == "reached", result.output
