@@ -38,12 +38,19 @@ groups:
         annotations:
           summary: "A controller's store is empty, or another cluster's. `baton cluster show` says what to do."
 
-      - alert: BatonRestoreWaiting
-        expr: max(baton_vms_to_correct) > 0
+      - alert: BatonVmsMissing
+        expr: max(baton_vms_missing) > 0
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "The store was restored, and {{ $value }} VMs wait for hosts to report. See `baton cluster show`."
+          summary: "The store was restored, and {{ $value }} VMs wait for an operator. See `baton vm list --state missing`."
+
+      - alert: BatonHostsAwaited
+        expr: min(baton_hosts_awaited) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "No VM that goes down starts again until {{ $value }} more hosts attach. See `baton cluster show`."
 
       - alert: BatonStoreRolledBack
         expr: max(changes(baton_store_restored_at_revision[1h])) > 0

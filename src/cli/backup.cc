@@ -166,14 +166,13 @@ void must_commit(Connection& connection, const store::Transaction& transaction) 
 
 // Once the timeline's key is gone, no controller's write succeeds.
 void clear(Connection& connection, const ClusterId& cluster, const store::Condition& ours) {
-  const store::Range vms{keys::kVm, keys::end_of(keys::kVm)};
-  const store::Outcome before = connection.commit({.reads = {{keys::kCluster}, {kRestoring}, vms}});
+  const store::Outcome before = connection.commit({.reads = {{keys::kCluster}, {kRestoring}, keys::under(keys::kVm)}});
   Contents present;
   for (const store::Entry& entry : before.entries) present[entry.key] = entry.value;
   check_may_replace(present, cluster);
 
   store::Transaction erasure{.puts = {{ours.key, *ours.value}}, .erases = {{keys::kTimeline}}};
-  for (const std::string& prefix : keys::kDataPrefixes) erasure.erases.push_back({prefix, keys::end_of(prefix)});
+  for (const std::string& prefix : keys::kDataPrefixes) erasure.erases.push_back(keys::under(prefix));
   must_commit(connection, erasure);
 }
 
@@ -214,7 +213,8 @@ BackupSummary restore(const store::EtcdStore::Options& store, const fs::path& fi
   }
   must_commit(connection, batch);
 
-  store::Transaction last = control::create_cluster(cluster_in(contents), timeline, control::LostWrites::kCertain);
+  const cluster::ClusterRecord record = control::parse_cluster_record({{}, contents.at(keys::kCluster)});
+  store::Transaction last = control::begin_timeline(control::without_generation(record), 0, timeline);
   last.conditions.push_back(ours);
   last.erases.push_back({kRestoring});
   must_commit(connection, last);

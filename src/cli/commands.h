@@ -12,7 +12,7 @@ using Stub = Client::Stub;
 void add_cluster_commands(CLI::App& app, Context& context);
 // cluster create, show, backup and restore.
 void add_record_commands(CLI::App& app, Context& context);
-// vm adopt and vm end.
+// vm adopt, end and recover.
 void add_unrecorded_commands(CLI::App& vm, Context& context);
 void add_host_commands(CLI::App& app, Context& context);
 // host set.

@@ -1,4 +1,4 @@
-// baton host: list, show and fence. cordon_commands.cc has the rest.
+// baton host: list, show, fence and remove. cordon_commands.cc has the rest.
 #include <fmt/core.h>
 
 #include "cli/commands.h"
@@ -55,13 +55,23 @@ void add_fence(CLI::App& host, Context& context) {
       "The run that 'baton host show' gave; refused if the host has started again since");
 }
 
+void add_remove(CLI::App& host, Context& context) {
+  CLI::App& command =
+      add_command(host, "remove", "Retire an empty host whose agent is stopped", {"baton host remove host-0"});
+  auto& name = on_run<std::string>(command, [&](const std::string& name) {
+    const v1::Host removed = context.client().call(&Stub::RemoveHost, context.change(name));
+    context.print({fmt::format("Removed {}.\n", removed.spec().name()), to_json(removed)});
+  });
+  add_text(command, "HOST", &name, "Its name")->required();
+}
+
 }  // namespace
 
 void add_host_commands(CLI::App& app, Context& context) {
   CLI::App& host = add_command(app, "host", "List, show, cordon and fence hosts; ask whether they are safe to reboot",
                                {"baton host list"});
   host.require_subcommand(1);
-  for (const auto add : {add_list, add_show, add_fence, add_cordon_commands}) add(host, context);
+  for (const auto add : {add_list, add_show, add_fence, add_remove, add_cordon_commands}) add(host, context);
   add_host_set_command(host, context);
 }
 

@@ -1,6 +1,5 @@
-// The commands about the cluster's records: cluster create, show, backup and restore; vm adopt and vm end.
+// The commands about the cluster's records: cluster create, show, backup and restore; vm adopt, end and recover.
 #include <absl/strings/ascii.h>
-#include <absl/strings/str_join.h>
 #include <fmt/core.h>
 
 #include <nlohmann/json.hpp>
@@ -15,11 +14,11 @@ namespace baton::cli {
 namespace {
 
 View cluster_view(const v1::Cluster& cluster) {
-  const std::string awaited = fmt::format("{} {}", cluster.hosts_awaited(), absl::StrJoin(cluster.awaited(), " "));
   return {labelled({{"Cluster", cluster.id()},
                     {"State", absl::AsciiStrToLower(v1::Cluster::State_Name(cluster.state()))},
-                    {"Hosts awaited", awaited},
-                    {"VMs to correct", std::to_string(cluster.vms_to_correct())},
+                    {"Hosts awaited", std::to_string(cluster.hosts_awaited())},
+                    {"VMs not found", std::to_string(cluster.vms_not_found())},
+                    {"Missing VMs", std::to_string(cluster.missing_vms())},
                     {"Unrecorded VMs", std::to_string(cluster.unrecorded_vms())},
                     {"Advice", cluster.advice()}}),
           to_json(cluster)};
@@ -70,6 +69,46 @@ void add_resolution(CLI::App& command, Context& context, Client::Method<v1::Unre
   add_text(command, "--on", request.mutable_host(), "The host that holds it")->required();
 }
 
+struct RecoverArguments {
+  std::vector<std::string> names;
+  bool all = false;
+  bool earlier_journal = false;
+};
+
+void recover(Context& context, RecoverArguments arguments) {
+  constexpr size_t kVmsInOneCall = 25;
+  if (arguments.all == !arguments.names.empty()) throw Error(Exit::kBadInput, "name some VMs, or give --all");
+  if (arguments.all) {
+    v1::ListVmsRequest missing;
+    missing.add_states(v1::Vm::MISSING);
+    for (const v1::Vm& vm : context.client().list(missing, SIZE_MAX)) arguments.names.push_back(vm.name());
+  }
+  std::vector<v1::Vm> vms;
+  for (size_t next = 0; next < arguments.names.size();) {
+    v1::RecoverVmsRequest request;
+    request.set_earlier_journal(arguments.earlier_journal);
+    request.set_idempotency_key(fmt::format("{}-{}", context.idempotency_key(), next));
+    for (const size_t end = std::min(next + kVmsInOneCall, arguments.names.size()); next < end; ++next)
+      request.add_names(arguments.names[next]);
+    const v1::ListVmsResponse response = context.client().call(&Stub::RecoverVms, request);
+    vms.insert(vms.end(), response.vms().begin(), response.vms().end());
+  }
+  context.print(list_view(vms));
+}
+
+void add_recover(CLI::App& vm, Context& context) {
+  CLI::App& command =
+      add_command(vm, "recover", "Give your word that VMs run nowhere, and start them from their journals",
+                  {"baton vm recover web-0 web-1", "baton vm recover --all"});
+  auto& arguments = on_run<RecoverArguments>(command, [&](const RecoverArguments& given) { recover(context, given); });
+  command.add_option("VM", arguments.names, "Their names. One that does run somewhere then runs twice")->type_name("");
+  auto* all = command.add_flag("--all", arguments.all, "Every VM that is missing since a restore");
+  command
+      .add_flag("--earlier-journal", arguments.earlier_journal,
+                "End the running copy, and start from the journal that was set aside when it was adopted")
+      ->excludes(all);
+}
+
 }  // namespace
 
 void add_record_commands(CLI::App& app, Context& context) {
@@ -87,7 +126,9 @@ void add_record_commands(CLI::App& app, Context& context) {
 }
 
 void add_unrecorded_commands(CLI::App& vm, Context& context) {
-  add_resolution(add_command(vm, "adopt", "Make a record for an unrecorded VM", {"baton vm adopt web-0 --on host-1"}),
+  add_recover(vm, context);
+  add_resolution(add_command(vm, "adopt", "Give your word that an unrecorded copy is the VM",
+                             {"baton vm adopt web-0 --on host-1"}),
                  context, &Stub::AdoptVm);
   add_resolution(add_command(vm, "end", "End an unrecorded VM, for good", {"baton vm end web-0 --on host-1"}), context,
                  &Stub::EndUnrecordedVm);

@@ -44,6 +44,7 @@ class Api {
   void get_host(v1::GetRequest request, Reply<v1::Host> reply);
   void list_hosts(v1::ListHostsRequest request, Reply<v1::ListHostsResponse> reply);
   void fence_host(const Caller& caller, v1::FenceHostRequest request, Reply<v1::Host> reply);
+  void remove_host(const Caller& caller, v1::ChangeRequest request, Reply<v1::Host> reply);
 
   void cordon_hosts(const Caller& caller, v1::CordonHostsRequest request, Reply<v1::Cordon> reply);
   void uncordon_hosts(const Caller& caller, v1::UncordonHostsRequest request, Reply<v1::UncordonHostsResponse> reply);
@@ -62,6 +63,7 @@ class Api {
   void delete_vm(const Caller& caller, v1::ChangeRequest request, Reply<v1::Vm> reply);
   void adopt_vm(const Caller& caller, v1::UnrecordedVmRequest request, Reply<v1::Vm> reply);
   void end_unrecorded_vm(const Caller& caller, v1::UnrecordedVmRequest request, Reply<v1::Vm> reply);
+  void recover_vms(const Caller& caller, v1::RecoverVmsRequest request, Reply<v1::ListVmsResponse> reply);
 
   void start_migration(const Caller& caller, v1::StartMigrationRequest request, Reply<v1::Migration> reply);
   void get_migration(v1::GetRequest request, Reply<v1::Migration> reply);

@@ -1,96 +1,110 @@
-// The API's calls on the cluster as a whole, and on copies of VMs that its records do not account for.
-#include <ranges>
-
+// The API's calls on the cluster as a whole, and those by which an operator settles what a restore has left open.
 #include "control/keys.h"
 #include "control/parts.h"
 #include "control/validation.h"
+#include "migration/generations.h"
 
 namespace baton::control {
 namespace {
 
-constexpr size_t kMostHostsNamed = 100;
-// A new store awaits no host that it has never heard of. Any that is up, or only restarting, has called by then.
-constexpr Duration kTimeForHostsToCall = 30s;
+// They are one write.
+constexpr int kMostRecoveries = 25;
 
-v1::Cluster cluster_view(const Context& context) {
-  const Census& census = context.census;
-  v1::Cluster view;
-  view.set_id(context.options.cluster.value);
-  view.set_state(context.store.state());
-  view.set_advice(context.store.advice());
-  view.set_restore(context.store.record().restore());
-  view.set_hosts_awaited(census.awaited().size());
-  for (const std::string& host : census.awaited() | std::views::take(kMostHostsNamed)) view.add_awaited(host);
-  view.set_vms_to_correct(census.vms_to_correct().size());
-  view.set_unrecorded_vms(census.unrecorded().size());
-  if (view.vms_to_correct() > 0) view.set_state(v1::Cluster::RESTORING);
-  if (view.hosts_awaited() > 0) {
-    view.set_advice("a VM with no running copy does not start until each awaited host has returned or been fenced");
-  }
-  return view;
-}
-
-absl::StatusOr<const cluster::Copy*> unrecorded_copy(const Census& census, const v1::UnrecordedVmRequest& request) {
+absl::StatusOr<const cluster::Copy*> unrecorded_copy(const Context& context, const v1::UnrecordedVmRequest& request) {
   absl::Status status = validate_name("VM", request.name());
   status.Update(validate_name("host", request.host()));
   if (!status.ok()) return status;
-  const auto* holders = find(census.unrecorded(), request.name());
-  const cluster::Copy* copy = holders ? find(*holders, request.host()) : nullptr;
-  if (copy) return copy;
-  return absl::NotFoundError("that host has no unrecorded VM of that name; see `baton vm list --state unrecorded`");
+  const auto copies = unrecorded_copies_of(request.name(), context);
+  const auto* copy = find(copies, request.host());
+  if (!copy)
+    return absl::NotFoundError("that host has no unrecorded VM of that name; see `baton vm list --state unrecorded`");
+  if ((*copy)->silent()) return refused("that process does not answer; if it is stopped, continue or kill it");
+  return *copy;
 }
 
-absl::Status check_adoptable(const Context& context, const cluster::Copy& copy) {
-  if (context.fleet.vm(copy.vm())) {
-    return refused("there is already a VM named {}; to keep this copy instead, delete that VM first", copy.vm());
-  }
+absl::Status check_adoptable(const Context& context, const std::string& host, const cluster::Copy& copy) {
   if (!context.options.cluster.is(copy.cluster_id())) {
     return refused("that copy belongs to cluster '{}', and cannot join this one", copy.cluster_id());
   }
   if (copy.end()) return refused("that copy is being ended");
-  const bool all_heard = context.census.complete() && context.healthy_for() >= kTimeForHostsToCall;
-  if (copy.given_up() && (!all_heard || context.census.copies().at(copy.vm()).size() > 1)) {
-    return refused(
-        "that copy gave the VM up to another host, which may be running it; wait until every host has "
-        "reported (`baton cluster show`) and the store has served for {}, check that `baton host list` lacks no "
-        "host, and adopt the running copy if there is one",
-        to_string(kTimeForHostsToCall));
+  for (const auto& [other, rival] : unrecorded_copies_of(copy.vm(), context)) {
+    if (!copy.given_up() || other == host || (rival->given_up() && rival->epoch() <= copy.epoch())) continue;
+    return refused("that copy gave the VM up, and host {} may hold a newer one; adopt or end that", other);
+  }
+  const Vm* vm = context.fleet.vm(copy.vm());
+  if (!vm) return absl::OkStatus();
+  if (vm->record.id() != copy.vm_id() || vm->record.deleting()) {
+    return refused("there is another VM named {}; to keep this copy instead, delete that VM first", vm->name);
+  }
+  const bool may_run_elsewhere = vm->owner->name != host && (vm->owner->up() || copy.given_up());
+  if (context.is_current(vm->record) && (may_run_elsewhere || vm->record.has_attempt())) {
+    return refused("{} is recorded on host {}; to keep this copy instead, delete that VM first", vm->name,
+                   vm->owner->name);
   }
   return absl::OkStatus();
 }
 
-absl::StatusOr<Calls::Write> plan_adopt(Context& context, const v1::UnrecordedVmRequest& request) {
-  const absl::StatusOr<const cluster::Copy*> copy = unrecorded_copy(context.census, request);
+// The record then follows the copy as after a restore, once its host has confirmed that it still holds it.
+absl::StatusOr<Calls::Write> plan_adopt(const Context& context, const v1::UnrecordedVmRequest& request) {
+  const absl::StatusOr<const cluster::Copy*> copy = unrecorded_copy(context, request);
   if (!copy.ok()) return copy.status();
-  if (absl::Status status = check_adoptable(context, **copy); !status.ok()) return status;
-  const Host& host = *context.fleet.host(request.host());
-  // An older inventory may have come back with an old store, and the VM may have left that host in the lost writes.
-  if (!context.census.has_reported(host.name)) {
-    return refused("host {} has yet to confirm that it still holds that copy; repeat this once it is up", host.name);
-  }
-
-  cluster::VmRecord record;
+  if (absl::Status status = check_adoptable(context, request.host(), **copy); !status.ok()) return status;
+  const Vm* vm = context.fleet.vm(request.name());
+  const cluster::VmRecord& before = vm ? vm->record : cluster::VmRecord::default_instance();
+  cluster::VmRecord record = before;
   record.set_name(request.name());
   record.set_id((*copy)->vm_id());
-  *record.mutable_spec() = (*copy)->spec();
-  context.census.stamp(record);
-  follow_copy(record, host, **copy);
-  Calls::Write write{
-      .transaction = {.conditions = {{.key = keys::kInventory + host.name, .revision = host.inventory_revision}}},
-      .names = {request.name()},
-      .about = {host.name}};
-  swap_in_followed(write.transaction, 0, record);
+  if (!vm) *record.mutable_spec() = (*copy)->spec();
+  migration::choose_copy(record, context.store.position(), request.host());
+  Calls::Write write{.names = {request.name()}, .about = {request.host()}};
+  swap_in(write.transaction, before, vm ? vm->revision : 0, record);
   return write;
 }
 
-// The host's controller passes the order on with each heartbeat, until the copy has left the inventory.
+// The host's controller passes the order on with each heartbeat, until the copy has left the list.
 absl::StatusOr<Calls::Write> plan_end(const Context& context, const v1::UnrecordedVmRequest& request) {
-  if (const auto copy = unrecorded_copy(context.census, request); !copy.ok()) return copy.status();
+  if (const auto copy = unrecorded_copy(context, request); !copy.ok()) return copy.status();
   const Host& host = *context.fleet.host(request.host());
-  cluster::InventoryRecord record = host.inventory;
+  cluster::UnrecordedCopies record = host.unrecorded;
   std::ranges::find(*record.mutable_copies(), request.name(), &cluster::Copy::vm)->set_end(true);
   Calls::Write write{.names = {request.name()}, .about = {host.name}};
-  swap_in(write.transaction, keys::kInventory + host.name, host.inventory_revision, record);
+  swap_in(write.transaction, keys::kUnrecorded + host.name, host.unrecorded_revision, record);
+  return write;
+}
+
+// Baton cannot check an operator's word, but it refuses one that it knows of a reason to doubt.
+absl::Status check_recoverable(const Parts& parts, const Vm& vm, bool earlier_journal) {
+  const cluster::VmRecord& record = vm.record;
+  if (const auto copies = unrecorded_copies_of(vm.name, parts.context); !copies.empty()) {
+    return refused("host {} holds an unrecorded copy of {}; adopt or end that", copies.begin()->first, vm.name);
+  }
+  const bool current = parts.context.is_current(record);
+  if (!current && parts.views.state_of(vm) != v1::Vm::MISSING) {
+    return refused("{} may be running: {}", vm.name, parts.views.of(vm).waiting_for());
+  }
+  if (!earlier_journal) {
+    return current && !parts.context.holds_start(record) ? refused("{} is not waiting to be recovered", vm.name)
+                                                         : absl::OkStatus();
+  }
+  if (record.earlier_journals().empty()) return refused("no journal of {} has been set aside", vm.name);
+  return record.migration().empty() ? absl::OkStatus()
+                                    : refused("{} is migrating; wait for that, or cancel it", vm.name);
+}
+
+absl::StatusOr<Calls::Write> plan_recover(Parts& parts, const v1::RecoverVmsRequest& request) {
+  Calls::Write write{.detail = request.earlier_journal() ? "from an earlier journal" : ""};
+  for (const std::string& name : Names{request.names().begin(), request.names().end()}) {
+    const Vm* vm = parts.context.fleet.vm(name);
+    if (!vm) return not_found("VM", name);
+    if (absl::Status status = check_recoverable(parts, *vm, request.earlier_journal()); !status.ok()) return status;
+    cluster::VmRecord record = vm->record;
+    const cluster::StorePosition& present = parts.context.store.position();
+    if (!parts.context.is_current(record)) migration::make_current(record, present, parts.context.new_id());
+    record.set_timeline(present.timeline());
+    if (request.earlier_journal()) migration::return_to_earlier_journal(record);
+    swap_in(write.transaction, vm->record, vm->revision, record);
+    write.names.push_back(name);
+  }
   return write;
 }
 
@@ -104,6 +118,27 @@ v1::Vm bare_view(const v1::UnrecordedVmRequest& request, v1::Vm::State state) {
 
 }  // namespace
 
+v1::Cluster Parts::cluster_view() const {
+  const uint64_t generation = context.store.position().generation();
+  v1::Cluster view;
+  view.set_id(context.options.cluster.value);
+  view.set_state(context.store.state());
+  view.set_advice(context.store.advice());
+  if (view.state() != v1::Cluster::READY) return view;
+  if (context.store.record().restored_at() != 0) view.set_restore(generation);
+  view.set_hosts_awaited(quorum.awaited());
+  view.set_vms_not_found(context.fleet.vms().size() - context.fleet.vms_of(generation));
+  view.set_missing_vms(context.fleet.vms_missing_in(generation));
+  for (const auto& [name, hosts] : context.fleet.hosts_by_unrecorded_vm().groups()) {
+    view.set_unrecorded_vms(view.unrecorded_vms() + (unrecorded_copies_of(name, context).empty() ? 0 : 1));
+  }
+  if (view.vms_not_found() > 0) view.set_state(v1::Cluster::RESTORING);
+  if (view.hosts_awaited() > 0)
+    view.set_advice("no VM starts again until a majority of the hosts that are not fenced have attached");
+  if (view.missing_vms() > 0) view.set_advice("some VMs wait for an operator; see `baton vm list --state missing`");
+  return view;
+}
+
 // It needs no receipt: it can take effect only once, and repeating it gives the same answer.
 void Api::create_cluster(const Caller& /*caller*/, v1::ChangeRequest request, Reply<v1::Cluster> reply) {
   if (absl::Status status = validate_name("cluster", request.name()); !status.ok()) return reply(status);
@@ -112,16 +147,16 @@ void Api::create_cluster(const Caller& /*caller*/, v1::ChangeRequest request, Re
     return reply(refused("this controller was started for cluster '{}'; give that id, or correct its --cluster-id",
                          context.options.cluster.value));
   }
-  context.store.create([&context, reply = std::move(reply)](bool answered) {
+  context.store.create([this, &context, reply = std::move(reply)](bool answered) {
     if (!answered) return reply(absl::UnavailableError("this controller cannot reach the store; repeat the call"));
     if (context.store.state() != v1::Cluster::READY) return reply(refused("{}", context.store.advice()));
-    reply(cluster_view(context));
+    reply(parts_.cluster_view());
   });
 }
 
 void Api::get_cluster(v1::GetRequest /*request*/, Reply<v1::Cluster> reply) {
-  if (parts_.context.store.state() != v1::Cluster::READY) return reply(cluster_view(parts_.context));
-  parts_.calls.read(std::move(reply), [this] { return cluster_view(parts_.context); });
+  if (parts_.context.store.state() != v1::Cluster::READY) return reply(parts_.cluster_view());
+  parts_.calls.read(std::move(reply), [this] { return parts_.cluster_view(); });
 }
 
 void Api::adopt_vm(const Caller& caller, v1::UnrecordedVmRequest request, Reply<v1::Vm> reply) {
@@ -138,6 +173,21 @@ void Api::end_unrecorded_vm(const Caller& caller, v1::UnrecordedVmRequest reques
       {caller, "EndUnrecordedVm", request}, std::move(reply),
       [this, request] { return plan_end(parts_.context, request); },
       [request](const auto&) { return bare_view(request, v1::Vm::DELETING); });
+}
+
+void Api::recover_vms(const Caller& caller, v1::RecoverVmsRequest request, Reply<v1::ListVmsResponse> reply) {
+  if (request.names().empty() || request.names_size() > kMostRecoveries) {
+    return reply(absl::InvalidArgumentError(fmt::format("name from 1 to {} VMs in one call", kMostRecoveries)));
+  }
+  parts_.calls.change(
+      {caller, "RecoverVms", request}, std::move(reply), [this, request] { return plan_recover(parts_, request); },
+      [this](const auto& names) {
+        v1::ListVmsResponse response;
+        for (const std::string& name : names) {
+          if (const Vm* vm = parts_.context.fleet.vm(name)) *response.add_vms() = parts_.views.of(*vm);
+        }
+        return response;
+      });
 }
 
 }  // namespace baton::control

@@ -25,10 +25,25 @@ absl::StatusOr<Calls::Write> plan_fence(const Parts& parts, const v1::FenceHostR
   }
   cluster::HostRecord record = host->record;
   record.set_fenced(true);
-  const cluster::RefusedAgent* successor = parts.reports.refused_agent(host->name);
-  record.set_successor_waiting(successor != nullptr && successor->holds_vms());
+  record.set_removed(false);
   Calls::Write write{.transaction = {.puts = {{keys::kRun + host->name, keys::kFenced}}}, .names = {host->name}};
   swap_in(write.transaction, keys::kHost + host->name, host->revision, record);
+  return write;
+}
+
+// It is no word that the host is powered off. Should its agent call after all, that starts again and joins anew.
+absl::StatusOr<Calls::Write> plan_remove(const Context& context, const std::string& name) {
+  const Host* host = context.fleet.host(name);
+  if (!host) return not_found("host", name);
+  if (!host->vms.empty() || !unrecorded_on(*host, context).empty()) {
+    return refused("host {0} is not empty; drain it, or if it is powered off for good, `baton host fence {0}`", name);
+  }
+  if (host->up()) return refused("host {} is up; stop its agent, and repeat this once it is unreachable", name);
+  cluster::HostRecord record = host->record;
+  record.set_removed(true);
+  record.clear_instances();
+  Calls::Write write{.names = {name}};
+  swap_in(write.transaction, keys::kHost + name, host->revision, record);
   return write;
 }
 
@@ -64,7 +79,7 @@ void Api::list_hosts(v1::ListHostsRequest request, Reply<v1::ListHostsResponse> 
     v1::ListHostsResponse response;
     const auto add = [&](const std::string& name) {
       const Host* host = fleet.host(name);
-      if (!host || (request.only_cordoned() && !host->cordoned())) return false;
+      if (!host || host->retired() || (request.only_cordoned() && !host->cordoned())) return false;
       if (!request.cordon().empty() && !has_cordon(*host, request.cordon())) return false;
       *response.add_hosts() = parts_.views.of(*host);
       return true;
@@ -85,6 +100,13 @@ void Api::fence_host(const Caller& caller, v1::FenceHostRequest request, Reply<v
   };
   parts_.calls.change({caller, "FenceHost", request}, std::move(reply), std::move(plan),
                       [this](const auto& names) { return host_named(parts_, names[0]); });
+}
+
+void Api::remove_host(const Caller& caller, v1::ChangeRequest request, Reply<v1::Host> reply) {
+  parts_.calls.change(
+      {caller, "RemoveHost", request}, std::move(reply),
+      [this, request] { return plan_remove(parts_.context, request.name()); },
+      [this](const auto& names) { return host_named(parts_, names[0]); });
 }
 
 void Api::list_audit(v1::Page page, Reply<v1::ListAuditResponse> reply) {

@@ -7,6 +7,7 @@
 #include "control/parts.h"
 #include "control/selection.h"
 #include "control/validation.h"
+#include "migration/generations.h"
 
 namespace baton::control {
 namespace {
@@ -42,14 +43,9 @@ absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest
   if (fleet.vm(request.name())) {
     return absl::AlreadyExistsError(fmt::format("there is already a VM named {}; choose another name", request.name()));
   }
-  if (parts.context.census.unrecorded().contains(request.name())) {
+  if (!unrecorded_copies_of(request.name(), parts.context).empty()) {
     return absl::AlreadyExistsError(fmt::format(
         "a host holds an unrecorded VM named {}; adopt or end that one, or choose another name", request.name()));
-  }
-  // This may be the retry of a creation that the restore lost, whose VM still runs.
-  if (const std::string* awaited = parts.context.census.awaited_since_restore()) {
-    return absl::UnavailableError(fmt::format(
-        "the store was restored, and {} has yet to say which VMs it holds; wait for it, or fence it", *awaited));
   }
   const absl::StatusOr<const Host*> chosen = first_host(parts, request);
   if (!chosen.ok()) return chosen.status();
@@ -59,7 +55,7 @@ absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest
   record.set_name(request.name());
   *record.mutable_spec() = request.spec();
   record.set_id(parts.context.new_id());
-  parts.context.census.stamp(record);
+  migration::make_current(record, parts.context.store.position(), parts.context.new_id());
   record.set_owner(host.name);
   record.set_epoch(std::max(fleet.caught_up(), fleet.shown()));
   record.set_first_epoch(record.epoch());
@@ -97,22 +93,22 @@ v1::Vm unrecorded_view(const std::string& host, const cluster::Copy& copy) {
   view.set_state(v1::Vm::UNRECORDED);
   view.set_host(host);
   view.set_epoch(copy.epoch());
-  view.set_waiting_for(
-      copy.end() ? "waiting for its host to end it"
-                 : fmt::format("it is {2}; `baton vm adopt {0} --on {1}` or `baton vm end {0} --on {1}`", copy.vm(),
-                               host, copy.given_up() ? "paused, having given the VM up" : "left running"));
+  view.set_waiting_for(fmt::format("it is {2}; `baton vm adopt {0} --on {1}` or `baton vm end {0} --on {1}`", copy.vm(),
+                                   host, copy.given_up() ? "paused, having given the VM up" : "left running"));
+  if (copy.end()) view.set_waiting_for("waiting for its host to end it");
+  if (copy.silent()) view.set_waiting_for("its process does not answer; if that is stopped, continue or kill it");
   return view;
 }
 
 // They follow the recorded VMs, on the last page. If there are too many, the rest show once these are dealt with.
-void add_unrecorded(const Census& census, const v1::ListVmsRequest& request, v1::ListVmsResponse& response) {
+void add_unrecorded(const Context& context, const v1::ListVmsRequest& request, v1::ListVmsResponse& response) {
   const bool wanted = request.states().empty() || std::ranges::count(request.states(), v1::Vm::UNRECORDED) > 0;
   if (!wanted || !response.next_page_token().empty()) return;
   const int most = response.vms_size() + kMostInOneCall;
-  for (const auto& [name, holders] : census.unrecorded()) {
-    for (const auto& [host, copy] : holders) {
+  for (const auto& [name, holders] : context.fleet.hosts_by_unrecorded_vm().groups()) {
+    for (const auto& [host, copy] : unrecorded_copies_of(name, context)) {
       if (response.vms_size() == most) return;
-      if (request.host().empty() || request.host() == host) *response.add_vms() = unrecorded_view(host, copy);
+      if (request.host().empty() || request.host() == host) *response.add_vms() = unrecorded_view(host, *copy);
     }
   }
 }
@@ -194,12 +190,12 @@ void Api::list_vms(v1::ListVmsRequest request, Reply<v1::ListVmsResponse> reply)
       return true;
     };
     if (request.states_size() == 1 && request.states(0) == v1::Vm::UNRECORDED) {
-      add_unrecorded(parts_.context.census, request, response);
+      add_unrecorded(parts_.context, request, response);
       return response;
     }
     if (request.host().empty()) {
       response.set_next_page_token(fill_page(fleet.vms(), request.page(), add));
-      add_unrecorded(parts_.context.census, request, response);
+      add_unrecorded(parts_.context, request, response);
       return response;
     }
     const Host* host = fleet.host(request.host());
@@ -209,7 +205,7 @@ void Api::list_vms(v1::ListVmsRequest request, Reply<v1::ListVmsResponse> reply)
       if (vm->owner == host) owned.insert(vm->name);
     }
     response.set_next_page_token(fill_page(owned, request.page(), add));
-    add_unrecorded(parts_.context.census, request, response);
+    add_unrecorded(parts_.context, request, response);
     return response;
   });
 }

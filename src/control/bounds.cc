@@ -40,6 +40,8 @@ const std::unordered_map<const FieldDescriptor*, Bound>& declared_bounds() {
         {"baton.cluster.Change.reason", {.bytes = 400, .truncate = true}},
         // The largest snapshot of a VM with 256 devices. host_writes.cc allows a smaller VM less.
         {"baton.journal.Entry.content", {.bytes = 272 << 10}},
+        // A controller's certificate, which an operator may have had issued with a long key.
+        {"baton.cluster.StorePosition.signer", {.bytes = 8 << 10}},
         // What is left is still no valid name, and the call can say of what kind.
         {"baton.v1.GetRequest.name", {.bytes = kDefaultBytes, .truncate = true}},
         {"baton.v1.HostSpec.labels", {.elements = 256}},

@@ -52,12 +52,16 @@ void CheckedStore::commit(store::Transaction transaction, std::function<void(sto
   send({std::move(transaction), std::move(done), timers_.now() + kLongestHold});
 }
 
+store::Condition CheckedStore::in_this_timeline() const {
+  return {keys::kTimeline, std::to_string(position_.timeline())};
+}
+
 void CheckedStore::send(Request request) {
   if (!is_open()) return held_requests_.push_back(std::move(request));
   store::Transaction guarded = request.transaction;
   // A caller that reads nothing, and expects conflicts, learns nothing false from one more.
   if (!guarded.reads.empty() || guarded.conditions.empty()) guarded.reads.push_back({keys::kTimeline});
-  guarded.conditions.push_back({keys::kTimeline, std::to_string(position_.timeline())});
+  guarded.conditions.push_back(in_this_timeline());
   store_.commit(std::move(guarded),
                 [this, request = std::move(request), sent_at = position_](store::Outcome outcome) mutable {
                   on_outcome(std::move(request), sent_at, std::move(outcome));
@@ -146,7 +150,7 @@ void CheckedStore::on_checked(const store::Outcome& outcome, bool began_timeline
   state_ = v1::Cluster::READY;
   advice_.clear();
   if (needs_timeline_ && !began_timeline) {
-    return check(begin_timeline(std::move(record), entry->revision, random_(), LostWrites::kNotKnown), true);
+    return check(begin_timeline(std::move(record), entry->revision, random_()), true);
   }
   if (entry->revision >= announced_revision_) open(std::move(record), entry->revision);
 }
@@ -160,8 +164,7 @@ void CheckedStore::refuse(v1::Cluster::State state, std::string advice) {
 void CheckedStore::give_up() {
   close();
   if (std::exchange(given_up_, true)) return;
-  observer_.on_note("store_replaced", options_.name,
-                    "the store has lost writes that this controller saw; the controller starts again");
+  observer_.on_note("store_replaced", options_.name, "the store has lost writes; the controller starts again");
   observer_.on_store_replaced();
 }
 
@@ -169,7 +172,7 @@ void CheckedStore::open(cluster::ClusterRecord record, store::Revision record_re
   const store::Revision before = std::exchange(record_revision_, record_revision);
   record_ = std::move(record);
   position_.set_timeline(record_.timelines().rbegin()->id());
-  position_.set_restore(record_.restore());
+  position_.set_generation(record_.generation());
   saw(record_revision);
   open_ = true;
   needs_timeline_ = false;
@@ -193,12 +196,15 @@ void CheckedStore::create(std::function<void(bool)> done) {
   });
 }
 
-void CheckedStore::declare_restore(const std::string& evidence) {
-  if (!is_open() || std::exchange(declaring_, true)) return;
-  store_.commit(begin_timeline(record_, record_revision_, random_(), LostWrites::kCertain),
-                [this, evidence](const store::Outcome& outcome) {
-                  declaring_ = false;
-                  if (committed(outcome)) observer_.on_note("store_rolled_back", options_.cluster.value, evidence);
+void CheckedStore::begin_generation(const std::string& host, const cluster::StorePosition& lost) {
+  if (!is_open() || std::exchange(beginning_generation_, true)) return;
+  cluster::ClusterRecord record = without_generation(record_);
+  if (lost.generation() != record_.generation()) record.add_earlier_generations(lost.generation());
+  store_.commit(begin_timeline(std::move(record), record_revision_, random_()),
+                [this, host](const store::Outcome& outcome) {
+                  beginning_generation_ = false;
+                  if (committed(outcome))
+                    observer_.on_note("store_rolled_back", host, "it has seen writes that the store lacks");
                   close();
                 });
 }

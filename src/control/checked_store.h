@@ -26,8 +26,9 @@ class CheckedStore final : public store::Store, private store::Store::Follower {
   void on_timeline(std::function<void()> listener) { listeners_.push_back(std::move(listener)); }
   // Writes the cluster's record, if the store has none. `done` learns whether the store answered.
   void create(std::function<void(bool)> done);
-  // Records that the store has lost writes. If that fails, whoever has the evidence will bring it again.
-  void declare_restore(const std::string& evidence);
+  // A host has shown a signed position that the store lacks. If this fails, the host will show it again. If not, every
+  // controller starts again, so none ever knows two generations.
+  void begin_generation(const std::string& host, const cluster::StorePosition& lost);
 
   // NOT_CREATED or OTHER_CLUSTER if the last check found that, and then `advice` explains it.
   v1::Cluster::State state() const { return state_; }
@@ -37,6 +38,8 @@ class CheckedStore final : public store::Store, private store::Store::Follower {
   // The latest that has been let through.
   const cluster::StorePosition& position() const { return position_; }
   store::Revision timeline_began() const { return record_revision_; }
+  // A transaction that was held is sent in whatever timeline comes next, unless it has this.
+  store::Condition in_this_timeline() const;
 
  private:
   struct Request {
@@ -82,7 +85,7 @@ class CheckedStore final : public store::Store, private store::Store::Follower {
   bool open_ = false;
   bool given_up_ = false;
   bool needs_timeline_ = true;
-  bool declaring_ = false;
+  bool beginning_generation_ = false;
   // Counts the times that it has closed, so that the answer to an earlier check is ignored.
   uint64_t closings_ = 0;
   Time answered_at_;

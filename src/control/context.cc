@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "control/keys.h"
+#include "migration/generations.h"
 
 namespace baton::control {
 namespace {
@@ -28,7 +29,6 @@ Context::Context(Options options, Ports ports)
       observer(ports.observer),
       timers(ports.clock),
       store(this->options, ports.store, timers, observer),
-      census(fleet, store),
       clock(fleet, timers, this->options.instance),
       random_(this->options.instance),
       moments_made_(random_()) {}
@@ -82,6 +82,10 @@ Duration Context::healthy_for() const {
   return healthy() ? now() - healthy_since_ : Duration::zero();
 }
 
+bool Context::is_current(const cluster::VmRecord& record) const {
+  return migration::is_current(record, store.position());
+}
+
 const store::Entry* found(const store::Outcome& outcome, const std::string& key) {
   const auto entry = std::ranges::find(outcome.entries, key, &store::Entry::key);
   return entry == outcome.entries.end() ? nullptr : &*entry;
@@ -96,14 +100,26 @@ void swap_in(store::Transaction& transaction, const std::string& key, Revision r
 void swap_in(store::Transaction& transaction, const cluster::VmRecord& before, Revision revision,
              const cluster::VmRecord& after) {
   swap_in(transaction, keys::kVm + after.name(), revision, after);
-  if (after.epoch() == before.epoch()) return;
-  transaction.puts.push_back({keys::kEpoch + after.name(), keys::epoch_value(after.owner(), after.epoch())});
+  const auto guard = [](const cluster::VmRecord& record) {
+    return keys::epoch_value(record.generation(), keys::journal_name(record), record.owner(), record.epoch());
+  };
+  if (guard(after) != guard(before)) transaction.puts.push_back({keys::kEpoch + after.name(), guard(after)});
+}
+
+void add_to_journal(store::Transaction& transaction, const cluster::VmRecord& record, const journal::Entry& entry) {
+  const std::string name = keys::journal_name(record);
+  const store::Range journal = keys::under(keys::kJournal + name + "/");
+  const std::string key = fmt::format("{}{:020}", journal.key, entry.to());
+  transaction.puts.push_back({keys::kLength + name, std::to_string(entry.to())});
+  transaction.puts.push_back({key, entry.SerializeAsString()});
+  if (entry.compacts()) transaction.erases.push_back({journal.key, key});
 }
 
 void erase_vm(store::Transaction& transaction, const std::string& vm, Revision revision) {
   transaction.conditions.push_back({.key = keys::kVm + vm, .revision = revision});
-  for (const auto& prefix : {keys::kVm, keys::kEpoch, keys::kLength}) transaction.erases.push_back({prefix + vm});
-  transaction.erases.push_back(keys::journal(vm));
+  for (const auto& prefix : {keys::kVm, keys::kEpoch}) transaction.erases.push_back({prefix + vm});
+  for (const auto& prefix : {keys::kLength, keys::kJournal})
+    transaction.erases.push_back(keys::under(prefix + vm + "/"));
 }
 
 }  // namespace baton::control

@@ -5,7 +5,7 @@
 #include <random>
 
 #include "base/shared_period.h"
-#include "control/census.h"
+#include "control/checked_store.h"
 #include "control/cluster_clock.h"
 #include "control/fleet.h"
 #include "control/options.h"
@@ -37,6 +37,15 @@ class Context {
   Duration healthy_for() const;
   bool healthy() const;
 
+  // Of this generation: see migration/generations.h.
+  bool is_current(const cluster::VmRecord& record) const;
+  // The store may have been rolled back, and too few hosts have attached since to rule that out: see quorum.h.
+  bool awaits_majority() const { return fleet.confirmed_timeline() != store.position().timeline(); }
+  // The VM may not be started or resumed until they have.
+  bool holds_start(const cluster::VmRecord& record) const {
+    return awaits_majority() && record.timeline() != store.position().timeline();
+  }
+
   const Options options;
   Network& network;
   Observer& observer;
@@ -44,7 +53,6 @@ class Context {
   Fleet fleet;
   // Transactions go through commit(), so that the mirror learns of them.
   CheckedStore store;
-  Census census;
   ClusterClock clock;
   // When hosts probe their round trips. Every controller follows the planner.
   SharedPeriod probes{kProbePeriod};
@@ -80,6 +88,8 @@ void swap_in(store::Transaction& transaction, const std::string& key, Revision r
 // Adds a compare-and-swap of a VM's record, and keeps the key that guards its journal in step.
 void swap_in(store::Transaction& transaction, const cluster::VmRecord& before, Revision revision,
              const cluster::VmRecord& after);
+// Adds an entry to the VM's journal.
+void add_to_journal(store::Transaction& transaction, const cluster::VmRecord& record, const journal::Entry& entry);
 // Adds the erasure of all that the store holds of a VM.
 void erase_vm(store::Transaction& transaction, const std::string& vm, Revision revision);
 

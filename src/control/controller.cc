@@ -30,12 +30,12 @@ Parts::Parts(Options options, Ports ports)
       sessions(context, membership, barrier, *this),
       reachability(context, membership, sessions),
       gossiper(context, membership, sessions),
+      quorum(context, sessions, gossiper),
       bandwidth(context, sessions, [this](const std::string& host) { sessions.send_heartbeat(host); }),
       planner(context, membership, reports, placement, [this](const Host& host) { drainer.reconsider(host); }),
       drainer(context, {membership, reports, views, placement, planner,
                         [this](const cluster::Gossip::Weight& weight) { set_weight(weight); }}),
       janitor(context, membership),
-      restorer(context, membership),
       calls(context, barrier),
       watches(context, calls, views),
       last_event(context.now()) {
@@ -81,6 +81,7 @@ void Parts::on_agent_refused(const cluster::RefusedAgent& agent) {
 
 void Parts::on_gossip(const cluster::Gossip& gossip) {
   membership.on_gossip(gossip);
+  quorum.hear(gossip.attendance());
   for (const auto& report : gossip.reports()) {
     if (const Host* host = context.fleet.host(report.host())) hear(*host, report.heartbeat());
   }
@@ -157,19 +158,16 @@ Stats Controller::stats() const {
               .live_controllers = parts_->membership.live(),
               .sessions = parts_->sessions.size(),
               .wall_skew = parts_->context.clock.wall_skew(),
-              .hosts = fleet.hosts().size(),
+              .hosts = fleet.hosts().size() - fleet.removed_hosts(),
               .unreachable_hosts = fleet.unreachable_hosts().size(),
               .fenced_hosts = fleet.fenced_hosts().size(),
               .refused_agents = parts_->reports.count_refused_agents(),
               .vms = fleet.vms().size(),
               .unstartable_vms = fleet.unstartable_vms().size(),
               .running_migrations = fleet.running_migrations()};
-  const Census& census = parts_->context.census;
   stats.wrong_store = parts_->context.store.state() != v1::Cluster::READY;
   stats.restored_at_revision = parts_->context.store.record().restored_at();
-  stats.hosts_awaited = census.awaited().size();
-  stats.vms_to_correct = census.vms_to_correct().size();
-  stats.unrecorded_vms = census.unrecorded().size();
+  stats.cluster = parts_->cluster_view();
   for (const auto& name : fleet.unfinished_migrations()) {
     const v1::Migration& migration = fleet.migration(name)->stored();
     stats.queued_migrations += migration.state() == v1::Migration::QUEUED;
@@ -183,8 +181,8 @@ Stats Controller::stats() const {
     stats.running_drains += drain.stored().state() == v1::Drain::RUNNING;
     stats.incomplete_drains += drain.stored().state() == v1::Drain::INCOMPLETE && still_cordons_vms(drain, fleet);
   }
-  stats.cordoned_hosts = fleet.cordoned_hosts().size();
   for (const Host* host : fleet.cordoned_hosts()) {
+    stats.cordoned_hosts += !host->retired();
     stats.hosts_safe_to_reboot += reboot_hazard(*host, parts_->context, parts_->reports) == RebootHazard::kNone;
   }
   return stats;

@@ -31,10 +31,8 @@ struct Stats {
   size_t vms = 0;
   // They have failed to start, and have not run since.
   size_t unstartable_vms = 0;
-  // As in v1::Cluster.
-  size_t hosts_awaited = 0;
-  size_t vms_to_correct = 0;
-  size_t unrecorded_vms = 0;
+  // Whether the records agree with the hosts.
+  v1::Cluster cluster;
   uint64_t restored_at_revision = 0;
   size_t queued_migrations = 0;
   size_t running_migrations = 0;

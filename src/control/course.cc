@@ -5,7 +5,9 @@
 
 #include <algorithm>
 
+#include "control/unrecorded.h"
 #include "migration/ending.h"
+#include "migration/generations.h"
 #include "migration/interruption.h"
 #include "migration/record.h"
 
@@ -60,6 +62,7 @@ class Steering {
     if (vm_.has_attempt() && course_.redirect) redirect();
     if (vm_.has_attempt()) return brief_attempt(record(), vm_);
     if (record().attempt() != 0 && !record().judged()) judge_ending();
+    if (has_arrived()) complete();
     if (is_finished(migration())) return;
     if (migration().state() != v1::Migration::CLEANING_UP) try_next_attempt(may_start);
     if (migration().state() != v1::Migration::CLEANING_UP) return;
@@ -67,9 +70,20 @@ class Steering {
     if (unclean_hosts(record(), vm_).empty()) finish(v1::Migration::FAILED);
   }
 
+  // A record from before a restore ends no copy, so it can simply be erased. Its migration waits for the VM to be
+  // found.
+  void await_vm_after_restore() {
+    migration::discard_attempts(vm_);
+    course_.erase_vm = vm_.deleting();
+    if (is_fenced(vm_.owner())) vm_.set_missing_in(context_.store.position().generation());
+    if (!course_.migration) return;
+    if (has_arrived()) return complete();
+    if (const auto failure = reason_to_stop()) fail_with(*failure);
+    if (migration().state() == v1::Migration::CLEANING_UP) finish(v1::Migration::FAILED);
+  }
+
   void rehome_if_owner_is_fenced() {
     if (!is_fenced(vm_.owner()) || vm_.has_attempt()) return;
-    if (!vm_.deleting() && context_.census.is_unverified(vm_)) return revisit_in(kLookForHostsEvery);
     course_.fenced.push_back(vm_.owner());
     if (vm_.deleting()) {
       course_.erase_vm = migration::removable(vm_, HostName{vm_.owner()});
@@ -87,7 +101,6 @@ class Steering {
   void reassign_if_start_failed() {
     if (!migration::is_down_after_failed_start(vm_) || vm_.deleting() || !vm_.migration().empty()) return;
     if (vm_.start_failures_size() >= migration::kMostStartFailures) return;
-    if (context_.census.is_unverified(vm_)) return revisit_in(kLookForHostsEvery);
     Placement::Wish wish{.need = Need::to_recover(*fleet_.vm(vm_.name())), .excluded = hosts_that_cannot_start_it()};
     std::ranges::copy(hosts_that_failed_to_start(vm_), std::back_inserter(wish.excluded));
     if (const Host* host = placement_.choose(wish).host) reassign_to(*host);
@@ -97,9 +110,7 @@ class Steering {
   // A host runs one process under a name, and leaves an unrecorded one as it is.
   std::vector<std::string> hosts_that_cannot_start_it() const {
     std::vector<std::string> hosts = hosts_named(vm_);
-    if (const auto* holders = find(context_.census.unrecorded(), vm_.name())) {
-      for (const auto& [host, copy] : *holders) hosts.push_back(host);
-    }
+    for (const auto& [host, copy] : unrecorded_copies_of(vm_.name(), context_)) hosts.push_back(host);
     return hosts;
   }
 
@@ -122,10 +133,7 @@ class Steering {
   void await_restart() {
     const std::string& host = migration().destination();
     const bool owned = vm_.owner() == host && !is_fenced(host);
-    if (owned && vm_.start_failures().empty()) {
-      migration().clear_failure();
-      return finish(v1::Migration::COMPLETED);
-    }
+    if (owned && vm_.start_failures().empty()) return complete();
     if (!owned) {
       fail_with(
           failed_ending(v1::REASON_PEER_LOST, Retry::kUseless, fmt::format("host {} was fenced", host)).failure());
@@ -224,10 +232,7 @@ class Steering {
     const cluster::Ending& ending = vm_.ending();
     record().set_judged(true);
     count_latest_attempt();
-    if (!ending.has_failure()) {
-      migration().clear_failure();
-      return finish(v1::Migration::COMPLETED);
-    }
+    if (!ending.has_failure()) return complete();
     *migration().mutable_failure() = ending.failure();
     course_.notes.emplace_back("attempt_failed", ending.failure().detail());
     const v1::Reason reason = ending.failure().reason();
@@ -277,7 +282,8 @@ class Steering {
     const bool lost_destination = record().pinned() && is_fenced(migration().destination());
     if (lost_destination || is_fenced(vm_.owner()) || vm_.owner() != migration().source()) {
       const std::string& host = lost_destination ? migration().destination() : migration().source();
-      return failed_ending(v1::REASON_PEER_LOST, Retry::kUseless, fmt::format("host {} was fenced", host)).failure();
+      const std::string why = is_fenced(host) ? "host " + host + " was fenced" : "the VM is now on host " + vm_.owner();
+      return failed_ending(v1::REASON_PEER_LOST, Retry::kUseless, why).failure();
     }
     if (migration().state() == v1::Migration::QUEUED) return std::nullopt;
     if (age() >= deadline()) return migration().has_failure() ? migration().failure() : out_of_time().failure();
@@ -288,7 +294,7 @@ class Steering {
   // A source can count an outage toward the deadline only if it has heard the clock on which the migration started. So
   // after a controller's start, a migration stays queued until its source has called, or has had time to.
   bool has_called_back(const Host& source) const {
-    return context_.census.has_reported(source.name) || context_.healthy_for() >= kTimeToCallBack;
+    return reports_.of_host(source.name).heard_at > Time::min() || context_.healthy_for() >= kTimeToCallBack;
   }
 
   void try_next_attempt(bool may_start) {
@@ -302,10 +308,9 @@ class Steering {
     const Host* source = fleet_.host(vm_.owner());
     const bool source_clean = !migration::has_leftover(vm_, HostName{vm_.owner()});
     const bool down = migration::is_down_after_failed_start(vm_);
-    // An owner that has restarted or reported without this VM has nothing to send, and may not start it yet.
-    const bool ran_in_this_run = source && vm_.running_run() == source->record.run();
-    const bool missing = down || !ran_in_this_run || context_.census.has_reported(vm_.owner());
-    if (missing && context_.census.is_unverified(vm_)) return revisit_in(kLookForHostsEvery);
+    // An owner that does not run the VM has nothing to send, and may not start it yet.
+    const bool runs = source && vm_.running_run() == source->record.run();
+    if (!runs && context_.holds_start(vm_)) return revisit_in(kLookForHostsEvery);
     const bool started = vm_.epoch_run() != 0 && vm_.start_failures().empty();
     if (!source || !source->up() || !source_clean || !(started || down)) return;
     if (migration().state() == v1::Migration::QUEUED) {
@@ -388,6 +393,17 @@ class Steering {
     course_.notes.emplace_back("attempt_opened", fmt::format("from {} to {}", source.name, destination.name));
   }
 
+  // After a restore, the VM may be found on the destination by way of writes that were lost.
+  bool has_arrived() {
+    return migration().state() == v1::Migration::RUNNING && migration().attempts() > 0 &&
+           vm_.owner() == migration().destination();
+  }
+
+  void complete() {
+    migration().clear_failure();
+    finish(v1::Migration::COMPLETED);
+  }
+
   void finish(v1::Migration::State state) {
     migration().set_state(state);
     *record().mutable_finished() = context_.moment();
@@ -411,6 +427,7 @@ class Steering {
 
 void advance(Course& course, Context& context, const Reports& reports, const Placement& placement, bool may_start) {
   Steering steering(course, context, reports, placement);
+  if (!context.is_current(course.vm)) return steering.await_vm_after_restore();
   steering.apply_fences();
   if (course.migration) steering.steer_migration(may_start);
   steering.rehome_if_owner_is_fenced();

@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <charconv>
 #include <cmath>
 
 #include "control/keys.h"
@@ -176,7 +177,8 @@ void Fleet::apply(const std::string& key, const std::string* value, Revision rev
   if (prefix == keys::kCordon) return apply_cordon(name, value, revision);
   if (prefix == keys::kReceipt) return apply_receipt(name, value, revision);
   if (key == keys::kNewestCordon) newest_cordon_ = std::max(newest_cordon_, revision);
-  if (value && prefix == keys::kInventory) return apply_inventory(host_entry(name), *value, revision);
+  if (value && key == keys::kConfirmed) std::from_chars(value->data(), value->data() + value->size(), confirmed_);
+  if (value && prefix == keys::kUnrecorded) return apply_unrecorded(host_entry(name), *value, revision);
   if (value && prefix == keys::kBooking) return apply_booking(host_entry(name), {key, *value, revision});
   if (value && key == keys::kPlanner && revision > planner_.revision) planner_ = {key, *value, revision};
 }
@@ -198,13 +200,12 @@ void Fleet::apply_clock(const std::string* value, Revision revision) {
   for (Listener* listener : listeners_) listener->on_clock(reading);
 }
 
-void Fleet::apply_inventory(Host& host, const std::string& value, Revision revision) {
-  if (revision <= host.inventory_revision) return;
-  cluster::InventoryRecord before;
-  before.Swap(&host.inventory);
-  host.inventory.ParseFromString(value);
-  host.inventory_revision = revision;
-  for (Listener* listener : listeners_) listener->on_inventory(before, host);
+void Fleet::apply_unrecorded(Host& host, const std::string& value, Revision revision) {
+  if (revision <= host.unrecorded_revision) return;
+  for (const auto& copy : host.unrecorded.copies()) hosts_by_unrecorded_vm_.set(copy.vm(), host.name, false);
+  host.unrecorded.ParseFromString(value);
+  host.unrecorded_revision = revision;
+  for (const auto& copy : host.unrecorded.copies()) hosts_by_unrecorded_vm_.set(copy.vm(), host.name, true);
 }
 
 void Fleet::apply_booking(Host& host, store::Entry booking) {
@@ -223,9 +224,11 @@ void Fleet::apply_host(const std::string& name, const std::string* value, Revisi
   if (!value || !is_news(hosts_, name, value, revision)) return;
   hosts_by_rack_.set(host_entry(name).spec().rack(), name, false);
   const Host& host = fill(hosts_, name, *value, revision);
-  hosts_by_rack_.set(host.spec().rack(), name, true);
-  set_member(fenced_, name, host.record.fenced());
-  set_member(unreachable_, name, host.record.unreachable() && !host.record.fenced());
+  const bool removed = host.record.removed();
+  set_member(removed_, name, removed);
+  hosts_by_rack_.set(host.spec().rack(), name, !removed);
+  set_member(fenced_, name, host.record.fenced() && !removed);
+  set_member(unreachable_, name, host.record.unreachable() && !host.record.fenced() && !removed);
   for (Listener* listener : listeners_) listener->on_host(host);
 }
 
@@ -259,6 +262,9 @@ void Fleet::apply_vm(const std::string& name, const std::string* value, Revision
 
 void Fleet::index(const Vm& vm, bool present) {
   const int step = present ? 1 : -1;
+  if (vm.revision == 0) return;
+  vms_by_generation_[vm.record.generation()] += step;
+  vms_by_missing_in_[vm.record.missing_in()] += step;
   if (!vm.record.start_failures().empty()) set_member(unstartable_, vm.name, present);
   for (const auto& name : hosts_named(vm.record)) {
     Host& host = host_entry(name);

@@ -45,13 +45,13 @@ struct Cordon {
   const v1::Cordon& stored() const { return record.cordon(); }
 };
 
-// A host is never removed. It may be known from a VM's record before its own arrives.
+// It stays in the mirror even once it is removed. It may be known from a VM's record before its own arrives.
 struct Host {
   std::string name;
   cluster::HostRecord record;
   Revision revision = 0;
-  cluster::InventoryRecord inventory;
-  Revision inventory_revision = 0;
+  cluster::UnrecordedCopies unrecorded;
+  Revision unrecorded_revision = 0;
   store::Entry booking;
   // The revision at which `booking` took its present value.
   Revision booked_since = 0;
@@ -67,6 +67,8 @@ struct Host {
 
   const v1::HostSpec& spec() const { return record.spec(); }
   bool registered() const { return revision != 0; }
+  // A placement that was under way may still have given it a VM.
+  bool retired() const { return record.removed() && vms.empty(); }
   bool cordoned() const { return !cordons.empty(); }
   bool up() const { return registered() && !record.fenced() && !record.unreachable(); }
 };
@@ -154,7 +156,6 @@ class Fleet : public store::Store::Follower {
     virtual ~Listener() = default;
     // Its record changed, or it gained or lost a cordon.
     virtual void on_host(const Host& /*host*/) {}
-    virtual void on_inventory(const cluster::InventoryRecord& /*before*/, const Host& /*host*/) {}
     // What it holds changed.
     virtual void on_host_load(const Host& /*host*/) {}
     // `before` is empty for a new VM, and `vm` is null for one that is gone.
@@ -223,6 +224,14 @@ class Fleet : public store::Store::Follower {
   const Names& fenced_hosts() const { return fenced_; }
   // Those that have failed to start, and have not run since.
   const Names& unstartable_vms() const { return unstartable_; }
+  size_t removed_hosts() const { return removed_.size(); }
+  // See keys::kConfirmed.
+  uint64_t confirmed_timeline() const { return confirmed_; }
+  // How many VMs' records are of that generation; and how many were found to be missing in it.
+  size_t vms_of(uint64_t generation) const { return count_in(vms_by_generation_, generation); }
+  size_t vms_missing_in(uint64_t generation) const { return count_in(vms_by_missing_in_, generation); }
+  // For each name, the hosts whose lists of unrecorded copies have it. See unrecorded.h.
+  const Index& hosts_by_unrecorded_vm() const { return hosts_by_unrecorded_vm_; }
   const Names& migrations_of_vm(const std::string& vm) const { return migrations_by_vm_[vm]; }
   const Names& migrations_of_host(const std::string& host) const { return migrations_by_host_[host]; }
   const Names& migrations_of_drain(const std::string& drain) const { return migrations_by_drain_[drain]; }
@@ -232,6 +241,9 @@ class Fleet : public store::Store::Follower {
   const Timeline& receipts_by_age() const { return receipts_by_age_; }
 
  private:
+  using Counts = std::map<uint64_t, size_t>;
+
+  static size_t count_in(const Counts& counts, uint64_t key) { return counts.contains(key) ? counts.at(key) : 0; }
   void put(const store::Entry& entry);
   // A null `value` erases.
   void apply(const std::string& key, const std::string* value, Revision revision);
@@ -246,7 +258,7 @@ class Fleet : public store::Store::Follower {
   void stay_after(const cluster::Moment& moment, Revision stored_at);
   void apply_clock(const std::string* value, Revision revision);
   void apply_bandwidth(BandwidthTable& table, const std::string& name, const std::string* value, Revision revision);
-  void apply_inventory(Host& host, const std::string& value, Revision revision);
+  void apply_unrecorded(Host& host, const std::string& value, Revision revision);
   static void apply_booking(Host& host, store::Entry booking);
   void index(const Vm& vm, bool present);
   void index(const Migration& migration, bool present);
@@ -277,12 +289,17 @@ class Fleet : public store::Store::Follower {
   store::Entry planner_;
   Revision newest_cordon_ = 0;
   Revision newest_reading_ = 0;
+  uint64_t confirmed_ = 0;
 
   Index hosts_by_rack_;
   Names unreachable_;
   Names fenced_;
   std::set<const Host*, ByName> cordoned_;
+  Names removed_;
   Names unstartable_;
+  Counts vms_by_generation_;
+  Counts vms_by_missing_in_;
+  Index hosts_by_unrecorded_vm_;
   Index migrations_by_vm_;
   Index migrations_by_host_;
   Index migrations_by_drain_;

@@ -28,10 +28,8 @@ void Gossiper::pass_on(const Host& host, const cluster::HostHeartbeat& heartbeat
 }
 
 void Gossiper::pass_on(const cluster::RefusedAgent& agent) {
-  const auto says_the_same = [&](const cluster::RefusedAgent& other) {
-    return other.host() == agent.host() && other.holds_vms() == agent.holds_vms();
-  };
-  if (std::ranges::none_of(unsent_.refused_agents(), says_the_same)) *unsent_.add_refused_agents() = agent;
+  if (std::ranges::count(unsent_.refused_agents(), agent.host(), &cluster::RefusedAgent::host) > 0) return;
+  *unsent_.add_refused_agents() = agent;
 }
 
 void Gossiper::pass_on(const cluster::Gossip::Weight& weight) {

@@ -23,22 +23,15 @@ constexpr Bytes kEntryForEachDevice{64};
 // A host that keeps trying must not fill the log.
 constexpr Duration kNoteRefusalEvery = 1s;
 
-bool fits_journal(const journal::Entry& entry, const v1::VmSpec& spec) {
-  uint64_t devices = 0;
-  for (const auto& group : spec.devices()) devices += group.count();
-  const Bytes size{entry.content().size()};
-  if (entry.compacts()) return size <= kLargestSnapshot + kSnapshotForEachDevice * devices;
-  return entry.from() / kInputsBetweenSnapshots == entry.to() / kInputsBetweenSnapshots &&
-         size <= kLargestEntry + kEntryForEachDevice * devices;
-}
-
 store::Condition is_latest_run(const HostWrites::Author& author) {
   return {.key = keys::kRun + author.host.value, .value = std::to_string(author.run.value)};
 }
 
-// A VM that moved to a host with no controller could confirm none of its guest's writes. The source will ask again.
-bool must_wait(const cluster::Change& change, const cluster::VmRecord& record, const Fleet& fleet) {
-  return change.kind() == cluster::Change::ARM && fleet.unreachable_hosts().contains(record.attempt().destination());
+bool must_wait(const cluster::Change& change, const cluster::VmRecord& record, const Context& context) {
+  if (change.kind() == cluster::Change::RECOVER) return context.holds_start(record);
+  // A VM that moved to a host with no controller could confirm none of its guest's writes. The source will ask again.
+  return change.kind() == cluster::Change::ARM &&
+         context.fleet.unreachable_hosts().contains(record.attempt().destination());
 }
 
 // The transaction must have read the host's run.
@@ -46,16 +39,6 @@ std::optional<cluster::ControllerMessage> refusal(const HostWrites::Author& auth
   const store::Entry* run = found(outcome, keys::kRun + author.host.value);
   if (run && run->value == std::to_string(author.run.value)) return std::nullopt;
   return superseded(run && run->value == keys::kFenced);
-}
-
-void add_to_journal(store::Transaction& transaction, const std::string& vm, const journal::Entry& entry) {
-  const std::string key = keys::journal_entry(vm, entry.to());
-  transaction.puts.push_back({keys::kLength + vm, std::to_string(entry.to())});
-  transaction.puts.push_back({key, entry.SerializeAsString()});
-  if (!entry.compacts() && entry.from() > 0) return;
-  // Later entries can only be those of a restored store, from a history that this VM never had.
-  transaction.erases.push_back({keys::journal(vm).key, key});
-  transaction.erases.push_back({key + '\0', keys::journal(vm).end});
 }
 
 cluster::ControllerMessage append_reply(const std::string& vm, uint64_t epoch, bool owner, uint64_t length) {
@@ -70,15 +53,25 @@ cluster::ControllerMessage append_reply(const std::string& vm, uint64_t epoch, b
 
 }  // namespace
 
+bool fits_journal(const journal::Entry& entry, const v1::VmSpec& spec) {
+  uint64_t devices = 0;
+  for (const auto& group : spec.devices()) devices += group.count();
+  const Bytes size{entry.content().size()};
+  if (entry.compacts()) return size <= kLargestSnapshot + kSnapshotForEachDevice * devices;
+  return entry.from() / kInputsBetweenSnapshots == entry.to() / kInputsBetweenSnapshots &&
+         size <= kLargestEntry + kEntryForEachDevice * devices;
+}
+
 cluster::RecordView record_view(const std::string& vm, const cluster::VmRecord* record, Revision revision,
                                 const Context& context) {
   const ClusterClock& clock = context.clock;
   cluster::RecordView view;
   view.set_vm(vm);
   view.set_revision(revision);
-  if (!record) return view;
+  view.set_predates_restore(record && !context.is_current(*record));
+  if (!record || view.predates_restore()) return view;
   *view.mutable_record() = *record;
-  view.set_unverified(context.census.is_unverified(*record));
+  view.set_start_held(context.holds_start(*record));
   // A transaction can bring a new planner's record before the watch brings that planner's clock, which may be behind.
   if (record->has_attempt() && record->attempt().clock_generation() <= clock.generation()) {
     view.set_migration_age_ms(to_ms(clock.since(record->attempt().started_at())));
@@ -99,14 +92,17 @@ void HostWrites::register_run(const cluster::Hello& hello, std::function<void()>
   *record.mutable_spec() = hello.spec();
   record.clear_machine();
   if (hello.has_machine()) *record.mutable_machine() = hello.machine();
+  if (!host || record.fenced() || record.removed()) record.set_joined_in(context_.store.position().timeline());
   if (record.fenced()) record.set_fenced_run(record.run());
   record.set_run(record.run() + 1);
   record.set_fenced(false);
+  record.set_removed(false);
   record.set_unreachable(false);
   record.add_instances(hello.instance());
   if (record.instances_size() > kInstancesKept) record.mutable_instances()->erase(record.instances().begin());
 
-  store::Transaction transaction{.puts = {{keys::kRun + name, std::to_string(record.run())}},
+  store::Transaction transaction{.conditions = {context_.store.in_this_timeline()},
+                                 .puts = {{keys::kRun + name, std::to_string(record.run())}},
                                  .reads = {{keys::kHost + name}}};
   swap_in(transaction, keys::kHost + name, host ? host->revision : 0, record);
   context_.commit(std::move(transaction), [done = std::move(done)](const store::Outcome&) { done(); });
@@ -136,21 +132,21 @@ void HostWrites::try_change(Change change, const cluster::VmRecord& record, Revi
   const Author& author = change.author;
   store::Transaction transaction{.conditions = {is_latest_run(author)},
                                  .reads = {{keys::kRun + author.host.value}, {keys::kVm + vm}}};
-  if (wanted.kind() == cluster::Change::RECOVER && author.host.is(record.owner()))
-    transaction.reads.push_back(keys::journal(vm));
+  const bool current = context_.is_current(record);
+  if (current && wanted.kind() == cluster::Change::RECOVER && author.host.is(record.owner())) {
+    transaction.conditions.push_back(context_.store.in_this_timeline());
+    transaction.reads.push_back(keys::under(keys::kJournal + keys::journal_name(record) + "/"));
+  }
 
   cluster::VmRecord after = record;
-  const bool current = !context_.census.needs_correction(record);
   if (current && wanted.kind() == cluster::Change::REMOVE && migration::removable(record, author.host)) {
     erase_vm(transaction, vm, revision);
-  } else if (current && revision != 0 && !must_wait(wanted, record, context_.fleet) &&
+  } else if (current && !must_wait(wanted, record, context_) &&
              migration::apply_change(after, author.host, author.run, wanted)) {
-    // The new owner runs the VM, whatever it reported earlier in this timeline.
-    if (wanted.kind() == cluster::Change::CLAIM) context_.census.stamp(after);
     swap_in(transaction, record, revision, after);
     // It follows every input that the source ever had, so the journal's length needs no check.
     const bool arrives = wanted.kind() == cluster::Change::CLAIM && wanted.arrival().compacts();
-    if (arrives) add_to_journal(transaction, vm, wanted.arrival());
+    if (arrives) add_to_journal(transaction, record, wanted.arrival());
   } else {
     transaction.conditions.push_back({.key = keys::kVm + vm, .revision = revision});
   }
@@ -180,54 +176,62 @@ void HostWrites::on_change_outcome(Change change, const store::Outcome& outcome)
   *reply.mutable_view() =
       record_view(vm, entry ? &record : nullptr, entry ? entry->revision : outcome.revision, context_);
   if (migration::recovered(record, change.author.host, change.author.run, reply.change())) {
-    const std::string journal = keys::journal(vm).key;
     for (const auto& read : outcome.entries) {
-      if (read.key.starts_with(journal)) reply.add_journal()->ParseFromString(read.value);
+      if (read.key.starts_with(keys::kJournal)) reply.add_journal()->ParseFromString(read.value);
     }
   }
   change.done(std::move(message));
 }
 
-void HostWrites::append(Author author, const cluster::AppendRequest& request, Done done) {
-  const std::string& vm = request.vm();
-  const uint64_t epoch = request.append().epoch();
-  const journal::Entry& entry = request.append().entry();
-  if (!may_journal(author, vm, entry)) return done(std::nullopt);
-  const bool writes = entry.to() > entry.from() || (entry.compacts() && entry.to() == entry.from() && entry.to() > 0);
-  // One that writes nothing asks how long the journal is, whatever it was before.
-  if (!writes) return explain_refused_append(std::move(author), vm, epoch, UINT64_MAX, std::move(done));
+store::Condition HostWrites::may_append(const Author& author, const cluster::VmRecord& record, uint64_t epoch) const {
+  const uint64_t generation = context_.store.position().generation();
+  return {keys::kEpoch + record.name(),
+          keys::epoch_value(generation, keys::journal_name(record), author.host.value, epoch)};
+}
 
-  store::Condition length{.key = keys::kLength + vm};
+void HostWrites::append(Author author, const cluster::AppendRequest& request, Done done) {
+  const journal::Entry& entry = request.append().entry();
+  const Vm* vm = context_.fleet.vm(request.vm());
+  const bool writes = entry.to() > entry.from();
+  if (!vm || !writes || !may_journal(author, vm->name, entry)) return done(std::nullopt);
+  // Only what names the journal. If the mirror is behind, the condition on the epoch fails.
+  cluster::VmRecord record;
+  record.set_name(vm->name);
+  record.set_journal(vm->record.journal());
+
+  store::Condition length{.key = keys::kLength + keys::journal_name(record)};
   if (entry.from() > 0) length.value = std::to_string(entry.from());
   store::Transaction transaction{
-      .conditions = {is_latest_run(author), {keys::kEpoch + vm, keys::epoch_value(author.host.value, epoch)}, length}};
-  add_to_journal(transaction, vm, entry);
+      .conditions = {is_latest_run(author), may_append(author, record, request.append().epoch()), length}};
+  add_to_journal(transaction, record, entry);
 
-  context_.commit(std::move(transaction), [this, author = std::move(author), vm, epoch, from = entry.from(),
-                                           to = entry.to(), done = std::move(done)](const store::Outcome& outcome) {
+  context_.commit(std::move(transaction), [this, author = std::move(author), record, append = request.append(),
+                                           done = std::move(done)](const store::Outcome& outcome) {
     if (unknown(outcome)) return done(std::nullopt);
-    if (committed(outcome)) return done(append_reply(vm, epoch, true, to));
-    explain_refused_append(author, vm, epoch, from, done);
+    if (committed(outcome)) return done(append_reply(record.name(), append.epoch(), true, append.entry().to()));
+    explain_refused_append(author, record, append, done);
   });
 }
 
 // A second transaction, so that the usual append reads nothing.
-void HostWrites::explain_refused_append(Author author, std::string vm, uint64_t epoch, uint64_t from, Done done) {
-  store::Transaction transaction{
-      .reads = {{keys::kRun + author.host.value}, {keys::kEpoch + vm}, {keys::kLength + vm}}};
-  context_.commit(std::move(transaction), [author = std::move(author), vm = std::move(vm), epoch, from,
-                                           done = std::move(done)](const store::Outcome& outcome) {
-    if (unknown(outcome)) return done(std::nullopt);
-    if (auto refused = refusal(author, outcome)) return done(std::move(refused));
-    const store::Entry* holder = found(outcome, keys::kEpoch + vm);
-    const store::Entry* stored_length = found(outcome, keys::kLength + vm);
-    uint64_t length = 0;
-    if (stored_length && !absl::SimpleAtoi(stored_length->value, &length)) return done(std::nullopt);
-    auto reply =
-        append_reply(vm, epoch, holder && holder->value == keys::epoch_value(author.host.value, epoch), length);
-    reply.mutable_append()->mutable_appended()->set_may_have_shrunk(length < from);
-    done(std::move(reply));
-  });
+void HostWrites::explain_refused_append(Author author, const cluster::VmRecord& record, const journal::Append& append,
+                                        Done done) {
+  const store::Condition owner = may_append(author, record, append.epoch());
+  const std::string length_key = keys::kLength + keys::journal_name(record);
+  store::Transaction transaction{.reads = {{keys::kRun + author.host.value}, {owner.key}, {length_key}}};
+  context_.commit(std::move(transaction),
+                  [author = std::move(author), vm = record.name(), owner, length_key, epoch = append.epoch(),
+                   from = append.entry().from(), done = std::move(done)](const store::Outcome& outcome) {
+                    if (unknown(outcome)) return done(std::nullopt);
+                    if (auto refused = refusal(author, outcome)) return done(std::move(refused));
+                    const store::Entry* holder = found(outcome, owner.key);
+                    const store::Entry* stored_length = found(outcome, length_key);
+                    uint64_t length = 0;
+                    if (stored_length && !absl::SimpleAtoi(stored_length->value, &length)) return done(std::nullopt);
+                    auto reply = append_reply(vm, epoch, holder && holder->value == owner.value, length);
+                    reply.mutable_append()->mutable_appended()->set_may_have_shrunk(length < from);
+                    done(std::move(reply));
+                  });
 }
 
 }  // namespace baton::control

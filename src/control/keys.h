@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <string>
 
+#include "baton/record.pb.h"
 #include "store/store.h"
 
 namespace baton::control::keys {
@@ -24,8 +25,10 @@ inline const std::string kRevocation = kMirrored + "revocation/";
 // v1::Bandwidth: what operators have set for a host's link, and for a rack's uplink.
 inline const std::string kLink = kMirrored + "link/";
 inline const std::string kUplink = kMirrored + "uplink/";
-inline const std::string kInventory = kMirrored + "inventory/";  // InventoryRecord, by host
-inline const std::string kCluster = kMirrored + "cluster";       // ClusterRecord
+inline const std::string kUnrecorded = kMirrored + "unrecorded/";  // UnrecordedCopies, by host
+inline const std::string kCluster = kMirrored + "cluster";         // ClusterRecord
+// The id of the latest timeline in which a majority of the hosts attached.
+inline const std::string kConfirmed = kMirrored + "confirmed";
 // By host: the controller that last booked a slot there. See booking.h.
 inline const std::string kBooking = kMirrored + "booking/";
 // The name of the controller that plans. Its revision is that planner's term.
@@ -37,38 +40,38 @@ inline const std::string kNewestCordon = kMirrored + "newest-cordon";
 // These are small, and are compared by value, so that a host's write needs no read first.
 inline const std::string kRun = "run/";           // by host: its latest run, or kFenced
 inline const std::string kEpoch = "epoch/";       // by VM: epoch_value()
-inline const std::string kLength = "length/";     // by VM: the inputs in its journal; absent for none
+inline const std::string kLength = "length/";     // by journal: the inputs in it; absent for none
 inline const std::string kTimeline = "timeline";  // the id of the cluster's newest timeline
+inline const std::string kJournal = "journal/";   // by journal, and the input at which it ends: journal::Entry
 inline const std::string kFenced = "fenced";
 
 // Holds a random number while a backup is being restored. Each write of the restore is conditional on it.
 inline const std::string kRestoring = "restoring";
 // Every key that a backup restores begins with one of these.
-inline const std::vector<std::string> kDataPrefixes{kMirrored, kRun, kEpoch, kLength, "journal/"};
+inline const std::vector<std::string> kDataPrefixes{kMirrored, kRun, kEpoch, kLength, kJournal};
 
 // The other keys are about the store that a backup came from, and the programs that were running then.
 inline bool is_restored(const std::string& key) {
-  if (key == kCluster || key.starts_with(kMember) || key.starts_with(kInventory)) return false;
+  if (key == kCluster || key.starts_with(kMember) || key.starts_with(kUnrecorded)) return false;
   return std::ranges::any_of(kDataPrefixes, [&](const std::string& prefix) { return key.starts_with(prefix); });
 }
 
-// The first key after all that begin with a prefix, which ends with '/'.
-inline std::string end_of(std::string prefix) {
-  ++prefix.back();
-  return prefix;
+// All the keys that begin with a prefix, which ends with '/'.
+inline store::Range under(const std::string& prefix) {
+  store::Range range{prefix, prefix};
+  ++range.end.back();
+  return range;
 }
 
-inline std::string epoch_value(const std::string& owner, uint64_t epoch) {
-  return fmt::format("{}:{}", owner, epoch);
+// The name of the VM's present journal. Those that were set aside differ in their number.
+inline std::string journal_name(const cluster::VmRecord& record) {
+  return fmt::format("{}/{}", record.name(), record.journal());
 }
 
-// Holds the journal::Entry that ends at `to`.
-inline std::string journal_entry(const std::string& vm, uint64_t to) {
-  return fmt::format("journal/{}/{:020}", vm, to);
-}
-
-inline store::Range journal(const std::string& vm) {
-  return {"journal/" + vm + "/", "journal/" + vm + "0"};  // '0' follows '/'
+// Who may append to which journal.
+inline std::string epoch_value(uint64_t generation, const std::string& journal, const std::string& owner,
+                               uint64_t epoch) {
+  return fmt::format("{:x}:{}:{}:{}", generation, journal, owner, epoch);
 }
 
 }  // namespace baton::control::keys

@@ -5,8 +5,8 @@
 #include "control/drainer.h"
 #include "control/gossiper.h"
 #include "control/janitor.h"
+#include "control/quorum.h"
 #include "control/reachability.h"
-#include "control/restorer.h"
 #include "control/watches.h"
 
 namespace baton::control {
@@ -25,6 +25,7 @@ struct Parts : Sessions::Listener, Fleet::Listener {
   void on_gossip(const cluster::Gossip& gossip);
   void on_membership_changed();
   void set_weight(const cluster::Gossip::Weight& weight);
+  v1::Cluster cluster_view() const;
   // Every event begins here, to find out whether the process was stopped since the last.
   void notice_gap();
 
@@ -39,13 +40,13 @@ struct Parts : Sessions::Listener, Fleet::Listener {
   Sessions sessions;
   Reachability reachability;
   Gossiper gossiper;
+  Quorum quorum;
   BandwidthAllocator bandwidth;
 
   // Idle unless this controller is the planner.
   Planner planner;
   Drainer drainer;
   Janitor janitor;
-  Restorer restorer;
 
   // For the API.
   Calls calls;

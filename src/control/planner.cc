@@ -68,6 +68,11 @@ void Planner::on_planner_changed() {
   for (const auto& name : fleet.unfinished_migrations()) review_soon(fleet.migration(name)->stored().vm());
   for (const auto& name : fleet.unstartable_vms()) review_soon(name);
   for (const auto& name : fleet.fenced_hosts()) on_host(*fleet.host(name));
+  if (fleet.vms_of(context_.store.position().generation()) == fleet.vms().size()) return;
+  // Records from before a restore, which no host will tidy.
+  for (const auto& [name, vm] : fleet.vms()) {
+    if (vm.record.deleting() || !vm.record.leftovers().empty()) review_soon(name);
+  }
 }
 
 void Planner::on_host(const Host& host) {
@@ -151,15 +156,15 @@ void Planner::redirect(const Vm& vm) {
 void Planner::review(const Vm& vm, bool redirect) {
   const Fleet& fleet = context_.fleet;
   revisits_.erase(vm.name);
-  if (context_.census.needs_correction(vm.record)) return;
   count_late_tally(vm);
   const Migration* migration = fleet.migration(vm.record.migration());
-  if (vm.record.migration().empty() && fleet.fenced_hosts().empty() && vm.record.start_failures().empty()) return;
+  const bool at_rest = vm.record.migration().empty() && vm.record.start_failures().empty();
+  if (at_rest && fleet.fenced_hosts().empty() && context_.is_current(vm.record)) return;
   // The two records are written together, and the mirror may have only one of them yet.
   if (!vm.record.migration().empty()) {
     if (!migration || is_finished(migration->stored())) return;
     const uint64_t attempt = migration->record.attempt();
-    if (attempt == 0 ? vm.record.has_attempt() : attempt != vm.record.last_attempt()) return;
+    if (vm.record.has_attempt() ? attempt != vm.record.last_attempt() : attempt > vm.record.last_attempt()) return;
   }
 
   Course course{.vm = vm.record, .redirect = redirect};
@@ -183,7 +188,7 @@ void Planner::review(const Vm& vm, bool redirect) {
 
 bool Planner::start(const Vm& vm, const Drain& drain) {
   if (is_writing(vm.name) || !vm.record.migration().empty() || !vm.owner->up()) return false;
-  if (context_.census.needs_correction(vm.record)) return false;
+  if (!context_.is_current(vm.record)) return false;
   Course course{.vm = vm.record, .migration = new_migration(context_, vm, drain.stored().settings())};
   v1::Migration& migration = *course.migration->mutable_migration();
   migration.set_drain(drain.name);

@@ -30,7 +30,10 @@ class Clock {
 class Network {
  public:
   virtual ~Network() = default;
+  // Signs the message's position, if it has one.
   virtual void send(SessionId session, cluster::ControllerMessage message) = 0;
+  // By a controller of this cluster.
+  virtual bool is_signed(const cluster::StorePosition& position) const = 0;
   // Ends the stream after what was sent. Whatever still arrives from it is ignored.
   virtual void hang_up(SessionId session) = 0;
   // To Controller::on_gossip of the controller that advertises this address. It may be lost.

@@ -62,9 +62,6 @@ bool Reports::on_heartbeat(const Host& host, const cluster::HostHeartbeat& heart
 }
 
 void Reports::on_agent_refused(const cluster::RefusedAgent& agent) {
-  // Of several agents that ask for one name, a fence must know of the one with VMs.
-  const cluster::RefusedAgent* other = refused_agent(agent.host());
-  if (other && other->holds_vms() && !agent.holds_vms()) return;
   if (context_.fleet.host(agent.host())) refusals_[agent.host()] = {agent, context_.now()};
 }
 

@@ -21,6 +21,7 @@ Names matching_hosts(const v1::HostSelector& selector, const Fleet& fleet) {
       const auto label = labels.find(wanted.first);
       return label != labels.end() && label->second == wanted.second;
     };
+    if (host.retired()) continue;
     if (std::all_of(selector.labels().begin(), selector.labels().end(), carries)) hosts.insert(hosts.end(), name);
   }
   return hosts;

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "control/validation.h"
 
@@ -60,11 +61,10 @@ Sessions::Sessions(Context& context, const Membership& membership, Barrier& barr
       barrier_(barrier),
       listener_(listener),
       writes_(context),
-      inventories_(context, barrier),
+      unrecorded_(context),
       flush_(context.timers, [this] { send_records(); }),
       rebalance_(context.timers, [this] { send_guests_home(); }) {
   context.fleet.add_listener(*this);
-  context.store.on_timeline([this] { on_timeline(); });
 }
 
 Sessions::Session* Sessions::session(SessionId id) {
@@ -84,7 +84,7 @@ void Sessions::on_message(SessionId id, const cluster::HostMessage& message) {
   from->heard = context_.now();
   if (!from->host) return on_message_before_welcome(*from, message);
   if (message.has_heartbeat()) return listener_.on_heartbeat(*from->host, message.heartbeat());
-  if (message.has_inventory()) return inventories_.on_inventory(from->host->name, message.inventory());
+  if (message.has_unrecorded()) return unrecorded_.on_list(*from->host, message.unrecorded());
   relay_write(*from, {HostName{from->host->name}, from->run}, message);
 }
 
@@ -92,7 +92,6 @@ void Sessions::on_message(SessionId id, const cluster::HostMessage& message) {
 void Sessions::on_message_before_welcome(Session& session, const cluster::HostMessage& message) {
   if (message.has_hello() && std::exchange(session.challenged, false)) {
     *session.hello.mutable_machine() = message.hello().machine();
-    *session.hello.mutable_inventory() = message.hello().inventory();
     *session.hello.mutable_answer() = message.hello().answer();
     return admit_when_fresh(session.id, true);
   }
@@ -127,7 +126,7 @@ HostWrites::Done Sessions::relay_to(Session& session) {
     const bool last = reply->has_superseded();
     // The transaction cannot tell whether this run was fenced before it was replaced. The next Hello finds that out.
     if (last && !reply->superseded().fenced()) return close(*to);
-    context_.network.send(id, std::move(*reply));
+    send(*to, std::move(*reply));
     if (last) close(*to);
   };
 }
@@ -155,52 +154,24 @@ void Sessions::on_hello(SessionId id, const cluster::Hello& hello) {
 void Sessions::admit_when_fresh(SessionId id, bool may_register) {
   barrier_.await([this, id, may_register](bool fresh) {
     Session* waiting = session(id);
-    if (waiting && fresh && !turn_away_if_outdated(*waiting)) admit(*waiting, may_register);
-    if (waiting && !fresh) close(*waiting);
+    if (waiting) fresh ? check_position(*waiting, may_register) : close(*waiting);
   });
 }
 
-// An agent that has seen what the store no longer holds proves that the store was rolled back. It starts again only
-// once that is on record, since it then forgets the proof.
-bool Sessions::turn_away_if_outdated(Session& session) {
+// A position that a controller signed, and that the store lacks, proves a rollback. The host is not welcomed until that
+// is on record, since it then replaces the proof.
+void Sessions::check_position(Session& session, bool may_register) {
   const cluster::StorePosition& seen = session.hello.seen();
-  const cluster::StorePosition& position = context_.store.position();
-  if (seen.timeline() == 0) return false;
-  const Continuity kept = continuity(seen, context_.store.record(), position.revision());
-  if (kept == Continuity::kKept && seen.restore() == position.restore()) return false;
-
-  const std::string& name = session.hello.spec().name();
-  const Host* host = context_.fleet.host(name);
-  const bool restore_explains_it =
-      position.restore() != 0 && (!host || host->inventory.restore() != position.restore());
-  if (kept == Continuity::kLost && !restore_explains_it) {
-    // The barrier may have been passed without the store, and the host may have come from a controller that knows more.
-    context_.commit({}, [this, seen, name, restore = restore_](const store::Outcome& outcome) {
-      if (unknown(outcome) || restore != restore_) return;
-      if (continuity(seen, context_.store.record(), outcome.revision) != Continuity::kLost) return;
-      context_.store.declare_restore(name + " has seen writes that the store no longer holds");
-    });
-  } else {
-    cluster::ControllerMessage message;
-    *message.mutable_start_again() = position;
-    context_.network.send(session.id, std::move(message));
-  }
+  const Continuity found = continuity(seen, context_.store.record(), context_.store.position().revision());
+  session.outdated = seen.timeline() != 0 && found != Continuity::kKept;
+  if (!session.outdated || found != Continuity::kLost || !context_.network.is_signed(seen))
+    return admit(session, may_register);
+  // The barrier may have been passed without the store, and the host may have come from a controller that knows more.
+  context_.commit({}, [this, seen, host = session.hello.spec().name()](const store::Outcome& outcome) {
+    if (unknown(outcome) || continuity(seen, context_.store.record(), outcome.revision) != Continuity::kLost) return;
+    context_.store.begin_generation(host, seen);
+  });
   close(session);
-  return true;
-}
-
-// After a restore each agent must start again, which its next Hello leads to. Otherwise it only has to report.
-void Sessions::on_timeline() {
-  const uint64_t restore = context_.store.position().restore();
-  const bool restored = std::exchange(restore_, restore) != restore;
-  for (auto next = sessions_.begin(); next != sessions_.end();) {
-    Session& session = (next++)->second;
-    if (restored) {
-      close(session);
-    } else if (session.host) {
-      send_heartbeat(session);
-    }
-  }
 }
 
 // A Hello registers at most once. If it were tried again later, a dead agent's could supersede its successor.
@@ -213,11 +184,16 @@ void Sessions::admit(Session& session, bool may_register) {
     if (host && !may_replace(session, *host)) return;
     return writes_.register_run(hello, [this, id = session.id] { admit_when_fresh(id, false); });
   }
-  if (!host || instances.empty() || hello.run() > host->record.run()) return close(session);
-
-  const bool latest = hello.run() == 0 ? *instances.rbegin() == hello.instance() : hello.run() == host->record.run();
+  // Not by the run's number, which a restored store gives out again.
+  const bool latest = !instances.empty() && *instances.rbegin() == hello.instance();
   if (latest && !host->record.fenced()) return welcome(session, *host);
-  context_.network.send(session.id, superseded(was_fenced(*host, hello.run())));
+  cluster::ControllerMessage message;
+  if (session.outdated || instances.empty() || hello.run() > host->record.run()) {
+    message.mutable_start_again();
+  } else {
+    message = superseded(was_fenced(*host, hello.run()));
+  }
+  context_.network.send(session.id, std::move(message));
   close(session);
 }
 
@@ -262,7 +238,6 @@ void Sessions::refuse(const Session& session, const Host& host, std::string_view
   cluster::RefusedAgent agent;
   agent.set_host(host.name);
   agent.set_run(host.record.run());
-  agent.set_holds_vms(session.hello.inventory().partial() || !session.hello.inventory().copies().empty());
   agent.set_why(
       fmt::format("the agent at {} may not run as {}: {}", session.hello.spec().peer_address(), host.name, why));
   listener_.on_agent_refused(agent);
@@ -283,18 +258,18 @@ void Sessions::welcome(Session& session, const Host& host) {
   greeting.mutable_welcome()->set_heartbeat_ms(to_ms(session.pulse.heartbeat));
   greeting.mutable_welcome()->set_silence_ms(to_ms(session.pulse.silence));
   greeting.mutable_welcome()->set_cluster_id(context_.options.cluster.value);
-  *greeting.mutable_welcome()->mutable_position() = context_.store.position();
+  greeting.mutable_welcome()->set_forget_records(session.outdated);
+  greeting.mutable_welcome()->set_list_unrecorded(needs_list_from(host, context_));
   *greeting.mutable_welcome()->mutable_time() = context_.clock.now();
-  context_.network.send(session.id, std::move(greeting));
-  inventories_.on_inventory(host.name, session.hello.inventory());
-  session.hello.clear_inventory();
+  send(session, std::move(greeting));
+  session.hello.clear_seen();
 
   cluster::ControllerMessage records;
   records.mutable_records()->set_everything(true);
   for (const Vm* vm : host.vms) {
     *records.mutable_records()->add_views() = record_view(vm->name, &vm->record, vm->revision, context_);
   }
-  context_.network.send(session.id, std::move(records));
+  send(session, std::move(records));
   announce_cordon(session);
   listener_.on_attached(host);
 }
@@ -328,7 +303,7 @@ void Sessions::on_lost(SessionId id) {
   const Host& host = *node.mapped().host;
   by_host_.erase(host.name);
   guests_.erase(host.name);
-  inventories_.on_detached(host.name);
+  unrecorded_.on_detached(host);
   listener_.on_detached(host);
 }
 
@@ -378,17 +353,21 @@ void Sessions::send_guests_home() {
   }
 }
 
+std::vector<std::string> Sessions::attached_hosts() const {
+  const auto names = by_host_ | std::views::keys;
+  return {names.begin(), names.end()};
+}
+
 std::vector<std::string> Sessions::hosts_to_vouch_for() const {
   if (context_.healthy()) return {guests_.begin(), guests_.end()};
   // The others may have taken this controller for dead, and its racks for their own.
-  std::vector<std::string> hosts;
-  for (const auto& [name, session] : by_host_) hosts.push_back(name);
-  return hosts;
+  return attached_hosts();
 }
 
 void Sessions::on_host(const Host& host) {
   Session* session = session_of(host.name);
   if (!session) return;
+  if (host.record.removed()) return close(*session);
   if (session->run.is(host.record.run()) && !host.record.fenced()) return announce_cordon(*session);
   context_.network.send(session->id, superseded(was_fenced(host, session->run.value)));
   close(*session);
@@ -415,12 +394,18 @@ void Sessions::send_records() {
     if (!to) continue;
     cluster::ControllerMessage message;
     message.mutable_records()->Swap(&to->unsent);
-    context_.network.send(id, std::move(message));
+    send(*to, std::move(message));
   }
 }
 
+void Sessions::send(Session& session, cluster::ControllerMessage message) {
+  const cluster::StorePosition& position = context_.store.position();
+  if (std::exchange(session.shown, position.revision()) != position.revision()) *message.mutable_position() = position;
+  context_.network.send(session.id, std::move(message));
+}
+
 void Sessions::send_heartbeat(const std::string& host) {
-  if (const Session* session = session_of(host)) send_heartbeat(*session);
+  if (Session* session = session_of(host)) send_heartbeat(*session);
 }
 
 void Sessions::on_pulse(Session& session) {
@@ -446,20 +431,19 @@ void Sessions::announce_cordon(Session& session) {
   if (std::exchange(session.cordon, cordon) != cordon) send_heartbeat(session);
 }
 
-void Sessions::send_orders_to_end(const Session& session) {
-  for (const cluster::Copy& copy : session.host->inventory.copies()) {
+void Sessions::send_orders_to_end(Session& session) {
+  for (const cluster::Copy& copy : unrecorded_on(*session.host, context_)) {
     if (!copy.end()) continue;
     cluster::ControllerMessage message;
     *message.mutable_end_copy() = copy;
-    context_.network.send(session.id, std::move(message));
+    send(session, std::move(message));
   }
 }
 
-void Sessions::send_heartbeat(const Session& session) {
+void Sessions::send_heartbeat(Session& session) {
   cluster::ControllerMessage message;
   cluster::ControllerHeartbeat& heartbeat = *message.mutable_heartbeat();
   heartbeat.set_cordon(session.cordon);
-  *heartbeat.mutable_position() = context_.store.position();
   *heartbeat.mutable_time() = context_.clock.now();
   listener_.add_bandwidth(*session.host, heartbeat);
   heartbeat.set_heartbeat_ms(to_ms(session.pulse.heartbeat));
@@ -467,7 +451,7 @@ void Sessions::send_heartbeat(const Session& session) {
   heartbeat.set_spread_ms(to_ms(session.pulse.spread));
   heartbeat.set_idle_ms(to_ms(session.pulse.idle));
   if (const auto* next = membership_.best_colleague(session.host->spec().rack())) heartbeat.set_fallback(next->address);
-  context_.network.send(session.id, std::move(message));
+  send(session, std::move(message));
 }
 
 }  // namespace baton::control

@@ -8,7 +8,7 @@
 
 #include "control/barrier.h"
 #include "control/host_writes.h"
-#include "control/inventories.h"
+#include "control/unrecorded.h"
 
 namespace baton::control {
 
@@ -51,6 +51,7 @@ class Sessions : public Fleet::Listener {
   void send_heartbeat(const std::string& host);
 
   bool attached(const std::string& host) const { return by_host_.contains(host); }
+  std::vector<std::string> attached_hosts() const;
   // Those that another controller might otherwise call unreachable.
   std::vector<std::string> hosts_to_vouch_for() const;
   size_t size() const { return by_host_.size(); }
@@ -67,6 +68,10 @@ class Sessions : public Fleet::Listener {
     bool challenged = false;
     // Its agent is too old to answer one, and so has no run of its own.
     bool restricted = false;
+    // What its host has seen of the store is not of this generation.
+    bool outdated = false;
+    // Of the position that it was last sent.
+    Revision shown = 0;
     RunNumber run;
     Pulse pulse;
     Time heard;
@@ -83,8 +88,7 @@ class Sessions : public Fleet::Listener {
   void on_hello(SessionId id, const cluster::Hello& hello);
   // Carries on with the session once the mirror is fresh.
   void admit_when_fresh(SessionId id, bool may_register);
-  bool turn_away_if_outdated(Session& session);
-  void on_timeline();
+  void check_position(Session& session, bool may_register);
   void admit(Session& session, bool may_register);
   // Whether its agent has shown that it may replace the host's latest run. If not, the agent is told.
   bool may_replace(Session& session, const Host& host);
@@ -95,8 +99,9 @@ class Sessions : public Fleet::Listener {
   HostWrites::Done relay_to(Session& session);
   void on_pulse(Session& session);
   void announce_cordon(Session& session);
-  void send_heartbeat(const Session& session);
-  void send_orders_to_end(const Session& session);
+  void send(Session& session, cluster::ControllerMessage message);
+  void send_heartbeat(Session& session);
+  void send_orders_to_end(Session& session);
   void send_records();
   void send_guests_home();
   bool has_lost_store(Duration at_least) const;
@@ -111,8 +116,7 @@ class Sessions : public Fleet::Listener {
   Barrier& barrier_;
   Listener& listener_;
   HostWrites writes_;
-  Inventories inventories_;
-  uint64_t restore_ = 0;
+  UnrecordedLists unrecorded_;
   std::map<SessionId, Session> sessions_;
   std::map<std::string, Session*> by_host_;
   Names guests_;

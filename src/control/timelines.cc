@@ -8,7 +8,7 @@
 namespace baton::control {
 namespace {
 
-// A host that is away for more timelines than this has its agent started again, which costs no VM anything.
+// A host that is away for more timelines than this can no longer show a rollback.
 constexpr int kTimelinesKept = 256;
 
 }  // namespace
@@ -18,33 +18,42 @@ cluster::ClusterRecord parse_cluster_record(const store::Entry& entry) {
   if (!record.ParseFromString(entry.value) || record.timelines().empty()) return {};
   cluster::ClusterRecord::Timeline& newest = *record.mutable_timelines()->rbegin();
   newest.set_began(entry.revision);
-  if (record.restore() == newest.id()) record.set_restored_at(entry.revision);
+  if (record.generation() == newest.id() && !record.earlier_generations().empty())
+    record.set_restored_at(entry.revision);
   return record;
 }
 
-store::Transaction begin_timeline(cluster::ClusterRecord record, store::Revision revision, uint64_t timeline,
-                                  LostWrites lost) {
+store::Transaction begin_timeline(cluster::ClusterRecord record, store::Revision revision, uint64_t timeline) {
   if (record.timelines_size() == kTimelinesKept) record.mutable_timelines()->DeleteSubrange(0, 1);
   record.add_timelines()->set_id(timeline);
-  if (lost == LostWrites::kCertain) record.set_restore(timeline);
+  if (record.generation() == 0) record.set_generation(timeline);
   return {.conditions = {{.key = keys::kCluster, .revision = revision}},
           .puts = {{keys::kCluster, record.SerializeAsString()}, {keys::kTimeline, std::to_string(timeline)}},
           .reads = {{keys::kCluster}}};
 }
 
-store::Transaction create_cluster(const ClusterId& id, uint64_t timeline, LostWrites lost) {
+cluster::ClusterRecord without_generation(cluster::ClusterRecord record) {
+  record.add_earlier_generations(record.generation());
+  record.clear_generation();
+  record.clear_timelines();
+  return record;
+}
+
+store::Transaction create_cluster(const ClusterId& id, uint64_t timeline) {
   cluster::ClusterRecord record;
   record.set_id(id.value);
-  return begin_timeline(std::move(record), 0, timeline, lost);
+  return begin_timeline(std::move(record), 0, timeline);
 }
 
 Continuity continuity(const cluster::StorePosition& position, const cluster::ClusterRecord& record,
                       store::Revision revision) {
+  if (std::ranges::count(record.earlier_generations(), position.generation()) > 0) return Continuity::kOutdated;
+  if (position.generation() != record.generation()) return Continuity::kLost;
   const auto& timelines = record.timelines();
   const auto timeline = std::ranges::find(timelines, position.timeline(), &cluster::ClusterRecord::Timeline::id);
   if (timeline == timelines.end()) {
     const bool forgotten = timelines.size() == kTimelinesKept && position.revision() < timelines[0].began();
-    return forgotten ? Continuity::kTooOldToTell : Continuity::kLost;
+    return forgotten ? Continuity::kOutdated : Continuity::kLost;
   }
   const auto next = std::next(timeline);
   const store::Revision last = next == timelines.end() ? revision : next->began() - 1;

@@ -10,16 +10,20 @@ namespace baton::control {
 // Fills in the revisions that the record's writer could not know.
 cluster::ClusterRecord parse_cluster_record(const store::Entry& entry);
 
-enum class LostWrites { kNotKnown, kCertain };
-
 // Replaces `record`, which the store holds at `revision` (0: it holds none), with one that has another timeline.
-// The transaction reads the record back.
-store::Transaction begin_timeline(cluster::ClusterRecord record, store::Revision revision, uint64_t timeline,
-                                  LostWrites lost);
+// That also begins a generation if the record has none. The transaction reads the record back.
+store::Transaction begin_timeline(cluster::ClusterRecord record, store::Revision revision, uint64_t timeline);
+// For a store that has lost writes.
+cluster::ClusterRecord without_generation(cluster::ClusterRecord record);
 // Does nothing to a store that has a cluster record.
-store::Transaction create_cluster(const ClusterId& id, uint64_t timeline, LostWrites lost = LostWrites::kNotKnown);
+store::Transaction create_cluster(const ClusterId& id, uint64_t timeline);
 
-enum class Continuity { kKept, kLost, kTooOldToTell };
+enum class Continuity {
+  kKept,
+  // It is of an earlier generation, or of a timeline that is too old to be listed. It proves nothing new.
+  kOutdated,
+  kLost,
+};
 
 // Whether a store that holds `record`, and has reached `revision`, ever passed through `position`.
 Continuity continuity(const cluster::StorePosition& position, const cluster::ClusterRecord& record,

@@ -6,6 +6,7 @@
 #include "control/bandwidth.h"
 #include "control/course.h"
 #include "control/reboot_safety.h"
+#include "control/unrecorded.h"
 #include "migration/record.h"
 
 namespace baton::control {
@@ -16,17 +17,6 @@ std::string waiting_for_host(const std::string& host, std::string_view action) {
                      action);
 }
 
-std::string why_unverified(const cluster::VmRecord& record, const Census& census) {
-  if (census.has_namesake(record)) {
-    return "a host holds an unrecorded VM of this name; end that one, or delete this one";
-  }
-  if (const std::string* host = census.silent_holder(record)) {
-    return fmt::format("waiting for its process on host {} to answer; if that is stopped, continue or kill it", *host);
-  }
-  if (census.awaited().empty()) return "waiting for its record to be corrected, since the store was restored";
-  return waiting_for_host(*census.awaited().begin(), "say whether it holds the VM");
-}
-
 }  // namespace
 
 v1::Host Views::of(const Host& host) const {
@@ -34,6 +24,7 @@ v1::Host Views::of(const Host& host) const {
   *view.mutable_spec() = host.spec();
   *view.mutable_link() = bandwidth_of(fleet_.link_capacity(host), fleet_.host_cap(host));
   view.set_state(host.record.fenced() ? v1::Host::FENCED : host.up() ? v1::Host::UP : v1::Host::UNREACHABLE);
+  if (host.retired()) view.set_state(v1::Host::REMOVED);
   view.set_run(host.record.run());
   view.set_cordoned(host.cordoned());
   for (const Cordon* cordon : host.cordons) *view.add_cordons() = cordon->stored();
@@ -56,17 +47,38 @@ std::string Views::doubt_of(const Vm& vm) const {
   return waiting_for_host(asked ? vm.record.attempt().destination() : vm.record.owner(), "say whether it runs the VM");
 }
 
-// Its owner is known not to run it, and another host may.
-bool Views::awaits_census(const Vm& vm) const {
-  const bool accounted_for = vm.owner->record.fenced() || context_.census.has_reported(vm.owner->name);
-  return accounted_for && context_.census.is_unverified(vm.record);
+bool Views::is_missing(const Vm& vm) const {
+  return vm.record.missing_in() == context_.store.position().generation();
+}
+
+bool Views::is_held(const Vm& vm) const {
+  return context_.holds_start(vm.record) && vm.owner->up() && !is_said_to_run(vm);
+}
+
+std::string Views::wait_after_restore(const Vm& vm) const {
+  if (const auto copies = unrecorded_copies_of(vm.name, context_); !copies.empty()) {
+    const auto& [host, copy] = *copies.begin();
+    if (copy->silent())
+      return fmt::format("waiting for its process on host {} to answer; if that is stopped, continue or kill it", host);
+    if (is_missing(vm)) {
+      return fmt::format(
+          "host {1} holds an unrecorded VM of this name; `baton vm adopt {0} --on {1}`, or `baton vm end {0} --on {1}`",
+          vm.name, host);
+    }
+  }
+  if (!is_missing(vm))
+    return waiting_for_host(vm.owner->name, "say whether it runs the VM, since the store was restored");
+  return fmt::format(
+      "the store was restored, and no host has said that it runs the VM. It may run on one that is away, "
+      "or that joined after the backup. If it runs nowhere, `baton vm recover {}`",
+      vm.name);
 }
 
 v1::Vm::State Views::state_of(const Vm& vm) const {
   if (vm.record.deleting()) return v1::Vm::DELETING;
-  if (context_.census.needs_correction(vm.record)) return v1::Vm::UNKNOWN;
+  if (!context_.is_current(vm.record)) return is_missing(vm) ? v1::Vm::MISSING : v1::Vm::UNKNOWN;
   if (in_doubt(vm)) return v1::Vm::IN_DOUBT;
-  if (awaits_census(vm)) return v1::Vm::UNKNOWN;
+  if (is_held(vm)) return v1::Vm::UNKNOWN;
   if (!vm.owner->up()) return v1::Vm::UNKNOWN;
   if (migration::owners_start_failure(vm.record)) return v1::Vm::FAILED;
   if (!is_said_to_run(vm)) return v1::Vm::STARTING;
@@ -87,10 +99,15 @@ v1::Vm Views::of(const Vm& vm) const {
   view.set_host(vm.record.owner());
   view.set_epoch(vm.record.epoch());
   view.set_migration(vm.record.migration());
-  if (context_.census.needs_correction(vm.record) || (awaits_census(vm) && !in_doubt(vm))) {
-    view.set_waiting_for(why_unverified(vm.record, context_.census));
+  if (!context_.is_current(vm.record)) {
+    view.set_waiting_for(wait_after_restore(vm));
   } else if (in_doubt(vm)) {
     view.set_waiting_for(doubt_of(vm));
+  } else if (is_held(vm)) {
+    view.set_waiting_for(
+        fmt::format("waiting for a majority of the hosts, which would show if the store had been rolled "
+                    "back. Bring them back or fence them; or, if the VM runs nowhere, `baton vm recover {}`",
+                    vm.name));
   } else if (vm.record.deleting() && !vm.record.leftovers().empty()) {
     view.set_waiting_for(waiting_for_host(vm.record.leftovers(0).host(), "drop its old copy"));
   } else if (vm.owner->record.fenced()) {
@@ -106,6 +123,7 @@ v1::Vm Views::of(const Vm& vm) const {
 }
 
 std::string Views::wait_of(const Migration& migration, const Vm& vm) const {
+  if (!context_.is_current(vm.record) || is_held(vm)) return of(vm).waiting_for();
   if (in_doubt(vm)) return doubt_of(vm);
   const auto unclean = unclean_hosts(migration.record, vm.record);
   if (migration.stored().state() == v1::Migration::CLEANING_UP) {

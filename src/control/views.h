@@ -38,7 +38,11 @@ class Views {
   bool in_doubt(const Vm& vm) const;
   // By the present run of its owner.
   bool is_said_to_run(const Vm& vm) const;
-  bool awaits_census(const Vm& vm) const;
+  // Its record predates a restore, and its owner is known not to run it.
+  bool is_missing(const Vm& vm) const;
+  // It is down, and may not start until a majority of the hosts have attached.
+  bool is_held(const Vm& vm) const;
+  std::string wait_after_restore(const Vm& vm) const;
   std::string doubt_of(const Vm& vm) const;
   std::string wait_of(const Migration& migration, const Vm& vm) const;
   cluster::DrainRecord last_record(const Drain& drain) const;

@@ -3,6 +3,7 @@
 
 #include "control/drain_forecast.h"
 #include "control/drain_rules.h"
+#include "control/unrecorded.h"
 #include "control/views.h"
 
 namespace baton::control {
@@ -28,9 +29,8 @@ void add_blocker(v1::Drain& view, const std::string& vm, const Host& host, const
 }
 
 // A VM that has no record cannot migrate, and a drain that leaves it behind has not emptied its host.
-void count_unrecorded_vms(v1::Drain& view, const Host& host) {
-  for (const cluster::Copy& copy : host.inventory.copies()) {
-    if (!copy.unrecorded() || host.record.fenced()) continue;
+void count_unrecorded_vms(v1::Drain& view, const Host& host, const Context& context) {
+  for (const cluster::Copy& copy : unrecorded_on(host, context)) {
     v1::Failure failure;
     failure.set_reason(v1::REASON_INCOMPATIBLE);
     failure.set_detail("the host holds it, but the records do not account for it");
@@ -71,11 +71,12 @@ struct Views::Census {
   v1::Drain view;
   DrainForecast forecast;
   const Host* unreachable = nullptr;
+  const Vm* not_found = nullptr;
 };
 
 void Views::count_host(const Host& host, const Drain& drain, Census& census) const {
   v1::Drain& view = census.view;
-  count_unrecorded_vms(view, host);
+  count_unrecorded_vms(view, host, context_);
   DrainForecast::Work work;
   for (const Vm* vm : host.vms) {
     // One that is on its way here will have to leave again.
@@ -84,6 +85,7 @@ void Views::count_host(const Host& host, const Drain& drain, Census& census) con
     if (vm->owner != &host || vm->record.deleting()) continue;
     view.set_vms_total(view.vms_total() + 1);
     if (!host.up()) census.unreachable = &host;
+    if (!context_.is_current(vm->record)) census.not_found = vm;
     if (!vm->record.migration().empty()) {
       view.set_vms_moving(view.vms_moving() + 1);
       ++work.moving;
@@ -119,6 +121,7 @@ std::string Views::wait_of(const Drain& drain, const Census& census) const {
   if (census.unreachable) {
     return fmt::format("waiting for host {} to return, or to be fenced", census.unreachable->name);
   }
+  if (census.not_found) return fmt::format("VM {}: {}", census.not_found->name, wait_after_restore(*census.not_found));
   if (view.vms_moving() > 0 || view.vms_moved() + view.vms_blocked() == view.vms_total()) return "";
   if (fleet_.running_migrations() >= context_.options.fleet_limit) {
     return "waiting for other migrations: the fleet is at its limit";
@@ -201,7 +204,7 @@ v1::Drain Views::rehearsal(v1::Drain drain, const Names& hosts) const {
   }
   for (const auto& name : hosts) {
     const Host& host = *fleet_.host(name);
-    count_unrecorded_vms(drain, host);
+    count_unrecorded_vms(drain, host, context_);
     Bytes bytes;
     for (const Vm* vm : host.vms) {
       if (vm->owner != &host) continue;

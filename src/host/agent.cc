@@ -78,10 +78,11 @@ void Agent::on_controller_message(const cluster::ControllerMessage& message) {
   if (message.has_welcome() && !join(ClusterId{message.welcome().cluster_id()})) return;
   session_.on_message(now(), message);
   facts_.run = session_.run();
+  if (message.has_position()) note_position(message.position());
   switch (message.kind_case()) {
     case cluster::ControllerMessage::kWelcome:
       heartbeat_due_ = now();
-      note_position(message.welcome().position());
+      on_welcome(message.welcome());
       facts_.planner_clocks.hear(now(), message.welcome().time());
       ports_.observer.on_note({}, "attached", "as run " + std::to_string(facts_.run.value));
       break;
@@ -91,9 +92,6 @@ void Agent::on_controller_message(const cluster::ControllerMessage& message) {
       }
       break;
     case cluster::ControllerMessage::kHeartbeat: {
-      // Noting a restore without starting again would make the next Hello look like that of an agent which had.
-      if (message.heartbeat().position().restore() != seen_.restore()) return start_again();
-      note_position(message.heartbeat().position());
       facts_.planner_clocks.hear(now(), message.heartbeat().time());
       scheduler_.on_heartbeat(now(), message.heartbeat());
       if (cordon_ != message.heartbeat().cordon()) heartbeat_due_ = now();
@@ -105,15 +103,11 @@ void Agent::on_controller_message(const cluster::ControllerMessage& message) {
       break;
     case cluster::ControllerMessage::kChange: {
       Vm& vm = vm_named(VmName{message.change().view().vm()});
-      note_revision(message.change().view().revision());
       vm.custody.on_reply(now(), message.change(), actions_);
       touch(vm);
       break;
     }
     case cluster::ControllerMessage::kAppend: {
-      if (const auto vm = vms_.find(VmName{message.append().vm()}); vm != vms_.end()) {
-        vm->second.custody.on_journal_length();
-      }
       vm::Command command;
       *command.mutable_appended() = message.append().appended();
       ports_.hypervisor.send(VmName{message.append().vm()}, std::move(command));
@@ -139,12 +133,14 @@ void Agent::on_records(const cluster::Records& records) {
   std::set<VmName> listed;
   for (const cluster::RecordView& view : records.views()) {
     Vm& vm = vm_named(VmName{view.vm()});
-    note_revision(view.revision());
     vm.custody.on_view(now(), view);
+    // An operator may have chosen this host's copy, which is adopted only from a fresh list.
+    if (view.predates_restore()) listed_.reset();
     touch(vm);
     if (records.everything()) listed.insert(vm.subject.vm);
   }
   if (!records.everything()) return;
+  may_list_ = true;
   // Their records are looked up, in case the VMs left while no agent was there to see it.
   for (const VmName& name : std::exchange(checkpoints_found_, {})) vm_named(name);
   for (auto& [name, vm] : vms_) {
@@ -190,6 +186,7 @@ void Agent::on_vm_event(const VmName& name, const vm::Event& event) {
     if (!event.checkpointed().empty()) ports_.observer.on_note({.vm = name}, "checkpoint_failed", event.checkpointed());
   }
   if (event.has_found() && facts_.cluster.value.empty()) facts_.cluster.value = event.found().identity().cluster_id();
+  if (event.has_described()) report_once_measured();
   vm.news |= event.has_running() || event.has_found() || event.has_failed();
   vm.custody.on_vm_event(now(), event, actions_);
   touch(vm);

@@ -58,12 +58,6 @@ class Agent : private Controllers::Listener,
     bool touched = false;
     bool counted_as_unsent = false;
     bool in_pause = false;
-    // What the last inventory said of its process. Another is due when that is no longer so.
-    bool reported_as_unrecorded = false;
-    bool reported_as_silent = false;
-    bool reported_without_id = false;
-    // Since when its process has not described itself.
-    std::optional<Time> silent_since;
     // The next heartbeat should say how its process began.
     bool news = false;
   };
@@ -105,13 +99,10 @@ class Agent : private Controllers::Listener,
 
   void complete_hello(cluster::Hello& hello);
   void note_position(const cluster::StorePosition& position);
-  void note_revision(uint64_t revision) { seen_.set_revision(std::max(seen_.revision(), revision)); }
   bool join(const ClusterId& cluster);
+  void on_welcome(const cluster::Welcome& welcome);
   void start_again();
-  void check_inventory(Vm& vm);
-  bool holds_up_inventory(const Vm& vm) const;
-  cluster::CopyList take_inventory();
-  void send_inventory();
+  void list_unrecorded();
   bool may_call() const;
 
   void report_once_measured();
@@ -141,9 +132,10 @@ class Agent : private Controllers::Listener,
   int vms_in_pause_ = 0;
   bool superseded_ = false;
   std::string noted_obstacle_;
-  // The latest state of the store that a controller has shown it.
-  cluster::StorePosition seen_;
-  bool inventory_due_ = false;
+  // The list of unrecorded copies that its controller has. Absent if that is not known.
+  std::optional<std::string> listed_;
+  // This stream has brought the host's records, without which the list would lack copies.
+  bool may_list_ = false;
   // Until then it waits for an adopted process to say which cluster this is, if it does not know.
   Time call_regardless_at_{};
   ClusterId refused_by_;

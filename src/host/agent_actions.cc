@@ -84,7 +84,6 @@ void Agent::settle() {
     }
     if (touched_.empty() && pump_due > now()) break;
   }
-  if (inventory_due_) send_inventory();
   if (now() >= heartbeat_due_ || scheduler_.reservation() != reservation_reported_) send_heartbeat(now());
 
   const Time vm_due = !touched_.empty() ? now() : timers_.empty() ? kNever : timers_.begin()->first;
@@ -117,13 +116,12 @@ void Agent::advance(Vm& vm, Time now) {
   const Time due = vm.custody.advance(now, flow, actions_);
   carry_out(vm);
   follow_attempt(vm);
-  check_inventory(vm);
 
   const bool finished = vm.custody.finished() && !vm.touched;
   if (due != vm.due || finished) timers_.erase({vm.due, name});
   if (finished) {
     // The record has the VM elsewhere. Without one, its checkpoints may be all that is left of it.
-    if (vm.custody.has_verified_record()) ports_.hypervisor.forget(name);
+    if (vm.custody.has_record()) ports_.hypervisor.forget(name);
     vms_.erase(name);
     // Somebody may be waiting to hear that the host is safe to reboot.
     if (vms_.empty() && !cordon_.empty()) heartbeat_due_ = now;

@@ -56,6 +56,7 @@ void Agent::send_heartbeat(Time now) {
     heartbeat_due_ = kNever;
     return;
   }
+  if (may_list_) list_unrecorded();
   const Duration progress_every = std::max(kProgressEvery, 4 * options_.tuning.tick);
   const bool with_progress = now - reported_at_ >= progress_every;
 

@@ -1,5 +1,5 @@
 // What an agent tells its controllers so that they can check their store: which cluster this is, how much of the
-// store's history it has seen, and which copies of VMs the host holds.
+// store's history the host has seen, and which of its copies of VMs the records do not account for.
 #include <fmt/core.h>
 
 #include "host/agent.h"
@@ -7,9 +7,8 @@
 namespace baton::host {
 namespace {
 
-// An adopted process describes itself within milliseconds. One that takes longer than this is stopped or is still
-// booting, and the recovery of VMs throughout the cluster must not wait for it.
-constexpr Duration kWaitForDescription = 2s;
+// Well within what a controller takes in one message. Copies that are adopted leave the list, and so make room.
+constexpr Bytes kMostSnapshots = 1_MiB;
 
 }  // namespace
 
@@ -19,8 +18,7 @@ bool Agent::may_call() const {
 
 void Agent::complete_hello(cluster::Hello& hello) {
   hello.set_cluster_id(facts_.cluster.value);
-  *hello.mutable_seen() = seen_;
-  *hello.mutable_inventory() = take_inventory();
+  *hello.mutable_seen() = options_.position;
 }
 
 // Returns false, having hung up, if the controller is another cluster's.
@@ -41,55 +39,43 @@ bool Agent::join(const ClusterId& cluster) {
   return false;
 }
 
+void Agent::on_welcome(const cluster::Welcome& welcome) {
+  may_list_ = false;
+  listed_ = welcome.list_unrecorded() ? std::nullopt : std::optional<std::string>{""};
+  if (!welcome.forget_records()) return;
+  ports_.observer.on_note({}, "records_forgotten", "the store was restored; attempts end, and VMs keep running");
+  for (auto& [name, vm] : vms_) {
+    vm.custody.forget_record();
+    touch(vm);
+  }
+}
+
 void Agent::note_position(const cluster::StorePosition& position) {
-  inventory_due_ |= seen_.timeline() != 0 && seen_.timeline() != position.timeline();
-  seen_.set_timeline(position.timeline());
-  seen_.set_restore(position.restore());
-  note_revision(position.revision());
+  options_.position.MergeFrom(position);
+  ports_.observer.on_position(options_.position);
 }
 
 void Agent::start_again() {
   superseded_ = true;
   ports_.controllers.disconnect();
-  ports_.observer.on_note({}, "store_restored", "the agent starts again, and its VMs keep running");
+  ports_.observer.on_note({}, "run_unknown",
+                          "the store has no record of this run; the agent starts again, and its VMs keep running");
   ports_.observer.on_outdated();
 }
 
-void Agent::check_inventory(Vm& vm) {
-  const migration::Custody& custody = vm.custody;
-  vm.silent_since = custody.silent() ? std::optional{vm.silent_since.value_or(now())} : std::nullopt;
-  inventory_due_ |= vm.reported_as_unrecorded != custody.unrecorded() || (vm.reported_as_silent && !custody.silent()) ||
-                    (vm.reported_without_id && custody.vm_id() != 0);
-}
-
-bool Agent::holds_up_inventory(const Vm& vm) const {
-  const bool overdue = vm.custody.silent() && vm.silent_since && now() >= *vm.silent_since + kWaitForDescription;
-  return vm.custody.is_unsettled() && !overdue;
-}
-
-cluster::CopyList Agent::take_inventory() {
-  cluster::CopyList inventory;
-  for (auto& [name, vm] : vms_) {
-    if (holds_up_inventory(vm)) inventory.set_partial(true);
-    vm.reported_as_unrecorded = vm.custody.unrecorded();
-    vm.reported_as_silent = vm.custody.silent();
-    std::optional<cluster::Copy> copy = vm.custody.copy();
-    vm.reported_without_id = copy && copy->vm_id() == 0;
-    if (vm.reported_as_silent) copy.emplace().set_silent(true);
-    if (!copy) continue;
-    copy->set_vm(name.value);
-    *inventory.add_copies() = std::move(*copy);
-  }
-  inventory_due_ = inventory.partial();
-  return inventory;
-}
-
-void Agent::send_inventory() {
-  const auto unsettled = [this](const auto& entry) { return holds_up_inventory(entry.second); };
-  if (!session_.attached() || std::ranges::any_of(vms_, unsettled)) return;
+void Agent::list_unrecorded() {
   cluster::HostMessage message;
-  *message.mutable_inventory() = take_inventory();
-  session_.send(std::move(message));
+  cluster::CopyList& list = *message.mutable_unrecorded();
+  Bytes snapshots;
+  for (const auto& [name, vm] : vms_) {
+    if (!vm.custody.is_listed()) continue;
+    cluster::Copy& copy = *list.add_copies() = vm.custody.copy();
+    copy.set_vm(name.value);
+    snapshots += Bytes{copy.snapshot().ByteSizeLong()};
+    if (snapshots > kMostSnapshots) copy.clear_snapshot();
+  }
+  const std::string text = list.SerializeAsString();
+  if (std::exchange(listed_, text) != text) session_.send(std::move(message));
 }
 
 }  // namespace baton::host

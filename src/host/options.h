@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/ids.h"
-#include "baton/v1/api.pb.h"
+#include "baton/cluster.pb.h"
 #include "transport/tuning.h"
 
 namespace baton::host {
@@ -15,6 +15,8 @@ struct Options {
   std::vector<std::string> controllers;
   // The only cluster that it will attach to. Empty: that of its VMs, or else the first that it reaches.
   ClusterId cluster;
+  // The latest that the host has been given, by this agent's controllers or an earlier one's.
+  cluster::StorePosition position;
   // Must differ each time that an agent starts. All its randomness comes from this.
   uint64_t instance = 0;
   transport::Tuning tuning;

@@ -81,7 +81,9 @@ class Observer {
   virtual void on_superseded() {}
   // The host has attached to this cluster, and its next agents should be given no other.
   virtual void on_joined(const ClusterId& /*cluster*/) {}
-  // The store was restored, and the agent has stopped work. A new one should be started at once.
+  // The host's next agents should be given this as Options::position. It comes with most messages.
+  virtual void on_position(const cluster::StorePosition& /*position*/) {}
+  // The store has no record of this run, and the agent has stopped work. A new one should be started at once.
   virtual void on_outdated() { on_superseded(); }
 };
 

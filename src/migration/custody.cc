@@ -2,6 +2,7 @@
 #include "migration/custody.h"
 
 #include "migration/ending.h"
+#include "migration/generations.h"
 #include "migration/record.h"
 
 namespace baton::migration {
@@ -20,10 +21,10 @@ bool same_request(const cluster::Change& one, const cluster::Change& other) {
 }  // namespace
 
 Custody::Custody(const HostFacts& host, bool adopted)
-    : host_(host), process_(adopted ? Process::kSilent : Process::kNone), journal_unchecked_(adopted) {}
+    : host_(host), process_(adopted ? Process::kSilent : Process::kNone) {}
 
 void Custody::on_view(Time now, const cluster::RecordView& view) {
-  if (view.revision() == view_.revision()) view_.set_unverified(view.unverified());
+  if (view.revision() == view_.revision()) view_.set_start_held(view.start_held());
   if (view.revision() <= view_.revision()) return;
   const bool new_epoch = view.record().epoch() != record().epoch();
   // A new VM of the same name may count its epochs and attempts from lower down.
@@ -48,7 +49,6 @@ void Custody::on_view(Time now, const cluster::RecordView& view) {
 void Custody::on_reply(Time now, const cluster::ChangeReply& reply, Actions& actions) {
   on_view(now, reply.view());
   if (reply.view().revision() >= view_.revision()) confirmed_ = true;
-  if (reply.change().kind() == Change::CLAIM && process_ == Process::kHeld) arrival_judged_ = true;
   if (reply.change().kind() == Change::LOOK) wants_look_ = false;
   if (reply.change().kind() != Change::RECOVER || recovering_ != reply.change().epoch()) return;
   recovering_.reset();
@@ -73,8 +73,21 @@ void Custody::start(const cluster::ChangeReply& reply, Actions& actions) {
 
 void Custody::on_attached(bool listed) {
   requested_.reset();
-  asked_journal_length_ = false;
   wants_look_ |= !listed;
+}
+
+void Custody::forget_record() {
+  view_.Clear();
+  confirmed_ = false;
+  recovering_.reset();
+  // A restored store gives out epochs and attempts' numbers again.
+  newest_epoch_started_ = failed_epoch_ = joined_ = reinstated_ = 0;
+  take_off_list();
+}
+
+void Custody::take_off_list() {
+  unrecorded_ = asked_to_describe_ = false;
+  description_.reset();
 }
 
 void Custody::on_vm_event(Time now, const vm::Event& event, Actions& actions) {
@@ -86,7 +99,9 @@ void Custody::on_vm_event(Time now, const vm::Event& event, Actions& actions) {
     process_ = Process::kHeld;
     failed_starts_ = 0;
     trouble_.clear();
+    asked_to_describe_ = false;
   }
+  if (event.has_described() && unrecorded_) description_ = event.described();
   if (event.has_gave_up()) standing_.set_gave_up_to(event.attempt());
   if (event.has_renounced()) renounced_ = std::max(renounced_, event.attempt());
   if (event.has_append()) held_append_ = event.append();
@@ -124,7 +139,7 @@ void Custody::on_vm_exit(Time now, Actions& actions) {
   }
   process_ = Process::kNone;
   standing_.Clear();
-  unrecorded_ = arrival_judged_ = asked_journal_length_ = journal_unchecked_ = false;
+  take_off_list();
   renouncing_ = renounced_ = 0;
   held_append_.reset();
 }
@@ -164,15 +179,6 @@ void Custody::keep_journal(Actions& actions) {
     appended.set_epoch(standing_.epoch());
     appended.set_owner(true);
     appended.set_length(length);
-  }
-  // The store may have lost the journal's end, and an idle VM would not find out. An empty append asks its length.
-  // Nothing else shows a rollback that happened while no agent was there to remember the store.
-  const bool found_by_restore = standing_.epoch() == record().epoch_after_restore() && !view_.unverified();
-  const bool may_be_short = found_by_restore || (journal_unchecked_ && at_rest());
-  if (may_be_short && host_.attached && !std::exchange(asked_journal_length_, true)) {
-    journal::Append question;
-    question.set_epoch(standing_.epoch());
-    actions.add(action::ToJournal{question});
   }
   if (held_append_ && host_.attached) actions.add(action::ToJournal{*std::exchange(held_append_, {})});
 }
@@ -236,39 +242,40 @@ cluster::Change Custody::change(Change::Kind kind, uint64_t attempt) const {
 }
 
 bool Custody::owns() const {
-  return process_ == Process::kHeld && is_same_vm() && host_.name.is(record().owner()) &&
+  return process_ == Process::kHeld && record_describes_process() && host_.name.is(record().owner()) &&
          record().epoch() == standing_.epoch();
 }
 
-bool Custody::is_same_vm() const {
-  const vm::Identity& identity = standing_.identity();
-  if (!view_.has_record()) return false;
-  // A process that an agent of an earlier version started knows neither id, even if its record has one. Its epoch
-  // stands in: VMs of one name count theirs from the different revisions at which they were created.
-  const bool our_cluster = identity.cluster_id().empty() || host_.cluster.is(identity.cluster_id());
-  const bool epoch_fits = standing_.epoch() > record().first_epoch() && standing_.epoch() <= record().epoch() + 1;
-  return our_cluster && (identity.vm_id() == record().id() || (!standing_.has_identity() && epoch_fits));
+bool Custody::record_describes_process() const {
+  return view_.has_record() && host_.cluster.is(standing_.identity().cluster_id()) &&
+         describes(record(), host_.name.value, bare_copy());
 }
 
 vm::Identity Custody::identity() const {
   vm::Identity identity;
   identity.set_cluster_id(host_.cluster.value);
   identity.set_vm_id(record().id());
+  identity.set_lineage(record().lineage());
   return identity;
 }
 
-std::optional<cluster::Copy> Custody::copy() const {
-  if (process_ != Process::kHeld) return std::nullopt;
+cluster::Copy Custody::bare_copy() const {
   cluster::Copy copy;
-  copy.set_vm_id(vm_id());
+  copy.set_vm_id(standing_.identity().vm_id());
+  copy.set_lineage(standing_.identity().lineage());
   copy.set_epoch(standing_.epoch());
-  copy.set_arrived_by(standing_.arrived_by());
-  copy.set_given_up(given_up());
-  copy.set_newest_attempt(std::max({standing_.newest_attempt(), standing_.gave_up_to(), renounced_}));
-  copy.set_unrecorded(unrecorded_);
-  if (!unrecorded_) return copy;
-  if (standing_.has_spec()) *copy.mutable_spec() = standing_.spec();
+  return copy;
+}
+
+cluster::Copy Custody::copy() const {
+  cluster::Copy copy = bare_copy();
+  copy.set_silent(!description_);
+  if (!description_) return copy;
   copy.set_cluster_id(standing_.identity().cluster_id());
+  copy.set_given_up(given_up());
+  copy.set_newest_attempt(description_->newest_attempt());
+  *copy.mutable_spec() = description_->spec();
+  *copy.mutable_snapshot() = description_->snapshot();
   return copy;
 }
 

@@ -24,7 +24,8 @@ class Custody {
   void on_reply(Time now, const cluster::ChangeReply& reply, Actions& actions);
   // A new stream to a controller has begun. `listed`: its list of this host's records had this one.
   void on_attached(bool listed);
-  void on_journal_length() { journal_unchecked_ = false; }
+  // The store has lost writes, so every view so far may be wrong. This ends the attempt, if there is one.
+  void forget_record();
   void on_vm_event(Time now, const vm::Event& event, Actions& actions);
   void on_vm_exit(Time now, Actions& actions);
   // An operator's order. It does nothing unless that is this copy, and the records still do not account for it.
@@ -45,22 +46,13 @@ class Custody {
   bool at_rest() const;
   // Nothing of the VM is left here, and the record asks nothing of this host.
   bool finished() const;
-  // The VM has a record, and it can be acted on.
-  bool has_verified_record() const { return view_.has_record() && !view_.unverified(); }
-  // There is a process, which has yet to describe itself.
-  bool silent() const { return process_ == Process::kSilent; }
-  // There is a process that cannot be reported yet. It has not described itself; or it has arrived and the store has
-  // not answered since, so that its death and refusal could still make the report look like proof of a rollback.
-  bool is_unsettled() const {
-    return process_ == Process::kSilent ||
-           (process_ == Process::kHeld && standing_.arrived_by() != 0 && !arrival_judged_);
-  }
+  bool has_record() const { return view_.has_record(); }
   // The records do not account for the process, so it is left as it is.
   bool unrecorded() const { return unrecorded_; }
-  // Absent unless there is a process that has run the VM. The caller adds the VM's name.
-  std::optional<cluster::Copy> copy() const;
-  // Of the VM that the process runs; 0 if that is not known.
-  uint64_t vm_id() const { return is_same_vm() ? record().id() : standing_.identity().vm_id(); }
+  // Whether there is a process that controllers should know of, since no record accounts for it.
+  bool is_listed() const { return description_ || (has_process() && view_.predates_restore()); }
+  // For one that is listed. The caller adds the VM's name.
+  cluster::Copy copy() const;
   // How the process began, and why the last one failed.
   const std::string& started_from() const { return standing_.from(); }
   uint64_t process_epoch() const { return standing_.epoch(); }
@@ -89,6 +81,7 @@ class Custody {
   Wish receive(Actions& actions);
   Wish with_process(Time now, Actions& actions);
   Wish leave_unrecorded(Actions& actions);
+  void take_off_list();
   Wish as_owner(Time now, Actions& actions);
   Wish release(Actions& actions);
   Wish report_start() const;
@@ -101,9 +94,11 @@ class Custody {
   Change change(Change::Kind kind, uint64_t attempt) const;
   bool record_holds(AttemptNumber attempt) const { return attempt.is(record().attempt().number()); }
   bool owns() const;
-  // The record is of the VM that the process runs, and not of another with the same name.
-  bool is_same_vm() const;
+  // See describes() in generations.h.
+  bool record_describes_process() const;
   vm::Identity identity() const;
+  // Only what tells the process from other copies.
+  cluster::Copy bare_copy() const;
 
   const HostFacts& host_;
   cluster::RecordView view_;
@@ -117,10 +112,9 @@ class Custody {
   Process process_ = Process::kNone;
   vm::Standing standing_;
   bool unrecorded_ = false;
-  bool arrival_judged_ = false;
-  bool asked_journal_length_ = false;
-  // The process was adopted, and the store has not since said how long its journal is.
-  bool journal_unchecked_ = false;
+  // What an unrecorded process says of itself, once it has ended its attempt.
+  bool asked_to_describe_ = false;
+  std::optional<vm::Description> description_;
   bool checkpoints_deleted_ = false;
   // The newest attempt that the process has been told to renounce; that it has; that it was reinstated after.
   uint64_t renouncing_ = 0;

@@ -4,6 +4,7 @@
 
 #include "migration/custody.h"
 #include "migration/ending.h"
+#include "migration/generations.h"
 #include "migration/record.h"
 
 namespace baton::migration {
@@ -47,7 +48,7 @@ Custody::Wish Custody::without_process(Time now, Actions& actions) {
     if (record().deleting()) return removable(record(), host_.name) ? Wish{change(Change::REMOVE, 0)} : std::nullopt;
     if (Wish report = report_failed_start()) return report;
     if (now < no_start_before_) return std::nullopt;
-    if (view_.unverified()) return change(Change::LOOK, 0);
+    if (view_.start_held()) return change(Change::STOPPED, 0);
     recovering_ = record().epoch();
   }
   Change recover = change(Change::RECOVER, 0);
@@ -101,35 +102,29 @@ Custody::Wish Custody::receive(Actions& actions) {
 
 // Promise 7: a copy is ended only if the record of that very VM says that it has moved on, or is being deleted.
 Custody::Wish Custody::with_process(Time now, Actions& actions) {
-  // A copy that has since given the VM up must not bring an old record forward. The next attempt would get the number
-  // that it gave up to, and that one's failure would resume it. Its host reports it instead, which begins a restore.
-  const bool may_claim =
-      record_holds(AttemptNumber{standing_.arrived_by()}) && standing_.gave_up_to() <= record().last_attempt();
-  const bool claim_pending = may_claim && is_same_vm();
-  arrival_judged_ |= owns() || (confirmed_ && !claim_pending);
-  if (!is_same_vm()) return leave_unrecorded(actions);
+  if (!record_describes_process()) return leave_unrecorded(actions);
   if (record().epoch() > standing_.epoch()) {
-    if (view_.unverified()) return change(Change::LOOK, 0);
-    if (!given_up() && standing_.epoch() < record().epoch_after_restore()) return leave_unrecorded(actions);
     kill(given_up() ? "" : "another process has the right to run the VM", actions);
     return std::nullopt;
   }
   const uint64_t arrived_by = standing_.arrived_by();
   const bool view_has_caught_up = record().last_attempt() >= std::max(arrived_by, standing_.gave_up_to());
+  if (!view_has_caught_up) return leave_unrecorded(actions);
   // Rule 5: the destination runs the VM at once, and then records itself as owner.
-  if (arrived_by != 0 && may_claim && !unrecorded_) return change(Change::CLAIM, arrived_by);
-  if (view_has_caught_up && owns()) {
-    unrecorded_ = false;
-    return as_owner(now, actions);
-  }
-  return view_.unverified() ? change(Change::LOOK, 0) : leave_unrecorded(actions);
+  if (arrived_by != 0 && record_holds(AttemptNumber{arrived_by}) && !unrecorded_)
+    return change(Change::CLAIM, arrived_by);
+  if (!owns()) return leave_unrecorded(actions);
+  take_off_list();
+  return as_owner(now, actions);
 }
 
 Custody::Wish Custody::leave_unrecorded(Actions& actions) {
-  if (!confirmed_) return change(Change::LOOK, 0);
+  if (!confirmed_ && !view_.predates_restore()) return change(Change::LOOK, 0);
   if (!std::exchange(unrecorded_, true)) {
     actions.note("unrecorded", "the records do not account for this VM, so it is left as it is; see `baton vm list`");
   }
+  // With no attempt under way, a process that runs now can no longer give up.
+  if (!source_ && !std::exchange(asked_to_describe_, true)) actions.to_vm({}).mutable_describe();
   // The process is not the one that the record describes, so the record can go, and the copy be adopted in its place.
   if (removable(record(), host_.name)) return change(Change::REMOVE, 0);
   if (!host_.name.is(record().attempt().destination())) return std::nullopt;
@@ -141,8 +136,7 @@ Custody::Wish Custody::leave_unrecorded(Actions& actions) {
 }
 
 void Custody::end_unrecorded(const cluster::Copy& copy, Actions& actions) {
-  const bool same = copy.vm_id() == vm_id() && copy.epoch() == standing_.epoch();
-  if (unrecorded_ && same) kill("an operator ended this unrecorded copy", actions);
+  if (unrecorded_ && is_same_copy(copy, bare_copy())) kill("an operator ended this unrecorded copy", actions);
 }
 
 Custody::Wish Custody::as_owner(Time now, Actions& actions) {
@@ -152,7 +146,7 @@ Custody::Wish Custody::as_owner(Time now, Actions& actions) {
     if (record_holds(AttemptNumber{gave_up_to})) {
       return !source_ || source_->wants_to_ask(now) ? Wish{change(Change::ASK, gave_up_to)} : std::nullopt;
     }
-    if (view_.unverified()) return change(Change::LOOK, 0);
+    if (view_.start_held()) return change(Change::STOPPED, 0);
     if (std::exchange(reinstated_, gave_up_to) != gave_up_to) {
       actions.note("reinstated");
       actions.to_vm(AttemptNumber{gave_up_to}).mutable_reinstate();

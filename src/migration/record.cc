@@ -123,6 +123,12 @@ bool started(VmRecord& record, const HostName& host, RunNumber run, const Change
   return true;
 }
 
+bool stopped(VmRecord& record, const HostName& host) {
+  if (!host.is(record.owner()) || record.running_run() == 0) return false;
+  record.clear_running_run();
+  return true;
+}
+
 bool start_failed(VmRecord& record, const HostName& host, RunNumber run, const Change& change) {
   if (!host.is(record.owner()) || !run.is(record.epoch_run()) || record.epoch() != change.epoch()) return false;
   if (record.has_attempt() || record.running_run() != 0) return false;
@@ -147,6 +153,7 @@ bool apply_change(VmRecord& record, const HostName& host, RunNumber run, const C
   if (change.kind() == Change::RELEASE) return release(record, host, change);
   if (change.kind() == Change::RECOVER) return recover(record, host, run, change);
   if (change.kind() == Change::STARTED) return started(record, host, run, change);
+  if (change.kind() == Change::STOPPED) return stopped(record, host);
   if (change.kind() == Change::START_FAILED) return start_failed(record, host, run, change);
   return apply_to_attempt(record, host, run, change);
 }

@@ -70,6 +70,8 @@ void Process::carry_out(const vm::Command& command) {
       return on_start(command.start());
     case vm::Command::kAppended:
       return on_appended(command.appended());
+    case vm::Command::kDescribe:
+      return on_describe();
     case vm::Command::kCheckpoint:
       return on_checkpoint(Bytes{command.checkpoint().bytes()});
     case vm::Command::kBeginPrecopy:
@@ -170,6 +172,16 @@ void Process::on_appended(const journal::Appended& appended) {
   machine_->set_durable(appended.length());
   observer().on_confirmed(name_, appended.length());
   append();
+}
+
+void Process::on_describe() {
+  vm::Event answer;
+  vm::Description& description = *answer.mutable_described();
+  *description.mutable_spec() = machine_->spec();
+  description.set_newest_attempt(std::max(renounced_, attempt_).value);
+  *description.mutable_snapshot() = machine_->unappended();
+  description.mutable_snapshot()->set_compacts(true);
+  tell(std::move(answer));
 }
 
 void Process::on_checkpoint(Bytes allowed) {
@@ -279,8 +291,6 @@ vm::Standing Process::standing() const {
   if (state_ == State::kGivenUp) standing.set_gave_up_to(attempt_.value);
   standing.set_from(from_);
   *standing.mutable_identity() = identity_;
-  if (machine_) *standing.mutable_spec() = machine_->spec();
-  standing.set_newest_attempt(std::max(renounced_, attempt_).value);
   if (arrival_) *standing.mutable_arrival() = *arrival_;
   return standing;
 }

@@ -62,6 +62,7 @@ class Process : public std::enable_shared_from_this<Process> {
   void on_attempt_command(const vm::Command& command);
   void on_start(const vm::Start& start);
   void on_appended(const journal::Appended& appended);
+  void on_describe();
   void on_checkpoint(Bytes allowed);
 
   void on_begin_precopy(AttemptNumber attempt, const vm::BeginPrecopy& begin);

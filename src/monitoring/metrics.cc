@@ -62,9 +62,11 @@ void Metrics::update(const control::Stats& stats) {
   set("baton_agents_refused", "Hosts whose name another agent asks for, without proof.", stats.refused_agents);
   set("baton_store_restored_at_revision", "When the store was last found to have lost writes; 0 if never.",
       stats.restored_at_revision);
-  set("baton_vms_unrecorded", "VMs that hosts hold and the records do not account for.", stats.unrecorded_vms);
-  set("baton_vms_to_correct", "VMs whose records a restore has yet to check against the hosts.", stats.vms_to_correct);
-  set("baton_hosts_awaited", "Hosts that have not reported what they hold in this timeline.", stats.hosts_awaited);
+  const v1::Cluster& cluster = stats.cluster;
+  set("baton_vms_unrecorded", "VMs that hosts hold and the records do not account for.", cluster.unrecorded_vms());
+  set("baton_vms_not_found", "VMs that no host has been found to run since a restore.", cluster.vms_not_found());
+  set("baton_vms_missing", "Those of them that wait for an operator.", cluster.missing_vms());
+  set("baton_hosts_awaited", "How many more hosts must attach before a VM may start again.", cluster.hosts_awaited());
   set("baton_drains_running", "Drains that are neither paused nor over.", stats.running_drains);
   set("baton_drains_incomplete", "Drains that ended with VMs still on hosts that they cordon.",
       stats.incomplete_drains);

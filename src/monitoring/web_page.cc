@@ -62,7 +62,7 @@ std::string summary_json(const control::Stats& stats) {
                         {"cordoned_hosts", stats.cordoned_hosts},
                         {"hosts_safe_to_reboot", stats.hosts_safe_to_reboot},
                         {"vms", stats.vms},
-                        {"unrecorded_vms", stats.unrecorded_vms},
+                        {"unrecorded_vms", stats.cluster.unrecorded_vms()},
                         {"queued_migrations", stats.queued_migrations},
                         {"running_migrations", stats.running_migrations},
                         {"handovers_in_doubt", stats.handovers_in_doubt},

@@ -10,6 +10,15 @@
 #include <stdexcept>
 
 namespace baton::security {
+namespace {
+
+using Digest = std::unique_ptr<EVP_MD_CTX, Freer<EVP_MD_CTX_free>>;
+
+const unsigned char* bytes_of(std::string_view text) {
+  return reinterpret_cast<const unsigned char*>(text.data());
+}
+
+}  // namespace
 
 Buffer reading(std::string_view text) {
   return Buffer{BIO_new_mem_buf(text.data(), static_cast<int>(text.size()))};
@@ -38,6 +47,29 @@ Key generate_key() {
   require(pair && key && EC_KEY_generate_key(pair.get()) && EVP_PKEY_set1_EC_KEY(key.get(), pair.get()),
           "generate a key");
   return key;
+}
+
+std::string sign(const Key& key, std::string_view statement) {
+  const Digest digest{EVP_MD_CTX_new()};
+  auto size = static_cast<size_t>(EVP_PKEY_get_size(key.get()));
+  std::string signature(size, '\0');
+  require(digest && EVP_DigestSignInit(digest.get(), nullptr, EVP_sha256(), nullptr, key.get()) == 1 &&
+              EVP_DigestSign(digest.get(), reinterpret_cast<unsigned char*>(signature.data()), &size,
+                             bytes_of(statement), statement.size()) == 1,
+          "sign a statement");
+  signature.resize(size);
+  return signature;
+}
+
+bool verify(const Certificate& signer, std::string_view statement, std::string_view signature) {
+  const Digest digest{EVP_MD_CTX_new()};
+  const bool good =
+      digest &&
+      EVP_DigestVerifyInit(digest.get(), nullptr, EVP_sha256(), nullptr, X509_get0_pubkey(signer.get())) == 1 &&
+      EVP_DigestVerify(digest.get(), bytes_of(signature), signature.size(), bytes_of(statement), statement.size()) == 1;
+  // Left behind, an error would be blamed on this thread's next TLS call.
+  ERR_clear_error();
+  return good;
 }
 
 Key parse_key(std::string_view pem) {

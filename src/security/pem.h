@@ -30,6 +30,10 @@ void require(bool succeeded, std::string_view doing);
 // ECDSA P-256.
 Key generate_key();
 
+// With SHA-256. A statement must begin with words that say what it is, so that it cannot be taken for another.
+std::string sign(const Key& key, std::string_view statement);
+bool verify(const Certificate& signer, std::string_view statement, std::string_view signature);
+
 Key parse_key(std::string_view pem);
 Certificate parse_certificate(std::string_view pem);
 // One or more, as in a ca.crt while one authority replaces another.

@@ -106,6 +106,7 @@ std::shared_ptr<const Trust::State> Trust::load(const State* previous) const {
   const std::optional<CertificateSummary> own = summarize(state->files.certificate);
   require(own && state->store, "read the certificate");
   state->certificate = *own;
+  state->key = parse_key(state->files.key);
   state->authority_expires_at = WallTime::max();
   X509_STORE_set_flags(state->store.get(), X509_V_FLAG_NO_CHECK_TIME);
   for (const Certificate& authority : parse_certificates(state->files.authority)) {
@@ -167,20 +168,26 @@ std::shared_ptr<const PeerCertificate> Trust::track(std::string pem) const {
   return peer;
 }
 
+bool Trust::is_revoked(const CertificateSummary& certificate) const {
+  const std::scoped_lock lock{mutex_};
+  const auto is_listed = [this](const std::string& name) { return revoked_.contains(name); };
+  return !revoked_.empty() && std::ranges::any_of(revocation_names(certificate), is_listed);
+}
+
+std::optional<Identity> Trust::signer_of(std::string_view statement, std::string_view signature,
+                                         const std::string& pem) const {
+  const std::optional<CertificateSummary> signer = summarize(pem);
+  if (!signer || is_revoked(*signer) || !is_signed_by(state()->store.get(), pem)) return std::nullopt;
+  return verify(parse_certificate(pem), statement, signature) ? std::optional{signer->identity} : std::nullopt;
+}
+
 std::string Trust::objection_to(const PeerCertificate& peer) const {
   const auto objection = [&](const char* what) { return "the certificate of " + to_string(peer.identity) + what; };
   if (peer.expires_at < std::chrono::system_clock::now())
     return objection(" has expired; issue a new one, or correct the clock of the machine that refused it");
-  std::shared_ptr<const State> current;
-  {
-    const std::scoped_lock lock{mutex_};
-    const auto is_revoked = [this](const std::string& name) { return revoked_.contains(name); };
-    if (!revoked_.empty() && std::ranges::any_of(revocation_names(peer), is_revoked)) {
-      return objection(" was revoked; see `baton revocation list`");
-    }
-    if (peer.verified_under == state_->version) return "";
-    current = state_;
-  }
+  if (is_revoked(peer)) return objection(" was revoked; see `baton revocation list`");
+  const std::shared_ptr<const State> current = state();
+  if (peer.verified_under == current->version) return "";
   if (!is_signed_by(current->store.get(), peer.pem)) {
     return objection(" is from an authority that is no longer trusted; issue a new one");
   }

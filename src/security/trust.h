@@ -11,6 +11,7 @@
 #include <string>
 
 #include "security/certificates.h"
+#include "security/pem.h"
 
 namespace baton::security {
 
@@ -49,6 +50,7 @@ class Trust {
   struct Own {
     Certificates files;
     CertificateSummary certificate;
+    Key key;
     // Of the authority that expires first.
     WallTime authority_expires_at;
   };
@@ -69,10 +71,15 @@ class Trust {
   // Why its connection must end, or empty. It verifies a signature only after an authority has been removed.
   std::string objection_to(const PeerCertificate& peer) const;
 
+  // Who signed the statement, if their certificate is from a trusted authority and not revoked. It may have expired.
+  std::optional<Identity> signer_of(std::string_view statement, std::string_view signature,
+                                    const std::string& pem) const;
+
  private:
   struct State;
 
   std::shared_ptr<const State> state() const;
+  bool is_revoked(const CertificateSummary& certificate) const;
   std::shared_ptr<const State> load(const State* previous) const;
 
   const std::filesystem::path directory_;

@@ -76,6 +76,8 @@ void VmLoop::on_command(const vm::Command& command) {
     if (machine_->running()) on_first_run("migration", std::exchange(arriving_by_, 0));
   } else if (command.has_appended()) {
     machine_->journal().on_appended(command.appended(), now());
+  } else if (command.has_describe()) {
+    describe();
   } else if (command.has_checkpoint()) {
     on_checkpoint(Bytes{command.checkpoint().bytes()});
   } else {
@@ -84,8 +86,7 @@ void VmLoop::on_command(const vm::Command& command) {
 }
 
 void VmLoop::on_start(const vm::Start& start, Bytes promised) {
-  *given_.mutable_identity() = start.identity();
-  *given_.mutable_spec() = start.spec();
+  given_ = start.identity();
   check_room_for(start.spec(), promised, available_memory());
   VmState& state = machine_.emplace(identity_, start.spec(), start.epoch()).state();
   wire::Handover point;
@@ -105,16 +106,15 @@ void VmLoop::on_start(const vm::Start& start, Bytes promised) {
 
 void VmLoop::on_receive(uint64_t attempt, const vm::Receive& receive, Bytes promised) {
   arriving_by_ = attempt;
-  *given_.mutable_identity() = receive.identity();
-  *given_.mutable_spec() = receive.spec();
+  given_ = receive.identity();
   check_room_for(receive.spec(), promised, available_memory());
   machine_.emplace(identity_, receive.spec(), receive.epoch());
   destination_.emplace(*machine_, agent_, attempt);
 }
 
 void VmLoop::on_first_run(std::string_view from, uint64_t arrived_by) {
-  vm::Standing standing = given_;
-  standing.set_newest_attempt(arrived_by);
+  vm::Standing standing;
+  *standing.mutable_identity() = given_;
   standing.set_epoch(machine_->epoch());
   standing.set_arrived_by(arrived_by);
   standing.set_from(std::string(from));
@@ -134,9 +134,17 @@ void VmLoop::on_first_run(std::string_view from, uint64_t arrived_by) {
 void VmLoop::on_new_agent() {
   vm::Event event;
   *event.mutable_found() = source_->standing();
-  event.mutable_found()->set_newest_attempt(source_->newest_attempt());
   agent_.tell(0, std::move(event));
   machine_->journal().on_new_agent(now());
+}
+
+void VmLoop::describe() {
+  vm::Event event;
+  vm::Description& description = *event.mutable_described();
+  *description.mutable_spec() = machine_->spec();
+  description.set_newest_attempt(source_->newest_attempt());
+  *description.mutable_snapshot() = machine_->journal().compacting_entry();
+  agent_.tell(0, std::move(event));
 }
 
 // Once it has given up, its inputs are the destination's to append.

@@ -27,6 +27,7 @@ class VmLoop {
   void on_receive(uint64_t attempt, const vm::Receive& receive, Bytes promised);
   void on_first_run(std::string_view from, uint64_t arrived_by);
   void on_new_agent();
+  void describe();
   bool may_append() const;
   void append_to_journal();
 
@@ -41,7 +42,7 @@ class VmLoop {
   GuestSocket guest_;
 
   // The parts of its Standing that the agent gave it.
-  vm::Standing given_;
+  vm::Identity given_;
   uint64_t arriving_by_ = 0;
   std::optional<Machine> machine_;
   // At most one of these.

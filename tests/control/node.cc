@@ -40,6 +40,7 @@ void Node::wake_at(Time time) {
 }
 
 void Node::send(SessionId session, cluster::ControllerMessage message) {
+  if (message.has_position()) message.mutable_position()->set_signature(kSignature);
   rig.queue.at(now() + kTrip, [host = rig.sessions.at(session), session, message = std::move(message)] {
     if (host->session == session) host->on_message(message);
   });

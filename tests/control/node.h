@@ -10,6 +10,8 @@ namespace baton::control {
 class Rig;
 
 inline constexpr Duration kTrip = 200us;
+// What the rig's controllers sign positions with.
+inline constexpr char kSignature[] = "signed";
 // Some day in 2026.
 inline constexpr Duration kWallAtStart = 1'780'000'000s;
 
@@ -36,8 +38,12 @@ class Node : public model::Scheduler, Clock, Network, Observer {
   uint64_t wall_ms() const override { return to_ms(kWallAtStart + now().time_since_epoch() + wall_error); }
   void wake_at(Time time) override;
   void send(SessionId session, cluster::ControllerMessage message) override;
+  bool is_signed(const cluster::StorePosition& position) const override { return position.signature() == kSignature; }
   void hang_up(SessionId session) override;
   void gossip(const std::string& address, const cluster::Gossip& gossip) override;
+  void on_store_replaced() override {
+    at(now(), [this] { kill(); });
+  }
 
   bool paused_ = false;
   bool dead_ = false;

@@ -41,7 +41,7 @@ void PuppetHost::call(Node& controller) {
   rig_.sessions[session] = this;
   cluster::HostMessage message;
   *message.mutable_hello()->mutable_spec() = spec;
-  *message.mutable_hello()->mutable_inventory() = copies;
+  *message.mutable_hello()->mutable_seen() = position;
   message.mutable_hello()->set_run(run);
   message.mutable_hello()->set_instance(instance_);
   send(message);
@@ -72,7 +72,12 @@ void PuppetHost::restart() {
 void PuppetHost::on_message(const cluster::ControllerMessage& message) {
   if (silent_) return;
   heard_ = rig_.queue.now();
-  if (message.has_welcome()) run = message.welcome().run();
+  if (message.has_position()) position = message.position();
+  if (message.has_start_again()) return restart();
+  if (message.has_welcome()) {
+    run = message.welcome().run();
+    list_copies();
+  }
   attached |= message.has_welcome();
   if (message.has_heartbeat()) {
     allowance = message.heartbeat().allowance();
@@ -103,6 +108,12 @@ void PuppetHost::on_view(const cluster::RecordView& view) {
   if (releases && migration::has_leftover(record, HostName{spec.name()})) {
     change(view.vm(), cluster::Change::RELEASE);
   }
+}
+
+void PuppetHost::list_copies() {
+  cluster::HostMessage message;
+  *message.mutable_unrecorded() = copies;
+  send(message);
 }
 
 void PuppetHost::release_leftovers() {

@@ -20,6 +20,7 @@ class PuppetHost {
   void speak_again() { silent_ = false; }
   void restart();
   void release_leftovers();
+  void list_copies();
 
   void on_message(const cluster::ControllerMessage& message);
   void on_lost();
@@ -34,6 +35,8 @@ class PuppetHost {
   // VM processes that no record accounts for.
   uint32_t stray_vms = 0;
   // For its next Hello.
+  cluster::StorePosition position;
+  // Listed after each Welcome.
   cluster::CopyList copies;
   std::vector<cluster::HostHeartbeat::VmReport> reports;
 

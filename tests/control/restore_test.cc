@@ -1,11 +1,14 @@
 // What controllers do about a store that may have been replaced, in the cases that need exact timing.
 #include <fmt/core.h>
 
+#include "control/keys.h"
 #include "control/timelines.h"
 #include "tests/control/rig.h"
 
 namespace baton::control {
 namespace {
+
+using testing::HasSubstr;
 
 cluster::StorePosition position(uint64_t timeline, uint64_t revision) {
   return parse<cluster::StorePosition>(fmt::format("timeline: {} revision: {}", timeline, revision));
@@ -20,6 +23,13 @@ TEST(Timelines, APositionStaysCheckableHoweverFarTheStoreAdvances) {
   EXPECT_EQ(continuity(position(3, 50), record, 5000), Continuity::kLost);
 }
 
+TEST(Timelines, APositionOfAnotherGenerationProvesARollbackOnlyOnce) {
+  const auto record =
+      parse<cluster::ClusterRecord>("timelines { id: 3 began: 2 } generation: 3 earlier_generations: 1");
+  EXPECT_EQ(continuity(parse<cluster::StorePosition>("generation: 1 timeline: 9"), record, 50), Continuity::kOutdated);
+  EXPECT_EQ(continuity(parse<cluster::StorePosition>("generation: 2 timeline: 9"), record, 50), Continuity::kLost);
+}
+
 TEST_F(Rig, AControllerWritesNothingToAStoreThatWasEmptiedUnderIt) {
   start_controller();
   add_host("a");
@@ -31,96 +41,249 @@ TEST_F(Rig, AControllerWritesNothingToAStoreThatWasEmptiedUnderIt) {
   EXPECT_THAT(store.entries(), testing::IsEmpty());
 }
 
-TEST_F(Rig, TheVmsOfAFencedHostWaitForAHostThatHasNotReportedSinceTheControllersStarted) {
-  Node& first = start_controller();
-  for (const char* name : {"dead", "away", "spare"}) add_host(name);
-  add_vm("vm", "dead");
-  host("dead").go_silent();
-  host("away").go_silent();
-  first.kill();
-  asked = &start_controller();
-  wait(15s);
-
-  ASSERT_TRUE(call(&Api::fence_host, named("dead")).ok());
-  wait(5s);
-  EXPECT_EQ(record("vm").owner(), "dead");
-  EXPECT_THAT(call(&Api::get_vm, named("vm"))->waiting_for(), testing::HasSubstr("waiting for host away"));
-
-  ASSERT_TRUE(call(&Api::fence_host, named("away")).ok());
-  wait(2s);
-  EXPECT_EQ(record("vm").owner(), "spare");
-}
-
-TEST_F(Rig, ACopyThatHasArrivedShowsARollbackAlthoughItsAttemptHasBeenOpenedAgain) {
-  Node& first = start_controller();
-  for (const char* name : {"a", "b"}) add_host(name);
-  add_vm("vm", "a");
-  migrate("vm");
-  const cluster::VmRecord opened = record("vm");
-  host("b").copies = parse<cluster::CopyList>(fmt::format("copies {{ vm: 'vm' vm_id: {} epoch: {} arrived_by: {} }}",
-                                                          opened.id(), opened.epoch() + 1, opened.attempt().number()));
-  first.kill();
-  asked = &start_controller();
-  wait(5s);
-  EXPECT_NE(call(&Api::get_cluster, "")->restore(), 0);
-}
-
-TEST_F(Rig, NoVmIsCreatedAfterARestoreUntilEveryHostHasReported) {
-  Node& first = start_controller();
-  for (const char* name : {"a", "b", "away"}) add_host(name);
-  add_vm("vm", "a");
-  const cluster::VmRecord old = record("vm");
-  host("b").copies =
-      parse<cluster::CopyList>(fmt::format("copies {{ vm: 'vm' vm_id: {} epoch: {} }}", old.id(), old.epoch() + 1));
-  host("away").go_silent();
-  first.kill();
-  asked = &start_controller();
-  wait(15s);
-  ASSERT_NE(call(&Api::get_cluster, "")->restore(), 0);
-
-  const std::string request = "name: 'retried' host: 'a' spec { memory_bytes: 4096 }";
-  EXPECT_THAT(call(&Api::create_vm, request).status().message(), testing::HasSubstr("away has yet to say"));
-  ASSERT_TRUE(call(&Api::fence_host, named("away")).ok());
-  wait(10s);
-  EXPECT_THAT(call(&Api::create_vm, request).status().message(), testing::Not(testing::HasSubstr("away")));
-}
-
-TEST_F(Rig, ACopyIsAdoptedOnlyIfItsHostHasReportedItSinceTheStoreCouldHaveBeenReplaced) {
-  const auto report_copy = [this] {
-    cluster::HostMessage message;
-    cluster::Copy& copy = *message.mutable_inventory()->add_copies();
-    copy = parse<cluster::Copy>("vm: 'vm' vm_id: 7 epoch: 3 unrecorded: true spec { memory_bytes: 4096 }");
-    copy.set_cluster_id(simulator::MemoryStore::kCluster.value);
-    host("a").send(message);
+class RestoreTest : public Rig {
+ protected:
+  void SetUp() override {
+    start_controller();
+    for (const char* name : {"a", "b", "c"}) add_host(name);
+    add_vm("vm", "a");
     wait(1s);
-  };
-  Node& first = start_controller();
-  add_host("a");
-  report_copy();
-  host("a").go_silent();
-  first.kill();
-  asked = &start_controller();
-  wait(15s);
-  EXPECT_THAT(call(&Api::adopt_vm, "name: 'vm' host: 'a'"), Fails(absl::StatusCode::kFailedPrecondition));
+    before = record("vm");
+  }
 
-  host("a").speak_again();
+  // Begins a timeline.
+  void restart_controller() {
+    asked->kill();
+    asked = &start_controller();
+    wait(8s);
+    // It stops once it has begun a generation.
+    if (asked->dead()) restart_controller();
+  }
+
+  void restore() {
+    const store::Entry entry = store.entries().at(keys::kCluster);
+    store.write(begin_timeline(without_generation(parse_cluster_record(entry)), entry.revision, entry.revision));
+    restart_controller();
+  }
+
+  void list_copy(const std::string& name, const std::string& more = "") {
+    host(name).copies = parse<cluster::CopyList>(
+        fmt::format("copies {{ vm: 'vm' vm_id: {} lineage: {} epoch: {} cluster_id: '{}' spec {{ memory_bytes: 4096 }} "
+                    "snapshot {{ to: 7 content: 'of {}' compacts: true }} {} }}",
+                    before.id(), before.lineage(), before.epoch(), simulator::MemoryStore::kCluster.value, name, more));
+    host(name).list_copies();
+    wait(1s);
+  }
+
+  // Whether its owner may start it again.
+  bool recovers() {
+    const cluster::VmRecord old = record("vm");
+    host(old.owner()).change("vm", cluster::Change::RECOVER);
+    wait(1s);
+    return record("vm").epoch() > old.epoch();
+  }
+
+  void append(const std::string& content) {
+    host("a").send(parse<cluster::HostMessage>(fmt::format(
+        "append {{ vm: 'vm' append {{ epoch: {} entry {{ to: 1 content: '{}' }} }} }}", before.epoch(), content)));
+    wait(1s);
+  }
+
+  v1::Vm vm() { return call(&Api::get_vm, named("vm")).value(); }
+  v1::Cluster cluster() { return call(&Api::get_cluster, "").value(); }
+
+  cluster::VmRecord before;
+};
+
+TEST_F(RestoreTest, AStartWaitsForAMajorityOfTheHostsAndSaysSo) {
+  host("b").go_silent();
+  host("c").go_silent();
+  restart_controller();
+  EXPECT_FALSE(recovers());
+  host("a").change("vm", cluster::Change::STOPPED);
+  wait(1s);
+  EXPECT_THAT(vm().waiting_for(), HasSubstr("`baton vm recover vm`"));
+  EXPECT_EQ(cluster().hosts_awaited(), 1);
+
+  host("b").speak_again();
   wait(5s);
-  report_copy();
-  EXPECT_TRUE(call(&Api::adopt_vm, "name: 'vm' host: 'a'").ok());
+  EXPECT_EQ(cluster().hosts_awaited(), 0);
+  EXPECT_TRUE(recovers());
 }
 
-TEST_F(Rig, ACopyThatWasGivenUpIsNotAdoptedBeforeUnknownHostsHaveHadTimeToCall) {
-  start_controller();
-  add_host("source");
-  cluster::HostMessage message;
-  cluster::Copy& copy = *message.mutable_inventory()->add_copies();
-  copy = parse<cluster::Copy>("vm: 'vm' vm_id: 7 epoch: 3 unrecorded: true given_up: true spec { memory_bytes: 1 }");
-  copy.set_cluster_id(simulator::MemoryStore::kCluster.value);
-  host("source").send(message);
+TEST_F(RestoreTest, HostsThatJoinSinceTheLastMajorityHaveNoVote) {
+  host("b").go_silent();
+  host("c").go_silent();
+  restart_controller();
+  for (const char* name : {"d", "e", "f"}) add_host(name);
+  wait(2s);
+  EXPECT_FALSE(recovers());
+  restart_controller();
+  EXPECT_FALSE(recovers());
+}
+
+TEST_F(RestoreTest, FencedAndRemovedHostsAreNotAwaited) {
+  host("b").go_silent();
+  host("c").go_silent();
+  restart_controller();
+  ASSERT_TRUE(call(&Api::fence_host, named("b")).ok());
+  wait(1s);
+  EXPECT_FALSE(recovers());
+  ASSERT_TRUE(call(&Api::remove_host, named("c")).ok());
+  wait(1s);
+  EXPECT_TRUE(recovers());
+}
+
+TEST_F(RestoreTest, AnOperatorsWordStandsInForTheMajority) {
+  EXPECT_THAT(call(&Api::recover_vms, "names: 'vm'"), Fails(absl::StatusCode::kFailedPrecondition));
+  host("b").go_silent();
+  host("c").go_silent();
+  restart_controller();
+  ASSERT_TRUE(call(&Api::recover_vms, "names: 'vm'").ok());
+  EXPECT_TRUE(recovers());
+}
+
+TEST_F(RestoreTest, HostsCountTowardTheMajorityWhicheverControllerTheyAreAttachedTo) {
+  for (int i = 0; i < 9; ++i) add_host(fmt::format("h{}", i), {.rack = fmt::format("rack-{}", i)});
+  start_controllers(3);
   wait(10s);
-  EXPECT_THAT(call(&Api::adopt_vm, "name: 'vm' host: 'source'"), Fails(absl::StatusCode::kFailedPrecondition));
-  wait(30s);
-  EXPECT_TRUE(call(&Api::adopt_vm, "name: 'vm' host: 'source'").ok());
+  for (const Node& node : nodes) ASSERT_LE(node.controller.stats().sessions, 6);
+  start_controller();
+  wait(2s);
+  EXPECT_TRUE(recovers());
+}
+
+TEST_F(RestoreTest, OnlyASignedPositionBeginsAGenerationAndOnlyOnce) {
+  cluster::StorePosition lost = host("c").position;
+  lost.set_revision(lost.revision() + 1'000'000);
+  const auto show = [&](const std::string& signature) {
+    lost.set_signature(signature);
+    host("c").position = lost;
+    host("c").on_lost();
+    wait(2s);
+    if (asked->dead()) restart_controller();
+    return cluster().restore();
+  };
+  EXPECT_EQ(show("forged"), 0);
+  const uint64_t generation = show(kSignature);
+  EXPECT_NE(generation, 0);
+  EXPECT_EQ(show(kSignature), generation);
+}
+
+TEST_F(RestoreTest, AHostIsNotBelievedAboutAVmWhoseRecordIsCurrent) {
+  list_copy("b");
+  restart_controller();
+  EXPECT_EQ(record("vm").owner(), "a");
+  EXPECT_TRUE(recovers());
+}
+
+TEST_F(RestoreTest, ARecordFromBeforeARestoreTakesNoChangeUntilAnOperatorRecoversIt) {
+  restore();
+  EXPECT_TRUE(host("a").views["vm"].predates_restore());
+  EXPECT_FALSE(host("a").views["vm"].has_record());
+  EXPECT_EQ(vm().state(), v1::Vm::MISSING);
+  EXPECT_THAT(vm().waiting_for(), HasSubstr("`baton vm recover vm`"));
+  host("a").views["vm"].mutable_record()->set_epoch(before.epoch());
+  EXPECT_FALSE(recovers());
+  append("late");
+  EXPECT_FALSE(host("a").last_append.owner());
+
+  ASSERT_TRUE(call(&Api::recover_vms, "names: 'vm'").ok());
+  wait(1s);
+  EXPECT_GT(record("vm").epoch(), before.epoch());
+  EXPECT_NE(record("vm").lineage(), before.lineage());
+}
+
+TEST_F(RestoreTest, AVmWhoseOwnerIsAwayIsNotRecoveredUntilThatIsFenced) {
+  host("a").go_silent();
+  restore();
+  EXPECT_EQ(vm().state(), v1::Vm::UNKNOWN);
+  EXPECT_THAT(call(&Api::recover_vms, "names: 'vm'"), Fails(absl::StatusCode::kFailedPrecondition));
+  EXPECT_TRUE(call(&Api::create_vm, "name: 'new' spec { memory_bytes: 4096 }").ok());
+
+  ASSERT_TRUE(call(&Api::fence_host, named("a")).ok());
+  wait(2s);
+  EXPECT_EQ(record("vm").owner(), "a");
+  ASSERT_TRUE(call(&Api::recover_vms, "names: 'vm'").ok());
+  wait(1s);
+  EXPECT_NE(record("vm").owner(), "a");
+}
+
+TEST_F(RestoreTest, TheFirstRunningCopyIsAdoptedAndTheOldJournalCanBeReturnedTo) {
+  append("old");
+  restore();
+  list_copy("b");
+  list_copy("c");
+  EXPECT_EQ(record("vm").owner(), "b");
+  const auto listed = call(&Api::list_vms, "states: UNRECORDED");
+  ASSERT_EQ(listed->vms_size(), 1);
+  EXPECT_EQ(listed->vms(0).host(), "c");
+  ASSERT_TRUE(recovers());
+  EXPECT_EQ(host("b").last_change.journal(0).content(), "of b");
+
+  host("c").copies.Clear();
+  host("c").list_copies();
+  wait(1s);
+  ASSERT_TRUE(call(&Api::recover_vms, "names: 'vm' earlier_journal: true").ok());
+  wait(1s);
+  EXPECT_EQ(host("b").last_change.journal(0).content(), "old");
+}
+
+TEST_F(RestoreTest, ACopyThatWasGivenUpIsAdoptedOnlyOnAnOperatorsWordAndOnceItsHostHasConfirmedIt) {
+  restore();
+  list_copy("b", "given_up: true");
+  EXPECT_EQ(vm().state(), v1::Vm::MISSING);
+  EXPECT_THAT(call(&Api::recover_vms, "names: 'vm'"), Fails(absl::StatusCode::kFailedPrecondition));
+
+  ASSERT_TRUE(call(&Api::adopt_vm, "name: 'vm' host: 'b'").ok());
+  list_copy("c");
+  EXPECT_EQ(vm().state(), v1::Vm::UNKNOWN);
+  list_copy("b", "given_up: true");
+  EXPECT_EQ(record("vm").adopted().host(), "b");
+}
+
+TEST_F(RestoreTest, AnOperatorsChoiceOfAGivenUpCopyLapsesWithItsTimeline) {
+  restore();
+  list_copy("b", "given_up: true");
+  ASSERT_TRUE(call(&Api::adopt_vm, "name: 'vm' host: 'b'").ok());
+  restart_controller();
+  EXPECT_EQ(vm().state(), v1::Vm::MISSING);
+}
+
+TEST_F(RestoreTest, AVmThatIsNotFoundCanBeDeletedAndItsMigrationEnds) {
+  const std::string name = migrate("vm", "settings { deadline_ms: 20000 }");
+  const std::string destination = record("vm").attempt().destination();
+  restore();
+  EXPECT_EQ(call(&Api::get_host, named(destination))->reserved_slots(), 0);
+  wait(20s);
+  EXPECT_EQ(migration(name).state(), v1::Migration::FAILED);
+  ASSERT_TRUE(call(&Api::delete_vm, named("vm")).ok());
+  wait(1s);
+  EXPECT_THAT(call(&Api::get_vm, named("vm")), Fails(absl::StatusCode::kNotFound));
+}
+
+TEST_F(RestoreTest, AMigrationCompletesIfItsVmIsFoundOnItsDestination) {
+  const std::string name = migrate("vm");
+  const std::string destination = record("vm").attempt().destination();
+  restore();
+  list_copy(destination, fmt::format("newest_attempt: {}", record("vm").last_attempt() + 3));
+  EXPECT_EQ(migration(name).state(), v1::Migration::COMPLETED);
+}
+
+TEST_F(RestoreTest, OnlyAnEmptyHostThatIsNotUpIsRemovedAndItCanJoinAgain) {
+  EXPECT_THAT(call(&Api::remove_host, named("c")), Fails(absl::StatusCode::kFailedPrecondition));
+  host("a").go_silent();
+  host("c").go_silent();
+  wait(10s);
+  EXPECT_THAT(call(&Api::remove_host, named("a")), Fails(absl::StatusCode::kFailedPrecondition));
+  EXPECT_EQ(call(&Api::remove_host, named("c"))->state(), v1::Host::REMOVED);
+  EXPECT_EQ(call(&Api::list_hosts, "")->hosts_size(), 2);
+  EXPECT_EQ(asked->controller.stats().unreachable_hosts, 1);
+
+  host("c").speak_again();
+  wait(5s);
+  EXPECT_EQ(call(&Api::get_host, named("c"))->state(), v1::Host::UP);
+  EXPECT_EQ(host("c").run, 2);
 }
 
 }  // namespace

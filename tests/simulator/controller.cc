@@ -7,6 +7,11 @@ namespace {
 // Some day in 2026.
 constexpr Duration kWallAtStart = 1'780'000'000s;
 
+// Stands for a signature, since no simulated host knows how it is made.
+std::string signature_of(const cluster::StorePosition& position) {
+  return fmt::format("{} {} {}", position.generation(), position.timeline(), position.revision());
+}
+
 }  // namespace
 
 Duration draw_clock_error(Random& random) {
@@ -53,12 +58,17 @@ uint64_t ControllerRun::wall_ms() const {
 void ControllerRun::send(control::SessionId session, cluster::ControllerMessage message) {
   const auto found = sessions_.find(session);
   if (found == sessions_.end()) return;
+  if (message.has_position()) message.mutable_position()->set_signature(signature_of(message.position()));
   found->second.pipe->send(
       [&log = around_.log, &from = node_.name, stream = found->second.stream, message = std::move(message)] {
         if (!stream->listener) return;
         log.trace_message(from, stream->host.name, message);
         stream->listener->on_controller_message(message);
       });
+}
+
+bool ControllerRun::is_signed(const cluster::StorePosition& position) const {
+  return position.signature() == signature_of(position);
 }
 
 void ControllerRun::hang_up(control::SessionId session) {

@@ -61,6 +61,7 @@ class ControllerRun final : private control::Clock, private control::Network, pr
   uint64_t wall_ms() const override;
   void wake_at(Time time) override { alarm_.set(time); }
   void send(control::SessionId session, cluster::ControllerMessage message) override;
+  bool is_signed(const cluster::StorePosition& position) const override;
   void hang_up(control::SessionId session) override;
   void gossip(const std::string& address, const cluster::Gossip& gossip) override;
   void on_note(std::string_view event, std::string_view subject, std::string_view detail) override;

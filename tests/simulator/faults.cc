@@ -74,13 +74,13 @@ Undo power_loss(const Target& at) {
 }
 
 Undo empty_disk(const Target& at) {
-  at.host.vms().wipe_disk();
+  at.host.wipe_disk();
   return crash(at);
 }
 
 // The host is fenced. Some time later a new machine may take its name, and must if it is one of the first two.
 Undo destroy(const Target& at) {
-  at.host.vms().wipe_disk();
+  at.host.wipe_disk();
   at.host.crash(/*power_lost=*/true);
   at.host.replace_machine();
   return [at](const std::function<void()>& healed) {

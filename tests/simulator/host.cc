@@ -136,6 +136,11 @@ void Host::end_absence() {
   if (absence_) around_.faults.end(*std::exchange(absence_, {}), around_.queue.now());
 }
 
+void Host::wipe_disk() {
+  vms_.wipe_disk();
+  options_.position.Clear();
+}
+
 void Host::kill_vm(const VmName& vm) {
   striking_ = true;
   vms_.kill(vm);

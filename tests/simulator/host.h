@@ -49,6 +49,7 @@ class Host final : private model::Observer, private host::Observer {
   // with another run directory. It is stopped before a fence, or the end of this host's processes, would let it in.
   void start_clone();
   void stop_clone();
+  void wipe_disk();
   void kill_vm(const VmName& vm);
   void reset_connections();
   // Only those to other hosts.
@@ -85,6 +86,7 @@ class Host final : private model::Observer, private host::Observer {
   void on_note(const Subject& subject, std::string_view event, std::string_view detail) override;
   void on_superseded() override;
   void on_joined(const ClusterId& cluster) override { options_.cluster = cluster; }
+  void on_position(const cluster::StorePosition& position) override { options_.position = position; }
 
   Surroundings around_;
   host::Options options_;

@@ -65,7 +65,18 @@ class StoreMistakeTrial {
         if (host.vms().find(vm.name) && !runs_as_recorded(host, vm.name)) resolve({host.name(), vm.name});
       }
     }
+    for (const auto& [name, record] : world_.records.vms) recover_if_it_runs_nowhere(record);
     people_.lift_all_cordons();
+  }
+
+  void recover_if_it_runs_nowhere(const cluster::VmRecord& record) {
+    const auto holds_it = [&](Host& host) { return host.vms().find(VmName{record.name()}) != nullptr; };
+    if (std::ranges::any_of(world_.hosts, holds_it)) return;
+    v1::RecoverVmsRequest request;
+    request.add_names(record.name());
+    client_.change(&Api::recover_vms, request, [this](const auto& recovered) {
+      if (recovered.ok()) world_.log.reach("operator", "recovered a VM");
+    });
   }
 
   // Only the run that was shown is powered off. If the fence is refused, a later one has begun on the new machine.

@@ -65,7 +65,8 @@ void StoreMistakes::restore(const Disk& backup) {
   for (const auto& [key, entry] : backup.entries) {
     if (control::keys::is_restored(key)) contents.puts.push_back(entry);
   }
-  const auto last = control::create_cluster(MemoryStore::kCluster, world_.random.bits(), control::LostWrites::kCertain);
+  const auto record = control::parse_cluster_record(backup.entries.at(control::keys::kCluster));
+  const auto last = control::begin_timeline(control::without_generation(record), 0, world_.random.bits());
   restart_on(disk_with({contents, last}));
 }
 

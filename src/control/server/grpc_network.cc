@@ -2,6 +2,8 @@
 // account allows.
 #include "control/server/grpc_network.h"
 
+#include <fmt/core.h>
+
 #include "base/log.h"
 #include "control/server/outbox.h"
 #include "control/validation.h"
@@ -60,6 +62,11 @@ class GrpcNetwork::HostStream final : public Outbox<HostReactor, cluster::Contro
     if (message.has_welcome() || (revoked_ && revoked_ != network_.revoked_)) {
       revoked_ = network_.revoked_;
       *message.mutable_revoked() = *revoked_;
+    }
+    if (message.has_position() && network_.doorkeeper_.trust()) {
+      network_.sign(*message.mutable_position());
+      if (std::exchange(signer_, network_.signer_) != network_.signer_)
+        message.mutable_position()->set_signer(signer_->files.certificate);
     }
     send(std::move(message));
   }
@@ -139,13 +146,14 @@ class GrpcNetwork::HostStream final : public Outbox<HostReactor, cluster::Contro
   grpc::ByteBuffer incoming_;
   // As the host was last told; null until its Welcome.
   std::shared_ptr<const cluster::Revoked> revoked_;
+  std::shared_ptr<const security::Trust::Own> signer_;
   bool greeted_ = false;
   std::atomic<int> unheard_ = 0;
   std::optional<boost::asio::steady_timer> hello_timer_;
 };
 
-GrpcNetwork::GrpcNetwork(CoreThread& core, store::Calls& calls, Doorkeeper& doorkeeper)
-    : core_(core), calls_(calls), doorkeeper_(doorkeeper) {
+GrpcNetwork::GrpcNetwork(CoreThread& core, store::Calls& calls, Doorkeeper& doorkeeper, ClusterId cluster)
+    : core_(core), calls_(calls), doorkeeper_(doorkeeper), cluster_(std::move(cluster)) {
   constexpr int kAttach = 0;
   MarkMethodRawCallback(kAttach, new grpc::internal::CallbackBidiHandler<grpc::ByteBuffer, cluster::ControllerMessage>(
                                      [this](grpc::CallbackServerContext* context) { return attach(*context); }));
@@ -170,6 +178,27 @@ void GrpcNetwork::set_revoked(const std::set<std::string>& names) {
 
 void GrpcNetwork::send(SessionId session, cluster::ControllerMessage message) {
   if (const auto stream = streams_.find(session); stream != streams_.end()) stream->second->relay(std::move(message));
+}
+
+std::string GrpcNetwork::statement_of(const cluster::StorePosition& position) const {
+  return fmt::format("Baton's store of {} reached {} {} {}", cluster_.value, position.generation(), position.timeline(),
+                     position.revision());
+}
+
+void GrpcNetwork::sign(cluster::StorePosition& position) {
+  if (position.revision() != signed_.revision()) {
+    signer_ = doorkeeper_.trust()->own();
+    signed_ = position;
+    signed_.set_signature(security::sign(signer_->key, statement_of(position)));
+  }
+  position = signed_;
+}
+
+bool GrpcNetwork::is_signed(const cluster::StorePosition& position) const {
+  const security::Trust* trust = doorkeeper_.trust();
+  if (!trust) return true;
+  const auto signer = trust->signer_of(statement_of(position), position.signature(), position.signer());
+  return signer && signer->role == security::Role::kController;
 }
 
 void GrpcNetwork::hang_up(SessionId session) {

@@ -16,12 +16,13 @@ namespace baton::control {
 
 class GrpcNetwork final : public Network, public cluster::Cluster::Service {
  public:
-  GrpcNetwork(CoreThread& core, store::Calls& calls, Doorkeeper& doorkeeper);
+  GrpcNetwork(CoreThread& core, store::Calls& calls, Doorkeeper& doorkeeper, ClusterId cluster);
 
   // Before the server starts.
   void deliver_to(Controller& controller) { controller_ = &controller; }
 
   void send(SessionId session, cluster::ControllerMessage message) override;
+  bool is_signed(const cluster::StorePosition& position) const override;
   void hang_up(SessionId session) override;
   void gossip(const std::string& address, const cluster::Gossip& gossip) override;
   void set_revoked(const std::set<std::string>& names) override;
@@ -41,15 +42,21 @@ class GrpcNetwork final : public Network, public cluster::Cluster::Service {
 
   HostReactor* attach(const grpc::CallbackServerContext& context);
   void dial(Route& route, const std::string& address);
+  std::string statement_of(const cluster::StorePosition& position) const;
+  void sign(cluster::StorePosition& position);
 
   CoreThread& core_;
   store::Calls& calls_;
   Doorkeeper& doorkeeper_;
+  const ClusterId cluster_;
   Controller* controller_ = nullptr;
   std::atomic<uint64_t> sessions_ = 0;
   // These belong to the core thread.
   std::unordered_map<SessionId, std::shared_ptr<HostStream>> streams_;
   std::map<std::string, Route> routes_;
+  // The latest position, with its signature, and the certificates that made that.
+  cluster::StorePosition signed_;
+  std::shared_ptr<const security::Trust::Own> signer_;
   // What hosts need to know of the revocations. It is replaced whenever that changes.
   std::shared_ptr<const cluster::Revoked> revoked_ = std::make_shared<cluster::Revoked>();
 };

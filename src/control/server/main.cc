@@ -83,7 +83,7 @@ class Recorder final : public monitoring::Metrics {
 
   void on_store_replaced() override { start_this_program_again(); }
 
-  // The systemd unit does not restart after this status, since each start makes every host report.
+  // The systemd unit does not restart after this status, since each start begins a timeline.
   void on_name_taken(std::string_view address) override {
     log::error("another controller is running under this name; give this one a --name and certificates of its own",
                {{"other", address}});
@@ -109,7 +109,7 @@ void keep_updating(monitoring::Metrics& metrics, const Controller& controller, b
   });
   Doorkeeper doorkeeper(flags.security.directory());
   store::EtcdStore store(core.io(), flags.store.options);
-  GrpcNetwork network(core, store.calls(), doorkeeper);
+  GrpcNetwork network(core, store.calls(), doorkeeper, flags.options.cluster);
   Recorder recorder(flags.metrics);
   controller.emplace(flags.options, Ports{core, store, network, recorder});
   network.deliver_to(*controller);

@@ -19,6 +19,7 @@
 #include "host/daemon/grpc_controllers.h"
 #include "host/daemon/linux_machine.h"
 #include "host/daemon/metrics.h"
+#include "host/daemon/position_file.h"
 #include "host/daemon/recorder.h"
 #include "transport/tcp/tcp_peers.h"
 
@@ -81,11 +82,13 @@ class Daemon {
         machine_(settings.machine_root, settings.hypervisor.run_dir, hypervisor_),
         peers_(io_, settings.peers, std::bind_front(&hypervisor::ProcessHypervisor::shared_state, &hypervisor_),
                std::bind_front(&Daemon::on_peer_refused, this)),
+        position_file_(settings.hypervisor.data_dir),
         recorder_(settings.peers.name, History{settings.hypervisor.history},
                   TestPoints{settings.test_points, settings.peers.name}, metrics_,
                   {.corrupt = std::bind_front(&transport::TcpPeers::corrupt_next_chunk, &peers_),
                    .on_superseded = [this] { stop(kFailed); },
                    .on_joined = std::bind_front(keep_cluster_id, settings.hypervisor.data_dir),
+                   .on_position = std::bind_front(&PositionFile::keep, &position_file_),
                    .on_outdated = [this] { stop(kStartAgain); }}),
         agent_(settings.agent, Ports{clock_, controllers_, hypervisor_, peers_, recorder_, machine_}) {}
 
@@ -147,6 +150,7 @@ class Daemon {
   hypervisor::ProcessHypervisor hypervisor_;
   LinuxMachine machine_;
   transport::TcpPeers peers_;
+  PositionFile position_file_;
   Recorder recorder_;
   Agent agent_;
   Time next_refusal_line_;
@@ -164,6 +168,7 @@ int main(int argc, char** argv) try {
   host::Settings settings = flags.settings();
   if (settings.agent.cluster.value.empty())
     settings.agent.cluster = host::kept_cluster_id(settings.hypervisor.data_dir);
+  settings.agent.position = host::PositionFile::read(settings.hypervisor.data_dir);
 
   log::start("baton-host", settings.agent.spec.name(), settings.log_level);
   auto log_writer = std::make_unique<log::InBackground>();

@@ -16,6 +16,7 @@ class Recorder final : public Observer {
     std::function<void(const VmName&, AttemptNumber)> corrupt;
     std::function<void()> on_superseded;
     std::function<void(const ClusterId&)> on_joined;
+    std::function<void(const cluster::StorePosition&)> on_position;
     std::function<void()> on_outdated;
   };
 
@@ -28,6 +29,7 @@ class Recorder final : public Observer {
   void on_note(const Subject& subject, std::string_view event, std::string_view detail) override;
   void on_superseded() override;
   void on_joined(const ClusterId& cluster) override { handlers_.on_joined(cluster); }
+  void on_position(const cluster::StorePosition& position) override { handlers_.on_position(position); }
   void on_outdated() override { handlers_.on_outdated(); }
 
  private:

@@ -1,4 +1,4 @@
-// What happens while controllers wait for hosts to report, because they have started again or the store was restored.
+// What happens when controllers have started again, or the store was restored, and some host is away.
 #include <gtest/gtest.h>
 
 #include "control/keys.h"
@@ -17,9 +17,9 @@ Scenario one_vm() {
   return scenario;
 }
 
-class CensusTest : public testing::Test {
+class NewTimeline : public testing::Test {
  protected:
-  // Begins a new timeline, in which no host has reported.
+  // Begins a new timeline, in which no host has attached.
   void restart_controller() {
     world.controllers[0].stop(/*power_lost=*/false);
     world.controllers[0].start();
@@ -33,7 +33,7 @@ class CensusTest : public testing::Test {
   std::deque<Host>& hosts = world.hosts;
 };
 
-TEST_F(CensusTest, AFenceCountsAlthoughACloneWithNoVmsWasJustRefused) {
+TEST_F(NewTimeline, AFenceCountsAlthoughACloneWithNoVmsWasJustRefused) {
   hosts[2].start_clone();
   world.run_for(1s);
   ASSERT_TRUE(world.log.coverage().contains("controller/agent_refused"));
@@ -48,21 +48,30 @@ TEST_F(CensusTest, AFenceCountsAlthoughACloneWithNoVmsWasJustRefused) {
   EXPECT_EQ(running_on(), hosts[0].name());
 }
 
-TEST_F(CensusTest, AMigrationWaitsInTheQueueUntilItsVmMayStart) {
+TEST_F(NewTimeline, AVmStartsAgainAlthoughAnUnrelatedHostIsAway) {
+  hosts[2].stop_agent();
+  hosts[0].crash(/*power_lost=*/false);
+  hosts[0].start_agent();
+  restart_controller();
+  EXPECT_EQ(running_on(), hosts[0].name());
+}
+
+TEST_F(NewTimeline, AMigrationWaitsInTheQueueUntilItsVmMayStart) {
+  hosts[1].stop_agent();
   hosts[2].stop_agent();
   hosts[0].crash(/*power_lost=*/false);
   hosts[0].start_agent();
   restart_controller();
   ASSERT_EQ(running_on(), std::nullopt);
 
-  stage.people.migrate(vm_name(0), host_name(1));
+  stage.people.migrate(vm_name(0));
   world.run_for(20s);
   hosts[2].start_agent();
   stage.run_until_migrations_finish(10s);
   stage.expect_completed(1);
 }
 
-TEST_F(CensusTest, AVmThatLeftDuringItsHostsReportAndCameBackIsNotHeldBack) {
+TEST_F(NewTimeline, AVmThatLeftDuringItsHostsReportAndCameBackIsNotHeldBack) {
   hosts[2].stop_agent();
   stage.people.migrate(vm_name(0), host_name(1));
   // The source has given the VM up, and the store does not know it yet.
@@ -79,20 +88,25 @@ TEST_F(CensusTest, AVmThatLeftDuringItsHostsReportAndCameBackIsNotHeldBack) {
   stage.expect_completed(3);
 }
 
-// The controller hangs up on one sender after another, and each time tells the rest of their new shares.
-TEST(Restore, StartsEveryAgentAgainEvenOneThatHearsOfItInAHeartbeat) {
+TEST(NewGeneration, RestartsNoAgentAndFailsNoMigration) {
   Scenario scenario;
   scenario.fleet.hosts.resize(4, {.link = Rate::of(1_MiB, 1s)});
+  scenario.settings.set_deadline_ms(120'000);
   for (size_t i = 0; i < 2; ++i) scenario.add_vm(host_name(i), 20_MiB);
   Stage stage(scenario, /*seed=*/1);
   for (size_t i = 0; i < 2; ++i) stage.people.migrate(vm_name(i), host_name(2 + i));
   stage.world.run_for(3s);
 
   const store::Entry entry = stage.world.store.entries().at(control::keys::kCluster);
-  stage.world.store.write(control::begin_timeline(control::parse_cluster_record(entry), entry.revision, /*timeline=*/1,
-                                                  control::LostWrites::kCertain));
+  const cluster::ClusterRecord record = control::without_generation(control::parse_cluster_record(entry));
+  const size_t fault = stage.world.faults.begin(FaultHistory::kControlPlane, stage.world.now());
+  stage.world.store.write(control::begin_timeline(record, entry.revision, /*timeline=*/1));
   stage.world.run_for(3s);
-  for (const auto& [name, host] : stage.world.records.hosts) EXPECT_EQ(host.run(), 2) << name;
+  stage.world.faults.end(fault, stage.world.now());
+  EXPECT_EQ(stage.world.log.coverage().at("host/records_forgotten"), 4);
+  stage.run_until_migrations_finish(120s);
+  stage.expect_completed(2);
+  for (const auto& [name, host] : stage.world.records.hosts) EXPECT_EQ(host.run(), 1) << name;
 }
 
 }  // namespace

@@ -1,0 +1,135 @@
+// One write in flight for each host, and none unless the store would change.
+#include "control/unrecorded.h"
+
+#include "control/host_writes.h"
+#include "control/keys.h"
+#include "control/validation.h"
+#include "migration/generations.h"
+
+namespace baton::control {
+namespace {
+
+// Every host reports at once after a restore. This leaves most of the store's time to guests and migrations.
+constexpr size_t kMostWritesInFlight = 100;
+constexpr Duration kRetryAfter = 100ms;
+// Well within a stock etcd's limits on one transaction, of 128 operations and 1.5 MiB.
+constexpr size_t kVmsInOneWrite = 16;
+constexpr size_t kBytesInOneWrite = 256 << 10;
+
+bool is_well_formed(const cluster::Copy& copy) {
+  // An honest host's numbers leave room to count on from them.
+  const bool numbers_fit = copy.epoch() > 0 && std::max(copy.epoch(), copy.newest_attempt()) < UINT64_MAX / 2;
+  return is_valid_name(copy.vm()) &&
+         (copy.silent() || (numbers_fit && is_valid_name(copy.cluster_id()) && validate(copy.spec()).ok() &&
+                            fits_journal(copy.snapshot(), copy.spec())));
+}
+
+}  // namespace
+
+const google::protobuf::RepeatedPtrField<cluster::Copy>& unrecorded_on(const Host& host, const Context& context) {
+  const bool stands = host.unrecorded.generation() == context.store.position().generation() && !host.record.fenced();
+  return (stands ? host.unrecorded : cluster::UnrecordedCopies::default_instance()).copies();
+}
+
+std::map<std::string, const cluster::Copy*> unrecorded_copies_of(const std::string& vm, const Context& context) {
+  std::map<std::string, const cluster::Copy*> copies;
+  for (const std::string& host : context.fleet.hosts_by_unrecorded_vm()[vm]) {
+    for (const cluster::Copy& copy : unrecorded_on(context.fleet.hosts().at(host), context)) {
+      if (copy.vm() == vm) copies[host] = &copy;
+    }
+  }
+  return copies;
+}
+
+bool needs_list_from(const Host& host, const Context& context) {
+  const auto is_old = [&](const Vm* vm) { return !context.is_current(vm->record); };
+  return !host.unrecorded.copies().empty() || std::ranges::any_of(host.vms, is_old);
+}
+
+void UnrecordedLists::on_list(const Host& host, const cluster::CopyList& list) {
+  cluster::CopyList& kept = pending_[&host] = {};
+  Names seen;
+  for (const cluster::Copy& copy : list.copies()) {
+    if (is_well_formed(copy) && seen.insert(copy.vm()).second) *kept.add_copies() = copy;
+  }
+  if (queued_or_writing_.insert(&host).second) queue_.push_back(&host);
+  alarm_.ring_soon();
+}
+
+void UnrecordedLists::work() {
+  // A drain waits for the hosts that it has cordoned, so they go first.
+  std::ranges::stable_partition(queue_, &Host::cordoned);
+  while (!queue_.empty() && writes_in_flight_ < kMostWritesInFlight) {
+    const Host& host = *queue_.front();
+    queue_.pop_front();
+    store::Transaction transaction;
+    if (const auto list = pending_.find(&host); list != pending_.end()) {
+      update_records(host, list->second, transaction);
+      if (transaction.puts.empty()) update_list(host, list->second, transaction);
+    }
+    if (transaction.puts.empty()) {
+      pending_.erase(&host);
+      queued_or_writing_.erase(&host);
+      continue;
+    }
+    transaction.conditions.push_back({keys::kRun + host.name, std::to_string(host.record.run())});
+    ++writes_in_flight_;
+    context_.commit(std::move(transaction), [this, &host](const store::Outcome& outcome) {
+      --writes_in_flight_;
+      queue_.push_back(&host);
+      alarm_.ring_within(committed(outcome) ? kRetryAfter / 10 : kRetryAfter);
+    });
+  }
+}
+
+void UnrecordedLists::update_records(const Host& host, const cluster::CopyList& list,
+                                     store::Transaction& transaction) const {
+  const cluster::StorePosition& present = context_.store.position();
+  size_t bytes = 0;
+  const auto is_full = [&] { return transaction.conditions.size() == kVmsInOneWrite || bytes > kBytesInOneWrite; };
+  Names may_run_here;
+  for (const cluster::Copy& copy : list.copies()) {
+    const Vm* vm = context_.fleet.vm(copy.vm());
+    if (!vm || !(copy.silent() || migration::may_adopt(vm->record, present, host.name, copy))) continue;
+    may_run_here.insert(vm->name);
+    if (copy.silent() || !copy.has_snapshot() || is_full()) continue;
+    cluster::VmRecord record = vm->record;
+    migration::make_current(record, present, context_.new_id());
+    migration::adopt(record, host.name, host.record.run(), copy);
+    swap_in(transaction, vm->record, vm->revision, record);
+    if (copy.snapshot().to() > 0) add_to_journal(transaction, record, copy.snapshot());
+    bytes += copy.snapshot().ByteSizeLong() + record.ByteSizeLong();
+  }
+  for (const Vm* vm : host.vms) {
+    if (vm->owner != &host || context_.is_current(vm->record) || may_run_here.contains(vm->name) || is_full()) continue;
+    cluster::VmRecord record = vm->record;
+    record.set_missing_in(present.generation());
+    if (vm->record.missing_in() != present.generation()) swap_in(transaction, vm->record, vm->revision, record);
+  }
+}
+
+void UnrecordedLists::update_list(const Host& host, const cluster::CopyList& list,
+                                  store::Transaction& transaction) const {
+  cluster::UnrecordedCopies record;
+  size_t bytes = 0;
+  for (cluster::Copy copy : list.copies()) {
+    // The host has yet to hear that it was adopted.
+    const Vm* vm = context_.fleet.vm(copy.vm());
+    if (vm && vm->owner == &host && context_.is_current(vm->record) && vm->record.epoch() == copy.epoch() &&
+        migration::describes(vm->record, host.name, copy)) {
+      continue;
+    }
+    copy.clear_snapshot();
+    copy.set_end(std::ranges::any_of(unrecorded_on(host, context_), [&](const cluster::Copy& listed) {
+      return listed.end() && migration::is_same_copy(listed, copy);
+    }));
+    bytes += copy.ByteSizeLong();
+    if (bytes > kBytesInOneWrite) break;
+    *record.add_copies() = std::move(copy);
+  }
+  if (!record.copies().empty()) record.set_generation(context_.store.position().generation());
+  if (record.SerializeAsString() == host.unrecorded.SerializeAsString()) return;
+  swap_in(transaction, keys::kUnrecorded + host.name, host.unrecorded_revision, record);
+}
+
+}  // namespace baton::control

@@ -1,0 +1,39 @@
+// Takes each host's list of the copies that its records do not account for. Records from before a restore are made to
+// follow those copies, and the rest of the list is stored for operators.
+#pragma once
+
+#include "control/context.h"
+
+namespace baton::control {
+
+// What the store lists for a host. Nothing, if it is fenced or has not reported in this generation.
+const google::protobuf::RepeatedPtrField<cluster::Copy>& unrecorded_on(const Host& host, const Context& context);
+// By host.
+std::map<std::string, const cluster::Copy*> unrecorded_copies_of(const std::string& vm, const Context& context);
+// Whether the store is waiting for the host's list, even an empty one.
+bool needs_list_from(const Host& host, const Context& context);
+
+class UnrecordedLists {
+ public:
+  explicit UnrecordedLists(Context& context) : context_(context), alarm_(context.timers, [this] { work(); }) {}
+
+  // Replaces any from that host that the store does not reflect yet.
+  void on_list(const Host& host, const cluster::CopyList& list);
+  // The host sends it again after its next Welcome.
+  void on_detached(const Host& host) { pending_.erase(&host); }
+
+ private:
+  void work();
+  void update_records(const Host& host, const cluster::CopyList& list, store::Transaction& transaction) const;
+  void update_list(const Host& host, const cluster::CopyList& list, store::Transaction& transaction) const;
+
+  Context& context_;
+  Alarm alarm_;
+  std::map<const Host*, cluster::CopyList, ByName> pending_;
+  // Each waits for its turn here, and again after each write.
+  std::deque<const Host*> queue_;
+  std::set<const Host*, ByName> queued_or_writing_;
+  size_t writes_in_flight_ = 0;
+};
+
+}  // namespace baton::control

@@ -1,0 +1,85 @@
+// Pure functions of a record, and of what a host or an operator says.
+#include "migration/generations.h"
+
+#include <algorithm>
+
+#include "migration/ending.h"
+
+namespace baton::migration {
+
+bool is_current(const cluster::VmRecord& record, const cluster::StorePosition& present) {
+  return record.generation() == present.generation();
+}
+
+void make_current(cluster::VmRecord& record, const cluster::StorePosition& present, uint64_t lineage) {
+  discard_attempts(record);
+  record.set_generation(present.generation());
+  record.set_timeline(present.timeline());
+  record.set_lineage(lineage);
+  record.clear_adopted();
+  record.clear_missing_in();
+  record.clear_chosen_host();
+  record.clear_epoch_run();
+  record.clear_running_run();
+}
+
+void discard_attempts(cluster::VmRecord& record) {
+  if (record.has_attempt()) {
+    *record.mutable_ending() = failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp, "the store was restored");
+  }
+  record.clear_attempt();
+  record.clear_leftovers();
+}
+
+bool describes(const cluster::VmRecord& record, const std::string& host, const cluster::Copy& copy) {
+  const cluster::AdoptedCopy& adopted = record.adopted();
+  const bool is_adopted =
+      adopted.host() == host && adopted.lineage() == copy.lineage() && adopted.epoch() == copy.epoch();
+  return copy.vm_id() == record.id() && (copy.lineage() == record.lineage() || is_adopted);
+}
+
+bool is_same_copy(const cluster::Copy& one, const cluster::Copy& other) {
+  return one.lineage() == other.lineage() && one.epoch() == other.epoch();
+}
+
+bool may_adopt(const cluster::VmRecord& record, const cluster::StorePosition& present, const std::string& host,
+               const cluster::Copy& copy) {
+  if (is_current(record, present) || copy.silent() || copy.vm_id() != record.id()) return false;
+  // A choice that has come back with an old store may have been carried out, and the VM given up since.
+  if (!record.chosen_host().empty() && record.timeline() == present.timeline()) return record.chosen_host() == host;
+  // A copy that was given up may have a successor that runs. So may one whose host was fenced wrongly.
+  return !copy.given_up() && !(describes(record, host, copy) && copy.epoch() < record.epoch());
+}
+
+void adopt(cluster::VmRecord& record, const std::string& host, uint64_t run, const cluster::Copy& copy) {
+  record.mutable_adopted()->set_host(host);
+  record.mutable_adopted()->set_lineage(copy.lineage());
+  record.mutable_adopted()->set_epoch(copy.epoch());
+  record.set_owner(host);
+  record.set_epoch(copy.epoch());
+  record.set_epoch_run(run);
+  record.set_running_run(copy.given_up() ? 0 : run);
+  record.set_first_epoch(std::min(record.first_epoch(), copy.epoch() - 1));
+  record.set_last_attempt(std::max(record.last_attempt(), copy.newest_attempt()));
+  record.clear_start_failures();
+  record.add_earlier_journals(record.journal());
+  record.set_journal(std::ranges::max(record.earlier_journals()) + 1);
+}
+
+void choose_copy(cluster::VmRecord& record, const cluster::StorePosition& present, const std::string& host) {
+  record.clear_generation();
+  record.clear_missing_in();
+  record.set_timeline(present.timeline());
+  record.set_chosen_host(host);
+  record.set_owner(host);
+}
+
+void return_to_earlier_journal(cluster::VmRecord& record) {
+  uint32_t& earlier = *record.mutable_earlier_journals()->rbegin();
+  record.set_journal(std::exchange(earlier, record.journal()));
+  record.set_epoch(record.epoch() + 1);
+  record.clear_epoch_run();
+  record.clear_running_run();
+}
+
+}  // namespace baton::migration

@@ -1,0 +1,36 @@
+// What a VM's record is worth once the store has lost writes. tests/spin/generations.pml models these rules.
+//
+// The store begins a new generation whenever it is known to have lost writes. A record of an earlier generation starts,
+// resumes and ends nothing. It becomes current again by following a running copy, or on an operator's word. It then
+// begins a new lineage, since its epochs may have been given out before.
+#pragma once
+
+#include "baton/cluster.pb.h"
+
+namespace baton::migration {
+
+// `present` is always the store's position, and `lineage` a random number.
+bool is_current(const cluster::VmRecord& record, const cluster::StorePosition& present);
+// For a new VM, or one that an operator says runs nowhere. Its owner then starts it from its journal.
+void make_current(cluster::VmRecord& record, const cluster::StorePosition& present, uint64_t lineage);
+// The record's attempt and leftovers mean nothing in a later generation, in which every host has ended its attempts.
+void discard_attempts(cluster::VmRecord& record);
+
+// Whether the record descends from the one under which that host's copy began. Only then can their epochs be compared,
+// and only then do the handover's rules apply to the copy.
+bool describes(const cluster::VmRecord& record, const std::string& host, const cluster::Copy& copy);
+bool is_same_copy(const cluster::Copy& one, const cluster::Copy& other);
+
+// This is the only case in which a host is believed about a VM whose record does not name it.
+bool may_adopt(const cluster::VmRecord& record, const cluster::StorePosition& present, const std::string& host,
+               const cluster::Copy& copy);
+// Makes a record that has just become current follow that copy. Its journal is set aside, and the caller begins the new
+// one in the same write.
+void adopt(cluster::VmRecord& record, const std::string& host, uint64_t run, const cluster::Copy& copy);
+// An operator's word that this host's copy is the VM, even if it was given up. Until that copy is adopted, the record
+// counts as one of an earlier generation.
+void choose_copy(cluster::VmRecord& record, const cluster::StorePosition& present, const std::string& host);
+// For a record that has one. The epoch rises, which ends the running copy.
+void return_to_earlier_journal(cluster::VmRecord& record);
+
+}  // namespace baton::migration
