@@ -6,9 +6,6 @@
 namespace baton::control {
 namespace {
 
-// The most by which two monotonic clocks differ in pace: NTP slews each by up to 500 parts in a million.
-constexpr double kLargestDrift = 0.001;
-
 // from_ms stops at about a year, and a cluster gets older than that.
 Duration unclamped(uint64_t ms) {
   return std::chrono::milliseconds{ms};

@@ -12,6 +12,9 @@
 
 namespace baton::control {
 
+// The most by which two monotonic clocks differ in pace: NTP slews each by up to 500 parts in a million.
+constexpr double kLargestDrift = 0.001;
+
 class ClusterClock : public Fleet::Listener {
  public:
   // `instance` is that of this controller's process.
@@ -21,7 +24,7 @@ class ClusterClock : public Fleet::Listener {
   bool is_set() const { return is_set_; }
   uint64_t generation() const { return generation_; }
   uint64_t now_ms() const;
-  // With the identity of the clock, so that hosts can count the time that it loses: see migration/planner_clocks.h.
+  // With the identity of the clock, which hosts echo: see host_clock.h.
   cluster::ClusterTime now() const;
   // Zero for a time that is still to come.
   Duration since(uint64_t cluster_ms) const;

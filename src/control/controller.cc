@@ -48,8 +48,13 @@ void Parts::on_revocations() {
 }
 
 bool Parts::hear(const Host& host, const cluster::HostHeartbeat& heartbeat) {
-  const bool changed = reports.on_heartbeat(host, heartbeat);
+  const bool was_awaited = heartbeat.has_clock() && reports.awaits_clock_of(host);
+  bool changed = reports.on_heartbeat(host, heartbeat);
   placement.on_heartbeat(host, heartbeat);
+  if (was_awaited && !reports.awaits_clock_of(host)) {
+    planner.on_host(host);
+    changed = true;
+  }
   if (changed) drainer.reconsider(host);
   return changed;
 }
@@ -68,8 +73,8 @@ void Parts::on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbe
   bandwidth.on_heartbeat(host, heartbeat);
   const bool changed = hear(host, heartbeat);
   if (changed || !heartbeat.vms().empty() || heartbeat.has_traffic() || heartbeat.has_received_bytes_per_s() ||
-      heartbeat.has_inventory()) {
-    gossiper.pass_on(host, heartbeat, changed && host.cordoned() && !membership.planning());
+      heartbeat.has_inventory() || heartbeat.has_clock()) {
+    gossiper.pass_on(host, heartbeat, changed && (host.cordoned() || heartbeat.has_clock()) && !membership.planning());
   }
 }
 

@@ -18,9 +18,7 @@ using migration::Retry;
 constexpr uint32_t kMostChecksumFailures = 4;
 constexpr uint32_t kFewUndonePauses = 6;
 constexpr int kMostShunned = 8;
-// Some hosts cannot report all that they hold, and their migrations must not stay queued for that.
-constexpr Duration kTimeToCallBack = 5s;
-// The source enforces the deadline. This is for one that is alive and does not.
+// The source enforces the deadline. This is for one that is alive and does not, or that is never heard.
 constexpr Duration kWellPastDeadline = 15s;
 constexpr Duration kTimeForAnyRetry = 1min;
 constexpr Duration kLookForRoomEvery = 250ms;
@@ -146,7 +144,20 @@ class Steering {
   cluster::MigrationRecord& record() { return *course_.migration; }
   v1::Migration& migration() { return *record().mutable_migration(); }
   Duration deadline() { return from_ms(migration().settings().deadline_ms()); }
-  Duration age() { return context_.clock.since(record().started().cluster_ms()); }
+  Duration cluster_age() { return context_.clock.since(record().started().cluster_ms()); }
+  // Cluster time stands still while no controller runs, but the source has seen that time pass.
+  Duration age() {
+    const Host* source = fleet_.host(migration().source());
+    const auto now = source && is_timed_by(*source) ? read_clock_of(*source) : std::nullopt;
+    const int64_t on_source_ms = now ? now->at_least_ms - record().started_on_source_ms() : 0;
+    return std::max(cluster_age(), from_ms(std::max<int64_t>(on_source_ms, 0)));
+  }
+  std::optional<HostClock::Reading> read_clock_of(const Host& host) const {
+    return reports_.of_host(host.name).clock.read(host, context_.clock);
+  }
+  bool is_timed_by(const Host& source) {
+    return record().has_started_on_source_ms() && record().source_boot_id() == source.record.machine().boot_id();
+  }
   bool is_fenced(const std::string& host) const { return fleet_.fenced_hosts().contains(host); }
   void revisit_in(Duration delay) { course_.revisit = std::min(course_.revisit.value_or(delay), delay); }
 
@@ -285,10 +296,22 @@ class Steering {
     return std::nullopt;
   }
 
-  // A source can count an outage toward the deadline only if it has heard the clock on which the migration started. So
-  // after a controller's start, a migration stays queued until its source has called, or has had time to.
-  bool has_called_back(const Host& source) const {
-    return context_.census.has_reported(source.name) || context_.healthy_for() >= kTimeToCallBack;
+  // The deadline of a queued migration is not running, so nothing else would end this wait.
+  void await_source() {
+    if (migration().state() != v1::Migration::QUEUED) return;
+    const uint64_t began = std::max(record().created().cluster_ms(), reports_.of_host(vm_.owner()).clock.heard_at_ms());
+    const Duration waited = std::min(context_.clock.since(began), context_.healthy_for());
+    if (waited < deadline() + kWellPastDeadline) return revisit_in(deadline() + kWellPastDeadline - waited);
+    fail_with(failed_ending(v1::REASON_PEER_LOST, Retry::kUseless,
+                            fmt::format("no timely heartbeat came from host {} for {}", vm_.owner(), to_string(waited)),
+                            "check that host, its connection to a controller, and those between controllers")
+                  .failure());
+  }
+
+  // The source's clock began again, and cluster time may have stood still between two planners.
+  bool has_lost_track_of_time(const Host& source) {
+    return record().has_started_on_source_ms() && !is_timed_by(source) &&
+           record().started().clock_id() != context_.clock.now().clock_id();
   }
 
   void try_next_attempt(bool may_start) {
@@ -300,18 +323,23 @@ class Steering {
     const uint64_t now_ms = context_.clock.now_ms();
     if (now_ms < record().retry_at()) return revisit_in(from_ms(record().retry_at() - now_ms));
     const Host* source = fleet_.host(vm_.owner());
+    if (!source || !source->up()) return await_source();
+    if (has_lost_track_of_time(*source)) {
+      const std::string why = fmt::format(
+          "host {} rebooted and the planning controller changed, so the time left is unknown", source->name);
+      return fail_with(
+          failed_ending(v1::REASON_PEER_LOST, Retry::kUseless, why, "start the migration again").failure());
+    }
+    if (!is_timed_by(*source) && reports_.awaits_clock_of(*source)) return await_source();
     const bool source_clean = !migration::has_leftover(vm_, HostName{vm_.owner()});
     const bool down = migration::is_down_after_failed_start(vm_);
     // An owner that has restarted or reported without this VM has nothing to send, and may not start it yet.
-    const bool ran_in_this_run = source && vm_.running_run() == source->record.run();
+    const bool ran_in_this_run = vm_.running_run() == source->record.run();
     const bool missing = down || !ran_in_this_run || context_.census.has_reported(vm_.owner());
     if (missing && context_.census.is_unverified(vm_)) return revisit_in(kLookForHostsEvery);
     const bool started = vm_.epoch_run() != 0 && vm_.start_failures().empty();
-    if (!source || !source->up() || !source_clean || !(started || down)) return;
-    if (migration().state() == v1::Migration::QUEUED) {
-      if (!may_start) return revisit_in(kLookForRoomEvery);
-      if (!has_called_back(*source)) return revisit_in(kLookForHostsEvery);
-    }
+    if (!source_clean || !(started || down)) return;
+    if (migration().state() == v1::Migration::QUEUED && !may_start) return revisit_in(kLookForRoomEvery);
 
     const Need need = (down ? Need::to_recover : Need::to_migrate)(*fleet_.vm(vm_.name()));
     const Placement::Choice choice = choose_destination(*source, need);
@@ -360,8 +388,17 @@ class Steering {
     migration().set_started_at(label_after(migration().created_at(), record().created(), record().started()));
   }
 
+  // The upper bound, so that no deadline is cut short.
+  void time_by(const Host& source) {
+    const auto now = read_clock_of(source);
+    if (!now || is_timed_by(source)) return;
+    record().set_started_on_source_ms(now->at_most_ms - static_cast<int64_t>(to_ms(cluster_age())));
+    record().set_source_boot_id(source.record.machine().boot_id());
+  }
+
   void open_attempt(const Host& source, const Host& destination) {
     leave_queue();
+    time_by(source);
     count_latest_attempt();
     *record().mutable_earlier() = migration().tally();
 
@@ -374,7 +411,7 @@ class Steering {
     attempt.set_only_destination(!has_other_destination(source, destination));
     *attempt.mutable_settings() = migration().settings();
     attempt.set_started_at(record().started().cluster_ms());
-    attempt.set_started_clock_id(record().started().clock_id());
+    if (is_timed_by(source)) attempt.set_started_on_source_ms(record().started_on_source_ms());
     attempt.set_clock_generation(context_.clock.generation());
     *attempt.mutable_earlier() = record().earlier();
     if (!migration::open_attempt(vm_, std::move(attempt))) return;
@@ -392,7 +429,7 @@ class Steering {
     migration().set_state(state);
     *record().mutable_finished() = context_.moment();
     migration().set_finished_at(record().has_started()
-                                    ? label_after(migration().started_at(), record().started(), record().finished())
+                                    ? migration().started_at() + to_ms(age())
                                     : label_after(migration().created_at(), record().created(), record().finished()));
     vm_.clear_migration();
     course_.notes.emplace_back(state == v1::Migration::COMPLETED ? "migration_completed" : "migration_failed",

@@ -272,7 +272,8 @@ void Drainer::start_migrations(Job& job, const Drain& drain) {
     running += source.running;
     if (limits.per_rack() > 0) running_in_rack[source.host->spec().rack()] += source.running;
     // A stale source was changed by a drain with a higher priority, just now.
-    if (!source.queue.empty() && source.host->up() && !source.stale) turns.push(&source);
+    if (source.queue.empty() || !source.host->up() || source.stale) continue;
+    if (!helpers_.reports.awaits_clock_of(*source.host)) turns.push(&source);
   }
 
   for (size_t tried = 0; !turns.empty() && below(running, limits.parallel()) && helpers_.planner.may_start();) {

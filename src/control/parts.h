@@ -19,7 +19,7 @@ struct Parts : Sessions::Listener, Fleet::Listener {
   void on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbeat) override;
   void on_agent_refused(const cluster::RefusedAgent& agent) override;
   void add_bandwidth(const Host& host, cluster::ControllerHeartbeat& heartbeat) override;
-  // From the host itself or by gossip. Returns whether its backlog has changed.
+  // From the host itself or by gossip. Returns whether its backlog has changed, or its clock can now be read.
   bool hear(const Host& host, const cluster::HostHeartbeat& heartbeat);
   void on_revocations() override;
   void on_gossip(const cluster::Gossip& gossip);

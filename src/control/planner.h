@@ -18,6 +18,7 @@ class Planner : public Fleet::Listener {
           std::function<void(const Host&)> on_written);
 
   void on_planner_changed();
+  void on_host(const Host& host) override;
 
   // Creates a migration and opens its first attempt in one write, or records that the VM fits nowhere.
   // Returns false, having done nothing, if the VM must wait.
@@ -48,7 +49,6 @@ class Planner : public Fleet::Listener {
     std::string pop();
   };
 
-  void on_host(const Host& host) override;
   void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
   void on_migration(const Migration& migration) override;
   void on_drain(const Drain& drain) override;

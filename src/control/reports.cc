@@ -56,9 +56,15 @@ bool Reports::on_heartbeat(const Host& host, const cluster::HostHeartbeat& heart
   }
   OfHost& last = hosts_[host.name];
   const bool changed = last.backlog.SerializeAsString() != heartbeat.backlog().SerializeAsString();
-  last = {heartbeat.backlog(), heartbeat.traffic(), host.attempts_ended, context_.now(), heartbeat.inventory()};
+  last = {heartbeat.backlog(), heartbeat.traffic(),   host.attempts_ended,
+          context_.now(),      heartbeat.inventory(), std::move(last.clock)};
   if (last.backlog.bytes_per_s() > 0) last_rate_ = {static_cast<double>(last.backlog.bytes_per_s())};
+  if (heartbeat.has_clock()) last.clock.hear(heartbeat.clock(), context_.clock);
   return changed;
+}
+
+bool Reports::awaits_clock_of(const Host& host) const {
+  return host.record.machine().echoes_clock() && !of_host(host.name).clock.read(host, context_.clock);
 }
 
 void Reports::on_agent_refused(const cluster::RefusedAgent& agent) {

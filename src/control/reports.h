@@ -5,6 +5,7 @@
 #include <map>
 
 #include "control/context.h"
+#include "control/host_clock.h"
 #include "control/send_rates.h"
 
 namespace baton::control {
@@ -22,6 +23,7 @@ class Reports : public Fleet::Listener {
     Time heard_at = Time::min();
     // Empty unless its agent knew at `heard_at` that the host is cordoned.
     cluster::Inventory inventory;
+    HostClock clock;
   };
   struct OfVm {
     std::string started_from;
@@ -51,6 +53,8 @@ class Reports : public Fleet::Listener {
   const OfHost& of_host(const std::string& name) const;
   const OfVm& of_vm(const std::string& name) const;
   const OfMigration& of_migration(const std::string& name) const;
+  // No migration starts from such a host, since it could not be told its deadline.
+  bool awaits_clock_of(const Host& host) const;
   const SendRates& present_rates() const { return present_rates_; }
   const SendRates& usual_rates() const { return usual_rates_; }
   // The host's own rate, or else the last that any host reported.

@@ -82,7 +82,6 @@ void Agent::on_controller_message(const cluster::ControllerMessage& message) {
     case cluster::ControllerMessage::kWelcome:
       heartbeat_due_ = now();
       note_position(message.welcome().position());
-      facts_.planner_clocks.hear(now(), message.welcome().time());
       ports_.observer.on_note({}, "attached", "as run " + std::to_string(facts_.run.value));
       break;
     case cluster::ControllerMessage::kChallenge:
@@ -94,10 +93,10 @@ void Agent::on_controller_message(const cluster::ControllerMessage& message) {
       // Noting a restore without starting again would make the next Hello look like that of an agent which had.
       if (message.heartbeat().position().restore() != seen_.restore()) return start_again();
       note_position(message.heartbeat().position());
-      facts_.planner_clocks.hear(now(), message.heartbeat().time());
       scheduler_.on_heartbeat(now(), message.heartbeat());
       if (cordon_ != message.heartbeat().cordon()) heartbeat_due_ = now();
       cordon_ = message.heartbeat().cordon();
+      echo_clock_if_awaited();
       break;
     }
     case cluster::ControllerMessage::kRecords:
@@ -144,6 +143,7 @@ void Agent::on_records(const cluster::Records& records) {
     touch(vm);
     if (records.everything()) listed.insert(vm.subject.vm);
   }
+  echo_clock_if_awaited();
   if (!records.everything()) return;
   // Their records are looked up, in case the VMs left while no agent was there to see it.
   for (const VmName& name : std::exchange(checkpoints_found_, {})) vm_named(name);

@@ -114,6 +114,8 @@ class Agent : private Controllers::Listener,
   void send_inventory();
   bool may_call() const;
 
+  bool may_be_source() const;
+  void echo_clock_if_awaited();
   void report_once_measured();
   void count_received(Bytes bytes);
   void measure_lateness(Time now, Time due);

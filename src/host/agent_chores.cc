@@ -28,6 +28,18 @@ Agent::Stats Agent::stats() const {
   return stats;
 }
 
+bool Agent::may_be_source() const {
+  return !cordon_.empty() || std::ranges::any_of(vms_, [this](const auto& entry) {
+    const cluster::VmRecord& record = entry.second.custody.record();
+    return !record.migration().empty() && facts_.name.is(record.owner());
+  });
+}
+
+// The planner starts no migration from this host until it can read the host's clock.
+void Agent::echo_clock_if_awaited() {
+  if (!session_.has_echoed_clock() && may_be_source()) heartbeat_due_ = now();
+}
+
 // A drain's first choices are blind, so it is told early how fast the link is, and whether it has room for more.
 void Agent::report_once_measured() {
   heartbeat_due_ = std::min(heartbeat_due_, now() + kTicksToMeasure * options_.tuning.tick);
@@ -68,6 +80,7 @@ void Agent::send_heartbeat(Time now) {
   }
   *heartbeat.mutable_backlog() = backlog(now);
   if (!cordon_.empty()) *heartbeat.mutable_inventory() = inventory();
+  if (may_be_source()) *heartbeat.mutable_clock() = session_.echo_clock(now);
   if (heartbeat.backlog().attempts() > 0) *heartbeat.mutable_traffic() = scheduler_.traffic(now);
   add_vm_reports(now, with_progress, heartbeat);
   const Duration usual = session_.heartbeat_every();

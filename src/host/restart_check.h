@@ -21,6 +21,7 @@ class RestartCheck {
   // A store that has lost the host's record lets in even an agent that was refused, and so had given up its lock.
   void on_welcome();
   void add_evidence(cluster::Hello& hello) const;
+  const std::string& boot_id() const { return here_.boot_id(); }
   // Empty unless the latest challenge could not be met.
   const std::string& obstacle() const { return answer_.obstacle(); }
 

@@ -45,6 +45,7 @@ void Session::on_message(Time now, const cluster::ControllerMessage& message) {
     keep_pace(welcome.heartbeat_ms(), welcome.silence_ms());
     failures_ = timeouts_ = 0;
     idle_ = {};
+    echoed_clock_ = 0;
   }
   if (const cluster::ControllerHeartbeat& heartbeat = message.heartbeat(); heartbeat.heartbeat_ms() > 0) {
     keep_pace(heartbeat.heartbeat_ms(), heartbeat.silence_ms());
@@ -52,7 +53,20 @@ void Session::on_message(Time now, const cluster::ControllerMessage& message) {
     idle_ = from_ms(heartbeat.idle_ms());
     preferred_ = heartbeat.fallback();
   }
+  if (message.welcome().has_time() || message.heartbeat().has_time()) {
+    time_heard_ = message.has_welcome() ? message.welcome().time() : message.heartbeat().time();
+    time_heard_at_ = now;
+  }
   if (attached()) due_ = now + silence_;
+}
+
+cluster::ClockEcho Session::echo_clock(Time now) const {
+  cluster::ClockEcho echo;
+  *echo.mutable_heard() = time_heard_;
+  echo.set_heard_at_ms(to_ms(time_heard_at_.time_since_epoch()));
+  echo.set_sent_at_ms(to_ms(now.time_since_epoch()));
+  echo.set_boot_id(restart_check_.boot_id());
+  return echo;
 }
 
 void Session::on_challenge(Time now, const cluster::Challenge& challenge) {
@@ -130,7 +144,9 @@ void Session::send(cluster::HostMessage message) {
 void Session::send_heartbeat(Time now, cluster::HostMessage message) {
   const cluster::HostHeartbeat& heartbeat = message.heartbeat();
   std::string status = heartbeat.backlog().SerializeAsString() + heartbeat.inventory().SerializeAsString();
-  const bool news = !heartbeat.vms().empty() || heartbeat.has_traffic() || status != last_status_;
+  const uint64_t clock_id = heartbeat.clock().heard().clock_id();
+  const bool new_echo = std::exchange(echoed_clock_, clock_id) != clock_id;
+  const bool news = !heartbeat.vms().empty() || heartbeat.has_traffic() || new_echo || status != last_status_;
   const bool next_is_in_time = now + heartbeat_every_ < last_heartbeat_at_ + idle_;
   if (!news && next_is_in_time) return;
   last_heartbeat_at_ = now;

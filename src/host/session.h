@@ -32,6 +32,9 @@ class Session {
   // Why this agent may not take over from the host's last run; empty if nothing is known to stop it.
   const std::string& obstacle() const { return restart_check_.obstacle(); }
   Duration heartbeat_every() const { return heartbeat_every_; }
+  cluster::ClockEcho echo_clock(Time now) const;
+  // Whether the last heartbeat echoed the clock of the latest planner that this host has heard of.
+  bool has_echoed_clock() const { return echoed_clock_ == time_heard_.clock_id(); }
 
  private:
   enum class State { kWaiting, kCalling, kChallenged, kAttached };
@@ -69,6 +72,9 @@ class Session {
   Duration idle_{};
   Time last_heartbeat_at_ = Time::min();
   std::string last_status_;
+  cluster::ClusterTime time_heard_;
+  Time time_heard_at_{};
+  uint64_t echoed_clock_ = 0;
 };
 
 }  // namespace baton::host

@@ -34,15 +34,9 @@ void Custody::on_view(Time now, const cluster::RecordView& view) {
   view_ = view;
   if (new_epoch && is_down_after_failed_start(record())) no_start_before_ = now + kTimeToReassign;
   confirmed_ = false;
-  if (!view.record().has_attempt()) return;
-  // An age is never overstated, but a view may be slow, and controllers cannot count the time for which all were down.
-  // So the earliest estimate holds for all of a migration's attempts.
-  const cluster::Attempt& attempt = view.record().attempt();
-  const Time estimate = std::min(now - from_ms(view.migration_age_ms()),
-                                 host_.planner_clocks.time_of(attempt.started_clock_id(), attempt.started_at()));
-  const std::string& migration = attempt.migration();
-  queue_left_at_ = migration == timed_migration_ ? std::min(queue_left_at_, estimate) : estimate;
-  timed_migration_ = migration;
+  const cluster::Attempt& attempt = record().attempt();
+  queue_left_at_ = attempt.has_started_on_source_ms() ? Time{std::chrono::milliseconds{attempt.started_on_source_ms()}}
+                                                      : now - from_ms(view.migration_age_ms());
 }
 
 void Custody::on_reply(Time now, const cluster::ChangeReply& reply, Actions& actions) {

@@ -107,8 +107,7 @@ class Custody {
 
   const HostFacts& host_;
   cluster::RecordView view_;
-  // The latest migration that a view has shown an attempt of, and when it left the queue.
-  std::string timed_migration_;
+  // When the migration of the record's attempt left the queue. It means something only on the source.
   Time queue_left_at_ = kNever;
   // The view came from a write transaction. Otherwise, that it holds no record proves nothing.
   bool confirmed_ = false;

@@ -4,7 +4,6 @@
 #include "base/ids.h"
 #include "base/units.h"
 #include "baton/v1/api.pb.h"
-#include "migration/planner_clocks.h"
 
 namespace baton::migration {
 
@@ -21,7 +20,6 @@ struct HostFacts {
   bool attached = false;
   // The longest that the agent has lately been kept waiting for a processor, beyond what is usual.
   Duration lateness{};
-  PlannerClocks planner_clocks;
 
   uint64_t seed = 0;
   Duration tick{};
