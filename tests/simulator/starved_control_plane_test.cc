@@ -86,13 +86,15 @@ TEST(ControlPlaneOutage, CountsTowardTheDeadlineOfAMigrationThatItsSourceHadNotH
 
   const size_t fault = world.faults.begin(FaultHistory::kControlPlane);
   Node& source = world.hosts.front().node();
-  for (Controller& controller : world.controllers) world.network.cut(source, controller.node());
   stage.people.migrate(vm_name(0), host_name(1));
   const cluster::VmRecord& vm = world.records.vms.at(vm_name(0).value);
-  world.run_until([&] { return vm.has_attempt(); }, 1s);
+  for (const Time limit = world.now() + 1s; !vm.has_attempt() && world.now() < limit;) world.run_for(10us);
   ASSERT_TRUE(vm.has_attempt());
+  for (Controller& controller : world.controllers) world.network.cut(source, controller.node());
   for (Controller& controller : world.controllers) controller.stop(/*power_lost=*/true);
   world.run_for(15s);
+  ASSERT_FALSE(world.hosts.front().holds_any_attempt());
+  ASSERT_FALSE(world.log.coverage().contains("host/attempt_failed"));
   for (Controller& controller : world.controllers) {
     world.network.heal(source, controller.node());
     controller.start();
