@@ -78,7 +78,9 @@ void MigrationChecker::on_stop(const Place& place, const model::Snapshot& /*stat
   pauses_[place.vm] = {attempt, world_.now(), hypervisor::stop_time(spec), hypervisor::resume_time(spec)};
   const std::string& name = attempts_.at({place.vm, attempt}).migration;
   const Migration& migration = migrations_.at(name);
-  // The source keeps the deadline by itself, whatever becomes of the controllers.
+  // The source keeps the deadline by itself, whatever becomes of the controllers. A VM process that was stopped may
+  // obey an old order to pause, but no fault excuses a switchover in that pause.
+  pauses_[place.vm].is_late = is_overdue(migration);
   if (is_overdue(migration) && !world_.faults.hit(place.host, *migration.started)) {
     world_.log.violate("promise 3", "{} paused its VM after its deadline of {}", name, to_string(migration.deadline));
   }
@@ -97,7 +99,10 @@ void MigrationChecker::on_run(const Place& place, const model::Snapshot& /*state
   const auto pause = pauses_.extract(place.vm);
   if (!pause) return;
   check_pause(place.vm, pause.mapped());
-  if (from == "migration") attempts_.at({place.vm, pause.mapped().attempt}).ran = true;
+  if (from != "migration") return;
+  Attempt& attempt = attempts_.at({place.vm, pause.mapped().attempt});
+  attempt.ran = true;
+  if (pause.mapped().is_late) world_.log.violate("promise 3", "{} moved its VM after its deadline", attempt.migration);
 }
 
 // A VM that is deleted while it is paused never runs again.

@@ -66,6 +66,8 @@ class MigrationChecker final : public Witness {
     Time began;
     Duration stop_time{};
     Duration resume_time{};
+    // It began after the deadline.
+    bool is_late = false;
   };
 
   void note_who_is_cornered();
