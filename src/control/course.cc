@@ -344,7 +344,7 @@ class Steering {
     const Need need = (down ? Need::to_recover : Need::to_migrate)(*fleet_.vm(vm_.name()));
     const Placement::Choice choice = choose_destination(*source, need);
     if (choice.host) return down ? restart_on(*choice.host) : open_attempt(*source, *choice.host);
-    if (choice.reason == v1::REASON_NONE) return revisit_in(kLookForRoomEvery);
+    if (choice.reason == v1::REASON_NONE || is_a_host_about_to_join()) return revisit_in(kLookForRoomEvery);
     // If the last destination was lost and there is no other, that is the cause worth reporting.
     const Host* last = fleet_.host(migration().destination());
     const bool still_lost = last && !last->up() && !last->cordoned();
@@ -352,6 +352,12 @@ class Steering {
       return fail_with(v1::Failure{migration().failure()});
     }
     fail_with(no_place(choice.reason, need, record().pinned() ? migration().destination() : ""));
+  }
+
+  // A fence lets in the agent that was waiting for the host's name, when that next asks.
+  bool is_a_host_about_to_join() const {
+    return std::ranges::any_of(fleet_.fenced_hosts(),
+                               [this](const auto& host) { return reports_.refused_agent(host); });
   }
 
   Placement::Choice choose_destination(const Host& source, const Need& need) {

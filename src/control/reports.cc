@@ -8,7 +8,7 @@ constexpr int kMostSamples = 240;
 constexpr int kMostEvents = 400;
 constexpr size_t kMostPastMigrations = 2000;
 constexpr size_t kMostLikenesses = 10'000;
-// A refused agent asks again every second.
+// A refused agent asks again twice a second.
 constexpr Duration kRefusalLasts = 5s;
 
 template <typename Report>

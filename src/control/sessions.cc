@@ -20,7 +20,7 @@ constexpr size_t kGuestsAtOnce = 30;
 constexpr size_t kLookedAtOnce = 1000;
 // How long the store must have been out of this controller's reach before it sends its own hosts away.
 constexpr Duration kGiveUpHostsAfter = 1500ms;
-// A refused agent asks again every second.
+// A refused agent asks again twice a second.
 constexpr Duration kRefusedAgentSilence = 10s;
 // In bytes. An honest agent's evidence and answer together take about half as much.
 constexpr size_t kLargestEvidence = 1024;

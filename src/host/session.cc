@@ -10,8 +10,9 @@ namespace {
 
 // A challenge that was not met is tried again soon, since processes that were killed take a moment to exit.
 constexpr Duration kShortestAnswerDelay = 20ms;
-// Controllers forget a refused agent that has been silent for a few times this long.
-constexpr Duration kLongestAnswerDelay = 1s;
+// A host that has rebooted is refused until its controller gives up the old connection, and its VMs are down meanwhile.
+// Controllers forget a refused agent that has been silent for many times this long.
+constexpr Duration kLongestAnswerDelay = 500ms;
 
 }  // namespace
 
