@@ -1,6 +1,7 @@
 // Promise 3 while cluster time stands still: the source's clock decides, and the planner must be able to read it.
 #include <gtest/gtest.h>
 
+#include "control/keys.h"
 #include "tests/simulator/stage.h"
 
 namespace baton::simulator {
@@ -10,8 +11,8 @@ constexpr Duration kDeadline = 10s;
 constexpr Duration kOutage = 25s;
 
 // Each of the first two hosts has a VM that takes about 2 s to move.
-Scenario two_vms() {
-  Scenario scenario{.fleet = {.racks = 3, .controllers = 1}};
+Scenario two_vms(uint32_t controllers) {
+  Scenario scenario{.fleet = {.racks = 3, .controllers = controllers}};
   scenario.fleet.hosts.resize(3, {.link = Rate::of(1_MiB, 1s)});
   scenario.settings.set_deadline_ms(to_ms(kDeadline));
   for (size_t i = 0; i < 2; ++i) scenario.add_vm(host_name(i), 2_MiB);
@@ -48,7 +49,7 @@ class DeadlineTest : public testing::Test {
     return migration_of(0);
   }
 
-  Stage stage{two_vms(), /*seed=*/1};
+  Stage stage{two_vms(/*controllers=*/1), /*seed=*/1};
   World& world = stage.world;
   Controller& controller = world.controllers.front();
   Host& source = world.hosts.front();
@@ -81,16 +82,29 @@ TEST_F(DeadlineTest, OutlastsARebootOfTheSourceUnderOnePlanner) {
   stage.expect_completed(1);
 }
 
-// The source never hears of the second planner's term, in which the migration is asked for.
-TEST_F(DeadlineTest, DoesNotStartUntilTheSourceHasHeardThePlannersClock) {
-  world.network.cut(source.node(), controller.node());
-  stop_controller_for(0s, [] {});
-  world.run_for(1s);
+// The source reported to the first planner. It never hears of the second, which is asked for the migration.
+TEST(Deadline, DoesNotStartUntilTheSourceHasHeardThePlannersClock) {
+  Stage stage(two_vms(/*controllers=*/2), /*seed=*/1);
+  World& world = stage.world;
+  world.faults.begin(FaultHistory::kControlPlane);
+  Node& source = world.hosts.front().node();
+  const std::string planner = world.store.entries().at(control::keys::kPlanner).value;
+  const size_t first = world.controllers[0].node().name == planner ? 0 : 1;
+  for (Controller& controller : world.controllers) world.network.cut(source, controller.node());
+  for (Controller& controller : world.controllers) world.network.cut(controller.node(), source);
+  world.controllers[first].stop(/*power_lost=*/false);
   stage.people.migrate(vm_name(0), host_name(2));
-  world.run_for(1s);
-  EXPECT_EQ(migration_of(0).state(), v1::Migration::QUEUED);
+  world.run_for(3s);
+  ASSERT_NE(world.store.entries().at(control::keys::kPlanner).value, planner);
+  ASSERT_EQ(world.records.migrations.size(), 1);
 
-  stop_controller_for(kOutage, [this] { world.network.heal(source.node(), controller.node()); });
+  world.controllers[1 - first].stop(/*power_lost=*/true);
+  world.run_for(kOutage);
+  for (Controller& controller : world.controllers) {
+    world.network.heal(source, controller.node());
+    world.network.heal(controller.node(), source);
+    controller.start();
+  }
   stage.run_until_migrations_finish(kDeadline);
   stage.expect_completed(1);
 }
@@ -98,8 +112,9 @@ TEST_F(DeadlineTest, DoesNotStartUntilTheSourceHasHeardThePlannersClock) {
 // The source cannot tell that what it hears is old, and would place the start seconds too late.
 TEST_F(DeadlineTest, DoesNotStartByAnEchoThatTookSeconds) {
   source.agent_executor().hold();
+  world.run_for(500ms);
   start_migration();
-  world.run_for(1200ms);
+  world.run_for(800ms);
   source.agent_executor().release();
   const cluster::VmRecord& vm = world.records.vms.at(vm_name(0).value);
   ASSERT_TRUE(world.run_until([&] { return vm.has_attempt(); }, 2s));
