@@ -1,4 +1,4 @@
-"""A migration's deadline passes while no controller runs, and the source's agent restarts meanwhile."""
+"""A migration's deadline passes while the controller and the source's agent are both down."""
 
 import time
 
@@ -20,9 +20,9 @@ def test_the_vm_stays_and_the_migration_says_how_long_it_took():
 
         eventually(lambda: migration_in("RUNNING"), "the migration to start")
         cluster.kill("controller-0")
-        cluster.restart("host-0")
+        cluster.kill("host-0")
         time.sleep(OUTAGE_S)
-        cluster.start("controller-0")
+        cluster.run("up")
 
         migration = eventually(lambda: migration_in("COMPLETED", "FAILED"), "the migration to end")
         assert migration["state"] == "FAILED"
