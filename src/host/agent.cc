@@ -83,7 +83,6 @@ void Agent::on_controller_message(const cluster::ControllerMessage& message) {
     case cluster::ControllerMessage::kWelcome:
       heartbeat_due_ = now();
       on_welcome(message.welcome());
-      facts_.planner_clocks.hear(now(), message.welcome().time());
       ports_.observer.on_note({}, "attached", "as run " + std::to_string(facts_.run.value));
       break;
     case cluster::ControllerMessage::kChallenge:
@@ -92,10 +91,10 @@ void Agent::on_controller_message(const cluster::ControllerMessage& message) {
       }
       break;
     case cluster::ControllerMessage::kHeartbeat: {
-      facts_.planner_clocks.hear(now(), message.heartbeat().time());
       scheduler_.on_heartbeat(now(), message.heartbeat());
       if (cordon_ != message.heartbeat().cordon()) heartbeat_due_ = now();
       cordon_ = message.heartbeat().cordon();
+      echo_clock_if_awaited();
       break;
     }
     case cluster::ControllerMessage::kRecords:
@@ -139,6 +138,7 @@ void Agent::on_records(const cluster::Records& records) {
     touch(vm);
     if (records.everything()) listed.insert(vm.subject.vm);
   }
+  echo_clock_if_awaited();
   if (!records.everything()) return;
   may_list_ = true;
   // Their records are looked up, in case the VMs left while no agent was there to see it.
