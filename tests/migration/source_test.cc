@@ -216,14 +216,21 @@ TEST(RestartedSource, DoesNotTakeAViewFromBeforeTheAttemptForARefusal) {
   EXPECT_THAT(host.vm("found { epoch: 5 gave_up_to: 4 }"), ElementsAre("store LOOK"));
 }
 
-TEST(RestartedSource, KnowsAProcessWithoutIdsByItsEpoch) {
-  Script host("a", /*adopted=*/true, /*run=*/2);
-  host.record_is("id: 7 owner: 'a' first_epoch: 4 epoch: 5 deleting: true");
-  EXPECT_THAT(host.vm("found { epoch: 5 }"), Contains("kill"));
-
-  Script other("a", /*adopted=*/true, /*run=*/2);
-  other.record_is("id: 7 owner: 'b' first_epoch: 8 epoch: 9");
-  EXPECT_THAT(other.vm("found { epoch: 5 }"), ElementsAre("store LOOK"));
+TEST(RestartedSource, EndsOnlyAProcessThatItsRecordDescribes) {
+  const auto answer_to = [](const std::string& record, const std::string& identity) {
+    Script host("a", /*adopted=*/true, /*run=*/2);
+    host.record_is("id: 7 lineage: 1 " + record);
+    return host.vm("found { epoch: 5 identity { " + identity + " } }");
+  };
+  for (const std::string record : {"owner: 'a' epoch: 5 deleting: true", "owner: 'b' epoch: 9"}) {
+    EXPECT_THAT(answer_to(record, "vm_id: 7 lineage: 1"), Contains("kill"));
+    EXPECT_THAT(answer_to(record, "vm_id: 8 lineage: 1"), ElementsAre("store LOOK"));
+    EXPECT_THAT(answer_to(record, "vm_id: 7 lineage: 2"), ElementsAre("store LOOK"));
+    EXPECT_THAT(answer_to(record + " adopted { host: 'a' lineage: 2 epoch: 5 }", "vm_id: 7 lineage: 2"),
+                Contains("kill"));
+    EXPECT_THAT(answer_to(record + " adopted { host: 'b' lineage: 2 epoch: 5 }", "vm_id: 7 lineage: 2"),
+                ElementsAre("store LOOK"));
+  }
 }
 
 TEST(RestartedSource, WithNoProcessSettlesTheRecordBeforeItRecovers) {
