@@ -33,7 +33,7 @@ a 32-core machine that was busy with other work, and say so. Those from a quiet 
 - [legacy-acknowledgment](legacy-acknowledgment.md): spent first, or last
 - [state-as-a-function](state-as-a-function.md): why a journal compacts to one entry
 - [store-client](store-client.md) and [rebuilding-store-members](rebuilding-store-members.md): living with etcd 3.4
-- [restoring-the-store](restoring-the-store.md): timelines, and asking the hosts what really runs
+- [restoring-the-store](restoring-the-store.md): generations and a majority of the hosts, against a census of them all
 
 **Finding out**
 

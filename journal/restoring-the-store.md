@@ -1,5 +1,9 @@
 # Restoring the store
 
+A record from before a restore does nothing until it follows a running copy, or an operator says that the VM runs nowhere.
+Only `baton cluster restore`, or a position that a controller signed and the store lacks, says that there has been a restore.
+After any moment at which the store could have been replaced, starts wait for a majority of the hosts, and never for all.
+
 ## The problem
 
 Two reproductions on real processes showed that agents believed any store. With the store's volumes unmounted, restarted
@@ -7,52 +11,77 @@ agents found no records, and ended every VM and deleted its checkpoints. With a 
 since was started again on its old host while its real copy ran on. A rolled-back store is valid in every way that can be
 checked from inside it, so the evidence has to come from outside.
 
-## Ending a VM
+## The first design: a census (d65fec1)
 
-| Option | Why not, or why |
-| --- | --- |
-| Keep a tombstone for each deleted VM | It needs an expiry, and a host that is away for longer is back at the start |
-| **Keep the `deleting` record until each host that it names is clean or fenced** | Chosen. It already worked so, and the rule "no record, so end it" could simply go. Only a host that was fenced wrongly can hold a deleted VM, and an operator should hear of that |
+In every timeline, every host reported the copies that it held, in one write each. Until all had reported or were fenced, a VM
+that its owner had not reported was held back. A copy that was ahead of its record, or an agent's word that it had seen more,
+began a restore. Every agent then started again, and the planner corrected each record: to a running copy if there was one,
+and otherwise, once all hosts had reported and a timer had run out, to a start from the journal 2^20 epochs further on.
 
-## Noticing a rollback
+It was chosen over these:
 
-| Option | Why not, or why |
+| Option | Why not |
 | --- | --- |
 | Require `baton cluster restore`, and forbid the rest | Disks are restored by people and tools that have never heard of Baton |
-| Compare the highest revision that a host has seen with the store's | Controllers write several times a second, so the store soon passes any host that was away |
-| Keep that revision on the host's disk | The disk may be old or empty too |
+| Compare the highest revision that a host has seen with the store's | Controllers write several times a second, so the store soon passes any host that was away. Timelines, as in PostgreSQL, keep a position checkable |
+| Keep that revision on the host's disk | The disk may be old or empty too. This was our mistake: it is true of one host, and not of most |
 | Ask every host before every recovery | One dead host would block all recovery, always |
-| **Timelines, as in PostgreSQL, and a report from each host in each** | Chosen. A position stays checkable however far the store advances. With no witness left, the VMs' own processes still are the evidence, and only VMs that their owner did not report wait |
+| Keep a tombstone for each deleted VM | It needs an expiry. The `deleting` record stays instead, until each host that it names is clean or fenced |
 
-A timeline begins at every start of a controller and after every silence of the store, not only when all controllers were
-away. A controller that was cut off since before the backup sees a store that is continuous with all that it knows, so its
-word that nothing happened is worth nothing. The price is one write for each host each time. It has not been measured on a
-large fleet.
+It fixed fourteen incidents, and then eleven more were reproduced against it. They have three causes.
 
-## Starting again
+- **It believed any host.** One certificate was enough to take another host's VM, have its only copy killed and wreck its
+  journal, or to restart every agent. An honest rename did the latter too.
+- **It waited for every host.** After any restart of a controller, an empty host that was off for repair kept other hosts' VMs down.
+- **It guessed when it could not wait.** A timer decided that every host had been heard, and a VM ran twice. Epochs from two
+  histories were then compared, and the real copy was killed.
 
-After a restore, controllers and agents replace their processes, and do not repair their memory. Both keep the newest view
-of each record by revision, and agents also remember runs and attempts. Starting again is a path that they already had, and
-it ends every attempt, so what the hosts then report no longer changes.
+The simulator had found these in it, and each was mended by another case:
+
+- A rollback that never happened (2 seeds in 400,000 migrations). A destination reported a copy that then died, and the report was
+  read as a copy ahead of its record. Hosts held their reports back until the store had answered the claim.
+- A fence that stood for a report (6 seeds). Fencing a replaced machine again completed the census a moment before the new machine
+  could report. A fence stopped counting while another agent with VMs waited for the name. At first any waiting agent had that effect, and
+  in 8 seeds VMs stayed down, waiting for a clone that had left.
+- In three of 3,500 seeds a cluster was created again, and a host's clone registered before the host. Nothing can tell the two apart, and
+  that is still so.
+
+## The second design: generations
+
+[design.md](../docs/design.md#when-the-records-are-wrong) has the rule. These were the choices within it.
+
+| Question | Chosen | Not chosen, and why |
+| --- | --- | --- |
+| What proves a rollback? | One position, signed with a controller's certificate | A majority of unsigned claims needs no cryptography, but a late witness could then do nothing, and an even split would never end. A key kept in the store is cheaper, but a cluster that was created again has another key, so its hosts could not show anything to the original disks |
+| When does a host get a position? | With every message after it changes | With heartbeats alone, a VM can move and the store be swapped between two. Now the source of any move is a witness of it. A controller signs once for each revision that it sends, and sends its certificate once for each stream |
+| How is it kept? | A thread overwrites one file, with no sync | A sync for each message would compete with etcd on a shared disk. A power cut costs the last half minute, and a wrong disk is rarely that new |
+| How is the majority counted? | Controllers gossip the names of their hosts, and one write records it | A write for each host is what made a timeline dear. Adding up counts would let a host that attaches to three controllers vote three times |
+| What starts again? | Controllers | Agents did, which let one host disturb all others, and cost a registration each. They now forget their views, and the handover's own rule for a closed record ends their attempts. Controllers could have stayed up too, but one that never knows two generations has no case for the change, and its restart voids every write in flight |
+| Who makes a record follow a copy? | The host's controller, from one list, 100 hosts at a time | If each VM asked for itself, 200,000 of them would repeat their requests every second while the store was busy |
+| When does the new journal begin? | In the same write, from a snapshot in the list | Begun by the next append, it would be empty if the VM died first, and the VM would boot afresh |
+| How is the old journal set aside? | Journals have numbers, and the record names one | Copying it takes a read, and a write of up to 1.5 MiB |
+| Is a given-up copy ended once another is adopted? | No; it is listed | It would spare an operator a command, but the other copy may be a liar's |
+| May an operator recover a VM whose host is merely away? | No; the host must say that it lacks the VM, or be fenced | `vm recover --all`, typed a second after a restore, would otherwise orphan every running VM |
+| Does a removed host stay out? | No; it joins as a new one, with its cordons | Refusing it needs a way to undo the removal. Revoking its certificate already does both |
+
+### What the model changed
+
+The Spin model ([spin-models.md](spin-models.md)) was written from the rule while the code was being written, and the code was
+committed after it. The rule as we had first put it failed.
+
+- **We stamped copies with the generation.** An operator can adopt a copy within one generation, and the record then still
+  described the copies that it had displaced. Hence the lineage, which is drawn afresh each time.
+- **An operator's choice of a given-up copy can be in a backup**, and come back after that copy has given the VM up again. Voiding
+  the choice in a new generation was not enough; it lapses with its timeline.
+- **A late refusal can close a new attempt of the same number.** The model has each write name its lineage. The code gets the same from
+  the controllers' restart, since every write is conditional on its timeline; within one generation, attempts' numbers never fall.
+- With a strict majority attending, it is enough that half of the hosts are witnesses.
 
 ## The store's own id
 
 The id on `baton-store`'s disks is the cluster's id with a random part added. A restore puts the same cluster into a new store, and
 the members must then refuse a disk of the old one.
 
-## What the simulator found
-
-The first 100,000 migrations with faults passed. 400,000 more showed two faults, in eight seeds.
-
-- **A rollback that never happened** (2 seeds). A destination reported a copy that had just begun to run. The copy died, the
-  destination refused the attempt, and the controller then read the report as a copy ahead of its record. A host now
-  holds its report back until the store has answered the claim.
-- **A fence that stood for a report** (6 seeds; five were traced). A host's machine had been replaced since the backup, so
-  the restored store refused its agent until the old machine was fenced again. That fence completed the census a moment
-  before the new machine could report, and its VMs were started a second time. A fence no longer counts while another
-  agent that holds VMs waits for the name, and a restore waits a few seconds after the last host is accounted for. At first
-  any waiting agent had that effect, and in 8 seeds of the next campaign VMs stayed down, waiting for a clone that had left.
-
-3,500 more seeds with a mistake in each found a limit. In three, a cluster was created again on an empty store, and a host's
-clone registered before the host. Nothing is left that could tell the two apart, so the simulator no longer runs a clone of a
-host that the store has no record of.
+A timeline begins at every start of a controller and after every silence of the store, not only when all controllers were
+away. A controller that was cut off since before the backup sees a store that is continuous with all that it knows, so its
+word that nothing happened is worth nothing.
