@@ -132,6 +132,19 @@ def test_a_stolen_certificate(cluster):
     cluster.run(*as_thief)
 
 
+def test_retiring_a_host(cluster):
+    [remove] = steps(cluster, "Retiring a host", HOST="host-0")
+    create_remembering_vm(cluster)
+    cluster.run("drain", "host-0")
+    cluster.crash("host-0")
+    cluster.await_state("host", "host-0", "UNREACHABLE")
+    remove()
+    assert "host-0" not in cluster.run("host", "list").stdout and remembers(cluster)
+
+    cluster.run("up")
+    assert cluster.json("host", "show", "host-0")["cordoned"]
+
+
 def test_backing_up_and_restoring(cluster, tmp_path):
     names = {"FILE": tmp_path / "backup", "HOST": "host-2", "VM": "newer"}
     back_up, restore, look, adopt = steps(cluster, "Backing up and restoring the store", **names)

@@ -9,6 +9,7 @@ import socket
 import subprocess
 import tempfile
 import time
+import urllib.request
 from pathlib import Path
 
 from workload import REPOSITORY
@@ -50,6 +51,7 @@ class Cluster:
     def __init__(self, *flags):
         self.dir = Path(tempfile.mkdtemp(prefix="baton-test-")).resolve()
         self.flags = flags
+        self._children = []
         self.operator = self.dir / "certs/operator-local"
         self.viewer = self.dir / "certs/viewer-local"
 
@@ -66,6 +68,8 @@ class Cluster:
             print(f"--- {log}", *log.read_text(errors="replace").splitlines()[-30:], sep="\n")
         if (self.dir / "cluster.json").exists():
             self.run("down")
+        for child in self._children:
+            child.wait()
         shutil.rmtree(self.dir, ignore_errors=True)
 
     def run(self, *arguments, **options):
@@ -85,6 +89,27 @@ class Cluster:
 
     def host_of(self, vm):
         return self.json("vm", "show", vm)["host"]
+
+    def listing(self):
+        """Each VM's state and host. Where a name is listed twice, this has the unrecorded copy."""
+        return {vm["name"]: (vm["state"], vm["host"]) for vm in self.json("vm", "list", "--timeout", "2m")}
+
+    def await_state(self, kind, name, *states):
+        """Returns the VM, host or migration once it is in one of these states."""
+
+        def look():
+            shown = json.loads(self.run("--json", kind, "show", name, status=None).stdout or "{}")
+            return shown.get("state") in states and shown
+
+        return eventually(look, f"{name} to be {' or '.join(states)}")
+
+    def read(self, vm, slot):
+        """Waits for the VM to run."""
+        return int(self.run("vm", "read", vm, slot, "--timeout", "2m").stdout)
+
+    def await_metric(self, line):
+        page = f"http://{self.flag('controller-0', '--metrics')}/metrics"
+        eventually(lambda: line in urllib.request.urlopen(page, timeout=PATIENCE_S).read().decode().splitlines(), line)
 
     def ask_guest(self, host, vm, request, within_s=30):
         """The answer on the guest's socket, or None if there is none."""
@@ -136,6 +161,31 @@ class Cluster:
             command[:0] = ["/usr/bin/env", *(f"{key}={value}" for key, value in environment.items())]
         (self.dir / "cluster.json").write_text(json.dumps(state))
         self.run("up")
+
+    def start_only(self, *names):
+        """Unlike `baton up`, this leaves the other programs down, and waits for nothing."""
+        state = self._state()
+        for program in (program for program in state["programs"] if program["name"] in names):
+            home = self.dir / program["name"]
+            with (home / "log").open("a") as log:
+                child = subprocess.Popen(program["command"], cwd=home, stdout=log, stderr=log, start_new_session=True)
+            self._children.append(child)
+            program["pid"] = child.pid
+            state["sessions"].append({"dir": str(home), "leader": child.pid})
+        (self.dir / "cluster.json").write_text(json.dumps(state))
+
+    def add_host(self, name):
+        """It is like host-0, and has the same ports on another loopback address."""
+        baton("certs", "--dir", self.dir / "certs", "--role", "host", name)
+        (self.dir / name).mkdir()
+        state = self._state()
+        command = [word.replace("host-0", name) for word in self.program("host-0")["command"]]
+        for at in (command.index(flag) + 1 for flag in ("--listen", "--metrics")):
+            command[at] = command[at].replace("127.0.0.1", f"127.0.0.{len(state['programs'])}")
+        state["programs"].append({"name": name, "command": command, "pid": 0})
+        (self.dir / "cluster.json").write_text(json.dumps(state))
+        self.start_only(name)
+        self.await_state("host", name, "UP")
 
     def kill(self, name, signal_number=signal.SIGKILL):
         """Ends one program, but not the processes that it has started."""

@@ -13,22 +13,26 @@ from .api import ATTACH, channel
 from .cluster import PATIENCE_S
 
 HostMessage, ControllerMessage = generated("cluster").HostMessage, generated("cluster").ControllerMessage
+# A journal entry that replaces all the others.
+JUNK = {"to": 1, "content": b"junk", "compacts": True}
 
 
 class RogueHost(contextlib.AbstractContextManager):
-    def __init__(self, cluster, name, answers_challenges=True):
+    def __init__(self, cluster, name, answers_challenges=True, seen=None):
+        """With `seen`, a position of the store to show, it need not be welcomed."""
         self._outgoing, self._incoming = queue.Queue(), queue.Queue()
         self._channel = channel(cluster, cluster.dir / f"certs/host-{name}")
         attach = self._channel.stream_stream(ATTACH, HostMessage.SerializeToString, ControllerMessage.FromString)
         self.call = attach(iter(self._outgoing.get, None))
         spec = {"name": name, "rack": "rack-0", "peer_address": "127.0.0.1:1", "vm_slots": 64, "protocol": 2}
-        self._hello = {"spec": spec, "instance": random.getrandbits(64)}
+        self._hello = {"spec": spec, "instance": random.getrandbits(64), "seen": seen}
         if answers_challenges:
             self._hello["machine"] = {"boot_id": "rogue"}
         self.send(hello=self._hello)
         for work in (self._read, self._beat):
             threading.Thread(target=work, daemon=True).start()
-        assert self.next("welcome"), self.call.details()
+        self.welcome = self.next("welcome")
+        assert self.welcome or seen, self.call.details()
 
     def __exit__(self, *_):
         self._outgoing.put(None)
@@ -50,6 +54,12 @@ class RogueHost(contextlib.AbstractContextManager):
         self.send(change={"vm": vm, "change": change})
         reply = self.next("change")
         return reply and reply.view.record
+
+    def claim(self, record):
+        """Lists a running copy of that VM, with an epoch far above the record's."""
+        copy = {"vm": record.name, "vm_id": record.id, "lineage": record.lineage, "epoch": record.epoch + 1000}
+        copy |= {"spec": record.spec, "cluster_id": self.welcome.cluster_id, "snapshot": JUNK}
+        self.send(unrecorded={"copies": [copy]})
 
     def _read(self):
         with contextlib.suppress(grpc.RpcError):

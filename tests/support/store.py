@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import shutil
 import signal
 import subprocess
 
@@ -46,8 +47,51 @@ def edit_command(cluster, program, edit):
     path.write_text(json.dumps(state))
 
 
-def run_once(cluster, member, flag):
-    return subprocess.run([*cluster.program(member)["command"], flag], capture_output=True, text=True)
+def run_once(cluster, member, *flags):
+    return subprocess.run([*cluster.program(member)["command"], *flags], capture_output=True, text=True)
+
+
+def copy_store(cluster, name="copy"):
+    """Of a store of one member, which is stopped meanwhile."""
+    stop(cluster, "store-0")
+    shutil.copytree(disk(cluster, "store-0"), cluster.dir / "store-0" / name)
+    cluster.run("up")
+
+
+def roll_store_back(cluster, *also_stopped, to="copy"):
+    """Leaves the store stopped."""
+    stop(cluster, "store-0", *also_stopped)
+    shutil.rmtree(disk(cluster, "store-0"))
+    shutil.copytree(cluster.dir / "store-0" / to, disk(cluster, "store-0"))
+
+
+def lose_store(cluster):
+    """Starts an empty one in its place, as the runbook says to do before a restore."""
+    cluster.crash("store-0")
+    shutil.rmtree(disk(cluster, "store-0"))
+    cluster_id = cluster.flag("controller-0", "--cluster-id")
+    assert run_once(cluster, "store-0", "--create", "--store-only", "--cluster-id", cluster_id).returncode == 0
+    cluster.start_only("store-0")
+
+
+def restore(cluster, backup):
+    lose_store(cluster)
+    cluster.run("cluster", "restore", backup, "--timeout", "2m")
+
+
+def latest_restore(cluster):
+    """A number that changes whenever the store begins a generation. It is 0 during the first."""
+    return int(cluster.json("cluster", "show", "--timeout", "2m")["restore"])
+
+
+def position_file(cluster, host):
+    return cluster.dir / host / "data/.store-position"
+
+
+def await_position_on_disk(cluster, host):
+    """Returns once the host could prove, even after a crash, that the store has got as far as it has now."""
+    before = position_file(cluster, host).read_bytes()
+    eventually(lambda: position_file(cluster, host).read_bytes() != before, f"{host} to keep a newer position")
 
 
 def start_with_a_write(start_cluster):
