@@ -70,6 +70,21 @@ REFUSALS = {
     "an unknown drain": ("PauseDrain", {"name": "ghost"}, "NOT_FOUND", "ghost"),
     "fencing an unknown host": ("FenceHost", {"name": "mars"}, "NOT_FOUND", "mars"),
     "fencing another run": ("FenceHost", {"name": "host-2", "run": 10**9}, "FAILED_PRECONDITION", "run"),
+    "removing an unknown host": ("RemoveHost", {"name": "mars"}, "NOT_FOUND", "mars"),
+    "removing a host that has VMs": ("RemoveHost", {"name": "host-2"}, "FAILED_PRECONDITION", "not empty"),
+    "removing a destination": ("RemoveHost", {"name": "host-1"}, "FAILED_PRECONDITION", "not empty"),
+    "recovering nothing": ("RecoverVms", {}, "INVALID_ARGUMENT", "from 1 to 25"),
+    "recovering too many": ("RecoverVms", {"names": ["idle"] * 26}, "INVALID_ARGUMENT", "from 1 to 25"),
+    "recovering an unknown VM": ("RecoverVms", {"names": ["ghost"]}, "NOT_FOUND", "ghost"),
+    "recovering a VM that runs": ("RecoverVms", {"names": ["idle"]}, "FAILED_PRECONDITION", "idle"),
+    "no earlier journal": (
+        "RecoverVms",
+        {"names": ["idle"], "earlier_journal": True},
+        "FAILED_PRECONDITION",
+        "journal",
+    ),
+    "adopting a recorded VM": ("AdoptVm", {"name": "idle", "host": "host-0"}, "NOT_FOUND", "unrecorded"),
+    "ending a recorded VM": ("EndUnrecordedVm", {"name": "idle", "host": "host-0"}, "NOT_FOUND", "unrecorded"),
 }
 
 

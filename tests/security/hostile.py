@@ -78,6 +78,9 @@ class Attacker:
                 ("CreateVm", {"name": "nan", "spec": not_a_number}, "INVALID_ARGUMENT", "dirty"),
                 ("CancelMigration", {"name": migration.name + "\0"}, "NOT_FOUND|INVALID_ARGUMENT", "migration"),
                 ("FenceHost", {"name": migration.source, "run": 2**63}, "FAILED_PRECONDITION", "run"),
+                ("RemoveHost", {"name": migration.source}, "FAILED_PRECONDITION", "host"),
+                ("RecoverVms", {"names": [migration.vm], "earlier_journal": True}, "FAILED_PRECONDITION", "journal"),
+                ("RecoverVms", {"names": ["x" * 100_000]}, "NOT_FOUND|INVALID_ARGUMENT", "VM"),
                 ("StartDrain", {}, "INVALID_ARGUMENT", "selector"),
                 ("GetVm", {"name": "x" * 100_000}, "NOT_FOUND|INVALID_ARGUMENT", "VM"),
             ]
