@@ -87,7 +87,7 @@ tests:
       - { series: 'baton_store_wrong{instance="a"}', values: "1x60" }
       - { series: 'baton_store_wrong{instance="b"}', values: "0x60" }
       - { series: baton_store_restored_at_revision, values: "0x50 700x10" }
-      - { series: baton_vms_to_correct, values: "0x50 4x10" }
+      - { series: baton_vms_missing, values: "0x50 4x10" }
       - { series: baton_vms_unrecorded, values: "0x50 1x10" }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -95,5 +95,20 @@ tests:
         exp_samples:
           - { labels: '{alertname="BatonWrongStore"}', value: 1 }
           - { labels: '{alertname="BatonStoreRolledBack"}', value: 1 }
-          - { labels: '{alertname="BatonRestoreWaiting"}', value: 1 }
+          - { labels: '{alertname="BatonVmsMissing"}', value: 1 }
           - { labels: '{alertname="BatonUnrecordedVms"}', value: 1 }
+
+  - name: a restore waits for hosts that are away, and hosts are awaited briefly, on one controller, and then for long
+    interval: 1m
+    input_series:
+      - { series: baton_controller_planner, values: "1x60" }
+      - { series: baton_vms_not_found, values: "9x60" }
+      - { series: baton_vms_missing, values: "0x9 2 0x50" }
+      - { series: 'baton_hosts_awaited{instance="a"}', values: "0x9 3 0x9 3x40" }
+      - { series: 'baton_hosts_awaited{instance="b"}', values: "0x9 3 0x39 3x10" }
+    promql_expr_test:
+      - { expr: 'count_over_time(ALERTS{alertstate="firing"}[45m])', eval_time: 45m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 60m
+        exp_samples:
+          - { labels: '{alertname="BatonHostsAwaited"}', value: 1 }
