@@ -1,44 +1,19 @@
 """A store that goes back in time, with or without Baton's knowledge, runs no VM twice and ends none."""
 
 import os
-import shutil
 import signal
 
 import pytest
 
 from support.cluster import SMALL, Cluster, eventually
 from support.machines import describe_machine, move_to_machine
+from support.store import copy_store, restore, roll_store_back
 
 HOSTS = ("host-0", "host-1", "host-2")
 
 
-def copy_store(cluster):
-    cluster.kill("store-0", signal.SIGTERM)
-    shutil.copytree(cluster.dir / "store-0/data", cluster.dir / "store-0/copy")
-    cluster.run("up")
-
-
-def roll_store_back(cluster, *also_stopped):
-    for name in ("store-0", *also_stopped):
-        cluster.kill(name, signal.SIGTERM)
-    shutil.rmtree(cluster.dir / "store-0/data")
-    shutil.copytree(cluster.dir / "store-0/copy", cluster.dir / "store-0/data")
-
-
-def restore(cluster, backup):
-    cluster.crash("store-0")
-    shutil.rmtree(cluster.dir / "store-0/data")
-    # With its controller paused, `baton up` starts an empty store and cannot create a cluster in it.
-    with cluster.paused("controller-0"), cluster.background("up"):
-        cluster.run("cluster", "restore", backup, "--timeout", "2m")
-
-
 def await_unrecorded(cluster):
     eventually(lambda: cluster.json("vm", "list", "--state", "unrecorded", "--timeout", "2m"), "an unrecorded VM")
-
-
-def listing(cluster):
-    return {vm["name"]: (vm["state"], vm["host"]) for vm in cluster.json("vm", "list", "--timeout", "2m")}
 
 
 @pytest.mark.parametrize("restarted", [(), ("controller-0",), ("controller-0", *HOSTS)], ids=len)
@@ -56,7 +31,7 @@ def test_a_vm_that_moved_after_the_copy_was_made_runs_only_where_it_moved_to(res
         roll_store_back(cluster, *restarted)
         with cluster.background("up"):
             expected = {"db": ("RUNNING", "host-1"), "newer": ("UNRECORDED", "host-2")}
-            eventually(lambda: listing(cluster) == expected, "the records to follow the hosts", 60)
+            eventually(lambda: cluster.listing() == expected, "the records to follow the hosts", 60)
         assert cluster.vm_processes() == processes
         assert "recovering" not in (cluster.dir / "host-0/log").read_text()
 
@@ -75,7 +50,7 @@ def test_an_idle_vm_rewrites_its_journal_after_a_rollback_that_nothing_else_show
     cluster.run("vm", "write", "db", 1, 222)
     roll_store_back(cluster, "controller-0", *HOSTS)
     with cluster.background("up"):
-        eventually(lambda: listing(cluster)["db"][0] == "RUNNING", "the VM to be adopted")
+        eventually(lambda: cluster.listing()["db"][0] == "RUNNING", "the VM to be adopted")
 
     def journal():
         backup = cluster.dir / "backup"
@@ -103,11 +78,11 @@ def test_a_host_that_is_away_holds_back_only_the_vms_that_it_could_have():
             # No agent that can be reached remembers anything, so nothing shows that the store is old.
             roll_store_back(cluster, "controller-0", "host-0", "host-2")
             with cluster.background("up"):
-                eventually(lambda: listing(cluster)["moved"] == ("UNKNOWN", "host-0"), "the VM to be held back", 60)
+                eventually(lambda: cluster.listing()["moved"] == ("UNKNOWN", "host-0"), "the VM to be held back", 60)
                 assert "host-1" in cluster.json("vm", "show", "moved")["waiting_for"]
                 cluster.run("vm", "write", "stayed", 1, 111)
                 assert cluster.vm_processes() == processes
-        eventually(lambda: listing(cluster)["moved"] == ("RUNNING", "host-1"), "the record to follow the host")
+        eventually(lambda: cluster.listing()["moved"] == ("RUNNING", "host-1"), "the record to follow the host")
         assert cluster.vm_processes() == processes
 
 
@@ -119,7 +94,7 @@ def test_a_backup_is_refused_if_it_is_damaged_or_would_replace_records(cluster, 
     assert "may be newer" in cluster.run("cluster", "restore", backup, status=4).stderr
     backup.write_bytes(backup.read_bytes().replace(b"host-0", b"host-9"))
     assert "damaged" in cluster.run("cluster", "restore", backup, status=2).stderr
-    assert listing(cluster)["db"][0] == "RUNNING"
+    assert cluster.listing()["db"][0] == "RUNNING"
 
 
 def test_fencing_a_replaced_machine_again_does_not_restart_the_vms_of_its_replacement(cluster, tmp_path):
@@ -189,12 +164,12 @@ def test_a_stopped_process_holds_back_only_the_vm_of_its_name(cluster):
     os.kill(stopped, signal.SIGSTOP)
     with cluster.background("up"):
         eventually(lambda: cluster.vm_processes("host-0"), "the other VM to resume", 60)
-        eventually(lambda: listing(cluster)["dead"] == ("RUNNING", "host-0"), "it to be listed")
+        eventually(lambda: cluster.listing()["dead"] == ("RUNNING", "host-0"), "it to be listed")
     assert "process on host host-1" in cluster.json("vm", "show", "moved")["waiting_for"]
     processes = cluster.vm_processes()
     assert len(processes) == 2
 
     os.kill(stopped, signal.SIGCONT)
-    eventually(lambda: listing(cluster)["moved"] == ("RUNNING", "host-1"), "the record to follow the host")
+    eventually(lambda: cluster.listing()["moved"] == ("RUNNING", "host-1"), "the record to follow the host")
     assert cluster.vm_processes() == processes
     assert cluster.run("vm", "read", "moved", 1).stdout == "222\n"
