@@ -2,7 +2,7 @@
 
 import pytest
 from support.certificates import issue
-from support.cluster import SMALL, eventually
+from support.cluster import PATIENCE_S, SMALL, eventually
 from support.store import latest_restore, restore, stop
 
 
@@ -58,7 +58,8 @@ def test_renaming_a_host_that_has_a_vm_disturbs_no_other_host(cluster):
     # As the runbook says.
     cluster.await_state("host", "host-2", "UNREACHABLE")
     cluster.run("vm", "adopt", "web", "--on", "renamed")
-    cluster.run("vm", "write", "web", 2, 222, "--timeout", "2m")
+    # The run directory still has the old name.
+    assert cluster.ask_guest("host-2", "web", "write 2 222", PATIENCE_S) == "ok"
     cluster.run("host", "remove", "host-2")
 
     runs = {name: host["run"] for name, host in hosts(cluster).items()}
