@@ -43,7 +43,7 @@ def test_a_vm_that_moved_after_the_copy_was_made_runs_only_where_it_moved_to(res
         cluster.run("migrate", "db", "--to", "host-0")
 
 
-def test_an_idle_vm_rewrites_its_journal_after_a_rollback_that_nothing_else_shows(cluster):
+def test_an_idle_vm_begins_a_new_journal_after_a_rollback_that_nothing_else_shows(cluster):
     cluster.run("vm", "create", "db", "--on", "host-0", *SMALL)
     cluster.run("vm", "write", "db", 1, 111)
     copy_store(cluster)
@@ -58,8 +58,9 @@ def test_an_idle_vm_rewrites_its_journal_after_a_rollback_that_nothing_else_show
         cluster.run("cluster", "backup", backup)
         return backup.read_bytes()
 
-    # Each write is one input, and an entry's key ends with the number of its last.
-    eventually(lambda: f"journal/db/{2:020}".encode() in journal(), "the journal to be whole again", 60)
+    # Each write is one input, and an entry's key ends with the numbers of its journal and of its last input.
+    eventually(lambda: f"journal/db/1/{2:020}".encode() in journal(), "the new journal to be whole", 60)
+    assert f"journal/db/0/{1:020}".encode() in journal()
     cluster.crash("host-0")
     cluster.run("up")
     assert cluster.run("vm", "read", "db", 1, "--timeout", "2m").stdout == "222\n"
