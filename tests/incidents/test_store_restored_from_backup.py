@@ -76,11 +76,11 @@ def test_a_host_that_is_away_holds_back_only_the_vms_that_it_could_have():
         processes = cluster.vm_processes()
 
         with cluster.paused("host-1"):
-            # No agent that can be reached remembers anything, so nothing shows that the store is old.
             roll_store_back(cluster, "controller-0", "host-0", "host-2")
             with cluster.background("up"):
-                eventually(lambda: cluster.listing()["moved"] == ("UNKNOWN", "host-0"), "the VM to be held back", 60)
-                assert "host-1" in cluster.json("vm", "show", "moved")["waiting_for"]
+                eventually(lambda: cluster.listing()["moved"] == ("MISSING", "host-0"), "the VM to be held back", 60)
+                assert "may run on one that is away" in cluster.json("vm", "show", "moved")["waiting_for"]
+                cluster.await_metric("baton_hosts_awaited 0")
                 cluster.run("vm", "write", "stayed", 1, 111)
                 assert cluster.vm_processes() == processes
         eventually(lambda: cluster.listing()["moved"] == ("RUNNING", "host-1"), "the record to follow the host")
