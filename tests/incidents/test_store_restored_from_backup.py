@@ -159,14 +159,15 @@ def test_a_stopped_process_holds_back_only_the_vm_of_its_name(cluster):
     cluster.run("vm", "write", "moved", 1, 222)
     [stopped] = cluster.vm_processes("host-1")
 
-    # No agent remembers anything, so only the stopped process could show that the store is old.
     cluster.crash("host-0")
     roll_store_back(cluster, "controller-0", "host-1", "host-2")
     os.kill(stopped, signal.SIGSTOP)
-    with cluster.background("up"):
-        eventually(lambda: cluster.vm_processes("host-0"), "the other VM to resume", 60)
-        eventually(lambda: cluster.listing()["dead"] == ("RUNNING", "host-0"), "it to be listed")
-    assert "process on host host-1" in cluster.json("vm", "show", "moved")["waiting_for"]
+    cluster.start_only("store-0", "controller-0", *HOSTS)
+    cluster.await_state("vm", "dead", "MISSING")
+    eventually(lambda: "process on host host-1" in cluster.json("vm", "show", "moved")["waiting_for"], "its report")
+    assert "host-1" in cluster.run("vm", "recover", "moved", status=4).stderr
+    cluster.run("vm", "recover", "dead")
+    cluster.await_state("vm", "dead", "RUNNING")
     processes = cluster.vm_processes()
     assert len(processes) == 2
 
