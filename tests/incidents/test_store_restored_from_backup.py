@@ -7,7 +7,7 @@ import pytest
 
 from support.cluster import SMALL, Cluster, eventually
 from support.machines import describe_machine, move_to_machine
-from support.store import copy_store, restore, roll_store_back
+from support.store import copy_store, restore, roll_store_back, stop
 
 HOSTS = ("host-0", "host-1", "host-2")
 
@@ -175,3 +175,30 @@ def test_a_stopped_process_holds_back_only_the_vm_of_its_name(cluster):
     eventually(lambda: cluster.listing()["moved"] == ("RUNNING", "host-1"), "the record to follow the host")
     assert cluster.vm_processes() == processes
     assert cluster.run("vm", "read", "moved", 1).stdout == "222\n"
+
+
+def test_recovering_all_starts_every_missing_vm_and_no_other(cluster, tmp_path):
+    """There are more of them than one call takes."""
+    cluster.run("vm", "create", "dead", "--count", 26, "--on", "host-0", *SMALL)
+    cluster.run("vm", "write", "dead-25", 1, 111)
+    for vm, host in (("alive", "host-1"), ("away", "host-2")):
+        cluster.run("vm", "create", vm, "--on", host, *SMALL)
+    cluster.run("cluster", "backup", tmp_path / "backup")
+    cluster.crash("host-0")
+    stop(cluster, "host-2")
+    survivors = cluster.vm_processes()
+    restore(cluster, tmp_path / "backup")
+    cluster.await_state("vm", "away", "UNKNOWN")
+    cluster.start_only("host-0")
+    for metric in ("baton_vms_missing 26", "baton_vms_not_found 27", "baton_hosts_awaited 0"):
+        cluster.await_metric(metric)
+
+    assert "away may be running" in cluster.run("vm", "recover", "dead-0", "away", status=4).stderr
+    assert cluster.listing()["dead-0"][0] == "MISSING" and cluster.vm_processes() == survivors
+
+    assert len(cluster.json("vm", "recover", "--all")) == 26
+    eventually(lambda: len(cluster.json("vm", "list", "--state", "running")) == 27, "them to run")
+    assert cluster.read("dead-25", 1) == 111
+    assert cluster.vm_processes() - cluster.vm_processes("host-0") == survivors
+    cluster.await_metric("baton_vms_not_found 1")
+    assert cluster.json("vm", "recover", "--all") == []
