@@ -146,8 +146,8 @@ def test_retiring_a_host(cluster):
 
 
 def test_backing_up_and_restoring(cluster, tmp_path):
-    names = {"FILE": tmp_path / "backup", "HOST": "host-2", "VM": "newer"}
-    back_up, restore, look, adopt = steps(cluster, "Backing up and restoring the store", **names)
+    names = {"FILE": tmp_path / "backup", "HOST": "host-2", "VM": "newer", "MISSING_VM": "dead"}
+    back_up, restore, look, adopt, recover = steps(cluster, "Backing up and restoring the store", **names)
     create_remembering_vm(cluster)
     cluster.run("vm", "create", "dead", "--on", "host-0", *SMALL)
     cluster.run("vm", "write", "dead", 1, 33)
@@ -161,9 +161,13 @@ def test_backing_up_and_restoring(cluster, tmp_path):
     shutil.rmtree(cluster.dir / "store-0/data")
     with cluster.paused("controller-0"), cluster.background("up"):
         restore()
-    eventually(lambda: cluster.json("cluster", "show", "--timeout", "2m")["state"] == "READY", "the restore to end")
-    eventually(lambda: "newer" in look(), "the newer VM to be listed")
+    cluster.await_state("vm", "dead", "MISSING")
+    cluster.await_state("vm", "web", "RUNNING")
+    eventually(lambda: "left running" in look(), "the newer VM to be listed")
+    assert "newer" in look() and "dead" in look() and not cluster.vm_processes("host-0")
     adopt()
+    recover()
+    eventually(lambda: cluster.json("cluster", "show", "--timeout", "2m")["state"] == "READY", "the restore to end")
 
     assert cluster.host_of("web") == "host-1" and remembers(cluster)
     assert cluster.run("vm", "read", "dead", 1, "--timeout", "2m").stdout == "33\n"
