@@ -70,6 +70,10 @@ class Client:
                 return answer
             await asyncio.sleep(_A_TRY_LINGERS_S)
 
+    async def change_once(self, method, **request):
+        """For a request that rests on what the caller has just seen, which may be false by the time of a retry."""
+        await self._try(method, {"idempotency_key": f"{self._caller}-{next(self._serials)}", **request}, _TIMEOUT_S)
+
     async def read_all(self, method, key, **request):
         """The items of every page."""
         items, page = [], {"size": _LARGEST_PAGE}

@@ -13,6 +13,7 @@ from workload.plan import Plan
 from workload.specs import vm_spec
 
 from .. import namesakes
+from ..record import AFTERMATH_S
 from ..scenario import LATE_GROUP
 from . import guest_sockets
 from .api import Client
@@ -266,7 +267,7 @@ class CappingOperators(PeakOperators):
 
 
 class RestoringOperators(Operators):
-    """The same, on a store that forgets. They create VMs, delete none, and adopt what the records have lost."""
+    """The same, on a store that forgets. They create VMs, delete none, and follow the runbook."""
 
     async def work(self):
         await asyncio.gather(super().work(), self._create_late_vms())
@@ -276,29 +277,55 @@ class RestoringOperators(Operators):
         give_up = time.monotonic() + _SETTLE_WITHIN_S
         while time.monotonic() < give_up and not await self._has_every_record():
             await self._adopt()
+            await self._recover()
             await self._dawdle(0.4)
         await self._client.change("UndrainHosts", selector={"hosts": list(self._plan.hosts)})
         await super().take_last_look()
 
     def _other_jobs(self):
-        return [self._adopt]
+        return [self._adopt, self._recover]
 
     async def _create_late_vms(self):
         for vm in (vm for vm in self._plan.vms.values() if vm.group.group == LATE_GROUP):
             await sleep_unless(self._finishing, self._draws.uniform(0, 8))
-            # A creation can itself be lost, before its host has heard of it.
+            create = partial(self._client.change_once, "CreateVm", name=vm.name, spec=self._spec(vm))
+            await self._client.read("GetCluster")  # So that the first try is seldom lost to an outage.
+            await create()
+            # A creation can itself be lost. Its VM may run even so, and does not hold its name until its host attaches.
             while not guest_sockets.hosts_with(self._run_root, vm.name):
-                await self._client.change("CreateVm", name=vm.name, spec=self._spec(vm))
                 await self._dawdle(1)
+                if await self._has_no_process(vm.name):
+                    await create()
 
     async def _adopt(self):
-        """As the runbook says. It ends only a copy that gave its VM up to one which is recorded and runs."""
-        for vm in await self._client.read_all("ListVms", "vms", states=["UNRECORDED"]):
+        """It ends only a copy that gave its VM up to one which is recorded and runs."""
+        copies = await self._client.read_all("ListVms", "vms", states=["UNRECORDED"])
+        given_up = [vm for vm in copies if "given the VM up" in vm["waiting_for"]]
+        for vm in (vm for vm in copies if "left running" in vm["waiting_for"]):
+            await self._client.change("AdoptVm", name=vm["name"], host=vm["host"])
+        for vm in given_up:
             copy = {"name": vm["name"], "host": vm["host"]}
-            if not await self._client.change("AdoptVm", **copy) and "given the VM up" in vm["waiting_for"]:
-                recorded = await self._client.read("GetVm", name=vm["name"])
-                if recorded and recorded["state"] == "RUNNING" and recorded["host"] != vm["host"]:
-                    await self._client.change("EndUnrecordedVm", **copy)
+            recorded = await self._client.read("GetVm", name=vm["name"])
+            if recorded and recorded["state"] == "RUNNING" and recorded["host"] != vm["host"]:
+                await self._client.change("EndUnrecordedVm", **copy)
+            elif await self._has_no_process(
+                vm["name"], {each["host"] for each in given_up if each["name"] == vm["name"]}
+            ):
+                await self._client.change_once("AdoptVm", **copy)
+
+    async def _recover(self):
+        for vm in await self._client.read_all("ListVms", "vms", states=["MISSING"]):
+            if await self._has_no_process(vm["name"]):
+                await self._client.change_once("RecoverVms", names=[vm["name"]])
+
+    async def _has_no_process(self, vm, except_on=()):
+        """A host that is away may be about to start one. So all must be up, for longer than it takes to miss one."""
+        for _ in range(AFTERMATH_S * 4):
+            await asyncio.sleep(0.25)
+            up = [host for host in await self._client.read_all("ListHosts", "hosts") if host["state"] == "UP"]
+            if len(up) < len(self._plan.hosts) or set(guest_sockets.hosts_with(self._run_root, vm)) - set(except_on):
+                return False
+        return True
 
     async def _has_every_record(self):
         listed = [(vm["name"], vm["state"]) for vm in await self._client.read_all("ListVms", "vms")]
