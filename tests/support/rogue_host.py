@@ -43,7 +43,9 @@ class RogueHost(contextlib.AbstractContextManager):
 
     def next(self, kind):
         """The next message of that kind, or None once the stream has ended."""
+        give_up = time.monotonic() + PATIENCE_S
         while message := self._incoming.get(timeout=PATIENCE_S):
+            assert time.monotonic() < give_up, f"gave up waiting for a message of kind {kind}"
             if message.HasField(kind):
                 return getattr(message, kind)
         self._incoming.put(None)
