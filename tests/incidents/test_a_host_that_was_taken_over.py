@@ -30,7 +30,8 @@ def append(rogue, epoch, start, end, size, compacts=False):
 
 
 def journal_length(rogue, epoch):
-    append(rogue, epoch, 0, 0, 0)
+    """An entry that begins beyond the journal's end is refused, with the length."""
+    append(rogue, epoch, 10**6, 10**6 + 1, 0)
     return rogue.next("append").appended.length
 
 
