@@ -4,7 +4,7 @@ import pytest
 from audit import rules
 from audit.record import Record
 
-from .story import SPEC, at_ease, call, drain, event, guest, haste, host, migration, run, told, vm
+from .story import SPEC, at_ease, attempt, call, drain, event, guest, haste, host, migration, run, told, vm
 
 STALLED = migration("m1", "FAILED", failure={"reason": "REASON_STALLED", "detail": "stuck"})
 TWO_RUNNING = [migration("m1", "RUNNING"), migration("m2", "RUNNING", drain="d")]
@@ -136,6 +136,18 @@ def test_every_rule_is_shown_to_fail():
 )
 def test_a_store_that_lost_records_is_no_excuse_for_ending_a_vm(rule, changes):
     assert judge({"crash.kind": "store_rolled_back", "crash.hosts": ["store0"], **changes})[rule]["violations"]
+
+
+@pytest.mark.parametrize("resumed_at_step, is_undone", [(5000, False), (2000, True)])
+def test_a_migration_that_an_old_store_carries_out_again_confirms_only_its_first_arrival(resumed_at_step, is_undone):
+    changes = {
+        "crash.kind": "store_rolled_back",
+        "crash.hosts": ["store0"],
+        "undone.step": resumed_at_step,
+        "again": {**attempt(21.5, "attempt", 1, "b", "destination"), "attempt": "vm#3"},
+        "recovery": run(22, "b", "migration", 8000, 1),
+    }
+    assert bool(judge(changes)["no_confirmed_step_is_undone"]["violations"]) == is_undone
 
 
 def test_a_write_of_unknown_outcome_may_land_late_or_never():

@@ -5,6 +5,8 @@ import collections
 import itertools
 import math
 
+from ..record import LOSSES_OF_RECORDS
+
 
 def _registers(record):
     calls = collections.defaultdict(list)
@@ -39,14 +41,26 @@ def slots_are_linearizable(record):
                 yield until <= returned, f"{register} took {value} by {returned}, but still gave {old} at {until}"
 
 
+def _confirmed_arrivals(record):
+    """Each first report of a completion, with its migration's last arrival: an earlier one's host may have crashed.
+
+    A store that goes back afterwards may carry the migration out again, and the report says nothing of that.
+    """
+    arrivals = collections.defaultdict(list)
+    for run, attempt in record.arrivals():
+        arrivals[attempt and attempt.migration].append(run)
+    losses = [fault.healed for fault in record.faults if fault.kind in LOSSES_OF_RECORDS]
+    for report in record.first_seen("COMPLETED"):
+        forgotten = min((t for t in losses if t > report.t), default=math.inf)
+        if runs := [run for run in arrivals[report.value["name"]] if run["t"] < forgotten]:
+            yield report, runs[-1]
+
+
 def no_confirmed_step_is_undone(record):
     """An answer confirms every input before its call; a report of completion confirms the arrival."""
-    # An earlier attempt may have arrived too, on a host that then crashed; the last is the one that completed.
-    arrived = {attempt.migration: run for run, attempt in record.arrivals() if attempt}
     confirmed = collections.defaultdict(list)
-    for report in record.first_seen("COMPLETED"):
-        if run := arrived.get(report.value["name"]):
-            confirmed[run["vm"]].append((report.t, run["step"]))
+    for report, run in _confirmed_arrivals(record):
+        confirmed[run["vm"]].append((report.t, run["step"]))
     for vm, events in record.of_vm.items():
         inputs = []
         for event in events:
