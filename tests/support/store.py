@@ -75,8 +75,10 @@ def lose_store(cluster):
 
 
 def restore(cluster, backup):
+    before = latest_restore(cluster)
     lose_store(cluster)
     cluster.run("cluster", "restore", backup, "--timeout", "2m")
+    eventually(lambda: latest_restore(cluster) not in (0, before), "the controller to use the restored store")
 
 
 def latest_restore(cluster):
