@@ -2,18 +2,24 @@
 
 import collections
 
-# Forecasts are judged once this share of a drain's time has passed. Once less than this share is left, an error is
-# measured against that much: against the last instant, any error at all would be endless.
+# Once less than this share of a drain's time is left, an error is measured against that much: against the last instant,
+# any error at all would be endless.
 _FIFTH = 0.2
 
 
 def worst_error(timeline):
-    """As a share of the time that was really left. No forecast counts as one of 0. None if no drain ran to its end."""
-    errors = (
-        abs((forecast["seconds_left"] or 0) - left_s) / max(left_s, _FIFTH * whole_s)
-        for forecast, left_s, whole_s in _judged(timeline)
-    )
-    return max(errors, default=None)
+    """Of the times that were given, as a share of the time that was really left. None if none was."""
+    return max(map(abs, _errors(timeline, "seconds_left")), default=None)
+
+
+def worst_lower_bound(timeline):
+    """By how much a lower bound exceeded the time that was really left, in the same measure."""
+    return max((max(error, 0) for error in _errors(timeline, "least_seconds_left")), default=None)
+
+
+def share_given(timeline):
+    given = [forecast["seconds_left"] is not None for forecast, _, _ in _judged(timeline)]
+    return sum(given) / len(given) if given else None
 
 
 def usual_bottleneck(timeline):
@@ -21,10 +27,14 @@ def usual_bottleneck(timeline):
     return max(kinds, key=kinds.get, default=None)
 
 
+def _errors(timeline, field):
+    for forecast, left_s, whole_s in _judged(timeline):
+        if forecast.get(field) is not None:
+            yield (forecast[field] - left_s) / max(left_s, _FIFTH * whole_s)
+
+
 def _judged(timeline):
     for forecast in timeline.events["forecast"]:
         drain = timeline.drains[forecast["drain"]]
         if drain.over and drain.over["state"] != "cancelled":
-            whole_s, left_s = drain.over["t"] - drain.asked, drain.over["t"] - forecast["t"]
-            if left_s <= (1 - _FIFTH) * whole_s:
-                yield forecast, left_s, whole_s
+            yield forecast, drain.over["t"] - forecast["t"], drain.over["t"] - drain.asked
