@@ -35,12 +35,13 @@ void add_unanswered(Explanation& explanation, const v1::Progress& progress) {
   for (int number = 0; number < progress.devices_size(); ++number) {
     const v1::DeviceProgress& device = progress.devices(number);
     if (device.answered() || ++unanswered > kNamed) continue;
-    const std::string takes =
-        device.load_us() == 0 ? "" : "; its answers have been taking " + to_string(from_us(device.load_us()));
-    explanation.reasons.push_back(fmt::format(
-        "device {} has no answer to request {}: {} of its initial state is unsent, and {} is sent but not loaded{}",
+    std::string reason = fmt::format(
+        "device {} has no answer to request {}: {} of its initial state is unsent, and {} is sent but not loaded",
         number, device.request(), to_string(Bytes{device.initial_bytes_left()}),
-        to_string(Bytes{device.unloaded_bytes()}), takes));
+        to_string(Bytes{device.unloaded_bytes()}));
+    if (const uint64_t us = device.loading_for_us()) reason += "; it has been loading for " + to_string(from_us(us));
+    if (const uint64_t us = device.load_us()) reason += "; its last load took " + to_string(from_us(us));
+    explanation.reasons.push_back(reason);
   }
   if (unanswered > kNamed) {
     explanation.reasons.push_back(fmt::format("{} of {} devices are unanswered", unanswered, progress.devices_size()));
@@ -52,9 +53,8 @@ void add_unanswered(Explanation& explanation, const v1::Progress& progress) {
 
 void add_progress(Explanation& explanation, const v1::Migration& migration) {
   const v1::Progress& progress = migration.progress();
-  explanation.reasons.push_back(fmt::format("{} of {} is left, moving at {}/s", to_string(Bytes{progress.left_bytes()}),
-                                            to_string(Bytes{progress.total_bytes()}),
-                                            to_string(Bytes{progress.bytes_per_s()})));
+  explanation.reasons.push_back(fmt::format("{} of {} is left", to_string(Bytes{progress.left_bytes()}),
+                                            to_string(Bytes{progress.total_bytes()})));
   add_unanswered(explanation, progress);
 
   const Duration pause = from_us(progress.predicted_pause_us());

@@ -126,7 +126,7 @@ std::string Views::wait_of(const Migration& migration, const Vm& vm) const {
   if (fleet_.running_migrations() >= context_.options.fleet_limit) {
     return fmt::format("waiting for one of the fleet's {} running migrations to end", fleet_.running_migrations());
   }
-  return "waiting for a destination with room";
+  return "waiting until its host has the bandwidth for it, and a destination has room";
 }
 
 v1::Migration Views::of(const Migration& migration) const {

@@ -16,20 +16,18 @@ bool is_starved(const Situation& situation) {
   return situation.age + flow.host_rate.time_for(situation.copyable()) > Convergence::last_moment(situation.limits);
 }
 
+// A round trip also varies when either host is late to run, so it does not prove that there is other traffic.
 std::string_view cause_of(Constraint constraint) {
   if (constraint == Constraint::kCap) return "an operator's cap";
-  if (constraint == Constraint::kOtherTraffic) return "other traffic on the path";
-  if (constraint == Constraint::kPerhapsOtherTraffic) {
-    return "the network (probably other traffic, since the idle round trip varies)";
-  }
-  return "the network";
+  if (constraint == Constraint::kNetwork) return "the network or a lack of CPU";
+  return "something that makes the idle round trip vary (other traffic, or a lack of CPU)";
 }
 
 std::string_view remedy_for(Constraint constraint) {
   if (constraint == Constraint::kCap) return "raise the cap on its host, rack or drain";
-  if (constraint == Constraint::kOtherTraffic) return "migrate when there is less other traffic, or use a faster link";
-  return constraint == Constraint::kNothing ? "use a faster link"
-                                            : "use a faster link, or look for other traffic on the path";
+  return constraint == Constraint::kNothing
+             ? "use a faster link"
+             : "use a faster link, or migrate when there is less other traffic and both hosts have CPU to spare";
 }
 
 std::string describe_starvation(const Situation& situation) {
@@ -134,14 +132,12 @@ cluster::Ending Convergence::explain_stall(const Situation& situation) const {
   }
   const Duration interval =
       calming_.interval() > Duration::zero() ? calming_.interval() : situation.age / situation.devices.regrowths();
-  const bool several = regrowing.size() > 1;
-  return blaming(
-      failed_ending(v1::REASON_STALLED, Retry::kUseless,
-                    fmt::format("{} {} every {} and {} {} to load; {}", name_devices(regrowing),
-                                several ? "regrow in turn" : "regrows", to_string(interval), several ? "take" : "takes",
-                                to_string(situation.devices.longest_load(situation.now)), throttling),
-                    "stop whatever keeps reconfiguring those devices, then migrate again"),
-      regrowing);
+  return blaming(failed_ending(v1::REASON_STALLED, Retry::kUseless,
+                               fmt::format("{} {} every {}; {}; {}", name_devices(regrowing),
+                                           regrowing.size() > 1 ? "regrow in turn" : "regrows", to_string(interval),
+                                           situation.devices.describe_loads(situation.now), throttling),
+                               "stop whatever keeps reconfiguring those devices, then migrate again"),
+                 regrowing);
 }
 
 std::string Convergence::obstacle(const Situation& situation) const {
@@ -153,13 +149,14 @@ std::string Convergence::obstacle(const Situation& situation) const {
   if (situation.flow.held_back) {
     return fmt::format("waiting for its share of the link, with {} left", left);
   }
-  if (situation.flow.round <= 1 && !situation.flow.round_sent)
+  const auto waiting = situation.devices.waiting();
+  if (situation.flow.round <= 1 && !situation.flow.round_sent && (situation.flow.has_work || waiting.empty())) {
     return fmt::format("copying its state, with {} left", left);
-  if (const auto waiting = situation.devices.waiting(); !waiting.empty()) {
-    return fmt::format(
-        "the destination is still loading initial state for {}; loads take up to {}, and there have "
-        "been {} regrowths",
-        name_devices(waiting), to_string(situation.devices.longest_load(situation.now)), situation.devices.regrowths());
+  }
+  if (!waiting.empty()) {
+    return fmt::format("the destination has yet to load initial state for {}; {}; there have been {} regrowths",
+                       name_devices(waiting), situation.devices.describe_loads(situation.now),
+                       situation.devices.regrowths());
   }
   if (const Duration backlog = situation.devices.time_to_load_backlog(); backlog > situation.brief_load()) {
     return fmt::format("the destination's devices need {} to load what they have been sent", to_string(backlog));

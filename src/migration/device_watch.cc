@@ -3,6 +3,8 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "hypervisor/shape.h"
 #include "migration/flow.h"
 
@@ -34,6 +36,18 @@ int64_t count_batches(const std::vector<DeviceWatch::Batch>& batches) {
   int64_t count = 0;
   for (const DeviceWatch::Batch& batch : batches) count += batch.count;
   return count;
+}
+
+void finish_loads(DeviceWatch::Device& device, Time now) {
+  const auto is_loaded = [&](const DeviceWatch::Batch& batch) { return batch.end <= device.loaded; };
+  if (device.loading.empty() || !is_loaded(device.loading.front())) return;
+  const Duration took = now - load_began(device);
+  device.whole_load_time = took / device.loading.front().count;
+  const int64_t before = count_batches(device.loading);
+  std::erase_if(device.loading, is_loaded);
+  device.load_time = took / (before - count_batches(device.loading));
+  device.last_loaded_at = now;
+  if (device.has_batch_since) device.last_load = now - *std::exchange(device.has_batch_since, std::nullopt);
 }
 
 }  // namespace
@@ -81,14 +95,9 @@ bool DeviceWatch::on_loading(Time now, const peer::Loading& loading) {
     device.taken = std::max(device.taken, report.taken());
     device.loaded = std::max(device.loaded, report.loaded());
     device.bulk_load.on_totals(Bytes{report.bulk_bytes()}, from_us(report.bulk_us()));
-    const auto is_loaded = [&](const Batch& batch) { return batch.end <= device.loaded; };
-    if (device.loading.empty() || !is_loaded(device.loading.front())) continue;
-    const Duration took = now - load_began(device);
-    device.whole_load_time = took / device.loading.front().count;
-    const int64_t before = count_batches(device.loading);
-    std::erase_if(device.loading, is_loaded);
-    device.load_time = took / (before - count_batches(device.loading));
-    device.last_loaded_at = now;
+    finish_loads(device, now);
+    const bool has_batch = !device.loading.empty() && device.loading.front().end <= device.taken;
+    device.has_batch_since = has_batch ? std::optional{device.has_batch_since.value_or(now)} : std::nullopt;
   }
   return true;
 }
@@ -176,6 +185,17 @@ Duration DeviceWatch::longest_load(Time now) const {
     if (!device.loading.empty()) longest = std::max(longest, now - load_began(device));
   }
   return longest;
+}
+
+std::string DeviceWatch::describe_loads(Time now) const {
+  Duration finished{};
+  Duration so_far{};
+  for (const Device& device : devices_) {
+    finished = std::max(finished, device.last_load);
+    so_far = std::max(so_far, device.loading_for(now));
+  }
+  if (so_far > finished) return fmt::format("a load has lasted {} so far, and its end is not known", to_string(so_far));
+  return finished > Duration::zero() ? "recent loads took up to " + to_string(finished) : "no load has been timed yet";
 }
 
 Duration DeviceWatch::longest_regrowth_load() const {

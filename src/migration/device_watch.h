@@ -44,11 +44,16 @@ class DeviceWatch {
     std::optional<Duration> load_time;
     // The same, but not shared out among batches that were only estimated.
     Duration whole_load_time{};
+    // Those two include any wait for the link. Operators are told only of the time for which the destination's device
+    // has had the whole of a batch: since when it has had the oldest, and how long it had the last that it finished.
+    std::optional<Time> has_batch_since;
+    Duration last_load{};
     uint32_t regrowths = 0;
     Time last_regrowth_at{};
 
     bool waiting() const { return declared || !loading.empty(); }
     Bytes unloaded() const { return Bytes{offset} - Bytes{loaded}; }
+    Duration loading_for(Time now) const { return now - has_batch_since.value_or(now); }
   };
 
   explicit DeviceWatch(const v1::VmSpec& spec);
@@ -81,6 +86,8 @@ class DeviceWatch {
   std::optional<Duration> expected_wait(Time now) const;
   // The longest that a batch has taken, or is taking.
   Duration longest_load(Time now) const;
+  // For people. It tells a load that has ended from one whose length nobody knows yet.
+  std::string describe_loads(Time now) const;
   // The longest that the latest batch took, of devices that have regrown.
   Duration longest_regrowth_load() const;
   // See Demand::lead.

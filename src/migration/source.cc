@@ -235,8 +235,8 @@ void Source::on_resumed(Time now, const vm::Resumed& resumed, Actions& actions) 
   const std::string cause =
       by_watchdog || regrew_in_pause_.empty()
           ? fmt::format("the switchover would not fit the budget of {}", to_string(limits_.pause_budget))
-          : fmt::format("{} regrew as the pause began, and loading takes {}", name_devices(regrew_in_pause_),
-                        to_string(devices_.longest_load(now)));
+          : fmt::format("{} regrew as the pause began; {}", name_devices(regrew_in_pause_),
+                        devices_.describe_loads(now));
   actions.note(by_watchdog ? "pause_overran" : "pause_undone", cause);
   if (const auto voided = legacy_verdict()) return end(*voided, actions);
 
@@ -370,7 +370,8 @@ v1::Progress Source::report(Time now) {
     entry.set_dirty_bytes_left(device.dirty.count());
     entry.set_stop_copy_bytes(device.stop_copy.count());
     entry.set_unloaded_bytes(device.unloaded().count());
-    entry.set_load_us(to_us(device.load_time.value_or(Duration::zero())));
+    entry.set_load_us(to_us(device.last_load));
+    entry.set_loading_for_us(to_us(device.loading_for(now)));
   }
   if (readiness_) readiness_->report(progress);
   return progress;

@@ -23,6 +23,17 @@ TEST(Explain, NamesOnlyTheDevicesThatAreUnanswered) {
               AllOf(HasSubstr("device 1 has no answer to request 4"), Not(HasSubstr("device 0"))));
 }
 
+TEST(Explain, TellsALoadThatIsUnderWayFromOneThatHasFinished) {
+  EXPECT_THAT(explained("state: RUNNING progress { devices { loading_for_us: 5000000 } }"),
+              AllOf(HasSubstr("has been loading for 5 s"), Not(HasSubstr("took"))));
+  EXPECT_THAT(explained("state: RUNNING progress { devices { load_us: 5000000 } }"),
+              AllOf(HasSubstr("last load took 5 s"), Not(HasSubstr("loading for"))));
+}
+
+TEST(Explain, DoesNotTakeTheRateThatAPauseWouldGetForThePresentRate) {
+  EXPECT_THAT(explained("state: RUNNING progress { bytes_per_s: 1048576 }"), Not(HasSubstr("MiB/s")));
+}
+
 TEST(Explain, SuggestsALargerBudgetOnlyIfThePauseWouldNotFit) {
   EXPECT_THAT(explained("state: RUNNING progress { predicted_pause_us: 800000 }"),
               AllOf(HasSubstr("would take 800 ms"), HasSubstr("baton migration set m1 --pause-budget")));
