@@ -13,8 +13,14 @@ const newestFirst = (a, b) => (a.name < b.name ? 1 : -1);
 
 function timeLeft(drain) {
   if (drain.state !== "RUNNING") return "–";
-  return drain.seconds_left === undefined ? "unknown" : duration(1000 * drain.seconds_left);
+  if (drain.seconds_left !== undefined) return `about ${duration(1000 * drain.seconds_left)}`;
+  return drain.least_seconds_left >= 1 ? `at least ${duration(1000 * drain.least_seconds_left)}` : "not known";
 }
+
+// What was copied of a VM that stayed is thrown away, so a drain that is over counts only those that moved.
+const endedEarly = ({ state }) => state === "INCOMPLETE" || state === "CANCELLED";
+const doneOf = (drain) =>
+  progress(endedEarly(drain) ? (100 * drain.vms_moved) / Math.max(drain.vms_total, 1) : drain.percent_done);
 
 function selection({ hosts, racks, labels }) {
   const pairs = Object.entries(labels).map((pair) => pair.join("="));
@@ -27,7 +33,7 @@ function drainsSection(drains) {
     Drain: (drain) => link("drain", drain.name),
     Of: (drain) => selection(drain.selector),
     State: (drain) => badge(drain.state),
-    Done: (drain) => progress(drain.percent_done),
+    Done: doneOf,
     Moved: (drain) => `${count(drain.vms_moved)} of ${count(drain.vms_total)}`,
     Blocked: (drain) => html("span", { class: alarming(drain.vms_blocked) }, count(drain.vms_blocked)),
     "Time left": timeLeft,
@@ -107,14 +113,14 @@ export async function fleetView(get) {
 }
 
 function leftBehind({ state, vms_total: total, vms_moved: moved }) {
-  const over = state === "INCOMPLETE" || state === "CANCELLED";
-  return over && moved < total && `It is over, and ${count(total - moved)} of its ${count(total)} VMs did not move.`;
+  const left = endedEarly({ state }) && moved < total;
+  return left && `It is over, and ${count(total - moved)} of its ${count(total)} VMs did not move.`;
 }
 
 export async function drainView(get, name) {
   const [drain, sections] = await Promise.all([get("drain", { name }), activity(get, name)]);
   const counts = figures([
-    ["Done", progress(drain.percent_done)],
+    ["Done", doneOf(drain)],
     ["Time left", timeLeft(drain)],
     ["Hosts", count(drain.hosts)],
     ["Moved", `${count(drain.vms_moved)} of ${count(drain.vms_total)}`],

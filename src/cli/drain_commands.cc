@@ -101,7 +101,7 @@ void add_start_flags(CLI::App& command, StartArguments& arguments) {
   v1::StartDrainRequest& request = arguments.request;
   add_selector(command, *request.mutable_selector());
   command.add_flag_callback(
-      "--dry-run", [&] { request.set_dry_run(true); }, "Only say whether the VMs fit, and how long it would take");
+      "--dry-run", [&] { request.set_dry_run(true); }, "Only say whether the VMs fit, and how long copying them takes");
   command.add_flag("--no-wait", arguments.no_wait, "Return as soon as it is accepted");
   command.add_option_function<int32_t>(
       "--priority", [&](int32_t priority) { request.set_priority(priority); },

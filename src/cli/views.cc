@@ -122,9 +122,17 @@ std::string note_on(const v1::Migration& migration) {
   return migration.waiting_for();
 }
 
+// What was copied of a VM that stayed is thrown away, so a drain that is over counts only those that moved.
+std::string done_of(const v1::Drain& drain) {
+  const bool unfinished = drain.state() == v1::Drain::INCOMPLETE || drain.state() == v1::Drain::CANCELLED;
+  return percent(unfinished ? 100.0 * drain.vms_moved() / std::max(drain.vms_total(), 1U) : drain.percent_done());
+}
+
 std::string time_left(const v1::Drain& drain) {
-  if (!drain.has_seconds_left() || drain.state() != v1::Drain::RUNNING) return "";
-  return baton::to_string(from_seconds(std::max(std::ceil(drain.seconds_left()), 2.0)));
+  if (drain.state() != v1::Drain::RUNNING) return "";
+  const auto span = [](double seconds) { return baton::to_string(from_seconds(seconds)); };
+  if (drain.has_seconds_left()) return "about " + span(std::max(std::ceil(drain.seconds_left()), 2.0));
+  return drain.least_seconds_left() >= 1 ? "at least " + span(std::floor(drain.least_seconds_left())) : "not known";
 }
 
 std::string how_it_ended(const v1::Drain& drain) {
@@ -157,16 +165,18 @@ std::string attempt_details(const v1::Progress& progress) {
       {"Phase", word(progress.phase())},
       {"Left", fmt::format("{} of {}, of which memory is {}", size(progress.left_bytes()), size(progress.total_bytes()),
                            size(progress.memory_bytes_left()))},
-      {"Speed", size(progress.bytes_per_s()) + "/s"},
+      {"Speed in a pause", size(progress.bytes_per_s()) + "/s"},
       {"Predicted pause", span_us(progress.predicted_pause_us())},
       {"Throttle", progress.throttle_percent() == 0 ? "" : percent(progress.throttle_percent())},
   });
   if (progress.devices().empty()) return text;
-  Table devices({"DEVICE", "INITIAL", "DIRTY", "STOP-COPY", "UNLOADED", "REQUEST", "ANSWERED", "STALE", "LOAD"});
+  Table devices({"DEVICE", "INITIAL", "DIRTY", "STOP-COPY", "UNLOADED", "REQUEST", "ANSWERED", "STALE", "LAST-LOAD",
+                 "LOADING-FOR"});
   for (int number = 0; const v1::DeviceProgress& device : progress.devices()) {
     devices.add({to_string(number++), size(device.initial_bytes_left()), size(device.dirty_bytes_left()),
                  size(device.stop_copy_bytes()), size(device.unloaded_bytes()), to_string(device.request()),
-                 device.answered() ? "yes" : "no", to_string(device.stale_acks()), span_us(device.load_us())});
+                 device.answered() ? "yes" : "no", to_string(device.stale_acks()), span_us(device.load_us()),
+                 span_us(device.loading_for_us())});
   }
   return text + "\nBytes left, and the latest request, of each device:\n" + devices.text();
 }
@@ -262,7 +272,7 @@ std::string table(std::span<const v1::Migration> migrations) {
 std::string table(std::span<const v1::Drain> drains) {
   Table table({"NAME", "STATE", "HOSTS", "DONE", "MOVED", "MOVING", "BLOCKED", "LEFT", "STARTED"});
   for (const v1::Drain& drain : drains) {
-    table.add({drain.name(), word(drain.state()), selected(drain.selector()), percent(drain.percent_done()),
+    table.add({drain.name(), word(drain.state()), selected(drain.selector()), done_of(drain),
                fmt::format("{}/{}", drain.vms_moved(), drain.vms_total()), to_string(drain.vms_moving()),
                to_string(drain.vms_blocked()), time_left(drain), moment(drain.created_at())});
   }
@@ -366,7 +376,7 @@ std::string details(const v1::Drain& drain) {
       {"Name", drain.name()},
       {"State", word(drain.state())},
       {"Hosts", fmt::format("{} ({})", drain.hosts(), selected(drain.selector()))},
-      {"Done", percent(drain.percent_done())},
+      {"Done", done_of(drain)},
       {"VMs", fmt::format("{} moved, {} moving and {} blocked, of {}", drain.vms_moved(), drain.vms_moving(),
                           drain.vms_blocked(), drain.vms_total())},
       {"Time left", time_left(drain)},
@@ -393,7 +403,7 @@ std::string progress(const v1::Drain& drain) {
   std::string line = fmt::format("{}  {} of {} moved, {} moving", bar(drain.percent_done()), drain.vms_moved(),
                                  counted(drain.vms_total(), "VM"), drain.vms_moving());
   if (drain.vms_blocked() != 0) line += fmt::format(", {} blocked", drain.vms_blocked());
-  if (const std::string left = time_left(drain); !left.empty()) line += ", about " + left + " left";
+  if (const std::string left = time_left(drain); !left.empty()) line += ", time left " + left;
   if (drain.state() == v1::Drain::PAUSED) line += ", paused";
   if (!drain.waiting_for().empty()) line += ": " + drain.waiting_for();
   return printable(line) + "\n";
@@ -403,9 +413,12 @@ std::string outcome(const v1::Drain& drain) {
   const std::string vms = counted(drain.vms_total(), "VM") + " on " + counted(drain.hosts(), "host");
   std::string text;
   if (drain.state() == v1::Drain::DRY_RUN) {
-    const std::string estimate = drain.has_seconds_left()
-                                     ? ", in about " + baton::to_string(from_seconds(drain.seconds_left()))
-                                     : "; nothing has moved yet to base an estimate of the time on";
+    const std::string estimate =
+        drain.has_least_seconds_left()
+            ? ". At the rate last measured on a link, copying the fullest host's VMs in full takes " +
+                  baton::to_string(from_seconds(drain.least_seconds_left())) +
+                  "; shared links and device loads add to that"
+            : "; nothing has moved yet to base an estimate of the time on";
     text = fmt::format("Dry run: {} of {} would move{}.\n", drain.vms_total() - drain.vms_blocked(), vms, estimate);
   } else {
     text = fmt::format("Drain {} {} after {}: {} of {} moved.\n", drain.name(), how_it_ended(drain),

@@ -1,8 +1,11 @@
-// Finds the host and the rack that need longest, and then looks for what holds them back: first among the things that
-// operators have set or declared, and only then by inference.
+// Finds the host and the rack that need longest, and then looks for what holds them back among the things that
+// operators have set or declared. Rates alone cannot tell a full link from other traffic or a lack of CPU, so nothing
+// is inferred.
 #include "control/drain_forecast.h"
 
 #include <fmt/core.h>
+
+#include <limits>
 
 #include "base/bit_rate.h"
 #include "control/allocator.h"
@@ -14,12 +17,11 @@ using v1::Bottleneck;
 
 // A cap or a capacity accounts for a rate that reaches this share of it. Probes and handovers leave gaps.
 constexpr double kNearlyFull = 0.8;
-// Times that differ by less than this factor are taken to be the same, since shares are never exact.
-constexpr double kClearlyLonger = 1.1;
-// A host that shares an uplink has been seen to need up to this much longer than its rack, at its present rate.
-constexpr double kFarLonger = 1.3;
-// A rate beside tenants' TCP stays within this factor of its mean.
+// Rates or times within this factor count as the same. Shares are never exact, and a rate beside tenants' TCP swings so
+// far.
 constexpr double kWidestSwing = 1.25;
+// Rates say nothing until they have been measured for this long, nor of a load that takes longer than this.
+constexpr Duration kTimeToMeasure = 3s;
 // With this many sources for each destination, it is the destinations that they compete for.
 constexpr size_t kSendersInACrowd = 2;
 
@@ -51,12 +53,6 @@ Bottleneck named(Bottleneck::Kind kind, const Place& place, Rate sent, const std
   return bottleneck;
 }
 
-Bottleneck inferred(Bottleneck::Kind kind, const Place& place, Rate sent, const std::string& what) {
-  Bottleneck bottleneck = named(kind, place, sent, "probably " + what);
-  bottleneck.set_inferred(true);
-  return bottleneck;
-}
-
 }  // namespace
 
 DrainForecast::DrainForecast(const Context& context, const Reports& reports, const Drain& drain)
@@ -69,15 +65,16 @@ void DrainForecast::Group::add(const Group& host) {
   work.left += host.work.left;
   work.moving += host.work.moving;
   work.queued += host.work.queued;
+  work.loading += host.work.loading;
+  work.loading_for = std::max(work.loading_for, host.work.loading_for);
+  work.longest_finished_load = std::max(work.longest_finished_load, host.work.longest_finished_load);
   sent.bytes_per_s += host.sent.bytes_per_s;
-  sent_while_idle.bytes_per_s += host.sent_while_idle.bytes_per_s;
-  sent_while_waiting_for_destinations.bytes_per_s += host.sent_while_waiting_for_destinations.bytes_per_s;
-  sent_while_competing.bytes_per_s += host.sent_while_competing.bytes_per_s;
   usually_sent.bytes_per_s += host.usually_sent.bytes_per_s;
+  peak.bytes_per_s += host.peak.bytes_per_s;
   possible = std::max(possible, host.possible);
   hosts_with_work += host.hosts_with_work;
   senders += host.senders;
-  longest_load = std::max(longest_load, host.longest_load);
+  idle_senders += host.idle_senders;
 }
 
 // The longer mean is the steadier, unless something has changed.
@@ -86,34 +83,24 @@ Rate DrainForecast::Group::expected() const {
   return higher.bytes_per_s > kWidestSwing * lower.bytes_per_s ? sent : usually_sent;
 }
 
-double DrainForecast::Group::seconds() const {
-  return possible.known() ? work.left.real() / possible.bytes_per_s : 0;
+double DrainForecast::Group::seconds_at(Rate rate) const {
+  return rate.known() ? work.left.real() / rate.bytes_per_s : std::numeric_limits<double>::infinity();
 }
 
 void DrainForecast::add_host(const Host& host, const Work& work) {
   const SendRates::Recent recent = reports_.present_rates().of(host.name, context_.now(), began_);
-  const SendRates::Recent usual = reports_.usual_rates().of(host.name, context_.now(), began_);
-  if (work.left.none() && !recent.mean.known()) return;
-  const cluster::Backlog& backlog = reports_.of_host(host.name).backlog;
-  const Rate possible = recent.peak.known() ? recent.peak : reports_.link_rate(host.name);
+  if (work.left.none() && work.moving == 0 && !recent.mean.known()) return;
   const Group group{.work = work,
                     .sent = recent.mean,
-                    .sent_while_idle = recent.idle ? recent.mean : Rate{},
-                    .sent_while_waiting_for_destinations = usual.waits_for_destinations ? recent.mean : Rate{},
-                    .sent_while_competing = usual.competing ? recent.mean : Rate{},
-                    .usually_sent = usual.mean,
-                    .possible = possible,
+                    .usually_sent = reports_.usual_rates().of(host.name, context_.now(), began_).mean,
+                    .peak = recent.peak,
+                    .possible = work.left.none() ? Rate{} : recent.peak,
                     .hosts_with_work = work.left.none() ? 0U : 1U,
                     .senders = work.moving > 0 ? 1U : 0U,
-                    .longest_load = from_ms(backlog.longest_load_ms())};
+                    .idle_senders = work.moving > 0 && recent.idle ? 1U : 0U};
   racks_[host.spec().rack()].add(group);
   all_.add(group);
   hosts_.emplace_back(&host, group);
-  best_peak_ = std::max(best_peak_, recent.peak);
-  const bool idle = reports_.of_host(host.name).traffic.limit() == cluster::Traffic::IDLE;
-  if (idle && backlog.attempts() > 0 && backlog.unsent_attempts() == 0) {
-    longest_last_load_ = std::max(longest_last_load_, group.longest_load);
-  }
 }
 
 void DrainForecast::add_progress(Bytes done, Bytes sent) {
@@ -130,25 +117,10 @@ bool DrainForecast::destinations_are_crowded() const {
   return !destinations_.empty() && all_.senders >= kSendersInACrowd * destinations_.size();
 }
 
-// A host that is slower than the others either has a slower link or is losing to them, and then it will catch up. Its
-// link is blamed only if its rate is steady, and shares, which make a rack's hosts finish together, do not explain it.
-Rate DrainForecast::possible_rate(const Host& host, const Group& group) const {
-  const bool steady = group.sent.bytes_per_s >= kNearlyFull * group.possible.bytes_per_s;
-  const Group& rack = racks_.at(host.spec().rack());
-  const bool far_behind = group.seconds() > kFarLonger * to_seconds(rack.expected().time_for(rack.work.left));
-  Rate rate = steady && far_behind ? group.possible : std::max(group.possible, best_peak_);
-  if (destinations_are_crowded()) {
-    // No source has yet shown what it can do. Its link is taken to be like a destination's.
-    const Rate of_a_destination{all_.expected().bytes_per_s / static_cast<double>(destinations_.size())};
-    rate = std::max({rate, best_peak_, of_a_destination});
-  }
-  return within(rate, context_.fleet.host_cap(host));
-}
-
 DrainForecast::Slowest DrainForecast::find_slowest() const {
   Slowest slowest{.of_drain = all_};
   for (auto [host, group] : hosts_) {
-    group.possible = possible_rate(*host, group);
+    group.possible = within(group.possible, context_.fleet.host_cap(*host));
     if (slowest.host && group.seconds() <= slowest.of_host.seconds()) continue;
     slowest.host = host;
     slowest.of_host = group;
@@ -171,12 +143,12 @@ std::optional<Bottleneck> DrainForecast::operators_limit(const Slowest& slowest)
   if (const Rate cap = Fleet::drain_cap(drain_); fills(of_drain.sent, cap)) {
     return named(Bottleneck::DRAIN_CAP, {}, of_drain.sent, "the drain's cap of " + format_bit_rate(cap));
   }
-  const bool host_is_slower = of_host.seconds() > kClearlyLonger * of_rack.seconds();
+  const bool host_is_slower = of_host.seconds() > kWidestSwing * of_rack.seconds();
   if (const Rate cap = context_.fleet.rack_cap(rack); fills(of_rack.sent, cap) && !host_is_slower) {
     return named(Bottleneck::RACK_CAP, {.rack = rack}, of_rack.sent,
                  fmt::format("the cap of {} on rack {}", format_bit_rate(cap), rack));
   }
-  const bool rack_is_slower = of_rack.seconds() > kClearlyLonger * of_host.seconds();
+  const bool rack_is_slower = of_rack.seconds() > kWidestSwing * of_host.seconds();
   if (const Rate cap = context_.fleet.host_cap(*host); fills(of_host.sent, cap) && !rack_is_slower) {
     return named(Bottleneck::HOST_CAP, {.host = host->name}, of_host.sent,
                  fmt::format("the cap of {} on host {}", format_bit_rate(cap), host->name));
@@ -185,7 +157,7 @@ std::optional<Bottleneck> DrainForecast::operators_limit(const Slowest& slowest)
   // A limit on migrations matters only while it leaves links with nothing to carry.
   const v1::DrainLimits& limits = drain_.stored().limits();
   const auto starves_links = [](const Group& group) {
-    return group.work.queued > 0 && (group.senders < group.hosts_with_work || group.mostly(group.sent_while_idle));
+    return group.work.queued > 0 && (group.senders < group.hosts_with_work || group.mostly_idle());
   };
   if (is_at_its_limit_of_migrations() && starves_links(of_drain)) {
     const bool own = reaches(of_drain.work.moving, limits.parallel());
@@ -211,7 +183,7 @@ std::optional<Bottleneck> DrainForecast::declared_capacity(const Slowest& slowes
   const auto explains = [](Rate capacity, Rate sent) {
     return fills(sent, capacity) && kNearlyFull * sent.bytes_per_s <= capacity.bytes_per_s;
   };
-  const bool host_is_slower = of_host.seconds() > kClearlyLonger * of_rack.seconds();
+  const bool host_is_slower = of_host.seconds() > kWidestSwing * of_rack.seconds();
   const Rate link = context_.fleet.link_capacity(*host);
   const bool link_is_full = explains(link, of_host.sent);
   const Rate uplink = context_.fleet.uplink_capacity(rack);
@@ -234,52 +206,66 @@ std::optional<Bottleneck> DrainForecast::declared_capacity(const Slowest& slowes
                fmt::format("the destinations' links, which are {} together", format_bit_rate(links)));
 }
 
-Bottleneck DrainForecast::likeliest_cause(const Slowest& slowest) const {
+Bottleneck DrainForecast::loads_or_unknown(const Slowest& slowest) {
   const auto& [host, of_host, rack, of_rack, of_drain] = slowest;
-  const bool one_host = of_host.seconds() > kClearlyLonger * of_rack.seconds() || of_rack.hosts_with_work == 1;
+  const bool one_host = of_host.seconds() > kWidestSwing * of_rack.seconds() || of_rack.hosts_with_work == 1;
   const Group& group = one_host ? of_host : of_rack;
   const Place place = one_host ? Place{.host = host->name} : Place{.rack = rack};
   const std::string name = one_host ? "host " + host->name : "rack " + rack;
-  if (group.mostly(group.sent_while_idle)) {
-    return inferred(Bottleneck::DEVICE_LOADS, place, group.sent,
-                    fmt::format("device loads, which take up to {}, since {} mostly has nothing to send",
-                                to_string(group.longest_load), name));
+  if (group.mostly_idle() && 2 * group.work.loading > group.work.moving) {
+    return named(Bottleneck::DEVICE_LOADS, place, group.sent,
+                 fmt::format("device loads for the VMs of {}, of which the oldest has lasted {} so far", name,
+                             to_string(group.work.loading_for)));
   }
-  if (group.mostly(group.sent_while_competing) && !destinations_are_crowded()) {
-    return inferred(Bottleneck::OTHER_TRAFFIC, place, group.sent, "other traffic that shares the path from " + name);
+  return named(Bottleneck::UNKNOWN, place, group.sent,
+               fmt::format("not known, since no cap or declared capacity explains the rate of {}", name));
+}
+
+// At their declared sizes, and if no host's link is slower than the fastest's unless it is declared to be.
+double DrainForecast::seconds_for_bytes(const Slowest& slowest) const {
+  Rate fastest = all_.possible;
+  if (destinations_are_crowded()) {
+    // No source has yet shown what it can do. Its link is taken to be like a destination's.
+    fastest = std::max(fastest, Rate{all_.expected().bytes_per_s / static_cast<double>(destinations_.size())});
   }
-  if (group.mostly(group.sent_while_waiting_for_destinations) || destinations_are_crowded()) {
-    return inferred(Bottleneck::DESTINATIONS, {}, of_drain.sent, "the destinations' links");
+  double seconds = std::max(slowest.of_rack.seconds(), slowest.of_drain.seconds());
+  for (const auto& [host, group] : hosts_) {
+    const Rate link = std::max(within(fastest, context_.fleet.link_capacity(*host)), group.possible);
+    if (link.known()) seconds = std::max(seconds, group.seconds_at(within(link, context_.fleet.host_cap(*host))));
   }
-  if (one_host) {
-    return inferred(Bottleneck::HOST_LINK, place, group.sent,
-                    fmt::format("the link of {}, or something beyond it", name));
-  }
-  return inferred(Bottleneck::RACK_UPLINK, place, group.sent,
-                  fmt::format("the uplink of {}, or else its hosts' own links", name));
+  return seconds;
+}
+
+// Whether the drain would take about that long if nobody's rate changed, going by the short mean and by the long one.
+bool DrainForecast::rates_bear_out(double seconds, bool hosts_take_turns) const {
+  return std::ranges::all_of(std::array{&Group::sent, &Group::usually_sent}, [&](Rate Group::*rate) {
+    double measured = all_.seconds_at(all_.*rate);
+    for (const auto& [host, group] : hosts_) {
+      if (!hosts_take_turns && group.hosts_with_work > 0) measured = std::max(measured, group.seconds_at(group.*rate));
+    }
+    return std::max(measured, seconds) <= kWidestSwing * std::min(measured, seconds);
+  });
 }
 
 void DrainForecast::write_to(v1::Drain& view) const {
-  if (hosts_.empty()) return;
+  if (view.state() != v1::Drain::RUNNING || all_.work.moving == 0 || !all_.peak.known()) return;
   const Slowest slowest = find_slowest();
-  const double sent_for_each_byte = sent_.none() || done_.none() ? 1 : sent_.real() / done_.real();
-  const double seconds =
-      sent_for_each_byte * std::max({slowest.of_host.seconds(), slowest.of_rack.seconds(), slowest.of_drain.seconds()});
-  // Bytes do not tell when a load will end.
-  const bool loading = to_seconds(longest_last_load_) > seconds;
-  if (seconds > 0 && !loading) view.set_seconds_left(seconds);
-  if (view.state() != v1::Drain::RUNNING || all_.work.moving == 0) return;
+  std::optional<Bottleneck> declared = operators_limit(slowest);
+  if (!declared) declared = declared_capacity(slowest);
+  *view.mutable_bottleneck() = declared ? *declared : loads_or_unknown(slowest);
+  if (context_.now() - std::max(began_, reports_.present_rates().busy_since()) < kTimeToMeasure) return;
 
-  std::optional<Bottleneck> bottleneck;
-  if (loading) {
-    bottleneck = named(Bottleneck::DEVICE_LOADS, {}, all_.sent,
-                       "device loads, which take up to " + to_string(longest_last_load_));
-  } else if (all_.sent.known()) {
-    bottleneck = operators_limit(slowest);
-    if (!bottleneck) bottleneck = declared_capacity(slowest);
-    if (!bottleneck) bottleneck = likeliest_cause(slowest);
-  }
-  if (bottleneck) *view.mutable_bottleneck() = std::move(*bottleneck);
+  const double sent_for_each_byte = sent_.none() || done_.none() ? 1 : sent_.real() / done_.real();
+  // Hosts with little to send have not shown what they can do.
+  const double at_best = std::min(sent_for_each_byte, 1.0) * all_.seconds_at(all_.peak);
+  if (!all_.mostly_idle()) view.set_least_seconds_left(at_best / kWidestSwing);
+  const double seconds = seconds_for_bytes(slowest);
+  if (!rates_bear_out(seconds, view.bottleneck().kind() == Bottleneck::MIGRATION_LIMIT)) return;
+  // A load may outlast the bytes. One that has outlasted all others may take any time at all.
+  const Work& work = all_.work;
+  if (to_seconds(std::max(work.loading_for, work.longest_finished_load)) > seconds) return;
+  if (work.loading_for > std::max(work.longest_finished_load, kTimeToMeasure)) return;
+  view.set_seconds_left(sent_for_each_byte * seconds);
 }
 
 }  // namespace baton::control

@@ -2,8 +2,9 @@
 //
 // A drain's bytes must pass three places: each host's link, each rack's uplink, and whatever all its hosts share. Each
 // needs the bytes that are left behind it, over its rate, and the one that needs longest is the bottleneck. A rack's
-// rate and the whole drain's are what they have lately carried. A host's is the most that it has lately reached, since
-// one that sends less because of its neighbours speeds up when they finish; see `possible_rate`.
+// rate and the whole drain's are what they have lately carried. A host is expected to reach the rate of the fastest, as
+// its neighbours finish. That is an assumption, since its own link may be slower. So the time is given only while the
+// slowest host's measured rate bears it out, and otherwise there is only a lower bound.
 #pragma once
 
 #include <map>
@@ -23,6 +24,10 @@ class DrainForecast {
     Bytes left;
     uint32_t moving = 0;
     uint32_t queued = 0;
+    // Those of the moving VMs for which a device is loading, and how long the oldest such load has lasted so far.
+    uint32_t loading = 0;
+    Duration loading_for{};
+    Duration longest_finished_load{};
   };
 
   DrainForecast(const Context& context, const Reports& reports, const Drain& drain);
@@ -32,31 +37,29 @@ class DrainForecast {
   void add_progress(Bytes done, Bytes sent);
   void add_destination(const Host& host) { destinations_.insert(&host); }
 
-  // Sets `seconds_left` and `bottleneck`, if there is anything to base them on.
+  // Sets whichever of `seconds_left`, `least_seconds_left` and `bottleneck` are known.
   void write_to(v1::Drain& view) const;
 
  private:
   // A host, a rack, or the whole drain.
   struct Group {
     Work work;
-    // What its hosts have lately sent, and the part of that from hosts which report each condition.
+    // What its hosts have sent in the last few seconds and over a longer time, and the sum of their best rates.
     Rate sent;
-    Rate sent_while_idle;
-    Rate sent_while_waiting_for_destinations;
-    Rate sent_while_competing;
-    // The same over a longer time.
     Rate usually_sent;
+    Rate peak;
     // The most that it can be expected to carry from now on.
     Rate possible;
-    // Its hosts that have VMs still to move, and those of them that have a migration now.
+    // Its hosts that have VMs still to move; those that have a migration now; those that have one and little to send.
     uint32_t hosts_with_work = 0;
     uint32_t senders = 0;
-    Duration longest_load{};
+    uint32_t idle_senders = 0;
 
     void add(const Group& host);
     Rate expected() const;
-    double seconds() const;
-    bool mostly(Rate part) const { return part.bytes_per_s > sent.bytes_per_s / 2; }
+    double seconds_at(Rate rate) const;
+    double seconds() const { return possible.known() ? seconds_at(possible) : 0; }
+    bool mostly_idle() const { return 2 * idle_senders > senders; }
   };
   struct Slowest {
     const Host* host = nullptr;
@@ -69,8 +72,9 @@ class DrainForecast {
   Slowest find_slowest() const;
   std::optional<v1::Bottleneck> operators_limit(const Slowest& slowest) const;
   std::optional<v1::Bottleneck> declared_capacity(const Slowest& slowest) const;
-  v1::Bottleneck likeliest_cause(const Slowest& slowest) const;
-  Rate possible_rate(const Host& host, const Group& group) const;
+  static v1::Bottleneck loads_or_unknown(const Slowest& slowest);
+  double seconds_for_bytes(const Slowest& slowest) const;
+  bool rates_bear_out(double seconds, bool hosts_take_turns) const;
   bool destinations_are_crowded() const;
   bool is_at_its_limit_of_migrations() const;
 
@@ -79,15 +83,11 @@ class DrainForecast {
   const Drain& drain_;
   Time began_;
   std::vector<std::pair<const Host*, Group>> hosts_;
-  // Of the fastest of them.
-  Rate best_peak_;
   std::map<std::string, Group> racks_;
   Group all_;
   std::set<const Host*, ByName> destinations_;
   Bytes done_;
   Bytes sent_;
-  // On a host that has sent everything once, and so waits on its devices and not on its link.
-  Duration longest_last_load_{};
 };
 
 }  // namespace baton::control

@@ -1,5 +1,4 @@
-// What each host's migrations have sent lately, and what held them back. A single report covers
-// too short a time to base a forecast on.
+// What each host's migrations have sent lately. A single report covers too short a time to base a forecast on.
 #pragma once
 
 #include <map>
@@ -17,11 +16,8 @@ class SendRates {
     Rate mean;
     // The most that it has lately sent in about a second.
     Rate peak;
-    // For most of the time in which it had migrations: it had nothing to send; its destinations held it back; other
-    // traffic kept a queue on its paths.
+    // It had nothing to send for most of the time in which it had migrations.
     bool idle = false;
-    bool waits_for_destinations = false;
-    bool competing = false;
   };
 
   // `memory` is how much time the figures mostly rest on.
@@ -32,6 +28,8 @@ class SendRates {
   void on_rest(const std::string& host);
   // The mean leaves out the time before `since`, when nothing was asked of the host.
   Recent of(const std::string& host, Time now, Time since) const;
+  // When the hosts' reports began, or began again.
+  Time busy_since() const { return busy_since_; }
 
  private:
   // Sums in which each contribution fades with its age.
@@ -41,8 +39,6 @@ class SendRates {
     double bytes_around_rests = 0;
     double seconds = 0;
     double idle_seconds = 0;
-    double destinations_seconds = 0;
-    double competing_seconds = 0;
 
     void fade(double kept);
   };

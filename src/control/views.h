@@ -50,7 +50,7 @@ class Views {
   const Fleet& fleet_;
   const Reports& reports_;
   const Placement& placement_;
-  // For each drain: so that a large one is not counted for every call.
+  // For each drain: so that a large one is not counted for every call, and its progress never falls.
   mutable std::map<std::string, Shown> shown_;
 };
 

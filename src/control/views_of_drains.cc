@@ -48,21 +48,31 @@ v1::Failure source_is_down(const Host& host) {
   return failure;
 }
 
-// Returns what is left of a VM that is migrating. An attempt that was lost leaves all of it.
-Bytes count_progress(const Vm& vm, const Reports& reports, const Fleet& fleet, DrainForecast& forecast) {
-  const cluster::Attempt& attempt = vm.record.attempt();
-  if (const Host* destination = fleet.host(attempt.destination())) forecast.add_destination(*destination);
-  const v1::Progress& progress = reports.of_migration(vm.record.migration()).progress;
-  if (progress.attempt() != attempt.number() || progress.total_bytes() == 0) return vm.size;
-  const Bytes left = std::min(vm.size, Bytes{progress.left_bytes()});
-  forecast.add_progress(vm.size - left, Bytes{progress.tally().sent_bytes()});
-  return left;
+// An attempt that was lost leaves all of the VM to send.
+void count_progress(const Vm& vm, const v1::Progress& progress, DrainForecast::Work& work, DrainForecast& forecast) {
+  ++work.moving;
+  if (progress.attempt() != vm.record.attempt().number() || progress.total_bytes() == 0) {
+    work.left += vm.size;
+    return;
+  }
+  Bytes unsent{progress.left_bytes()};
+  Duration loading_for{};
+  for (const v1::DeviceProgress& device : progress.devices()) {
+    unsent -= Bytes{device.unloaded_bytes()};
+    loading_for = std::max(loading_for, from_us(device.loading_for_us()));
+    work.longest_finished_load = std::max(work.longest_finished_load, from_us(device.load_us()));
+  }
+  unsent = std::min(unsent, vm.size);
+  work.left += unsent;
+  work.loading += loading_for > Duration::zero() ? 1 : 0;
+  work.loading_for = std::max(work.loading_for, loading_for);
+  forecast.add_progress(vm.size - unsent, Bytes{progress.tally().sent_bytes()});
 }
 
 // The slowest host sets the time.
 void allow_for(v1::Drain& view, Bytes left, Rate rate) {
   if (!rate.known() || left.none()) return;
-  view.set_seconds_left(std::max(view.seconds_left(), to_seconds(rate.time_for(left))));
+  view.set_least_seconds_left(std::max(view.least_seconds_left(), to_seconds(rate.time_for(left))));
 }
 
 }  // namespace
@@ -71,6 +81,8 @@ struct Views::Census {
   v1::Drain view;
   DrainForecast forecast;
   const Host* unreachable = nullptr;
+  // The sum over the migrations that are under way.
+  double percent_moving = 0;
 };
 
 void Views::count_host(const Host& host, const Drain& drain, Census& census) const {
@@ -86,8 +98,10 @@ void Views::count_host(const Host& host, const Drain& drain, Census& census) con
     if (!host.up()) census.unreachable = &host;
     if (!vm->record.migration().empty()) {
       view.set_vms_moving(view.vms_moving() + 1);
-      ++work.moving;
-      work.left += count_progress(*vm, reports_, fleet_, census.forecast);
+      if (const Host* to = fleet_.host(vm->record.attempt().destination())) census.forecast.add_destination(*to);
+      const Reports::OfMigration& report = reports_.of_migration(vm->record.migration());
+      count_progress(*vm, report.progress, work, census.forecast);
+      census.percent_moving += report.percent_done;
     } else if (const v1::Failure* failure = standing_of(*vm, drain, fleet_, placement_).blocked_by) {
       add_blocker(view, vm->name, host, *failure);
     } else {
@@ -108,6 +122,7 @@ void Views::count_host(const Host& host, const Drain& drain, Census& census) con
     if (vm && drain.hosts.contains(vm->record.owner())) continue;
     view.set_vms_total(view.vms_total() + 1);
     completed ? view.set_vms_moved(view.vms_moved() + 1) : view.set_vms_moving(view.vms_moving() + 1);
+    if (!completed) census.percent_moving += reports_.of_migration(name).percent_done;
   }
 }
 
@@ -124,7 +139,7 @@ std::string Views::wait_of(const Drain& drain, const Census& census) const {
     return "waiting for other migrations: the fleet is at its limit";
   }
   if (context_.clock.since(drain.record.created().cluster_ms()) < kGettingStarted) return "";
-  return "waiting for a destination with room";
+  return "waiting for a destination with room, or to try a failed VM again";
 }
 
 const v1::Drain& Views::recount(const Drain& drain) const {
@@ -136,8 +151,9 @@ const v1::Drain& Views::recount(const Drain& drain) const {
     std::erase_if(shown_, [this](const auto& each) { return !fleet_.drain(each.first); });
   }
   Shown& shown = shown_[drain.name];
-  const double percent = 100.0 * census.view.vms_moved() / std::max(census.view.vms_total(), 1U);
-  census.view.set_percent_done(std::min(percent, kMostPercentUnfinished));
+  const double percent =
+      (100.0 * census.view.vms_moved() + census.percent_moving) / std::max(census.view.vms_total(), 1U);
+  census.view.set_percent_done(std::clamp(percent, shown.view.percent_done(), kMostPercentUnfinished));
   census.forecast.write_to(census.view);
   census.view.set_waiting_for(wait_of(drain, census));
   shown = {std::move(census.view), drain.revision, context_.now() + kFreshForEachHost * std::ssize(drain.hosts)};
@@ -145,8 +161,13 @@ const v1::Drain& Views::recount(const Drain& drain) const {
 }
 
 v1::Drain Views::of(const Drain& drain) const {
-  if (is_over(drain.stored())) return drain.stored();
   const Shown* shown = find(shown_, drain.name);
+  if (is_over(drain.stored())) {
+    // The controller that ended it may have heard less than this one has shown.
+    v1::Drain view = drain.stored();
+    if (shown) view.set_percent_done(std::max(view.percent_done(), shown->view.percent_done()));
+    return view;
+  }
   return shown && shown->revision == drain.revision && context_.now() < shown->stale_at ? shown->view : recount(drain);
 }
 
@@ -157,6 +178,7 @@ cluster::DrainRecord Views::last_record(const Drain& drain) const {
   view.set_finished_at(label_after(view.created_at(), record.created(), record.finished()));
   view.set_vms_moving(0);
   view.clear_seconds_left();
+  view.clear_least_seconds_left();
   view.clear_bottleneck();
   view.clear_waiting_for();
   // Hosts word the failures, and a drain whose record the store refuses could never end. The counts stay whole.

@@ -24,6 +24,18 @@ def test_a_piped_drain_logs_plain_lines_whose_progress_never_falls(cluster):
     assert log.endswith("3 of 3 VMs on 1 host moved.\n") and not cluster.vm_processes("host-0")
 
 
+def test_a_drain_that_waits_for_a_long_load_shows_its_progress_and_promises_no_time(cluster):
+    cluster.run("vm", "create", "web", "--on", "host-0", *SLOW)
+    name = cluster.json("drain", "host-0", "--deadline", "1h", "--no-wait")["name"]
+    lasted = r"has lasted [4-9][.0-9]* s so far"
+    eventually(lambda: re.search(lasted, cluster.run("drain", "show", name).stdout), "the drain to blame the load")
+    assert re.search(r"Time left:? +not known", cluster.run("drain", "show", name).stdout)
+    [migration] = cluster.json("migration", "list")
+    assert cluster.json("drain", "show", name)["percent_done"] == migration["percent_done"] > 50
+    told = cluster.run("migration", "explain", migration["name"]).stdout
+    assert "so far, and its end is not known" in told and "took" not in told
+
+
 def test_on_a_terminal_progress_is_redrawn_in_place_with_each_migration(cluster):
     cluster.run("vm", "create", "web", "--on", "host-0", *REGROWING)
     ours, theirs = pty.openpty()

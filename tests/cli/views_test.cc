@@ -30,6 +30,25 @@ TEST(Views, ProgressSaysAHundredPercentOnlyWhenItIsDone) {
   EXPECT_THAT(progress(drain), HasSubstr("#.]  99%"));
 }
 
+TEST(Views, TimeLeftIsWordedAsAnEstimateALowerBoundOrNotKnown) {
+  v1::Drain drain;
+  EXPECT_THAT(progress(drain), HasSubstr("time left not known"));
+  drain.set_least_seconds_left(12.7);
+  EXPECT_THAT(progress(drain), HasSubstr("time left at least 12 s"));
+  drain.set_seconds_left(19.5);
+  EXPECT_THAT(progress(drain), HasSubstr("time left about 20 s"));
+}
+
+TEST(Views, ADrainThatEndedEarlyCountsOnlyTheVmsThatMoved) {
+  v1::Drain drain;
+  drain.set_percent_done(88);
+  drain.set_vms_total(4);
+  drain.set_vms_moved(1);
+  EXPECT_THAT(details(drain), HasSubstr("88%"));
+  drain.set_state(v1::Drain::INCOMPLETE);
+  EXPECT_THAT(details(drain), HasSubstr("25%"));
+}
+
 TEST(Views, AHandoverInDoubtStandsOutInAList) {
   std::vector<v1::Migration> migrations(1);
   migrations[0].set_state(v1::Migration::RUNNING);

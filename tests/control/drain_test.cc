@@ -68,19 +68,39 @@ TEST_F(Rig, AnOldDrainIsForgottenOnceItsCordonIsLifted) {
   EXPECT_TRUE(call(&Api::get_host, named("b"))->cordoned());
 }
 
-TEST_F(DrainTest, OnlyVmsThatHaveMovedCountAsProgress) {
+TEST_F(DrainTest, ProgressCountsMigrationsThatAreUnderWayAndNeverFalls) {
   add_destinations(1, 1);
   add_vm("vm", "a");
+  add_vm("other", "b");
   const std::string name = start_drain(kOld);
-  report_progress("vm", "total_bytes: 100 left_bytes: 10");
-  EXPECT_EQ(drain(name).percent_done(), 0);
+  report_progress("vm", "total_bytes: 100 left_bytes: 50");
+  wait(1s);
+  EXPECT_EQ(drain(name).percent_done(), 25);
+  complete("other");
+  wait(1s);
+  EXPECT_EQ(drain(name).percent_done(), 75);
   fail("vm", v1::REASON_STALLED, /*retry=*/false);
   wait(1s);
   EXPECT_EQ(drain(name).state(), Drain::INCOMPLETE);
-  EXPECT_EQ(drain(name).percent_done(), 0);
+  EXPECT_EQ(drain(name).vms_moved(), 1);
+  EXPECT_EQ(drain(name).percent_done(), 75);
   EXPECT_EQ(asked->controller.stats().incomplete_drains, 1);
   call(&Api::undrain_hosts, kOld).value();
   EXPECT_EQ(asked->controller.stats().incomplete_drains, 0);
+}
+
+TEST_F(DrainTest, ProgressDoesNotFallWhenAControllerThatHasSeenLessEndsTheDrain) {
+  add_destinations(1, 1);
+  add_vm("vm", "a");
+  const std::string name = start_drain(kOld);
+  asked = &other_than(planner());
+  report_progress("vm", "total_bytes: 100 left_bytes: 50");
+  wait(1s);
+  EXPECT_EQ(drain(name).percent_done(), 50);
+  fail("vm", v1::REASON_STALLED, /*retry=*/false);
+  wait(1s);
+  EXPECT_EQ(drain(name).state(), Drain::INCOMPLETE);
+  EXPECT_EQ(drain(name).percent_done(), 50);
 }
 
 TEST_F(DrainTest, AHostThatIsUndrainedWithVmsOnItLeavesTheDrainIncomplete) {
@@ -108,16 +128,6 @@ TEST_F(DrainTest, AHostThatIsUndrainedOnceItIsEmptyKeepsItsPlaceInTheCounts) {
   complete_all();
   EXPECT_EQ(drain(name).state(), Drain::FINISHED);
   EXPECT_EQ(drain(name).vms_moved(), 2);
-}
-
-TEST_F(DrainTest, ItGivesNoTimeLeftWhileItWaitsOnASlowLoad) {
-  add_destinations(1, 1);
-  add_vms(1, "a", vm_spec(10_MiB));
-  const std::string name = start_drain(kOld);
-  report_backlog("a", "attempts: 1 bytes_per_s: 10000000 longest_load_ms: 100");
-  EXPECT_NEAR(drain(name).seconds_left(), 1, 0.1);
-  report_backlog("a", "attempts: 1 bytes_per_s: 10000000 longest_load_ms: 30000");
-  EXPECT_FALSE(drain(name).has_seconds_left());
 }
 
 TEST_F(DrainTest, ItDoesNotBlameALackOfRoomBeforeItHasBeenPlanned) {

@@ -71,22 +71,36 @@ class SharedNetwork : public testing::Test {
     stage_->expect_completed(stage_->scenario.vms.size());
   }
 
-  // From a fifth of the drain's time until a fifth is left.
-  void expect_forecast(Bottleneck::Kind kind, bool inferred, Rate rate) {
-    size_t views = 0;
-    size_t right = 0;
-    double worst_error = 0;
+  // `place` is the host or rack that is named, if any.
+  struct Forecast {
+    Bottleneck::Kind kind = Bottleneck::UNKNOWN;
+    std::string place;
+    Rate rate;
+    // The least share of the time for which a time left is given.
+    double given = 0.9;
+  };
+
+  // The lower bound must hold throughout. The rest is judged from a fifth of the drain's time until a fifth is left.
+  void expect_forecast(const Forecast& expected) {
+    double views = 0;
+    double right = 0;
+    double given = 0;
     for (const auto& [time, view] : views_) {
       const Duration left = began_ + took_ - time;
+      // Sources report their progress twice a second.
+      EXPECT_LE(view.least_seconds_left(), to_seconds(left + 500ms));
       if (left > scaled(took_, 0.8) || left < scaled(took_, 0.2)) continue;
-      worst_error = std::max(worst_error, std::abs(view.seconds_left() / to_seconds(left) - 1));
-      const Bottleneck& named = view.bottleneck();
-      const double of_rate = Bytes{named.bytes_per_s()}.real() / rate.bytes_per_s;
-      right += named.kind() == kind && named.inferred() == inferred && std::abs(of_rate - 1) < 0.25 ? 1 : 0;
       ++views;
+      const Bottleneck& named = view.bottleneck();
+      const double of_rate = Bytes{named.bytes_per_s()}.real() / expected.rate.bytes_per_s;
+      const bool same = named.kind() == expected.kind && named.host() + named.rack() == expected.place;
+      right += same && std::abs(of_rate - 1) < 0.25 ? 1 : 0;
+      if (!view.has_seconds_left()) continue;
+      ++given;
+      EXPECT_NEAR(view.seconds_left() / to_seconds(left), 1, 0.2);
     }
-    EXPECT_LE(worst_error, 0.2);
-    EXPECT_GT(right, views * 9 / 10) << views_.lower_bound(began_ + took_ / 2)->second.bottleneck().DebugString();
+    EXPECT_GT(given / views, expected.given);
+    EXPECT_GT(right / views, 0.9) << views_.lower_bound(began_ + took_ / 2)->second.bottleneck().DebugString();
   }
 
   void expect_kept_to(Rate cap, Bytes state) const {
@@ -123,7 +137,7 @@ class SharedNetwork : public testing::Test {
 TEST_F(SharedNetwork, TheBusiestHostsLinkIsTheBottleneckWhereTheUplinkIsWide) {
   boot(uneven_rack());
   drain();
-  expect_forecast(Bottleneck::HOST_LINK, /*inferred=*/true, kLink);
+  expect_forecast({.place = "host-0", .rate = kLink});
 }
 
 TEST_F(SharedNetwork, ANarrowUplinkIsTheBottleneckThoughEachHostSendsAtAnotherRate) {
@@ -131,7 +145,7 @@ TEST_F(SharedNetwork, ANarrowUplinkIsTheBottleneckThoughEachHostSendsAtAnotherRa
   scenario.fleet.uplink = kLink;
   boot(scenario);
   drain();
-  expect_forecast(Bottleneck::RACK_UPLINK, /*inferred=*/true, kLink);
+  expect_forecast({.place = "rack-0", .rate = kLink});
 }
 
 TEST_F(SharedNetwork, AnUplinkThatIsDeclaredIsNamedWithoutDoubt) {
@@ -140,7 +154,7 @@ TEST_F(SharedNetwork, AnUplinkThatIsDeclaredIsNamedWithoutDoubt) {
   boot(scenario);
   ask(&Api::set_rack_bandwidth, "racks: 'rack-0' bandwidth { capacity_bytes_per_s: 25000000 }");
   drain();
-  expect_forecast(Bottleneck::RACK_UPLINK, /*inferred=*/false, kLink);
+  expect_forecast({Bottleneck::RACK_UPLINK, "rack-0", kLink});
 }
 
 TEST_F(SharedNetwork, AHostWithFewVmsAndASlowLinkIsTheBottleneck) {
@@ -149,7 +163,18 @@ TEST_F(SharedNetwork, AHostWithFewVmsAndASlowLinkIsTheBottleneck) {
   scenario.fleet.hosts[4].link = slow;
   boot(scenario);
   drain();
-  expect_forecast(Bottleneck::HOST_LINK, /*inferred=*/true, slow);
+  // While the others send, it may only be losing to them.
+  expect_forecast({.place = "host-4", .rate = slow, .given = 0.4});
+}
+
+TEST_F(SharedNetwork, ASlowLinkThatIsDeclaredGivesATimeLeftFromTheStart) {
+  Scenario scenario = uneven_rack();
+  const Rate slow{kLink.bytes_per_s / 10};
+  scenario.fleet.hosts[4].link = slow;
+  boot(scenario);
+  ask(&Api::set_host_bandwidth, "selector { hosts: 'host-4' } bandwidth { capacity_bytes_per_s: 2500000 }");
+  drain();
+  expect_forecast({Bottleneck::HOST_LINK, "host-4", slow});
 }
 
 TEST_F(SharedNetwork, ALimitOnMigrationsThatLeavesLinksIdleIsTheBottleneck) {
@@ -157,7 +182,7 @@ TEST_F(SharedNetwork, ALimitOnMigrationsThatLeavesLinksIdleIsTheBottleneck) {
   for (size_t i = 0; i < scenario.vms.size(); ++i) scenario.vms[i].first_host = host_name(2 * (i % 3));
   boot(scenario);
   drain("parallel: 1");
-  expect_forecast(Bottleneck::MIGRATION_LIMIT, /*inferred=*/false, kLink);
+  expect_forecast({Bottleneck::MIGRATION_LIMIT, "", kLink});
 }
 
 TEST_F(SharedNetwork, ADrainBesideTenantsFinishesAndTheyKeepAQuarter) {
@@ -169,14 +194,14 @@ TEST_F(SharedNetwork, ADrainBesideTenantsFinishesAndTheyKeepAQuarter) {
   drain();
   EXPECT_GE(Rate::of(delivered() - before, took()).bytes_per_s, kLink.bytes_per_s / 4);
   EXPECT_LE(took(), 3 * kLink.time_for(kAllState));
-  expect_forecast(Bottleneck::OTHER_TRAFFIC, /*inferred=*/true, Rate::of(kAllState, took()));
+  expect_forecast({.place = "rack-0", .rate = Rate::of(kAllState, took())});
 }
 
 TEST_F(SharedNetwork, ADrainKeepsToItsCap) {
   boot(uneven_rack());
   drain("cap_bytes_per_s: 15000000");
   expect_kept_to(Rate{15e6}, kAllState);
-  expect_forecast(Bottleneck::DRAIN_CAP, /*inferred=*/false, Rate{15e6});
+  expect_forecast({Bottleneck::DRAIN_CAP, "", Rate{15e6}});
 }
 
 TEST_F(SharedNetwork, ARackKeepsToItsCap) {
@@ -184,7 +209,7 @@ TEST_F(SharedNetwork, ARackKeepsToItsCap) {
   ask(&Api::set_rack_bandwidth, "racks: 'rack-0' bandwidth { cap_bytes_per_s: 15000000 }");
   drain();
   expect_kept_to(Rate{15e6}, kAllState);
-  expect_forecast(Bottleneck::RACK_CAP, /*inferred=*/false, Rate{15e6});
+  expect_forecast({Bottleneck::RACK_CAP, "rack-0", Rate{15e6}});
 }
 
 TEST_F(SharedNetwork, AHostKeepsToItsCap) {
@@ -192,7 +217,15 @@ TEST_F(SharedNetwork, AHostKeepsToItsCap) {
   ask(&Api::set_host_bandwidth, "selector { hosts: 'host-2' } bandwidth { cap_bytes_per_s: 5000000 }");
   drain();
   expect_kept_to(Rate{5e6}, kVmSize * kVmsOnEachSource[1]);
-  expect_forecast(Bottleneck::HOST_CAP, /*inferred=*/false, Rate{5e6});
+  expect_forecast({Bottleneck::HOST_CAP, "host-2", Rate{5e6}});
+}
+
+TEST_F(SharedNetwork, AMigrationWhoseDeviceTakesNoMoreDuringALoadDoesNotSayThatItIsCopying) {
+  Scenario scenario = uneven_rack();
+  *scenario.vms[0].spec.add_devices() = parse<v1::DeviceGroup>(
+      "count: 1 model: 'a1' initial_bytes: 1000 state_bytes: 100000000 behaviour { load_ms: 40000 }");
+  boot(scenario);
+  EXPECT_THAT(migrate_until_its_deadline(), testing::ContainsRegex("a load has lasted [45][.0-9]* s so far"));
 }
 
 TEST_F(SharedNetwork, AMigrationThatACapStarvesSaysSo) {
@@ -214,14 +247,14 @@ TEST_F(SharedNetwork, AMigrationThatItsOwnLinkStarvesBlamesNoOtherTraffic) {
   EXPECT_THAT(failure().detail(), blames_the_network);
 }
 
-TEST_F(SharedNetwork, AMigrationThatTenantsStarveSaysSo) {
+TEST_F(SharedNetwork, AMigrationThatTenantsStarveNamesThemAsOnePossibleCause) {
   // A queue that never varies cannot be told from distance, so this flow fills the queue and backs off.
   Scenario scenario = uneven_rack();
   scenario.fleet.tenant_flows = {{0, 1}};
   scenario.vms[0].spec.set_memory_bytes((400_MiB).count());
   boot(scenario);
   EXPECT_THAT(migrate_until_its_deadline(), AllOf(HasSubstr("starved of bandwidth"), HasSubstr("other traffic")));
-  EXPECT_THAT(failure().detail(), HasSubstr("other traffic"));
+  EXPECT_THAT(failure().detail(), HasSubstr("other traffic, or a lack of CPU"));
   EXPECT_THAT(failure().advice(), HasSubstr("less other traffic"));
 }
 
