@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "cli/backup.h"
 #include "cli/commands.h"
+#include "cli/quantities.h"
 #include "cli/table.h"
 #include "store/flags.h"
 
@@ -77,23 +78,35 @@ struct RecoverArguments {
 
 void recover(Context& context, RecoverArguments arguments) {
   constexpr size_t kVmsInOneCall = 25;
-  if (arguments.all == !arguments.names.empty()) throw Error(Exit::kBadInput, "name some VMs, or give --all");
+  std::vector<std::string>& names = arguments.names;
+  if (arguments.all == !names.empty()) throw Error(Exit::kBadInput, "name some VMs, or give --all");
   if (arguments.all) {
     v1::ListVmsRequest missing;
     missing.add_states(v1::Vm::MISSING);
-    for (const v1::Vm& vm : context.client().list(missing, SIZE_MAX)) arguments.names.push_back(vm.name());
+    for (const v1::Vm& vm : context.client().list(missing, SIZE_MAX)) names.push_back(vm.name());
   }
-  std::vector<v1::Vm> vms;
-  for (size_t next = 0; next < arguments.names.size();) {
+  std::vector<v1::Vm> recovered;
+  std::string refusal;
+  // A call is refused as a whole, so its VMs are then tried one by one.
+  for (size_t next = 0, singly_until = 0; next < names.size();) {
+    const size_t end = std::min(next + (next < singly_until ? 1 : kVmsInOneCall), names.size());
     v1::RecoverVmsRequest request;
     request.set_earlier_journal(arguments.earlier_journal);
-    request.set_idempotency_key(fmt::format("{}-{}", context.idempotency_key(), next));
-    for (const size_t end = std::min(next + kVmsInOneCall, arguments.names.size()); next < end; ++next)
-      request.add_names(arguments.names[next]);
-    const v1::ListVmsResponse response = context.client().call(&Stub::RecoverVms, request);
-    vms.insert(vms.end(), response.vms().begin(), response.vms().end());
+    request.set_idempotency_key(fmt::format("{}-{}-{}", context.idempotency_key(), next, end));
+    for (size_t i = next; i < end; ++i) request.add_names(names[i]);
+    try {
+      std::ranges::copy(context.client().call(&Stub::RecoverVms, request).vms(), std::back_inserter(recovered));
+    } catch (const Error& error) {
+      if (error.exit() != Exit::kRefused) throw;
+      singly_until = std::max(singly_until, end);
+      if (end > next + 1) continue;
+      refusal = error.what();
+    }
+    next = end;
   }
-  context.print(list_view(vms));
+  if (refusal.empty()) return context.print(list_view(recovered));
+  throw Error(Exit::kRefused, fmt::format("recovered {} of {}; the last to be refused: {}", recovered.size(),
+                                          counted(names.size(), "VM"), refusal));
 }
 
 void add_recover(CLI::App& vm, Context& context) {

@@ -28,8 +28,9 @@ absl::Status check_adoptable(const Context& context, const std::string& host, co
   }
   if (copy.end()) return refused("that copy is being ended");
   for (const auto& [other, rival] : unrecorded_copies_of(copy.vm(), context)) {
-    if (!copy.given_up() || other == host || (rival->given_up() && rival->epoch() <= copy.epoch())) continue;
-    return refused("that copy gave the VM up, and host {} may hold a newer one; adopt or end that", other);
+    const bool may_be_newer = other != host && (!rival->given_up() || rival->epoch() > copy.epoch());
+    if (!copy.given_up() || !may_be_newer || !context.fleet.hosts().at(other).up()) continue;
+    return refused("that copy gave the VM up, and host {} may hold a newer one; adopt or end that one", other);
   }
   const Vm* vm = context.fleet.vm(copy.vm());
   if (!vm) return absl::OkStatus();
@@ -75,9 +76,8 @@ absl::StatusOr<Calls::Write> plan_end(const Context& context, const v1::Unrecord
 // Baton cannot check an operator's word, but it refuses one that it knows of a reason to doubt.
 absl::Status check_recoverable(const Parts& parts, const Vm& vm, bool earlier_journal) {
   const cluster::VmRecord& record = vm.record;
-  if (const auto copies = unrecorded_copies_of(vm.name, parts.context); !copies.empty()) {
-    return refused("host {} holds an unrecorded copy of {}; adopt or end that", copies.begin()->first, vm.name);
-  }
+  if (absl::Status status = check_unlisted(vm.name, absl::StatusCode::kFailedPrecondition, parts.context); !status.ok())
+    return status;
   const bool current = parts.context.is_current(record);
   if (!current && parts.views.state_of(vm) != v1::Vm::MISSING) {
     return refused("{} may be running: {}", vm.name, parts.views.of(vm).waiting_for());

@@ -43,10 +43,9 @@ absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest
   if (fleet.vm(request.name())) {
     return absl::AlreadyExistsError(fmt::format("there is already a VM named {}; choose another name", request.name()));
   }
-  if (!unrecorded_copies_of(request.name(), parts.context).empty()) {
-    return absl::AlreadyExistsError(fmt::format(
-        "a host holds an unrecorded VM named {}; adopt or end that one, or choose another name", request.name()));
-  }
+  if (absl::Status status = check_unlisted(request.name(), absl::StatusCode::kAlreadyExists, parts.context);
+      !status.ok())
+    return status;
   const absl::StatusOr<const Host*> chosen = first_host(parts, request);
   if (!chosen.ok()) return chosen.status();
   const Host& host = **chosen;

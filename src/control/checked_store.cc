@@ -173,6 +173,7 @@ void CheckedStore::open(cluster::ClusterRecord record, store::Revision record_re
   record_ = std::move(record);
   position_.set_timeline(record_.timelines().rbegin()->id());
   position_.set_generation(record_.generation());
+  *position_.mutable_earlier_generations() = record_.earlier_generations();
   saw(record_revision);
   open_ = true;
   needs_timeline_ = false;
@@ -199,7 +200,11 @@ void CheckedStore::create(std::function<void(bool)> done) {
 void CheckedStore::begin_generation(const std::string& host, const cluster::StorePosition& lost) {
   if (!is_open() || std::exchange(beginning_generation_, true)) return;
   cluster::ClusterRecord record = without_generation(record_);
-  if (lost.generation() != record_.generation()) record.add_earlier_generations(lost.generation());
+  // The lost history's own past too, or a host that was away during it could bring about yet another generation.
+  std::set<uint64_t> earlier{lost.earlier_generations().begin(), lost.earlier_generations().end()};
+  earlier.insert(lost.generation());
+  earlier.insert(record.earlier_generations().begin(), record.earlier_generations().end());
+  record.mutable_earlier_generations()->Assign(earlier.begin(), earlier.end());
   store_.commit(begin_timeline(std::move(record), record_revision_, random_()),
                 [this, host](const store::Outcome& outcome) {
                   beginning_generation_ = false;

@@ -15,6 +15,16 @@ constexpr Duration kRetryAfter = 100ms;
 // Well within a stock etcd's limits on one transaction, of 128 operations and 1.5 MiB.
 constexpr size_t kVmsInOneWrite = 16;
 constexpr size_t kBytesInOneWrite = 256 << 10;
+// Every controller goes through every stored list each second. The rest show once these are dealt with.
+constexpr int kMostCopiesStored = 1000;
+
+// A stored list is in order of name.
+const cluster::Copy* find_listed(const Host& host, const std::string& vm, const Context& context) {
+  const auto& copies = unrecorded_on(host, context);
+  const auto copy = std::lower_bound(copies.begin(), copies.end(), vm,
+                                     [](const auto& each, const auto& name) { return each.vm() < name; });
+  return copy != copies.end() && copy->vm() == vm ? &*copy : nullptr;
+}
 
 bool is_well_formed(const cluster::Copy& copy) {
   // An honest host's numbers leave room to count on from them.
@@ -34,11 +44,20 @@ const google::protobuf::RepeatedPtrField<cluster::Copy>& unrecorded_on(const Hos
 std::map<std::string, const cluster::Copy*> unrecorded_copies_of(const std::string& vm, const Context& context) {
   std::map<std::string, const cluster::Copy*> copies;
   for (const std::string& host : context.fleet.hosts_by_unrecorded_vm()[vm]) {
-    for (const cluster::Copy& copy : unrecorded_on(context.fleet.hosts().at(host), context)) {
-      if (copy.vm() == vm) copies[host] = &copy;
-    }
+    if (const auto* copy = find_listed(context.fleet.hosts().at(host), vm, context)) copies[host] = copy;
   }
   return copies;
+}
+
+absl::Status check_unlisted(const std::string& vm, absl::StatusCode code, const Context& context) {
+  for (const auto& [host, copy] : unrecorded_copies_of(vm, context)) {
+    if (!context.fleet.hosts().at(host).up()) continue;
+    return {code,
+            fmt::format("host {} holds an unrecorded VM named {}; see `baton vm list --state unrecorded`. If that host "
+                        "was taken over, revoke its certificate",
+                        host, vm)};
+  }
+  return absl::OkStatus();
 }
 
 bool needs_list_from(const Host& host, const Context& context) {
@@ -48,9 +67,9 @@ bool needs_list_from(const Host& host, const Context& context) {
 
 void UnrecordedLists::on_list(const Host& host, const cluster::CopyList& list) {
   cluster::CopyList& kept = pending_[&host] = {};
-  Names seen;
   for (const cluster::Copy& copy : list.copies()) {
-    if (is_well_formed(copy) && seen.insert(copy.vm()).second) *kept.add_copies() = copy;
+    const bool in_order = kept.copies().empty() || kept.copies().rbegin()->vm() < copy.vm();
+    if (in_order && is_well_formed(copy)) *kept.add_copies() = copy;
   }
   if (queued_or_writing_.insert(&host).second) queue_.push_back(&host);
   alarm_.ring_soon();
@@ -120,11 +139,10 @@ void UnrecordedLists::update_list(const Host& host, const cluster::CopyList& lis
       continue;
     }
     copy.clear_snapshot();
-    copy.set_end(std::ranges::any_of(unrecorded_on(host, context_), [&](const cluster::Copy& listed) {
-      return listed.end() && migration::is_same_copy(listed, copy);
-    }));
+    const cluster::Copy* listed = find_listed(host, copy.vm(), context_);
+    copy.set_end(listed && listed->end() && migration::is_same_copy(*listed, copy));
     bytes += copy.ByteSizeLong();
-    if (bytes > kBytesInOneWrite) break;
+    if (bytes > kBytesInOneWrite || record.copies_size() == kMostCopiesStored) break;
     *record.add_copies() = std::move(copy);
   }
   if (!record.copies().empty()) record.set_generation(context_.store.position().generation());

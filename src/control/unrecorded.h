@@ -2,6 +2,8 @@
 // follow those copies, and the rest of the list is stored for operators.
 #pragma once
 
+#include <absl/status/status.h>
+
 #include "control/context.h"
 
 namespace baton::control {
@@ -10,6 +12,8 @@ namespace baton::control {
 const google::protobuf::RepeatedPtrField<cluster::Copy>& unrecorded_on(const Host& host, const Context& context);
 // By host.
 std::map<std::string, const cluster::Copy*> unrecorded_copies_of(const std::string& vm, const Context& context);
+// Refuses while a host that is up lists a VM of that name. So a host that lies can hold nothing up once it is shut out.
+absl::Status check_unlisted(const std::string& vm, absl::StatusCode code, const Context& context);
 // Whether the store is waiting for the host's list, even an empty one.
 bool needs_list_from(const Host& host, const Context& context);
 

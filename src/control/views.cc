@@ -56,15 +56,14 @@ bool Views::is_held(const Vm& vm) const {
 }
 
 std::string Views::wait_after_restore(const Vm& vm) const {
-  if (const auto copies = unrecorded_copies_of(vm.name, context_); !copies.empty()) {
-    const auto& [host, copy] = *copies.begin();
+  for (const auto& [host, copy] : unrecorded_copies_of(vm.name, context_)) {
+    if (!fleet_.hosts().at(host).up()) continue;
     if (copy->silent())
       return fmt::format("waiting for its process on host {} to answer; if that is stopped, continue or kill it", host);
-    if (is_missing(vm)) {
-      return fmt::format(
-          "host {1} holds an unrecorded VM of this name; `baton vm adopt {0} --on {1}`, or `baton vm end {0} --on {1}`",
-          vm.name, host);
-    }
+    if (!is_missing(vm)) break;
+    return fmt::format(
+        "host {1} holds an unrecorded VM of this name; `baton vm adopt {0} --on {1}`, or `baton vm end {0} --on {1}`",
+        vm.name, host);
   }
   if (!is_missing(vm))
     return waiting_for_host(vm.owner->name, "say whether it runs the VM, since the store was restored");

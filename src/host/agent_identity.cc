@@ -51,6 +51,7 @@ void Agent::on_welcome(const cluster::Welcome& welcome) {
 }
 
 void Agent::note_position(const cluster::StorePosition& position) {
+  options_.position.clear_earlier_generations();
   options_.position.MergeFrom(position);
   ports_.observer.on_position(options_.position);
 }

@@ -170,6 +170,42 @@ TEST_F(RestoreTest, OnlyASignedPositionBeginsAGenerationAndOnlyOnce) {
   EXPECT_EQ(show(kSignature), generation);
 }
 
+TEST_F(RestoreTest, ThePastOfALostHistoryProvesNoFurtherRollback) {
+  const auto show = [&](const std::string& position) {
+    host("c").position = parse<cluster::StorePosition>(position + " timeline: 9 revision: 1 signature: 'signed'");
+    host("c").on_lost();
+    wait(2s);
+    if (asked->dead()) restart_controller();
+    return cluster().restore();
+  };
+  const uint64_t generation = show("generation: 72 earlier_generations: 71");
+  EXPECT_NE(generation, 0);
+  EXPECT_EQ(show("generation: 71"), generation);
+}
+
+TEST_F(RestoreTest, AListHoldsUpRecoveryAndCreationOnlyWhileItsHostIsUp) {
+  restore();
+  host("c").copies = parse<cluster::CopyList>("copies { vm: 'new' silent: true } copies { vm: 'vm' silent: true }");
+  host("c").list_copies();
+  wait(1s);
+  const std::string creation = "name: 'new' spec { memory_bytes: 4096 }";
+  EXPECT_THAT(call(&Api::create_vm, creation), Fails(absl::StatusCode::kAlreadyExists));
+  EXPECT_THAT(call(&Api::recover_vms, "names: 'vm'").status().message(), HasSubstr("host c"));
+  host("c").go_silent();
+  wait(10s);
+  EXPECT_TRUE(call(&Api::create_vm, creation).ok());
+  EXPECT_TRUE(call(&Api::recover_vms, "names: 'vm'").ok());
+}
+
+TEST_F(RestoreTest, OnlyTheBeginningOfAVeryLongListIsStored) {
+  for (int i = 0; i < 20'000; ++i) {
+    *host("c").copies.add_copies() = parse<cluster::Copy>(fmt::format("vm: 'v{:05}' silent: true", i));
+  }
+  host("c").list_copies();
+  wait(1s);
+  EXPECT_EQ(cluster().unrecorded_vms(), 1000);
+}
+
 TEST_F(RestoreTest, AHostIsNotBelievedAboutAVmWhoseRecordIsCurrent) {
   list_copy("b");
   restart_controller();

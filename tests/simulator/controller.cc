@@ -9,7 +9,8 @@ constexpr Duration kWallAtStart = 1'780'000'000s;
 
 // Stands for a signature, since no simulated host knows how it is made.
 std::string signature_of(const cluster::StorePosition& position) {
-  return fmt::format("{} {} {}", position.generation(), position.timeline(), position.revision());
+  return fmt::format("{} {} {} {}", position.generation(), position.timeline(), position.revision(),
+                     fmt::join(position.earlier_generations(), " "));
 }
 
 }  // namespace

@@ -2,7 +2,7 @@
 // account allows.
 #include "control/server/grpc_network.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "base/log.h"
 #include "control/server/outbox.h"
@@ -181,8 +181,8 @@ void GrpcNetwork::send(SessionId session, cluster::ControllerMessage message) {
 }
 
 std::string GrpcNetwork::statement_of(const cluster::StorePosition& position) const {
-  return fmt::format("Baton's store of {} reached {} {} {}", cluster_.value, position.generation(), position.timeline(),
-                     position.revision());
+  return fmt::format("Baton's store of {} reached {} {} {} after [{}]", cluster_.value, position.generation(),
+                     position.timeline(), position.revision(), fmt::join(position.earlier_generations(), " "));
 }
 
 void GrpcNetwork::sign(cluster::StorePosition& position) {
