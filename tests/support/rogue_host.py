@@ -15,6 +15,10 @@ from .cluster import PATIENCE_S
 HostMessage, ControllerMessage = generated("cluster").HostMessage, generated("cluster").ControllerMessage
 
 
+def monotonic_ms():
+    return int(time.monotonic() * 1000)
+
+
 class RogueHost(contextlib.AbstractContextManager):
     def __init__(self, cluster, name, answers_challenges=True):
         self._outgoing, self._incoming = queue.Queue(), queue.Queue()
@@ -22,6 +26,7 @@ class RogueHost(contextlib.AbstractContextManager):
         attach = self._channel.stream_stream(ATTACH, HostMessage.SerializeToString, ControllerMessage.FromString)
         self.call = attach(iter(self._outgoing.get, None))
         spec = {"name": name, "rack": "rack-0", "peer_address": "127.0.0.1:1", "vm_slots": 64, "protocol": 2}
+        self._clock = {}
         self._hello = {"spec": spec, "instance": random.getrandbits(64)}
         if answers_challenges:
             self._hello["machine"] = {"boot_id": "rogue"}
@@ -56,11 +61,14 @@ class RogueHost(contextlib.AbstractContextManager):
             for message in self.call:
                 if message.HasField("challenge"):  # It claims to be on the same machine, and to have found nothing.
                     asked = message.challenge
+                    self._clock["boot_id"] = asked.machine.boot_id
                     self.send(hello=self._hello | {"machine": asked.machine, "answer": {"revision": asked.revision}})
+                if message.heartbeat.HasField("time"):
+                    self._clock |= {"heard": message.heartbeat.time, "heard_at_ms": monotonic_ms()}
                 self._incoming.put(message)
         self._incoming.put(None)
 
     def _beat(self):
         while not self.call.done():
-            self.send(heartbeat={})
+            self.send(heartbeat={"clock": self._clock | {"sent_at_ms": monotonic_ms()}})
             time.sleep(0.2)
