@@ -236,6 +236,10 @@ Duration Path::round_trip() const {
   return sorted[(sorted.size() - 1) / 2];
 }
 
+bool Path::may_be_shared() const {
+  return (idle_.probed() ? idle_.variation() : round_trip() - idle_.shortest()) > idle_.short_queue(tuning_.slack);
+}
+
 // Alone, its own queue is all that must drain. Beside other traffic, one whole trip shows what share that has. A long
 // queue gets longer still, so that traffic which is slower than the link, and never backs off, does not pass for TCP.
 Duration Path::time_to_drain() const {

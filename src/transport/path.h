@@ -80,6 +80,8 @@ class Path {
   const IdleRoundTrip& idle() const { return idle_; }
   // With the queues that it usually has.
   Duration round_trip() const;
+  // Other traffic keeps a queue on it. Until probes can tell, any queue that pings meet may be such a one.
+  bool may_be_shared() const;
   Duration latest_trip() const { return last_landed_at_ - last_sent_at_; }
   // The migrations' queue that its chunks have lately been meeting.
   Duration queueing() const { return queueing_; }

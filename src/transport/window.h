@@ -28,6 +28,8 @@ class IdleRoundTrip {
   void on_probe(Duration trip, bool checked = false);
 
   bool known() const { return shortest_ != Duration::max(); }
+  // It takes two probes, or one that is checked.
+  bool probed() const { return values_.front() != Duration::zero(); }
   Duration shortest() const { return known() ? shortest_ : Duration{}; }
   Duration value() const { return std::max(shortest(), values_.front()); }
   // The part of it that is known to be a queue or jitter, since it comes and goes.

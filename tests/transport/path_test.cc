@@ -236,6 +236,18 @@ TEST(Path, ForgetsAQueueThatOrdinaryPingsNoLongerMeet) {
   EXPECT_EQ(path.idle().value(), 2ms);
 }
 
+TEST(Path, TakesAQueueForOtherTrafficsUntilProbesShowThatItIsNot) {
+  const Tuning tuning;
+  Path path(tuning);
+  const Time now = Time{} + 1h;
+  path.on_pong(now, now - 14ms, /*probe=*/false);
+  EXPECT_FALSE(path.may_be_shared());
+  for (int i = 0; i < 3; ++i) path.on_pong(now, now - 24ms, /*probe=*/false);
+  EXPECT_TRUE(path.may_be_shared());
+  for (int i = 0; i < 2; ++i) path.on_pong(now, now - 14ms, /*probe=*/true);
+  EXPECT_FALSE(path.may_be_shared());
+}
+
 TEST(IdleRoundTrip, IsNotRaisedByOneSlowProbe) {
   IdleRoundTrip idle;
   idle.on_probe(2ms);
