@@ -41,8 +41,39 @@ the report may be older than the planner's term, and the wait ends after 5 s. We
 term count from the last earlier clock that it heard. Those three seeds then passed, and promise 3 held in 2.5 million
 migrations that met a fault. But three other seeds (1162, 9035, 602456) then failed with `deadline` too soon, one after
 5.2 s of 10: such a source cannot tell whether cluster time stood still before the missed term or after it. We left that
-out. The exact remedy, not yet built, is for hosts to echo the identity of the clock that they last heard, and for a
-migration to stay queued until its source has echoed the current one.
+out.
+
+## The deadline on the source's clock
+
+Twenty seeds in ten million migrations still paused a VM late. We traced two more, 70016004 and 70200973: in each a new
+planner opened the attempt within a millisecond of taking over, and every controller was then lost for 13 to 15 s. And on real
+processes, a restart of the source's agent during an outage of 25 s moved a VM long after its deadline of 10 s, in a
+migration that was reported to have taken under 10 s. The simulator excused that as a fault of the source's own.
+
+| Option | Why not |
+| --- | --- |
+| Only echo the identity of the planner's clock | It leaves the restarted agent, and the reported duration |
+| Keep the start in the VM's process too | An agent can die before it has told the process, and every kind of hypervisor would have to do it |
+| Fail any migration whose source cannot place its start | An easy migration would fail for a controller's fault, and the duration would still be wrong |
+| The host sends its clock's reading, with no echo | A heartbeat that waited for a paused controller would cut the deadline short by as long |
+| Every host echoes each new planner | 40,000 heartbeats to pass on at each takeover, and a reading drifts out of use in minutes anyway |
+| **Hosts that may be sources echo the clock with their own readings, and the planner records the start by the source's clock** | Chosen |
+
+The machine's monotonic clock outlives the agent, and the store outlives both, so one number in the attempt is enough. It
+goes in the write that opens the attempt; no write was added. The echo bounds the host's clock from both sides. The start
+takes the upper bound and the age takes the lower, so neither can cut a deadline short. An echo whose bounds are over a
+second apart is ignored: a paused agent had otherwise placed a start 1.5 s late. That limit decides only when a migration
+may start. What a host says of its clock is used for its own migrations alone.
+
+Hosts no longer remember 32 planners' clocks or each migration's earliest age, and the 5 s wait is gone. The age in a
+record's view remains for agents of older versions, which must still be drained. The checker now excuses no switchover in
+a pause that began after the deadline. It still excuses the pause itself on a faulty source, since a VM process that was
+stopped can obey an old order; the agent then finds that the budget has gone, and undoes it.
+
+It costs the first migration from a host one more round trip to the planner. Heartbeats between controllers used to be
+hints only, and now a host's migrations cannot start without them. A source that reboots while the planner also changes
+has no clock left that spans the migration, so that fails, even if time was left. A migration that ends before the new
+planner has heard its source is still reported by cluster time, which leaves out the outage.
 
 ## What we did not expect
 

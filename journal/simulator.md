@@ -152,7 +152,7 @@ Apart from those, 30,000 seeds with a mistake to the store in each, from 2000000
 | 61412760 | **A VM ran twice.** The store went back to an armed attempt. Its destination claimed it, though that copy had since given the VM up to the next attempt. The planner gave a new attempt that number before it had read the host's report, and its failure resumed the copy. Mended: such a copy no longer claims, and its report begins a restore |
 | 60816470 | **A VM ran twice.** The store went back, unannounced, to before the VM's present host had joined, and that host could reach no controller. Nothing that could be asked knew of it. This is a [stated limit](../docs/limits.md) |
 | 61402190 | After a mistake with the store, a migration found no host, just before two fenced ones came back |
-| 61201519 | A migration failed because a host had restarted, which the checker saw no fault for. Not traced |
+| 61201519 | A migration failed because a host had restarted, which the checker saw no fault for |
 | 60405718, 60414065, 60613564, 60816267, 61204653, 61407706, 61423146 | An easy VM took more than 6 s. Not traced |
 
 The first four fail in the same way at 0b5328a, without those changes. Replay them there: later commits shift the
@@ -166,5 +166,25 @@ migrations, of which over ten million met a fault. No VM ran twice or was destro
 | --- | --- |
 | 20, such as 70016004 and 70200973 | A VM was paused after its deadline. We traced three earlier ones to outages of all controllers ([clocks.md](clocks.md)) |
 | 16, such as 70209645 and 70603955 | An easy VM took more than 6 s. Not traced |
-| 70007370, 70201681 | A VM was stuck, or not running, after all faults had healed. Not traced |
-| 70021388 | A migration ended with `deadline` after 9.7 s of 10. Not traced |
+| 70007370, 70201681 | A VM was stuck, or not running, after all faults had healed |
+| 70021388 | A migration ended with `deadline` after 9.7 s of 10 |
+
+## Those seeds, traced
+
+Each was replayed on the commit of its day. Where we fixed it, we applied the fix there too, and the seed passed.
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 70016004, 70200973 | The source had never heard the clock of the planner that started the migration | [clocks.md](clocks.md#the-deadline-on-the-sources-clock), built on later code and shown by `deadline_test.cc` |
+| 70007370, 61402190 | After a rollback, the store knew every other host only by a machine that had since been replaced. A migration waited for them. The operator fenced them to let the new machines in, and in the 0.3 to 0.6 s before those asked again the planner found no host and gave up | It stays queued while a fenced host has an agent waiting for its name |
+| 70201681 | A dead agent's Hello reached a restarted controller 1.5 s after the last fault healed. The rebooted host was taken for a clone until that connection had been silent for over 2 s, and then took up to a second to ask again. Another host's VM waited for its report | A refused agent asks twice a second, and got in after 4.1 s instead of 4.8. Trusting a Hello less would have weakened the guard against clones |
+| 61201519 | A VM could not start again until every host had reported or been fenced. The last fence released the planner and the owner together, and the planner won. It opened an attempt for a VM with no process, which failed as if the host had restarted, and a deadline of 300 ms left no time for another | Not fixed here: it comes of waiting for every host |
+| 70021388 | The planner dated the start when it decided. Its write was then held for about 0.18 s while it checked the store's identity, and the checker counts from when the write is sent | Not fixed here: it comes of holding writes |
+
+For 61201519 we considered opening no attempt until the owner's present run has started or adopted the VM. But a drain
+would then wait for ever, with no blocker, for a VM whose process is stopped when its agent restarts.
+
+New seeds found one more. In 80104059 a pause overran 150 ms by 0.3 ms, beside a tenant, on a path that was half a second
+old. The reserve for the grant counts the queue that the last chunk met only where probes have shown other traffic, and
+there had been too few probes to show anything. Until there are enough, a queue that pings meet now counts as other
+traffic's. The trace is the same up to that pause, which is now undone.
