@@ -188,3 +188,8 @@ New seeds found one more. In 80104059 a pause overran 150 ms by 0.3 ms, beside a
 old. The reserve for the grant counts the queue that the last chunk met only where probes have shown other traffic, and
 there had been too few probes to show anything. Until there are enough, a queue that pings meet now counts as other
 traffic's. The trace is the same up to that pause, which is now undone.
+
+A shift in timing also made a directed test fail: a guest that rewrites its devices three times as fast as they load, on a
+fast link. On seven seeds it took 12 to 48 s, or missed its deadline of 60 s twice. Its rounds waited for a bandwidth
+reservation, which lapsed unused because the devices were the limit, and the guest undid their work in the 4 s before the
+next. Rounds that an ordinary share can keep up with now need no reservation. Ten seeds all take 9.5 s.

@@ -46,7 +46,8 @@ bool Rounds::advance(const Situation& situation, Demand& demand, Actions& action
     return landed && fitted_ && situation.devices.unbelievable().empty();
   }
   if (std::exchange(fitted_, false) && !situation.fits()) ++near_misses_;
-  if (!just_failed_ && (!outwritten_ || situation.flow.has_reservation)) begin_round(situation, demand, actions);
+  if (!just_failed_ && (!needs_whole_link(situation) || situation.flow.has_reservation))
+    begin_round(situation, demand, actions);
   return false;
 }
 
@@ -88,7 +89,7 @@ void Rounds::judge_round(const Situation& situation, Actions& actions) {
   const double yield = left_after_round_.real() / std::max(round.size.real(), 1.0);
   outwritten_ |= yield >= 0.75 && situation.is_heavy(left_after_round_);
   // Until the guest has been given the whole link, nothing says that its rounds cannot shrink.
-  shrinking_ = yield < 0.75 || (outwritten_ && !round.had_reservation);
+  shrinking_ = yield < 0.75 || (needs_whole_link(situation) && !round.had_reservation);
   if (small_enough(situation)) return;
   // More of the link is no use if the destination's devices are what is too slow.
   if (situation.load_is_the_limit()) {
@@ -130,8 +131,15 @@ bool Rounds::out_of_remedies(const Situation& situation) const {
   return link_is_no_remedy() && !may_throttle && !situation.fits();
 }
 
+// If the destination's devices are slower than an ordinary share, a reservation would lapse unused, and the guest would
+// undo the rounds so far while it waited for the next.
+bool Rounds::needs_whole_link(const Situation& situation) const {
+  const Duration to_send = situation.flow.ordinary_rate.time_for(situation.copyable());
+  return outwritten_ && situation.devices.time_to_load_dirty() <= std::max(to_send, situation.brief_load());
+}
+
 bool Rounds::wants_reservation(const Situation& situation) const {
-  return outwritten_ && (round_ || wants_round(situation));
+  return needs_whole_link(situation) && (round_ || wants_round(situation));
 }
 
 Bytes Rounds::irreducible(const Situation& situation) const {

@@ -51,6 +51,7 @@ class Rounds {
   bool needs_fresh_figures(const Situation& situation) const;
   void judge_round(const Situation& situation, Actions& actions);
   void escalate(const Situation& situation, Actions& actions);
+  bool needs_whole_link(const Situation& situation) const;
   bool small_enough(const Situation& situation) const;
   bool wants_round(const Situation& situation) const;
   void begin_round(const Situation& situation, Demand& demand, Actions& actions);

@@ -81,6 +81,8 @@ TEST(SlowDevices, AGuestThatRewritesThemFasterThanTheyLoadIsThrottled) {
   const v1::Migration throttled = migrate(alone);
   EXPECT_EQ(throttled.state(), v1::Migration::COMPLETED);
   EXPECT_EQ(throttled.tally().pauses_undone(), 0);
+  // A round takes 2 s at most, and none waits for a reservation of a link that is mostly idle.
+  EXPECT_LT(time_taken(throttled), 11s);
 
   alone.settings.set_max_throttle_percent(0);
   const v1::Migration refused = migrate(alone);
