@@ -187,9 +187,17 @@ would then wait for ever, with no blocker, for a VM whose process is stopped whe
 New seeds found one more. In 80104059 a pause overran 150 ms by 0.3 ms, beside a tenant, on a path that was half a second
 old. The reserve for the grant counts the queue that the last chunk met only where probes have shown other traffic, and
 there had been too few probes to show anything. Until there are enough, a queue that pings meet now counts as other
-traffic's. The trace is the same up to that pause, which is now undone.
+traffic's. The trace is the same up to that pause, which is now undone. The same change undoes the pause of 152 ms in 80220133.
 
 A shift in timing also made a directed test fail: a guest that rewrites its devices three times as fast as they load, on a
 fast link. On seven seeds it took 12 to 48 s, or missed its deadline of 60 s twice. Its rounds waited for a bandwidth
 reservation, which lapsed unused because the devices were the limit, and the guest undid their work in the 4 s before the
 next. Rounds that an ordinary share can keep up with now need no reservation. Ten seeds all take 9.5 s.
+
+With deadlines on the source's clock, seeds from 80000000 ran 3.01 million migrations that met a fault, the last 0.95
+million of them with every fix above. None moved late. Beside those two pauses, seven seeds broke the bound of 6 s: 80010472,
+80105216 and 80210805 on earlier commits, and 80402307, 80407394, 80600944 and 80604816 on the last.
+
+`SharedNetwork.ADrainBesideTenantsFinishesAndTheyKeepAQuarter` now fails on its forecast, which names other traffic in 77% of
+its views against the 90% required. It passed by chance: over twenty seeds it failed 13 times at d65fec1, and 13 times
+with the echo. The forecast is what is wrong, and the test is unchanged.
