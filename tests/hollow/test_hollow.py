@@ -70,3 +70,12 @@ def test_a_mixed_fleet_drains_through_faults_and_no_vm_changes_pool(tmp_path):
     moves = [event for event in events_in(tmp_path) if event["ev"] == "report" and event["state"] == "completed"]
     groups = {(move["vm"].split("-")[0], move["destination"].split("-")[0]) for move in moves}
     assert groups == {("leaving", "rest"), ("real", "new")}
+
+
+def test_after_a_restore_vms_are_created_and_drained_without_the_hosts_that_are_away(tmp_path):
+    finish(start_workload(Path(__file__).with_name("small-restore.toml"), tmp_path))
+    assert None not in summary_in(tmp_path)["control_plane"]["restore"].values()
+    events = events_in(tmp_path)
+    [restored] = [event["t"] for event in events if event["ev"] == "restore"]
+    returned = {event["host"] for event in events if event["ev"] == "attached" and event["t"] > restored}
+    assert {host.split("-")[0] for host in returned} == {"rest", "due"}

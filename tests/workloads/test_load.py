@@ -61,6 +61,22 @@ def test_an_invalid_file_is_refused_naming_the_key(override, named):
         smoke(override)
 
 
+@pytest.mark.parametrize(
+    "override",
+    [
+        "actions.1.restore=nobody",
+        "hosts.due.hollow=false",
+        "vms=[{group='steady', on='rest', count=0}]",
+        "faults=[{kind='kill'}]",
+        "actions.1.at_s=5",
+        "actions.0={restore='away'}",
+    ],
+)
+def test_a_restore_is_refused_in_a_file_that_the_checker_could_not_judge(override):
+    with pytest.raises(CannotRun, match=re.escape(" actions.1.restore: ")):
+        load(WORKLOADS / "fleet-restore.toml", None, [override])
+
+
 def test_tenants_flows_go_from_each_drained_host_to_the_others_in_turn():
     overrides = ["hosts.old.count=3", "hosts.new.count=3", "actions.0.hosts=2", "network.tenant_flows=3"]
     plan = Plan(load(WORKLOADS / "real-network.toml", None, overrides))

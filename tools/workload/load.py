@@ -28,9 +28,11 @@ def from_document(document):
     vms = _by_name(workload.vms, "vms")
     _check_vms(workload.vms, hosts)
     for i, action in enumerate(workload.actions):
-        for verb, groups in (("drain", hosts), ("undrain", hosts), ("migrate", vms)):
+        for verb, groups in (("drain", hosts), ("undrain", hosts), ("migrate", vms), ("restore", hosts)):
             if hasattr(action, verb):
                 _check_group(getattr(action, verb), groups, f"actions.{i}.{verb}")
+        if isinstance(action, schema.Restore):
+            _check_restore(workload, i)
     _check_faults(workload, hosts)
     return workload
 
@@ -94,6 +96,16 @@ def _check_devices(devices, hosts, path):
     for name, rule in timers.items():
         if rule.every_ms == 0 and rule.times != 1:
             raise Invalid(f"{path}.{name}.every_ms", "must be above 0, unless times is 1")
+
+
+def _check_restore(workload, number):
+    """The checker would hold the service to a drain or a fence that the restore has undone."""
+    path, at_s = f"actions.{number}.restore", workload.actions[number].at_s
+    if workload.faults or not all(group.hollow for group in workload.hosts) or not any(g.count for g in workload.vms):
+        raise Invalid(path, "needs a file with at least one VM, only hollow hosts and no faults")
+    for i, other in enumerate(workload.actions):
+        if (other.at_s, i) < (at_s, number) and isinstance(other, schema.Drain | schema.Restore):
+            raise Invalid(path, f"may not follow a drain or another restore, such as actions.{i}")
 
 
 def _check_faults(workload, hosts):

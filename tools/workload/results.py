@@ -43,6 +43,14 @@ def _lines(summary):
         yield "controller", _spread(control["controller_cores"], "cores", "peak")
         yield "store", _spread(control["store_puts_s"], "puts a second", "peak")
         yield "takeover", _say(control, served_again_s="a lost controller's hosts were served again within {:.1f} s")
+        if restore := control["restore"]:
+            yield "restore", _say(restore, backup_s="the backup took {:.1f} s", restore_s="the restore {:.1f} s")
+            forms = {
+                "new_vm_s": "a new VM ran",
+                "drained_s": "a drain was over",
+                "all_running_s": "all VMs were listed",
+            }
+            yield "after it", _say(restore, **{name: text + " in {:.1f} s" for name, text in forms.items()})
     for violation in summary["violations"][:_VIOLATIONS_SHOWN]:
         yield "violation", violation
     if (more := len(summary["violations"]) - _VIOLATIONS_SHOWN) > 0:

@@ -9,6 +9,7 @@ from .clients import capacities, readers, writers
 from .clients.actions import Operator
 from .clients.api import Api, Refused
 from .clients.reports import Reports
+from .clients.restore import Restore
 from .clock import Clock
 from .faults.schedule import Faults
 from .history import History
@@ -40,7 +41,8 @@ class Run:
         self._api = Api(fleet.controller_endpoints, fleet.operator_credentials)
         find_leftovers = functools.partial(leftovers.find, fleet, self._tracker, self._api)
         self._reports = Reports(self._api, self._history, find_leftovers)
-        self._operator = Operator(self._plan, self._api, self._reports, self._history, self._inspector)
+        self._restore = Restore(fleet, self._api, self._history)
+        self._operator = Operator(self._plan, self._api, self._reports, self._history, self._inspector, self._restore)
         self._faults = Faults(fleet, self._tracker, self._api, self._history)
         self._workers = []
         self._waiting_for = ""
@@ -107,6 +109,9 @@ class Run:
         self._waiting_for = "the VMs to be created"
         await self._create_vms()
         await self._all_vms_running()
+        if self._plan.workload.restores:
+            self._waiting_for = "the backup"
+            await self._restore.back_up()
         if any(isinstance(action, schema.Migrate) for action in self._plan.workload.actions):
             await self._inspector.record_sizes(self._plan.hosts)
         if self._fleet.with_role("host"):
@@ -148,12 +153,11 @@ class Run:
         while True:
             if stopped := [vm for vm in in_sight if vm not in self._tracker.running]:
                 self._waiting_for = f"{len(stopped)} VMs to run, such as {stopped[0]}"
+            elif other := await self._api.first_vm(_NOT_RUNNING, except_for=self._restore.stranded):
+                state = pb.Vm.State.Name(other.state)
+                self._waiting_for = f"the API to say that {other.name} runs: it is {state} {other.waiting_for}"
             else:
-                request = pb.ListVmsRequest(states=_NOT_RUNNING, page=pb.Page(size=1))
-                if not (others := (await self._api.call("ListVms", request)).vms):
-                    return
-                state = pb.Vm.State.Name(others[0].state)
-                self._waiting_for = f"the API to say that {others[0].name} runs: it is {state} {others[0].waiting_for}"
+                return
             await asyncio.sleep(_POLL_S)
 
     async def _act(self):
@@ -184,10 +188,11 @@ class Run:
 
     async def _compare_owners(self):
         owners = {vm.name: vm.host for vm in await self._api.list("ListVms", pb.ListVmsRequest())}
+        host_of = self._restore.hosts_of_live_vms() if self._plan.workload.restores else self._tracker.host_of
         for name in self._plan.vms:
             if name not in owners:
                 self._history.record("trouble", what=f"the API has lost {name}")
-            elif (host := self._tracker.host_of.get(name, owners[name])) != owners[name]:
+            elif (host := host_of.get(name, owners[name])) != owners[name]:
                 self._history.record("trouble", what=f"{name} runs on {host}, but the API says on {owners[name]}")
 
 

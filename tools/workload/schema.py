@@ -175,7 +175,12 @@ class Retune(Action):
     pause_budget_ms: float = key(100, least=1)
 
 
-VERBS = {"drain": Drain, "undrain": Undrain, "migrate": Migrate, "cancel": Cancel, "retune": Retune}
+@table
+class Restore(Action):
+    restore: str = key()
+
+
+VERBS = {"drain": Drain, "undrain": Undrain, "migrate": Migrate, "cancel": Cancel, "retune": Retune, "restore": Restore}
 
 
 @table
@@ -212,6 +217,10 @@ class Workload:
     @property
     def steps_clocks(self):
         return any(fault.kind == "clock_step" for fault in self.faults)
+
+    @property
+    def restores(self):
+        return any(isinstance(action, Restore) for action in self.actions)
 
 
 def parse(kind, value, path="", limits=None):

@@ -22,6 +22,25 @@ def compute(timeline):
         **{f"{role}_cores": _busiest(rates) for role, rates in cores.items()},
         "store_puts_s": _steadiest(_rates(timeline, timeline.events["store_writes"], "puts").values()),
         "store_commits_s": _steadiest(_rates(timeline, timeline.events["store_writes"], "commits").values()),
+        "restore": _restore(timeline.events),
+    }
+
+
+def _restore(events):
+    """How long the two commands took, and how long after the second one's end each thing worked again."""
+    if not events["restore"]:
+        return None
+    [backup], [restore] = events["backup"], events["restore"]
+
+    def first(kind):
+        return _rounded(events[kind][0]["t"] - restore["t"]) if events[kind] else None
+
+    return {
+        "backup_s": _rounded(backup["t"] - backup["t_call"]),
+        "restore_s": _rounded(restore["t"] - restore["t_call"]),
+        "new_vm_s": first("new_vm_running"),
+        "drained_s": first("drain_over"),
+        "all_running_s": first("all_vms_running"),
     }
 
 

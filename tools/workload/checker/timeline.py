@@ -165,7 +165,8 @@ class Timeline:
 
     def _on_hollow_run(self, event):
         """No report tells of a recovery on another host, which follows a fence."""
-        if event["from"] != "migration" and event["host"] != self.host_of(self.plan.vms[event["vm"]], event["t"]):
+        vm = self.plan.vms.get(event["vm"])
+        if vm and event["from"] != "migration" and event["host"] != self.host_of(vm, event["t"]):
             self.arrivals[event["vm"]].append(Arrival(event["t"], event["host"]))
 
     def _on_report(self, event):

@@ -24,12 +24,13 @@ def _budget(ms):
 
 
 class Operator:
-    def __init__(self, plan, api, reports, history, inspector):
+    def __init__(self, plan, api, reports, history, inspector, restore):
         self._plan = plan
         self._api = api
         self._reports = reports
         self._history = history
         self._inspector = inspector
+        self._restore = restore
         self._settings = progress_pb.Settings(
             pause_budget_ms=_budget(plan.workload.pause_budget_ms),
             deadline_ms=math.ceil(min(plan.workload.deadline_s, _LONGEST_DEADLINE_S) * 1000),
@@ -41,8 +42,15 @@ class Operator:
 
     async def act(self, clock):
         """Returns once every action is finished, and every migration reported."""
+        actions = sorted(enumerate(self._plan.workload.actions), key=lambda each: each[1].at_s)
+        # A restore waits for the actions before it, since their migrations would never be reported.
+        split = next((i for i, (_, action) in enumerate(actions) if isinstance(action, schema.Restore)), 0)
+        for part in filter(None, (actions[:split], actions[split:])):
+            await self._finish(part, clock)
+
+    async def _finish(self, actions, clock):
         async with asyncio.TaskGroup() as self._tasks:
-            for number, action in sorted(enumerate(self._plan.workload.actions), key=lambda each: each[1].at_s):
+            for number, action in actions:
                 await clock.until(action.at_s)
                 draws = self._plan.random("action", number)
                 match action:
@@ -57,6 +65,9 @@ class Operator:
                     case schema.Retune():
                         chosen = await self._some_running(action.retune, draws)
                         await asyncio.gather(*(self._retune(name, action.pause_budget_ms) for name in chosen))
+                    case schema.Restore():
+                        await self._restore.lose_store_and_restore(action.restore)
+                        self._tasks.create_task(self._restore.follow_recovery())
         await self._reports.refresh()
         while not self._reports.settled:
             await asyncio.sleep(0.02)

@@ -90,6 +90,16 @@ class Api:
                 return items
             request.page.token = response.next_page_token
 
+    async def first_vm(self, states, except_for):
+        """A VM that is in one of those states, if there is any whose name is not in `except_for`."""
+        request = pb.ListVmsRequest(states=states, page=pb.Page(size=min(len(except_for) + 1, 1000)))
+        while True:
+            response = await self.call("ListVms", request)
+            found = next((vm for vm in response.vms if vm.name not in except_for), None)
+            if found or not response.next_page_token:
+                return found
+            request.page.token = response.next_page_token
+
     async def close(self):
         for controller in self.controllers:
             await controller.channel.close()
