@@ -18,6 +18,8 @@ constexpr Duration kRebalanceEvery = 100ms;
 constexpr size_t kRedirectsAtOnce = 200;
 // From all controllers together, since they may all be sending to one that has just returned.
 constexpr size_t kGuestsAtOnce = 30;
+// What it takes a controller to greet one host of a crowd, its handshake included.
+constexpr Duration kGreeting = 2ms;
 constexpr size_t kLookedAtOnce = 1000;
 // How long the store must have been out of this controller's reach before it sends its own hosts away.
 constexpr Duration kGiveUpHostsAfter = 1500ms;
@@ -325,9 +327,11 @@ void Sessions::on_woken() {
 }
 
 void Sessions::on_shards_changed() {
+  // All the controllers may have started together, as they do after a restore. Then the whole fleet is calling.
+  if (live_controllers_ == 0) takeover_until_ = context_.now() + kGreeting * std::ssize(context_.fleet.hosts());
   if (const size_t before = std::exchange(live_controllers_, membership_.live()); live_controllers_ < before) {
     const Pulse pulse = Pulse::for_fleet(context_.fleet.hosts().size());
-    takeover_until_ = context_.now() + 2 * (pulse.silence + pulse.spread);
+    takeover_until_ = std::max(takeover_until_, context_.now() + 2 * (pulse.silence + pulse.spread));
   }
   guests_.clear();
   for (const auto& [name, session] : by_host_) {

@@ -127,7 +127,7 @@ class Sessions : public Fleet::Listener {
   Time hellos_from_ = Time::min();
   Time last_healthy_;
   size_t live_controllers_ = 0;
-  // A lost controller's hosts may still be calling until then.
+  // The hosts of a controller that was lost, or has restarted, may still be calling until then.
   Time takeover_until_ = Time::min();
   Alarm flush_;
   Alarm rebalance_;

@@ -65,6 +65,23 @@ TEST_F(ShardTest, AHostThatCallsDuringATakeoverIsServedWhereItCallsAndSentHomeAf
   EXPECT_EQ(host_writes_, 0);
 }
 
+TEST_F(ShardTest, InALargeFleetARestartedControllerServesWhoeverCallsAndSendsThemHomeAfterwards) {
+  for (int i = 0; i < 2000; ++i) add_host(fmt::format("more{}", i));
+  PuppetHost& caller = host("h0");
+  Node& home = *caller.node;
+  const std::string name = other_than(home).name;
+  other_than(home).kill();
+  Node& restarted = start_controller({.name = name});
+  wait(2s);
+  caller.on_lost();
+  caller.call(restarted);
+  wait(500ms);
+  EXPECT_TRUE(caller.attached);
+  EXPECT_EQ(caller.node, &restarted);
+  wait(5s);
+  EXPECT_EQ(caller.node, &home);
+}
+
 TEST(Pulse, EveryHostCallsAnotherControllerWithinSixSecondsOfItsOwnFallingSilent) {
   for (const size_t hosts : {1, 1000, 10'000, 25'000, 40'000, 400'000}) {
     for (const bool busy : {false, true}) {
