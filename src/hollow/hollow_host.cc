@@ -64,6 +64,7 @@ class HollowHost::Run final : private host::Clock {
               host.commons_.switchboard, lane_, host.wiring_.cut_off),
         agent_({.spec = host.spec_,
                 .controllers = host.commons_.controllers,
+                .position = host.witness_.position(),
                 .instance = host.commons_.random(),
                 .tuning = coarse_tuning(host.link_rate_),
                 .checkpoint_rate = {},
@@ -118,6 +119,7 @@ HollowHost::HollowHost(Commons& commons, const Share::Host& plan, Cable& uplink,
                {.on_released = std::bind_front(&HollowHost::on_released, this),
                 // After the commands with which it stopped its VMs.
                 .on_superseded = [this] { lane_.soon([this] { kill_agent(); }); },
+                .on_outdated = [this] { lane_.soon([this] { restart_agent(); }); },
                 .controller_address = [this] { return run_->line().address(); }}),
       hypervisor_(lane_, witness_, prompt_vms()),
       machine_(std::make_unique<Machine>(spec_.name(), commons.random())) {
@@ -167,6 +169,13 @@ void HollowHost::on_trunk_broken(const std::string& address, const std::string& 
 void HollowHost::kill_agent() {
   run_.reset();
   hypervisor_.lose_agent();
+}
+
+void HollowHost::restart_agent() {
+  // A fault may have killed it meanwhile.
+  if (!run_) return;
+  kill_agent();
+  start();
 }
 
 void HollowHost::set_paused(bool paused) {

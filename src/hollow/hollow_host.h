@@ -41,6 +41,7 @@ class HollowHost {
   class Run;
 
   void kill_agent();
+  void restart_agent();
   void set_paused(bool paused);
   void set_cut(const std::string& peer, bool cut);
   void on_released(const VmName& vm, host::TestPoints::Order order);

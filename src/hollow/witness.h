@@ -16,6 +16,7 @@ class Witness final : public host::Observer, public model::Observer {
     // The runner has answered at a test point.
     std::function<void(const VmName&, host::TestPoints::Order)> on_released;
     std::function<void()> on_superseded;
+    std::function<void()> on_outdated;
     std::function<std::string()> controller_address;
   };
 
@@ -26,6 +27,10 @@ class Witness final : public host::Observer, public model::Observer {
   void on_attempt_over(const Subject& subject, const v1::Tally& tally) override;
   void on_note(const Subject& subject, std::string_view event, std::string_view detail) override;
   void on_superseded() override { handlers_.on_superseded(); }
+  void on_outdated() override { handlers_.on_outdated(); }
+  void on_position(const cluster::StorePosition& position) override { position_ = position; }
+  // A real host keeps it on its disk, for its next agent.
+  const cluster::StorePosition& position() const { return position_; }
 
   void on_run(const VmName& vm, const model::Snapshot& state, std::string_view from) override;
   void on_stop(const VmName& vm, const model::Snapshot& state, AttemptNumber attempt) override;
@@ -37,6 +42,7 @@ class Witness final : public host::Observer, public model::Observer {
   const History& history_;
   const host::TestPoints test_points_;
   const Handlers handlers_;
+  cluster::StorePosition position_;
 };
 
 }  // namespace baton::hollow

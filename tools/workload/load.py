@@ -101,8 +101,11 @@ def _check_devices(devices, hosts, path):
 def _check_restore(workload, number):
     """The checker would hold the service to a drain or a fence that the restore has undone."""
     path, at_s = f"actions.{number}.restore", workload.actions[number].at_s
-    if workload.faults or not all(group.hollow for group in workload.hosts) or not any(g.count for g in workload.vms):
-        raise Invalid(path, "needs a file with at least one VM, only hollow hosts and no faults")
+    if not all(group.hollow for group in workload.hosts) or not any(group.count for group in workload.vms):
+        raise Invalid(path, "needs a file with at least one VM, and only hollow hosts")
+    staying = {group.group for group in workload.hosts} - {workload.actions[number].restore}
+    if any(fault.kind != "kill" or fault.target not in staying for fault in workload.faults):
+        raise Invalid(path, "allows no faults but a kill whose target is another group of hosts")
     for i, other in enumerate(workload.actions):
         if (other.at_s, i) < (at_s, number) and isinstance(other, schema.Drain | schema.Restore):
             raise Invalid(path, f"may not follow a drain or another restore, such as actions.{i}")
