@@ -1,5 +1,6 @@
 // The API's calls on VMs.
 #include <deque>
+#include <ranges>
 
 #include "control/booking.h"
 #include "control/keys.h"
@@ -34,8 +35,13 @@ absl::StatusOr<const Host*> first_host(const Parts& parts, const v1::CreateVmReq
   const Need need = Need::to_boot(request.spec());
   if (!request.host().empty()) return usable_host(request.host(), need, parts.context.fleet, parts.placement);
   const Placement::Choice choice = parts.placement.choose({.need = need});
-  if (!choice.host) return refusal_of(choice.reason, need);
-  return choice.host;
+  if (choice.host) return choice.host;
+  const Fleet& fleet = parts.context.fleet;
+  // As is so for a moment after a restore.
+  if (choice.reason == v1::REASON_NONE && std::ranges::none_of(fleet.hosts() | std::views::values, &Host::up)) {
+    return absl::UnavailableError("no host is reachable; repeat the call once `baton host list` shows one up");
+  }
+  return refusal_of(choice.reason, need);
 }
 
 absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest& request) {
