@@ -208,7 +208,7 @@ BackupSummary restore(const store::EtcdStore::Options& store, const fs::path& fi
       batch.puts.clear();
       bytes = 0;
     }
-    batch.puts.push_back(control::as_restored({key, value}));
+    batch.puts.push_back({key, value});
     bytes += value.size();
   }
   must_commit(connection, batch);

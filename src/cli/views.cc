@@ -332,6 +332,7 @@ std::string details(const v1::Vm& vm) {
       {"Host", vm.host()},
       {"Epoch", to_string(vm.epoch())},
       {"Started from", vm.started_from()},
+      {"Earlier journals", vm.earlier_journals() == 0 ? "" : to_string(vm.earlier_journals())},
       {"Migration", vm.migration()},
       {"Memory", size(vm.spec().memory_bytes())},
   });

@@ -100,7 +100,6 @@ BandwidthAllocator::BandwidthAllocator(Context& context, const Sessions& session
     : context_(context), sessions_(sessions), tell_(std::move(tell)), tick_(context.timers, [this] { tick(); }) {}
 
 void BandwidthAllocator::on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbeat) {
-  if (!heartbeat.has_traffic()) return on_detached(host);
   Rack& rack = racks_[host.spec().rack()];
   const auto [entry, added] = rack.senders.try_emplace(host.name, Sender{.host = &host});
   Sender& sender = entry->second;

@@ -95,7 +95,7 @@ absl::StatusOr<Calls::Write> plan_recover(Parts& parts, const v1::RecoverVmsRequ
   Calls::Write write{.detail = request.earlier_journal() ? "from an earlier journal" : ""};
   for (const std::string& name : Names{request.names().begin(), request.names().end()}) {
     const Vm* vm = parts.context.fleet.vm(name);
-    if (!vm) return not_found("VM", name);
+    if (!vm) return no_such_vm(name, parts.context);
     if (absl::Status status = check_recoverable(parts, *vm, request.earlier_journal()); !status.ok()) return status;
     cluster::VmRecord record = vm->record;
     const cluster::StorePosition& present = parts.context.store.position();

@@ -17,7 +17,7 @@ absl::StatusOr<v1::Migration> migration_named(const Parts& parts, const std::str
 absl::StatusOr<Calls::Write> plan_start(Parts& parts, const v1::StartMigrationRequest& request) {
   const Fleet& fleet = parts.context.fleet;
   const Vm* vm = fleet.vm(request.vm());
-  if (!vm) return not_found("VM", request.vm());
+  if (!vm) return no_such_vm(request.vm(), parts.context);
   if (vm->record.deleting()) return refused("VM {} is being deleted", vm->name);
   if (!vm->record.migration().empty()) {
     return refused("VM {} is already migrating; wait for migration {} or cancel it", vm->name, vm->record.migration());

@@ -17,7 +17,7 @@ constexpr int kMostInOneCall = 1000;
 
 absl::StatusOr<v1::Vm> vm_named(const Parts& parts, const std::string& name) {
   const Vm* vm = parts.context.fleet.vm(name);
-  if (!vm) return not_found("VM", name);
+  if (!vm) return no_such_vm(name, parts.context);
   v1::Vm view = parts.views.of(*vm);
   const Reports::OfVm& report = parts.reports.of_vm(name);
   if (report.epoch >= vm->record.epoch()) view.set_started_from(report.started_from);
@@ -78,9 +78,9 @@ absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest
 }
 
 // The owner stops the VM's process, and then removes the record.
-absl::StatusOr<Calls::Write> plan_delete(const Fleet& fleet, const std::string& name) {
-  const Vm* vm = fleet.vm(name);
-  if (!vm) return not_found("VM", name);
+absl::StatusOr<Calls::Write> plan_delete(const Context& context, const std::string& name) {
+  const Vm* vm = context.fleet.vm(name);
+  if (!vm) return no_such_vm(name, context);
   if (!vm->record.migration().empty()) {
     return refused("VM {} is migrating; wait for migration {} or cancel it", name, vm->record.migration());
   }
@@ -218,7 +218,7 @@ void Api::list_vms(v1::ListVmsRequest request, Reply<v1::ListVmsResponse> reply)
 void Api::delete_vm(const Caller& caller, v1::ChangeRequest request, Reply<v1::Vm> reply) {
   parts_.calls.change(
       {caller, "DeleteVm", request}, std::move(reply),
-      [this, request] { return plan_delete(parts_.context.fleet, request.name()); },
+      [this, request] { return plan_delete(parts_.context, request.name()); },
       [this](const auto& names) {
         const Vm* vm = parts_.context.fleet.vm(names[0]);
         return vm && vm->record.deleting() ? parts_.views.of(*vm) : deleted_vm(names[0]);

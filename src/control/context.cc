@@ -51,6 +51,7 @@ Duration Context::jittered(Duration delay) {
 }
 
 void Context::follow_store() {
+  store.on_timeline([this] { fleet.set_generation(store.position().generation()); });
   store.follow(keys::kMirrored, fleet);
 }
 

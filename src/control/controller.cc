@@ -11,6 +11,7 @@ namespace {
 
 // An alarm rings at least ten times a second, so a longer gap means that the process was stopped.
 constexpr Duration kLongestGap = 1s;
+constexpr size_t kMostStrayReports = 64;
 
 bool still_cordons_vms(const Drain& drain, const Fleet& fleet) {
   const Cordon* cordon = fleet.cordon(drain.name);
@@ -70,8 +71,12 @@ void Parts::add_bandwidth(const Host& host, cluster::ControllerHeartbeat& heartb
 }
 
 void Parts::on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbeat) {
-  bandwidth.on_heartbeat(host, heartbeat);
+  const auto is_leaving = [&](const Vm* vm) { return vm->owner == &host && vm->record.has_attempt(); };
+  const bool sends = heartbeat.has_traffic() && std::ranges::any_of(host.vms, is_leaving);
+  sends ? bandwidth.on_heartbeat(host, heartbeat) : bandwidth.on_detached(host);
   const bool changed = hear(host, heartbeat);
+  // News of far more VMs than it has would cost every other controller memory.
+  if (std::cmp_greater(heartbeat.vms_size(), 2 * host.vms.size() + kMostStrayReports)) return;
   if (changed || !heartbeat.vms().empty() || heartbeat.has_traffic() || heartbeat.has_received_bytes_per_s() ||
       heartbeat.has_inventory() || heartbeat.has_clock()) {
     gossiper.pass_on(host, heartbeat, changed && (host.cordoned() || heartbeat.has_clock()) && !membership.planning());

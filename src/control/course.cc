@@ -68,12 +68,12 @@ class Steering {
     if (unclean_hosts(record(), vm_).empty()) finish(v1::Migration::FAILED);
   }
 
-  // A record from before a restore ends no copy, so it can simply be erased. Its migration waits for the VM to be
-  // found.
+  // A record from before a restore ends no copy, so it is deleted only once the VM is found or is missing.
   void await_vm_after_restore() {
     migration::discard_attempts(vm_);
-    course_.erase_vm = vm_.deleting();
-    if (is_fenced(vm_.owner())) vm_.set_missing_in(context_.store.position().generation());
+    const uint64_t generation = context_.store.position().generation();
+    if (is_fenced(vm_.owner())) vm_.set_missing_in(generation);
+    course_.erase_vm = vm_.deleting() && vm_.missing_in() == generation;
     if (!course_.migration) return;
     if (has_arrived()) return complete();
     if (const auto failure = reason_to_stop()) fail_with(*failure);
@@ -339,9 +339,9 @@ class Steering {
     if (!is_timed_by(*source) && reports_.awaits_clock_of(*source)) return await_source();
     const bool source_clean = !migration::has_leftover(vm_, HostName{vm_.owner()});
     const bool down = migration::is_down_after_failed_start(vm_);
-    // An owner that does not run the VM has nothing to send, and may not start it yet.
-    if (vm_.running_run() != source->record.run() && context_.holds_start(vm_)) return revisit_in(kLookForHostsEvery);
-    const bool started = vm_.epoch_run() != 0 && vm_.start_failures().empty();
+    // An agent of an older version does not record that a VM runs.
+    const bool said_to_run = vm_.running_run() == source->record.run() || !source->record.has_machine();
+    const bool started = said_to_run && vm_.epoch_run() != 0 && vm_.start_failures().empty();
     if (!source_clean || !(started || down)) return;
     if (migration().state() == v1::Migration::QUEUED && !may_start) return revisit_in(kLookForRoomEvery);
 

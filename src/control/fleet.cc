@@ -223,7 +223,8 @@ Host& Fleet::host_entry(const std::string& name) {
 void Fleet::apply_host(const std::string& name, const std::string* value, Revision revision) {
   if (!value || !is_news(hosts_, name, value, revision)) return;
   hosts_by_rack_.set(host_entry(name).spec().rack(), name, false);
-  const Host& host = fill(hosts_, name, *value, revision);
+  Host& host = fill(hosts_, name, *value, revision);
+  if (host.record.generation() != generation_) host.record.set_unreachable(true);
   const bool removed = host.record.removed();
   set_member(removed_, name, removed);
   hosts_by_rack_.set(host.spec().rack(), name, !removed);

@@ -175,6 +175,8 @@ class Fleet : public store::Store::Follower {
 
   void add_listener(Listener& listener) { listeners_.push_back(&listener); }
 
+  // Before the first entry.
+  void set_generation(uint64_t generation) { generation_ = generation; }
   void on_put(const store::Entry& entry) override;
   void on_erase(const std::string& key, Revision revision) override;
   void on_caught_up(Revision revision) override;
@@ -265,6 +267,7 @@ class Fleet : public store::Store::Follower {
   Host& host_entry(const std::string& name);
 
   std::vector<Listener*> listeners_;
+  uint64_t generation_ = 0;
   bool ready_ = false;
   Revision caught_up_ = 0;
   Revision shown_ = 0;

@@ -11,6 +11,8 @@ namespace {
 
 constexpr int kMostTries = 8;
 constexpr int kInstancesKept = 8;
+// After a restore, runs' numbers skip those that were lost, since an operator may yet fence one of them.
+constexpr uint64_t kRunsForEachGeneration = 1'000'000;
 
 // A journal is one snapshot, and the entries since. An entry that takes it past a multiple of this many inputs must
 // be a snapshot, so its size is bounded without anyone counting it.
@@ -94,7 +96,9 @@ void HostWrites::register_run(const cluster::Hello& hello, std::function<void()>
   if (hello.has_machine()) *record.mutable_machine() = hello.machine();
   if (!host || record.fenced() || record.removed()) record.set_joined_in(context_.store.position().timeline());
   if (record.fenced()) record.set_fenced_run(record.run());
-  record.set_run(record.run() + 1);
+  const cluster::StorePosition& present = context_.store.position();
+  record.set_run(std::max(record.run(), kRunsForEachGeneration * present.earlier_generations_size()) + 1);
+  record.set_generation(present.generation());
   record.set_fenced(false);
   record.set_removed(false);
   record.set_unreachable(false);
@@ -193,7 +197,8 @@ void HostWrites::append(Author author, const cluster::AppendRequest& request, Do
   const journal::Entry& entry = request.append().entry();
   const Vm* vm = context_.fleet.vm(request.vm());
   const bool writes = entry.to() > entry.from();
-  if (!vm || !writes || !may_journal(author, vm->name, entry)) return done(std::nullopt);
+  if (!vm) return done(append_reply(request.vm(), request.append().epoch(), false, 0));
+  if (!writes || !may_journal(author, vm->name, entry)) return done(std::nullopt);
   // Only what names the journal. If the mirror is behind, the condition on the epoch fails.
   cluster::VmRecord record;
   record.set_name(vm->name);

@@ -206,6 +206,8 @@ void Planner::write(const Vm& vm, Course course, store::Transaction transaction)
   transaction.conditions.push_back(membership_.term());
   if (course.placed) {
     transaction.conditions.push_back(context_.fleet.no_new_cordons());
+    // A write that is held until the next timeline would use up part of a deadline that it has already dated.
+    transaction.conditions.push_back(context_.store.in_this_timeline());
     book_to_place(transaction, *course.placed, placement_.free_slots(*course.placed) <= 1, context_);
   }
   for (const auto& host : course.fenced) transaction.conditions.push_back({keys::kRun + host, keys::kFenced});

@@ -34,7 +34,7 @@ void Quorum::count() {
   if (fleet.caught_up() < context_.store.timeline_began()) return;
   cluster::Attendance ours;
   ours.set_timeline(context_.store.position().timeline());
-  for (std::string& host : sessions_.attached_hosts()) ours.add_hosts(std::move(host));
+  for (std::string& host : sessions_.assenting_hosts()) ours.add_hosts(std::move(host));
   hear(ours);
   gossiper_.pass_on(ours);
 

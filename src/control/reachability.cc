@@ -79,6 +79,7 @@ void Reachability::review() {
 void Reachability::record(const Host& host, bool unreachable) {
   cluster::HostRecord record = host.record;
   record.set_unreachable(unreachable);
+  record.set_generation(context_.store.position().generation());
   record.set_reachability_changed_at(context_.clock.now_ms());
   store::Transaction transaction{.reads = {{keys::kHost + host.name}}};
   swap_in(transaction, keys::kHost + host.name, host.revision, record);

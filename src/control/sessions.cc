@@ -11,7 +11,9 @@
 namespace baton::control {
 namespace {
 
-constexpr size_t kMostWritesInFlight = 4096;
+// A VM has two writes outstanding, and repeats them while the store is slow. More would only keep other hosts waiting.
+constexpr size_t kWritesForEachVm = 8;
+constexpr size_t kOtherWrites = 32;
 constexpr Duration kRedirectAgainAfter = 10s;
 constexpr Duration kRebalanceEvery = 100ms;
 // Each costs another controller a TLS handshake, which takes milliseconds of CPU. Guests are in no hurry.
@@ -110,7 +112,8 @@ void Sessions::on_message_before_welcome(Session& session, const cluster::HostMe
 }
 
 void Sessions::relay_write(Session& session, const HostWrites::Author& author, const cluster::HostMessage& message) {
-  if (session.writes_in_flight == kMostWritesInFlight) return;
+  const size_t vms = context_.fleet.host(author.host.value)->vms.size();
+  if (session.writes_in_flight >= kOtherWrites + kWritesForEachVm * vms) return;
   if (message.has_change() && is_valid_name(message.change().vm())) {
     writes_.change(author, message.change(), relay_to(session));
   } else if (message.has_append() && is_valid_name(message.append().vm())) {
@@ -166,8 +169,8 @@ void Sessions::check_position(Session& session, bool may_register) {
   const cluster::StorePosition& seen = session.hello.seen();
   const Continuity found = continuity(seen, context_.store.record(), context_.store.position().revision());
   session.outdated = seen.timeline() != 0 && found != Continuity::kKept;
-  if (!session.outdated || found != Continuity::kLost || !context_.network.is_signed(seen))
-    return admit(session, may_register);
+  session.dissents = session.outdated && found == Continuity::kLost;
+  if (!session.dissents || !context_.network.is_signed(seen)) return admit(session, may_register);
   // The barrier may have been passed without the store, and the host may have come from a controller that knows more.
   context_.commit({}, [this, seen, host = session.hello.spec().name()](const store::Outcome& outcome) {
     if (unknown(outcome) || continuity(seen, context_.store.record(), outcome.revision) != Continuity::kLost) return;
@@ -357,15 +360,19 @@ void Sessions::send_guests_home() {
   }
 }
 
-std::vector<std::string> Sessions::attached_hosts() const {
-  const auto names = by_host_ | std::views::keys;
-  return {names.begin(), names.end()};
+std::vector<std::string> Sessions::assenting_hosts() const {
+  std::vector<std::string> hosts;
+  for (const auto& [name, session] : by_host_) {
+    if (!session->dissents) hosts.push_back(name);
+  }
+  return hosts;
 }
 
 std::vector<std::string> Sessions::hosts_to_vouch_for() const {
   if (context_.healthy()) return {guests_.begin(), guests_.end()};
   // The others may have taken this controller for dead, and its racks for their own.
-  return attached_hosts();
+  const auto names = by_host_ | std::views::keys;
+  return {names.begin(), names.end()};
 }
 
 void Sessions::on_host(const Host& host) {
@@ -404,7 +411,10 @@ void Sessions::send_records() {
 
 void Sessions::send(Session& session, cluster::ControllerMessage message) {
   const cluster::StorePosition& position = context_.store.position();
-  if (std::exchange(session.shown, position.revision()) != position.revision()) *message.mutable_position() = position;
+  // A host may be right although its signer is no longer trusted. So it keeps what it saw until it has been outvoted.
+  session.dissents &= context_.awaits_majority();
+  if (!session.dissents && std::exchange(session.shown, position.revision()) != position.revision())
+    *message.mutable_position() = position;
   context_.network.send(session.id, std::move(message));
 }
 

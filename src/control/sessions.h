@@ -51,7 +51,8 @@ class Sessions : public Fleet::Listener {
   void send_heartbeat(const std::string& host);
 
   bool attached(const std::string& host) const { return by_host_.contains(host); }
-  std::vector<std::string> attached_hosts() const;
+  // Those that are attached, and know of nothing that the store lacks.
+  std::vector<std::string> assenting_hosts() const;
   // Those that another controller might otherwise call unreachable.
   std::vector<std::string> hosts_to_vouch_for() const;
   size_t size() const { return by_host_.size(); }
@@ -70,6 +71,8 @@ class Sessions : public Fleet::Listener {
     bool restricted = false;
     // What its host has seen of the store is not of this generation.
     bool outdated = false;
+    // It says that the store has lost writes, and cannot prove it.
+    bool dissents = false;
     // Of the position that it was last sent.
     Revision shown = 0;
     RunNumber run;

@@ -39,14 +39,6 @@ cluster::ClusterRecord without_generation(cluster::ClusterRecord record) {
   return record;
 }
 
-store::Entry as_restored(store::Entry entry) {
-  if (cluster::HostRecord host; entry.key.starts_with(keys::kHost) && host.ParseFromString(entry.value)) {
-    host.set_unreachable(true);
-    entry.value = host.SerializeAsString();
-  }
-  return entry;
-}
-
 store::Transaction create_cluster(const ClusterId& id, uint64_t timeline) {
   cluster::ClusterRecord record;
   record.set_id(id.value);

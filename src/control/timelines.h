@@ -15,9 +15,6 @@ cluster::ClusterRecord parse_cluster_record(const store::Entry& entry);
 store::Transaction begin_timeline(cluster::ClusterRecord record, store::Revision revision, uint64_t timeline);
 // For a store that has lost writes.
 cluster::ClusterRecord without_generation(cluster::ClusterRecord record);
-// What a restore writes for an entry of its backup. A host is unreachable until it calls, so that no VM is placed on
-// one that has gone since the backup.
-store::Entry as_restored(store::Entry entry);
 // Does nothing to a store that has a cluster record.
 store::Transaction create_cluster(const ClusterId& id, uint64_t timeline);
 

@@ -1,6 +1,7 @@
 // One write in flight for each host, and none unless the store would change.
 #include "control/unrecorded.h"
 
+#include "control/calls.h"
 #include "control/host_writes.h"
 #include "control/keys.h"
 #include "control/validation.h"
@@ -58,6 +59,11 @@ absl::Status check_unlisted(const std::string& vm, absl::StatusCode code, const 
                         host, vm)};
   }
   return absl::OkStatus();
+}
+
+absl::Status no_such_vm(const std::string& vm, const Context& context) {
+  const absl::Status listed = check_unlisted(vm, absl::StatusCode::kNotFound, context);
+  return listed.ok() ? not_found("VM", vm) : listed;
 }
 
 bool needs_list_from(const Host& host, const Context& context) {

@@ -14,6 +14,8 @@ const google::protobuf::RepeatedPtrField<cluster::Copy>& unrecorded_on(const Hos
 std::map<std::string, const cluster::Copy*> unrecorded_copies_of(const std::string& vm, const Context& context);
 // Refuses while a host that is up lists a VM of that name. So a host that lies can hold nothing up once it is shut out.
 absl::Status check_unlisted(const std::string& vm, absl::StatusCode code, const Context& context);
+// For a name that has no record. It says so if a host lists that name.
+absl::Status no_such_vm(const std::string& vm, const Context& context);
 // Whether the store is waiting for the host's list, even an empty one.
 bool needs_list_from(const Host& host, const Context& context);
 

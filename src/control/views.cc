@@ -61,10 +61,18 @@ std::string Views::wait_after_restore(const Vm& vm) const {
     if (copy->silent())
       return fmt::format("waiting for its process on host {} to answer; if that is stopped, continue or kill it", host);
     if (!is_missing(vm)) break;
+    if (copy->vm_id() != vm.record.id()) {
+      return fmt::format(
+          "host {1} holds another VM of this name; to keep that, `baton vm delete {0}` and then adopt it; to keep "
+          "this, `baton vm end {0} --on {1}`",
+          vm.name, host);
+    }
     return fmt::format(
         "host {1} holds an unrecorded VM of this name; `baton vm adopt {0} --on {1}`, or `baton vm end {0} --on {1}`",
         vm.name, host);
   }
+  if (!is_missing(vm) && vm.owner->up())
+    return fmt::format("waiting for host {} to confirm that it runs the VM", vm.owner->name);
   if (!is_missing(vm))
     return waiting_for_host(vm.owner->name, "say whether it runs the VM, since the store was restored");
   return fmt::format(
@@ -98,6 +106,7 @@ v1::Vm Views::of(const Vm& vm) const {
   view.set_host(vm.record.owner());
   view.set_epoch(vm.record.epoch());
   view.set_migration(vm.record.migration());
+  view.set_earlier_journals(vm.record.earlier_journals_size());
   if (!context_.is_current(vm.record)) {
     view.set_waiting_for(wait_after_restore(vm));
   } else if (in_doubt(vm)) {

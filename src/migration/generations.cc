@@ -75,8 +75,9 @@ void choose_copy(cluster::VmRecord& record, const cluster::StorePosition& presen
 }
 
 void return_to_earlier_journal(cluster::VmRecord& record) {
-  uint32_t& earlier = *record.mutable_earlier_journals()->rbegin();
-  record.set_journal(std::exchange(earlier, record.journal()));
+  auto& earlier = *record.mutable_earlier_journals();
+  std::rotate(earlier.begin(), earlier.end() - 1, earlier.end());
+  record.set_journal(std::exchange(earlier[0], record.journal()));
   record.set_epoch(record.epoch() + 1);
   record.clear_epoch_run();
   record.clear_running_run();

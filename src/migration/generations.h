@@ -30,7 +30,7 @@ void adopt(cluster::VmRecord& record, const std::string& host, uint64_t run, con
 // An operator's word that this host's copy is the VM, even if it was given up. Until that copy is adopted, the record
 // counts as one of an earlier generation.
 void choose_copy(cluster::VmRecord& record, const cluster::StorePosition& present, const std::string& host);
-// For a record that has one. The epoch rises, which ends the running copy.
+// For a record that has one. Repeating this goes round them all. The epoch rises, which ends the running copy.
 void return_to_earlier_journal(cluster::VmRecord& record);
 
 }  // namespace baton::migration

@@ -23,6 +23,12 @@ TEST(Divide, HandsOutWhatNobodyAsksFor) {
 class AllocatorTest : public DrainTest {
  protected:
   Traffic& sending(const std::string& name, uint64_t bytes_per_s, Traffic::Limit limit = Traffic::NETWORK) {
+    // Only the source of an attempt is believed.
+    if (open_from(name) == 0) {
+      add_host("for-" + name, {.rack = "elsewhere"});
+      add_vm(name + "-vm", name);
+      migrate(name + "-vm", "destination: 'for-" + name + "'");
+    }
     Traffic& traffic = host(name).traffic.emplace();
     traffic.set_bytes_per_s(bytes_per_s);
     traffic.set_limit(limit);
@@ -63,6 +69,12 @@ TEST_F(AllocatorTest, ADrainsCapGoesToTheHostsThatCanUseIt) {
   EXPECT_NEAR(cap("a") + cap("b"), all, 0.02 * all);
   EXPECT_GT(cap("a"), 10e6);
   EXPECT_GT(cap("b"), 80e6);
+}
+
+TEST_F(AllocatorTest, AHostThatSendsNoVmGetsNoReservation) {
+  host("a").traffic = parse<Traffic>("bytes_per_s: 1000000 limit: NETWORK reservation: 1");
+  wait(2s);
+  EXPECT_FALSE(holds("a"));
 }
 
 TEST_F(AllocatorTest, ARacksCapHoldsEvenBeforeItsHostsHaveReported) {

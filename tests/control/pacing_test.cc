@@ -103,9 +103,10 @@ TEST_F(Rig, TheDrainWithTheHigherPriorityGetsTheFleetsNextTurn) {
   for (const char* name : {"a", "b", "c"}) add_host(name);
   add_vms(2, "a");
   add_vms(1, "b");
-  call(&Api::start_drain, "selector { hosts: 'a' }").value();
+  start_drain("selector { hosts: 'a' }");
   start_drain("selector { hosts: 'b' } priority: 1");
   wait(200ms);
+  ASSERT_EQ(open_attempts().at(0).owner(), "a");
   complete(open_attempts().at(0).name());
   EXPECT_EQ(open_attempts().at(0).owner(), "b");
 }

@@ -206,6 +206,57 @@ TEST_F(RestoreTest, OnlyTheBeginningOfAVeryLongListIsStored) {
   EXPECT_EQ(cluster().unrecorded_vms(), 1000);
 }
 
+TEST_F(RestoreTest, AHostWhoseProofCannotBeCheckedKeepsItAndHasNoVote) {
+  for (const char* name : {"b", "c"}) {
+    host(name).go_silent();
+    host(name).position.set_revision(1'000'000);
+    host(name).position.set_signature("of a revoked controller");
+  }
+  restart_controller();
+  for (const char* name : {"b", "c"}) host(name).speak_again();
+  wait(5s);
+  ASSERT_TRUE(host("b").attached);
+  EXPECT_EQ(host("b").position.revision(), 1'000'000);
+  EXPECT_FALSE(recovers());
+}
+
+TEST_F(RestoreTest, AHostIsUpOnlyOnceItHasAttachedSinceARestoreAndItsLostRunsAreNotGivenOutAgain) {
+  host("c").go_silent();
+  const store::Entry entry = store.entries().at(keys::kCluster);
+  store.write(begin_timeline(without_generation(parse_cluster_record(entry)), entry.revision, /*timeline=*/1));
+  asked->kill();
+  asked = &start_controller();
+  wait(2s);
+  EXPECT_EQ(call(&Api::get_host, named("b"))->state(), v1::Host::UP);
+  EXPECT_EQ(call(&Api::get_host, named("c"))->state(), v1::Host::UNREACHABLE);
+
+  host("c").restart();
+  wait(2s);
+  EXPECT_THAT(call(&Api::fence_host, "name: 'c' run: 2"), Fails(absl::StatusCode::kFailedPrecondition));
+}
+
+TEST_F(RestoreTest, EveryJournalThatWasSetAsideCanBeReturnedTo) {
+  append("first");
+  for (const char* name : {"b", "c"}) {
+    restore();
+    list_copy(name);
+    host(name).copies.Clear();
+  }
+  for (const char* content : {"of b", "first", "of c"}) {
+    ASSERT_TRUE(call(&Api::recover_vms, "names: 'vm' earlier_journal: true").ok());
+    wait(1s);
+    EXPECT_EQ(host("c").last_change.journal(0).content(), content);
+  }
+}
+
+TEST_F(RestoreTest, AVmThatMayStillRunIsNotReportedDeleted) {
+  host("a").go_silent();
+  restore();
+  ASSERT_TRUE(call(&Api::delete_vm, named("vm")).ok());
+  wait(5s);
+  EXPECT_EQ(vm().state(), v1::Vm::DELETING);
+}
+
 TEST_F(RestoreTest, AHostIsNotBelievedAboutAVmWhoseRecordIsCurrent) {
   list_copy("b");
   restart_controller();

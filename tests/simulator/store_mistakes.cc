@@ -63,7 +63,7 @@ void StoreMistakes::restore(const Disk& backup) {
   world_.log.reach("mistake", "backup restored");
   store::Transaction contents;
   for (const auto& [key, entry] : backup.entries) {
-    if (control::keys::is_restored(key)) contents.puts.push_back(control::as_restored(entry));
+    if (control::keys::is_restored(key)) contents.puts.push_back(entry);
   }
   const auto record = control::parse_cluster_record(backup.entries.at(control::keys::kCluster));
   const auto last = control::begin_timeline(control::without_generation(record), 0, world_.random.bits());

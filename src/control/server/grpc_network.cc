@@ -43,6 +43,7 @@ class GrpcNetwork::HostStream final : public Outbox<HostReactor, cluster::Contro
         network_(network),
         id_(++network.sessions_),
         host_(host.identity.name),
+        certificate_(host.certificate),
         connection_(host.connection) {}
 
   void begin() {
@@ -117,6 +118,11 @@ class GrpcNetwork::HostStream final : public Outbox<HostReactor, cluster::Contro
   void deliver(const cluster::HostMessage& message) {
     --unheard_;
     hello_timer_.reset();
+    // A controller that has only just read the store did not know of any revocation when it took the stream.
+    if (certificate_ && !message.has_heartbeat()) {
+      const std::string why = network_.doorkeeper_.trust()->objection_to(*certificate_);
+      if (!why.empty()) return end({grpc::StatusCode::UNAUTHENTICATED, why});
+    }
     if (network_.streams_.contains(id_)) network_.controller_->on_host_message(id_, message);
   }
 
@@ -141,6 +147,7 @@ class GrpcNetwork::HostStream final : public Outbox<HostReactor, cluster::Contro
   const SessionId id_;
   // Empty without TLS.
   const std::string host_;
+  const std::shared_ptr<const security::PeerCertificate> certificate_;
   const std::shared_ptr<Connections::Connection> connection_;
   Account::Hold hold_;
   grpc::ByteBuffer incoming_;
