@@ -1,5 +1,6 @@
 // The API's calls on VMs.
 #include <deque>
+#include <ranges>
 
 #include "control/booking.h"
 #include "control/keys.h"
@@ -16,7 +17,7 @@ constexpr int kMostInOneCall = 1000;
 
 absl::StatusOr<v1::Vm> vm_named(const Parts& parts, const std::string& name) {
   const Vm* vm = parts.context.fleet.vm(name);
-  if (!vm) return not_found("VM", name);
+  if (!vm) return no_such_vm(name, parts.context);
   v1::Vm view = parts.views.of(*vm);
   const Reports::OfVm& report = parts.reports.of_vm(name);
   if (report.epoch >= vm->record.epoch()) view.set_started_from(report.started_from);
@@ -34,8 +35,13 @@ absl::StatusOr<const Host*> first_host(const Parts& parts, const v1::CreateVmReq
   const Need need = Need::to_boot(request.spec());
   if (!request.host().empty()) return usable_host(request.host(), need, parts.context.fleet, parts.placement);
   const Placement::Choice choice = parts.placement.choose({.need = need});
-  if (!choice.host) return refusal_of(choice.reason, need);
-  return choice.host;
+  if (choice.host) return choice.host;
+  const Fleet& fleet = parts.context.fleet;
+  // As is so for a moment after a restore.
+  if (choice.reason == v1::REASON_NONE && std::ranges::none_of(fleet.hosts() | std::views::values, &Host::up)) {
+    return absl::UnavailableError("no host is reachable; repeat the call once `baton host list` shows one up");
+  }
+  return refusal_of(choice.reason, need);
 }
 
 absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest& request) {
@@ -43,10 +49,9 @@ absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest
   if (fleet.vm(request.name())) {
     return absl::AlreadyExistsError(fmt::format("there is already a VM named {}; choose another name", request.name()));
   }
-  if (!unrecorded_copies_of(request.name(), parts.context).empty()) {
-    return absl::AlreadyExistsError(fmt::format(
-        "a host holds an unrecorded VM named {}; adopt or end that one, or choose another name", request.name()));
-  }
+  if (absl::Status status = check_unlisted(request.name(), absl::StatusCode::kAlreadyExists, parts.context);
+      !status.ok())
+    return status;
   const absl::StatusOr<const Host*> chosen = first_host(parts, request);
   if (!chosen.ok()) return chosen.status();
   const Host& host = **chosen;
@@ -73,9 +78,9 @@ absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest
 }
 
 // The owner stops the VM's process, and then removes the record.
-absl::StatusOr<Calls::Write> plan_delete(const Fleet& fleet, const std::string& name) {
-  const Vm* vm = fleet.vm(name);
-  if (!vm) return not_found("VM", name);
+absl::StatusOr<Calls::Write> plan_delete(const Context& context, const std::string& name) {
+  const Vm* vm = context.fleet.vm(name);
+  if (!vm) return no_such_vm(name, context);
   if (!vm->record.migration().empty()) {
     return refused("VM {} is migrating; wait for migration {} or cancel it", name, vm->record.migration());
   }
@@ -213,7 +218,7 @@ void Api::list_vms(v1::ListVmsRequest request, Reply<v1::ListVmsResponse> reply)
 void Api::delete_vm(const Caller& caller, v1::ChangeRequest request, Reply<v1::Vm> reply) {
   parts_.calls.change(
       {caller, "DeleteVm", request}, std::move(reply),
-      [this, request] { return plan_delete(parts_.context.fleet, request.name()); },
+      [this, request] { return plan_delete(parts_.context, request.name()); },
       [this](const auto& names) {
         const Vm* vm = parts_.context.fleet.vm(names[0]);
         return vm && vm->record.deleting() ? parts_.views.of(*vm) : deleted_vm(names[0]);

@@ -170,6 +170,93 @@ TEST_F(RestoreTest, OnlyASignedPositionBeginsAGenerationAndOnlyOnce) {
   EXPECT_EQ(show(kSignature), generation);
 }
 
+TEST_F(RestoreTest, ThePastOfALostHistoryProvesNoFurtherRollback) {
+  const auto show = [&](const std::string& position) {
+    host("c").position = parse<cluster::StorePosition>(position + " timeline: 9 revision: 1 signature: 'signed'");
+    host("c").on_lost();
+    wait(2s);
+    if (asked->dead()) restart_controller();
+    return cluster().restore();
+  };
+  const uint64_t generation = show("generation: 72 earlier_generations: 71");
+  EXPECT_NE(generation, 0);
+  EXPECT_EQ(show("generation: 71"), generation);
+}
+
+TEST_F(RestoreTest, AListHoldsUpRecoveryAndCreationOnlyWhileItsHostIsUp) {
+  restore();
+  host("c").copies = parse<cluster::CopyList>("copies { vm: 'new' silent: true } copies { vm: 'vm' silent: true }");
+  host("c").list_copies();
+  wait(1s);
+  const std::string creation = "name: 'new' spec { memory_bytes: 4096 }";
+  EXPECT_THAT(call(&Api::create_vm, creation), Fails(absl::StatusCode::kAlreadyExists));
+  EXPECT_THAT(call(&Api::recover_vms, "names: 'vm'").status().message(), HasSubstr("host c"));
+  host("c").go_silent();
+  wait(10s);
+  EXPECT_TRUE(call(&Api::create_vm, creation).ok());
+  EXPECT_TRUE(call(&Api::recover_vms, "names: 'vm'").ok());
+}
+
+TEST_F(RestoreTest, OnlyTheBeginningOfAVeryLongListIsStored) {
+  for (int i = 0; i < 20'000; ++i) {
+    *host("c").copies.add_copies() = parse<cluster::Copy>(fmt::format("vm: 'v{:05}' silent: true", i));
+  }
+  host("c").list_copies();
+  wait(1s);
+  EXPECT_EQ(cluster().unrecorded_vms(), 1000);
+}
+
+TEST_F(RestoreTest, AHostWhoseProofCannotBeCheckedKeepsItAndHasNoVote) {
+  for (const char* name : {"b", "c"}) {
+    host(name).go_silent();
+    host(name).position.set_revision(1'000'000);
+    host(name).position.set_signature("of a revoked controller");
+  }
+  restart_controller();
+  for (const char* name : {"b", "c"}) host(name).speak_again();
+  wait(5s);
+  ASSERT_TRUE(host("b").attached);
+  EXPECT_EQ(host("b").position.revision(), 1'000'000);
+  EXPECT_FALSE(recovers());
+}
+
+TEST_F(RestoreTest, AHostIsUpOnlyOnceItHasAttachedSinceARestoreAndItsLostRunsAreNotGivenOutAgain) {
+  host("c").go_silent();
+  const store::Entry entry = store.entries().at(keys::kCluster);
+  store.write(begin_timeline(without_generation(parse_cluster_record(entry)), entry.revision, /*timeline=*/1));
+  asked->kill();
+  asked = &start_controller();
+  wait(2s);
+  EXPECT_EQ(call(&Api::get_host, named("b"))->state(), v1::Host::UP);
+  EXPECT_EQ(call(&Api::get_host, named("c"))->state(), v1::Host::UNREACHABLE);
+
+  host("c").restart();
+  wait(2s);
+  EXPECT_THAT(call(&Api::fence_host, "name: 'c' run: 2"), Fails(absl::StatusCode::kFailedPrecondition));
+}
+
+TEST_F(RestoreTest, EveryJournalThatWasSetAsideCanBeReturnedTo) {
+  append("first");
+  for (const char* name : {"b", "c"}) {
+    restore();
+    list_copy(name);
+    host(name).copies.Clear();
+  }
+  for (const char* content : {"of b", "first", "of c"}) {
+    ASSERT_TRUE(call(&Api::recover_vms, "names: 'vm' earlier_journal: true").ok());
+    wait(1s);
+    EXPECT_EQ(host("c").last_change.journal(0).content(), content);
+  }
+}
+
+TEST_F(RestoreTest, AVmThatMayStillRunIsNotReportedDeleted) {
+  host("a").go_silent();
+  restore();
+  ASSERT_TRUE(call(&Api::delete_vm, named("vm")).ok());
+  wait(5s);
+  EXPECT_EQ(vm().state(), v1::Vm::DELETING);
+}
+
 TEST_F(RestoreTest, AHostIsNotBelievedAboutAVmWhoseRecordIsCurrent) {
   list_copy("b");
   restart_controller();

@@ -17,6 +17,10 @@ HostMessage, ControllerMessage = generated("cluster").HostMessage, generated("cl
 JUNK = {"to": 1, "content": b"junk", "compacts": True}
 
 
+def monotonic_ms():
+    return int(time.monotonic() * 1000)
+
+
 class RogueHost(contextlib.AbstractContextManager):
     def __init__(self, cluster, name, answers_challenges=True, seen=None):
         """With `seen`, a position of the store to show, it need not be welcomed."""
@@ -25,6 +29,7 @@ class RogueHost(contextlib.AbstractContextManager):
         attach = self._channel.stream_stream(ATTACH, HostMessage.SerializeToString, ControllerMessage.FromString)
         self.call = attach(iter(self._outgoing.get, None))
         spec = {"name": name, "rack": "rack-0", "peer_address": "127.0.0.1:1", "vm_slots": 64, "protocol": 2}
+        self._clock = {}
         self._hello = {"spec": spec, "instance": random.getrandbits(64), "seen": seen}
         if answers_challenges:
             self._hello["machine"] = {"boot_id": "rogue"}
@@ -68,11 +73,14 @@ class RogueHost(contextlib.AbstractContextManager):
             for message in self.call:
                 if message.HasField("challenge"):  # It claims to be on the same machine, and to have found nothing.
                     asked = message.challenge
+                    self._clock["boot_id"] = asked.machine.boot_id
                     self.send(hello=self._hello | {"machine": asked.machine, "answer": {"revision": asked.revision}})
+                if message.heartbeat.HasField("time"):
+                    self._clock |= {"heard": message.heartbeat.time, "heard_at_ms": monotonic_ms()}
                 self._incoming.put(message)
         self._incoming.put(None)
 
     def _beat(self):
         while not self.call.done():
-            self.send(heartbeat={})
+            self.send(heartbeat={"clock": self._clock | {"sent_at_ms": monotonic_ms()}})
             time.sleep(0.2)
