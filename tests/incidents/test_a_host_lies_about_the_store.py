@@ -14,7 +14,7 @@ from support.store import latest_restore, restore, stop
 def lost_position(cluster_id, key, certificate=None):
     """One that no store has reached, signed with the key in one folder and naming the certificate in another."""
     position = {"generation": random.getrandbits(64), "timeline": random.getrandbits(64), "revision": 1 << 40}
-    statement = "Baton's store of {} reached {generation} {timeline} {revision}".format(cluster_id, **position)
+    statement = "Baton's store of {} reached {generation} {timeline} {revision} after []".format(cluster_id, **position)
     private = serialization.load_pem_private_key((key / "tls.key").read_bytes(), None)
     signature = private.sign(statement.encode(), ec.ECDSA(hashes.SHA256()))
     return position | {"signature": signature, "signer": ((certificate or key) / "tls.crt").read_text()}
@@ -49,6 +49,7 @@ def migrating():
         "by a controller of another cluster",
         "by a controller that was revoked",
         "altered",
+        "with an ancestor added",
     ],
 )
 def test_a_forged_position_begins_no_generation_and_disturbs_no_migration(migrating, forgery, tmp_path):
@@ -73,6 +74,7 @@ def test_a_forged_position_begins_no_generation_and_disturbs_no_migration(migrat
         "by a controller of another cluster": lambda: lost_position("another", controller),
         "by a controller that was revoked": lambda: lost_position(ours, revoked()),
         "altered": lambda: genuine | {"revision": genuine["revision"] + 1},
+        "with an ancestor added": lambda: genuine | {"earlier_generations": [7]},
     }[forgery]()
     assert is_welcomed(cluster, position)
     assert latest_restore(cluster) == 0 and runs(cluster) == ["1", "1"]
