@@ -5,6 +5,7 @@ import signal
 
 import pytest
 
+from support.api import Api
 from support.cluster import SMALL, Cluster, eventually
 from support.machines import describe_machine, move_to_machine
 from support.store import copy_store, restore, roll_store_back, stop
@@ -193,7 +194,8 @@ def test_recovering_all_starts_every_missing_vm_and_no_other(cluster, tmp_path):
     for metric in ("baton_vms_missing 26", "baton_vms_not_found 27", "baton_hosts_awaited 0"):
         cluster.await_metric(metric)
 
-    assert "away may be running" in cluster.run("vm", "recover", "dead-0", "away", status=4).stderr
+    assert Api(cluster).refusal("RecoverVms", names=["dead-0", "away"])[0] == "FAILED_PRECONDITION"
+    assert "away may be running" in cluster.run("vm", "recover", "away", status=4).stderr
     assert cluster.listing()["dead-0"][0] == "MISSING" and cluster.vm_processes() == survivors
 
     assert len(cluster.json("vm", "recover", "--all")) == 26
