@@ -80,7 +80,7 @@ class Attacker:
                 ("FenceHost", {"name": migration.source, "run": 2**63}, "FAILED_PRECONDITION", "run"),
                 ("RemoveHost", {"name": migration.source}, "FAILED_PRECONDITION", "host"),
                 ("RecoverVms", {"names": [migration.vm], "earlier_journal": True}, "FAILED_PRECONDITION", "journal"),
-                ("RecoverVms", {"names": ["x" * 100_000]}, "NOT_FOUND|INVALID_ARGUMENT", "VM"),
+                ("RecoverVms", {"names": ["x" * 100_000]}, "INVALID_ARGUMENT", "names"),
                 ("StartDrain", {}, "INVALID_ARGUMENT", "selector"),
                 ("GetVm", {"name": "x" * 100_000}, "NOT_FOUND|INVALID_ARGUMENT", "VM"),
             ]
