@@ -56,7 +56,8 @@ def test_replacing_the_authority_shuts_out_only_those_who_were_not_given_a_new_c
     thief = hold_open(cluster, issue(certs, "operator", "thief"))
     cluster.run("vm", "create", "web", "--on", "host-0", *SMALL)
     runs = [host["run"] for host in cluster.json("host", "list")]
-    attached = {name: log_of(cluster, name).count('"attached"') for role, name in honest if role == "host"}
+    # It serves their rack. A host that attached to the other is sent here, which is not the reconnection awaited below.
+    cluster.await_metric("baton_controller_sessions 3")
 
     # The three steps of docs/runbook.md.
     new = {certs / f"{role}-{name}": issue(tmp_path, role, name) for role, name in honest}
@@ -64,6 +65,7 @@ def test_replacing_the_authority_shuts_out_only_those_who_were_not_given_a_new_c
     for folder in new:
         replace(folder / "ca.crt", (folder / "ca.crt").read_bytes() + new_authority)
     cluster.run("migrate", "web", "--to", "host-1")
+    attached = {name: log_of(cluster, name).count('"attached"') for role, name in honest if role == "host"}
     for folder, fresh in new.items():
         for name in ("tls.key", "tls.crt"):
             replace(folder / name, (fresh / name).read_bytes())
