@@ -72,6 +72,7 @@ def test_a_hosts_writes_are_held_to_a_rate(cluster, rogue):
 
 @pytest.mark.parametrize("size", [3 * MIB, 5 * MIB])
 def test_huge_statistics_in_a_release_do_not_wedge_the_vm(cluster, rogue, size):
+    rogue.change("own", kind="STARTED", epoch=rogue.change("own").epoch)
     migration = cluster.json("migrate", "own", "--no-wait", "--deadline", "1h")["name"]
     attempt = eventually(lambda: rogue.change("own").attempt.number, "an attempt")
     rogue.change("own", kind="CLOSE", attempt=attempt, ending={"failure": {"reason": "REASON_STALLED"}})
