@@ -28,19 +28,29 @@ absl::Status check_adoptable(const Context& context, const std::string& host, co
   }
   if (copy.end()) return refused("that copy is being ended");
   for (const auto& [other, rival] : unrecorded_copies_of(copy.vm(), context)) {
-    const bool may_be_newer = other != host && (!rival->given_up() || rival->epoch() > copy.epoch());
+    const bool may_be_newer =
+        other != host && !(rival->given_up() && rival->lineage() == copy.lineage() && rival->epoch() < copy.epoch());
     if (!copy.given_up() || !may_be_newer || !context.fleet.hosts().at(other).up()) continue;
     return refused("that copy gave the VM up, and host {} may hold a newer one; adopt or end that one", other);
   }
   const Vm* vm = context.fleet.vm(copy.vm());
   if (!vm) return absl::OkStatus();
-  if (vm->record.id() != copy.vm_id() || vm->record.deleting()) {
+  if (vm->record.id() != copy.vm_id()) {
     return refused("there is another VM named {}; to keep this copy instead, delete that VM first", vm->name);
   }
-  const bool may_run_elsewhere = vm->owner->name != host && (vm->owner->up() || copy.given_up());
-  if (context.is_current(vm->record) && (may_run_elsewhere || vm->record.has_attempt())) {
-    return refused("{} is recorded on host {}; to keep this copy instead, delete that VM first", vm->name,
-                   vm->owner->name);
+  if (!context.is_current(vm->record)) return absl::OkStatus();
+  if (vm->owner->name != host && copy.given_up()) {
+    return refused("that copy gave the VM up, which is now on host {}; `baton vm end` it", vm->owner->name);
+  }
+  if (vm->owner->name != host && vm->owner->up()) {
+    return refused(
+        "{0} is recorded on host {1}, which is up. If that has just gone, repeat this once it is unreachable. If it "
+        "runs another copy, either end this one, or delete {0} and then adopt this one",
+        vm->name, vm->owner->name);
+  }
+  // An attempt to move some other copy must not stand in the way, since a host that claimed the record can arm one.
+  if (vm->record.has_attempt() && migration::describes(vm->record, host, copy)) {
+    return refused("a migration of {} has yet to settle; see `baton migration explain {}`", vm->name, vm->name);
   }
   return absl::OkStatus();
 }
@@ -134,7 +144,9 @@ v1::Cluster Parts::cluster_view() const {
   }
   if (view.vms_not_found() > 0) view.set_state(v1::Cluster::RESTORING);
   if (view.hosts_awaited() > 0)
-    view.set_advice("no VM starts again until a majority of the hosts that are not fenced have attached");
+    view.set_advice(
+        "no VM starts again until a majority of the hosts that are not fenced have attached; see the runbook if they "
+        "are up");
   if (view.missing_vms() > 0) view.set_advice("some VMs wait for an operator; see `baton vm list --state missing`");
   return view;
 }

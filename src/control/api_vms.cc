@@ -91,17 +91,14 @@ absl::StatusOr<Calls::Write> plan_delete(const Context& context, const std::stri
   return write;
 }
 
-v1::Vm unrecorded_view(const std::string& host, const cluster::Copy& copy) {
+v1::Vm unrecorded_view(const std::string& host, const cluster::Copy& copy, const Context& context) {
   v1::Vm view;
   view.set_name(copy.vm());
   *view.mutable_spec() = copy.spec();
   view.set_state(v1::Vm::UNRECORDED);
   view.set_host(host);
   view.set_epoch(copy.epoch());
-  view.set_waiting_for(fmt::format("it is {2}; `baton vm adopt {0} --on {1}` or `baton vm end {0} --on {1}`", copy.vm(),
-                                   host, copy.given_up() ? "paused, having given the VM up" : "left running"));
-  if (copy.end()) view.set_waiting_for("waiting for its host to end it");
-  if (copy.silent()) view.set_waiting_for("its process does not answer; if that is stopped, continue or kill it");
+  view.set_waiting_for(advice_on(host, copy, context));
   return view;
 }
 
@@ -113,7 +110,7 @@ void add_unrecorded(const Context& context, const v1::ListVmsRequest& request, v
   for (const auto& [name, holders] : context.fleet.hosts_by_unrecorded_vm().groups()) {
     for (const auto& [host, copy] : unrecorded_copies_of(name, context)) {
       if (response.vms_size() == most) return;
-      if (request.host().empty() || request.host() == host) *response.add_vms() = unrecorded_view(host, *copy);
+      if (request.host().empty() || request.host() == host) *response.add_vms() = unrecorded_view(host, *copy, context);
     }
   }
 }

@@ -268,6 +268,10 @@ void Sessions::welcome(Session& session, const Host& host) {
   *greeting.mutable_welcome()->mutable_time() = context_.clock.now();
   send(session, std::move(greeting));
   session.hello.clear_seen();
+  if (session.dissents) {
+    context_.observer.on_note("unproven_rollback", host.name,
+                              "it says that the store has lost writes, but its signer is not trusted");
+  }
 
   cluster::ControllerMessage records;
   records.mutable_records()->set_everything(true);

@@ -66,6 +66,26 @@ absl::Status no_such_vm(const std::string& vm, const Context& context) {
   return listed.ok() ? not_found("VM", vm) : listed;
 }
 
+std::string advice_on(const std::string& host, const cluster::Copy& copy, const Context& context) {
+  if (copy.silent())
+    return fmt::format("its process on host {} does not answer; if that is stopped, continue or kill it", host);
+  if (copy.end()) return fmt::format("waiting for host {} to end its copy", host);
+  const std::string adopt = fmt::format("`baton vm adopt {} --on {}`", copy.vm(), host);
+  const std::string end = fmt::format("`baton vm end {} --on {}`", copy.vm(), host);
+  const Vm* vm = context.fleet.vm(copy.vm());
+  if (vm && vm->record.id() != copy.vm_id()) {
+    return fmt::format("host {} holds another VM of this name; {}, or `baton vm delete {}` and then {}", host, end,
+                       copy.vm(), adopt);
+  }
+  if (!copy.given_up()) return fmt::format("a copy is left running on host {}; {} or {}", host, adopt, end);
+  const std::string paused = fmt::format("a copy is paused on host {}, having given the VM up", host);
+  if (vm && context.is_current(vm->record)) return fmt::format("{}; {}", paused, end);
+  const bool is_newest = !vm || (migration::describes(vm->record, host, copy) && copy.epoch() >= vm->record.epoch());
+  return is_newest ? fmt::format("{}; {} or {}", paused, adopt, end)
+                   : fmt::format("{}, and may be older than the journal; {} and then `baton vm recover {}`", paused,
+                                 end, copy.vm());
+}
+
 bool needs_list_from(const Host& host, const Context& context) {
   const auto is_old = [&](const Vm* vm) { return !context.is_current(vm->record); };
   return !host.unrecorded.copies().empty() || std::ranges::any_of(host.vms, is_old);

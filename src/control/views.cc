@@ -57,19 +57,7 @@ bool Views::is_held(const Vm& vm) const {
 
 std::string Views::wait_after_restore(const Vm& vm) const {
   for (const auto& [host, copy] : unrecorded_copies_of(vm.name, context_)) {
-    if (!fleet_.hosts().at(host).up()) continue;
-    if (copy->silent())
-      return fmt::format("waiting for its process on host {} to answer; if that is stopped, continue or kill it", host);
-    if (!is_missing(vm)) break;
-    if (copy->vm_id() != vm.record.id()) {
-      return fmt::format(
-          "host {1} holds another VM of this name; to keep that, `baton vm delete {0}` and then adopt it; to keep "
-          "this, `baton vm end {0} --on {1}`",
-          vm.name, host);
-    }
-    return fmt::format(
-        "host {1} holds an unrecorded VM of this name; `baton vm adopt {0} --on {1}`, or `baton vm end {0} --on {1}`",
-        vm.name, host);
+    if (fleet_.hosts().at(host).up() && (is_missing(vm) || copy->silent())) return advice_on(host, *copy, context_);
   }
   if (!is_missing(vm) && vm.owner->up())
     return fmt::format("waiting for host {} to confirm that it runs the VM", vm.owner->name);

@@ -34,7 +34,7 @@ void count_unrecorded_vms(v1::Drain& view, const Host& host, const Context& cont
     v1::Failure failure;
     failure.set_reason(v1::REASON_INCOMPATIBLE);
     failure.set_detail("the host holds it, but the records do not account for it");
-    failure.set_advice("`baton vm adopt` or `baton vm end` it, then drain again");
+    failure.set_advice(advice_on(host.name, copy, context) + "; then drain again");
     view.set_vms_total(view.vms_total() + 1);
     add_blocker(view, copy.vm(), host, failure);
   }

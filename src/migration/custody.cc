@@ -269,7 +269,7 @@ cluster::Copy Custody::copy() const {
   copy.set_given_up(given_up());
   copy.set_newest_attempt(description_->newest_attempt());
   *copy.mutable_spec() = description_->spec();
-  *copy.mutable_snapshot() = description_->snapshot();
+  if (view_.predates_restore()) *copy.mutable_snapshot() = description_->snapshot();
   return copy;
 }
 

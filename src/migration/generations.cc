@@ -47,6 +47,8 @@ bool may_adopt(const cluster::VmRecord& record, const cluster::StorePosition& pr
   if (is_current(record, present) || copy.silent() || copy.vm_id() != record.id()) return false;
   // A choice that has come back with an old store may have been carried out, and the VM given up since.
   if (!record.chosen_host().empty() && record.timeline() == present.timeline()) return record.chosen_host() == host;
+  // Adopting a copy would end it, and the operator may have deleted this record in order to keep that copy.
+  if (record.deleting() && !(host == record.owner() && describes(record, host, copy))) return false;
   // A copy that was given up may have a successor that runs. So may one whose host was fenced wrongly.
   return !copy.given_up() && !(describes(record, host, copy) && copy.epoch() < record.epoch());
 }
@@ -71,6 +73,7 @@ void choose_copy(cluster::VmRecord& record, const cluster::StorePosition& presen
   record.clear_missing_in();
   record.set_timeline(present.timeline());
   record.set_chosen_host(host);
+  record.set_deleting(false);
   record.set_owner(host);
 }
 

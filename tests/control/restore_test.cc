@@ -257,6 +257,24 @@ TEST_F(RestoreTest, AVmThatMayStillRunIsNotReportedDeleted) {
   EXPECT_EQ(vm().state(), v1::Vm::DELETING);
 }
 
+TEST_F(RestoreTest, ACopyIsNeitherEndedNorLockedOutByTheDeletionOfARecordThatNamesAnotherHost) {
+  host("a").go_silent();
+  ASSERT_TRUE(call(&Api::delete_vm, named("vm")).ok());
+  restore();
+  list_copy("b");
+  EXPECT_EQ(record("vm").owner(), "a");
+  ASSERT_TRUE(call(&Api::adopt_vm, "name: 'vm' host: 'b'").ok());
+  list_copy("b");
+  EXPECT_EQ(vm().state(), v1::Vm::RUNNING);
+}
+
+TEST_F(RestoreTest, APausedCopyThatTheRecordHasPassedIsNotOfferedForAdoption) {
+  ASSERT_TRUE(recovers());
+  restore();
+  list_copy("b", "given_up: true");
+  EXPECT_THAT(vm().waiting_for(), AllOf(HasSubstr("older than the journal"), Not(HasSubstr("adopt"))));
+}
+
 TEST_F(RestoreTest, AHostIsNotBelievedAboutAVmWhoseRecordIsCurrent) {
   list_copy("b");
   restart_controller();
