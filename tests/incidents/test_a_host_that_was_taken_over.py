@@ -53,6 +53,7 @@ def test_a_journal_cannot_grow_without_a_snapshot(rogue):
     append(rogue, epoch, first, first + 1, 100 * KIB)
     for length in range(first, first + 200):
         append(rogue, epoch, length, length + 1, 4 * KIB)
+        rogue.change("own")  # A controller would drop most of a flood unread.
     rogue.send(change={"vm": "own", "change": {"kind": "RECOVER", "epoch": epoch}})
     journal = rogue.next("change").journal
     assert 60 < len(journal) <= 64
