@@ -19,6 +19,7 @@ def test_a_restore_does_not_wait_for_a_host_that_was_retired_before_the_backup(c
     cluster.run("cluster", "backup", tmp_path / "backup")
     restore(cluster, tmp_path / "backup")
 
+    cluster.await_state("host", "host-1", "UP")
     cluster.run("vm", "create", "new", "--on", "host-1", *SMALL, "--timeout", "2m")
     for vm in ("db", "new"):
         cluster.run("vm", "write", vm, 1, 111, "--timeout", "2m")
