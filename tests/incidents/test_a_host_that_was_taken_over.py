@@ -53,7 +53,8 @@ def test_a_journal_cannot_grow_without_a_snapshot(rogue):
     append(rogue, epoch, first, first + 1, 100 * KIB)
     for length in range(first, first + 200):
         append(rogue, epoch, length, length + 1, 4 * KIB)
-        rogue.change("own")  # A controller would drop most of a flood unread.
+        # A controller would drop most of a flood unread. It does not answer an entry that should be a snapshot.
+        assert (length + 1) % 64 == 0 or rogue.next("append")
     rogue.send(change={"vm": "own", "change": {"kind": "RECOVER", "epoch": epoch}})
     journal = rogue.next("change").journal
     assert 60 < len(journal) <= 64
