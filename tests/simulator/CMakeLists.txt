@@ -3,10 +3,10 @@ target_include_directories(baton_memory_store PUBLIC ${PROJECT_SOURCE_DIR})
 baton_test(memory_store_test SOURCES memory_store_test.cc USES baton_memory_store)
 
 baton_library(baton_simulator
-  SOURCES alone.cc campaign.cc cap_usage.cc clock_checker.cc controller.cc controller_stream.cc copy_checker.cc
-          drain_checker.cc faults.cc gate_checker.cc host.cc migration_checker.cc network.cc operator.cc peer_links.cc
-          reboot_checker.cc records.cc scenario.cc store_mistake_trial.cc store_mistakes.cc storm.cc
-          survival_checker.cc trial.cc world.cc
+  SOURCES absences.cc alone.cc campaign.cc cap_usage.cc clock_checker.cc controller.cc controller_stream.cc
+          copy_checker.cc drain_checker.cc faults.cc gate_checker.cc generation_checker.cc host.cc journal_checker.cc
+          liar.cc migration_checker.cc network.cc operator.cc peer_links.cc reboot_checker.cc records.cc runbook.cc
+          scenario.cc store_mistake_trial.cc store_mistakes.cc storm.cc survival_checker.cc trial.cc voters.cc world.cc
   USES baton_agent baton_control baton_memory_store)
 
 add_executable(baton-simulate main.cc)

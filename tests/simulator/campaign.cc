@@ -30,7 +30,8 @@ class Dealer {
     while (!done()) {
       running_seed = next_seed_++;
       lock.unlock();
-      TrialResult result = run_trial(running_seed);
+      const bool skipped = campaign_.store_mistakes > 0 && running_seed % kSeedsForEachMistake != 0;
+      TrialResult result = skipped ? TrialResult{} : run_trial(running_seed);
       lock.lock();
       early_[running_seed] = std::move(result);
       while (!done() && !early_.empty() && early_.begin()->first == campaign_.first_seed + total_.seeds) {
@@ -43,7 +44,9 @@ class Dealer {
 
  private:
   bool done() const {
-    return total_.migrations.with_faults >= campaign_.migrations || total_.violations.size() >= campaign_.most_failures;
+    if (total_.violations.size() >= campaign_.most_failures) return true;
+    if (campaign_.store_mistakes > 0) return total_.seeds >= campaign_.store_mistakes * kSeedsForEachMistake;
+    return total_.migrations.with_faults >= campaign_.migrations;
   }
 
   void add(const TrialResult& trial) {

@@ -9,6 +9,8 @@ struct Campaign {
   uint64_t first_seed = 1;
   // It ends once this many migrations have met a fault, or this many seeds have failed.
   uint64_t migrations = 20'000;
+  // Not 0: instead it runs only seeds with mistakes to the store, and ends after this many.
+  uint64_t store_mistakes = 0;
   size_t most_failures = 10;
   unsigned threads = 1;
 };

@@ -5,6 +5,8 @@
 #include "tests/simulator/copy_checker.h"
 #include "tests/simulator/drain_checker.h"
 #include "tests/simulator/gate_checker.h"
+#include "tests/simulator/generation_checker.h"
+#include "tests/simulator/journal_checker.h"
 #include "tests/simulator/migration_checker.h"
 #include "tests/simulator/reboot_checker.h"
 #include "tests/simulator/survival_checker.h"
@@ -13,7 +15,7 @@ namespace baton::simulator {
 
 struct Checkers {
   explicit Checkers(World& world)
-      : gates(world), copies(world), migrations(world), drains(world), survival(world), clocks(world), reboots(world) {}
+      : gates(world), copies(world), migrations(world), drains(world), survival(world), clocks(world), reboots(world), generations(world), journals(world) {}
 
   GateChecker gates;
   CopyChecker copies;
@@ -22,6 +24,8 @@ struct Checkers {
   SurvivalChecker survival;
   ClockChecker clocks;
   RebootChecker reboots;
+  GenerationChecker generations;
+  JournalChecker journals;
 };
 
 }  // namespace baton::simulator

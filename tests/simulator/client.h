@@ -22,6 +22,27 @@ class Client {
                    std::move(done), request.idempotency_key());
   }
 
+  // For a call that states a fact, which may not stay true for long. It is tried once, and only if `is_true` holds both
+  // now and as a controller takes it. `done` hears whatever that controller answers.
+  template <typename Request, typename Response>
+  void change_if(std::function<bool()> is_true,
+                 void (control::Api::*method)(const control::Caller&, Request, control::Reply<Response>),
+                 Request request, std::type_identity_t<control::Reply<Response>> done) {
+    if (!is_true()) return;
+    request.set_idempotency_key(fmt::format("{}-{}", caller_.value, ++keys_));
+    Controller& controller = world_.random.pick(world_.controllers);
+    controller.executor().at(world_.now(), [=, this, &controller] {
+      if (!controller.run() || !is_true()) return;
+      (controller.run()->core().api().*method)(caller_, request, [=, this](absl::StatusOr<Response> response) {
+        if (world_.log.traces()) {
+          world_.log.trace("client", "{} {}: {}", Request::descriptor()->name(), request.ShortDebugString(),
+                           response.status().ToString());
+        }
+        done(std::move(response));
+      });
+    });
+  }
+
   template <typename Response>
   void get(void (control::Api::*method)(v1::GetRequest, control::Reply<Response>), const std::string& name,
            std::type_identity_t<control::Reply<Response>> done) {

@@ -45,7 +45,7 @@ Host::~Host() = default;
 void Host::stop_agent() {
   ++stops_;
   if (!run_) return;
-  if (!absence_ && !is_clone_) absence_ = around_.faults.begin(name_);
+  if (!absence_ && !is_clone_ && !away_) absence_ = around_.faults.begin(name_);
   machine_.unlock();
   stop_clone_if_nothing_holds_it_off();
   run_->controllers.disconnect();
@@ -129,6 +129,13 @@ void Host::start_agent() {
 
 void Host::retire() {
   around_.log.reach("fault", "host gone for good");
+  retired_ = true;
+  end_absence();
+}
+
+void Host::set_away(bool away) {
+  away_ = away;
+  stop_clone();
   end_absence();
 }
 
@@ -264,6 +271,7 @@ void Host::on_note(const Subject& subject, std::string_view event, std::string_v
   if (event == "protocol_error") around_.log.violate("misuse", "{} met a protocol error: {}", name_.value, detail);
   around_.log.reach("host", event);
   around_.log.trace(name_.value, "{} {} {}", attempt_label(subject.vm, subject.attempt), event, detail);
+  around_.witnesses.tell(&Witness::on_note, name_, event);
 }
 
 // The agent exits, and is started again a second later, as by systemd.

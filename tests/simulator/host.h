@@ -36,6 +36,12 @@ class Host final : private model::Observer, private host::Observer {
   // Whether its agent has begun this attempt, and has not said that it is over.
   bool holds(const VmName& vm, AttemptNumber attempt) const { return attempts_.contains({vm, attempt}); }
   bool holds_any_attempt() const { return !attempts_.empty(); }
+  bool holds_no_vm() const { return running_vms_.empty(); }
+  bool has_agent() const { return run_ != nullptr; }
+  // The newest that a controller has given it, which it keeps on its disk.
+  const cluster::StorePosition& position() const { return options_.position; }
+  bool away() const { return away_; }
+  bool retired() const { return retired_; }
 
   // It begins stopped. Stops and crashes add up: the agent starts when each has been undone.
   void stop_agent();
@@ -43,6 +49,8 @@ class Host final : private model::Observer, private host::Observer {
   void start_agent();
   // It has crashed and been fenced, and will never be started: that is no longer a fault.
   void retire();
+  // While it stays away (see absences.h), the lack of its agent is no fault.
+  void set_away(bool away);
   // The next agent runs on other hardware.
   void replace_machine();
   // An operator's mistake: a second agent with this host's name and certificate, on another machine or on this one
@@ -99,6 +107,8 @@ class Host final : private model::Observer, private host::Observer {
   int stops_ = 1;
   // The loss of an agent counts as a fault until a controller has welcomed the next.
   std::optional<size_t> absence_;
+  bool away_ = false;
+  bool retired_ = false;
   bool striking_ = false;
   std::set<std::pair<VmName, AttemptNumber>> attempts_;
   Machine machine_;

@@ -39,6 +39,7 @@ int main(int argc, char** argv) {
   CLI::App app{"Runs Baton's agents and controllers against a seeded network, clock and store, with faults."};
   app.option_defaults()->always_capture_default();
   app.add_option("--migrations", campaign.migrations, "Go on until this many migrations have met a fault");
+  app.add_option("--store-mistakes", campaign.store_mistakes, "Instead, run this many of the seeds that lose records");
   app.add_option("--first-seed", campaign.first_seed, "Seeds count up from this");
   app.add_option("--most-failures", campaign.most_failures, "Stop once this many seeds have failed");
   app.add_option("--threads", campaign.threads, "The result does not depend on it");

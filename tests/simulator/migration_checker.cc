@@ -41,10 +41,11 @@ struct Prospects {
   int full = 0;
 };
 
-Prospects prospects_of(const Records& records, const VmName& vm, const std::string& source) {
+Prospects prospects_of(const World& world, const VmName& vm, const std::string& source) {
+  const Records& records = world.records;
   Prospects prospects;
   for (const auto& [name, host] : records.hosts) {
-    if (name == source || host.fenced() || records.is_cordoned(name)) continue;
+    if (name == source || host.fenced() || records.is_cordoned(name) || !world.is_present(HostName{name})) continue;
     if (is_full(records, name, vm)) {
       ++prospects.full;
     } else if (host.spec().protocol() == v1::PROTOCOL_REUSABLE) {
@@ -174,7 +175,7 @@ void MigrationChecker::note_if_cornered(const v1::Migration& report, Migration& 
   const Records& records = world_.records;
   const bool cornered =
       report.failure().reason() == v1::REASON_NO_CAPACITY && records.is_cordoned(report.destination()) &&
-      (records.pinned.contains(report.name()) || prospects_of(records, migration.vm, report.source()).with_room == 0);
+      (records.pinned.contains(report.name()) || prospects_of(world_, migration.vm, report.source()).with_room == 0);
   migration.cornered_until = cornered ? kNever : std::min(migration.cornered_until, world_.now());
 }
 
@@ -222,7 +223,7 @@ bool MigrationChecker::waits_for_a_slot(const std::string& name, const Migration
   const v1::Migration& report = records.migrations.at(name);
   const bool full = is_full(records, report.destination(), migration.vm);
   if (records.pinned.contains(name)) return full;
-  const Prospects prospects = prospects_of(records, migration.vm, report.source());
+  const Prospects prospects = prospects_of(world_, migration.vm, report.source());
   return prospects.with_room == 0 && (full || (records.is_cordoned(report.destination()) && prospects.full > 0));
 }
 

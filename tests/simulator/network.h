@@ -31,6 +31,8 @@ struct Node {
   double loss = 0;
   // With no power, it is as if cut off.
   bool powered = true;
+  // So it is while this is above zero.
+  int unplugged = 0;
   Time sending_until{};
   Time receiving_until{};
   // Null if its rack's is too wide to matter.
@@ -101,7 +103,7 @@ class Network {
   // One way. Cuts add up: each must be healed.
   void cut(const Node& from, const Node& to) { cuts_.emplace(&from, &to); }
   void heal(const Node& from, const Node& to) { cuts_.erase(cuts_.find({&from, &to})); }
-  bool is_cut(const Node& from, const Node& to) const { return cuts_.contains({&from, &to}); }
+  bool is_cut(const Node& from, const Node& to) const { return from.unplugged + to.unplugged > 0 || cuts_.contains({&from, &to}); }
 
  private:
   struct TenantFlow {

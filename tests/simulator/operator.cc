@@ -154,7 +154,7 @@ void Operator::migrate_any() {
   const auto record = world_.records.vms.find(vm.value);
   const bool busy = record == world_.records.vms.end() || !record->second.migration().empty();
   if (busy && world_.random.chance(0.95)) return;
-  migrate(vm, world_.random.chance(0.2) ? world_.random.pick(world_.hosts).name().value : "");
+  migrate(vm, world_.random.chance(0.2) ? world_.pick_present_host().name().value : "");
 }
 
 void Operator::cancel_or_retune() {
@@ -173,7 +173,7 @@ void Operator::cancel_or_retune() {
 
 void Operator::drain() {
   v1::StartDrainRequest request;
-  request.mutable_selector()->add_hosts(world_.random.pick(world_.hosts).name().value);
+  request.mutable_selector()->add_hosts(world_.pick_present_host().name().value);
   request.mutable_limits()->set_parallel(world_.random.one_of({0, 0, 1, 2, 4, 60}));
   request.mutable_limits()->set_at_once(request.limits().parallel() > 0 && world_.random.chance(0.5));
   *request.mutable_settings() = scenario_.settings;
@@ -246,7 +246,7 @@ void Operator::change_a_cap() {
     client_.change(&Api::set_rack_bandwidth, request);
   } else {
     v1::SetHostBandwidthRequest request;
-    request.mutable_selector()->add_hosts(world_.random.pick(world_.hosts).name().value);
+    request.mutable_selector()->add_hosts(world_.pick_present_host().name().value);
     request.mutable_bandwidth()->set_cap_bytes_per_s(cap);
     client_.change(&Api::set_host_bandwidth, request);
   }

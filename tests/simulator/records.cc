@@ -4,6 +4,7 @@
 #include "base/check.h"
 #include "control/keys.h"
 #include "migration/record.h"
+#include "tests/simulator/liar.h"
 
 namespace baton::simulator {
 namespace {
@@ -19,8 +20,11 @@ std::string attempt_state(const cluster::VmRecord& record) {
   return record.has_attempt() ? cluster::Attempt::State_Name(record.attempt().state()) : "NONE";
 }
 
-// Such as "ASKED to MOVED". Empty if neither the attempt nor the epoch changed.
+// Such as "ASKED to MOVED". Empty if the attempt, the epoch and the lineage are all as they were.
 std::string name_of_change(const cluster::VmRecord& before, const cluster::VmRecord& after) {
+  if (before.id() == after.id() && before.lineage() != after.lineage()) {
+    return after.has_adopted() ? (Liar::kName.is(after.owner()) ? "claimed by the liar" : "adopted") : "made current";
+  }
   if (before.has_attempt() && before.attempt().number() != after.attempt().number()) {
     return attempt_state(before) + (after.ending().has_failure() ? " to FAILED" : " to MOVED");
   }
@@ -31,6 +35,11 @@ std::string name_of_change(const cluster::VmRecord& before, const cluster::VmRec
 }
 
 }  // namespace
+
+std::string journal_of(std::string_view key) {
+  key.remove_prefix(control::keys::kJournal.size());
+  return std::string(key.substr(0, key.rfind('/')));
+}
 
 Records::Records(MemoryStore& store, const Witnesses& witnesses, Log& log) : witnesses_(witnesses), log_(log) {
   store.on_write = [this](const std::string& key, const store::Entry* entry) { on_write(key, entry); };
@@ -50,7 +59,11 @@ void Records::read_again(const MemoryStore& store) {
   migrations.clear();
   drains.clear();
   cordons.clear();
-  for (const auto& [key, entry] : store.entries()) on_write(key, &entry);
+  generation = 0;
+  for (const auto& [key, entry] : store.entries()) {
+    if (key.starts_with(control::keys::kMirrored)) on_write(key, &entry);
+  }
+  witnesses_.tell(&Witness::on_disks_swapped);
 }
 
 void Records::on_write(std::string_view key, const store::Entry* entry) {
@@ -81,7 +94,20 @@ void Records::on_write(std::string_view key, const store::Entry* entry) {
   } else if (entry && key.starts_with(control::keys::kDrain)) {
     const auto before = std::exchange(drains[name], decode<cluster::DrainRecord>(*entry));
     on_drain(before, drains[name]);
+  } else if (entry && key.starts_with(control::keys::kJournal)) {
+    const auto written = decode<journal::Entry>(*entry);
+    witnesses_.tell(&Witness::on_journal, journal_of(key), &written);
+  } else if (!entry && key.starts_with(control::keys::kLength)) {
+    witnesses_.tell(&Witness::on_journal, std::string(key.substr(control::keys::kLength.size())), nullptr);
+  } else if (entry && key == control::keys::kCluster) {
+    on_cluster(decode<cluster::ClusterRecord>(*entry));
   }
+}
+
+void Records::on_cluster(const cluster::ClusterRecord& record) {
+  const uint64_t before = std::exchange(generation, record.generation());
+  log_.trace("store", "timeline {} of generation {:x}", record.timelines_size(), generation);
+  if (before != 0 && before != generation) witnesses_.tell(&Witness::on_generation, record);
 }
 
 void Records::on_vm(const cluster::VmRecord& before, const cluster::VmRecord& after) {

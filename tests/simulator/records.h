@@ -14,6 +14,9 @@ inline bool is_finished(const v1::Migration& migration) {
   return migration.state() == v1::Migration::COMPLETED || migration.state() == v1::Migration::FAILED;
 }
 
+// The name of the journal that holds the entry with that key.
+std::string journal_of(std::string_view key);
+
 class Records {
  public:
   Records(MemoryStore& store, const Witnesses& witnesses, Log& log);
@@ -23,6 +26,7 @@ class Records {
   // The store has another disk.
   void read_again(const MemoryStore& store);
 
+  uint64_t generation = 0;
   // Each by name.
   std::map<std::string, cluster::VmRecord> vms;
   std::map<std::string, cluster::HostRecord> hosts;
@@ -36,6 +40,7 @@ class Records {
 
  private:
   void on_write(std::string_view key, const store::Entry* entry);
+  void on_cluster(const cluster::ClusterRecord& record);
   void on_vm(const cluster::VmRecord& before, const cluster::VmRecord& after);
   void on_migration(const v1::Migration& before, const v1::Migration& after);
   void on_cordon(const std::string& name, const store::Entry* entry);

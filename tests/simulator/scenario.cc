@@ -166,7 +166,7 @@ Scenario::Vm& Scenario::add_vm(std::string first_host, Bytes memory) {
   return vm;
 }
 
-Scenario draw_scenario(uint64_t seed) {
+Scenario draw_scenario(uint64_t seed, double unreliable) {
   Random random(~seed);
   Scenario scenario{.fleet = draw_fleet(random)};
   // In a crowd, migrations compete for links, for turns to pause and for slots.
@@ -182,6 +182,11 @@ Scenario draw_scenario(uint64_t seed) {
   for (Scenario::Vm& vm : scenario.vms) {
     if (!vm.spec.devices().empty() && random.chance(0.25)) slow_devices_down(random, vm);
   }
+  if (random.chance(unreliable)) scenario.spare_hosts = random.one_of({1, 1, 2});
+  for (size_t i = 0; i < scenario.spare_hosts; ++i) {
+    scenario.fleet.hosts.push_back({.link = scenario.fleet.hosts[0].link, .slots = random.one_of({0U, 64U, 64U})});
+  }
+  scenario.has_liar = random.chance(unreliable);
   return scenario;
 }
 

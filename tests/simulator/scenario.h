@@ -28,11 +28,15 @@ struct Scenario {
   v1::Settings settings;
   // Not 0: operators now and then cap a host, a rack or a drain at this or more, or lift the cap.
   Rate lowest_cap;
+  // The last few of the fleet's hosts, which stay away for much of a trial. See absences.h.
+  size_t spare_hosts = 0;
+  bool has_liar = false;
   // For how long operators ask for things, and faults strike.
   Duration storm{};
   Duration request_every{};
 };
 
-Scenario draw_scenario(uint64_t seed);
+// `unreliable`: the chance of spare hosts, and that of a liar.
+Scenario draw_scenario(uint64_t seed, double unreliable);
 
 }  // namespace baton::simulator

@@ -1,35 +1,44 @@
 // A trial in which, amid the usual work and faults, an operator also replaces the store's disks.
 //
 // Lost writes break what the API confirmed, and the records of migrations, so those are not checked. What must hold is
-// that no VM runs twice or is ended, and that afterwards every VM runs, can move, and survives a crash with its inputs.
+// that no VM runs twice or is ended, that no journal is overwritten, and that afterwards every VM runs, can move, and
+// survives a crash with its inputs. Only the VMs of a host that is away may wait, and only until it comes back.
+#include "migration/record.h"
+#include "tests/simulator/absences.h"
 #include "tests/simulator/gate_checker.h"
+#include "tests/simulator/generation_checker.h"
+#include "tests/simulator/journal_checker.h"
+#include "tests/simulator/liar.h"
+#include "tests/simulator/runbook.h"
 #include "tests/simulator/store_mistakes.h"
 #include "tests/simulator/storm.h"
-#include "tests/simulator/survival_checker.h"
 #include "tests/simulator/trial.h"
 
 namespace baton::simulator {
 namespace {
 
 using control::Api;
+using Complaint = std::optional<std::string>;
 
 constexpr Duration kTimeToSettle = 400s;
 
 class StoreMistakeTrial {
  public:
   StoreMistakeTrial(uint64_t seed, Tracing tracing)
-      : scenario_(draw_scenario(seed)), world_(scenario_.fleet, seed, tracing) {
+      : scenario_(draw_scenario(seed, 0.4)), world_(scenario_.fleet, seed, tracing) {
     world_.log.waive("promise 6");
   }
 
   TrialResult run() {
+    const int count = world_.random.one_of({1, 1, 2, 3});
+    const Time end = world_.now() + 6s + count * 12s;
+    plan_absences(end);
     world_.run_for(3s);
     people_.keep_vms();
     world_.run_for(3s);
-    const int count = world_.random.one_of({1, 1, 2, 3});
-    const Time end = world_.now() + count * 12s;
     people_.work_until(end);
     if (world_.random.chance(0.7)) storm_.rage_until(end);
+    if (world_.random.chance(0.5)) resolve_vms_until(end);
     for (int made = 0; made < count && !world_.log.violation(); ++made) {
       mistakes_.take_backup();
       world_.run_for(world_.random.spread(10ms, 8s));
@@ -37,124 +46,162 @@ class StoreMistakeTrial {
       world_.run_for(world_.random.spread(10ms, 10s));
     }
     world_.run_until([&] { return world_.now() > end && storm_.healed(); }, kTimeToSettle);
-    world_.run_for(20s);
+    world_.run_for(10s);
+    liar_.silence();
+    world_.run_for(10s);
+    // The liar cannot be fenced while a VM that it has claimed may run on a host that is away.
+    const auto claimed = [](const auto& vm) { return Liar::kName.is(vm.second.owner()); };
+    if (std::ranges::any_of(world_.records.vms, claimed)) absences_.all_come_back();
     settle();
-    move_and_crash();
+    create_a_vm();
+    crash_and_move_a_vm();
+    if (world_.random.chance(0.5)) absences_.all_come_back();
+    settle();
     return {world_.log.violation(), {}, world_.log.coverage(), world_.events(), world_.fingerprint()};
   }
 
  private:
+  // Some spare hosts join only after the first backup. Those may stay, and the others all leave.
+  void plan_absences(Time end) {
+    const auto some_time_after = [&](Time start) { return start + world_.random.up_to(end - start); };
+    for (Host* spare : absences_.spares()) {
+      Time joins = world_.now();
+      if (world_.random.chance(0.4)) {
+        absences_.hold_back(*spare);
+        joins += 6s + world_.random.spread(10ms, 8s);
+        world_.queue.at(joins, [this, spare] { absences_.come_back(*spare); });
+        if (world_.random.chance(0.3)) continue;
+      }
+      world_.queue.at(some_time_after(joins), [this, spare] { absences_.leave(*spare); });
+    }
+  }
+
+  // An operator who does not wait for the hosts to report, nor for the faults to end.
+  void resolve_vms_until(Time end) {
+    world_.repeat([this, longest = world_.random.spread(100ms, 3s)] { return world_.random.up_to(longest); },
+                  [this, end] {
+                    runbook_.resolve_vms();
+                    return world_.now() < end;
+                  });
+  }
+
   void settle() {
     for (const Time limit = world_.now() + kTimeToSettle; !world_.log.violation(); world_.run_for(1s)) {
-      const std::optional<std::string> complaint = unsettled();
+      const Complaint complaint = unsettled();
       if (!complaint) return;
       if (world_.now() > limit) world_.log.violate("progress", "after a mistake with the store, {}", *complaint);
-      if (client_.unanswered() == 0) follow_runbook();
+      runbook_.fence_replaced_machines();
+      runbook_.undo_liars_claims();
+      runbook_.resolve_vms();
+      people_.lift_all_cordons();
     }
   }
 
-  // Fences the hosts that are gone, and adopts each unrecorded copy that can be. The others are ended.
-  void follow_runbook() {
-    for (Host& host : world_.hosts) {
-      if (!world_.records.hosts.contains(host.name().value)) continue;
-      client_.get(&Api::get_host, host.name().value, [this, &host](const absl::StatusOr<v1::Host>& found) {
-        if (!host.node().powered) return people_.fence(host.name(), [] {});
-        if (found.ok() && !found->refused_agent().empty()) fence_replaced_machine(*found);
-      });
-      for (const Scenario::Vm& vm : scenario_.vms) {
-        if (host.vms().find(vm.name) && !runs_as_recorded(host, vm.name)) resolve({host.name(), vm.name});
-      }
+  Complaint unsettled() {
+    for (const Host& host : world_.hosts) {
+      if (host.away() || host.retired()) continue;
+      const auto record = world_.records.hosts.find(host.name().value);
+      const bool joined = record != world_.records.hosts.end() && host.position().generation() == world_.records.generation;
+      if (!joined || record->second.fenced() || record->second.unreachable()) return host.name().value + " is not up";
     }
-    for (const auto& [name, record] : world_.records.vms) recover_if_it_runs_nowhere(record);
-    people_.lift_all_cordons();
-  }
-
-  void recover_if_it_runs_nowhere(const cluster::VmRecord& record) {
-    const auto holds_it = [&](Host& host) { return host.vms().find(VmName{record.name()}) != nullptr; };
-    if (std::ranges::any_of(world_.hosts, holds_it)) return;
-    v1::RecoverVmsRequest request;
-    request.add_names(record.name());
-    client_.change(&Api::recover_vms, request, [this](const auto& recovered) {
-      if (recovered.ok()) world_.log.reach("operator", "recovered a VM");
-    });
-  }
-
-  // Only the run that was shown is powered off. If the fence is refused, a later one has begun on the new machine.
-  void fence_replaced_machine(const v1::Host& host) {
-    v1::FenceHostRequest request;
-    request.set_name(host.spec().name());
-    request.set_run(host.run());
-    client_.change(&Api::fence_host, request);
-  }
-
-  void resolve(const Place& place) {
-    v1::UnrecordedVmRequest request;
-    request.set_name(place.vm.value);
-    request.set_host(place.host.value);
-    client_.change(&Api::adopt_vm, request, [this, place, request](const absl::StatusOr<v1::Vm>& adopted) {
-      if (adopted.ok()) world_.log.reach("operator", "adopted a VM");
-      if (!absl::IsFailedPrecondition(adopted.status())) return;
-      survival_.allow_to_end(place);
-      client_.change(&Api::end_unrecorded_vm, request);
-    });
-  }
-
-  bool runs_as_recorded(Host& host, const VmName& vm) const {
-    const model::Process* process = host.vms().find(vm);
-    const auto record = world_.records.vms.find(vm.value);
-    return process && record != world_.records.vms.end() && host.name().is(record->second.owner()) &&
-           process->vm_id() == record->second.id() && process->state() == model::Process::State::kRunning;
-  }
-
-  std::optional<std::string> unsettled() {
-    for (const auto& [name, record] : world_.records.vms) {
-      if (record.deleting() || record.has_attempt() || !record.migration().empty()) return name + " is still changing";
-      if (!runs_as_recorded(world_.host(HostName{record.owner()}), VmName{name})) return name + " is not running";
-    }
-    for (Host& host : world_.hosts) {
-      for (const Scenario::Vm& vm : scenario_.vms) {
-        if (!host.vms().find(vm.name) || runs_as_recorded(host, vm.name)) continue;
-        return fmt::format("{} still has a copy of {}", host.name().value, vm.name.value);
-      }
+    for (const Scenario::Vm& vm : scenario_.vms) {
+      if (waits_for_an_absent_host(vm.name)) continue;
+      if (const Complaint complaint = unsettled(vm.name)) return vm.name.value + " " + *complaint;
     }
     return std::nullopt;
   }
 
+  Complaint unsettled(const VmName& vm) {
+    for (Host& host : world_.hosts) {
+      if (host.away() || !host.vms().find(vm) || runbook_.runs_as_recorded(host, vm)) continue;
+      return "still has a copy on " + host.name().value;
+    }
+    if (!world_.records.vms.contains(vm.value)) return std::nullopt;
+    const cluster::VmRecord& record = world_.records.vms.at(vm.value);
+    if (record.generation() != world_.records.generation) return "has a record from before the restore";
+    if (runbook_.is_fake(record) || Liar::kName.is(record.owner())) return "is still the liar's";
+    if (record.deleting() || record.has_attempt() || !record.migration().empty()) return "is still changing";
+    if (!runbook_.runs_as_recorded(owner_of(vm), vm)) return "is not running";
+    return std::nullopt;
+  }
+
+  // A record from before the restore does not wait for the host that it names, if a copy runs on another.
+  bool waits_for_an_absent_host(const VmName& vm) {
+    const auto found = world_.records.vms.find(vm.value);
+    if (found == world_.records.vms.end()) {
+      return std::ranges::any_of(world_.hosts, [&](Host& host) { return host.away() && host.vms().find(vm); });
+    }
+    const cluster::VmRecord& record = found->second;
+    bool named = false;
+    bool may_run_there = false;
+    bool runs_here = false;
+    for (Host& host : world_.hosts) {
+      named |= host.away() && migration::names_host(record, host.name());
+      (host.away() ? may_run_there : runs_here) |= runbook_.may_run(host, vm, record.id());
+    }
+    return record.generation() == world_.records.generation ? named : (named || may_run_there) && !runs_here;
+  }
+
   Host& owner_of(const VmName& vm) { return world_.host(HostName{world_.records.vms.at(vm.value).owner()}); }
 
-  void move_and_crash() {
+  void demand(std::string_view what, const std::function<bool()>& done) {
+    if (!world_.run_until(done, kTimeToSettle)) world_.log.violate("progress", "after a mistake with the store, {}", what);
+  }
+
+  void create_a_vm() {
+    people_.lift_all_cordons();
+    world_.run_for(1s);
+    const VmName vm = vm_name(scenario_.vms.size());
+    v1::CreateVmRequest request;
+    request.set_name(vm.value);
+    request.mutable_spec()->set_memory_bytes(4096);
+    client_.change(&Api::create_vm, request);
+    demand("no VM can be created",
+           [&] { return world_.records.vms.contains(vm.value) && runbook_.runs_as_recorded(owner_of(vm), vm); });
+  }
+
+  void crash_and_move_a_vm() {
     for (const Scenario::Vm& vm : scenario_.vms) {
       if (!vm.easy || !world_.records.vms.contains(vm.name.value) || world_.log.violation()) continue;
-      // A rollback that nothing revealed leaves the journal short until the guest's next write.
-      owner_of(vm.name).vms().write(vm.name, 0);
-      world_.run_for(3s);
+      if (waits_for_an_absent_host(vm.name)) continue;
       const uint64_t inputs = owner_of(vm.name).vms().find(vm.name)->inputs();
       owner_of(vm.name).kill_vm(vm.name);
       world_.run_for(100ms);
       settle();
       if (world_.log.violation()) return;
-      const Host& from = owner_of(vm.name);
       if (owner_of(vm.name).vms().find(vm.name)->inputs() < inputs) {
         world_.log.violate("promise 7", "the journal of {} was not brought up to date", vm.name.value);
       }
-      people_.lift_all_cordons();
-      world_.run_for(1s);
-      people_.migrate(vm.name);
-      world_.run_for(1s);
-      settle();
-      if (&owner_of(vm.name) == &from) world_.log.violate("progress", "{} is stuck", vm.name.value);
-      return;
+      return move(vm.name);
     }
+  }
+
+  void move(const VmName& vm) {
+    const Host& from = owner_of(vm);
+    if (world_.random.chance(0.8)) {
+      people_.migrate(vm);
+    } else {
+      v1::StartDrainRequest request;
+      request.mutable_selector()->add_hosts(from.name().value);
+      *request.mutable_settings() = scenario_.settings;
+      client_.change(&Api::start_drain, request);
+    }
+    demand(vm.value + " is stuck", [&] { return &owner_of(vm) != &from; });
   }
 
   Scenario scenario_;
   World world_;
   GateChecker gates_{world_};
   SurvivalChecker survival_{world_};
+  GenerationChecker generations_{world_};
+  JournalChecker journals_{world_};
   Operator people_{world_, scenario_};
-  Client client_{world_, "restorer"};
+  Runbook runbook_{world_, scenario_, survival_};
+  Client client_{world_, "latecomer"};
   Storm storm_{world_, people_};
   StoreMistakes mistakes_{world_};
+  Absences absences_{world_, scenario_};
+  Liar liar_{world_, scenario_};
 };
 
 }  // namespace

@@ -3,6 +3,7 @@
 
 #include "control/keys.h"
 #include "control/timelines.h"
+#include "tests/simulator/voters.h"
 
 namespace baton::simulator {
 namespace {
@@ -17,12 +18,14 @@ MemoryStore::Disk disk_with(const std::vector<store::Transaction>& writes) {
   return store.copy_disk();
 }
 
-// Whether a host that is fenced in the backup has run again since, or is about to.
-bool has_returned_host(const MemoryStore::Disk& backup, World& world) {
-  return std::ranges::any_of(world.hosts, [&](Host& host) {
-    const auto run = backup.entries.find(control::keys::kRun + host.name().value);
-    return run != backup.entries.end() && run->second.value == control::keys::kFenced && host.node().powered;
-  });
+// As `baton cluster restore` leaves it, in a store whose revisions start again.
+MemoryStore::Disk restored_from(const MemoryStore::Disk& backup, uint64_t timeline) {
+  store::Transaction contents;
+  for (const auto& [key, entry] : backup.entries) {
+    if (control::keys::is_restored(key)) contents.puts.push_back(entry);
+  }
+  const cluster::ClusterRecord record = control::without_generation(cluster_record_in(backup.entries));
+  return disk_with({contents, control::begin_timeline(record, 0, timeline)});
 }
 
 }  // namespace
@@ -32,56 +35,71 @@ void StoreMistakes::take_backup() {
 }
 
 void StoreMistakes::make_one() {
-  const Disk backup = world_.random.pick(backups_);
   const double draw = world_.random.share();
-  if (draw < 0.1) {
-    world_.log.reach("mistake", "foreign store");
-    restart_on(visit(disk_with({control::create_cluster(ClusterId{"another"}, world_.random.bits())})));
-  } else if (draw < 0.2) {
-    world_.log.reach("mistake", "empty store");
-    restart_on(visit({}));
-  } else if (draw < 0.3) {
+  if (draw < 0.16) {
+    const bool foreign = draw < 0.08;
+    world_.log.reach("mistake", foreign ? "foreign store" : "empty store");
+    Disk own = visit(foreign ? disk_with({control::create_cluster(ClusterId{"another"}, world_.random.bits())}) : Disk{});
+    stop_store();
+    start_store(std::move(own));
+  } else if (draw < 0.24) {
     world_.log.reach("mistake", "cluster created again");
-    visit({});
-    backups_.clear();
+    Disk own = visit({});
     world_.store.create_cluster();
-  } else if (draw < 0.5 || has_returned_host(backup, world_)) {
-    // docs/limits.md: only a restore that Baton is told of is safe if a host has returned from a fence since.
-    restore(backup);
+    note_lost_writes(std::move(own));
+  } else if (replaced_ && world_.random.chance(0.4)) {
+    world_.log.reach("mistake", "right disks put back");
+    go_back_to(Disk(*replaced_), /*announced=*/false);
   } else {
-    roll_back(backup);
+    go_back_to(world_.random.pick(backups_), /*announced=*/world_.random.chance(0.2));
   }
 }
 
-void StoreMistakes::roll_back(const Disk& backup) {
-  world_.log.reach("mistake", "store rolled back");
-  restart_on(backup);
+void StoreMistakes::go_back_to(const Disk& disk, bool announced) {
+  stop_store();
+  std::set<HostName> witnesses = announced ? std::set<HostName>{} : witnesses_against(disk);
+  world_.log.reach("mistake", witnesses.empty() ? "backup restored" : "store rolled back");
+  world_.log.trace("MISTAKE", "it is {}", witnesses.empty() ? "restored" : "rolled back");
+  Disk replaced = start_store(witnesses.empty() ? restored_from(disk, world_.random.bits()) : disk);
+  note_lost_writes(std::move(replaced), std::move(witnesses));
 }
 
-// As `baton cluster restore` does, into a store whose revisions start again.
-void StoreMistakes::restore(const Disk& backup) {
-  world_.log.reach("mistake", "backup restored");
-  store::Transaction contents;
-  for (const auto& [key, entry] : backup.entries) {
-    if (control::keys::is_restored(key)) contents.puts.push_back(entry);
+// If they are half of the voters, every strict majority includes one.
+std::set<HostName> StoreMistakes::witnesses_against(const Disk& disk) const {
+  const cluster::ClusterRecord record = cluster_record_in(disk.entries);
+  const std::set<HostName> voters = voters_in(disk.entries);
+  std::set<HostName> witnesses;
+  for (const Host& host : world_.hosts) {
+    const bool lacks = control::continuity(host.position(), record, disk.revision) == control::Continuity::kLost;
+    if (voters.contains(host.name()) && host.position().timeline() != 0 && lacks) witnesses.insert(host.name());
   }
-  const auto record = control::parse_cluster_record(backup.entries.at(control::keys::kCluster));
-  const auto last = control::begin_timeline(control::without_generation(record), 0, world_.random.bits());
-  restart_on(disk_with({contents, last}));
+  if (2 * witnesses.size() < voters.size()) witnesses.clear();
+  return witnesses;
+}
+
+void StoreMistakes::note_lost_writes(Disk replaced, std::set<HostName> witnesses) {
+  replaced_ = std::move(replaced);
+  world_.rollback_witnesses = std::move(witnesses);
+  world_.witnesses.tell(&Witness::on_writes_lost);
+}
+
+void StoreMistakes::on_generation(const cluster::ClusterRecord& /*after*/) {
+  world_.rollback_witnesses.clear();
 }
 
 StoreMistakes::Disk StoreMistakes::visit(Disk disk) {
   const store::Revision revision = disk.revision;
-  Disk own = restart_on(std::move(disk));
+  stop_store();
+  Disk own = start_store(std::move(disk));
   world_.run_for(world_.random.spread(100ms, 8s));
   if (world_.store.revision() != revision) world_.log.violate("promise 7", "a store that is not ours was written to");
   return own;
 }
 
-StoreMistakes::Disk StoreMistakes::restart_on(Disk disk) {
+void StoreMistakes::stop_store() {
   const double controllers_stopped = world_.random.one_of({0.0, 0.5, 1.0, 1.0});
   const double agents_stopped = world_.random.one_of({0.0, 0.5, 1.0, 1.0});
-  world_.log.trace("MISTAKE", "the store stops, to start again at revision {}", disk.revision);
+  world_.log.trace("MISTAKE", "the store stops");
   world_.store.hold_down(true);
   const Duration down_for = kShortestSwap + world_.random.up_to(2s);
   for (Controller& controller : world_.controllers) {
@@ -95,6 +113,9 @@ StoreMistakes::Disk StoreMistakes::restart_on(Disk disk) {
     world_.after(world_.random.up_to(3 * down_for), [&host] { host.start_agent(); });
   }
   world_.run_for(down_for);
+}
+
+StoreMistakes::Disk StoreMistakes::start_store(Disk disk) {
   Disk before = world_.store.swap_disk(std::move(disk));
   world_.records.read_again(world_.store);
   // docs/limits.md: a store with no record of a host cannot tell it from its clone.
@@ -102,7 +123,7 @@ StoreMistakes::Disk StoreMistakes::restart_on(Disk disk) {
     if (!world_.records.hosts.contains(host.name().value)) host.stop_clone();
   }
   world_.store.hold_down(false);
-  world_.log.trace("MISTAKE", "the store is up");
+  world_.log.trace("MISTAKE", "the store is up, at revision {}", world_.store.revision());
   return before;
 }
 

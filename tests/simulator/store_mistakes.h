@@ -1,13 +1,14 @@
-// What an operator can do to a store: start it empty, or on another cluster's disks, or on an old copy of its own.
+// What an operator can do to a store: start it empty, or on another cluster's disks, or on an old copy of its own, or on
+// the disks that an earlier mistake took out.
 #pragma once
 
 #include "tests/simulator/world.h"
 
 namespace baton::simulator {
 
-class StoreMistakes {
+class StoreMistakes final : public Witness {
  public:
-  explicit StoreMistakes(World& world) : world_(world) {}
+  explicit StoreMistakes(World& world) : world_(world) { world.witnesses.add(*this); }
 
   // Keeps a copy of the store's disks, from which any later mistake may restore it.
   void take_backup();
@@ -17,15 +18,23 @@ class StoreMistakes {
  private:
   using Disk = MemoryStore::Disk;
 
-  // Stops the store, and perhaps the controllers and some agents, and starts all again. Returns the disk that it had.
-  Disk restart_on(Disk disk);
-  // The same, with a disk that nothing may write to.
+  void on_generation(const cluster::ClusterRecord& after) override;
+
+  // Stops the store, and perhaps the controllers and some agents. Those start again by themselves.
+  void stop_store();
+  // Returns the disk that it had.
+  Disk start_store(Disk disk);
+  // Runs for a while on a disk that nothing may write to. Returns the disk that the store had.
   Disk visit(Disk disk);
-  void roll_back(const Disk& backup);
-  void restore(const Disk& backup);
+  void go_back_to(const Disk& disk, bool announced);
+  // The hosts that would reveal a rollback to that disk; none if they are too few for Baton to be sure of hearing one.
+  std::set<HostName> witnesses_against(const Disk& disk) const;
+  void note_lost_writes(Disk replaced, std::set<HostName> witnesses = {});
 
   World& world_;
   std::vector<Disk> backups_;
+  // What the latest mistake that lost writes took out of the store.
+  std::optional<Disk> replaced_;
 };
 
 }  // namespace baton::simulator

@@ -37,7 +37,7 @@ void Storm::rage_until(Time end) {
                 [this] {
                   if (world_.records.vms.empty()) return world_.now() < end_;
                   const cluster::VmRecord& vm = world_.random.pick(world_.records.vms).second;
-                  const HostName& other = world_.random.pick(world_.hosts).name();
+                  const HostName& other = world_.pick_present_host().name();
                   strike({HostName{vm.owner()}, other, VmName{vm.name()}, "at random"});
                   return world_.now() < end_;
                 });
@@ -49,11 +49,12 @@ void Storm::on_phase(const HostName& host, const Subject& subject, v1::Phase pha
   strike_soon({host, subject.peer, subject.vm, v1::Phase_Name(phase)}, phase == v1::PHASE_PRECOPY ? 100ms : 5ms);
 }
 
-// An attempt in doubt and a recovery are rare, so they are hit more often.
+// An attempt in doubt, an adoption and a recovery are rare, so they are hit more often.
 void Storm::on_vm_record(const cluster::VmRecord& before, const cluster::VmRecord& after) {
   const bool asked = after.attempt().state() == cluster::Attempt::ASKED;
+  const bool adopted = before.lineage() != after.lineage() && after.has_adopted();
   const bool recovered = !before.has_attempt() && before.epoch() != after.epoch();
-  if (!world_.random.chance(aimed_ * (asked || recovered ? 3 : 0.2))) return;
+  if (!world_.random.chance(aimed_ * (asked || adopted || recovered ? 3 : 0.2))) return;
   const HostName peer{after.has_attempt() ? after.attempt().destination() : after.ending().source()};
   const HostName owner{after.owner()};
   strike_soon({owner, peer.value.empty() ? owner : peer, VmName{after.name()}, "after a write"}, 20ms);
@@ -79,6 +80,7 @@ std::vector<size_t> Storm::note_fault(FaultKind::Hits hits, const Aim& aim) {
 
 void Storm::strike(Aim aim) {
   if (world_.now() >= end_ || unhealed_ == kMostAtOnce) return;
+  if (!world_.is_present(aim.host) || !world_.is_present(aim.peer)) return;
   if (world_.random.chance(0.5)) std::swap(aim.host, aim.peer);
   const FaultKind& kind = *world_.random.pick(kinds_);
   Controller& controller = world_.random.pick(world_.controllers);

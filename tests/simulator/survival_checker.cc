@@ -8,6 +8,10 @@ void SurvivalChecker::allow_to_end(const Place& place) {
   if (copy != copies_[place.vm].end()) copy->second.may_end = true;
 }
 
+bool SurvivalChecker::is_overtaken(const Place& place) const {
+  return copies_.at(place.vm).at(place.host).overtaken;
+}
+
 void SurvivalChecker::on_run(const Place& place, const model::Snapshot& /*state*/, std::string_view /*from*/) {
   const uint64_t vm_id = world_.host(place.host).vms().find(place.vm)->vm_id();
   for (auto& [host, copy] : copies_[place.vm]) {

@@ -12,6 +12,7 @@ class SurvivalChecker : public Witness {
 
   // An operator is about to ask for that copy to be ended.
   void allow_to_end(const Place& place);
+  bool is_overtaken(const Place& place) const;
 
  private:
   struct Copy {

@@ -1,7 +1,9 @@
 // The stages of a trial, and what progress means in each.
 #include "tests/simulator/trial.h"
 
+#include "tests/simulator/absences.h"
 #include "tests/simulator/checkers.h"
+#include "tests/simulator/liar.h"
 #include "tests/simulator/storm.h"
 
 namespace baton::simulator {
@@ -17,7 +19,7 @@ using Complaint = std::optional<std::string>;
 
 class Trial {
  public:
-  Trial(uint64_t seed, Tracing tracing) : scenario_(draw_scenario(seed)), world_(scenario_.fleet, seed, tracing) {
+  Trial(uint64_t seed, Tracing tracing) : scenario_(draw_scenario(seed, 0.2)), world_(scenario_.fleet, seed, tracing) {
     for (const Scenario::Vm& vm : scenario_.vms) {
       if (vm.easy) checkers_.migrations.expect_to_complete(vm.name);
     }
@@ -28,16 +30,25 @@ class Trial {
     const Time end = world_.now() + scenario_.storm;
     people_.work_until(end);
     storm_.rage_until(end);
+    for (Host* spare : absences_.spares()) {
+      if (!spare->away()) world_.after(world_.random.up_to(scenario_.storm), [this, spare] { absences_.leave(*spare); });
+    }
     world_.run_for(scenario_.storm);
     settle();
     move_once_more();
+    if (scenario_.spare_hosts > 0 && world_.random.chance(0.5)) end_absences();
     return {world_.log.violation(), checkers_.migrations.counts(), world_.log.coverage(), world_.events(),
             world_.fingerprint()};
   }
 
  private:
   void boot() {
-    demand(10s, [this] { return complain_if(world_.records.hosts.size() < world_.hosts.size(), "hosts must join"); });
+    demand(10s, [this] { return not_shown_truly(); });
+    // A spare host must stay empty, so one that has slots is seen to be gone before there are any VMs.
+    for (Host* spare : absences_.spares()) {
+      if (!world_.log.violation() && world_.records.hosts.at(spare->name().value).spec().vm_slots() > 0) absences_.leave(*spare);
+    }
+    demand(10s, [this] { return not_shown_truly(); });
     people_.keep_vms();
     demand(10s, [this] { return unsettled(); });
   }
@@ -70,6 +81,12 @@ class Trial {
     }
   }
 
+  void end_absences() {
+    absences_.all_come_back();
+    demand(10s, [this] { return not_shown_truly(); });
+    demand(kTimeToRunAgain, [this] { return unsettled(); });
+  }
+
   void demand(Duration limit, const std::function<Complaint()>& complaint) {
     if (world_.run_until([&] { return !complaint(); }, limit) || world_.log.violation()) return;
     world_.log.violate("progress", "after {}, {}", to_string(limit), *complaint());
@@ -77,6 +94,16 @@ class Trial {
 
   static Complaint complain_if(bool wrong, std::string text) {
     return wrong ? Complaint{std::move(text)} : std::nullopt;
+  }
+
+  Complaint not_shown_truly() const {
+    for (const Host& host : world_.hosts) {
+      const auto found = world_.records.hosts.find(host.name().value);
+      if (found == world_.records.hosts.end()) return host.name().value + " has not joined";
+      const bool is_up = !found->second.unreachable() && !found->second.fenced() && !found->second.removed();
+      if (is_up == (host.away() || host.retired())) return host.name().value + (is_up ? " is up" : " is not up");
+    }
+    return std::nullopt;
   }
 
   Complaint not_running() const {
@@ -128,12 +155,13 @@ class Trial {
   Checkers checkers_{world_};
   Operator people_{world_, scenario_};
   Storm storm_{world_, people_};
+  Absences absences_{world_, scenario_};
+  Liar liar_{world_, scenario_};
 };
 
 }  // namespace
 
 TrialResult run_trial(uint64_t seed, Tracing tracing) {
-  constexpr uint64_t kSeedsForEachMistake = 10;
   if (seed % kSeedsForEachMistake == 0) return run_store_mistake_trial(seed, tracing);
   return Trial(seed, tracing).run();
 }

@@ -15,7 +15,8 @@ struct TrialResult {
 };
 
 TrialResult run_trial(uint64_t seed, Tracing tracing = {});
-// run_trial() plays one seed in ten this way.
+// run_trial() plays the seeds that are multiples of this with mistakes to the store.
+inline constexpr uint64_t kSeedsForEachMistake = 10;
 TrialResult run_store_mistake_trial(uint64_t seed, Tracing tracing = {});
 
 }  // namespace baton::simulator

@@ -36,6 +36,7 @@ class Witness {
 
   // See host::Observer.
   virtual void on_phase(const HostName& /*host*/, const Subject& /*subject*/, v1::Phase /*phase*/) {}
+  virtual void on_note(const HostName& /*host*/, std::string_view /*event*/) {}
   virtual void on_request(const Subject& /*subject*/, uint32_t /*device*/, uint64_t /*request*/) {}
   virtual void on_ack(const Subject& /*subject*/, uint32_t /*device*/, uint64_t /*request*/, bool /*accepted*/) {}
   // A source has handed a chunk that is not padding to the network.
@@ -46,6 +47,14 @@ class Witness {
   virtual void on_migration(const v1::Migration& /*before*/, const v1::Migration& /*after*/) {}
   virtual void on_drain(const cluster::DrainRecord& /*before*/, const cluster::DrainRecord& /*after*/) {}
   virtual void on_cordons_changed() {}
+  // With no entry, the whole journal is erased.
+  virtual void on_journal(const std::string& /*journal*/, const journal::Entry* /*entry*/) {}
+  // A controller has begun a generation.
+  virtual void on_generation(const cluster::ClusterRecord& /*after*/) {}
+
+  // The store has other disks. The second call follows if those are meant to stay, and so writes are lost.
+  virtual void on_disks_swapped() {}
+  virtual void on_writes_lost() {}
 
   // A client has been shown a host.
   virtual void on_host_shown(const v1::Host& /*host*/) {}

@@ -41,11 +41,11 @@ World::World(const Fleet& fleet, uint64_t seed, Tracing tracing)
   store.create_cluster();
   store.weather.latency = fleet.store_latency;
   for (uint32_t i = 0; i < fleet.controllers; ++i) {
-    const ControllerSurroundings around{queue, network, controller_directory_, store, log};
+    const ControllerSurroundings around{queue, network, controller_directory, store, log};
     controllers.emplace_back(around, fmt::format("ctl-{}", i), random.bits()).start();
   }
   for (size_t i = 0; i < fleet.hosts.size(); ++i) {
-    const Host::Surroundings around{queue, network, host_directory_, controller_directory_, witnesses, faults, log};
+    const Host::Surroundings around{queue, network, host_directory_, controller_directory, witnesses, faults, log};
     hosts.emplace_back(around, agent_options(fleet, i), fleet.vms, fleet.hosts[i].link, random.bits()).start_agent();
   }
   if (fleet.uplink.known()) uplinks_.resize(fleet.racks, Uplink{fleet.uplink});
@@ -67,6 +67,16 @@ Host& World::host(const HostName& name) {
   const auto found = std::ranges::find(hosts, name, &Host::name);
   BATON_CHECK(found != hosts.end());
   return *found;
+}
+
+bool World::is_present(const HostName& name) const {
+  const auto found = std::ranges::find(hosts, name, &Host::name);
+  return found != hosts.end() && !found->away();
+}
+
+Host& World::pick_present_host() {
+  Host& host = random.pick(hosts);
+  return host.away() ? pick_present_host() : host;
 }
 
 void World::run_for(Duration time) {

@@ -45,6 +45,9 @@ class World {
   // Runs the task now and then at that interval, for as long as it returns true.
   void repeat(std::function<Duration()> interval, std::function<bool()> task);
   Host& host(const HostName& name);
+  // It is one of `hosts`, and is not staying away.
+  bool is_present(const HostName& name) const;
+  Host& pick_present_host();
 
   // Both stop early if a promise is broken. `run_until` looks at `done` every few simulated milliseconds.
   void run_for(Duration time);
@@ -63,11 +66,13 @@ class World {
   Records records;
   // What each of the tenants' flows has delivered.
   std::vector<const Bytes*> tenant_bytes;
+  // A rollback has yet to be noticed, and Baton assumes that these hosts keep their disks and their votes until it is.
+  std::set<HostName> rollback_witnesses;
+  Directory<ControllerRun> controller_directory;
 
  private:
   std::vector<Uplink> uplinks_;
   Directory<PeerLinks> host_directory_;
-  Directory<ControllerRun> controller_directory_;
   uint64_t fingerprint_ = 0;
   uint64_t events_ = 0;
 

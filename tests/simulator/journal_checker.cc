@@ -1,0 +1,81 @@
+// Follows the inputs of every copy, and the end of every journal.
+#include "tests/simulator/journal_checker.h"
+
+#include "baton/model.pb.h"
+#include "control/keys.h"
+
+namespace baton::simulator {
+
+void JournalChecker::on_run(const Place& place, const model::Snapshot& state, std::string_view from) {
+  if (from == "resume") return;
+  const Inputs inputs{state.sequence, state.history};
+  copies_[place] = {.applied = inputs, .confirmed = inputs};
+  if (from == "migration" || includes(inputs, owed_[place.vm])) return;
+  world_.log.violate("promise 7", "{} starts {} without some of the {} inputs that it confirmed", place.host.value,
+                     place.vm.value, owed_[place.vm].sequence);
+}
+
+void JournalChecker::on_input(const Place& place, const model::Snapshot& after) {
+  Inputs& applied = copies_.at(place).applied;
+  parents_[after.history] = applied.history;
+  applied = {after.sequence, after.history};
+}
+
+void JournalChecker::on_confirmed(const Place& place, uint64_t sequence) {
+  Copy& copy = copies_.at(place);
+  const Inputs confirmed = cut_back(copy.applied, sequence);
+  if (sequence > copy.confirmed.sequence) copy.confirmed = confirmed;
+  const auto record = world_.records.vms.find(place.vm.value);
+  if (record == world_.records.vms.end() || !place.host.is(record->second.owner())) return;
+  if (sequence > owed_[place.vm].sequence) owed_[place.vm] = confirmed;
+}
+
+void JournalChecker::on_vm_record(const cluster::VmRecord& before, const cluster::VmRecord& after) {
+  const VmName vm{after.name()};
+  const bool is_new_lineage = before.lineage() != after.lineage();
+  if (is_new_lineage || before.timeline() != after.timeline() || before.journal() != after.journal()) owed_.erase(vm);
+  const auto adopted = copies_.find({HostName{after.adopted().host()}, vm});
+  if (is_new_lineage && !before.name().empty() && adopted != copies_.end()) owed_[vm] = adopted->second.confirmed;
+}
+
+void JournalChecker::on_journal(const std::string& journal, const journal::Entry* entry) {
+  const auto record = world_.records.vms.find(journal.substr(0, journal.find('/')));
+  if (!entry) {
+    if (record == world_.records.vms.end()) return void(ends_.erase(journal));
+    return world_.log.violate("promise 7", "journal {} was erased, but its VM was not", journal);
+  }
+  if (record == world_.records.vms.end() || control::keys::journal_name(record->second) != journal) {
+    return world_.log.violate("promise 7", "journal {} was written, although it is not its VM's present one", journal);
+  }
+  note_end(journal, *entry);
+}
+
+void JournalChecker::on_disks_swapped() {
+  ends_.clear();
+  owed_.clear();
+  for (const auto& [key, stored] : world_.store.entries()) {
+    journal::Entry entry;
+    if (key.starts_with(control::keys::kJournal) && entry.ParseFromString(stored.value)) note_end(journal_of(key), entry);
+  }
+}
+
+void JournalChecker::note_end(const std::string& journal, const journal::Entry& entry) {
+  model::Contents contents;
+  const bool is_readable = contents.ParseFromString(entry.content()) && contents.sequence() == entry.to();
+  const Inputs end{contents.sequence(), contents.history()};
+  const Inputs before = std::exchange(ends_[journal], end);
+  if (is_readable && includes(end, before)) return;
+  world_.log.violate("promise 7", "journal {} held {} inputs, and was overwritten", journal, before.sequence);
+}
+
+JournalChecker::Inputs JournalChecker::cut_back(Inputs inputs, uint64_t sequence) const {
+  for (; inputs.sequence > sequence; --inputs.sequence) inputs.history = parents_.at(inputs.history);
+  return inputs;
+}
+
+bool JournalChecker::includes(Inputs longer, Inputs shorter) const {
+  if (shorter.sequence == 0) return true;
+  return longer.sequence >= shorter.sequence && cut_back(longer, shorter.sequence).history == shorter.history;
+}
+
+}  // namespace baton::simulator
