@@ -203,6 +203,8 @@ void Custody::kill(std::string_view why, Actions& actions) {
   if (process_ == Process::kNone || process_ == Process::kDying) return;
   if (!why.empty()) actions.note("process_ended", std::string(why));
   process_ = Process::kDying;
+  // It would otherwise be listed as a running copy until it has exited, even if it had given the VM up.
+  description_.reset();
   actions.add(action::Kill{});
   actions.add(action::Forget{});
 }
