@@ -118,7 +118,7 @@ void Host::start_agent() {
   --stops_;
   agent_executor_.at(agent_executor_.now(), [this] {
     if (stops_ > 0 || run_) return;
-    around_.log.trace(name_.value, "agent starts");
+    on_note({}, "agent_started", "");
     node_.powered = true;
     options_.instance = random_.bits();
     host::Observer& observer = *this;

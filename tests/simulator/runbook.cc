@@ -40,7 +40,8 @@ void Runbook::on_run(const Place& place, const model::Snapshot& /*state*/, std::
 }
 
 void Runbook::on_note(const HostName& host, std::string_view event) {
-  if (event == "records_forgotten") std::erase_if(starts_, [&](const Place& place) { return place.host == host; });
+  if (event != "records_forgotten" && event != "agent_started") return;
+  std::erase_if(starts_, [&](const Place& place) { return place.host == host; });
 }
 
 void Runbook::resolve_vms() {
@@ -110,7 +111,7 @@ void Runbook::undo_liars_claims() {
   const auto liar = world_.records.hosts.find(Liar::kName.value);
   if (liar == world_.records.hosts.end()) return;
   const auto runs_elsewhere = [this](const auto& vm) {
-    return Liar::kName.is(vm.second.owner()) && !runs_nowhere(VmName{vm.first}, vm.second.id());
+    return Liar::kName.is(vm.second.owner()) && !vm.second.deleting() && !runs_nowhere(VmName{vm.first}, vm.second.id());
   };
   if (!liar->second.fenced() && std::ranges::none_of(world_.records.vms, runs_elsewhere)) {
     client_.change(&Api::fence_host, fence_of(liar->second.spec(), liar->second.run()));

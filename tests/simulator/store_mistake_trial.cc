@@ -132,7 +132,9 @@ class StoreMistakeTrial {
       return std::ranges::any_of(world_.hosts, [&](Host& host) { return host.away() && host.vms().find(vm); });
     }
     const cluster::VmRecord& record = found->second;
-    bool named = false;
+    const std::string& migration = record.migration();
+    bool named = world_.records.pinned.contains(migration) &&
+                 !world_.is_present(HostName{world_.records.migrations.at(migration).destination()});
     bool may_run_there = false;
     bool runs_here = false;
     for (Host& host : world_.hosts) {
