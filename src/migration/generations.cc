@@ -47,6 +47,8 @@ bool may_adopt(const cluster::VmRecord& record, const cluster::StorePosition& pr
   if (is_current(record, present) || copy.silent() || copy.vm_id() != record.id()) return false;
   // A choice that has come back with an old store may have been carried out, and the VM given up since.
   if (!record.chosen_host().empty() && record.timeline() == present.timeline()) return record.chosen_host() == host;
+  // A record keeps these numbers for good, and later copies count on from them. Those must still be fit to be listed.
+  if (std::max(copy.epoch(), copy.newest_attempt()) >= UINT64_MAX / 4) return false;
   // A copy that was given up may have a successor that runs. So may one whose host was fenced wrongly.
   return !copy.given_up() && !(describes(record, host, copy) && copy.epoch() < record.epoch());
 }

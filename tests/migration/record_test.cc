@@ -1,6 +1,7 @@
 // Who may change a VM's record, and when.
 #include "migration/record.h"
 
+#include "migration/generations.h"
 #include "tests/migration/script.h"
 
 namespace baton::migration {
@@ -98,6 +99,16 @@ TEST_F(RecordTest, FencingTheSourceOnlyAsksAndFencingTheDestinationRefuses) {
   EXPECT_TRUE(apply_fence(record, HostName{"b"}));
   EXPECT_TRUE(record.ending().has_failure());
   EXPECT_TRUE(reassign(record, HostName{"c"}));
+}
+
+TEST_F(RecordTest, OnlyAnOperatorAdoptsACopyWhoseNumbersLeaveLittleRoomToCountOn) {
+  const auto present = parse<cluster::StorePosition>("generation: 2 timeline: 2");
+  auto copy = parse<cluster::Copy>("epoch: 5");
+  EXPECT_TRUE(may_adopt(record, present, "c", copy));
+  copy.set_newest_attempt(UINT64_MAX / 2 - 1);
+  EXPECT_FALSE(may_adopt(record, present, "c", copy));
+  choose_copy(record, present, "c");
+  EXPECT_TRUE(may_adopt(record, present, "c", copy));
 }
 
 }  // namespace
