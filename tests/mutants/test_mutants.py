@@ -21,7 +21,8 @@ def test_the_edits_still_fit_the_code(name):
 @pytest.mark.parametrize("name", FOR_THE_SIMULATOR)
 def test_the_simulator_catches(name, tmp_path):
     programs = build_mutant(MUTANTS[name], tmp_path)
-    command = [programs / "baton-simulate", "--migrations", "20000", "--most-failures", "10", "--threads", "4"]
+    seeds = MUTANTS[name].get("seeds", ["--migrations", "20000"])
+    command = [programs / "baton-simulate", *seeds, "--most-failures", "10", "--threads", "4"]
     done = subprocess.run(command, capture_output=True, text=True)
     print(done.stdout, done.stderr)
     assert done.returncode == 1

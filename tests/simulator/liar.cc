@@ -207,7 +207,7 @@ cluster::HostHeartbeat Liar::false_heartbeat(const cluster::VmRecord& vm) {
 
 uint64_t Liar::near(uint64_t truth) {
   if (random_.chance(0.6)) return truth;
-  return random_.one_of<uint64_t>({truth - 1, truth + 1, truth + 1, 1, INT64_MAX - 1, UINT64_MAX});
+  return random_.one_of<uint64_t>({truth - 1, truth + 1, truth + 1, 1, UINT64_MAX / 4 - 1, UINT64_MAX / 2 - 1, UINT64_MAX});
 }
 
 }  // namespace baton::simulator

@@ -100,6 +100,7 @@ TEST(NewGeneration, RestartsNoAgentAndFailsNoMigration) {
   const store::Entry entry = stage.world.store.entries().at(control::keys::kCluster);
   const cluster::ClusterRecord record = control::without_generation(control::parse_cluster_record(entry));
   const size_t fault = stage.world.faults.begin(FaultHistory::kControlPlane, stage.world.now());
+  stage.world.witnesses.tell(&Witness::on_writes_lost);
   stage.world.store.write(control::begin_timeline(record, entry.revision, /*timeline=*/1));
   stage.world.run_for(3s);
   stage.world.faults.end(fault, stage.world.now());

@@ -49,14 +49,22 @@ void StoreMistakes::make_one() {
     note_lost_writes(std::move(own));
   } else if (replaced_ && world_.random.chance(0.4)) {
     world_.log.reach("mistake", "right disks put back");
+    stop_store();
     go_back_to(Disk(*replaced_), /*announced=*/false);
   } else {
+    stop_store();
     go_back_to(world_.random.pick(backups_), /*announced=*/world_.random.chance(0.2));
   }
 }
 
+bool StoreMistakes::roll_back() {
+  world_.store.hold_down(true);
+  world_.run_for(kShortestSwap);
+  go_back_to(backups_.back(), /*announced=*/false);
+  return !world_.rollback_witnesses.empty();
+}
+
 void StoreMistakes::go_back_to(const Disk& disk, bool announced) {
-  stop_store();
   std::set<HostName> witnesses = announced ? std::set<HostName>{} : witnesses_against(disk);
   world_.log.reach("mistake", witnesses.empty() ? "backup restored" : "store rolled back");
   world_.log.trace("MISTAKE", "it is {}", witnesses.empty() ? "restored" : "rolled back");
@@ -99,6 +107,7 @@ StoreMistakes::Disk StoreMistakes::visit(Disk disk) {
 void StoreMistakes::stop_store() {
   const double controllers_stopped = world_.random.one_of({0.0, 0.5, 1.0, 1.0});
   const double agents_stopped = world_.random.one_of({0.0, 0.5, 1.0, 1.0});
+  const double hosts_wiped = world_.random.one_of({0.0, 0.0, 0.3});
   world_.log.trace("MISTAKE", "the store stops");
   world_.store.hold_down(true);
   const Duration down_for = kShortestSwap + world_.random.up_to(2s);
@@ -108,6 +117,13 @@ void StoreMistakes::stop_store() {
     world_.after(world_.random.up_to(2 * down_for), [&controller] { controller.start(); });
   }
   for (Host& host : world_.hosts) {
+    if (world_.random.chance(hosts_wiped) && !world_.rollback_witnesses.contains(host.name())) {
+      // The worst case: a host that can show nothing is among the first to attach.
+      host.wipe_disk();
+      host.crash(/*power_lost=*/true);
+      host.start_agent();
+      continue;
+    }
     if (!world_.random.chance(agents_stopped)) continue;
     host.stop_agent();
     world_.after(world_.random.up_to(3 * down_for), [&host] { host.start_agent(); });

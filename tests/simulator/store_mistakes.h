@@ -14,18 +14,22 @@ class StoreMistakes final : public Witness {
   void take_backup();
   // Runs the world until one mistake has been made, and the store holds this cluster again.
   void make_one();
+  // To the latest backup, unannounced, and stopping nothing but the store. Returns false if too few hosts could reveal
+  // that, and so it was restored instead.
+  bool roll_back();
 
  private:
   using Disk = MemoryStore::Disk;
 
   void on_generation(const cluster::ClusterRecord& after) override;
 
-  // Stops the store, and perhaps the controllers and some agents. Those start again by themselves.
+  // Stops the store, and perhaps the controllers and some hosts. All but the store start again by themselves.
   void stop_store();
   // Returns the disk that it had.
   Disk start_store(Disk disk);
   // Runs for a while on a disk that nothing may write to. Returns the disk that the store had.
   Disk visit(Disk disk);
+  // The store must be stopped.
   void go_back_to(const Disk& disk, bool announced);
   // The hosts that would reveal a rollback to that disk; none if they are too few for Baton to be sure of hearing one.
   std::set<HostName> witnesses_against(const Disk& disk) const;

@@ -1,0 +1,101 @@
+// The store goes back to an old copy of itself, and nobody says so.
+#include <gtest/gtest.h>
+
+#include "tests/simulator/absences.h"
+#include "tests/simulator/journal_checker.h"
+#include "tests/simulator/operator.h"
+#include "tests/simulator/store_mistakes.h"
+#include "tests/simulator/survival_checker.h"
+
+namespace baton::simulator {
+namespace {
+
+using control::Api;
+using State = model::Process::State;
+
+// Four hosts, of which the last has yet to join, and one VM on the first.
+Scenario one_vm() {
+  Scenario scenario{.spare_hosts = 1};
+  scenario.fleet.hosts.resize(4, {.link = Rate::of(10_MiB, 1s)});
+  scenario.fleet.vms.exit_time = 2s;
+  scenario.settings.set_deadline_ms(10'000);
+  scenario.add_vm(host_name(0), 4_KiB);
+  return scenario;
+}
+
+class Rollback : public testing::Test {
+ protected:
+  Rollback() {
+    absences.hold_back(hosts[3]);
+    world.run_for(5s);
+    people.keep_vms();
+    world.run_for(5s);
+    mistakes.take_backup();
+  }
+
+  void TearDown() override { EXPECT_EQ(world.log.violation(), std::nullopt); }
+
+  std::optional<State> state_on(size_t host) {
+    const model::Process* process = hosts[host].vms().find(vm);
+    return process ? std::optional{process->state()} : std::nullopt;
+  }
+  const cluster::VmRecord& record() const { return world.records.vms.at(vm.value); }
+
+  const Scenario scenario = one_vm();
+  const VmName vm = vm_name(0);
+  World world{scenario.fleet, /*seed=*/1};
+  std::deque<Host>& hosts = world.hosts;
+  SurvivalChecker survival{world};
+  JournalChecker journals{world};
+  Operator people{world, scenario};
+  Client client{world, "restorer"};
+  Absences absences{world, scenario};
+  StoreMistakes mistakes{world};
+};
+
+TEST_F(Rollback, AVmOnAHostThatJoinedAfterTheBackupAndCannotBeReachedIsNotStartedAgain) {
+  absences.come_back(hosts[3]);
+  world.run_for(5s);
+  people.migrate(vm, host_name(3));
+  world.run_for(5s);
+  ASSERT_EQ(state_on(3), State::kRunning);
+
+  // The host that the backup names knows nothing either, and is the first to attach.
+  hosts[0].wipe_disk();
+  hosts[0].crash(/*power_lost=*/true);
+  for (const size_t host : {1, 2, 3}) ++hosts[host].node().unplugged;
+  ASSERT_TRUE(mistakes.roll_back());
+  hosts[0].start_agent();
+  world.run_for(30s);
+  EXPECT_EQ(state_on(0), std::nullopt);
+
+  --hosts[1].node().unplugged;
+  world.run_for(30s);
+  EXPECT_EQ(state_on(0), std::nullopt);
+  EXPECT_EQ(record().missing_in(), world.records.generation);
+
+  --hosts[3].node().unplugged;
+  world.run_for(30s);
+  EXPECT_EQ(record().owner(), host_name(3));
+  EXPECT_EQ(state_on(3), State::kRunning);
+}
+
+TEST_F(Rollback, AGivenUpCopyIsNotAdoptedWhileItIsBeingEnded) {
+  people.migrate(vm, host_name(1));
+  while (state_on(1) != State::kRunning) world.run_for(10us);
+  ++hosts[1].node().unplugged;
+  ASSERT_TRUE(mistakes.roll_back());
+  world.run_for(20s);
+  ASSERT_EQ(state_on(0), State::kGivenUp);
+
+  v1::UnrecordedVmRequest request;
+  request.set_name(vm.value);
+  request.set_host(host_name(0));
+  client.change(&Api::end_unrecorded_vm, request);
+  world.run_for(20s);
+  EXPECT_EQ(state_on(0), std::nullopt);
+  EXPECT_EQ(record().missing_in(), world.records.generation);
+}
+
+}  // namespace
+}  // namespace baton::simulator
