@@ -100,7 +100,9 @@ BandwidthAllocator::BandwidthAllocator(Context& context, const Sessions& session
     : context_(context), sessions_(sessions), tell_(std::move(tell)), tick_(context.timers, [this] { tick(); }) {}
 
 void BandwidthAllocator::on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbeat) {
-  if (!heartbeat.has_traffic()) return on_detached(host);
+  // A host is believed to be sending only while a record says that it may be.
+  const auto leaves_it = [&](const Vm* vm) { return vm->owner == &host && vm->record.has_attempt(); };
+  if (!heartbeat.has_traffic() || std::ranges::none_of(host.vms, leaves_it)) return on_detached(host);
   Rack& rack = racks_[host.spec().rack()];
   const auto [entry, added] = rack.senders.try_emplace(host.name, Sender{.host = &host});
   Sender& sender = entry->second;

@@ -23,6 +23,10 @@ TEST(Divide, HandsOutWhatNobodyAsksFor) {
 class AllocatorTest : public DrainTest {
  protected:
   Traffic& sending(const std::string& name, uint64_t bytes_per_s, Traffic::Limit limit = Traffic::NETWORK) {
+    if (open_from(name) == 0) {
+      add_vm("leaves-" + name, name);
+      migrate("leaves-" + name);
+    }
     Traffic& traffic = host(name).traffic.emplace();
     traffic.set_bytes_per_s(bytes_per_s);
     traffic.set_limit(limit);
@@ -123,6 +127,14 @@ TEST_F(AllocatorTest, ABusyHostGivesWayToAReservation) {
   wait(500ms);
   EXPECT_TRUE(holds("a"));
   EXPECT_LT(share("b"), 5e6);
+}
+
+TEST_F(AllocatorTest, AHostThatIsTheSourceOfNoAttemptGetsNoReservation) {
+  sending("b", 50'000'000);
+  host("a").traffic = parse<Traffic>("bytes_per_s: 50000000 reservation: 1");
+  wait(500ms);
+  EXPECT_FALSE(holds("a"));
+  EXPECT_NEAR(share("b"), 50e6, 1e6);
 }
 
 TEST_F(AllocatorTest, WhatALongReservationLeavesUnusedGoesBackToTheOthers) {
