@@ -177,7 +177,9 @@ void Drainer::survey(Source& source, const Drain& drain) {
     ++source.remaining;
     source.running += counts_as_running(context_.fleet.migration(record.migration()), drain);
     scouted.insert(vm->likeness);
-    if (starting || record.has_attempt()) open.push_back({starting ? kNotYetWritten : vm->revision, vm->size});
+    // One that is in doubt has nothing left to send, and lasts for as long as its destination is away.
+    const bool sends = record.has_attempt() && record.attempt().state() != cluster::Attempt::ASKED;
+    if (starting || sends) open.push_back({starting ? kNotYetWritten : vm->revision, vm->size});
   }
   order_departures(source.queue, std::move(scouted), helpers_.reports);
 

@@ -138,7 +138,7 @@ bool Planner::source_has_time_for(const Vm& vm, const v1::Migration& migration) 
   Bytes ahead;
   for (const Vm* other : source.vms) {
     const cluster::Attempt& attempt = other->record.attempt();
-    if (other->owner != &source) continue;
+    if (other->owner != &source || attempt.state() == cluster::Attempt::ASKED) continue;
     if (!other->record.has_attempt()) {
       if (starting_.contains(other->name)) ahead += other->size;
     } else if (attempt.started_at() + attempt.settings().deadline_ms() <= due_ms) {

@@ -25,6 +25,20 @@ TEST_F(DrainTest, AHostOpensMoreAttemptsOnlyAsItsBacklogFalls) {
   EXPECT_EQ(open_from("a"), 12);
 }
 
+TEST_F(DrainTest, AttemptsThatAreInDoubtHoldNoOtherVmBack) {
+  add_destinations(2, 2);
+  add_vms(30, "a", vm_spec(10_MiB));
+  start_drain(kOld);
+  wait(1s);
+  const std::vector<cluster::VmRecord> first = open_attempts();
+  for (const cluster::VmRecord& vm : first) {
+    arm(vm.name());
+    host("a").change(vm.name(), cluster::Change::ASK);
+  }
+  wait(1s);
+  EXPECT_EQ(open_from("a"), 2 * first.size());
+}
+
 TEST_F(DrainTest, AHostThatIsSendingToAllItsAttemptsGetsTwiceAsMany) {
   add_destinations(2, 2);
   add_vms(12, "a", vm_spec(10_MiB));
