@@ -176,7 +176,8 @@ void Agent::on_vm_event(const VmName& name, const vm::Event& event) {
   Vm& vm = vm_named(name);
   const migration::Source* source = vm.custody.source();
   if (const vm::Devices* statuses = statuses_in(event); statuses && source && source->attempt().is(event.attempt())) {
-    if (event.has_precopying() && vm.link) {
+    // An attempt that the record no longer holds sends nothing more, and after a restore the spec is gone too.
+    if (event.has_precopying() && vm.link && source->attempt().is(vm.custody.record().attempt().number())) {
       scheduler_.add(name, source->attempt(), vm.custody.record().spec(), *vm.link, source->due());
     }
     if (transport::Outflow* outflow = scheduler_.outflow(name)) outflow->on_devices(*statuses);

@@ -19,7 +19,9 @@ Scenario one_vm() {
   scenario.fleet.hosts.resize(4, {.link = Rate::of(10_MiB, 1s)});
   scenario.fleet.vms.exit_time = 2s;
   scenario.settings.set_deadline_ms(10'000);
-  scenario.add_vm(host_name(0), 4_KiB);
+  v1::DeviceGroup& devices = *scenario.add_vm(host_name(0), 4_KiB).spec.add_devices();
+  devices.set_count(2);
+  devices.set_model("a1");
   return scenario;
 }
 
@@ -95,6 +97,22 @@ TEST_F(Rollback, AGivenUpCopyIsNotAdoptedWhileItIsBeingEnded) {
   world.run_for(20s);
   EXPECT_EQ(state_on(0), std::nullopt);
   EXPECT_EQ(record().missing_in(), world.records.generation);
+}
+
+TEST_F(Rollback, AnAgentSurvivesAVmThatBeginsPrecopyAfterItsRecordWasForgotten) {
+  hosts[0].vm_executor().hold();
+  people.migrate(vm, host_name(1));
+  world.run_for(1s);
+  ASSERT_TRUE(mistakes.roll_back());
+  ASSERT_TRUE(world.run_until(
+      [&] {
+        return hosts[0].position().generation() == world.records.generation &&
+               record().generation() != world.records.generation;
+      },
+      10s));
+  hosts[0].vm_executor().release();
+  world.run_for(10s);
+  EXPECT_EQ(record().generation(), world.records.generation);
 }
 
 }  // namespace
