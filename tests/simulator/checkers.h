@@ -15,7 +15,15 @@ namespace baton::simulator {
 
 struct Checkers {
   explicit Checkers(World& world)
-      : gates(world), copies(world), migrations(world), drains(world), survival(world), clocks(world), reboots(world), generations(world), journals(world) {}
+      : gates(world),
+        copies(world),
+        migrations(world),
+        drains(world),
+        survival(world),
+        clocks(world),
+        reboots(world),
+        generations(world),
+        journals(world) {}
 
   GateChecker gates;
   CopyChecker copies;

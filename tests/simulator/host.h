@@ -29,6 +29,7 @@ class Host final : private model::Observer, private host::Observer {
 
   const HostName& name() const { return name_; }
   bool is_legacy() const { return options_.spec.protocol() == v1::PROTOCOL_LEGACY; }
+  uint32_t slots() const { return options_.spec.vm_slots(); }
   Node& node() { return node_; }
   Executor& agent_executor() { return agent_executor_; }
   Executor& vm_executor() { return vm_executor_; }

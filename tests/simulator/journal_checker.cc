@@ -55,7 +55,8 @@ void JournalChecker::on_disks_swapped() {
   owed_.clear();
   for (const auto& [key, stored] : world_.store.entries()) {
     journal::Entry entry;
-    if (key.starts_with(control::keys::kJournal) && entry.ParseFromString(stored.value)) note_end(journal_of(key), entry);
+    if (key.starts_with(control::keys::kJournal) && entry.ParseFromString(stored.value))
+      note_end(journal_of(key), entry);
   }
 }
 

@@ -79,6 +79,7 @@ void Liar::dial(Call& call) {
   hello.mutable_spec()->set_rack(fmt::format("rack-{}", random_.below(scenario_.fleet.racks + 1)));
   hello.mutable_spec()->set_peer_address(host_name(0));
   hello.mutable_spec()->set_protocol(v1::PROTOCOL_REUSABLE);
+  for (const std::string& model : scenario_.fleet.device_models) hello.mutable_spec()->add_device_models(model);
   hello.set_instance(instance_);
   hello.set_run(run_ == 0 ? 0 : near(run_));
   if (random_.chance(0.9)) hello.mutable_machine()->set_boot_id(std::to_string(random_.chance(0.1)));
@@ -207,7 +208,8 @@ cluster::HostHeartbeat Liar::false_heartbeat(const cluster::VmRecord& vm) {
 
 uint64_t Liar::near(uint64_t truth) {
   if (random_.chance(0.6)) return truth;
-  return random_.one_of<uint64_t>({truth - 1, truth + 1, truth + 1, 1, UINT64_MAX / 4 - 1, UINT64_MAX / 2 - 1, UINT64_MAX});
+  return random_.one_of<uint64_t>(
+      {truth - 1, truth + 1, truth + 1, 1, UINT64_MAX / 4 - 1, UINT64_MAX / 2 - 1, UINT64_MAX});
 }
 
 }  // namespace baton::simulator

@@ -103,7 +103,9 @@ class Network {
   // One way. Cuts add up: each must be healed.
   void cut(const Node& from, const Node& to) { cuts_.emplace(&from, &to); }
   void heal(const Node& from, const Node& to) { cuts_.erase(cuts_.find({&from, &to})); }
-  bool is_cut(const Node& from, const Node& to) const { return from.unplugged + to.unplugged > 0 || cuts_.contains({&from, &to}); }
+  bool is_cut(const Node& from, const Node& to) const {
+    return from.unplugged + to.unplugged > 0 || cuts_.contains({&from, &to});
+  }
 
  private:
   struct TenantFlow {

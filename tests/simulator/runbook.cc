@@ -68,7 +68,8 @@ void Runbook::adopt_or_end(const Place& place) {
   const bool given_up = world_.host(place.host).vms().find(place.vm)->state() == State::kGivenUp;
   client_.change_if([this, place] { return should_adopt(place); }, &Api::adopt_vm, request,
                     [this, given_up](const auto& adopted) {
-                      if (adopted.ok()) world_.log.reach("operator", given_up ? "adopted a given-up copy" : "adopted a VM");
+                      if (adopted.ok())
+                        world_.log.reach("operator", given_up ? "adopted a given-up copy" : "adopted a VM");
                     });
   const auto may_end = [this, place] {
     if (should_end(place)) survival_.allow_to_end(place);
@@ -111,7 +112,8 @@ void Runbook::undo_liars_claims() {
   const auto liar = world_.records.hosts.find(Liar::kName.value);
   if (liar == world_.records.hosts.end()) return;
   const auto runs_elsewhere = [this](const auto& vm) {
-    return Liar::kName.is(vm.second.owner()) && !vm.second.deleting() && !runs_nowhere(VmName{vm.first}, vm.second.id());
+    return Liar::kName.is(vm.second.owner()) && !vm.second.deleting() &&
+           !runs_nowhere(VmName{vm.first}, vm.second.id());
   };
   if (!liar->second.fenced() && std::ranges::none_of(world_.records.vms, runs_elsewhere)) {
     client_.change(&Api::fence_host, fence_of(liar->second.spec(), liar->second.run()));

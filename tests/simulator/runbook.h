@@ -1,7 +1,7 @@
 // An operator who follows docs/runbook.md after the store has lost writes.
 //
-// Baton cannot check an operator's word, so this one looks at every host, those that are away too, and says only what is
-// true at the instant that a controller takes the call.
+// Baton cannot check an operator's word, so this one looks at every host, those that are away too, and says only what
+// is true at the instant that a controller takes the call.
 #pragma once
 
 #include "tests/simulator/client.h"

@@ -101,7 +101,8 @@ class StoreMistakeTrial {
     for (const Host& host : world_.hosts) {
       if (host.away() || host.retired()) continue;
       const auto record = world_.records.hosts.find(host.name().value);
-      const bool joined = record != world_.records.hosts.end() && host.position().generation() == world_.records.generation;
+      const bool joined =
+          record != world_.records.hosts.end() && host.position().generation() == world_.records.generation;
       if (!joined || record->second.fenced() || record->second.unreachable()) return host.name().value + " is not up";
     }
     for (const Scenario::Vm& vm : scenario_.vms) {
@@ -147,7 +148,8 @@ class StoreMistakeTrial {
   Host& owner_of(const VmName& vm) { return world_.host(HostName{world_.records.vms.at(vm.value).owner()}); }
 
   void demand(std::string_view what, const std::function<bool()>& done) {
-    if (!world_.run_until(done, kTimeToSettle)) world_.log.violate("progress", "after a mistake with the store, {}", what);
+    if (!world_.run_until(done, kTimeToSettle))
+      world_.log.violate("progress", "after a mistake with the store, {}", what);
   }
 
   void create_a_vm() {

@@ -39,7 +39,8 @@ void StoreMistakes::make_one() {
   if (draw < 0.16) {
     const bool foreign = draw < 0.08;
     world_.log.reach("mistake", foreign ? "foreign store" : "empty store");
-    Disk own = visit(foreign ? disk_with({control::create_cluster(ClusterId{"another"}, world_.random.bits())}) : Disk{});
+    Disk own =
+        visit(foreign ? disk_with({control::create_cluster(ClusterId{"another"}, world_.random.bits())}) : Disk{});
     stop_store();
     start_store(std::move(own));
   } else if (draw < 0.24) {

@@ -1,5 +1,5 @@
-// What an operator can do to a store: start it empty, or on another cluster's disks, or on an old copy of its own, or on
-// the disks that an earlier mistake took out.
+// What an operator can do to a store: start it empty, or on another cluster's disks, or on an old copy of its own, or
+// on the disks that an earlier mistake took out.
 #pragma once
 
 #include "tests/simulator/world.h"

@@ -31,7 +31,8 @@ class Trial {
     people_.work_until(end);
     storm_.rage_until(end);
     for (Host* spare : absences_.spares()) {
-      if (!spare->away()) world_.after(world_.random.up_to(scenario_.storm), [this, spare] { absences_.leave(*spare); });
+      if (!spare->away())
+        world_.after(world_.random.up_to(scenario_.storm), [this, spare] { absences_.leave(*spare); });
     }
     world_.run_for(scenario_.storm);
     settle();
@@ -46,7 +47,7 @@ class Trial {
     demand(10s, [this] { return not_shown_truly(); });
     // A spare host must stay empty, so one that has slots is seen to be gone before there are any VMs.
     for (Host* spare : absences_.spares()) {
-      if (!world_.log.violation() && world_.records.hosts.at(spare->name().value).spec().vm_slots() > 0) absences_.leave(*spare);
+      if (spare->slots() > 0) absences_.leave(*spare);
     }
     demand(10s, [this] { return not_shown_truly(); });
     people_.keep_vms();
@@ -60,6 +61,12 @@ class Trial {
     const auto fenced = [](const auto& host) { return host.second.fenced(); };
     if (std::ranges::any_of(world_.records.hosts, fenced) || world_.random.chance(0.3)) people_.lift_all_cordons();
     demand(kTimeToRunAgain, [this] { return not_running(); });
+    // docs/control.md: what has room only on an unreachable host waits for it, where it would otherwise fail.
+    const auto has_slots = [](const Host* spare) { return spare->away() && spare->slots() > 0; };
+    if (std::ranges::any_of(absences_.spares(), has_slots)) {
+      demand(kTimeToSettle, [this] { return complain_if(!people_.idle(), "a request is not answered"); });
+      people_.lift_all_cordons();
+    }
     demand(kTimeToSettle, [this] { return people_.idle() ? unfinished() : "a request is not answered"; });
     people_.lift_all_cordons();
     demand(kTimeToSettle, [this] { return unsettled(); });

@@ -39,7 +39,8 @@ std::set<HostName> voters_in(const Entries& entries) {
   for (auto at = entries.lower_bound(keys::kHost); at != entries.end() && at->first.starts_with(keys::kHost); ++at) {
     cluster::HostRecord host;
     BATON_CHECK(host.ParseFromString(at->second.value));
-    if (!host.fenced() && !host.removed() && !unconfirmed.contains(host.joined_in())) voters.emplace(host.spec().name());
+    if (!host.fenced() && !host.removed() && !unconfirmed.contains(host.joined_in()))
+      voters.emplace(host.spec().name());
   }
   return voters;
 }
