@@ -54,7 +54,10 @@ void Runbook::resolve_vms() {
 }
 
 void Runbook::recover(const VmName& vm) {
-  const auto is_true = [this, vm] { return record_of(vm) && runs_nowhere(vm, record_of(vm)->id()); };
+  const auto is_true = [this, vm] {
+    const cluster::VmRecord* record = record_of(vm);
+    return record && !is_fake(*record) && runs_nowhere(vm, record->id());
+  };
   client_.change_if(is_true, &Api::recover_vms, recovery_of(vm, /*earlier_journal=*/false),
                     [this](const auto& recovered) {
                       if (recovered.ok()) world_.log.reach("operator", "recovered a VM");
@@ -120,8 +123,12 @@ void Runbook::undo_liars_claims() {
   }
   for (const auto& [name, record] : world_.records.vms) {
     const auto still_fake = [this, vm = VmName{name}] {
-      if (!record_of(vm) || !is_fake(*record_of(vm)) || Liar::kName.is(record_of(vm)->owner())) return false;
-      survival_.allow_to_end({HostName{record_of(vm)->owner()}, vm});
+      const cluster::VmRecord* fake = record_of(vm);
+      if (!fake || !is_fake(*fake)) return false;
+      if (fake->generation() != world_.records.generation) return runs_nowhere(vm, fake->id());
+      const HostName owner{fake->owner()};
+      if (owner == Liar::kName || !runs_as_recorded(world_.host(owner), vm)) return false;
+      survival_.allow_to_end({owner, vm});
       return true;
     };
     client_.change_if(still_fake, &Api::recover_vms, recovery_of(VmName{name}, /*earlier_journal=*/true),
@@ -138,8 +145,8 @@ bool Runbook::is_fake(const cluster::VmRecord& record) const {
 bool Runbook::runs_as_recorded(Host& host, const VmName& vm) const {
   const model::Process* process = host.vms().find(vm);
   const cluster::VmRecord* record = record_of(vm);
-  return process && record && host.name().is(record->owner()) && process->vm_id() == record->id() &&
-         process->state() == State::kRunning;
+  return process && record && record->generation() == world_.records.generation && host.name().is(record->owner()) &&
+         process->vm_id() == record->id() && process->state() == State::kRunning;
 }
 
 bool Runbook::may_run(Host& host, const VmName& vm, uint64_t vm_id) const {

@@ -16,6 +16,10 @@ using testing::Key;
 
 // A run that reaches none of these would hold every promise and prove nothing.
 constexpr std::array kRareBranches = {
+    "absence/came back",
+    "absence/cut off",
+    "absence/powered off",
+    "absence/without an agent",
     "aim/PHASE_SETUP",
     "aim/PHASE_PRECOPY",
     "aim/PHASE_PAUSED",
@@ -29,10 +33,7 @@ constexpr std::array kRareBranches = {
     "controller/drain_finished",
     "controller/host_back",
     "controller/host_unreachable",
-    "controller/store_replaced",
-    "controller/store_rolled_back",
     "controller/vm_reassigned",
-    "controller/wrong_store",
     "drain/CANCELLED",
     "drain/INCOMPLETE",
     "drain/PAUSED",
@@ -54,7 +55,6 @@ constexpr std::array kRareBranches = {
     "host/pause_overran",
     "host/pause_undone",
     "host/process_failed",
-    "host/records_forgotten",
     "host/redialled",
     "host/redialled_given_up",
     "host/reinstated",
@@ -62,13 +62,12 @@ constexpr std::array kRareBranches = {
     "host/throttled",
     "host/transfer_interrupted",
     "host/transfer_resumed",
-    "host/unrecorded",
     "host/waited_in_pause",
-    "mistake/backup restored",
-    "mistake/foreign store",
-    "mistake/store rolled back",
+    "liar/forged a position",
+    "liar/replayed a position",
+    "liar/welcomed",
     "operator/changed a cap",
-    "operator/recovered a VM",
+    "operator/removed a host",
     "record/ARMED to FAILED",
     "record/ASKED to FAILED",
     "record/ASKED to MOVED",
@@ -78,6 +77,28 @@ constexpr std::array kRareBranches = {
     "run/checkpoint",
     "run/replay",
     "run/resume",
+};
+
+constexpr std::array kRareBranchesAfterMistakes = {
+    "absence/joined late",
+    "controller/store_replaced",
+    "controller/store_rolled_back",
+    "controller/wrong_store",
+    "host/records_forgotten",
+    "host/run_unknown",
+    "host/unrecorded",
+    "mistake/backup restored",
+    "mistake/cluster created again",
+    "mistake/empty store",
+    "mistake/foreign store",
+    "mistake/right disks put back",
+    "mistake/store rolled back",
+    "operator/adopted a VM",
+    "operator/ended a copy",
+    "operator/recovered a VM",
+    "operator/went back to an earlier journal",
+    "record/adopted",
+    "record/claimed by the liar",
 };
 
 TEST(Simulator, EveryPromiseHoldsThroughFaultsThatReachTheRareBranches) {
@@ -91,6 +112,14 @@ TEST(Simulator, EveryPromiseHoldsThroughFaultsThatReachTheRareBranches) {
   for (const FaultKind& kind : fault_kinds()) {
     EXPECT_THAT(result.coverage, Contains(Key("fault/" + std::string(kind.name))));
   }
+}
+
+TEST(Simulator, NoVmIsDoubledOrLostThroughMistakesWithTheStore) {
+  const uint64_t seeds = BATON_SANITIZED ? 10 : 300;
+  const CampaignResult result = run_campaign({.store_mistakes = seeds, .threads = std::thread::hardware_concurrency()});
+  ASSERT_THAT(result.violations, IsEmpty());
+  if (BATON_SANITIZED) return;
+  for (const char* branch : kRareBranchesAfterMistakes) EXPECT_TRUE(result.coverage.contains(branch)) << branch;
 }
 
 std::string trace_of(uint64_t seed) {
