@@ -201,3 +201,38 @@ million of them with every fix above. None moved late. Beside those two pauses, 
 `SharedNetwork.ADrainBesideTenantsFinishesAndTheyKeepAQuarter` now fails on its forecast, which names other traffic in 77% of
 its views against the 90% required. It passed by chance: over twenty seeds it failed 13 times at d65fec1, and 13 times
 with the echo. The forecast is what is wrong, and the test is unchanged.
+
+## Hosts that lie, and hosts that stay away
+
+The rule for lost records became one of generations, which promises to need neither every host nor honest ones. The
+simulator drew neither kind, so we added both, with checkers of generations and of journals ([testing.md](../docs/testing.md)).
+
+**What to draw.** An unannounced rollback is promised to be noticed only if half of the voters can show it. We could have
+drawn every rollback and excused a doubled VM afterwards, but that excuse would cover real bugs too. Instead the simulator
+counts the witnesses from the hosts' disks at the instant of the swap, and makes it a restore if they are too few. Of
+5,000 seeds' returns to older disks, 3,496 went unannounced and 3,113 were restores. That replaced two older exclusions: no
+rollback after a host had returned from a fence, and no backup kept across `cluster create`.
+
+At first a build that waited for no majority passed 1,000 of those seeds, since nearly every host that attached first was a
+witness itself. Now some hosts lose their disks during the swap and come straight back, and about one seed in 80 catches it.
+
+**Seed 103790** was neither a bug nor the assumption. The simulated operator adopted a given-up copy while the VM ran on a
+host that was being refused, which is a false word. It also used to end any copy that Baton would not adopt, which could have
+hidden a lost VM. It now looks at every host as its call is taken, and ends only a copy that is overtaken or of another VM.
+The cause of seed 60816470, a VM on a host that joined after the backup, is now drawn, and is a test in `rollback_test.cc`.
+
+| Found in | What happened | Fix |
+| --- | --- | --- |
+| 6 of the first 1,000 seeds with mistakes | **A VM ran twice.** An operator ended a given-up copy. Until its process had exited, the host listed it as a running one. The record followed it, and the host then started the VM again | A copy that is being ended is no longer described |
+| 1 in 2,500 | The liar claimed a record with an attempt number just under the limit for a listed copy. The real copy was adopted and counted past that limit, so after the next restore it was not even listed | Only an operator adopts a copy whose numbers are over half of that limit |
+| 1 in 5,000 | An agent crashed. Its VM had been stopped, and began precopy after the agent had forgotten the record, and with it the spec | No transfer is set up for an attempt that the record does not hold |
+| 1 in 800 | A drain started nothing. Its host had six attempts in doubt with a host that was away, and those counted as unsent | An attempt in doubt counts as sent, for drains and for queued migrations |
+| 17 of 8,200 seeds | An easy VM took over 6 s. The liar held its rack's bandwidth reservation, which leaves other hosts 2% | A host takes part in the sharing only while a record names it as a source |
+
+For the attempt number we first tried to find a bound relative to the record. Any single bound fails in the same way: the
+liar picks a number just under it, and honest counting then crosses it. With two bounds the worst is that this VM waits for an
+operator after each later restore.
+
+Two things were left as they are. A queued migration, or a drain, whose only room is on a host that stays away waits without
+end (4 seeds in 8,200). That is documented, so the trial lifts its cordons first in that case. And a liar that does own a
+migrating VM can still hold its rack's reservation, which this liar does not try.
