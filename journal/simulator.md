@@ -224,9 +224,9 @@ The cause of seed 60816470, a VM on a host that joined after the backup, is now 
 | Found in | What happened | Fix |
 | --- | --- | --- |
 | 6 of the first 1,000 seeds with mistakes | **A VM ran twice.** An operator ended a given-up copy. Until its process had exited, the host listed it as a running one. The record followed it, and the host then started the VM again | A copy that is being ended is no longer described |
-| 1 in 2,500 | The liar claimed a record with an attempt number just under the limit for a listed copy. The real copy was adopted and counted past that limit, so after the next restore it was not even listed | Only an operator adopts a copy whose numbers are over half of that limit |
-| 1 in 5,000 | An agent crashed. Its VM had been stopped, and began precopy after the agent had forgotten the record, and with it the spec | No transfer is set up for an attempt that the record does not hold |
-| 1 in 800 | A drain started nothing. Its host had six attempts in doubt with a host that was away, and those counted as unsent | An attempt in doubt counts as sent, for drains and for queued migrations |
+| 1 of 2,500 | The liar claimed a record with an attempt number just under the limit for a listed copy. The real copy was adopted and counted past that limit, so after the next restore it was not even listed | Only an operator adopts a copy whose numbers are over half of that limit |
+| 1 of about 5,000 | An agent crashed. Its VM had been stopped, and began precopy after the agent had forgotten the record, and with it the spec | No transfer is set up for an attempt that the record does not hold |
+| 1 of 820 | A drain started nothing. Its host had six attempts in doubt with a host that was away, and those counted as unsent | An attempt in doubt counts as sent, for drains and for queued migrations |
 | 17 of 8,200 seeds | An easy VM took over 6 s. The liar held its rack's bandwidth reservation, which leaves other hosts 2% | A host takes part in the sharing only while a record names it as a source |
 
 For the attempt number we first tried to find a bound relative to the record. Any single bound fails in the same way: the
