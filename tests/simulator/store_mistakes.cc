@@ -22,7 +22,7 @@ MemoryStore::Disk disk_with(const std::vector<store::Transaction>& writes) {
 MemoryStore::Disk restored_from(const MemoryStore::Disk& backup, uint64_t timeline) {
   store::Transaction contents;
   for (const auto& [key, entry] : backup.entries) {
-    if (control::keys::is_restored(key)) contents.puts.push_back(control::as_restored(entry));
+    if (control::keys::is_restored(key)) contents.puts.push_back(entry);
   }
   const cluster::ClusterRecord record = control::without_generation(cluster_record_in(backup.entries));
   return disk_with({contents, control::begin_timeline(record, 0, timeline)});
