@@ -38,7 +38,9 @@ absl::Status check_adoptable(const Context& context, const std::string& host, co
     return refused("there is another VM named {}; to keep this copy instead, delete that VM first", vm->name);
   }
   const bool may_run_elsewhere = vm->owner->name != host && (vm->owner->up() || copy.given_up());
-  if (context.is_current(vm->record) && (may_run_elsewhere || vm->record.has_attempt())) {
+  // An attempt to move some other copy must not stand in the way, since a host that claimed the record can arm one.
+  const bool is_moving = vm->record.has_attempt() && migration::describes(vm->record, host, copy);
+  if (context.is_current(vm->record) && (may_run_elsewhere || is_moving)) {
     return refused("{} is recorded on host {}; to keep this copy instead, delete that VM first", vm->name,
                    vm->owner->name);
   }
