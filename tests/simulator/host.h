@@ -29,6 +29,7 @@ class Host final : private model::Observer, private host::Observer {
 
   const HostName& name() const { return name_; }
   bool is_legacy() const { return options_.spec.protocol() == v1::PROTOCOL_LEGACY; }
+  const std::string& boot_id() const { return machine_.description.boot_id(); }
   uint32_t slots() const { return options_.spec.vm_slots(); }
   Node& node() { return node_; }
   Executor& agent_executor() { return agent_executor_; }

@@ -59,6 +59,11 @@ void Liar::act() {
   const double draw = random_.share();
   if (draw < 0.2) {
     *message.mutable_unrecorded() = false_list();
+  } else if (claimed && vm.has_attempt()) {
+    // No controller may withdraw the attempt after that.
+    message.mutable_change()->set_vm(name);
+    message.mutable_change()->mutable_change()->set_kind(cluster::Change::ARM);
+    message.mutable_change()->mutable_change()->set_attempt(vm.attempt().number());
   } else if (draw < 0.4 || claimed) {
     *message.mutable_heartbeat() = false_heartbeat(vm);
   } else if (draw < 0.55) {
@@ -114,6 +119,9 @@ void Liar::on_message(Call& call, const cluster::ControllerMessage& message) {
   }
   if (message.has_heartbeat()) time_ = message.heartbeat().time();
   if (message.change().view().has_record()) records_[message.change().view().vm()] = message.change().view().record();
+  for (const cluster::RecordView& view : message.records().views()) {
+    if (view.has_record()) records_[view.vm()] = view.record();
+  }
   if (message.has_append()) journal_lengths_[message.append().vm()] = message.append().appended().length();
 }
 

@@ -1,8 +1,8 @@
 // A host with a valid certificate, which speaks the cluster's protocol and lies. It knows only what controllers tell
 // it.
 //
-// A host is trusted with the VMs that it is given, so this one offers no slots, and does nothing with a VM whose record
-// it has claimed during a restore.
+// A host is trusted with the VMs that it is given, so this one offers no slots. With a VM whose record it has claimed
+// during a restore, it does no more than hold on to that.
 #pragma once
 
 #include "tests/simulator/controller_stream.h"

@@ -115,8 +115,11 @@ void Runbook::undo_liars_claims() {
   const auto liar = world_.records.hosts.find(Liar::kName.value);
   if (liar == world_.records.hosts.end()) return;
   const auto runs_elsewhere = [this](const auto& vm) {
-    return Liar::kName.is(vm.second.owner()) && !vm.second.deleting() &&
-           !runs_nowhere(VmName{vm.first}, vm.second.id());
+    const auto runs_it = [&](Host& host) {
+      const model::Process* process = host.vms().find(VmName{vm.first});
+      return process && process->vm_id() == vm.second.id() && process->state() == State::kRunning;
+    };
+    return Liar::kName.is(vm.second.owner()) && !vm.second.deleting() && std::ranges::any_of(world_.hosts, runs_it);
   };
   if (!liar->second.fenced() && std::ranges::none_of(world_.records.vms, runs_elsewhere)) {
     client_.change(&Api::fence_host, fence_of(liar->second.spec(), liar->second.run()));

@@ -135,9 +135,8 @@ void StoreMistakes::stop_store() {
 StoreMistakes::Disk StoreMistakes::start_store(Disk disk) {
   Disk before = world_.store.swap_disk(std::move(disk));
   world_.records.read_again(world_.store);
-  // docs/limits.md: a store with no record of a host cannot tell it from its clone.
   for (Host& host : world_.hosts) {
-    if (!world_.records.hosts.contains(host.name().value)) host.stop_clone();
+    if (!world_.knows_boot_of(host)) host.stop_clone();
   }
   world_.store.hold_down(false);
   world_.log.trace("MISTAKE", "the store is up, at revision {}", world_.store.revision());
