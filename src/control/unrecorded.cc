@@ -77,6 +77,8 @@ void UnrecordedLists::on_list(const Host& host, const cluster::CopyList& list) {
     const bool in_order = kept.copies().empty() || kept.copies().rbegin()->vm() < copy.vm();
     if (in_order && is_well_formed(copy)) *kept.add_copies() = copy;
   }
+  // Another controller's write may be about to empty the stored list.
+  if (!host.unrecorded.copies().empty()) in_doubt_.insert(&host);
   if (queued_or_writing_.insert(&host).second) queue_.push_back(&host);
   alarm_.ring_soon();
 }
@@ -101,6 +103,8 @@ void UnrecordedLists::work() {
     ++writes_in_flight_;
     context_.commit(std::move(transaction), [this, &host](const store::Outcome& outcome) {
       --writes_in_flight_;
+      if (unknown(outcome)) in_doubt_.insert(&host);
+      if (committed(outcome) && host.unrecorded_revision == outcome.revision) in_doubt_.erase(&host);
       queue_.push_back(&host);
       alarm_.ring_within(committed(outcome) ? kRetryAfter / 10 : kRetryAfter);
     });
@@ -152,7 +156,7 @@ void UnrecordedLists::update_list(const Host& host, const cluster::CopyList& lis
     *record.add_copies() = std::move(copy);
   }
   if (!record.copies().empty()) record.set_generation(context_.store.position().generation());
-  if (record.SerializeAsString() == host.unrecorded.SerializeAsString()) return;
+  if (record.SerializeAsString() == host.unrecorded.SerializeAsString() && !in_doubt_.contains(&host)) return;
   swap_in(transaction, keys::kUnrecorded + host.name, host.unrecorded_revision, record);
 }
 

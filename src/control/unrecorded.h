@@ -39,6 +39,8 @@ class UnrecordedLists {
   // Each waits for its turn here, and again after each write.
   std::deque<const Host*> queue_;
   std::set<const Host*, ByName> queued_or_writing_;
+  // An earlier write of the list may yet commit. Writing it again, even unchanged, rules that out.
+  std::set<const Host*, ByName> in_doubt_;
   size_t writes_in_flight_ = 0;
 };
 

@@ -206,6 +206,18 @@ TEST_F(RestoreTest, OnlyTheBeginningOfAVeryLongListIsStored) {
   EXPECT_EQ(cluster().unrecorded_vms(), 1000);
 }
 
+TEST_F(RestoreTest, ALateWriteDoesNotReplaceANewerList) {
+  store.weather = {.late_requests = 1, .earliness = 4s, .lateness = 4s};
+  *host("c").copies.add_copies() = parse<cluster::Copy>("vm: 'gone' silent: true");
+  host("c").list_copies();
+  wait(5ms);
+  store.weather = {};
+  host("c").copies.clear_copies();
+  host("c").list_copies();
+  wait(10s);
+  EXPECT_EQ(cluster().unrecorded_vms(), 0);
+}
+
 TEST_F(RestoreTest, AHostWhoseProofCannotBeCheckedKeepsItAndHasNoVote) {
   for (const char* name : {"b", "c"}) {
     host(name).go_silent();
