@@ -227,11 +227,17 @@ The cause of seed 60816470, a VM on a host that joined after the backup, is now 
 | 1 of 2,500 | The liar claimed a record with an attempt number just under the limit for a listed copy. The real copy was adopted and counted past that limit, so after the next restore it was not even listed | Only an operator adopts a copy whose numbers are over half of that limit |
 | 1 of about 5,000 | An agent crashed. Its VM had been stopped, and began precopy after the agent had forgotten the record, and with it the spec | No transfer is set up for an attempt that the record does not hold |
 | 1 of 820 | A drain started nothing. Its host had six attempts in doubt with a host that was away, and those counted as unsent | An attempt in doubt counts as sent, for drains and for queued migrations |
+| 2 of 15,000, by a race; the liar now does it on purpose | The liar armed an attempt of a VM that it had claimed. `vm adopt` of the real copy was then refused for good, and a fence would have started the false one beside it | Only an attempt of the copy's own lineage stands in the way of its adoption |
+| 1 of 1,000 | A host's real copy was never listed. The write of its earlier, empty list had an unknown outcome, and committed after the newer list had been found to need no write | A list is written even if unchanged while an earlier write may yet commit |
 | 17 of 8,200 seeds | An easy VM took over 6 s. The liar held its rack's bandwidth reservation, which leaves other hosts 2% | A host takes part in the sharing only while a record names it as a source |
 
 For the attempt number we first tried to find a bound relative to the record. Any single bound fails in the same way: the
 liar picks a number just under it, and honest counting then crosses it. With two bounds the worst is that this VM waits for an
 operator after each later restore.
+
+**One exclusion was widened.** In one seed of 15,000 a clone in a container took its host's name, after a rollback to before
+that host's last reboot. Such a store knows as little as one with no record of the host, which was already a stated limit. The
+simulator now runs a clone only while the store knows the host's present boot.
 
 Two things were left as they are. A queued migration, or a drain, whose only room is on a host that stays away waits without
 end (4 seeds in 8,200). That is documented, so the trial lifts its cordons first in that case. And a liar that does own a

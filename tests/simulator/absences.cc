@@ -1,6 +1,7 @@
 // Sends hosts away, and brings them back.
 #include "tests/simulator/absences.h"
 
+#include "tests/simulator/liar.h"
 #include "tests/simulator/voters.h"
 
 namespace baton::simulator {
@@ -60,7 +61,8 @@ void Absences::keep_a_minority() {
   const std::set<HostName> voters = voters_in(world_.store.entries());
   const auto is_absent_voter = [&](const Host* host) { return host->away() && voters.contains(host->name()); };
   const size_t absent = std::ranges::count_if(spares_, is_absent_voter);
-  if (absent > 0 && 2 * absent >= voters.size()) come_back(**std::ranges::find_if(spares_, is_absent_voter));
+  if (absent > 0 && 2 * (absent + voters.count(Liar::kName)) >= voters.size())
+    come_back(**std::ranges::find_if(spares_, is_absent_voter));
 }
 
 void Absences::remove(Host& host) {

@@ -1,7 +1,7 @@
 // A scenario's spare hosts, which go off or fall silent for the rest of a trial, and which nobody fences.
 //
-// That is no fault, and excuses nothing. Baton assumes only that they are a strict minority of the voters. So if fences
-// of other hosts make them more than that while a majority is awaited, one of them comes back.
+// That is no fault, and excuses nothing. Baton assumes only that they and the liar are a strict minority of the voters.
+// So if fences of other hosts make them more than that while a majority is awaited, one of them comes back.
 #pragma once
 
 #include "tests/simulator/client.h"

@@ -1,6 +1,8 @@
 // Each lie is as close to the truth as the liar can make it, since those are the ones that a check might let through.
 #include "tests/simulator/liar.h"
 
+#include "tests/simulator/voters.h"
+
 namespace baton::simulator {
 namespace {
 
@@ -44,6 +46,7 @@ void Liar::silence() {
 
 void Liar::act() {
   Call& call = random_.pick(calls_);
+  if (call.hello.has_seen() && must_vote()) return dial(call);
   if (!call.welcomed || random_.chance(0.02)) {
     // A call that is welcomed ends any other to the same controller, so it makes few while it has one.
     const bool attached = std::ranges::any_of(calls_, &Call::welcomed);
@@ -74,6 +77,10 @@ void Liar::act() {
   call.stream.send(std::move(message));
 }
 
+bool Liar::must_vote() const {
+  return awaits_majority(world_.store.entries()) && voters_in(world_.store.entries()).size() <= 2;
+}
+
 void Liar::dial(Call& call) {
   if (random_.chance(0.2)) {
     instance_ = random_.bits();
@@ -88,7 +95,7 @@ void Liar::dial(Call& call) {
   hello.set_instance(instance_);
   hello.set_run(run_ == 0 ? 0 : near(run_));
   if (random_.chance(0.9)) hello.mutable_machine()->set_boot_id(std::to_string(random_.chance(0.1)));
-  if (!positions_.empty() && random_.chance(0.7)) *hello.mutable_seen() = false_position();
+  if (!positions_.empty() && !must_vote() && random_.chance(0.7)) *hello.mutable_seen() = false_position();
   call.welcomed = false;
   call.began = world_.now();
   call.stream.connect(random_.pick(world_.controllers).node().name, call);

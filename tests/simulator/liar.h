@@ -34,6 +34,8 @@ class Liar {
   };
 
   void act();
+  // A forged position costs it its vote, which it may withhold only as one of a strict minority.
+  bool must_vote() const;
   void dial(Call& call);
   void on_message(Call& call, const cluster::ControllerMessage& message);
   cluster::StorePosition false_position();
