@@ -49,6 +49,8 @@ bool may_adopt(const cluster::VmRecord& record, const cluster::StorePosition& pr
   if (!record.chosen_host().empty() && record.timeline() == present.timeline()) return record.chosen_host() == host;
   // A record keeps these numbers for good, and later copies count on from them. Those must still be fit to be listed.
   if (std::max(copy.epoch(), copy.newest_attempt()) >= UINT64_MAX / 4) return false;
+  // Adopting a copy would end it, and the operator may have deleted this record in order to keep that copy.
+  if (record.deleting() && !(host == record.owner() && describes(record, host, copy))) return false;
   // A copy that was given up may have a successor that runs. So may one whose host was fenced wrongly.
   return !copy.given_up() && !(describes(record, host, copy) && copy.epoch() < record.epoch());
 }
@@ -73,6 +75,7 @@ void choose_copy(cluster::VmRecord& record, const cluster::StorePosition& presen
   record.clear_missing_in();
   record.set_timeline(present.timeline());
   record.set_chosen_host(host);
+  record.set_deleting(false);
   record.set_owner(host);
 }
 
