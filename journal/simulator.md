@@ -242,3 +242,7 @@ simulator now runs a clone only while the store knows the host's present boot.
 Two things were left as they are. A queued migration, or a drain, whose only room is on a host that stays away waits without
 end (4 seeds in 8,200). That is documented, so the trial lifts its cordons first in that case. And a liar that does own a
 migrating VM can still hold its rack's reservation, which this liar does not try.
+
+With all those fixes, 13,000 new seeds with mistakes (from 2000000 and from 4000000) and 168,118 migrations (from 3000000) had
+no failure. Before the last two, 335,013 migrations had one: 602498, which broke the bound of 6 s with neither a liar nor an
+absent host. On 340 seeds a migration cost 2.1 ms of processor time, against 2.0 ms before, on a busy machine.
