@@ -6,8 +6,9 @@
 namespace baton::control {
 namespace {
 
-// An unanswered question is asked again, since the store may have a new leader by now.
-constexpr Duration kAskAgain = 250ms;
+// An unanswered question is asked again, since the store may have a new leader by now. And while a crowd of hosts makes
+// every answer slow, a call that came after the last question should not wait for that answer before its own is asked.
+constexpr Duration kAskAgain = 20ms;
 // The store's answer is the better one, since a controller that has only just joined is not yet among those asked.
 constexpr Duration kWaitForStore = 200ms;
 constexpr Duration kGiveUp = 3s;
