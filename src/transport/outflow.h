@@ -47,6 +47,7 @@ class Outflow {
   // Whether any of its bulk state has gone, and roughly how much of the round has not.
   bool begun() const { return begun_; }
   Bytes round_left() const;
+  Bytes sent() const { return sent_; }
   // It has sent its initial state several times over without once catching up with it, or many times over in all.
   bool flooding() const { return flooding_; }
   // Fills in the fields that are about the attempt rather than its path.

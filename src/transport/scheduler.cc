@@ -268,12 +268,13 @@ migration::Flow Scheduler::describe(Time now, const VmName& vm) {
 }
 
 Time Scheduler::pump(Time now, bool controller_listens) {
-  relieve_first_rounds(now);
+  count_waits(now);
   tend_reservation(now, controller_listens);
   const Time probes_due = tend_probes(now);
-  std::vector<Claim> chosen = claims(now);
+  std::vector<Claim> chosen = claims();
   const size_t asked = chosen.size();
   const size_t routes = std::max<size_t>(choose(now, chosen), 1);
+  note_who_is_overtaken(chosen);
   look_for_spare_routes(now);
   Time due = std::min({reservation_.due(), probes_due, look_for_spare_at_});
   for (const Claim& claim : chosen) {
@@ -298,23 +299,33 @@ void Scheduler::on_lateness(Time now, Duration lateness) {
   late_share_ += weight * ((lateness >= 3 * tuning_.slack ? 1 : 0) - late_share_);
 }
 
-// Later rounds and reservations go first because they soon end. Those of a VM that cannot converge never do, so first
-// rounds that have been kept waiting for several times their own length get a turn.
-void Scheduler::relieve_first_rounds(Time now) {
-  constexpr Duration kShortestWait = 1s;
-  constexpr uint64_t kWaitOverRound = 4;
-  const auto next = std::ranges::find_if(entries_, [](const auto& entry) {
-    const migration::Demand& demand = entry->outflow.demand();
-    return demand.urgency == Urgency::kFirstRound && demand.reservation_ticket == 0 &&
-           entry->outflow.has_work(Scope::kEverything);
-  });
-  if (next == entries_.end()) return first_rounds_waiting_since_.reset();
-  if (!first_rounds_waiting_since_) first_rounds_waiting_since_ = now;
-  const Duration waited = now - *first_rounds_waiting_since_;
-  if (waited < kShortestWait || waited < link_rate().time_for((*next)->outflow.round_left() * kWaitOverRound)) return;
-  first_rounds_waiting_since_ = now;
-  first_rounds_until_ = std::max(now, cap_.open_at()) + 2 * waited;
-  others_turn_until_ = std::max(others_turn_until_, first_rounds_until_);
+// Reservations, initial state and later rounds go first because they soon end. Those of a VM that cannot converge
+// never do. So an attempt is owed the time that it waits for them, less the time that it does not. Once that is
+// twice what its round needs, it is overdue, and goes ahead of them until it is owed nothing.
+void Scheduler::count_waits(Time now) {
+  constexpr Duration kShortestWait = 100ms;
+  constexpr uint64_t kWaitOverRound = 2;
+  const Duration elapsed = now - std::exchange(waits_counted_at_, now);
+  const Rate best = std::max(meter_.best(), link_rate());
+  for (const auto& entry : entries_) {
+    entry->owed = std::max(entry->owed + (entry->overtaken ? elapsed : -elapsed), Duration::zero());
+    if (entry->owed == Duration::zero()) {
+      entry->overdue = false;
+    } else if (entry->owed > kShortestWait) {
+      entry->overdue |= entry->owed > best.time_for(entry->outflow.round_left() * kWaitOverRound);
+    }
+  }
+}
+
+// The first attempt on a path gets all that it can use of it. One whose path is not served waits for all that are.
+void Scheduler::note_who_is_overtaken(const std::vector<Claim>& chosen) {
+  const auto is_urgent = [](const Claim& claim) { return claim.entry->route->urgency < Urgency::kFirstRound; };
+  const bool all_urgent = !chosen.empty() && std::ranges::all_of(chosen, is_urgent);
+  for (const auto& entry : entries_) {
+    const auto first = std::ranges::find(chosen, entry->route, [](const Claim& claim) { return claim.entry->route; });
+    entry->overtaken = entry->has_ordinary_work() &&
+                       (first == chosen.end() ? all_urgent : first->entry != entry.get() && is_urgent(*first));
+  }
 }
 
 // Attempts that want a reservation take turns at the host's one.
@@ -323,19 +334,12 @@ void Scheduler::tend_reservation(Time now, bool controller_listens) {
   if (reservation_.requested() && (!entry || entry->outflow.demand().reservation_ticket != reservation_.ticket())) {
     const bool alone = reservation_.granted() || !controller_listens;
     if (entry && reservation_.held_by(entry->serial) && alone) ++entry->reservations_granted;
-    // One that was of no use is followed by as long a turn for the attempts that it held back.
-    if (entry && uses_reservation(*entry) && entry->outflow.demand().urgency != Urgency::kPaused) {
-      others_turn_until_ = std::max(others_turn_until_, now + (now - reservation_held_at_));
-    }
     reservation_.release(entry ? std::optional{entry->link.value} : std::nullopt);
     entry = nullptr;
   }
   if (!entry) {
-    const auto has_ordinary_work = [](const auto& other) {
-      return other->outflow.demand().reservation_ticket == 0 && other->outflow.has_work(Scope::kEverything);
-    };
-    if (now < others_turn_until_ && std::ranges::any_of(entries_, has_ordinary_work)) return;
-    others_turn_until_ = {};
+    if (std::ranges::any_of(entries_, [](const auto& other) { return other->overdue && other->has_ordinary_work(); }))
+      return;
     for (const auto& other : entries_) {
       if (other->outflow.demand().reservation_ticket == 0) continue;
       if (!entry || other->last_reserved < entry->last_reserved) entry = other.get();
@@ -345,9 +349,7 @@ void Scheduler::tend_reservation(Time now, bool controller_listens) {
     reservation_.request(now, entry->serial, entry->outflow.demand().reservation_ticket,
                          entry->outflow.demand().patience);
   }
-  if (!reservation_.advance(now, controller_listens)) return;
-  reservation_held_at_ = now;
-  stirred_.push_back(entry->vm);
+  if (reservation_.advance(now, controller_listens)) stirred_.push_back(entry->vm);
 }
 
 Time Scheduler::tend_probes(Time now) {
@@ -385,7 +387,7 @@ void Scheduler::look_for_spare_routes(Time now) {
     look_for_spare_at_ = std::min(look_for_spare_at_, now + 5 * tuning_.slack);
 }
 
-std::vector<Scheduler::Claim> Scheduler::claims(Time now) {
+std::vector<Scheduler::Claim> Scheduler::claims() {
   for (auto& [link, route] : routes_) {
     route.serving = 0;
     route.wanted = false;
@@ -417,10 +419,11 @@ std::vector<Scheduler::Claim> Scheduler::claims(Time now) {
       claims.push_back({entry.get(), urgency, Scope::kEverything, !near});
     }
   }
-  const bool relieving = now < first_rounds_until_;
-  std::ranges::stable_sort(claims, {}, [&](const Claim& claim) {
-    const bool ahead = relieving && claim.entry->outflow.demand().urgency == Urgency::kFirstRound;
-    return ahead && claim.urgency != Urgency::kFlooding ? std::min(claim.urgency, Urgency::kInitial) : claim.urgency;
+  // Of overdue attempts, the one that will have cost the least goes first. Those that never end thus sink to the back.
+  std::ranges::stable_sort(claims, {}, [](const Claim& claim) {
+    const Entry& entry = *claim.entry;
+    const Bytes cost = entry.overdue ? entry.outflow.sent() + entry.outflow.round_left() : Bytes{};
+    return std::tuple{claim.urgency != Urgency::kPaused, !entry.overdue, cost, claim.urgency};
   });
   return claims;
 }
@@ -469,7 +472,10 @@ Path::Service Scheduler::service(const Claim& claim, size_t routes) const {
   if (uses_reservation(*claim.entry)) {
     return {kUrgentPriority, std::max({meter_.rate(), reservation_.worth(), share()}), busy_host};
   }
-  if (claim.urgency == Urgency::kPaused) return {kUrgentPriority, ordinary_rate(claim.entry->route->path), busy_host};
+  // This host's own reservation would otherwise crowd an overdue attempt on another path out of the link.
+  const bool beside_holder = claim.entry->overdue && reservation_.held_by(reservation_.entry());
+  if (claim.urgency == Urgency::kPaused || beside_holder)
+    return {kUrgentPriority, ordinary_rate(claim.entry->route->path), busy_host};
   Rate present;
   for (const auto& [link, route] : routes_) {
     if (route.serving > 0) present.bytes_per_s += route.path.present_rate().bytes_per_s;
@@ -505,7 +511,6 @@ void Scheduler::serve(Time now, const Claim& claim) {
     if (padding) chunk.set_bytes(room->bytes.count());
     if (path.wants_ping_ahead()) ping(now, entry.link);
     if (!padding) entry.outflow.on_sent(room->channel, chunk);
-    if (claim.urgency == Urgency::kFirstRound && !gives_way()) first_rounds_waiting_since_.reset();
     send(entry, room->channel, std::move(frame),
          {.entry = entry.serial, .padding = padding, .reserved = reserved, .sent_at = now});
   }

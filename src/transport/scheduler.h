@@ -90,8 +90,16 @@ class Scheduler {
     Time due{};
     Outflow outflow;
     bool held_back = false;
+    // See count_waits.
+    bool overtaken = false;
+    Duration owed{};
+    bool overdue = false;
     uint32_t reservations_granted = 0;
     Time last_reserved{};
+
+    bool has_ordinary_work() const {
+      return outflow.demand().reservation_ticket == 0 && outflow.has_work(Outflow::Scope::kEverything);
+    }
   };
 
   // What an attempt asks of the link just now.
@@ -112,8 +120,9 @@ class Scheduler {
   void look_for_spare_routes(Time now);
   void weigh_spare_room(Time now, Route& route, Duration queueing);
   bool short_of_cpu() const { return late_share_ > 0.5; }
-  void relieve_first_rounds(Time now);
-  std::vector<Claim> claims(Time now);
+  void count_waits(Time now);
+  void note_who_is_overtaken(const std::vector<Claim>& chosen);
+  std::vector<Claim> claims();
   size_t usual_routes() const;
   size_t choose(Time now, std::vector<Claim>& claims);
   Path::Service service(const Claim& claim, size_t routes) const;
@@ -147,11 +156,7 @@ class Scheduler {
   Cap cap_;
   Probes probes_;
   Reservation reservation_;
-  Time reservation_held_at_{};
-  Time others_turn_until_{};
-  // Since when first rounds have had work and sent none of it, and until when they go ahead of later rounds.
-  std::optional<Time> first_rounds_waiting_since_;
-  Time first_rounds_until_{};
+  Time waits_counted_at_{};
 
   // The share of the last second or so in which the host was running late.
   double late_share_ = 0;
