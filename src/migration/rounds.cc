@@ -19,6 +19,11 @@ bool few_rounds_remain(const Situation& situation, Duration until) {
   return until - situation.age < 10 * situation.time_to_send(situation.copyable());
 }
 
+// More of the link is no use if the destination's devices are what is too slow.
+bool link_is_too_slow(const Situation& situation) {
+  return situation.is_heavy(situation.copyable()) && !situation.load_is_the_limit();
+}
+
 }  // namespace
 
 bool Rounds::advance(const Situation& situation, Demand& demand, Actions& actions) {
@@ -60,7 +65,7 @@ void Rounds::watch_round(const Situation& situation, Actions& actions) {
   const Bytes sent = situation.flow.sent - round_->sent_before;
   if (situation.flow.round <= 1 || sent < round_->size / 8) return;
   const Bytes gained = round_->size - situation.copyable();
-  if (!outwritten_ && gained < sent / 2 && situation.is_heavy(situation.copyable())) {
+  if (!outwritten_ && gained < sent / 2 && link_is_too_slow(situation)) {
     outwritten_ = true;
     actions.note("outwritten");
   }
@@ -86,11 +91,10 @@ void Rounds::judge_round(const Situation& situation, Actions& actions) {
   last_round_took_ = situation.now - round.began;
   dirty_rate_ = Rate::of(left_after_round_, last_round_took_);
   const double yield = left_after_round_.real() / std::max(round.size.real(), 1.0);
-  outwritten_ |= yield >= 0.75 && situation.is_heavy(left_after_round_);
+  outwritten_ |= yield >= 0.75 && link_is_too_slow(situation);
   // Until the guest has been given the whole link, nothing says that its rounds cannot shrink.
   shrinking_ = yield < 0.75 || (outwritten_ && !round.had_reservation);
   if (small_enough(situation)) return;
-  // More of the link is no use if the destination's devices are what is too slow.
   if (situation.load_is_the_limit()) {
     if (situation.devices.time_to_load_dirty() <= scaled(round.load, kFailingYield)) return;
     ++failures_alone_;

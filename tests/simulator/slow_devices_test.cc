@@ -81,6 +81,8 @@ TEST(SlowDevices, AGuestThatRewritesThemFasterThanTheyLoadIsThrottled) {
   const v1::Migration throttled = migrate(alone);
   EXPECT_EQ(throttled.state(), v1::Migration::COMPLETED);
   EXPECT_EQ(throttled.tally().pauses_undone(), 0);
+  // More of the link would be of no use, so its rounds do not wait for reservations.
+  EXPECT_LE(time_taken(throttled), 11s);
 
   alone.settings.set_max_throttle_percent(0);
   const v1::Migration refused = migrate(alone);
