@@ -15,6 +15,8 @@ constexpr int kSlacksInALongPath = 8;
 // But no more than a few if losses keep congestion windows below this. More connections would only lose more.
 constexpr size_t kFewChannels = 3;
 constexpr Bytes kLeastCongestionWindow = 8_KiB;
+// Migrations alone keep a queue shorter than this.
+constexpr int kSlacksInALongQueue = 12;
 
 Bytes whole_pages(Bytes bytes) {
   return hypervisor::kPage * (bytes.count() / hypervisor::kPage.count());
@@ -32,7 +34,13 @@ void Path::start_from(const Path& other, Duration first_trip) {
 Duration Path::allowed_queue() const {
   const double factor = urgent() ? std::max(fairness_factor(present_rate()), 1.0) : fairness_factor(present_rate());
   const Duration competing = service_.gives_way ? Duration{} : idle_.competing_queue(tuning_.slack);
-  return scaled(idle_.short_queue(tuning_.slack), service_.priority * factor) + scaled(competing, service_.priority);
+  const Duration allowed =
+      scaled(idle_.short_queue(tuning_.slack), service_.priority * factor) + scaled(competing, service_.priority);
+  // A long idle round trip may be a queue that has yet to be seen to vary. A small window can safely assume so,
+  // and must hold its own against an urgent path that assumes the same.
+  const bool starving =
+      window_.size() < tuning_.worthwhile_chunk && idle_.value() > 2 * kSlacksInALongQueue * tuning_.slack;
+  return starving ? std::max(allowed, scaled(idle_.value(), kUrgentPriority)) : allowed;
 }
 
 Duration Path::usual_trip() const {
@@ -53,6 +61,10 @@ void Path::serve(Time now, const Service& service) {
   }
   if (urgent() && !was_urgent) {
     window_.resize(std::max({window_.size(), service.expected.in(trip), tuning_.smallest_chunk * 2}));
+  }
+  // Few paths are urgent at once, so they need not back off all the way from a long queue, whoever keeps it.
+  if (const Duration deep = kSlacksInALongQueue * tuning_.slack; urgent() && trip_ > idle_.shortest() + deep) {
+    window_.resize(std::max(window_.size(), std::min(service.expected.in(deep), tuning_.worthwhile_chunk)));
   }
   if (in_flight_.none()) trip_ = std::max(trip_, trip);
 }
@@ -216,12 +228,17 @@ void Path::on_pong(Time now, Time pinged_at, bool probe) {
   // The wait behind its own last chunk is not other traffic. If it counted, a queue too long to drain would last for
   // ever.
   const Duration behind_own = last_sent_at_ < pinged_at ? last_landed_at_ - idle_.shortest() - pinged_at : Duration{};
-  // Reservations can put probes off for long, but any ping can show that a queue has gone.
+  // Any ping can show that a queue has gone.
   if (probe || trip < idle_.value() / 2) {
     // A ping that took longer than chunks did just before it was lost, or waited for a host.
     const std::optional<Duration> of_chunks = std::exchange(tcp_round_trip_, std::nullopt);
-    idle_.on_probe(std::min(trip - std::max(behind_own, Duration::zero()), of_chunks.value_or(trip)),
-                   of_chunks.has_value());
+    const Duration idle = std::min(trip - std::max(behind_own, Duration::zero()), of_chunks.value_or(trip));
+    // A new queue that has shrunk the window to less than a chunk needs no second probe to confirm it.
+    if (wants_ping_ahead() && idle > idle_.value() + kSlacksInALongQueue * tuning_.slack) {
+      idle_.on_probe(idle);
+      window_.resize(tuning_.worthwhile_chunk);
+    }
+    idle_.on_probe(idle, of_chunks.has_value());
   }
   if ((probe || (urgent() && !in_flight_.none())) && !pongs_.empty()) return;
   pongs_.insert(pongs_.begin(), trip);
@@ -239,7 +256,6 @@ Duration Path::round_trip() const {
 // Alone, its own queue is all that must drain. Beside other traffic, one whole trip shows what share that has. A long
 // queue gets longer still, so that traffic which is slower than the link, and never backs off, does not pass for TCP.
 Duration Path::time_to_drain() const {
-  constexpr int kSlacksInALongQueue = 12;
   const Duration own = std::max(trip_ - idle_.value(), Duration::zero());
   const Duration queue = std::max(own - present_rate_.time_for(tuning_.smallest_chunk), Duration::zero());
   const Duration beyond_short = std::max(queue - idle_.short_queue(tuning_.slack), Duration::zero());

@@ -169,7 +169,9 @@ void Scheduler::ping(Time now, LinkId link) {
 void Scheduler::on_pong(Time now, LinkId link, Time pinged_at) {
   Route& route = routes_.at(link);
   const Duration trip = now - pinged_at;
-  const bool probe = probes_.is_probe(pinged_at);
+  // Another host's pause does not stop for a probe, so only a queue far longer than a pause's tells this host anything.
+  const Duration of_a_pause = scaled(route.path.idle().short_queue(tuning_.slack), kUrgentPriority);
+  const bool probe = probes_.is_probe(pinged_at) && (!gives_way() || trip > route.path.idle().value() + 2 * of_a_pause);
   if (!route.path.idle().known() && last_path_) route.path.start_from(*last_path_, trip);
   route.path.on_pong(now, pinged_at, probe);
   if (probe && route.serving > 0) last_path_.emplace(route.path);
@@ -353,8 +355,7 @@ void Scheduler::tend_reservation(Time now, bool controller_listens) {
 }
 
 Time Scheduler::tend_probes(Time now) {
-  // A paused VM cannot wait for a probe, and a heavy one would spoil it.
-  if (routes_.empty() || !tuning_.control_meets_queues || allowance_.rack_reservation() != 0) return kNever;
+  if (routes_.empty() || !tuning_.control_meets_queues) return kNever;
   Duration lead{};
   for (const auto& [link, route] : routes_) {
     if (route.serving > 0) lead = std::max(lead, route.path.time_to_drain());
@@ -493,7 +494,7 @@ void Scheduler::serve(Time now, const Claim& claim) {
   }
   const bool paused = claim.urgency == Urgency::kPaused;
   const bool reserved = uses_reservation(entry);
-  if (probes_.silent(now) && !paused && allowance_.rack_reservation() == 0) return;
+  if (probes_.silent(now) && !paused) return;
   peers_.mark_paused(entry.link, entry.route->urgency == Urgency::kPaused);
   while (const std::optional<Channel> channel = paused ? std::nullopt : path.channel_to_open()) {
     peer::Frame frame;

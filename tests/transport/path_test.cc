@@ -214,6 +214,27 @@ TEST(Window, TakesAboutHalfBesideAFlowThatKeepsAQueueWhicheverCameFirst) {
   }
 }
 
+TEST(Window, IsNotStarvedByATenantsQueueThatNoProbeHasYetSeenToVary) {
+  Bottleneck link(Rate{10e6}, 100us);
+  link.add_tenant(50ms);
+  // The queue is at its shortest when the path first pings, and then grows.
+  link.run(600ms);
+  link.add_path();
+  link.run(1s);
+  link.run(600ms);
+  EXPECT_GT(link.used(), 0.1);
+}
+
+TEST(Window, ThatANewTenantHasStarvedRecoversAtTheFirstProbe) {
+  Bottleneck link(Rate{10e6}, 100us);
+  link.add_path();
+  link.run(2s);
+  link.add_tenant(50ms);
+  link.run(1200ms);
+  link.run(1s);
+  EXPECT_GT(link.used(), 0.25);
+}
+
 TEST(Window, DoesNotTakeItsOwnQueueForOtherTrafficsAfterSomeSlowProbes) {
   Bottleneck link(Rate{50e6}, 100us);
   link.add_path();
