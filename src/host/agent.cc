@@ -303,6 +303,8 @@ void Agent::route_to_destination(Vm& vm, LinkId id, transport::Channel channel, 
 
 void Agent::route_to_source(Vm& vm, LinkId id, const peer::Frame& frame) {
   migration::Source& source = *vm.custody.source();
+  // The reserve for the grant rests on the answers that have come just ahead of this frame.
+  if (frame.has_prepared() && source.in_pause(now())) source.advance(now(), brief_source(vm, now()), actions_);
   if (frame.has_resumed() && source.interrupted() && !scheduler_.resume(vm.subject.vm, id, frame.resumed())) {
     const std::string why = "the peer's count of the chunks that have landed cannot be right";
     ports_.observer.on_note(vm.subject, "protocol_error", why);

@@ -22,6 +22,8 @@ struct Agent::Performer {
   void operator()(action::ToPeer& action) const {
     if (!vm.link) return;
     action.frame.set_vm(name.value);
+    // Its answer comes just before `prepared`, and shows what queue the grant will meet.
+    if (action.frame.has_finish()) agent.scheduler_.ping(agent.now(), *vm.link);
     action.twice ? ports.peers.send_twice(*vm.link, action.frame) : ports.peers.send(*vm.link, action.frame);
   }
   void operator()(action::Admit /*admit*/) const { ports.peers.admit(vm.link.value(), name, vm.subject.attempt); }

@@ -72,7 +72,7 @@ struct Flow {
   // With the queues that the path usually has, and the shortest ever.
   Duration round_trip{};
   Duration distance{};
-  // Of the last chunk, if other traffic keeps a queue on the path. That queue changes faster than pings follow it.
+  // The newest that is known. A ping goes behind a pause's last bytes, since queues change faster than pings come.
   Duration latest_trip{};
   // How long the bytes that this host has in flight, to any destination, could hold up a frame sent now.
   Duration own_queue{};

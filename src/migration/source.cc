@@ -160,10 +160,11 @@ void Source::on_prepared(const peer::Seal& seal, Actions& actions) {
   vm::GiveUp& give_up = *actions.to_vm(attempt_).mutable_give_up();
   *give_up.mutable_seal() = seal;
   // Other attempts took the link back when this one's last bytes left, so the grant may meet a queue that no ping has.
-  const Duration known = std::max({flow_.round_trip, flow_.latest_trip, flow_.own_queue, turn_.value().queue});
-  // A queue that TCP flows keep grows by nearly half between one backing off and the next. Pings may not
-  // have met it yet, so it grows from what the last chunk met if that is more.
-  const Duration growth = (std::max(flow_.round_trip, flow_.latest_trip) - flow_.distance) / 2;
+  // What the destination's other sources may add comes on top of the queue that pings have met.
+  const Duration met = std::max(flow_.round_trip, flow_.latest_trip);
+  const Duration known = std::max(met + turn_.value().queue, flow_.own_queue);
+  // A queue that TCP flows keep grows by nearly half between one backing off and the next.
+  const Duration growth = (met - flow_.distance) / 2;
   const Duration trip = known + growth + Situation::kWakeUps;
   // No watchdog covers what follows, and on a starved host each wake on the grant's way may be late.
   const Duration starved = std::min(3 * lateness(), limits_.pause_budget / 2);

@@ -150,6 +150,7 @@ std::optional<std::vector<Path::Chunk>> Path::on_received(Time now, const peer::
     landed += chunk.bytes;
     last_sent_at_ = chunk.sent_at;
     last_landed_at_ = now;
+    if (idle_.variation() > idle_.short_queue(tuning_.slack)) latest_trip_ = now - chunk.sent_at;
     if (!chunk.reserved) meter_.on_delivered(now, chunk.sent_at, chunk.bytes, chunk.saturated);
   }
   channel.in_flight -= landed;
@@ -223,7 +224,7 @@ void Path::watch_kernel(const Window::Sample& sample, const TcpInfo& tcp) {
 }
 
 void Path::on_pong(Time now, Time pinged_at, bool probe) {
-  const Duration trip = now - pinged_at;
+  const Duration trip = latest_trip_ = now - pinged_at;
   idle_.on_round_trip(trip);
   // The wait behind its own last chunk is not other traffic. If it counted, a queue too long to drain would last for
   // ever.

@@ -80,7 +80,8 @@ class Path {
   const IdleRoundTrip& idle() const { return idle_; }
   // With the queues that it usually has.
   Duration round_trip() const;
-  Duration latest_trip() const { return last_landed_at_ - last_sent_at_; }
+  // Of the last ping; or of a chunk that has arrived since, if other traffic keeps a queue on the path.
+  Duration latest_trip() const { return latest_trip_; }
   // The migrations' queue that its chunks have lately been meeting.
   Duration queueing() const { return queueing_; }
   // How long before a probe it must stop sending.
@@ -128,6 +129,7 @@ class Path {
   Duration queueing_{};
   // Since the last probe.
   std::optional<Duration> tcp_round_trip_;
+  Duration latest_trip_{};
   // The last three, newest first.
   std::vector<Duration> pongs_;
 };

@@ -252,7 +252,7 @@ migration::Flow Scheduler::describe(Time now, const VmName& vm) {
   flow.path_rate = path.rate();
   flow.round_trip = path.round_trip();
   flow.distance = std::min(path.idle().shortest(), flow.round_trip);
-  if (path.idle().variation() > path.idle().short_queue(tuning_.slack)) flow.latest_trip = path.latest_trip();
+  flow.latest_trip = path.latest_trip();
   flow.held_back = entry->held_back;
   flow.host_rate = rate();
   flow.constraint = constraint_of(traffic(now), path.idle().variation() > tuning_.slack);

@@ -27,14 +27,14 @@ class SourceTest : public testing::Test {
     ASSERT_THAT(host.round_lands(), ElementsAre("vm query", "store ARM"));
     ASSERT_THAT(host.vm(std::string("devices") + kQuiet), IsEmpty());
   }
-  void reach_pausing() {
+  void reach_pausing(const std::string& turn = "turn { number: 1 }") {
     reach_all_loaded();
     ASSERT_THAT(host.attempt_is("ARMED"), IsEmpty());
     ASSERT_THAT(host.peer("ack { number: 1 offset: 100 }"), ElementsAre("peer turn_request"));
-    ASSERT_THAT(host.peer("turn { number: 1 }"), ElementsAre("vm pause"));
+    ASSERT_THAT(host.peer(turn), ElementsAre("vm pause"));
   }
-  void reach_finishing() {
-    reach_pausing();
+  void reach_finishing(const std::string& turn = "turn { number: 1 }") {
+    reach_pausing(turn);
     ASSERT_THAT(host.vm(std::string("paused") + kQuiet), ElementsAre("vm stop_copy"));
     host.vm(std::string("stopped { seal") + kSeal + "}");
     ASSERT_THAT(host.round_lands(), ElementsAre("peer finish"));
@@ -130,6 +130,13 @@ TEST_F(SourceTest, KeepsEnoughOfTheBudgetForTheQueueThatItsLastChunkMet) {
   reach_finishing();
   host.peer(std::string("prepared") + kSeal);
   EXPECT_GE(from_us(host.command().give_up().reserve_us()), 80ms);
+}
+
+TEST_F(SourceTest, KeepsEnoughOfTheBudgetForWhatOtherSourcesMayAddToThatQueue) {
+  host.flow().round_trip = host.flow().distance = 60ms;
+  reach_finishing("turn { number: 1 queue_us: 8000 }");
+  host.peer(std::string("prepared") + kSeal);
+  EXPECT_GE(from_us(host.command().give_up().reserve_us()), 68ms);
 }
 
 TEST_F(SourceTest, LeavesAThirdOfALightPausesBudgetForAStall) {
