@@ -13,6 +13,23 @@ bool too_far_for_any_pause(const Situation& situation) {
   return !situation.fits(least);
 }
 
+// A pause has been lost or would not fit, and the round trips are a large part of it. Migrations may be making as much
+// of that queue as other traffic is, and a reservation stops them.
+bool queues_are_in_the_way(const Situation& situation) {
+  return (situation.limits.wary || !situation.fits()) &&
+         situation.messaging_time() > situation.limits.pause_budget / 3 && !too_far_for_any_pause(situation);
+}
+
+Hold how_to_hold(const Situation& situation, bool for_rounds) {
+  if (for_rounds) return Hold::kMeasure;
+  // A transfer that looks long may rest on a poor rate, so that is measured first.
+  const Duration transfer = situation.time_to_send(situation.left());
+  const Duration brief =
+      situation.flow.reservation_measured ? situation.messaging_time() : situation.limits.pause_budget / 8;
+  if (queues_are_in_the_way(situation) && transfer < brief) return Hold::kIdle;
+  return situation.sure_to_fit() ? Hold::kShare : Hold::kMeasure;
+}
+
 // A long load is about to end, within half the deadline. If another regrowth comes first, that too is in time.
 bool may_just_make_it(const Situation& situation) {
   const Duration half = situation.limits.deadline / 2;
@@ -27,7 +44,8 @@ bool Convergence::advance(const Situation& situation, bool may_pause, Demand& de
   gaps_.observe(situation, may_pause);
   if (gaps_.missed_one()) rounds_.on_gap_missed();
   const bool converged = rounds_.advance(situation, demand, actions);
-  const bool heavy = situation.flow.round_sent && situation.is_heavy(rounds_.irreducible(situation));
+  const bool heavy = situation.flow.round_sent &&
+                     (situation.is_heavy(rounds_.irreducible(situation)) || queues_are_in_the_way(situation));
   // What is left is lightest just after a round. Giving its reservation up then could lose it for good.
   const bool for_pause = may_pause && (heavy || situation.flow.has_reservation);
   const Reserver::Need need{.for_rounds = rounds_.wants_reservation(situation),
@@ -36,12 +54,11 @@ bool Convergence::advance(const Situation& situation, bool may_pause, Demand& de
                             .round_failed = rounds_.take_failure(),
                             .gaps_are_short = gaps_.missed_one()};
   reserver_.advance(situation, need, demand, actions);
-  // Once it has begun, measuring goes on to the end of the hold.
-  const bool doubtful = need.for_rounds || !situation.sure_to_fit();
-  demand.measure_reservation = doubtful || (demand.measure_reservation && situation.flow.has_reservation);
-  const bool has_reservation =
-      demand.measure_reservation ? situation.flow.reservation_measured : situation.flow.has_reservation;
-  const bool ready = converged && (!heavy || has_reservation);
+  // Unless more rounds are needed, a hold never goes back to an earlier way of holding.
+  const Hold least = situation.flow.has_reservation && !need.for_rounds ? demand.hold : Hold::kShare;
+  demand.hold = std::max(least, how_to_hold(situation, need.for_rounds));
+  if (demand.hold != Hold::kIdle || !situation.flow.has_reservation) link_idle_since_ = situation.now;
+  const bool ready = converged && (!heavy || reservation_is_ready(situation, demand.hold));
 
   watch_for_stall(situation, converged);
   if (!too_far_for_any_pause(situation)) {
@@ -54,6 +71,11 @@ bool Convergence::advance(const Situation& situation, bool may_pause, Demand& de
   set_throttle(situation.now, std::max(rounds_.throttle(), calming), actions);
   demand.lead = situation.devices.lead(situation.now);
   return ready;
+}
+
+bool Convergence::reservation_is_ready(const Situation& situation, Hold hold) const {
+  if (hold == Hold::kIdle) return situation.now - link_idle_since_ > 2 * situation.flow.round_trip;
+  return hold == Hold::kMeasure ? situation.flow.reservation_measured : situation.flow.has_reservation;
 }
 
 // Throttling cannot help while nothing is sent, and the time is no evidence of a stall.

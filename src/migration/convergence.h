@@ -37,6 +37,7 @@ class Convergence {
   Duration guest_lost() const { return guest_lost_; }
 
  private:
+  bool reservation_is_ready(const Situation& situation, Hold hold) const;
   void watch_for_stall(const Situation& situation, bool converged);
   bool stalled(const Situation& situation) const;
   void set_throttle(Time now, uint32_t percent, Actions& actions);
@@ -51,6 +52,7 @@ class Convergence {
   Gaps gaps_;
   StallDetector detector_;
   bool first_round_out_ = false;
+  Time link_idle_since_{};
   std::optional<Time> too_far_since_;
 
   uint32_t throttle_ = 0;

@@ -19,6 +19,16 @@ enum class Urgency {
   kFlooding,
 };
 
+// What an attempt does with a reservation while it has nothing to send and its VM is not yet paused.
+enum class Hold {
+  // The pause is sure to fit, so the host's other attempts may use the link.
+  kShare,
+  // It sends padding, and will not pause until it knows what the reservation is worth.
+  kMeasure,
+  // It is queues that keep the pause from fitting, so the link is left idle for them to empty.
+  kIdle,
+};
+
 struct Demand {
   Urgency urgency = Urgency::kFirstRound;
   // Send this round, unless it has been sent. A round is all that was dirty when it began. 0: send nothing at all.
@@ -28,8 +38,7 @@ struct Demand {
   // Not 0: an ordinary share will not do, so send nothing but initial state until the attempt has a reservation
   // (transport/reservation.h). A new ticket gives it up, and queues for it again.
   uint64_t reservation_ticket = 0;
-  // It will not pause until it knows what a reservation is worth, so the hold is padded out to measure that.
-  bool measure_reservation = false;
+  Hold hold = Hold::kShare;
   Duration patience{};
   // How long before its first round ends the attempt needs the state that can regrow sent. Sooner is waste.
   Duration lead{};

@@ -25,11 +25,13 @@ void Reserver::advance(const Situation& situation, const Need& need, Demand& dem
   const bool in_vain = waited_in_vain(situation, need.sending);
   if (situation.could_fit() && (in_vain || situation.flow.reservation_measured)) alike_misfits_ = 0;
   if (in_vain) {
-    if (!situation.could_fit()) count_misfit(situation);
+    // An idle hold measures nothing. What spoiled it is a queue that others keep, and that may soon be gone.
+    const bool misfit = !situation.could_fit() && demand.hold != Hold::kIdle;
+    if (misfit) count_misfit(situation);
     // Each costs every other migration of the rack its bandwidth, so they grow rarer while they are of no use.
     const Duration rest = 2 * kShortestWait * (1 << std::min(unused_++, kMostDoublings));
     not_before_ = situation.now + std::min(rest, std::max(2 * kShortestWait, situation.limits.deadline / 10));
-    if (!situation.could_fit() && bandwidth_is_scarce(situation.flow)) {
+    if (misfit && bandwidth_is_scarce(situation.flow)) {
       const Duration held = situation.now - unreserved_at_;
       const Duration longer = std::min(kRestOverHold * held, situation.limits.deadline / 4);
       not_before_ = std::max(not_before_, situation.now + longer);

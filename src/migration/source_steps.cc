@@ -207,7 +207,8 @@ void Source::finish(Actions& actions) {
   }
   stage_ = Stage::kFinishing;
   demand_.pause_transfer = {};
-  demand_.reservation_ticket = 0;
+  // The queues must stay empty for the grant too.
+  if (demand_.hold != Hold::kIdle) demand_.reservation_ticket = 0;
   peer::Finish& finish = *actions.to_peer(attempt_).mutable_finish();
   *finish.mutable_seal() = stopped_->seal();
   finish.set_machine_state(stopped_->machine_state());

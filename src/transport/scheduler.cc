@@ -7,6 +7,7 @@
 namespace baton::transport {
 namespace {
 
+using migration::Hold;
 using migration::Urgency;
 using Scope = Outflow::Scope;
 
@@ -100,10 +101,9 @@ Outflow* Scheduler::outflow(const VmName& vm) {
   return entry ? &entry->outflow : nullptr;
 }
 
-// A reservation that needs no measuring leaves the link to the others until the VM is paused.
 bool Scheduler::uses_reservation(const Entry& entry) const {
   const migration::Demand& demand = entry.outflow.demand();
-  return reservation_.held_by(entry.serial) && (demand.measure_reservation || demand.urgency == Urgency::kPaused);
+  return reservation_.held_by(entry.serial) && (demand.hold != Hold::kShare || demand.urgency == Urgency::kPaused);
 }
 
 Rate Scheduler::rate() const {
@@ -502,13 +502,14 @@ void Scheduler::serve(Time now, const Claim& claim) {
     send(entry, *channel, std::move(frame), {.padding = true, .reserved = true, .sent_at = now});
   }
 
+  const bool measuring = claim.urgency == Urgency::kReserved && entry.outflow.demand().hold == Hold::kMeasure;
   const bool had_work = entry.outflow.has_work(Scope::kEverything);
   while (const std::optional<Path::Room> room = paused || now >= cap_.open_at() ? path.room(now) : std::nullopt) {
     peer::Frame frame;
     peer::Chunk& chunk = *frame.mutable_chunk();
     const bool padding = !entry.outflow.next_chunk(claim.scope, room->bytes, chunk);
     // With a reservation, padding measures what the pause will get.
-    if (padding && (claim.urgency != Urgency::kReserved || entry.outflow.has_work(claim.scope))) break;
+    if (padding && (!measuring || entry.outflow.has_work(claim.scope))) break;
     if (padding) chunk.set_bytes(room->bytes.count());
     if (path.wants_ping_ahead()) ping(now, entry.link);
     if (!padding) entry.outflow.on_sent(room->channel, chunk);
