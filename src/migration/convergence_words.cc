@@ -164,6 +164,7 @@ std::string Convergence::obstacle(const Situation& situation) const {
   if (const Duration backlog = situation.devices.time_to_load_backlog(); backlog > situation.brief_load()) {
     return fmt::format("the destination's devices need {} to load what they have been sent", to_string(backlog));
   }
+  if (situation.waits_for_cap()) return "its host has yet to make up for an earlier pause that exceeded a cap";
   if (situation.fits()) return {};
   return fmt::format("the {} that is left would take a pause of {}, and the budget is {}", left,
                      to_string(situation.predicted_pause()), to_string(situation.limits.pause_budget));

@@ -1,6 +1,8 @@
 // Between a source's state machine, which decides what should be sent, and the link's scheduler, which sends it.
 #pragma once
 
+#include <optional>
+
 #include "base/units.h"
 #include "baton/vm.pb.h"
 
@@ -44,6 +46,8 @@ struct Demand {
   Duration lead{};
   // For a pause that is under way or about to be: how long it should need the link.
   Duration pause_transfer{};
+  // What a pause that is under way had to send when it began.
+  Bytes pause_size;
 };
 
 // What keeps a host from sending faster. With kNothing, it has had nothing to send for most of the time.
@@ -89,6 +93,8 @@ struct Flow {
   bool held_back = false;
   // The host's link can carry this pause beside those under way.
   bool room_to_pause = true;
+  // The most that a pause may send, while the host has yet to make up for an earlier one that exceeded its cap.
+  std::optional<Bytes> largest_pause;
 };
 
 // Devices misreport. An estimate that no device could mean is treated as a failed query.

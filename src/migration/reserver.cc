@@ -18,11 +18,18 @@ bool bandwidth_is_scarce(const Flow& flow) {
   return flow.constraint == Constraint::kCap || flow.constraint == Constraint::kOtherTraffic;
 }
 
+// A measurement takes some milliseconds of the link's time, and a cap far below the link's rate spreads those out.
+bool cap_delays_measuring(const Situation& situation, const Demand& demand) {
+  const Flow& flow = situation.flow;
+  return flow.has_reservation && demand.hold == Hold::kMeasure && !flow.reservation_measured &&
+         flow.constraint == Constraint::kCap && situation.could_fit();
+}
+
 }  // namespace
 
 void Reserver::advance(const Situation& situation, const Need& need, Demand& demand, Actions& actions) {
   if (!situation.flow.has_reservation) unreserved_at_ = situation.now;
-  const bool in_vain = waited_in_vain(situation, need.sending);
+  const bool in_vain = !cap_delays_measuring(situation, demand) && waited_in_vain(situation, need.sending);
   if (situation.could_fit() && (in_vain || situation.flow.reservation_measured)) alike_misfits_ = 0;
   if (in_vain) {
     // An idle hold measures nothing. What spoiled it is a queue that others keep, and that may soon be gone.

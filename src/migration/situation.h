@@ -68,6 +68,7 @@ struct Situation {
   bool is_heavy(Bytes bytes) const {
     return flow.ordinary_rate.time_for(bytes) > limits.pause_budget / (limits.wary ? 8 : 4);
   }
+  bool waits_for_cap() const { return flow.largest_pause && left() > *flow.largest_pause; }
   // Memory that is sent now will not have to wait long for the devices.
   bool answers_are_near() const {
     const std::optional<Duration> wait = devices.expected_wait(now);

@@ -82,7 +82,7 @@ Time Source::await_link(const Situation& situation, Actions& actions) {
 Time Source::precopy(const Situation& situation, Actions& actions) {
   const Time next_tick = host_.next_tick(situation.now);
   if (flow_.round == 0) return next_tick;
-  const bool may_pause = armed_ && situation.now >= no_pause_before_;
+  const bool may_pause = armed_ && situation.now >= no_pause_before_ && !situation.waits_for_cap();
   const bool converged = convergence_.advance(situation, may_pause, demand_, actions);
   std::optional<cluster::Ending> verdict = legacy_verdict();
   if (!verdict) verdict = convergence_.verdict(situation);
@@ -150,6 +150,7 @@ void Source::pause(const Situation& situation, Actions& actions) {
   tally_.set_predicted_pause_us(to_us(situation.predicted_pause()));
   demand_.urgency = Urgency::kPaused;
   demand_.pause_transfer = situation.time_to_send(situation.left());
+  demand_.pause_size = situation.left();
   margin_ = margin_for_a_stall(situation);
   vm::Pause& command = *actions.to_vm(attempt_).mutable_pause();
   command.set_budget_us(to_us(limits_.pause_budget));

@@ -266,6 +266,7 @@ migration::Flow Scheduler::describe(Time now, const VmName& vm) {
     if (other.get() != entry && demand.urgency == Urgency::kPaused) taken += demand.pause_transfer;
   }
   flow.room_to_pause = pause_has_room(taken, entry->outflow.demand().pause_transfer, tuning_.slack);
+  flow.largest_pause = cap_.largest_pause(now);
   return flow;
 }
 
@@ -524,7 +525,8 @@ void Scheduler::send(Entry& entry, Channel channel, peer::Frame frame, Path::Chu
   frame.set_vm(entry.vm.value);
   frame.set_attempt(entry.attempt.value);
   entry.route->path.on_sent(channel, chunk);
-  cap_.on_sent(chunk.sent_at, chunk.bytes);
+  const migration::Demand& demand = entry.outflow.demand();
+  cap_.on_sent(chunk.sent_at, chunk.bytes, demand.urgency == Urgency::kPaused && cap_.is_large(demand.pause_size));
   peers_.send_chunk(entry.link, channel, std::move(frame));
 }
 

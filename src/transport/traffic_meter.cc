@@ -11,6 +11,8 @@ using cluster::Traffic;
 constexpr Duration kInterval = 200ms;
 // A host that was idle or late to run may catch up on this much of its cap.
 constexpr Duration kLongestCredit = 100ms;
+// A pause is large if it takes up the cap for longer than this.
+constexpr Duration kLargePause = 500ms;
 
 }  // namespace
 
@@ -37,13 +39,26 @@ void TrafficMeter::set_limit(Time now, Traffic::Limit limit) {
 }
 
 void Cap::set(Time now, Rate rate) {
-  const Bytes owed = rate_.in(open_at_ - now);
-  if (!rate.known() || !rate_.known() || !owed.none()) open_at_ = now + (rate.known() ? rate.time_for(owed) : 0s);
+  for (Time* paid_at : {&paid_at_, &paid_at_half_rate_}) {
+    const Bytes owed = rate_.in(*paid_at - now);
+    if (!rate.known() || !rate_.known() || !owed.none()) *paid_at = now + (rate.known() ? rate.time_for(owed) : 0s);
+  }
   rate_ = rate;
 }
 
-void Cap::on_sent(Time now, Bytes bytes) {
-  if (rate_.known()) open_at_ = std::max(open_at_, now - kLongestCredit) + rate_.time_for(bytes);
+bool Cap::is_large(Bytes pause) const {
+  return rate_.known() && pause > rate_.in(kLargePause);
+}
+
+std::optional<Bytes> Cap::largest_pause(Time now) const {
+  return paid_at_ > std::max(now, paid_at_half_rate_) ? std::optional{rate_.in(kLargePause)} : std::nullopt;
+}
+
+void Cap::on_sent(Time now, Bytes bytes, bool in_large_pause) {
+  if (!rate_.known()) return;
+  const Duration time = rate_.time_for(bytes);
+  paid_at_ = std::max(paid_at_, now - kLongestCredit) + time;
+  if (!in_large_pause) paid_at_half_rate_ = std::min(std::max(paid_at_half_rate_, now) + 2 * time, paid_at_);
 }
 
 }  // namespace baton::transport

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 
 #include "base/units.h"
 #include "baton/cluster.pb.h"
@@ -35,17 +36,23 @@ class TrafficMeter {
   cluster::Traffic report_;
 };
 
-// A token bucket. A paused VM does not wait for it, and what it sends is made up for afterwards.
+// A token bucket. A paused VM does not wait for it, and what it sends is made up for afterwards. After a large pause
+// that can take many seconds, so meanwhile everything else goes on at half the rate, and other large pauses wait.
 class Cap {
  public:
   void set(Time now, Rate rate);
   Rate rate() const { return rate_; }
-  void on_sent(Time now, Bytes bytes);
-  Time open_at() const { return open_at_; }
+  bool is_large(Bytes pause) const;
+  // Nothing if a pause of any size may begin.
+  std::optional<Bytes> largest_pause(Time now) const;
+  void on_sent(Time now, Bytes bytes, bool in_large_pause);
+  Time open_at() const { return std::min(paid_at_, paid_at_half_rate_); }
 
  private:
   Rate rate_;
-  Time open_at_{};
+  // When all that has been sent will have been made up for; and all but the large pauses, at half the rate.
+  Time paid_at_{};
+  Time paid_at_half_rate_{};
 };
 
 }  // namespace baton::transport
