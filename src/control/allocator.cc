@@ -23,6 +23,8 @@ constexpr double kLeastChange = 0.02;
 constexpr double kLeastLeftOver = 0.02;
 // A cap leaves the network idle and does not hold a pause back, so there the others need not stop for a reservation.
 constexpr double kReservedWeightUnderACap = 2;
+// A host may exceed its share but not its part of a cap, and the last VMs of a drain have deadlines too.
+constexpr double kLeastWeightUnderACap = 0.2;
 // A host that has sent little keeps this much of an equal part of a cap, since it cannot ask for more at once.
 constexpr double kLeastOfAnEqualPart = 0.25;
 // Measured rates are rough, so reservations may add up to a little more than the capacity.
@@ -171,8 +173,9 @@ void BandwidthAllocator::allocate(const std::string& name, Rack& rack) {
     // A host that the network holds back may only be losing to its neighbours, so it keeps its whole share.
     const bool idle = sender.traffic.limit() == cluster::Traffic::IDLE;
     for_shares.push_back({weight, reserved[i].known() ? Rate{} : idle ? std::min(most, demand) : most});
-    for_caps.push_back(reserved[i].known() ? RateClaim{weight * kReservedWeightUnderACap, most}
-                                           : RateClaim{weight, std::min(most, std::max(demand, least_of_cap))});
+    const double under_cap = std::max(weight, kLeastWeightUnderACap);
+    for_caps.push_back(reserved[i].known() ? RateClaim{under_cap * kReservedWeightUnderACap, most}
+                                           : RateClaim{under_cap, std::min(most, std::max(demand, least_of_cap))});
   }
   const Rate usual = 2 * competing > senders.size() ? due_beside_others(sent, rack.peak, declared) : sent;
   const Rate left_over{capacity.bytes_per_s * std::max(unreserved, kLeastLeftOver)};

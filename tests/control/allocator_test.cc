@@ -65,6 +65,18 @@ TEST_F(AllocatorTest, ADrainsCapGoesToTheHostsThatCanUseIt) {
   EXPECT_GT(cap("b"), 80e6);
 }
 
+TEST_F(AllocatorTest, AHostWithLittleLeftKeepsAUsefulPartOfItsRacksCap) {
+  ASSERT_TRUE(call(&Api::set_rack_bandwidth, "racks: 'old' bandwidth { cap_bytes_per_s: 100000000 }").ok());
+  add_destinations(1, 1);
+  add_vms(12, "a");
+  add_vms(1, "b");
+  start_drain(kOld);
+  sending("a", 40'000'000, Traffic::CAP);
+  sending("b", 40'000'000, Traffic::CAP);
+  wait(2s);
+  EXPECT_NEAR(cap("b") / cap("a"), 0.2, 0.01);
+}
+
 TEST_F(AllocatorTest, ARacksCapHoldsEvenBeforeItsHostsHaveReported) {
   ASSERT_TRUE(call(&Api::set_rack_bandwidth, "racks: 'old' bandwidth { cap_bytes_per_s: 100000000 }").ok());
   wait(2s);
