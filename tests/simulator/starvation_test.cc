@@ -1,0 +1,168 @@
+// An easy VM must soon move, whatever other VMs, tenants and caps do to its link.
+#include <gtest/gtest.h>
+
+#include "tests/simulator/stage.h"
+#include "tests/support/text_format.h"
+
+namespace baton::simulator {
+namespace {
+
+using control::Api;
+
+constexpr Rate kLink{10e6};
+// It writes far faster than the link carries, so it keeps asking for reservations.
+constexpr const char* kWriter = "memory_bytes: 16000000 behaviour { hot_fraction: 0.8 dirty_bytes_per_s: 1e11 }";
+// A throttle brings this one to an end, after many seconds with a reservation.
+constexpr const char* kLongWriter = "memory_bytes: 32000000 behaviour { hot_fraction: 0.8 dirty_bytes_per_s: 1e8 }";
+
+// vm-0 is the easy one. All begin on host-0.
+Scenario with_vms(const std::vector<std::string>& specs) {
+  Scenario scenario{.fleet = {.racks = 1, .controllers = 1}};
+  scenario.fleet.hosts.resize(3, {.link = kLink});
+  scenario.settings.set_deadline_ms(120'000);
+  scenario.settings.set_max_throttle_percent(0);
+  for (const std::string& spec : specs) scenario.add_vm(host_name(0), {}).spec = parse<v1::VmSpec>(spec);
+  return scenario;
+}
+
+Scenario beside_a_tenant(Scenario scenario, size_t from, size_t to) {
+  scenario.fleet.tenant_flows = {{from, to}};
+  scenario.fleet.network.queue = 50ms;
+  return scenario;
+}
+
+struct Worst {
+  Duration took{};
+  uint32_t attempts = 0;
+};
+
+// Moves vm-0 to host-1 some time after the others have set off for it. The tenant's queue, the probes and the others'
+// reservations each have a cycle, so it tries many moments.
+Worst move_easy_vm(const Scenario& scenario, Duration head_start, const std::function<void(Stage&)>& prepare = {}) {
+  Worst worst;
+  for (int moment = 0; moment < 12; ++moment) {
+    Stage stage(scenario, /*seed=*/1);
+    if (prepare) prepare(stage);
+    for (size_t i = 1; i < scenario.vms.size(); ++i) stage.people.migrate(vm_name(i), host_name(1));
+    stage.world.run_for(head_start + moment * 170ms);
+    const Time began = stage.world.now();
+    const Records& records = stage.world.records;
+    stage.people.migrate(vm_name(0), host_name(1));
+    stage.world.run_until([&] { return records.vms.at(vm_name(0).value).owner() == host_name(1); }, 30s);
+    EXPECT_EQ(stage.world.log.violation(), std::nullopt);
+    worst.took = std::max(worst.took, stage.world.now() - began);
+    for (const auto& [name, migration] : records.migrations) {
+      if (vm_name(0).is(migration.vm())) worst.attempts = std::max(worst.attempts, migration.attempts());
+    }
+  }
+  return worst;
+}
+
+TEST(Starvation, AVmDoesNotWaitForTheEndOfAnothersLongReservation) {
+  Scenario scenario = with_vms({"memory_bytes: 1000000", kLongWriter});
+  scenario.settings.clear_max_throttle_percent();
+  EXPECT_LT(move_easy_vm(scenario, 5s).took, 1s);
+}
+
+TEST(Starvation, AVmDoesNotWaitWhileOthersRegrowInTurn) {
+  const std::string livelocked = R"(
+      memory_bytes: 4096
+      devices { count: 3 model: "a1" initial_bytes: 100000 can_regrow: true
+                behaviour { load_ms: 600 regrow { bytes: 100000 chance: 1 every_ms: 400 device_driven: true } } })";
+  std::vector<std::string> specs(24, livelocked);
+  specs[0] = R"(
+      memory_bytes: 100000
+      devices { count: 1 model: "a1" initial_bytes: 100000 can_regrow: true
+                behaviour { load_ms: 100 regrow { bytes: 100000 on: PAUSE chance: 1 times: 2 } } })";
+  EXPECT_LT(move_easy_vm(with_vms(specs), 500ms).took, 1s);
+}
+
+TEST(Starvation, AVmIsNotCrowdedOutByItsHostsReservationOnAnotherPath) {
+  Scenario scenario = beside_a_tenant(with_vms({"memory_bytes: 1000000", kLongWriter}), 0, 2);
+  scenario.settings.clear_max_throttle_percent();
+  const auto send_the_writer_elsewhere = [](Stage& stage) {
+    stage.people.migrate(vm_name(1), host_name(2));
+    stage.world.run_for(1s);
+  };
+  EXPECT_LT(move_easy_vm(scenario, 8s, send_the_writer_elsewhere).took, 2s);
+}
+
+TEST(Starvation, AVmBesideATenantIsNotStarvedWhileOtherHostsHoldReservations) {
+  Scenario scenario = with_vms({"memory_bytes: 2000000", kWriter, kWriter});
+  scenario.fleet.network.queue = 50ms;
+  scenario.vms[1].first_host = scenario.vms[2].first_host = host_name(2);
+  scenario.fleet.hosts[1].link = scenario.fleet.hosts[2].link = Rate{2 * kLink.bytes_per_s};
+  scenario.fleet.hosts.push_back({.link = kLink});
+  EXPECT_LT(move_easy_vm(beside_a_tenant(scenario, 0, 3), 3s).took, 3s);
+}
+
+TEST(Starvation, APauseThatQueuesWouldSpoilWaitsForThemToEmpty) {
+  Scenario scenario = beside_a_tenant(with_vms({"memory_bytes: 32000", "memory_bytes: 200000000"}), 0, 2);
+  scenario.settings.set_pause_budget_ms(150);
+  EXPECT_LE(move_easy_vm(scenario, 5s).attempts, 3);
+}
+
+TEST(Starvation, AQueueThatHasEmptiedDoesNotUndoAPause) {
+  Scenario scenario = beside_a_tenant(with_vms({"memory_bytes: 600000", "memory_bytes: 20000000"}), 1, 2);
+  scenario.settings.set_pause_budget_ms(150);
+  EXPECT_LE(move_easy_vm(scenario, 5s).attempts, 3);
+}
+
+TEST(Starvation, AQueueThatAppearsAsThePauseBeginsIsKeptInReserveForTheGrant) {
+  // From the pause on, each frame of the source waits for more than half the budget.
+  struct Congestion : Witness {
+    explicit Congestion(World& world) : world(world) { world.witnesses.add(*this); }
+    void on_stop(const Place& /*place*/, const model::Snapshot& /*state*/, AttemptNumber /*attempt*/) override {
+      world.repeat([] { return 1ms; },
+                   [this, end = world.now() + 200ms] {
+                     world.hosts[0].node().sending_until = world.now() + 80ms;
+                     return world.now() < end;
+                   });
+    }
+    World& world;
+  };
+  Scenario scenario = with_vms({"memory_bytes: 4096"});
+  scenario.fleet.network.queue = 100ms;
+  scenario.settings.set_pause_budget_ms(150);
+  Stage stage(scenario, /*seed=*/1);
+  Congestion congestion(stage.world);
+  stage.people.migrate(vm_name(0));
+  stage.world.run_for(1s);
+  EXPECT_EQ(stage.world.log.violation(), std::nullopt);
+}
+
+void cap_the_source(Stage& stage) {
+  Client client(stage.world, "tester");
+  client.change(&Api::set_host_bandwidth, parse<v1::SetHostBandwidthRequest>(
+                                              "selector { hosts: 'host-0' } bandwidth { cap_bytes_per_s: 5000000 }"));
+  stage.world.run_for(2s);
+}
+
+// Its pause takes a tenth of a second of the link, and ten seconds of the cap.
+Scenario with_large_pauses(size_t count) {
+  std::vector<std::string> specs(count + 1,
+                                 R"(memory_bytes: 1000000 devices { count: 1 model: "a1" final_bytes: 50000000 })");
+  specs[0] = "memory_bytes: 1000000";
+  Scenario scenario = with_vms(specs);
+  scenario.fleet.hosts.assign(2, {.link = Rate{500e6}});
+  return scenario;
+}
+
+TEST(Starvation, AVmDoesNotWaitWhileItsHostMakesUpForALargePause) {
+  EXPECT_LT(move_easy_vm(with_large_pauses(1), 3s, cap_the_source).took, 1s);
+}
+
+TEST(Starvation, LargePausesStillKeepToACap) {
+  Stage stage(with_large_pauses(4), /*seed=*/1);
+  cap_the_source(stage);
+  const Time began = stage.world.now();
+  for (size_t i = 0; i <= 4; ++i) stage.people.migrate(vm_name(i));
+  stage.world.run_for(1s);
+  stage.run_until_migrations_finish(120s);
+  stage.expect_completed(5);
+  // The last has yet to be made up for.
+  EXPECT_GE(stage.world.now() - began, 30s);
+}
+
+}  // namespace
+}  // namespace baton::simulator
