@@ -160,8 +160,9 @@ void Source::on_prepared(const peer::Seal& seal, Actions& actions) {
   vm::GiveUp& give_up = *actions.to_vm(attempt_).mutable_give_up();
   *give_up.mutable_seal() = seal;
   // Other attempts took the link back when this one's last bytes left, so the grant may meet a queue that no ping has.
-  // What the destination's other sources may add comes on top of the queue that pings have met.
-  const Duration met = std::max(flow_.round_trip, flow_.latest_trip);
+  // One round trip may be mostly the two hosts' lateness, which is allowed for below.
+  const Duration met = std::max(flow_.round_trip, flow_.latest_trip - 2 * lateness());
+  // What the destination's other sources may add comes on top of that.
   const Duration known = std::max(met + turn_.value().queue, flow_.own_queue);
   // A queue that TCP flows keep grows by nearly half between one backing off and the next.
   const Duration growth = (met - flow_.distance) / 2;

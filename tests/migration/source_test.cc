@@ -132,6 +132,14 @@ TEST_F(SourceTest, KeepsEnoughOfTheBudgetForTheQueueThatItsLastChunkMet) {
   EXPECT_GE(from_us(host.command().give_up().reserve_us()), 80ms);
 }
 
+TEST_F(SourceTest, DoesNotAlsoKeepALateHostsSlowAnswerInReserveAsAQueue) {
+  host.flow().latest_trip = 80ms;
+  reach_finishing();
+  host.facts().lateness = 40ms;
+  host.peer(std::string("prepared") + kSeal);
+  EXPECT_LT(from_us(host.command().give_up().reserve_us()), 140ms);
+}
+
 TEST_F(SourceTest, KeepsEnoughOfTheBudgetForWhatOtherSourcesMayAddToThatQueue) {
   host.flow().round_trip = host.flow().distance = 60ms;
   reach_finishing("turn { number: 1 queue_us: 8000 }");
