@@ -26,6 +26,8 @@ struct Situation {
   const DeviceWatch& devices;
   // The devices are in no way holding the gate shut.
   bool answered = false;
+  // Of whichever host is worse, as far as is known. See HostFacts::lateness.
+  Duration lateness{};
 
   // What another round would send, and all that a pause begun now would.
   Bytes copyable() const { return flow.memory_left + devices.copyable(); }

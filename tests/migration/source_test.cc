@@ -147,6 +147,17 @@ TEST_F(SourceTest, KeepsEnoughOfTheBudgetForWhatOtherSourcesMayAddToThatQueue) {
   EXPECT_GE(from_us(host.command().give_up().reserve_us()), 68ms);
 }
 
+TEST_F(SourceTest, SeeksAReservationAgainstLongRoundTripsOnlyIfLateHostsDoNotExplainThem) {
+  host.flow().round_trip = 130ms;
+  host.facts().lateness = 50ms;
+  reach_all_loaded();
+  host.attempt_is("ARMED");
+  EXPECT_EQ(host.custody().source()->demand().reservation_ticket, 0);
+  host.facts().lateness = {};
+  host.wait(50ms);
+  EXPECT_NE(host.custody().source()->demand().reservation_ticket, 0);
+}
+
 TEST_F(SourceTest, LeavesAThirdOfALightPausesBudgetForAStall) {
   reach_pausing();
   EXPECT_EQ(from_us(host.command().pause().early_us()), 100ms);
