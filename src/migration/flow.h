@@ -1,6 +1,8 @@
 // Between a source's state machine, which decides what should be sent, and the link's scheduler, which sends it.
 #pragma once
 
+#include <optional>
+
 #include "base/units.h"
 #include "baton/vm.pb.h"
 
@@ -19,6 +21,16 @@ enum class Urgency {
   kFlooding,
 };
 
+// What an attempt does with a reservation while it has nothing to send and its VM is not yet paused.
+enum class Hold {
+  // The pause is sure to fit, so the host's other attempts may use the link.
+  kShare,
+  // It sends padding, and will not pause until it knows what the reservation is worth.
+  kMeasure,
+  // It is queues that keep the pause from fitting, so the link is left idle for them to empty.
+  kIdle,
+};
+
 struct Demand {
   Urgency urgency = Urgency::kFirstRound;
   // Send this round, unless it has been sent. A round is all that was dirty when it began. 0: send nothing at all.
@@ -28,13 +40,14 @@ struct Demand {
   // Not 0: an ordinary share will not do, so send nothing but initial state until the attempt has a reservation
   // (transport/reservation.h). A new ticket gives it up, and queues for it again.
   uint64_t reservation_ticket = 0;
-  // It will not pause until it knows what a reservation is worth, so the hold is padded out to measure that.
-  bool measure_reservation = false;
+  Hold hold = Hold::kShare;
   Duration patience{};
   // How long before its first round ends the attempt needs the state that can regrow sent. Sooner is waste.
   Duration lead{};
   // For a pause that is under way or about to be: how long it should need the link.
   Duration pause_transfer{};
+  // What a pause that is under way had to send when it began.
+  Bytes pause_size;
 };
 
 // What keeps a host from sending faster. With kNothing, it has had nothing to send for most of the time.
@@ -72,7 +85,7 @@ struct Flow {
   // With the queues that the path usually has, and the shortest ever.
   Duration round_trip{};
   Duration distance{};
-  // Of the last chunk, if other traffic keeps a queue on the path. That queue changes faster than pings follow it.
+  // The newest that is known. A ping goes behind a pause's last bytes, since queues change faster than pings come.
   Duration latest_trip{};
   // How long the bytes that this host has in flight, to any destination, could hold up a frame sent now.
   Duration own_queue{};
@@ -80,6 +93,8 @@ struct Flow {
   bool held_back = false;
   // The host's link can carry this pause beside those under way.
   bool room_to_pause = true;
+  // The most that a pause may send, while the host has yet to make up for an earlier one that exceeded its cap.
+  std::optional<Bytes> largest_pause;
 };
 
 // Devices misreport. An estimate that no device could mean is treated as a failed query.

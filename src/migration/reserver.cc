@@ -18,18 +18,27 @@ bool bandwidth_is_scarce(const Flow& flow) {
   return flow.constraint == Constraint::kCap || flow.constraint == Constraint::kOtherTraffic;
 }
 
+// A measurement takes some milliseconds of the link's time, and a cap far below the link's rate spreads those out.
+bool cap_delays_measuring(const Situation& situation, const Demand& demand) {
+  const Flow& flow = situation.flow;
+  return flow.has_reservation && demand.hold == Hold::kMeasure && !flow.reservation_measured &&
+         flow.constraint == Constraint::kCap && situation.could_fit();
+}
+
 }  // namespace
 
 void Reserver::advance(const Situation& situation, const Need& need, Demand& demand, Actions& actions) {
   if (!situation.flow.has_reservation) unreserved_at_ = situation.now;
-  const bool in_vain = waited_in_vain(situation, need.sending);
+  const bool in_vain = !cap_delays_measuring(situation, demand) && waited_in_vain(situation, need.sending);
   if (situation.could_fit() && (in_vain || situation.flow.reservation_measured)) alike_misfits_ = 0;
   if (in_vain) {
-    if (!situation.could_fit()) count_misfit(situation);
+    // An idle hold measures nothing. What spoiled it is a queue that others keep, and that may soon be gone.
+    const bool misfit = !situation.could_fit() && demand.hold != Hold::kIdle;
+    if (misfit) count_misfit(situation);
     // Each costs every other migration of the rack its bandwidth, so they grow rarer while they are of no use.
     const Duration rest = 2 * kShortestWait * (1 << std::min(unused_++, kMostDoublings));
     not_before_ = situation.now + std::min(rest, std::max(2 * kShortestWait, situation.limits.deadline / 10));
-    if (!situation.could_fit() && bandwidth_is_scarce(situation.flow)) {
+    if (misfit && bandwidth_is_scarce(situation.flow)) {
       const Duration held = situation.now - unreserved_at_;
       const Duration longer = std::min(kRestOverHold * held, situation.limits.deadline / 4);
       not_before_ = std::max(not_before_, situation.now + longer);

@@ -26,6 +26,8 @@ struct Situation {
   const DeviceWatch& devices;
   // The devices are in no way holding the gate shut.
   bool answered = false;
+  // Of whichever host is worse, as far as is known. See HostFacts::lateness.
+  Duration lateness{};
 
   // What another round would send, and all that a pause begun now would.
   Bytes copyable() const { return flow.memory_left + devices.copyable(); }
@@ -68,6 +70,7 @@ struct Situation {
   bool is_heavy(Bytes bytes) const {
     return flow.ordinary_rate.time_for(bytes) > limits.pause_budget / (limits.wary ? 8 : 4);
   }
+  bool waits_for_cap() const { return flow.largest_pause && left() > *flow.largest_pause; }
   // Memory that is sent now will not have to wait long for the devices.
   bool answers_are_near() const {
     const std::optional<Duration> wait = devices.expected_wait(now);

@@ -40,7 +40,7 @@ Situation Source::situation(Time now) const {
   // A legacy peer is asked only when all else is ready, so until then what it has loaded stands in for its answer.
   const bool asked_last = readiness_ && readiness_->dialect() == Dialect::kWithLegacyPeer;
   const bool answered = readiness_ && (asked_last ? devices_.waiting().empty() : readiness_->open());
-  return {now, now - queue_left_at_, limits_, flow_, devices_, answered};
+  return {now, now - queue_left_at_, limits_, flow_, devices_, answered, lateness()};
 }
 
 void Source::on_link_up(uint32_t version) {
@@ -160,10 +160,12 @@ void Source::on_prepared(const peer::Seal& seal, Actions& actions) {
   vm::GiveUp& give_up = *actions.to_vm(attempt_).mutable_give_up();
   *give_up.mutable_seal() = seal;
   // Other attempts took the link back when this one's last bytes left, so the grant may meet a queue that no ping has.
-  const Duration known = std::max({flow_.round_trip, flow_.latest_trip, flow_.own_queue, turn_.value().queue});
-  // A queue that TCP flows keep grows by nearly half between one backing off and the next. Pings may not
-  // have met it yet, so it grows from what the last chunk met if that is more.
-  const Duration growth = (std::max(flow_.round_trip, flow_.latest_trip) - flow_.distance) / 2;
+  // One round trip may be mostly the two hosts' lateness, which is allowed for below.
+  const Duration met = std::max(flow_.round_trip, flow_.latest_trip - 2 * lateness());
+  // What the destination's other sources may add comes on top of that.
+  const Duration known = std::max(met + turn_.value().queue, flow_.own_queue);
+  // A queue that TCP flows keep grows by nearly half between one backing off and the next.
+  const Duration growth = (met - flow_.distance) / 2;
   const Duration trip = known + growth + Situation::kWakeUps;
   // No watchdog covers what follows, and on a starved host each wake on the grant's way may be late.
   const Duration starved = std::min(3 * lateness(), limits_.pause_budget / 2);

@@ -7,6 +7,7 @@
 namespace baton::transport {
 namespace {
 
+using migration::Hold;
 using migration::Urgency;
 using Scope = Outflow::Scope;
 
@@ -100,10 +101,9 @@ Outflow* Scheduler::outflow(const VmName& vm) {
   return entry ? &entry->outflow : nullptr;
 }
 
-// A reservation that needs no measuring leaves the link to the others until the VM is paused.
 bool Scheduler::uses_reservation(const Entry& entry) const {
   const migration::Demand& demand = entry.outflow.demand();
-  return reservation_.held_by(entry.serial) && (demand.measure_reservation || demand.urgency == Urgency::kPaused);
+  return reservation_.held_by(entry.serial) && (demand.hold != Hold::kShare || demand.urgency == Urgency::kPaused);
 }
 
 Rate Scheduler::rate() const {
@@ -169,7 +169,9 @@ void Scheduler::ping(Time now, LinkId link) {
 void Scheduler::on_pong(Time now, LinkId link, Time pinged_at) {
   Route& route = routes_.at(link);
   const Duration trip = now - pinged_at;
-  const bool probe = probes_.is_probe(pinged_at);
+  // Another host's pause does not stop for a probe, so only a queue far longer than a pause's tells this host anything.
+  const Duration of_a_pause = scaled(route.path.idle().short_queue(tuning_.slack), kUrgentPriority);
+  const bool probe = probes_.is_probe(pinged_at) && (!gives_way() || trip > route.path.idle().value() + 2 * of_a_pause);
   if (!route.path.idle().known() && last_path_) route.path.start_from(*last_path_, trip);
   route.path.on_pong(now, pinged_at, probe);
   if (probe && route.serving > 0) last_path_.emplace(route.path);
@@ -250,7 +252,7 @@ migration::Flow Scheduler::describe(Time now, const VmName& vm) {
   flow.path_rate = path.rate();
   flow.round_trip = path.round_trip();
   flow.distance = std::min(path.idle().shortest(), flow.round_trip);
-  if (path.may_be_shared()) flow.latest_trip = path.latest_trip();
+  flow.latest_trip = path.latest_trip();
   flow.held_back = entry->held_back;
   flow.host_rate = rate();
   flow.constraint = constraint_of(traffic(now), path.idle().variation() > tuning_.slack);
@@ -264,16 +266,18 @@ migration::Flow Scheduler::describe(Time now, const VmName& vm) {
     if (other.get() != entry && demand.urgency == Urgency::kPaused) taken += demand.pause_transfer;
   }
   flow.room_to_pause = pause_has_room(taken, entry->outflow.demand().pause_transfer, tuning_.slack);
+  flow.largest_pause = cap_.largest_pause(now);
   return flow;
 }
 
 Time Scheduler::pump(Time now, bool controller_listens) {
-  relieve_first_rounds(now);
+  count_waits(now);
   tend_reservation(now, controller_listens);
   const Time probes_due = tend_probes(now);
-  std::vector<Claim> chosen = claims(now);
+  std::vector<Claim> chosen = claims();
   const size_t asked = chosen.size();
   const size_t routes = std::max<size_t>(choose(now, chosen), 1);
+  note_who_is_overtaken(chosen);
   look_for_spare_routes(now);
   Time due = std::min({reservation_.due(), probes_due, look_for_spare_at_});
   for (const Claim& claim : chosen) {
@@ -298,23 +302,33 @@ void Scheduler::on_lateness(Time now, Duration lateness) {
   late_share_ += weight * ((lateness >= 3 * tuning_.slack ? 1 : 0) - late_share_);
 }
 
-// Later rounds and reservations go first because they soon end. Those of a VM that cannot converge never do, so first
-// rounds that have been kept waiting for several times their own length get a turn.
-void Scheduler::relieve_first_rounds(Time now) {
-  constexpr Duration kShortestWait = 1s;
-  constexpr uint64_t kWaitOverRound = 4;
-  const auto next = std::ranges::find_if(entries_, [](const auto& entry) {
-    const migration::Demand& demand = entry->outflow.demand();
-    return demand.urgency == Urgency::kFirstRound && demand.reservation_ticket == 0 &&
-           entry->outflow.has_work(Scope::kEverything);
-  });
-  if (next == entries_.end()) return first_rounds_waiting_since_.reset();
-  if (!first_rounds_waiting_since_) first_rounds_waiting_since_ = now;
-  const Duration waited = now - *first_rounds_waiting_since_;
-  if (waited < kShortestWait || waited < link_rate().time_for((*next)->outflow.round_left() * kWaitOverRound)) return;
-  first_rounds_waiting_since_ = now;
-  first_rounds_until_ = std::max(now, cap_.open_at()) + 2 * waited;
-  others_turn_until_ = std::max(others_turn_until_, first_rounds_until_);
+// Reservations, initial state and later rounds go first because they soon end. Those of a VM that cannot converge
+// never do. So an attempt is owed the time that it waits for them, less the time that it does not. Once that is
+// twice what its round needs, it is overdue, and goes ahead of them until it is owed nothing.
+void Scheduler::count_waits(Time now) {
+  constexpr Duration kShortestWait = 100ms;
+  constexpr uint64_t kWaitOverRound = 2;
+  const Duration elapsed = now - std::exchange(waits_counted_at_, now);
+  const Rate best = std::max(meter_.best(), link_rate());
+  for (const auto& entry : entries_) {
+    entry->owed = std::max(entry->owed + (entry->overtaken ? elapsed : -elapsed), Duration::zero());
+    if (entry->owed == Duration::zero()) {
+      entry->overdue = false;
+    } else if (entry->owed > kShortestWait) {
+      entry->overdue |= entry->owed > best.time_for(entry->outflow.round_left() * kWaitOverRound);
+    }
+  }
+}
+
+// The first attempt on a path gets all that it can use of it. One whose path is not served waits for all that are.
+void Scheduler::note_who_is_overtaken(const std::vector<Claim>& chosen) {
+  const auto is_urgent = [](const Claim& claim) { return claim.entry->route->urgency < Urgency::kFirstRound; };
+  const bool all_urgent = !chosen.empty() && std::ranges::all_of(chosen, is_urgent);
+  for (const auto& entry : entries_) {
+    const auto first = std::ranges::find(chosen, entry->route, [](const Claim& claim) { return claim.entry->route; });
+    entry->overtaken = entry->has_ordinary_work() &&
+                       (first == chosen.end() ? all_urgent : first->entry != entry.get() && is_urgent(*first));
+  }
 }
 
 // Attempts that want a reservation take turns at the host's one.
@@ -323,19 +337,12 @@ void Scheduler::tend_reservation(Time now, bool controller_listens) {
   if (reservation_.requested() && (!entry || entry->outflow.demand().reservation_ticket != reservation_.ticket())) {
     const bool alone = reservation_.granted() || !controller_listens;
     if (entry && reservation_.held_by(entry->serial) && alone) ++entry->reservations_granted;
-    // One that was of no use is followed by as long a turn for the attempts that it held back.
-    if (entry && uses_reservation(*entry) && entry->outflow.demand().urgency != Urgency::kPaused) {
-      others_turn_until_ = std::max(others_turn_until_, now + (now - reservation_held_at_));
-    }
     reservation_.release(entry ? std::optional{entry->link.value} : std::nullopt);
     entry = nullptr;
   }
   if (!entry) {
-    const auto has_ordinary_work = [](const auto& other) {
-      return other->outflow.demand().reservation_ticket == 0 && other->outflow.has_work(Scope::kEverything);
-    };
-    if (now < others_turn_until_ && std::ranges::any_of(entries_, has_ordinary_work)) return;
-    others_turn_until_ = {};
+    if (std::ranges::any_of(entries_, [](const auto& other) { return other->overdue && other->has_ordinary_work(); }))
+      return;
     for (const auto& other : entries_) {
       if (other->outflow.demand().reservation_ticket == 0) continue;
       if (!entry || other->last_reserved < entry->last_reserved) entry = other.get();
@@ -345,14 +352,11 @@ void Scheduler::tend_reservation(Time now, bool controller_listens) {
     reservation_.request(now, entry->serial, entry->outflow.demand().reservation_ticket,
                          entry->outflow.demand().patience);
   }
-  if (!reservation_.advance(now, controller_listens)) return;
-  reservation_held_at_ = now;
-  stirred_.push_back(entry->vm);
+  if (reservation_.advance(now, controller_listens)) stirred_.push_back(entry->vm);
 }
 
 Time Scheduler::tend_probes(Time now) {
-  // A paused VM cannot wait for a probe, and a heavy one would spoil it.
-  if (routes_.empty() || !tuning_.control_meets_queues || allowance_.rack_reservation() != 0) return kNever;
+  if (routes_.empty() || !tuning_.control_meets_queues) return kNever;
   Duration lead{};
   for (const auto& [link, route] : routes_) {
     if (route.serving > 0) lead = std::max(lead, route.path.time_to_drain());
@@ -385,7 +389,7 @@ void Scheduler::look_for_spare_routes(Time now) {
     look_for_spare_at_ = std::min(look_for_spare_at_, now + 5 * tuning_.slack);
 }
 
-std::vector<Scheduler::Claim> Scheduler::claims(Time now) {
+std::vector<Scheduler::Claim> Scheduler::claims() {
   for (auto& [link, route] : routes_) {
     route.serving = 0;
     route.wanted = false;
@@ -417,10 +421,11 @@ std::vector<Scheduler::Claim> Scheduler::claims(Time now) {
       claims.push_back({entry.get(), urgency, Scope::kEverything, !near});
     }
   }
-  const bool relieving = now < first_rounds_until_;
-  std::ranges::stable_sort(claims, {}, [&](const Claim& claim) {
-    const bool ahead = relieving && claim.entry->outflow.demand().urgency == Urgency::kFirstRound;
-    return ahead && claim.urgency != Urgency::kFlooding ? std::min(claim.urgency, Urgency::kInitial) : claim.urgency;
+  // Of overdue attempts, the one that will have cost the least goes first. Those that never end thus sink to the back.
+  std::ranges::stable_sort(claims, {}, [](const Claim& claim) {
+    const Entry& entry = *claim.entry;
+    const Bytes cost = entry.overdue ? entry.outflow.sent() + entry.outflow.round_left() : Bytes{};
+    return std::tuple{claim.urgency != Urgency::kPaused, !entry.overdue, cost, claim.urgency};
   });
   return claims;
 }
@@ -469,7 +474,10 @@ Path::Service Scheduler::service(const Claim& claim, size_t routes) const {
   if (uses_reservation(*claim.entry)) {
     return {kUrgentPriority, std::max({meter_.rate(), reservation_.worth(), share()}), busy_host};
   }
-  if (claim.urgency == Urgency::kPaused) return {kUrgentPriority, ordinary_rate(claim.entry->route->path), busy_host};
+  // This host's own reservation would otherwise crowd an overdue attempt on another path out of the link.
+  const bool beside_holder = claim.entry->overdue && reservation_.held_by(reservation_.entry());
+  if (claim.urgency == Urgency::kPaused || beside_holder)
+    return {kUrgentPriority, ordinary_rate(claim.entry->route->path), busy_host};
   Rate present;
   for (const auto& [link, route] : routes_) {
     if (route.serving > 0) present.bytes_per_s += route.path.present_rate().bytes_per_s;
@@ -487,7 +495,7 @@ void Scheduler::serve(Time now, const Claim& claim) {
   }
   const bool paused = claim.urgency == Urgency::kPaused;
   const bool reserved = uses_reservation(entry);
-  if (probes_.silent(now) && !paused && allowance_.rack_reservation() == 0) return;
+  if (probes_.silent(now) && !paused) return;
   peers_.mark_paused(entry.link, entry.route->urgency == Urgency::kPaused);
   while (const std::optional<Channel> channel = paused ? std::nullopt : path.channel_to_open()) {
     peer::Frame frame;
@@ -495,17 +503,17 @@ void Scheduler::serve(Time now, const Claim& claim) {
     send(entry, *channel, std::move(frame), {.padding = true, .reserved = true, .sent_at = now});
   }
 
+  const bool measuring = claim.urgency == Urgency::kReserved && entry.outflow.demand().hold == Hold::kMeasure;
   const bool had_work = entry.outflow.has_work(Scope::kEverything);
   while (const std::optional<Path::Room> room = paused || now >= cap_.open_at() ? path.room(now) : std::nullopt) {
     peer::Frame frame;
     peer::Chunk& chunk = *frame.mutable_chunk();
     const bool padding = !entry.outflow.next_chunk(claim.scope, room->bytes, chunk);
     // With a reservation, padding measures what the pause will get.
-    if (padding && (claim.urgency != Urgency::kReserved || entry.outflow.has_work(claim.scope))) break;
+    if (padding && (!measuring || entry.outflow.has_work(claim.scope))) break;
     if (padding) chunk.set_bytes(room->bytes.count());
     if (path.wants_ping_ahead()) ping(now, entry.link);
     if (!padding) entry.outflow.on_sent(room->channel, chunk);
-    if (claim.urgency == Urgency::kFirstRound && !gives_way()) first_rounds_waiting_since_.reset();
     send(entry, room->channel, std::move(frame),
          {.entry = entry.serial, .padding = padding, .reserved = reserved, .sent_at = now});
   }
@@ -517,7 +525,8 @@ void Scheduler::send(Entry& entry, Channel channel, peer::Frame frame, Path::Chu
   frame.set_vm(entry.vm.value);
   frame.set_attempt(entry.attempt.value);
   entry.route->path.on_sent(channel, chunk);
-  cap_.on_sent(chunk.sent_at, chunk.bytes);
+  const migration::Demand& demand = entry.outflow.demand();
+  cap_.on_sent(chunk.sent_at, chunk.bytes, demand.urgency == Urgency::kPaused && cap_.is_large(demand.pause_size));
   peers_.send_chunk(entry.link, channel, std::move(frame));
 }
 
