@@ -38,8 +38,8 @@ Scenario with_tenants(Scenario scenario, std::vector<std::pair<size_t, size_t>> 
 
 class SharedNetwork : public testing::Test {
  protected:
-  void boot(Scenario scenario) {
-    stage_.emplace(std::move(scenario), /*seed=*/1);
+  void boot(Scenario scenario, uint64_t seed = 1) {
+    stage_.emplace(std::move(scenario), seed);
     client_.emplace(stage_->world, "tester");
   }
 
@@ -77,18 +77,23 @@ class SharedNetwork : public testing::Test {
     std::string place;
     Rate rate;
     // The least share of the time for which a time left is given.
-    double given = 0.9;
+    double given = 1;
   };
 
-  // The lower bound must hold throughout. The rest is judged from a fifth of the drain's time until a fifth is left.
+  void expect_lower_bound_to_hold() const {
+    // Sources report their progress twice a second.
+    for (const auto& [time, view] : views_)
+      EXPECT_LE(view.least_seconds_left(), to_seconds(began_ + took_ - time + 500ms));
+  }
+
+  // But for the lower bound, it is judged from a fifth of the drain's time until a fifth is left.
   void expect_forecast(const Forecast& expected) {
+    expect_lower_bound_to_hold();
     double views = 0;
     double right = 0;
     double given = 0;
     for (const auto& [time, view] : views_) {
       const Duration left = began_ + took_ - time;
-      // Sources report their progress twice a second.
-      EXPECT_LE(view.least_seconds_left(), to_seconds(left + 500ms));
       if (left > scaled(took_, 0.8) || left < scaled(took_, 0.2)) continue;
       ++views;
       const Bottleneck& named = view.bottleneck();
@@ -99,7 +104,7 @@ class SharedNetwork : public testing::Test {
       ++given;
       EXPECT_NEAR(view.seconds_left() / to_seconds(left), 1, 0.2);
     }
-    EXPECT_GT(given / views, expected.given);
+    EXPECT_GE(given / views, expected.given);
     EXPECT_GT(right / views, 0.9) << views_.lower_bound(began_ + took_ / 2)->second.bottleneck().DebugString();
   }
 
@@ -137,7 +142,8 @@ class SharedNetwork : public testing::Test {
 TEST_F(SharedNetwork, TheBusiestHostsLinkIsTheBottleneckWhereTheUplinkIsWide) {
   boot(uneven_rack());
   drain();
-  expect_forecast({.place = "host-0", .rate = kLink});
+  // Just after a host has finished, the short mean and the long one disagree.
+  expect_forecast({.place = "host-0", .rate = kLink, .given = 0.9});
 }
 
 TEST_F(SharedNetwork, ANarrowUplinkIsTheBottleneckThoughEachHostSendsAtAnotherRate) {
@@ -182,7 +188,8 @@ TEST_F(SharedNetwork, ALimitOnMigrationsThatLeavesLinksIdleIsTheBottleneck) {
   for (size_t i = 0; i < scenario.vms.size(); ++i) scenario.vms[i].first_host = host_name(2 * (i % 3));
   boot(scenario);
   drain("parallel: 1");
-  expect_forecast({Bottleneck::MIGRATION_LIMIT, "", kLink});
+  // The two means can disagree when the turn passes from one host to another.
+  expect_forecast({Bottleneck::MIGRATION_LIMIT, "", kLink, /*given=*/0.95});
 }
 
 TEST_F(SharedNetwork, ADrainBesideTenantsFinishesAndTheyKeepAQuarter) {
@@ -195,6 +202,15 @@ TEST_F(SharedNetwork, ADrainBesideTenantsFinishesAndTheyKeepAQuarter) {
   EXPECT_GE(Rate::of(delivered() - before, took()).bytes_per_s, kLink.bytes_per_s / 4);
   EXPECT_LE(took(), 3 * kLink.time_for(kAllState));
   expect_forecast({.place = "rack-0", .rate = Rate::of(kAllState, took())});
+}
+
+// With this seed, the drain's first seconds go at little over half its later rate.
+TEST_F(SharedNetwork, NoLowerBoundRestsOnARateThatTenantsHoldDown) {
+  Scenario scenario = with_tenants(uneven_rack(), {{0, 1}, {2, 3}});
+  scenario.fleet.uplink = kLink;
+  boot(scenario, /*seed=*/15);
+  drain();
+  expect_lower_bound_to_hold();
 }
 
 TEST_F(SharedNetwork, ADrainKeepsToItsCap) {
