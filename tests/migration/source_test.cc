@@ -250,6 +250,7 @@ TEST(RestartedSource, EndsOnlyAProcessThatItsRecordDescribes) {
   };
   for (const std::string record : {"owner: 'a' epoch: 5 deleting: true", "owner: 'b' epoch: 9"}) {
     EXPECT_THAT(answer_to(record, "vm_id: 7 lineage: 1"), Contains("kill"));
+    EXPECT_THAT(answer_to(record, ""), Not(Contains("kill")));
     EXPECT_THAT(answer_to(record, "vm_id: 8 lineage: 1"), ElementsAre("store LOOK"));
     EXPECT_THAT(answer_to(record, "vm_id: 7 lineage: 2"), ElementsAre("store LOOK"));
     EXPECT_THAT(answer_to(record + " adopted { host: 'a' lineage: 2 epoch: 5 }", "vm_id: 7 lineage: 2"),

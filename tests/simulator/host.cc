@@ -71,7 +71,7 @@ void Host::replace_machine() {
   machine_.install(std::to_string(random_.bits()));
 }
 
-void Host::start_clone() {
+void Host::start_clone(bool maybe_on_this_machine) {
   if (!run_ || absence_ || (clone_ && clone_->stops_ == 0)) return;
   if (!clone_) {
     host::Options options = options_;
@@ -82,7 +82,7 @@ void Host::start_clone() {
   }
   Machine& machine = clone_->machine_ = {};
   machine.install("clone");
-  switch (random_.below(5)) {
+  switch (random_.below(maybe_on_this_machine ? 5 : 3)) {
     case 0:
       machine.description.set_firmware_uuid(machine_.description.firmware_uuid());
       break;
@@ -90,15 +90,15 @@ void Host::start_clone() {
       machine.description.clear_firmware_uuid();
       machine.description.clear_mac_addresses();
       break;
-    case 2:
+    case 3:
+      machine.description = machine_.description;
+      machine.count_others = [this](uint32_t id) { return running_vms_.size() + (machine_.agents_lock == id ? 1 : 0); };
+      break;
+    case 4:
       // A container that shares no file with the host's processes.
       machine.description = machine_.description;
       machine.description.set_lock_files(0, "container");
       machine.count_others = [](uint32_t /*lock_id*/) { return size_t{0}; };
-      break;
-    case 3:
-      machine.description = machine_.description;
-      machine.count_others = [this](uint32_t id) { return running_vms_.size() + (machine_.agents_lock == id ? 1 : 0); };
       break;
     default:
       break;
@@ -111,7 +111,7 @@ void Host::stop_clone() {
 }
 
 void Host::stop_clone_if_nothing_holds_it_off() {
-  if (clone_ && clone_->machine_.count_others && absence_ && running_vms_.empty()) stop_clone();
+  if (has_clone_on_this_machine() && absence_ && running_vms_.empty()) stop_clone();
 }
 
 void Host::start_agent() {

@@ -13,6 +13,7 @@
 #include "tests/simulator/store_mistakes.h"
 #include "tests/simulator/storm.h"
 #include "tests/simulator/trial.h"
+#include "tests/simulator/voters.h"
 
 namespace baton::simulator {
 namespace {
@@ -53,6 +54,7 @@ class StoreMistakeTrial {
     const auto claimed = [](const auto& vm) { return Liar::kName.is(vm.second.owner()); };
     if (std::ranges::any_of(world_.records.vms, claimed)) absences_.all_come_back();
     settle();
+    demand("no majority forms", [this] { return !awaits_majority(world_.store.entries()); });
     create_a_vm();
     crash_and_move_a_vm();
     if (world_.random.chance(0.5)) absences_.all_come_back();
@@ -171,7 +173,7 @@ class StoreMistakeTrial {
       const uint64_t inputs = owner_of(vm.name).vms().find(vm.name)->inputs();
       owner_of(vm.name).kill_vm(vm.name);
       world_.run_for(100ms);
-      settle();
+      demand(vm.name.value + " does not run again by itself", [this] { return !unsettled(); });
       if (world_.log.violation()) return;
       if (owner_of(vm.name).vms().find(vm.name)->inputs() < inputs) {
         world_.log.violate("promise 7", "the journal of {} was not brought up to date", vm.name.value);

@@ -1,6 +1,8 @@
 // Draws the mistakes, and checks that a store which is not the cluster's is left alone.
 #include "tests/simulator/store_mistakes.h"
 
+#include <ranges>
+
 #include "control/keys.h"
 #include "control/timelines.h"
 #include "tests/simulator/voters.h"
@@ -26,6 +28,16 @@ MemoryStore::Disk restored_from(const MemoryStore::Disk& backup, uint64_t timeli
   }
   const cluster::ClusterRecord record = control::without_generation(cluster_record_in(backup.entries));
   return disk_with({contents, control::begin_timeline(record, 0, timeline)});
+}
+
+// This does not ask the controllers' own rule, since a rollback that the rule missed would then never be drawn.
+bool is_beyond(const cluster::StorePosition& seen, const cluster::ClusterRecord& record, store::Revision last) {
+  if (seen.timeline() == 0 || std::ranges::count(record.earlier_generations(), seen.generation()) > 0) return false;
+  for (const auto& timeline : std::views::reverse(record.timelines())) {
+    if (timeline.id() == seen.timeline()) return seen.revision() > last;
+    last = timeline.began() - 1;
+  }
+  return true;
 }
 
 }  // namespace
@@ -79,8 +91,8 @@ std::set<HostName> StoreMistakes::witnesses_against(const Disk& disk) const {
   const std::set<HostName> voters = voters_in(disk.entries);
   std::set<HostName> witnesses;
   for (const Host& host : world_.hosts) {
-    const bool lacks = control::continuity(host.position(), record, disk.revision) == control::Continuity::kLost;
-    if (voters.contains(host.name()) && host.position().timeline() != 0 && lacks) witnesses.insert(host.name());
+    if (voters.contains(host.name()) && is_beyond(host.position(), record, disk.revision))
+      witnesses.insert(host.name());
   }
   if (2 * witnesses.size() < voters.size()) witnesses.clear();
   return witnesses;
@@ -136,7 +148,8 @@ StoreMistakes::Disk StoreMistakes::start_store(Disk disk) {
   Disk before = world_.store.swap_disk(std::move(disk));
   world_.records.read_again(world_.store);
   for (Host& host : world_.hosts) {
-    if (!world_.knows_boot_of(host)) host.stop_clone();
+    const bool known = world_.records.hosts.contains(host.name().value);
+    if (!known || (host.has_clone_on_this_machine() && !world_.knows_boot_of(host))) host.stop_clone();
   }
   world_.store.hold_down(false);
   world_.log.trace("MISTAKE", "the store is up, at revision {}", world_.store.revision());

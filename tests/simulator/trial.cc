@@ -61,11 +61,11 @@ class Trial {
     const auto fenced = [](const auto& host) { return host.second.fenced(); };
     if (std::ranges::any_of(world_.records.hosts, fenced) || world_.random.chance(0.3)) people_.lift_all_cordons();
     demand(kTimeToRunAgain, [this] { return not_running(); });
-    // docs/control.md: what has room only on an unreachable host waits for it, where it would otherwise fail.
     const auto has_slots = [](const Host* spare) { return spare->away() && spare->slots() > 0; };
     if (std::ranges::any_of(absences_.spares(), has_slots)) {
-      demand(kTimeToSettle, [this] { return complain_if(!people_.idle(), "a request is not answered"); });
-      people_.lift_all_cordons();
+      // docs/control.md: what has room only on an unreachable host waits for it, where it would otherwise fail.
+      const bool finished = world_.run_until([this] { return people_.idle() && !unfinished(); }, kTimeToSettle);
+      if (!finished && !could_go_to_a_present_host()) people_.lift_all_cordons();
     }
     demand(kTimeToSettle, [this] { return people_.idle() ? unfinished() : "a request is not answered"; });
     people_.lift_all_cordons();
@@ -128,6 +128,20 @@ class Trial {
       if (!is_finished(migration)) return name + " is unfinished";
     }
     return std::nullopt;
+  }
+
+  bool could_go_to_a_present_host() const {
+    const auto has_room = [this](const Host& host) {
+      const auto is_its_own = [&](const auto& vm) { return host.name().is(vm.second.owner()); };
+      return !host.away() && !host.retired() && !world_.records.is_cordoned(host.name().value) &&
+             std::ranges::count_if(world_.records.vms, is_its_own) < host.slots();
+    };
+    return std::ranges::any_of(world_.records.migrations, [&](const auto& entry) {
+      const auto is_a_destination = [&](const Host& host) {
+        return has_room(host) && !host.name().is(entry.second.source());
+      };
+      return !is_finished(entry.second) && std::ranges::any_of(world_.hosts, is_a_destination);
+    });
   }
 
   Complaint unsettled() {

@@ -48,7 +48,8 @@ class World {
   // It is one of `hosts`, and is not staying away.
   bool is_present(const HostName& name) const;
   Host& pick_present_host();
-  // docs/limits.md: a store with no record of a host's present boot cannot tell that host from its clone.
+  // docs/limits.md: a store with no record of a host's present boot cannot tell that host from a clone on the same
+  // machine.
   bool knows_boot_of(const Host& host) const;
 
   // Both stop early if a promise is broken. `run_until` looks at `done` every few simulated milliseconds.
