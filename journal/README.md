@@ -11,6 +11,7 @@ a 32-core machine that was busy with other work, and say so. Those from a quiet 
 - [short-of-cores](short-of-cores.md): the cliff in `drain-2000`, and six steps back from it
 - [sending-less](sending-less.md): one device scouts for its group, and the rest go late
 - [taking-turns](taking-turns.md): hosts signalled through a bottleneck's queue, before controllers granted reservations
+- [starving-an-easy-vm](starving-an-easy-vm.md): who goes first after a long wait, and what tenants and caps did to small VMs
 - [drain-scheduling](drain-scheduling.md): what a drain opens, when, and towards which host
 - [staying-in-the-rack](staying-in-the-rack.md): a neighbour is worth a slightly busier host
 - [time-left](time-left.md): what a drain's forecast rests on, and how far off it was

@@ -168,3 +168,5 @@ migrations, of which over ten million met a fault. No VM ran twice or was destro
 | 16, such as 70209645 and 70603955 | An easy VM took more than 6 s. Not traced |
 | 70007370, 70201681 | A VM was stuck, or not running, after all faults had healed. Not traced |
 | 70021388 | A migration ended with `deadline` after 9.7 s of 10. Not traced |
+
+[starving-an-easy-vm.md](starving-an-easy-vm.md) traces the seeds that broke the bound on progress.
