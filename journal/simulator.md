@@ -153,7 +153,7 @@ Apart from those, 30,000 seeds with a mistake to the store in each, from 2000000
 | 60816470 | **A VM ran twice.** The store went back, unannounced, to before the VM's present host had joined, and that host could reach no controller. Nothing that could be asked knew of it. This is a [stated limit](../docs/limits.md) |
 | 61402190 | After a mistake with the store, a migration found no host, just before two fenced ones came back |
 | 61201519 | A migration failed because a host had restarted, which the checker saw no fault for |
-| 60405718, 60414065, 60613564, 60816267, 61204653, 61407706, 61423146 | An easy VM took more than 6 s. Not traced |
+| 60405718, 60414065, 60613564, 60816267, 61204653, 61407706, 61423146 | An easy VM took more than 6 s ([traced since](starving-an-easy-vm.md)) |
 
 The first four fail in the same way at 0b5328a, without those changes. Replay them there: later commits shift the
 events, and hide the first two without mending them. Seeds 50304548, 50502344 and 51504563 also still exceed the 6 s,
@@ -178,11 +178,8 @@ Each was replayed on the commit of its day. Where we fixed it, we applied the fi
 | 70016004, 70200973 | The source had never heard the clock of the planner that started the migration | [clocks.md](clocks.md#the-deadline-on-the-sources-clock), built on later code and shown by `deadline_test.cc` |
 | 70007370, 61402190 | After a rollback, the store knew every other host only by a machine that had since been replaced. A migration waited for them. The operator fenced them to let the new machines in, and in the 0.3 to 0.6 s before those asked again the planner found no host and gave up | It stays queued while a fenced host has an agent waiting for its name |
 | 70201681 | A dead agent's Hello reached a restarted controller 1.5 s after the last fault healed. The rebooted host was taken for a clone until that connection had been silent for over 2 s, and then took up to a second to ask again. Another host's VM waited for its report | A refused agent asks twice a second, and got in after 4.1 s instead of 4.8. Trusting a Hello less would have weakened the guard against clones |
-| 61201519 | A VM could not start again until every host had reported or been fenced. The last fence released the planner and the owner together, and the planner won. It opened an attempt for a VM with no process, which failed as if the host had restarted, and a deadline of 300 ms left no time for another | Not fixed here: it comes of waiting for every host |
-| 70021388 | The planner dated the start when it decided. Its write was then held for about 0.18 s while it checked the store's identity, and the checker counts from when the write is sent | Not fixed here: it comes of holding writes |
-
-For 61201519 we considered opening no attempt until the owner's present run has started or adopted the VM. But a drain
-would then wait for ever, with no blocker, for a VM whose process is stopped when its agent restarts.
+| 61201519 | A VM could not start again until every host had reported or been fenced. The last fence released the planner and the owner together, and the planner won. It opened an attempt for a VM with no process, which failed as if the host had restarted, and a deadline of 300 ms left no time for another | Starts no longer wait for every host, and no attempt opens until the owner has reported that the VM started |
+| 70021388 | The planner dated the start when it decided. Its write was then held for about 0.18 s while it checked the store's identity, and the checker counts from when the write is sent | Every write is now conditional on its timeline, so a held one is decided and dated again |
 
 New seeds found one more. In 80104059 a pause overran 150 ms by 0.3 ms, beside a tenant, on a path that was half a second
 old. The reserve for the grant counts the queue that the last chunk met only where probes have shown other traffic, and
@@ -197,10 +194,6 @@ next. Rounds that an ordinary share can keep up with now need no reservation. Te
 With deadlines on the source's clock, seeds from 80000000 ran 3.01 million migrations that met a fault, the last 0.95
 million of them with every fix above. None moved late. Beside those two pauses, seven seeds broke the bound of 6 s: 80010472,
 80105216 and 80210805 on earlier commits, and 80402307, 80407394, 80600944 and 80604816 on the last.
-
-`SharedNetwork.ADrainBesideTenantsFinishesAndTheyKeepAQuarter` now fails on its forecast, which names other traffic in 77% of
-its views against the 90% required. It passed by chance: over twenty seeds it failed 13 times at d65fec1, and 13 times
-with the echo. The forecast is what is wrong, and the test is unchanged.
 
 ## Hosts that lie, and hosts that stay away
 
@@ -237,10 +230,10 @@ operator after each later restore.
 
 **One exclusion was widened.** In one seed of 15,000 a clone in a container took its host's name, after a rollback to before
 that host's last reboot. Such a store knows as little as one with no record of the host, which was already a stated limit. The
-simulator now runs a clone only while the store knows the host's present boot.
+simulator now runs a clone on the same machine only while the store knows the host's present boot.
 
 Two things were left as they are. A queued migration, or a drain, whose only room is on a host that stays away waits without
-end (4 seeds in 8,200). That is documented, so the trial lifts its cordons first in that case. And a liar that does own a
+end (4 seeds in 8,200). That is documented, so the trial lifts its cordons if no present host has room. And a liar that does own a
 migrating VM can still hold its rack's reservation, which this liar does not try.
 
 With all those fixes, 13,000 new seeds with mistakes (from 2000000 and from 4000000) and 168,118 migrations (from 3000000) had
