@@ -31,9 +31,9 @@ With the census (`d65fec1`), neither had happened after 185 s.
   test restarts the drained host's agent after the backup, and without the fix that drain waits for ever.
 - **The new VM never ran,** even with generations. The backup says that every host is up, so placement could choose one that
   had gone since, and such a VM waits for a fence. Placement could pass over hosts that own an old record, but not an
-  empty host, which it prefers. It could go by who has been heard, but a controller hears only its own hosts. So a restore
-  now writes every host as unreachable, and the usual write takes that back when it attaches. That costs 40,000 writes
-  beside the VMs' 200,000. A rollback that nobody announced does not get this.
+  empty host, which it prefers. It could go by who has been heard, but a controller hears only its own hosts. At first a restore
+  wrote every host as unreachable (9201270), but a rollback that nobody announced did not get that. Now a host is up only
+  once it has attached in the present generation (404c658). That costs 40,000 writes beside the VMs' 200,000.
 - **Three hosts in four paid for two handshakes.** A restore restarts every controller, and a host that calls one at random
   was redirected to its rack's. A controller that has just started now keeps such hosts as guests, as it does in a takeover.
   With 15,000 hosts, side by side at a load of 110 to 150, all VMs were listed after 18.5 s, against 24.4 s.

@@ -77,6 +77,43 @@ committed after it. The rule as we had first put it failed.
   the controllers' restart, since every write is conditional on its timeline; within one generation, attempts' numbers never fall.
 - With a strict majority attending, it is enough that half of the hosts are witnesses.
 
+### What an independent reader found
+
+A reader who had not written the code attacked it on real processes, with a host's certificate and the runbook in hand. It
+reproduced sixteen faults. The rule itself needed three additions.
+
+| What happened | What the rule lacked |
+| --- | --- |
+| The same backup was restored three times. A position from the first restore then began a generation days later | A position carries its generation's ancestors, and the store takes them over |
+| **A VM ran twice.** Every host showed a rollback, but the controller that had signed their positions was revoked. They were counted as a majority for the old disks | A host that shows what it cannot prove keeps its position and has no vote |
+| **A VM ran twice.** Hosts were `up` by the backup's word, which is what the runbook told the operator to check before `vm recover` | A host's record, like a VM's, says nothing until it is of this generation |
+
+The other thirteen were in the code around it. The worst two were these. Runs were numbered again after a restore, so a true
+`fence --run` hit a live run. And one of our own fixes let a record that was being deleted adopt, and so end, the copy that
+the operator meant to keep. The rest were unbounded lists and writes from one host, a revoked host that got in before the
+controller had read the store, and advice that led to the wrong copy. What held: 141 restores and 126 rollbacks under 5,435
+migrations and 269,803 confirmed writes, with no VM seen twice in 322,330 samples. The simulator's six bugs are in
+[simulator.md](simulator.md#hosts-that-lie-and-hosts-that-stay-away).
+
+### Size
+
+We wanted the new code to be two thirds of the old, and **it is a ninth larger**. These are whole files, in lines.
+
+| Part | Census (d65fec1) | Generations |
+| --- | --- | --- |
+| Deciding: the census, the restorer and the inventories; now the quorum, the hosts' lists and the pure rules | 505 | 453 |
+| The agent's side, which now keeps its position in a file | 95 | 168 |
+| Noticing a wrong store: `checked_store` and `timelines` | 381 | 408 |
+| Operators' calls and commands, which now include `vm recover` | 239 | 355 |
+| Backups | 248 | 248 |
+| In all | 1,468 | 1,632 |
+
+Our wrong guess was that the census was most of it. It was a third, and the rest is needed under either rule. We considered
+letting `checked_store` fail requests while it checks the store, instead of holding them, and dropping its timer. The first makes
+every short outage visible to guests and operators. Without the second, a controller that was cut off since before the backup would
+carry on with the old disks, and wait for no majority. That timer only ever adds a wait. A swap that is quicker is still noticed
+by any controller that has seen a later revision, but the simulator draws none so quick.
+
 ## The store's own id
 
 The id on `baton-store`'s disks is the cluster's id with a random part added. A restore puts the same cluster into a new store, and

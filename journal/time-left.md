@@ -106,6 +106,12 @@ batch. Pacing and the gate still use the longer figure.
 progress must not fall, so each controller keeps the highest figure that it has computed. A drain whose last attempts keep
 failing therefore stands at 99%, as those migrations do. Counting only moved VMs avoids that, but is the 0% above.
 
+**Beside tenants.** The test of a drain beside two TCP flows used one seed, and passed by luck. Over twenty seeds, the lower
+bound was wrong in four, by up to 38%. It rests on the best rate so far, and that doubles once the hosts have noticed the
+tenants and begin to claim their half. So no bound is given while a host meets a queue that may be other traffic's. The time left
+was more than 20% off at some moment in eight of the twenty, and 35% at worst. We left that: the rate really does swing so far, and
+on a busy machine hosts report such a queue nearly always, so withholding the estimate too would withhold it everywhere.
+
 ## Caps, measured
 
 `tests/workloads/test_network.py` counts IP bytes at the hosts' queues, with three uneven sources, three controllers and a
