@@ -138,6 +138,11 @@ def test_a_store_that_lost_records_is_no_excuse_for_ending_a_vm(rule, changes):
     assert judge({"crash.kind": "store_rolled_back", "crash.hosts": ["store0"], **changes})[rule]["violations"]
 
 
+def test_a_store_that_lost_records_may_not_call_a_migration_completed_because_its_vm_once_ran_there():
+    changes = {"crash.kind": "store_rolled_back", "crash.hosts": ["store0"], "failed.answer.state": "COMPLETED"}
+    assert judge(changes)["completed_only_once_it_runs"]["violations"]
+
+
 @pytest.mark.parametrize("resumed_at_step, is_undone", [(5000, False), (2000, True)])
 def test_a_migration_that_an_old_store_carries_out_again_confirms_only_its_first_arrival(resumed_at_step, is_undone):
     changes = {

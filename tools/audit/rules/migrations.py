@@ -25,12 +25,19 @@ def _arrivals_by_migration(record):
     return arrivals
 
 
+def _runs_since_it_was_seen(record, report):
+    """The run of its VM that was the latest when the migration was first seen, and those that followed."""
+    seen = min(each.t for each in [report, *record.sightings["migration"][report.value["name"]]])
+    runs = [run for run in record.of_vm[report.value["vm"]] if run["ev"] == "run"]
+    return runs[max(sum(run["t"] <= seen for run in runs) - 1, 0) :]
+
+
 def completed_only_once_it_runs(record):
     arrivals = _arrivals_by_migration(record)
     for report in record.first_seen("COMPLETED"):
         name, destination = report.value["name"], report.value["destination"]
         # A restored store may not know which migration took the VM there.
-        runs = [run for run in record.of_vm[report.value["vm"]] if run["ev"] == "run"] if record.lost_records else []
+        runs = _runs_since_it_was_seen(record, report) if record.lost_records else []
         yield (
             any(run["host"] == destination and run["t_all"] <= report.t for run in arrivals[name] + runs),
             f"{name} was reported completed at {report.t}, before it ran on {destination}",
