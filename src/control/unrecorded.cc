@@ -80,10 +80,17 @@ std::string advice_on(const std::string& host, const cluster::Copy& copy, const 
   if (!copy.given_up()) return fmt::format("a copy is left running on host {}; {} or {}", host, adopt, end);
   const std::string paused = fmt::format("a copy is paused on host {}, having given the VM up", host);
   if (vm && context.is_current(vm->record)) return fmt::format("{}; {}", paused, end);
-  const bool is_newest = !vm || (migration::describes(vm->record, host, copy) && copy.epoch() >= vm->record.epoch());
-  return is_newest ? fmt::format("{}; {} or {}", paused, adopt, end)
-                   : fmt::format("{}, and may be older than the journal; {} and then `baton vm recover {}`", paused,
-                                 end, copy.vm());
+  // Ending a copy cannot be undone, but adopting one only sets the journal aside.
+  if (vm && !migration::describes(vm->record, host, copy)) {
+    return fmt::format(
+        "{}, and may be newer or older than the journal; {}, and if the guest has then lost writes, `baton vm recover "
+        "{} --earlier-journal`",
+        paused, adopt, copy.vm());
+  }
+  return !vm || copy.epoch() >= vm->record.epoch()
+             ? fmt::format("{}; {} or {}", paused, adopt, end)
+             : fmt::format("{}, and is older than the journal; {} and then `baton vm recover {}`", paused, end,
+                           copy.vm());
 }
 
 bool needs_list_from(const Host& host, const Context& context) {

@@ -102,7 +102,8 @@ v1::Vm Views::of(const Vm& vm) const {
   } else if (is_held(vm)) {
     view.set_waiting_for(
         fmt::format("waiting for a majority of the hosts, which would show if the store had been rolled "
-                    "back. Bring them back or fence them; or, if the VM runs nowhere, `baton vm recover {}`",
+                    "back. Bring back or fence those that are away; if none is, look for `unproven_rollback` in the "
+                    "controllers' logs. Or, if the VM runs nowhere, `baton vm recover {}`",
                     vm.name));
   } else if (vm.record.deleting() && !vm.record.leftovers().empty()) {
     view.set_waiting_for(waiting_for_host(vm.record.leftovers(0).host(), "drop its old copy"));

@@ -287,6 +287,14 @@ TEST_F(RestoreTest, APausedCopyThatTheRecordHasPassedIsNotOfferedForAdoption) {
   EXPECT_THAT(vm().waiting_for(), AllOf(HasSubstr("older than the journal"), Not(HasSubstr("adopt"))));
 }
 
+TEST_F(RestoreTest, NobodyIsToldToEndAPausedCopyThatMayBeNewerThanTheJournal) {
+  restore();
+  before.set_lineage(before.lineage() + 1);
+  list_copy("b", "given_up: true");
+  EXPECT_THAT(vm().waiting_for(),
+              AllOf(HasSubstr("vm adopt"), HasSubstr("--earlier-journal"), Not(HasSubstr("vm end"))));
+}
+
 TEST_F(RestoreTest, AHostIsNotBelievedAboutAVmWhoseRecordIsCurrent) {
   list_copy("b");
   restart_controller();
