@@ -6,6 +6,7 @@
 
 #include "control/controller.h"
 #include "control/keys.h"
+#include "control/timelines.h"
 #include "model/event_queue.h"
 #include "tests/simulator/memory_store.h"
 
@@ -26,9 +27,11 @@ class Bench : model::Scheduler, Clock, Network, Observer {
  public:
   void fill_store() {
     store_.create_cluster();
+    const uint64_t generation = parse_cluster_record(store_.entries().at(keys::kCluster)).generation();
     for (int i = 0; i < kHosts; ++i) {
       cluster::HostRecord host;
       host.set_run(1);
+      host.set_generation(generation);
       v1::HostSpec& spec = *host.mutable_spec();
       spec.set_name(fmt::format("host-{}", i));
       spec.set_rack(fmt::format("rack-{}", i / kHostsInRack));
@@ -36,7 +39,8 @@ class Bench : model::Scheduler, Clock, Network, Observer {
       spec.add_device_models("a1");
       store::Transaction transaction{.puts = {{keys::kHost + spec.name(), host.SerializeAsString()}}};
       for (int j = 0; j < kVmsOnHost; ++j) {
-        const cluster::VmRecord vm = vm_on(spec.name(), i * kVmsOnHost + j);
+        cluster::VmRecord vm = vm_on(spec.name(), i * kVmsOnHost + j);
+        vm.set_generation(generation);
         transaction.puts.push_back({keys::kVm + vm.name(), vm.SerializeAsString()});
       }
       filler_->commit(std::move(transaction), [](const store::Outcome&) {});
@@ -105,6 +109,7 @@ class Bench : model::Scheduler, Clock, Network, Observer {
   Time now() const override { return queue_.now(); }
   uint64_t wall_ms() const override { return to_ms(now().time_since_epoch()); }
   void send(SessionId, cluster::ControllerMessage) override {}
+  bool is_signed(const cluster::StorePosition&) const override { return false; }
   void hang_up(SessionId) override {}
   void gossip(const std::string&, const cluster::Gossip&) override {}
 
