@@ -33,6 +33,8 @@ Runbook::Runbook(World& world, const Scenario& scenario, SurvivalChecker& surviv
 void Runbook::on_vm_record(const cluster::VmRecord& before, const cluster::VmRecord& after) {
   const bool recovered = !before.has_attempt() && after.epoch() == before.epoch() + 1 && after.running_run() == 0;
   if (recovered && after.epoch_run() != 0) starts_.insert({HostName{after.owner()}, VmName{after.name()}});
+  if (after.start_failures_size() > before.start_failures_size())
+    starts_.erase({HostName{before.owner()}, VmName{after.name()}});
 }
 
 void Runbook::on_run(const Place& place, const model::Snapshot& /*state*/, std::string_view /*from*/) {

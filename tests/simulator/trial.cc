@@ -130,17 +130,21 @@ class Trial {
     return std::nullopt;
   }
 
-  bool could_go_to_a_present_host() const {
+  bool could_go_to_a_present_host() {
     const auto has_room = [this](const Host& host) {
       const auto is_its_own = [&](const auto& vm) { return host.name().is(vm.second.owner()); };
       return !host.away() && !host.retired() && !world_.records.is_cordoned(host.name().value) &&
              std::ranges::count_if(world_.records.vms, is_its_own) < host.slots();
     };
     return std::ranges::any_of(world_.records.migrations, [&](const auto& entry) {
-      const auto is_a_destination = [&](const Host& host) {
-        return has_room(host) && !host.name().is(entry.second.source());
-      };
-      return !is_finished(entry.second) && std::ranges::any_of(world_.hosts, is_a_destination);
+      const v1::Migration& migration = entry.second;
+      if (is_finished(migration)) return false;
+      const Host& source = world_.host(HostName{migration.source()});
+      const auto& devices = world_.records.vms.at(migration.vm()).spec().devices();
+      const bool needs_reusable = source.is_legacy() && std::ranges::any_of(devices, &v1::DeviceGroup::can_regrow);
+      return std::ranges::any_of(world_.hosts, [&](const Host& host) {
+        return &host != &source && has_room(host) && !(needs_reusable && host.is_legacy());
+      });
     });
   }
 
