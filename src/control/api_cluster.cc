@@ -118,6 +118,16 @@ absl::StatusOr<Calls::Write> plan_recover(Parts& parts, const v1::RecoverVmsRequ
   return write;
 }
 
+// A call can wait for the store while that is replaced, and a name may mean another VM in the new one. So an operator's
+// word holds only in the timeline in which it was given.
+Calls::Plan in_this_timeline(const Context& context, Calls::Plan plan) {
+  return [&context, given_in = context.store.position().timeline(),
+          plan = std::move(plan)]() -> absl::StatusOr<Calls::Write> {
+    if (context.store.position().timeline() == given_in) return plan();
+    return absl::UnavailableError("the store may have been replaced during this call; look again, and repeat it");
+  };
+}
+
 v1::Vm bare_view(const v1::UnrecordedVmRequest& request, v1::Vm::State state) {
   v1::Vm view;
   view.set_name(request.name());
@@ -172,34 +182,33 @@ void Api::get_cluster(v1::GetRequest /*request*/, Reply<v1::Cluster> reply) {
 }
 
 void Api::adopt_vm(const Caller& caller, v1::UnrecordedVmRequest request, Reply<v1::Vm> reply) {
-  parts_.calls.change(
-      {caller, "AdoptVm", request}, std::move(reply), [this, request] { return plan_adopt(parts_.context, request); },
-      [this, request](const auto&) {
-        const Vm* vm = parts_.context.fleet.vm(request.name());
-        return vm ? parts_.views.of(*vm) : bare_view(request, v1::Vm::DELETING);
-      });
+  parts_.calls.change({caller, "AdoptVm", request}, std::move(reply),
+                      in_this_timeline(parts_.context, [this, request] { return plan_adopt(parts_.context, request); }),
+                      [this, request](const auto&) {
+                        const Vm* vm = parts_.context.fleet.vm(request.name());
+                        return vm ? parts_.views.of(*vm) : bare_view(request, v1::Vm::DELETING);
+                      });
 }
 
 void Api::end_unrecorded_vm(const Caller& caller, v1::UnrecordedVmRequest request, Reply<v1::Vm> reply) {
-  parts_.calls.change(
-      {caller, "EndUnrecordedVm", request}, std::move(reply),
-      [this, request] { return plan_end(parts_.context, request); },
-      [request](const auto&) { return bare_view(request, v1::Vm::DELETING); });
+  parts_.calls.change({caller, "EndUnrecordedVm", request}, std::move(reply),
+                      in_this_timeline(parts_.context, [this, request] { return plan_end(parts_.context, request); }),
+                      [request](const auto&) { return bare_view(request, v1::Vm::DELETING); });
 }
 
 void Api::recover_vms(const Caller& caller, v1::RecoverVmsRequest request, Reply<v1::ListVmsResponse> reply) {
   if (request.names().empty() || request.names_size() > kMostRecoveries) {
     return reply(absl::InvalidArgumentError(fmt::format("name from 1 to {} VMs in one call", kMostRecoveries)));
   }
-  parts_.calls.change(
-      {caller, "RecoverVms", request}, std::move(reply), [this, request] { return plan_recover(parts_, request); },
-      [this](const auto& names) {
-        v1::ListVmsResponse response;
-        for (const std::string& name : names) {
-          if (const Vm* vm = parts_.context.fleet.vm(name)) *response.add_vms() = parts_.views.of(*vm);
-        }
-        return response;
-      });
+  parts_.calls.change({caller, "RecoverVms", request}, std::move(reply),
+                      in_this_timeline(parts_.context, [this, request] { return plan_recover(parts_, request); }),
+                      [this](const auto& names) {
+                        v1::ListVmsResponse response;
+                        for (const std::string& name : names) {
+                          if (const Vm* vm = parts_.context.fleet.vm(name)) *response.add_vms() = parts_.views.of(*vm);
+                        }
+                        return response;
+                      });
 }
 
 }  // namespace baton::control

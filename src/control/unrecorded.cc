@@ -79,7 +79,7 @@ std::string advice_on(const std::string& host, const cluster::Copy& copy, const 
   }
   if (!copy.given_up()) return fmt::format("a copy is left running on host {}; {} or {}", host, adopt, end);
   const std::string paused = fmt::format("a copy is paused on host {}, having given the VM up", host);
-  if (vm && context.is_current(vm->record)) return fmt::format("{}; {}", paused, end);
+  if (vm && context.is_current(vm->record) && vm->owner->name != host) return fmt::format("{}; {}", paused, end);
   // Ending a copy cannot be undone, but adopting one only sets the journal aside.
   if (vm && !migration::describes(vm->record, host, copy)) {
     return fmt::format(

@@ -295,6 +295,21 @@ TEST_F(RestoreTest, NobodyIsToldToEndAPausedCopyThatMayBeNewerThanTheJournal) {
               AllOf(HasSubstr("vm adopt"), HasSubstr("--earlier-journal"), Not(HasSubstr("vm end"))));
 }
 
+TEST_F(RestoreTest, AnOperatorsWordDoesNotOutlastItsTimeline) {
+  restore();
+  ASSERT_EQ(vm().state(), v1::Vm::MISSING);
+  asked->kill();
+  store.set_down(true);
+  asked = &start_controller();
+  absl::Status status;
+  asked->controller.api().recover_vms(caller, parse<v1::RecoverVmsRequest>("names: 'vm'"),
+                                      [&](const auto& answer) { status = answer.status(); });
+  store.set_down(false);
+  wait(8s);
+  EXPECT_THAT(status.message(), HasSubstr("may have been replaced"));
+  EXPECT_TRUE(call(&Api::recover_vms, "names: 'vm'").ok());
+}
+
 TEST_F(RestoreTest, AHostIsNotBelievedAboutAVmWhoseRecordIsCurrent) {
   list_copy("b");
   restart_controller();
