@@ -64,8 +64,9 @@ open an `at_once` drain's later attempts more slowly. On fast links it is the ke
 | Target | Measured | Why, and what to try |
 | --- | --- | --- |
 | `drain-2000`: no pause over 300 ms, and a p99 of 100; `giant`: 1.5 times the floor | Met by the last three runs of each. One earlier run had 330 and 195 ms; 1.71 | The virtual machine's cores were being taken away just then, which we take for the cause ([baseline.md](baseline.md)). Light pauses now end at half the budget, which narrows the risk and does not remove it ([short-turns](short-turns.md#slack-for-a-stolen-core)). To try: end them sooner still |
+| The code for lost records at two thirds of its size | A ninth larger | The part that could be replaced was only a third of it ([restoring-the-store](restoring-the-store.md#size)) |
 | At most 0.1% of convergent schedules aborted | 0.060% of 66,000 fresh schedules, but 0.143% in one run of 11,000 | Storms that pass just before half the deadline, and gaps that come by chance ([stall-detector](stall-detector.md#room)). Livelocks reported in time, 99.65% against 99%, leave a little room to judge later |
-| At 40,000 hosts, a lost controller's racks served within 10 s, and an API p99 of 100 ms | Met by the last two runs: 8.0 and 8.1 s, 80 and 65 ms. On a machine whose cores were being taken away: 12.1 to 23.6 s after a pause, 8.2 to 14.9 after a crash, and 113 to 196 ms | Three controllers greeted 800 to 1,150 hosts a second, and a pause needs 1,200. Try more controllers, or a second thread at the turnstile ([reconnection-storms.md](reconnection-storms.md#the-third-round-the-tail-after-a-pause)) |
+| At 40,000 hosts, a lost controller's racks served within 10 s, and an API p99 of 100 ms | The last three runs had 10.7 to 11.1 s, and 96 to 103 ms. Two earlier ones had 8.0 and 8.1 s, 80 and 65 ms. On a machine whose cores were being taken away: 12.1 to 23.6 s after a pause, 8.2 to 14.9 after a crash, and 113 to 196 ms | Three controllers greeted 800 to 1,150 hosts a second, and a pause needs 1,200. Try more controllers, or a second thread at the turnstile ([reconnection-storms.md](reconnection-storms.md#the-third-round-the-tail-after-a-pause)) |
 
 **Weak spots that no target names**
 

@@ -369,3 +369,22 @@ Sixteen runs at 617b9e3, with seeds 73101 to 73108 and 73201 to 73208 and every 
 Eight more runs with `--restores` followed that fix, 73203 among them. Seven passed. In 73313 a VM ended as two paused copies,
 both given up and both listed as unrecorded, waiting for an operator to adopt one. Nothing was lost or ran twice. We have not traced
 why its record was missing.
+
+## After the census was replaced
+
+Two readers who had written none of the code tried it on real processes. The first attacked restores, cordons, revocation and
+the bounds on callers; [restoring-the-store.md](restoring-the-store.md#what-an-independent-reader-found) has its sixteen findings.
+The second came after those were mended, at 979da10. It ran the audit on seeds 88101 to 88106, three of them with `--restores`
+and one contested, with 608 faults. With a script of its own it made 29 restores and 9 rollbacks during 103 partitions, and
+recovered 44 VMs under load. In 5,773 moves and 187,332 confirmed writes no rule broke, and the longest pause that no fault touched was 136 ms.
+
+| It found | State |
+| --- | --- |
+| **Baton's advice destroyed the newest copy.** It called any paused copy of another lineage older than the journal, and said to end it. This came of our fix for the opposite case | It now says that it cannot tell, and to adopt the copy, since that can be undone |
+| The rule for promise 4 excused, after a restore, any VM that had ever run on the destination. It missed 57 of 185 doctored completions | The VM must have been there since the migration was first seen. It misses none |
+| A migration that ended after the backup can be reported differently after the restore | Stated in the runbook. The store that knew better is gone |
+| A drain counts a leftover paused copy as a blocked VM. `vm delete` waits for an absent host that was only asked to receive the VM | Open |
+
+A third reader checked every test that had been changed along the way, and found five that were weaker than their reasons called
+for. In one, the simulator asked the controllers' own rule which rollbacks could be noticed, so it could never have drawn one that the rule
+missed. In another, its operator could have rescued a cluster in which no majority ever formed. All five were narrowed, and the system passed them.

@@ -73,5 +73,6 @@ again after 20 ms, not 250. In one pair of runs with 15,000 hosts, 639 calls wer
 **Wrong guess:** that signing positions would show. It is not among the controller's 60 costliest functions. The sweep of
 connections, which is new since `d48674e`, takes 4% of its time, on a thread of its own.
 
-**Not shown: the target itself.** The two full-size runs since were at loads of about 95 and 150. They kept every promise,
-with a p99 of 383 and 407 ms, and takeovers of 16.8 and 26.4 s. Their medians, 34 and 52 ms, were up as much.
+**The target is just missed.** Three full-size runs on an idle machine had a p99 of 96, 103 and 103 ms, and takeovers of 10.7 to
+11.1 s. We did not run `d65fec1` beside them. Two runs at loads of about 95 and 150 had 383 and 407 ms. To try next: take the
+store's answers on a thread that does no handshakes.
