@@ -118,13 +118,13 @@ absl::StatusOr<Calls::Write> plan_recover(Parts& parts, const v1::RecoverVmsRequ
   return write;
 }
 
-// A call can wait for the store while that is replaced, and a name may mean another VM in the new one. So an operator's
-// word holds only in the timeline in which it was given.
-Calls::Plan in_this_timeline(const Context& context, Calls::Plan plan) {
-  return [&context, given_in = context.store.position().timeline(),
+// A call can wait at a new controller while the store is restored, and a name may mean another VM afterwards. So an
+// operator's word holds only in the generation in which it was given. Clients do not repeat a refusal by themselves.
+Calls::Plan in_this_generation(const Context& context, Calls::Plan plan) {
+  return [&context, given_in = context.store.position().generation(),
           plan = std::move(plan)]() -> absl::StatusOr<Calls::Write> {
-    if (context.store.position().timeline() == given_in) return plan();
-    return absl::UnavailableError("the store may have been replaced during this call; look again, and repeat it");
+    if (context.store.position().generation() == given_in) return plan();
+    return refused("the store may have been replaced during this call; look at the VM again before you repeat it");
   };
 }
 
@@ -182,17 +182,18 @@ void Api::get_cluster(v1::GetRequest /*request*/, Reply<v1::Cluster> reply) {
 }
 
 void Api::adopt_vm(const Caller& caller, v1::UnrecordedVmRequest request, Reply<v1::Vm> reply) {
-  parts_.calls.change({caller, "AdoptVm", request}, std::move(reply),
-                      in_this_timeline(parts_.context, [this, request] { return plan_adopt(parts_.context, request); }),
-                      [this, request](const auto&) {
-                        const Vm* vm = parts_.context.fleet.vm(request.name());
-                        return vm ? parts_.views.of(*vm) : bare_view(request, v1::Vm::DELETING);
-                      });
+  parts_.calls.change(
+      {caller, "AdoptVm", request}, std::move(reply),
+      in_this_generation(parts_.context, [this, request] { return plan_adopt(parts_.context, request); }),
+      [this, request](const auto&) {
+        const Vm* vm = parts_.context.fleet.vm(request.name());
+        return vm ? parts_.views.of(*vm) : bare_view(request, v1::Vm::DELETING);
+      });
 }
 
 void Api::end_unrecorded_vm(const Caller& caller, v1::UnrecordedVmRequest request, Reply<v1::Vm> reply) {
   parts_.calls.change({caller, "EndUnrecordedVm", request}, std::move(reply),
-                      in_this_timeline(parts_.context, [this, request] { return plan_end(parts_.context, request); }),
+                      in_this_generation(parts_.context, [this, request] { return plan_end(parts_.context, request); }),
                       [request](const auto&) { return bare_view(request, v1::Vm::DELETING); });
 }
 
@@ -201,7 +202,7 @@ void Api::recover_vms(const Caller& caller, v1::RecoverVmsRequest request, Reply
     return reply(absl::InvalidArgumentError(fmt::format("name from 1 to {} VMs in one call", kMostRecoveries)));
   }
   parts_.calls.change({caller, "RecoverVms", request}, std::move(reply),
-                      in_this_timeline(parts_.context, [this, request] { return plan_recover(parts_, request); }),
+                      in_this_generation(parts_.context, [this, request] { return plan_recover(parts_, request); }),
                       [this](const auto& names) {
                         v1::ListVmsResponse response;
                         for (const std::string& name : names) {

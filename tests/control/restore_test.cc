@@ -295,7 +295,7 @@ TEST_F(RestoreTest, NobodyIsToldToEndAPausedCopyThatMayBeNewerThanTheJournal) {
               AllOf(HasSubstr("vm adopt"), HasSubstr("--earlier-journal"), Not(HasSubstr("vm end"))));
 }
 
-TEST_F(RestoreTest, AnOperatorsWordDoesNotOutlastItsTimeline) {
+TEST_F(RestoreTest, AnOperatorsWordIsRefusedIfItWasGivenBeforeTheStoreWasRead) {
   restore();
   ASSERT_EQ(vm().state(), v1::Vm::MISSING);
   asked->kill();
@@ -306,6 +306,7 @@ TEST_F(RestoreTest, AnOperatorsWordDoesNotOutlastItsTimeline) {
                                       [&](const auto& answer) { status = answer.status(); });
   store.set_down(false);
   wait(8s);
+  EXPECT_EQ(status.code(), absl::StatusCode::kFailedPrecondition);
   EXPECT_THAT(status.message(), HasSubstr("may have been replaced"));
   EXPECT_TRUE(call(&Api::recover_vms, "names: 'vm'").ok());
 }
@@ -380,6 +381,20 @@ TEST_F(RestoreTest, ACopyThatWasGivenUpIsAdoptedOnlyOnAnOperatorsWordAndOnceItsH
   EXPECT_EQ(vm().state(), v1::Vm::UNKNOWN);
   list_copy("b", "given_up: true");
   EXPECT_EQ(record("vm").adopted().host(), "b");
+}
+
+TEST_F(RestoreTest, APausedCopyThatTurnsUpOnTheHostOfARecoveredVmIsOfferedAndCanBeAdopted) {
+  restore();
+  ASSERT_TRUE(call(&Api::recover_vms, "names: 'vm'").ok());
+  list_copy("a", "given_up: true");
+  v1::ListVmsResponse listed = call(&Api::list_vms, "states: UNRECORDED").value();
+  ASSERT_EQ(listed.vms_size(), 1);
+  EXPECT_THAT(listed.vms(0).waiting_for(), HasSubstr("baton vm adopt vm --on a"));
+
+  ASSERT_TRUE(call(&Api::adopt_vm, "name: 'vm' host: 'a'").ok());
+  list_copy("a", "given_up: true");
+  EXPECT_EQ(record("vm").adopted().host(), "a");
+  EXPECT_EQ(call(&Api::list_vms, "states: UNRECORDED").value().vms_size(), 0);
 }
 
 TEST_F(RestoreTest, AnOperatorsChoiceOfAGivenUpCopyLapsesWithItsTimeline) {
