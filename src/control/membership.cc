@@ -130,9 +130,15 @@ void Membership::beat() {
   if (planning_) write_clock_reading();
 }
 
+// Each reading replaces only the one before it. One that committed late would otherwise set the next planner's clock
+// back, and every backoff would be longer by as much.
 void Membership::write_clock_reading() {
-  context_.commit({.conditions = {term()}, .puts = {{keys::kClock, context_.clock.reading().SerializeAsString()}}},
-                  [](const store::Outcome&) {});
+  store::Transaction transaction{.conditions = {term()}, .reads = {{keys::kClock}}};
+  swap_in(transaction, keys::kClock, reading_revision_, context_.clock.reading());
+  context_.commit(std::move(transaction), [this](const store::Outcome& outcome) {
+    const store::Entry* reading = found(outcome, keys::kClock);
+    if (!unknown(outcome)) reading_revision_ = reading ? reading->revision : 0;
+  });
 }
 
 void Membership::review() {
@@ -177,7 +183,7 @@ void Membership::claim_planner() {
                   [this](const store::Outcome& outcome) {
                     claiming_ = false;
                     if (!committed(outcome)) return;
-                    term_ = outcome.revision;
+                    term_ = reading_revision_ = outcome.revision;
                     review_.ring_soon();
                   });
 }

@@ -76,6 +76,8 @@ class Membership : public Fleet::Listener {
   uint32_t beats_of_namesake_ = 0;
 
   Revision term_ = 0;
+  // Of the clock reading in the store, as of the last answer.
+  Revision reading_revision_ = 0;
   bool claiming_ = false;
   bool planning_ = false;
 };

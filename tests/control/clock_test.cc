@@ -164,6 +164,27 @@ TEST_F(Rig, NewRecordsFollowThoseThatWereRestoredFromAStoreWithHigherRevisions) 
   EXPECT_EQ(call(&Api::list_migrations, "")->migrations(0).name(), restored.migration().name());
 }
 
+// A write of unknown outcome may commit much later, and its planner's term lasts until another takes over.
+TEST_F(Rig, AReadingThatReachesTheStoreLateDoesNotSetClusterTimeBack) {
+  Node& first = start_controller();
+  wait(2s);
+  std::optional<store::Transaction> delayed;
+  store.on_sent = [&](const store::Transaction& sent) {
+    if (!delayed && std::ranges::count(sent.puts, keys::kClock, &store::Entry::key) > 0) delayed = sent;
+  };
+  wait(10s);
+  store.on_sent = {};
+  first.kill();
+  store.write(delayed.value());
+  start_controller();
+  wait(3s);
+
+  cluster::ClockReading reading;
+  reading.ParseFromString(store.entries().at(keys::kClock).value);
+  EXPECT_EQ(reading.generation(), 2);
+  EXPECT_GT(reading.cluster_ms(), 12'000);
+}
+
 TEST_F(Rig, ClusterTimeRunsOnInAStoreThatIsYearsOld) {
   cluster::ClockReading reading;
   reading.set_generation(7);
