@@ -39,14 +39,18 @@ bool is_full(const Records& records, const std::string& host, const VmName& newc
 struct Prospects {
   int with_room = 0;
   int full = 0;
+  // They have slots, and may come back.
+  int away = 0;
 };
 
 Prospects prospects_of(const World& world, const VmName& vm, const std::string& source) {
   const Records& records = world.records;
   Prospects prospects;
   for (const auto& [name, host] : records.hosts) {
-    if (name == source || host.fenced() || records.is_cordoned(name) || !world.is_present(HostName{name})) continue;
-    if (is_full(records, name, vm)) {
+    if (name == source || host.fenced() || records.is_cordoned(name)) continue;
+    if (!world.is_present(HostName{name})) {
+      prospects.away += host.spec().vm_slots() > 0 && !host.removed() ? 1 : 0;
+    } else if (is_full(records, name, vm)) {
       ++prospects.full;
     } else if (host.spec().protocol() == v1::PROTOCOL_REUSABLE) {
       ++prospects.with_room;
@@ -224,7 +228,8 @@ bool MigrationChecker::waits_for_a_slot(const std::string& name, const Migration
   const bool full = is_full(records, report.destination(), migration.vm);
   if (records.pinned.contains(name)) return full;
   const Prospects prospects = prospects_of(world_, migration.vm, report.source());
-  return prospects.with_room == 0 && (full || (records.is_cordoned(report.destination()) && prospects.full > 0));
+  return prospects.with_room == 0 &&
+         (full || (records.is_cordoned(report.destination()) && prospects.full + prospects.away > 0));
 }
 
 // A lost wake-up would otherwise pass for a missed deadline, which any earlier fault excuses.

@@ -28,6 +28,12 @@ class WantOfRoom : public testing::Test {
 
   void free_the_slot() { write_vm("lodger", "owner: 'host-0'"); }
   void undrain() { write(control::keys::kCordon + "d", cluster::CordonRecord{}); }
+  void leave_only_an_absent_host(int slots) {
+    write(control::keys::kCordon + "e", parse<cluster::CordonRecord>("hosts: 'host-2'"));
+    write(control::keys::kHost + "absent",
+          parse<cluster::HostRecord>(
+              fmt::format("spec {{ name: 'absent' vm_slots: {} }} run: 1 unreachable: true", slots)));
+  }
   void wait(Duration time) { world_.run_for(time); }
   const std::optional<std::string>& violation() const { return world_.log.violation(); }
 
@@ -52,6 +58,21 @@ class WantOfRoom : public testing::Test {
   World world_{{.hosts = {3, {.link = Rate::of(1_MiB, 1s), .slots = 1}}}, /*seed=*/1};
   MigrationChecker checker_{world_};
 };
+
+TEST_F(WantOfRoom, ExcusesWaitingForAHostThatIsAwayOnlyUntilAnotherHasRoom) {
+  leave_only_an_absent_host(/*slots=*/1);
+  wait(20s);
+  EXPECT_EQ(violation(), std::nullopt);
+  undrain();
+  wait(20s);
+  EXPECT_THAT(violation(), Optional(StartsWith("progress")));
+}
+
+TEST_F(WantOfRoom, DoesNotExcuseWaitingForAnAbsentHostWithNoSlots) {
+  leave_only_an_absent_host(/*slots=*/0);
+  wait(20s);
+  EXPECT_THAT(violation(), Optional(StartsWith("progress")));
+}
 
 TEST_F(WantOfRoom, ExcusesWaitingAndThenFailing) {
   wait(20s);
