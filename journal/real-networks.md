@@ -100,6 +100,12 @@ Single runs on those same machines.
   converge starved the others on its host. First rounds that have waited four times their own length now get a turn.
 - **We trimmed the grant's reserve to fix a failure that only the model had.** The model of a VM added the watchdog's margin
   to the reserve, and the real one never did. A unit test caught the trimming, and the model was corrected instead.
+- **A reservation's window started from the holder's share,** which is the declared capacity until a reservation has been
+  measured. With that a hundred times too high, we saw 33 MB of padding in flight on a link of 300 Mbit/s. The pause waited
+  behind it, and so did that of each later attempt. The test of wrong capacities failed once, and we suspected the remedies of
+  [starving-an-easy-vm](starving-an-easy-vm.md). But on a busy machine its workload failed 6 of 18 runs before them, and 14 of
+  22 after. The window now starts from measured rates only, and none of 44 runs failed, though they undid 15 pauses. With true
+  capacities declared, `heavy-stops` took 1.17, 1.18 and 1.14 times its floor, against 1.21, 1.28 and 1.18.
 - **It is not less code.** `src/transport`, without its sockets and the reading of VMs, went from 1,284 lines to about 1,780,
   and the controller's allocator adds 360. The window itself is smaller; probes, caps, channels and reservations are not.
 

@@ -471,8 +471,10 @@ size_t Scheduler::choose(Time now, std::vector<Claim>& claims) {
 
 Path::Service Scheduler::service(const Claim& claim, size_t routes) const {
   const bool busy_host = meter_.rate() > tuning_.one_thread;
+  // The window starts from measured rates only. A holder's share may be a declared capacity, and if that is far too
+  // high, the pause waits behind a whole window of padding.
   if (uses_reservation(*claim.entry)) {
-    return {kUrgentPriority, std::max({meter_.rate(), reservation_.worth(), share()}), busy_host};
+    return {kUrgentPriority, std::max(meter_.rate(), reservation_.worth()), busy_host};
   }
   // This host's own reservation would otherwise crowd an overdue attempt on another path out of the link.
   const bool beside_holder = claim.entry->overdue && reservation_.held_by(reservation_.entry());
