@@ -67,15 +67,15 @@ We expected more starvation on a link. But in all six, no attempt was open durin
 | 90057176 | A clock reading from 3.3 s committed at 18.0 s, after its planner had died at 13.8 s. The next planner counted on from it, so a backoff with under 1 s left had 11 s left | Fixed: each reading is conditional on the revision of the one before it |
 | 90076025 | The destination, host-2, was cordoned, and so was host-0. Only host-3 and host-4 were left, and both were unreachable | The checker was wrong; see below |
 | 90094294 | The destination, host-2, was cordoned, and so was host-1. Only host-3 was left, and it had no agent | The same |
-| 90140641 | The destination, host-1, was cordoned, and so was host-2. Only host-3 and host-4 were left, and both were unreachable | The same |
-| 90141085 | The VM's process died, and host-0 and host-2 were cordoned before the retry. Only host-3 was left, and it was unreachable | The same |
+| 90140641 | The destination, host-1, was cordoned, and so was host-2. Only host-3 and host-4 were left, and both had been removed | Fixed: placement had gone on hoping for a removed host |
+| 90141085 | The VM's process died, and host-0 and host-2 were cordoned before the retry. Only host-3 was left, and it was unreachable | The checker was wrong |
 | 90145606 | The destination, host-2, was cordoned, and so was host-0. Only host-3 was left, and it was unreachable | The same |
 
 **The late reading.** Limiting the wait to the longest backoff would have cured this seed, but a drain's retries and the retention
 of records use the same clock. The condition adds one comparison and one read to a write that is made every 300 ms. It can cost
 a reading when the one before it has not been answered.
 
-**The other five.** No host could have taken the VM. A migration whose only room is on an unreachable host waits for that host until
+**The other four.** No host could have taken the VM. A migration whose only room is on an unreachable host waits for that host until
 its deadline, as `trial.cc` expects. The checker of progress excused a wait for a full host, and had not been taught about
 absent ones. It now excuses that wait too, for as long as no present host has room. We could instead have failed such a migration at
 once with `no_capacity`. But then a host that is unreachable for a moment, which a slow controller can cause, would fail migrations that now complete.

@@ -129,7 +129,7 @@ void Placement::recount(const Host& host) {
   count(seat, false);
   const size_t taken = host.vms.size() + seat.held_slots;
   const size_t room = host.spec().vm_slots() - std::min<size_t>(taken, host.spec().vm_slots());
-  const bool eligible = host.registered() && !host.record.fenced() && !host.cordoned();
+  const bool eligible = host.registered() && !host.record.fenced() && !host.record.removed() && !host.cordoned();
   seat.kind = eligible ? &kind_of(host.spec()) : nullptr;
   seat.rack = host.spec().rack();
   seat.free_slots = eligible && host.up() ? room : 0;

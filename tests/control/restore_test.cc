@@ -425,6 +425,17 @@ TEST_F(RestoreTest, AMigrationCompletesIfItsVmIsFoundOnItsDestination) {
   EXPECT_EQ(migration(name).state(), v1::Migration::COMPLETED);
 }
 
+TEST_F(RestoreTest, AMigrationWaitsForAHostThatIsAwayButNotForOneThatWasRemoved) {
+  for (const char* name : {"b", "c"}) host(name).go_silent();
+  wait(20s);
+  const std::string name = migrate("vm");
+  wait(5s);
+  EXPECT_EQ(migration(name).state(), v1::Migration::QUEUED);
+  for (const char* gone : {"b", "c"}) ASSERT_TRUE(call(&Api::remove_host, named(gone)).ok());
+  wait(5s);
+  EXPECT_EQ(migration(name).failure().reason(), v1::REASON_NO_CAPACITY);
+}
+
 TEST_F(RestoreTest, OnlyAnEmptyHostThatIsNotUpIsRemovedAndItCanJoinAgain) {
   EXPECT_THAT(call(&Api::remove_host, named("c")), Fails(absl::StatusCode::kFailedPrecondition));
   host("a").go_silent();

@@ -39,7 +39,7 @@ bool is_full(const Records& records, const std::string& host, const VmName& newc
 struct Prospects {
   int with_room = 0;
   int full = 0;
-  // They have slots, and may come back.
+  // They have room, and may come back.
   int away = 0;
 };
 
@@ -49,7 +49,7 @@ Prospects prospects_of(const World& world, const VmName& vm, const std::string& 
   for (const auto& [name, host] : records.hosts) {
     if (name == source || host.fenced() || records.is_cordoned(name)) continue;
     if (!world.is_present(HostName{name})) {
-      prospects.away += host.spec().vm_slots() > 0 && !host.removed() ? 1 : 0;
+      prospects.away += !host.removed() && !is_full(records, name, vm) ? 1 : 0;
     } else if (is_full(records, name, vm)) {
       ++prospects.full;
     } else if (host.spec().protocol() == v1::PROTOCOL_REUSABLE) {
