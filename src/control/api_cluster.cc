@@ -39,6 +39,10 @@ absl::Status check_adoptable(const Context& context, const std::string& host, co
     return refused("there is another VM named {}; to keep this copy instead, delete that VM first", vm->name);
   }
   if (!context.is_current(vm->record)) return absl::OkStatus();
+  // The list is then out of date, and a journal that began from it again would lack the writes confirmed since.
+  if (vm->owner->name == host && migration::describes(vm->record, host, copy) && copy.epoch() <= vm->record.epoch()) {
+    return refused("that copy has been adopted already");
+  }
   if (vm->owner->name != host && copy.given_up()) {
     return refused("that copy gave the VM up, which is now on host {}; `baton vm end` it", vm->owner->name);
   }

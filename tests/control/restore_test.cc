@@ -397,6 +397,20 @@ TEST_F(RestoreTest, APausedCopyThatTurnsUpOnTheHostOfARecoveredVmIsOfferedAndCan
   EXPECT_EQ(call(&Api::list_vms, "states: UNRECORDED").value().vms_size(), 0);
 }
 
+TEST_F(RestoreTest, ACopyIsNotAdoptedAgainFromTheListThatItWasAdoptedFrom) {
+  restore();
+  list_copy("b", "given_up: true");
+  ASSERT_TRUE(call(&Api::adopt_vm, "name: 'vm' host: 'b'").ok());
+  const store::Entry list = store.entries().at(keys::kUnrecorded + std::string("b"));
+  list_copy("b", "given_up: true");
+  ASSERT_EQ(record("vm").adopted().host(), "b");
+
+  // As it is for a moment after any adoption.
+  store.write({.puts = {list}});
+  wait(100ms);
+  EXPECT_THAT(call(&Api::adopt_vm, "name: 'vm' host: 'b'"), Fails(absl::StatusCode::kFailedPrecondition));
+}
+
 TEST_F(RestoreTest, AnOperatorsChoiceOfAGivenUpCopyLapsesWithItsTimeline) {
   restore();
   list_copy("b", "given_up: true");
