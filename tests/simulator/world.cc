@@ -79,6 +79,11 @@ Host& World::pick_present_host() {
   return host.away() ? pick_present_host() : host;
 }
 
+bool World::reserves_name_of(const Host& host) const {
+  const auto record = records.hosts.find(host.name().value);
+  return record != records.hosts.end() && !record->second.fenced();
+}
+
 bool World::knows_boot_of(const Host& host) const {
   const auto record = records.hosts.find(host.name().value);
   return record != records.hosts.end() && record->second.machine().boot_id() == host.boot_id();

@@ -48,6 +48,8 @@ class World {
   // It is one of `hosts`, and is not staying away.
   bool is_present(const HostName& name) const;
   Host& pick_present_host();
+  // docs/limits.md: the name of a host that is unknown or fenced goes to the first agent that asks.
+  bool reserves_name_of(const Host& host) const;
   // docs/limits.md: a store with no record of a host's present boot cannot tell that host from a clone on the same
   // machine.
   bool knows_boot_of(const Host& host) const;
