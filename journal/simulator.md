@@ -239,3 +239,18 @@ migrating VM can still hold its rack's reservation, which this liar does not try
 With all those fixes, 13,000 new seeds with mistakes (from 2000000 and from 4000000) and 168,118 migrations (from 3000000) had
 no failure. Before the last two, 335,013 migrations had one: 602498, which broke the bound of 6 s with neither a liar nor an
 absent host. On 340 seeds a migration cost 2.1 ms of processor time, against 2.0 ms before, on a busy machine.
+
+## Ten million migrations, with liars and absent hosts
+
+The first campaign on the finished design ran seeds 90000000 to 90203935: 11,173,982 migrations, of which ten million met a fault.
+Nine seeds failed. Six broke the bound of 6 s, and are in [starving-an-easy-vm.md](starving-an-easy-vm.md#six-seeds-in-ten-million-migrations).
+Then 30,000 more seeds with mistakes, from 87000000, had three failures. The 13,000 above had not been enough.
+
+| Seed | What happened | State |
+| --- | --- | --- |
+| 90028210 | **A VM ran twice.** A call to recover it waited at a new controller while the store was restored. In the restored store the name was an earlier VM's, which ran elsewhere | Such a call is refused. We first answered `UNAVAILABLE`, and the seed passed. But the simulated operator does not repeat calls, and the command line does |
+| 87028300 | **A confirmed write was lost.** Two calls adopted one copy 20 ms apart, and the second began another journal from the same, now stale, list | The second is refused |
+| 90190800 | A VM was given to a host just as that listed a paused copy of it, and stayed down. Baton advised only ending the copy | It offers adoption too. The simulated operator, which took a failed start for a pending one, now adopts it. The VM still needs an operator |
+| 90160758 | A legacy host's VM waited for the only other kind of host, which was away | The trial's test for room was wrong |
+| 87170710 | A rollback brought back an old fence, and a clone took the name that it freed | Nothing can tell that clone from a replacement. It is in [limits.md](../docs/limits.md#what-can-run-a-vm-twice), and no longer drawn |
+| 87200180 | A migration to a full host stayed queued. A deleted VM held the slot, since it waited for an absent host that had once been asked to receive it | **Open.** The slot should be free once the owner has ended the VM. The seed passes on later commits only because their timing differs |
