@@ -252,5 +252,5 @@ Then 30,000 more seeds with mistakes, from 87000000, had three failures. The 13,
 | 87028300 | **A confirmed write was lost.** Two calls adopted one copy 20 ms apart, and the second began another journal from the same, now stale, list | The second is refused |
 | 90190800 | A VM was given to a host just as that listed a paused copy of it, and stayed down. Baton advised only ending the copy | It offers adoption too. The simulated operator, which took a failed start for a pending one, now adopts it. The VM still needs an operator |
 | 90160758 | A legacy host's VM waited for the only other kind of host, which was away | The trial's test for room was wrong |
-| 87170710 | A rollback brought back an old fence, and a clone took the name that it freed | Nothing can tell that clone from a replacement. It is in [limits.md](../docs/limits.md#what-can-run-a-vm-twice), and no longer drawn |
+| 87170710 | A rollback brought back an old fence, and a clone took the name that it freed | By design, a fence skips every check, and with the original away nothing could tell that clone from a replacement. It is in [limits.md](../docs/limits.md#what-can-run-a-vm-twice), and no longer drawn |
 | 87200180 | A migration to a full host stayed queued. A deleted VM held the slot, since it waited for an absent host that had once been asked to receive it | **Open.** The slot should be free once the owner has ended the VM. The seed passes on later commits only because their timing differs |
