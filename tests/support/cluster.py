@@ -47,6 +47,13 @@ def eventually(look, what, within_s=PATIENCE_S):
     return result
 
 
+def stop_process(pid):
+    """A process runs on until one of its threads has taken the signal, which can take long on a busy machine."""
+    os.kill(pid, signal.SIGSTOP)
+    threads = Path(f"/proc/{pid}/task")
+    eventually(lambda: all("T (stopped)" in each.read_text() for each in threads.glob("*/status")), f"{pid} to stop")
+
+
 class Cluster:
     def __init__(self, *flags):
         self.dir = Path(tempfile.mkdtemp(prefix="baton-test-")).resolve()
