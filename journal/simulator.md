@@ -254,3 +254,7 @@ Then 30,000 more seeds with mistakes, from 87000000, had three failures. The 13,
 | 90160758 | A legacy host's VM waited for the only other kind of host, which was away | The trial's test for room was wrong |
 | 87170710 | A rollback brought back an old fence, and a clone took the name that it freed | By design, a fence skips every check, and with the original away nothing could tell that clone from a replacement. It is in [limits.md](../docs/limits.md#what-can-run-a-vm-twice), and no longer drawn |
 | 87200180 | A migration to a full host stayed queued. A deleted VM held the slot, since it waited for an absent host that had once been asked to receive it | **Open.** The slot should be free once the owner has ended the VM. The seed passes on later commits only because their timing differs |
+
+The campaign was then run again at 53529a1, on seeds 93000000 to 93203763: 11,171,431 migrations, of which ten million met a fault.
+**One seed failed.** In 93045488, one of a crowd of VMs with a budget of 150 ms lost a pause, and its next attempt had not paused 5 s
+later. We have not traced it further; [starving-an-easy-vm.md](starving-an-easy-vm.md) expected about one such seed.
