@@ -4,7 +4,7 @@ import os
 import shutil
 import signal
 
-from support.cluster import SMALL, eventually, stop_process
+from support.cluster import SMALL, eventually
 
 
 def break_host(cluster, host):
@@ -105,7 +105,7 @@ def test_a_vm_is_not_listed_as_running_until_its_new_agent_has_heard_from_it(clu
     cluster.run("vm", "create", "db", "--on", "host-0", *SMALL)
     [process] = cluster.vm_processes()
     cluster.kill("host-0")
-    stop_process(process)
+    os.kill(process, signal.SIGSTOP)
     cluster.run("up")
     eventually(lambda: cluster.json("host", "show", "host-0")["run"] == "2", "the new agent")
     assert db(cluster)["state"] == "STARTING"

@@ -6,7 +6,7 @@ import signal
 import pytest
 
 from support.api import Api
-from support.cluster import SMALL, Cluster, eventually, stop_process
+from support.cluster import SMALL, Cluster, eventually
 from support.machines import describe_machine, move_to_machine
 from support.store import copy_store, restore, roll_store_back, stop
 
@@ -162,7 +162,7 @@ def test_a_stopped_process_holds_back_only_the_vm_of_its_name(cluster):
 
     cluster.crash("host-0")
     roll_store_back(cluster, "controller-0", "host-1", "host-2")
-    stop_process(stopped)
+    os.kill(stopped, signal.SIGSTOP)
     cluster.start_only("store-0", "controller-0", *HOSTS)
     cluster.await_state("vm", "dead", "MISSING")
     eventually(lambda: "process on host host-1" in cluster.json("vm", "show", "moved")["waiting_for"], "its report")

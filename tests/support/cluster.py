@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import select
 import shutil
 import signal
 import socket
@@ -45,13 +46,6 @@ def eventually(look, what, within_s=PATIENCE_S):
         assert time.monotonic() < give_up, f"gave up waiting for {what}"
         time.sleep(0.05)
     return result
-
-
-def stop_process(pid):
-    """A process runs on until one of its threads has taken the signal, which can take long on a busy machine."""
-    os.kill(pid, signal.SIGSTOP)
-    threads = Path(f"/proc/{pid}/task")
-    eventually(lambda: all("T (stopped)" in each.read_text() for each in threads.glob("*/status")), f"{pid} to stop")
 
 
 class Cluster:
@@ -197,8 +191,10 @@ class Cluster:
     def kill(self, name, signal_number=signal.SIGKILL):
         """Ends one program, but not the processes that it has started."""
         pid = self.program(name)["pid"]
-        os.kill(pid, signal_number)
-        eventually(lambda: pid not in self.processes(name), f"{name} to exit")
+        # Its last thread exits after its entries in /proc have gone, and the kernel then continues any stopped child.
+        with open(os.pidfd_open(pid)) as exited:
+            os.kill(pid, signal_number)
+            eventually(lambda: select.select([exited], [], [], 0)[0], f"{name} to exit")
 
     def crash(self, name):
         """Ends a program and all that it has started."""
