@@ -38,6 +38,18 @@ for d65fec1. It lost 21, 6 and 7 attempts against 12, 10 and 8. Our first versio
 cannot show: it took a late host's slow answer for a queue, and so lost 8 to 23 attempts against 4 to 13, and it reserved
 an idle link against that queue up to 18 times in a run.
 
+On an idle machine, three runs each in turn, `drain-500` took 1.61, 1.69 and 1.59 at d65fec1, and 1.72, 1.50 and 1.84 at 837482a, which
+lost 41 attempts in its worst run. That looked like a reason to undo all this, so we ran three builds side by side, six runs at a time:
+
+| Build | Runs | Drain over floor: median, range | Pause p99, ms: median | Attempts lost: median |
+| --- | --- | --- | --- | --- |
+| d65fec1 | 9 | 1.74, 1.46 to 2.06 | 98 | 35 |
+| 5165fc0, without these remedies | 8 | 1.65, 1.57 to 2.05 | 102 | 23 |
+| 8b2b044, with them | 9 | 1.64, 1.53 to 1.98 | 106 | 18 |
+
+The drain's time does not differ by more than its noise. The pause may be a few milliseconds longer, and about a sixth more acknowledgments
+are stale. We kept the remedies, since some of them prevent breaches of promise 5.
+
 **What failed.**
 
 | Tried | What happened |
