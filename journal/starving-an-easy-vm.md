@@ -48,7 +48,9 @@ lost 41 attempts in its worst run. That looked like a reason to undo all this, s
 | 8b2b044, with them | 9 | 1.64, 1.53 to 1.98 | 106 | 18 |
 
 The drain's time does not differ by more than its noise. The pause may be a few milliseconds longer, and about a sixth more acknowledgments
-are stale. We kept the remedies, since some of them prevent breaches of promise 5.
+are stale. Seven more runs each, in turn on the idle machine, gave a median of 1.66 (1.50 to 1.91) at d65fec1 and 1.70 (1.59 to 1.84) at cb635ae,
+with pause p99s of 86 and 87 ms. **But the p99 of the time that guests lost rose from 103 to 403 ms**, and we have not found which change did that.
+We kept the remedies, since some of them prevent breaches of promise 5.
 
 **What failed.**
 

@@ -112,6 +112,9 @@ tenants and begin to claim their half. So no bound is given while a host meets a
 was more than 20% off at some moment in eight of the twenty, and 35% at worst. We left that: the rate really does swing so far, and
 on a busy machine hosts report such a queue nearly always, so withholding the estimate too would withhold it everywhere.
 
+**Open.** In two of seven runs of `drain-500` on five cores at cb635ae, the lower bound was at some moment too high, by 64% and 70%.
+We have not traced it. It rests on the best rate so far, which says little while starting 500 attempts takes up the processors.
+
 ## Caps, measured
 
 `tests/workloads/test_network.py` counts IP bytes at the hosts' queues, with three uneven sources, three controllers and a
