@@ -258,3 +258,12 @@ Then 30,000 more seeds with mistakes, from 87000000, had three failures. The 13,
 The campaign was then run again at 53529a1, on seeds 93000000 to 93203763: 11,171,431 migrations, of which ten million met a fault.
 **One seed failed.** In 93045488, one of a crowd of VMs with a budget of 150 ms lost a pause, and its next attempt had not paused 5 s
 later. We have not traced it further; [starving-an-easy-vm.md](starving-an-easy-vm.md) expected about one such seed.
+
+A third campaign, at a6da6cf on seeds 94000000 to 94203274, ran 11,167,263 migrations. **Five seeds failed, and all are open.**
+
+| Seed | What happened |
+| --- | --- |
+| 94160910 | A VM started without six confirmed inputs. A `vm recover --earlier-journal` took effect just as a migration completed, and ended the running copy. We do not yet know whether the call was still right when it was made. It names no journal, so it cannot notice that the VM has changed meanwhile |
+| 94131987 | A pause lasted 155 ms against a budget of 150. Not traced |
+| 94011898, 94077832 | An easy VM took over 6 s. Not traced |
+| 94075263 | A VM was not running 5 s after the last fault had healed. Not traced |
