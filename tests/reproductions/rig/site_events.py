@@ -1,0 +1,107 @@
+"""Things that happen to a site, on top of cluster.py. Unlike `baton up`, `start` leaves the other programs down."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+
+from rig.cluster import Cluster, alive, wait
+
+SMALL = ("--memory", "4MiB")
+
+
+class Site(Cluster):
+    def start(self, *names):
+        for name in names:
+            state = self.state()
+            program = next(p for p in state["programs"] if p["name"] == name)
+            home = f"{self.dir}/{name}"
+            with open(home + "/log", "a") as log:
+                program["pid"] = subprocess.Popen(
+                    program["command"],
+                    cwd=home,
+                    stdin=subprocess.DEVNULL,
+                    stdout=log,
+                    stderr=log,
+                    start_new_session=True,
+                ).pid
+            state["sessions"].append({"dir": home, "leader": program["pid"]})  # So that `baton down` ends it.
+            json.dump(state, open(self.dir + "/cluster.json", "w"))
+
+    def restart(self, name):
+        self.stop(name)
+        self.start(name)
+
+    def add_host(self, name):
+        self.run("certs", "--dir", self.dir + "/certs", "--role", "host", name)
+        state = self.state()
+        command = [word.replace("host-0", name) for word in self.program("host-0")["command"]]
+        for flag in ("--listen", "--metrics"):
+            with socket.create_server(("127.0.0.1", 0)) as free:
+                command[command.index(flag) + 1] = f"127.0.0.1:{free.getsockname()[1]}"
+        state["programs"].append({"name": name, "command": command, "pid": 0})
+        json.dump(state, open(self.dir + "/cluster.json", "w"))
+        os.mkdir(f"{self.dir}/{name}")
+        self.start(name)
+        self.await_host(name, "UP")
+
+    def vm_pid(self, host, vm):
+        return int(open(f"{self.dir}/{host}/run/{vm}/lock").read())
+
+    def power_off(self, host):
+        pids = [self.program(host)["pid"]]
+        for vm in os.listdir(f"{self.dir}/{host}/run"):
+            with contextlib.suppress(OSError, ValueError):
+                pids.append(self.vm_pid(host, vm))
+        for pid in pids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+        assert wait(lambda: not any(map(alive, pids)), 10)
+
+    def copy_store_disk(self, to):
+        self.stop("store-0")
+        shutil.copytree(self.dir + "/store-0/data", f"{self.top}/{to}")
+        self.start("store-0")
+        assert wait(lambda: self.ask("cluster", "show").get("hosts_awaited") == 0, 30)
+
+    def mount_store_disk(self, copy):
+        shutil.rmtree(self.dir + "/store-0/data")
+        shutil.copytree(f"{self.top}/{copy}", self.dir + "/store-0/data")
+
+    def lose_store_and_restore(self, backup):
+        """As docs/runbook.md says."""
+        self.stop("store-0")
+        shutil.rmtree(self.dir + "/store-0/data")
+        subprocess.run(
+            [*self.program("store-0")["command"], "--create", "--store-only", "--cluster-id", self.state()["id"]],
+            check=True,
+            capture_output=True,
+        )
+        self.start("store-0")
+        self.run("cluster", "restore", backup, "--timeout", "30s")
+
+    def ask(self, *args):
+        """What the command prints as JSON; nothing if it fails."""
+        done = self.run(*args, "--json", "--timeout", "3s", check=False)
+        return json.loads(done.stdout) if done.returncode == 0 else {}
+
+    def await_host(self, name, state):
+        assert wait(lambda: self.ask("host", "show", name).get("state") == state, 30), f"{name} is not {state}"
+
+    def runners(self, vm):
+        """The hosts on which a guest of that name says that it runs."""
+        hosts = [p["name"] for p in self.state()["programs"] if p["name"].startswith("host-")]
+        return [host for host in hosts if '"running"' in self.guest(host + "/run", vm, "stat")]
+
+    def serves(self, vm, slot, value):
+        """It runs once, is listed as running there, has that value in that slot, and confirms a write."""
+        hosts, listed = self.runners(vm), self.ask("vm", "show", vm)
+        return (
+            len(hosts) == 1
+            and (listed.get("state"), listed.get("host")) == ("RUNNING", hosts[0])
+            and self.guest(hosts[0] + "/run", vm, f"read {slot}") == f"ok {value}"
+            and self.guest(hosts[0] + "/run", vm, "write 255 1") == "ok"
+        )
