@@ -8,6 +8,7 @@
 #include <array>
 #include <nlohmann/json.hpp>
 #include <stdexcept>
+#include <thread>
 
 namespace baton::log {
 namespace {
@@ -20,7 +21,7 @@ struct Log {
   spdlog::logger logger{"baton", std::make_shared<spdlog::sinks::stderr_sink_mt>()};
   // It has the same sink.
   std::shared_ptr<spdlog::logger> background;
-  std::weak_ptr<void> writer;
+  std::shared_ptr<spdlog::details::thread_pool> writer;
   nlohmann::ordered_json origin = nlohmann::ordered_json::object();
 };
 
@@ -45,14 +46,25 @@ void start(std::string_view program, std::string_view name, std::string_view lev
   the_log().origin = {{"program", program}, {"name", name}};
 }
 
-InBackground::InBackground() {
+void write_in_background() {
   constexpr size_t kMostWaiting = 2048;
   const auto writer = std::make_shared<spdlog::details::thread_pool>(kMostWaiting, 1);
   Log& log = the_log();
   log.background = std::make_shared<spdlog::async_logger>("baton", log.logger.sinks().front(), writer,
                                                           spdlog::async_overflow_policy::overrun_oldest);
   log.background->set_level(log.logger.level());
-  log.writer = writer_ = writer;
+  log.writer = writer;
+}
+
+void flush() {
+  const Log& log = the_log();
+  if (!log.writer) return;
+  // Once this has left the queue, every line before it has been written.
+  log.background->flush();
+  const auto give_up = std::chrono::steady_clock::now() + std::chrono::seconds{2};
+  while (log.writer->queue_size() > 0 && std::chrono::steady_clock::now() < give_up) {
+    std::this_thread::sleep_for(std::chrono::milliseconds{1});
+  }
 }
 
 bool enabled(Level level) {
@@ -68,8 +80,7 @@ void write(Level level, std::string_view message, std::span<const Field> fields)
   }
   // A field may quote a peer, whose text need not be UTF-8.
   const std::string text = line.dump(-1, ' ', false, nlohmann::ordered_json::error_handler_t::replace);
-  const std::shared_ptr<void> writer = level < Level::kWarning ? the_log().writer.lock() : nullptr;
-  spdlog::logger& logger = writer ? *the_log().background : the_log().logger;
+  spdlog::logger& logger = the_log().writer ? *the_log().background : the_log().logger;
   // The pattern has already opened the object.
   logger.log(to_spdlog(level), spdlog::string_view_t{text.data() + 1, text.size() - 1});
 }

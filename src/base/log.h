@@ -39,16 +39,11 @@ using Fields = std::initializer_list<Field>;
 // Call once, before any thread starts. `level` is debug, info, warning or error; another throws std::invalid_argument.
 void start(std::string_view program, std::string_view name, std::string_view level);
 
-// While one exists, lines below a warning are written by another thread, so that a slow disk or a full pipe cannot hold
-// up the caller. If too many are waiting, the oldest are dropped; the rest are written when it goes.
-// Make it after `start`, and before any thread starts.
-class InBackground {
- public:
-  InBackground();
-
- private:
-  std::shared_ptr<void> writer_;
-};
+// From now on lines are written by another thread, so that a slow disk or a full pipe cannot hold up the caller.
+// If too many are waiting, the oldest are dropped. Call it after `start`, and before any thread starts.
+void write_in_background();
+// Waits for that thread to write what it has, but only for a moment. Call it before the process ends.
+void flush();
 
 bool enabled(Level level);
 void write(Level level, std::string_view message, std::span<const Field> fields);

@@ -52,7 +52,8 @@ Edition edition_of(const std::filesystem::path& directory) {
   for (const char* name : {kAuthorityFile, kCertificateFile, kKeyFile}) {
     struct stat file {};
     if (::stat((directory / name).c_str(), &file) != 0) continue;
-    absl::StrAppend(&edition, file.st_ino, " ", file.st_size, " ", file.st_mtim.tv_sec, ".", file.st_mtim.tv_nsec, ";");
+    absl::StrAppend(&edition, file.st_ino, " ", file.st_size, " ", file.st_mtim.tv_sec, ".", file.st_mtim.tv_nsec);
+    absl::StrAppend(&edition, " ", file.st_uid, " ", file.st_gid, " ", file.st_mode, ";");
   }
   return edition;
 }

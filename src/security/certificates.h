@@ -27,7 +27,7 @@ Certificates load_certificates(const std::filesystem::path& directory);
 // Each file is replaced atomically. The key is readable only by its owner.
 void save_certificates(const std::filesystem::path& directory, const Certificates& certificates);
 
-// Changes whenever one of the files does. Cheap enough to ask before each handshake.
+// Changes whenever one of the files does, or its owner or mode. Cheap enough to ask before each handshake.
 using Edition = std::string;
 Edition edition_of(const std::filesystem::path& directory);
 

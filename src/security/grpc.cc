@@ -1,15 +1,20 @@
 // Hands certificates to gRPC, and reads a caller's identity back out of it.
 #include "security/grpc.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 #include <absl/synchronization/mutex.h>
+#include <google/protobuf/stubs/logging.h>
+#include <grpc/support/log.h>
 #include <grpcpp/create_channel.h>
 #include <grpcpp/security/tls_credentials_options.h>
 #include <openssl/crypto.h>
 #include <openssl/ssl.h>
 
 #include <cstdlib>
+
+#include "base/log.h"
 
 namespace baton::security {
 namespace {
@@ -57,6 +62,25 @@ std::string_view only_property(const grpc::AuthContext* context, const char* nam
   return found.size() == 1 ? std::string_view{found[0].data(), found[0].size()} : std::string_view{};
 }
 
+// gRPC asks it once the chain has been verified. It takes the place of the check of the server's name.
+class ControllerVerifier final : public tls::ExternalCertificateVerifier {
+ public:
+  explicit ControllerVerifier(std::shared_ptr<const Trust> trust) : trust_(std::move(trust)) {}
+
+  bool Verify(tls::TlsCustomVerificationCheckRequest* request, std::function<void(grpc::Status)> /*later*/,
+              grpc::Status* verdict) override {
+    const auto peer = trust_->track({request->peer_cert().data(), request->peer_cert().size()});
+    const bool is_controller = peer && peer->identity.role == Role::kController;
+    const std::string why = is_controller ? trust_->objection_to(*peer) : "its certificate is not a controller's";
+    *verdict = why.empty() ? grpc::Status::OK : grpc::Status{grpc::StatusCode::UNAUTHENTICATED, why};
+    return true;
+  }
+  void Cancel(tls::TlsCustomVerificationCheckRequest* /*request*/) override {}
+
+ private:
+  const std::shared_ptr<const Trust> trust_;
+};
+
 }  // namespace
 
 std::shared_ptr<grpc::ServerCredentials> server_credentials(const std::filesystem::path& directory) {
@@ -86,6 +110,17 @@ std::shared_ptr<grpc::ChannelCredentials> static_client_credentials(const Certif
   return grpc::SslCredentials({certificates.authority, certificates.key, certificates.certificate});
 }
 
+std::shared_ptr<grpc::ChannelCredentials> credentials_for_controller(const Certificates& certificates,
+                                                                     std::shared_ptr<const Trust> trust) {
+  tls::TlsChannelCredentialsOptions options;
+  options.set_certificate_provider(std::make_shared<tls::StaticDataCertificateProvider>(
+      certificates.authority, std::vector<tls::IdentityKeyCertPair>{{certificates.key, certificates.certificate}}));
+  options.watch_root_certs();
+  options.watch_identity_key_cert_pairs();
+  options.set_certificate_verifier(tls::ExternalCertificateVerifier::Create<ControllerVerifier>(std::move(trust)));
+  return tls::TlsCredentials(options);
+}
+
 std::shared_ptr<grpc::Channel> connect(const std::string& address, const std::string& server_name,
                                        const std::shared_ptr<grpc::ChannelCredentials>& credentials,
                                        grpc::ChannelArguments arguments) {
@@ -93,6 +128,8 @@ std::shared_ptr<grpc::Channel> connect(const std::string& address, const std::st
   arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
   // A proxy in the environment is meant for the outside world, not for the cluster.
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  // gRPC inflates a compressed message whole, before any limit on size applies.
+  arguments.SetInt(GRPC_ARG_ENABLE_PER_MESSAGE_DECOMPRESSION, 0);
   return grpc::CreateCustomChannel(address, credentials, arguments);
 }
 
@@ -115,6 +152,18 @@ std::optional<Identity> identity_of(const grpc::AuthContext* context) {
     return std::nullopt;
   }
   return make_identity(std::string{fields[1]}, std::string{fields[0]});
+}
+
+// Both abort straight after reporting a broken assertion, so that line is waited for.
+void log_for_libraries() {
+  gpr_set_log_function([](gpr_log_func_args* line) {
+    log::warning("gRPC reports", {{"what", line->message}, {"file", line->file}, {"line", line->line}});
+    if (absl::StartsWithIgnoreCase(line->message, "assertion failed")) log::flush();
+  });
+  google::protobuf::SetLogHandler([](google::protobuf::LogLevel level, const char*, int, const std::string& text) {
+    log::warning("Protobuf reports", {{"what", text}});
+    if (level == google::protobuf::LOGLEVEL_FATAL) log::flush();
+  });
 }
 
 }  // namespace baton::security

@@ -13,6 +13,7 @@
 #include <string>
 
 #include "security/certificates.h"
+#include "security/trust.h"
 
 namespace baton::security {
 
@@ -24,6 +25,9 @@ std::shared_ptr<grpc::ChannelCredentials> client_credentials(const std::filesyst
 // These have no thread, and never change.
 std::shared_ptr<grpc::ChannelCredentials> static_client_credentials(const std::filesystem::path& directory);
 std::shared_ptr<grpc::ChannelCredentials> static_client_credentials(const Certificates& certificates);
+// Only for calling a controller. The handshake fails, and so nothing is sent, if `trust` objects to its certificate.
+std::shared_ptr<grpc::ChannelCredentials> credentials_for_controller(const Certificates& certificates,
+                                                                     std::shared_ptr<const Trust> trust);
 
 // A channel with a connection of its own, to a server that must hold `server_name`, such as kControllerName.
 // If that is empty, it must hold the name or IP address that is dialled.
@@ -38,5 +42,9 @@ std::string_view chain_of(const grpc::AuthContext* context);
 
 // Nothing if the connection has no TLS, or the certificate names no role.
 std::optional<Identity> identity_of(const grpc::AuthContext* context);
+
+// gRPC and Protobuf complain of what a stranger sends, and would wait for standard error on the thread that heard it.
+// This sends their complaints to base/log.h.
+void log_for_libraries();
 
 }  // namespace baton::security

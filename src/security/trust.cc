@@ -177,7 +177,9 @@ bool Trust::is_revoked(const CertificateSummary& certificate) const {
 std::optional<Identity> Trust::signer_of(std::string_view statement, std::string_view signature,
                                          const std::string& pem) const {
   const std::optional<CertificateSummary> signer = summarize(pem);
-  if (!signer || is_revoked(*signer) || !is_signed_by(state()->store.get(), pem)) return std::nullopt;
+  // A stolen key can put any date on what it signs, and its revocation may be lifted once it has expired.
+  if (!signer || signer->expires_at < std::chrono::system_clock::now()) return std::nullopt;
+  if (is_revoked(*signer) || !is_signed_by(state()->store.get(), pem)) return std::nullopt;
   return verify(parse_certificate(pem), statement, signature) ? std::optional{signer->identity} : std::nullopt;
 }
 

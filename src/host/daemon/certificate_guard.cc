@@ -13,7 +13,7 @@ namespace baton::host {
 CertificateGuard::CertificateGuard(const std::filesystem::path& certificates, const std::filesystem::path& run_dir)
     : revoked_file_(run_dir / ".revoked") {
   if (certificates.empty()) return;
-  trust_ = std::make_unique<security::Trust>(certificates);
+  trust_ = std::make_shared<security::Trust>(certificates);
   if (exists(revoked_file_)) revoked_ = security::read_file(revoked_file_);
   trust_->set_revoked(absl::StrSplit(revoked_, '\n', absl::SkipEmpty()));
 }
@@ -23,7 +23,7 @@ std::shared_ptr<grpc::ChannelCredentials> CertificateGuard::credentials() {
   trust_->refresh();
   const auto own = trust_->own();
   own_serial_ = own->certificate.serial;
-  return security::static_client_credentials(own->files);
+  return security::credentials_for_controller(own->files, trust_);
 }
 
 std::string CertificateGuard::inspect(const std::string& certificate, const cluster::ControllerMessage& message) {

@@ -28,7 +28,7 @@ class CertificateGuard {
   void on_revoked(const cluster::Revoked& revoked);
 
   const std::filesystem::path revoked_file_;
-  std::unique_ptr<security::Trust> trust_;
+  std::shared_ptr<security::Trust> trust_;
   // One name a line, as in the file.
   std::string revoked_;
   // The two ends of the present stream.
