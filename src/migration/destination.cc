@@ -16,6 +16,11 @@ Destination::Destination(const HostFacts& host, const cluster::VmRecord& record)
       responder_(attempt_.value, arrivals_.devices()),
       legacy_(arrivals_.devices()) {}
 
+void Destination::on_record(const cluster::Attempt& attempt) {
+  deadline_ = from_ms(attempt.settings().deadline_ms());
+  pause_budget_ = from_ms(attempt.settings().pause_budget_ms());
+}
+
 void Destination::on_link_up(uint32_t version) {
   dialect_ = dialect_of(host_.spec.protocol(), version);
 }
@@ -174,7 +179,8 @@ bool Destination::in_pause() const {
 
 void Destination::on_turn(Time now, Duration queue, Actions& actions) {
   if (!turn_) return;
-  turn_->expires = now + from_us(turn_->request.budget_us());
+  // Other VMs wait for it, so the record says how long it may last, whatever the source asks for.
+  turn_->expires = now + std::min(from_us(turn_->request.budget_us()), pause_budget_ + host_.tick);
   peer::Turn& turn = *actions.to_peer(attempt_).mutable_turn();
   turn.set_number(turn_->request.number());
   turn.set_queue_us(to_us(queue));
@@ -182,6 +188,7 @@ void Destination::on_turn(Time now, Duration queue, Actions& actions) {
 }
 
 Time Destination::advance(Time now, Actions& actions) {
+  began_ = std::min(began_, now);
   if (stage_ == Stage::kReady && dialect_) {
     stage_ = Stage::kReceiving;
     actions.add(action::Admit{});
@@ -204,6 +211,8 @@ Time Destination::advance(Time now, Actions& actions) {
     *actions.to_vm(attempt_).mutable_verify() = *finish_;
   }
   if (turn_ && now >= turn_->expires) turn_.reset();
+  // An honest source has stopped asking by its deadline.
+  if (turn_ && turn_->expires == kNever && now - began_ > deadline_) turn_.reset();
   return std::min({turn_ ? turn_->expires : kNever, arrivals_.news_due(), drop_at});
 }
 

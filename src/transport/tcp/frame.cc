@@ -6,8 +6,50 @@
 #include <boost/endian/conversion.hpp>
 
 #include "base/check.h"
+#include "security/parse_cost.h"
 
 namespace baton::transport {
+namespace {
+
+constexpr Bytes kLargestParsedHeader = kLargestHeader + 64_KiB;
+// A header that is shorter cannot come near that.
+constexpr Bytes kHarmlessHeader = 1_KiB;
+// A controller keeps no more of a failure.
+constexpr size_t kLongestExplanation = 1536;
+constexpr int kMostDevices = 256;
+// Longer than any pause budget, and short enough to add up.
+constexpr uint64_t kLongestWaitUs = 3'600'000'000;
+
+// Protobuf refuses a string that ends in half of a UTF-8 character.
+void cut_short(std::string& text) {
+  if (text.size() <= kLongestExplanation) return;
+  size_t size = kLongestExplanation;
+  while (size > 0 && (static_cast<unsigned char>(text[size]) & 0xc0U) == 0x80U) --size;
+  text.resize(size);
+}
+
+void enforce_bounds(peer::Frame& frame) {
+  frame.DiscardUnknownFields();
+  if (frame.vm().size() > kLargestGreeting.count()) throw ConnectionError("garbled frame: it names no valid VM");
+  if (frame.abort().has_failure()) {
+    v1::Failure& failure = *frame.mutable_abort()->mutable_failure();
+    cut_short(*failure.mutable_detail());
+    cut_short(*failure.mutable_advice());
+    failure.mutable_devices()->Truncate(std::min(failure.devices_size(), kMostDevices));
+  }
+  if (frame.has_turn_request()) {
+    peer::TurnRequest& request = *frame.mutable_turn_request();
+    request.set_transfer_us(std::min(request.transfer_us(), kLongestWaitUs));
+    request.set_budget_us(std::min(request.budget_us(), kLongestWaitUs));
+  }
+  if (frame.has_turn()) {
+    peer::Turn& turn = *frame.mutable_turn();
+    turn.set_queue_us(std::min(turn.queue_us(), kLongestWaitUs));
+    turn.set_lateness_us(std::min(turn.lateness_us(), kLongestWaitUs));
+  }
+}
+
+}  // namespace
 
 void append_header(const peer::Frame& frame, std::string& out) {
   const size_t header_size = frame.ByteSizeLong();
@@ -32,6 +74,7 @@ std::optional<peer::Frame> HeaderDecoder::filled(size_t count) {
   if (have_ < kLengthsSize + header_.size()) return std::nullopt;
 
   peer::Frame frame = parse();
+  last_size_ = Bytes{header_.size()};
   have_ = 0;
   header_.clear();
   // A rare large header should not stay with an idle connection.
@@ -54,6 +97,10 @@ void HeaderDecoder::begin_header() {
 }
 
 peer::Frame HeaderDecoder::parse() const {
+  if (header_.size() > kHarmlessHeader.count() &&
+      !security::parses_within(header_, *peer::Frame::descriptor(), kLargestParsedHeader)) {
+    throw ConnectionError("oversized frame: its header has too many parts");
+  }
   peer::Frame frame;
   if (!frame.ParseFromString(header_)) throw ConnectionError("garbled frame: its header cannot be parsed");
   if (frame.kind_case() == peer::Frame::KIND_NOT_SET) throw ConnectionError("garbled frame: it is of no known kind");
@@ -62,6 +109,7 @@ peer::Frame HeaderDecoder::parse() const {
     throw ConnectionError(fmt::format("garbled frame: its payload is {} bytes, but its header describes {}", payload,
                                       frame.chunk().bytes()));
   }
+  enforce_bounds(frame);
   return frame;
 }
 

@@ -21,6 +21,8 @@ struct ConnectionError : std::runtime_error {
 // A Hello or a Welcome: all that a peer that has not been let in can make us hold.
 inline constexpr Bytes kLargestGreeting = 1_KiB;
 inline constexpr Bytes kLargestHeader = 2_MiB;
+// Channels 2 and up are many, and carry only chunks. The most scattered takes a tenth of this.
+inline constexpr Bytes kLargestChunkHeader = 256_KiB;
 inline constexpr Bytes kLargestPayload = 16_MiB;
 
 // Appends everything but the payload, which is `frame.chunk().bytes()` long.
@@ -36,7 +38,10 @@ class HeaderDecoder {
   // Where the next bytes belong. Never empty, and never reaches past the header.
   std::span<std::byte> space();
   // `count` bytes were put there. Returns the frame if they complete it. Throws ConnectionError if it is garbled.
+  // The frame has no unknown field, and its explanations are cut short, so any part of it may be kept or passed on.
   std::optional<peer::Frame> filled(size_t count);
+  // On the wire, of the last header that was complete.
+  Bytes last_size() const { return last_size_; }
 
  private:
   static constexpr size_t kLengthsSize = 8;
@@ -49,6 +54,7 @@ class HeaderDecoder {
   std::string header_;
   // Of the lengths and the header together.
   size_t have_ = 0;
+  Bytes last_size_;
 };
 
 }  // namespace baton::transport

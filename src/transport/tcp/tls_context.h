@@ -5,9 +5,11 @@
 
 #include <filesystem>
 #include <memory>
+#include <mutex>
 #include <string>
 
 #include "base/ids.h"
+#include "base/units.h"
 #include "security/certificates.h"
 #include "security/pem.h"
 
@@ -24,15 +26,19 @@ class TlsContext {
   // An empty directory means no TLS. Throws std::runtime_error unless it holds the certificate of this host.
   TlsContext(std::filesystem::path directory, HostName host);
 
-  // Uses the newest usable files.
+  // Uses the newest usable files. Any thread may call it.
   TlsSession session(Side side);
 
  private:
+  void follow_files();
   void load();
 
   const std::filesystem::path directory_;
   const HostName host_;
+  std::mutex mutex_;
+  // Of the files that were last tried, and when to try those again because they were unusable.
   security::Edition edition_;
+  Time retry_at_ = kNever;
   std::unique_ptr<SSL_CTX, security::Freer<SSL_CTX_free>> context_;
 };
 

@@ -61,5 +61,46 @@ TEST(Frame, IsRefusedIfItsPayloadIsNotWhatItsHeaderDescribes) {
   }
 }
 
+TEST(Frame, IsRefusedIfItsHeaderWouldBeHugeOnceParsed) {
+  peer::Frame frame;
+  for (int i = 0; i < 100'000; ++i) frame.mutable_loading()->add_devices();
+  std::string bytes;
+  append_header(frame, bytes);
+  ASSERT_LT(bytes.size(), kLargestHeader.count());
+  expect_refusal(bytes, "too many parts");
+}
+
+TEST(Frame, HoldsTheLargestThatAnHonestHostSends) {
+  peer::Frame finish;
+  finish.mutable_finish()->mutable_machine_state()->resize((272_KiB).count());
+  finish.mutable_finish()->mutable_stream_ends()->Resize(256, UINT64_MAX);
+  peer::Frame scattered = chunk({});
+  for (uint64_t page = 0; page < kLargestPayload.count() / kPageSize; ++page) {
+    scattered.mutable_chunk()->add_pages(UINT32_MAX - 2 * page);
+    scattered.mutable_chunk()->add_pages(1);
+  }
+  std::string bytes;
+  append_header(scattered, bytes);
+  EXPECT_LT(bytes.size(), kLargestChunkHeader.count());
+  append_header(finish, bytes);
+  EXPECT_EQ(decode(bytes).size(), 2);
+}
+
+TEST(Frame, KeepsNeitherALongExplanationNorAnUnknownField) {
+  peer::Frame frame;
+  v1::Failure& failure = *frame.mutable_abort()->mutable_failure();
+  failure.set_detail("x");
+  for (int i = 0; i < 50'000; ++i) failure.mutable_detail()->append("é");
+  failure.set_advice(failure.detail());
+  failure.mutable_devices()->Resize(10'000, 1);
+  v1::Failure::GetReflection()->MutableUnknownFields(&failure)->AddLengthDelimited(99, std::string(100'000, 'x'));
+  std::string bytes;
+  append_header(frame, bytes);
+
+  const std::string kept = decode(bytes).at(0).SerializeAsString();
+  EXPECT_LT(kept.size(), 4096);
+  EXPECT_TRUE(frame.ParseFromString(kept)) << "a character was cut in half";
+}
+
 }  // namespace
 }  // namespace baton::transport

@@ -185,6 +185,31 @@ TEST_F(Strangers, CannotKeepARealPeerOutByCrowdingTheDoor) {
   link_up(add_host("a"), b);
 }
 
+TEST_F(Strangers, HaveTheirHandshakesWithoutTheAgentsThread) {
+  RogueConnection& rogue = add_rogue(add_host("b"), certify(Role::kHost, "a"));
+  rogue.send(ping(1));
+  // Nothing runs the hosts' loop.
+  for (const Time deadline = Time::clock::now() + 30s; rogue.frames.empty() && Time::clock::now() < deadline;) {
+    rogue.step();
+  }
+  ASSERT_EQ(rogue.frames.size(), 1);
+  EXPECT_THAT(rogue.frames[0].welcome().refusal(), HasSubstr("Hello"));
+}
+
+TEST(PeerBudget, SlowsOnlyFramesThatBelongToNoAdmittedAttempt) {
+  const auto admissions = std::make_shared<Admissions>();
+  admissions->admit(VmName{"vm"}, std::make_shared<Admission>(LinkId{1}, AttemptNumber{1}, nullptr));
+  PeerBudget budget{admissions};
+  const Time now{1h};
+  const auto after_many = [&](LinkId link, int frames) {
+    for (int i = 1; i < frames; ++i) budget.charge(now, link, chunk({0, 1}), Bytes{20});
+    return budget.charge(now, link, chunk({0, 1}), Bytes{20});
+  };
+  EXPECT_LE(after_many(LinkId{1}, 100'000), now);
+  EXPECT_LE(after_many(LinkId{2}, 1000), now);
+  EXPECT_GT(after_many(LinkId{2}, 100'000), now + 1s);
+}
+
 using Certificates = Loopback;
 
 TEST_F(Certificates, MustBeTheHostsOwn) {
