@@ -10,3 +10,5 @@ baton_proto(baton_services
   FILES baton/cluster_service.proto
   SERVICES baton/v1/api.proto baton/cluster_service.proto
   USES baton_messages PkgConfig::GRPC)
+
+baton_proto(baton_standard_messages FILES baton/standard_services.proto USES protobuf::libprotobuf)

@@ -63,9 +63,10 @@ absl::StatusOr<Calls::Write> plan_lift(const Fleet& fleet, const std::string& na
   const Revocation* revocation = find(fleet.revocations(), name);
   if (!revocation) return absl::NotFoundError(fmt::format("{} is not revoked; see `baton revocation list`", name));
   const std::string key = keys::kRevocation + name;
-  return Calls::Write{
-      .transaction = {.conditions = {{.key = key, .revision = revocation->revision}}, .erases = {{key}}},
-      .names = {name}};
+  return Calls::Write{.transaction = {.conditions = {{.key = key, .revision = revocation->revision}},
+                                      .puts = {{keys::kLifted + revocation_line(revocation->record), "lifted"}},
+                                      .erases = {{key}}},
+                      .names = {name}};
 }
 
 // Only its name, once it has been lifted.

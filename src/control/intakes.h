@@ -26,6 +26,8 @@ class Intakes {
   bool on_report(const std::string& host, const std::string& rack, size_t hosts_in_rack, Rate rate);
   // `source` kept its path to the host busy, and got far less through it than through another path, which had `other`.
   void on_slow_path(const std::string& host, const std::string& source, Rate other);
+  // It has no host left.
+  void forget_rack(const std::string& rack) { racks_.erase(rack); }
   // Returns whether the unit of widths has changed.
   bool on_declared_link(Rate capacity);
 

@@ -39,7 +39,8 @@ class Network {
   // To Controller::on_gossip of the controller that advertises this address. It may be lost.
   virtual void gossip(const std::string& address, const cluster::Gossip& gossip) = 0;
   // Every revoked certificate, as in v1.Revocation.name. Only a network with TLS has a use for them.
-  virtual void set_revoked(const std::set<std::string>& /*names*/) {}
+  // `list` is signed with each position from now on: see revocation_list.h.
+  virtual void set_revoked(const std::set<std::string>& /*names*/, const std::string& /*list*/) {}
 };
 
 // Hears what the controller does, for logs and metrics. It has no say in any of it.

@@ -170,6 +170,8 @@ void Sessions::check_position(Session& session, bool may_register) {
   const Continuity found = continuity(seen, context_.store.record(), context_.store.position().revision());
   session.outdated = seen.timeline() != 0 && found != Continuity::kKept;
   session.dissents = session.outdated && found == Continuity::kLost;
+  const bool of_the_past = session.outdated && found == Continuity::kOutdated;
+  if (of_the_past && lost_revocations_.restore_from(seen, session.hello.spec().name())) return close(session);
   if (!session.dissents || !context_.network.is_signed(seen)) return admit(session, may_register);
   // The barrier may have been passed without the store, and the host may have come from a controller that knows more.
   context_.commit({}, [this, seen, host = session.hello.spec().name()](const store::Outcome& outcome) {

@@ -8,6 +8,7 @@
 
 #include "control/barrier.h"
 #include "control/host_writes.h"
+#include "control/revocation_list.h"
 #include "control/unrecorded.h"
 
 namespace baton::control {
@@ -120,6 +121,7 @@ class Sessions : public Fleet::Listener {
   Listener& listener_;
   HostWrites writes_;
   UnrecordedLists unrecorded_;
+  LostRevocations lost_revocations_{context_};
   std::map<SessionId, Session> sessions_;
   std::map<std::string, Session*> by_host_;
   Names guests_;

@@ -52,6 +52,7 @@ void Agent::on_welcome(const cluster::Welcome& welcome) {
 
 void Agent::note_position(const cluster::StorePosition& position) {
   options_.position.clear_earlier_generations();
+  if (!position.signer().empty()) options_.position.clear_revocations();
   options_.position.MergeFrom(position);
   ports_.observer.on_position(options_.position);
 }

@@ -5,36 +5,9 @@
 #include "control/api.h"
 #include "control/server/core_thread.h"
 #include "control/server/doorkeeper.h"
+#include "control/server/unary_call.h"
 
 namespace baton::control {
-
-// One unary call, from its admission until its response has been sent. It holds its part of the caller's account.
-class UnaryCall final : public grpc::ServerUnaryReactor {
- public:
-  UnaryCall(grpc::CallbackServerContext& context, grpc::ByteBuffer& response)
-      : context_(context), response_(response) {}
-
-  // Checks the caller and its limits, and parses the request. If it returns false, the call has been answered.
-  bool admit(Doorkeeper& doorkeeper, const CoreThread& core, bool reads, const grpc::ByteBuffer& bytes,
-             google::protobuf::Message& request);
-  const Admitted& caller() const { return caller_; }
-
-  // After either, the object may be gone.
-  void respond(const google::protobuf::Message& response);
-  void fail(const absl::Status& status) { Finish(to_grpc(status, context_)); }
-
- private:
-  absl::Status hold(Resource resource, size_t amount);
-  // gRPC would otherwise pass OnDone to another thread.
-  bool InternalInlineable() override { return true; }
-  void OnDone() override { delete this; }
-
-  grpc::CallbackServerContext& context_;
-  grpc::ByteBuffer& response_;
-  Admitted caller_;
-  bool reads_ = false;
-  std::vector<Account::Hold> holds_;
-};
 
 // Requests are taken as bytes, so that the caller and the size are checked before anything is parsed.
 class ApiService final : public v1::Baton::Service {
@@ -42,8 +15,8 @@ class ApiService final : public v1::Baton::Service {
   ApiService(CoreThread& core, Api& api, Doorkeeper& doorkeeper);
 
  private:
-  static int index_of(const std::string& call);
-  grpc::ServerWriteReactor<v1::Migration>* watch(grpc::CallbackServerContext& context, const grpc::ByteBuffer& bytes);
+  void serve_as_stream(const std::string& call, grpc::internal::MethodHandler* handler);
+  grpc::ServerBidiReactor<grpc::ByteBuffer, v1::Migration>* watch(grpc::CallbackServerContext& context);
   // The revocations that would cover the caller's certificate or this controller's.
   std::set<std::string> certificates_in_use(const Admitted& caller);
 
@@ -52,7 +25,7 @@ class ApiService final : public v1::Baton::Service {
   void serve(Method method, UnaryCall& call, const grpc::ByteBuffer& bytes) {
     constexpr bool kReads = std::is_invocable_v<Method, Api&, Request, Reply<Response>>;
     Request request;
-    if (!call.admit(doorkeeper_, core_, kReads, bytes, request)) return;
+    if (!call.parse(core_, kReads, bytes, request)) return;
     const Caller caller = caller_of(call.caller().identity);
     auto step = [this, method, caller, &call, request = std::move(request)]() mutable {
       // Sent from the core thread, so that it does not wait behind a round of heartbeats.
@@ -75,14 +48,16 @@ class ApiService final : public v1::Baton::Service {
 
   template <typename Request, typename Response, typename Method>
   void add(const std::string& name, Method method) {
-    const auto handle = [this, method](grpc::CallbackServerContext* context, const grpc::ByteBuffer* request,
-                                       grpc::ByteBuffer* response) {
-      auto* call = new UnaryCall(*context, *response);
-      serve<Request, Response>(method, *call, *request);
-      return call;
+    const auto handle = [this, method](grpc::CallbackServerContext* context) {
+      using security::Role;
+      const auto on_request = [this, method](UnaryCall& call, const grpc::ByteBuffer& bytes) {
+        serve<Request, Response>(method, call, bytes);
+      };
+      return std::is_invocable_v<Method, Api&, Request, Reply<Response>>
+                 ? new UnaryCall(*context, doorkeeper_, {Role::kViewer, Role::kOperator}, on_request)
+                 : new UnaryCall(*context, doorkeeper_, {Role::kOperator}, on_request);
     };
-    MarkMethodRawCallback(index_of(name),
-                          new grpc::internal::CallbackUnaryHandler<grpc::ByteBuffer, grpc::ByteBuffer>(handle));
+    serve_as_stream(name, new UnaryCall::Handler(handle));
   }
 
   void add_unary_calls() {

@@ -25,6 +25,8 @@ static_assert(kFirstCallWithin < security::Trust::kLongestUnchecked);
 constexpr size_t kMostConnectionsOfACaller = 256;
 // gRPC buffers a message whole before it looks at its size. This is eight of the largest.
 constexpr Bytes kMostUndeliveredOfACaller = 64_MiB;
+// A call that was refused lasts until its caller reads the refusal. This is twice what an operator may have under way.
+constexpr size_t kMostOpenCallsOfACaller = 20'000;
 // More than the headers, frames and acknowledgments that come with one message.
 constexpr uint64_t kMessageOverhead = 1024;
 // TLS and HTTP/2 add less than one byte in this many to a large one.
@@ -90,6 +92,7 @@ class Connections::Connection {
   std::shared_ptr<const security::PeerCertificate> certificate;
   // Since the last sweep.
   std::atomic<uint64_t> delivered = 0;
+  std::atomic<size_t> open_calls = 0;
 
  private:
   const int descriptor_;
@@ -102,6 +105,7 @@ namespace {
 // One caller's connections so far in a sweep. Those that have made no call count as one caller.
 struct Totals {
   size_t connections = 0;
+  size_t open_calls = 0;
   Bytes undelivered;
 };
 
@@ -109,6 +113,9 @@ std::string reason_to_end(const Connections::Identified& each, const security::T
   const Bytes undelivered = each.connection->undelivered();
   if (totals.undelivered + undelivered > kMostUndeliveredOfACaller) return "it has too many unfinished messages";
   totals.undelivered += undelivered;
+  const size_t open_calls = each.connection->open_calls;
+  if (totals.open_calls + open_calls > kMostOpenCallsOfACaller) return "it has too many unfinished calls";
+  totals.open_calls += open_calls;
   if (!each.certificate) {
     return Time::clock::now() > each.connection->accepted_at + kFirstCallWithin ? "it has made no call" : "";
   }
@@ -143,6 +150,12 @@ Connections::Identified Connections::identify(const std::string& peer, std::stri
   auto& certificate = found->second->certificate;
   if (!certificate || certificate->pem != pem) certificate = trust_.track(std::string{pem});
   return {found->second, certificate};
+}
+
+Connections::OpenCall Connections::open_call(const std::shared_ptr<Connection>& connection) {
+  if (!connection) return nullptr;
+  ++connection->open_calls;
+  return {nullptr, [connection](void*) { --connection->open_calls; }};
 }
 
 void Connections::on_message(Connection* connection, Bytes size) {

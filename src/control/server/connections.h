@@ -1,6 +1,7 @@
 // Ends the connections that should not go on: those whose certificate has expired, was revoked or has lost its
 // authority; those that never make a call; a caller's oldest, when it has too many; and those that have sent much
-// that never became a message. gRPC has no way to end one connection, so this shuts the socket down beneath it.
+// that never became a message, or leave many calls unfinished.
+// gRPC has no way to end one connection, so this shuts the socket down beneath it.
 #pragma once
 
 #include <map>
@@ -33,6 +34,9 @@ class Connections {
   };
   // At each call. `peer` is as gRPC prints it.
   Identified identify(const std::string& peer, std::string_view pem);
+  // Counts as one of the connection's calls, refused or not, while it lives. `connection` may be null.
+  using OpenCall = std::shared_ptr<void>;
+  static OpenCall open_call(const std::shared_ptr<Connection>& connection);
   // gRPC has delivered a message of this size. `connection` may be null.
   static void on_message(Connection* connection, Bytes size);
 

@@ -9,24 +9,41 @@
 
 #include "control/bounds.h"
 #include "security/grpc.h"
+#include "security/parse_cost.h"
 
 namespace baton::control {
+namespace {
+
+// How many times its largest size a message may take once parsed. An honest one takes up to about half of that.
+constexpr uint64_t kMostGrowth = 32;
+
+bool parses_within(const grpc::ByteBuffer& bytes, const google::protobuf::Message& message, Bytes most) {
+  // Whatever is in it, one that is this short cannot come near any limit.
+  if (Bytes{bytes.Length()} <= 1_KiB) return true;
+  grpc::Slice slice;
+  return bytes.DumpToSingleSlice(&slice).ok() &&
+         security::parses_within({reinterpret_cast<const char*>(slice.begin()), slice.size()}, *message.GetDescriptor(),
+                                 most);
+}
+
+}  // namespace
 
 Doorkeeper::Doorkeeper(const std::filesystem::path& certificates) {
   if (certificates.empty()) return;
-  trust_ = std::make_unique<security::Trust>(certificates);
+  trust_ = std::make_shared<security::Trust>(certificates);
   connections_ = std::make_unique<Connections>(*trust_);
 }
 
 absl::StatusOr<Admitted> Doorkeeper::admit(const grpc::CallbackServerContext& context,
-                                           std::initializer_list<security::Role> roles, Bytes received) {
+                                           std::initializer_list<security::Role> roles, Connections::OpenCall& open) {
   if (!trust_) {
     const security::Identity nobody{*roles.begin(), ""};
     return Admitted{.identity = nobody, .account = accounts_.of(nobody)};
   }
   const auto [connection, certificate] =
       connections_->identify(context.peer(), security::certificate_of(context.auth_context().get()));
-  Connections::on_message(connection.get(), received);
+  open = Connections::open_call(connection);
+  Connections::on_message(connection.get(), {});
   if (!certificate) return absl::UnauthenticatedError("the certificate names no role; make one with `baton certs`");
   if (const std::string why = trust_->objection_to(*certificate); !why.empty()) return absl::UnauthenticatedError(why);
   const security::Identity& identity = certificate->identity;
@@ -50,12 +67,21 @@ absl::Status parse_bounded(const grpc::ByteBuffer& bytes, Bytes largest, google:
     return absl::InvalidArgumentError(fmt::format("this {} takes {} bytes; it may take {} at most",
                                                   message.GetTypeName(), bytes.Length(), largest.count()));
   }
+  if (!parses_within(bytes, message, largest * kMostGrowth)) {
+    return absl::InvalidArgumentError(fmt::format("this {} has too many elements; parsed, it may take {} at most",
+                                                  message.GetTypeName(), to_string(largest * kMostGrowth)));
+  }
   // Parsing empties the buffer that it is given. A copy shares the bytes.
   grpc::ByteBuffer copy{bytes};
   if (!grpc::SerializationTraits<google::protobuf::Message>::Deserialize(&copy, &message).ok()) {
     return absl::InternalError("the bytes that came are not a " + message.GetTypeName());
   }
   return enforce_bounds(message);
+}
+
+grpc::ByteBuffer bytes_of(const google::protobuf::Message& message) {
+  grpc::Slice slice{message.SerializeAsString()};
+  return {&slice, 1};
 }
 
 Caller caller_of(const security::Identity& identity) {

@@ -26,25 +26,28 @@ class Doorkeeper {
   // With no `certificates` there is no TLS, and everyone may do everything.
   explicit Doorkeeper(const std::filesystem::path& certificates);
 
-  // The caller must have one of the roles, the first of which is named in a refusal. `received` is the size of the
-  // request, if it has arrived.
+  // Every call begins here, before any of its messages is read. The caller must have one of the roles, the first of
+  // which is named in a refusal. Keep `open` until gRPC is done with the call, whatever the answer.
   absl::StatusOr<Admitted> admit(const grpc::CallbackServerContext& context,
-                                 std::initializer_list<security::Role> roles, Bytes received = {});
+                                 std::initializer_list<security::Role> roles, Connections::OpenCall& open);
 
   Principal principal_of(const Admitted& caller) const;
 
-  // Both are null without TLS.
+  // These are null without TLS.
   security::Trust* trust() { return trust_.get(); }
+  std::shared_ptr<const security::Trust> shared_trust() const { return trust_; }
   Connections* connections() { return connections_.get(); }
 
  private:
-  std::unique_ptr<security::Trust> trust_;
+  std::shared_ptr<security::Trust> trust_;
   std::unique_ptr<Connections> connections_;
   Accounts accounts_;
 };
 
-// Parses a message from outside, and enforces its bounds. The size is checked first, since parsing can multiply it.
+// Parses a message from outside, and enforces its bounds. Its size is checked first, and what parsing makes of that.
 absl::Status parse_bounded(const grpc::ByteBuffer& bytes, Bytes largest, google::protobuf::Message& message);
+
+grpc::ByteBuffer bytes_of(const google::protobuf::Message& message);
 
 Caller caller_of(const security::Identity& identity);
 grpc::Status to_grpc(const absl::Status& status);

@@ -38,13 +38,14 @@ Bytes cost_of(const cluster::HostMessage& message) {
 
 class GrpcNetwork::HostStream final : public Outbox<HostReactor, cluster::ControllerMessage> {
  public:
-  HostStream(GrpcNetwork& network, const Admitted& host)
+  HostStream(GrpcNetwork& network, const Admitted& host, Connections::OpenCall open)
       : Outbox(network.core_, host.account),
         network_(network),
         id_(++network.sessions_),
         host_(host.identity.name),
         certificate_(host.certificate),
-        connection_(host.connection) {}
+        connection_(host.connection),
+        open_(std::move(open)) {}
 
   void begin() {
     auto hold = account_->hold(Resource::kStreams);
@@ -64,16 +65,24 @@ class GrpcNetwork::HostStream final : public Outbox<HostReactor, cluster::Contro
       revoked_ = network_.revoked_;
       *message.mutable_revoked() = *revoked_;
     }
-    if (message.has_position() && network_.doorkeeper_.trust()) {
-      network_.sign(*message.mutable_position());
-      if (std::exchange(signer_, network_.signer_) != network_.signer_)
-        message.mutable_position()->set_signer(signer_->files.certificate);
-    }
+    if (network_.doorkeeper_.trust()) sign_position(message);
     send(std::move(message));
   }
 
  private:
   std::shared_ptr<HostStream> self() { return std::static_pointer_cast<HostStream>(shared_from_this()); }
+
+  void sign_position(cluster::ControllerMessage& message) {
+    // What an expired certificate signed proves nothing, so a new one signs again even if the store has not moved.
+    if (message.has_heartbeat() && !message.has_position() && signer_.own && signer_ != network_.present_signer()) {
+      *message.mutable_position() = network_.signed_;
+    }
+    if (!message.has_position()) return;
+    network_.sign(*message.mutable_position());
+    if (std::exchange(signer_, network_.signer_) == network_.signer_) return;
+    message.mutable_position()->set_signer(signer_.own->files.certificate);
+    message.mutable_position()->set_revocations(*signer_.revocations);
+  }
 
   void enrol() {
     network_.streams_[id_] = self();
@@ -149,11 +158,12 @@ class GrpcNetwork::HostStream final : public Outbox<HostReactor, cluster::Contro
   const std::string host_;
   const std::shared_ptr<const security::PeerCertificate> certificate_;
   const std::shared_ptr<Connections::Connection> connection_;
+  const Connections::OpenCall open_;
   Account::Hold hold_;
   grpc::ByteBuffer incoming_;
   // As the host was last told; null until its Welcome.
   std::shared_ptr<const cluster::Revoked> revoked_;
-  std::shared_ptr<const security::Trust::Own> signer_;
+  Signer signer_;
   bool greeted_ = false;
   std::atomic<int> unheard_ = 0;
   std::optional<boost::asio::steady_timer> hello_timer_;
@@ -167,14 +177,16 @@ GrpcNetwork::GrpcNetwork(CoreThread& core, store::Calls& calls, Doorkeeper& door
 }
 
 GrpcNetwork::HostReactor* GrpcNetwork::attach(const grpc::CallbackServerContext& context) {
-  const absl::StatusOr<Admitted> host = doorkeeper_.admit(context, {security::Role::kHost});
-  const auto stream = std::make_shared<HostStream>(*this, host.value_or(Admitted{}));
+  Connections::OpenCall open;
+  const absl::StatusOr<Admitted> host = doorkeeper_.admit(context, {security::Role::kHost}, open);
+  const auto stream = std::make_shared<HostStream>(*this, host.value_or(Admitted{}), std::move(open));
   HostReactor* reactor = stream->release();
   host.ok() ? stream->begin() : stream->end(to_grpc(host.status()));
   return reactor;
 }
 
-void GrpcNetwork::set_revoked(const std::set<std::string>& names) {
+void GrpcNetwork::set_revoked(const std::set<std::string>& names, const std::string& list) {
+  if (list != *revocation_list_) revocation_list_ = std::make_shared<std::string>(list);
   if (doorkeeper_.trust()) doorkeeper_.trust()->set_revoked(names);
   auto revoked = std::make_shared<cluster::Revoked>();
   for (const std::string& name : names) {
@@ -187,16 +199,17 @@ void GrpcNetwork::send(SessionId session, cluster::ControllerMessage message) {
   if (const auto stream = streams_.find(session); stream != streams_.end()) stream->second->relay(std::move(message));
 }
 
-std::string GrpcNetwork::statement_of(const cluster::StorePosition& position) const {
-  return fmt::format("Baton's store of {} reached {} {} {} after [{}]", cluster_.value, position.generation(),
-                     position.timeline(), position.revision(), fmt::join(position.earlier_generations(), " "));
+std::string GrpcNetwork::statement_of(const cluster::StorePosition& position, const std::string& revocations) const {
+  return fmt::format("Baton's store of {} reached {} {} {} after [{}]{}", cluster_.value, position.generation(),
+                     position.timeline(), position.revision(), fmt::join(position.earlier_generations(), " "),
+                     revocations);
 }
 
 void GrpcNetwork::sign(cluster::StorePosition& position) {
-  if (position.revision() != signed_.revision()) {
-    signer_ = doorkeeper_.trust()->own();
+  if (position.revision() != signed_.revision() || signer_ != present_signer()) {
+    signer_ = present_signer();
     signed_ = position;
-    signed_.set_signature(security::sign(signer_->key, statement_of(position)));
+    signed_.set_signature(security::sign(signer_.own->key, statement_of(position, *signer_.revocations)));
   }
   position = signed_;
 }
@@ -204,7 +217,8 @@ void GrpcNetwork::sign(cluster::StorePosition& position) {
 bool GrpcNetwork::is_signed(const cluster::StorePosition& position) const {
   const security::Trust* trust = doorkeeper_.trust();
   if (!trust) return true;
-  const auto signer = trust->signer_of(statement_of(position), position.signature(), position.signer());
+  const auto signer =
+      trust->signer_of(statement_of(position, position.revocations()), position.signature(), position.signer());
   return signer && signer->role == security::Role::kController;
 }
 
@@ -220,8 +234,9 @@ void GrpcNetwork::dial(Route& route, const std::string& address) {
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, 2000);
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 2000);
   if (doorkeeper_.trust()) route.own = doorkeeper_.trust()->own();
-  const auto credentials =
-      route.own ? security::static_client_credentials(route.own->files) : grpc::InsecureChannelCredentials();
+  const auto credentials = route.own
+                               ? security::credentials_for_controller(route.own->files, doorkeeper_.shared_trust())
+                               : grpc::InsecureChannelCredentials();
   route.stub =
       cluster::Colleague::NewStub(security::connect(address, security::kControllerName, credentials, arguments));
   route.dialled_at = core_.now();
@@ -261,13 +276,25 @@ void GrpcNetwork::gossip(const std::string& address, const cluster::Gossip& goss
       });
 }
 
-grpc::ServerUnaryReactor* ColleagueService::Tell(grpc::CallbackServerContext* context, const cluster::Gossip* gossip,
-                                                 cluster::Told* /*told*/) {
-  const auto identity = doorkeeper_.admit(*context, {security::Role::kController}, Bytes{gossip->ByteSizeLong()});
-  if (identity.ok() && !core_.overloaded()) core_.run([this, gossip = *gossip] { controller_.on_gossip(gossip); });
-  grpc::ServerUnaryReactor* reactor = context->DefaultReactor();
-  reactor->Finish(to_grpc(identity.status()));
-  return reactor;
+ColleagueService::ColleagueService(CoreThread& core, Controller& controller, Doorkeeper& doorkeeper)
+    : core_(core), controller_(controller) {
+  constexpr int kTell = 0;
+  MarkMethodStreamed(kTell, nullptr);
+  MarkMethodRawCallback(kTell, new UnaryCall::Handler([this, &doorkeeper](grpc::CallbackServerContext* context) {
+                          return new UnaryCall(*context, doorkeeper, {security::Role::kController},
+                                               std::bind_front(&ColleagueService::on_gossip, this));
+                        }));
+}
+
+// Controllers are trusted, so no bounds apply.
+void ColleagueService::on_gossip(UnaryCall& call, const grpc::ByteBuffer& bytes) {
+  cluster::Gossip gossip;
+  grpc::ByteBuffer copy{bytes};
+  if (!grpc::SerializationTraits<cluster::Gossip>::Deserialize(&copy, &gossip).ok()) {
+    return call.fail(absl::InternalError("the bytes that came are not gossip"));
+  }
+  if (!core_.overloaded()) core_.run([this, gossip = std::move(gossip)] { controller_.on_gossip(gossip); });
+  call.respond(cluster::Told{});
 }
 
 }  // namespace baton::control

@@ -10,6 +10,7 @@
 #include "control/controller.h"
 #include "control/server/core_thread.h"
 #include "control/server/doorkeeper.h"
+#include "control/server/unary_call.h"
 #include "store/calls.h"
 
 namespace baton::control {
@@ -25,12 +26,19 @@ class GrpcNetwork final : public Network, public cluster::Cluster::Service {
   bool is_signed(const cluster::StorePosition& position) const override;
   void hang_up(SessionId session) override;
   void gossip(const std::string& address, const cluster::Gossip& gossip) override;
-  void set_revoked(const std::set<std::string>& names) override;
+  void set_revoked(const std::set<std::string>& names, const std::string& list) override;
 
  private:
   // A host's messages are taken as bytes, so that their size is checked before they are parsed.
   using HostReactor = grpc::ServerBidiReactor<grpc::ByteBuffer, cluster::ControllerMessage>;
   class HostStream;
+  // What a host needs, beside a position and its signature, to show that to a controller.
+  struct Signer {
+    std::shared_ptr<const security::Trust::Own> own;
+    std::shared_ptr<const std::string> revocations;
+
+    bool operator==(const Signer&) const = default;
+  };
   struct Route {
     std::shared_ptr<cluster::Colleague::Stub> stub;
     int in_flight = 0;
@@ -41,8 +49,9 @@ class GrpcNetwork final : public Network, public cluster::Cluster::Service {
   };
 
   HostReactor* attach(const grpc::CallbackServerContext& context);
+  Signer present_signer() const { return {doorkeeper_.trust()->own(), revocation_list_}; }
   void dial(Route& route, const std::string& address);
-  std::string statement_of(const cluster::StorePosition& position) const;
+  std::string statement_of(const cluster::StorePosition& position, const std::string& revocations) const;
   void sign(cluster::StorePosition& position);
 
   CoreThread& core_;
@@ -54,25 +63,23 @@ class GrpcNetwork final : public Network, public cluster::Cluster::Service {
   // These belong to the core thread.
   std::unordered_map<SessionId, std::shared_ptr<HostStream>> streams_;
   std::map<std::string, Route> routes_;
-  // The latest position, with its signature, and the certificates that made that.
+  // The latest position, with its signature, and what went into that.
   cluster::StorePosition signed_;
-  std::shared_ptr<const security::Trust::Own> signer_;
+  Signer signer_;
+  std::shared_ptr<const std::string> revocation_list_ = std::make_shared<std::string>();
   // What hosts need to know of the revocations. It is replaced whenever that changes.
   std::shared_ptr<const cluster::Revoked> revoked_ = std::make_shared<cluster::Revoked>();
 };
 
-class ColleagueService final : public cluster::Colleague::CallbackService {
+class ColleagueService final : public cluster::Colleague::Service {
  public:
-  ColleagueService(CoreThread& core, Controller& controller, Doorkeeper& doorkeeper)
-      : core_(core), controller_(controller), doorkeeper_(doorkeeper) {}
-
-  grpc::ServerUnaryReactor* Tell(grpc::CallbackServerContext* context, const cluster::Gossip* gossip,
-                                 cluster::Told* told) override;
+  ColleagueService(CoreThread& core, Controller& controller, Doorkeeper& doorkeeper);
 
  private:
+  void on_gossip(UnaryCall& call, const grpc::ByteBuffer& bytes);
+
   CoreThread& core_;
   Controller& controller_;
-  Doorkeeper& doorkeeper_;
 };
 
 }  // namespace baton::control

@@ -2,8 +2,6 @@
 #include "control/server/grpc_server.h"
 
 #include <grpcpp/create_channel_posix.h>
-#include <grpcpp/ext/proto_server_reflection_plugin.h>
-#include <grpcpp/health_check_service_interface.h>
 #include <grpcpp/server_posix.h>
 
 #include "base/check.h"
@@ -16,6 +14,10 @@ namespace {
 
 void set_limits(grpc::ServerBuilder& builder) {
   builder.SetMaxReceiveMessageSize(8 << 20);
+  // gRPC inflates a compressed message whole, before that limit applies. The first two tell honest clients so.
+  builder.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_DEFLATE, false);
+  builder.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_GZIP, false);
+  builder.AddChannelArgument(GRPC_ARG_ENABLE_PER_MESSAGE_DECOMPRESSION, 0);
   builder.AddChannelArgument(GRPC_ARG_MAX_CONCURRENT_STREAMS, 4096);
   builder.AddChannelArgument(GRPC_ARG_SERVER_HANDSHAKE_TIMEOUT_MS, 10'000);
   builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, 60'000);
@@ -45,14 +47,14 @@ void help_until_answered(cluster::Colleague::Stub& ourselves) {
 
 }  // namespace
 
-GrpcServer::GrpcServer(const std::filesystem::path& certificates, std::initializer_list<grpc::Service*> services) {
-  grpc::EnableDefaultHealthCheckService(true);
-  grpc::reflection::InitProtoReflectionServerBuilderPlugin();
+GrpcServer::GrpcServer(const std::filesystem::path& certificates, std::initializer_list<grpc::Service*> services,
+                       grpc::CallbackGenericService& others) {
   grpc::ServerBuilder builder;
   acceptor_ = builder.experimental().AddExternalConnectionAcceptor(
       grpc::ServerBuilder::experimental_type::ExternalConnectionType::FROM_FD,
       security::server_credentials(certificates));
   for (grpc::Service* service : services) builder.RegisterService(service);
+  builder.RegisterCallbackGenericService(&others);
   set_limits(builder);
   unused_queue_ = builder.AddCompletionQueue();
   server_ = builder.BuildAndStart();

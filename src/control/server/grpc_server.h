@@ -12,10 +12,10 @@ namespace baton::control {
 
 class GrpcServer {
  public:
-  // With no `certificates`, there is no TLS. It adds gRPC's own services of health and reflection.
-  GrpcServer(const std::filesystem::path& certificates, std::initializer_list<grpc::Service*> services);
+  // With no `certificates`, there is no TLS. `others` takes each call that none of the `services` does.
+  GrpcServer(const std::filesystem::path& certificates, std::initializer_list<grpc::Service*> services,
+             grpc::CallbackGenericService& others);
 
-  grpc::HealthCheckServiceInterface& health() { return *server_->GetHealthCheckService(); }
   // The server must outlive the turnstile.
   // `connections` may be null.
   Turnstile::Server behind_turnstile(Connections* connections);

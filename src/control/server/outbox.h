@@ -2,7 +2,9 @@
 // bytes that its caller may hold.
 #pragma once
 
+#include <google/protobuf/message_lite.h>
 #include <grpcpp/server_context.h>
+#include <grpcpp/support/byte_buffer.h>
 
 #include <deque>
 #include <memory>
@@ -22,7 +24,7 @@ class Outbox : public Reactor, public std::enable_shared_from_this<Outbox<Reacto
   void send(Message message) {
     const std::lock_guard lock(mutex_);
     if (ending_) return;
-    if (auto hold = account_->hold(Resource::kBytes, sizeof message + message.ByteSizeLong()); hold.ok()) {
+    if (auto hold = account_->hold(Resource::kBytes, sizeof message + size_of(message)); hold.ok()) {
       queue_.push_back({std::move(message), *std::move(hold)});
     } else {
       if (!queue_.empty()) queue_.resize(1);  // The first is being written.
@@ -59,6 +61,9 @@ class Outbox : public Reactor, public std::enable_shared_from_this<Outbox<Reacto
   const std::shared_ptr<Account> account_;
 
  private:
+  static size_t size_of(const grpc::ByteBuffer& bytes) { return bytes.Length(); }
+  static size_t size_of(const google::protobuf::MessageLite& message) { return message.ByteSizeLong(); }
+
   void wake() {
     if (!std::exchange(busy_, true)) core_.hand_off([self = this->shared_from_this()] { self->write_next(); });
   }

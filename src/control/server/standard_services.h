@@ -1,0 +1,36 @@
+// gRPC's health checks and reflection, and the refusal of every call that no other service takes. gRPC's own versions
+// would serve any certificate, revoked or not, and without limit.
+#pragma once
+
+#include <grpcpp/generic/async_generic_service.h>
+
+#include <mutex>
+#include <vector>
+
+#include "control/server/core_thread.h"
+#include "control/server/doorkeeper.h"
+
+namespace baton::control {
+
+class StandardServices final : public grpc::CallbackGenericService {
+ public:
+  StandardServices(CoreThread& core, Doorkeeper& doorkeeper) : core_(core), doorkeeper_(doorkeeper) {}
+
+  // Health checks say so from now on.
+  void begin_serving();
+
+ private:
+  class Stream;
+
+  grpc::ServerGenericBidiReactor* CreateReactor(grpc::GenericCallbackServerContext* context) override;
+  void report_health(const std::shared_ptr<Stream>& stream, bool watches);
+
+  CoreThread& core_;
+  Doorkeeper& doorkeeper_;
+  std::mutex mutex_;
+  bool serving_ = false;
+  // Those that watch, and have been told that it is not serving.
+  std::vector<std::weak_ptr<Stream>> waiting_;
+};
+
+}  // namespace baton::control
