@@ -68,6 +68,8 @@ std::string RestartCheck::find_obstacle(const cluster::Challenge& challenge) {
   // Adopted VMs hold locks only on the earlier files, and new ones only on ours.
   const Strings common_files = same_kernel ? in_both(here_.lock_files(), earlier.lock_files()) : Strings{};
   if (!common_files.empty()) *here_.mutable_lock_files() = common_files;
+  const bool same_scope = !here_.process_scope().empty() && here_.process_scope() == earlier.process_scope();
+  if (same_kernel && !same_scope) here_.clear_process_scope();
 
   // A run of an older version left nothing to check.
   if (challenge.fenced() || !challenge.has_machine()) {
@@ -76,22 +78,26 @@ std::string RestartCheck::find_obstacle(const cluster::Challenge& challenge) {
   }
   // The locks count after a reboot too, since a store that was restored may not know of a run in this boot.
   const bool rebooted = !same_kernel && hardware == Hardware::kSame;
-  if (rebooted || !common_files.empty()) return take_locks();
+  if (rebooted || !common_files.empty()) return take_locks(same_scope);
   if (same_kernel) return ask_for_a_fence(challenge, "it is in a container that cannot see the last run's locks");
   if (hardware == Hardware::kDifferent) return ask_for_a_fence(challenge, "it is on another machine");
   return ask_for_a_fence(challenge, "neither a firmware UUID nor a network card shows that it is on the same machine");
 }
 
-std::string RestartCheck::take_locks() {
+std::string RestartCheck::take_locks(bool same_scope) {
   if (machine_.has_vms_of_another_host(here_.lock_id())) {
     return "its --run-dir holds the VMs of another host. Give it its own, and that host its directory back";
   }
   // The first look keeps an agent that is bound to fail from getting in another's way. The second catches one that
   // took its lock at the same time.
-  size_t others = machine_.count_other_processes(here_.lock_id());
+  const auto count_others = [&] {
+    return same_scope ? machine_.count_other_processes_in_scope(here_.lock_id())
+                      : machine_.count_other_processes(here_.lock_id());
+  };
+  size_t others = count_others();
   if (others == 0) {
     machine_.lock(here_.lock_id());
-    others = machine_.count_other_processes(here_.lock_id());
+    others = count_others();
   }
   if (others == 0) return {};
   machine_.unlock();

@@ -27,7 +27,7 @@ class RestartCheck {
 
  private:
   std::string find_obstacle(const cluster::Challenge& challenge);
-  std::string take_locks();
+  std::string take_locks(bool same_scope);
 
   Machine& machine_;
   // As the host's record is to hold it.

@@ -3,9 +3,13 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 #include <xxhash.h>
 
+#include <fstream>
+#include <functional>
 #include <set>
+#include <sstream>
 
 #include "base/system_error.h"
 
@@ -14,6 +18,9 @@ namespace {
 
 // With a lock id of 32 bits above it, every offset is positive. Two VMs share a byte once in a billion pairs.
 constexpr off_t kBytesForEachHost = off_t{1} << 30;
+
+// Far more than a host has processes. Each takes longer to list than the last, and any account can add to them.
+constexpr size_t kMostLocksListed = 20'000;
 
 // A length of 0 reaches to the end of the file.
 struct Range {
@@ -41,7 +48,7 @@ void lock_byte(const Descriptor& file, off_t byte) {
 
 // The kernel names one lock at a time, in no order, and never one that `file` itself holds.
 void add_locked_bytes(const Descriptor& file, Range whole, std::set<off_t>& bytes) {
-  for (std::vector<Range> ranges{whole}; !ranges.empty();) {
+  for (std::vector<Range> ranges{whole}; !ranges.empty() && bytes.size() < kMostLocksListed;) {
     const Range range = ranges.back();
     ranges.pop_back();
     struct flock lock = {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = range.start, .l_len = range.length};
@@ -57,6 +64,39 @@ void add_locked_bytes(const Descriptor& file, Range whole, std::set<off_t>& byte
 
 Descriptor open_to_lock(const std::filesystem::path& path) {
   return Descriptor{::open(path.c_str(), O_RDONLY | O_CLOEXEC)};
+}
+
+// What follows `label` on each line of a file of /proc that begins with it.
+std::vector<std::string> lines_after(const std::filesystem::path& file, std::string_view label) {
+  std::vector<std::string> lines;
+  std::ifstream stream{file};
+  for (std::string line; std::getline(stream, line);) {
+    if (line.starts_with(label)) lines.push_back(line.substr(label.size()));
+  }
+  return lines;
+}
+
+// By its real user, which a program that is set-user-ID does not change.
+bool is_of_this_user(const std::filesystem::path& process) {
+  const std::vector<std::string> users = lines_after(process / "status", "Uid:");
+  uid_t real = 0;
+  return !users.empty() && std::istringstream{users.front()} >> real && real == ::getuid();
+}
+
+// One of Baton's whose descriptors cannot be seen is taken to.
+bool holds_lock_on(const std::filesystem::path& process, const std::function<bool(off_t)>& is_wanted) {
+  std::error_code error;
+  const std::filesystem::directory_iterator end;
+  for (std::filesystem::directory_iterator each{process / "fdinfo", error}; each != end; each.increment(error)) {
+    if (!std::ifstream{each->path()} && errno != ENOENT) error = {errno, std::generic_category()};
+    if (error) break;
+    // The line ends with the lock's last byte.
+    for (const std::string& lock : lines_after(each->path(), "lock:")) {
+      if (off_t byte = 0; std::istringstream{lock.substr(lock.rfind(' ') + 1)} >> byte && is_wanted(byte)) return true;
+    }
+  }
+  if (!error || error == std::errc::no_such_file_or_directory) return false;
+  return !lines_after(process / "comm", "baton").empty();
 }
 
 }  // namespace
@@ -106,6 +146,31 @@ size_t ProcessLocks::count_others(uint32_t lock_id, const std::vector<VmName>& k
   for (const Descriptor& file : files_) add_locked_bytes(file, {agent_byte(lock_id), kBytesForEachHost}, bytes);
   for (const VmName& vm : known) bytes.erase(vm_byte(lock_id, vm));
   return bytes.size();
+}
+
+std::string ProcessLocks::scope() {
+  std::error_code unknown;
+  const std::string processes = std::filesystem::read_symlink("/proc/self/ns/pid", unknown);
+  const std::string users = std::filesystem::read_symlink("/proc/self/ns/user", unknown);
+  return processes.empty() ? "" : std::to_string(::getuid()) + ' ' + processes + ' ' + users;
+}
+
+size_t ProcessLocks::count_others_in_scope(uint32_t lock_id, const std::vector<VmName>& known) const {
+  const size_t others = count_others(lock_id, known);
+  if (others == 0) return 0;
+  std::set<off_t> known_bytes;
+  for (const VmName& vm : known) known_bytes.insert(vm_byte(lock_id, vm));
+  const auto is_anothers = [&](off_t byte) {
+    return byte / kBytesForEachHost == lock_id && !known_bytes.contains(byte);
+  };
+  const std::filesystem::path self = std::filesystem::read_symlink("/proc/self");
+  for (const auto& entry : std::filesystem::directory_iterator{"/proc"}) {
+    const std::string name = entry.path().filename();
+    if (name == self || name.find_first_not_of("0123456789") != std::string::npos) continue;
+    if (is_of_this_user(entry.path()) && holds_lock_on(entry.path(), is_anothers)) return others;
+  }
+  // If it cannot read even about itself, as when it is short of descriptors, then to find nothing proves nothing.
+  return is_of_this_user("/proc/self") ? 0 : others;
 }
 
 }  // namespace baton::hypervisor

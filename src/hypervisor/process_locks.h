@@ -33,6 +33,12 @@ class ProcessLocks {
   // How many locks under this id belong neither to this agent nor to one of these VMs.
   size_t count_others(uint32_t lock_id, const std::vector<VmName>& known) const;
 
+  // Any account can take a lock, and the kernel does not say whose it is. But /proc shows those of one's own user.
+  // This names that user, and the namespaces that decide what it shows.
+  static std::string scope();
+  // As count_others, but 0 if no process in that scope holds any of the locks.
+  size_t count_others_in_scope(uint32_t lock_id, const std::vector<VmName>& known) const;
+
  private:
   std::vector<Descriptor> files_;
   uint32_t lock_id_ = 0;

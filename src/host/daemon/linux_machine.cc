@@ -69,6 +69,7 @@ LinuxMachine::LinuxMachine(const fs::path& root, const fs::path& run_dir, hyperv
     if (description_.mac_addresses_size() < kMostMacAddresses) description_.add_mac_addresses(address);
   }
   for (const std::string& file : hypervisor.locks().file_ids()) description_.add_lock_files(file);
+  description_.set_process_scope(hypervisor::ProcessLocks::scope());
   if (description_.firmware_uuid().empty() && description_.mac_addresses().empty()) {
     log::warning("no firmware UUID or network card identifies this machine, so after a reboot it must be fenced");
   }

@@ -18,6 +18,9 @@ class LinuxMachine final : public Machine {
   size_t count_other_processes(uint32_t lock_id) const override {
     return hypervisor_.locks().count_others(lock_id, hypervisor_.vms());
   }
+  size_t count_other_processes_in_scope(uint32_t lock_id) const override {
+    return hypervisor_.locks().count_others_in_scope(lock_id, hypervisor_.vms());
+  }
   bool has_vms_of_another_host(uint32_t lock_id) const override {
     return description_.lock_id() != 0 && description_.lock_id() != lock_id && !hypervisor_.vms().empty();
   }
