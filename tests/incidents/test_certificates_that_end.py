@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import shutil
 import ssl
+import time
 import urllib.request
 
 import grpc
@@ -11,6 +12,7 @@ import pytest
 from support.api import Api
 from support.certificates import issue, replace, shorten
 from support.cluster import SMALL, eventually
+from support.store import copy_store, latest_restore, position_file, roll_store_back, stop
 
 # Far more than the few seconds that it takes, and less than a call's own deadline.
 ENDS_WITHIN_S = 60
@@ -130,6 +132,29 @@ def test_a_link_ends_when_its_certificate_expires_though_both_hosts_stay_attache
     issue(cluster.dir / "certs", "host", "host-0")
     eventually(lambda: cluster.json("migration", "show", migration)["attempts"] > 1, "a new attempt", ENDS_WITHIN_S)
     assert state_of(cluster, "host-0") == "UP"
+
+
+def test_a_rollback_is_noticed_after_the_controllers_certificate_was_renewed_and_the_old_one_expired(start_cluster):
+    cluster = start_cluster("--hosts", "1")
+    copy_store(cluster)
+    cluster.run("vm", "create", "web", "--on", "host-0", *SMALL)
+    own = cluster.dir / "certs/controller-controller-0"
+
+    def await_signature():
+        signer = (own / "tls.crt").read_bytes()
+        eventually(lambda: signer in position_file(cluster, "host-0").read_bytes(), "the host to keep the signature")
+
+    expires_at = time.time() + 30
+    shorten(own, 30)
+    await_signature()
+    issue(cluster.dir / "certs", "controller", "controller-0")
+    await_signature()
+    stop(cluster, "host-0")
+    time.sleep(max(0, expires_at + 2 - time.time()))
+
+    roll_store_back(cluster, "controller-0")
+    cluster.run("up")
+    eventually(lambda: latest_restore(cluster) != 0, "the rollback to be noticed")
 
 
 def test_hosts_leave_a_revoked_controller(start_cluster):

@@ -23,10 +23,10 @@ def dial(address, certificates, server_name, alpn=()):
     return context.wrap_socket(socket.create_connection(address.split(":"), PATIENCE_S), server_hostname=server_name)
 
 
-def shorten(certificates, seconds):
-    """Signs a cluster certificate again, so that it expires that soon. Its authority must be beside its folder."""
+def shorten(certificates, seconds, authority="cluster"):
+    """Signs a certificate again, so that it expires that soon. Its authority must be beside its folder."""
     old = x509.load_pem_x509_certificate((certificates / "tls.crt").read_bytes())
-    key = serialization.load_pem_private_key((certificates.parent / "authorities/cluster.key").read_bytes(), None)
+    key = serialization.load_pem_private_key((certificates.parent / f"authorities/{authority}.key").read_bytes(), None)
     until = datetime.datetime.utcnow() + datetime.timedelta(seconds=seconds)
     fields = old.issuer, old.subject, old.public_key(), x509.random_serial_number(), old.not_valid_before, until
     new = x509.CertificateBuilder(*fields, list(old.extensions)).sign(key, hashes.SHA256())

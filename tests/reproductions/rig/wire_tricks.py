@@ -154,6 +154,7 @@ class TakenOver:
     def read(self):
         with contextlib.suppress(Exception):
             for message in map(unpb, self.call):
+                self.on_message(message)
                 if 12 in message:  # A challenge. It says that it is the same machine, and that nothing is in the way.
                     asked = unpb(message[12])
                     self.out.put(pb(f1=self.hello + pb(f12=asked.get(3, b"") + pb(f6=0), f13=pb(f1=asked[1]))))
@@ -162,6 +163,9 @@ class TakenOver:
                     self.records[view[1].decode()] = unpb(view.get(3, b""))
                 if 3 not in message and 4 not in message:
                     self.inbox.put(message)
+
+    def on_message(self, message):
+        """Sees each of the controller's messages."""
 
     def beat(self):
         while not self.call.done():

@@ -18,6 +18,8 @@ from rig.cluster import wait
 from rig.data_path import delay_paths_to, in_own_network, keep_history, peer_port, sh
 from rig.site_events import Site
 
+TIMED = True
+
 
 def client_hello():
     """Of TLS 1.3, with a key on the curve P-384."""
