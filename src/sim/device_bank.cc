@@ -67,6 +67,7 @@ DeviceBank::DeviceBank(const Identity& identity, const v1::VmSpec& spec, VmState
 void DeviceBank::post(uint32_t device, const wire::DeviceRequest& request) {
   Port& port = ports_[device];
   ++port.unanswered;
+  if (request.has_fold()) port.answers_until_changed = port.unanswered;
   if (port.packed) return on_reply(port, port.packed->on_request(request));
   port.channel->queue(request);
   if (!port.detector) port.detector.emplace(now());
@@ -131,6 +132,7 @@ void DeviceBank::on_wake(const Poller& poller) {
 
 void DeviceBank::on_reply(Port& port, wire::DeviceReply reply) {
   --port.unanswered;
+  if (port.answers_until_changed > 0) --port.answers_until_changed;
   port.detector.reset();
   if (port.unanswered > 0) port.detector.emplace(now());
   port.pending.push_back(std::move(reply));

@@ -41,6 +41,8 @@ class DeviceBank {
   void on_wake(const Poller& poller);
 
   bool busy(uint32_t device) const { return ports_[device].busy(); }
+  // It has yet to answer a request that changed its fold.
+  bool is_changing(uint32_t device) const { return ports_[device].answers_until_changed > 0; }
   uint32_t count_busy() const;
   bool idle() const { return count_busy() == 0; }
   // A device stays hung until its next reply.
@@ -65,6 +67,7 @@ class DeviceBank {
     pid_t pid = 0;
 
     int unanswered = 0;
+    int answers_until_changed = 0;
     // Present while a request to its process is unanswered.
     std::optional<HangDetector> detector;
     // Replies of a device that is still stopping or resuming. Each takes effect at its `since_ns`.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string_view>
 
 #include "sim/device_bank.h"
@@ -52,7 +53,9 @@ class Machine {
   void set_mode(wire::Mode mode, bool report);
 
   // While it runs.
-  void apply(wire::Input input);
+  void apply(const wire::Input& input) { apply(std::span(&input, 1)); }
+  // Each device gets one request for all of them.
+  void apply(std::span<const wire::Input> inputs);
   void catch_up();
   // The same, and waits up to `longest` for the devices to catch up too. Returns whether they all did.
   bool settle(Duration longest);

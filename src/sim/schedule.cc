@@ -18,6 +18,10 @@ Duration due(const Rule& rule) {
   return rule.due(draw_fraction(rule.key, 2 * rule.turn));
 }
 
+bool may_fire(const Rule& rule, const Schedule::IsChanging& is_changing) {
+  return rule.is_live_timer() && !(is_changing && is_changing(rule.firing.device));
+}
+
 void take_turn(Rule& rule, std::vector<Firing>& firings) {
   rule.take_turn(draw_fraction(rule.key, 2 * rule.turn + 1), firings);
 }
@@ -43,18 +47,18 @@ Schedule::Schedule(const v1::VmSpec& spec, uint64_t epoch) : rules_(model::rules
   for (size_t index = 0; index < rules_.size(); ++index) rules_[index].key = draw(key, index);
 }
 
-Elapsed Schedule::next_due() const {
+Elapsed Schedule::next_due(const IsChanging& is_changing) const {
   Elapsed next{Duration::max(), Duration::max()};
   for (const Rule& rule : rules_) {
-    if (rule.is_live_timer()) next.*clock_of(rule) = std::min(next.*clock_of(rule), due(rule));
+    if (may_fire(rule, is_changing)) next.*clock_of(rule) = std::min(next.*clock_of(rule), due(rule));
   }
   return next;
 }
 
-std::vector<wire::Input> Schedule::fire_timers(Elapsed now) {
+std::vector<wire::Input> Schedule::fire_timers(Elapsed now, const IsChanging& is_changing) {
   std::vector<Firing> firings;
   for (Rule& rule : rules_) {
-    if (!rule.is_live_timer() || due(rule) > now.*clock_of(rule)) continue;
+    if (!may_fire(rule, is_changing) || due(rule) > now.*clock_of(rule)) continue;
     take_turn(rule, firings);
     // A timer that was held up for several periods fires once.
     skip_turns(rule, now);

@@ -1,6 +1,7 @@
 // When a VM's devices regrow and shrink during one migration, as docs/workloads.md defines it.
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "base/units.h"
@@ -20,9 +21,12 @@ class Schedule {
  public:
   Schedule(const v1::VmSpec& spec, uint64_t epoch);
 
+  // Whether a device is still at work on its last change. Its timers wait meanwhile, or work would pile up behind it.
+  using IsChanging = std::function<bool(uint32_t device)>;
+
   // The soonest that a timer of each kind is due; Duration::max() if none is.
-  Elapsed next_due() const;
-  std::vector<wire::Input> fire_timers(Elapsed now);
+  Elapsed next_due(const IsChanging& is_changing = nullptr) const;
+  std::vector<wire::Input> fire_timers(Elapsed now, const IsChanging& is_changing = nullptr);
   // Passes over what fell due while no attempt was under way.
   void skip_to(Elapsed now);
   // A rule for such a trigger applies from its `first_ms`.

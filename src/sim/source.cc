@@ -153,7 +153,7 @@ void Source::on_throttle(uint32_t percent) {
 void Source::on_provoke(const vm::Provoke& provoke) {
   if (phase_ == Phase::kPrecopy) {
     for (const uint32_t device : provoke.devices()) {
-      apply(migration_->schedule.fire(v1::Regrowth::ACK_IN_FLIGHT, device, elapsed()));
+      machine_.apply(migration_->schedule.fire(v1::Regrowth::ACK_IN_FLIGHT, device, elapsed()));
     }
   }
   continuation_ = &Source::tell_provoked;
@@ -168,7 +168,7 @@ void Source::tell_provoked() {
 void Source::on_pause(const vm::Pause& pause) {
   if (phase_ != Phase::kPrecopy) return;
   for (uint32_t device = 0; device < machine_.devices().size(); ++device) {
-    apply(migration_->schedule.fire(v1::Regrowth::PAUSE, device, elapsed()));
+    machine_.apply(migration_->schedule.fire(v1::Regrowth::PAUSE, device, elapsed()));
   }
   // What the devices are still busy with is no part of the pause.
   pause_ = pause;
@@ -297,7 +297,8 @@ void Source::on_time() {
   check_devices();
   machine_.catch_up();
   // More work for the devices could keep a command waiting for ever.
-  if (phase_ == Phase::kPrecopy && !continuation_) apply(migration_->schedule.fire_timers(elapsed()));
+  if (phase_ == Phase::kPrecopy && !continuation_)
+    machine_.apply(migration_->schedule.fire_timers(elapsed(), is_changing()));
   if (machine_.clock().lost() >= kMostUnrecordedLoss) record_throttling();
   if (now() >= release_windows_at_) release_windows();
 }
@@ -308,7 +309,7 @@ Time Source::next_wake() const {
   if (pause_can_be_undone()) return watchdog_;
   Time wake = std::min(machine_.next_wake(), release_windows_at_);
   if (phase_ != Phase::kPrecopy || continuation_) return wake;
-  const Elapsed due = migration_->schedule.next_due();
+  const Elapsed due = migration_->schedule.next_due(is_changing());
   if (due.host != Duration::max()) wake = std::min(wake, migration_->began + due.host);
   if (due.guest != Duration::max()) {
     wake = std::min(wake, machine_.clock().when(migration_->began_for_guest + due.guest));
@@ -320,8 +321,8 @@ Elapsed Source::elapsed() const {
   return {now() - migration_->began, machine_.clock().time() - migration_->began_for_guest};
 }
 
-void Source::apply(const std::vector<wire::Input>& inputs) {
-  for (const wire::Input& input : inputs) machine_.apply(input);
+Schedule::IsChanging Source::is_changing() const {
+  return [&devices = machine_.devices()](uint32_t device) { return devices.is_changing(device); };
 }
 
 void Source::record_throttling() {

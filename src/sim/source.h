@@ -73,7 +73,7 @@ class Source {
   void end_attempt();
   void release_windows();
   Elapsed elapsed() const;
-  void apply(const std::vector<wire::Input>& inputs);
+  Schedule::IsChanging is_changing() const;
   void record_throttling();
   void tell(vm::Event event);
   void tell_gave_up();

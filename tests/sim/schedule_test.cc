@@ -39,6 +39,16 @@ TEST_F(Timers, AreStaggeredAndLimitedForEachDevice) {
   EXPECT_THAT(firings(2, 9000), ElementsAre(160, 1160, 2160));
 }
 
+TEST_F(Timers, WaitForADeviceThatIsStillChangingAndThenFireOnce) {
+  rule.set_times(0);
+  rule.set_every_ms(1);
+  Schedule schedule(spec, 1);
+  const auto all = [](uint32_t) { return true; };
+  EXPECT_THAT(schedule.fire_timers({1s, 1s}, all), IsEmpty());
+  EXPECT_EQ(schedule.next_due(all).guest, Duration::max());
+  EXPECT_THAT(schedule.fire_timers({2s, 2s}, [](uint32_t device) { return device != 0; }), SizeIs(1));
+}
+
 TEST_F(Timers, JitterDoesNotAddUp) {
   rule.set_times(0);
   rule.set_every_ms(100);
