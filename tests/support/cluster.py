@@ -198,8 +198,14 @@ class Cluster:
 
     def crash(self, name):
         """Ends a program and all that it has started."""
-        self._signal_all(name, signal.SIGKILL)
-        eventually(lambda: not self.processes(name), f"{name}'s processes to exit")
+        # Or an agent could see a VM die, and start it again before it is killed itself.
+        self._signal_all(name, signal.SIGSTOP)
+
+        def all_gone():
+            self._signal_all(name, signal.SIGKILL)
+            return not self.processes(name)
+
+        eventually(all_gone, f"{name}'s processes to exit")
 
     @contextlib.contextmanager
     def paused(self, name):
