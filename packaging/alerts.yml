@@ -99,11 +99,11 @@ groups:
           summary: "Many migrations fail with {{ $labels.reason }}. `baton migration explain` says what would help."
 
       - alert: BatonDrainStuck
-        expr: max(baton_drains_running) > 0 and sum(increase(baton_migrations_completed_total[10m])) == 0
+        expr: max(baton_drains_standstill_seconds) > 600
         for: 15m
         labels: { severity: ticket }
         annotations:
-          summary: "A drain is running, but no VM has moved. `baton drain show` says what holds it up."
+          summary: "A drain is running, but has moved no VM for 25 minutes. `baton drain show` says what holds it up."
 
       - alert: BatonDrainIncomplete
         expr: max(baton_drains_incomplete) > 0

@@ -24,6 +24,7 @@ const TONES = {
   FINISHED: "good",
   SAFE: "good",
   FAILED: "bad",
+  OUTCOME_LOST: "bad",
   INCOMPLETE: "bad",
   IN_DOUBT: "bad",
   NOT_SAFE: "bad",

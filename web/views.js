@@ -7,14 +7,14 @@ import { lanesChart } from "./lanes.js";
 const alarming = (number) => (number > 0 ? "bad" : "");
 const hasFailure = ({ failure }) => failure && failure.reason !== "REASON_NONE";
 const hasFailed = ({ state }) => state === "FAILED" || state === "CLEANING_UP";
+const isLost = ({ state }) => state === "OUTCOME_LOST";
 const why = ({ failure }) => `${words(failure.reason)}: ${failure.detail}`;
 const badgeOf = (migration) => badge(migration.in_doubt ? "IN_DOUBT" : migration.state);
 const newestFirst = (a, b) => (a.name < b.name ? 1 : -1);
 
 function timeLeft(drain) {
   if (drain.state !== "RUNNING") return "–";
-  if (drain.seconds_left !== undefined) return `about ${duration(1000 * drain.seconds_left)}`;
-  return drain.least_seconds_left >= 1 ? `at least ${duration(1000 * drain.least_seconds_left)}` : "not known";
+  return drain.seconds_left === undefined ? "not known" : `about ${duration(1000 * drain.seconds_left)}`;
 }
 
 // What was copied of a VM that stayed is thrown away, so a drain that is over counts only those that moved.
@@ -67,7 +67,7 @@ async function migrationsSection(get, title, filter) {
     VM: (migration) => link("migration", migration.name, migration.vm),
     Path: (migration) => `${migration.source} → ${migration.destination || "?"}`,
     State: badgeOf,
-    Done: (migration) => (hasFailed(migration) ? "–" : progress(migration.percent_done)),
+    Done: (migration) => (hasFailed(migration) || isLost(migration) ? "–" : progress(migration.percent_done)),
     Why: (migration) => migration.waiting_for || (hasFailure(migration) && why(migration)),
   };
   const rest = more && note("There are more: see baton migration list.");

@@ -43,9 +43,9 @@ void require_safe_to_reboot(Context& context, const v1::Drain& drain) {
   request.set_cordon(drain.name());
   const auto look = [&] {
     std::vector<v1::Host> hosts = context.client().list(request, SIZE_MAX);
-    if (hosts.size() < drain.hosts()) {
-      throw Error(Exit::kFailed, fmt::format("hosts of drain {} have been undrained since it finished, and may take "
-                                             "VMs again; 'baton audit' says by whom",
+    if (hosts.size() < drain.hosts() + drain.hosts_undrained()) {
+      throw Error(Exit::kFailed, fmt::format("hosts of drain {} have been undrained, and may take VMs again; "
+                                             "'baton audit' says by whom",
                                              drain.name()));
     }
     std::erase_if(hosts, [](const v1::Host& host) { return host.state() == v1::Host::FENCED; });
@@ -57,6 +57,11 @@ void require_safe_to_reboot(Context& context, const v1::Drain& drain) {
   throw Error(Exit::kFailed, fmt::format("drain {} has finished, but not all its hosts are safe to reboot; "
                                          "see 'baton host safe-to-reboot --help'",
                                          drain.name()));
+}
+
+void follow_until_safe(Context& context, const std::string& name) {
+  const v1::Drain over = follow(context, name);
+  if (over.state() == v1::Drain::FINISHED) require_safe_to_reboot(context, over);
 }
 
 struct StartArguments {
@@ -78,8 +83,7 @@ void start(Context& context, StartArguments arguments) {
   const std::string started = fmt::format("Started drain {}.", drain.name());
   if (arguments.no_wait) return context.print({started + "\n", to_json(drain)});
   context.say(started + " Ctrl-C stops watching, not the drain.\n");
-  const v1::Drain over = follow(context, drain.name());
-  if (over.state() == v1::Drain::FINISHED) require_safe_to_reboot(context, over);
+  follow_until_safe(context, drain.name());
 }
 
 void add_limits(CLI::App& command, v1::DrainLimits& limits) {
@@ -176,7 +180,7 @@ void add_drain_commands(CLI::App& app, Context& context) {
             [&](const std::string& name) { show(context, name); });
   add_named(drain, "watch", "Follow a drain to its end", [&](const std::string& name) {
     context.flags.watch = true;
-    follow(context, name);
+    follow_until_safe(context, name);
   });
   add_change(drain, context, "pause", "Start no more of its migrations", &Stub::PauseDrain);
   add_change(drain, context, "resume", "Carry on with a paused drain", &Stub::ResumeDrain);

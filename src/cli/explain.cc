@@ -118,10 +118,20 @@ Explanation explain_unfinished(const v1::Migration& migration) {
   return explanation;
 }
 
+Explanation explain_lost(const v1::Migration& migration) {
+  return {
+      .summary = fmt::format("The store lost records while migration {} was under way, so how it ended is not known. "
+                             "It moves nothing more.",
+                             migration.name()),
+      .advice = {
+          fmt::format("see where the VM is with 'baton vm show {}', and migrate it again if need be", migration.vm())}};
+}
+
 }  // namespace
 
 Explanation explain(const v1::Migration& migration) {
   if (migration.state() == v1::Migration::COMPLETED) return explain_completed(migration);
+  if (migration.state() == v1::Migration::OUTCOME_LOST) return explain_lost(migration);
   if (migration.in_doubt()) return explain_in_doubt(migration);
   if (migration.state() == v1::Migration::FAILED || migration.state() == v1::Migration::CLEANING_UP) {
     return explain_failed(migration);

@@ -113,7 +113,7 @@ std::string reason_of(const v1::Failure& failure) {
 // Empty for one that has failed, since what it had copied is thrown away.
 std::string done_of(const v1::Migration& migration) {
   const bool failed = migration.state() == v1::Migration::FAILED || migration.state() == v1::Migration::CLEANING_UP;
-  return failed ? "" : percent(migration.percent_done());
+  return failed || migration.state() == v1::Migration::OUTCOME_LOST ? "" : percent(migration.percent_done());
 }
 
 // Why it failed, or what it waits for.
@@ -130,9 +130,8 @@ std::string done_of(const v1::Drain& drain) {
 
 std::string time_left(const v1::Drain& drain) {
   if (drain.state() != v1::Drain::RUNNING) return "";
-  const auto span = [](double seconds) { return baton::to_string(from_seconds(seconds)); };
-  if (drain.has_seconds_left()) return "about " + span(std::max(std::ceil(drain.seconds_left()), 2.0));
-  return drain.least_seconds_left() >= 1 ? "at least " + span(std::floor(drain.least_seconds_left())) : "not known";
+  if (!drain.has_seconds_left()) return "not known";
+  return "about " + baton::to_string(from_seconds(std::max(std::ceil(drain.seconds_left()), 2.0)));
 }
 
 std::string how_it_ended(const v1::Drain& drain) {
@@ -221,7 +220,7 @@ std::string counted(uint64_t count, std::string_view noun) {
 }
 
 bool is_over(const v1::Migration& migration) {
-  return migration.state() == v1::Migration::COMPLETED || migration.state() == v1::Migration::FAILED;
+  return migration.state() >= v1::Migration::COMPLETED;
 }
 
 bool is_over(const v1::Drain& drain) {
@@ -415,9 +414,9 @@ std::string outcome(const v1::Drain& drain) {
   std::string text;
   if (drain.state() == v1::Drain::DRY_RUN) {
     const std::string estimate =
-        drain.has_least_seconds_left()
+        drain.has_seconds_to_copy()
             ? ". At the rate last measured on a link, copying the fullest host's VMs in full takes " +
-                  baton::to_string(from_seconds(drain.least_seconds_left())) +
+                  baton::to_string(from_seconds(drain.seconds_to_copy())) +
                   "; shared links and device loads add to that"
             : "; nothing has moved yet to base an estimate of the time on";
     text = fmt::format("Dry run: {} of {} would move{}.\n", drain.vms_total() - drain.vms_blocked(), vms, estimate);

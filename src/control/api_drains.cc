@@ -40,6 +40,7 @@ absl::StatusOr<Calls::Write> plan_start(Context& context, const Caller& caller, 
   drain.set_name(context.new_name("d"));
   drain.set_created_at(context.wall_ms());
   *record.mutable_created() = context.moment();
+  record.set_generation(context.store.position().generation());
   record.mutable_hosts()->Add(hosts->begin(), hosts->end());
   Calls::Write write{.names = {drain.name()}, .about = {hosts->begin(), hosts->end()}};
   swap_in(write.transaction, keys::kDrain + drain.name(), 0, record);
@@ -58,6 +59,7 @@ absl::StatusOr<Calls::Write> plan_state(const Parts& parts, const std::string& n
   if (is_over(drain->stored())) return refused("drain {} is already over; start another", name);
   cluster::DrainRecord record = state == v1::Drain::CANCELLED ? parts.views.cancelled(*drain) : drain->record;
   record.mutable_drain()->set_state(state);
+  record.set_generation(parts.context.store.position().generation());
   swap_in(write.transaction, keys::kDrain + name, drain->revision, record);
   return write;
 }

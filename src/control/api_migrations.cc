@@ -54,7 +54,8 @@ absl::StatusOr<Calls::Write> plan_amend(
   if (!migration) return not_found("migration", name);
   const Vm* vm = fleet.vm(migration->stored().vm());
   const bool moved = vm && vm->record.owner() == migration->stored().destination();
-  if (is_finished(migration->stored()) || !vm || moved) return refused("migration {} has already finished", name);
+  if (is_finished(migration->stored()) || !vm) return refused("migration {} has already finished", name);
+  if (moved) return refused("it is too late for that: migration {} has given the VM to host {}", name, vm->owner->name);
   cluster::MigrationRecord amended = migration->record;
   if (absl::Status status = amend(amended, *vm); !status.ok()) return status;
 

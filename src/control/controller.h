@@ -39,6 +39,8 @@ struct Stats {
   size_t cleaning_migrations = 0;
   size_t handovers_in_doubt = 0;
   size_t running_drains = 0;
+  // The longest for which one of those has moved no VM.
+  Duration longest_drain_standstill{};
   // Those that ended INCOMPLETE, and whose cordon is still on a host that has VMs.
   size_t incomplete_drains = 0;
   // Over all open attempts, as their sources last reported.

@@ -12,13 +12,6 @@ constexpr size_t kLongestReason = 200;
 // More than this means that a script is leaking them. The limit is per owner, so that it cannot lock the others out.
 constexpr int kMostCordonsOfOneOwner = 32;
 
-bool replaces(const v1::Cordon& cordon, const Names& hosts, const Cordon& earlier, const Fleet& fleet) {
-  const Drain* drain = fleet.drain(earlier.stored().drain());
-  const bool failed = drain && is_over(drain->stored()) && drain->stored().state() != v1::Drain::FINISHED;
-  return failed && !cordon.drain().empty() && earlier.stored().reason() == cordon.reason() &&
-         std::ranges::all_of(earlier.hosts, [&](const std::string& host) { return hosts.contains(host); });
-}
-
 }  // namespace
 
 absl::Status validate_reason(const std::string& reason) {
@@ -37,21 +30,12 @@ v1::Cordon new_cordon(const std::string& name, const Caller& owner, const std::s
 
 absl::Status add_cordon(store::Transaction& transaction, const v1::Cordon& cordon, const Names& hosts,
                         const Fleet& fleet) {
-  std::map<const Cordon*, bool, ByName> replaced;
   for (const auto& host : hosts) {
-    int kept = 0;
-    for (const Cordon* earlier : fleet.hosts().at(host).cordons) {
-      if (earlier->stored().owner() != cordon.owner()) continue;
-      if (!replaced.contains(earlier)) replaced[earlier] = replaces(cordon, hosts, *earlier, fleet);
-      if (!replaced[earlier]) ++kept;
-    }
-    if (kept < kMostCordonsOfOneOwner) continue;
-    return refused("you already have {0} cordons on host {1}; lift some with `baton host uncordon {1}`", kept, host);
-  }
-  for (const auto& [earlier, goes] : replaced) {
-    if (!goes) continue;
-    transaction.conditions.push_back({.key = keys::kCordon + earlier->name, .revision = earlier->revision});
-    transaction.erases.push_back({keys::kCordon + earlier->name});
+    const auto held = std::ranges::count_if(fleet.hosts().at(host).cordons, [&](const Cordon* earlier) {
+      return earlier->stored().owner() == cordon.owner();
+    });
+    if (held < kMostCordonsOfOneOwner) continue;
+    return refused("you already have {0} cordons on host {1}; lift some with `baton host uncordon {1}`", held, host);
   }
 
   cluster::CordonRecord record;

@@ -14,9 +14,7 @@ absl::Status validate_reason(const std::string& reason);
 v1::Cordon new_cordon(const std::string& name, const Caller& owner, const std::string& reason, const Context& context);
 
 // Adds the writes that put `cordon` on `hosts`. Refused if its owner already has too many cordons on one of them.
-//
-// A drain that is tried again replaces the cordon of the try before: that of any drain with the same owner and reason
-// which was cancelled or left VMs behind, and whose hosts are all among `hosts`.
+// It replaces none of them, since whoever made one may be at work on the host.
 absl::Status add_cordon(store::Transaction& transaction, const v1::Cordon& cordon, const Names& hosts,
                         const Fleet& fleet);
 

@@ -68,23 +68,37 @@ class Steering {
     if (unclean_hosts(record(), vm_).empty()) finish(v1::Migration::FAILED);
   }
 
+  // The migration may have ended in the records that were lost, and a client may have been told how. So it is not
+  // decided again. Only an outcome that was already certain is reported.
+  void end_migration_of_an_earlier_generation() {
+    if (!course_.migration || record().generation() == context_.store.position().generation()) return;
+    if (migration().state() == v1::Migration::CLEANING_UP) return finish(v1::Migration::FAILED);
+    // A record that has since followed a copy says where the VM is, but not what brought it there.
+    const bool as_it_was = vm_.generation() == record().generation();
+    if (as_it_was && has_arrived() && !record().restarts()) return complete();
+    migration().clear_failure();
+    finish(v1::Migration::OUTCOME_LOST);
+  }
+
   // A record from before a restore ends no copy, so it is deleted only once the VM is found or is missing.
   void await_vm_after_restore() {
     migration::discard_attempts(vm_);
     const uint64_t generation = context_.store.position().generation();
     if (is_fenced(vm_.owner())) vm_.set_missing_in(generation);
-    course_.erase_vm = vm_.deleting() && vm_.missing_in() == generation;
-    if (!course_.migration) return;
-    if (has_arrived()) return complete();
+    course_.erase_vm = vm_.deleting() && (vm_.owner().empty() || vm_.missing_in() == generation);
+    if (!course_.migration || is_finished(migration())) return;
     if (const auto failure = reason_to_stop()) fail_with(*failure);
     if (migration().state() == v1::Migration::CLEANING_UP) finish(v1::Migration::FAILED);
   }
+
+  // The record of a deleted VM outlives its owner's process only to keep the name until its former sources are clean.
+  void erase_if_no_host_is_named() { course_.erase_vm = hosts_named(vm_).empty(); }
 
   void rehome_if_owner_is_fenced() {
     if (!is_fenced(vm_.owner()) || vm_.has_attempt()) return;
     course_.fenced.push_back(vm_.owner());
     if (vm_.deleting()) {
-      course_.erase_vm = migration::removable(vm_, HostName{vm_.owner()});
+      course_.erase_vm = migration::erasable(vm_, HostName{vm_.owner()});
       return;
     }
     Placement::Wish wish{.need = Need::to_recover(*fleet_.vm(vm_.name())),
@@ -127,7 +141,8 @@ class Steering {
     reassign_to(destination);
   }
 
-  // The destination owns the VM already, so to fail this migration undoes nothing.
+  // The destination may start the VM at any moment, as after a grant. So no deadline or cancel applies, and the
+  // migration fails only once that host can no longer do so.
   void await_restart() {
     const std::string& host = migration().destination();
     const bool owned = vm_.owner() == host && !is_fenced(host);
@@ -135,18 +150,23 @@ class Steering {
     if (!owned) {
       fail_with(
           failed_ending(v1::REASON_PEER_LOST, Retry::kUseless, fmt::format("host {} was fenced", host)).failure());
-    } else if (const cluster::StartFailure* failure = migration::owners_start_failure(vm_)) {
-      fail_with(failed_ending(v1::REASON_NO_CAPACITY, Retry::kUseless, migration::describe(*failure),
+    } else if (migration::is_down_after_failed_start(vm_)) {
+      fail_with(failed_ending(v1::REASON_NO_CAPACITY, Retry::kUseless,
+                              migration::describe(*migration::owners_start_failure(vm_)),
                               "repair that host, or choose another")
                     .failure());
-    } else if (age() >= deadline()) {
-      fail_with(
-          failed_ending(v1::REASON_DEADLINE, Retry::kUseless, fmt::format("host {} has yet to start the VM", host))
-              .failure());
+      return_to_source();
     } else {
-      return revisit_in(deadline() - age());
+      return;
     }
     record().set_restarts(false);
+  }
+
+  // So that a failed migration leaves the VM where it was. A source that is cordoned, or has no room any more, cannot
+  // take it back. The VM, which runs nowhere, is then placed as after any failed start.
+  void return_to_source() {
+    const Host* source = fleet_.host(migration().source());
+    if (source && placement_.consider(*source, Need::to_recover(*fleet_.vm(vm_.name()))).host) reassign_to(*source);
   }
 
   cluster::MigrationRecord& record() { return *course_.migration; }
@@ -435,7 +455,6 @@ class Steering {
     course_.notes.emplace_back("attempt_opened", fmt::format("from {} to {}", source.name, destination.name));
   }
 
-  // After a restore, the VM may be found on the destination by way of writes that were lost.
   bool has_arrived() {
     return migration().state() == v1::Migration::RUNNING && migration().attempts() > 0 &&
            vm_.owner() == migration().destination();
@@ -452,8 +471,12 @@ class Steering {
     migration().set_finished_at(record().has_started()
                                     ? migration().started_at() + to_ms(age())
                                     : label_after(migration().created_at(), record().created(), record().finished()));
+    const double percent = reports_.of_migration(migration().name()).percent_done;
+    migration().set_percent_done(
+        state == v1::Migration::COMPLETED ? 100 : std::max(percent, fleet_.percent_done(migration().name())));
     vm_.clear_migration();
-    course_.notes.emplace_back(state == v1::Migration::COMPLETED ? "migration_completed" : "migration_failed",
+    const char* event = state == v1::Migration::FAILED ? "migration_failed" : "migration_outcome_lost";
+    course_.notes.emplace_back(state == v1::Migration::COMPLETED ? "migration_completed" : event,
                                migration().failure().detail());
   }
 
@@ -469,9 +492,11 @@ class Steering {
 
 void advance(Course& course, Context& context, const Reports& reports, const Placement& placement, bool may_start) {
   Steering steering(course, context, reports, placement);
+  steering.end_migration_of_an_earlier_generation();
   if (!context.is_current(course.vm)) return steering.await_vm_after_restore();
   steering.apply_fences();
-  if (course.migration) steering.steer_migration(may_start);
+  if (course.migration && !is_finished(course.migration->migration())) steering.steer_migration(may_start);
+  steering.erase_if_no_host_is_named();
   steering.rehome_if_owner_is_fenced();
   steering.reassign_if_start_failed();
 }
@@ -485,6 +510,7 @@ cluster::MigrationRecord new_migration(Context& context, const Vm& vm, const v1:
   *migration.mutable_settings() = settings;
   migration.set_created_at(context.wall_ms());
   *record.mutable_created() = context.moment();
+  record.set_generation(context.store.position().generation());
   return record;
 }
 

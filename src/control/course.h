@@ -5,6 +5,8 @@
 //     |         |  ^ another attempt
 //     |         v--+
 //     +------> CLEANING_UP --(no leftovers)-------> FAILED
+//
+// One that is QUEUED or RUNNING when the store loses records ends as OUTCOME_LOST.
 #pragma once
 
 #include <optional>

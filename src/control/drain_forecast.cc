@@ -22,6 +22,7 @@ constexpr double kNearlyFull = 0.8;
 constexpr double kWidestSwing = 1.25;
 // Rates say nothing until they have been measured for this long, nor of a load that takes longer than this.
 constexpr Duration kTimeToMeasure = 3s;
+constexpr Duration kBetweenReports = 500ms;
 // With this many sources for each destination, it is the destinations that they compete for.
 constexpr size_t kSendersInACrowd = 2;
 
@@ -75,7 +76,6 @@ void DrainForecast::Group::add(const Group& host) {
   hosts_with_work += host.hosts_with_work;
   senders += host.senders;
   idle_senders += host.idle_senders;
-  competing |= host.competing;
 }
 
 // The longer mean is the steadier, unless something has changed.
@@ -98,8 +98,7 @@ void DrainForecast::add_host(const Host& host, const Work& work) {
                     .possible = work.left.none() ? Rate{} : recent.peak,
                     .hosts_with_work = work.left.none() ? 0U : 1U,
                     .senders = work.moving > 0 ? 1U : 0U,
-                    .idle_senders = work.moving > 0 && recent.idle ? 1U : 0U,
-                    .competing = recent.competing};
+                    .idle_senders = work.moving > 0 && recent.idle ? 1U : 0U};
   racks_[host.spec().rack()].add(group);
   all_.add(group);
   hosts_.emplace_back(&host, group);
@@ -258,16 +257,15 @@ void DrainForecast::write_to(v1::Drain& view) const {
   if (context_.now() - std::max(began_, reports_.present_rates().busy_since()) < kTimeToMeasure) return;
 
   const double sent_for_each_byte = sent_.none() || done_.none() ? 1 : sent_.real() / done_.real();
-  // Hosts with little to send, or that other traffic may be holding back, have not shown what they can do.
-  const double at_best = std::min(sent_for_each_byte, 1.0) * all_.seconds_at(all_.peak);
-  if (!all_.mostly_idle() && !all_.competing) view.set_least_seconds_left(at_best / kWidestSwing);
   const double seconds = seconds_for_bytes(slowest);
   if (!rates_bear_out(seconds, view.bottleneck().kind() == Bottleneck::MIGRATION_LIMIT)) return;
   // A load may outlast the bytes. One that has outlasted all others may take any time at all.
   const Work& work = all_.work;
   if (to_seconds(std::max(work.loading_for, work.longest_finished_load)) > seconds) return;
   if (work.loading_for > std::max(work.longest_finished_load, kTimeToMeasure)) return;
-  view.set_seconds_left(sent_for_each_byte * seconds);
+  // The hosts have gone on sending since they counted their bytes.
+  const Duration since = std::min(context_.now() - slowest.of_host.work.reported_at, kBetweenReports);
+  view.set_seconds_left(std::max(sent_for_each_byte * seconds - to_seconds(since), 0.0));
 }
 
 }  // namespace baton::control

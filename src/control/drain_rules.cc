@@ -27,6 +27,10 @@ int tries_allowed(v1::Reason reason) {
 
 }  // namespace
 
+bool is_for_lack_of_a_host(const v1::Failure& failure) {
+  return failure.reason() == v1::REASON_NO_CAPACITY || failure.reason() == v1::REASON_INCOMPATIBLE;
+}
+
 Standing standing_of(const Vm& vm, const Drain& drain, const Fleet& fleet, const Placement& placement) {
   Standing standing;
   std::map<v1::Reason, int> failures;
@@ -39,9 +43,13 @@ Standing standing_of(const Vm& vm, const Drain& drain, const Fleet& fleet, const
     standing.retry_at = record.finished().cluster_ms() + std::min(kBackoffMs * ++tries, kLongestBackoffMs);
     // What an operator did to one migration says nothing about the VM.
     latest = record.cancel() || record.retuned() ? nullptr : &migration.failure();
-    if (latest && ++failures[latest->reason()] >= tries_allowed(latest->reason())) return {.blocked_by = latest};
+    if (!latest) continue;
+    // With no attempt, it is a verdict on the hosts as they were then, and not on the VM.
+    const bool found_no_host = latest->reason() == v1::REASON_INCOMPATIBLE && migration.attempts() == 0;
+    const v1::Reason reason = found_no_host ? v1::REASON_NO_CAPACITY : latest->reason();
+    if (++failures[reason] >= tries_allowed(reason)) return {.blocked_by = latest};
   }
-  if (latest && latest->reason() == v1::REASON_NO_CAPACITY) {
+  if (latest && is_for_lack_of_a_host(*latest)) {
     const Placement::Wish wish{
         .need = Need::to_migrate(vm), .size = vm.size, .source = vm.owner, .excluded = hosts_named(vm.record)};
     if (!placement.choose(wish).host) standing.blocked_by = latest;

@@ -14,6 +14,9 @@ struct Standing {
 };
 
 // For a VM that is on one of the drain's hosts and is not migrating.
+// Such a VM is blocked only for as long as no host can take it.
+bool is_for_lack_of_a_host(const v1::Failure& failure);
+
 Standing standing_of(const Vm& vm, const Drain& drain, const Fleet& fleet, const Placement& placement);
 
 }  // namespace baton::control

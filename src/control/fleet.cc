@@ -179,6 +179,7 @@ void Fleet::apply(const std::string& key, const std::string* value, Revision rev
   if (key == keys::kNewestCordon) newest_cordon_ = std::max(newest_cordon_, revision);
   if (value && key == keys::kConfirmed) std::from_chars(value->data(), value->data() + value->size(), confirmed_);
   if (value && prefix == keys::kUnrecorded) return apply_unrecorded(host_entry(name), *value, revision);
+  if (value && key == keys::kProgress) return apply_progress(*value, revision);
   if (value && prefix == keys::kBooking) return apply_booking(host_entry(name), {key, *value, revision});
   if (value && key == keys::kPlanner && revision > planner_.revision) planner_ = {key, *value, revision};
 }
@@ -206,6 +207,19 @@ void Fleet::apply_unrecorded(Host& host, const std::string& value, Revision revi
   host.unrecorded.ParseFromString(value);
   host.unrecorded_revision = revision;
   for (const auto& copy : host.unrecorded.copies()) hosts_by_unrecorded_vm_.set(copy.vm(), host.name, true);
+}
+
+void Fleet::apply_progress(const std::string& value, Revision revision) {
+  cluster::ProgressBoard board;
+  if (revision <= progress_revision_ || !board.ParseFromString(value)) return;
+  progress_revision_ = revision;
+  progress_.clear();
+  for (const auto& entry : board.entries()) progress_.emplace_hint(progress_.end(), entry.name(), entry.percent_done());
+}
+
+double Fleet::percent_done(const std::string& name) const {
+  const double* percent = find(progress_, name);
+  return percent ? *percent : 0;
 }
 
 void Fleet::apply_booking(Host& host, store::Entry booking) {
@@ -243,7 +257,8 @@ void Fleet::apply_vm(const std::string& name, const std::string* value, Revision
     fill(vms_, name, *value, revision);
     vm->size = hypervisor::state_size(vm->record.spec());
     vm->likeness = likeness_of(vm->record.spec());
-    vm->owner = &host_entry(vm->record.owner());
+    static const Host kNoHost{};
+    vm->owner = vm->record.owner().empty() ? &kNoHost : &host_entry(vm->record.owner());
     index(*vm, true);
   } else {
     vms_.erase(name);
@@ -307,6 +322,10 @@ void Fleet::apply_drain(const std::string& name, const std::string* value, Revis
   if (!is_news(drains_, name, value, revision)) return;
   if (!value) return void(drains_.erase(name));
   Drain& drain = fill(drains_, name, *value, revision);
+  // It may have been cancelled, or have ended, in the records that were lost.
+  if (drain.record.generation() != generation_ && drain.stored().state() == v1::Drain::RUNNING) {
+    drain.record.mutable_drain()->set_state(v1::Drain::PAUSED);
+  }
   stay_after(drain.record.created(), revision);
   drain.hosts = {drain.record.hosts().begin(), drain.record.hosts().end()};
   for (const auto& host : drain.hosts) host_entry(host);

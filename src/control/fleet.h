@@ -33,6 +33,7 @@ struct Vm {
   Revision revision = 0;
   Bytes size;
   Likeness likeness;
+  // For a deleted VM that no host owns any more, a nameless host that is not in the fleet and is never up.
   const Host* owner = nullptr;
 };
 
@@ -117,7 +118,7 @@ struct Member {
 };
 
 inline bool is_finished(const v1::Migration& migration) {
-  return migration.state() == v1::Migration::COMPLETED || migration.state() == v1::Migration::FAILED;
+  return migration.state() >= v1::Migration::COMPLETED;
 }
 
 inline bool is_over(const v1::Drain& drain) {
@@ -197,6 +198,11 @@ class Fleet : public store::Store::Follower {
   const Drain* drain(const std::string& name) const { return find(drains_, name); }
   const Cordon* cordon(const std::string& name) const { return find(cordons_, name); }
 
+  // The stored ProgressBoard. A migration or a drain that is not on it has 0.
+  const std::map<std::string, double>& progress() const { return progress_; }
+  Revision progress_revision() const { return progress_revision_; }
+  double percent_done(const std::string& name) const;
+
   const std::map<std::string, Host>& hosts() const { return hosts_; }
   const std::map<std::string, Vm>& vms() const { return vms_; }
   const std::map<std::string, Migration>& migrations() const { return migrations_; }
@@ -261,6 +267,7 @@ class Fleet : public store::Store::Follower {
   void apply_clock(const std::string* value, Revision revision);
   void apply_bandwidth(BandwidthTable& table, const std::string& name, const std::string* value, Revision revision);
   void apply_unrecorded(Host& host, const std::string& value, Revision revision);
+  void apply_progress(const std::string& value, Revision revision);
   static void apply_booking(Host& host, store::Entry booking);
   void index(const Vm& vm, bool present);
   void index(const Migration& migration, bool present);
@@ -289,6 +296,8 @@ class Fleet : public store::Store::Follower {
   std::map<std::string, Receipt> receipts_;
   std::map<std::string, Revocation> revocations_;
   std::map<std::string, Member> members_;
+  std::map<std::string, double> progress_;
+  Revision progress_revision_ = 0;
   store::Entry planner_;
   Revision newest_cordon_ = 0;
   Revision newest_reading_ = 0;

@@ -33,7 +33,8 @@ inline const std::string kConfirmed = kMirrored + "confirmed";
 inline const std::string kBooking = kMirrored + "booking/";
 // The name of the controller that plans. Its revision is that planner's term.
 inline const std::string kPlanner = kMirrored + "planner";
-inline const std::string kClock = kMirrored + "clock";  // ClockReading
+inline const std::string kClock = kMirrored + "clock";        // ClockReading
+inline const std::string kProgress = kMirrored + "progress";  // ProgressBoard
 // The name of the cordon that was made last. See Fleet::no_new_cordons.
 inline const std::string kNewestCordon = kMirrored + "newest-cordon";
 

@@ -68,8 +68,7 @@ void Planner::on_planner_changed() {
   for (const auto& name : fleet.unfinished_migrations()) review_soon(fleet.migration(name)->stored().vm());
   for (const auto& name : fleet.unstartable_vms()) review_soon(name);
   for (const auto& name : fleet.fenced_hosts()) on_host(*fleet.host(name));
-  if (fleet.vms_of(context_.store.position().generation()) == fleet.vms().size()) return;
-  // Records from before a restore, which no host will tidy.
+  // No host will tidy a record that has no owner, or that is from before a restore.
   for (const auto& [name, vm] : fleet.vms()) {
     if (vm.record.deleting() || !vm.record.leftovers().empty()) review_soon(name);
   }
@@ -158,7 +157,7 @@ void Planner::review(const Vm& vm, bool redirect) {
   revisits_.erase(vm.name);
   count_late_tally(vm);
   const Migration* migration = fleet.migration(vm.record.migration());
-  const bool at_rest = vm.record.migration().empty() && vm.record.start_failures().empty();
+  const bool at_rest = vm.record.migration().empty() && vm.record.start_failures().empty() && !vm.record.deleting();
   if (at_rest && fleet.fenced_hosts().empty() && context_.is_current(vm.record)) return;
   // The two records are written together, and the mirror may have only one of them yet.
   if (!vm.record.migration().empty()) {
@@ -265,6 +264,7 @@ void Planner::on_outcome(const std::string& vm, const Course& course, const stor
   for (const auto& [event, detail] : course.notes) context_.observer.on_note(event, subject, detail);
   if (!course.migration || !is_finished(course.migration->migration())) return;
   const v1::Migration& migration = course.migration->migration();
+  if (migration.state() == v1::Migration::OUTCOME_LOST) return;
   if (migration.state() == v1::Migration::FAILED) return context_.observer.on_migration_finished(migration);
   untallied_[vm] = migration.name();
 }

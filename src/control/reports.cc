@@ -96,6 +96,7 @@ void Reports::on_progress(const std::string& migration, const v1::Progress& prog
   OfMigration& report = migrations_[migration];
   if (progress.attempt() == report.progress.attempt() && progress.at_ms() < report.progress.at_ms()) return;
   report.progress = progress;
+  report.heard_at = context_.now();
   if (progress.total_bytes() > 0) {
     const double left = Bytes{progress.left_bytes()}.real() / Bytes{progress.total_bytes()}.real();
     report.percent_done = std::clamp(100 * (1 - left), report.percent_done, 99.0);
@@ -119,13 +120,8 @@ void Reports::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision /*re
   if (before.migration() == vm->record.migration() || !migrations_.contains(before.migration())) return;
   past_.push_back(before.migration());
   if (past_.size() <= kMostPastMigrations) return;
-  auto oldest = migrations_.extract(past_.front());
+  migrations_.erase(past_.front());
   past_.pop_front();
-  const Migration* migration = oldest ? context_.fleet.migration(oldest.key()) : nullptr;
-  // How far a failed one got is not stored, and must not fall while it is listed.
-  if (migration && migration->stored().state() != v1::Migration::COMPLETED) {
-    migrations_[oldest.key()].percent_done = oldest.mapped().percent_done;
-  }
 }
 
 const Reports::OfHost& Reports::of_host(const std::string& name) const {

@@ -34,6 +34,7 @@ class Reports : public Fleet::Listener {
   struct OfMigration {
     v1::Progress progress;
     v1::Migration::Timeline timeline;
+    Time heard_at;
     double percent_done = 0;
     // See HostHeartbeat.VmReport.path_bytes_per_s.
     Rate path_rate;

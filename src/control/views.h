@@ -19,6 +19,8 @@ class Views {
   v1::Drain of(const Drain& drain) const;
 
   v1::Vm::State state_of(const Vm& vm) const;
+  // Of an unfinished drain, by what this controller has heard. What the API shows is from the ProgressBoard.
+  double count_percent_done(const Drain& drain) const;
   // The answer to a dry run of this drain.
   v1::Drain rehearsal(v1::Drain drain, const Names& hosts) const;
   // The last record of a drain that has nothing more to try: FINISHED if every VM moved, and otherwise INCOMPLETE.
@@ -44,9 +46,12 @@ class Views {
   bool is_held(const Vm& vm) const;
   std::string wait_after_restore(const Vm& vm) const;
   std::string doubt_of(const Vm& vm) const;
+  // Empty unless the only room for it is on a host that is away.
+  std::string wait_for_room(const Vm& vm) const;
   std::string wait_of(const Migration& migration, const Vm& vm) const;
   cluster::DrainRecord last_record(const Drain& drain) const;
   const v1::Drain& recount(const Drain& drain) const;
+  const v1::Drain& recent_count(const Drain& drain) const;
   void count_host(const Host& host, const Drain& drain, Census& census) const;
   std::string wait_of(const Drain& drain, const Census& census) const;
 
@@ -54,7 +59,7 @@ class Views {
   const Fleet& fleet_;
   const Reports& reports_;
   const Placement& placement_;
-  // For each drain: so that a large one is not counted for every call, and its progress never falls.
+  // For each drain: so that a large one is not counted for every call.
   mutable std::map<std::string, Shown> shown_;
 };
 

@@ -72,7 +72,7 @@ void count_progress(const Vm& vm, const v1::Progress& progress, DrainForecast::W
 // The slowest host sets the time.
 void allow_for(v1::Drain& view, Bytes left, Rate rate) {
   if (!rate.known() || left.none()) return;
-  view.set_least_seconds_left(std::max(view.least_seconds_left(), to_seconds(rate.time_for(left))));
+  view.set_seconds_to_copy(std::max(view.seconds_to_copy(), to_seconds(rate.time_for(left))));
 }
 
 }  // namespace
@@ -82,6 +82,7 @@ struct Views::Census {
   DrainForecast forecast;
   const Host* unreachable = nullptr;
   const Vm* not_found = nullptr;
+  const Vm* queued = nullptr;
   // The sum over the migrations that are under way.
   double percent_moving = 0;
 };
@@ -103,10 +104,12 @@ void Views::count_host(const Host& host, const Drain& drain, Census& census) con
       if (const Host* to = fleet_.host(vm->record.attempt().destination())) census.forecast.add_destination(*to);
       const Reports::OfMigration& report = reports_.of_migration(vm->record.migration());
       count_progress(*vm, report.progress, work, census.forecast);
+      work.reported_at = std::max(work.reported_at, report.heard_at);
       census.percent_moving += report.percent_done;
     } else if (const v1::Failure* failure = standing_of(*vm, drain, fleet_, placement_).blocked_by) {
       add_blocker(view, vm->name, host, *failure);
     } else {
+      census.queued = vm;
       ++work.queued;
       work.left += vm->size;
     }
@@ -116,8 +119,8 @@ void Views::count_host(const Host& host, const Drain& drain, Census& census) con
   for (const auto& name : fleet_.migrations_of_host(host.name)) {
     const v1::Migration& migration = fleet_.migration(name)->stored();
     const Vm* vm = fleet_.vm(migration.vm());
-    if (migration.source() != host.name || migration.state() == v1::Migration::FAILED) continue;
     const bool completed = migration.state() == v1::Migration::COMPLETED;
+    if (migration.source() != host.name || (is_finished(migration) && !completed)) continue;
     if (completed && fleet_.migration(name)->record.finished().order() < drain.record.created().order()) continue;
     if (completed && vm) census.forecast.add_progress(vm->size, Bytes{migration.tally().sent_bytes()});
     // One that is still on any of the drain's hosts has been counted there.
@@ -131,7 +134,9 @@ void Views::count_host(const Host& host, const Drain& drain, Census& census) con
 std::string Views::wait_of(const Drain& drain, const Census& census) const {
   const v1::Drain& view = census.view;
   if (view.state() == v1::Drain::PAUSED) {
-    return fmt::format("waiting for an operator: `baton drain resume {}`", drain.name);
+    const bool restored = drain.record.generation() != context_.store.position().generation();
+    return fmt::format("waiting for an operator{}: `baton drain resume {}`",
+                       restored ? ", since the store lost records, in which the drain may have ended" : "", drain.name);
   }
   if (census.unreachable) {
     return fmt::format("waiting for host {} to return, or to be fenced", census.unreachable->name);
@@ -142,6 +147,7 @@ std::string Views::wait_of(const Drain& drain, const Census& census) const {
     return "waiting for other migrations: the fleet is at its limit";
   }
   if (context_.clock.since(drain.record.created().cluster_ms()) < kGettingStarted) return "";
+  if (std::string wait = census.queued ? wait_for_room(*census.queued) : ""; !wait.empty()) return wait;
   return "waiting for a destination with room, or to try a failed VM again";
 }
 
@@ -156,22 +162,26 @@ const v1::Drain& Views::recount(const Drain& drain) const {
   Shown& shown = shown_[drain.name];
   const double percent =
       (100.0 * census.view.vms_moved() + census.percent_moving) / std::max(census.view.vms_total(), 1U);
-  census.view.set_percent_done(std::clamp(percent, shown.view.percent_done(), kMostPercentUnfinished));
+  census.view.set_percent_done(std::clamp(percent, fleet_.percent_done(drain.name), kMostPercentUnfinished));
   census.forecast.write_to(census.view);
   census.view.set_waiting_for(wait_of(drain, census));
   shown = {std::move(census.view), drain.revision, context_.now() + kFreshForEachHost * std::ssize(drain.hosts)};
   return shown.view;
 }
 
-v1::Drain Views::of(const Drain& drain) const {
+const v1::Drain& Views::recent_count(const Drain& drain) const {
   const Shown* shown = find(shown_, drain.name);
-  if (is_over(drain.stored())) {
-    // The controller that ended it may have heard less than this one has shown.
-    v1::Drain view = drain.stored();
-    if (shown) view.set_percent_done(std::max(view.percent_done(), shown->view.percent_done()));
-    return view;
-  }
   return shown && shown->revision == drain.revision && context_.now() < shown->stale_at ? shown->view : recount(drain);
+}
+
+double Views::count_percent_done(const Drain& drain) const {
+  return recent_count(drain).percent_done();
+}
+
+v1::Drain Views::of(const Drain& drain) const {
+  v1::Drain view = is_over(drain.stored()) ? drain.stored() : recent_count(drain);
+  view.set_percent_done(std::max(drain.stored().percent_done(), fleet_.percent_done(drain.name)));
+  return view;
 }
 
 cluster::DrainRecord Views::last_record(const Drain& drain) const {
@@ -181,7 +191,6 @@ cluster::DrainRecord Views::last_record(const Drain& drain) const {
   view.set_finished_at(label_after(view.created_at(), record.created(), record.finished()));
   view.set_vms_moving(0);
   view.clear_seconds_left();
-  view.clear_least_seconds_left();
   view.clear_bottleneck();
   view.clear_waiting_for();
   // Hosts word the failures, and a drain whose record the store refuses could never end. The counts stay whole.
@@ -214,6 +223,8 @@ cluster::DrainRecord Views::without_hosts(const Drain& drain, const Names& undra
     undrained.contains(host) ? count_host(fleet_.hosts().at(host), drain, census) : record.add_hosts(host);
   }
   record.mutable_drain()->set_hosts(record.hosts_size());
+  record.mutable_drain()->set_hosts_undrained(record.drain().hosts_undrained() + drain.hosts.size() -
+                                              record.hosts_size());
   record.set_undrained_vms_total(record.undrained_vms_total() + census.view.vms_total());
   record.set_undrained_vms_moved(record.undrained_vms_moved() + census.view.vms_moved());
   return record;

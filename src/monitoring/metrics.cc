@@ -68,6 +68,8 @@ void Metrics::update(const control::Stats& stats) {
   set("baton_vms_missing", "Those of them that wait for an operator.", cluster.missing_vms());
   set("baton_hosts_awaited", "How many more hosts must attach before a VM may start again.", cluster.hosts_awaited());
   set("baton_drains_running", "Drains that are neither paused nor over.", stats.running_drains);
+  set("baton_drains_standstill_seconds", "The longest for which a running drain has moved no VM.",
+      to_seconds(stats.longest_drain_standstill));
   set("baton_drains_incomplete", "Drains that ended with VMs still on hosts that they cordon.",
       stats.incomplete_drains);
   set("baton_hosts_cordoned", "Hosts that take no new VMs.", stats.cordoned_hosts);

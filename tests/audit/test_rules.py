@@ -168,8 +168,8 @@ def test_a_write_that_is_confirmed_after_its_name_was_freed_binds_the_next_vm(wr
     assert bool(judge(changes)["slots_are_linearizable"]["violations"]) == is_lost
 
 
-@pytest.mark.parametrize("drained, undrained_at, is_true", [("b", 5, True), ("b", 3.05, False), ("c", 5, False)])
-def test_an_easy_vm_is_incompatible_only_while_every_host_of_its_kind_is_drained(drained, undrained_at, is_true):
+@pytest.mark.parametrize("drained, undrained_at", [("b", 5), ("b", 3.05), ("c", 5)])
+def test_an_easy_vm_is_not_incompatible_because_the_hosts_of_its_kind_are_drained(drained, undrained_at):
     unfit = host("c")
     unfit["spec"]["device_models"] = []
     changes = {
@@ -181,7 +181,7 @@ def test_an_easy_vm_is_incompatible_only_while_every_host_of_its_kind_is_drained
         "listed": None,
         "last migrations": None,
     }
-    assert bool(judge(changes)["easy_migrations_complete"]["violations"]) != is_true
+    assert judge(changes)["easy_migrations_complete"]["violations"]
 
 
 @pytest.mark.parametrize("crashed_at, is_true", [(20, True), (10, False)])

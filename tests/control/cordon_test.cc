@@ -96,15 +96,13 @@ TEST_F(CordonTest, ARepeatedCallDoesNotLiftANewerCordon) {
   EXPECT_THAT(cordons_on("a"), ElementsAre(second));
 }
 
-TEST_F(CordonTest, ADrainThatIsTriedAgainReplacesTheCordonOfTheTryThatFailed) {
+TEST_F(CordonTest, ADrainThatIsTriedAgainLeavesTheCordonOfTheTryThatFailed) {
   add_vms(1, "a");
-  std::string latest;
-  for (int tries = 0; tries < 40; ++tries) {
-    latest = start_drain(kOld);
-    wait(1s);
-    ASSERT_EQ(drain(latest).state(), v1::Drain::INCOMPLETE);
-  }
-  EXPECT_THAT(cordons_on("a"), ElementsAre(latest));
+  const std::string first = start_drain(kOld);
+  wait(1s);
+  ASSERT_EQ(drain(first).state(), v1::Drain::INCOMPLETE);
+  const std::string second = start_drain(kOld);
+  EXPECT_THAT(cordons_on("a"), ElementsAre(first, second));
 }
 
 TEST_F(CordonTest, AnOwnerWhoLeaksCordonsIsStoppedAndOthersAreNot) {

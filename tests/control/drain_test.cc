@@ -68,6 +68,30 @@ TEST_F(Rig, AnOldDrainIsForgottenOnceItsCordonIsLifted) {
   EXPECT_TRUE(call(&Api::get_host, named("b"))->cordoned());
 }
 
+TEST_F(DrainTest, ProgressOutlivesTheControllerThatHeardOfIt) {
+  add_destinations(1, 1);
+  add_vm("vm", "a");
+  const std::string name = start_drain(kOld);
+  report_progress("vm", "total_bytes: 100 left_bytes: 20");
+  wait(1s);
+  report_progress("vm", "total_bytes: 100 left_bytes: 90");
+  asked->kill();
+  asked = &start_controller();
+  wait(8s);
+  EXPECT_EQ(drain(name).percent_done(), 80);
+  EXPECT_EQ(migration(record("vm").migration()).percent_done(), 80);
+}
+
+TEST_F(DrainTest, ItsStandstillIsCountedFromItsOwnLastMove) {
+  add_destinations(2, 2);
+  add_vms(2, "a");
+  start_drain(kOld);
+  wait(20s);
+  EXPECT_GE(asked->controller.stats().longest_drain_standstill, 19s);
+  complete("a-vm0");
+  EXPECT_LT(asked->controller.stats().longest_drain_standstill, 2s);
+}
+
 TEST_F(DrainTest, ProgressCountsMigrationsThatAreUnderWayAndNeverFalls) {
   add_destinations(1, 1);
   add_vm("vm", "a");
@@ -124,10 +148,12 @@ TEST_F(DrainTest, AHostThatIsUndrainedOnceItIsEmptyKeepsItsPlaceInTheCounts) {
   const std::string name = start_drain(kOld);
   complete("b-vm0");
   call(&Api::undrain_hosts, "selector { hosts: 'b' }").value();
+  wait(1s);
   EXPECT_EQ(drain(name).percent_done(), 50);
   complete_all();
   EXPECT_EQ(drain(name).state(), Drain::FINISHED);
   EXPECT_EQ(drain(name).vms_moved(), 2);
+  EXPECT_EQ(drain(name).hosts_undrained(), 1);
 }
 
 TEST_F(DrainTest, ItDoesNotBlameALackOfRoomBeforeItHasBeenPlanned) {

@@ -424,19 +424,50 @@ TEST_F(RestoreTest, AVmThatIsNotFoundCanBeDeletedAndItsMigrationEnds) {
   const std::string destination = record("vm").attempt().destination();
   restore();
   EXPECT_EQ(call(&Api::get_host, named(destination))->reserved_slots(), 0);
-  wait(20s);
-  EXPECT_EQ(migration(name).state(), v1::Migration::FAILED);
+  EXPECT_EQ(migration(name).state(), v1::Migration::OUTCOME_LOST);
   ASSERT_TRUE(call(&Api::delete_vm, named("vm")).ok());
   wait(1s);
   EXPECT_THAT(call(&Api::get_vm, named("vm")), Fails(absl::StatusCode::kNotFound));
 }
 
-TEST_F(RestoreTest, AMigrationCompletesIfItsVmIsFoundOnItsDestination) {
+// It may have failed, and another have brought the VM there.
+TEST_F(RestoreTest, AMigrationIsNotCalledCompleteBecauseItsVmIsFoundOnItsDestination) {
   const std::string name = migrate("vm");
   const std::string destination = record("vm").attempt().destination();
   restore();
   list_copy(destination, fmt::format("newest_attempt: {}", record("vm").last_attempt() + 3));
-  EXPECT_EQ(migration(name).state(), v1::Migration::COMPLETED);
+  EXPECT_EQ(record("vm").owner(), destination);
+  EXPECT_EQ(migration(name).state(), v1::Migration::OUTCOME_LOST);
+}
+
+TEST_F(RestoreTest, AMigrationThatMayHaveBeenCancelledMovesNothing) {
+  const std::string name = migrate("vm");
+  restore();
+  list_copy("a");
+  wait(5s);
+  EXPECT_EQ(migration(name).state(), v1::Migration::OUTCOME_LOST);
+  EXPECT_FALSE(record("vm").has_attempt());
+}
+
+TEST_F(RestoreTest, ADrainThatMayHaveBeenCancelledMovesNothingUntilItIsResumed) {
+  const std::string name = start_drain("selector { hosts: 'a' }");
+  restore();
+  list_copy("a");
+  wait(5s);
+  EXPECT_EQ(drain(name).state(), v1::Drain::PAUSED);
+  EXPECT_THAT(drain(name).waiting_for(), HasSubstr("the store lost records"));
+  EXPECT_FALSE(record("vm").has_attempt());
+  ASSERT_TRUE(call(&Api::resume_drain, named(name)).ok());
+  wait(5s);
+  EXPECT_TRUE(record("vm").has_attempt());
+}
+
+TEST_F(RestoreTest, ADrainWhoseOnlyRoomIsOnAHostThatIsAwayNamesThatHost) {
+  host("b").go_silent();
+  wait(20s);
+  const std::string name = start_drain("selector { hosts: ['a', 'c'] }");
+  wait(5s);
+  EXPECT_THAT(drain(name).waiting_for(), HasSubstr("waiting for host b, which is unreachable"));
 }
 
 TEST_F(RestoreTest, AMigrationWaitsForAHostThatIsAwayButNotForOneThatWasRemoved) {

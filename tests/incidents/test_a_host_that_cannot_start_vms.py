@@ -75,10 +75,11 @@ def test_a_failed_vm_can_be_moved_and_the_move_completes_only_if_it_then_runs(cl
     obstacles, other = fail_everywhere(cluster)
     first = db(cluster)["host"]
     assert f"{other} could not start it" in cluster.json("migrate", "db", "--to", other, status=1)["failure"]["detail"]
+    assert db(cluster)["host"] == first
 
-    obstacles[first].unlink()
-    assert cluster.json("migrate", "db", "--to", first)["state"] == "COMPLETED"
-    assert db(cluster)["state"] == "RUNNING" and db(cluster)["host"] == first
+    obstacles[other].unlink()
+    assert cluster.json("migrate", "db", "--to", other)["state"] == "COMPLETED"
+    assert db(cluster)["state"] == "RUNNING" and db(cluster)["host"] == other
     assert remembers(cluster)
 
 

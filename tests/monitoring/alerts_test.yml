@@ -14,6 +14,7 @@ tests:
       - { series: 'baton_controller_planner{instance="a"}', values: "1x60" }
       - { series: 'baton_controller_planner{instance="b"}', values: "0x60" }
       - { series: baton_drains_running, values: "1x60" }
+      - { series: baton_drains_standstill_seconds, values: "30x60" }
       - { series: baton_drains_incomplete, values: "0x56 1x4" }
       - { series: baton_handovers_in_doubt, values: "0x60" }
       - { series: baton_pauses_over_budget_total, values: "3x60" }
@@ -33,6 +34,7 @@ tests:
       - { series: 'up{job="baton-store"}', values: "0x60" }
       - { series: baton_controller_planner, values: "0x60" }
       - { series: baton_drains_running, values: "1x60" }
+      - { series: baton_drains_standstill_seconds, values: "0+60x60" }
       - { series: 'baton_controller_clock_skew_seconds{instance="a"}', values: "0x60" }
       - { series: 'baton_controller_clock_skew_seconds{instance="b"}', values: "-180x60" }
       - { series: baton_drains_incomplete, values: "1x60" }

@@ -88,7 +88,7 @@ TEST_F(NewTimeline, AVmThatLeftDuringItsHostsReportAndCameBackIsNotHeldBack) {
   stage.expect_completed(3);
 }
 
-TEST(NewGeneration, RestartsNoAgentAndFailsNoMigration) {
+TEST(NewGeneration, RestartsNoAgentAndDecidesNoMigrationAgain) {
   Scenario scenario;
   scenario.fleet.hosts.resize(4, {.link = Rate::of(1_MiB, 1s)});
   scenario.settings.set_deadline_ms(120'000);
@@ -105,8 +105,16 @@ TEST(NewGeneration, RestartsNoAgentAndFailsNoMigration) {
   stage.world.run_for(3s);
   stage.world.faults.end(fault, stage.world.now());
   EXPECT_EQ(stage.world.log.coverage().at("host/records_forgotten"), 4);
+  for (size_t i = 0; i < 2; ++i) {
+    EXPECT_EQ(stage.world.records.vms.at(vm_name(i).value).owner(), host_name(i));
+    stage.people.migrate(vm_name(i), host_name(2 + i));
+  }
+  stage.world.run_for(1s);
   stage.run_until_migrations_finish(120s);
-  stage.expect_completed(2);
+  std::map<v1::Migration::State, int> outcomes;
+  for (const auto& [name, migration] : stage.world.records.migrations) ++outcomes[migration.state()];
+  EXPECT_EQ(outcomes, (decltype(outcomes){{v1::Migration::COMPLETED, 2}, {v1::Migration::OUTCOME_LOST, 2}}));
+  EXPECT_EQ(stage.world.log.violation(), std::nullopt);
   for (const auto& [name, host] : stage.world.records.hosts) EXPECT_EQ(host.run(), 1) << name;
 }
 

@@ -80,15 +80,8 @@ class SharedNetwork : public testing::Test {
     double given = 1;
   };
 
-  void expect_lower_bound_to_hold() const {
-    // Sources report their progress twice a second.
-    for (const auto& [time, view] : views_)
-      EXPECT_LE(view.least_seconds_left(), to_seconds(began_ + took_ - time + 500ms));
-  }
-
-  // But for the lower bound, it is judged from a fifth of the drain's time until a fifth is left.
+  // It is judged from a fifth of the drain's time until a fifth is left.
   void expect_forecast(const Forecast& expected) {
-    expect_lower_bound_to_hold();
     double views = 0;
     double right = 0;
     double given = 0;
@@ -202,15 +195,6 @@ TEST_F(SharedNetwork, ADrainBesideTenantsFinishesAndTheyKeepAQuarter) {
   EXPECT_GE(Rate::of(delivered() - before, took()).bytes_per_s, kLink.bytes_per_s / 4);
   EXPECT_LE(took(), 3 * kLink.time_for(kAllState));
   expect_forecast({.place = "rack-0", .rate = Rate::of(kAllState, took())});
-}
-
-// With this seed, the drain's first seconds go at little over half its later rate.
-TEST_F(SharedNetwork, NoLowerBoundRestsOnARateThatTenantsHoldDown) {
-  Scenario scenario = with_tenants(uneven_rack(), {{0, 1}, {2, 3}});
-  scenario.fleet.uplink = kLink;
-  boot(scenario, /*seed=*/15);
-  drain();
-  expect_lower_bound_to_hold();
 }
 
 TEST_F(SharedNetwork, ADrainKeepsToItsCap) {

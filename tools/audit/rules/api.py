@@ -2,10 +2,10 @@
 
 import collections
 
-from ..record import CRASHES, FINISHED, UNKNOWN_OUTCOMES
+from ..record import FINISHED, UNKNOWN_OUTCOMES
 
 _REFUSALS = ("INVALID_ARGUMENT", "NOT_FOUND", "ALREADY_EXISTS", "FAILED_PRECONDITION", "RESOURCE_EXHAUSTED")
-_MIGRATION_ORDER = {"QUEUED": 0, "RUNNING": 1, "CLEANING_UP": 2, "COMPLETED": 3, "FAILED": 3}
+_MIGRATION_ORDER = {"QUEUED": 0, "RUNNING": 1, "CLEANING_UP": 2, "COMPLETED": 3, "FAILED": 3, "OUTCOME_LOST": 3}
 
 
 def _changes(record):
@@ -115,15 +115,9 @@ def reads_never_go_back(record):
 
 
 def progress_never_falls(record):
-    """On one run of one controller."""
     for kind in ("migration", "drain"):
         for name, sightings in record.sightings[kind].items():
-            by_run = collections.defaultdict(list)
-            for seen in sightings:
-                deaths = record.struck([f"controller{seen.controller}"], 0, seen.t, ("kill", *CRASHES))
-                by_run[seen.controller, sum(fault.healed < seen.t for fault in deaths)].append(seen)
-            for seen in by_run.values():
-                yield from _never_falls(name, "percent_done", seen, lambda value: value["percent_done"])
+            yield from _never_falls(name, "percent_done", sightings, lambda value: value["percent_done"])
 
 
 def progress_is_full_only_when_done(record):

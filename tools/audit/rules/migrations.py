@@ -3,7 +3,6 @@
 import collections
 
 from ..record import AFTERMATH_S, CRASHES
-from .cordons import plain_cordons
 
 # docs/runner.md: how late a pause may begin, and a migration be reported, after its deadline.
 _PAUSE_GRACE_S = 1
@@ -109,23 +108,12 @@ def _is_easy(spec):
     return writes < _EASY_BYTES_PER_S and all(each.get("times") for each in regrowths)
 
 
-def _may_be_cordoned(record, host, since, until):
-    def about_it(calls):
-        return [c for c in calls if host in c["request"]["selector"]["hosts"] and not c["request"].get("dry_run")]
-
-    if any(host in hosts and call["t_call"] < until and since < end for call, hosts, end in plain_cordons(record)):
-        return True
-    undrained = max((c["t_call"] for c in about_it(record.accepted("UndrainHosts")) if c["t"] < since), default=0)
-    return any(undrained < call["t"] and call["t_call"] < until for call in about_it(record.calls("StartDrain")))
-
-
-def _its_kind_was_drained(record, migration, since, until):
-    """Each other host that has its devices was drained or destroyed, while one that lacks them was left."""
+def _its_kind_was_destroyed(record, migration, until):
+    """Each other host that has its devices was destroyed, while one that lacks them was left."""
     needs = {group["model"] for group in record.specs[migration["vm"]].get("devices", [])}
     fit = {host for host, spec in record.host_specs.items() if needs.issubset(spec["device_models"])}
     return len(fit) < len(record.host_specs) and all(
-        _may_be_cordoned(record, host, since, until) or record.struck([host], 0, until, ["destroy"])
-        for host in fit - {migration["source"]}
+        record.struck([host], 0, until, ["destroy"]) for host in fit - {migration["source"]}
     )
 
 
@@ -141,7 +129,7 @@ def easy_migrations_complete(record):
             delayed = reason == "REASON_DEADLINE" and record.control_plane_struck(attempts[0].t, report.t)
             excused = reason in ("REASON_CANCELLED", "REASON_NO_CAPACITY", "REASON_LEGACY_REGROWTH") or delayed
             if reason == "REASON_INCOMPATIBLE":
-                excused = _its_kind_was_drained(record, migration, attempts[-1].t, report.t)
+                excused = _its_kind_was_destroyed(record, migration, report.t)
             yield migration["state"] == "COMPLETED" or excused, f"{migration['name']}: {migration.get('failure')}"
 
 
