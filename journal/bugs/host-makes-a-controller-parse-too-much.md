@@ -1,7 +1,6 @@
 # One heartbeat could cost a controller hundreds of megabytes
 
-A host sent one heartbeat of 4 MiB, made of reports that were nearly empty. The controller's memory rose by about a
-hundred times that.
+A host sent one heartbeat of 4 MiB, made of reports that were nearly empty. The controller's memory rose by 220 MiB.
 
 Only the size on the wire was checked before parsing. Elements were counted afterwards.
 
