@@ -8,6 +8,13 @@ namespace baton::cli {
 
 using Stub = Client::Stub;
 
+// Looks at a VM until `settled` says so, and throws if that takes too long.
+void wait_until(const std::string& what, const std::function<bool()>& settled);
+// Empty if there is no such VM. The call that quotes it says so, or answers for an earlier try with its key.
+std::string etag_of_vm(Client& client, const std::string& name);
+// For a command that uses Context::etags.
+CLI::Option* add_etag(CLI::App& command, Context& context);
+
 // up, down, certs, web and audit.
 void add_cluster_commands(CLI::App& app, Context& context);
 // cluster create, show, backup and restore.

@@ -46,6 +46,18 @@ v1::ChangeRequest Context::change(const std::string& name) {
   return request;
 }
 
+std::vector<std::string> Context::etags(const std::vector<std::string>& names,
+                                        const std::function<std::string(Client&, const std::string&)>& read) {
+  if (flags.etags.size() == names.size()) return flags.etags;
+  if (!flags.etags.empty()) throw Error(Exit::kBadInput, "give one --etag for each name, in the same order");
+  std::vector<std::string> etags;
+  for (const std::string& name : names) {
+    const std::string etag = client().without_waiting([&] { return read(client(), name); });
+    etags.push_back(etag.empty() ? "none" : etag);
+  }
+  return flags.etags = etags;
+}
+
 void Context::print(const View& view) const {
   cli::print(flags.json ? view.json + "\n" : view.text);
 }

@@ -44,6 +44,7 @@ class Context {
     bool insecure = false;
     Duration timeout = 15s;
     std::string idempotency_key;
+    std::vector<std::string> etags;
     bool json = false;
     bool watch = false;
   };
@@ -56,6 +57,10 @@ class Context {
   // The same for the whole command, and so for each retry of its call.
   const std::string& idempotency_key();
   v1::ChangeRequest change(const std::string& name);
+  // One for each name: those of --etag, or else what `read` finds now. A command is about the moment at which it is
+  // given, so they are read at once or not at all. Only the call that quotes them is repeated.
+  std::vector<std::string> etags(const std::vector<std::string>& names,
+                                 const std::function<std::string(Client&, const std::string&)>& read);
 
   void print(const View& view) const;
   // For people only: JSON output leaves it out.

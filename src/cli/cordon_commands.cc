@@ -36,6 +36,7 @@ using LiftMethod = Client::Method<v1::UncordonHostsRequest, v1::UncordonHostsRes
 
 void lift(Context& context, LiftMethod method, v1::UncordonHostsRequest request) {
   if (request.cordon().empty()) require_hosts(request.selector());
+  request.set_etag(context.client().get(&Stub::GetCluster, "").etag());
   request.set_idempotency_key(context.idempotency_key());
   const v1::UncordonHostsResponse response = context.client().call(method, request);
   // Lifting your own cordon is a success even if others remain. Changing nothing on a cordoned host is not.

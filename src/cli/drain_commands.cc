@@ -77,6 +77,10 @@ void start(Context& context, StartArguments arguments) {
   }
   const std::string started = fmt::format("Started drain {}.", drain.name());
   if (arguments.no_wait) return context.print({started + "\n", to_json(drain)});
+  if (drain.state() == v1::Drain::EXPIRED) {
+    throw Error(Exit::kFailed,
+                fmt::format("this key started drain {}, which has ended and been undone; use a new key", drain.name()));
+  }
   context.say(started + " Ctrl-C stops watching, not the drain.\n");
   const v1::Drain over = follow(context, drain.name());
   if (over.state() == v1::Drain::FINISHED) require_safe_to_reboot(context, over);

@@ -38,10 +38,16 @@ void fence(Context& context, FenceArguments arguments) {
                                              "its power, then give your word with --powered-off",
                                              arguments.request.name()));
   }
+  if (arguments.request.run() == 0) {
+    throw Error(Exit::kBadInput, fmt::format("say which run is powered off: add --run, with the run that 'baton host "
+                                             "show {}' gave while it was",
+                                             arguments.request.name()));
+  }
   arguments.request.set_idempotency_key(context.idempotency_key());
   const v1::Host host = context.client().call(&Stub::FenceHost, arguments.request);
   context.print(
-      {fmt::format("Fenced run {} of {}. Its VMs resume elsewhere.\n", host.run(), host.spec().name()), to_json(host)});
+      {fmt::format("Fenced run {} of {}. Its VMs resume elsewhere.\n", arguments.request.run(), host.spec().name()),
+       to_json(host)});
 }
 
 void add_fence(CLI::App& host, Context& context) {
@@ -52,16 +58,21 @@ void add_fence(CLI::App& host, Context& context) {
   command.add_flag("--powered-off", arguments.powered_off, "Your word that it is. Baton cannot check");
   command.add_option_function<uint64_t>(
       "--run", [&](uint64_t run) { arguments.request.set_run(run); },
-      "The run that 'baton host show' gave; refused if the host has started again since");
+      "Required: the run that 'baton host show' gave; refused if the host has started again since");
 }
 
 void add_remove(CLI::App& host, Context& context) {
   CLI::App& command =
       add_command(host, "remove", "Retire an empty host whose agent is stopped", {"baton host remove host-0"});
   auto& name = on_run<std::string>(command, [&](const std::string& name) {
-    const v1::Host removed = context.client().call(&Stub::RemoveHost, context.change(name));
+    const auto read = [](Client& client, const std::string& host) { return client.get(&Stub::GetHost, host).etag(); };
+    const std::string etag = context.etags({name}, read)[0];
+    v1::ChangeRequest request = context.change(name);
+    request.set_etag(etag);
+    const v1::Host removed = context.client().call(&Stub::RemoveHost, request);
     context.print({fmt::format("Removed {}.\n", removed.spec().name()), to_json(removed)});
   });
+  add_etag(command, context);
   add_text(command, "HOST", &name, "Its name")->required();
 }
 

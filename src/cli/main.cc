@@ -115,7 +115,9 @@ Exit run(int argc, char** argv) {
     return complain(Exit::kBadInput, fmt::format("{}; see '{} --help'", problem, words));
   } catch (const Error& error) {
     const bool changing = error.exit() == Exit::kUnreachable && !context.flags.idempotency_key.empty();
-    const std::string advice = ". To repeat the change safely, add --idempotency-key " + context.flags.idempotency_key;
+    std::string advice = ". To repeat the change safely, add ";
+    for (const std::string& etag : context.flags.etags) advice += "--etag " + etag + " ";
+    advice += "--idempotency-key " + context.flags.idempotency_key;
     return complain(error.exit(), error.what() + (changing ? advice : ""));
   }
 }

@@ -30,9 +30,15 @@ struct MigrateArguments {
 
 void migrate(Context& context, MigrateArguments arguments) {
   arguments.request.set_idempotency_key(context.idempotency_key());
+  arguments.request.set_etag(etag_of_vm(context.client(), arguments.request.vm()));
   const v1::Migration migration = context.client().call(&Stub::StartMigration, arguments.request);
   const std::string started = fmt::format("Started migration {}.", migration.name());
   if (arguments.no_wait) return context.print({started + "\n", to_json(migration)});
+  if (migration.state() == v1::Migration::EXPIRED) {
+    throw Error(Exit::kFailed, fmt::format("this key started migration {}, which ended too long ago to say how; "
+                                           "'baton vm show' says where the VM is",
+                                           migration.name()));
+  }
   context.say(started + " Ctrl-C stops watching, not the migration.\n");
   follow_expecting(context, migration.name(), v1::Migration::COMPLETED);
 }

@@ -1,6 +1,8 @@
 // The commands about the cluster's records: cluster create, show, backup and restore; vm adopt, end and recover.
 #include <absl/strings/ascii.h>
 #include <fmt/core.h>
+#include <fmt/ranges.h>
+#include <xxhash.h>
 
 #include <nlohmann/json.hpp>
 
@@ -61,11 +63,40 @@ void add_copying(CLI::App& command, Context& context, decltype(&back_up) copy, c
   arguments.store.add_to(command)->allow_extra_args(false)->description("Default: that of this machine's cluster");
 }
 
-void add_resolution(CLI::App& command, Context& context, Client::Method<v1::UnrecordedVmRequest, v1::Vm> method) {
-  auto& request = on_run<v1::UnrecordedVmRequest>(command, [&context, method](v1::UnrecordedVmRequest given) {
-    given.set_idempotency_key(context.idempotency_key());
-    context.print(detail_view(context.client().call(method, given)));
+// Empty if the host lists no such copy.
+std::string etag_of_copy(Client& client, const std::string& vm, const std::string& host) {
+  v1::ListVmsRequest request;
+  request.set_host(host);
+  request.add_states(v1::Vm::UNRECORDED);
+  const std::vector<v1::Vm> copies = client.list(request, SIZE_MAX);
+  const auto found = std::ranges::find(copies, vm, &v1::Vm::name);
+  return found == copies.end() ? "" : found->etag();
+}
+
+void adopt(Context& context, const v1::UnrecordedVmRequest& request) {
+  context.print(detail_view(context.client().call(&Stub::AdoptVm, request)));
+}
+
+void end(Context& context, const v1::UnrecordedVmRequest& request) {
+  Client& client = context.client();
+  const v1::Vm copy = client.call(&Stub::EndUnrecordedVm, request);
+  bool gone = false;
+  wait_until(request.name() + " is still being ended", [&] {
+    gone = etag_of_copy(client, request.name(), request.host()).empty();
+    return gone || client.get(&Stub::GetHost, request.host()).state() != v1::Host::UP;
   });
+  const char* outcome = gone ? "is ended" : "will be ended when that host returns";
+  context.print({fmt::format("The copy of {} on {} {}.\n", request.name(), request.host(), outcome), to_json(copy)});
+}
+
+void add_resolution(CLI::App& command, Context& context, decltype(&adopt) resolve) {
+  auto& request = on_run<v1::UnrecordedVmRequest>(command, [&context, resolve](v1::UnrecordedVmRequest given) {
+    const auto read = [&](Client& client, const std::string& vm) { return etag_of_copy(client, vm, given.host()); };
+    given.set_etag(context.etags({given.name()}, read)[0]);
+    given.set_idempotency_key(context.idempotency_key());
+    resolve(context, given);
+  });
+  add_etag(command, context);
   add_text(command, "VM", request.mutable_name(), "Its name")->required();
   add_text(command, "--on", request.mutable_host(), "The host that holds it")->required();
 }
@@ -80,10 +111,19 @@ void recover(Context& context, RecoverArguments arguments) {
   constexpr size_t kVmsInOneCall = 25;
   std::vector<std::string>& names = arguments.names;
   if (arguments.all == !names.empty()) throw Error(Exit::kBadInput, "name some VMs, or give --all");
+  // Nothing else could tell that a colleague has just gone back to that journal.
+  if (arguments.earlier_journal && context.flags.etags.empty()) {
+    throw Error(Exit::kBadInput, "say which copy is to be ended: add --etag, with the etag that 'baton vm show' gave");
+  }
+  std::vector<std::string> etags = context.etags(names, etag_of_vm);
   if (arguments.all) {
     v1::ListVmsRequest missing;
     missing.add_states(v1::Vm::MISSING);
-    for (const v1::Vm& vm : context.client().list(missing, SIZE_MAX)) names.push_back(vm.name());
+    for (const v1::Vm& vm :
+         context.client().without_waiting([&] { return context.client().list(missing, SIZE_MAX); })) {
+      names.push_back(vm.name());
+      etags.push_back(vm.etag());
+    }
   }
   std::vector<v1::Vm> recovered;
   std::string refusal;
@@ -92,8 +132,14 @@ void recover(Context& context, RecoverArguments arguments) {
     const size_t end = std::min(next + (next < singly_until ? 1 : kVmsInOneCall), names.size());
     v1::RecoverVmsRequest request;
     request.set_earlier_journal(arguments.earlier_journal);
-    request.set_idempotency_key(fmt::format("{}-{}-{}", context.idempotency_key(), next, end));
-    for (size_t i = next; i < end; ++i) request.add_names(names[i]);
+    for (size_t i = next; i < end; ++i) {
+      request.add_names(names[i]);
+      request.add_etags(etags[i]);
+    }
+    // By name and not by position, since fewer VMs may be missing when the command is repeated.
+    const std::string batch = fmt::format("{}", fmt::join(request.names(), " "));
+    request.set_idempotency_key(
+        fmt::format("{}-{:x}", context.idempotency_key(), XXH3_64bits(batch.data(), batch.size())));
     try {
       std::ranges::copy(context.client().call(&Stub::RecoverVms, request).vms(), std::back_inserter(recovered));
     } catch (const Error& error) {
@@ -120,6 +166,7 @@ void add_recover(CLI::App& vm, Context& context) {
       .add_flag("--earlier-journal", arguments.earlier_journal,
                 "End the running copy, and start from the journal that was set aside when it was adopted")
       ->excludes(all);
+  add_etag(command, context)->excludes(all);
 }
 
 }  // namespace
@@ -142,9 +189,10 @@ void add_unrecorded_commands(CLI::App& vm, Context& context) {
   add_recover(vm, context);
   add_resolution(add_command(vm, "adopt", "Give your word that an unrecorded copy is the VM",
                              {"baton vm adopt web-0 --on host-1"}),
-                 context, &Stub::AdoptVm);
-  add_resolution(add_command(vm, "end", "End an unrecorded VM, for good", {"baton vm end web-0 --on host-1"}), context,
-                 &Stub::EndUnrecordedVm);
+                 context, adopt);
+  add_resolution(add_command(vm, "end", "End an unrecorded VM for good, and wait until it is gone",
+                             {"baton vm end web-0 --on host-1"}),
+                 context, end);
 }
 
 }  // namespace baton::cli

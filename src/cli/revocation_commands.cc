@@ -53,6 +53,7 @@ void add_lift(CLI::App& parent, Context& context) {
       add_command(parent, "lift", "Accept a revoked certificate again", {"baton revocation lift operator:alice"});
   auto& request = on_run<v1::ChangeRequest>(command, [&](v1::ChangeRequest given) {
     given.set_name(revocation_name(given.name()));
+    given.set_etag(context.client().get(&Stub::GetCluster, "").etag());
     given.set_idempotency_key(context.idempotency_key());
     const v1::Revocation lifted = context.client().call(&Stub::LiftRevocation, given);
     context.print({fmt::format("Lifted the revocation of {}.\n", lifted.name()), to_json(lifted)});

@@ -221,7 +221,8 @@ std::string counted(uint64_t count, std::string_view noun) {
 }
 
 bool is_over(const v1::Migration& migration) {
-  return migration.state() == v1::Migration::COMPLETED || migration.state() == v1::Migration::FAILED;
+  return migration.state() == v1::Migration::COMPLETED || migration.state() == v1::Migration::FAILED ||
+         migration.state() == v1::Migration::EXPIRED;
 }
 
 bool is_over(const v1::Drain& drain) {
@@ -333,6 +334,7 @@ std::string details(const v1::Vm& vm) {
       {"Epoch", to_string(vm.epoch())},
       {"Started from", vm.started_from()},
       {"Earlier journals", vm.earlier_journals() == 0 ? "" : to_string(vm.earlier_journals())},
+      {"Etag", vm.etag()},
       {"Migration", vm.migration()},
       {"Memory", size(vm.spec().memory_bytes())},
   });

@@ -9,18 +9,6 @@
 namespace baton::cli {
 namespace {
 
-constexpr Duration kLookEvery = 50ms;
-
-// Looks until `settled` says so, and throws if that takes too long.
-void wait_until(const std::string& what, const std::function<bool()>& settled) {
-  constexpr Duration kPatience = 2min;
-  const Time give_up = std::chrono::steady_clock::now() + kPatience;
-  for (; !settled(); std::this_thread::sleep_for(kLookEvery)) {
-    if (std::chrono::steady_clock::now() < give_up) continue;
-    throw Error(Exit::kFailed, fmt::format("{} after {}; 'baton vm show' says why", what, to_string(kPatience)));
-  }
-}
-
 struct CreateArguments {
   std::string file;
   VmGroup group;
@@ -219,9 +207,11 @@ struct DeleteArguments {
 };
 
 void delete_vms(Context& context, const DeleteArguments& arguments) {
+  const std::vector<std::string> etags = context.etags(arguments.names, etag_of_vm);
   std::vector<v1::Vm> vms;
   for (const std::string& name : arguments.names) {
     v1::ChangeRequest request = context.change(name);
+    request.set_etag(etags[vms.size()]);
     request.mutable_idempotency_key()->append(fmt::format("-{}", vms.size()));
     vms.push_back(context.client().call(&Stub::DeleteVm, request));
   }
@@ -237,9 +227,35 @@ void add_delete(CLI::App& vm, Context& context) {
   auto& arguments = on_run<DeleteArguments>(command, [&](const DeleteArguments& given) { delete_vms(context, given); });
   command.add_option("VM", arguments.names, "Their names")->type_name("")->required();
   command.add_flag("--no-wait", arguments.no_wait, "Return before their hosts have stopped them");
+  add_etag(command, context);
 }
 
 }  // namespace
+
+void wait_until(const std::string& what, const std::function<bool()>& settled) {
+  constexpr Duration kLookEvery = 50ms;
+  constexpr Duration kPatience = 2min;
+  const Time give_up = std::chrono::steady_clock::now() + kPatience;
+  for (; !settled(); std::this_thread::sleep_for(kLookEvery)) {
+    if (std::chrono::steady_clock::now() < give_up) continue;
+    throw Error(Exit::kFailed, fmt::format("{} after {}; 'baton vm show' says why", what, to_string(kPatience)));
+  }
+}
+
+std::string etag_of_vm(Client& client, const std::string& name) {
+  try {
+    return client.get(&Stub::GetVm, name).etag();
+  } catch (const Error& error) {
+    if (error.exit() != Exit::kNotFound) throw;
+    return "";
+  }
+}
+
+CLI::Option* add_etag(CLI::App& command, Context& context) {
+  return command.add_option("--etag", context.flags.etags, "As it was shown to you; refused if that is out of date")
+      ->type_name("ETAG")
+      ->allow_extra_args(false);
+}
 
 void add_vm_commands(CLI::App& app, Context& context) {
   CLI::App& vm = add_command(app, "vm", "Create, list, show and delete VMs; write to and read from a guest",

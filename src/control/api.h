@@ -21,7 +21,8 @@ using Caller = Id<struct CallerTag, std::string>;
 // On whose behalf a call runs.
 struct Principal {
   Caller caller;
-  // Asked once the mirror is fresh, since a controller that was behind may only then know of a revocation.
+  // Asked once the mirror is fresh, since a controller that was behind may only then know of a revocation. By then
+  // the caller may also have hung up.
   std::function<absl::Status()> check_again = absl::OkStatus;
 };
 using WatchId = Id<struct WatchTag, uint64_t>;

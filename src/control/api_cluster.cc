@@ -1,4 +1,5 @@
 // The API's calls on the cluster as a whole, and those by which an operator settles what a restore has left open.
+#include "control/etags.h"
 #include "control/keys.h"
 #include "control/parts.h"
 #include "control/validation.h"
@@ -19,6 +20,7 @@ absl::StatusOr<const cluster::Copy*> unrecorded_copy(const Context& context, con
   if (!copy)
     return absl::NotFoundError("that host has no unrecorded VM of that name; see `baton vm list --state unrecorded`");
   if ((*copy)->silent()) return refused("that process does not answer; if it is stopped, continue or kill it");
+  if (request.etag() != etag_of(**copy, context)) return has_changed("that copy of", request.name());
   return *copy;
 }
 
@@ -78,10 +80,12 @@ absl::StatusOr<Calls::Write> plan_adopt(const Context& context, const v1::Unreco
 
 // The host's controller passes the order on with each heartbeat, until the copy has left the list.
 absl::StatusOr<Calls::Write> plan_end(const Context& context, const v1::UnrecordedVmRequest& request) {
-  if (const auto copy = unrecorded_copy(context, request); !copy.ok()) return copy.status();
+  const absl::StatusOr<const cluster::Copy*> copy = unrecorded_copy(context, request);
+  if (!copy.ok()) return copy.status();
   const Host& host = *context.fleet.host(request.host());
   cluster::UnrecordedCopies record = host.unrecorded;
   std::ranges::find(*record.mutable_copies(), request.name(), &cluster::Copy::vm)->set_end(true);
+  if (!(*copy)->end()) add_order_to_end(record, **copy);
   Calls::Write write{.names = {request.name()}, .about = {host.name}};
   swap_in(write.transaction, keys::kUnrecorded + host.name, host.unrecorded_revision, record);
   return write;
@@ -111,6 +115,7 @@ absl::StatusOr<Calls::Write> plan_recover(Parts& parts, const v1::RecoverVmsRequ
     const Vm* vm = parts.context.fleet.vm(name);
     if (!vm) return no_such_vm(name, parts.context);
     if (absl::Status status = check_recoverable(parts, *vm, request.earlier_journal()); !status.ok()) return status;
+    if (std::ranges::count(request.etags(), etag_of(*vm, parts.context)) == 0) return has_changed("VM", name);
     cluster::VmRecord record = vm->record;
     const cluster::StorePosition& present = parts.context.store.position();
     if (!parts.context.is_current(record)) migration::make_current(record, present, parts.context.new_id());
@@ -120,16 +125,6 @@ absl::StatusOr<Calls::Write> plan_recover(Parts& parts, const v1::RecoverVmsRequ
     write.names.push_back(name);
   }
   return write;
-}
-
-// A call can wait at a new controller while the store is restored, and a name may mean another VM afterwards. So an
-// operator's word holds only in the generation in which it was given. Clients do not repeat a refusal by themselves.
-Calls::Plan in_this_generation(const Context& context, Calls::Plan plan) {
-  return [&context, given_in = context.store.position().generation(),
-          plan = std::move(plan)]() -> absl::StatusOr<Calls::Write> {
-    if (context.store.position().generation() == given_in) return plan();
-    return refused("the store may have been replaced during this call; look at the VM again before you repeat it");
-  };
 }
 
 v1::Vm bare_view(const v1::UnrecordedVmRequest& request, v1::Vm::State state) {
@@ -149,6 +144,7 @@ v1::Cluster Parts::cluster_view() const {
   view.set_state(context.store.state());
   view.set_advice(context.store.advice());
   if (view.state() != v1::Cluster::READY) return view;
+  view.set_etag(etag_of_cluster(context));
   if (context.store.record().restored_at() != 0) view.set_restore(generation);
   view.set_hosts_awaited(quorum.awaited());
   view.set_vms_not_found(context.fleet.vms().size() - context.fleet.vms_of(generation));
@@ -187,8 +183,7 @@ void Api::get_cluster(v1::GetRequest /*request*/, Reply<v1::Cluster> reply) {
 
 void Api::adopt_vm(const Caller& caller, v1::UnrecordedVmRequest request, Reply<v1::Vm> reply) {
   parts_.calls.change(
-      {caller, "AdoptVm", request}, std::move(reply),
-      in_this_generation(parts_.context, [this, request] { return plan_adopt(parts_.context, request); }),
+      {caller, "AdoptVm", request}, std::move(reply), [this, request] { return plan_adopt(parts_.context, request); },
       [this, request](const auto&) {
         const Vm* vm = parts_.context.fleet.vm(request.name());
         return vm ? parts_.views.of(*vm) : bare_view(request, v1::Vm::DELETING);
@@ -196,24 +191,25 @@ void Api::adopt_vm(const Caller& caller, v1::UnrecordedVmRequest request, Reply<
 }
 
 void Api::end_unrecorded_vm(const Caller& caller, v1::UnrecordedVmRequest request, Reply<v1::Vm> reply) {
-  parts_.calls.change({caller, "EndUnrecordedVm", request}, std::move(reply),
-                      in_this_generation(parts_.context, [this, request] { return plan_end(parts_.context, request); }),
-                      [request](const auto&) { return bare_view(request, v1::Vm::DELETING); });
+  parts_.calls.change(
+      {caller, "EndUnrecordedVm", request}, std::move(reply),
+      [this, request] { return plan_end(parts_.context, request); },
+      [request](const auto&) { return bare_view(request, v1::Vm::DELETING); });
 }
 
 void Api::recover_vms(const Caller& caller, v1::RecoverVmsRequest request, Reply<v1::ListVmsResponse> reply) {
   if (request.names().empty() || request.names_size() > kMostRecoveries) {
     return reply(absl::InvalidArgumentError(fmt::format("name from 1 to {} VMs in one call", kMostRecoveries)));
   }
-  parts_.calls.change({caller, "RecoverVms", request}, std::move(reply),
-                      in_this_generation(parts_.context, [this, request] { return plan_recover(parts_, request); }),
-                      [this](const auto& names) {
-                        v1::ListVmsResponse response;
-                        for (const std::string& name : names) {
-                          if (const Vm* vm = parts_.context.fleet.vm(name)) *response.add_vms() = parts_.views.of(*vm);
-                        }
-                        return response;
-                      });
+  parts_.calls.change(
+      {caller, "RecoverVms", request}, std::move(reply), [this, request] { return plan_recover(parts_, request); },
+      [this](const auto& names) {
+        v1::ListVmsResponse response;
+        for (const std::string& name : names) {
+          if (const Vm* vm = parts_.context.fleet.vm(name)) *response.add_vms() = parts_.views.of(*vm);
+        }
+        return response;
+      });
 }
 
 }  // namespace baton::control

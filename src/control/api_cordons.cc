@@ -1,5 +1,6 @@
 // The API's calls that cordon hosts and lift cordons. A call lifts the cordons of one owner, and says which remain.
 #include "control/cordons.h"
+#include "control/etags.h"
 #include "control/keys.h"
 #include "control/parts.h"
 #include "control/selection.h"
@@ -77,10 +78,16 @@ void lift_from(store::Transaction& transaction, const Cordon& cordon, const Name
 }
 
 absl::StatusOr<Calls::Write> plan_lift(const Parts& parts, const Lift& lift, const Names& hosts) {
+  const absl::StatusOr<Revision> seen = revision_seen(lift.request.etag(), parts.context);
+  if (!seen.ok()) return seen.status();
   std::set<const Cordon*, ByName> lifted;
-  for (const auto& host : hosts) {
-    for (const Cordon* cordon : parts.context.fleet.hosts().at(host).cordons) {
-      if (lift.applies_to(cordon->stored())) lifted.insert(cordon);
+  for (const auto& name : hosts) {
+    const Host& host = parts.context.fleet.hosts().at(name);
+    for (const Cordon* cordon : host.cordons) {
+      if (!lift.applies_to(cordon->stored())) continue;
+      // A cordon's record also changes when it is lifted from other hosts.
+      if (std::min(cordon->revision, host.cordoned_at) > *seen) return has_changed("the cordons of host", name);
+      lifted.insert(cordon);
     }
   }
   Calls::Write write{.about = {hosts.begin(), hosts.end()}};

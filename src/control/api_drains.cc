@@ -18,6 +18,15 @@ absl::StatusOr<v1::Drain> drain_named(const Parts& parts, const std::string& nam
   return parts.views.of(*drain);
 }
 
+// A receipt outlives the drain that it names.
+v1::Drain drain_of_receipt(const Parts& parts, const std::string& name) {
+  if (const Drain* drain = parts.context.fleet.drain(name)) return parts.views.of(*drain);
+  v1::Drain expired;
+  expired.set_name(name);
+  expired.set_state(v1::Drain::EXPIRED);
+  return expired;
+}
+
 v1::Drain describe(const v1::StartDrainRequest& request, const Names& hosts) {
   v1::Drain drain;
   *drain.mutable_selector() = request.selector();
@@ -77,7 +86,7 @@ void set_state(Parts& parts, Calls::Request call, const std::string& name, v1::D
                Reply<v1::Drain> reply) {
   parts.calls.change(
       std::move(call), std::move(reply), [&parts, name, state] { return plan_state(parts, name, state); },
-      [&parts](const auto& names) { return drain_named(parts, names[0]); });
+      [&parts](const auto& names) { return drain_of_receipt(parts, names[0]); });
 }
 
 }  // namespace
@@ -98,7 +107,7 @@ void Api::start_drain(const Caller& caller, v1::StartDrainRequest request, Reply
   parts_.calls.change(
       {caller, "StartDrain", request}, std::move(reply),
       [this, caller, request] { return plan_start(parts_.context, caller, request); },
-      [this](const auto& names) { return drain_named(parts_, names[0]); });
+      [this](const auto& names) { return drain_of_receipt(parts_, names[0]); });
 }
 
 void Api::get_drain(v1::GetRequest request, Reply<v1::Drain> reply) {
@@ -109,12 +118,14 @@ void Api::list_drains(v1::ListDrainsRequest request, Reply<v1::ListDrainsRespons
   parts_.calls.read(std::move(reply), [this, request] {
     const Fleet& fleet = parts_.context.fleet;
     v1::ListDrainsResponse response;
-    response.set_next_page_token(fill_page(fleet.drains(), request.page(), [&](const std::string& name) {
+    size_t bytes = 0;
+    const auto add = [&](const std::string& name) {
       const Drain& drain = *fleet.drain(name);
       if (!request.states().empty() && std::ranges::count(request.states(), drain.stored().state()) == 0) return false;
-      *response.add_drains() = parts_.views.of(drain);
+      bytes += (*response.add_drains() = parts_.views.of(drain)).ByteSizeLong();
       return true;
-    }));
+    };
+    response.set_next_page_token(fill_page(fleet.drains(), request.page(), add, &bytes));
     return response;
   });
 }
@@ -129,7 +140,7 @@ void Api::update_drain(const Caller& caller, v1::UpdateDrainRequest request, Rep
   parts_.calls.change(
       {caller, "UpdateDrain", request}, std::move(reply),
       [this, request] { return plan_drain_cap(parts_.context.fleet, request); },
-      [this](const auto& names) { return drain_named(parts_, names[0]); });
+      [this](const auto& names) { return drain_of_receipt(parts_, names[0]); });
 }
 
 void Api::pause_drain(const Caller& caller, v1::ChangeRequest request, Reply<v1::Drain> reply) {

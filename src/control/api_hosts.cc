@@ -1,6 +1,7 @@
 // The API's calls on hosts, and the audit trail.
 #include <absl/strings/numbers.h>
 
+#include "control/etags.h"
 #include "control/keys.h"
 #include "control/paging.h"
 #include "control/parts.h"
@@ -9,6 +10,9 @@
 namespace baton::control {
 namespace {
 
+// A heartbeat from just before the power was cut may be on its way through the controllers for this long.
+constexpr Duration kHeartbeatsLinger = 1s;
+
 absl::StatusOr<v1::Host> host_named(const Parts& parts, const std::string& name) {
   const Host* host = parts.context.fleet.host(name);
   if (!host) return not_found("host", name);
@@ -16,12 +20,23 @@ absl::StatusOr<v1::Host> host_named(const Parts& parts, const std::string& name)
 }
 
 // The planner draws the consequences, so they follow even if this controller dies now.
-absl::StatusOr<Calls::Write> plan_fence(const Parts& parts, const v1::FenceHostRequest& request) {
+absl::StatusOr<Calls::Write> plan_fence(Parts& parts, const v1::FenceHostRequest& request, Time arrived) {
   const Host* host = parts.context.fleet.host(request.name());
   if (!host) return not_found("host", request.name());
-  if (request.run() != 0 && request.run() != host->record.run()) {
+  if (request.run() == 0) return absl::InvalidArgumentError("name the run that is powered off, as GetHost gave it");
+  if (request.run() != host->record.run()) {
     return refused("host {} is on run {}, not {}; check that it is really powered off", host->name, host->record.run(),
                    request.run());
+  }
+  if (host->up() || parts.sessions.attached(host->name)) {
+    if (parts.reports.of_host(host->name).heard_at > arrived + kHeartbeatsLinger) {
+      return refused(
+          "run {1} of host {0} is still heard, so it is not powered off. If it was taken over, first `baton revoke "
+          "host:{0}`",
+          host->name, request.run());
+    }
+    parts.gossiper.ask_to_listen_for(*host);
+    return not_yet(fmt::format("host {} is not yet known to be silent; repeat the call", host->name));
   }
   cluster::HostRecord record = host->record;
   record.set_fenced(true);
@@ -32,13 +47,15 @@ absl::StatusOr<Calls::Write> plan_fence(const Parts& parts, const v1::FenceHostR
 }
 
 // It is no word that the host is powered off. Should its agent call after all, that starts again and joins anew.
-absl::StatusOr<Calls::Write> plan_remove(const Context& context, const std::string& name) {
+absl::StatusOr<Calls::Write> plan_remove(const Context& context, const v1::ChangeRequest& request) {
+  const std::string& name = request.name();
   const Host* host = context.fleet.host(name);
   if (!host) return not_found("host", name);
   if (!host->vms.empty() || !unrecorded_on(*host, context).empty()) {
     return refused("host {0} is not empty; drain it, or if it is powered off for good, `baton host fence {0}`", name);
   }
   if (host->up()) return refused("host {} is up; stop its agent, and repeat this once it is unreachable", name);
+  if (request.etag() != etag_of(*host, context)) return has_changed("host", name);
   cluster::HostRecord record = host->record;
   record.set_removed(true);
   record.clear_instances();
@@ -92,12 +109,7 @@ void Api::list_hosts(v1::ListHostsRequest request, Reply<v1::ListHostsResponse> 
 }
 
 void Api::fence_host(const Caller& caller, v1::FenceHostRequest request, Reply<v1::Host> reply) {
-  // "The latest run" is the one at the first look. If another begins meanwhile, that one is not powered off.
-  auto plan = [this, request]() mutable {
-    const Host* host = parts_.context.fleet.host(request.name());
-    if (host && request.run() == 0) request.set_run(host->record.run());
-    return plan_fence(parts_, request);
-  };
+  auto plan = [this, request, arrived = parts_.context.now()] { return plan_fence(parts_, request, arrived); };
   parts_.calls.change({caller, "FenceHost", request}, std::move(reply), std::move(plan),
                       [this](const auto& names) { return host_named(parts_, names[0]); });
 }
@@ -105,7 +117,7 @@ void Api::fence_host(const Caller& caller, v1::FenceHostRequest request, Reply<v
 void Api::remove_host(const Caller& caller, v1::ChangeRequest request, Reply<v1::Host> reply) {
   parts_.calls.change(
       {caller, "RemoveHost", request}, std::move(reply),
-      [this, request] { return plan_remove(parts_.context, request.name()); },
+      [this, request] { return plan_remove(parts_.context, request); },
       [this](const auto& names) { return host_named(parts_, names[0]); });
 }
 

@@ -1,4 +1,5 @@
 // The API's calls on migrations. They record what is wanted, and the planner acts on it.
+#include "control/etags.h"
 #include "control/keys.h"
 #include "control/paging.h"
 #include "control/parts.h"
@@ -14,10 +15,20 @@ absl::StatusOr<v1::Migration> migration_named(const Parts& parts, const std::str
   return parts.views.of(*migration);
 }
 
+// A receipt outlives the migration that it names.
+v1::Migration migration_of_receipt(const Parts& parts, const std::string& name) {
+  if (const Migration* migration = parts.context.fleet.migration(name)) return parts.views.of(*migration);
+  v1::Migration expired;
+  expired.set_name(name);
+  expired.set_state(v1::Migration::EXPIRED);
+  return expired;
+}
+
 absl::StatusOr<Calls::Write> plan_start(Parts& parts, const v1::StartMigrationRequest& request) {
   const Fleet& fleet = parts.context.fleet;
   const Vm* vm = fleet.vm(request.vm());
   if (!vm) return no_such_vm(request.vm(), parts.context);
+  if (!request.etag().empty() && !is_of_same_vm(request.etag(), *vm, parts.context)) return has_changed("VM", vm->name);
   if (vm->record.deleting()) return refused("VM {} is being deleted", vm->name);
   if (!vm->record.migration().empty()) {
     return refused("VM {} is already migrating; wait for migration {} or cancel it", vm->name, vm->record.migration());
@@ -68,8 +79,13 @@ absl::StatusOr<Calls::Write> plan_amend(
 
 // The planner may not have recorded it yet.
 bool is_failing(const cluster::MigrationRecord& migration, const cluster::VmRecord& vm) {
-  const bool ended_for_good = migration.attempt() != 0 && vm.has_ending() && !vm.ending().retry();
+  const bool ended_for_good = migration.attempt() != 0 && vm.has_ending() && !may_try_again(migration, vm.ending());
   return migration.migration().state() == v1::Migration::CLEANING_UP || migration.cancel() || ended_for_good;
+}
+
+bool loosens(const v1::Settings& change, const v1::Settings& before) {
+  return change.deadline_ms() > before.deadline_ms() || change.pause_budget_ms() > before.pause_budget_ms() ||
+         change.max_throttle_percent() > before.max_throttle_percent();
 }
 
 }  // namespace
@@ -78,7 +94,7 @@ void Api::start_migration(const Caller& caller, v1::StartMigrationRequest reques
   if (absl::Status status = validate(request.settings()); !status.ok()) return reply(status);
   parts_.calls.change(
       {caller, "StartMigration", request}, std::move(reply), [this, request] { return plan_start(parts_, request); },
-      [this](const auto& names) { return migration_named(parts_, names[0]); });
+      [this](const auto& names) { return migration_of_receipt(parts_, names[0]); });
 }
 
 void Api::get_migration(v1::GetRequest request, Reply<v1::Migration> reply) {
@@ -118,7 +134,7 @@ void Api::cancel_migration(const Caller& caller, v1::ChangeRequest request, Repl
   parts_.calls.change(
       {caller, "CancelMigration", request}, std::move(reply),
       [this, request, cancel] { return plan_amend(parts_.context.fleet, request.name(), cancel); },
-      [this](const auto& names) { return migration_named(parts_, names[0]); });
+      [this](const auto& names) { return migration_of_receipt(parts_, names[0]); });
 }
 
 void Api::update_migration(const Caller& caller, v1::UpdateMigrationRequest request, Reply<v1::Migration> reply) {
@@ -128,6 +144,8 @@ void Api::update_migration(const Caller& caller, v1::UpdateMigrationRequest requ
       return refused("migration {} is cleaning up; once it has failed, start another", request.name());
     }
     v1::Settings& settings = *migration.mutable_migration()->mutable_settings();
+    if (vm.record.has_attempt() && loosens(request.settings(), settings))
+      migration.set_loosened_in(migration.attempt());
     settings.MergeFrom(request.settings());
     settings.DiscardUnknownFields();
     migration.set_retuned(true);
@@ -136,7 +154,7 @@ void Api::update_migration(const Caller& caller, v1::UpdateMigrationRequest requ
   parts_.calls.change(
       {caller, "UpdateMigration", request}, std::move(reply),
       [this, request, retune] { return plan_amend(parts_.context.fleet, request.name(), retune); },
-      [this](const auto& names) { return migration_named(parts_, names[0]); });
+      [this](const auto& names) { return migration_of_receipt(parts_, names[0]); });
 }
 
 void Api::watch_migrations(WatchId id, v1::MigrationFilter filter, Reply<v1::Migration> each) {

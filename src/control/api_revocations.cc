@@ -1,6 +1,7 @@
 // The API's calls on revoked certificates. Every controller learns of a revocation through its mirror of the store.
 #include <absl/strings/str_split.h>
 
+#include "control/etags.h"
 #include "control/keys.h"
 #include "control/paging.h"
 #include "control/parts.h"
@@ -59,9 +60,12 @@ absl::StatusOr<Calls::Write> plan_revoke(const Context& context, const Caller& c
   return write;
 }
 
-absl::StatusOr<Calls::Write> plan_lift(const Fleet& fleet, const std::string& name) {
-  const Revocation* revocation = find(fleet.revocations(), name);
+absl::StatusOr<Calls::Write> plan_lift(const Context& context, const v1::ChangeRequest& request) {
+  const std::string& name = request.name();
+  const Revocation* revocation = find(context.fleet.revocations(), name);
   if (!revocation) return absl::NotFoundError(fmt::format("{} is not revoked; see `baton revocation list`", name));
+  const absl::StatusOr<Revision> seen = revision_seen(request.etag(), context);
+  if (!seen.ok() || revocation->revision > *seen) return has_changed("the revocation of", name);
   const std::string key = keys::kRevocation + name;
   return Calls::Write{
       .transaction = {.conditions = {{.key = key, .revision = revocation->revision}}, .erases = {{key}}},
@@ -91,7 +95,7 @@ void Api::lift_revocation(const Caller& caller, v1::ChangeRequest request, Reply
   if (absl::Status status = validate_revocation(request.name()); !status.ok()) return reply(status);
   parts_.calls.change(
       {caller, "LiftRevocation", request}, std::move(reply),
-      [this, request] { return plan_lift(parts_.context.fleet, request.name()); },
+      [this, request] { return plan_lift(parts_.context, request); },
       [this](const auto& names) { return revocation_named(parts_.context.fleet, names[0]); });
 }
 

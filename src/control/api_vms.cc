@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "control/booking.h"
+#include "control/etags.h"
 #include "control/keys.h"
 #include "control/paging.h"
 #include "control/parts.h"
@@ -78,12 +79,14 @@ absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest
 }
 
 // The owner stops the VM's process, and then removes the record.
-absl::StatusOr<Calls::Write> plan_delete(const Context& context, const std::string& name) {
+absl::StatusOr<Calls::Write> plan_delete(const Context& context, const v1::ChangeRequest& request) {
+  const std::string& name = request.name();
   const Vm* vm = context.fleet.vm(name);
   if (!vm) return no_such_vm(name, context);
   if (!vm->record.migration().empty()) {
     return refused("VM {} is migrating; wait for migration {} or cancel it", name, vm->record.migration());
   }
+  if (!is_of_same_vm(request.etag(), *vm, context)) return has_changed("VM", name);
   cluster::VmRecord record = vm->record;
   record.set_deleting(true);
   Calls::Write write{.names = {name}};
@@ -98,6 +101,7 @@ v1::Vm unrecorded_view(const std::string& host, const cluster::Copy& copy, const
   view.set_state(v1::Vm::UNRECORDED);
   view.set_host(host);
   view.set_epoch(copy.epoch());
+  view.set_etag(etag_of(copy, context));
   view.set_waiting_for(advice_on(host, copy, context));
   return view;
 }
@@ -118,8 +122,12 @@ void add_unrecorded(const Context& context, const v1::ListVmsRequest& request, v
 // Creates the VMs of one host one after another, so that they do not conflict, and different hosts' side by side.
 class Batch : public std::enable_shared_from_this<Batch> {
  public:
-  Batch(Api& api, Caller caller, v1::CreateVmsRequest request, Reply<v1::CreateVmsResponse> reply)
-      : api_(api), caller_(std::move(caller)), request_(std::move(request)), reply_(std::move(reply)) {}
+  Batch(Api& api, Principal principal, Caller caller, v1::CreateVmsRequest request, Reply<v1::CreateVmsResponse> reply)
+      : api_(api),
+        principal_(std::move(principal)),
+        caller_(std::move(caller)),
+        request_(std::move(request)),
+        reply_(std::move(reply)) {}
 
   void start() {
     for (int i = 0; i < request_.vms_size(); ++i) {
@@ -137,22 +145,24 @@ class Batch : public std::enable_shared_from_this<Batch> {
     lane.pop_front();
     api_.create_vm(caller_, request_.vms(index), [self = shared_from_this(), &lane, index](const auto& vm) {
       self->on_created(index, vm.status());
-      self->create_next(lane);
+      if (!lane.empty()) self->api_.run_for(self->principal_, [self, &lane] { self->create_next(lane); });
     });
   }
 
   void on_created(int index, const absl::Status& status) {
-    if (!status.ok()) failures_[index] = status;
+    // An unknown outcome comes first, since only a repeat can settle it.
+    if (!status.ok()) failures_[{is_final(status), index}] = status;
     if (--unanswered_ > 0) return;
     failures_.empty() ? reply_(v1::CreateVmsResponse{}) : reply_(failures_.begin()->second);
   }
 
   Api& api_;
+  const Principal principal_;
   const Caller caller_;
   const v1::CreateVmsRequest request_;
   const Reply<v1::CreateVmsResponse> reply_;
   std::map<std::string, std::deque<int>> lanes_;
-  std::map<int, absl::Status> failures_;
+  std::map<std::pair<bool, int>, absl::Status> failures_;
   int unanswered_ = 0;
 };
 
@@ -173,7 +183,8 @@ void Api::create_vms(const Caller& caller, v1::CreateVmsRequest request, Reply<v
   if (request.vms_size() > kMostInOneCall) {
     return reply(absl::InvalidArgumentError(fmt::format("at most {} VMs can be created in one call", kMostInOneCall)));
   }
-  std::make_shared<Batch>(*this, caller, std::move(request), std::move(reply))->start();
+  std::make_shared<Batch>(*this, parts_.calls.queue().running_for(), caller, std::move(request), std::move(reply))
+      ->start();
 }
 
 void Api::get_vm(v1::GetRequest request, Reply<v1::Vm> reply) {
@@ -214,8 +225,7 @@ void Api::list_vms(v1::ListVmsRequest request, Reply<v1::ListVmsResponse> reply)
 
 void Api::delete_vm(const Caller& caller, v1::ChangeRequest request, Reply<v1::Vm> reply) {
   parts_.calls.change(
-      {caller, "DeleteVm", request}, std::move(reply),
-      [this, request] { return plan_delete(parts_.context, request.name()); },
+      {caller, "DeleteVm", request}, std::move(reply), [this, request] { return plan_delete(parts_.context, request); },
       [this](const auto& names) {
         const Vm* vm = parts_.context.fleet.vm(names[0]);
         return vm && vm->record.deleting() ? parts_.views.of(*vm) : deleted_vm(names[0]);

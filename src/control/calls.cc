@@ -16,6 +16,10 @@ namespace {
 constexpr size_t kMostInFlight = 20'000;
 constexpr size_t kLongestKey = 200;
 constexpr Duration kKeepTrying = 8s;
+constexpr Duration kPlanAgainAfter = 100ms;
+constexpr char kNotYet[] = "not-yet";
+// A refusal may quote its request, and every controller keeps it for a day.
+constexpr size_t kLongestRefusal = 2000;
 
 absl::Status unconfirmed() {
   return absl::UnavailableError("the store did not confirm the change; repeat the call with the same key");
@@ -30,7 +34,22 @@ std::string subject_of(const std::vector<std::string>& names) {
   return fmt::format("{} and {} more", names.front(), names.size() - 1);
 }
 
+absl::StatusOr<cluster::Receipt> outcome_of(const cluster::Receipt& receipt) {
+  if (receipt.refusal_code() == 0) return receipt;
+  return absl::Status(static_cast<absl::StatusCode>(receipt.refusal_code()), receipt.refusal());
+}
+
 }  // namespace
+
+bool is_final(const absl::Status& status) {
+  return !absl::IsUnavailable(status) && !absl::IsCancelled(status) && !status.GetPayload(kRetryAfterMs);
+}
+
+absl::Status not_yet(std::string_view why) {
+  absl::Status status = absl::UnavailableError(std::string(why));
+  status.SetPayload(kNotYet, absl::Cord());
+  return status;
+}
 
 absl::Status overloaded(std::string_view what) {
   absl::Status status = absl::ResourceExhaustedError(
@@ -75,34 +94,52 @@ void Calls::run(Request request, Plan plan, Reply<cluster::Receipt> done) {
   if (request.key.size() > kLongestKey) {
     return done(absl::InvalidArgumentError(fmt::format("an idempotency key may be {} bytes at most", kLongestKey)));
   }
-  if (request.key.empty()) {
+  const bool repeatable = !request.key.empty();
+  if (!repeatable) {
     request.key = context_.new_name(fmt::format("{}-{:x}", context_.options.name, context_.options.instance));
   }
-  try_change(std::make_shared<Change>(
-      Change{std::move(request), std::move(plan), std::move(done), context_.now() + kKeepTrying}));
+  try_change(std::make_shared<Change>(Change{std::move(request), std::move(plan), std::move(done),
+                                             context_.now() + kKeepTrying, queue_.running_for(), repeatable}));
 }
 
 void Calls::try_change(const std::shared_ptr<Change>& change) {
-  when_fresh([this, change](const absl::Status& status) {
-    if (!status.ok()) return change->done(status);
+  when_fresh([this, change](absl::Status status) {
+    // Only the first try runs in its caller's turn.
+    if (status.ok()) status = change->principal.check_again();
+    if (!status.ok()) return change->done(change->outcome_unknown && is_final(status) ? unconfirmed() : status);
     const Request& request = change->request;
     if (const Receipt* receipt = find(context_.fleet.receipts(), request.key)) {
       const cluster::Receipt& record = receipt->record;
       if (record.entry().call() == request.call && record.fingerprint() == request.fingerprint) {
-        return change->done(record);
+        return change->done(outcome_of(record));
       }
       return change->done(absl::InvalidArgumentError(
           fmt::format("this idempotency key was used for a different {}; use a new one", record.entry().call())));
     }
     absl::StatusOr<Write> write = change->plan();
-    if (write.ok()) return commit(change, *std::move(write));
-    // The obstacle may be this very change, whose receipt has yet to reach the mirror.
-    change->done(change->outcome_unknown ? unconfirmed() : write.status());
+    write.ok() ? commit(change, *std::move(write)) : on_no_plan(change, write.status());
   });
 }
 
-void Calls::commit(const std::shared_ptr<Change>& change, Write write) {
+void Calls::try_waiting() {
+  for (const auto& change : std::exchange(waiting_, {})) try_change(change);
+}
+
+void Calls::on_no_plan(const std::shared_ptr<Change>& change, const absl::Status& why) {
+  if (why.GetPayload(kNotYet) && context_.now() < change->give_up) {
+    waiting_.push_back(change);
+    return alarm_.ring_within(kPlanAgainAfter);
+  }
+  // Another try may be on its way to the store, or have got there already. The receipt decides between them.
+  if (is_final(why) && (change->repeatable || change->outcome_unknown)) return commit(change, {}, why);
+  change->done(change->outcome_unknown ? unconfirmed() : why);
+}
+
+void Calls::commit(const std::shared_ptr<Change>& change, Write write, const absl::Status& refusal) {
   cluster::Receipt receipt;
+  receipt.set_refusal_code(static_cast<uint32_t>(refusal.code()));
+  receipt.set_refusal(refusal.message().size() <= kLongestRefusal ? std::string(refusal.message())
+                                                                  : "the call was refused; look for a very long name");
   *receipt.mutable_created() = context_.moment();
   receipt.mutable_entry()->set_at(context_.wall_ms());
   receipt.mutable_entry()->set_caller(change->request.caller.value);
@@ -119,8 +156,8 @@ void Calls::commit(const std::shared_ptr<Change>& change, Write write) {
                   [this, change, receipt, afterwards = std::move(write.afterwards)](const store::Outcome& outcome) {
                     --in_flight_;
                     if (afterwards) afterwards(outcome);
-                    if (committed(outcome)) return change->done(receipt);
-                    if (outcome.rejected) return change->done(too_large());
+                    if (committed(outcome)) return change->done(outcome_of(receipt));
+                    if (outcome.rejected && receipt.refusal_code() == 0) return on_no_plan(change, too_large());
                     change->outcome_unknown |= unknown(outcome);
                     context_.now() < change->give_up ? try_change(change) : change->done(unconfirmed());
                   });

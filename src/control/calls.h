@@ -1,5 +1,6 @@
 // How every API call is carried out. A read waits for a fresh mirror. A change does too, and is then one transaction
-// that includes its receipt, so that it takes effect once however often it is sent.
+// that includes its receipt, so that it takes effect once however often it is sent. A refusal has a receipt too, so
+// that no other try of the call can take effect afterwards.
 #pragma once
 
 #include <fmt/core.h>
@@ -19,7 +20,7 @@ class Calls {
         : caller(std::move(caller)),
           call(std::move(call)),
           key(message.idempotency_key()),
-          fingerprint(fingerprint_of(message)) {}
+          fingerprint(fingerprint_of(without_etags(message))) {}
 
     Caller caller;
     std::string call;
@@ -37,10 +38,14 @@ class Calls {
     // Called once the outcome is in.
     std::function<void(const store::Outcome&)> afterwards;
   };
-  // Decides from the mirror. It is called again after a conflict.
+  // Decides from the mirror. It is called again after a conflict, and for a while if it answers not_yet().
   using Plan = std::function<absl::StatusOr<Write>()>;
 
-  Calls(Context& context, Barrier& barrier) : context_(context), barrier_(barrier), queue_(context.timers) {}
+  Calls(Context& context, Barrier& barrier)
+      : context_(context),
+        barrier_(barrier),
+        queue_(context.timers),
+        alarm_(context.timers, [this] { try_waiting(); }) {}
 
   CallQueue& queue() { return queue_; }
 
@@ -68,20 +73,38 @@ class Calls {
     Plan plan;
     Reply<cluster::Receipt> done;
     Time give_up;
+    Principal principal;
+    // Its caller gave it a key, and so may have sent it elsewhere too.
+    bool repeatable = false;
     // One of its writes may have committed, or may yet.
     bool outcome_unknown = false;
   };
 
+  // A caller that repeats its call under the same key may have read the resource again meanwhile.
+  static auto without_etags(auto message) {
+    if constexpr (requires { message.clear_etag(); }) message.clear_etag();
+    if constexpr (requires { message.clear_etags(); }) message.clear_etags();
+    return message;
+  }
   static uint64_t fingerprint_of(const google::protobuf::MessageLite& message);
   void run(Request request, Plan plan, Reply<cluster::Receipt> done);
   void try_change(const std::shared_ptr<Change>& change);
-  void commit(const std::shared_ptr<Change>& change, Write write);
+  void try_waiting();
+  void on_no_plan(const std::shared_ptr<Change>& change, const absl::Status& why);
+  void commit(const std::shared_ptr<Change>& change, Write write, const absl::Status& refusal = absl::OkStatus());
 
   Context& context_;
   Barrier& barrier_;
   CallQueue queue_;
   size_t in_flight_ = 0;
+  std::vector<std::shared_ptr<Change>> waiting_;
+  Alarm alarm_;
 };
+
+// False if the status tells the caller to repeat the call.
+bool is_final(const absl::Status& status);
+// For a plan that may succeed in a few seconds.
+absl::Status not_yet(std::string_view why);
 
 absl::Status overloaded(std::string_view what);
 // `kind` is "VM", "host" and so on.

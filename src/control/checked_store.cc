@@ -71,7 +71,7 @@ void CheckedStore::send(Request request) {
 void CheckedStore::on_outcome(Request request, const cluster::StorePosition& sent_at, store::Outcome outcome) {
   if (!unknown(outcome) && outcome.revision < sent_at.revision()) give_up();
   is_open();
-  if (unknown(outcome) || needs_timeline_ || given_up_) return request.done({});
+  if (unknown(outcome) || needs_timeline_ || given_up_) return request.done({.rejected = outcome.rejected});
   answered_at_ = timers_.now();
 
   const bool has_read = !request.transaction.reads.empty() || request.transaction.conditions.empty();

@@ -259,7 +259,7 @@ class Steering {
 
   // Whether no other attempt should follow this failure.
   bool is_last_word(const cluster::Ending& ending) {
-    if (!ending.retry() || record().checksum_failures() >= kMostChecksumFailures) return true;
+    if (!may_try_again(record(), ending) || record().checksum_failures() >= kMostChecksumFailures) return true;
     const v1::Reason reason = ending.failure().reason();
     if (reason == v1::REASON_LEGACY_REGROWTH) return age() >= deadline() / 2;
     // Placement goes back to a shunned destination only when there is no other.
@@ -492,6 +492,13 @@ void brief_attempt(const cluster::MigrationRecord& migration, cluster::VmRecord&
   if (!vm.has_attempt()) return;
   vm.mutable_attempt()->set_cancel(migration.cancel());
   *vm.mutable_attempt()->mutable_settings() = migration.migration().settings();
+}
+
+bool may_try_again(const cluster::MigrationRecord& migration, const cluster::Ending& ending) {
+  const v1::Reason reason = ending.failure().reason();
+  const bool of_settings =
+      reason == v1::REASON_DEADLINE || reason == v1::REASON_STALLED || reason == v1::REASON_PAUSE_BUDGET;
+  return ending.retry() || (of_settings && migration.loosened_in() == migration.attempt());
 }
 
 std::vector<std::string> unclean_hosts(const cluster::MigrationRecord& migration, const cluster::VmRecord& vm) {

@@ -43,4 +43,8 @@ void brief_attempt(const cluster::MigrationRecord& migration, cluster::VmRecord&
 std::vector<std::string> unclean_hosts(const cluster::MigrationRecord& migration, const cluster::VmRecord& vm);
 v1::Tally combined(const v1::Tally& earlier, const v1::Tally& latest);
 
+// Whether another attempt might not end as the migration's latest did. Its hosts may have judged that one by settings
+// that an operator had already loosened.
+bool may_try_again(const cluster::MigrationRecord& migration, const cluster::Ending& ending);
+
 }  // namespace baton::control

@@ -345,11 +345,14 @@ void Fleet::apply_bandwidth(BandwidthTable& table, const std::string& name, cons
 
 void Fleet::apply_receipt(const std::string& name, const std::string* value, Revision revision) {
   if (!is_news(receipts_, name, value, revision)) return;
-  if (const Receipt* before = find(receipts_, name)) receipts_by_age_.erase({before->record.created().order(), name});
+  const auto by_age = [this](const Receipt& receipt) {
+    return receipt.record.refusal_code() == 0 ? &receipts_by_age_ : &refusals_by_age_;
+  };
+  if (const Receipt* before = find(receipts_, name)) by_age(*before)->erase({before->record.created().order(), name});
   if (!value) return void(receipts_.erase(name));
   const cluster::Moment& created = fill(receipts_, name, *value, revision).record.created();
   stay_after(created, revision);
-  receipts_by_age_.emplace(created.order(), name);
+  by_age(receipts_.at(name))->emplace(created.order(), name);
 }
 
 void Fleet::apply_revocation(const std::string& name, const std::string* value, Revision revision) {

@@ -240,7 +240,9 @@ class Fleet : public store::Store::Follower {
   const Names& unfinished_migrations() const { return unfinished_; }
   size_t running_migrations() const { return running_; }
   const Timeline& finished_migrations() const { return finished_; }
+  // Those of calls that took effect, and those of the others.
   const Timeline& receipts_by_age() const { return receipts_by_age_; }
+  const Timeline& refusals_by_age() const { return refusals_by_age_; }
 
  private:
   using Counts = std::map<uint64_t, size_t>;
@@ -310,6 +312,7 @@ class Fleet : public store::Store::Follower {
   size_t running_ = 0;
   Timeline finished_;
   Timeline receipts_by_age_;
+  Timeline refusals_by_age_;
 };
 
 }  // namespace baton::control

@@ -13,6 +13,8 @@ class Gossiper {
   // A drain may be waiting for an `urgent` one.
   void pass_on(const Host& host, const cluster::HostHeartbeat& heartbeat, bool urgent);
   void pass_on(const cluster::RefusedAgent& agent);
+  // Has the others pass on the host's next heartbeat, even if that says nothing new.
+  void ask_to_listen_for(const Host& host);
   void pass_on(const cluster::Gossip::Weight& weight);
   void pass_on(const cluster::Attendance& attendance) { *unsent_.mutable_attendance() = attendance; }
 

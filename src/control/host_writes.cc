@@ -11,8 +11,9 @@ namespace {
 
 constexpr int kMostTries = 8;
 constexpr int kInstancesKept = 8;
-// After a restore, runs' numbers skip those that were lost, since an operator may yet fence one of them.
-constexpr uint64_t kRunsForEachGeneration = 1'000'000;
+// So that runs' numbers go on rising after a restore.
+constexpr uint64_t kRunsForEachGeneration = 1'000'000'000'000;
+constexpr uint64_t kLargestStepBetweenRuns = 1'000'000'000;
 
 // A journal is one snapshot, and the entries since. An entry that takes it past a multiple of this many inputs must
 // be a snapshot, so its size is bounded without anyone counting it.
@@ -27,6 +28,16 @@ constexpr Duration kNoteRefusalEvery = 1s;
 
 store::Condition is_latest_run(const HostWrites::Author& author) {
   return {.key = keys::kRun + author.host.value, .value = std::to_string(author.run.value)};
+}
+
+// An operator may yet fence a run that the store has lost, so no other may get its number. Whatever was lost, a
+// timeline has begun since, and a host's first run in a timeline therefore takes a random step.
+uint64_t next_run(const cluster::HostRecord& record, Context& context) {
+  const cluster::StorePosition& present = context.store.position();
+  const bool first_timeline = present.earlier_generations().empty() && present.timeline() == present.generation();
+  if (first_timeline || record.run_timeline() == present.timeline()) return record.run() + 1;
+  return std::max(record.run(), kRunsForEachGeneration * present.earlier_generations_size()) + 1 +
+         context.new_id() % kLargestStepBetweenRuns;
 }
 
 bool must_wait(const cluster::Change& change, const cluster::VmRecord& record, const Context& context) {
@@ -97,7 +108,8 @@ void HostWrites::register_run(const cluster::Hello& hello, std::function<void()>
   if (!host || record.fenced() || record.removed()) record.set_joined_in(context_.store.position().timeline());
   if (record.fenced()) record.set_fenced_run(record.run());
   const cluster::StorePosition& present = context_.store.position();
-  record.set_run(std::max(record.run(), kRunsForEachGeneration * present.earlier_generations_size()) + 1);
+  record.set_run(next_run(record, context_));
+  record.set_run_timeline(present.timeline());
   record.set_generation(present.generation());
   record.set_fenced(false);
   record.set_removed(false);
@@ -143,7 +155,10 @@ void HostWrites::try_change(Change change, const cluster::VmRecord& record, Revi
   }
 
   cluster::VmRecord after = record;
-  if (current && wanted.kind() == cluster::Change::REMOVE && migration::removable(record, author.host)) {
+  // A late one may be about an earlier VM of that name. An agent of an older version names no epoch.
+  const bool removes =
+      wanted.kind() == cluster::Change::REMOVE && (wanted.epoch() == 0 || wanted.epoch() == record.epoch());
+  if (current && removes && migration::removable(record, author.host)) {
     erase_vm(transaction, vm, revision);
   } else if (current && !must_wait(wanted, record, context_) &&
              migration::apply_change(after, author.host, author.run, wanted)) {

@@ -13,8 +13,11 @@ inline size_t page_size(const v1::Page& page) {
 }
 
 // `sorted` is a set of names, or a map by name. `add` is given each name and returns whether it matched.
-// Returns the next page's token. A page may be short, since only so many are looked at.
-std::string fill_page(const auto& sorted, const v1::Page& page, auto add) {
+// Returns the next page's token. A page may be short, since only so many are looked at. For items that can be
+// large, `add` counts their size in `bytes`.
+std::string fill_page(const auto& sorted, const v1::Page& page, auto add, const size_t* bytes = nullptr) {
+  // This leaves most of the 4 MiB that a gRPC client takes by default for the last item.
+  constexpr size_t kEnoughBytes = 256 << 10;
   constexpr size_t kMostLookedAt = 10'000;
   const auto name_of = [](const auto& entry) -> const std::string& {
     if constexpr (requires { entry.first; }) {
@@ -26,7 +29,7 @@ std::string fill_page(const auto& sorted, const v1::Page& page, auto add) {
   const auto fill = [&](auto entry, auto end) -> std::string {
     for (size_t added = 0, looked_at = 0; entry != end; ++entry) {
       added += add(name_of(*entry));
-      if (added < page_size(page) && ++looked_at < kMostLookedAt) continue;
+      if (added < page_size(page) && ++looked_at < kMostLookedAt && (!bytes || *bytes < kEnoughBytes)) continue;
       return std::next(entry) == end ? "" : name_of(*entry);
     }
     return "";

@@ -93,6 +93,14 @@ std::string advice_on(const std::string& host, const cluster::Copy& copy, const 
                            copy.vm());
 }
 
+void add_order_to_end(cluster::UnrecordedCopies& record, const cluster::Copy& copy) {
+  if (record.orders_to_end_size() == kMostCopiesStored) record.mutable_orders_to_end()->DeleteSubrange(0, 1);
+  cluster::Copy& order = *record.add_orders_to_end();
+  order.set_vm(copy.vm());
+  order.set_lineage(copy.lineage());
+  order.set_epoch(copy.epoch());
+}
+
 bool needs_list_from(const Host& host, const Context& context) {
   const auto is_old = [&](const Vm* vm) { return !context.is_current(vm->record); };
   return !host.unrecorded.copies().empty() || std::ranges::any_of(host.vms, is_old);
@@ -167,6 +175,9 @@ void UnrecordedLists::update_records(const Host& host, const cluster::CopyList& 
 void UnrecordedLists::update_list(const Host& host, const cluster::CopyList& list,
                                   store::Transaction& transaction) const {
   cluster::UnrecordedCopies record;
+  if (host.unrecorded.generation() == context_.store.position().generation()) {
+    *record.mutable_orders_to_end() = host.unrecorded.orders_to_end();
+  }
   size_t bytes = 0;
   for (cluster::Copy copy : list.copies()) {
     // The host has yet to hear that it was adopted.
@@ -176,13 +187,14 @@ void UnrecordedLists::update_list(const Host& host, const cluster::CopyList& lis
       continue;
     }
     copy.clear_snapshot();
-    const cluster::Copy* listed = find_listed(host, copy.vm(), context_);
-    copy.set_end(listed && listed->end() && migration::is_same_copy(*listed, copy));
+    copy.set_end(std::ranges::any_of(record.orders_to_end(), [&](const cluster::Copy& order) {
+      return order.vm() == copy.vm() && migration::is_same_copy(order, copy);
+    }));
     bytes += copy.ByteSizeLong();
     if (bytes > kBytesInOneWrite || record.copies_size() == kMostCopiesStored) break;
     *record.add_copies() = std::move(copy);
   }
-  if (!record.copies().empty()) record.set_generation(context_.store.position().generation());
+  if (record.ByteSizeLong() > 0) record.set_generation(context_.store.position().generation());
   if (record.SerializeAsString() == host.unrecorded.SerializeAsString() && !in_doubt_.contains(&host)) return;
   swap_in(transaction, keys::kUnrecorded + host.name, host.unrecorded_revision, record);
 }

@@ -18,6 +18,8 @@ absl::Status check_unlisted(const std::string& vm, absl::StatusCode code, const 
 absl::Status no_such_vm(const std::string& vm, const Context& context);
 // What the copy is, and what an operator should type.
 std::string advice_on(const std::string& host, const cluster::Copy& copy, const Context& context);
+// The order stands for the rest of the generation, whatever the host lists meanwhile.
+void add_order_to_end(cluster::UnrecordedCopies& record, const cluster::Copy& copy);
 // Whether the store is waiting for the host's list, even an empty one.
 bool needs_list_from(const Host& host, const Context& context);
 

@@ -5,6 +5,7 @@
 
 #include "control/bandwidth.h"
 #include "control/course.h"
+#include "control/etags.h"
 #include "control/reboot_safety.h"
 #include "control/unrecorded.h"
 #include "migration/record.h"
@@ -26,6 +27,7 @@ v1::Host Views::of(const Host& host) const {
   view.set_state(host.record.fenced() ? v1::Host::FENCED : host.up() ? v1::Host::UP : v1::Host::UNREACHABLE);
   if (host.retired()) view.set_state(v1::Host::REMOVED);
   view.set_run(host.record.run());
+  view.set_etag(etag_of(host, context_));
   view.set_cordoned(host.cordoned());
   for (const Cordon* cordon : host.cordons) *view.add_cordons() = cordon->stored();
   view.set_why_not_safe(why_not_safe_to_reboot(host, context_, reports_));
@@ -95,6 +97,7 @@ v1::Vm Views::of(const Vm& vm) const {
   view.set_epoch(vm.record.epoch());
   view.set_migration(vm.record.migration());
   view.set_earlier_journals(vm.record.earlier_journals_size());
+  view.set_etag(etag_of(vm, context_));
   if (!context_.is_current(vm.record)) {
     view.set_waiting_for(wait_after_restore(vm));
   } else if (in_doubt(vm)) {

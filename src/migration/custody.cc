@@ -223,6 +223,7 @@ cluster::Change Custody::change(Change::Kind kind, uint64_t attempt) const {
   Change change;
   change.set_kind(kind);
   change.set_attempt(attempt);
+  if (kind == Change::REMOVE || kind == Change::STOPPED) change.set_epoch(record().epoch());
   if (kind == Change::CLAIM) *change.mutable_arrival() = standing_.arrival();
   const bool may_fail_it = kind == Change::CLOSE || kind == Change::ASK || kind == Change::REFUSE;
   // A release brings the tally.

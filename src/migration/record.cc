@@ -123,8 +123,9 @@ bool started(VmRecord& record, const HostName& host, RunNumber run, const Change
   return true;
 }
 
-bool stopped(VmRecord& record, const HostName& host) {
-  if (!host.is(record.owner()) || record.running_run() == 0) return false;
+bool stopped(VmRecord& record, const HostName& host, const Change& change) {
+  const bool is_late = change.epoch() != 0 && change.epoch() != record.epoch();
+  if (!host.is(record.owner()) || is_late || record.running_run() == 0) return false;
   record.clear_running_run();
   return true;
 }
@@ -153,7 +154,7 @@ bool apply_change(VmRecord& record, const HostName& host, RunNumber run, const C
   if (change.kind() == Change::RELEASE) return release(record, host, change);
   if (change.kind() == Change::RECOVER) return recover(record, host, run, change);
   if (change.kind() == Change::STARTED) return started(record, host, run, change);
-  if (change.kind() == Change::STOPPED) return stopped(record, host);
+  if (change.kind() == Change::STOPPED) return stopped(record, host, change);
   if (change.kind() == Change::START_FAILED) return start_failed(record, host, run, change);
   return apply_to_attempt(record, host, run, change);
 }

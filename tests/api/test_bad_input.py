@@ -69,6 +69,7 @@ REFUSALS = {
     "a drain of an unknown host": ("StartDrain", {"selector": {"hosts": ["host-2", "mars"]}}, "NOT_FOUND", "mars"),
     "an unknown drain": ("PauseDrain", {"name": "ghost"}, "NOT_FOUND", "ghost"),
     "fencing an unknown host": ("FenceHost", {"name": "mars"}, "NOT_FOUND", "mars"),
+    "fencing no run": ("FenceHost", {"name": "host-2"}, "INVALID_ARGUMENT", "run"),
     "fencing another run": ("FenceHost", {"name": "host-2", "run": 10**9}, "FAILED_PRECONDITION", "run"),
     "removing an unknown host": ("RemoveHost", {"name": "mars"}, "NOT_FOUND", "mars"),
     "removing a host that has VMs": ("RemoveHost", {"name": "host-2"}, "FAILED_PRECONDITION", "not empty"),

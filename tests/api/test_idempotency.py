@@ -26,11 +26,13 @@ def test_racing_repeats_on_two_controllers_start_one_migration(pair):
 
 def test_a_late_repeat_of_a_delete_spares_a_new_vm_of_that_name(pair):
     api = Api(pair)
-    api.CreateVm(name="reborn", spec=SPEC)
-    api.DeleteVm(name="reborn", idempotency_key="delete")
+    etag = api.CreateVm(name="reborn", spec=SPEC).etag
+    api.DeleteVm(name="reborn", etag=etag, idempotency_key="delete")
     eventually(lambda: "reborn" not in [vm.name for vm in api.ListVms().vms], "the VM to go")
     api.CreateVm(name="reborn", spec=SPEC)
-    Api(pair, controller=1).DeleteVm(name="reborn", idempotency_key="delete")
+    Api(pair, controller=1).DeleteVm(name="reborn", etag=etag, idempotency_key="delete")
+    for stale in (etag, ""):
+        assert api.refusal("DeleteVm", name="reborn", etag=stale)[0] == "FAILED_PRECONDITION"
     assert api.GetVm(name="reborn").state != pb.Vm.DELETING
 
 

@@ -93,6 +93,7 @@ DOCTORED = [
     ("statuses_are_documented", "a bug shows", {"repeat.status": "INTERNAL"}),
     ("repeats_get_the_same_answer", "another migration", {"repeat.answer.name": "m3"}),
     ("repeats_get_the_same_answer", "a refusal", {"repeat.status": "FAILED_PRECONDITION"}),
+    ("repeats_get_the_same_answer", "an early refusal", {"repeat.status": "NOT_FOUND", "repeat.t_call": 0}),
     ("changes_are_made_once", "twice", {"last migrations.answer.migrations.0.drain": ""}),
     ("changes_are_made_once", "not in the trail", {"trail.answer.entries": []}),
     ("nothing_accepted_is_lost", "for good", {"last drains.answer.drains": []}),

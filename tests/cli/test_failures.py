@@ -45,7 +45,7 @@ def test_a_migration_that_fails_after_a_long_pause_counts_as_over_budget_and_sho
             source.sendall(b"go\n")
             eventually(lambda: cluster.json("host", "show", "host-1")["state"] == "UNREACHABLE", "it to be missed")
             cluster.crash("host-1")
-    cluster.run("host", "fence", "host-1", "--powered-off")
+    cluster.fence("host-1")
     assert int(cluster.json("migration", "watch", "web", status=1)["tally"]["pause_us"]) > 2_000_000
 
     def metrics():

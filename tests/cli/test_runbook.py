@@ -58,7 +58,8 @@ def test_a_stuck_drain(cluster):
 
 
 def test_a_handover_in_doubt(cluster):
-    look, fence = steps(cluster, "A handover in doubt", VM="web", HOST="host-1")
+    run = cluster.json("host", "show", "host-1")["run"]
+    look, fence = steps(cluster, "A handover in doubt", VM="web", HOST="host-1", RUN=run)
     points = cluster.dir / "points"
     points.mkdir()
     (points / "source-handover").touch()

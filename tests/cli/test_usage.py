@@ -43,6 +43,8 @@ def test_every_command_has_examples_that_it_accepts(tmp_path):
         ("drain --label gpu", "KEY=VALUE"),
         ("drain list --parallel 2", "--parallel"),
         ("host fence host-0", "--powered-off"),
+        ("host fence host-0 --powered-off", "--run"),
+        ("vm recover web --earlier-journal", "--etag"),
         ("host set host-0", "say what to change"),
         ("host set --cap 1Gbit/s", "say which hosts"),
         ("rack set rack-0 --uplink-rate 100", "'100' is not a rate"),

@@ -30,8 +30,10 @@ TEST_F(DrainTest, AVmThatLandsBeforeItsStartIsAnsweredStillCountsTowardTheLimit)
 
 TEST_F(DrainTest, DoesNotWaitForEverOnAVmThatAFenceSentToItsHostByAWriteOfUnknownOutcome) {
   add_vm("vm", "b");
+  host("b").go_silent();
+  wait(15s);
   store.weather.lost_replies = 1;
-  call(&Api::fence_host, named("b")).IgnoreError();
+  call(&Api::fence_host, fmt::format("name: 'b' run: {}", host("b").run)).IgnoreError();
   wait(100ms);
   ASSERT_EQ(record("vm").owner(), "a");
   call(&Api::start_drain, "selector { hosts: 'a' }").IgnoreError();

@@ -22,7 +22,7 @@ class MigrationTest : public Rig {
 
   std::string destination() const { return record("vm").attempt().destination(); }
   void fence(const std::string& name) {
-    call(&Api::fence_host, named(name)).value();
+    Rig::fence(name);
     wait(100ms);
   }
   // Fails each attempt as soon as it is open, until the migration is over.
@@ -39,8 +39,8 @@ TEST_F(MigrationTest, BothHostsAreToldOfAnAttemptWithEverythingFilledIn) {
   for (const char* name : {"a", "b"}) {
     const Attempt attempt = host(name).views.at("vm").record().attempt();
     EXPECT_EQ(attempt.destination_address(), "b:1");
-    EXPECT_EQ(attempt.source_run(), 1);
-    EXPECT_EQ(attempt.destination_run(), 1);
+    EXPECT_EQ(attempt.source_run(), host("a").run);
+    EXPECT_EQ(attempt.destination_run(), host("b").run);
     EXPECT_EQ(attempt.settings().deadline_ms(), 5000);
     EXPECT_EQ(attempt.settings().pause_budget_ms(), 300);
   }
@@ -134,9 +134,10 @@ TEST_F(MigrationTest, AnAttemptWhoseSourceIsGoneGivesUpItsDestinationsSlot) {
 
 TEST_F(MigrationTest, ARestartedHostsUnarmedAttemptIsReplaced) {
   migrate("vm");
+  const uint64_t run = host("a").run;
   host("a").restart();
   wait(500ms);
-  EXPECT_EQ(record("vm").attempt().source_run(), 2);
+  EXPECT_EQ(record("vm").attempt().source_run(), run + 1);
 }
 
 TEST_F(MigrationTest, NothingButAFenceClosesAnArmedAttempt) {
@@ -181,14 +182,17 @@ TEST_F(MigrationTest, ADeletedVmKeepsItsNameWhileItsOldHostMayHoldACopy) {
 }
 
 TEST_F(MigrationTest, AFencedHostIsToldSoAndMayReturnAsANewRun) {
+  const std::string fenced_run = fmt::format("run: {}", host("a").run);
   fence("a");
+  host("a").speak_again();
+  wait(1s);
   ASSERT_TRUE(host("a").superseded);
   EXPECT_TRUE(host("a").superseded->fenced());
   EXPECT_NE(record("vm").owner(), "a");
   host("a").restart();
   wait(500ms);
   EXPECT_EQ(call(&Api::get_host, named("a"))->state(), v1::Host::UP);
-  EXPECT_THAT(call(&Api::fence_host, named("a") + "run: 1"), Fails(absl::StatusCode::kFailedPrecondition));
+  EXPECT_THAT(call(&Api::fence_host, named("a") + fenced_run), Fails(absl::StatusCode::kFailedPrecondition));
 }
 
 TEST_F(MigrationTest, OneThatIsQueuedOnADeadHostFollowsItsVmAfterTheFence) {

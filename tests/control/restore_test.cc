@@ -90,6 +90,12 @@ class RestoreTest : public Rig {
   }
 
   v1::Vm vm() { return call(&Api::get_vm, named("vm")).value(); }
+  // Each of these quotes the present etag.
+  std::string recovery() { return "names: 'vm' etags: '" + vm().etag() + "'"; }
+  std::string copy_on(const std::string& host) {
+    const auto listed = call(&Api::list_vms, "states: UNRECORDED host: '" + host + "'");
+    return fmt::format("name: 'vm' host: '{}' etag: '{}'", host, listed->vms().at(0).etag());
+  }
   v1::Cluster cluster() { return call(&Api::get_cluster, "").value(); }
 
   cluster::VmRecord before;
@@ -126,7 +132,7 @@ TEST_F(RestoreTest, FencedAndRemovedHostsAreNotAwaited) {
   host("b").go_silent();
   host("c").go_silent();
   restart_controller();
-  ASSERT_TRUE(call(&Api::fence_host, named("b")).ok());
+  fence("b");
   wait(1s);
   EXPECT_FALSE(recovers());
   ASSERT_TRUE(call(&Api::remove_host, named("c")).ok());
@@ -242,9 +248,11 @@ TEST_F(RestoreTest, AHostIsUpOnlyOnceItHasAttachedSinceARestoreAndItsLostRunsAre
   EXPECT_EQ(call(&Api::get_host, named("b"))->state(), v1::Host::UP);
   EXPECT_EQ(call(&Api::get_host, named("c"))->state(), v1::Host::UNREACHABLE);
 
+  const std::string lost_run = fmt::format("name: 'c' run: {}", host("c").run + 1);
   host("c").restart();
   wait(2s);
-  EXPECT_THAT(call(&Api::fence_host, "name: 'c' run: 2"), Fails(absl::StatusCode::kFailedPrecondition));
+  host("c").go_silent();
+  EXPECT_THAT(call(&Api::fence_host, lost_run), Fails(absl::StatusCode::kFailedPrecondition));
 }
 
 TEST_F(RestoreTest, EveryJournalThatWasSetAsideCanBeReturnedTo) {
@@ -295,20 +303,51 @@ TEST_F(RestoreTest, NobodyIsToldToEndAPausedCopyThatMayBeNewerThanTheJournal) {
               AllOf(HasSubstr("vm adopt"), HasSubstr("--earlier-journal"), Not(HasSubstr("vm end"))));
 }
 
-TEST_F(RestoreTest, AnOperatorsWordIsRefusedIfItWasGivenBeforeTheStoreWasRead) {
+TEST_F(RestoreTest, AnOperatorsWordIsRefusedIfTheStoreMayHaveBeenReplacedSince) {
   restore();
-  ASSERT_EQ(vm().state(), v1::Vm::MISSING);
-  asked->kill();
-  store.set_down(true);
-  asked = &start_controller();
-  absl::Status status;
-  asked->controller.api().recover_vms(caller, parse<v1::RecoverVmsRequest>("names: 'vm'"),
-                                      [&](const auto& answer) { status = answer.status(); });
-  store.set_down(false);
-  wait(8s);
-  EXPECT_EQ(status.code(), absl::StatusCode::kFailedPrecondition);
-  EXPECT_THAT(status.message(), HasSubstr("may have been replaced"));
-  EXPECT_TRUE(call(&Api::recover_vms, "names: 'vm'").ok());
+  const std::string word = recovery();
+  restart_controller();
+  EXPECT_THAT(call(&Api::recover_vms, word).status().message(), HasSubstr("may have changed"));
+  list_copy("b", "given_up: true");
+  const std::string copy = copy_on("b");
+  const std::string deletion = named("vm") + "etag: '" + vm().etag() + "'";
+  restore();
+  EXPECT_THAT(call(&Api::adopt_vm, copy).status().message(), HasSubstr("may have changed"));
+  EXPECT_THAT(call(&Api::end_unrecorded_vm, copy).status().message(), HasSubstr("may have changed"));
+  EXPECT_THAT(call(&Api::delete_vm, deletion).status().message(), HasSubstr("may have changed"));
+}
+
+TEST_F(RestoreTest, AnOperatorsWordIsRefusedIfTheVmOrTheCopyHasChangedSince) {
+  restore();
+  list_copy("b");
+  const std::string word = recovery() + " earlier_journal: true";
+  migrate("vm");
+  complete("vm");
+  EXPECT_THAT(call(&Api::recover_vms, word).status().message(), HasSubstr("may have changed"));
+  list_copy("b", "given_up: true");
+  const std::string copy = copy_on("b");
+  list_copy("b");
+  EXPECT_THAT(call(&Api::end_unrecorded_vm, copy).status().message(), HasSubstr("may have changed"));
+}
+
+TEST_F(RestoreTest, AnOperatorsWordTakesEffectOnceForEachKeyWhateverEtagItIsRepeatedWith) {
+  restore();
+  list_copy("b");
+  for (int i = 0; i < 2; ++i) {
+    ASSERT_TRUE(call(&Api::recover_vms, recovery() + " earlier_journal: true idempotency_key: 'once'").ok());
+    wait(1s);
+    EXPECT_EQ(record("vm").journal(), 0);
+  }
+}
+
+TEST_F(RestoreTest, AnOrderToEndACopyOutlastsAListThatLeavesItOut) {
+  list_copy("b");
+  ASSERT_TRUE(call(&Api::end_unrecorded_vm, copy_on("b")).ok());
+  host("b").copies.Clear();
+  host("b").list_copies();
+  wait(1s);
+  list_copy("b");
+  EXPECT_THAT(call(&Api::list_vms, "states: UNRECORDED")->vms().at(0).waiting_for(), HasSubstr("to end its copy"));
 }
 
 TEST_F(RestoreTest, AHostIsNotBelievedAboutAVmWhoseRecordIsCurrent) {
@@ -342,7 +381,7 @@ TEST_F(RestoreTest, AVmWhoseOwnerIsAwayIsNotRecoveredUntilThatIsFenced) {
   EXPECT_THAT(call(&Api::recover_vms, "names: 'vm'"), Fails(absl::StatusCode::kFailedPrecondition));
   EXPECT_TRUE(call(&Api::create_vm, "name: 'new' spec { memory_bytes: 4096 }").ok());
 
-  ASSERT_TRUE(call(&Api::fence_host, named("a")).ok());
+  fence("a");
   wait(2s);
   EXPECT_EQ(record("vm").owner(), "a");
   ASSERT_TRUE(call(&Api::recover_vms, "names: 'vm'").ok());
@@ -456,6 +495,7 @@ TEST_F(RestoreTest, OnlyAnEmptyHostThatIsNotUpIsRemovedAndItCanJoinAgain) {
   host("c").go_silent();
   wait(10s);
   EXPECT_THAT(call(&Api::remove_host, named("a")), Fails(absl::StatusCode::kFailedPrecondition));
+  const uint64_t removed_run = host("c").run;
   EXPECT_EQ(call(&Api::remove_host, named("c"))->state(), v1::Host::REMOVED);
   EXPECT_EQ(call(&Api::list_hosts, "")->hosts_size(), 2);
   EXPECT_EQ(asked->controller.stats().unreachable_hosts, 1);
@@ -463,7 +503,7 @@ TEST_F(RestoreTest, OnlyAnEmptyHostThatIsNotUpIsRemovedAndItCanJoinAgain) {
   host("c").speak_again();
   wait(5s);
   EXPECT_EQ(call(&Api::get_host, named("c"))->state(), v1::Host::UP);
-  EXPECT_EQ(host("c").run, 2);
+  EXPECT_GT(host("c").run, removed_run);
 }
 
 }  // namespace

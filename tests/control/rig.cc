@@ -62,6 +62,35 @@ PuppetHost& Rig::add_host(const std::string& name, const HostPlan& plan) {
   return host;
 }
 
+void Rig::quote_etag(decltype(&Api::delete_vm) /*method*/, v1::ChangeRequest& request) {
+  if (request.etag().empty()) request.set_etag(call(&Api::get_vm, named(request.name())).value_or(v1::Vm{}).etag());
+}
+
+void Rig::quote_etag(decltype(&Api::remove_host) /*method*/, v1::ChangeRequest& request) {
+  if (request.etag().empty()) request.set_etag(call(&Api::get_host, named(request.name())).value_or(v1::Host{}).etag());
+}
+
+void Rig::quote_etag(decltype(&Api::adopt_vm) /*method*/, v1::UnrecordedVmRequest& request) {
+  if (!request.etag().empty()) return;
+  const auto listed = call(&Api::list_vms, "states: UNRECORDED").value_or(v1::ListVmsResponse{});
+  for (const v1::Vm& copy : listed.vms()) {
+    if (copy.name() == request.name() && copy.host() == request.host()) request.set_etag(copy.etag());
+  }
+}
+
+void Rig::quote_etag(decltype(&Api::recover_vms) /*method*/, v1::RecoverVmsRequest& request) {
+  if (!request.etags().empty()) return;
+  for (const auto& name : request.names()) request.add_etags(call(&Api::get_vm, named(name)).value_or(v1::Vm{}).etag());
+}
+
+void Rig::fence(const std::string& name) {
+  host(name).go_silent();
+  const std::string request = fmt::format("{} run: {}", named(name), call(&Api::get_host, named(name))->run());
+  absl::Status status = call(&Api::fence_host, request).status();
+  if (absl::IsUnavailable(status)) status = call(&Api::fence_host, request).status();
+  ASSERT_TRUE(status.ok()) << status;
+}
+
 void Rig::add_vm(const std::string& name, const std::string& host, const v1::VmSpec& spec) {
   const auto vm =
       call(&Api::create_vm, fmt::format("name: '{}' host: '{}' spec {{ {} }}", name, host, spec.DebugString()));

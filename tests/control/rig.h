@@ -38,17 +38,20 @@ class Rig : public testing::Test {
   PuppetHost& add_host(const std::string& name, const HostPlan& plan = {});
   PuppetHost& host(const std::string& name) { return hosts.at(name); }
 
-  // Makes a call through `asked`, with a request in text form, and waits for the answer.
+  // Makes a call through `asked`, with a request in text form, and waits for the answer. As the command line
+  // does, it first reads any etag that the call needs, unless the request has one.
   template <typename Request, typename Response>
   absl::StatusOr<Response> call(void (Api::*method)(Request, Reply<Response>), const std::string& request) {
     return await<Response>([&](auto reply) { (asked->controller.api().*method)(parse<Request>(request), reply); });
   }
   template <typename Request, typename Response>
-  absl::StatusOr<Response> call(void (Api::*method)(const Caller&, Request, Reply<Response>),
-                                const std::string& request) {
-    return await<Response>(
-        [&](auto reply) { (asked->controller.api().*method)(caller, parse<Request>(request), reply); });
+  absl::StatusOr<Response> call(void (Api::*method)(const Caller&, Request, Reply<Response>), const std::string& text) {
+    auto request = parse<Request>(text);
+    if constexpr (requires { quote_etag(method, request); }) quote_etag(method, request);
+    return await<Response>([&](auto reply) { (asked->controller.api().*method)(caller, request, reply); });
   }
+  // Powers the host off, and fences its run.
+  void fence(const std::string& name);
 
   // Each of these waits for the cluster to settle. Those that return a name fail the test on an error.
   void add_vm(const std::string& name, const std::string& host, const v1::VmSpec& spec = vm_spec());
@@ -80,6 +83,11 @@ class Rig : public testing::Test {
   Node* asked = nullptr;
 
  private:
+  void quote_etag(decltype(&Api::delete_vm) method, v1::ChangeRequest& request);
+  void quote_etag(decltype(&Api::remove_host) method, v1::ChangeRequest& request);
+  void quote_etag(decltype(&Api::adopt_vm) method, v1::UnrecordedVmRequest& request);
+  void quote_etag(decltype(&Api::recover_vms) method, v1::RecoverVmsRequest& request);
+
   template <typename Response>
   absl::StatusOr<Response> await(auto start) {
     const auto result = std::make_shared<std::optional<absl::StatusOr<Response>>>();

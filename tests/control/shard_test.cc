@@ -208,7 +208,7 @@ TEST_F(ShardTest, AClientReadsItsOwnWritesThroughAControllerThatLags) {
 
 TEST_F(ShardTest, AFenceIsCarriedThroughEvenIfItsControllerDies) {
   asked = &planner();
-  call(&Api::fence_host, named("h0")).value();
+  fence("h0");
   planner().kill();
   wait(5s);
   for (int i = 0; i < 4; ++i) EXPECT_NE(record(fmt::format("h0-vm{}", i)).owner(), "h0");

@@ -156,7 +156,7 @@ def test_a_claim_during_a_real_restore_leaves_the_real_copy_running_for_an_opera
         cluster.run("revoke", "host:host-0")
         cluster.await_state("host", "host-0", "UNREACHABLE")
     cluster.run("vm", "adopt", "db", "--on", "host-1")
-    cluster.run("host", "fence", "host-0", "--powered-off")
+    cluster.fence("host-0")
     eventually(lambda: cluster.listing()["db"] == ("RUNNING", "host-1"), "the record to follow the real copy")
     assert cluster.vm_processes() == processes
     assert_journal_is_whole(cluster)

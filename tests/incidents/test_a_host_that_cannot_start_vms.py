@@ -23,7 +23,7 @@ def lose_host_0(cluster):
     cluster.run("vm", "create", "db", "--on", "host-0", *SMALL)
     cluster.run("vm", "write", "db", 1, 111)
     cluster.crash("host-0")
-    cluster.run("host", "fence", "host-0", "--powered-off")
+    cluster.fence("host-0")
 
 
 def fail_everywhere(cluster):
@@ -104,10 +104,11 @@ def test_creating_a_vm_that_cannot_start_fails(start_cluster):
 def test_a_vm_is_not_listed_as_running_until_its_new_agent_has_heard_from_it(cluster):
     cluster.run("vm", "create", "db", "--on", "host-0", *SMALL)
     [process] = cluster.vm_processes()
+    run = cluster.json("host", "show", "host-0")["run"]
     cluster.kill("host-0")
     os.kill(process, signal.SIGSTOP)
     cluster.run("up")
-    eventually(lambda: cluster.json("host", "show", "host-0")["run"] == "2", "the new agent")
+    eventually(lambda: cluster.json("host", "show", "host-0")["run"] != run, "the new agent")
     assert db(cluster)["state"] == "STARTING"
     os.kill(process, signal.SIGCONT)
     eventually(lambda: db(cluster)["state"] == "RUNNING", "the VM to answer")

@@ -43,7 +43,8 @@ def test_a_huge_journal_entry_ends_the_stream_and_is_not_stored(cluster, rogue):
     assert "baton.journal.Entry.content" in rogue.call.details()
 
     cluster.run("vm", "write", "other", 1, 22)
-    cluster.run("host", "fence", "host-0", "--powered-off")
+    cluster.run("revoke", "host:host-0")
+    cluster.fence("host-0")
     assert cluster.run("vm", "read", "own", 1, "--timeout", "2m").stdout == "11\n"
 
 
@@ -88,7 +89,8 @@ def test_huge_statistics_in_a_release_do_not_wedge_the_vm(cluster, rogue, size):
     else:
         assert record is None
 
-    cluster.run("host", "fence", "host-0", "--powered-off")
+    cluster.run("revoke", "host:host-0")
+    cluster.fence("host-0")
     assert cluster.run("vm", "read", "own", 1, "--timeout", "2m").stdout == "11\n"
     eventually(lambda: Api(cluster).GetMigration(name=migration).state == pb.Migration.FAILED, "the migration to end")
     cluster.run("vm", "delete", "own")

@@ -29,7 +29,7 @@ def test_the_vms_of_a_fenced_host_and_of_a_rebooted_one_start_again(start_cluste
     restart_controller(cluster)
     cluster.start_only("host-1")
     cluster.await_state("host", "host-0", "UNREACHABLE")
-    cluster.run("host", "fence", "host-0", "--powered-off")
+    cluster.fence("host-0")
 
     for vm in ("db", "web"):
         cluster.run("vm", "write", vm, 2, 222, "--timeout", "2m")
@@ -53,7 +53,7 @@ def test_without_a_majority_a_vm_starts_only_on_an_operators_word(cluster):
 
     cluster.await_state("host", "host-1", "UNREACHABLE")
     cluster.run("host", "remove", "host-1")
-    cluster.run("host", "fence", "host-2", "--powered-off")
+    cluster.fence("host-2")
     assert cluster.read("patient", 1) == 111
     cluster.await_metric("baton_hosts_awaited 0")
 

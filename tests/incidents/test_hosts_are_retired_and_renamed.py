@@ -10,12 +10,12 @@ def hosts(cluster):
     return {host["spec"]["name"]: host for host in cluster.json("host", "list")}
 
 
-@pytest.mark.parametrize("retirement", [("fence", "--powered-off"), ("remove",)], ids=lambda words: words[0])
+@pytest.mark.parametrize("retirement", ["fence", "remove"])
 def test_a_restore_does_not_wait_for_a_host_that_was_retired_before_the_backup(cluster, tmp_path, retirement):
     cluster.run("vm", "create", "db", "--on", "host-0", *SMALL)
     cluster.crash("host-2")
     cluster.await_state("host", "host-2", "UNREACHABLE")
-    cluster.run("host", *retirement, "host-2")
+    cluster.fence("host-2") if retirement == "fence" else cluster.run("host", "remove", "host-2")
     cluster.run("cluster", "backup", tmp_path / "backup")
     restore(cluster, tmp_path / "backup")
 

@@ -104,7 +104,7 @@ def test_fencing_a_replaced_machine_again_does_not_restart_the_vms_of_its_replac
     cluster.run("vm", "create", "db", "--on", "host-1", *SMALL)
     cluster.run("cluster", "backup", tmp_path / "backup")
     cluster.crash("host-0")
-    cluster.run("host", "fence", "host-0", "--powered-off")
+    cluster.fence("host-0")
     describe_machine(root, boot="2", uuid="b")
     cluster.run("up")
     cluster.run("migrate", "db", "--to", "host-0")
@@ -113,7 +113,7 @@ def test_fencing_a_replaced_machine_again_does_not_restart_the_vms_of_its_replac
 
     restore(cluster, tmp_path / "backup")
     eventually(lambda: cluster.json("host", "show", "host-0", "--timeout", "2m").get("refused_agent"), "the refusal")
-    cluster.run("host", "fence", "host-0", "--powered-off")
+    cluster.fence("host-0")
     eventually(lambda: cluster.json("vm", "show", "db")["state"] == "RUNNING", "the record to be corrected")
     assert cluster.vm_processes() == processes
     assert cluster.run("vm", "read", "db", 1).stdout == "222\n"
@@ -145,7 +145,8 @@ def test_a_wrong_fence_does_not_end_a_vm_that_no_other_host_would_start(cluster,
     restore(cluster, tmp_path / "backup")
     await_unrecorded(cluster)
 
-    cluster.run("host", "fence", "host-0", "--powered-off")
+    with cluster.paused("host-0"):
+        cluster.fence("host-0")
     eventually(lambda: cluster.program("host-0")["pid"] not in cluster.processes(), "the agent to exit")
     cluster.run("up")
     await_unrecorded(cluster)

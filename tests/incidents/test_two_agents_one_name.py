@@ -124,7 +124,7 @@ def test_a_host_that_was_fenced_alive_and_replaced_stops_its_copies_when_it_wake
         refusal(cluster, "baton host fence")
         with cluster.paused("host-0"):
             eventually(lambda: host(cluster)["state"] == "UNREACHABLE", "the host to be missed")
-            cluster.run("host", "fence", "host-0", "--powered-off")
+            cluster.fence("host-0")
             eventually(lambda: cluster.vm_processes("clone"), "the VM to resume")
         eventually(lambda: not cluster.processes("host-0"), "the old copy to be stopped", 30)
 

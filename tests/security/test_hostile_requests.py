@@ -28,6 +28,7 @@ def test_hostile_requests_during_a_drain_are_refused_and_disturb_no_migration(st
     cluster.run("vm", "create", "web", "--count", VMS, "--on", "host-0", *SMALL, *busy)
     cluster.run("vm", "write", "web-0", 1, 11)
     api, attacker = Api(cluster), Attacker(cluster, tmp_path)
+    runs = [host.run for host in api.ListHosts().hosts]
     attacks = itertools.cycle(attacker.attacks())
 
     # The VMs go back and forth until enough has been sent, however slow the machine.
@@ -46,8 +47,8 @@ def test_hostile_requests_during_a_drain_are_refused_and_disturb_no_migration(st
     migrations = api.ListMigrations(page={"size": 1000}).migrations
     assert [(each.state, each.attempts) for each in migrations] == [(pb.Migration.COMPLETED, 1)] * VMS * drains
     assert [(host.spec.name, host.state, host.run) for host in api.ListHosts().hosts] == [
-        ("host-0", pb.Host.UP, 1),
-        ("host-1", pb.Host.UP, 1),
+        ("host-0", pb.Host.UP, runs[0]),
+        ("host-1", pb.Host.UP, runs[1]),
     ]
     assert {entry.call for entry in api.ListAudit(size=1000).entries} <= {
         "CreateVm",

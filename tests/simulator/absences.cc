@@ -71,9 +71,13 @@ void Absences::remove(Host& host) {
   const auto may_remove = [this, &host] {
     return host.away() && host.holds_no_vm() && !world_.rollback_witnesses.contains(host.name());
   };
-  client_.change_if(may_remove, &control::Api::remove_host, request, [this, &host](const auto& removed) {
+  const auto done = [this, &host](const auto& removed) {
     if (removed.ok()) return world_.log.reach("operator", "removed a host");
     world_.after(1s, [this, &host] { remove(host); });
+  };
+  client_.get(&control::Api::get_host, request.name(), [=, this](const absl::StatusOr<v1::Host>& shown) mutable {
+    if (shown.ok()) request.set_etag(shown->etag());
+    client_.change_if(may_remove, &control::Api::remove_host, request, done);
   });
 }
 

@@ -22,17 +22,34 @@ class Client {
                    std::move(done), request.idempotency_key());
   }
 
-  // For a call that states a fact, which may not stay true for long. It is tried once, and only if `is_true` holds both
-  // now and as a controller takes it. `done` hears whatever that controller answers.
+  // As the command line does: it reads the etag at once or not at all, and then repeats the call that quotes it.
+  // `means_it` is asked before and after that read, and never again, however late the call arrives.
   template <typename Request, typename Response>
-  void change_if(std::function<bool()> is_true,
+  void change_as_seen(
+      std::function<bool()> means_it,
+      void (control::Api::*method)(const control::Caller&, Request, control::Reply<Response>), Request request,
+      std::type_identity_t<control::Reply<Response>> done = [](const auto&) {}) {
+    if (!means_it()) return;
+    Controller& controller = world_.random.pick(world_.controllers);
+    controller.executor().at(world_.now(), [=, this, &controller] {
+      if (!controller.run()) return;
+      add_etag(controller.run()->core().api(), request, [=, this](const Request& quoting) {
+        if (means_it()) change(method, quoting, done);
+      });
+    });
+  }
+
+  // For a call that the trial itself can allow only for now. It is tried once, and only if `is_allowed` holds both now
+  // and as a controller takes it. `done` hears whatever that controller answers.
+  template <typename Request, typename Response>
+  void change_if(std::function<bool()> is_allowed,
                  void (control::Api::*method)(const control::Caller&, Request, control::Reply<Response>),
                  Request request, std::type_identity_t<control::Reply<Response>> done) {
-    if (!is_true()) return;
+    if (!is_allowed()) return;
     request.set_idempotency_key(fmt::format("{}-{}", caller_.value, ++keys_));
     Controller& controller = world_.random.pick(world_.controllers);
     controller.executor().at(world_.now(), [=, this, &controller] {
-      if (!controller.run() || !is_true()) return;
+      if (!controller.run() || !is_allowed()) return;
       (controller.run()->core().api().*method)(caller_, request, [=, this](absl::StatusOr<Response> response) {
         if (world_.log.traces()) {
           world_.log.trace("client", "{} {}: {}", Request::descriptor()->name(), request.ShortDebugString(),
@@ -51,28 +68,66 @@ class Client {
     call<Response>([=](control::Api& api, auto reply) { (api.*method)(request, std::move(reply)); }, std::move(done));
   }
 
+  // From now on, some tries of its changes are held up on their way, even until after the call has been answered.
+  void suffer_delays() { delayed_ = true; }
+
   const control::Caller& caller() const { return caller_; }
   size_t unanswered() const { return unanswered_; }
-  // The keys of calls that were refused at their first try. After a later refusal, an earlier try may yet take effect.
   const std::vector<std::string>& refused_keys() const { return refused_keys_; }
   const std::vector<std::string>& accepted_keys() const { return accepted_keys_; }
 
  private:
   static constexpr Duration kPatience = 3s;
   static constexpr Duration kBackoff = 200ms;
+  static constexpr Duration kLongestDelay = 15s;
 
   template <typename Response>
   struct Call {
     std::function<void(control::Api&, control::Reply<Response>)> make;
     control::Reply<Response> done;
     std::string key;
-    // Only the answer to the latest try is heard. Earlier ones may still take effect.
+    // Only the answer to the latest try is heard. Earlier ones may still arrive.
     uint64_t tries = 0;
   };
 
   static bool is_definite(const absl::Status& status) {
     return !absl::IsUnavailable(status) && !absl::IsDeadlineExceeded(status) && !absl::IsAborted(status) &&
            !status.GetPayload(control::kRetryAfterMs);
+  }
+
+  static void read_etag(control::Api& api, const std::string& vm, auto then) {
+    v1::GetRequest look;
+    look.set_name(vm);
+    api.get_vm(look, [=](const absl::StatusOr<v1::Vm>& found) mutable {
+      if (found.ok()) then(found->etag());
+    });
+  }
+
+  static void add_etag(control::Api& api, v1::ChangeRequest request, auto then) {
+    read_etag(api, request.name(), [=](const std::string& etag) mutable {
+      request.set_etag(etag);
+      then(request);
+    });
+  }
+
+  static void add_etag(control::Api& api, v1::RecoverVmsRequest request, auto then) {
+    read_etag(api, request.names(0), [=](const std::string& etag) mutable {
+      request.add_etags(etag);
+      then(request);
+    });
+  }
+
+  static void add_etag(control::Api& api, v1::UnrecordedVmRequest request, auto then) {
+    v1::ListVmsRequest look;
+    look.set_host(request.host());
+    look.add_states(v1::Vm::UNRECORDED);
+    api.list_vms(look, [=](const absl::StatusOr<v1::ListVmsResponse>& listed) mutable {
+      if (!listed.ok()) return;
+      const auto copy = std::ranges::find(listed->vms(), request.name(), &v1::Vm::name);
+      if (copy == listed->vms().end()) return;
+      request.set_etag(copy->etag());
+      then(request);
+    });
   }
 
   template <typename Response>
@@ -92,21 +147,26 @@ class Client {
       if (call->tries != number) return;
       ++call->tries;
       --unanswered_;
-      if (!response.ok() && number == 1) refused_keys_.push_back(call->key);
+      if (!response.ok() && !call->key.empty()) refused_keys_.push_back(call->key);
       if (response.ok() && !call->key.empty()) accepted_keys_.push_back(call->key);
       if (!response.ok()) world_.log.trace("client", "refused: {}", response.status().ToString());
       world_.after({}, [call, response = std::move(response)] { call->done(response); });
     };
     world_.after(kPatience, try_again);
     Controller& controller = world_.random.pick(world_.controllers);
-    controller.executor().at(world_.now(), [&controller, call, reply] {
-      if (!controller.run()) return reply(absl::UnavailableError("the controller is down"));
-      call->make(controller.run()->core().api(), reply);
-    });
+    const auto arrive = [this, &controller, call, reply] {
+      controller.executor().at(world_.now(), [&controller, call, reply] {
+        if (!controller.run()) return reply(absl::UnavailableError("the controller is down"));
+        call->make(controller.run()->core().api(), reply);
+      });
+    };
+    if (!delayed_ || call->key.empty() || !world_.random.chance(0.05)) return arrive();
+    world_.after(world_.random.spread(10ms, kLongestDelay), arrive);
   }
 
   World& world_;
   const control::Caller caller_;
+  bool delayed_ = false;
   uint64_t keys_ = 0;
   size_t unanswered_ = 0;
   std::vector<std::string> refused_keys_;

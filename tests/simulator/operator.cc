@@ -28,6 +28,7 @@ void Operator::keep_vms() {
 
 void Operator::work_until(Time end) {
   work_ends_ = end;
+  client_.suffer_delays();
   for (const Scenario::Vm& vm : scenario_.vms) kept_.insert(vm.name);
   const auto keep_doing = [this, end](Duration mean_gap, std::function<void()> task) {
     world_.repeat([this, mean_gap] { return world_.random.up_to(mean_gap * 2); },
@@ -95,15 +96,18 @@ void Operator::keep_fenced(const HostName& host) {
 
 void Operator::check_requests() {
   const auto& receipts = world_.records.receipts;
+  const auto took_effect = [&](const std::string& key) {
+    return receipts.contains(key) && receipts.at(key).refusal_code() == 0;
+  };
   for (const std::string& key : client_.refused_keys()) {
-    if (receipts.contains(key)) world_.log.violate("promise 6", "the call with {} was refused, but took effect", key);
+    if (took_effect(key)) world_.log.violate("promise 6", "the call with {} was refused, but took effect", key);
   }
   for (const std::string& key : client_.accepted_keys()) {
-    if (!receipts.contains(key)) world_.log.violate("promise 6", "the call with {} was accepted, but is lost", key);
+    if (!took_effect(key)) world_.log.violate("promise 6", "the call with {} was accepted, but is lost", key);
   }
   std::set<std::string> asked_for;
   for (const auto& [key, receipt] : receipts) {
-    if (receipt.entry().call() == "StartMigration") asked_for.insert(receipt.names(0));
+    if (receipt.entry().call() == "StartMigration" && took_effect(key)) asked_for.insert(receipt.names(0));
   }
   for (const auto& [name, migration] : world_.records.migrations) {
     if (migration.drain().empty() && !asked_for.contains(name)) {
@@ -255,7 +259,7 @@ void Operator::change_a_cap() {
 void Operator::delete_vm() {
   const VmName& vm = world_.random.pick(scenario_.vms).name;
   kept_.erase(vm);
-  client_.change(&Api::delete_vm, change_of(vm.value));
+  client_.change_as_seen([] { return true; }, &Api::delete_vm, change_of(vm.value));
 }
 
 // A client does not know where the VM is, so it tries every host.

@@ -39,7 +39,9 @@ TEST_F(NewTimeline, AFenceCountsAlthoughACloneWithNoVmsWasJustRefused) {
   ASSERT_TRUE(world.log.coverage().contains("controller/agent_refused"));
   hosts[2].stop_clone();
   hosts[2].crash(/*power_lost=*/true);
-  stage.people.fence(hosts[2].name(), [] {});
+  bool fenced = false;
+  stage.people.fence(hosts[2].name(), [&] { fenced = true; });
+  ASSERT_TRUE(world.run_until([&] { return fenced; }, 30s));
   world.run_for(1s);
 
   hosts[0].crash(/*power_lost=*/false);
@@ -96,6 +98,7 @@ TEST(NewGeneration, RestartsNoAgentAndFailsNoMigration) {
   Stage stage(scenario, /*seed=*/1);
   for (size_t i = 0; i < 2; ++i) stage.people.migrate(vm_name(i), host_name(2 + i));
   stage.world.run_for(3s);
+  const auto before = stage.world.records.hosts;
 
   const store::Entry entry = stage.world.store.entries().at(control::keys::kCluster);
   const cluster::ClusterRecord record = control::without_generation(control::parse_cluster_record(entry));
@@ -107,7 +110,7 @@ TEST(NewGeneration, RestartsNoAgentAndFailsNoMigration) {
   EXPECT_EQ(stage.world.log.coverage().at("host/records_forgotten"), 4);
   stage.run_until_migrations_finish(120s);
   stage.expect_completed(2);
-  for (const auto& [name, host] : stage.world.records.hosts) EXPECT_EQ(host.run(), 1) << name;
+  for (const auto& [name, host] : stage.world.records.hosts) EXPECT_EQ(host.run(), before.at(name).run()) << name;
 }
 
 }  // namespace

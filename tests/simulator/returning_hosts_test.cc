@@ -19,9 +19,10 @@ TEST(ReturningHost, IsLetInSoonAfterTheConnectionOfItsLastBootIsGivenUp) {
     Stage stage(one_vm_and_two_hosts(), seed);
     World& world = stage.world;
     world.run_for(world.random.up_to(500ms));
+    const uint64_t run = world.records.hosts.at(host_name(0)).run();
     world.hosts[0].crash(/*power_lost=*/true);
     world.hosts[0].start_agent();
-    EXPECT_TRUE(world.run_until([&] { return world.records.hosts.at(host_name(0)).run() == 2; }, 3s)) << seed;
+    EXPECT_TRUE(world.run_until([&] { return world.records.hosts.at(host_name(0)).run() == run + 1; }, 3s)) << seed;
   }
 }
 

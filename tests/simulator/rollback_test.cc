@@ -93,7 +93,7 @@ TEST_F(Rollback, AGivenUpCopyIsNotAdoptedWhileItIsBeingEnded) {
   v1::UnrecordedVmRequest request;
   request.set_name(vm.value);
   request.set_host(host_name(0));
-  client.change(&Api::end_unrecorded_vm, request);
+  client.change_as_seen([] { return true; }, &Api::end_unrecorded_vm, request);
   world.run_for(20s);
   EXPECT_EQ(state_on(0), std::nullopt);
   EXPECT_EQ(record().missing_in(), world.records.generation);

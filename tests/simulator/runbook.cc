@@ -28,6 +28,7 @@ v1::FenceHostRequest fence_of(const v1::HostSpec& host, uint64_t run) {
 Runbook::Runbook(World& world, const Scenario& scenario, SurvivalChecker& survival)
     : world_(world), scenario_(scenario), survival_(survival) {
   world.witnesses.add(*this);
+  client_.suffer_delays();
 }
 
 void Runbook::on_vm_record(const cluster::VmRecord& before, const cluster::VmRecord& after) {
@@ -60,10 +61,10 @@ void Runbook::recover(const VmName& vm) {
     const cluster::VmRecord* record = record_of(vm);
     return record && !is_fake(*record) && runs_nowhere(vm, record->id());
   };
-  client_.change_if(is_true, &Api::recover_vms, recovery_of(vm, /*earlier_journal=*/false),
-                    [this](const auto& recovered) {
-                      if (recovered.ok()) world_.log.reach("operator", "recovered a VM");
-                    });
+  client_.change_as_seen(is_true, &Api::recover_vms, recovery_of(vm, /*earlier_journal=*/false),
+                         [this](const auto& recovered) {
+                           if (recovered.ok()) world_.log.reach("operator", "recovered a VM");
+                         });
 }
 
 void Runbook::adopt_or_end(const Place& place) {
@@ -71,16 +72,16 @@ void Runbook::adopt_or_end(const Place& place) {
   request.set_name(place.vm.value);
   request.set_host(place.host.value);
   const bool given_up = world_.host(place.host).vms().find(place.vm)->state() == State::kGivenUp;
-  client_.change_if([this, place] { return should_adopt(place); }, &Api::adopt_vm, request,
-                    [this, given_up](const auto& adopted) {
-                      if (adopted.ok())
-                        world_.log.reach("operator", given_up ? "adopted a given-up copy" : "adopted a VM");
-                    });
+  client_.change_as_seen([this, place] { return should_adopt(place); }, &Api::adopt_vm, request,
+                         [this, given_up](const auto& adopted) {
+                           if (adopted.ok())
+                             world_.log.reach("operator", given_up ? "adopted a given-up copy" : "adopted a VM");
+                         });
   const auto may_end = [this, place] {
     if (should_end(place)) survival_.allow_to_end(place);
     return should_end(place);
   };
-  client_.change_if(may_end, &Api::end_unrecorded_vm, request, [this](const auto& ended) {
+  client_.change_as_seen(may_end, &Api::end_unrecorded_vm, request, [this](const auto& ended) {
     if (ended.ok()) world_.log.reach("operator", "ended a copy");
   });
 }
@@ -136,10 +137,10 @@ void Runbook::undo_liars_claims() {
       survival_.allow_to_end({owner, vm});
       return true;
     };
-    client_.change_if(still_fake, &Api::recover_vms, recovery_of(VmName{name}, /*earlier_journal=*/true),
-                      [this](const auto& recovered) {
-                        if (recovered.ok()) world_.log.reach("operator", "went back to an earlier journal");
-                      });
+    client_.change_as_seen(still_fake, &Api::recover_vms, recovery_of(VmName{name}, /*earlier_journal=*/true),
+                           [this](const auto& recovered) {
+                             if (recovered.ok()) world_.log.reach("operator", "went back to an earlier journal");
+                           });
   }
 }
 

@@ -91,6 +91,11 @@ class Cluster:
     def host_of(self, vm):
         return self.json("vm", "show", vm)["host"]
 
+    def fence(self, host):
+        """Fences its present run. That waits until the host is unreachable."""
+        run = self.json("host", "show", host, "--timeout", "2m")["run"]
+        return self.run("host", "fence", host, "--powered-off", "--run", run, "--timeout", "2m")
+
     def listing(self):
         """Each VM's state and host. Where a name is listed twice, this has the unrecorded copy."""
         return {vm["name"]: (vm["state"], vm["host"]) for vm in self.json("vm", "list", "--timeout", "2m")}

@@ -24,7 +24,7 @@ def move_to_machine(cluster, **identifiers):
     """Host-0, which must have no VM yet, is replaced by a machine with these identifiers."""
     root = describe_machine(cluster.dir / "machine", **identifiers)
     cluster.crash("host-0")
-    cluster.run("host", "fence", "host-0", "--powered-off")
+    cluster.fence("host-0")
     cluster.start("host-0", "--machine-root", str(root))
     eventually(lambda: cluster.json("host", "show", "host-0")["state"] == "UP", "host-0 to rejoin")
     return root

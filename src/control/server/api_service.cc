@@ -73,6 +73,12 @@ bool UnaryCall::admit(Doorkeeper& doorkeeper, const CoreThread& core, bool reads
   return status.ok();
 }
 
+Principal UnaryCall::while_awaited(Principal principal) const {
+  return {principal.caller, [abandoned = abandoned_, check = std::move(principal.check_again)] {
+            return *abandoned ? absl::CancelledError("the caller has hung up") : check();
+          }};
+}
+
 absl::Status UnaryCall::hold(Resource resource, size_t amount) {
   absl::StatusOr<Account::Hold> hold = caller_.account->hold(resource, amount);
   if (!hold.ok()) return hold.status();

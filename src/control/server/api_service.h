@@ -18,6 +18,8 @@ class UnaryCall final : public grpc::ServerUnaryReactor {
   bool admit(Doorkeeper& doorkeeper, const CoreThread& core, bool reads, const grpc::ByteBuffer& bytes,
              google::protobuf::Message& request);
   const Admitted& caller() const { return caller_; }
+  // Adds the check that the caller has not hung up. The result may outlive the call.
+  Principal while_awaited(Principal principal) const;
 
   // After either, the object may be gone.
   void respond(const google::protobuf::Message& response);
@@ -27,12 +29,14 @@ class UnaryCall final : public grpc::ServerUnaryReactor {
   absl::Status hold(Resource resource, size_t amount);
   // gRPC would otherwise pass OnDone to another thread.
   bool InternalInlineable() override { return true; }
+  void OnCancel() override { *abandoned_ = true; }
   void OnDone() override { delete this; }
 
   grpc::CallbackServerContext& context_;
   grpc::ByteBuffer& response_;
   Admitted caller_;
   bool reads_ = false;
+  const std::shared_ptr<std::atomic<bool>> abandoned_ = std::make_shared<std::atomic<bool>>(false);
   std::vector<Account::Hold> holds_;
 };
 
@@ -68,9 +72,8 @@ class ApiService final : public v1::Baton::Service {
         std::invoke(method, api_, caller, std::move(request), std::move(reply));
       }
     };
-    core_.run([this, principal = doorkeeper_.principal_of(call.caller()), step = std::move(step)]() mutable {
-      api_.run_for(std::move(principal), std::move(step));
-    });
+    core_.run([this, principal = call.while_awaited(doorkeeper_.principal_of(call.caller())),
+               step = std::move(step)]() mutable { api_.run_for(std::move(principal), std::move(step)); });
   }
 
   template <typename Request, typename Response, typename Method>

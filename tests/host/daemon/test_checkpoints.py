@@ -13,7 +13,7 @@ def checkpoint_of(cluster, vm):
 def test_a_host_that_returns_deletes_the_checkpoints_of_vms_that_resumed_elsewhere(cluster):
     file = checkpoint_of(cluster, "web")
     cluster.crash("host-0")
-    cluster.run("host", "fence", "host-0", "--powered-off")
+    cluster.fence("host-0")
     eventually(lambda: cluster.host_of("web") != "host-0", "the VM to resume elsewhere")
     cluster.run("up")
     eventually(lambda: not file.exists(), "the checkpoint to be deleted")

@@ -38,8 +38,7 @@ def main():
             *program["command"],
         ]
         json.dump(state, open(c.dir + "/cluster.json", "w"))
-        c.restart("host-1")
-        assert wait(lambda: c.ask("host", "show", "host-1").get("run") == "2", 20)
+        c.restart_agent("host-1")
 
         large = c.create("large", "host-0", "memory_mib = 512\nzero_fraction = 0.99")
         end = c.await_end(c.begin(large, "--deadline", "2s"), 20)

@@ -18,7 +18,7 @@ def main():
         c.await_host("host-0", "UNREACHABLE")
         wire = Wire(c.state()["controllers"][0])
         wire.cut()
-        run = ("--run", c.json("host", "show", "host-0")["run"]) if CONTROL else ()
+        run = c.run_of("host-0") if CONTROL else ()
         fence = c.in_background(*c.via(wire.address), "host", "fence", "host-0", "--powered-off", *run)
         time.sleep(1)
 
@@ -28,6 +28,7 @@ def main():
             wire.heal()
             print("the command:", fence.communicate(timeout=30)[0].strip(), "-> exit", fence.returncode)
             twice = c.runs_twice("db", 3)
+        assert not CONTROL or fence.returncode == 4, "the fence was not refused"
         return twice
 
 

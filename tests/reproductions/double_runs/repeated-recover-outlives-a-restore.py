@@ -25,7 +25,9 @@ def main():
 
         wire = Wire(c.state()["controllers"][0])
         wire.cut()
-        recover = c.in_background(*c.via(wire.address), "vm", "recover", "db", "--timeout", "90s")
+        # The line holds up the read of one command. The other has done its reading, so it holds up the write.
+        command = (*c.via(wire.address), "vm", "recover", "db", "--timeout", "90s")
+        recoveries = [c.in_background(*command, *flags) for flags in ((), c.etag_of("db"))]
         time.sleep(1)
         c.run("vm", "recover", "db")
         c.await_vm("db", "RUNNING")
@@ -37,7 +39,9 @@ def main():
             c.await_vm("db", "MISSING")
             time.sleep(3)
         wire.heal()
-        print("the first command:", recover.communicate(timeout=30)[0].strip(), "-> exit", recover.returncode)
+        for recover in recoveries:
+            print("the first command:", recover.communicate(timeout=30)[0].strip(), "-> exit", recover.returncode)
+        assert recoveries[1].returncode != 5, "the write never arrived"
         return c.runs_twice("db", 5)
 
 

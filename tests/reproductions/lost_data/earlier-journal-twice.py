@@ -18,13 +18,15 @@ def main():
         c.run("cluster", "backup", c.top + "/backup")
         assert c.guest("host-0/run", "db", "write 1 666") == "ok"  # It stands for the copy that is not wanted.
         c.lose_store_and_restore(c.top + "/backup")
-        assert wait(lambda: c.serves("db", 1, 666), 40)
+        assert wait(lambda: c.serves("db", 1, 666) and c.ask("vm", "show", "db").get("state") == "RUNNING", 40)
 
-        c.run("vm", "recover", "db", "--earlier-journal")
+        seen = c.etag_of("db")
+        c.run("vm", "recover", "db", "--earlier-journal", *seen)
         assert wait(lambda: c.serves("db", 1, 111), 20)
         assert c.guest("host-0/run", "db", "write 2 222") == "ok"
         if "--control" not in sys.argv:
-            c.say("vm", "recover", "db", "--earlier-journal")
+            for flags in (seen, ()):
+                c.say("vm", "recover", "db", "--earlier-journal", *flags)
         time.sleep(3)
         assert wait(lambda: c.guest("host-0/run", "db", "read 2").startswith("ok"), 20)
         print("slot 2, confirmed as 222, reads", c.guest("host-0/run", "db", "read 2"))

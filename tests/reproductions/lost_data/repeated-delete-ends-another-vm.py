@@ -31,7 +31,9 @@ def main():
 
         wire = Wire(c.state()["controllers"][0])
         wire.cut()
-        delete = c.in_background(*c.via(wire.address), "vm", "delete", "db", "--timeout", "60s")
+        # The line holds up the read of one command. The other has done its reading, so it holds up the write.
+        command = (*c.via(wire.address), "vm", "delete", "db", "--timeout", "60s")
+        deletes = [c.in_background(*command, *flags) for flags in ((), c.etag_of("db"))]
         time.sleep(1)
         if not CONTROL:
             on_the_old_disk = c.json("cluster", "show")["restore"]
@@ -41,7 +43,9 @@ def main():
             c.await_new_records(on_the_old_disk)
             assert wait(lambda: c.serves("db", 1, 222), 30)
         wire.heal()
-        print("the command:", delete.communicate(timeout=40)[0].strip(), "-> exit", delete.returncode)
+        for delete in deletes:
+            print("the command:", delete.communicate(timeout=40)[0].strip(), "-> exit", delete.returncode)
+        assert deletes[1].returncode != 5, "the write never arrived"
         time.sleep(2)
         c.say("vm", "list")
         print("the new VM is alive:", alive(new_vm))

@@ -64,6 +64,10 @@ class Cluster:
         """The flag with which a fence names that host's present run."""
         return "--run", self.json("host", "show", host)["run"]
 
+    def etag_of(self, vm):
+        """The flag with which a command names the VM as it is now."""
+        return "--etag", self.json("vm", "show", vm)["etag"]
+
     def state(self):
         return json.load(open(self.dir + "/cluster.json"))
 

@@ -150,8 +150,7 @@ class Fleet(Site):
         self.runner.settimeout(30)
         for host in hosts:
             self.set_flag(host, "--test-points", self.points)
-            self.restart(host)
-            assert wait(lambda: self.ask("host", "show", host).get("run") == "2", 20)
+            self.restart_agent(host)
 
     @contextlib.contextmanager
     def handover_held(self, vm, to):

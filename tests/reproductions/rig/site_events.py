@@ -83,6 +83,12 @@ class Site(Cluster):
         self.start("store-0")
         self.run("cluster", "restore", backup, "--timeout", "30s")
 
+    def restart_agent(self, host):
+        """Returns once the new agent has a run."""
+        before = self.run_of(host)[1]
+        self.restart(host)
+        assert wait(lambda: self.ask("host", "show", host).get("run", before) != before, 20)
+
     def ask(self, *args):
         """What the command prints as JSON; nothing if it fails."""
         done = self.run(*args, "--json", "--timeout", "3s", check=False)

@@ -22,8 +22,7 @@ def main():
         program = next(p for p in state["programs"] if p["name"] == "host-1")
         program["command"] = ["setpriv", "--bounding-set=-dac_override,-dac_read_search", *program["command"]]
         json.dump(state, open(c.dir + "/cluster.json", "w"))
-        c.restart("host-1")
-        assert wait(lambda: int(c.ask("host", "show", "host-1").get("run", 0)) == 2, 20)
+        c.restart_agent("host-1")
         own, old, new = c.dir + "/certs/host-host-1", c.top + "/old", c.top + "/pki"
         shutil.copytree(own, old)
         shutil.copytree(c.dir + "/certs/authorities", new + "/authorities")

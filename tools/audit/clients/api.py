@@ -13,8 +13,6 @@ from ..record import UNKNOWN_OUTCOMES
 
 _METHODS = pb.DESCRIPTOR.services_by_name["Baton"].methods_by_name
 _TIMEOUT_S = 1.0
-# Longer than any fault of the control plane, and the recovery from it.
-_A_TRY_LINGERS_S = 8
 _LARGEST_PAGE = 1000
 _OPTIONS = [
     ("grpc.ssl_target_name_override", "baton-controller"),
@@ -57,21 +55,12 @@ class Client:
             patience = [self._draws.choice([0.002, 0.01, _TIMEOUT_S]) for _ in range(2)]
             await asyncio.gather(*(self._try(method, request, seconds) for seconds in patience))
         answer = await self._until_known(method, request)
-        if answer is not None and self._draws.random() < 0.2:
+        if self._draws.random() < 0.2:
             await self._until_known(method, request)
         return answer
 
-    async def change_for_certain(self, method, **request):
-        """Like `change`, but after a refusal no earlier try is left that may yet take effect."""
-        request = {"idempotency_key": f"{self._caller}-{next(self._serials)}", **request}
-        while True:
-            known, answer = await self._try(method, request, _TIMEOUT_S)
-            if known or (answer := await self._until_known(method, request)):
-                return answer
-            await asyncio.sleep(_A_TRY_LINGERS_S)
-
     async def change_once(self, method, **request):
-        """For a request that rests on what the caller has just seen, which may be false by the time of a retry."""
+        """For a request that rests on what the caller has just seen, and has no etag to say so."""
         await self._try(method, {"idempotency_key": f"{self._caller}-{next(self._serials)}", **request}, _TIMEOUT_S)
 
     async def read_all(self, method, key, **request):

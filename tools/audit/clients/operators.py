@@ -136,14 +136,16 @@ class Operators:
 
     async def _create_and_delete(self):
         name = f"visitor-{next(self._serials)}"
-        request = {"name": name, "spec": self._spec(self._plan.vms["racing-0"]), "idempotency_key": name}
-        # After a refusal an earlier try may still take effect, so only an acceptance settles whether the VM exists.
-        while not await self._client.change("CreateVm", **request):
+        request = {"name": name, "spec": self._spec(self._plan.vms["racing-0"])}
+        for tries in itertools.count():
+            request["idempotency_key"] = f"{name}-{tries}"
+            if vm := await self._client.change("CreateVm", **request):
+                break
             await self._dawdle(0.5)
         await self._client.read("GetVm", name=name)
         await self._client.change("CreateVm", **{**request, "name": f"{name}-impostor"})
         await self._dawdle(1)
-        while not await self._client.change("DeleteVm", name=name) and await self._client.read("GetVm", name=name):
+        while not await self._client.change("DeleteVm", name=name, etag=vm["etag"]):
             await self._dawdle(0.5)
         await self._client.read("GetVm", name=name)
 
@@ -152,7 +154,7 @@ class Operators:
         cordoned = await self._colleague.read_all("ListHosts", "hosts", only_cordoned=True)
         names = [host["spec"]["name"] for host in cordoned] if cordoned and self._chance(0.8) else self._plan.hosts
         host = self._draws.choice(list(names))
-        cordon = await self._colleague.change_for_certain("CordonHosts", selector={"hosts": [host]}, reason="repairs")
+        cordon = await self._colleague.change("CordonHosts", selector={"hosts": [host]}, reason="repairs")
         if not cordon:
             return
         await self._client.change("UncordonHosts", cordon=cordon["name"])
@@ -302,21 +304,21 @@ class RestoringOperators(Operators):
         copies = await self._client.read_all("ListVms", "vms", states=["UNRECORDED"])
         given_up = [vm for vm in copies if "given the VM up" in vm["waiting_for"]]
         for vm in (vm for vm in copies if "left running" in vm["waiting_for"]):
-            await self._client.change("AdoptVm", name=vm["name"], host=vm["host"])
+            await self._client.change("AdoptVm", name=vm["name"], host=vm["host"], etag=vm["etag"])
         for vm in given_up:
-            copy = {"name": vm["name"], "host": vm["host"]}
+            copy = {"name": vm["name"], "host": vm["host"], "etag": vm["etag"]}
             recorded = await self._client.read("GetVm", name=vm["name"])
             if recorded and recorded["state"] == "RUNNING" and recorded["host"] != vm["host"]:
                 await self._client.change("EndUnrecordedVm", **copy)
             elif await self._has_no_process(
                 vm["name"], {each["host"] for each in given_up if each["name"] == vm["name"]}
             ):
-                await self._client.change_once("AdoptVm", **copy)
+                await self._client.change("AdoptVm", **copy)
 
     async def _recover(self):
         for vm in await self._client.read_all("ListVms", "vms", states=["MISSING"]):
             if await self._has_no_process(vm["name"]):
-                await self._client.change_once("RecoverVms", names=[vm["name"]])
+                await self._client.change("RecoverVms", names=[vm["name"]], etags=[vm["etag"]])
 
     async def _has_no_process(self, vm, except_on=()):
         """A host that is away may be about to start one. So all must be up, for longer than it takes to miss one."""
@@ -341,13 +343,14 @@ class ContestingOperators(Operators):
     async def _use_name(self, name):
         spec = self._spec(self._plan.vms["racing-0"])
         rivals = [self._tight_host(), self._tight_host(), self._tight_host() if self._chance(0.7) else ""]
-        create = partial(self._client.change_for_certain, "CreateVm", name=name, spec=spec)
-        if not any(await asyncio.gather(*(create(host=host) for host in rivals))):
+        create = partial(self._client.change, "CreateVm", name=name, spec=spec)
+        created = [vm for vm in await asyncio.gather(*(create(host=host) for host in rivals)) if vm]
+        if not created:
             return
         await self._dawdle(1)
         destination = {"destination": self._tight_host()} if self._chance(0.5) else {}
-        await self._client.change_for_certain("StartMigration", vm=name, settings=self._settings(), **destination)
-        while not await self._client.change_for_certain("DeleteVm", name=name):
+        await self._client.change("StartMigration", vm=name, settings=self._settings(), **destination)
+        while not await self._client.change("DeleteVm", name=name, etag=created[0]["etag"]):
             await self._dawdle(0.1)
         while await self._client.read("GetVm", name=name):
             await self._dawdle(0.05)

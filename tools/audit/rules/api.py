@@ -17,9 +17,15 @@ def _changes(record):
     return tries
 
 
+def _is_refusal(call):
+    return call["status"] in _REFUSALS and not call.get("overloaded")
+
+
 def _fate(tries):
+    """A key has one outcome, so any try that was answered settles it."""
     statuses = {call["status"] for call in tries}
-    return "made" if "OK" in statuses else "unknown" if statuses & set(UNKNOWN_OUTCOMES) else "refused"
+    is_open = statuses & set(UNKNOWN_OUTCOMES) and not any(map(_is_refusal, tries))
+    return "made" if "OK" in statuses else "unknown" if is_open else "refused"
 
 
 def _never_falls(name, what, sightings, measure):
@@ -50,8 +56,7 @@ def repeats_get_the_same_answer(record):
         names = {call["answer"].get("name") for call in accepted}
         yield len(names) == 1, f"{method} with {key} returned {names}"
         for call in tries:
-            if call["t_call"] > accepted[0]["t"] and not call.get("overloaded"):
-                yield call["status"] not in _REFUSALS, f"{method} with {key} was accepted, and then {call['status']}"
+            yield not _is_refusal(call), f"{method} with {key} was accepted, and also {call['status']}"
 
 
 def changes_are_made_once(record):

@@ -154,7 +154,10 @@ class Destroy(EmptyDisk):
         """Its nodes stay held, and so start again only if they are replaced."""
         for node in self._shot.nodes:
             if node.role == "host":
-                await self._around.api.call("FenceHost", pb.FenceHostRequest(name=node.name))
+                host = await self._around.api.call("GetHost", pb.GetRequest(name=node.name))
+                await self._around.api.call(
+                    "FenceHost", pb.FenceHostRequest(name=node.name, run=host.run), timeout_s=10
+                )
                 self._around.history.record("fenced", host=node.name)
             else:
                 node.written_off = True

@@ -1,0 +1,58 @@
+// Revisions and epochs come round again in a store that was rolled back, so each etag also names the store's history.
+#include "control/etags.h"
+
+#include <absl/strings/numbers.h>
+
+#include "control/calls.h"
+
+namespace baton::control {
+namespace {
+
+std::string generation_part(const Context& context) {
+  return fmt::format("{:x}-", context.store.position().generation());
+}
+
+std::string identity_part(const Vm& vm, const Context& context) {
+  return fmt::format("{}{:x}-", generation_part(context), vm.record.id());
+}
+
+}  // namespace
+
+std::string etag_of_cluster(const Context& context) {
+  return generation_part(context) + std::to_string(std::max(context.fleet.caught_up(), context.fleet.shown()));
+}
+
+std::string etag_of(const Host& host, const Context& context) {
+  return generation_part(context) + std::to_string(host.record.run());
+}
+
+// The timeline, since a rollback begins a generation only once a host has proved it.
+std::string etag_of(const Vm& vm, const Context& context) {
+  return fmt::format("{}{:x}-{}", identity_part(vm, context), context.store.position().timeline(), vm.revision);
+}
+
+std::string etag_of(const cluster::Copy& copy, const Context& context) {
+  return fmt::format("{:x}-{:x}-{}-{:d}", context.store.position().timeline(), copy.lineage(), copy.epoch(),
+                     copy.given_up());
+}
+
+bool is_of_same_vm(const std::string& etag, const Vm& vm, const Context& context) {
+  return etag.starts_with(identity_part(vm, context));
+}
+
+absl::StatusOr<Revision> revision_seen(const std::string& etag, const Context& context) {
+  if (etag.empty()) return UINT64_MAX;
+  const std::string prefix = generation_part(context);
+  Revision revision = 0;
+  if (etag.starts_with(prefix) && absl::SimpleAtoi(etag.substr(prefix.size()), &revision)) return revision;
+  return has_changed("cluster", context.options.cluster.value);
+}
+
+absl::Status has_changed(std::string_view kind, const std::string& name) {
+  return refused(
+      "{} {} may have changed since you looked, or the request lacks its etag; look again, and ask anew if you still "
+      "want to",
+      kind, name);
+}
+
+}  // namespace baton::control

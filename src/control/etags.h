@@ -1,0 +1,23 @@
+// A request may arrive late. An etag says what its sender saw, so that one which no longer fits can be refused.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include "control/context.h"
+
+namespace baton::control {
+
+// See Cluster.etag, Host.etag and Vm.etag in api.proto.
+std::string etag_of_cluster(const Context& context);
+std::string etag_of(const Host& host, const Context& context);
+std::string etag_of(const Vm& vm, const Context& context);
+std::string etag_of(const cluster::Copy& copy, const Context& context);
+
+// Whether the etag is one that this VM has had in this generation.
+bool is_of_same_vm(const std::string& etag, const Vm& vm, const Context& context);
+// The revision that a Cluster.etag stands for. An empty one stands for any, and one of another generation is refused.
+absl::StatusOr<Revision> revision_seen(const std::string& etag, const Context& context);
+// The refusal of a request whose etag does not fit. `kind` is "VM", "host" and so on.
+absl::Status has_changed(std::string_view kind, const std::string& name);
+
+}  // namespace baton::control

@@ -1,0 +1,172 @@
+// Requests that arrive late, or twice.
+#include <fmt/core.h>
+
+#include "control/keys.h"
+#include "tests/control/rig.h"
+
+namespace baton::control {
+namespace {
+
+using Code = absl::StatusCode;
+using testing::HasSubstr;
+
+class LateRequestTest : public Rig {
+ protected:
+  void SetUp() override {
+    for (int i = 0; i < 2; ++i) start_controller({.keep_finished = 60s});
+    wait(2s);
+    for (const char* name : {"a", "b"}) add_host(name);
+    add_vm("vm", "a");
+    wait(7s);  // A controller that has just started calls nobody unreachable.
+  }
+
+  std::string etag_of_vm() { return " etag: '" + call(&Api::get_vm, named("vm"))->etag() + "' "; }
+  std::string etag_of_cluster() { return " etag: '" + call(&Api::get_cluster, "")->etag() + "' "; }
+  std::string fence_of(const std::string& name) { return fmt::format("{} run: {}", named(name), host(name).run); }
+  void restart_controllers() {
+    for (Node& node : nodes) node.kill();
+    asked = &start_controller();
+  }
+};
+
+TEST_F(LateRequestTest, AKeyThatWasRefusedIsRefusedAtEveryControllerOnceTheObstacleIsGone) {
+  const std::string deletion = named("vm") + etag_of_vm() + "idempotency_key: 'k'";
+  migrate("vm");
+  const absl::Status refusal = call(&Api::delete_vm, deletion).status();
+  ASSERT_EQ(refusal.code(), Code::kFailedPrecondition);
+  complete("vm");
+  asked = &other_than(*asked);
+  EXPECT_EQ(call(&Api::delete_vm, deletion).status(), refusal);
+  EXPECT_FALSE(record("vm").deleting());
+  EXPECT_EQ(call(&Api::list_audit, "")->entries(0).call(), "StartMigration");
+}
+
+TEST_F(LateRequestTest, ACallIsNotRefusedWhileItsOwnWriteIsOnItsWay) {
+  store.weather = {.latency = 20ms, .lost_replies = 0.3, .late_requests = 0.3, .earliness = 1s, .lateness = 3s};
+  std::map<std::string, absl::Status> answers;
+  for (int i = 0; i < 40; ++i) {
+    const std::string key = fmt::format("k{}", i);
+    const std::string request =
+        fmt::format("name: 'new{}' host: 'b' spec {{ memory_bytes: 1 }} idempotency_key: '{}'", i / 2, key);
+    do answers[key] = call(&Api::create_vm, request).status();
+    while (absl::IsUnavailable(answers[key]));
+  }
+  store.weather = {};
+  wait(5s);
+  for (const auto& [key, status] : answers) {
+    cluster::Receipt receipt;
+    receipt.ParseFromString(store.entries().at(keys::kReceipt + key).value);
+    EXPECT_EQ(receipt.refusal_code(), status.raw_code()) << key;
+  }
+}
+
+TEST_F(LateRequestTest, ACallIsNotPlannedAgainOnceItsCallerHasGone) {
+  bool gone = false;
+  const auto request = parse<v1::ChangeRequest>(named("vm") + etag_of_vm());
+  store.weather.latency = 50ms;
+  Api& api = asked->controller.api();
+  api.run_for({kCaller, [&] { return std::exchange(gone, true) ? absl::CancelledError() : absl::OkStatus(); }},
+              [&] { api.delete_vm(kCaller, request, [](const auto&) {}); });
+  wait(5s);
+  EXPECT_FALSE(record("vm").deleting());
+}
+
+TEST_F(LateRequestTest, ADeletionOrAMigrationIsOfTheVmThatItsSenderSaw) {
+  const std::string etag = etag_of_vm();
+  migrate("vm");
+  complete("vm");
+  ASSERT_TRUE(call(&Api::delete_vm, named("vm") + etag).ok());
+  wait(1s);
+  add_vm("vm", "a");
+  EXPECT_THAT(call(&Api::delete_vm, named("vm") + etag), Fails(Code::kFailedPrecondition));
+  EXPECT_THAT(call(&Api::start_migration, "vm: 'vm'" + etag), Fails(Code::kFailedPrecondition));
+}
+
+TEST_F(LateRequestTest, AHostsLateWordThatAVmIsGoneDoesNotRemoveALaterOne) {
+  const auto removal = parse<cluster::HostMessage>(
+      fmt::format("change {{ vm: 'vm' change {{ kind: REMOVE epoch: {} }} }}", record("vm").epoch()));
+  ASSERT_TRUE(call(&Api::delete_vm, named("vm")).ok());
+  wait(1s);
+  add_vm("vm", "a");
+  host("a").go_silent();
+  ASSERT_TRUE(call(&Api::delete_vm, named("vm")).ok());
+  host("a").send(removal);
+  wait(500ms);
+  EXPECT_TRUE(call(&Api::get_vm, named("vm")).ok());
+}
+
+TEST_F(LateRequestTest, NoCordonOrRevocationIsLiftedByARequestFromBeforeItWasMade) {
+  const std::string early = etag_of_cluster();
+  ASSERT_TRUE(call(&Api::cordon_hosts, "selector { hosts: 'a' hosts: 'b' } reason: 'repairs'").ok());
+  asked->controller.api().revoke_certificate(kCaller, {}, parse<v1::RevokeCertificateRequest>(named("host:x")),
+                                             [](const auto&) {});
+  wait(1s);
+  EXPECT_THAT(call(&Api::uncordon_hosts, "selector { hosts: 'a' }" + early), Fails(Code::kFailedPrecondition));
+  EXPECT_THAT(call(&Api::lift_revocation, named("host:x") + early), Fails(Code::kFailedPrecondition));
+
+  const std::string late = etag_of_cluster();
+  EXPECT_TRUE(call(&Api::uncordon_hosts, "selector { hosts: 'a' }" + late).ok());
+  EXPECT_TRUE(call(&Api::uncordon_hosts, "selector { hosts: 'b' }" + late).ok());
+  EXPECT_TRUE(call(&Api::lift_revocation, named("host:x") + late).ok());
+}
+
+TEST_F(LateRequestTest, ARemovalIsOfTheRunThatItsSenderSaw) {
+  const std::string removal = named("b") + "etag: '" + call(&Api::get_host, named("b"))->etag() + "'";
+  host("b").restart();
+  wait(1s);
+  host("b").go_silent();
+  wait(10s);
+  EXPECT_THAT(call(&Api::remove_host, removal).status().message(), HasSubstr("may have changed"));
+}
+
+TEST_F(LateRequestTest, ARepeatIsAnsweredAfterItsMigrationHasExpired) {
+  const std::string name = migrate("vm", "idempotency_key: 'k'");
+  complete("vm");
+  wait(70s);
+  ASSERT_THAT(call(&Api::get_migration, named(name)), Fails(Code::kNotFound));
+  const v1::Migration repeated = call(&Api::start_migration, "vm: 'vm' idempotency_key: 'k'").value();
+  EXPECT_EQ(repeated.name(), name);
+  EXPECT_EQ(repeated.state(), v1::Migration::EXPIRED);
+}
+
+TEST_F(LateRequestTest, AFenceMustNameItsRun) {
+  host("a").go_silent();
+  wait(10s);
+  EXPECT_THAT(call(&Api::fence_host, named("a")), Fails(Code::kInvalidArgument));
+}
+
+TEST_F(LateRequestTest, NoControllerFencesARunThatAnyCanHear) {
+  for (Node& node : nodes) {
+    asked = &node;
+    EXPECT_THAT(call(&Api::fence_host, fence_of("a")).status().message(), HasSubstr("is still heard"));
+  }
+  host("a").go_silent();
+  EXPECT_TRUE(call(&Api::fence_host, fence_of("a")).ok());
+}
+
+TEST_F(LateRequestTest, ARunThatTheStoreLostUnnoticedKeepsItsNumberToItself) {
+  const std::vector<store::Entry> earlier{store.entries().at(keys::kHost + "b"), store.entries().at(keys::kRun + "b")};
+  std::set<uint64_t> runs{host("b").run};
+  for (int i = 0; i < 3; ++i) {
+    host("b").restart();
+    wait(5s);
+    EXPECT_TRUE(runs.insert(host("b").run).second);
+    host("b").go_silent();
+    store.write({.puts = earlier});
+    restart_controllers();
+  }
+}
+
+TEST_F(LateRequestTest, AnAttemptThatMayHaveEndedByTheOldDeadlineIsFollowedByOneMore) {
+  const std::string name = migrate("vm", "settings { deadline_ms: 6000 }");
+  ASSERT_TRUE(call(&Api::update_migration, named(name) + "settings { deadline_ms: 600000 }").ok());
+  fail("vm", v1::REASON_DEADLINE, /*retry=*/false);
+  wait(1s);
+  ASSERT_TRUE(record("vm").has_attempt());
+  fail("vm", v1::REASON_DEADLINE, /*retry=*/false);
+  wait(1s);
+  EXPECT_EQ(migration(name).state(), v1::Migration::FAILED);
+}
+
+}  // namespace
+}  // namespace baton::control
