@@ -125,8 +125,9 @@ bool started(VmRecord& record, const HostName& host, RunNumber run, const Change
   return true;
 }
 
-bool stopped(VmRecord& record, const HostName& host) {
-  if (!host.is(record.owner()) || record.running_run() == 0) return false;
+bool stopped(VmRecord& record, const HostName& host, const Change& change) {
+  const bool is_late = change.epoch() != 0 && change.epoch() != record.epoch();
+  if (!host.is(record.owner()) || is_late || record.running_run() == 0) return false;
   record.clear_running_run();
   return true;
 }
@@ -160,9 +161,9 @@ bool apply_change(VmRecord& record, const HostName& host, RunNumber run, const C
   if (change.kind() == Change::RELEASE) return release(record, host, change);
   if (change.kind() == Change::RECOVER) return recover(record, host, run, change);
   if (change.kind() == Change::STARTED) return started(record, host, run, change);
-  if (change.kind() == Change::STOPPED) return stopped(record, host);
+  if (change.kind() == Change::STOPPED) return stopped(record, host, change);
   if (change.kind() == Change::START_FAILED) return start_failed(record, host, run, change);
-  if (change.kind() == Change::REMOVE) return disown(record, host);
+  if (change.kind() == Change::REMOVE) return asks_to_remove(record, change) && disown(record, host);
   return apply_to_attempt(record, host, run, change);
 }
 
@@ -177,6 +178,11 @@ void begin_deletion(VmRecord& record) {
   auto& leftovers = *record.mutable_leftovers();
   leftovers.erase(std::remove_if(leftovers.begin(), leftovers.end(), std::mem_fn(&cluster::Leftover::never_ran)),
                   leftovers.end());
+}
+
+// An agent of an older version names no epoch.
+bool asks_to_remove(const VmRecord& record, const Change& change) {
+  return change.kind() == Change::REMOVE && (change.epoch() == 0 || change.epoch() == record.epoch());
 }
 
 bool may_remove(const VmRecord& record, const HostName& host) {
