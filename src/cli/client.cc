@@ -17,6 +17,8 @@ namespace {
 constexpr Duration kFirstTry = 2s;
 constexpr Duration kBetweenRounds = 200ms;
 constexpr size_t kLargestPage = 1000;
+constexpr int kPingEveryMs = 5000;
+constexpr int kPingTimeoutMs = 5000;
 
 Exit exit_for(grpc::StatusCode code) {
   switch (code) {
@@ -86,7 +88,13 @@ Client::Client(const Access& access, Duration patience)
 // Always a new channel. On one that has failed, calls end at once, and so never drive its next handshake.
 void Client::dial(size_t controller) {
   current_ = controller;
-  stub_ = v1::Baton::NewStub(security::connect(controllers_.at(current_), security::kControllerName, credentials_));
+  // A watch has no deadline, so only a ping tells a frozen controller from one that has no news.
+  grpc::ChannelArguments arguments;
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, kPingEveryMs);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kPingTimeoutMs);
+  arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
+  stub_ = v1::Baton::NewStub(
+      security::connect(controllers_.at(current_), security::kControllerName, credentials_, arguments));
 }
 
 void Client::retry(const std::function<grpc::Status(Stub&, grpc::ClientContext&)>& attempt) {

@@ -1,4 +1,4 @@
-// Asks the store for its revision; while the store is down, asks the other controllers instead.
+// Asks the store for its revision, and waits for the mirror to reach it.
 #include "control/barrier.h"
 
 #include "control/keys.h"
@@ -9,16 +9,28 @@ namespace {
 // An unanswered question is asked again, since the store may have a new leader by now. And while a crowd of hosts makes
 // every answer slow, a call that came after the last question should not wait for that answer before its own is asked.
 constexpr Duration kAskAgain = 20ms;
-// The store's answer is the better one, since a controller that has only just joined is not yet among those asked.
-constexpr Duration kWaitForStore = 200ms;
 constexpr Duration kGiveUp = 3s;
 constexpr Duration kCheckEvery = 50ms;
+constexpr Duration kOwnWaitEvery = 500ms;
+// By then a wait has been given up.
+constexpr Duration kOutOfTouchAfter = kGiveUp + 2 * kOwnWaitEvery;
 
 }  // namespace
 
-Barrier::Barrier(Context& context, const Membership& membership)
-    : context_(context), membership_(membership), alarm_(context.timers, [this] { advance(); }) {
+Barrier::Barrier(Context& context)
+    : context_(context),
+      alarm_(context.timers, [this] { advance(); }),
+      own_wait_(context.timers, [this] { keep_in_touch(); }) {
   context.fleet.add_listener(*this);
+}
+
+void Barrier::keep_in_touch() {
+  own_wait_.ring_within(kOwnWaitEvery);
+  await([](bool) {});
+}
+
+bool Barrier::out_of_touch(Duration longer) const {
+  return fresh_as_of_ < context_.now() - kOutOfTouchAfter - longer;
 }
 
 void Barrier::await(std::function<void(bool)> done) {
@@ -37,9 +49,8 @@ void Barrier::advance() {
   }
   while (!waiters_.empty()) {
     const Time since = waiters_.front().since;
-    const bool vouched =
-        membership_.live() > 0 && context_.now() > since + kWaitForStore && membership_.nothing_newer_elsewhere(since);
-    const bool fresh = (waiters_.front().number < passed_ || vouched) && context_.clock.is_set();
+    const bool fresh = waiters_.front().number < passed_ && context_.clock.is_set();
+    if (fresh) fresh_as_of_ = since;
     if (!fresh && context_.now() < since + kGiveUp) break;
     const auto done = std::move(waiters_.front().done);
     waiters_.pop_front();

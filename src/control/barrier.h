@@ -1,5 +1,5 @@
 // Waits until the mirror holds everything that any controller had confirmed when the wait began, and until the
-// cluster clock is set. One empty transaction serves all who are waiting.
+// cluster clock is set. Only the store can say so. One empty transaction serves all who are waiting.
 #pragma once
 
 #include <deque>
@@ -11,10 +11,14 @@ namespace baton::control {
 
 class Barrier : public Fleet::Listener {
  public:
-  Barrier(Context& context, const Membership& membership);
+  explicit Barrier(Context& context);
 
   // `done` gets false if that could not be made sure of within a few seconds.
   void await(std::function<void(bool)> done);
+  // From now on it waits by itself twice a second, so that `out_of_touch` is known even if nobody calls.
+  void start() { keep_in_touch(); }
+  // The store has not confirmed the mirror for a few seconds and `longer`, or ever.
+  bool out_of_touch(Duration longer = {}) const;
 
  private:
   struct Waiter {
@@ -31,10 +35,13 @@ class Barrier : public Fleet::Listener {
   void on_caught_up() override;
   void advance();
   void ask_store();
+  void keep_in_touch();
 
   Context& context_;
-  const Membership& membership_;
   Alarm alarm_;
+  Alarm own_wait_;
+  // The mirror holds everything that had been confirmed by then.
+  Time fresh_as_of_ = Time::min();
   std::deque<Waiter> waiters_;
   std::deque<Mark> marks_;
   uint64_t next_ = 0;

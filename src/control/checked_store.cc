@@ -7,15 +7,12 @@
 namespace baton::control {
 namespace {
 
-// A controller writes several times a second, and an election in etcd takes less than this. Nobody can take a backup,
-// and replace the store with it, in less.
-constexpr Duration kLongestSilence = 1500ms;
 // An unanswered check is made again, since the store may have a new leader by now.
 constexpr Duration kCheckEvery = 200ms;
-// The store's client answers sooner than this, so an older answer was waiting for a controller that was paused.
-constexpr Duration kOldestAnswer = 5s;
 // As long as the store's client would wait for a leader.
 constexpr Duration kLongestHold = 2s;
+// A controller that has not heard from the wrong store for this long no longer knows what the store holds.
+constexpr Duration kRefusalLasts = 3s;
 
 }  // namespace
 
@@ -30,16 +27,23 @@ CheckedStore::CheckedStore(const Options& options, store::Store& store, Timers& 
 void CheckedStore::follow(std::string prefix, store::Store::Follower& follower) {
   prefix_ = std::move(prefix);
   follower_ = &follower;
+  store_.on_break([this] { on_break(); });
   alarm_.ring_soon();
 }
 
-bool CheckedStore::is_open() {
-  if (record_revision_ != 0 && !needs_timeline_ && timers_.now() > answered_at_ + kLongestSilence) {
-    needs_timeline_ = true;
-    ++closings_;
-    close();
+void CheckedStore::on_break() {
+  needs_timeline_ = true;
+  ++breaks_;
+  ++closings_;
+  close();
+  if (held_events_.empty()) return;
+  // No later check can tell which store these came from.
+  std::vector<std::string> keys;
+  for (Event& event : std::exchange(held_events_, {})) {
+    if (!event.key.empty()) keys.push_back(std::move(event.key));
   }
-  return open_;
+  announced_revision_ = 0;
+  store_.tell_again(keys, caught_up_);
 }
 
 void CheckedStore::close() {
@@ -57,22 +61,21 @@ store::Condition CheckedStore::in_this_timeline() const {
 }
 
 void CheckedStore::send(Request request) {
-  if (!is_open()) return held_requests_.push_back(std::move(request));
+  if (!open_) return held_requests_.push_back(std::move(request));
   store::Transaction guarded = request.transaction;
   // A caller that reads nothing, and expects conflicts, learns nothing false from one more.
   if (!guarded.reads.empty() || guarded.conditions.empty()) guarded.reads.push_back({keys::kTimeline});
   guarded.conditions.push_back(in_this_timeline());
-  store_.commit(std::move(guarded),
-                [this, request = std::move(request), sent_at = position_](store::Outcome outcome) mutable {
-                  on_outcome(std::move(request), sent_at, std::move(outcome));
-                });
+  store_.commit(std::move(guarded), [this, request = std::move(request), sent_at = position_,
+                                     breaks = breaks_](store::Outcome outcome) mutable {
+    if (breaks != breaks_) return request.done({});
+    on_outcome(std::move(request), sent_at, std::move(outcome));
+  });
 }
 
 void CheckedStore::on_outcome(Request request, const cluster::StorePosition& sent_at, store::Outcome outcome) {
   if (!unknown(outcome) && outcome.revision < sent_at.revision()) give_up();
-  is_open();
-  if (unknown(outcome) || needs_timeline_ || given_up_) return request.done({});
-  answered_at_ = timers_.now();
+  if (unknown(outcome) || given_up_) return request.done({});
 
   const bool has_read = !request.transaction.reads.empty() || request.transaction.conditions.empty();
   if (has_read) {
@@ -93,18 +96,19 @@ void CheckedStore::on_put(const store::Entry& entry) {
     announced_revision_ = entry.revision;
     close();
   }
-  if (is_open()) return follower_->on_put(entry);
-  held_events_.emplace_back([this, entry] { follower_->on_put(entry); });
+  if (open_) return follower_->on_put(entry);
+  held_events_.push_back({entry.key, [this, entry] { follower_->on_put(entry); }});
 }
 
 void CheckedStore::on_erase(const std::string& key, store::Revision revision) {
   if (key == keys::kCluster) give_up();
-  if (is_open()) return follower_->on_erase(key, revision);
-  held_events_.emplace_back([this, key, revision] { follower_->on_erase(key, revision); });
+  if (open_) return follower_->on_erase(key, revision);
+  held_events_.push_back({key, [this, key, revision] { follower_->on_erase(key, revision); }});
 }
 
 void CheckedStore::on_caught_up(store::Revision revision) {
-  if (!is_open()) return void(held_events_.emplace_back([this, revision] { on_caught_up(revision); }));
+  if (!open_) return held_events_.push_back({"", [this, revision] { on_caught_up(revision); }});
+  caught_up_ = revision;
   saw(revision);
   follower_->on_caught_up(revision);
 }
@@ -117,20 +121,20 @@ void CheckedStore::tick() {
     held_requests_.pop_front();
     done({});
   }
-  if (!given_up_) check({.reads = {{keys::kCluster}}}, /*begins_timeline=*/false);
+  if (state_ != v1::Cluster::READY && timers_.now() > refused_at_ + kRefusalLasts) {
+    state_ = v1::Cluster::READY;
+    advice_.clear();
+  }
+  if (!given_up_) check({.reads = {{keys::kCluster}}}, /*replaces=*/0);
 }
 
-void CheckedStore::check(store::Transaction transaction, bool begins_timeline) {
-  store_.commit(std::move(transaction), [this, begins_timeline, closings = closings_,
-                                         sent = timers_.now()](const store::Outcome& outcome) {
-    is_open();
-    const bool current = !open_ && !given_up_ && closings == closings_ && timers_.now() < sent + kOldestAnswer;
-    if (current && !unknown(outcome)) on_checked(outcome, begins_timeline);
+void CheckedStore::check(store::Transaction transaction, store::Revision replaces) {
+  store_.commit(std::move(transaction), [this, replaces, closings = closings_](const store::Outcome& outcome) {
+    if (!open_ && !given_up_ && closings == closings_ && !unknown(outcome)) on_checked(outcome, replaces);
   });
 }
 
-// `began_timeline`: this controller did, or lost the race to another, whose timeline serves as well.
-void CheckedStore::on_checked(const store::Outcome& outcome, bool began_timeline) {
+void CheckedStore::on_checked(const store::Outcome& outcome, store::Revision replaces) {
   const store::Entry* entry = found(outcome, keys::kCluster);
   const std::string& ours = options_.cluster.value;
   if (!entry) {
@@ -149,8 +153,14 @@ void CheckedStore::on_checked(const store::Outcome& outcome, bool began_timeline
   if (record_revision_ != 0 && continuity(position_, record, outcome.revision) != Continuity::kKept) return give_up();
   state_ = v1::Cluster::READY;
   advice_.clear();
-  if (needs_timeline_ && !began_timeline) {
-    return check(begin_timeline(std::move(record), entry->revision, random_()), true);
+  if (needs_timeline_ && replaces == 0 && store_.skips_revisions()) {
+    return check(begin_timeline_after(outcome.revision, std::move(record), entry->revision, random_()),
+                 entry->revision);
+  }
+  // If the record has changed, this controller began a timeline, or lost the race to another, whose timeline serves as
+  // well. If it has not, a controller that has had no break is still writing, so the timeline has no gap at its end.
+  if (needs_timeline_ && (replaces == 0 || replaces == entry->revision)) {
+    return check(begin_timeline(std::move(record), entry->revision, random_()), entry->revision);
   }
   if (entry->revision >= announced_revision_) open(std::move(record), entry->revision);
 }
@@ -158,6 +168,7 @@ void CheckedStore::on_checked(const store::Outcome& outcome, bool began_timeline
 void CheckedStore::refuse(v1::Cluster::State state, std::string advice) {
   if (record_revision_ != 0) return give_up();
   state_ = state;
+  refused_at_ = timers_.now();
   if (std::exchange(advice_, std::move(advice)) != advice_) observer_.on_note("wrong_store", options_.name, advice_);
 }
 
@@ -177,28 +188,29 @@ void CheckedStore::open(cluster::ClusterRecord record, store::Revision record_re
   saw(record_revision);
   open_ = true;
   needs_timeline_ = false;
-  answered_at_ = timers_.now();
 
   if (before == 0) store_.follow(prefix_, *this);
   if (before != record_revision) {
     for (const auto& listener : listeners_) listener();
   }
-  for (const auto& event : std::exchange(held_events_, {})) event();
+  for (const Event& event : std::exchange(held_events_, {})) event.deliver();
   for (Request& request : std::exchange(held_requests_, {})) send(std::move(request));
 }
 
 void CheckedStore::create(std::function<void(bool)> done) {
   store::Transaction creation = create_cluster(options_.cluster, random_());
   creation.conditions.push_back({keys::kRestoring});
-  store_.commit(std::move(creation), [this, done = std::move(done)](const store::Outcome& outcome) {
+  store_.commit(std::move(creation), [this, breaks = breaks_, done = std::move(done)](const store::Outcome& outcome) {
     if (committed(outcome)) observer_.on_note("cluster_created", options_.cluster.value, "");
-    if (!unknown(outcome) && record_revision_ == 0) on_checked(outcome, committed(outcome));
-    done(!unknown(outcome));
+    const bool answered = !unknown(outcome) && breaks == breaks_;
+    // No record has revision 1, which is that of an empty store.
+    if (answered && record_revision_ == 0) on_checked(outcome, /*replaces=*/committed(outcome) ? 1 : 0);
+    done(answered);
   });
 }
 
 void CheckedStore::begin_generation(const std::string& host, const cluster::StorePosition& lost) {
-  if (!is_open() || std::exchange(beginning_generation_, true)) return;
+  if (!open_ || std::exchange(beginning_generation_, true)) return;
   cluster::ClusterRecord record = without_generation(record_);
   // The lost history's own past too, or a host that was away during it could bring about yet another generation.
   std::set<uint64_t> earlier{lost.earlier_generations().begin(), lost.earlier_generations().end()};

@@ -1,8 +1,8 @@
 // Stands between a controller and its store, and lets nothing through unless that is the store it was using before.
 //
 // Every transaction is made conditional on the cluster's newest timeline, so none can change an empty store or another
-// cluster's. After any stretch without an answer, in which the store could have been replaced, traffic is held in both
-// directions until the cluster's record has been read again and a new timeline has begun.
+// cluster's. Whenever a connection or a watch ends, however briefly, the next may lead to another store. Traffic is
+// then held in both directions until the cluster's record has been read again and a new timeline has begun.
 #pragma once
 
 #include <deque>
@@ -30,7 +30,7 @@ class CheckedStore final : public store::Store, private store::Store::Follower {
   // controller starts again, so none ever knows two generations.
   void begin_generation(const std::string& host, const cluster::StorePosition& lost);
 
-  // NOT_CREATED or OTHER_CLUSTER if the last check found that, and then `advice` explains it.
+  // NOT_CREATED or OTHER_CLUSTER if a check has just found that, and then `advice` explains it.
   v1::Cluster::State state() const { return state_; }
   const std::string& advice() const { return advice_; }
   // Empty until a check has passed.
@@ -48,17 +48,24 @@ class CheckedStore final : public store::Store, private store::Store::Follower {
     Time expires;
   };
 
+  struct Event {
+    // Empty for news of how far the follower has got.
+    std::string key;
+    std::function<void()> deliver;
+  };
+
   void on_put(const store::Entry& entry) override;
   void on_erase(const std::string& key, store::Revision revision) override;
   void on_caught_up(store::Revision revision) override;
 
-  bool is_open();
+  void on_break();
   void close();
   void send(Request request);
   void on_outcome(Request request, const cluster::StorePosition& sent_at, store::Outcome outcome);
   void tick();
-  void check(store::Transaction transaction, bool begins_timeline);
-  void on_checked(const store::Outcome& outcome, bool began_timeline);
+  // `replaces`: the revision of the cluster's record, if the transaction is to begin a timeline; otherwise 0.
+  void check(store::Transaction transaction, store::Revision replaces);
+  void on_checked(const store::Outcome& outcome, store::Revision replaces);
   void refuse(v1::Cluster::State state, std::string advice);
   void give_up();
   void open(cluster::ClusterRecord record, store::Revision record_revision);
@@ -88,9 +95,14 @@ class CheckedStore final : public store::Store, private store::Store::Follower {
   bool beginning_generation_ = false;
   // Counts the times that it has closed, so that the answer to an earlier check is ignored.
   uint64_t closings_ = 0;
-  Time answered_at_;
+  // Likewise for breaks, and the outcomes of transactions.
+  uint64_t breaks_ = 0;
+  // When a check last found the wrong store.
+  Time refused_at_;
+  // As the follower was last told.
+  store::Revision caught_up_ = 0;
   std::deque<Request> held_requests_;
-  std::deque<std::function<void()>> held_events_;
+  std::deque<Event> held_events_;
 };
 
 }  // namespace baton::control

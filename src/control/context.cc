@@ -56,12 +56,13 @@ void Context::follow_store() {
 }
 
 void Context::commit(store::Transaction transaction, std::function<void(const store::Outcome&)> done) {
-  auto on_outcome = [this, sent = now(), writes = mirrored_writes(transaction),
+  auto on_outcome = [this, sent = now(), puts = !transaction.puts.empty(), writes = mirrored_writes(transaction),
                      done = std::move(done)](const store::Outcome& outcome) mutable {
     observer.on_transaction(outcome.kind, now() - sent);
     if (unknown(outcome)) return done(outcome);
-    if (!healthy()) healthy_since_ = now();
-    answered_ = std::max(answered_, sent);
+    // A store that is full answers everything else.
+    if (puts && !healthy()) healthy_since_ = now();
+    if (puts) answered_ = std::max(answered_, sent);
     if (committed(outcome)) {
       for (const auto& erased : writes.erases) fleet.on_erase(erased.key, outcome.revision);
       for (auto& put : writes.puts) {

@@ -13,6 +13,8 @@ namespace baton::control {
 struct Stats {
   // It has a complete mirror of the store, and so can answer.
   bool ready = false;
+  // The store has not confirmed the mirror for some seconds, so the counts of the fleet are of the past.
+  bool out_of_touch = false;
   bool store_healthy = false;
   // The store is empty, or another cluster's.
   bool wrong_store = false;
@@ -61,6 +63,8 @@ class Controller {
 
   Api& api() { return api_; }
   bool ready() const;
+  // The store has confirmed its mirror within the last few seconds.
+  bool in_touch() const;
   // Takes time in proportion to the unfinished migrations and the cordoned hosts.
   Stats stats() const;
 

@@ -19,6 +19,9 @@ constexpr uint32_t kForgottenAfterBeats = 2000;
 // Hosts are sent only to a controller that has been heard this recently.
 constexpr Duration kJustHeard = 350ms;
 constexpr Duration kOldestEcho = 10s;
+constexpr Duration kGossipLostAfter = 1s;
+// In one member record. Heartbeats that do not fit are dropped, and their hosts send more.
+constexpr size_t kMostReportBytes = 64 << 10;
 
 // Rendezvous hashing: a rack goes to the controller that ranks highest for it, so a change moves few racks.
 uint64_t rank(const std::string& controller, const std::string& rack) {
@@ -40,11 +43,10 @@ void Membership::on_gossip(const cluster::Gossip& gossip) {
   if (colleague == colleagues_.end()) return;
   colleague->second.heard = context_.now();
   colleague->second.healthy = gossip.healthy();
-  colleague->second.shown = std::max(colleague->second.shown, gossip.shown_revision());
   colleague->second.stamp = gossip.stamp();
   const uint64_t age_ns = stamp() - gossip.echo();
   if (gossip.has_echo() && age_ns < static_cast<uint64_t>(kOldestEcho.count())) {
-    colleague->second.shown_after = context_.now() - Duration{age_ns};
+    colleague->second.heard_us = context_.now() - Duration{age_ns};
   }
 }
 
@@ -75,11 +77,16 @@ const Membership::Colleague* Membership::ranking_above(uint64_t best_rank, const
   return best;
 }
 
-bool Membership::nothing_newer_elsewhere(Time since) const {
-  return std::ranges::all_of(colleagues_, [&](const auto& entry) {
-    const Colleague& colleague = entry.second;
-    return colleague.shown_after >= since && colleague.shown <= context_.fleet.caught_up();
-  });
+bool Membership::hears(const std::string& name) const {
+  const Colleague* colleague = find(colleagues_, name);
+  return colleague && colleague->heard > context_.now() - kGossipLostAfter;
+}
+
+void Membership::pass_on(const Host& host, const cluster::HostHeartbeat& heartbeat) {
+  const auto is_deaf = [&](const auto& entry) {
+    return entry.second.live && entry.second.heard_us < context_.now() - kGossipLostAfter;
+  };
+  if (std::ranges::any_of(colleagues_, is_deaf)) unsent_[host.name] = heartbeat;
 }
 
 store::Condition Membership::term() const {
@@ -122,6 +129,15 @@ void Membership::beat() {
   record.set_address(context_.options.address);
   record.set_started(started_);
   record.set_instance(context_.options.instance);
+  size_t bytes = 0;
+  for (auto& [host, heartbeat] : std::exchange(unsent_, {})) {
+    const size_t size = host.size() + heartbeat.ByteSizeLong();
+    if (bytes + size > kMostReportBytes) continue;
+    bytes += size;
+    cluster::Gossip::Report& report = *record.add_reports();
+    report.set_host(host);
+    *report.mutable_heartbeat() = std::move(heartbeat);
+  }
   context_.commit({.puts = {{keys::kMember + context_.options.name, record.SerializeAsString()}}},
                   [this](const store::Outcome& outcome) {
                     beat_overdue_ = Time::min();

@@ -21,16 +21,19 @@ class Membership : public Fleet::Listener {
     // From its latest gossip.
     Time heard = Time::min();
     bool healthy = false;
-    Revision shown = 0;
     std::optional<uint64_t> stamp;
-    // It had shown no more than `shown` at some moment after this.
-    Time shown_after = Time::min();
+    // When we sent the latest gossip that it is known to have heard.
+    Time heard_us = Time::min();
   };
 
   // Called from an alarm, after the live controllers or the planner have changed.
   Membership(Context& context, std::function<void()> on_change);
 
   void on_gossip(const cluster::Gossip& gossip);
+  // Puts the heartbeat in our next member record, if some live colleague does not hear our gossip.
+  void pass_on(const Host& host, const cluster::HostHeartbeat& heartbeat);
+  // Whether that controller's gossip is arriving.
+  bool hears(const std::string& name) const;
 
   const std::map<std::string, Colleague>& colleagues() const { return colleagues_; }
   size_t live() const { return live_.size(); }
@@ -41,9 +44,6 @@ class Membership : public Fleet::Listener {
   const Colleague* best_colleague(const std::string& rack) const { return ranking_above(0, rack); }
   // For our gossip. An echo of it tells us when it was sent; one from an earlier process of ours is out of range.
   uint64_t stamp() const;
-  // Whether every colleague has said, since `since`, that it knows of nothing that our mirror lacks. One that looks
-  // dead must say so too: it may only look so because our mirror is behind.
-  bool nothing_newer_elsewhere(Time since) const;
 
   bool planning() const { return planning_; }
   // Makes a transaction fail if another planner has taken over.
@@ -70,6 +70,8 @@ class Membership : public Fleet::Listener {
   // The next beat waits for the last one's answer until then.
   Time beat_overdue_ = Time::min();
   bool announced_ = false;
+  // By host, for the next beat.
+  std::map<std::string, cluster::HostHeartbeat> unsent_;
   // See MemberRecord.started.
   Revision started_ = 0;
   // How often an older controller has written our member record since we started.

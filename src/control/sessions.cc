@@ -151,6 +151,7 @@ void Sessions::on_hello(SessionId id, const cluster::Hello& hello) {
   if (!context_.fleet.ready() || context_.now() < hellos_from_) return context_.network.hang_up(id);
   Session& session = sessions_.try_emplace(id, *this, id).first->second;
   session.hello = hello;
+  session.heard = context_.now();
   const bool full = sessions_.size() > context_.options.most_hosts;
   if (redirect(session, full || has_lost_store(0s))) return;
   full ? close(session) : admit_when_fresh(id, true);
@@ -171,7 +172,7 @@ void Sessions::check_position(Session& session, bool may_register) {
   session.outdated = seen.timeline() != 0 && found != Continuity::kKept;
   session.dissents = session.outdated && found == Continuity::kLost;
   if (!session.dissents || !context_.network.is_signed(seen)) return admit(session, may_register);
-  // The barrier may have been passed without the store, and the host may have come from a controller that knows more.
+  // The host may have come from a controller that knows more.
   context_.commit({}, [this, seen, host = session.hello.spec().name()](const store::Outcome& outcome) {
     if (unknown(outcome) || continuity(seen, context_.store.record(), outcome.revision) != Continuity::kLost) return;
     context_.store.begin_generation(host, seen);
@@ -253,7 +254,8 @@ void Sessions::welcome(Session& session, const Host& host) {
   session.host = &host;
   session.run = RunNumber{host.record.run()};
   session.pulse = Pulse::for_fleet(context_.fleet.hosts().size());
-  session.heard = context_.now();
+  // Its silence counts from its last message. An agent answers its Welcome at once, and one that died while its Hello
+  // waited must not keep its successor out for longer.
   session.alarm.ring_within(context_.jittered(session.pulse.heartbeat));
   by_host_[host.name] = &session;
   if (!membership_.serves(host.spec().rack())) guests_.insert(host.name);
@@ -432,6 +434,8 @@ void Sessions::on_pulse(Session& session) {
     return context_.now() >= given_up ? close(session) : session.alarm.ring_by(given_up);
   }
   if (context_.now() > session.heard + session.pulse.patience) return close(session);
+  // Another controller may have the store, even if this one knows of none. In a large fleet it may only be busy.
+  if (barrier_.out_of_touch(2 * session.pulse.spread)) return close(session);
   const bool busy = std::ranges::any_of(session.host->vms, [](const Vm* vm) { return vm->record.has_attempt(); });
   session.pulse = Pulse::for_fleet(context_.fleet.hosts().size(), busy);
   send_heartbeat(session);

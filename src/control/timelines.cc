@@ -32,6 +32,14 @@ store::Transaction begin_timeline(cluster::ClusterRecord record, store::Revision
           .reads = {{keys::kCluster}}};
 }
 
+store::Transaction begin_timeline_after(store::Revision last_write, cluster::ClusterRecord record,
+                                        store::Revision revision, uint64_t timeline) {
+  record.mutable_timelines()->rbegin()->set_ended(last_write);
+  store::Transaction transaction = begin_timeline(std::move(record), revision, timeline);
+  transaction.still_at = last_write;
+  return transaction;
+}
+
 cluster::ClusterRecord without_generation(cluster::ClusterRecord record) {
   record.add_earlier_generations(record.generation());
   record.clear_generation();
@@ -55,6 +63,7 @@ Continuity continuity(const cluster::StorePosition& position, const cluster::Clu
     const bool forgotten = timelines.size() == kTimelinesKept && position.revision() < timelines[0].began();
     return forgotten ? Continuity::kOutdated : Continuity::kLost;
   }
+  if (timeline->ended() != 0) return position.revision() <= timeline->ended() ? Continuity::kKept : Continuity::kLost;
   const auto next = std::next(timeline);
   const store::Revision last = next == timelines.end() ? revision : next->began() - 1;
   return position.revision() <= last ? Continuity::kKept : Continuity::kLost;

@@ -13,6 +13,10 @@ cluster::ClusterRecord parse_cluster_record(const store::Entry& entry);
 // Replaces `record`, which the store holds at `revision` (0: it holds none), with one that has another timeline.
 // That also begins a generation if the record has none. The transaction reads the record back.
 store::Transaction begin_timeline(cluster::ClusterRecord record, store::Revision revision, uint64_t timeline);
+// The same for a store that skips revisions, where those just before a timeline need not be of the one before it. It
+// records that the newest ended with `last_write`, and fails if there has been another.
+store::Transaction begin_timeline_after(store::Revision last_write, cluster::ClusterRecord record,
+                                        store::Revision revision, uint64_t timeline);
 // For a store that has lost writes.
 cluster::ClusterRecord without_generation(cluster::ClusterRecord record);
 // Does nothing to a store that has a cluster record.

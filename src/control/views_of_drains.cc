@@ -142,6 +142,12 @@ std::string Views::wait_of(const Drain& drain, const Census& census) const {
     return "waiting for other migrations: the fleet is at its limit";
   }
   if (context_.clock.since(drain.record.created().cluster_ms()) < kGettingStarted) return "";
+  for (const std::string& name : drain.hosts) {
+    const Host& host = fleet_.hosts().at(name);
+    if (host.owned > 0 && host.up() && reports_.awaits_clock_of(host)) {
+      return fmt::format("waiting for a heartbeat of host {} that takes under a second to reach the planner", name);
+    }
+  }
   return "waiting for a destination with room, or to try a failed VM again";
 }
 

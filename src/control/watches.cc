@@ -11,6 +11,7 @@ namespace {
 constexpr size_t kMostWatches = 500;
 // Migrations in one of the caller's turns, as in the largest page of a list.
 constexpr uint32_t kListedAtOnce = 1000;
+constexpr Duration kCheckEvery = 250ms;
 
 }  // namespace
 
@@ -38,8 +39,10 @@ const Names* candidates(const v1::MigrationFilter& filter, const Fleet& fleet) {
   return filter.drain().empty() ? nullptr : &fleet.migrations_of_drain(filter.drain());
 }
 
-Watches::Watches(Context& context, Calls& calls, const Views& views)
-    : fleet_(context.fleet), calls_(calls), views_(views) {
+Watches::Watches(Context& context, const Barrier& barrier, Calls& calls, const Views& views)
+    : fleet_(context.fleet), barrier_(barrier), calls_(calls), views_(views), alarm_(context.timers, [this] {
+        end_if_out_of_touch();
+      }) {
   context.fleet.add_listener(*this);
 }
 
@@ -53,7 +56,23 @@ void Watches::begin(WatchId id, const absl::Status& status) {
   const auto entry = watches_.find(id);
   if (entry == watches_.end()) return;
   if (!status.ok()) return watches_.extract(entry).mapped().each(status);
+  entry->second.begun = true;
+  alarm_.ring_within(kCheckEvery);
   list_more(id);
+}
+
+// To its caller, a silent watch says that nothing has changed.
+void Watches::end_if_out_of_touch() {
+  if (!watches_.empty()) alarm_.ring_within(kCheckEvery);
+  if (!barrier_.out_of_touch()) return;
+  std::vector<Watch> ended;
+  for (auto next = watches_.begin(); next != watches_.end();) {
+    const auto watch = next++;
+    if (watch->second.begun) ended.push_back(std::move(watches_.extract(watch).mapped()));
+  }
+  for (const Watch& watch : ended) {
+    watch.each(absl::UnavailableError("this controller cannot reach the store; watch again, on any controller"));
+  }
 }
 
 void Watches::list_more(WatchId id) {

@@ -15,7 +15,7 @@ const Names* candidates(const v1::MigrationFilter& filter, const Fleet& fleet);
 
 class Watches : public Fleet::Listener {
  public:
-  Watches(Context& context, Calls& calls, const Views& views);
+  Watches(Context& context, const Barrier& barrier, Calls& calls, const Views& views);
 
   void add(WatchId id, v1::MigrationFilter filter, Reply<v1::Migration> each);
   void remove(WatchId id) { watches_.erase(id); }
@@ -27,17 +27,21 @@ class Watches : public Fleet::Listener {
     // A watch begins by listing every match, a part at a time. The last name that this has looked at.
     std::string listed_to;
     bool listed = false;
+    bool begun = false;
   };
 
   void on_migration(const Migration& migration) override;
   void begin(WatchId id, const absl::Status& status);
+  void end_if_out_of_touch();
   void list_more(WatchId id);
   void tell(const Watch& watch, const Migration& migration) const;
 
   const Fleet& fleet_;
+  const Barrier& barrier_;
   Calls& calls_;
   const Views& views_;
   std::map<WatchId, Watch> watches_;
+  Alarm alarm_;
 };
 
 }  // namespace baton::control

@@ -48,42 +48,50 @@ Metrics::Metrics(const std::string& address)
 
 void Metrics::update(const control::Stats& stats) {
   set("baton_controller_ready", "1 once it has read the whole store.", stats.ready);
-  set("baton_controller_planner", "1 at the controller that opens attempts and runs drains.", stats.planner);
+  set("baton_controller_planner", "1 at the controller that opens attempts and runs drains.",
+      stats.planner && !stats.out_of_touch);
   set("baton_controller_sessions", "Hosts that are attached to this controller.", stats.sessions);
   set("baton_store_healthy", "1 while this controller can write to the store.", stats.store_healthy);
   set("baton_store_wrong", "1 while its store is empty, or another cluster's.", stats.wrong_store);
-  // Until then it knows only a part of the fleet.
-  if (!stats.ready) return;
-  set("baton_controllers", "Live controllers.", stats.live_controllers);
-  set("baton_controller_clock_skew_seconds", "How far its wall clock is ahead of the planner's.",
-      to_seconds(stats.wall_skew));
-  set("baton_vms", "VMs in the fleet.", stats.vms);
-  set("baton_vms_unstartable", "VMs that failed to start, and have not run since.", stats.unstartable_vms);
-  set("baton_agents_refused", "Hosts whose name another agent asks for, without proof.", stats.refused_agents);
-  set("baton_store_restored_at_revision", "When the store was last found to have lost writes; 0 if never.",
-      stats.restored_at_revision);
+  // It knows only a part of the fleet, or only its past.
+  if (!stats.ready || stats.out_of_touch) {
+    for (const auto& [gauge, family] : std::exchange(of_fleet_, {})) family->Remove(gauge);
+    return;
+  }
+  set_of_fleet("baton_controllers", "Live controllers.", stats.live_controllers);
+  set_of_fleet("baton_controller_clock_skew_seconds", "How far its wall clock is ahead of the planner's.",
+               to_seconds(stats.wall_skew));
+  set_of_fleet("baton_vms", "VMs in the fleet.", stats.vms);
+  set_of_fleet("baton_vms_unstartable", "VMs that failed to start, and have not run since.", stats.unstartable_vms);
+  set_of_fleet("baton_agents_refused", "Hosts whose name another agent asks for, without proof.", stats.refused_agents);
+  set_of_fleet("baton_store_restored_at_revision", "When the store was last found to have lost writes; 0 if never.",
+               stats.restored_at_revision);
   const v1::Cluster& cluster = stats.cluster;
-  set("baton_vms_unrecorded", "VMs that hosts hold and the records do not account for.", cluster.unrecorded_vms());
-  set("baton_vms_not_found", "VMs that no host has been found to run since a restore.", cluster.vms_not_found());
-  set("baton_vms_missing", "Those of them that wait for an operator.", cluster.missing_vms());
-  set("baton_hosts_awaited", "How many more hosts must attach before a VM may start again.", cluster.hosts_awaited());
-  set("baton_drains_running", "Drains that are neither paused nor over.", stats.running_drains);
-  set("baton_drains_incomplete", "Drains that ended with VMs still on hosts that they cordon.",
-      stats.incomplete_drains);
-  set("baton_hosts_cordoned", "Hosts that take no new VMs.", stats.cordoned_hosts);
-  set("baton_hosts_safe_to_reboot", "Cordoned hosts that are known to be empty.", stats.hosts_safe_to_reboot);
-  set("baton_handovers_in_doubt", "VMs given up, with no word from their destination.", stats.handovers_in_doubt);
-  set("baton_work_left_bytes", "State that open attempts have yet to move.", stats.work_left.real());
+  set_of_fleet("baton_vms_unrecorded", "VMs that hosts hold and the records do not account for.",
+               cluster.unrecorded_vms());
+  set_of_fleet("baton_vms_not_found", "VMs that no host has been found to run since a restore.",
+               cluster.vms_not_found());
+  set_of_fleet("baton_vms_missing", "Those of them that wait for an operator.", cluster.missing_vms());
+  set_of_fleet("baton_hosts_awaited", "How many more hosts must attach before a VM may start again.",
+               cluster.hosts_awaited());
+  set_of_fleet("baton_drains_running", "Drains that are neither paused nor over.", stats.running_drains);
+  set_of_fleet("baton_drains_incomplete", "Drains that ended with VMs still on hosts that they cordon.",
+               stats.incomplete_drains);
+  set_of_fleet("baton_hosts_cordoned", "Hosts that take no new VMs.", stats.cordoned_hosts);
+  set_of_fleet("baton_hosts_safe_to_reboot", "Cordoned hosts that are known to be empty.", stats.hosts_safe_to_reboot);
+  set_of_fleet("baton_handovers_in_doubt", "VMs given up, with no word from their destination.",
+               stats.handovers_in_doubt);
+  set_of_fleet("baton_work_left_bytes", "State that open attempts have yet to move.", stats.work_left.real());
 
   const auto hosts = [&](const char* state, size_t count) {
-    set("baton_hosts", "Hosts in the fleet.", count, {{"state", state}});
+    set_of_fleet("baton_hosts", "Hosts in the fleet.", count, {{"state", state}});
   };
   hosts("up", stats.hosts - stats.unreachable_hosts - stats.fenced_hosts);
   hosts("unreachable", stats.unreachable_hosts);
   hosts("fenced", stats.fenced_hosts);
 
   const auto migrations = [&](const char* state, size_t count) {
-    set("baton_migrations", "Unfinished migrations.", count, {{"state", state}});
+    set_of_fleet("baton_migrations", "Unfinished migrations.", count, {{"state", state}});
   };
   migrations("queued", stats.queued_migrations);
   migrations("running", stats.running_migrations);
@@ -144,6 +152,14 @@ prometheus::Histogram& Metrics::histogram(const std::string& name, const std::st
 // The registry hands back the family that already has the name.
 void Metrics::set(const std::string& name, const std::string& help, double value, const prometheus::Labels& labels) {
   prometheus::BuildGauge().Name(name).Help(help).Register(*registry_).Add(labels).Set(value);
+}
+
+void Metrics::set_of_fleet(const std::string& name, const std::string& help, double value,
+                           const prometheus::Labels& labels) {
+  auto& family = prometheus::BuildGauge().Name(name).Help(help).Register(*registry_);
+  prometheus::Gauge& gauge = family.Add(labels);
+  gauge.Set(value);
+  of_fleet_[&gauge] = &family;
 }
 
 }  // namespace baton::monitoring

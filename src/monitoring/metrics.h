@@ -36,6 +36,9 @@ class Metrics : public control::Observer {
   Counters& counters(const std::string& name, const std::string& help);
   prometheus::Histogram& histogram(const std::string& name, const std::string& help, std::vector<double> bounds);
   void set(const std::string& name, const std::string& help, double value, const prometheus::Labels& labels = {});
+  // For a series that is left out while the mirror is not current.
+  void set_of_fleet(const std::string& name, const std::string& help, double value,
+                    const prometheus::Labels& labels = {});
 
   const std::shared_ptr<prometheus::Registry> registry_ = std::make_shared<prometheus::Registry>();
   Counters& events_;
@@ -51,6 +54,7 @@ class Metrics : public control::Observer {
   // By store::Outcome::Kind.
   std::vector<prometheus::Counter*> transactions_;
   std::map<std::string, prometheus::Gauge*> expiries_;
+  std::map<prometheus::Gauge*, prometheus::Family<prometheus::Gauge>*> of_fleet_;
   std::optional<prometheus::Exposer> exposer_;
 };
 

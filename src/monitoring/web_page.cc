@@ -128,7 +128,11 @@ v1::ListMigrationsRequest migrations_request(const std::string& drain, const std
 void answer(control::Controller& controller, const std::string& path, Query query, const Respond& respond) {
   control::Api& api = controller.api();
   if (path == "/api/summary") {
-    respond([stats = controller.stats()] { return Response{.body = summary_json(stats)}; });
+    // As any other read, it waits for the store to confirm the mirror.
+    api.get_cluster({}, [&controller, respond](const absl::StatusOr<v1::Cluster>& cluster) {
+      if (!cluster.ok()) return respond([status = cluster.status()] { return refusal(status); });
+      respond([stats = controller.stats()] { return Response{.body = summary_json(stats)}; });
+    });
   } else if (path == "/api/cordoned") {
     api.list_hosts(cordoned_hosts_request(query["cordon"], query["token"]), reply_with<v1::ListHostsResponse>(respond));
   } else if (path == "/api/unrecorded") {

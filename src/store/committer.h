@@ -22,8 +22,10 @@ class Committer {
 
   void on_tick(Time now);
   void on_new_route();
+  // Whatever has yet to be sent ends with an unknown outcome.
+  void drop_unsent();
 
-  // The highest of any outcome.
+  // The highest of any outcome on the present route.
   Revision revision() const { return revision_; }
 
  private:
@@ -41,6 +43,8 @@ class Committer {
     // Of its largest transaction.
     size_t operations = 0;
     bool full = false;
+    // It is not to be sent again.
+    bool dropped = false;
     Calls::Handle call;
   };
 

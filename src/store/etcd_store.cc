@@ -61,6 +61,15 @@ class EtcdStore::Client : public std::enable_shared_from_this<Client> {
 
   void follow(std::string prefix, Follower& follower) { mirror_.follow(std::move(prefix), follower); }
 
+  void on_break(std::function<void()> listener) {
+    mirror_.on_break([this, listener = std::move(listener)] {
+      committer_.drop_unsent();
+      listener();
+    });
+  }
+
+  const Keyspace& keyspace() const { return keyspace_; }
+  Mirror& mirror() { return mirror_; }
   Calls& calls() { return calls_; }
   Router& router() { return router_; }
 
@@ -83,8 +92,9 @@ class EtcdStore::Client : public std::enable_shared_from_this<Client> {
   }
 
   void on_new_route() {
-    committer_.on_new_route();
+    // First, since it reports the break.
     mirror_.on_new_route();
+    committer_.on_new_route();
   }
 
   void ask_revision(Time now) {
@@ -126,6 +136,18 @@ void EtcdStore::commit(Transaction transaction, std::function<void(Outcome)> don
 
 void EtcdStore::follow(std::string prefix, Follower& follower) {
   client_->follow(std::move(prefix), follower);
+}
+
+void EtcdStore::on_break(std::function<void()> listener) {
+  client_->on_break(std::move(listener));
+}
+
+void EtcdStore::tell_again(const std::vector<std::string>& keys, Revision revision) {
+  client_->mirror().tell_again(keys, revision);
+}
+
+bool EtcdStore::skips_revisions() const {
+  return client_->keyspace().shared();
 }
 
 std::optional<std::chrono::system_clock::time_point> EtcdStore::certificate_expiry() {

@@ -43,6 +43,9 @@ class EtcdStore final : public Store {
   void commit(Transaction transaction, std::function<void(Outcome)> done) override;
   // Every follower is soon caught up to the revision of any Outcome, whichever keys were written.
   void follow(std::string prefix, Follower& follower) override;
+  void on_break(std::function<void()> listener) override;
+  void tell_again(const std::vector<std::string>& keys, Revision revision) override;
+  bool skips_revisions() const override;
 
   // For the process's other gRPC calls, which then need no second thread that polls.
   Calls& calls();

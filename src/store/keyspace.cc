@@ -16,6 +16,7 @@ std::string end_of(std::string prefix) {
 Transaction Keyspace::to_etcd(Transaction transaction) const {
   if (!shared()) return transaction;
   for (Condition& condition : transaction.conditions) condition.key = key_to_etcd(condition.key);
+  if (transaction.still_at != 0) transaction.conditions.push_back({.key = counter(), .revision = transaction.still_at});
   for (Entry& put : transaction.puts) put.key = key_to_etcd(put.key);
   for (std::vector<Range>* ranges : {&transaction.erases, &transaction.reads}) {
     for (Range& range : *ranges) {

@@ -41,12 +41,21 @@ std::shared_ptr<Router::Connection> Router::connect(const std::string& address) 
   arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
   arguments.SetMaxReceiveMessageSize(-1);
   const auto channel = security::connect(address, server_name_, credentials_, arguments);
-  return std::make_shared<Connection>(Connection{etcdserverpb::KV::NewStub(channel),
+  return std::make_shared<Connection>(Connection{channel, etcdserverpb::KV::NewStub(channel),
                                                  etcdserverpb::Watch::NewStub(channel),
                                                  etcdserverpb::Maintenance::NewStub(channel)});
 }
 
+void Router::check_connection() {
+  if (!route_ || members_[route_->member].connection->channel->GetState(/*try_to_connect=*/false) == GRPC_CHANNEL_READY)
+    return;
+  // Or it would be taken for a member that is only slow, and keep the route.
+  members_[route_->member].spare = nullptr;
+  on_unavailable("the connection was lost");
+}
+
 void Router::probe() {
+  check_connection();
   for (Member& member : members_) {
     probe(member, member.connection);
     if (member.spare) probe(member, member.spare);
@@ -101,7 +110,7 @@ void Router::on_status(Member& member, const grpc::Status& status, const etcdser
   member.id = response.header().member_id();
   member.leader = response.leader();
   member.term = response.raftterm();
-  revision_ = std::max<Revision>(revision_, response.header().revision());
+  member.revision = response.header().revision();
   if (status.ok() && route_ && &member == &members_[route_->member]) {
     const bool was_at_quota = std::exchange(at_quota_, has_quota_alarm(response));
     if (at_quota_ && !was_at_quota) log::error("the store has reached its quota", {{"bytes", response.dbsize()}});

@@ -1,6 +1,7 @@
 // Asks every member of etcd who leads, and picks the member that requests should go to.
 #pragma once
 
+#include <grpcpp/channel.h>
 #include <grpcpp/security/credentials.h>
 
 #include <optional>
@@ -33,6 +34,10 @@ class Router {
   // Sends nothing more to the present member until it answers a probe.
   void on_unavailable(const std::string& error);
 
+  // Call before sending. gRPC would replace a lost connection without a word, and the next may lead to another store.
+  // This gives the route up instead.
+  void check_connection();
+
   // Nothing while there is no leader.
   const std::optional<Route>& route() const { return route_; }
   // These two need a route.
@@ -44,13 +49,14 @@ class Router {
   // When the first of the members' certificates expires, as far as is known. Each call may start to look again.
   std::optional<std::chrono::system_clock::time_point> certificate_expiry();
 
-  // The highest that any member has shown.
-  Revision revision() const { return revision_; }
+  // What the member in use showed last; 0 without one. An earlier answer may have come from another store.
+  Revision revision() const { return route_ ? members_[route_->member].revision : 0; }
   // Whether etcd refuses puts, because its database has reached its quota.
   bool at_quota() const { return at_quota_; }
 
  private:
   struct Connection {
+    std::shared_ptr<grpc::Channel> channel;
     std::unique_ptr<etcdserverpb::KV::Stub> kv;
     std::unique_ptr<etcdserverpb::Watch::Stub> watch;
     std::unique_ptr<etcdserverpb::Maintenance::Stub> maintenance;
@@ -65,6 +71,7 @@ class Router {
     uint64_t id = 0;
     uint64_t leader = 0;
     uint64_t term = 0;
+    Revision revision = 0;
     std::optional<std::chrono::system_clock::time_point> certificate_expiry;
     Time check_certificate_at;
   };
@@ -84,7 +91,6 @@ class Router {
   std::vector<Member> members_;
   std::optional<Route> route_;
   Time leader_seen_at_ = std::chrono::steady_clock::now();
-  Revision revision_ = 0;
   bool at_quota_ = false;
 };
 

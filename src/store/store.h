@@ -39,6 +39,8 @@ struct Transaction {
   std::vector<Range> erases;
   // Done either way, after any writes.
   std::vector<Range> reads;
+  // Only for a store that skips revisions. Unless it is 0, one more condition: the store is still at this revision.
+  Revision still_at = 0;
 };
 
 struct Outcome {
@@ -75,6 +77,15 @@ class Store {
   // Always calls `done`, within a few seconds.
   virtual void commit(Transaction transaction, std::function<void(Outcome)> done) = 0;
   virtual void follow(std::string prefix, Follower& follower) = 0;
+
+  // The listener is called whenever a connection or a watch ends or is replaced, before anything arrives over the next,
+  // which may lead to another store. A transaction that was given before the call is not sent after it.
+  virtual void on_break(std::function<void()> /*listener*/) {}
+  // Followers have thrown away all that they were told of `keys` since they were caught up to `revision` (0: never).
+  // They are told again how each of those keys stands.
+  virtual void tell_again(const std::vector<std::string>& /*keys*/, Revision /*revision*/) {}
+  // Whether others use up revisions too, so that a write's may be far above that of the write before it.
+  virtual bool skips_revisions() const { return false; }
 };
 
 }  // namespace baton::store

@@ -141,6 +141,21 @@ TEST_F(Rig, AHostThatLostItsPlaceInACrowdOfNewOnesHasTimeToCallAgainAfterIt) {
   EXPECT_EQ(asked->controller.stats().unreachable_hosts, 1);
 }
 
+// Its successor on a rebooted machine is taken for a clone until then.
+TEST_F(Rig, AnAgentThatDiedWhileItsHelloWaitedForTheStoreIsGivenUpAsSoonAsAnyOther) {
+  start_controller();
+  add_host("a").restart();
+  store.weather.latency = 500ms;
+  while (!host("a").node) wait(1ms);
+  host("a").go_silent();
+  wait(1s);
+  ASSERT_EQ(asked->controller.stats().sessions, 0);
+  wait(1s);
+  ASSERT_EQ(asked->controller.stats().sessions, 1);
+  wait(600ms);
+  EXPECT_EQ(asked->controller.stats().sessions, 0);
+}
+
 TEST_F(ShardTest, AnotherControllerCarriesOnADeadPlannersDrain) {
   const std::string name = start_drain("selector { hosts: 'h0' } limits { parallel: 1 }");
   asked = &other_than(planner());
@@ -173,10 +188,11 @@ TEST_F(ShardTest, AnOutageOfTheStoreIsOnlyADelay) {
   const Node* const before = &planner();
   store.set_down(true);
   wait(20s);
-  EXPECT_EQ(migration(name).state(), v1::Migration::RUNNING);
+  EXPECT_THAT(call(&Api::get_migration, named(name)), Fails(absl::StatusCode::kUnavailable));
   EXPECT_THAT(call(&Api::start_migration, "vm: 'h0-vm1'"), Fails(absl::StatusCode::kUnavailable));
   store.set_down(false);
   wait(20s);
+  EXPECT_EQ(migration(name).state(), v1::Migration::RUNNING);
   complete("h0-vm0");
   EXPECT_EQ(migration(name).attempts(), 1);
   EXPECT_EQ(&planner(), before);

@@ -64,7 +64,8 @@ def test_two_copies_with_one_epoch_are_both_kept_and_begin_one_generation(cluste
     epoch = cluster.json("vm", "show", "db")["epoch"]
     roll_store_back(cluster, "controller-0", *OLD_HOSTS)
     for host in OLD_HOSTS:
-        position_file(cluster, host).unlink(missing_ok=True)
+        for copy in position_file(cluster, host).parent.glob(".store-position*"):
+            copy.unlink()
     cluster.start_only("store-0", "controller-0", *OLD_HOSTS)
     eventually(lambda: cluster.ask_guest("host-0", "db", "write 2 333") == "ok", "the second copy")
     assert cluster.json("vm", "show", "db")["epoch"] == epoch

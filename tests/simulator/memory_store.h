@@ -65,7 +65,11 @@ class MemoryStore {
   // At once, as an operator's tool would.
   void write(const store::Transaction& transaction) { carry_out(transaction); }
 
-  // An outage. Some of the transactions that time out during it are carried out when it ends.
+  // As another tenant of a stock etcd would.
+  void skip_revisions(store::Revision count) { skipped_ = skipped_.value_or(0) + count; }
+
+  // An outage, which breaks every connection. Some of the transactions that time out during it are carried out when it
+  // ends.
   void set_down(bool down);
   // The same, but the end of another outage does not end this one.
   void hold_down(bool down);
@@ -89,6 +93,7 @@ class MemoryStore {
   store::Outcome carry_out(const store::Transaction& transaction);
   bool holds(const store::Condition& condition) const;
   std::vector<store::Entry> read(const store::Range& range) const;
+  void reconnect(Caller& caller) const;
   void announce();
   void announce_to(const std::shared_ptr<Caller>& caller);
   // Whether the key existed after that many writes.
@@ -96,6 +101,7 @@ class MemoryStore {
   std::vector<Write> writes_under(const std::string& prefix, size_t from, size_t to) const;
   // What a fresh listing shows of the news, to a follower that has had the first `seen` writes.
   std::vector<Write> as_listing(const std::vector<Write>& news, size_t seen) const;
+  void list_again(Caller& caller, size_t following) const;
   void catch_up(Caller& caller, size_t writes, store::Revision revision, bool relist);
   Duration latency() { return weather.latency / 2 + random_.up_to(weather.latency / 2); }
 
@@ -109,6 +115,9 @@ class MemoryStore {
   bool down_ = false;
   bool held_down_ = false;
   uint64_t swaps_ = 0;
+  uint64_t outages_ = 0;
+  // Since the last write. Absent if the store has no other tenant.
+  std::optional<store::Revision> skipped_;
   std::vector<store::Transaction> held_by_outage_;
 };
 

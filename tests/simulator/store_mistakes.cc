@@ -10,8 +10,7 @@
 namespace baton::simulator {
 namespace {
 
-// Nobody stops a store, replaces its disks and has it serve again any sooner.
-constexpr Duration kShortestSwap = 2s;
+constexpr Duration kUsualSwap = 2s;
 
 MemoryStore::Disk disk_with(const std::vector<store::Transaction>& writes) {
   model::EventQueue queue;
@@ -72,7 +71,7 @@ void StoreMistakes::make_one() {
 
 bool StoreMistakes::roll_back() {
   world_.store.hold_down(true);
-  world_.run_for(kShortestSwap);
+  world_.run_for(kUsualSwap);
   go_back_to(backups_.back(), /*announced=*/false);
   return !world_.rollback_witnesses.empty();
 }
@@ -123,7 +122,8 @@ void StoreMistakes::stop_store() {
   const double hosts_wiped = world_.random.one_of({0.0, 0.0, 0.3});
   world_.log.trace("MISTAKE", "the store stops");
   world_.store.hold_down(true);
-  const Duration down_for = kShortestSwap + world_.random.up_to(2s);
+  const Duration down_for =
+      world_.random.chance(0.3) ? world_.random.spread(1ms, kUsualSwap) : kUsualSwap + world_.random.up_to(2s);
   for (Controller& controller : world_.controllers) {
     if (!world_.random.chance(controllers_stopped)) continue;
     controller.stop(/*power_lost=*/false);

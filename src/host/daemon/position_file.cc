@@ -1,5 +1,5 @@
-// The file is overwritten in place and never synced. A power cut loses only its last half minute, and a sync from every
-// host for every message would cost far more than that is worth.
+// Each position replaces the file whole. A sync from every host for every message would cost too much, so a power cut
+// can leave that file empty. A second file, which is synced, follows it within a second.
 #include "host/daemon/position_file.h"
 
 #include <fcntl.h>
@@ -9,46 +9,67 @@
 
 #include "base/descriptor.h"
 #include "base/log.h"
-#include "base/units.h"
 
 namespace baton::host {
 namespace {
 
 // No VM's name starts with a dot.
 constexpr const char* kName = ".store-position";
+constexpr const char* kSyncedName = ".store-position.synced";
 constexpr Duration kRestBetweenWrites = 50ms;
+constexpr Duration kSyncWithin = 1s;
+
+bool replace(const std::filesystem::path& path, const std::string& bytes, bool sync) {
+  const std::filesystem::path draft = path.string() + ".draft";
+  const Descriptor file{::open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600)};
+  if (!file || ::write(file.get(), bytes.data(), bytes.size()) != std::ssize(bytes)) return false;
+  if ((sync && ::fdatasync(file.get()) != 0) || ::rename(draft.c_str(), path.c_str()) != 0) return false;
+  return !sync || ::fsync(Descriptor{::open(path.parent_path().c_str(), O_RDONLY | O_CLOEXEC)}.get()) == 0;
+}
 
 }  // namespace
 
 cluster::StorePosition PositionFile::read(const std::filesystem::path& data_dir) {
-  std::ifstream file(data_dir / kName, std::ios::binary);
-  cluster::StorePosition position;
-  return position.ParseFromIstream(&file) ? position : cluster::StorePosition{};
+  for (const char* name : {kName, kSyncedName}) {
+    std::ifstream file(data_dir / name, std::ios::binary);
+    cluster::StorePosition position;
+    if (position.ParseFromIstream(&file) && position.timeline() != 0) return position;
+  }
+  return {};
 }
 
 PositionFile::PositionFile(const std::filesystem::path& data_dir)
-    : writer_([this, path = data_dir / kName](const std::stop_token& stop) { write_until(stop, path); }) {}
+    : latest_(data_dir / kName, /*sync=*/false, kRestBetweenWrites),
+      synced_(data_dir / kSyncedName, /*sync=*/true, kSyncWithin) {}
 
 void PositionFile::keep(const cluster::StorePosition& position) {
-  const std::scoped_lock lock(mutex_);
-  if (std::exchange(unwritten_, position.SerializeAsString()).empty()) changed_.notify_one();
+  const std::string bytes = position.SerializeAsString();
+  latest_.keep(bytes);
+  synced_.keep(bytes);
 }
 
-void PositionFile::write_until(const std::stop_token& stop, const std::filesystem::path& path) {
+PositionFile::Writer::Writer(const std::filesystem::path& path, bool sync, Duration rest)
+    : thread_([=, this](const std::stop_token& stop) { write_until(stop, path, sync, rest); }) {}
+
+void PositionFile::Writer::keep(const std::string& bytes) {
+  const std::scoped_lock lock(mutex_);
+  if (std::exchange(unwritten_, bytes).empty()) changed_.notify_one();
+}
+
+void PositionFile::Writer::write_until(const std::stop_token& stop, const std::filesystem::path& path, bool sync,
+                                       Duration rest) {
   bool was_written = true;
   std::unique_lock lock(mutex_);
   while (changed_.wait(lock, stop, [this] { return !unwritten_.empty(); })) {
     const std::string bytes = std::exchange(unwritten_, {});
     lock.unlock();
-    const Descriptor file{::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600)};
-    const bool written = file && ::write(file.get(), bytes.data(), bytes.size()) == std::ssize(bytes) &&
-                         ::ftruncate(file.get(), std::ssize(bytes)) == 0;
+    const bool written = replace(path, bytes, sync);
     if (std::exchange(was_written, written) && !written) {
       log::warning("cannot keep the store's position, by which this host would show a rollback; repair the disk",
                    {{"file", path.string()}});
     }
-    std::this_thread::sleep_for(kRestBetweenWrites);
     lock.lock();
+    changed_.wait_for(lock, stop, rest, [] { return false; });
   }
 }
 

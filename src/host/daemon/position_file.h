@@ -6,11 +6,12 @@
 #include <mutex>
 #include <thread>
 
+#include "base/units.h"
 #include "baton/cluster.pb.h"
 
 namespace baton::host {
 
-// A thread of its own writes the file, so that a slow disk cannot stretch a pause.
+// Threads of its own write the files, so that a slow disk cannot stretch a pause.
 class PositionFile {
  public:
   // Empty if there is none. One that is damaged fails its signature.
@@ -20,12 +21,22 @@ class PositionFile {
   void keep(const cluster::StorePosition& position);
 
  private:
-  void write_until(const std::stop_token& stop, const std::filesystem::path& path);
+  class Writer {
+   public:
+    Writer(const std::filesystem::path& path, bool sync, Duration rest);
+    void keep(const std::string& bytes);
 
-  std::mutex mutex_;
-  std::condition_variable_any changed_;
-  std::string unwritten_;
-  std::jthread writer_;
+   private:
+    void write_until(const std::stop_token& stop, const std::filesystem::path& path, bool sync, Duration rest);
+
+    std::mutex mutex_;
+    std::condition_variable_any changed_;
+    std::string unwritten_;
+    std::jthread thread_;
+  };
+
+  Writer latest_;
+  Writer synced_;
 };
 
 }  // namespace baton::host

@@ -1,7 +1,7 @@
 """Two controllers each reach the store and every host, but not each other. A drain of a host that is attached to the one
 which is not the planner then starts nothing, for ever, and no deadline ends it. It says that it is "waiting for a
 destination with room", while two empty hosts are up; the runbook's answer to that is to add a host. It is mended if the
-drain ends, or says what it really waits for. The cut is made by
+drain ends. The cut is made by
 having each controller advertise a port on which nothing listens. With --control they can reach each other."""
 
 import contextlib
@@ -47,7 +47,7 @@ def main():
             over = wait(lambda: c.ask("drain", "show", drain).get("state", "RUNNING") != "RUNNING", 45)
             c.say("drain", "show", drain)
             c.say("host", "list")
-            return not over and "destination with room" in c.ask("drain", "show", drain).get("waiting_for", "")
+            return not over
 
 
 finish(main)
