@@ -14,5 +14,4 @@ The reproduction of this name shows it, and so does
 `ALoneControllerWithoutItsStoreAnswersNoReadAndKeepsNoWatchAndNoHost`.
 
 While the store is down nothing can be read, and the alerts about the fleet are silent; `BatonStoreUnavailable` fires. A
-read during an election waits for it. Each controller sends two more empty transactions a second. Gossip has lost a
-field, so all controllers must be upgraded before any read can be trusted.
+read during an election waits for it. Gossip has lost the field by which controllers vouched.

@@ -4,8 +4,8 @@ A controller lost the store. It refused reads, but `baton migration watch` staye
 
 A watch was checked against the store only when it began.
 
-A controller has the store confirm its mirror twice a second. After 4 s without that, it ends its watches with
-`UNAVAILABLE`, and the command goes to another controller.
+A controller's mirror is confirmed whenever it reaches the revision of one of the store's answers. After 4 s without
+that, it ends its watches with `UNAVAILABLE`, and the command goes to another controller.
 
 The reproduction of this name shows it, and so does
 `ALoneControllerWithoutItsStoreAnswersNoReadAndKeepsNoWatchAndNoHost`.

@@ -11,22 +11,37 @@ namespace {
 constexpr Duration kAskAgain = 20ms;
 constexpr Duration kGiveUp = 3s;
 constexpr Duration kCheckEvery = 50ms;
-constexpr Duration kOwnWaitEvery = 500ms;
+constexpr Duration kSampleEvery = 250ms;
+constexpr Duration kAskAfterSilence = 1s;
+constexpr size_t kMostAnswers = 200;
 // By then a wait has been given up.
-constexpr Duration kOutOfTouchAfter = kGiveUp + 2 * kOwnWaitEvery;
+constexpr Duration kOutOfTouchAfter = kGiveUp + 1s;
 
 }  // namespace
 
 Barrier::Barrier(Context& context)
     : context_(context),
       alarm_(context.timers, [this] { advance(); }),
-      own_wait_(context.timers, [this] { keep_in_touch(); }) {
+      keep_in_touch_(context.timers, [this] { keep_in_touch(); }) {
   context.fleet.add_listener(*this);
 }
 
 void Barrier::keep_in_touch() {
-  own_wait_.ring_within(kOwnWaitEvery);
-  await([](bool) {});
+  keep_in_touch_.ring_within(kSampleEvery);
+  follow_answers();
+  // Beats are answered more often than this, unless the store is full.
+  if (context_.newest_answer().sent < context_.now() - kAskAfterSilence) context_.commit({}, [](const auto&) {});
+}
+
+void Barrier::follow_answers() {
+  const Fleet& fleet = context_.fleet;
+  if (!fleet.ready() || !context_.clock.is_set()) return;
+  const Context::Answer& newest = context_.newest_answer();
+  if (answers_.empty() || answers_.back().sent + kSampleEvery / 2 < newest.sent) answers_.push_back(newest);
+  for (; !answers_.empty() && answers_.front().revision <= fleet.caught_up(); answers_.pop_front()) {
+    fresh_as_of_ = std::max(fresh_as_of_, answers_.front().sent);
+  }
+  if (answers_.size() > kMostAnswers) answers_.pop_front();
 }
 
 bool Barrier::out_of_touch(Duration longer) const {
@@ -39,6 +54,7 @@ void Barrier::await(std::function<void(bool)> done) {
 }
 
 void Barrier::on_caught_up() {
+  if (out_of_touch()) follow_answers();
   if (!marks_.empty()) alarm_.ring_soon();
 }
 
@@ -50,7 +66,7 @@ void Barrier::advance() {
   while (!waiters_.empty()) {
     const Time since = waiters_.front().since;
     const bool fresh = waiters_.front().number < passed_ && context_.clock.is_set();
-    if (fresh) fresh_as_of_ = since;
+    if (fresh) fresh_as_of_ = std::max(fresh_as_of_, since);
     if (!fresh && context_.now() < since + kGiveUp) break;
     const auto done = std::move(waiters_.front().done);
     waiters_.pop_front();

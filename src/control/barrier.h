@@ -15,7 +15,7 @@ class Barrier : public Fleet::Listener {
 
   // `done` gets false if that could not be made sure of within a few seconds.
   void await(std::function<void(bool)> done);
-  // From now on it waits by itself twice a second, so that `out_of_touch` is known even if nobody calls.
+  // From now on it follows the store's answers, so that `out_of_touch` is known even if nobody calls.
   void start() { keep_in_touch(); }
   // The store has not confirmed the mirror for a few seconds and `longer`, or ever.
   bool out_of_touch(Duration longer = {}) const;
@@ -36,10 +36,13 @@ class Barrier : public Fleet::Listener {
   void advance();
   void ask_store();
   void keep_in_touch();
+  void follow_answers();
 
   Context& context_;
   Alarm alarm_;
-  Alarm own_wait_;
+  Alarm keep_in_touch_;
+  // Those that the mirror has yet to reach.
+  std::deque<Context::Answer> answers_;
   // The mirror holds everything that had been confirmed by then.
   Time fresh_as_of_ = Time::min();
   std::deque<Waiter> waiters_;

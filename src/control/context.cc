@@ -60,6 +60,7 @@ void Context::commit(store::Transaction transaction, std::function<void(const st
                      done = std::move(done)](const store::Outcome& outcome) mutable {
     observer.on_transaction(outcome.kind, now() - sent);
     if (unknown(outcome)) return done(outcome);
+    if (sent >= newest_answer_.sent) newest_answer_ = {sent, outcome.revision};
     // A store that is full answers everything else.
     if (puts && !healthy()) healthy_since_ = now();
     if (puts) answered_ = std::max(answered_, sent);

@@ -30,7 +30,7 @@ TEST_F(DrainTest, AVmThatLandsBeforeItsStartIsAnsweredStillCountsTowardTheLimit)
 
 TEST_F(DrainTest, DoesNotWaitForEverOnAVmThatAFenceSentToItsHostByAWriteOfUnknownOutcome) {
   add_vm("vm", "b");
-  store.weather.lost_replies = 1;
+  store.weather = {.lost_replies = 1, .answers_reads = true};
   call(&Api::fence_host, named("b")).IgnoreError();
   wait(100ms);
   ASSERT_EQ(record("vm").owner(), "a");

@@ -145,7 +145,7 @@ TEST_F(Rig, AHostThatLostItsPlaceInACrowdOfNewOnesHasTimeToCallAgainAfterIt) {
 TEST_F(Rig, AnAgentThatDiedWhileItsHelloWaitedForTheStoreIsGivenUpAsSoonAsAnyOther) {
   start_controller();
   add_host("a").restart();
-  store.weather.latency = 500ms;
+  store.weather.latency = 250ms;
   while (!host("a").node) wait(1ms);
   host("a").go_silent();
   wait(1s);

@@ -135,7 +135,8 @@ void MemoryStore::submit(const std::shared_ptr<Caller>& caller, store::Transacti
                     return reply(kTimeout, {});
                   }
                   store::Outcome outcome = carry_out(transaction);
-                  if (random_.chance(weather.lost_replies)) return reply(random_.spread(weather.latency, kTimeout), {});
+                  if (!(weather.answers_reads && transaction.puts.empty()) && random_.chance(weather.lost_replies))
+                    return reply(random_.spread(weather.latency, kTimeout), {});
                   reply(latency(), std::move(outcome));
                 });
 }

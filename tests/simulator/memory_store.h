@@ -29,6 +29,8 @@ class MemoryStore {
     // The chance that a follower falls behind, by up to `lag`. It may then see only each key's newest value.
     double lagging = 0;
     Duration lag = 3s;
+    // Only transactions that put something lose their replies.
+    bool answers_reads = false;
   };
 
   // One caller's connection. Once it is destroyed it calls nothing back, but what it sent may still be carried out.
