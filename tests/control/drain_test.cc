@@ -32,7 +32,7 @@ TEST_F(DrainTest, DoesNotWaitForEverOnAVmThatAFenceSentToItsHostByAWriteOfUnknow
   add_vm("vm", "b");
   host("b").go_silent();
   wait(15s);
-  store.weather.lost_replies = 1;
+  store.weather = {.lost_replies = 1, .answers_reads = true};
   call(&Api::fence_host, fmt::format("name: 'b' run: {}", host("b").run)).IgnoreError();
   wait(100ms);
   ASSERT_EQ(record("vm").owner(), "a");

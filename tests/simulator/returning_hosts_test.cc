@@ -75,7 +75,7 @@ class DeletionBesideAnAbsentHost : public testing::Test {
         world.run_until([&] { return record().owner() != host_name(0) && record().migration().empty(); }, 120s));
     v1::ChangeRequest request;
     request.set_name(vm.value);
-    client.change(&control::Api::delete_vm, request);
+    client.change_as_seen([] { return true; }, &control::Api::delete_vm, request);
     world.run_for(5s);
   }
 
