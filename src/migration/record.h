@@ -26,6 +26,8 @@ bool recovered(const cluster::VmRecord& record, const HostName& host, RunNumber 
 // The record then waits only for hosts that have run the VM. A destination drops its copy once no record holds its
 // attempt.
 void begin_deletion(cluster::VmRecord& record);
+// False for a late REMOVE, which may be about an earlier VM of that name.
+bool asks_to_remove(const cluster::VmRecord& record, const cluster::Change& change);
 // Whether that host's REMOVE would have an effect; and whether it would erase the record.
 bool may_remove(const cluster::VmRecord& record, const HostName& host);
 bool erasable(const cluster::VmRecord& record, const HostName& host);

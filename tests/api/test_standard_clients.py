@@ -49,3 +49,13 @@ def test_the_example_drains_a_host_with_only_the_proto_files(cluster, tmp_path):
     told = subprocess.check_output(example, env=environment(PYTHONPATH=str(tmp_path)), text=True, timeout=240)
     assert told.endswith("100%  2 of 2 VMs moved\n")
     assert not cluster.json("vm", "list", "--host", "host-0")
+
+
+def test_a_watch_of_health_hears_that_the_store_is_lost_and_back(cluster, tmp_path):
+    health = standard_messages("health/v1/health.proto", tmp_path).HealthCheckResponse
+    watch = channel(cluster, cluster.viewer).unary_stream("/grpc.health.v1.Health/Watch", None, health.FromString)
+    statuses = (reply.status for reply in watch(b"", timeout=240))
+    assert health.SERVING in statuses
+    with cluster.paused("store-0"):
+        assert health.NOT_SERVING in statuses
+    assert health.SERVING in statuses

@@ -21,9 +21,10 @@ TEST(ReturningHost, IsLetInSoonAfterTheConnectionOfItsLastBootIsGivenUp) {
     Stage stage(one_vm_and_two_hosts(), seed);
     World& world = stage.world;
     world.run_for(world.random.up_to(500ms));
+    const uint64_t run = world.records.hosts.at(host_name(0)).run();
     world.hosts[0].crash(/*power_lost=*/true);
     world.hosts[0].start_agent();
-    EXPECT_TRUE(world.run_until([&] { return world.records.hosts.at(host_name(0)).run() == 2; }, 3s)) << seed;
+    EXPECT_TRUE(world.run_until([&] { return world.records.hosts.at(host_name(0)).run() == run + 1; }, 3s)) << seed;
   }
 }
 
@@ -74,7 +75,7 @@ class DeletionBesideAnAbsentHost : public testing::Test {
         world.run_until([&] { return record().owner() != host_name(0) && record().migration().empty(); }, 120s));
     v1::ChangeRequest request;
     request.set_name(vm.value);
-    client.change(&control::Api::delete_vm, request);
+    client.change_as_seen([] { return true; }, &control::Api::delete_vm, request);
     world.run_for(5s);
   }
 

@@ -41,9 +41,8 @@ class ApiService final : public v1::Baton::Service {
         std::invoke(method, api_, caller, std::move(request), std::move(reply));
       }
     };
-    core_.run([this, principal = doorkeeper_.principal_of(call.caller()), step = std::move(step)]() mutable {
-      api_.run_for(std::move(principal), std::move(step));
-    });
+    core_.run([this, principal = call.while_awaited(doorkeeper_.principal_of(call.caller())),
+               step = std::move(step)]() mutable { api_.run_for(std::move(principal), std::move(step)); });
   }
 
   template <typename Request, typename Response, typename Method>

@@ -134,16 +134,16 @@ grpc::ServerGenericBidiReactor* StandardServices::CreateReactor(grpc::GenericCal
 void StandardServices::report_health(const std::shared_ptr<Stream>& stream, bool watches) {
   const std::scoped_lock lock{mutex_};
   stream->send(health(serving_ ? Health::SERVING : Health::NOT_SERVING));
-  if (serving_ || !watches) return;
-  std::erase_if(waiting_, [](const auto& each) { return each.expired(); });
-  waiting_.push_back(stream);
+  if (!watches) return;
+  std::erase_if(watchers_, [](const auto& each) { return each.expired(); });
+  watchers_.push_back(stream);
 }
 
-void StandardServices::begin_serving() {
+void StandardServices::set_serving(bool serving) {
   const std::scoped_lock lock{mutex_};
-  serving_ = true;
-  for (const auto& each : std::exchange(waiting_, {})) {
-    if (const auto stream = each.lock()) stream->send(health(Health::SERVING));
+  serving_ = serving;
+  for (const auto& each : watchers_) {
+    if (const auto stream = each.lock()) stream->send(health(serving ? Health::SERVING : Health::NOT_SERVING));
   }
 }
 

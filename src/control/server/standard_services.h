@@ -17,7 +17,7 @@ class StandardServices final : public grpc::CallbackGenericService {
   StandardServices(CoreThread& core, Doorkeeper& doorkeeper) : core_(core), doorkeeper_(doorkeeper) {}
 
   // Health checks say so from now on.
-  void begin_serving();
+  void set_serving(bool serving);
 
  private:
   class Stream;
@@ -29,8 +29,7 @@ class StandardServices final : public grpc::CallbackGenericService {
   Doorkeeper& doorkeeper_;
   std::mutex mutex_;
   bool serving_ = false;
-  // Those that watch, and have been told that it is not serving.
-  std::vector<std::weak_ptr<Stream>> waiting_;
+  std::vector<std::weak_ptr<Stream>> watchers_;
 };
 
 }  // namespace baton::control

@@ -25,6 +25,8 @@ class UnaryCall final : public grpc::ServerBidiReactor<grpc::ByteBuffer, grpc::B
   // For the API: checks the caller's limits, and parses the request. If it returns false, the call has been answered.
   bool parse(const CoreThread& core, bool reads, const grpc::ByteBuffer& bytes, google::protobuf::Message& request);
   const Admitted& caller() const { return caller_; }
+  // Adds the check that the caller has not hung up. The result may outlive the call.
+  Principal while_awaited(Principal principal) const;
 
   // After either, the object may be gone.
   void respond(const google::protobuf::Message& response);
@@ -35,6 +37,7 @@ class UnaryCall final : public grpc::ServerBidiReactor<grpc::ByteBuffer, grpc::B
   void OnReadDone(bool ok) override;
   // gRPC would otherwise pass OnDone to another thread.
   bool InternalInlineable() override { return true; }
+  void OnCancel() override { *abandoned_ = true; }
   void OnDone() override { delete this; }
 
   grpc::CallbackServerContext& context_;
@@ -44,6 +47,7 @@ class UnaryCall final : public grpc::ServerBidiReactor<grpc::ByteBuffer, grpc::B
   grpc::ByteBuffer response_;
   Admitted caller_;
   bool reads_ = false;
+  const std::shared_ptr<std::atomic<bool>> abandoned_ = std::make_shared<std::atomic<bool>>(false);
   std::vector<Account::Hold> holds_;
 };
 
