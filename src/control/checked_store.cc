@@ -27,11 +27,11 @@ CheckedStore::CheckedStore(const Options& options, store::Store& store, Timers& 
 void CheckedStore::follow(std::string prefix, store::Store::Follower& follower) {
   prefix_ = std::move(prefix);
   follower_ = &follower;
-  store_.on_break([this] { on_break(); });
+  store_.on_break([this] { distrust(); });
   alarm_.ring_soon();
 }
 
-void CheckedStore::on_break() {
+void CheckedStore::distrust() {
   needs_timeline_ = true;
   ++breaks_;
   ++closings_;

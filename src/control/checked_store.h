@@ -58,7 +58,7 @@ class CheckedStore final : public store::Store, private store::Store::Follower {
   void on_erase(const std::string& key, store::Revision revision) override;
   void on_caught_up(store::Revision revision) override;
 
-  void on_break();
+  void distrust();
   void close();
   void send(Request request);
   void on_outcome(Request request, const cluster::StorePosition& sent_at, store::Outcome outcome);
