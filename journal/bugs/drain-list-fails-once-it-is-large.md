@@ -7,4 +7,6 @@ Pages were filled by count, each drain repeats its selector, and a gRPC client t
 A page of drains now also ends once it has passed 256 KiB. The selectors are left as they were given, so the fix does
 not depend on names being repeated.
 
-The script of this name shows it. A long list takes more calls.
+The script of this name shows it, and `ApiTest.APageOfLargeDrainsIsShort` does with names that differ.
+
+A long list takes more calls.

@@ -108,10 +108,11 @@ void Client::retry(const std::function<grpc::Status(Stub&, grpc::ClientContext&)
     dial((current_ + 1) % controllers_.size());
     const bool round_over = tries % controllers_.size() == 0;
     if (round_over && left() <= 0s) {
-      throw Error(Exit::kUnreachable,
-                  fmt::format("no controller answered within {}; the last try, of {}, ended with: {}. Check that "
-                              "they run, and that --controllers and --certs are this cluster's",
-                              to_string(patience_), address, status.error_message()));
+      throw Error(
+          Exit::kUnreachable,
+          fmt::format("no controller answered {}; the last try, of {}, ended with: {}. Check that "
+                      "they run, and that --controllers and --certs are this cluster's",
+                      patience_ > 0s ? "within " + to_string(patience_) : "at once", address, status.error_message()));
     }
     if (round_over && status.error_code() == grpc::DEADLINE_EXCEEDED) allowed *= 2;
     if (round_over || hint) std::this_thread::sleep_for(std::min(hint.value_or(kBetweenRounds), left()));

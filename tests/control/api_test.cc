@@ -257,6 +257,16 @@ TEST_F(ApiTest, PagesCoverEveryVmOnce) {
   EXPECT_EQ(names.size(), 7);
 }
 
+TEST_F(ApiTest, APageOfLargeDrainsIsShort) {
+  std::string selector;
+  for (int i = 0; i < 300; ++i) selector += fmt::format("hosts: '{}' ", add_host(fmt::format("{:063}", i)).spec.name());
+  for (int i = 0; i < 20; ++i) start_drain("selector { " + selector + "}");
+  const auto first = call(&Api::list_drains, "").value();
+  EXPECT_LT(first.ByteSizeLong(), 300 << 10);
+  const auto rest = call(&Api::list_drains, fmt::format("page {{ token: '{}' }}", first.next_page_token())).value();
+  EXPECT_EQ(first.drains_size() + rest.drains_size(), 20);
+}
+
 TEST_F(ApiTest, TheAuditTrailSaysWhoAskedForWhatNewestFirst) {
   const std::string name = migrate("vm");
   const auto first = call(&Api::list_audit, "size: 1").value();

@@ -206,3 +206,17 @@ def test_recovering_all_starts_every_missing_vm_and_no_other(cluster, tmp_path):
     assert cluster.vm_processes() - cluster.vm_processes("host-0") == survivors
     cluster.await_metric("baton_vms_not_found 1")
     assert cluster.json("vm", "recover", "--all") == []
+
+
+def test_recovering_all_can_be_repeated_with_its_key_after_a_partial_success(cluster, tmp_path):
+    cluster.run("vm", "create", "dead", "--count", 3, "--on", "host-0", *SMALL)
+    cluster.run("cluster", "backup", tmp_path / "backup")
+    cluster.crash("host-0")
+    restore(cluster, tmp_path / "backup")
+    cluster.start_only("host-0")
+    cluster.await_metric("baton_vms_missing 3")
+    eventually(lambda: cluster.run("vm", "recover", "dead-0", status=None).returncode == 0, "every host to report")
+
+    # As if a first run of the command had got only this far.
+    cluster.run("vm", "recover", "dead-1", "--idempotency-key", "all")
+    assert [vm["name"] for vm in cluster.json("vm", "recover", "--all", "--idempotency-key", "all")] == ["dead-2"]

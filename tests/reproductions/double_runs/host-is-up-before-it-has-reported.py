@@ -4,7 +4,7 @@ and every host is up. `baton vm recover` is accepted, and the VM runs twice. Wit
 
 import time
 
-from rig.cluster import finish, wait
+from rig.cluster import finish
 from rig.lost_records import CONTROL, Fleet, Wire
 from rig.site_events import SMALL
 

@@ -11,7 +11,7 @@ import socket
 import sys
 import time
 
-from rig.cluster import finish, wait
+from rig.cluster import finish
 from rig.site_events import SMALL, Site
 
 
