@@ -10,6 +10,7 @@
 #include "control/selection.h"
 #include "control/validation.h"
 #include "migration/generations.h"
+#include "migration/record.h"
 
 namespace baton::control {
 namespace {
@@ -88,7 +89,7 @@ absl::StatusOr<Calls::Write> plan_delete(const Context& context, const v1::Chang
   }
   if (!is_of_same_vm(request.etag(), *vm, context)) return has_changed("VM", name);
   cluster::VmRecord record = vm->record;
-  record.set_deleting(true);
+  migration::begin_deletion(record);
   Calls::Write write{.names = {name}};
   swap_in(write.transaction, vm->record, vm->revision, record);
   return write;

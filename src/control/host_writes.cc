@@ -155,10 +155,7 @@ void HostWrites::try_change(Change change, const cluster::VmRecord& record, Revi
   }
 
   cluster::VmRecord after = record;
-  // A late one may be about an earlier VM of that name. An agent of an older version names no epoch.
-  const bool removes =
-      wanted.kind() == cluster::Change::REMOVE && (wanted.epoch() == 0 || wanted.epoch() == record.epoch());
-  if (current && removes && migration::removable(record, author.host)) {
+  if (current && migration::asks_to_remove(record, wanted) && migration::erasable(record, author.host)) {
     erase_vm(transaction, vm, revision);
   } else if (current && !must_wait(wanted, record, context_) &&
              migration::apply_change(after, author.host, author.run, wanted)) {
