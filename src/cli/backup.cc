@@ -15,6 +15,7 @@
 #include "cli/error.h"
 #include "control/keys.h"
 #include "control/timelines.h"
+#include "store/snapshot.h"
 
 namespace baton::cli {
 namespace {
@@ -25,8 +26,21 @@ using Contents = std::map<std::string, std::string>;
 
 // Within a stock etcd's limits on one transaction, of 128 operations and 1.5 MiB.
 constexpr size_t kPutsInOneWrite = 100;
+// Baton's own etcd allows more.
+constexpr size_t kPutsInOneWriteToOwnStore = 4000;
 constexpr size_t kBytesInOneWrite = 256 << 10;
+// Each controller that finds the store changes the cluster's record.
+constexpr int kTriesToClear = 10;
 using keys::kRestoring;
+// What operators have been told is stored. A restore replaces only so much of it as was there when the restore began.
+const std::vector<std::string> kOperatorsRecords{keys::kVm,         keys::kCordon, keys::kDrain, keys::kReceipt,
+                                                 keys::kRevocation, keys::kLink,   keys::kUplink};
+
+Error silence(Duration patience) {
+  return {Exit::kUnreachable, fmt::format("the store did not answer within {}; check --store and --store-certs, and "
+                                          "run the command again",
+                                          to_string(patience))};
+}
 
 // Waits for each answer in turn.
 class Connection : private store::Store::Follower {
@@ -44,7 +58,7 @@ class Connection : private store::Store::Follower {
     const Time give_up = Time::clock::now() + patience_;
     store::Outcome outcome;
     while (outcome.kind == store::Outcome::Kind::kUnknown) {
-      if (Time::clock::now() > give_up) throw silence();
+      if (Time::clock::now() > give_up) throw silence(patience_);
       bool answered = false;
       store_.commit(transaction, [&](store::Outcome result) {
         outcome = std::move(result);
@@ -65,14 +79,8 @@ class Connection : private store::Store::Follower {
 
   void wait_until(const bool& done) {
     for (heard_at_ = Time::clock::now(); !done; io_.run_one()) {
-      if (Time::clock::now() > heard_at_ + patience_) throw silence();
+      if (Time::clock::now() > heard_at_ + patience_) throw silence(patience_);
     }
-  }
-
-  Error silence() const {
-    return {Exit::kUnreachable, fmt::format("the store did not answer within {}; check --store and --store-certs, and "
-                                            "run the command again",
-                                            to_string(patience_))};
   }
 
   boost::asio::io_context io_;
@@ -157,23 +165,49 @@ void check_may_replace(const Contents& present, const ClusterId& cluster) {
   }
 }
 
-void must_commit(Connection& connection, const store::Transaction& transaction) {
-  if (connection.commit(transaction).kind == store::Outcome::Kind::kCommitted) return;
-  throw Error(Exit::kFailed,
-              "the store changed during the restore; check `baton cluster show`, and if the cluster is "
-              "not there, run the command again");
+Error store_changed() {
+  return {Exit::kFailed,
+          "the store changed during the restore; check `baton cluster show`, and if the cluster is "
+          "not there, run the command again"};
 }
 
-// Once the timeline's key is gone, no controller's write succeeds.
-void clear(Connection& connection, const ClusterId& cluster, const store::Condition& ours) {
+void must_commit(Connection& connection, const store::Transaction& transaction) {
+  if (connection.commit(transaction).kind != store::Outcome::Kind::kCommitted) throw store_changed();
+}
+
+// Once the timeline's key is gone, no controller's write succeeds. From the marker on, the store always has either that
+// or a later record of the cluster, so a copy of this write that arrives late changes nothing.
+// False if the store changed after it was read.
+bool clear(Connection& connection, const ClusterId& cluster, const store::Entry& marker) {
   const store::Outcome before = connection.commit({.reads = {{keys::kCluster}, {kRestoring}, keys::under(keys::kVm)}});
   Contents present;
   for (const store::Entry& entry : before.entries) present[entry.key] = entry.value;
   check_may_replace(present, cluster);
 
-  store::Transaction erasure{.puts = {{ours.key, *ours.value}}, .erases = {{keys::kTimeline}}};
+  store::Transaction erasure{.puts = {marker}, .erases = {{keys::kTimeline}}, .reads = {{marker.key}}};
+  for (const std::string& key : {keys::kCluster, kRestoring}) {
+    const auto seen = std::ranges::find(before.entries, key, &store::Entry::key);
+    erasure.conditions.push_back({.key = key, .revision = seen == before.entries.end() ? 0 : seen->revision});
+  }
+  for (const std::string& prefix : kOperatorsRecords) {
+    erasure.conditions.push_back({.key = prefix, .revision = before.revision, .end = keys::under(prefix).end});
+  }
   for (const std::string& prefix : keys::kDataPrefixes) erasure.erases.push_back(keys::under(prefix));
-  must_commit(connection, erasure);
+  // If it had to be sent twice, the second conflicts with the first, and finds its marker.
+  const store::Outcome outcome = connection.commit(erasure);
+  return !outcome.entries.empty() && outcome.entries[0].value == marker.value;
+}
+
+// Baton compacts its own etcd sooner than a large store can be listed, so that is copied as a snapshot.
+Contents read_store(const store::EtcdStore::Options& store, const fs::path& file, Duration patience) {
+  if (!store.prefix.empty()) return Connection(store, patience).read_everything();
+  try {
+    return store::read_snapshot(store, fs::absolute(file).parent_path(), patience);
+  } catch (const store::NoAnswer&) {
+    throw silence(patience);
+  } catch (const std::runtime_error& error) {
+    throw Error(Exit::kFailed, error.what());
+  }
 }
 
 }  // namespace
@@ -183,7 +217,7 @@ BackupSummary back_up(const store::EtcdStore::Options& store, const fs::path& fi
     throw Error(Exit::kRefused,
                 fmt::format("{} exists, and may be the last good backup; give a new name", file.string()));
   }
-  const Contents contents = Connection(store, patience).read_everything();
+  const Contents contents = read_store(store, file, patience);
   if (!contents.contains(keys::kCluster)) {
     throw Error(Exit::kRefused, "the store holds no cluster, so there is nothing to back up; check --store");
   }
@@ -197,13 +231,16 @@ BackupSummary restore(const store::EtcdStore::Options& store, const fs::path& fi
   const uint64_t timeline = uint64_t{entropy()} << 32 | entropy();
   const store::Condition ours{kRestoring, std::to_string(timeline)};
   Connection connection(store, patience);
-  clear(connection, cluster_in(contents), ours);
+  for (int tries = 1; !clear(connection, cluster_in(contents), {ours.key, std::to_string(timeline)}); ++tries) {
+    if (tries == kTriesToClear) throw store_changed();
+  }
 
   store::Transaction batch{.conditions = {ours}};
+  const size_t most_puts = store.prefix.empty() ? kPutsInOneWriteToOwnStore : kPutsInOneWrite;
   size_t bytes = 0;
   for (const auto& [key, value] : contents) {
     if (!keys::is_restored(key)) continue;
-    if (batch.puts.size() == kPutsInOneWrite || bytes + value.size() > kBytesInOneWrite) {
+    if (batch.puts.size() == most_puts || bytes + value.size() > kBytesInOneWrite) {
       must_commit(connection, batch);
       batch.puts.clear();
       bytes = 0;
@@ -217,7 +254,11 @@ BackupSummary restore(const store::EtcdStore::Options& store, const fs::path& fi
   store::Transaction last = control::begin_timeline(control::without_generation(record), 0, timeline);
   last.conditions.push_back(ours);
   last.erases.push_back({kRestoring});
-  must_commit(connection, last);
+  // Controllers may have begun a later timeline by the time that this is sent again, but in the same generation.
+  const store::Outcome outcome = connection.commit(last);
+  if (outcome.entries.empty() || control::parse_cluster_record(outcome.entries[0]).generation() != timeline) {
+    throw store_changed();
+  }
   return summary_of(contents);
 }
 

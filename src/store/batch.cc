@@ -1,7 +1,12 @@
 // Finds conflicts between transactions, and converts them to and from etcd's messages.
 #include "store/batch.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
+
+#include "base/log.h"
+#include "store/checksum.h"
 
 namespace baton::store {
 namespace {
@@ -10,16 +15,32 @@ auto interval_of(const Range& range) {
   return boost::icl::interval<std::string>::right_open(range.key, range.end);
 }
 
-void encode(const Condition& condition, etcdserverpb::Compare& compare) {
-  compare.set_key(condition.key);
-  compare.set_result(etcdserverpb::Compare::EQUAL);
-  if (condition.value) {
-    compare.set_target(etcdserverpb::Compare::VALUE);
-    compare.set_value(*condition.value);
-  } else {
-    compare.set_target(etcdserverpb::Compare::MOD);
-    compare.set_mod_revision(static_cast<int64_t>(condition.revision));
+Range keys_of(const Condition& condition) {
+  return {condition.key, condition.end};
+}
+
+void encode(const Condition& condition, etcdserverpb::TxnRequest& request) {
+  using etcdserverpb::Compare;
+  const auto add = [&](Compare::CompareTarget target, Compare::CompareResult result) -> Compare& {
+    Compare& compare = *request.add_compare();
+    compare.set_key(condition.key);
+    compare.set_range_end(condition.end);
+    compare.set_target(target);
+    compare.set_result(result);
+    return compare;
+  };
+  const auto revision = static_cast<int64_t>(condition.revision);
+  if (!condition.end.empty()) return add(Compare::MOD, Compare::LESS).set_mod_revision(revision + 1);
+  if (!condition.value) return add(Compare::MOD, Compare::EQUAL).set_mod_revision(revision);
+
+  std::string text = without_checksum(condition.key, *condition.value);
+  if (text.empty() || text == *condition.value || !std::ranges::all_of(text, absl::ascii_isprint)) {
+    return add(Compare::VALUE, Compare::EQUAL).set_value(*condition.value);
   }
+  // An earlier version may have stored it without a checksum. Both forms lie between these bounds, and no other text.
+  --text.back();
+  add(Compare::VALUE, Compare::GREATER).set_value(text + '\xff');
+  add(Compare::VALUE, Compare::LESS).set_value(*condition.value + '\0');
 }
 
 void encode(const Range& range, auto& request) {
@@ -45,7 +66,7 @@ bool Footprint::Keys::touches(const Range& range) const {
 }
 
 void Footprint::add(const Transaction& transaction) {
-  for (const Condition& condition : transaction.conditions) read_.add(condition.key);
+  for (const Condition& condition : transaction.conditions) read_.add(keys_of(condition));
   for (const Range& read : transaction.reads) read_.add(read);
   for (const Entry& put : transaction.puts) written_.add(put.key);
   for (const Range& erase : transaction.erases) written_.add(erase);
@@ -55,7 +76,7 @@ bool Footprint::conflicts_with(const Transaction& transaction) const {
   const auto written = [this](const auto& keys) { return written_.touches(keys); };
   const auto used = [this](const auto& keys) { return written_.touches(keys) || read_.touches(keys); };
   return std::ranges::any_of(transaction.puts, used, &Entry::key) || std::ranges::any_of(transaction.erases, used) ||
-         std::ranges::any_of(transaction.conditions, written, &Condition::key) ||
+         std::ranges::any_of(transaction.conditions, written, keys_of) ||
          std::ranges::any_of(transaction.reads, written);
 }
 
@@ -70,7 +91,7 @@ Bytes size_of(const Transaction& transaction) {
 
 void add_to_batch(const Transaction& transaction, etcdserverpb::TxnRequest& batch) {
   etcdserverpb::TxnRequest& nested = *batch.add_success()->mutable_request_txn();
-  for (const Condition& condition : transaction.conditions) encode(condition, *nested.add_compare());
+  for (const Condition& condition : transaction.conditions) encode(condition, nested);
   for (const Entry& put : transaction.puts) {
     etcdserverpb::PutRequest& request = *nested.add_success()->mutable_request_put();
     request.set_key(put.key);
@@ -119,10 +140,17 @@ Outcome take_outcome(const Keyspace& keyspace, etcdserverpb::TxnResponse& respon
   for (etcdserverpb::ResponseOp& part : *nested.mutable_responses()) {
     if (!part.has_response_range()) continue;
     for (mvccpb::KeyValue& pair : *part.mutable_response_range()->mutable_kvs()) {
+      if (is_damaged(pair)) return {};
       outcome.entries.push_back(keyspace.from_etcd(take_entry(pair)));
     }
   }
   return outcome;
+}
+
+bool is_damaged(const mvccpb::KeyValue& pair) {
+  if (checksum_in(pair.key(), pair.value()) != Checksum::kWrong) return false;
+  log::error("a store member has served a damaged value, which is not used", {{"key", pair.key()}});
+  return true;
 }
 
 Entry take_entry(mvccpb::KeyValue& pair) {

@@ -60,6 +60,8 @@ Revision revision_after(const Keyspace& keyspace, const etcdserverpb::TxnRespons
 // Moves the entries out of `response`.
 Outcome take_outcome(const Keyspace& keyspace, etcdserverpb::TxnResponse& response, int position);
 
+// Whether its checksum is wrong. That is logged.
+bool is_damaged(const mvccpb::KeyValue& pair);
 Entry take_entry(mvccpb::KeyValue& pair);
 
 }  // namespace baton::store

@@ -1,6 +1,8 @@
 // Adds the prefix to keys and ranges, and takes it off again.
 #include "store/keyspace.h"
 
+#include "store/checksum.h"
+
 namespace baton::store {
 namespace {
 
@@ -11,11 +13,22 @@ std::string end_of(std::string prefix) {
   return prefix;
 }
 
+Transaction with_checksums(Transaction transaction) {
+  for (Condition& condition : transaction.conditions) {
+    if (condition.value) condition.value = with_checksum(condition.key, std::move(*condition.value));
+  }
+  for (Entry& put : transaction.puts) put.value = with_checksum(put.key, std::move(put.value));
+  return transaction;
+}
+
 }  // namespace
 
 Transaction Keyspace::to_etcd(Transaction transaction) const {
-  if (!shared()) return transaction;
-  for (Condition& condition : transaction.conditions) condition.key = key_to_etcd(condition.key);
+  if (!shared()) return with_checksums(std::move(transaction));
+  for (Condition& condition : transaction.conditions) {
+    condition.key = key_to_etcd(condition.key);
+    if (!condition.end.empty()) condition.end = prefix_ + condition.end;
+  }
   for (Entry& put : transaction.puts) put.key = key_to_etcd(put.key);
   for (std::vector<Range>* ranges : {&transaction.erases, &transaction.reads}) {
     for (Range& range : *ranges) {
@@ -35,6 +48,7 @@ Range Keyspace::whole() const {
 }
 
 Entry Keyspace::from_etcd(Entry entry) const {
+  if (!shared()) entry.value = without_checksum(entry.key, std::move(entry.value));
   entry.key.erase(0, prefix_.size());
   return entry;
 }

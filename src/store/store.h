@@ -23,6 +23,8 @@ struct Condition {
   // If set, the key must hold this value. Otherwise it must have this revision, where 0 means that it is absent.
   std::optional<std::string> value;
   Revision revision = 0;
+  // If set, no key from `key` up to but not including this may have a later revision. Only EtcdStore supports it.
+  std::string end;
 };
 
 // The keys from `key` up to but not including `end`; with no `end`, that key alone.

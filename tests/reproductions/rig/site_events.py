@@ -71,7 +71,7 @@ class Site(Cluster):
         shutil.rmtree(self.dir + "/store-0/data")
         shutil.copytree(f"{self.top}/{copy}", self.dir + "/store-0/data")
 
-    def lose_store_and_restore(self, backup):
+    def lose_store_and_restore(self, backup, timeout=60):
         """As docs/runbook.md says."""
         self.stop("store-0")
         shutil.rmtree(self.dir + "/store-0/data")
@@ -81,7 +81,7 @@ class Site(Cluster):
             capture_output=True,
         )
         self.start("store-0")
-        self.run("cluster", "restore", backup, "--timeout", "30s")
+        self.run("cluster", "restore", backup, "--timeout", "30s", timeout=timeout)
 
     def ask(self, *args):
         """What the command prints as JSON; nothing if it fails."""

@@ -1,0 +1,200 @@
+// The file is a bbolt database: two header pages, and a B+ tree of named buckets, each a B+ tree itself. etcd's bucket
+// "key" has a KeyValue for each write, under its revision.
+#include "store/database.h"
+
+#include <absl/strings/str_cat.h>
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <boost/endian/conversion.hpp>
+#include <cstring>
+#include <optional>
+#include <stdexcept>
+
+#include "base/descriptor.h"
+#include "base/system_error.h"
+#include "store/checksum.h"
+
+namespace baton::store {
+namespace {
+
+// These are in the machine's byte order.
+struct PageHeader {
+  uint64_t id;
+  uint16_t kind;
+  uint16_t count;
+  uint32_t further_pages;
+};
+struct Bucket {
+  // 0: its only page follows.
+  uint64_t root;
+  uint64_t sequence;
+};
+struct FileHeader {
+  uint32_t magic;
+  uint32_t version;
+  uint32_t page_size;
+  uint32_t flags;
+  Bucket buckets;
+  uint64_t free_list;
+  uint64_t pages;
+  uint64_t transaction;
+  uint64_t checksum;
+};
+// An element's key, and then its value, begin `offset` bytes after the element does.
+struct BranchElement {
+  uint32_t offset;
+  uint32_t key_size;
+  uint64_t child;
+};
+struct LeafElement {
+  uint32_t flags;
+  uint32_t offset;
+  uint32_t key_size;
+  uint32_t value_size;
+};
+static_assert(sizeof(BranchElement) == sizeof(LeafElement));
+
+enum PageKind { kBranch = 1, kLeaf = 2 };
+constexpr int kDeepestTree = 32;
+// Eight bytes of revision, '_', and eight that number the writes within it. An erasure has a 't' after those.
+constexpr size_t kRevisionSize = 17;
+
+uint64_t fnv1a(std::string_view bytes) {
+  uint64_t hash = 0xcbf29ce484222325;
+  for (const unsigned char byte : bytes) hash = (hash ^ byte) * 0x100000001b3;
+  return hash;
+}
+
+class Database {
+ public:
+  using Visit = std::function<void(std::string_view key, std::string_view value)>;
+
+  explicit Database(const std::filesystem::path& path)
+      : path_(path), file_(::open(path.c_str(), O_RDONLY | O_CLOEXEC)) {
+    if (!file_) throw_system_error("cannot read " + path_.string());
+    // Like bbolt, this takes the later of the headers that are whole.
+    const std::optional<FileHeader> first = header_at(0);
+    const std::optional<FileHeader> second = header_at(first ? first->page_size : ::getpagesize());
+    require(first || second, "it has no header");
+    header_ = !second || (first && first->transaction > second->transaction) ? *first : *second;
+  }
+
+  void visit_bucket(std::string_view name, const Visit& visit) {
+    bool found = false;
+    visit_page(header_.buckets.root, 0, [&](std::string_view key, std::string_view value) {
+      if (key != name) return;
+      found = true;
+      const uint64_t root = take<Bucket>(value, 0).root;
+      root != 0 ? visit_page(root, 0, visit) : visit_elements(value.substr(sizeof(Bucket)), 0, visit);
+    });
+    require(found, "a bucket is missing");
+  }
+
+  void require(bool sound, const char* otherwise) const {
+    if (!sound) throw std::runtime_error(absl::StrCat(path_.string(), " is damaged at page ", page_, ": ", otherwise));
+  }
+
+ private:
+  std::string read(uint64_t offset, size_t size) const {
+    std::string bytes(size, '\0');
+    const ssize_t count = ::pread(file_.get(), bytes.data(), size, static_cast<off_t>(offset));
+    if (count < 0) throw_system_error("cannot read " + path_.string());
+    require(count == std::ssize(bytes), "it is cut short");
+    return bytes;
+  }
+
+  std::string_view part_of(std::string_view bytes, size_t offset, size_t size) const {
+    require(offset + size <= bytes.size(), "an element lies outside its page");
+    return bytes.substr(offset, size);
+  }
+
+  template <typename Struct>
+  Struct take(std::string_view bytes, size_t offset) const {
+    Struct taken{};
+    std::memcpy(&taken, part_of(bytes, offset, sizeof taken).data(), sizeof taken);
+    return taken;
+  }
+
+  std::optional<FileHeader> header_at(uint64_t offset) const {
+    const std::string bytes = read(offset + sizeof(PageHeader), sizeof(FileHeader));
+    const auto header = take<FileHeader>(bytes, 0);
+    if (header.checksum != fnv1a(part_of(bytes, 0, offsetof(FileHeader, checksum)))) return std::nullopt;
+    return header;
+  }
+
+  void visit_page(uint64_t id, int depth, const Visit& visit) {
+    page_ = id;
+    require(id < header_.pages && depth < kDeepestTree, "it is not part of the tree");
+    std::string page = read(id * header_.page_size, header_.page_size);
+    const auto header = take<PageHeader>(page, 0);
+    require(header.id == id && id + header.further_pages < header_.pages, "its header is wrong");
+    if (header.further_pages > 0) {
+      page += read((id + 1) * header_.page_size, size_t{header.further_pages} * header_.page_size);
+    }
+    visit_elements(page, depth, visit);
+  }
+
+  // Keys and values follow the elements without a gap, so a wrong count or size shows.
+  void visit_elements(std::string_view page, int depth, const Visit& visit) {
+    const auto header = take<PageHeader>(page, 0);
+    require(header.kind == kLeaf || header.kind == kBranch, "it is of the wrong kind");
+    require(header.count > 0 || (header.kind == kLeaf && depth == 0), "it is empty");
+    const size_t end = sizeof header + header.count * sizeof(LeafElement);
+    for (size_t at = sizeof header, data = end; at < end; at += sizeof(LeafElement)) {
+      if (header.kind == kBranch) {
+        const auto element = take<BranchElement>(page, at);
+        require(at + element.offset == data, "an element is out of place");
+        const std::string_view first_key = part_of(page, data, element.key_size);
+        data += element.key_size;
+        expected_key_ = first_key;
+        visit_page(element.child, depth + 1, visit);
+      } else {
+        const auto element = take<LeafElement>(page, at);
+        require(at + element.offset == data, "an element is out of place");
+        const std::string_view key = part_of(page, data, element.key_size);
+        require(std::exchange(expected_key_, std::nullopt).value_or(key) == key, "its parent names another key");
+        visit(key, part_of(page, data + key.size(), element.value_size));
+        data += key.size() + element.value_size;
+      }
+    }
+  }
+
+  const std::filesystem::path path_;
+  const Descriptor file_;
+  FileHeader header_{};
+  // The one that was read last.
+  uint64_t page_ = 0;
+  // What a branch says that the next leaf begins with.
+  std::optional<std::string_view> expected_key_;
+};
+
+}  // namespace
+
+void read_database(const std::filesystem::path& file,
+                   const std::function<void(mvccpb::KeyValue& pair, bool erased)>& on_write) {
+  Database database{file};
+  std::string previous;
+  mvccpb::KeyValue pair;
+  database.visit_bucket("key", [&](std::string_view revision, std::string_view record) {
+    const bool erased = revision.size() == kRevisionSize + 1 && revision.back() == 't';
+    database.require((erased || revision.size() == kRevisionSize) && revision > previous, "a revision is wrong");
+    previous = revision;
+    database.require(pair.ParseFromArray(record.data(), static_cast<int>(record.size())) &&
+                         pair.GetReflection()->GetUnknownFields(pair).empty() && pair.ByteSizeLong() == record.size(),
+                     "a record cannot be parsed");
+    const int64_t filed_under = boost::endian::load_big_s64(reinterpret_cast<const unsigned char*>(revision.data()));
+    database.require(erased || pair.mod_revision() == filed_under, "a record has the wrong revision");
+    database.require(checksum_in(pair.key(), pair.value()) != Checksum::kWrong, "a value fails its checksum");
+    on_write(pair, erased);
+  });
+}
+
+std::string find_damage(const std::filesystem::path& file) try {
+  read_database(file, [](const mvccpb::KeyValue&, bool) {});
+  return "";
+} catch (const std::runtime_error& error) {
+  return error.what();
+}
+
+}  // namespace baton::store

@@ -1,0 +1,111 @@
+// Asks each member in turn for a snapshot of its database, and replays the writes in it.
+#include "store/snapshot.h"
+
+#include <fcntl.h>
+
+#include <cstdlib>
+#include <thread>
+
+#include "base/descriptor.h"
+#include "base/system_error.h"
+#include "etcd/etcdserver/etcdserverpb/rpc.grpc.pb.h"
+#include "security/grpc.h"
+#include "security/grpc_clock.h"
+#include "store/checksum.h"
+#include "store/database.h"
+
+namespace baton::store {
+namespace {
+
+// How long one member may be silent before the next is asked. It doubles with each round.
+constexpr Duration kFirstSilence = 3s;
+constexpr Duration kBetweenRounds = 100ms;
+
+// A read that goes through the leader. Once it is answered, this member has every write that was confirmed before.
+bool is_current(const std::shared_ptr<grpc::Channel>& member, Duration silence) {
+  grpc::ClientContext context;
+  context.set_deadline(security::deadline_in(silence));
+  etcdserverpb::RangeRequest request;
+  request.set_key("any");
+  etcdserverpb::RangeResponse response;
+  return etcdserverpb::KV::Stub{member}.Range(&context, request, &response).ok();
+}
+
+// False if the member fails or falls silent.
+bool download(const std::shared_ptr<grpc::Channel>& member, int file, Duration silence) {
+  grpc::ClientContext context;
+  grpc::CompletionQueue queue;
+  const auto completes = [&] {
+    void* tag = nullptr;
+    bool succeeded = false;
+    if (queue.AsyncNext(&tag, &succeeded, security::deadline_in(silence)) == grpc::CompletionQueue::TIMEOUT) {
+      context.TryCancel();
+      queue.Next(&tag, &succeeded);
+    }
+    return succeeded;
+  };
+  etcdserverpb::Maintenance::Stub maintenance{member};
+  const auto stream = maintenance.AsyncSnapshot(&context, {}, &queue, &context);
+  etcdserverpb::SnapshotResponse part;
+  int error = 0;
+  for (bool more = completes(); more && error == 0;) {
+    part.Clear();
+    stream->Read(&part, &context);
+    more = completes();
+    errno = ENOSPC;  // What a short write means.
+    if (more && ::write(file, part.blob().data(), part.blob().size()) != std::ssize(part.blob())) error = errno;
+  }
+  if (error != 0) context.TryCancel();
+  grpc::Status status;
+  stream->Finish(&status, &context);
+  completes();
+  if (error != 0) throw std::system_error(error, std::generic_category(), "cannot write a snapshot of the store");
+  return status.ok();
+}
+
+Descriptor unnamed_file(const std::filesystem::path& directory) {
+  std::string name = directory / ".baton-snapshot-XXXXXX";
+  Descriptor file{::mkostemp(name.data(), O_CLOEXEC)};
+  if (!file) throw_system_error("cannot write in " + directory.string());
+  ::unlink(name.c_str());
+  return file;
+}
+
+std::map<std::string, std::string> replay(const Descriptor& file) {
+  std::map<std::string, std::string> values;
+  read_database("/proc/self/fd/" + std::to_string(file.get()), [&](mvccpb::KeyValue& pair, bool erased) {
+    if (erased) {
+      values.erase(pair.key());
+    } else {
+      values[pair.key()] = without_checksum(pair.key(), std::move(*pair.mutable_value()));
+    }
+  });
+  return values;
+}
+
+}  // namespace
+
+std::map<std::string, std::string> read_snapshot(const EtcdStore::Options& options,
+                                                 const std::filesystem::path& scratch, Duration patience) {
+  const auto credentials = security::client_credentials(options.certificates);
+  const Time give_up_at = Time::clock::now() + patience;
+  std::string damage;
+  for (Duration silence = kFirstSilence; damage.empty(); silence = std::min(2 * silence, patience)) {
+    for (const std::string& address : options.members) {
+      const auto member = security::connect(address, security::kStoreName, credentials);
+      if (!is_current(member, std::min(silence, patience))) continue;
+      const Descriptor file = unnamed_file(scratch);
+      if (!download(member, file.get(), silence)) continue;
+      try {
+        return replay(file);
+      } catch (const std::runtime_error& error) {
+        damage = "the store's member " + address + " has sent a damaged database: " + error.what();
+      }
+    }
+    if (damage.empty() && Time::clock::now() > give_up_at) throw NoAnswer("no member of the store answers");
+    std::this_thread::sleep_for(kBetweenRounds);
+  }
+  throw std::runtime_error(damage);
+}
+
+}  // namespace baton::store
