@@ -30,6 +30,8 @@ struct Profile {
   // In OpenSSL's configuration syntax. Only a certificate with names may act as a server.
   std::string server_names;
   std::string constraints = "CA:FALSE";
+  // In place of a lifetime, which would depend on this machine's clock.
+  bool ends_with_issuer = false;
 };
 
 Profile profile_of(const Identity& identity, std::chrono::days lifetime) {
@@ -68,6 +70,11 @@ bool add_field(X509_NAME* subject, int nid, const std::string& text) {
   return X509_NAME_add_entry_by_NID(subject, nid, MBSTRING_UTF8, bytes, -1, -1, 0);
 }
 
+bool set_expiry(X509* certificate, X509* issuer, const Profile& profile) {
+  if (profile.ends_with_issuer) return X509_set1_notAfter(certificate, X509_get0_notAfter(issuer));
+  return X509_gmtime_adj(X509_getm_notAfter(certificate), std::chrono::seconds{profile.lifetime}.count());
+}
+
 // With no `issuer`, the certificate is its own.
 Certificate sign(const Profile& profile, const Key& key, X509* issuer, const Key& issuer_key) {
   Certificate owned{X509_new()};
@@ -77,8 +84,7 @@ Certificate sign(const Profile& profile, const Key& key, X509* issuer, const Key
   require(certificate && RAND_bytes(reinterpret_cast<unsigned char*>(&serial), sizeof serial) == 1 &&
               ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), serial | 1) &&
               X509_set_version(certificate, X509_VERSION_3) &&
-              ASN1_TIME_set(X509_getm_notBefore(certificate), kValidFrom) &&
-              X509_gmtime_adj(X509_getm_notAfter(certificate), std::chrono::seconds{profile.lifetime}.count()) &&
+              ASN1_TIME_set(X509_getm_notBefore(certificate), kValidFrom) && set_expiry(certificate, issuer, profile) &&
               add_field(X509_get_subject_name(certificate), NID_organizationalUnitName, profile.unit) &&
               add_field(X509_get_subject_name(certificate), NID_commonName, profile.common_name) &&
               X509_set_issuer_name(certificate, X509_get_subject_name(issuer)) &&
@@ -142,8 +148,8 @@ void issue_certificates(const std::filesystem::path& directory, Role role, const
 
 std::string issue_for_etcd(const Certificates& member, const std::string& ip, const std::vector<std::string>& names) {
   const Key key = generate_key();
-  // It is good only for as long as the member's own certificate is.
-  Profile profile{"store", kEtcdCommonName, kAuthorityLifetime, "IP:" + ip};
+  Profile profile{
+      .unit = "store", .common_name = kEtcdCommonName, .server_names = "IP:" + ip, .ends_with_issuer = true};
   for (const std::string& name : names) profile.server_names += ",DNS:" + name;
   const Certificate issuer = parse_certificate(member.certificate);
   return to_pem(sign(profile, key, issuer.get(), parse_key(member.key))) + member.certificate + to_pem(key);

@@ -19,7 +19,7 @@ namespace baton::store {
 namespace fs = std::filesystem;
 using security::Role;
 
-Cluster::Cluster(size_t size) : pids_(size) {
+Cluster::Cluster(size_t size) : pids_(size), probes_(size) {
   // A loopback address of this process's own, so that tests can run side by side.
   const pid_t pid = ::getpid();
   const std::string ip = absl::StrCat("127.", 128 + (pid >> 16), ".", pid >> 8 & 255, ".", pid & 255);
@@ -79,16 +79,6 @@ void Cluster::signal(size_t member, int signal) const {
   if (pids_[member] != 0) ::kill(-pids_[member], signal);
 }
 
-bool Cluster::freeze_etcd_only(size_t member) const {
-  const std::string supervisor = std::to_string(pids_[member]);
-  std::ifstream children{"/proc/" + supervisor + "/task/" + supervisor + "/children"};
-  pid_t etcd = 0;
-  std::string name;
-  // Until the child has become etcd, its supervisor may be waiting for that.
-  if (children >> etcd) std::ifstream{"/proc/" + std::to_string(etcd) + "/comm"} >> name;
-  return name == "etcd" && ::kill(etcd, SIGSTOP) == 0;
-}
-
 void Cluster::kill(size_t member) {
   if (pids_[member] == 0) return;
   signal(member, SIGKILL);
@@ -112,6 +102,7 @@ void Cluster::kill_supervisor_only(size_t member) {
 void Cluster::replace(size_t member) {
   BATON_CHECK(pids_[member] == 0);
   member::Address& address = members_[member];
+  probes_[member] = nullptr;
   address.name += "-new";
   address.client_port += 100;
   address.peer_port += 100;
@@ -139,12 +130,25 @@ void Cluster::empty_disk(size_t member) {
 }
 
 std::optional<bool> Cluster::leads(size_t member) const {
-  etcdserverpb::Maintenance::Stub etcd{connect(member)};
+  // A starved member takes seconds over a handshake, so one that is only slow keeps its connection for the next probe.
+  std::shared_ptr<grpc::Channel>& probe = probes_[member];
+  if (!probe) probe = connect(member);
   grpc::ClientContext context;
   context.set_deadline(std::chrono::system_clock::now() + 1s);
   etcdserverpb::StatusResponse status;
-  if (!etcd.Status(&context, {}, &status).ok()) return std::nullopt;
+  if (const grpc::Status result = etcdserverpb::Maintenance::Stub{probe}.Status(&context, {}, &status); !result.ok()) {
+    if (result.error_code() != grpc::StatusCode::DEADLINE_EXCEEDED) probe = nullptr;
+    return std::nullopt;
+  }
   return status.leader() == status.header().member_id();
+}
+
+size_t Cluster::count_listed(size_t member) const {
+  grpc::ClientContext context;
+  context.set_deadline(std::chrono::system_clock::now() + 10s);
+  etcdserverpb::MemberListResponse list;
+  etcdserverpb::Cluster::Stub{connect(member)}.MemberList(&context, {}, &list);
+  return list.members_size();
 }
 
 bool Cluster::all_serve() const {

@@ -35,8 +35,6 @@ class Cluster {
   void kill(size_t member);
   void kill_all();
   void kill_supervisor_only(size_t member);
-  // False if its supervisor has not started one yet.
-  bool freeze_etcd_only(size_t member) const;
   // Puts a stopped member with a new name, ports and disk in the list that members are given from now on.
   void replace(size_t member);
 
@@ -47,6 +45,8 @@ class Cluster {
 
   // Nothing if it does not answer clients.
   std::optional<bool> leads(size_t member) const;
+  // How many members its etcd lists. 0 if it does not answer.
+  size_t count_listed(size_t member) const;
   bool all_serve() const;
   std::optional<size_t> leader() const;
   bool has_compacted(Revision revision) const;
@@ -57,6 +57,7 @@ class Cluster {
   std::vector<member::Address> members_;
   // Each is also a process group. 0: stopped.
   std::vector<pid_t> pids_;
+  mutable std::vector<std::shared_ptr<grpc::Channel>> probes_;
 };
 
 }  // namespace baton::store

@@ -2,8 +2,10 @@
 #include <gtest/gtest.h>
 
 #include <csignal>
+#include <fstream>
 #include <random>
 
+#include "etcd/etcdserver/etcdserverpb/rpc.grpc.pb.h"
 #include "tests/store/client.h"
 #include "tests/store/cluster.h"
 
@@ -151,6 +153,43 @@ TEST_P(MemberFaultsTest, KillsLandInTheMiddleOfRebuilds) {
     cluster_.start_all();
     client_.run_for(from_ms(random() % 1000));
   }
+}
+
+// Removes a stopped member's identity, as that member does just before it adds a new one.
+bool remove_identity(const Cluster& cluster, size_t member) {
+  etcdserverpb::Cluster::Stub etcd{cluster.connect(0)};
+  grpc::ClientContext listing;
+  etcdserverpb::MemberListResponse list;
+  etcd.MemberList(&listing, {}, &list);
+  const auto found = std::ranges::find(list.members(), cluster.address(member).name, &etcdserverpb::Member::name);
+  if (found == list.members().end()) return list.members_size() > 0;
+  etcdserverpb::MemberRemoveRequest remove;
+  remove.set_id(found->id());
+  grpc::ClientContext removing;
+  etcdserverpb::MemberRemoveResponse removed;
+  return etcd.MemberRemove(&removing, remove, &removed).ok();
+}
+
+TEST(FiveMembers, KeepAQuorumOfThreeIfTwoDieAsTheyJoin) {
+  Cluster cluster{5};
+  Client client{cluster.options()};
+  ASSERT_TRUE(client.run_until([&] { return cluster.all_serve(); }, 100ms));
+  for (const size_t member : {3, 4}) {
+    cluster.kill(member);
+    ASSERT_TRUE(client.run_until([&] { return remove_identity(cluster, member); }, 100ms));
+  }
+  EXPECT_TRUE(client.run_until([&] { return cluster.count_listed(0) >= 4; }, 100ms));
+}
+
+TEST(FiveMembers, ServeAfterAPowerCutThoughTwoStayOut) {
+  Cluster cluster{5};
+  Client client{cluster.options()};
+  ASSERT_TRUE(client.run_until([&] { return cluster.all_serve(); }, 100ms));
+  client.await_store();
+  cluster.kill_all();
+  for (const size_t member : {3, 4}) std::ofstream{cluster.disk(member) / "cluster-id"} << "another\n";
+  cluster.start_all();
+  EXPECT_EQ(client.commit({.puts = {{"a", "1"}}}).kind, Outcome::Kind::kCommitted);
 }
 
 TEST(Listing, IsWholeIfTheMemberThatIsAskedForItsLaterPagesFreezes) {

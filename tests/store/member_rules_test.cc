@@ -89,12 +89,31 @@ TEST(MemberRules, AnUnfitMemberIsPassedOverUnlessItsLogShowsThatAnotherDiskIsOld
   const Report other = of("x", waiting("c", 6, 9));
   EXPECT_FALSE(should_found(unfit, {best, other}));
   EXPECT_TRUE(should_found(best, {unfit, other}));
-  EXPECT_GT(founding_term({unfit, other}), unfit.last_term());
+  EXPECT_GT(founding_term(best, {unfit, other}), unfit.last_term());
   EXPECT_EQ(obstacle_to_founding(best, {unfit, waiting("c")}), Obstacle::kTooFewDisks);
   EXPECT_EQ(join_through(other, {unfit, of("x", kLed)}, 0s), 1);
   EXPECT_EQ(join_through(unfit, {other, of("x", kLed)}, 1h), std::nullopt);
   unfit.set_commit_index(11);
   EXPECT_EQ(obstacle_to_founding(best, {unfit, other}), Obstacle::kBestLogUnusable);
+}
+
+TEST(MemberRules, AStoreThatAcceptedALossOutranksTheDisksThatWereLost) {
+  const Report last = allowed(of("x", waiting("c", 2 * kTermsPerFounding, 5)));
+  const Report lost = of("x", waiting("a", 5000 * kTermsPerFounding, 99));
+  const uint64_t term = founding_term(last, {waiting("a"), waiting("b")});
+  EXPECT_FALSE(should_found(lost, {of("x", waiting("b", term, 9)), of("x", waiting("c", term, 9))}));
+  EXPECT_LT(founding_term(last, {lost, waiting("b")}), kTermsPerLoss);
+}
+
+TEST(MemberRules, AFounderOfFiveWaitsUntilThreeWholeDisksHaveItsTerm) {
+  const auto with_term = [](Report report) {
+    report.set_founding_term(kTermsPerFounding);
+    return report;
+  };
+  const Report whole = of("x", waiting("any", 2, 5));
+  const Report empty = with_term(waiting("empty"));
+  EXPECT_FALSE(term_is_stored(with_term(whole), {with_term(whole), empty, whole, whole}));
+  EXPECT_TRUE(term_is_stored(with_term(whole), {with_term(whole), empty, with_term(whole), whole}));
 }
 
 TEST(MemberRules, AMemberWhoseEtcdHasFailedJoinsLast) {

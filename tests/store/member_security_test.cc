@@ -4,11 +4,15 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/read_until.hpp>
 #include <boost/asio/ssl.hpp>
+#include <csignal>
+#include <fstream>
 
 #include "baton/store_member.grpc.pb.h"
 #include "etcd/etcdserver/etcdserverpb/rpc.grpc.pb.h"
 #include "security/authority.h"
+#include "security/files.h"
 #include "security/grpc.h"
+#include "security/trust.h"
 #include "tests/store/client.h"
 #include "tests/store/cluster.h"
 
@@ -64,6 +68,10 @@ class MemberSecurityTest : public ::testing::Test {
     return supervisor.GetReport(&context, {}, &report).error_code();
   }
 
+  std::filesystem::path own_directory() const {
+    return security::directory_of(cluster_.certificates(), {Role::kStore, address_.name});
+  }
+
   Cluster cluster_{1};
   const member::Address& address_ = cluster_.address(0);
   Client client_{cluster_.options()};
@@ -92,6 +100,62 @@ TEST_F(MemberSecurityTest, OnlyMembersGetReports) {
   EXPECT_EQ(ask_for_report(issue(Role::kStore)), grpc::StatusCode::OK);
   EXPECT_EQ(ask_for_report(issue(Role::kStoreClient)), grpc::StatusCode::PERMISSION_DENIED);
   EXPECT_EQ(ask_for_report(issue(Role::kOperator)), grpc::StatusCode::UNAVAILABLE);
+}
+
+TEST_F(MemberSecurityTest, ARevokedCertificateLosesItsConnectionsAndOpensNoPort) {
+  const Certificates client = issue(Role::kStoreClient);
+  const Certificates member = issue(Role::kStore);
+  const std::string peer = security::issue_for_etcd(member, address_.ip, {});
+  etcdserverpb::KV::Stub connected{
+      security::connect(address_.for_clients(), security::kStoreName, security::static_client_credentials(client))};
+  const auto still_reads = [&] {
+    etcdserverpb::RangeRequest request;
+    request.set_key("a");
+    grpc::ClientContext context;
+    etcdserverpb::RangeResponse response;
+    return connected.Range(&context, request, &response).ok();
+  };
+  ASSERT_TRUE(still_reads());
+
+  const auto line = [](const Certificates& each) {
+    return "serial=" + security::summarize(each.certificate)->serial + "\n";
+  };
+  security::replace_file(own_directory() / "revoked", line(client) + line(member), security::kPublic);
+  ASSERT_TRUE(client_.run_until([&] { return !still_reads(); }, 100ms));
+  ASSERT_TRUE(client_.run_until([&] { return can_read(issue(Role::kStoreClient)); }, 100ms));
+  EXPECT_FALSE(still_reads());
+  EXPECT_FALSE(can_read(client));
+  EXPECT_FALSE(can_read(member));
+  EXPECT_FALSE(can_read(Certificates{member.authority, peer, peer}));
+  EXPECT_FALSE(can_reach_raft(peer, peer));
+  EXPECT_EQ(ask_for_report(member), grpc::StatusCode::PERMISSION_DENIED);
+
+  const Certificates sound = issue(Role::kStore);
+  const std::string sound_peer = security::issue_for_etcd(sound, address_.ip, {});
+  EXPECT_TRUE(can_read(Certificates{sound.authority, sound_peer, sound_peer}));
+  EXPECT_TRUE(can_reach_raft(sound_peer, sound_peer));
+  EXPECT_EQ(ask_for_report(sound), grpc::StatusCode::OK);
+}
+
+TEST_F(MemberSecurityTest, EtcdPicksUpACertificateWhoseKeyCouldNotBeReadAtFirst) {
+  const Certificates caller = issue(Role::kStoreClient);
+  const Certificates expired = issue(Role::kStore, std::chrono::days{-1});
+  // Mending the key in place, with its size and time, looks like no change. Nor does a chmod, which root cannot show.
+  const std::filesystem::path key = own_directory() / security::kKeyFile;
+  cluster_.signal(0, SIGSTOP);
+  security::save_certificates(own_directory(), expired);
+  const auto written_at = last_write_time(key);
+  const auto rewrite = [&](const std::string& contents) {
+    std::fstream{key, std::ios::in | std::ios::out} << contents;
+    last_write_time(key, written_at);
+  };
+  rewrite(std::string(expired.key.size(), '?'));
+  cluster_.signal(0, SIGCONT);
+  client_.run_for(1s);
+  cluster_.signal(0, SIGSTOP);
+  rewrite(expired.key);
+  cluster_.signal(0, SIGCONT);
+  EXPECT_TRUE(client_.run_until([&] { return !can_read(caller); }, 100ms));
 }
 
 TEST_F(MemberSecurityTest, EtcdPicksUpAReplacedCertificate) {

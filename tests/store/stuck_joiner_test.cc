@@ -3,6 +3,7 @@
 
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl.hpp>
+#include <fstream>
 #include <list>
 
 #include "tests/store/client.h"
@@ -51,10 +52,12 @@ TEST(Joiner, StartsOverIfItsEtcdHangs) {
   Client client{cluster.options()};
   ASSERT_TRUE(client.run_until([&] { return cluster.all_serve(); }, 100ms));
   cluster.kill(2);
-  cluster.start(2);
-  ASSERT_TRUE(client.run_until([&] { return cluster.freeze_etcd_only(2); }, 1ms));
-  client.run_for(1s);
-  if (!std::filesystem::exists(cluster.disk(2) / "kept")) GTEST_SKIP() << "it had caught up before it could be frozen";
+  // The first etcd that it starts freezes at once.
+  const std::string script = cluster.certificates() / "etcd";
+  std::ofstream{script} << "#!/bin/sh\n[ -e $0.froze ] || { : >$0.froze; kill -STOP $$; }\nexec /usr/bin/etcd \"$@\"\n";
+  std::filesystem::permissions(script, std::filesystem::perms::owner_all);
+  cluster.start(2, ("--etcd=" + script).c_str());
+  ASSERT_TRUE(client.run_until([&] { return std::filesystem::exists(script + ".froze"); }));
   EXPECT_TRUE(client.run_until([&] { return cluster.all_serve(); }, 100ms));
 }
 

@@ -13,6 +13,8 @@
 #include "base/log.h"
 #include "base/system_error.h"
 #include "security/files.h"
+#include "store/database.h"
+#include "store/member/rules.h"
 
 namespace baton::member {
 
@@ -21,6 +23,22 @@ namespace fs = std::filesystem;
 // etcd allocates two log segments of 64 MB each as it starts.
 constexpr Bytes kRoomForLog = 128_MiB;
 constexpr char kNewCluster[] = "new cluster\n";
+// Terms and indexes never come near this.
+constexpr uint64_t kLargestNumber = uint64_t{1} << 62;
+
+namespace {
+
+// Beside its database, a copy may have one that a leader has sent and that etcd has yet to switch to.
+std::string damage_in(const fs::path& copy) {
+  std::string damage = store::find_damage(copy / "member/snap/db");
+  std::error_code missing;
+  for (const fs::directory_entry& file : fs::directory_iterator{copy / "member/snap", missing}) {
+    if (damage.empty() && file.path().string().ends_with(".snap.db")) damage = store::find_damage(file);
+  }
+  return damage;
+}
+
+}  // namespace
 
 Disk::Disk(const fs::path& directory) : directory_(fs::absolute(directory)) {
   fs::create_directories(directory_);
@@ -42,13 +60,36 @@ bool Disk::is_for_new_cluster() const {
   return founding_allowed() && security::read_file(permit()) == kNewCluster;
 }
 
+std::optional<uint64_t> Disk::read_number(const fs::path& file) {
+  uint64_t number = 0;
+  const bool sound = fs::exists(file) && absl::SimpleAtoi(security::read_file(file), &number);
+  return sound && number < kLargestNumber ? std::optional{number} : std::nullopt;
+}
+
 uint32_t Disk::member_count() const {
-  uint32_t count = 0;
-  return fs::exists(count_file()) && absl::SimpleAtoi(security::read_file(count_file()), &count) ? count : 0;
+  return static_cast<uint32_t>(read_number(count_file()).value_or(0));
+}
+
+LogSummary Disk::log_of(const fs::path& copy) const {
+  LogSummary summary = summarize_log(copy);
+  summary.commit_index = std::min(summary.commit_index, read_number(commit_file()).value_or(summary.commit_index));
+  return summary;
 }
 
 LogSummary Disk::log() const {
-  return std::ranges::max(summarize_log(kept()), summarize_log(live()), {}, &LogSummary::last);
+  return std::ranges::max(log_of(kept()), log_of(live()), {}, &LogSummary::last);
+}
+
+bool Disk::incomplete() const {
+  if (!fs::exists(incomplete_mark())) return false;
+  const std::optional<uint64_t> complete_at = read_number(incomplete_mark());
+  return !complete_at || log().last.index < *complete_at;
+}
+
+std::string Disk::damage() const {
+  const Position of_kept = summarize_log(kept()).last;
+  if (summarize_log(live()).last > of_kept) return damage_in(live());
+  return of_kept == Position{} ? "" : damage_in(kept());
 }
 
 void Disk::set_cluster_id(const std::string& id) {
@@ -64,11 +105,28 @@ void Disk::allow_founding(bool for_new_cluster) {
 }
 
 void Disk::end_founding() {
-  if (fs::remove(permit())) sync();
+  remove(permit());
+}
+
+void Disk::set_founding_term(uint64_t term) {
+  write(term_file(), absl::StrCat(term, "\n"));
+}
+
+void Disk::unsettle() {
+  if (!read_number(commit_file())) write(commit_file(), absl::StrCat(log().commit_index, "\n"));
+}
+
+void Disk::settle() {
+  remove(commit_file());
+  end_founding();
 }
 
 void Disk::check_writable(Bytes database) {
   const Bytes needed = kRoomForLog + database;
+  if (Bytes{fs::space(directory_).available} < needed) {
+    fs::remove_all(discarded());
+    if (fs::exists(kept())) set_aside();
+  }
   if (const Bytes available{fs::space(directory_).available}; available < needed) {
     throw std::system_error(
         ENOSPC, std::generic_category(),
@@ -80,9 +138,35 @@ void Disk::check_writable(Bytes database) {
 
 void Disk::set_aside() {
   if (!fs::exists(live())) return;
-  if (fs::exists(kept()) && summarize_log(live()).last <= summarize_log(kept()).last) return discard(live());
+  if (fs::exists(kept())) {
+    if (summarize_log(live()).last <= summarize_log(kept()).last) return discard(live());
+    if (!damage_in(live()).empty()) {
+      // The kept copy may have the only sound version of a value. But it lacks what the live one has acknowledged.
+      write(incomplete_mark(), "");
+      return discard(live());
+    }
+  }
   retire_kept();
   rename(live(), kept());
+}
+
+void Disk::begin_joining() {
+  if (log().last == Position{} || incomplete()) {
+    write(incomplete_mark(), "");
+  } else {
+    remove(incomplete_mark());
+  }
+  set_aside();
+}
+
+void Disk::complete_at(uint64_t index) {
+  if (fs::exists(incomplete_mark())) write(incomplete_mark(), absl::StrCat(index, "\n"));
+}
+
+void Disk::finish_joining() {
+  sync_log(live());
+  retire_kept();
+  remove(incomplete_mark());
 }
 
 void Disk::revive(uint64_t term) {
@@ -94,10 +178,13 @@ void Disk::revive(uint64_t term) {
 
 void Disk::retire_kept() {
   if (!fs::exists(kept())) return;
-  const auto [of_kept, committed] = summarize_log(kept());
+  const auto [of_kept, committed] = log_of(kept());
   const Position of_live = summarize_log(live()).last;
   // A store that was founded from old disks soon has the higher term, but not the entries.
-  if (of_kept <= of_live && committed <= of_live.index) return discard(kept());
+  const bool has_entries = of_kept <= of_live && committed <= of_live.index;
+  const bool loss_accepted_since =
+      of_kept != Position{} && of_kept.term / kTermsPerLoss != of_live.term / kTermsPerLoss;
+  if (has_entries && !loss_accepted_since) return discard(kept());
   const fs::path saved = directory_ / absl::StrCat("diverged-", of_kept.term, "-", of_kept.index);
   discard(saved);
   rename(kept(), saved);
@@ -108,10 +195,13 @@ void Disk::retire_kept() {
 
 // Half a copy must never pass for a whole one, so it loses its name first.
 void Disk::discard(const fs::path& copy) {
-  const fs::path discarded = directory_ / "discarded";
-  fs::remove_all(discarded);
-  if (fs::exists(copy)) rename(copy, discarded);
-  fs::remove_all(discarded);
+  fs::remove_all(discarded());
+  if (fs::exists(copy)) rename(copy, discarded());
+  fs::remove_all(discarded());
+}
+
+void Disk::remove(const fs::path& file) {
+  if (fs::remove(file)) sync();
 }
 
 void Disk::write(const fs::path& file, const std::string& contents) {

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 
 #include "base/descriptor.h"
@@ -19,7 +20,9 @@ class Disk {
   explicit Disk(const std::filesystem::path& directory);
 
   std::filesystem::path live() const { return directory_ / "live"; }
+  std::filesystem::path live_database() const { return live() / "member/snap/db"; }
   std::filesystem::path etcd_certificate() const { return directory_ / "etcd.pem"; }
+  std::filesystem::path revocation_list() const { return directory_ / "etcd.crl"; }
   // etcd must hold this open too.
   int lock() const { return lock_.get(); }
 
@@ -30,29 +33,53 @@ class Disk {
   bool is_for_new_cluster() const;
   // How many members the store had when this disk last served it. 0 if it does not say.
   uint32_t member_count() const;
-  // Of the better copy. Call it only while etcd is stopped.
+  // These two are as in a Report.
+  uint64_t founding_term() const { return read_number(term_file()).value_or(0); }
+  bool incomplete() const;
+  // These two are of the better copy. Call them only while etcd is stopped.
   LogSummary log() const;
+  // What is wrong with its database. Empty: nothing.
+  std::string damage() const;
 
   void set_cluster_id(const std::string& id);
   void set_member_count(uint32_t count);
   void allow_founding(bool for_new_cluster);
   void end_founding();
-  // Throws unless the disk takes a write, and has room for etcd's log and a database of this size.
+  void set_founding_term(uint64_t term);
+  // Before etcd starts. A founder commits entries by itself, so until settle(), log() keeps to the present commit
+  // index.
+  void unsettle();
+  // Once a majority of the members serve.
+  void settle();
+  // Throws unless the disk takes a write, and has room for etcd's log and a database of this size. If it has none, the
+  // copy that set_aside() would delete goes first.
   void check_writable(Bytes database);
 
   // Before etcd joins: keeps the better copy, and leaves no live one.
-  void set_aside();
+  void begin_joining();
+  // An incomplete disk is whole once its log has this entry, which is later than any write that it may have lost.
+  void complete_at(uint64_t index);
   // Before etcd founds the store: makes the better copy live and wholly committed, in a term no lower than `term`.
   void revive(uint64_t term);
-  // Once the live copy has caught up. A kept copy that is still ahead of it, or has committed more entries than it
-  // has, holds some that the store lacks. It is renamed and left for an operator.
-  void retire_kept();
+  // Once the live copy has caught up, and its database has been found sound.
+  void finish_joining();
 
  private:
   std::filesystem::path kept() const { return directory_ / "kept"; }
   std::filesystem::path id_file() const { return directory_ / "cluster-id"; }
   std::filesystem::path count_file() const { return directory_ / "member-count"; }
   std::filesystem::path permit() const { return directory_ / "founding-allowed"; }
+  std::filesystem::path term_file() const { return directory_ / "founding-term"; }
+  std::filesystem::path commit_file() const { return directory_ / "settled-commit"; }
+  std::filesystem::path incomplete_mark() const { return directory_ / "incomplete"; }
+  std::filesystem::path discarded() const { return directory_ / "discarded"; }
+  // Nothing if the file is missing or corrupt.
+  static std::optional<uint64_t> read_number(const std::filesystem::path& file);
+  LogSummary log_of(const std::filesystem::path& copy) const;
+  void set_aside();
+  // A kept copy that may hold entries which the store lacks is renamed, and left for an operator.
+  void retire_kept();
+  void remove(const std::filesystem::path& file);
   void discard(const std::filesystem::path& copy);
   void write(const std::filesystem::path& file, const std::string& contents);
   void sync();

@@ -10,8 +10,8 @@
 namespace baton::member {
 
 Reports::Reports(const Members& members, const std::filesystem::path& certificates,
-                 std::shared_ptr<grpc::ChannelCredentials> credentials)
-    : secure_(!certificates.empty()), credentials_(std::move(credentials)) {
+                 std::shared_ptr<grpc::ChannelCredentials> credentials, Revoked revoked)
+    : secure_(!certificates.empty()), credentials_(std::move(credentials)), revoked_(std::move(revoked)) {
   for (const Address& other : members.others) peers_.push_back({.address = other.for_reports()});
   grpc::ServerBuilder builder;
   builder.AddListeningPort(members.self.for_reports(), security::server_credentials(certificates));
@@ -27,9 +27,21 @@ void Reports::publish(std::optional<Report> report) {
   report_ = std::move(report);
 }
 
+void Reports::set_revoked(Revoked revoked) {
+  const std::lock_guard lock{mutex_};
+  revoked_ = std::move(revoked);
+}
+
+bool Reports::is_member(const grpc::AuthContext* other_end) {
+  if (!secure_) return true;
+  const std::optional<security::Identity> identity = security::identity_of(other_end);
+  if (!identity || identity->role != security::Role::kStore) return false;
+  const std::lock_guard lock{mutex_};
+  return !is_revoked_member(revoked_, security::certificate_of(other_end));
+}
+
 grpc::Status Reports::GetReport(grpc::ServerContext* context, const GetReportRequest*, Report* report) {
-  const std::optional<security::Identity> caller = security::identity_of(context->auth_context().get());
-  if (secure_ && (!caller || caller->role != security::Role::kStore)) {
+  if (!is_member(context->auth_context().get())) {
     return {grpc::StatusCode::PERMISSION_DENIED, "only the store's members may ask"};
   }
   const std::lock_guard lock{mutex_};
@@ -65,7 +77,8 @@ Survey Reports::survey() {
 
   Survey survey;
   for (size_t i = 0; i < calls.size(); ++i) {
-    survey.push_back(calls[i].status.ok() ? std::optional{calls[i].report} : std::nullopt);
+    const bool answered = calls[i].status.ok() && is_member(calls[i].context.auth_context().get());
+    survey.push_back(answered ? std::optional{calls[i].report} : std::nullopt);
     // Between surveys nothing drives a broken channel's attempts to reconnect. One that is only slow is kept, since
     // a new handshake would be no faster.
     if (peers_[i].channel->GetState(false) == GRPC_CHANNEL_TRANSIENT_FAILURE) peers_[i].stub.reset();

@@ -9,6 +9,7 @@
 
 #include "baton/store_member.grpc.pb.h"
 #include "store/member/members.h"
+#include "store/member/revoked.h"
 #include "store/member/rules.h"
 
 namespace baton::member {
@@ -17,7 +18,10 @@ class Reports final : private Member::Service {
  public:
   // Throws std::runtime_error if it cannot listen.
   Reports(const Members& members, const std::filesystem::path& certificates,
-          std::shared_ptr<grpc::ChannelCredentials> credentials);
+          std::shared_ptr<grpc::ChannelCredentials> credentials, Revoked revoked);
+
+  // Their holders get no report, and their reports count as no answer.
+  void set_revoked(Revoked revoked);
 
   // With nothing, this member seems not to answer.
   void publish(std::optional<Report> report);
@@ -34,12 +38,14 @@ class Reports final : private Member::Service {
 
   grpc::Status GetReport(grpc::ServerContext* context, const GetReportRequest* request, Report* report) override;
   void connect(Peer& peer);
+  bool is_member(const grpc::AuthContext* other_end);
 
   const bool secure_;
   std::shared_ptr<grpc::ChannelCredentials> credentials_;
   std::vector<Peer> peers_;
   std::mutex mutex_;
   std::optional<Report> report_;
+  Revoked revoked_;
   std::unique_ptr<grpc::Server> server_;
 };
 

@@ -62,6 +62,31 @@ bool is_ahead_in_line(const Report& other, const Report& self, const std::string
          std::pair{other.failures(), other.name()} < std::pair{self.failures(), self.name()};
 }
 
+// Whether the disk vouches that it has confirmed no write which the founder lacks. A damaged one cannot take the
+// founder's place, so it vouches only for a log that is as good as its own.
+bool vouches_for(const Report& founder, const Report& member) {
+  if (member.cluster_id() != founder.cluster_id() || member.unfit() || !has_log(member)) return false;
+  return !member.incomplete() && (!member.damaged() || position_of(member) <= position_of(founder));
+}
+
+size_t count_vouching(const Report& self, const Survey& others) {
+  return count_all(self, others, [&](const Report& each) { return vouches_for(self, each); });
+}
+
+// Members that were left out of this one's --members may still be serving, unless they are a minority. So this is a
+// majority of the members that the disks last served with: of their median, since one disk's number may be corrupt.
+size_t majority_of(const Report& self, const Survey& others) {
+  std::vector<size_t> counts;
+  if (self.member_count() != 0) counts.push_back(self.member_count());
+  for (const auto& other : others) {
+    if (other && other->cluster_id() == self.cluster_id() && other->member_count() != 0) {
+      counts.push_back(other->member_count());
+    }
+  }
+  std::ranges::sort(counts);
+  return std::max(others.size() + 1, counts.empty() ? 0 : counts[(counts.size() - 1) / 2]) / 2 + 1;
+}
+
 }  // namespace
 
 Obstacle obstacle_to_founding(const Report& self, const Survey& others) {
@@ -70,18 +95,16 @@ Obstacle obstacle_to_founding(const Report& self, const Survey& others) {
   const auto any = [&](auto test) { return count_all(self, others, test) > 0; };
   const auto is_candidate = [](const Report& each) { return has_log(each) || each.founding_allowed(); };
   if (!any(is_candidate)) return Obstacle::kNotCreated;
-  if (self.unfit() || !is_candidate(self)) return Obstacle::kNotTheBest;
+  const auto can_found = [](const Report& each) { return !each.unfit() && !each.damaged(); };
+  if (!can_found(self) || !is_candidate(self)) return Obstacle::kNotTheBest;
 
   const auto is_ours = [&](const Report& each) { return each.cluster_id() == self.cluster_id(); };
-  const size_t usable = count_all(self, others, [&](const Report& each) { return is_ours(each) && !each.unfit(); });
   const bool allowed = any([&](const Report& each) { return is_ours(each) && each.founding_allowed(); }) &&
                        !any([&](const Report& each) { return is_foreign(each, self.cluster_id()); });
-  // Members that were left out of this one's --members may still be serving, unless they are a minority.
-  const size_t members = std::max<size_t>(others.size() + 1, self.member_count());
-  if (2 * usable <= members && !allowed) return Obstacle::kTooFewDisks;
+  if (count_vouching(self, others) < majority_of(self, others) && !allowed) return Obstacle::kTooFewDisks;
 
   const auto is_rival = [&](const Report& each) { return is_candidate(each) && !is_foreign(each, self.cluster_id()); };
-  if (any([&](const Report& each) { return is_rival(each) && !each.unfit() && outranks(each, self); })) {
+  if (any([&](const Report& each) { return is_rival(each) && can_found(each) && outranks(each, self); })) {
     return Obstacle::kNotTheBest;
   }
   // Passing over a better log is like losing that disk, which is safe unless one of the others is old.
@@ -96,12 +119,45 @@ bool names_another_cluster(const std::string& disk_id, const std::string& config
   return !configured_id.empty() && slash != std::string::npos && disk_id.substr(0, slash) != configured_id;
 }
 
-uint64_t founding_term(const Survey& others) {
+uint64_t founding_term(const Report& self, const Survey& others) {
+  const auto highest_of = [](const Report& each) { return std::max(each.last_term(), each.founding_term()); };
+  uint64_t highest = highest_of(self);
+  for (const auto& other : others) {
+    if (other && !is_foreign(*other, self.cluster_id())) highest = std::max(highest, highest_of(*other));
+  }
+  const bool accepts_loss = has_log(self) && count_vouching(self, others) < majority_of(self, others);
+  return (highest / kTermsPerFounding + 1) * kTermsPerFounding + (accepts_loss ? kTermsPerLoss : 0);
+}
+
+uint64_t term_to_store(const Report& self, const Survey& others) {
   uint64_t term = 0;
   for (const auto& other : others) {
-    if (other && other->unfit()) term = std::max(term, other->last_term() + 1);
+    if (!other || other->state() != Report::FOUNDING || is_foreign(self, other->cluster_id())) continue;
+    term = std::max(term, other->founding_term());
   }
-  return term;
+  return !self.unfit() && term > self.founding_term() ? term : 0;
+}
+
+bool term_is_stored(const Report& founder, const Survey& others) {
+  const size_t stored = count_all(founder, others, [&](const Report& each) {
+    return vouches_for(founder, each) && each.founding_term() >= founder.founding_term();
+  });
+  // Fewer than a majority vouch only if an operator has allowed that.
+  return stored >= std::min(majority_of(founder, others), count_vouching(founder, others));
+}
+
+bool majority_serves(const Report& self, const Survey& others) {
+  const auto serves = [&](const Report& each) {
+    return each.state() == Report::SERVING && each.cluster_id() == self.cluster_id();
+  };
+  return 2 * count_all(self, others, serves) > others.size() + 1;
+}
+
+bool should_list_absent(const Report& self, const Survey& others) {
+  const auto will_join = [&](const Report& each) {
+    return each.state() != Report::SERVING && !each.unfit() && !is_foreign(each, self.cluster_id());
+  };
+  return majority_serves(self, others) && count_all(self, others, will_join) == 0;
 }
 
 bool unchanged(const Survey& before, const Survey& after) {

@@ -23,9 +23,9 @@ enum class Obstacle {
   kForeignDisk,
   // Only a minority have a usable disk of this cluster, so confirmed writes may be missing from all of those.
   kTooFewDisks,
-  // A member that is unfit has committed entries that the best of the other logs lacks.
+  // A member that is unfit or damaged has committed entries that the best of the other logs lacks.
   kBestLogUnusable,
-  // It is unfit, or another member has a better log.
+  // It is unfit or damaged, or another member has a better log.
   kNotTheBest,
 };
 Obstacle obstacle_to_founding(const Report& self, const Survey& others);
@@ -37,8 +37,22 @@ inline bool should_found(const Report& self, const Survey& others) {
 // Whether a disk's id, which is CLUSTER-ID/RANDOM, names some other cluster. One that names none may be any cluster's.
 bool names_another_cluster(const std::string& disk_id, const std::string& configured_id);
 
-// The term that a founder starts from. Its log must outrank those of the unfit members that it passed over.
-uint64_t founding_term(const Survey& others);
+// Each founding has a range of terms to itself, above those of all before it. Far fewer elections happen in one.
+inline constexpr uint64_t kTermsPerFounding = 1'000'000;
+// One that accepts a loss cannot ask the lost disks how far they had got, so it skips a million foundings.
+inline constexpr uint64_t kTermsPerLoss = 1'000'000 * kTermsPerFounding;
+
+// The term that a founder starts from.
+uint64_t founding_term(const Report& self, const Survey& others);
+// For a waiting member: the term of a founder that it must store before that one can start. 0: none.
+uint64_t term_to_store(const Report& self, const Survey& others);
+// Whether so many disks have stored the founder's term that every later founder will hear of it.
+bool term_is_stored(const Report& founder, const Survey& others);
+
+// For a serving member. Until this holds, what a founder has committed may be on a minority of the disks.
+bool majority_serves(const Report& self, const Survey& others);
+// For a leader with too few members to let clients in: whether to list absent ones, so that it has enough.
+bool should_list_absent(const Report& self, const Survey& others);
 
 // A founder says that it is one, and then looks again. Of two that do so at once, at least one sees the other.
 bool unchanged(const Survey& before, const Survey& after);

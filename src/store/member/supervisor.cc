@@ -25,6 +25,14 @@ constexpr Duration kLongestBackoff = 10s;
 constexpr Duration kStableAfter = 1min;
 // Compaction frees pages only every 30 s, so there is no point in looking much more often.
 constexpr Duration kReclaimEvery = 10s;
+// A founder waits this long for the others to store its term, and then chooses another.
+constexpr Duration kTermPatience = 10s;
+constexpr Duration kAskAboutTermEvery = 5ms;
+// Between two checks of the live database: at least this long, and at least so many times what the last one took.
+constexpr Duration kCheckDatabaseEvery = 10s;
+constexpr int kRestPerCheck = 50;
+constexpr Duration kRetryCertificateAfter = 1s;
+constexpr Duration kReadRevokedEvery = 1s;
 
 Time now() {
   return std::chrono::steady_clock::now();
@@ -44,7 +52,7 @@ const char* advice_on(Obstacle obstacle) {
              "check that --members lists them. If they are lost, stop this member and run baton-store here once with "
              "--accept-data-loss";
     case Obstacle::kBestLogUnusable:
-      return "a member that cannot run etcd has committed writes that no other disk has. "
+      return "a member that is damaged or cannot run etcd has committed writes that no other disk has. "
              "Repair its disk, or copy its data directory to one that works";
     default:
       return nullptr;
@@ -60,7 +68,8 @@ Supervisor::Supervisor(Members members, const std::filesystem::path& data_direct
       first_write_(std::move(first_write)),
       disk_(data_directory),
       credentials_(security::client_credentials(settings_.certificates)),
-      reports_(members_, settings_.certificates, credentials_) {}
+      revoked_(read_revoked(settings_.certificates)),
+      reports_(members_, settings_.certificates, credentials_, revoked_) {}
 
 void Supervisor::run(const std::function<bool()>& stop_requested) {
   while (!stop_requested()) {
@@ -73,6 +82,7 @@ void Supervisor::run(const std::function<bool()>& stop_requested) {
     }
   }
   if (etcd_) etcd_->shut_down();
+  stop_etcd();
 }
 
 void Supervisor::on_failure(const std::string& error) {
@@ -85,11 +95,24 @@ void Supervisor::on_failure(const std::string& error) {
   }
   reports_.publish(std::nullopt);
   report_.reset();
+  stop_etcd();
+}
+
+void Supervisor::stop_etcd() {
   etcd_.reset();
+  // This waits for a check that is under way.
+  damage_ = {};
+  open_to_clients_ = false;
+  settled_ = false;
 }
 
 void Supervisor::step() {
   if (!report_) begin_waiting();
+  if (follow_revocations() && etcd_) {
+    // etcd checks a certificate only when a connection is made.
+    etcd_->shut_down();
+    begin_waiting();
+  }
   if (etcd_) return watch_etcd();
   wait();
 }
@@ -101,19 +124,41 @@ void Supervisor::enter(Report::State state) {
   since_ = now();
 }
 
-void Supervisor::begin_waiting() {
-  etcd_.reset();
-  const LogSummary summary = disk_.log();
-  if (std::exchange(open_to_clients_, false) || !commit_index_) commit_index_ = summary.commit_index;
-  Report report;
-  report.set_name(members_.self.name);
+void Supervisor::read_marks(Report& report) const {
   report.set_cluster_id(disk_.cluster_id());
   report.set_founding_allowed(disk_.founding_allowed());
+  report.set_member_count(disk_.member_count());
+  report.set_founding_term(disk_.founding_term());
+  report.set_incomplete(disk_.incomplete());
+}
+
+void Supervisor::begin_waiting() {
+  stop_etcd();
+  Report report;
+  report.set_name(members_.self.name);
+  report.set_failures(failures_);
+  LogSummary summary;
+  std::string damage;
+  unreadable_ = false;
+  try {
+    summary = disk_.log();
+    damage = disk_.damage();
+    read_marks(report);
+  } catch (const std::runtime_error& error) {
+    // The others cannot start without its answer.
+    unreadable_ = true;
+    disk_error_ = error.what();
+    report.set_unfit(true);
+  }
+  if (!damage.empty()) {
+    log::error("this member's database is damaged. If no other member has a sound one, restore a backup",
+               {{"error", damage}});
+  }
+  // In a store of one there is no better copy to wait for. Clients use no value that is damaged.
+  report.set_damaged(!damage.empty() && members_.size() > 1);
   report.set_last_term(summary.last.term);
   report.set_last_index(summary.last.index);
-  report.set_commit_index(*commit_index_);
-  report.set_failures(failures_);
-  report.set_member_count(disk_.member_count());
+  report.set_commit_index(summary.commit_index);
   report_ = report;
   enter(Report::WAITING);
   check_disk_at_ = now();
@@ -125,12 +170,19 @@ void Supervisor::begin_waiting() {
 void Supervisor::wait() {
   const Survey survey = reports_.survey();
   check_fitness(survey);
+  if (const uint64_t term = term_to_store(*report_, survey)) store_term(term);
   if (should_found(*report_, survey)) return found(survey);
   if (!any_has_leader(survey)) since_ = now();
   if (const auto through = join_through(*report_, survey, now() - since_)) {
     return join(members_.others[*through], survey[*through]->cluster_id());
   }
   complain(survey);
+}
+
+void Supervisor::store_term(uint64_t term) {
+  disk_.set_founding_term(term);
+  report_->set_founding_term(term);
+  reports_.publish(report_);
 }
 
 void Supervisor::check_fitness(const Survey& survey) {
@@ -140,12 +192,17 @@ void Supervisor::check_fitness(const Survey& survey) {
     disk_error_ = "its disk belongs to another cluster than --cluster-id: " + report_->cluster_id();
   } else if (led != survey.end() && is_wrong(led->value().cluster_id())) {
     disk_error_ = "the other members serve another cluster than --cluster-id: " + led->value().cluster_id();
-  } else if (now() >= check_disk_at_ && obstacle_to_founding(*report_, survey) != Obstacle::kForeignDisk) {
+  } else if (now() >= check_disk_at_ &&
+             (unreadable_ || obstacle_to_founding(*report_, survey) != Obstacle::kForeignDisk)) {
     uint64_t database_bytes = 0;
     for (const auto& other : survey) database_bytes = std::max(database_bytes, other ? other->database_bytes() : 0);
     try {
-      disk_.check_writable(Bytes{database_bytes});
+      Report marks;
+      read_marks(marks);
+      if (!unreadable_) disk_.check_writable(Bytes{database_bytes});
       disk_error_.clear();
+      // The disk can be read again, or has given up a damaged copy to make room.
+      if (unreadable_ || disk_.incomplete() != report_->incomplete()) begin_waiting();
     } catch (const std::system_error& error) {
       if (disk_error_.empty()) complain_at_ = now();
       disk_error_ = error.what();
@@ -176,10 +233,16 @@ void Supervisor::complain(const Survey& survey) {
 }
 
 void Supervisor::found(const Survey& survey) {
+  store_term(founding_term(*report_, survey));
   enter(Report::FOUNDING);
-  if (!unchanged(survey, reports_.survey())) return enter(Report::WAITING);
-  log::info("founding the store from this member's disk");
-  disk_.revive(founding_term(survey));
+  for (;; std::this_thread::sleep_for(kAskAboutTermEvery)) {
+    const Survey latest = reports_.survey();
+    if (!unchanged(survey, latest) || now() > since_ + kTermPatience) return enter(Report::WAITING);
+    if (term_is_stored(*report_, latest)) break;
+  }
+  log::info("founding the store from this member's disk", {{"term", report_->founding_term()}});
+  disk_.unsettle();
+  disk_.revive(report_->founding_term());
   start_etcd({});
 }
 
@@ -191,21 +254,39 @@ void Supervisor::finish_founding(uint64_t member_id) {
 void Supervisor::join(const Address& through, const std::string& cluster_id) {
   enter(Report::JOINING);
   log::info("joining", {{"through", through.name}});
-  disk_.end_founding();
+  if (report_->cluster_id() != cluster_id) disk_.end_founding();
+  disk_.unsettle();
+  disk_.begin_joining();
   disk_.set_cluster_id(cluster_id);
   report_->set_cluster_id(cluster_id);
-  disk_.set_aside();
   EtcdAdmin other{through.for_clients(), credentials_};
   asking_to_join_ = true;
-  const std::vector<std::string> peer_urls = other.replace_member(settings_.url(members_.self.for_peers()));
+  const std::vector<std::string> others =
+      other.replace_member(settings_.url(members_.self.for_peers()), all_peer_urls());
+  const uint64_t committed = other.commit_index();
   asking_to_join_ = false;
-  start_etcd(peer_urls);
+  disk_.complete_at(committed);
+  start_etcd(others);
+}
+
+std::vector<std::string> Supervisor::all_peer_urls() const {
+  std::vector<std::string> urls = {settings_.url(members_.self.for_peers())};
+  for (const Address& other : members_.others) urls.push_back(settings_.url(other.for_peers()));
+  return urls;
 }
 
 void Supervisor::start_etcd(const std::vector<std::string>& peer_urls) {
   open_to_clients_ = redundant_enough(peer_urls.size() + 1, members_.size());
   certify_etcd();
-  etcd_.emplace(etcd_command(settings_, members_.self, disk_, peer_urls), disk_.lock());
+  std::vector<std::string> command = etcd_command(settings_, members_.self, disk_, peer_urls);
+  if (!revoked_.empty()) {
+    const std::string list = to_revocation_list(revoked_, security::load_certificates(settings_.certificates));
+    security::replace_file(disk_.revocation_list(), list, security::kPublic);
+    for (const char* flag : {"--client-crl-file=", "--peer-crl-file="}) {
+      command.push_back(flag + disk_.revocation_list().string());
+    }
+  }
+  etcd_.emplace(std::move(command), disk_.lock());
   admin_.emplace(members_.self.for_clients(), credentials_);
   started_at_ = now();
 }
@@ -221,12 +302,17 @@ void Supervisor::watch_etcd() {
     throw std::runtime_error("etcd has started, but does not serve");
   }
   follow_certificates();
+  if (report_->state() == Report::SERVING && members_.size() > 1) check_database();
 
   const Survey survey = report_->has_leader() ? Survey{} : reports_.survey();
   if (report_->has_leader() || any_has_leader(survey)) {
     since_ = now();
     complain_at_ = now() + kComplainEvery;
   } else if (should_stop(*report_, survey, now() - since_)) {
+    // If it would have stopped at once, the others had stopped first. Otherwise it may be what cost them their quorum.
+    if (report_->state() == Report::JOINING && !should_stop(*report_, survey, 0s)) {
+      throw std::runtime_error("etcd has not joined, and the store has no quorum");
+    }
     log::warning("stopping etcd, which has no quorum");
     begin_waiting();
   } else {
@@ -237,19 +323,21 @@ void Supervisor::watch_etcd() {
 // etcd answers only once it has caught up.
 void Supervisor::on_status(const etcdserverpb::StatusResponse& status) {
   report_->set_database_bytes(status.dbsize());
-  const bool was_serving = report_->state() == Report::SERVING && open_to_clients_;
+  const bool was_serving = settled_ && open_to_clients_;
   if (report_->state() == Report::FOUNDING) finish_founding(status.header().member_id());
-  if (report_->state() != Report::SERVING) {
-    enter(Report::SERVING);
-    disk_.retire_kept();
-  }
+  if (report_->state() != Report::SERVING) finish_joining();
+  if (now() - started_at_ > kStableAfter) failures_ = 0;
+  keep_quorum_large(status);
   if (!open_to_clients_ && redundant_enough(admin_->count_members(), members_.size())) {
     open_to_clients_ = true;
     certify_etcd();
   }
-  if (open_to_clients_ && !was_serving) {
+  if (!settled_ && majority_serves(*report_, reports_.survey())) {
     disk_.set_member_count(members_.size());
-    disk_.end_founding();
+    disk_.settle();
+    settled_ = true;
+  }
+  if (settled_ && open_to_clients_ && !was_serving) {
     log::info("serving", {{"cluster", report_->cluster_id()}});
   }
   if (now() >= reclaim_at_ && store::has_quota_alarm(status)) {
@@ -260,22 +348,74 @@ void Supervisor::on_status(const etcdserverpb::StatusResponse& status) {
   }
 }
 
-void Supervisor::follow_certificates() try {
-  if (security::edition_of(settings_.certificates) != certificates_edition_) certify_etcd();
+// A founder has only itself to catch up with, and checked its database while it waited.
+void Supervisor::finish_joining() {
+  if (report_->state() == Report::JOINING) {
+    const std::string damage = admin_->find_damage(disk_.live_database());
+    if (!damage.empty()) throw std::runtime_error("the copy that this member was sent is not sound: " + damage);
+  }
+  disk_.finish_joining();
+  enter(Report::SERVING);
+  check_database_at_ = now() + kCheckDatabaseEvery;
+}
+
+// Three members of five have a quorum of two. With a fourth on the list, even one that is down, a write needs all
+// three.
+void Supervisor::keep_quorum_large(const etcdserverpb::StatusResponse& status) try {
+  const size_t all = members_.size();
+  if (redundant_enough(all / 2 + 1, all) || status.leader() != status.header().member_id()) return;
+  const size_t present = admin_->count_members();
+  if (present == 0 || redundant_enough(present, all)) return;
+  if (open_to_clients_ || should_list_absent(*report_, reports_.survey())) admin_->list_absent_member(all_peer_urls());
 } catch (const std::runtime_error& error) {
+  log::warning("the store lists too few members", {{"error", error.what()}});
+}
+
+// A member whose database goes bad while it serves starts over, before others copy the damage.
+void Supervisor::check_database() {
+  if (!damage_.valid()) {
+    if (now() < check_database_at_) return;
+    check_database_at_ = now();
+    damage_ = std::async(std::launch::async, [this] { return admin_->find_damage(disk_.live_database()); });
+  } else if (damage_.wait_for(0s) == std::future_status::ready) {
+    if (const std::string damage = damage_.get(); !damage.empty()) throw std::runtime_error(damage);
+    check_database_at_ = now() + std::max<Duration>(kCheckDatabaseEvery, kRestPerCheck * (now() - check_database_at_));
+  }
+}
+
+// True if the list has changed.
+bool Supervisor::follow_revocations() try {
+  if (now() < read_revoked_at_) return false;
+  read_revoked_at_ = now() + kReadRevokedEvery;
+  Revoked revoked = read_revoked(settings_.certificates);
+  if (revoked == revoked_) return false;
+  log::info("the list of revoked certificates has changed", {{"revoked", revoked.size()}});
+  revoked_ = std::move(revoked);
+  reports_.set_revoked(revoked_);
+  return true;
+} catch (const std::runtime_error& error) {
+  log::error("keeping the old list of revoked certificates", {{"error", error.what()}});
+  return false;
+}
+
+void Supervisor::follow_certificates() try {
+  if (now() >= certify_at_ && security::edition_of(settings_.certificates) != certificates_edition_) certify_etcd();
+} catch (const std::runtime_error& error) {
+  certify_at_ = now() + kRetryCertificateAfter;
   log::warning("keeping the old certificate", {{"error", error.what()}});
 }
 
 // etcd reads its certificate for every connection. Clients accept only the store's name, so leaving that out keeps
 // them from writing while too few disks would hold the write.
 void Supervisor::certify_etcd() {
-  certificates_edition_ = security::edition_of(settings_.certificates);
   if (settings_.certificates.empty()) return;
+  const security::Edition edition = security::edition_of(settings_.certificates);
   std::vector<std::string> names = {kAdminName};
   if (open_to_clients_) names.emplace_back(security::kStoreName);
   const security::Certificates own = security::load_certificates(settings_.certificates);
   security::replace_file(disk_.etcd_certificate(), security::issue_for_etcd(own, members_.self.ip, names),
                          security::kPrivate);
+  certificates_edition_ = edition;
 }
 
 }  // namespace baton::member

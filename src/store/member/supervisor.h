@@ -9,6 +9,7 @@
 #include <absl/random/random.h>
 
 #include <functional>
+#include <future>
 
 #include "security/certificates.h"
 #include "store/member/etcd_admin.h"
@@ -30,7 +31,9 @@ class Supervisor {
   void enter(Report::State state);
 
   void begin_waiting();
+  void read_marks(Report& report) const;
   void wait();
+  void store_term(uint64_t term);
   void check_fitness(const Survey& survey);
   void complain(const Survey& survey);
   void finish_founding(uint64_t member_id);
@@ -41,6 +44,12 @@ class Supervisor {
   void start_etcd(const std::vector<std::string>& peer_urls);
   void watch_etcd();
   void on_status(const etcdserverpb::StatusResponse& status);
+  void finish_joining();
+  void keep_quorum_large(const etcdserverpb::StatusResponse& status);
+  void check_database();
+  std::vector<std::string> all_peer_urls() const;
+  void stop_etcd();
+  bool follow_revocations();
   void follow_certificates();
   void certify_etcd();
 
@@ -49,6 +58,7 @@ class Supervisor {
   const store::Transaction first_write_;
   Disk disk_;
   std::shared_ptr<grpc::ChannelCredentials> credentials_;
+  Revoked revoked_;
   Reports reports_;
   absl::BitGen random_;
 
@@ -68,13 +78,20 @@ class Supervisor {
   Time check_disk_at_;
   // What the last check found. Empty: nothing.
   std::string disk_error_;
-  // As the log had it before any founding that failed, which marks as committed what nobody was ever told.
-  std::optional<uint64_t> commit_index_;
+  // The report lacks what some file of the disk says.
+  bool unreadable_ = false;
+  // A majority has served since its etcd started.
+  bool settled_ = false;
+  Time check_database_at_;
   Time reclaim_at_;
   std::optional<EtcdProcess> etcd_;
   std::optional<EtcdAdmin> admin_;
+  // A check of the live database, while one is under way. It uses `admin_`.
+  std::future<std::string> damage_;
   bool open_to_clients_ = false;
   security::Edition certificates_edition_;
+  Time certify_at_;
+  Time read_revoked_at_;
 };
 
 }  // namespace baton::member

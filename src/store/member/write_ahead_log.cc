@@ -114,6 +114,14 @@ LogSummary summarize_log(const fs::path& etcd_directory) {
   return {tail.position(), tail.state.commit()};
 }
 
+void sync_log(const fs::path& etcd_directory) {
+  for (const fs::directory_entry& segment : fs::directory_iterator{etcd_directory / "member/wal"}) {
+    // etcd may have purged it since.
+    const Descriptor file{::open(segment.path().c_str(), O_RDONLY | O_CLOEXEC)};
+    if (file && ::fdatasync(file.get()) != 0) throw_system_error("cannot sync " + segment.path().string());
+  }
+}
+
 void commit_whole_log(const fs::path& etcd_directory, uint64_t term) {
   Tail tail = read_tail(etcd_directory);
   tail.state.set_term(std::max({tail.state.term(), tail.position().term, term}));

@@ -23,6 +23,9 @@ struct LogSummary {
 // All zero if there is no log. Like etcd, this takes a torn record for the end.
 LogSummary summarize_log(const std::filesystem::path& etcd_directory);
 
+// Makes sure that what has been written to the log survives a power cut. Throws std::system_error.
+void sync_log(const std::filesystem::path& etcd_directory);
+
 // Marks every entry as committed, as winning an election would. etcd's --force-new-cluster drops the entries that
 // the log does not mark so, and the mark lags: a write may have been confirmed to a client before it is made.
 // Also raises the term to at least `term`. Throws std::system_error.

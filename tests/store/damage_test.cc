@@ -1,0 +1,140 @@
+// Bits go bad in a member's database, or in the small files beside it.
+#include <fcntl.h>
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "etcd/etcdserver/etcdserverpb/rpc.grpc.pb.h"
+#include "security/files.h"
+#include "store/checksum.h"
+#include "store/database.h"
+#include "store/member/disk.h"
+#include "store/snapshot.h"
+#include "tests/store/client.h"
+#include "tests/store/cluster.h"
+
+namespace baton::store {
+namespace {
+
+namespace fs = std::filesystem;
+
+const std::string kValue = "a value that is easy to find";
+
+fs::path database_of(const Cluster& cluster, size_t member) {
+  return cluster.disk(member) / "live/member/snap/db";
+}
+
+bool holds(const fs::path& database, const std::string& text) {
+  return fs::exists(database) && security::read_file(database).find(text) != std::string::npos;
+}
+
+// In place, since etcd may have the file open.
+void spoil(const fs::path& database) {
+  const std::string contents = security::read_file(database);
+  std::fstream file{database, std::ios::in | std::ios::out | std::ios::binary};
+  for (size_t at = contents.find(kValue); at != std::string::npos; at = contents.find(kValue, at + 1)) {
+    file.seekp(static_cast<std::streamoff>(at)).put('A');
+  }
+}
+
+class DamageTest : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    await_all();
+    client_.commit({.puts = {{"key", kValue}}});
+    // Later writes then leave its page alone.
+    client_.fill(1000);
+    for (size_t member = 0; member < cluster_.size(); ++member) {
+      ASSERT_TRUE(client_.run_until([&] { return holds(database_of(cluster_, member), "vm/999"); }, 50ms));
+    }
+  }
+
+  // Each has caught up, and has deleted its earlier copy.
+  void await_all() {
+    const auto is_settled = [&](size_t member) { return !fs::exists(cluster_.disk(member) / "settled-commit"); };
+    ASSERT_TRUE(client_.run_until(
+        [&] { return cluster_.all_serve() && is_settled(0) && is_settled(1) && is_settled(2); }, 100ms));
+  }
+
+  void await_repair(size_t member) {
+    ASSERT_TRUE(client_.run_until([&] { return holds(database_of(cluster_, member), kValue); }, 100ms));
+    EXPECT_EQ(read(), kValue);
+  }
+
+  std::string read() { return client_.commit({.reads = {{"key"}}}).entries.at(0).value; }
+
+  Cluster cluster_{3};
+  Client client_{cluster_.options()};
+};
+
+TEST_F(DamageTest, ADamagedMemberCopiesASoundOneAfterAPowerCut) {
+  cluster_.kill_all();
+  spoil(database_of(cluster_, 0));
+  EXPECT_NE(find_damage(database_of(cluster_, 0)), "");
+  EXPECT_EQ(find_damage(database_of(cluster_, 1)), "");
+  cluster_.start_all();
+  await_repair(0);
+}
+
+TEST_F(DamageTest, ALeaderThatGoesBadServesNoWrongValueAndIsRebuilt) {
+  std::optional<size_t> leader;
+  ASSERT_TRUE(client_.run_until([&] { return (leader = cluster_.leader()).has_value(); }));
+  spoil(database_of(cluster_, leader.value_or(0)));
+  EXPECT_EQ(read_snapshot(cluster_.options(), cluster_.certificates(), 2min).at("key"), kValue);
+  EXPECT_EQ(read(), kValue);
+  await_repair(leader.value_or(0));
+}
+
+TEST_F(DamageTest, ACorruptCountOfMembersHoldsNobodyUp) {
+  cluster_.kill_all();
+  size_t best = 0;
+  const auto last_entry = [&](size_t each) { return member::Disk{cluster_.disk(each)}.log().last; };
+  for (const size_t each : {1, 2}) best = last_entry(each) > last_entry(best) ? each : best;
+  std::ofstream{cluster_.disk(best) / "member-count"} << "7\n";
+  cluster_.start_all();
+  EXPECT_EQ(read(), kValue);
+}
+
+TEST_F(DamageTest, AMemberThatCannotReadItsIdHoldsNobodyUpAndJoinsOnceItCan) {
+  cluster_.kill_all();
+  const fs::path id = cluster_.disk(0) / "cluster-id";
+  fs::rename(id, cluster_.disk(0) / "id");
+  fs::create_directory(id);
+  cluster_.start_all();
+  EXPECT_EQ(read(), kValue);
+  fs::create_symlink("id", cluster_.disk(0) / "link");
+  ASSERT_EQ(::renameat2(AT_FDCWD, (cluster_.disk(0) / "link").c_str(), AT_FDCWD, id.c_str(), RENAME_EXCHANGE), 0);
+  await_all();
+}
+
+TEST(Checksums, AnyOneBitThatChangesIsNoticed) {
+  const std::string whole = "key" + with_checksum("key", "value");
+  EXPECT_EQ(without_checksum("key", whole.substr(3)), "value");
+  for (size_t bit = 0; bit < 8 * whole.size(); ++bit) {
+    std::string changed = whole;
+    changed[bit / 8] = static_cast<char>(changed[bit / 8] ^ 1 << bit % 8);
+    EXPECT_EQ(checksum_in(changed.substr(0, 3), changed.substr(3)), Checksum::kWrong) << bit;
+  }
+}
+
+TEST(Checksums, AValueThatAnEarlierVersionWroteCanBeReadAndCompared) {
+  Cluster cluster{1};
+  Client client{cluster.options()};
+  client.commit({.puts = {{"new", "12"}}});
+  etcdserverpb::PutRequest put;
+  put.set_key("old");
+  put.set_value("12");
+  etcdserverpb::PutResponse response;
+  grpc::ClientContext context;
+  ASSERT_TRUE(etcdserverpb::KV::Stub{cluster.connect(0)}.Put(&context, put, &response).ok());
+  for (const std::string key : {"old", "new"}) {
+    for (const std::string value : {"", "1", "11", "119", "12", "120", "12 ", "13", "2"}) {
+      const Outcome outcome = client.commit({.conditions = {{key, value}}, .reads = {{key}}});
+      EXPECT_EQ(outcome.kind == Outcome::Kind::kCommitted, value == "12") << key << " " << value;
+      EXPECT_EQ(outcome.entries.at(0).value, "12");
+    }
+  }
+}
+
+}  // namespace
+}  // namespace baton::store
