@@ -12,7 +12,7 @@ it skips a million ranges. A lost disk that turns up then never outranks the new
 copy is kept as `diverged-…`.
 
 `tests/store/founding_model_test.cc` runs the real rules through every history of three members and three power cuts, with
-the power lost after each step and disks emptied, rolled back, read-only or damaged. Four cuts (4.1 million states) passed too.
+the power lost after each step and disks emptied, rolled back, read-only or damaged. It fails if the founder does not wait for its term to be stored.
 `MemberRules.AStoreThatAcceptedALossOutranksTheDisksThatWereLost` covers the skip.
 
 Cost: a founding waits for one more round of reports and syncs. Terms are large numbers. Upgrade all members before one

@@ -11,7 +11,7 @@ namespace baton::member {
 namespace {
 
 constexpr size_t kMembers = 3;
-// Four take a minute.
+// Four take minutes.
 constexpr int kPowerCuts = 3;
 
 struct ModelDisk {
@@ -176,13 +176,14 @@ class Search {
         if ((storing & step) != 0 && term != 0) stored.disks[member].founding_term = term;
       }
       on_power_cut(stored);
-      if (term_is_stored(announced, stored.survey(founder))) start_alone(stored, founder);
+      if (!term_is_stored(announced, stored.survey(founder))) continue;
+      for (const uint64_t elections : {1, 2}) start_alone(stored, founder, elections);
     }
   }
 
-  void start_alone(World world, size_t founder) {
+  void start_alone(World world, size_t founder, uint64_t elections) {
     ModelDisk& disk = world.disks[founder];
-    disk.term = disk.founding_term + 1;
+    disk.term = disk.founding_term + elections;
     disk.index += 2;
     disk.incomplete = false;
     on_power_cut(world);
