@@ -11,6 +11,6 @@ Baton does not compact it, and its other tenants' keys are not ours to copy. A r
 to 4,000 keys at a time.
 
 The script shows it. `tests/reproductions/full_size_backup.py` has the journals of 200,000 VMs, and a guest that writes. On a
-busy machine the backup took 14 s, during which 2,308 writes were confirmed.
+busy machine the backup took 14 s, during which 2,308 writes were confirmed, and the restore took 95 s.
 
 Cost: the backup's folder needs room for a copy of the store's database while the command runs.

@@ -78,8 +78,10 @@ class Connection : private store::Store::Follower {
   void on_caught_up(store::Revision /*revision*/) override { listed_ = true; }
 
   void wait_until(const bool& done) {
-    for (heard_at_ = Time::clock::now(); !done; io_.run_one()) {
+    heard_at_ = Time::clock::now();
+    while (!done) {
       if (Time::clock::now() > heard_at_ + patience_) throw silence(patience_);
+      io_.run_one();
     }
   }
 

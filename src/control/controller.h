@@ -13,6 +13,8 @@ namespace baton::control {
 struct Stats {
   // It has a complete mirror of the store, and so can answer.
   bool ready = false;
+  // The store has not confirmed the mirror for some seconds, so the counts of the fleet are of the past.
+  bool out_of_touch = false;
   bool store_healthy = false;
   // The store is empty, or another cluster's.
   bool wrong_store = false;
@@ -39,6 +41,8 @@ struct Stats {
   size_t cleaning_migrations = 0;
   size_t handovers_in_doubt = 0;
   size_t running_drains = 0;
+  // The longest for which one of those has moved no VM.
+  Duration longest_drain_standstill{};
   // Those that ended INCOMPLETE, and whose cordon is still on a host that has VMs.
   size_t incomplete_drains = 0;
   // Over all open attempts, as their sources last reported.
@@ -61,6 +65,8 @@ class Controller {
 
   Api& api() { return api_; }
   bool ready() const;
+  // The store has confirmed its mirror within the last few seconds.
+  bool in_touch() const;
   // Takes time in proportion to the unfinished migrations and the cordoned hosts.
   Stats stats() const;
 

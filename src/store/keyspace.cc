@@ -29,6 +29,7 @@ Transaction Keyspace::to_etcd(Transaction transaction) const {
     condition.key = key_to_etcd(condition.key);
     if (!condition.end.empty()) condition.end = prefix_ + condition.end;
   }
+  if (transaction.still_at != 0) transaction.conditions.push_back({.key = counter(), .revision = transaction.still_at});
   for (Entry& put : transaction.puts) put.key = key_to_etcd(put.key);
   for (std::vector<Range>* ranges : {&transaction.erases, &transaction.reads}) {
     for (Range& range : *ranges) {

@@ -93,6 +93,7 @@ DOCTORED = [
     ("statuses_are_documented", "a bug shows", {"repeat.status": "INTERNAL"}),
     ("repeats_get_the_same_answer", "another migration", {"repeat.answer.name": "m3"}),
     ("repeats_get_the_same_answer", "a refusal", {"repeat.status": "FAILED_PRECONDITION"}),
+    ("repeats_get_the_same_answer", "an early refusal", {"repeat.status": "NOT_FOUND", "repeat.t_call": 0}),
     ("changes_are_made_once", "twice", {"last migrations.answer.migrations.0.drain": ""}),
     ("changes_are_made_once", "not in the trail", {"trail.answer.entries": []}),
     ("nothing_accepted_is_lost", "for good", {"last drains.answer.drains": []}),
@@ -168,8 +169,8 @@ def test_a_write_that_is_confirmed_after_its_name_was_freed_binds_the_next_vm(wr
     assert bool(judge(changes)["slots_are_linearizable"]["violations"]) == is_lost
 
 
-@pytest.mark.parametrize("drained, undrained_at, is_true", [("b", 5, True), ("b", 3.05, False), ("c", 5, False)])
-def test_an_easy_vm_is_incompatible_only_while_every_host_of_its_kind_is_drained(drained, undrained_at, is_true):
+@pytest.mark.parametrize("drained, undrained_at", [("b", 5), ("b", 3.05), ("c", 5)])
+def test_an_easy_vm_is_not_incompatible_because_the_hosts_of_its_kind_are_drained(drained, undrained_at):
     unfit = host("c")
     unfit["spec"]["device_models"] = []
     changes = {
@@ -181,7 +182,7 @@ def test_an_easy_vm_is_incompatible_only_while_every_host_of_its_kind_is_drained
         "listed": None,
         "last migrations": None,
     }
-    assert bool(judge(changes)["easy_migrations_complete"]["violations"]) != is_true
+    assert judge(changes)["easy_migrations_complete"]["violations"]
 
 
 @pytest.mark.parametrize("crashed_at, is_true", [(20, True), (10, False)])

@@ -23,7 +23,7 @@ def lose_host_0(cluster):
     cluster.run("vm", "create", "db", "--on", "host-0", *SMALL)
     cluster.run("vm", "write", "db", 1, 111)
     cluster.crash("host-0")
-    cluster.run("host", "fence", "host-0", "--powered-off")
+    cluster.fence("host-0")
 
 
 def fail_everywhere(cluster):
@@ -75,10 +75,11 @@ def test_a_failed_vm_can_be_moved_and_the_move_completes_only_if_it_then_runs(cl
     obstacles, other = fail_everywhere(cluster)
     first = db(cluster)["host"]
     assert f"{other} could not start it" in cluster.json("migrate", "db", "--to", other, status=1)["failure"]["detail"]
+    assert db(cluster)["host"] == first
 
-    obstacles[first].unlink()
-    assert cluster.json("migrate", "db", "--to", first)["state"] == "COMPLETED"
-    assert db(cluster)["state"] == "RUNNING" and db(cluster)["host"] == first
+    obstacles[other].unlink()
+    assert cluster.json("migrate", "db", "--to", other)["state"] == "COMPLETED"
+    assert db(cluster)["state"] == "RUNNING" and db(cluster)["host"] == other
     assert remembers(cluster)
 
 
@@ -104,10 +105,11 @@ def test_creating_a_vm_that_cannot_start_fails(start_cluster):
 def test_a_vm_is_not_listed_as_running_until_its_new_agent_has_heard_from_it(cluster):
     cluster.run("vm", "create", "db", "--on", "host-0", *SMALL)
     [process] = cluster.vm_processes()
+    run = cluster.json("host", "show", "host-0")["run"]
     cluster.kill("host-0")
     os.kill(process, signal.SIGSTOP)
     cluster.run("up")
-    eventually(lambda: cluster.json("host", "show", "host-0")["run"] == "2", "the new agent")
+    eventually(lambda: cluster.json("host", "show", "host-0")["run"] != run, "the new agent")
     assert db(cluster)["state"] == "STARTING"
     os.kill(process, signal.SIGCONT)
     eventually(lambda: db(cluster)["state"] == "RUNNING", "the VM to answer")

@@ -123,7 +123,7 @@ TEST_P(LateRestoreTest, ItSucceedsWhicheverRequestOrAnswerIsLostAndNoneChangesAn
 
 TEST_P(LateRestoreTest, AVmThatIsCreatedAfterTheCheckIsNotErased) {
   RecordingProxy proxy{cluster_.connect(0), [&](size_t number, const auto& deliver) {
-                         const grpc::Status status = deliver();
+                         grpc::Status status = deliver();
                          if (number == 0) Client{cluster_.options()}.commit({.puts = {{keys::kVm + "new", "v"}}});
                          return status;
                        }};

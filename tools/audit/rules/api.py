@@ -2,10 +2,10 @@
 
 import collections
 
-from ..record import CRASHES, FINISHED, UNKNOWN_OUTCOMES
+from ..record import FINISHED, UNKNOWN_OUTCOMES
 
 _REFUSALS = ("INVALID_ARGUMENT", "NOT_FOUND", "ALREADY_EXISTS", "FAILED_PRECONDITION", "RESOURCE_EXHAUSTED")
-_MIGRATION_ORDER = {"QUEUED": 0, "RUNNING": 1, "CLEANING_UP": 2, "COMPLETED": 3, "FAILED": 3}
+_MIGRATION_ORDER = {"QUEUED": 0, "RUNNING": 1, "CLEANING_UP": 2, "COMPLETED": 3, "FAILED": 3, "OUTCOME_LOST": 3}
 
 
 def _changes(record):
@@ -17,9 +17,15 @@ def _changes(record):
     return tries
 
 
+def _is_refusal(call):
+    return call["status"] in _REFUSALS and not call.get("overloaded")
+
+
 def _fate(tries):
+    """A key has one outcome, so any try that was answered settles it."""
     statuses = {call["status"] for call in tries}
-    return "made" if "OK" in statuses else "unknown" if statuses & set(UNKNOWN_OUTCOMES) else "refused"
+    is_open = statuses & set(UNKNOWN_OUTCOMES) and not any(map(_is_refusal, tries))
+    return "made" if "OK" in statuses else "unknown" if is_open else "refused"
 
 
 def _never_falls(name, what, sightings, measure):
@@ -50,8 +56,7 @@ def repeats_get_the_same_answer(record):
         names = {call["answer"].get("name") for call in accepted}
         yield len(names) == 1, f"{method} with {key} returned {names}"
         for call in tries:
-            if call["t_call"] > accepted[0]["t"] and not call.get("overloaded"):
-                yield call["status"] not in _REFUSALS, f"{method} with {key} was accepted, and then {call['status']}"
+            yield not _is_refusal(call), f"{method} with {key} was accepted, and also {call['status']}"
 
 
 def changes_are_made_once(record):
@@ -115,15 +120,9 @@ def reads_never_go_back(record):
 
 
 def progress_never_falls(record):
-    """On one run of one controller."""
     for kind in ("migration", "drain"):
         for name, sightings in record.sightings[kind].items():
-            by_run = collections.defaultdict(list)
-            for seen in sightings:
-                deaths = record.struck([f"controller{seen.controller}"], 0, seen.t, ("kill", *CRASHES))
-                by_run[seen.controller, sum(fault.healed < seen.t for fault in deaths)].append(seen)
-            for seen in by_run.values():
-                yield from _never_falls(name, "percent_done", seen, lambda value: value["percent_done"])
+            yield from _never_falls(name, "percent_done", sightings, lambda value: value["percent_done"])
 
 
 def progress_is_full_only_when_done(record):
