@@ -1,7 +1,8 @@
 """Every listener, and every kind of outgoing connection, meets each kind of certificate that must get nothing from it.
 
-Each also meets a good certificate, which shows that the test could tell. Two have no revoked case here: the command line
-knows of no revocation, and the store's revocations are tested in tests/store.
+Each also meets a good certificate, which shows that the test could tell. The command line knows of no revocation,
+and nor does a controller of the store's. The ports on which the store's members speak to each other are tried in
+tests/store/member_security_test.cc.
 """
 
 import base64
@@ -18,6 +19,7 @@ import struct
 import subprocess
 import threading
 import time
+from pathlib import Path
 
 import grpc
 import pytest
@@ -153,13 +155,22 @@ def test_the_web_page(listening):
     assert_only_the_good_one(certificates(listening, "viewer", "reader", "host"), is_served)
 
 
-def test_the_stores_port_for_clients(listening):
+def test_the_stores_port_for_clients(start_cluster):
+    cluster = start_cluster("--hosts", "1")
+
     def is_answered(folder):
-        with contextlib.suppress(OSError), dial(listening.flag("controller-0", "--store"), folder, ["h2"]) as store:
+        with contextlib.suppress(OSError), dial(cluster.flag("controller-0", "--store"), folder, ["h2"]) as store:
             store.sendall(HTTP2_GREETING)
             return store.recv(1)
 
-    assert_only_the_good_one(certificates(listening, "store-client", "caller", "operator"), is_answered)
+    cases = certificates(cluster, "store-client", "caller", "operator")
+    stolen = issue(cluster.dir / "certs", "store-client", "caller")
+    stop(cluster, "store-0")
+    serial = subprocess.check_output(["openssl", "x509", "-noout", "-serial", "-in", stolen / "tls.crt"])
+    Path(cluster.flag("store-0", "--certs"), "revoked").write_bytes(serial)
+    cluster.run("up")
+    eventually(lambda: is_answered(cases["good"]), "the store to serve")
+    assert_only_the_good_one({"revoked": stolen} | cases, is_answered)
 
 
 class Impostor(contextlib.AbstractContextManager):
