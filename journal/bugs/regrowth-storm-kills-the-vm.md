@@ -10,6 +10,9 @@ grew until the VM's process closed the channel and took the device for dead.
 timer does that was held up. All the inputs of one moment reach a device as one request, so that its work is bounded by
 the size of its state and not by the number of rules.
 
+The first version of this had a bug of its own. When one request both regrew initial state and freed some of it, the destination
+was not told of the freed blocks, and the digests differed. `Stream.ArrivesWholeWhenSeveralChangesComeInOneRequest` shows that.
+
 **Tests.** `regrowth-storm-kills-the-vm.py`; `Timers.WaitForADeviceThatIsStillChangingAndThenFireOnce`.
 
 **Cost.** A simulated device regrows no faster than it can make new state. Regrowths of one moment are declared as one

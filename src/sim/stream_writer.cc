@@ -42,7 +42,8 @@ void StreamWriter::on_change(DeviceState::Change change, Part part, uint64_t blo
 void StreamWriter::on_regrown(uint64_t generation) {
   const Batch fresh{.generation = generation, .next = batched_up_to_, .end = state_.fold().head()};
   batched_up_to_ = fresh.end;
-  for (uint64_t position = fresh.next; position < fresh.end; ++position) {
+  // The same request may have freed some of it again.
+  for (uint64_t position = fresh.end - blocks_left(fresh); position < fresh.end; ++position) {
     freed_[kInitial].erase(position % state_.region(kInitial).shape().blocks);
   }
   // The first batch has not begun, so it can take this one in.

@@ -83,6 +83,29 @@ TEST_F(Stream, ArrivesWholeWhereverItIsCutAndWhateverChanges) {
   EXPECT_TRUE(std::ranges::is_sorted(loaded));
 }
 
+TEST_F(Stream, ArrivesWholeWhenSeveralChangesComeInOneRequest) {
+  add_regrowth(spec, 250_KiB);
+  std::mt19937_64 random(1);
+  for (int run = 0; run < 300 && !HasFailure(); ++run) {
+    writer.reset();
+    reader.reset();
+    begin();
+    for (int request = 0; request < 6; ++request) {
+      pass(random() % 2 == 0 ? kNoLimit : random() % (1 << 17));
+      ++step;
+      for (uint64_t inputs = 1 + random() % 4; inputs > 0; --inputs) {
+        Input input = make_input(static_cast<Input::Kind>(Input::REGROW + random() % 3), 0, 1024 * (random() % 250));
+        input.set_step(step);
+        rules->add(fold, input);
+      }
+      const bool regrows = fold.devices(0).head() != source->fold().head();
+      source->become(step, fold.devices(0));
+      if (regrows) writer->on_regrown(++generation);
+    }
+    finish();
+  }
+}
+
 TEST_F(Stream, InitialOnlyStopsWhereTheInitialStateEnds) {
   begin();
   const vm::DeviceStatus before = writer->status();
