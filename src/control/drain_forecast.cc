@@ -76,6 +76,7 @@ void DrainForecast::Group::add(const Group& host) {
   hosts_with_work += host.hosts_with_work;
   senders += host.senders;
   idle_senders += host.idle_senders;
+  competing |= host.competing;
 }
 
 // The longer mean is the steadier, unless something has changed.
@@ -91,14 +92,16 @@ double DrainForecast::Group::seconds_at(Rate rate) const {
 void DrainForecast::add_host(const Host& host, const Work& work) {
   const SendRates::Recent recent = reports_.present_rates().of(host.name, context_.now(), began_);
   if (work.left.none() && work.moving == 0 && !recent.mean.known()) return;
+  const SendRates::Recent usual = reports_.usual_rates().of(host.name, context_.now(), began_);
   const Group group{.work = work,
                     .sent = recent.mean,
-                    .usually_sent = reports_.usual_rates().of(host.name, context_.now(), began_).mean,
+                    .usually_sent = usual.mean,
                     .peak = recent.peak,
                     .possible = work.left.none() ? Rate{} : recent.peak,
                     .hosts_with_work = work.left.none() ? 0U : 1U,
                     .senders = work.moving > 0 ? 1U : 0U,
-                    .idle_senders = work.moving > 0 && recent.idle ? 1U : 0U};
+                    .idle_senders = work.moving > 0 && recent.idle ? 1U : 0U,
+                    .competing = recent.competing || usual.competing};
   racks_[host.spec().rack()].add(group);
   all_.add(group);
   hosts_.emplace_back(&host, group);
@@ -256,6 +259,8 @@ void DrainForecast::write_to(v1::Drain& view) const {
   *view.mutable_bottleneck() = declared ? *declared : loads_or_unknown(slowest);
   if (context_.now() - std::max(began_, reports_.present_rates().busy_since()) < kTimeToMeasure) return;
 
+  // Other traffic may take more or less at any moment.
+  if (all_.competing) return;
   const double sent_for_each_byte = sent_.none() || done_.none() ? 1 : sent_.real() / done_.real();
   const double seconds = seconds_for_bytes(slowest);
   if (!rates_bear_out(seconds, view.bottleneck().kind() == Bottleneck::MIGRATION_LIMIT)) return;
@@ -263,9 +268,10 @@ void DrainForecast::write_to(v1::Drain& view) const {
   const Work& work = all_.work;
   if (to_seconds(std::max(work.loading_for, work.longest_finished_load)) > seconds) return;
   if (work.loading_for > std::max(work.longest_finished_load, kTimeToMeasure)) return;
-  // The hosts have gone on sending since they counted their bytes.
+  // The hosts have gone on sending since they counted their bytes. Only half of that is taken off, since the bytes
+  // leave out the last handover.
   const Duration since = std::min(context_.now() - slowest.of_host.work.reported_at, kBetweenReports);
-  view.set_seconds_left(std::max(sent_for_each_byte * seconds - to_seconds(since), 0.0));
+  view.set_seconds_left(std::max(sent_for_each_byte * seconds - to_seconds(since) / 2, 0.0));
 }
 
 }  // namespace baton::control

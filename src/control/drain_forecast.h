@@ -56,6 +56,7 @@ class DrainForecast {
     uint32_t hosts_with_work = 0;
     uint32_t senders = 0;
     uint32_t idle_senders = 0;
+    bool competing = false;
 
     void add(const Group& host);
     Rate expected() const;

@@ -39,6 +39,8 @@ Scenario with_tenants(Scenario scenario, std::vector<std::pair<size_t, size_t>> 
 class SharedNetwork : public testing::Test {
  protected:
   void boot(Scenario scenario, uint64_t seed = 1) {
+    client_.reset();
+    views_.clear();
     stage_.emplace(std::move(scenario), seed);
     client_.emplace(stage_->world, "tester");
   }
@@ -80,7 +82,15 @@ class SharedNetwork : public testing::Test {
     double given = 1;
   };
 
-  // It is judged from a fifth of the drain's time until a fifth is left.
+  // These two judge it from a fifth of the drain's time until a fifth is left.
+  void expect_times_left_to_hold() const {
+    for (const auto& [time, view] : views_) {
+      const Duration left = began_ + took_ - time;
+      if (left > scaled(took_, 0.8) || left < scaled(took_, 0.2) || !view.has_seconds_left()) continue;
+      EXPECT_NEAR(view.seconds_left() / to_seconds(left), 1, 0.2);
+    }
+  }
+
   void expect_forecast(const Forecast& expected) {
     double views = 0;
     double right = 0;
@@ -93,10 +103,9 @@ class SharedNetwork : public testing::Test {
       const double of_rate = Bytes{named.bytes_per_s()}.real() / expected.rate.bytes_per_s;
       const bool same = named.kind() == expected.kind && named.host() + named.rack() == expected.place;
       right += same && std::abs(of_rate - 1) < 0.25 ? 1 : 0;
-      if (!view.has_seconds_left()) continue;
-      ++given;
-      EXPECT_NEAR(view.seconds_left() / to_seconds(left), 1, 0.2);
+      given += view.has_seconds_left() ? 1 : 0;
     }
+    expect_times_left_to_hold();
     EXPECT_GE(given / views, expected.given);
     EXPECT_GT(right / views, 0.9) << views_.lower_bound(began_ + took_ / 2)->second.bottleneck().DebugString();
   }
@@ -194,7 +203,17 @@ TEST_F(SharedNetwork, ADrainBesideTenantsFinishesAndTheyKeepAQuarter) {
   drain();
   EXPECT_GE(Rate::of(delivered() - before, took()).bytes_per_s, kLink.bytes_per_s / 4);
   EXPECT_LE(took(), 3 * kLink.time_for(kAllState));
-  expect_forecast({.place = "rack-0", .rate = Rate::of(kAllState, took())});
+  expect_forecast({.place = "rack-0", .rate = Rate::of(kAllState, took()), .given = 0});
+}
+
+TEST_F(SharedNetwork, NoTimeLeftBesideTenantsIsOverAFifthOff) {
+  for (uint64_t seed = 2; seed <= 9; ++seed) {
+    Scenario scenario = with_tenants(uneven_rack(), {{0, 1}, {2, 3}});
+    scenario.fleet.uplink = kLink;
+    boot(scenario, seed);
+    drain();
+    expect_times_left_to_hold();
+  }
 }
 
 TEST_F(SharedNetwork, ADrainKeepsToItsCap) {
