@@ -24,8 +24,13 @@ fs::path database_of(const Cluster& cluster, size_t member) {
   return cluster.disk(member) / "live/member/snap/db";
 }
 
-bool holds(const fs::path& database, const std::string& text) {
-  return fs::exists(database) && security::read_file(database).find(text) != std::string::npos;
+// False also if the file is damaged, or is changed or moved while it is read.
+bool holds(const fs::path& database, const std::string& key) try {
+  bool found = false;
+  read_database(database, [&](const mvccpb::KeyValue& pair, bool /*erased*/) { found = found || pair.key() == key; });
+  return found;
+} catch (const std::runtime_error&) {
+  return false;
 }
 
 // In place, since etcd may have the file open.
@@ -57,7 +62,7 @@ class DamageTest : public ::testing::Test {
   }
 
   void await_repair(size_t member) {
-    ASSERT_TRUE(client_.run_until([&] { return holds(database_of(cluster_, member), kValue); }, 100ms));
+    ASSERT_TRUE(client_.run_until([&] { return holds(database_of(cluster_, member), "key"); }, 100ms));
     EXPECT_EQ(read(), kValue);
   }
 
