@@ -63,6 +63,9 @@ absl::StatusOr<Calls::Write> plan_amend(
     const std::function<absl::Status(cluster::MigrationRecord&, const Vm&)>& amend) {
   const Migration* migration = fleet.migration(name);
   if (!migration) return not_found("migration", name);
+  if (migration->record.released_vm() && !is_finished(migration->stored())) {
+    return refused("migration {} has stopped, and only waits for its destination to clean up; its VM is free", name);
+  }
   const Vm* vm = fleet.vm(migration->stored().vm());
   const bool moved = vm && vm->record.owner() == migration->stored().destination();
   if (is_finished(migration->stored()) || !vm) return refused("migration {} has already finished", name);

@@ -89,7 +89,11 @@ absl::StatusOr<Calls::Write> plan_delete(const Context& context, const v1::Chang
   }
   if (!is_of_same_vm(request.etag(), *vm, context)) return has_changed("VM", name);
   cluster::VmRecord record = vm->record;
-  migration::begin_deletion(record);
+  // Such a migration may not be reported as failed until its destination is known to be clean.
+  const bool awaited = std::ranges::any_of(context.fleet.migrations_of_vm(name), [&](const std::string& migration) {
+    return context.fleet.unfinished_migrations().contains(migration);
+  });
+  awaited ? record.set_deleting(true) : migration::begin_deletion(record);
   Calls::Write write{.names = {name}};
   swap_in(write.transaction, vm->record, vm->revision, record);
   return write;

@@ -22,7 +22,6 @@ constexpr uint32_t kFewUndonePauses = 6;
 constexpr int kMostShunned = 8;
 // The source enforces the deadline. This is for one that is alive and does not, or that is never heard.
 constexpr Duration kWellPastDeadline = 15s;
-constexpr Duration kTimeForAnyRetry = 1min;
 constexpr Duration kLookForRoomEvery = 250ms;
 constexpr Duration kLookForHostsEvery = 500ms;
 // A source reports its progress twice in this long.
@@ -57,6 +56,7 @@ class Steering {
     if (record().restarts()) return await_restart();
     if (is_dropped_by_its_drain()) record().set_cancel(true);
     if (vm_.has_attempt()) withdraw_if_hopeless();
+    if (vm_.has_attempt()) withdraw_if_cordoned();
     if (vm_.has_attempt() && course_.redirect) redirect();
     if (vm_.has_attempt()) return brief_attempt(record(), vm_);
     if (record().attempt() != 0 && !record().judged()) judge_ending();
@@ -65,6 +65,18 @@ class Steering {
     if (migration().state() != v1::Migration::CLEANING_UP) try_next_attempt(may_start);
     if (migration().state() != v1::Migration::CLEANING_UP) return;
     count_latest_attempt();
+    const std::vector<std::string> unclean = unclean_hosts(record(), vm_);
+    if (unclean.empty()) return finish(v1::Migration::FAILED);
+    // Their copies never ran, and never will. So the VM may move, or be deleted, while the report waits for them.
+    const auto is_absent_destination = [this](const std::string& host) {
+      return host != vm_.owner() && host != migration().source() && fleet_.unreachable_hosts().contains(host);
+    };
+    if (!std::ranges::all_of(unclean, is_absent_destination)) return;
+    record().set_released_vm(true);
+    vm_.clear_migration();
+  }
+
+  void finish_released_migration() {
     if (unclean_hosts(record(), vm_).empty()) finish(v1::Migration::FAILED);
   }
 
@@ -222,8 +234,35 @@ class Steering {
                          "check that host and its network");
   }
 
-  // If not, the VM had better land on a host that is being drained, and be moved on from there.
-  bool can_start_again() { return age() < deadline() / 10 || deadline() - age() > kTimeForAnyRetry; }
+  // How long another attempt would take, going by this one. Nothing is known while a device is at its first load.
+  std::optional<Duration> time_for_a_retry() {
+    const v1::Progress& progress = reports_.of_migration(migration().name()).progress;
+    const Rate rate = reports_.link_rate(vm_.owner());
+    const auto is_at_first_load = [](const v1::DeviceProgress& device) {
+      return device.loading_for_us() > 0 && device.load_us() == 0;
+    };
+    if (progress.attempt() != vm_.attempt().number() || progress.total_bytes() == 0 || !rate.known()) return {};
+    if (std::ranges::any_of(progress.devices(), is_at_first_load)) return {};
+    // One that has only waited for its source's link has lost nothing.
+    const Duration spent = progress.tally().sent_bytes() == 0 ? Duration{} : age();
+    return spent + rate.time_for(Bytes{progress.left_bytes()});
+  }
+
+  // If not, the VM had better land on the cordoned host. A drain moves it on from there.
+  bool can_start_again() {
+    const std::optional<Duration> needed = time_for_a_retry();
+    return needed ? deadline() - age() > 2 * *needed : age() < deadline() / 10;
+  }
+
+  void withdraw_if_cordoned() {
+    const std::string destination = vm_.attempt().destination();
+    const Host* host = fleet_.host(destination);
+    if (!host || !host->cordoned() || vm_.attempt().unwanted()) return;
+    if (!can_start_again()) return revisit_in(kJustHeard);
+    cluster::Ending ending = migration::destination_cordoned(destination);
+    course_.notes.emplace_back("attempt_withdrawn", ending.failure().detail());
+    if (!migration::withdraw_attempt(vm_, std::move(ending))) vm_.mutable_attempt()->set_unwanted(true);
+  }
 
   void withdraw_if_hopeless() {
     const cluster::Attempt& attempt = vm_.attempt();
@@ -232,10 +271,6 @@ class Steering {
     const Host* destination = fleet_.host(attempt.destination());
     std::optional<cluster::Ending> ending = lost(source, attempt.source_run(), destination);
     if (!ending) ending = lost(destination, attempt.destination_run(), source);
-    if (!ending && destination && destination->cordoned() && !record().pinned() && can_start_again()) {
-      ending = failed_ending(v1::REASON_NO_CAPACITY, Retry::kMayHelp,
-                             fmt::format("host {} was cordoned", destination->name));
-    }
     if (!ending && age() >= deadline() + kWellPastDeadline) ending = out_of_time();
     if (!ending) return revisit_in(deadline() + kWellPastDeadline - age());
     course_.notes.emplace_back("attempt_withdrawn", ending->failure().detail());
@@ -474,7 +509,7 @@ class Steering {
     const double percent = reports_.of_migration(migration().name()).percent_done;
     migration().set_percent_done(
         state == v1::Migration::COMPLETED ? 100 : std::max(percent, fleet_.percent_done(migration().name())));
-    vm_.clear_migration();
+    if (!record().released_vm()) vm_.clear_migration();
     const char* event = state == v1::Migration::FAILED ? "migration_failed" : "migration_outcome_lost";
     course_.notes.emplace_back(state == v1::Migration::COMPLETED ? "migration_completed" : event,
                                migration().failure().detail());
@@ -499,6 +534,10 @@ void advance(Course& course, Context& context, const Reports& reports, const Pla
   steering.erase_if_no_host_is_named();
   steering.rehome_if_owner_is_fenced();
   steering.reassign_if_start_failed();
+}
+
+void finish_if_clean(Course& course, Context& context, const Reports& reports, const Placement& placement) {
+  Steering(course, context, reports, placement).finish_released_migration();
 }
 
 cluster::MigrationRecord new_migration(Context& context, const Vm& vm, const v1::Settings& settings) {
@@ -530,9 +569,12 @@ bool may_try_again(const cluster::MigrationRecord& migration, const cluster::End
 std::vector<std::string> unclean_hosts(const cluster::MigrationRecord& migration, const cluster::VmRecord& vm) {
   const uint64_t attempts = migration.migration().attempts();
   std::vector<std::string> hosts;
-  // Its attempts are the VM's last `attempts`. An older leftover is an earlier migration's.
+  // Its attempts are the `attempts` up to its latest. An older leftover is an earlier migration's, and a newer a later
+  // one's.
   for (const auto& leftover : vm.leftovers()) {
-    if (attempts > 0 && leftover.attempt() + attempts > migration.attempt()) hosts.push_back(leftover.host());
+    const bool is_its_own =
+        leftover.attempt() + attempts > migration.attempt() && leftover.attempt() <= migration.attempt();
+    if (attempts > 0 && is_its_own) hosts.push_back(leftover.host());
   }
   return hosts;
 }

@@ -37,6 +37,8 @@ struct Course {
 
 // `may_start` is false while the fleet's limit keeps migrations in the queue.
 void advance(Course& course, Context& context, const Reports& reports, const Placement& placement, bool may_start);
+// For a migration that has released its VM. It changes nothing in the VM's record, which is empty if the VM is gone.
+void finish_if_clean(Course& course, Context& context, const Reports& reports, const Placement& placement);
 
 cluster::MigrationRecord new_migration(Context& context, const Vm& vm, const v1::Settings& settings);
 // Passes a migration's cancellation and settings on to its open attempt.

@@ -39,7 +39,8 @@ Standing standing_of(const Vm& vm, const Drain& drain, const Fleet& fleet, const
   for (const auto& name : fleet.migrations_of_vm(vm.name)) {
     const cluster::MigrationRecord& record = fleet.migration(name)->record;
     const v1::Migration& migration = record.migration();
-    if (migration.drain() != drain.name || migration.state() != v1::Migration::FAILED) continue;
+    if (migration.drain() != drain.name || (migration.state() != v1::Migration::FAILED && !record.released_vm()))
+      continue;
     standing.retry_at = record.finished().cluster_ms() + std::min(kBackoffMs * ++tries, kLongestBackoffMs);
     // What an operator did to one migration says nothing about the VM.
     latest = record.cancel() || record.retuned() ? nullptr : &migration.failure();

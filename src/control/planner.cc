@@ -11,6 +11,7 @@ namespace {
 
 constexpr size_t kReviewsInOneTurn = 200;
 constexpr size_t kMostWritesInFlight = 4096;
+constexpr Duration kLookAtReleasedEvery = 100ms;
 
 bool same(const google::protobuf::MessageLite& left, const google::protobuf::MessageLite& right) {
   return left.SerializeAsString() == right.SerializeAsString();
@@ -54,7 +55,8 @@ Planner::Planner(Context& context, const Membership& membership, const Reports& 
       reports_(reports),
       placement_(placement),
       on_written_(std::move(on_written)),
-      alarm_(context.timers, [this] { work(); }) {
+      alarm_(context.timers, [this] { work(); }),
+      released_alarm_(context.timers, [this] { finish_released_migrations(); }) {
   context.fleet.add_listener(*this);
 }
 
@@ -65,7 +67,7 @@ void Planner::on_planner_changed() {
     untallied_.clear();
     return;
   }
-  for (const auto& name : fleet.unfinished_migrations()) review_soon(fleet.migration(name)->stored().vm());
+  for (const auto& name : fleet.unfinished_migrations()) on_migration(*fleet.migration(name));
   for (const auto& name : fleet.unstartable_vms()) review_soon(name);
   for (const auto& name : fleet.fenced_hosts()) on_host(*fleet.host(name));
   // No host will tidy a record that has no owner, or that is from before a restore.
@@ -87,6 +89,7 @@ void Planner::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision /*re
 }
 
 void Planner::on_migration(const Migration& migration) {
+  if (migration.record.released_vm() && released_.insert(migration.name).second) released_alarm_.ring_soon();
   review_soon(migration.stored().vm());
 }
 
@@ -150,6 +153,30 @@ bool Planner::source_has_time_for(const Vm& vm, const v1::Migration& migration) 
 
 void Planner::redirect(const Vm& vm) {
   if (membership_.planning() && !is_writing(vm.name)) review(vm, true);
+}
+
+// Such migrations are few, and their VMs may be gone, so they are looked at by the clock.
+void Planner::finish_released_migrations() {
+  const Fleet& fleet = context_.fleet;
+  std::erase_if(released_, [&](const std::string& name) {
+    return !membership_.planning() || !fleet.unfinished_migrations().contains(name);
+  });
+  if (!released_.empty()) released_alarm_.ring_within(kLookAtReleasedEvery);
+  for (const std::string& name : released_) {
+    const Migration& migration = *fleet.migration(name);
+    if (fleet.caught_up() < migration.revision) continue;
+    const Vm* vm = fleet.vm(migration.stored().vm());
+    Course course{.vm = vm ? vm->record : cluster::VmRecord{}, .migration = migration.record};
+    finish_if_clean(course, context_, reports_, placement_);
+    if (!is_finished(course.migration->migration())) continue;
+    store::Transaction transaction{.conditions = {membership_.term()}};
+    swap_in(transaction, keys::kMigration + name, migration.revision, *course.migration);
+    context_.commit(std::move(transaction), [this, failed = course.migration->migration()](const auto& outcome) {
+      if (!committed(outcome)) return;
+      context_.observer.on_note("migration_failed", failed.name() + " " + failed.vm(), failed.failure().detail());
+      context_.observer.on_migration_finished(failed);
+    });
+  }
 }
 
 void Planner::review(const Vm& vm, bool redirect) {

@@ -56,6 +56,7 @@ class Planner : public Fleet::Listener {
   void review_soon(const std::string& name);
   void review_after(const std::string& vm, Duration delay);
   void work();
+  void finish_released_migrations();
   bool is_below_fleet_limit() const;
   bool source_has_time_for(const Vm& vm, const v1::Migration& migration) const;
   void review(const Vm& vm, bool redirect = false);
@@ -80,6 +81,9 @@ class Planner : public Fleet::Listener {
   // By VM: the completed migration whose source has yet to send its tally.
   std::map<std::string, std::string> untallied_;
   Alarm alarm_;
+  // Migrations that have released their VMs, and may be unfinished.
+  Names released_;
+  Alarm released_alarm_;
 };
 
 }  // namespace baton::control

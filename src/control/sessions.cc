@@ -277,6 +277,7 @@ void Sessions::welcome(Session& session, const Host& host) {
                               "it says that the store has lost writes, but its signer is not trusted");
   }
 
+  send_cap(session);
   cluster::ControllerMessage records;
   records.mutable_records()->set_everything(true);
   for (const Vm* vm : host.vms) {
@@ -401,6 +402,9 @@ void Sessions::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision rev
     Session* session = session_of(host);
     if (!session) continue;
     if (session->unsent.views().empty()) with_unsent_.push_back(session->id);
+    const bool begins_to_send = vm && vm->owner->name == host && vm->record.has_attempt() &&
+                                vm->record.attempt().number() != before.attempt().number();
+    session->needs_cap |= begins_to_send;
     *session->unsent.add_views() =
         record_view(vm ? vm->name : before.name(), vm ? &vm->record : nullptr, revision, context_);
     flush_.ring_soon();
@@ -411,10 +415,18 @@ void Sessions::send_records() {
   for (const SessionId id : std::exchange(with_unsent_, {})) {
     Session* to = session(id);
     if (!to) continue;
+    if (std::exchange(to->needs_cap, false)) send_cap(*to);
     cluster::ControllerMessage message;
     message.mutable_records()->Swap(&to->unsent);
     send(*to, std::move(message));
   }
+}
+
+// Ahead of an attempt, so that a cap which is newer than the last heartbeat holds from the first byte.
+void Sessions::send_cap(Session& session) {
+  cluster::ControllerHeartbeat heartbeat;
+  listener_.add_bandwidth(*session.host, heartbeat);
+  if (heartbeat.allowance().cap_bytes_per_s() != 0) send_heartbeat(session);
 }
 
 void Sessions::send(Session& session, cluster::ControllerMessage message) {

@@ -82,6 +82,8 @@ class Sessions : public Fleet::Listener {
     Alarm alarm;
     size_t writes_in_flight = 0;
     cluster::Records unsent;
+    // One of those gives the host an attempt to send.
+    bool needs_cap = false;
     // As the host was last told.
     std::string cordon;
   };
@@ -107,6 +109,7 @@ class Sessions : public Fleet::Listener {
   void send_heartbeat(Session& session);
   void send_orders_to_end(Session& session);
   void send_records();
+  void send_cap(Session& session);
   void send_guests_home();
   bool has_lost_store(Duration at_least) const;
   // To its rack's controller, or `anywhere` but here. Returns false if it stays.

@@ -131,8 +131,10 @@ std::string Views::wait_for_room(const Vm& vm) const {
 }
 
 std::string Views::wait_of(const Migration& migration, const Vm& vm) const {
-  if (!context_.is_current(vm.record) || is_held(vm)) return of(vm).waiting_for();
-  if (in_doubt(vm)) return doubt_of(vm);
+  if (!migration.record.released_vm()) {
+    if (!context_.is_current(vm.record) || is_held(vm)) return of(vm).waiting_for();
+    if (in_doubt(vm)) return doubt_of(vm);
+  }
   const auto unclean = unclean_hosts(migration.record, vm.record);
   if (migration.stored().state() == v1::Migration::CLEANING_UP) {
     return fmt::format("waiting for {} to clean up, or to be fenced", fmt::join(unclean, " and "));
@@ -169,7 +171,7 @@ v1::Migration Views::of(const Migration& migration) const {
   }
   const Vm* vm = fleet_.vm(view.vm());
   if (is_finished(view) || !vm) return view;
-  view.set_in_doubt(in_doubt(*vm));
+  view.set_in_doubt(in_doubt(*vm) && !migration.record.released_vm());
   view.set_waiting_for(wait_of(migration, *vm));
   return view;
 }

@@ -121,6 +121,7 @@ void Views::count_host(const Host& host, const Drain& drain, Census& census) con
     const Vm* vm = fleet_.vm(migration.vm());
     const bool completed = migration.state() == v1::Migration::COMPLETED;
     if (migration.source() != host.name || (is_finished(migration) && !completed)) continue;
+    if (fleet_.migration(name)->record.released_vm()) continue;
     if (completed && fleet_.migration(name)->record.finished().order() < drain.record.created().order()) continue;
     if (completed && vm) census.forecast.add_progress(vm->size, Bytes{migration.tally().sent_bytes()});
     // One that is still on any of the drain's hosts has been counted there.

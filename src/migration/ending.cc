@@ -31,4 +31,8 @@ cluster::Ending ending_of(const peer::Abort& abort) {
   return ending;
 }
 
+cluster::Ending destination_cordoned(const std::string& host) {
+  return failed_ending(v1::REASON_NO_CAPACITY, Retry::kMayHelp, "host " + host + " was cordoned");
+}
+
 }  // namespace baton::migration

@@ -18,4 +18,6 @@ cluster::Ending blaming(cluster::Ending ending, const std::vector<uint32_t>& dev
 peer::Abort abort_of(const cluster::Ending& ending);
 cluster::Ending ending_of(const peer::Abort& abort);
 
+cluster::Ending destination_cordoned(const std::string& host);
+
 }  // namespace baton::migration

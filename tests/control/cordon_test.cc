@@ -163,6 +163,7 @@ TEST_F(CordonTest, AHostIsSafeToRebootOnlyWhileItIsCordonedAndEmpty) {
 TEST_F(CordonTest, AHostIsNotSafeWhileAnAttemptCanStillLandOnIt) {
   add_vm("vm", "b");
   migrate("vm", "destination: 'a'");
+  arm("vm");
   cordon(kHostA);
   EXPECT_EQ(why_not_safe("a"), "VM vm is migrating to it");
   // Not even an operator's choice of destination opens another attempt to it.

@@ -34,6 +34,42 @@ class MigrationTest : public Rig {
   }
 };
 
+TEST_F(MigrationTest, ItReleasesItsVmWhileItWaitsForADestinationThatIsAway) {
+  const std::string first = migrate("vm", "destination: 'b'");
+  host("b").go_silent();
+  host("b").releases = false;
+  fail("vm", v1::REASON_STALLED, /*retry=*/false);
+  wait(15s);
+  const std::string second = migrate("vm");
+  EXPECT_THAT(call(&Api::cancel_migration, named(first)), Fails(absl::StatusCode::kFailedPrecondition));
+  complete("vm");
+  EXPECT_EQ(migration(second).state(), Migration::COMPLETED);
+  ASSERT_TRUE(call(&Api::delete_vm, named("vm")).ok());
+  wait(5s);
+  EXPECT_EQ(migration(first).state(), Migration::CLEANING_UP);
+  EXPECT_THAT(migration(first).waiting_for(), HasSubstr("waiting for b to clean up"));
+  EXPECT_EQ(call(&Api::get_host, named("c"))->vms(), 0);
+
+  fence("b");
+  wait(1s);
+  EXPECT_EQ(migration(first).state(), Migration::FAILED);
+  EXPECT_THAT(call(&Api::get_vm, named("vm")), Fails(absl::StatusCode::kNotFound));
+}
+
+TEST_F(MigrationTest, AnAttemptToACordonedHostIsGivenUpOnlyIfThereIsTimeForTwoLikeIt) {
+  host("a").backlog.set_bytes_per_s(1000);
+  migrate("vm", "settings { deadline_ms: 600000 }");
+  report_progress("vm", "total_bytes: 400000 left_bytes: 390000");
+  arm("vm");
+  wait(1s);
+  ASSERT_TRUE(call(&Api::cordon_hosts, "selector { hosts: '" + destination() + "' } reason: 'x'").ok());
+  wait(2s);
+  EXPECT_FALSE(record("vm").attempt().unwanted());
+  report_progress("vm", "total_bytes: 400000 left_bytes: 200000");
+  wait(3s);
+  EXPECT_TRUE(record("vm").attempt().unwanted());
+}
+
 TEST_F(MigrationTest, BothHostsAreToldOfAnAttemptWithEverythingFilledIn) {
   migrate("vm", "destination: 'b' settings { deadline_ms: 5000 }");
   for (const char* name : {"a", "b"}) {
