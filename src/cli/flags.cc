@@ -81,6 +81,9 @@ void add_settings(CLI::App& command, v1::Settings& settings) {
           "--max-throttle", [&](uint32_t percent) { settings.set_max_throttle_percent(percent); },
           "The most that a guest may be slowed; 0 forbids it (default 99)")
       ->type_name("PERCENT");
+  add_duration(
+      command, "--max-guest-loss", [&](Duration loss) { settings.set_max_guest_loss_ms(to_ms(loss)); },
+      "All that a guest may lose to pauses and throttling (default 1s, or three pause budgets)");
 }
 
 void add_selector(CLI::App& command, v1::HostSelector& selector) {

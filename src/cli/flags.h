@@ -37,7 +37,7 @@ CLI::Option* add_link_rate(CLI::App& command, const std::string& name, const std
 // A string flag or argument that fills a field of a message.
 CLI::Option* add_text(CLI::App& command, const std::string& name, std::string* field, const std::string& help);
 
-// --pause-budget, --deadline and --max-throttle.
+// --pause-budget, --deadline, --max-throttle and --max-guest-loss.
 void add_settings(CLI::App& command, v1::Settings& settings);
 // HOST..., --host, --rack and --label.
 void add_selector(CLI::App& command, v1::HostSelector& selector);

@@ -145,7 +145,7 @@ void add_cancel(CLI::App& migration, Context& context) {
 
 void set(Context& context, v1::UpdateMigrationRequest request) {
   if (request.settings().ByteSizeLong() == 0) {
-    throw Error(Exit::kBadInput, "say what to change: --pause-budget, --deadline or --max-throttle");
+    throw Error(Exit::kBadInput, "say what to change: --pause-budget, --deadline, --max-throttle or --max-guest-loss");
   }
   request.set_name(resolve(context, request.name()));
   request.set_idempotency_key(context.idempotency_key());

@@ -147,6 +147,9 @@ std::string settings_of(const v1::Settings& settings) {
   if (settings.has_max_throttle_percent()) {
     parts.push_back(fmt::format("throttle at most {}%", settings.max_throttle_percent()));
   }
+  if (settings.has_max_guest_loss_ms()) {
+    parts.push_back("guest loses at most " + baton::to_string(from_ms(settings.max_guest_loss_ms())));
+  }
   return fmt::format("{}", fmt::join(parts, ", "));
 }
 

@@ -5,6 +5,7 @@
 #include "control/parts.h"
 #include "control/selection.h"
 #include "control/validation.h"
+#include "migration/allowance.h"
 
 namespace baton::control {
 namespace {
@@ -86,7 +87,8 @@ bool is_failing(const cluster::MigrationRecord& migration, const cluster::VmReco
 
 bool loosens(const v1::Settings& change, const v1::Settings& before) {
   return change.deadline_ms() > before.deadline_ms() || change.pause_budget_ms() > before.pause_budget_ms() ||
-         change.max_throttle_percent() > before.max_throttle_percent();
+         change.max_throttle_percent() > before.max_throttle_percent() ||
+         from_ms(change.max_guest_loss_ms()) > migration::guest_allowance(before);
 }
 
 }  // namespace

@@ -138,6 +138,9 @@ absl::Status validate(const v1::Settings& settings) {
   checks.within("pause_budget_ms", full.pause_budget_ms(), 1, kLongestPauseMs);
   checks.within("deadline_ms", static_cast<double>(full.deadline_ms()), 1, kLongestDeadlineMs);
   checks.within("max_throttle_percent", full.max_throttle_percent(), 0, kMostThrottlePercent);
+  if (full.has_max_guest_loss_ms()) {
+    checks.within("max_guest_loss_ms", static_cast<double>(full.max_guest_loss_ms()), 1, kLongestDeadlineMs);
+  }
   return checks.status();
 }
 

@@ -14,8 +14,12 @@ std::vector<std::span<std::byte>> MappedState::locate(const peer::Chunk& chunk) 
   return parts;
 }
 
+// The agent's own thread lands chunks too, or waits for a landing. So the work must be in proportion to the chunk,
+// however scattered its pages are. Whole units are left to the VM's process.
 void MappedState::before_landing(const peer::Chunk& chunk) {
-  for (const Run run : pages_of(chunk)) layout_.file().allocate(run.first * kPage.count(), run.count * kPage.count());
+  for (const Run run : pages_of(chunk)) {
+    layout_.file().allocate_pages(run.first * kPage.count(), run.count * kPage.count());
+  }
 }
 
 void MappedState::after_landing(const peer::Chunk& chunk) {

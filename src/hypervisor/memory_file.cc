@@ -103,14 +103,15 @@ std::span<uint64_t> MemoryFile::words(uint64_t offset, uint64_t count) const {
   return {reinterpret_cast<uint64_t*>(bytes(offset, count * sizeof(uint64_t)).data()), count};
 }
 
-void MemoryFile::allocate(uint64_t offset, uint64_t length) const {
+void MemoryFile::allocate_pages(uint64_t offset, uint64_t length) const {
   constexpr uint64_t kWorthACall = 8 * kSmallPage;
+  const uint64_t lead = offset % kSmallPage;
+  if (length >= kWorthACall) ::madvise(base_ + offset - lead, length + lead, MADV_POPULATE_WRITE);
+}
+
+void MemoryFile::allocate(uint64_t offset, uint64_t length) const {
   constexpr int kMostWaits = 300;
-  if (!large()) {
-    const uint64_t lead = offset % kSmallPage;
-    if (length >= kWorthACall) ::madvise(base_ + offset - lead, length + lead, MADV_POPULATE_WRITE);
-    return;
-  }
+  if (!large()) return allocate_pages(offset, length);
   for (uint64_t unit = offset / kUnit.count(); unit * kUnit.count() < offset + length; ++unit) {
     // Writing to a unit while another thread collapses it would spoil the huge pages, but do no other harm.
     for (int waits = 0; waits < kMostWaits && !try_allocate_unit(unit); ++waits) std::this_thread::sleep_for(50us);

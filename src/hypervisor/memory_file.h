@@ -32,6 +32,8 @@ class MemoryFile {
 
   // Readies a range that is about to be written, which is faster than taking a fault for each page.
   void allocate(uint64_t offset, uint64_t length) const;
+  // The same, but no more than the range itself, and without waiting for any other thread.
+  void allocate_pages(uint64_t offset, uint64_t length) const;
   // Allocates one unit of a large file, unless another thread has begun to. Returns whether it is now ready.
   bool try_allocate_unit(uint64_t unit) const;
   // Returns a range of whole pages to the system. It reads as zeros again.

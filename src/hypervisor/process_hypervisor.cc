@@ -13,6 +13,8 @@
 namespace baton::hypervisor {
 namespace {
 
+constexpr Duration kLongestWaitForDisk = 2s;
+
 void wait_for_jobs(boost::asio::thread_pool& worker) {
   boost::asio::post(worker, boost::asio::use_future).wait();
 }
@@ -50,6 +52,10 @@ ProcessHypervisor::~ProcessHypervisor() {
   processes_.clear();
   wait_for_jobs(workers_->launcher);
   wait_for_jobs(workers_->cleaner);
+  // A thread that hangs on the disk cannot be joined, so it is left behind. The next agent finds what it did not
+  // delete.
+  const auto deleted = boost::asio::post(*disk_worker_, boost::asio::use_future);
+  if (deleted.wait_for(kLongestWaitForDisk) != std::future_status::ready) std::ignore = disk_worker_.release();
 }
 
 std::vector<VmName> ProcessHypervisor::adopt(Listener& listener) {
@@ -109,7 +115,7 @@ void ProcessHypervisor::kill(const VmName& vm) {
 }
 
 void ProcessHypervisor::forget(const VmName& vm) {
-  boost::asio::post(workers_->cleaner, [files = CheckpointFiles(options_.data_dir, vm)] { remove_checkpoints(files); });
+  boost::asio::post(*disk_worker_, [files = CheckpointFiles(options_.data_dir, vm)] { remove_checkpoints(files); });
 }
 
 std::vector<VmName> ProcessHypervisor::checkpoints() const {

@@ -19,6 +19,7 @@ class Convergence {
 
   // True when, answers aside, it is time to pause. `may_pause`: the source has nothing else to wait for.
   bool advance(const Situation& situation, bool may_pause, Demand& demand, Actions& actions);
+  void on_pause_undone(Duration length) { guest_lost_ += length; }
   // Call instead of `advance` while the attempt has no link.
   void idle(const Situation& situation, Actions& actions);
   void on_measured(Time now) { rounds_.on_measured(now); }
@@ -34,13 +35,14 @@ class Convergence {
   std::string obstacle(const Situation& situation) const;
 
   uint32_t throttle() const { return throttle_; }
+  // In this attempt, to throttling and to undone pauses.
   Duration guest_lost() const { return guest_lost_; }
 
  private:
   bool reservation_is_ready(const Situation& situation, Hold hold) const;
   void watch_for_stall(const Situation& situation, bool converged);
   bool stalled(const Situation& situation) const;
-  void set_throttle(Time now, uint32_t percent, Actions& actions);
+  void set_throttle(const Situation& situation, uint32_t percent, Actions& actions);
   cluster::Ending explain_pause_budget(const Situation& situation) const;
   cluster::Ending explain_deadline(const Situation& situation) const;
   cluster::Ending explain_stall(const Situation& situation) const;
@@ -57,6 +59,8 @@ class Convergence {
 
   uint32_t throttle_ = 0;
   Time throttle_counted_to_{};
+  // When the VM's process will lift it by itself.
+  Time throttle_ends_{};
   Duration guest_lost_{};
 };
 

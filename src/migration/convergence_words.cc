@@ -40,6 +40,14 @@ std::string describe_starvation(const Situation& situation) {
       to_string(flow.host_rate.time_for(situation.copyable())));
 }
 
+std::string describe_throttling(const Limits& limits, bool tried) {
+  if (tried) return "slowing the guest did not help";
+  if (limits.throttle_is_spent) {
+    return fmt::format("the guest may lose {} in all, which allows no more throttling", to_string(limits.allowance));
+  }
+  return limits.max_throttle_percent == 0 ? "throttling is not allowed" : "the allowed throttle is not enough";
+}
+
 }  // namespace
 
 std::optional<cluster::Ending> refuse_slow_devices(const Situation& situation) {
@@ -109,16 +117,15 @@ cluster::Ending Convergence::explain_deadline(const Situation& situation) const 
 
 cluster::Ending Convergence::explain_stall(const Situation& situation) const {
   const bool tried = calming_.useless() || rounds_.throttling_failed();
-  const std::string_view throttling = situation.limits.max_throttle_percent == 0 ? "throttling is not allowed"
-                                      : tried                                    ? "slowing the guest did not help"
-                                                                                 : "the allowed throttle is not enough";
+  const std::string throttling = describe_throttling(situation.limits, tried);
+  const std::string_view more = situation.limits.throttle_is_spent ? "a larger --max-guest-loss" : "more throttling";
   if (rounds_.out_of_remedies(situation) && situation.load_is_the_limit()) {
     return failed_ending(
         v1::REASON_STALLED, Retry::kUseless,
         fmt::format("the guest rewrites device state as fast as the destination loads it, so {} of "
                     "loading is always left; {}",
                     to_string(situation.devices.time_to_load_dirty()), throttling),
-        fmt::format("allow a pause of {} or more throttling", to_string(scaled(situation.predicted_pause(), 1.5))));
+        fmt::format("allow a pause of {} or {}", to_string(scaled(situation.predicted_pause(), 1.5)), more));
   }
   const auto regrowing = situation.devices.regrown_since(situation.now - detector_.stagnant());
   if (regrowing.empty() || rounds_.out_of_remedies(situation)) {
@@ -127,23 +134,28 @@ cluster::Ending Convergence::explain_stall(const Situation& situation) const {
         fmt::format("the guest dirties at least {} and the link carries {}, so {} is always left; {}",
                     to_string(rounds_.dirty_rate()), to_string(situation.flow.pause_rate), to_string(situation.left()),
                     throttling),
-        fmt::format("allow a pause of {} or more throttling, or {}",
-                    to_string(scaled(situation.predicted_pause(), 1.5)), remedy_for(situation.flow.constraint)));
+        fmt::format("allow a pause of {} or {}, or {}", to_string(scaled(situation.predicted_pause(), 1.5)), more,
+                    remedy_for(situation.flow.constraint)));
   }
   const Duration interval =
       calming_.interval() > Duration::zero() ? calming_.interval() : situation.age / situation.devices.regrowths();
-  return blaming(failed_ending(v1::REASON_STALLED, Retry::kUseless,
-                               fmt::format("{} {} every {}; {}; {}", name_devices(regrowing),
-                                           regrowing.size() > 1 ? "regrow in turn" : "regrows", to_string(interval),
-                                           situation.devices.describe_loads(situation.now), throttling),
-                               "stop whatever keeps reconfiguring those devices, then migrate again"),
-                 regrowing);
+  return blaming(
+      failed_ending(v1::REASON_STALLED, Retry::kUseless,
+                    fmt::format("{} {} every {}; {}; {}", name_devices(regrowing),
+                                regrowing.size() > 1 ? "regrow in turn" : "regrows", to_string(interval),
+                                situation.devices.describe_loads(situation.now), throttling),
+                    fmt::format("stop whatever keeps reconfiguring those devices{}, then migrate again",
+                                situation.limits.throttle_is_spent ? fmt::format(", or allow {}", more) : "")),
+      regrowing);
 }
 
 std::string Convergence::obstacle(const Situation& situation) const {
   const std::string left = to_string(situation.left());
   if (const auto failing = situation.devices.unbelievable(); !failing.empty()) {
     return fmt::format("the last query of {} failed", name_devices(failing));
+  }
+  if ((situation.flow.read_is_overdue && !situation.flow.has_work) || rounds_.query_wait(situation.now) > 1s) {
+    return fmt::format("the VM's process on the source has yet to answer, with {} left", left);
   }
   if (is_starved(situation)) return describe_starvation(situation);
   if (situation.flow.held_back) {

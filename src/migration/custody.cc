@@ -192,7 +192,7 @@ Time Custody::advance_attempt(Time now, const Flow& flow, Actions& actions) {
       destination_->drop(failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp, "no grant arrived from the source"),
                          actions);
     }
-    if (open) destination_->on_record(record().attempt());
+    if (open) destination_->on_record(record().attempt(), actions);
     due = destination_->advance(now, actions);
     if (destination_->ending()) kill({}, actions);
     if (destination_->ending() || (!open && process_ == Process::kHeld)) end_attempt(actions);

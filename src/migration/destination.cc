@@ -7,6 +7,14 @@
 #include "migration/ending.h"
 
 namespace baton::migration {
+namespace {
+
+// The VM's process is given a sixth of the deadline to answer a ping, within these bounds.
+constexpr Duration kShortestSilence = 5s;
+constexpr Duration kLongestSilence = 30s;
+constexpr uint32_t kLooksInASilence = 5;
+
+}  // namespace
 
 Destination::Destination(const HostFacts& host, const cluster::VmRecord& record)
     : host_(host),
@@ -16,9 +24,14 @@ Destination::Destination(const HostFacts& host, const cluster::VmRecord& record)
       responder_(attempt_.value, arrivals_.devices()),
       legacy_(arrivals_.devices()) {}
 
-void Destination::on_record(const cluster::Attempt& attempt) {
+void Destination::on_record(const cluster::Attempt& attempt, Actions& actions) {
   deadline_ = from_ms(attempt.settings().deadline_ms());
   pause_budget_ = from_ms(attempt.settings().pause_budget_ms());
+  // The source may be cut off from its controller. Once it has heard `prepared` it may have given up, and a refusal
+  // would only make the pause longer.
+  if (attempt.cancel() && stage_ < Stage::kPrepared) {
+    drop(failed_ending(v1::REASON_CANCELLED, Retry::kUseless, "an operator cancelled it"), actions);
+  }
 }
 
 void Destination::on_link_up(uint32_t version) {
@@ -99,6 +112,7 @@ bool Destination::take_frame(const peer::Frame& frame, uint32_t channel, Actions
 
 void Destination::on_vm_event(const vm::Event& event, Actions& actions) {
   if (stage_ == Stage::kDropped) return;
+  silent_looks_ = 0;
   if (event.has_receiving() && stage_ == Stage::kLaunching) stage_ = Stage::kReady;
   if (event.has_loading()) on_loading(event.loading(), actions);
   if (event.has_caught_up() && catching_up_ > 0) --catching_up_;
@@ -173,8 +187,7 @@ std::optional<Destination::TurnWish> Destination::turn_wish() const {
 }
 
 bool Destination::in_pause() const {
-  if (stage_ == Stage::kReceiving) return finish_ || (turn_ && turn_->expires != kNever);
-  return stage_ > Stage::kReceiving && stage_ < Stage::kRunning;
+  return turn_ && turn_->expires != kNever && stage_ < Stage::kRunning;
 }
 
 void Destination::on_turn(Time now, Duration queue, Actions& actions) {
@@ -198,8 +211,11 @@ Time Destination::advance(Time now, Actions& actions) {
   // A source that is alive has ended the attempt by then. This is for one that is not.
   const Time drop_at = interruption_ ? interruption_->since + longest_interruption(deadline_) : kNever;
   if (now >= drop_at) drop_for_lost_link(interruption_->why, actions);
+  const Time next_look = watch_process(now, actions);
   answer(actions);
-  if (stage_ != Stage::kReceiving) return kNever;
+  if (turn_ && now >= turn_->expires) turn_.reset();
+  const Time next = std::min(turn_ ? turn_->expires : kNever, next_look);
+  if (stage_ != Stage::kReceiving) return next;
 
   // With a legacy peer, loading stands in for the answers that it is not asked for.
   const bool urgent = turn_ || finish_ || dialect_ != Dialect::kReusable;
@@ -210,10 +226,26 @@ Time Destination::advance(Time now, Actions& actions) {
     actions.add(action::Revoke{});
     *actions.to_vm(attempt_).mutable_verify() = *finish_;
   }
-  if (turn_ && now >= turn_->expires) turn_.reset();
   // An honest source has stopped asking by its deadline.
   if (turn_ && turn_->expires == kNever && now - began_ > deadline_) turn_.reset();
-  return std::min({turn_ ? turn_->expires : kNever, arrivals_.news_due(), drop_at});
+  return std::min({next, arrivals_.news_due(), drop_at});
+}
+
+// A process answers a ping while its devices load, so a slow load is no silence. Looks are counted, and not time, so
+// that a spell in which the whole host stood still is not held against it.
+Time Destination::watch_process(Time now, Actions& actions) {
+  if (stage_ >= Stage::kStarting) return kNever;
+  if (now < next_look_) return next_look_;
+  const Duration patience = std::clamp(deadline_ / 6, kShortestSilence, kLongestSilence);
+  next_look_ = now + patience / kLooksInASilence;
+  // The first look after an event finds that event.
+  if (++silent_looks_ == 2) actions.to_vm(attempt_).mutable_ping();
+  if (silent_looks_ < 2 + kLooksInASilence) return next_look_;
+  drop(failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp,
+                     fmt::format("the VM's process on {} did not answer for {}", host_.name.value, to_string(patience)),
+                     "check that host"),
+       actions);
+  return kNever;
 }
 
 void Destination::answer(Actions& actions) {
@@ -233,7 +265,8 @@ void Destination::answer(Actions& actions) {
 void Destination::on_process_lost(const std::string& trouble, Actions& actions) {
   // Whatever it did, it does no longer, and it never wrote to the journal.
   if (stage_ == Stage::kStarting || stage_ == Stage::kRunning) stage_ = Stage::kPrepared;
-  const bool for_lack_of_room = stage_ < Stage::kReceiving;
+  // One that cannot be started, or finds no room, says so. One that ends without a word was killed.
+  const bool for_lack_of_room = stage_ < Stage::kReceiving && !trouble.empty();
   drop(failed_ending(for_lack_of_room ? v1::REASON_NO_CAPACITY : v1::REASON_PEER_LOST, Retry::kMayHelp,
                      fmt::format("the VM's process on {} ended: {}", host_.name.value,
                                  trouble.empty() ? "it gave no reason" : trouble)),

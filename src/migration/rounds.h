@@ -23,6 +23,8 @@ class Rounds {
   bool wants_reservation(const Situation& situation) const;
   // True once, after a round has failed even so: somebody else may have had a reservation too.
   bool take_failure() { return std::exchange(just_failed_, false); }
+  // How long the VM's process has kept a query waiting.
+  Duration query_wait(Time now) const { return measuring_ ? now - queried_at_ : Duration{}; }
   bool sending() const { return round_.has_value(); }
   // What is left that more rounds will not remove.
   Bytes irreducible(const Situation& situation) const;
@@ -71,6 +73,7 @@ class Rounds {
 
   bool gaps_are_short_ = false;
   bool measuring_ = false;
+  Time queried_at_{};
   Time measured_at_{};
 
   bool outwritten_ = false;

@@ -5,7 +5,7 @@
 //                              +------ resuming <----+                          the point of no return
 //
 // In precopy, an attempt outlives its link if both hosts can resume it. See interruption.h.
-// Up to giving up, the source may end the attempt at any time: renouncing -> over.
+// Up to giving up, the source may end the attempt at any time, and does at its deadline: renouncing -> over.
 #pragma once
 
 #include <optional>
@@ -94,21 +94,32 @@ class Source {
 
   Situation situation(Time now) const;
   bool streaming() const { return stage_ > Stage::kStarting && stage_ < Stage::kGranted; }
+  bool waits_for_process() const {
+    return stage_ == Stage::kStarting || (stage_ >= Stage::kPausing && stage_ <= Stage::kGivingUp);
+  }
   // Of whichever host is worse, as far as is known.
   Duration lateness() const { return std::max(host_.lateness, turn_ ? turn_->lateness : Duration{}); }
   // In the whole migration.
   uint32_t pauses_undone() const { return undone_earlier_ + tally_.pauses_undone(); }
+
+  Duration guest_lost() const { return limits_.lost_earlier + convergence_.guest_lost(); }
+  // By then the watchdog has ended the pause, unless the VM's process is not running.
+  Time pause_is_over_at() const { return paused_at_ + limits_.pause_budget + host_.tick; }
 
   void on_accept(const peer::Accept& accept, Actions& actions);
   void interrupt(Time now, const std::string& why, Actions& actions);
   void on_transfer_resumed(Time now, const peer::Resumed& resumed, Actions& actions);
   void on_devices(Time now, const vm::Devices& devices, Actions& actions);
   void on_resumed(Time now, const vm::Resumed& resumed, Actions& actions);
-  void on_prepared(const peer::Seal& seal, Actions& actions);
+  void on_prepared(Time now, const peer::Seal& seal, Actions& actions);
   void on_trouble(const vm::Event& event, Actions& actions);
   void on_gave_up(Time now, Actions& actions);
   void measure_pause(Time now);
+  void count_undone_pause(Time now);
 
+  Time take_step(Time now, Actions& actions);
+  void keep_time(Time now, Actions& actions);
+  Time next_limit(Time now) const;
   Time offer(const Situation& situation, Actions& actions);
   Time await_link(const Situation& situation, Actions& actions);
   Time precopy(const Situation& situation, Actions& actions);
@@ -125,6 +136,8 @@ class Source {
   void end_for_lost_link(const std::string& why, Actions& actions);
   void protocol_error(std::string_view what, Actions& actions);
   std::optional<cluster::Ending> legacy_verdict() const;
+  cluster::Ending out_of_time(Time now) const;
+  cluster::Ending out_of_allowance(const Situation& situation) const;
   std::string waiting_for(const Situation& situation) const;
 
   const HostFacts& host_;
@@ -135,7 +148,9 @@ class Source {
   Time queue_left_at_;
   uint32_t undone_earlier_;
   bool only_destination_;
+  // A pause has the budget that it began with, which is less than the operator's if the guest may lose no more.
   Limits limits_;
+  Duration operators_budget_{};
 
   Stage stage_ = Stage::kOffering;
   DeviceWatch devices_;
@@ -170,6 +185,8 @@ class Source {
   // When a pause was first postponed because a host was running late.
   std::optional<Time> postponed_at_;
   Time paused_at_{};
+  // The latest pause has yet to be counted as lost to the guest.
+  bool pause_uncounted_ = false;
   // How much sooner than usual the watchdog is to end this pause.
   Duration margin_{};
   std::vector<uint32_t> regrew_in_pause_;

@@ -20,7 +20,8 @@ void Process::on_command(const vm::Command& command) {
 bool Process::waits_for_device(const vm::Command& command) const {
   if (hangs_ == 0 || state_ == State::kDead || state_ == State::kGivenUp) return false;
   if (command.has_begin_precopy()) return AttemptNumber{command.attempt()} > std::max(renounced_, attempt_);
-  if (command.has_renounce() || command.attempt() == 0 || !attempt_.is(command.attempt())) return false;
+  if (command.has_renounce() || command.has_throttle() || command.has_ping()) return false;
+  if (command.attempt() == 0 || !attempt_.is(command.attempt())) return false;
   return !queued_.empty() || command.has_read() || command.has_query() || command.has_provoke() ||
          command.has_pause() || command.has_load() || command.has_verify();
 }
@@ -91,6 +92,7 @@ void Process::on_attempt_command(const vm::Command& command) {
     if (command.has_verify()) on_verify(command.verify());
     if (command.has_run()) on_run(command.run());
     if (command.has_catch_up()) on_catch_up();
+    if (command.has_ping()) on_ping();
     return;
   }
   switch (command.kind_case()) {
@@ -102,7 +104,7 @@ void Process::on_attempt_command(const vm::Command& command) {
       return tell(std::move(answer));
     }
     case vm::Command::kThrottle:
-      return on_throttle(command.throttle());
+      return on_throttle(command.throttle(), time_after(command.throttle_for_us()));
     case vm::Command::kPause:
       return on_pause(command.pause());
     case vm::Command::kResume:
@@ -250,10 +252,11 @@ void Process::on_wake() {
   if (now() >= resume_by_) undo_pause();
   if (now() >= hung_at_) on_device_hung();
   if (state_ == State::kDead) return;
+  if (now() >= throttle_ends_) on_throttle(0);
   if (now() >= repeat_append_at_) append();
   if (state_ == State::kIncoming) load();
   regrow_on_time();
-  wake_at(std::min({resume_by_, repeat_append_at_, hung_at_}));
+  wake_at(std::min({resume_by_, repeat_append_at_, hung_at_, throttle_ends_}));
 }
 
 void Process::fail(const std::string& why, bool corrupt) {

@@ -67,7 +67,7 @@ class Process : public std::enable_shared_from_this<Process> {
 
   void on_begin_precopy(AttemptNumber attempt, const vm::BeginPrecopy& begin);
   void on_read(const vm::Read& read);
-  void on_throttle(uint32_t percent);
+  void on_throttle(uint32_t percent, Time until = kNever);
   void on_pause(const vm::Pause& pause);
   void on_stop_copy();
   void on_give_up(const vm::GiveUp& give_up);
@@ -85,6 +85,7 @@ class Process : public std::enable_shared_from_this<Process> {
   void on_receive(AttemptNumber attempt, const vm::Receive& receive);
   void on_load(const vm::Load& load);
   void on_catch_up();
+  void on_ping();
   void on_verify(const peer::Finish& finish);
   void on_run(const peer::Seal& grant);
   void offer(uint32_t device, uint64_t offset);
@@ -107,6 +108,7 @@ class Process : public std::enable_shared_from_this<Process> {
   void tell_held_events();
   void tell_running(AttemptNumber attempt);
   Time now() const { return host_.environment().scheduler.now(); }
+  Time time_after(uint64_t us_or_zero) const { return us_or_zero == 0 ? kNever : now() + from_us(us_or_zero); }
   Observer& observer() const { return host_.environment().observer; }
   const Options& options() const { return host_.environment().options; }
 
@@ -128,6 +130,7 @@ class Process : public std::enable_shared_from_this<Process> {
   // The watchdog resumes a paused VM by this time.
   Time resume_by_ = kNever;
   Time budget_ends_{};
+  Time throttle_ends_ = kNever;
   Time wake_at_ = kNever;
   // The device that does not answer, the commands that wait for it, and when it will be called hung.
   int hangs_ = 0;

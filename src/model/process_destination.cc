@@ -37,6 +37,12 @@ void Process::on_catch_up() {
   tell(std::move(answer));
 }
 
+void Process::on_ping() {
+  vm::Event answer = event();
+  answer.mutable_pong();
+  tell(std::move(answer));
+}
+
 void Process::on_verify(const peer::Finish& finish) {
   for (uint32_t device = 0; const uint64_t end : finish.stream_ends()) offer(device++, end);
   incoming_->finish = finish;

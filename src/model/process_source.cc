@@ -54,7 +54,9 @@ void Process::on_read(const vm::Read& read) {
   tell(std::move(answer));
 }
 
-void Process::on_throttle(uint32_t percent) {
+void Process::on_throttle(uint32_t percent, Time until) {
+  throttle_ends_ = until;
+  wake_at(until);
   throttle_percent_ = std::min(percent, 99U);
   if (state_ != State::kRunning) return;
   machine_->set_speed(1 - throttle_percent_ / 100.0);
@@ -73,6 +75,7 @@ void Process::on_pause(const vm::Pause& pause) {
   budget_ends_ = now() + budget;
   const Duration margin = std::min(kWatchdogMargin, budget / 10) + from_us(pause.early_us());
   resume_by_ = now() + std::max(budget - margin - hypervisor::resume_time(machine_->spec()), Duration::zero());
+  resume_by_ = std::min(resume_by_, time_after(pause.until_deadline_us()));
   occupy_devices(hypervisor::stop_time(machine_->spec()));
   wake_at(resume_by_);
   vm::Event answer = event();
@@ -147,6 +150,7 @@ void Process::end_attempt() {
   hung_at_ = kNever;
   renounced_ = std::max(renounced_, std::exchange(attempt_, {}));
   throttle_percent_ = 0;
+  throttle_ends_ = kNever;
   state_ == State::kRunning ? machine_->set_speed(1) : run("resume");
 }
 

@@ -1,9 +1,11 @@
-// A VM's whole size must fit the machine. A cgroup is charged only for pages that are touched, so zero pages are free.
+// A VM's whole size must fit the machine, with all that its devices may regrow by.
+// A cgroup is charged only for pages that are touched, so zero pages are free.
 #include "sim/admission.h"
 
 #include <stdexcept>
 
 #include "hypervisor/shape.h"
+#include "sim/device_shape.h"
 
 namespace baton::sim {
 namespace {
@@ -22,7 +24,10 @@ void require(Bytes wanted, Bytes promised, std::optional<Bytes> available, const
 }  // namespace
 
 void check_room_for(const v1::VmSpec& spec, Bytes promised, const AvailableMemory& available) {
-  const Bytes whole = hypervisor::state_size(spec);
+  Bytes whole = hypervisor::state_size(spec);
+  for (const v1::DeviceGroup& group : spec.devices()) {
+    whole += Bytes{most_initial_bytes(group) - group.initial_bytes()} * group.count();
+  }
   require(whole, promised, available.machine, "the host");
 
   const Bytes touched = whole - share_of(Bytes{spec.memory_bytes()}, spec.behaviour().zero_fraction());

@@ -9,7 +9,8 @@ namespace {
 
 // Memory that a virtual host has not used lately comes at only 0.5 GB/s a thread.
 constexpr int kAllocatingThreads = 8;
-// The source asks for its turn just before it pauses, but may think better of it.
+// The source asks for its turn just before it pauses, and sends the grant just after the last state. But it may
+// think better of either, and be unable to say so.
 constexpr Duration kLongestExpectation = 500ms;
 
 }  // namespace
@@ -33,6 +34,11 @@ Destination::Destination(Machine& machine, AgentLink& agent, uint64_t attempt)
 void Destination::on_command(const vm::Command& command) {
   if (command.attempt() != attempt_) return;
   if (command.has_run()) return on_run(command.run());
+  if (command.has_ping()) {
+    vm::Event event;
+    event.mutable_pong();
+    return agent_.tell(attempt_, std::move(event));
+  }
   if (finished_) return;
   if (command.has_load()) return on_load(command.load());
   if (command.has_verify()) return on_verify(command.verify());
@@ -63,6 +69,7 @@ void Destination::on_verify(const peer::Finish& finish) {
   machine_.place(point);
   for (int device = 0; device < finish.stream_ends_size(); ++device) note_landed(device, finish.stream_ends(device));
   memory_landed_ = finished_ = true;
+  pause_expected_until_ = now() + kLongestExpectation;
 }
 
 void Destination::on_run(const peer::Seal& seal) {

@@ -83,7 +83,8 @@ void Device::begin_resuming(uint64_t attempt) {
                               {"device", uint64_t{number_}},
                               {"generation", generation}});
   });
-  preallocator_.emplace(state_.file(), state_.file().size(), 1);
+  // The file begins with room for initial state, most of which only a regrowth would use.
+  preallocator_.emplace(state_.file(), state_.file().size(), 1, Bytes{state_.region(kInitial).shape().size()});
   // This part lands during the pause.
   state_.region(kFinal).allocate(state_.region(kFinal).all());
 }

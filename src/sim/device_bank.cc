@@ -163,7 +163,9 @@ std::vector<uint32_t> DeviceBank::hung() const {
 }
 
 bool DeviceBank::keeping_up() const {
-  return std::ranges::all_of(ports_, [](const Port& port) { return port.unanswered == 0 || port.hung(); });
+  return std::ranges::all_of(ports_, [](const Port& port) {
+    return port.unanswered == 0 || port.hung() || (port.detector && port.detector->inactive());
+  });
 }
 
 uint64_t DeviceBank::digest() const {

@@ -47,7 +47,7 @@ class DeviceBank {
   bool idle() const { return count_busy() == 0; }
   // A device stays hung until its next reply.
   std::vector<uint32_t> hung() const;
-  // No device owes an answer, unless it is hung.
+  // No device owes an answer, unless it is hung or is not at work.
   bool keeping_up() const;
   const wire::DeviceReply& last_reply(uint32_t device) const { return ports_[device].last_reply; }
   // From the last replies: the sum of the digests, and when the last device entered its mode.

@@ -13,6 +13,8 @@ RegionShape shape_for(uint64_t bytes, uint64_t key) {
   return {block_size, (bytes + block_size - 1) / block_size, key};
 }
 
+}  // namespace
+
 uint64_t most_initial_bytes(const v1::DeviceGroup& group) {
   uint64_t most = group.initial_bytes();
   for (const v1::Regrowth& regrowth : group.behaviour().regrow()) {
@@ -20,8 +22,6 @@ uint64_t most_initial_bytes(const v1::DeviceGroup& group) {
   }
   return most;
 }
-
-}  // namespace
 
 DeviceShape::DeviceShape(const v1::DeviceGroup& group, uint64_t vm_seed, uint32_t device)
     : dirty_bytes_per_s(group.behaviour().dirty_bytes_per_s()) {

@@ -12,6 +12,9 @@ namespace baton::sim {
 enum Part : uint8_t { kInitial, kBulk, kFinal };
 inline constexpr std::array kParts{kInitial, kBulk, kFinal};
 
+// The most initial state that one such device can come to hold.
+uint64_t most_initial_bytes(const v1::DeviceGroup& group);
+
 struct DeviceShape {
   DeviceShape(const v1::DeviceGroup& group, uint64_t vm_seed, uint32_t device);
 

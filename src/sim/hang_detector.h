@@ -20,6 +20,8 @@ class HangDetector {
   explicit HangDetector(Time asked_at);
 
   bool hung() const;
+  // The latest sample found it doing nothing. It may yet wake, but waiting for it is of no use.
+  bool inactive() const { return inactive_ > Duration::zero(); }
   // It is hung even if it is at work.
   bool overdue() const { return waited_ >= kLongestWork; }
   Time next_sample() const { return hung() ? kNever : next_sample_; }

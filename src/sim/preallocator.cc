@@ -3,7 +3,8 @@
 
 namespace baton::sim {
 
-Preallocator::Preallocator(const hypervisor::MemoryFile& file, Bytes length, int threads) {
+Preallocator::Preallocator(const hypervisor::MemoryFile& file, Bytes length, int threads, Bytes from)
+    : next_unit_(from.count() / hypervisor::MemoryFile::kUnit.count()) {
   if (!file.large()) return;
   const auto work = [this, &file, length](const std::stop_token& stop) {
     for (uint64_t unit = next_unit_++; file.kUnit * unit < length && !stop.stop_requested(); unit = next_unit_++) {

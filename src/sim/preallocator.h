@@ -11,11 +11,11 @@ namespace baton::sim {
 
 class Preallocator {
  public:
-  // Works through the first `length` of the file in the background. A small file is left to allocate as it fills.
-  Preallocator(const hypervisor::MemoryFile& file, Bytes length, int threads);
+  // Works through the file from `from` to `length` in the background. A small file is left to allocate as it fills.
+  Preallocator(const hypervisor::MemoryFile& file, Bytes length, int threads, Bytes from = {});
 
  private:
-  std::atomic<uint64_t> next_unit_ = 0;
+  std::atomic<uint64_t> next_unit_;
   std::vector<std::jthread> threads_;
 };
 

@@ -18,6 +18,10 @@ Duration time_to_resume(const v1::VmSpec& spec, Duration budget) {
   return hypervisor::resume_time(spec) + std::min(budget / 3, 15ms + budget / 10);
 }
 
+Time time_after(uint64_t us_or_zero) {
+  return us_or_zero == 0 ? kNever : now() + from_us(us_or_zero);
+}
+
 }  // namespace
 
 Source::Source(Machine& machine, AgentLink& agent, vm::Standing standing)
@@ -33,6 +37,8 @@ void Source::on_command(const vm::Command& command) {
   if (command.has_begin_precopy()) return on_begin_precopy(command.attempt(), command.begin_precopy());
   if (command.has_renounce()) return on_renounce(command.attempt());
   if (phase_ == Phase::kIdle || command.attempt() != attempt_) return;
+  if (command.has_throttle()) return on_throttle(command.throttle(), time_after(command.throttle_for_us()));
+  if (command.has_pause()) deadline_ = time_after(command.pause().until_deadline_us());
   queued_.push_back(command);
   make_progress();
 }
@@ -74,8 +80,6 @@ void Source::carry_out(const vm::Command& command) {
     case vm::Command::kQuery:
       continuation_ = &Source::query_devices;
       return;
-    case vm::Command::kThrottle:
-      return on_throttle(command.throttle());
     case vm::Command::kProvoke:
       return on_provoke(command.provoke());
     case vm::Command::kPause:
@@ -145,7 +149,8 @@ void Source::tell_statuses() {
   tell(std::move(event));
 }
 
-void Source::on_throttle(uint32_t percent) {
+void Source::on_throttle(uint32_t percent, Time until) {
+  throttle_ends_ = until;
   machine_.clock().throttle(percent);
   record_throttling();
 }
@@ -181,6 +186,7 @@ void Source::stop_machine() {
   machine_.hurry(Haste::kWatchdog);
   budget_ends_ = machine_.begin_stop() + budget;
   watchdog_ = budget_ends_ - time_to_resume(machine_.spec(), budget) - from_us(pause_.early_us());
+  watchdog_ = std::min(watchdog_, deadline_);
   phase_ = Phase::kPaused;
   record_throttling();
   continuation_ = &Source::tell_paused;
@@ -296,6 +302,7 @@ void Source::on_time() {
   make_progress();
   check_devices();
   machine_.catch_up();
+  if (now() >= throttle_ends_) on_throttle(0);
   // More work for the devices could keep a command waiting for ever.
   if (phase_ == Phase::kPrecopy && !continuation_)
     machine_.apply(migration_->schedule.fire_timers(elapsed(), is_changing()));
@@ -307,7 +314,7 @@ Time Source::next_wake() const {
   // An audit or a checkpoint may have collected the replies that a command was waiting for.
   if (continuation_ && machine_.devices().idle()) return now();
   if (pause_can_be_undone()) return watchdog_;
-  Time wake = std::min(machine_.next_wake(), release_windows_at_);
+  Time wake = std::min({machine_.next_wake(), release_windows_at_, throttle_ends_});
   if (phase_ != Phase::kPrecopy || continuation_) return wake;
   const Elapsed due = migration_->schedule.next_due(is_changing());
   if (due.host != Duration::max()) wake = std::min(wake, migration_->began + due.host);

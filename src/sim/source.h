@@ -57,7 +57,7 @@ class Source {
   void on_read(const vm::Read& read);
   void query_devices();
   void tell_statuses();
-  void on_throttle(uint32_t percent);
+  void on_throttle(uint32_t percent, Time until = kNever);
   void on_provoke(const vm::Provoke& provoke);
   void tell_provoked();
   void on_pause(const vm::Pause& pause);
@@ -96,8 +96,11 @@ class Source {
   // The hung devices that the agent has been told of.
   std::vector<uint32_t> reported_hung_;
 
+  Time throttle_ends_ = kNever;
+
   // Of a pause.
   vm::Pause pause_;
+  Time deadline_;
   Time budget_ends_;
   Time watchdog_;
   peer::Seal seal_;

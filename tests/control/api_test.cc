@@ -38,7 +38,8 @@ TEST_F(ApiTest, MalformedRequestsAreRefusedAndChangeNothing) {
         "name: 'x' spec { memory_bytes: 4096 behaviour { zero_fraction: nan } }"}) {
     EXPECT_THAT(call(&Api::create_vm, request), Fails(Code::kInvalidArgument)) << request;
   }
-  for (const char* settings : {"pause_budget_ms: 0", "deadline_ms: 0", "max_throttle_percent: 100"}) {
+  for (const char* settings :
+       {"pause_budget_ms: 0", "deadline_ms: 0", "max_throttle_percent: 100", "max_guest_loss_ms: 0"}) {
     EXPECT_THAT(call(&Api::start_migration, fmt::format("vm: 'vm' settings {{ {} }}", settings)),
                 Fails(Code::kInvalidArgument));
   }

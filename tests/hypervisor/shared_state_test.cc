@@ -43,6 +43,15 @@ class SharedMemory : public ::testing::Test {
   MappedState agent{sharing(), Descriptor{::dup(vm->file().fd())}};
 };
 
+TEST_F(SharedMemory, LandingScatteredPagesInALargeVmAllocatesLittleMoreThanThosePages) {
+  vm::Sharing large;
+  large.set_pages((1024_MiB).count() / kPage.count());
+  const SharedLayout process(large);
+  MappedState state(large, Descriptor{::dup(process.file().fd())});
+  state.before_landing(chunk_of({0, 1, 10'000, 1, 20'000, 1, 30'000, 1}, kPage * 4));
+  EXPECT_LT(process.file().allocated(), MemoryFile::kUnit);
+}
+
 TEST_F(SharedMemory, TheFirstRoundIsThePopulatedPagesInRuns) {
   vm->populated().set({0, 100});
   vm->populated().set({199, 1});

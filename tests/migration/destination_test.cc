@@ -107,6 +107,74 @@ TEST_F(DestinationTest, RefusesALegacySourceWhoseStateRegrewBehindItsMarker) {
   EXPECT_EQ(host.ending().failure().reason(), v1::REASON_LEGACY_REGROWTH);
 }
 
+TEST_F(DestinationTest, IsInAPauseForNoLongerThanItsTurnEvenIfItHearsNothingMore) {
+  reach_receiving();
+  host.attempt_is("ARMED");
+  host.peer("turn_request { number: 1 budget_us: 300000 }");
+  host.vm("caught_up {}");
+  const Destination& destination = *host.custody().destination();
+  host.grant_turn();
+  host.peer(kFinish);
+  host.peer("chunk { device: 0 bytes: 100 }");
+  ASSERT_THAT(host.vm("verified { step: 9 digest: 42 }"), ElementsAre("peer prepared"));
+  host.wait(299ms);
+  EXPECT_TRUE(destination.in_pause());
+  host.wait(1ms);
+  EXPECT_FALSE(destination.in_pause());
+  EXPECT_THAT(host.peer(kGrant), ElementsAre("vm run"));
+}
+
+TEST_F(DestinationTest, KeepsItsCopyWhenPaddingTrailsTheLastState) {
+  reach_prepared();
+  EXPECT_THAT(host.peer("chunk { bytes: 100 }"), IsEmpty());
+}
+
+TEST_F(DestinationTest, DropsACopyWhoseProcessDoesNotAnswerForASixthOfTheDeadline) {
+  reach_receiving();
+  ASSERT_THAT(host.wait(2s), IsEmpty());
+  ASSERT_THAT(host.wait(2s), ElementsAre("vm ping"));
+  for (int look = 0; look < 4; ++look) ASSERT_THAT(host.wait(2s), IsEmpty());
+  EXPECT_THAT(host.wait(2s), ElementsAre("peer abort", "kill"));
+  host.vm_exits();
+  EXPECT_EQ(host.ending().failure().reason(), v1::REASON_PEER_LOST);
+  EXPECT_TRUE(host.ending().retry());
+}
+
+TEST_F(DestinationTest, WaitsForAnyLoadWhileTheProcessAnswersPings) {
+  reach_verifying();
+  for (int ping = 0; ping < 20; ++ping) {
+    ASSERT_THAT(host.wait(2s), IsEmpty());
+    ASSERT_THAT(host.wait(2s), ElementsAre("vm ping"));
+    host.vm("pong {}");
+  }
+}
+
+TEST_F(DestinationTest, DoesNotBlameTheProcessForASpellInWhichTheWholeHostStoodStill) {
+  reach_receiving();
+  host.wait(2s);
+  ASSERT_THAT(host.wait(2s), ElementsAre("vm ping"));
+  EXPECT_THAT(host.wait(40s), IsEmpty());
+}
+
+TEST_F(DestinationTest, ObeysACancelThatItsSourceMayNotHaveHeard) {
+  reach_verifying();
+  EXPECT_THAT(host.attempt_is("ARMED", "cancel: true"), ElementsAre("peer abort", "kill"));
+  EXPECT_THAT(host.vm_exits(), ElementsAre("store REFUSE"));
+  EXPECT_EQ(host.ending().failure().reason(), v1::REASON_CANCELLED);
+}
+
+TEST_F(DestinationTest, LetsACancelPassOnceTheSourceMayHaveGivenUp) {
+  reach_prepared();
+  EXPECT_THAT(host.attempt_is("ARMED", "cancel: true"), IsEmpty());
+  EXPECT_THAT(host.peer(kGrant), ElementsAre("vm run"));
+}
+
+TEST_F(DestinationTest, DoesNotCallItALackOfRoomWhenItsProcessIsKilledInSetup) {
+  host.attempt_is("OPEN");
+  EXPECT_THAT(host.vm_exits(), ElementsAre("store REFUSE"));
+  EXPECT_EQ(host.ending().failure().reason(), v1::REASON_PEER_LOST);
+}
+
 TEST_F(DestinationTest, HasTheLastWordOnItsOwnCapacity) {
   host.facts().processes = 1;
   EXPECT_THAT(host.attempt_is("OPEN"), ElementsAre("store REFUSE"));

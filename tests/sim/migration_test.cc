@@ -158,6 +158,14 @@ TEST_F(Precopy, KeepsAMigrationsScheduleAcrossItsAttempts) {
   await_events("input", 6);
 }
 
+TEST_F(Precopy, LiftsAThrottleByItselfWhenItsTimeIsUp) {
+  begin();
+  source.send(1, "throttle: 50 throttle_for_us: 50000");
+  await_events("throttled", 1);
+  world.run_until([&] { return source.stat()["throttle_percent"] == 0; });
+  EXPECT_EQ(source.stat()["tracking"], true);
+}
+
 TEST_F(Precopy, RecordsWhatThrottlingCostsAndUndoesIt) {
   begin();
   source.send(1, "throttle: 50");

@@ -78,6 +78,12 @@ TEST(SlowDevices, WithNoBulkStateToMeasureOnePauseFindsOutAndLeavesTimeToResume)
 TEST(SlowDevices, AGuestThatRewritesThemFasterThanTheyLoadIsThrottled) {
   Alone alone = with_slow_devices(10, 10ms, 10);
   alone.spec.mutable_devices(0)->mutable_behaviour()->set_dirty_bytes_per_s(3 * kLoadRate.bytes_per_s);
+  const v1::Migration spared = migrate(alone);
+  EXPECT_EQ(spared.failure().reason(), v1::REASON_STALLED);
+  EXPECT_THAT(spared.failure().advice(), testing::HasSubstr("--max-guest-loss"));
+  EXPECT_LE(from_us(spared.tally().guest_lost_us()), 1s);
+
+  alone.settings.set_max_guest_loss_ms(60'000);
   const v1::Migration throttled = migrate(alone);
   EXPECT_EQ(throttled.state(), v1::Migration::COMPLETED);
   EXPECT_EQ(throttled.tally().pauses_undone(), 0);

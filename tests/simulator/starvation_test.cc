@@ -61,6 +61,7 @@ Worst move_easy_vm(const Scenario& scenario, Duration head_start, const std::fun
 TEST(Starvation, AVmDoesNotWaitForTheEndOfAnothersLongReservation) {
   Scenario scenario = with_vms({"memory_bytes: 1000000", kLongWriter});
   scenario.settings.clear_max_throttle_percent();
+  scenario.settings.set_max_guest_loss_ms(120'000);
   EXPECT_LT(move_easy_vm(scenario, 5s).took, 1s);
 }
 
@@ -80,6 +81,7 @@ TEST(Starvation, AVmDoesNotWaitWhileOthersRegrowInTurn) {
 TEST(Starvation, AVmIsNotCrowdedOutByItsHostsReservationOnAnotherPath) {
   Scenario scenario = beside_a_tenant(with_vms({"memory_bytes: 1000000", kLongWriter}), 0, 2);
   scenario.settings.clear_max_throttle_percent();
+  scenario.settings.set_max_guest_loss_ms(120'000);
   const auto send_the_writer_elsewhere = [](Stage& stage) {
     stage.people.migrate(vm_name(1), host_name(2));
     stage.world.run_for(1s);

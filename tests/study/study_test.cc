@@ -21,5 +21,15 @@ TEST(Study, HealthyMigrationsAreLeftAloneAndLivelocksAreReportedInTime) {
   EXPECT_LE(study.share_costly(), 0.02) << study.report();
 }
 
+TEST(Study, NoGuestLosesMoreThanItsAllowanceWhetherOrNotItMoves) {
+  for (uint64_t seed = 1; seed <= (BATON_SANITIZED ? 10 : 200); ++seed) {
+    simulator::Alone alone = draw_case(seed).alone;
+    alone.settings.clear_max_guest_loss_ms();
+    const simulator::AloneResult result = migrate_alone(alone);
+    EXPECT_EQ(result.violation, std::nullopt) << seed;
+    EXPECT_LE(to_ms(result.guest_lost), std::max(1000U, 3 * alone.settings.pause_budget_ms())) << seed;
+  }
+}
+
 }  // namespace
 }  // namespace baton::study

@@ -33,5 +33,21 @@ TEST(Outflow, OneWildEstimateDoesNotHideAFlood) {
   EXPECT_TRUE(outflow.flooding());
 }
 
+TEST(Outflow, AReadThatIsNotAnsweredStopsCountingAsWork) {
+  constexpr auto kScope = Outflow::Scope::kEverything;
+  NoMemory memory;
+  Outflow outflow(parse<v1::VmSpec>("devices { count: 1 state_bytes: 60000 }"), 1_MiB, memory);
+  outflow.on_demand({.round = 1});
+  outflow.release_devices();
+  vm::Read read;
+  ASSERT_TRUE(outflow.plan_read(kScope, read));
+  outflow.watch_reads(Time{1s}, 100ms);
+  EXPECT_TRUE(outflow.has_work(kScope));
+  outflow.watch_reads(Time{1100ms}, 100ms);
+  EXPECT_FALSE(outflow.has_work(kScope));
+  outflow.on_devices(parse<vm::Devices>("devices { offset: 60000 read: true }"));
+  EXPECT_TRUE(outflow.has_work(kScope));
+}
+
 }  // namespace
 }  // namespace baton::transport

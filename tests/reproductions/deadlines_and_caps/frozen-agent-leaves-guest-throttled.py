@@ -22,7 +22,7 @@ def main():
             "memory_mib = 4\n[[vms.devices]]\nload_ms = 1000\n" "[[vms.devices.regrow]]\nmib = 0.1\nevery_ms = 100",
         )
         throttle = lambda: c.stat("host-0", vm)["throttle_percent"]
-        migration, began = c.begin(vm, "--deadline", f"{DEADLINE}s"), time.monotonic()
+        migration, began = c.begin(vm, "--deadline", f"{DEADLINE}s", "--max-guest-loss", "5m"), time.monotonic()
         assert wait(lambda: throttle() == 99, DEADLINE), "the guest was never throttled"
         agent = c.program("host-0")["pid"]
         os.kill(agent, signal.SIGKILL if "--control" in sys.argv else signal.SIGSTOP)

@@ -15,7 +15,7 @@ def main():
             "db", "host-0", "memory_mib = 4\n[[vms.devices]]\nstate_mib = 6\ndirty_mib_s = 40\nbulk_load_mib_s = 3"
         )
         throttle = lambda: c.stat("host-0", vm)["throttle_percent"]
-        migration = c.begin(vm, "--deadline", "5m")
+        migration = c.begin(vm, "--deadline", "5m", "--max-guest-loss", "5m")
         assert wait(throttle, 45), "the guest was never throttled"
         c.run("host", "set", "host-0", "--cap", "1Mbit/s")
         time.sleep(1.5)

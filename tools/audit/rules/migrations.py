@@ -149,11 +149,6 @@ def _switchovers_are_in_time(record):
     for switch in record.events("switchover"):
         attempt = record.attempts[switch["attempt"]]
         began, heard = record.attempts_of[attempt.migration][0].t, attempt.began[attempt.source]
-        # Clocks differ, so a source can count only from when it hears; and a fault can hold up that message.
-        controllers = [fault for fault in record.faults if fault.hosts[0].startswith("controller")]
-        held_up = any(fault.overlaps(attempt.t, heard) for fault in controllers)
-        if held_up or record.struck([attempt.source], attempt.t - AFTERMATH_S, heard):
-            began += heard - attempt.t
         late = switch["t"] - began - int(record.migration(attempt.migration)["settings"]["deadline_ms"]) / 1000
         if not record.struck([attempt.source], heard, switch["t"], ["pause"]):
             yield late <= _PAUSE_GRACE_S, f"{switch['attempt']} switched over {late:.1f} s after its deadline"

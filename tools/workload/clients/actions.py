@@ -35,6 +35,8 @@ class Operator:
             pause_budget_ms=_budget(plan.workload.pause_budget_ms),
             deadline_ms=math.ceil(min(plan.workload.deadline_s, _LONGEST_DEADLINE_S) * 1000),
         )
+        if any(group.needs_throttle for group in plan.workload.vms):
+            self._settings.max_guest_loss_ms = self._settings.deadline_ms
         self._asking_for = set()
         self._tasks = None
         # By name, as last seen.
