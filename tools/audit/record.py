@@ -83,6 +83,11 @@ class Record:
             elif event["ev"] in ("attempt", "attempt_over"):
                 self._on_attempt(event)
         healed = {heal["id"]: heal["t"] for heal in self.events("heal")}
+        # A host that was destroyed is a fault until the fence is written, which waits until the host is missed.
+        fenced = {each["host"]: each["t"] for each in self.events("fenced")}
+        for fault in self.events("fault"):
+            if fault["kind"] == "destroy" and fault["id"] in healed:
+                healed[fault["id"]] = max(healed[fault["id"]], *(fenced.get(host, 0) for host in fault["hosts"]))
         # A wall clock that steps excuses nothing.
         self.faults = [
             Fault(each["kind"], each["hosts"], each["t"], healed.get(each["id"], math.inf), each.get("vm"))
