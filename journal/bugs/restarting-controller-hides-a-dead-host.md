@@ -1,0 +1,13 @@
+# A controller that kept restarting hid a dead host
+
+In the audit with seed 371000, a host that had been destroyed was listed as up for 26 s, while controllers were killed
+and paused. Migrations to it were accepted, and the operator's fence waited all that time. With one controller of three
+in a crash loop the wait never ends, and the dead host's VMs stay down.
+
+A host is called unreachable some seconds after its rack's controller begins to miss it. Every change in the set of live
+controllers starts that wait again (`Reachability::on_shards_changed`), even where the rack has not changed hands. That
+did little harm until a fence had to wait for the host to be unreachable.
+
+It is open. A controller could keep the time at which it first missed a host, whoever serves that rack meanwhile.
+
+The script of this name shows it.
