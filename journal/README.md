@@ -3,6 +3,9 @@
 One file for each decision: the problem, what was tried, the numbers, and what we got wrong. Most figures were taken on
 a 32-core machine that was busy with other work, and say so. Those from a quiet one are in [the results](../docs/results.md).
 
+[bugs/](bugs/) has a file for each bug that was found once Baton was feature-complete: how it showed, its cause, its fix, its test, and
+what the fix cost. Commit 00dfcc2 keeps an unfinished third transport, in history only; its bug fixes were taken over one by one.
+
 **The drain**
 
 - [baseline](baseline.md): the commit that later ones are measured against

@@ -8,6 +8,8 @@ A host is called unreachable some seconds after its rack's controller begins to 
 controllers starts that wait again (`Reachability::on_shards_changed`), even where the rack has not changed hands. That
 did little harm until a fence had to wait for the host to be unreachable.
 
-It is open. A controller could keep the time at which it first missed a host, whoever serves that rack meanwhile.
+A controller now keeps the time at which it first missed a host, whoever serves that rack meanwhile, and extends its wait to
+at most twice the usual time from then. The cost: a host that is only ever attached to the restarting controller may be called
+unreachable for a moment.
 
 The script of this name shows it.

@@ -7,6 +7,7 @@ A source learns of the destination's lateness only with its turn to pause. It th
 back, and asks again every 300 ms for 3 s (`Source::take_turn`). Each request has the arriving process catch up, which
 raises its priority for 500 ms, and nothing tells that process that the turn was given back.
 
-It is open. The agent could tell the process when a turn is over.
+The source now asks again only once that lateness can have faded (`Source::postpone_for_late_hosts`), so the priority is
+raised once, for half a second.
 
 The script of this name shows it.

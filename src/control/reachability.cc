@@ -44,18 +44,32 @@ void Reachability::on_shards_changed() {
 }
 
 void Reachability::on_vouched_for(const std::string& host) {
+  missing_.erase(host);
   const auto doubt = doubts_.find(host);
   if (doubt == doubts_.end() || sessions_.attached(host)) return;
   doubt->second = std::max(doubt->second, context_.now() + kVouchLasts);
 }
 
+// Each change of the controllers gives a host more time, and one that keeps restarting would give it all the time in
+// the world. So that time is counted from when the host was first missed here, even if its rack was another's in
+// between.
+Time Reachability::latest_verdict_on(const Host& host) {
+  const Time now = context_.now();
+  const Duration longest = 2 * time_to_find_us();
+  Missing& missing = missing_[host.name];
+  if (now > missing.last_missed_at + longest) missing.since = now;
+  missing.last_missed_at = now;
+  return std::max(missing.since + longest, now + 2 * kReviewEvery);
+}
+
 void Reachability::suspect(const Host& host, Duration grace) {
   const bool attached = sessions_.attached(host.name);
+  if (attached || !host.up()) missing_.erase(host.name);
   if (attached && host.record.unreachable()) {
     doubts_[host.name] = context_.now();
     alarm_.ring_soon();
   } else if (!attached && host.up() && membership_.serves(host.spec().rack())) {
-    doubts_[host.name] = context_.now() + grace;
+    doubts_[host.name] = std::min(context_.now() + grace, latest_verdict_on(host));
     alarm_.ring_within(kReviewEvery);
   } else {
     doubts_.erase(host.name);

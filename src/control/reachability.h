@@ -19,7 +19,13 @@ class Reachability : public Fleet::Listener {
   void on_shards_changed();
 
  private:
+  struct Missing {
+    Time since;
+    Time last_missed_at = Time::min();
+  };
+
   void on_host(const Host& host) override;
+  Time latest_verdict_on(const Host& host);
   void suspect(const Host& host, Duration grace);
   void review();
   void record(const Host& host, bool unreachable);
@@ -32,6 +38,8 @@ class Reachability : public Fleet::Listener {
   const Sessions& sessions_;
   // Hosts whose record may be wrong, and when to put it right.
   std::map<std::string, Time> doubts_;
+  // Hosts that are recorded as up, and were not here when their racks were last ours.
+  std::map<std::string, Missing> missing_;
   Time crowd_until_ = Time::min();
   size_t writes_in_flight_ = 0;
   Alarm alarm_;

@@ -28,3 +28,11 @@ def test_every_source_file_that_the_architecture_names_exists():
     names = re.findall(r"`([\w/]+\.(?:cc|h))`", (REPOSITORY / "docs/architecture.md").read_text())
     assert names
     assert not [name for name in names if not any((REPOSITORY / "src").rglob(name))]
+
+
+def test_the_readme_names_each_open_bug_and_no_fixed_one():
+    reproductions = REPOSITORY / "tests/reproductions"
+    still_open = set(re.findall(r"^[\w-]+", (reproductions / "open.txt").read_text(), re.M))
+    known_issues = (REPOSITORY / "README.md").read_text().partition("## Known issues")[2].partition("\n## ")[0]
+    scripts = {script.stem for script in reproductions.glob("*/*-*.py")}
+    assert set(re.findall(r"`([\w-]+)`", known_issues)) & scripts == still_open
