@@ -6,7 +6,8 @@ a 32-core machine that was busy with other work, and say so. Those from a quiet 
 **The drain**
 
 - [baseline](baseline.md): the commit that later ones are measured against
-- [real-networks](real-networks.md): the present transport, a limit on the added queue, against paced rates
+- [leaving-congestion-to-the-kernel](leaving-congestion-to-the-kernel.md): the present transport, one window above TCP, against a pace and a hold
+- [real-networks](real-networks.md): the second transport, now replaced, a limit on the added queue
 - [sharing-a-link](sharing-a-link.md): the first transport, now replaced, against BBR and Cubic
 - [short-of-cores](short-of-cores.md): the cliff in `drain-2000`, and six steps back from it
 - [sending-less](sending-less.md): one device scouts for its group, and the rest go late
@@ -18,6 +19,7 @@ a 32-core machine that was busy with other work, and say so. Those from a quiet 
 - [predicting-the-pause](predicting-the-pause.md): declared times, measured load rates, and how far off the result is
 - [dirty-bitmap](dirty-bitmap.md): a summary, so that a pause does not grow with the VM
 - [resuming](resuming.md): an attempt outlives its link, and how long it waits for a new one
+- [repeated-chunks](repeated-chunks.md): which of two copies counts, and the hold on other sources
 - [data-path](data-path.md): buffered TLS against TLS straight on the socket
 - [memory-allocation](memory-allocation.md) and [short-turns](short-turns.md): what the kernel costs a destination, and a pause
 

@@ -363,8 +363,8 @@ Sixteen runs at 617b9e3, with seeds 73101 to 73108 and 73201 to 73208 and every 
 | Seed | What broke | State |
 | --- | --- | --- |
 | 73203, `--restores` | A restore lost a VM's creation. The client's retry booted it again before its host had reported the first | Mended: no VM is created until every host has reported. The audit's reference also misaligned its digests after that error, and still would |
-| 73104, `--capped` | A host sent 1.31 times its cap in the quarter of a second after it was set | Open |
-| 73204, `--capped`; 73208, `--peak 200` | A destination's VMs kept real-time priority for about 3 s after their host was unfrozen | Open, and not traced |
+| 73104, `--capped` | A host sent 1.31 times its cap in the quarter of a second after it was set | Mended: a new cap waited for the allocator's next tick, up to 250 ms, or for an idle host's next heartbeat. It is now sent as soon as the controller has it |
+| 73204, `--capped`; 73208, `--peak 200` | A destination's VMs kept real-time priority for about 3 s after their host was unfrozen | Mended from the code, and not traced in those runs: a destination that had the last state kept the priority until it heard the outcome, or its link had been silent for 3 s. It now gives it back after a time |
 
 Eight more runs with `--restores` followed that fix, 73203 among them. Seven passed. In 73313 a VM ended as two paused copies,
 both given up and both listed as unrecorded, waiting for an operator to adopt one. Nothing was lost or ran twice. We have not traced

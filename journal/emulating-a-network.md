@@ -45,3 +45,29 @@ of packets by as much.
 
 One process holds both ends of every flow. Senders `sendfile` from one page-cache file, and receivers discard with
 `MSG_TRUNC`, so no byte is copied. Goodput is the receivers' `tcpi_bytes_received`, sampled ten times a second.
+
+## Two attempts at a cheaper delay
+
+In a profile of `drain-500` on six cores, `baton-delay` had 15% of the samples, and two thirds of those fell just after
+a switch of tasks. So we guessed that most of its cost is waking up. Each row is one run of plain Cubic on that fleet
+with 210 VMs, on six cores of a busy machine. The round trip is that of one byte from a controller to a destination
+during the copy: the median and the 90th percentile.
+
+| Design | Cores | Switches a second | Round trip, ms | Time, s |
+| --- | --- | --- | --- | --- |
+| As it is: a process for each of the six racks | 1.02 | 23,500 | 2.64, 2.95 | 22.0 |
+| While it holds packets, wake only once a round, and never for an arrival | 1.16 | 28,800 | 2.68, 2.96 | 22.2 |
+| Two processes, with three racks each | 0.72 | 7,700 | 2.94, 4.01 | 22.3 |
+| One process for all racks | 0.61 | 2,400 | 96, 119 | 27.0 |
+
+The guess was wrong: with a tenth of the switches, 0.6 of the cost remains. That is presumably the kernel's work for each
+packet, much of which would be done somewhere anyway. Sharing a process saves the rest only by making packets wait for
+each other, which changes the network that is being measured. We left it as it is.
+
+## A sender's own queue, and a stock kernel
+
+A host's own interface used to drop at `queue_ms`, like a switch's port. Real Linux holds its senders back instead, and a
+local drop stalls TCP for 200 ms. That interface now holds at least 100 ms.
+
+Refusing BBR to a program is not enough to imitate Debian 12's kernel. Where the machine's default is BBR, as on ours, a
+socket whose request is refused keeps it. So the preloaded library also sets Cubic on each new socket.

@@ -95,6 +95,53 @@ controller had read the store, and advice that led to the wrong copy. What held:
 migrations and 269,803 confirmed writes, with no VM seen twice in 322,330 samples. The simulator's six bugs are in
 [simulator.md](simulator.md#hosts-that-lie-and-hosts-that-stay-away).
 
+### An operator's word names what the operator saw
+
+`RecoverVms`, `AdoptVm` and `EndUnrecordedVm` named only a VM. A call that waited, or that the command line repeated, applied to
+whatever had that name by then. Our first guard refused a call if the generation changed while one controller held it, which did
+nothing for a second try. Each call now quotes an etag, as a conditional HTTP request does, and that guard is gone.
+
+| Question | Chosen | Not chosen, and why |
+| --- | --- | --- |
+| What is in the etag? | The timeline, and the record's revision or the copy's lineage, epoch and state | The epoch alone repeats after a restore. The generation misses a rollback that no host has shown yet. The price is a refusal after any start of a controller |
+| Is it optional? | No | The old guard would have had to stay for callers that left it out |
+| Where does the command line get it? | From a read that tries each controller once | A read that waited would see the restored store, and bind the word to that. A flag would also cover the time since `vm show`, but cannot serve `--all` |
+| Is it part of the idempotency check? | No | A command that is repeated with its key reads a new etag, and must still get the first answer |
+
+### Deleting a VM while a host is away
+
+A deleted VM waited for every host that had yet to release an attempt, and kept its owner's slot meanwhile. The reason for waiting
+is that a former source can still confirm a write ([bugs.md](bugs.md)). The destination of a failed attempt cannot, so deletion no
+longer waits for one; it drops its copy when it finds that no record holds its attempt. For a former source the name must still be
+kept, but not the owner's slot. There were three ways to say that the owner has ended the VM.
+
+| Way | What it costs |
+| --- | --- |
+| The record passes to a former source | We chose this first, since it needed no new state, and it was wrong. A change of owner is a placement, and this one looked at neither cordons nor slots. In about one seed of 2,000 (95102007 is one) a deleted VM came to a host that a drain had emptied |
+| A flag | The record still names the owner, so whatever asks where a VM is must also read the flag: slots, the check for a safe reboot, listings, and clients |
+| **The record has no owner** | Nothing matches it to a host but its leftovers. No host is left to erase it, so the planner does, and a new planner looks through the VMs for such records |
+
+The host's last release could have erased the record in the same write. But that write carries the source's tally, which the planner
+has yet to copy to the migration.
+
+### Attempt numbers come round again
+
+In seed 95523470 of the simulator, **a VM ran twice**. A destination that had not heard of a restore still waited for attempt 29.
+The restored store opened another attempt 29 to the same host, and that host took the new offer for its old attempt. It ran the
+VM. Then it heard of the restore, found that its copy matched no record, and refused the attempt, so the source resumed.
+
+We had argued that every host ends its attempts in a new generation. It does, but only once it has been told, and controllers
+can hear a host that cannot hear them. The Spin model of generations has no frames between hosts, and that of the handover has no
+restores, so neither could find this.
+
+Skipping numbers after a restore would not do, since two restores of one backup skip alike. An offer now names the record's
+lineage, which is drawn afresh whenever the record becomes current. Every other frame reaches an attempt only on the link that its
+offer came on, and a source that forgets an attempt sends `Abort` ahead of its next offer.
+
+An independent reader pointed out that a deployed peer names no lineage. So there is a second rule: a copy that no record
+accounts for never refuses an armed attempt with the number that it arrived by. The source then stays paused, and an operator
+adopts the copy.
+
 ### Size
 
 We wanted the new code to be two thirds of the old, and **it is a ninth larger**. These are whole files, in lines.

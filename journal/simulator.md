@@ -253,17 +253,25 @@ Then 30,000 more seeds with mistakes, from 87000000, had three failures. The 13,
 | 90190800 | A VM was given to a host just as that listed a paused copy of it, and stayed down. Baton advised only ending the copy | It offers adoption too. The simulated operator, which took a failed start for a pending one, now adopts it. The VM still needs an operator |
 | 90160758 | A legacy host's VM waited for the only other kind of host, which was away | The trial's test for room was wrong |
 | 87170710 | A rollback brought back an old fence, and a clone took the name that it freed | By design, a fence skips every check, and with the original away nothing could tell that clone from a replacement. It is in [limits.md](../docs/limits.md#what-can-run-a-vm-twice), and no longer drawn |
-| 87200180 | A migration to a full host stayed queued. A deleted VM held the slot, since it waited for an absent host that had once been asked to receive it | **Open.** The slot should be free once the owner has ended the VM. The seed passes on later commits only because their timing differs |
+| 87200180 | A migration to a full host stayed queued. A deleted VM held the slot, since it waited for an absent host that had once been asked to receive it | [Mended](restoring-the-store.md#deleting-a-vm-while-a-host-is-away), with directed tests, since the seed passes on later commits only because their timing differs |
 
 The campaign was then run again at 53529a1, on seeds 93000000 to 93203763: 11,171,431 migrations, of which ten million met a fault.
 **One seed failed.** In 93045488, one of a crowd of VMs with a budget of 150 ms lost a pause, and its next attempt had not paused 5 s
 later. We have not traced it further; [starving-an-easy-vm.md](starving-an-easy-vm.md) expected about one such seed.
 
-A third campaign, at a6da6cf on seeds 94000000 to 94203274, ran 11,167,263 migrations. **Five seeds failed, and all are open.**
+A third campaign, at a6da6cf on seeds 94000000 to 94203274, ran 11,167,263 migrations. **Five seeds failed.**
 
 | Seed | What happened |
 | --- | --- |
-| 94160910 | A VM started without six confirmed inputs. A `vm recover --earlier-journal` took effect just as a migration completed, and ended the running copy. We do not yet know whether the call was still right when it was made. It names no journal, so it cannot notice that the VM has changed meanwhile |
+| 94160910 | A VM started without six confirmed inputs, after `vm recover --earlier-journal`. **The checker was wrong.** The operator's word was true, and the sixth input had reached the journal 5 ms before that was set aside. The copy confirmed it 1 ms after, and the checker charged all six to the earlier journal. It now looks for such an input in the journal that was set aside; with that change alone the seed passes, on the same trace. We had suspected a stale word, and [that gap](restoring-the-store.md#an-operators-word-names-what-the-operator-saw) was real too |
 | 94131987 | A pause lasted 155 ms against a budget of 150. Not traced |
 | 94011898, 94077832 | An easy VM took over 6 s. Not traced |
-| 94075263 | A VM was not running 5 s after the last fault had healed. Not traced |
+| 94075263 | A VM was in doubt 5 s after the last fault had healed. Its destination lost power while its Hello waited 2.8 s for the store. The dead agent was then welcomed, its silence was counted from the Welcome, and the rebooted host was refused as a clone. Silence now counts from the last message. The trace is the same until the host is let in, 3.2 s after the healing |
+
+With those fixes, 40,000 new seeds with mistakes to the store (those among 88000000 to 88399999) had no failure. Nor had
+333,849 migrations from seed 95500000, of which 300,073 met a fault.
+
+After [a deleted VM's record stopped passing to another host](restoring-the-store.md#deleting-a-vm-while-a-host-is-away), 3,000
+seeds with mistakes to the store, from 96000000, had no failure. In 335,142 migrations from that seed, of which 300,064 met a fault,
+**seed 96002661 failed, and is open**. An easy VM waited 10.5 s for its first initial state to be loaded, while its host was
+drained under a cap of 6.25 MB/s on a rack. No VM is deleted in that seed, and f742132 fails it with the same fingerprint.

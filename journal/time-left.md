@@ -112,8 +112,16 @@ tenants and begin to claim their half. So no bound is given while a host meets a
 was more than 20% off at some moment in eight of the twenty, and 35% at worst. We left that: the rate really does swing so far, and
 on a busy machine hosts report such a queue nearly always, so withholding the estimate too would withhold it everywhere.
 
-**Open.** In two of seven runs of `drain-500` on five cores at cb635ae, the lower bound was at some moment too high, by 64% and 70%.
-We have not traced it. It rests on the best rate so far, which says little while starting 500 attempts takes up the processors.
+**The lower bound is gone.** In two of seven runs of `drain-500` on five cores at cb635ae, it was at some moment too high, by 64%
+and 70%. We did not trace those runs, because the fault is in the rule: the best rate so far is a floor on what hosts can send,
+and a lower bound on the time needs a ceiling. It had already needed a margin of a quarter and two exceptions.
+
+| Option | Why not |
+| --- | --- |
+| A wider margin, or a third exception for hosts that are short of processors | The same guess, wrong less often. Its median was already 0.2 to 0.5 of the truth |
+| Divide by caps and declared capacities, which are true ceilings | It also needs a floor on the bytes. Zero pages are not sent, so that is known only for attempts that have begun, which are a few seconds of a long drain. And a drain that fills a cap has a steady rate, and so an estimate |
+
+A running drain now gives an estimate or says "not known". `few-spares` and `drain-500` therefore say that throughout.
 
 ## Caps, measured
 

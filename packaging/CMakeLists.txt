@@ -5,11 +5,12 @@ foreach(service host controller store)
   install(FILES ${service}.toml DESTINATION ../etc/baton COMPONENT package EXCLUDE_FROM_ALL)
 endforeach()
 install(FILES sysusers.conf RENAME baton.conf DESTINATION lib/sysusers.d COMPONENT package EXCLUDE_FROM_ALL)
+install(FILES modules-load.conf RENAME baton.conf DESTINATION lib/modules-load.d COMPONENT package EXCLUDE_FROM_ALL)
+install(PROGRAMS allow-congestion-control DESTINATION lib/baton COMPONENT package EXCLUDE_FROM_ALL)
 install(FILES completion.bash RENAME baton
         DESTINATION share/bash-completion/completions COMPONENT package EXCLUDE_FROM_ALL)
 install(FILES alerts.yml DESTINATION share/baton COMPONENT package EXCLUDE_FROM_ALL)
 install(DIRECTORY ../proto/baton/v1 DESTINATION share/baton/proto/baton COMPONENT package EXCLUDE_FROM_ALL)
-install(FILES alerts.yml DESTINATION share/baton COMPONENT package EXCLUDE_FROM_ALL)
 install(DIRECTORY ../docs/ DESTINATION share/doc/baton COMPONENT package EXCLUDE_FROM_ALL)
 
 set(CPACK_GENERATOR DEB)

@@ -13,8 +13,7 @@ const newestFirst = (a, b) => (a.name < b.name ? 1 : -1);
 
 function timeLeft(drain) {
   if (drain.state !== "RUNNING") return "–";
-  if (drain.seconds_left !== undefined) return `about ${duration(1000 * drain.seconds_left)}`;
-  return drain.least_seconds_left >= 1 ? `at least ${duration(1000 * drain.least_seconds_left)}` : "not known";
+  return drain.seconds_left === undefined ? "not known" : `about ${duration(1000 * drain.seconds_left)}`;
 }
 
 // What was copied of a VM that stayed is thrown away, so a drain that is over counts only those that moved.

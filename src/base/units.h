@@ -86,6 +86,11 @@ struct Rate {
   constexpr auto operator<=>(const Rate&) const = default;
 };
 
+// Of two limits, either of which may be unknown.
+constexpr Rate lower(Rate left, Rate right) {
+  return left.known() && right.known() ? std::min(left, right) : std::max(left, right);
+}
+
 // For people: "1.5 MiB", "250 ms", "24 MiB/s".
 std::string to_string(Bytes bytes);
 std::string to_string(Duration duration);

@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/units.h"
@@ -52,6 +53,14 @@ class Client {
   std::vector<v1::Drain> list(v1::ListDrainsRequest request, size_t limit);
   std::vector<v1::AuditEntry> list_audit(size_t limit);
   std::vector<v1::Revocation> list_revocations(size_t limit);
+
+  // The calls that `read` makes try each controller only once, so what they see is how things stand now.
+  auto without_waiting(const auto& read) {
+    const Duration patience = std::exchange(patience_, 0s);
+    auto seen = read();
+    patience_ = patience;
+    return seen;
+  }
 
   // Never returns. A broken stream starts again, with every match as it is then.
   void watch(const v1::MigrationFilter& filter, const std::function<void(const v1::Migration&)>& on_change);

@@ -8,6 +8,9 @@ namespace baton::cli {
 
 using Stub = Client::Stub;
 
+// Looks at a VM until `settled` says so, and throws if that takes too long.
+void wait_until(const std::string& what, const std::function<bool()>& settled);
+
 // up, down, certs, web and audit.
 void add_cluster_commands(CLI::App& app, Context& context);
 // cluster create, show, backup and restore.

@@ -61,10 +61,39 @@ void add_copying(CLI::App& command, Context& context, decltype(&back_up) copy, c
   arguments.store.add_to(command)->allow_extra_args(false)->description("Default: that of this machine's cluster");
 }
 
-void add_resolution(CLI::App& command, Context& context, Client::Method<v1::UnrecordedVmRequest, v1::Vm> method) {
-  auto& request = on_run<v1::UnrecordedVmRequest>(command, [&context, method](v1::UnrecordedVmRequest given) {
+// Empty if the host lists no such copy.
+std::string etag_of_copy(Client& client, const v1::UnrecordedVmRequest& copy) {
+  v1::ListVmsRequest request;
+  request.set_host(copy.host());
+  request.add_states(v1::Vm::UNRECORDED);
+  const std::vector<v1::Vm> copies = client.list(request, SIZE_MAX);
+  const auto found = std::ranges::find(copies, copy.name(), &v1::Vm::name);
+  return found == copies.end() ? "" : found->etag();
+}
+
+void adopt(Context& context, const v1::UnrecordedVmRequest& request) {
+  context.print(detail_view(context.client().call(&Stub::AdoptVm, request)));
+}
+
+void end(Context& context, const v1::UnrecordedVmRequest& request) {
+  Client& client = context.client();
+  const v1::Vm copy = client.call(&Stub::EndUnrecordedVm, request);
+  bool gone = false;
+  wait_until(request.name() + " is still being ended", [&] {
+    gone = etag_of_copy(client, request).empty();
+    return gone || client.get(&Stub::GetHost, request.host()).state() != v1::Host::UP;
+  });
+  const char* outcome = gone ? "is ended" : "will be ended when that host returns";
+  context.print({fmt::format("The copy of {} on {} {}.\n", request.name(), request.host(), outcome), to_json(copy)});
+}
+
+// An operator's word is about the moment at which the command is given. So the etag is read at once or not at all, and
+// only the call that quotes it is repeated.
+void add_resolution(CLI::App& command, Context& context, decltype(&adopt) resolve) {
+  auto& request = on_run<v1::UnrecordedVmRequest>(command, [&context, resolve](v1::UnrecordedVmRequest given) {
     given.set_idempotency_key(context.idempotency_key());
-    context.print(detail_view(context.client().call(method, given)));
+    given.set_etag(context.client().without_waiting([&] { return etag_of_copy(context.client(), given); }));
+    resolve(context, given);
   });
   add_text(command, "VM", request.mutable_name(), "Its name")->required();
   add_text(command, "--on", request.mutable_host(), "The host that holds it")->required();
@@ -76,24 +105,32 @@ struct RecoverArguments {
   bool earlier_journal = false;
 };
 
-void recover(Context& context, RecoverArguments arguments) {
+std::vector<v1::Vm> vms_to_recover(Client& client, const RecoverArguments& arguments) {
+  v1::ListVmsRequest missing;
+  missing.add_states(v1::Vm::MISSING);
+  if (arguments.all) return client.list(missing, SIZE_MAX);
+  std::vector<v1::Vm> vms;
+  vms.reserve(arguments.names.size());
+  for (const std::string& name : arguments.names) vms.push_back(client.get(&Stub::GetVm, name));
+  return vms;
+}
+
+void recover(Context& context, const RecoverArguments& arguments) {
   constexpr size_t kVmsInOneCall = 25;
-  std::vector<std::string>& names = arguments.names;
-  if (arguments.all == !names.empty()) throw Error(Exit::kBadInput, "name some VMs, or give --all");
-  if (arguments.all) {
-    v1::ListVmsRequest missing;
-    missing.add_states(v1::Vm::MISSING);
-    for (const v1::Vm& vm : context.client().list(missing, SIZE_MAX)) names.push_back(vm.name());
-  }
+  if (arguments.all == !arguments.names.empty()) throw Error(Exit::kBadInput, "name some VMs, or give --all");
+  const auto vms = context.client().without_waiting([&] { return vms_to_recover(context.client(), arguments); });
   std::vector<v1::Vm> recovered;
   std::string refusal;
   // A call is refused as a whole, so its VMs are then tried one by one.
-  for (size_t next = 0, singly_until = 0; next < names.size();) {
-    const size_t end = std::min(next + (next < singly_until ? 1 : kVmsInOneCall), names.size());
+  for (size_t next = 0, singly_until = 0; next < vms.size();) {
+    const size_t end = std::min(next + (next < singly_until ? 1 : kVmsInOneCall), vms.size());
     v1::RecoverVmsRequest request;
     request.set_earlier_journal(arguments.earlier_journal);
     request.set_idempotency_key(fmt::format("{}-{}-{}", context.idempotency_key(), next, end));
-    for (size_t i = next; i < end; ++i) request.add_names(names[i]);
+    for (size_t i = next; i < end; ++i) {
+      request.add_names(vms[i].name());
+      request.add_etags(vms[i].etag());
+    }
     try {
       std::ranges::copy(context.client().call(&Stub::RecoverVms, request).vms(), std::back_inserter(recovered));
     } catch (const Error& error) {
@@ -106,7 +143,7 @@ void recover(Context& context, RecoverArguments arguments) {
   }
   if (refusal.empty()) return context.print(list_view(recovered));
   throw Error(Exit::kRefused, fmt::format("recovered {} of {}; the last to be refused: {}", recovered.size(),
-                                          counted(names.size(), "VM"), refusal));
+                                          counted(vms.size(), "VM"), refusal));
 }
 
 void add_recover(CLI::App& vm, Context& context) {
@@ -142,9 +179,10 @@ void add_unrecorded_commands(CLI::App& vm, Context& context) {
   add_recover(vm, context);
   add_resolution(add_command(vm, "adopt", "Give your word that an unrecorded copy is the VM",
                              {"baton vm adopt web-0 --on host-1"}),
-                 context, &Stub::AdoptVm);
-  add_resolution(add_command(vm, "end", "End an unrecorded VM, for good", {"baton vm end web-0 --on host-1"}), context,
-                 &Stub::EndUnrecordedVm);
+                 context, adopt);
+  add_resolution(add_command(vm, "end", "End an unrecorded VM for good, and wait until it is gone",
+                             {"baton vm end web-0 --on host-1"}),
+                 context, end);
 }
 
 }  // namespace baton::cli

@@ -130,9 +130,8 @@ std::string done_of(const v1::Drain& drain) {
 
 std::string time_left(const v1::Drain& drain) {
   if (drain.state() != v1::Drain::RUNNING) return "";
-  const auto span = [](double seconds) { return baton::to_string(from_seconds(seconds)); };
-  if (drain.has_seconds_left()) return "about " + span(std::max(std::ceil(drain.seconds_left()), 2.0));
-  return drain.least_seconds_left() >= 1 ? "at least " + span(std::floor(drain.least_seconds_left())) : "not known";
+  if (!drain.has_seconds_left()) return "not known";
+  return "about " + baton::to_string(from_seconds(std::max(std::ceil(drain.seconds_left()), 2.0)));
 }
 
 std::string how_it_ended(const v1::Drain& drain) {

@@ -9,18 +9,6 @@
 namespace baton::cli {
 namespace {
 
-constexpr Duration kLookEvery = 50ms;
-
-// Looks until `settled` says so, and throws if that takes too long.
-void wait_until(const std::string& what, const std::function<bool()>& settled) {
-  constexpr Duration kPatience = 2min;
-  const Time give_up = std::chrono::steady_clock::now() + kPatience;
-  for (; !settled(); std::this_thread::sleep_for(kLookEvery)) {
-    if (std::chrono::steady_clock::now() < give_up) continue;
-    throw Error(Exit::kFailed, fmt::format("{} after {}; 'baton vm show' says why", what, to_string(kPatience)));
-  }
-}
-
 struct CreateArguments {
   std::string file;
   VmGroup group;
@@ -240,6 +228,16 @@ void add_delete(CLI::App& vm, Context& context) {
 }
 
 }  // namespace
+
+void wait_until(const std::string& what, const std::function<bool()>& settled) {
+  constexpr Duration kLookEvery = 50ms;
+  constexpr Duration kPatience = 2min;
+  const Time give_up = std::chrono::steady_clock::now() + kPatience;
+  for (; !settled(); std::this_thread::sleep_for(kLookEvery)) {
+    if (std::chrono::steady_clock::now() < give_up) continue;
+    throw Error(Exit::kFailed, fmt::format("{} after {}; 'baton vm show' says why", what, to_string(kPatience)));
+  }
+}
 
 void add_vm_commands(CLI::App& app, Context& context) {
   CLI::App& vm = add_command(app, "vm", "Create, list, show and delete VMs; write to and read from a guest",

@@ -10,6 +10,12 @@ namespace {
 // They are one write.
 constexpr int kMostRecoveries = 25;
 
+// An operator's word is about what the operator saw. A call can wait, or be repeated, while that changes or the store
+// is replaced, after which the name may even mean another VM.
+absl::Status has_changed(const std::string& vm) {
+  return refused("the etag is not {}'s present one, so the VM or the store may have changed; look at it again", vm);
+}
+
 absl::StatusOr<const cluster::Copy*> unrecorded_copy(const Context& context, const v1::UnrecordedVmRequest& request) {
   absl::Status status = validate_name("VM", request.name());
   status.Update(validate_name("host", request.host()));
@@ -19,6 +25,7 @@ absl::StatusOr<const cluster::Copy*> unrecorded_copy(const Context& context, con
   if (!copy)
     return absl::NotFoundError("that host has no unrecorded VM of that name; see `baton vm list --state unrecorded`");
   if ((*copy)->silent()) return refused("that process does not answer; if it is stopped, continue or kill it");
+  if (request.etag() != etag_of(**copy, context)) return has_changed(request.name());
   return *copy;
 }
 
@@ -40,10 +47,8 @@ absl::Status check_adoptable(const Context& context, const std::string& host, co
   }
   if (!context.is_current(vm->record)) return absl::OkStatus();
   // The list is then out of date, and a journal that began from it again would lack the writes confirmed since.
-  if (vm->owner->name == host && migration::describes(vm->record, host, copy) && copy.epoch() <= vm->record.epoch()) {
-    return refused("that copy has been adopted already");
-  }
-  if (vm->owner->name != host && copy.given_up()) {
+  if (is_adopted(host, copy, context)) return refused("that copy has been adopted already");
+  if (is_superseded(host, copy, context)) {
     return refused("that copy gave the VM up, which is now on host {}; `baton vm end` it", vm->owner->name);
   }
   if (vm->owner->name != host && vm->owner->up()) {
@@ -107,10 +112,14 @@ absl::Status check_recoverable(const Parts& parts, const Vm& vm, bool earlier_jo
 
 absl::StatusOr<Calls::Write> plan_recover(Parts& parts, const v1::RecoverVmsRequest& request) {
   Calls::Write write{.detail = request.earlier_journal() ? "from an earlier journal" : ""};
-  for (const std::string& name : Names{request.names().begin(), request.names().end()}) {
+  std::map<std::string, std::string> etags;
+  for (int i = 0; i < request.names_size(); ++i)
+    etags[request.names(i)] = i < request.etags_size() ? request.etags(i) : "";
+  for (const auto& [name, etag] : etags) {
     const Vm* vm = parts.context.fleet.vm(name);
     if (!vm) return no_such_vm(name, parts.context);
     if (absl::Status status = check_recoverable(parts, *vm, request.earlier_journal()); !status.ok()) return status;
+    if (etag != etag_of(*vm, parts.context)) return has_changed(name);
     cluster::VmRecord record = vm->record;
     const cluster::StorePosition& present = parts.context.store.position();
     if (!parts.context.is_current(record)) migration::make_current(record, present, parts.context.new_id());
@@ -122,14 +131,15 @@ absl::StatusOr<Calls::Write> plan_recover(Parts& parts, const v1::RecoverVmsRequ
   return write;
 }
 
-// A call can wait at a new controller while the store is restored, and a name may mean another VM afterwards. So an
-// operator's word holds only in the generation in which it was given. Clients do not repeat a refusal by themselves.
-Calls::Plan in_this_generation(const Context& context, Calls::Plan plan) {
-  return [&context, given_in = context.store.position().generation(),
-          plan = std::move(plan)]() -> absl::StatusOr<Calls::Write> {
-    if (context.store.position().generation() == given_in) return plan();
-    return refused("the store may have been replaced during this call; look at the VM again before you repeat it");
-  };
+// A caller that repeats its call under the same key may have read the VM again meanwhile.
+v1::UnrecordedVmRequest without_etag(v1::UnrecordedVmRequest request) {
+  request.clear_etag();
+  return request;
+}
+
+v1::RecoverVmsRequest without_etag(v1::RecoverVmsRequest request) {
+  request.clear_etags();
+  return request;
 }
 
 v1::Vm bare_view(const v1::UnrecordedVmRequest& request, v1::Vm::State state) {
@@ -187,8 +197,8 @@ void Api::get_cluster(v1::GetRequest /*request*/, Reply<v1::Cluster> reply) {
 
 void Api::adopt_vm(const Caller& caller, v1::UnrecordedVmRequest request, Reply<v1::Vm> reply) {
   parts_.calls.change(
-      {caller, "AdoptVm", request}, std::move(reply),
-      in_this_generation(parts_.context, [this, request] { return plan_adopt(parts_.context, request); }),
+      {caller, "AdoptVm", without_etag(request)}, std::move(reply),
+      [this, request] { return plan_adopt(parts_.context, request); },
       [this, request](const auto&) {
         const Vm* vm = parts_.context.fleet.vm(request.name());
         return vm ? parts_.views.of(*vm) : bare_view(request, v1::Vm::DELETING);
@@ -196,24 +206,26 @@ void Api::adopt_vm(const Caller& caller, v1::UnrecordedVmRequest request, Reply<
 }
 
 void Api::end_unrecorded_vm(const Caller& caller, v1::UnrecordedVmRequest request, Reply<v1::Vm> reply) {
-  parts_.calls.change({caller, "EndUnrecordedVm", request}, std::move(reply),
-                      in_this_generation(parts_.context, [this, request] { return plan_end(parts_.context, request); }),
-                      [request](const auto&) { return bare_view(request, v1::Vm::DELETING); });
+  parts_.calls.change(
+      {caller, "EndUnrecordedVm", without_etag(request)}, std::move(reply),
+      [this, request] { return plan_end(parts_.context, request); },
+      [request](const auto&) { return bare_view(request, v1::Vm::DELETING); });
 }
 
 void Api::recover_vms(const Caller& caller, v1::RecoverVmsRequest request, Reply<v1::ListVmsResponse> reply) {
   if (request.names().empty() || request.names_size() > kMostRecoveries) {
     return reply(absl::InvalidArgumentError(fmt::format("name from 1 to {} VMs in one call", kMostRecoveries)));
   }
-  parts_.calls.change({caller, "RecoverVms", request}, std::move(reply),
-                      in_this_generation(parts_.context, [this, request] { return plan_recover(parts_, request); }),
-                      [this](const auto& names) {
-                        v1::ListVmsResponse response;
-                        for (const std::string& name : names) {
-                          if (const Vm* vm = parts_.context.fleet.vm(name)) *response.add_vms() = parts_.views.of(*vm);
-                        }
-                        return response;
-                      });
+  parts_.calls.change(
+      {caller, "RecoverVms", without_etag(request)}, std::move(reply),
+      [this, request] { return plan_recover(parts_, request); },
+      [this](const auto& names) {
+        v1::ListVmsResponse response;
+        for (const std::string& name : names) {
+          if (const Vm* vm = parts_.context.fleet.vm(name)) *response.add_vms() = parts_.views.of(*vm);
+        }
+        return response;
+      });
 }
 
 }  // namespace baton::control

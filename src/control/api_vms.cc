@@ -9,6 +9,7 @@
 #include "control/selection.h"
 #include "control/validation.h"
 #include "migration/generations.h"
+#include "migration/record.h"
 
 namespace baton::control {
 namespace {
@@ -85,7 +86,7 @@ absl::StatusOr<Calls::Write> plan_delete(const Context& context, const std::stri
     return refused("VM {} is migrating; wait for migration {} or cancel it", name, vm->record.migration());
   }
   cluster::VmRecord record = vm->record;
-  record.set_deleting(true);
+  migration::begin_deletion(record);
   Calls::Write write{.names = {name}};
   swap_in(write.transaction, vm->record, vm->revision, record);
   return write;
@@ -98,6 +99,7 @@ v1::Vm unrecorded_view(const std::string& host, const cluster::Copy& copy, const
   view.set_state(v1::Vm::UNRECORDED);
   view.set_host(host);
   view.set_epoch(copy.epoch());
+  view.set_etag(etag_of(copy, context));
   view.set_waiting_for(advice_on(host, copy, context));
   return view;
 }

@@ -73,18 +73,21 @@ class Steering {
     migration::discard_attempts(vm_);
     const uint64_t generation = context_.store.position().generation();
     if (is_fenced(vm_.owner())) vm_.set_missing_in(generation);
-    course_.erase_vm = vm_.deleting() && vm_.missing_in() == generation;
+    course_.erase_vm = vm_.deleting() && (vm_.owner().empty() || vm_.missing_in() == generation);
     if (!course_.migration) return;
     if (has_arrived()) return complete();
     if (const auto failure = reason_to_stop()) fail_with(*failure);
     if (migration().state() == v1::Migration::CLEANING_UP) finish(v1::Migration::FAILED);
   }
 
+  // The record of a deleted VM outlives its owner's process only to keep the name until its former sources are clean.
+  void erase_if_no_host_is_named() { course_.erase_vm = hosts_named(vm_).empty(); }
+
   void rehome_if_owner_is_fenced() {
     if (!is_fenced(vm_.owner()) || vm_.has_attempt()) return;
     course_.fenced.push_back(vm_.owner());
     if (vm_.deleting()) {
-      course_.erase_vm = migration::removable(vm_, HostName{vm_.owner()});
+      course_.erase_vm = migration::erasable(vm_, HostName{vm_.owner()});
       return;
     }
     Placement::Wish wish{.need = Need::to_recover(*fleet_.vm(vm_.name())),
@@ -472,6 +475,7 @@ void advance(Course& course, Context& context, const Reports& reports, const Pla
   if (!context.is_current(course.vm)) return steering.await_vm_after_restore();
   steering.apply_fences();
   if (course.migration) steering.steer_migration(may_start);
+  steering.erase_if_no_host_is_named();
   steering.rehome_if_owner_is_fenced();
   steering.reassign_if_start_failed();
 }

@@ -75,7 +75,6 @@ void DrainForecast::Group::add(const Group& host) {
   hosts_with_work += host.hosts_with_work;
   senders += host.senders;
   idle_senders += host.idle_senders;
-  competing |= host.competing;
 }
 
 // The longer mean is the steadier, unless something has changed.
@@ -98,8 +97,7 @@ void DrainForecast::add_host(const Host& host, const Work& work) {
                     .possible = work.left.none() ? Rate{} : recent.peak,
                     .hosts_with_work = work.left.none() ? 0U : 1U,
                     .senders = work.moving > 0 ? 1U : 0U,
-                    .idle_senders = work.moving > 0 && recent.idle ? 1U : 0U,
-                    .competing = recent.competing};
+                    .idle_senders = work.moving > 0 && recent.idle ? 1U : 0U};
   racks_[host.spec().rack()].add(group);
   all_.add(group);
   hosts_.emplace_back(&host, group);
@@ -258,9 +256,6 @@ void DrainForecast::write_to(v1::Drain& view) const {
   if (context_.now() - std::max(began_, reports_.present_rates().busy_since()) < kTimeToMeasure) return;
 
   const double sent_for_each_byte = sent_.none() || done_.none() ? 1 : sent_.real() / done_.real();
-  // Hosts with little to send, or that other traffic may be holding back, have not shown what they can do.
-  const double at_best = std::min(sent_for_each_byte, 1.0) * all_.seconds_at(all_.peak);
-  if (!all_.mostly_idle() && !all_.competing) view.set_least_seconds_left(at_best / kWidestSwing);
   const double seconds = seconds_for_bytes(slowest);
   if (!rates_bear_out(seconds, view.bottleneck().kind() == Bottleneck::MIGRATION_LIMIT)) return;
   // A load may outlast the bytes. One that has outlasted all others may take any time at all.

@@ -4,7 +4,7 @@
 // needs the bytes that are left behind it, over its rate, and the one that needs longest is the bottleneck. A rack's
 // rate and the whole drain's are what they have lately carried. A host is expected to reach the rate of the fastest, as
 // its neighbours finish. That is an assumption, since its own link may be slower. So the time is given only while the
-// slowest host's measured rate bears it out, and otherwise there is only a lower bound.
+// slowest host's measured rate bears it out.
 #pragma once
 
 #include <map>
@@ -37,7 +37,7 @@ class DrainForecast {
   void add_progress(Bytes done, Bytes sent);
   void add_destination(const Host& host) { destinations_.insert(&host); }
 
-  // Sets whichever of `seconds_left`, `least_seconds_left` and `bottleneck` are known.
+  // Sets whichever of `seconds_left` and `bottleneck` are known.
   void write_to(v1::Drain& view) const;
 
  private:
@@ -54,7 +54,6 @@ class DrainForecast {
     uint32_t hosts_with_work = 0;
     uint32_t senders = 0;
     uint32_t idle_senders = 0;
-    bool competing = false;
 
     void add(const Group& host);
     Rate expected() const;

@@ -243,7 +243,8 @@ void Fleet::apply_vm(const std::string& name, const std::string* value, Revision
     fill(vms_, name, *value, revision);
     vm->size = hypervisor::state_size(vm->record.spec());
     vm->likeness = likeness_of(vm->record.spec());
-    vm->owner = &host_entry(vm->record.owner());
+    static const Host kNoHost{};
+    vm->owner = vm->record.owner().empty() ? &kNoHost : &host_entry(vm->record.owner());
     index(*vm, true);
   } else {
     vms_.erase(name);

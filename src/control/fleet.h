@@ -33,6 +33,7 @@ struct Vm {
   Revision revision = 0;
   Bytes size;
   Likeness likeness;
+  // For a deleted VM that no host owns any more, a nameless host that is not in the fleet and is never up.
   const Host* owner = nullptr;
 };
 

@@ -143,7 +143,7 @@ void HostWrites::try_change(Change change, const cluster::VmRecord& record, Revi
   }
 
   cluster::VmRecord after = record;
-  if (current && wanted.kind() == cluster::Change::REMOVE && migration::removable(record, author.host)) {
+  if (current && wanted.kind() == cluster::Change::REMOVE && migration::erasable(record, author.host)) {
     erase_vm(transaction, vm, revision);
   } else if (current && !must_wait(wanted, record, context_) &&
              migration::apply_change(after, author.host, author.run, wanted)) {

@@ -68,8 +68,7 @@ void Planner::on_planner_changed() {
   for (const auto& name : fleet.unfinished_migrations()) review_soon(fleet.migration(name)->stored().vm());
   for (const auto& name : fleet.unstartable_vms()) review_soon(name);
   for (const auto& name : fleet.fenced_hosts()) on_host(*fleet.host(name));
-  if (fleet.vms_of(context_.store.position().generation()) == fleet.vms().size()) return;
-  // Records from before a restore, which no host will tidy.
+  // No host will tidy a record that has no owner, or that is from before a restore.
   for (const auto& [name, vm] : fleet.vms()) {
     if (vm.record.deleting() || !vm.record.leftovers().empty()) review_soon(name);
   }
@@ -158,7 +157,7 @@ void Planner::review(const Vm& vm, bool redirect) {
   revisits_.erase(vm.name);
   count_late_tally(vm);
   const Migration* migration = fleet.migration(vm.record.migration());
-  const bool at_rest = vm.record.migration().empty() && vm.record.start_failures().empty();
+  const bool at_rest = vm.record.migration().empty() && vm.record.start_failures().empty() && !vm.record.deleting();
   if (at_rest && fleet.fenced_hosts().empty() && context_.is_current(vm.record)) return;
   // The two records are written together, and the mirror may have only one of them yet.
   if (!vm.record.migration().empty()) {
@@ -195,6 +194,7 @@ bool Planner::start(const Vm& vm, const Drain& drain) {
   course.vm.set_migration(migration.name());
   advance(course, context_, reports_, placement_, true);
   if (migration.state() == v1::Migration::QUEUED) return false;
+  if (course.vm.has_attempt()) course.vm.mutable_attempt()->set_rank(starting_from(*vm.owner).size());
 
   store::Transaction transaction{.conditions = {{.key = keys::kDrain + drain.name, .revision = drain.revision}}};
   swap_in(transaction, keys::kMigration + migration.name(), 0, *course.migration);

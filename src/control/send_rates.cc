@@ -23,7 +23,7 @@ double SendRates::weight_of(Duration span) const {
 }
 
 void SendRates::Sums::fade(double kept) {
-  for (double* sum : {&bytes, &bytes_around_rests, &seconds, &idle_seconds, &competing_seconds}) *sum *= kept;
+  for (double* sum : {&bytes, &bytes_around_rests, &seconds, &idle_seconds}) *sum *= kept;
 }
 
 void SendRates::on_traffic(Time now, const std::string& host, const cluster::Traffic& traffic) {
@@ -50,7 +50,6 @@ void SendRates::on_traffic(Time now, const std::string& host, const cluster::Tra
   sender.sums.bytes += Rate::of(more, elapsed).bytes_per_s * weight;
   sender.sums.seconds += weight;
   if (traffic.limit() == cluster::Traffic::IDLE) sender.sums.idle_seconds += weight;
-  if (traffic.competing()) sender.sums.competing_seconds += weight;
 }
 
 void SendRates::on_rest(const std::string& host) {
@@ -69,10 +68,8 @@ SendRates::Recent SendRates::of(const std::string& host, Time now, Time since) c
   if (seconds < to_seconds(kPeakInterval) / 2) return {};
   const Rate mean{(sums.bytes + sums.bytes_around_rests) / seconds};
   const Rate while_busy{sums.seconds > 0 ? sums.bytes / sums.seconds : 0};
-  return {.mean = mean,
-          .peak = std::max({mean, while_busy, sender.peak}),
-          .idle = sums.idle_seconds > sums.seconds / 2,
-          .competing = sums.competing_seconds > sums.seconds / 10};
+  return {
+      .mean = mean, .peak = std::max({mean, while_busy, sender.peak}), .idle = sums.idle_seconds > sums.seconds / 2};
 }
 
 }  // namespace baton::control

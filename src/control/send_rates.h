@@ -18,8 +18,6 @@ class SendRates {
     Rate peak;
     // It had nothing to send for most of the time in which it had migrations.
     bool idle = false;
-    // It has lately met a queue that may be other traffic's.
-    bool competing = false;
   };
 
   // `memory` is how much time the figures mostly rest on.
@@ -41,7 +39,6 @@ class SendRates {
     double bytes_around_rests = 0;
     double seconds = 0;
     double idle_seconds = 0;
-    double competing_seconds = 0;
 
     void fade(double kept);
   };

@@ -151,6 +151,7 @@ void Sessions::on_hello(SessionId id, const cluster::Hello& hello) {
   if (!context_.fleet.ready() || context_.now() < hellos_from_) return context_.network.hang_up(id);
   Session& session = sessions_.try_emplace(id, *this, id).first->second;
   session.hello = hello;
+  session.heard = context_.now();
   const bool full = sessions_.size() > context_.options.most_hosts;
   if (redirect(session, full || has_lost_store(0s))) return;
   full ? close(session) : admit_when_fresh(id, true);
@@ -253,7 +254,8 @@ void Sessions::welcome(Session& session, const Host& host) {
   session.host = &host;
   session.run = RunNumber{host.record.run()};
   session.pulse = Pulse::for_fleet(context_.fleet.hosts().size());
-  session.heard = context_.now();
+  // An agent answers its Welcome at once. One that died while its Hello waited must not keep its successor out for
+  // longer.
   session.alarm.ring_within(context_.jittered(session.pulse.heartbeat));
   by_host_[host.name] = &session;
   if (!membership_.serves(host.spec().rack())) guests_.insert(host.name);

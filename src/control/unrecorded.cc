@@ -66,6 +66,18 @@ absl::Status no_such_vm(const std::string& vm, const Context& context) {
   return listed.ok() ? not_found("VM", vm) : listed;
 }
 
+bool is_adopted(const std::string& host, const cluster::Copy& copy, const Context& context) {
+  const Vm* vm = context.fleet.vm(copy.vm());
+  return vm && vm->owner->name == host && context.is_current(vm->record) &&
+         migration::describes(vm->record, host, copy) && copy.epoch() <= vm->record.epoch();
+}
+
+bool is_superseded(const std::string& host, const cluster::Copy& copy, const Context& context) {
+  const Vm* vm = context.fleet.vm(copy.vm());
+  return copy.given_up() && vm && vm->record.id() == copy.vm_id() && context.is_current(vm->record) &&
+         vm->owner->name != host;
+}
+
 std::string advice_on(const std::string& host, const cluster::Copy& copy, const Context& context) {
   if (copy.silent())
     return fmt::format("its process on host {} does not answer; if that is stopped, continue or kill it", host);
@@ -79,7 +91,7 @@ std::string advice_on(const std::string& host, const cluster::Copy& copy, const 
   }
   if (!copy.given_up()) return fmt::format("a copy is left running on host {}; {} or {}", host, adopt, end);
   const std::string paused = fmt::format("a copy is paused on host {}, having given the VM up", host);
-  if (vm && context.is_current(vm->record) && vm->owner->name != host) return fmt::format("{}; {}", paused, end);
+  if (is_superseded(host, copy, context)) return fmt::format("{}; {}", paused, end);
   // Ending a copy cannot be undone, but adopting one only sets the journal aside.
   if (vm && !migration::describes(vm->record, host, copy)) {
     return fmt::format(
@@ -91,6 +103,15 @@ std::string advice_on(const std::string& host, const cluster::Copy& copy, const 
              ? fmt::format("{}; {} or {}", paused, adopt, end)
              : fmt::format("{}, and is older than the journal; {} and then `baton vm recover {}`", paused, end,
                            copy.vm());
+}
+
+std::string etag_of(const Vm& vm, const Context& context) {
+  return fmt::format("{:x}-{}", context.store.position().timeline(), vm.revision);
+}
+
+std::string etag_of(const cluster::Copy& copy, const Context& context) {
+  return fmt::format("{:x}-{:x}-{}-{:d}", context.store.position().timeline(), copy.lineage(), copy.epoch(),
+                     copy.given_up());
 }
 
 bool needs_list_from(const Host& host, const Context& context) {
@@ -169,12 +190,7 @@ void UnrecordedLists::update_list(const Host& host, const cluster::CopyList& lis
   cluster::UnrecordedCopies record;
   size_t bytes = 0;
   for (cluster::Copy copy : list.copies()) {
-    // The host has yet to hear that it was adopted.
-    const Vm* vm = context_.fleet.vm(copy.vm());
-    if (vm && vm->owner == &host && context_.is_current(vm->record) && vm->record.epoch() == copy.epoch() &&
-        migration::describes(vm->record, host.name, copy)) {
-      continue;
-    }
+    if (is_adopted(host.name, copy, context_)) continue;
     copy.clear_snapshot();
     const cluster::Copy* listed = find_listed(host, copy.vm(), context_);
     copy.set_end(listed && listed->end() && migration::is_same_copy(*listed, copy));

@@ -16,8 +16,15 @@ std::map<std::string, const cluster::Copy*> unrecorded_copies_of(const std::stri
 absl::Status check_unlisted(const std::string& vm, absl::StatusCode code, const Context& context);
 // For a name that has no record. It says so if a host lists that name.
 absl::Status no_such_vm(const std::string& vm, const Context& context);
+// The record has followed this copy since the host made its list.
+bool is_adopted(const std::string& host, const cluster::Copy& copy, const Context& context);
+// The copy gave the VM up, and a current record has the VM on another host. All that is left to do is to end it.
+bool is_superseded(const std::string& host, const cluster::Copy& copy, const Context& context);
 // What the copy is, and what an operator should type.
 std::string advice_on(const std::string& host, const cluster::Copy& copy, const Context& context);
+// See Vm.etag in api.proto.
+std::string etag_of(const Vm& vm, const Context& context);
+std::string etag_of(const cluster::Copy& copy, const Context& context);
 // Whether the store is waiting for the host's list, even an empty one.
 bool needs_list_from(const Host& host, const Context& context);
 

@@ -95,6 +95,7 @@ v1::Vm Views::of(const Vm& vm) const {
   view.set_epoch(vm.record.epoch());
   view.set_migration(vm.record.migration());
   view.set_earlier_journals(vm.record.earlier_journals_size());
+  view.set_etag(etag_of(vm, context_));
   if (!context_.is_current(vm.record)) {
     view.set_waiting_for(wait_after_restore(vm));
   } else if (in_doubt(vm)) {
@@ -109,7 +110,7 @@ v1::Vm Views::of(const Vm& vm) const {
     view.set_waiting_for(waiting_for_host(vm.record.leftovers(0).host(), "drop its old copy"));
   } else if (vm.owner->record.fenced()) {
     view.set_waiting_for(fmt::format("waiting for room on another host, since {} is fenced", vm.owner->name));
-  } else if (!vm.owner->up()) {
+  } else if (!vm.owner->up() && !vm.record.owner().empty()) {
     view.set_waiting_for(waiting_for_host(vm.owner->name, "return"));
   } else if (!vm.record.start_failures().empty()) {
     view.set_waiting_for(migration::describe(*vm.record.start_failures().rbegin()));
@@ -117,6 +118,14 @@ v1::Vm Views::of(const Vm& vm) const {
     view.set_waiting_for(reports_.of_vm(vm.name).trouble);
   }
   return view;
+}
+
+std::string Views::wait_for_room(const Vm& vm) const {
+  const Host* absent = placement_.absent_host_for(
+      {.need = Need::to_migrate(vm), .size = vm.size, .source = vm.owner, .excluded = hosts_named(vm.record)});
+  if (!absent) return "";
+  return fmt::format("waiting for host {}, which is unreachable, since no other has room for {}", absent->name,
+                     vm.name);
 }
 
 std::string Views::wait_of(const Migration& migration, const Vm& vm) const {
@@ -127,16 +136,19 @@ std::string Views::wait_of(const Migration& migration, const Vm& vm) const {
     return fmt::format("waiting for {} to clean up, or to be fenced", fmt::join(unclean, " and "));
   }
   if (!vm.owner->up()) return fmt::format("waiting for host {}, which is unreachable", vm.owner->name);
+  if (vm.record.has_attempt() && migration.record.cancel())
+    return "waiting for its hosts to stop, since it was cancelled";
+  const std::string& to = migration.stored().destination();
+  if ((vm.record.has_attempt() || migration.record.pinned()) && fleet_.unreachable_hosts().contains(to)) {
+    return fmt::format("waiting for host {}, which is unreachable", to);
+  }
   if (vm.record.has_attempt()) {
     const v1::Progress& progress = reports_.of_migration(migration.name).progress;
-    if (migration.record.cancel()) return "waiting for its hosts to stop, since it was cancelled";
-    if (const std::string& to = vm.record.attempt().destination(); fleet_.unreachable_hosts().contains(to)) {
-      return fmt::format("waiting for host {}, which is unreachable", to);
-    }
     return progress.attempt() == vm.record.attempt().number() ? progress.waiting_for()
                                                               : "waiting for its hosts to begin";
   }
   if (vm.record.epoch_run() == 0 || migration.record.restarts()) return "waiting for the VM to boot";
+  if (std::string wait = migration.record.pinned() ? "" : wait_for_room(vm); !wait.empty()) return wait;
   if (migration.stored().attempts() > 0) return "waiting for its next attempt, and a destination with room";
   if (fleet_.running_migrations() >= context_.options.fleet_limit) {
     return fmt::format("waiting for one of the fleet's {} running migrations to end", fleet_.running_migrations());

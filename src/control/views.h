@@ -44,6 +44,8 @@ class Views {
   bool is_held(const Vm& vm) const;
   std::string wait_after_restore(const Vm& vm) const;
   std::string doubt_of(const Vm& vm) const;
+  // Empty unless the only room for it is on a host that is away.
+  std::string wait_for_room(const Vm& vm) const;
   std::string wait_of(const Migration& migration, const Vm& vm) const;
   cluster::DrainRecord last_record(const Drain& drain) const;
   const v1::Drain& recount(const Drain& drain) const;

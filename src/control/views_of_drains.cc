@@ -28,9 +28,11 @@ void add_blocker(v1::Drain& view, const std::string& vm, const Host& host, const
   *blocker.mutable_failure() = failure;
 }
 
-// A VM that has no record cannot migrate, and a drain that leaves it behind has not emptied its host.
+// A VM that has no record cannot migrate, and a drain that leaves it behind has not emptied its host. A paused copy of
+// a VM that has left is not a VM, though the host is not safe to reboot until an operator has ended it.
 void count_unrecorded_vms(v1::Drain& view, const Host& host, const Context& context) {
   for (const cluster::Copy& copy : unrecorded_on(host, context)) {
+    if (is_superseded(host.name, copy, context)) continue;
     v1::Failure failure;
     failure.set_reason(v1::REASON_INCOMPATIBLE);
     failure.set_detail("the host holds it, but the records do not account for it");
@@ -82,6 +84,7 @@ struct Views::Census {
   DrainForecast forecast;
   const Host* unreachable = nullptr;
   const Vm* not_found = nullptr;
+  const Vm* queued = nullptr;
   // The sum over the migrations that are under way.
   double percent_moving = 0;
 };
@@ -107,6 +110,7 @@ void Views::count_host(const Host& host, const Drain& drain, Census& census) con
     } else if (const v1::Failure* failure = standing_of(*vm, drain, fleet_, placement_).blocked_by) {
       add_blocker(view, vm->name, host, *failure);
     } else {
+      census.queued = vm;
       ++work.queued;
       work.left += vm->size;
     }
@@ -142,6 +146,7 @@ std::string Views::wait_of(const Drain& drain, const Census& census) const {
     return "waiting for other migrations: the fleet is at its limit";
   }
   if (context_.clock.since(drain.record.created().cluster_ms()) < kGettingStarted) return "";
+  if (std::string wait = census.queued ? wait_for_room(*census.queued) : ""; !wait.empty()) return wait;
   return "waiting for a destination with room, or to try a failed VM again";
 }
 
@@ -181,7 +186,6 @@ cluster::DrainRecord Views::last_record(const Drain& drain) const {
   view.set_finished_at(label_after(view.created_at(), record.created(), record.finished()));
   view.set_vms_moving(0);
   view.clear_seconds_left();
-  view.clear_least_seconds_left();
   view.clear_bottleneck();
   view.clear_waiting_for();
   // Hosts word the failures, and a drain whose record the store refuses could never end. The counts stay whole.

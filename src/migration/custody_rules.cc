@@ -45,7 +45,7 @@ Custody::Wish Custody::without_process(Time now, Actions& actions) {
     // Rules 3 and 6: the lost process may have given up, so this host may neither close the record nor trust it.
     if (record().has_attempt()) return change(Change::ASK, attempt.number());
     if (record().deleting() && !std::exchange(checkpoints_deleted_, true)) actions.add(action::Forget{});
-    if (record().deleting()) return removable(record(), host_.name) ? Wish{change(Change::REMOVE, 0)} : std::nullopt;
+    if (record().deleting()) return may_remove(record(), host_.name) ? Wish{change(Change::REMOVE, 0)} : std::nullopt;
     if (Wish report = report_failed_start()) return report;
     if (now < no_start_before_) return std::nullopt;
     if (view_.start_held()) return change(Change::STOPPED, 0);
@@ -126,9 +126,12 @@ Custody::Wish Custody::leave_unrecorded(Actions& actions) {
   // With no attempt under way, a process that runs now can no longer give up.
   if (!source_ && !std::exchange(asked_to_describe_, true)) actions.to_vm({}).mutable_describe();
   // The process is not the one that the record describes, so the record can go, and the copy be adopted in its place.
-  if (removable(record(), host_.name)) return change(Change::REMOVE, 0);
+  if (may_remove(record(), host_.name)) return change(Change::REMOVE, 0);
   if (!host_.name.is(record().attempt().destination())) return std::nullopt;
-  Change refusal = change(Change::REFUSE, record().attempt().number());
+  // A source that names no lineage in its offer may have given this very copy its grant, before a restore was heard of.
+  const cluster::Attempt& attempt = record().attempt();
+  if (attempt.state() != cluster::Attempt::OPEN && attempt.number() == standing_.arrived_by()) return std::nullopt;
+  Change refusal = change(Change::REFUSE, attempt.number());
   *refusal.mutable_ending() = failed_ending(v1::REASON_INCOMPATIBLE, Retry::kMayHelp,
                                             host_.name.value + " holds an unrecorded VM of the same name",
                                             "end that one, or choose another destination");

@@ -11,6 +11,7 @@ namespace baton::migration {
 Destination::Destination(const HostFacts& host, const cluster::VmRecord& record)
     : host_(host),
       attempt_(record.attempt().number()),
+      lineage_(record.lineage()),
       source_(record.owner()),
       arrivals_(record.spec(), host.largest_device_window, host.tick),
       responder_(attempt_.value, arrivals_.devices()),
@@ -168,8 +169,7 @@ std::optional<Destination::TurnWish> Destination::turn_wish() const {
 }
 
 bool Destination::in_pause() const {
-  if (stage_ == Stage::kReceiving) return finish_ || (turn_ && turn_->expires != kNever);
-  return stage_ > Stage::kReceiving && stage_ < Stage::kRunning;
+  return turn_ && turn_->expires != kNever && stage_ < Stage::kRunning;
 }
 
 void Destination::on_turn(Time now, Duration queue, Actions& actions) {
@@ -178,7 +178,7 @@ void Destination::on_turn(Time now, Duration queue, Actions& actions) {
   peer::Turn& turn = *actions.to_peer(attempt_).mutable_turn();
   turn.set_number(turn_->request.number());
   turn.set_queue_us(to_us(queue));
-  turn.set_lateness_us(to_us(host_.lateness));
+  turn.set_lateness_us(to_us(host_.stall));
 }
 
 Time Destination::advance(Time now, Actions& actions) {
@@ -192,7 +192,9 @@ Time Destination::advance(Time now, Actions& actions) {
   const Time drop_at = interruption_ ? interruption_->since + longest_interruption(deadline_) : kNever;
   if (now >= drop_at) drop_for_lost_link(interruption_->why, actions);
   answer(actions);
-  if (stage_ != Stage::kReceiving) return kNever;
+  if (turn_ && now >= turn_->expires) turn_.reset();
+  const Time turn_ends = turn_ ? turn_->expires : kNever;
+  if (stage_ != Stage::kReceiving) return turn_ends;
 
   // With a legacy peer, loading stands in for the answers that it is not asked for.
   const bool urgent = turn_ || finish_ || dialect_ != Dialect::kReusable;
@@ -203,8 +205,7 @@ Time Destination::advance(Time now, Actions& actions) {
     actions.add(action::Revoke{});
     *actions.to_vm(attempt_).mutable_verify() = *finish_;
   }
-  if (turn_ && now >= turn_->expires) turn_.reset();
-  return std::min({turn_ ? turn_->expires : kNever, arrivals_.news_due(), drop_at});
+  return std::min({turn_ends, arrivals_.news_due(), drop_at});
 }
 
 void Destination::answer(Actions& actions) {

@@ -2,6 +2,7 @@
 #include "migration/record.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "migration/ending.h"
 
@@ -13,12 +14,13 @@ using cluster::Change;
 using cluster::Ending;
 using cluster::VmRecord;
 
-void add_leftover(VmRecord& record, const std::string& host) {
+void add_leftover(VmRecord& record, const std::string& host, bool never_ran) {
   auto& leftovers = *record.mutable_leftovers();
   const auto earlier = std::ranges::find(leftovers, host, &cluster::Leftover::host);
   auto& leftover = earlier == leftovers.end() ? *leftovers.Add() : *earlier;
   leftover.set_host(host);
   leftover.set_attempt(record.last_attempt());
+  leftover.set_never_ran(never_ran);
 }
 
 bool drop_leftover(VmRecord& record, const HostName& host, uint64_t up_to_attempt) {
@@ -32,8 +34,8 @@ bool drop_leftover(VmRecord& record, const HostName& host, uint64_t up_to_attemp
 void end_attempt(VmRecord& record, Ending ending) {
   ending.set_source(record.owner());
   ending.set_destination(record.attempt().destination());
-  add_leftover(record, ending.source());
-  if (ending.has_failure()) add_leftover(record, ending.destination());
+  add_leftover(record, ending.source(), /*never_ran=*/false);
+  if (ending.has_failure()) add_leftover(record, ending.destination(), /*never_ran=*/true);
   *record.mutable_ending() = std::move(ending);
   record.clear_attempt();
 }
@@ -147,6 +149,11 @@ bool start_failed(VmRecord& record, const HostName& host, RunNumber run, const C
   return true;
 }
 
+// The record then takes no slot on a host that holds nothing, and does not keep it from being rebooted.
+bool disown(VmRecord& record, const HostName& host) {
+  return may_remove(record, host) && reassign(record, HostName{});
+}
+
 }  // namespace
 
 bool apply_change(VmRecord& record, const HostName& host, RunNumber run, const Change& change) {
@@ -155,6 +162,7 @@ bool apply_change(VmRecord& record, const HostName& host, RunNumber run, const C
   if (change.kind() == Change::STARTED) return started(record, host, run, change);
   if (change.kind() == Change::STOPPED) return stopped(record, host);
   if (change.kind() == Change::START_FAILED) return start_failed(record, host, run, change);
+  if (change.kind() == Change::REMOVE) return disown(record, host);
   return apply_to_attempt(record, host, run, change);
 }
 
@@ -164,9 +172,20 @@ bool recovered(const VmRecord& record, const HostName& host, RunNumber run, cons
          run.is(record.epoch_run()) && record.attempt().state() == Attempt::OPEN;
 }
 
+void begin_deletion(VmRecord& record) {
+  record.set_deleting(true);
+  auto& leftovers = *record.mutable_leftovers();
+  leftovers.erase(std::remove_if(leftovers.begin(), leftovers.end(), std::mem_fn(&cluster::Leftover::never_ran)),
+                  leftovers.end());
+}
+
+bool may_remove(const VmRecord& record, const HostName& host) {
+  return record.deleting() && host.is(record.owner()) && !record.has_attempt() && !has_leftover(record, host);
+}
+
 // A copy that outlived its record could still answer a client, under a name that a new VM had taken.
-bool removable(const VmRecord& record, const HostName& host) {
-  return record.deleting() && host.is(record.owner()) && !record.has_attempt() && record.leftovers().empty();
+bool erasable(const VmRecord& record, const HostName& host) {
+  return may_remove(record, host) && record.leftovers().empty();
 }
 
 bool has_leftover(const VmRecord& record, const HostName& host) {

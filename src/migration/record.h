@@ -18,13 +18,17 @@
 namespace baton::migration {
 
 // A change that a host asks for. The caller has checked that `run` is the host's latest and is not fenced.
-// REMOVE changes nothing here: see removable().
+// A REMOVE that erases the record changes nothing here: see erasable().
 bool apply_change(cluster::VmRecord& record, const HostName& host, RunNumber run, const cluster::Change& change);
 
 // Whether this run holds the epoch that its RECOVER asked for, and so may start a process.
 bool recovered(const cluster::VmRecord& record, const HostName& host, RunNumber run, const cluster::Change& change);
-// Whether the host's REMOVE may erase the record.
-bool removable(const cluster::VmRecord& record, const HostName& host);
+// The record then waits only for hosts that have run the VM. A destination drops its copy once no record holds its
+// attempt.
+void begin_deletion(cluster::VmRecord& record);
+// Whether that host's REMOVE would have an effect; and whether it would erase the record.
+bool may_remove(const cluster::VmRecord& record, const HostName& host);
+bool erasable(const cluster::VmRecord& record, const HostName& host);
 // Whether the host has yet to say that nothing is left of an ended attempt.
 bool has_leftover(const cluster::VmRecord& record, const HostName& host);
 // Whether the host is the owner, the destination, or has a leftover.

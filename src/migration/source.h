@@ -81,8 +81,8 @@ class Source {
     uint64_t number = 0;
     std::optional<Time> granted_at;
     Duration queue{};
-    // The destination's; see HostFacts::lateness.
-    Duration lateness{};
+    // The destination's; see HostFacts::stall.
+    Duration stall{};
   };
 
   struct Interruption {
@@ -95,7 +95,8 @@ class Source {
   Situation situation(Time now) const;
   bool streaming() const { return stage_ > Stage::kStarting && stage_ < Stage::kGranted; }
   // Of whichever host is worse, as far as is known.
-  Duration lateness() const { return std::max(host_.lateness, turn_ ? turn_->lateness : Duration{}); }
+  Duration stall() const { return std::max(host_.stall, turn_ ? turn_->stall : Duration{}); }
+  Duration lateness() const { return std::max(host_.lateness, stall()); }
   // In the whole migration.
   uint32_t pauses_undone() const { return undone_earlier_ + tally_.pauses_undone(); }
 
@@ -129,6 +130,7 @@ class Source {
 
   const HostFacts& host_;
   AttemptNumber attempt_;
+  uint64_t lineage_;
   std::string migration_;
   HostName destination_;
   Bytes state_size_;

@@ -9,7 +9,8 @@ namespace {
 
 // Memory that a virtual host has not used lately comes at only 0.5 GB/s a thread.
 constexpr int kAllocatingThreads = 8;
-// The source asks for its turn just before it pauses, but may think better of it.
+// The source asks for its turn just before it pauses, and sends the grant just after the last state. But it may
+// think better of either, and be unable to say so.
 constexpr Duration kLongestExpectation = 500ms;
 
 }  // namespace
@@ -63,6 +64,7 @@ void Destination::on_verify(const peer::Finish& finish) {
   machine_.place(point);
   for (int device = 0; device < finish.stream_ends_size(); ++device) note_landed(device, finish.stream_ends(device));
   memory_landed_ = finished_ = true;
+  pause_expected_until_ = now() + kLongestExpectation;
 }
 
 void Destination::on_run(const peer::Seal& seal) {

@@ -25,7 +25,7 @@ class Destination {
   void on_time();
   Time next_wake() const;
   // The VM is paused, or about to be.
-  bool in_pause() const { return finished_ || pause_expected_until_; }
+  bool in_pause() const { return pause_expected_until_.has_value(); }
 
  private:
   void on_load(const vm::Load& load);

@@ -43,6 +43,14 @@ class PauseTurns {
     return granted;
   }
 
+  std::vector<VmName> granted() const {
+    std::vector<VmName> granted;
+    for (const Turn& turn : queue_) {
+      if (turn.granted) granted.push_back(turn.vm);
+    }
+    return granted;
+  }
+
  private:
   struct Turn {
     VmName vm;

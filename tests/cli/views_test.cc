@@ -30,11 +30,9 @@ TEST(Views, ProgressSaysAHundredPercentOnlyWhenItIsDone) {
   EXPECT_THAT(progress(drain), HasSubstr("#.]  99%"));
 }
 
-TEST(Views, TimeLeftIsWordedAsAnEstimateALowerBoundOrNotKnown) {
+TEST(Views, TimeLeftIsWordedAsAnEstimateOrNotKnown) {
   v1::Drain drain;
   EXPECT_THAT(progress(drain), HasSubstr("time left not known"));
-  drain.set_least_seconds_left(12.7);
-  EXPECT_THAT(progress(drain), HasSubstr("time left at least 12 s"));
   drain.set_seconds_left(19.5);
   EXPECT_THAT(progress(drain), HasSubstr("time left about 20 s"));
 }

@@ -40,29 +40,26 @@ class DrainForecastTest : public DrainTest {
 };
 
 TEST_F(DrainForecastTest, NoTimeIsGivenUntilARateHasBeenMeasured) {
-  const v1::Drain early = after(2s, 10, 10);
-  EXPECT_FALSE(early.has_seconds_left() || early.has_least_seconds_left());
+  EXPECT_FALSE(after(2s, 10, 10).has_seconds_left());
   EXPECT_NEAR(after(5s, 10, 10).seconds_left(), 100, 5);
 }
 
-TEST_F(DrainForecastTest, ARateThatHasJustChangedGivesOnlyALowerBound) {
+TEST_F(DrainForecastTest, ARateThatHasJustChangedGivesNoTime) {
   after(20s, 10, 10);
   const v1::Drain changed = after(4s, 2, 2);
   EXPECT_FALSE(changed.has_seconds_left());
-  EXPECT_NEAR(changed.least_seconds_left(), 80, 10);
   EXPECT_NEAR(after(200s, 2, 2).seconds_left(), 500, 25);
 }
 
-TEST_F(DrainForecastTest, AHostThatMayOnlyBeLosingToItsNeighbourGivesOnlyALowerBound) {
+TEST_F(DrainForecastTest, AHostThatMayOnlyBeLosingToItsNeighbourGivesNoTime) {
   const v1::Drain uneven = after(20s, 18, 2);
   EXPECT_FALSE(uneven.has_seconds_left());
-  EXPECT_NEAR(uneven.least_seconds_left(), 80, 10);
   EXPECT_EQ(uneven.bottleneck().host(), "b");
 }
 
-TEST_F(DrainForecastTest, TheRateOfHostsThatHaveLittleToSendGivesNoLowerBound) {
-  for (const char* name : {"a", "b"}) host(name).traffic->set_limit(Traffic::IDLE);
-  EXPECT_FALSE(after(10s, 1, 1).has_least_seconds_left());
+// Hosts may only be short of processors while their attempts start. They may yet send at any rate.
+TEST_F(DrainForecastTest, TheBestRateSoFarGivesNoLowerBound) {
+  EXPECT_FALSE(after(20s, 18, 2).has_least_seconds_left());
 }
 
 TEST_F(DrainForecastTest, NoTimeIsGivenWhileALoadMayOutlastTheBytes) {

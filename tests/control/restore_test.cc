@@ -90,6 +90,12 @@ class RestoreTest : public Rig {
   }
 
   v1::Vm vm() { return call(&Api::get_vm, named("vm")).value(); }
+  // Each of these quotes the present etag.
+  std::string recovery() { return "names: 'vm' etags: '" + vm().etag() + "'"; }
+  std::string copy_on(const std::string& host) {
+    const auto listed = call(&Api::list_vms, "states: UNRECORDED host: '" + host + "'");
+    return fmt::format("name: 'vm' host: '{}' etag: '{}'", host, listed->vms().at(0).etag());
+  }
   v1::Cluster cluster() { return call(&Api::get_cluster, "").value(); }
 
   cluster::VmRecord before;
@@ -135,11 +141,11 @@ TEST_F(RestoreTest, FencedAndRemovedHostsAreNotAwaited) {
 }
 
 TEST_F(RestoreTest, AnOperatorsWordStandsInForTheMajority) {
-  EXPECT_THAT(call(&Api::recover_vms, "names: 'vm'"), Fails(absl::StatusCode::kFailedPrecondition));
+  EXPECT_THAT(call(&Api::recover_vms, recovery()), Fails(absl::StatusCode::kFailedPrecondition));
   host("b").go_silent();
   host("c").go_silent();
   restart_controller();
-  ASSERT_TRUE(call(&Api::recover_vms, "names: 'vm'").ok());
+  ASSERT_TRUE(call(&Api::recover_vms, recovery()).ok());
   EXPECT_TRUE(recovers());
 }
 
@@ -190,11 +196,11 @@ TEST_F(RestoreTest, AListHoldsUpRecoveryAndCreationOnlyWhileItsHostIsUp) {
   wait(1s);
   const std::string creation = "name: 'new' spec { memory_bytes: 4096 }";
   EXPECT_THAT(call(&Api::create_vm, creation), Fails(absl::StatusCode::kAlreadyExists));
-  EXPECT_THAT(call(&Api::recover_vms, "names: 'vm'").status().message(), HasSubstr("host c"));
+  EXPECT_THAT(call(&Api::recover_vms, recovery()).status().message(), HasSubstr("host c"));
   host("c").go_silent();
   wait(10s);
   EXPECT_TRUE(call(&Api::create_vm, creation).ok());
-  EXPECT_TRUE(call(&Api::recover_vms, "names: 'vm'").ok());
+  EXPECT_TRUE(call(&Api::recover_vms, recovery()).ok());
 }
 
 TEST_F(RestoreTest, OnlyTheBeginningOfAVeryLongListIsStored) {
@@ -255,7 +261,7 @@ TEST_F(RestoreTest, EveryJournalThatWasSetAsideCanBeReturnedTo) {
     host(name).copies.Clear();
   }
   for (const char* content : {"of b", "first", "of c"}) {
-    ASSERT_TRUE(call(&Api::recover_vms, "names: 'vm' earlier_journal: true").ok());
+    ASSERT_TRUE(call(&Api::recover_vms, recovery() + " earlier_journal: true").ok());
     wait(1s);
     EXPECT_EQ(host("c").last_change.journal(0).content(), content);
   }
@@ -275,7 +281,7 @@ TEST_F(RestoreTest, ACopyIsNeitherEndedNorLockedOutByTheDeletionOfARecordThatNam
   restore();
   list_copy("b");
   EXPECT_EQ(record("vm").owner(), "a");
-  ASSERT_TRUE(call(&Api::adopt_vm, "name: 'vm' host: 'b'").ok());
+  ASSERT_TRUE(call(&Api::adopt_vm, copy_on("b")).ok());
   list_copy("b");
   EXPECT_EQ(vm().state(), v1::Vm::RUNNING);
 }
@@ -295,20 +301,39 @@ TEST_F(RestoreTest, NobodyIsToldToEndAPausedCopyThatMayBeNewerThanTheJournal) {
               AllOf(HasSubstr("vm adopt"), HasSubstr("--earlier-journal"), Not(HasSubstr("vm end"))));
 }
 
-TEST_F(RestoreTest, AnOperatorsWordIsRefusedIfItWasGivenBeforeTheStoreWasRead) {
+TEST_F(RestoreTest, AnOperatorsWordIsRefusedIfTheStoreMayHaveBeenReplacedSince) {
   restore();
-  ASSERT_EQ(vm().state(), v1::Vm::MISSING);
-  asked->kill();
-  store.set_down(true);
-  asked = &start_controller();
-  absl::Status status;
-  asked->controller.api().recover_vms(caller, parse<v1::RecoverVmsRequest>("names: 'vm'"),
-                                      [&](const auto& answer) { status = answer.status(); });
-  store.set_down(false);
-  wait(8s);
-  EXPECT_EQ(status.code(), absl::StatusCode::kFailedPrecondition);
-  EXPECT_THAT(status.message(), HasSubstr("may have been replaced"));
-  EXPECT_TRUE(call(&Api::recover_vms, "names: 'vm'").ok());
+  const std::string word = recovery();
+  restart_controller();
+  EXPECT_THAT(call(&Api::recover_vms, word).status().message(), HasSubstr("may have changed"));
+  list_copy("b", "given_up: true");
+  const std::string copy = copy_on("b");
+  restore();
+  EXPECT_THAT(call(&Api::adopt_vm, copy).status().message(), HasSubstr("may have changed"));
+  EXPECT_THAT(call(&Api::end_unrecorded_vm, copy).status().message(), HasSubstr("may have changed"));
+}
+
+TEST_F(RestoreTest, AnOperatorsWordIsRefusedIfTheVmOrTheCopyHasChangedSince) {
+  restore();
+  list_copy("b");
+  const std::string word = recovery() + " earlier_journal: true";
+  migrate("vm");
+  complete("vm");
+  EXPECT_THAT(call(&Api::recover_vms, word).status().message(), HasSubstr("may have changed"));
+  list_copy("b", "given_up: true");
+  const std::string copy = copy_on("b");
+  list_copy("b");
+  EXPECT_THAT(call(&Api::end_unrecorded_vm, copy).status().message(), HasSubstr("may have changed"));
+}
+
+TEST_F(RestoreTest, AnOperatorsWordTakesEffectOnceForEachKeyWhateverEtagItIsRepeatedWith) {
+  restore();
+  list_copy("b");
+  for (int i = 0; i < 2; ++i) {
+    ASSERT_TRUE(call(&Api::recover_vms, recovery() + " earlier_journal: true idempotency_key: 'once'").ok());
+    wait(1s);
+    EXPECT_EQ(record("vm").journal(), 0);
+  }
 }
 
 TEST_F(RestoreTest, AHostIsNotBelievedAboutAVmWhoseRecordIsCurrent) {
@@ -329,7 +354,7 @@ TEST_F(RestoreTest, ARecordFromBeforeARestoreTakesNoChangeUntilAnOperatorRecover
   append("late");
   EXPECT_FALSE(host("a").last_append.owner());
 
-  ASSERT_TRUE(call(&Api::recover_vms, "names: 'vm'").ok());
+  ASSERT_TRUE(call(&Api::recover_vms, recovery()).ok());
   wait(1s);
   EXPECT_GT(record("vm").epoch(), before.epoch());
   EXPECT_NE(record("vm").lineage(), before.lineage());
@@ -339,13 +364,13 @@ TEST_F(RestoreTest, AVmWhoseOwnerIsAwayIsNotRecoveredUntilThatIsFenced) {
   host("a").go_silent();
   restore();
   EXPECT_EQ(vm().state(), v1::Vm::UNKNOWN);
-  EXPECT_THAT(call(&Api::recover_vms, "names: 'vm'"), Fails(absl::StatusCode::kFailedPrecondition));
+  EXPECT_THAT(call(&Api::recover_vms, recovery()), Fails(absl::StatusCode::kFailedPrecondition));
   EXPECT_TRUE(call(&Api::create_vm, "name: 'new' spec { memory_bytes: 4096 }").ok());
 
   ASSERT_TRUE(call(&Api::fence_host, named("a")).ok());
   wait(2s);
   EXPECT_EQ(record("vm").owner(), "a");
-  ASSERT_TRUE(call(&Api::recover_vms, "names: 'vm'").ok());
+  ASSERT_TRUE(call(&Api::recover_vms, recovery()).ok());
   wait(1s);
   EXPECT_NE(record("vm").owner(), "a");
 }
@@ -365,7 +390,7 @@ TEST_F(RestoreTest, TheFirstRunningCopyIsAdoptedAndTheOldJournalCanBeReturnedTo)
   host("c").copies.Clear();
   host("c").list_copies();
   wait(1s);
-  ASSERT_TRUE(call(&Api::recover_vms, "names: 'vm' earlier_journal: true").ok());
+  ASSERT_TRUE(call(&Api::recover_vms, recovery() + " earlier_journal: true").ok());
   wait(1s);
   EXPECT_EQ(host("b").last_change.journal(0).content(), "old");
 }
@@ -374,9 +399,9 @@ TEST_F(RestoreTest, ACopyThatWasGivenUpIsAdoptedOnlyOnAnOperatorsWordAndOnceItsH
   restore();
   list_copy("b", "given_up: true");
   EXPECT_EQ(vm().state(), v1::Vm::MISSING);
-  EXPECT_THAT(call(&Api::recover_vms, "names: 'vm'"), Fails(absl::StatusCode::kFailedPrecondition));
+  EXPECT_THAT(call(&Api::recover_vms, recovery()), Fails(absl::StatusCode::kFailedPrecondition));
 
-  ASSERT_TRUE(call(&Api::adopt_vm, "name: 'vm' host: 'b'").ok());
+  ASSERT_TRUE(call(&Api::adopt_vm, copy_on("b")).ok());
   list_copy("c");
   EXPECT_EQ(vm().state(), v1::Vm::UNKNOWN);
   list_copy("b", "given_up: true");
@@ -385,13 +410,13 @@ TEST_F(RestoreTest, ACopyThatWasGivenUpIsAdoptedOnlyOnAnOperatorsWordAndOnceItsH
 
 TEST_F(RestoreTest, APausedCopyThatTurnsUpOnTheHostOfARecoveredVmIsOfferedAndCanBeAdopted) {
   restore();
-  ASSERT_TRUE(call(&Api::recover_vms, "names: 'vm'").ok());
+  ASSERT_TRUE(call(&Api::recover_vms, recovery()).ok());
   list_copy("a", "given_up: true");
   v1::ListVmsResponse listed = call(&Api::list_vms, "states: UNRECORDED").value();
   ASSERT_EQ(listed.vms_size(), 1);
   EXPECT_THAT(listed.vms(0).waiting_for(), HasSubstr("baton vm adopt vm --on a"));
 
-  ASSERT_TRUE(call(&Api::adopt_vm, "name: 'vm' host: 'a'").ok());
+  ASSERT_TRUE(call(&Api::adopt_vm, copy_on("a")).ok());
   list_copy("a", "given_up: true");
   EXPECT_EQ(record("vm").adopted().host(), "a");
   EXPECT_EQ(call(&Api::list_vms, "states: UNRECORDED").value().vms_size(), 0);
@@ -400,7 +425,7 @@ TEST_F(RestoreTest, APausedCopyThatTurnsUpOnTheHostOfARecoveredVmIsOfferedAndCan
 TEST_F(RestoreTest, ACopyIsNotAdoptedAgainFromTheListThatItWasAdoptedFrom) {
   restore();
   list_copy("b", "given_up: true");
-  ASSERT_TRUE(call(&Api::adopt_vm, "name: 'vm' host: 'b'").ok());
+  ASSERT_TRUE(call(&Api::adopt_vm, copy_on("b")).ok());
   const store::Entry list = store.entries().at(keys::kUnrecorded + std::string("b"));
   list_copy("b", "given_up: true");
   ASSERT_EQ(record("vm").adopted().host(), "b");
@@ -408,13 +433,13 @@ TEST_F(RestoreTest, ACopyIsNotAdoptedAgainFromTheListThatItWasAdoptedFrom) {
   // As it is for a moment after any adoption.
   store.write({.puts = {list}});
   wait(100ms);
-  EXPECT_THAT(call(&Api::adopt_vm, "name: 'vm' host: 'b'"), Fails(absl::StatusCode::kFailedPrecondition));
+  EXPECT_THAT(call(&Api::adopt_vm, copy_on("b")), Fails(absl::StatusCode::kFailedPrecondition));
 }
 
 TEST_F(RestoreTest, AnOperatorsChoiceOfAGivenUpCopyLapsesWithItsTimeline) {
   restore();
   list_copy("b", "given_up: true");
-  ASSERT_TRUE(call(&Api::adopt_vm, "name: 'vm' host: 'b'").ok());
+  ASSERT_TRUE(call(&Api::adopt_vm, copy_on("b")).ok());
   restart_controller();
   EXPECT_EQ(vm().state(), v1::Vm::MISSING);
 }
@@ -445,9 +470,33 @@ TEST_F(RestoreTest, AMigrationWaitsForAHostThatIsAwayButNotForOneThatWasRemoved)
   const std::string name = migrate("vm");
   wait(5s);
   EXPECT_EQ(migration(name).state(), v1::Migration::QUEUED);
+  EXPECT_THAT(migration(name).waiting_for(), HasSubstr("host b, which is unreachable"));
   for (const char* gone : {"b", "c"}) ASSERT_TRUE(call(&Api::remove_host, named(gone)).ok());
   wait(5s);
   EXPECT_EQ(migration(name).failure().reason(), v1::REASON_NO_CAPACITY);
+}
+
+TEST_F(RestoreTest, ADrainWhoseOnlyRoomIsOnAHostThatIsAwayNamesThatHost) {
+  for (const char* name : {"b", "c"}) host(name).go_silent();
+  wait(20s);
+  const std::string name = start_drain("selector { hosts: 'a' }");
+  wait(5s);
+  EXPECT_THAT(drain(name).waiting_for(), HasSubstr("host b, which is unreachable"));
+}
+
+TEST_F(RestoreTest, ADrainDoesNotCountAPausedCopyOfAVmThatRunsElsewhere) {
+  const auto drain_b = [&] {
+    const std::string name = start_drain("selector { hosts: 'b' }");
+    wait(1s);
+    return drain(name);
+  };
+  restore();
+  list_copy("b", "given_up: true");
+  EXPECT_EQ(drain_b().state(), v1::Drain::INCOMPLETE);
+  list_copy("c");
+  const v1::Drain second = drain_b();
+  EXPECT_EQ(second.state(), v1::Drain::FINISHED);
+  EXPECT_EQ(second.vms_total(), 0);
 }
 
 TEST_F(RestoreTest, OnlyAnEmptyHostThatIsNotUpIsRemovedAndItCanJoinAgain) {

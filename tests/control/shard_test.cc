@@ -141,6 +141,21 @@ TEST_F(Rig, AHostThatLostItsPlaceInACrowdOfNewOnesHasTimeToCallAgainAfterIt) {
   EXPECT_EQ(asked->controller.stats().unreachable_hosts, 1);
 }
 
+// Its successor on a rebooted machine is taken for a clone until then.
+TEST_F(Rig, AnAgentThatDiedWhileItsHelloWaitedForTheStoreIsGivenUpAsSoonAsAnyOther) {
+  start_controller();
+  add_host("a").restart();
+  store.weather.latency = 500ms;
+  while (!host("a").node) wait(1ms);
+  host("a").go_silent();
+  wait(1s);
+  ASSERT_EQ(asked->controller.stats().sessions, 0);
+  wait(1s);
+  ASSERT_EQ(asked->controller.stats().sessions, 1);
+  wait(600ms);
+  EXPECT_EQ(asked->controller.stats().sessions, 0);
+}
+
 TEST_F(ShardTest, AnotherControllerCarriesOnADeadPlannersDrain) {
   const std::string name = start_drain("selector { hosts: 'h0' } limits { parallel: 1 }");
   asked = &other_than(planner());

@@ -43,6 +43,12 @@ def test_the_vm_starts_from_the_right_disk_on_the_operators_word(cluster):
     assert cluster.read("db", 1) == 222
 
 
+def test_a_word_about_the_old_disk_does_not_wait_for_the_right_one(cluster):
+    cluster.kill("controller-0")
+    with cluster.background("vm", "recover", "db", "--timeout", "10m") as recovery:
+        assert recovery.wait(timeout=60) == 5
+
+
 def test_the_right_journal_is_kept_when_the_vm_was_recovered_from_the_old_disk(cluster):
     cluster.run("vm", "recover", "db")
     cluster.run("vm", "write", "db", 2, 333, "--timeout", "2m")

@@ -45,8 +45,8 @@ def test_vms_outlive_an_empty_store_and_are_listed_until_adopted_or_ended():
 
         cluster.run("vm", "adopt", "db", "--on", "host-0")
         cluster.run("vm", "end", "web", "--on", "host-1")
+        assert "web" not in states(cluster) and not cluster.vm_processes("host-1")
         eventually(lambda: states(cluster) == {"db": "RUNNING"}, "the records to agree with the hosts")
-        assert not cluster.vm_processes("host-1")
         # The new journal has the write that only the old one had.
         cluster.run("vm", "write", "db", 2, 222)
         cluster.crash("host-0")

@@ -69,6 +69,31 @@ TEST_F(DestinationTest, RunsOnTheGrantAndOnlyThenClaimsAndAppends) {
   EXPECT_THAT(host.record_is("owner: 'b' epoch: 6"), ElementsAre("journal"));
 }
 
+TEST_F(DestinationTest, IsInAPauseForNoLongerThanItsTurnEvenIfItHearsNothingMore) {
+  reach_receiving();
+  host.attempt_is("ARMED");
+  host.peer("turn_request { number: 1 budget_us: 300000 wants_hold: true }");
+  host.vm("caught_up {}");
+  const Destination& destination = *host.custody().destination();
+  EXPECT_FALSE(destination.wants_hold());
+  host.grant_turn();
+  EXPECT_TRUE(destination.wants_hold());
+  host.peer(kFinish);
+  host.peer("chunk { device: 0 bytes: 100 }");
+  EXPECT_FALSE(destination.wants_hold());
+  ASSERT_THAT(host.vm("verified { step: 9 digest: 42 }"), ElementsAre("peer prepared"));
+  host.wait(299ms);
+  EXPECT_TRUE(destination.in_pause());
+  host.wait(1ms);
+  EXPECT_FALSE(destination.in_pause());
+  EXPECT_THAT(host.peer(kGrant), ElementsAre("vm run"));
+}
+
+TEST_F(DestinationTest, KeepsItsCopyWhenPaddingTrailsTheLastState) {
+  reach_prepared();
+  EXPECT_THAT(host.peer("chunk { bytes: 100 number: 1 }"), IsEmpty());
+}
+
 TEST_F(DestinationTest, IgnoresAGrantForAnotherState) {
   reach_prepared();
   EXPECT_THAT(host.peer("grant { step: 9 digest: 43 }"), IsEmpty());
@@ -122,6 +147,18 @@ TEST(RestartedDestination, WaitsForAnAdoptedProcessAndClaimsIfItHasRun) {
   Script host("b", /*adopted=*/true, /*run=*/2);
   EXPECT_THAT(host.attempt_is("ASKED"), IsEmpty());
   EXPECT_THAT(host.vm("found { epoch: 6 arrived_by: 3 }"), ElementsAre("store CLAIM"));
+}
+
+TEST(RestartedDestination, NeverRefusesAnArmedAttemptWithTheNumberThatAnUnrecordedCopyArrivedBy) {
+  Script host("b", /*adopted=*/true, /*run=*/2);
+  host.attempt_is("ARMED");
+  ASSERT_THAT(host.vm("found { epoch: 6 arrived_by: 3 identity { lineage: 9 } }"), ElementsAre("store LOOK"));
+  cluster::ChangeReply reply;
+  *reply.mutable_view()->mutable_record() = host.custody().record();
+  reply.mutable_view()->set_revision(100);
+  Actions actions;
+  host.custody().on_reply({}, reply, actions);
+  EXPECT_THAT(host.wait(1s), ElementsAre("vm describe"));
 }
 
 TEST(RestartedDestination, DoesNotClaimOnARecordFromBeforeItsCopyGaveUp) {

@@ -90,6 +90,11 @@ Transcript Script::new_link() {
   return advance();
 }
 
+Transcript Script::grant_turn() {
+  custody_.destination()->on_turn(now_, {}, actions_);
+  return advance();
+}
+
 Transcript Script::wait(Duration time) {
   now_ += time;
   return advance();

@@ -54,15 +54,21 @@ TEST_F(Handover, TheWatchdogResumesAVmWhoseAgentSaysNothing) {
   EXPECT_EQ(source.stat()["state"], "running");
 }
 
-TEST_F(Handover, AProcessHasRealTimePriorityForThePauseAlone) {
-  const auto is_real_time = [](pid_t pid) { return (::sched_getscheduler(pid) & ~SCHED_RESET_ON_FORK) == SCHED_RR; };
+bool is_real_time(pid_t pid) {
+  return (::sched_getscheduler(pid) & ~SCHED_RESET_ON_FORK) == SCHED_RR;
+}
+
+bool may_take_real_time_priority() {
   bool allowed = false;
   std::jthread([&] {
     set_haste(Haste::kWatchdog);
     allowed = is_real_time(0);
   }).join();
-  if (!allowed) GTEST_SKIP() << "this user may not take real-time priority";
+  return allowed;
+}
 
+TEST_F(Handover, AProcessHasRealTimePriorityForThePauseAlone) {
+  if (!may_take_real_time_priority()) GTEST_SKIP() << "this user may not take real-time priority";
   Mover mover = begin();
   mover.load_initial_state();
   EXPECT_FALSE(is_real_time(source.pid()));
@@ -71,6 +77,18 @@ TEST_F(Handover, AProcessHasRealTimePriorityForThePauseAlone) {
   source.lose_agent();
   world.run_until([&] { return !is_real_time(source.pid()); });
   EXPECT_EQ(source.stat()["state"], "running");
+}
+
+TEST_F(Handover, ADestinationGivesRealTimePriorityBackIfNoGrantComes) {
+  if (!may_take_real_time_priority()) GTEST_SKIP() << "this user may not take real-time priority";
+  Mover mover = begin();
+  const peer::Seal seal = mover.prepare();
+  world.run_until([&] { return is_real_time(destination.pid()); });
+  world.run_until([&] { return !is_real_time(destination.pid()); });
+  mover.give_up(seal);
+  source.await(Event::kGaveUp);
+  mover.grant(seal);
+  destination.await(Event::kRunning);
 }
 
 TEST_F(Handover, AProcessThatWakesAfterTheBudgetDoesNotGiveUp) {

@@ -70,6 +70,8 @@ class Dealer {
 
 CampaignResult run_campaign(const Campaign& campaign) {
   for (const int signal : {SIGABRT, SIGSEGV, SIGFPE}) std::ignore = std::signal(signal, name_the_seed);
+  // Protobuf builds its pool of descriptors on first use, under a guard that ThreadSanitizer cannot see.
+  cluster::Change::descriptor();
   Dealer dealer(campaign);
   {
     std::vector<std::jthread> threads;

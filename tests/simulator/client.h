@@ -22,25 +22,36 @@ class Client {
                    std::move(done), request.idempotency_key());
   }
 
-  // For a call that states a fact, which may not stay true for long. It is tried once, and only if `is_true` holds both
-  // now and as a controller takes it. `done` hears whatever that controller answers.
+  // For a call that states a fact, which may not stay true for long. It reads any etag that the call needs, and tries
+  // it once, but only if `is_true` holds both now and as a controller takes it. `done` hears what that controller
+  // answers, and `on_taken` runs just before it takes the call.
   template <typename Request, typename Response>
-  void change_if(std::function<bool()> is_true,
-                 void (control::Api::*method)(const control::Caller&, Request, control::Reply<Response>),
-                 Request request, std::type_identity_t<control::Reply<Response>> done) {
+  void change_if(
+      std::function<bool()> is_true,
+      void (control::Api::*method)(const control::Caller&, Request, control::Reply<Response>), Request request,
+      std::type_identity_t<control::Reply<Response>> done, std::function<void()> on_taken = [] {}) {
     if (!is_true()) return;
     request.set_idempotency_key(fmt::format("{}-{}", caller_.value, ++keys_));
     Controller& controller = world_.random.pick(world_.controllers);
-    controller.executor().at(world_.now(), [=, this, &controller] {
-      if (!controller.run() || !is_true()) return;
-      (controller.run()->core().api().*method)(caller_, request, [=, this](absl::StatusOr<Response> response) {
-        if (world_.log.traces()) {
-          world_.log.trace("client", "{} {}: {}", Request::descriptor()->name(), request.ShortDebugString(),
-                           response.status().ToString());
-        }
-        done(std::move(response));
+    const auto on_api = [this, &controller](std::function<void(control::Api&)> act) {
+      controller.executor().at(world_.now(), [&controller, act] {
+        if (controller.run()) act(controller.run()->core().api());
       });
-    });
+    };
+    const auto give_word = [=, this](const Request& word) {
+      on_api([=, this](control::Api& api) {
+        if (!is_true()) return;
+        on_taken();
+        (api.*method)(caller_, word, [=, this](absl::StatusOr<Response> response) {
+          if (world_.log.traces()) {
+            world_.log.trace("client", "{} {}: {}", Request::descriptor()->name(), word.ShortDebugString(),
+                             response.status().ToString());
+          }
+          done(std::move(response));
+        });
+      });
+    };
+    on_api([=](control::Api& api) { add_etag(api, request, give_word); });
   }
 
   template <typename Response>
@@ -49,6 +60,11 @@ class Client {
     v1::GetRequest request;
     request.set_name(name);
     call<Response>([=](control::Api& api, auto reply) { (api.*method)(request, std::move(reply)); }, std::move(done));
+  }
+
+  static bool is_definite(const absl::Status& status) {
+    return !absl::IsUnavailable(status) && !absl::IsDeadlineExceeded(status) && !absl::IsAborted(status) &&
+           !status.GetPayload(control::kRetryAfterMs);
   }
 
   const control::Caller& caller() const { return caller_; }
@@ -70,9 +86,29 @@ class Client {
     uint64_t tries = 0;
   };
 
-  static bool is_definite(const absl::Status& status) {
-    return !absl::IsUnavailable(status) && !absl::IsDeadlineExceeded(status) && !absl::IsAborted(status) &&
-           !status.GetPayload(control::kRetryAfterMs);
+  static void add_etag(control::Api& /*api*/, const v1::ChangeRequest& request, auto then) { then(request); }
+
+  static void add_etag(control::Api& api, v1::RecoverVmsRequest request, auto then) {
+    v1::GetRequest look;
+    look.set_name(request.names(0));
+    api.get_vm(look, [=](const absl::StatusOr<v1::Vm>& vm) mutable {
+      if (!vm.ok()) return;
+      request.add_etags(vm->etag());
+      then(request);
+    });
+  }
+
+  static void add_etag(control::Api& api, v1::UnrecordedVmRequest request, auto then) {
+    v1::ListVmsRequest look;
+    look.set_host(request.host());
+    look.add_states(v1::Vm::UNRECORDED);
+    api.list_vms(look, [=](const absl::StatusOr<v1::ListVmsResponse>& listed) mutable {
+      if (!listed.ok()) return;
+      for (const v1::Vm& copy : listed->vms()) {
+        if (copy.name() == request.name()) request.set_etag(copy.etag());
+      }
+      then(request);
+    });
   }
 
   template <typename Response>

@@ -46,7 +46,7 @@ void DrainChecker::on_migration(const v1::Migration& before, const v1::Migration
 }
 
 void DrainChecker::on_vm_record(const cluster::VmRecord& before, const cluster::VmRecord& after) {
-  if (before.owner() == after.owner()) return;
+  if (before.owner() == after.owner() || (after.deleting() && after.owner().empty())) return;
   const auto owned =
       std::ranges::count(world_.records.vms | std::views::values, after.owner(), &cluster::VmRecord::owner);
   if (const uint32_t slots = world_.records.hosts.at(after.owner()).spec().vm_slots(); owned > slots) {

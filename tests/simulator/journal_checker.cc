@@ -25,6 +25,11 @@ void JournalChecker::on_confirmed(const Place& place, uint64_t sequence) {
   Copy& copy = copies_.at(place);
   const Inputs confirmed = cut_back(copy.applied, sequence);
   if (sequence > copy.confirmed.sequence) copy.confirmed = confirmed;
+  if (!copy.set_aside.empty()) {
+    if (includes(ends_[copy.set_aside], confirmed)) return;
+    return world_.log.violate("promise 7", "input {} was confirmed after journal {} was set aside without it", sequence,
+                              copy.set_aside);
+  }
   const auto record = world_.records.vms.find(place.vm.value);
   if (record == world_.records.vms.end() || !place.host.is(record->second.owner())) return;
   if (sequence > owed_[place.vm].sequence) owed_[place.vm] = confirmed;
@@ -34,8 +39,15 @@ void JournalChecker::on_vm_record(const cluster::VmRecord& before, const cluster
   const VmName vm{after.name()};
   const bool is_new_lineage = before.lineage() != after.lineage();
   if (is_new_lineage || before.timeline() != after.timeline() || before.journal() != after.journal()) owed_.erase(vm);
+  const auto owners = copies_.find({HostName{before.owner()}, vm});
+  if (!is_new_lineage && before.journal() != after.journal() && owners != copies_.end() &&
+      owners->second.set_aside.empty()) {
+    owners->second.set_aside = control::keys::journal_name(before);
+  }
   const auto adopted = copies_.find({HostName{after.adopted().host()}, vm});
-  if (is_new_lineage && !before.name().empty() && adopted != copies_.end()) owed_[vm] = adopted->second.confirmed;
+  if (!is_new_lineage || before.name().empty() || adopted == copies_.end()) return;
+  owed_[vm] = adopted->second.confirmed;
+  adopted->second.set_aside.clear();
 }
 
 void JournalChecker::on_journal(const std::string& journal, const journal::Entry* entry) {
@@ -53,6 +65,7 @@ void JournalChecker::on_journal(const std::string& journal, const journal::Entry
 void JournalChecker::on_disks_swapped() {
   ends_.clear();
   owed_.clear();
+  for (auto& [place, copy] : copies_) copy.set_aside.clear();
   for (const auto& [key, stored] : world_.store.entries()) {
     journal::Entry entry;
     if (key.starts_with(control::keys::kJournal) && entry.ParseFromString(stored.value))

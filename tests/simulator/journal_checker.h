@@ -21,6 +21,8 @@ class JournalChecker final : public Witness {
   struct Copy {
     Inputs applied;
     Inputs confirmed;
+    // Its journal, if an operator has since gone back to an earlier one. The copy may have yet to hear of that.
+    std::string set_aside;
   };
 
   void on_run(const Place& place, const model::Snapshot& state, std::string_view from) override;

@@ -1,6 +1,7 @@
 // The store goes back to an old copy of itself, and nobody says so.
 #include <gtest/gtest.h>
 
+#include "control/keys.h"
 #include "tests/simulator/absences.h"
 #include "tests/simulator/journal_checker.h"
 #include "tests/simulator/operator.h"
@@ -82,6 +83,31 @@ TEST_F(Rollback, AVmOnAHostThatJoinedAfterTheBackupAndCannotBeReachedIsNotStarte
   EXPECT_EQ(state_on(3), State::kRunning);
 }
 
+TEST_F(Rollback, ADestinationThatHasNotHeardOfItDoesNotTakeANewAttemptForAnOldOneWithTheSameNumber) {
+  // The source never hears of the first attempt, so its number comes round again.
+  people.migrate(vm, host_name(1));
+  while (!record().has_attempt()) world.run_for(10us);
+  hosts[0].stop_agent();
+  const uint64_t number = record().attempt().number();
+  world.run_for(100ms);
+  ASSERT_NE(state_on(1), std::nullopt);
+
+  // Controllers go on hearing the destination, so they choose it again.
+  for (Controller& controller : world.controllers) world.network.cut(controller.node(), hosts[1].node());
+  ASSERT_TRUE(mistakes.roll_back());
+  hosts[0].start_agent();
+  world.run_for(10s);
+  people.migrate(vm, host_name(1));
+  for (int i = 0; i < 20'000 && !record().has_attempt(); ++i) world.run_for(1ms);
+  ASSERT_EQ(record().attempt().number(), number);
+  world.run_for(2s);
+  EXPECT_EQ(state_on(0), State::kRunning);
+
+  for (Controller& controller : world.controllers) world.network.heal(controller.node(), hosts[1].node());
+  world.run_for(20s);
+  EXPECT_EQ((state_on(0) == State::kRunning) + (state_on(1) == State::kRunning), 1);
+}
+
 TEST_F(Rollback, AGivenUpCopyIsNotAdoptedWhileItIsBeingEnded) {
   people.migrate(vm, host_name(1));
   while (state_on(1) != State::kRunning) world.run_for(10us);
@@ -93,10 +119,39 @@ TEST_F(Rollback, AGivenUpCopyIsNotAdoptedWhileItIsBeingEnded) {
   v1::UnrecordedVmRequest request;
   request.set_name(vm.value);
   request.set_host(host_name(0));
-  client.change(&Api::end_unrecorded_vm, request);
+  client.change_if([] { return true; }, &Api::end_unrecorded_vm, request, [](const auto&) {});
   world.run_for(20s);
   EXPECT_EQ(state_on(0), std::nullopt);
   EXPECT_EQ(record().missing_in(), world.records.generation);
+}
+
+TEST_F(Rollback, AWriteThatIsConfirmedJustAfterItsJournalIsSetAsideIsOwedOnlyByThatJournal) {
+  people.migrate(vm, host_name(1));
+  world.run_for(5s);
+  ASSERT_TRUE(mistakes.roll_back());
+  world.run_for(20s);
+  ASSERT_EQ(record().earlier_journals_size(), 1);
+
+  const auto length = [&] {
+    return world.store.entries().at(control::keys::kLength + control::keys::journal_name(record())).value;
+  };
+  const std::string before = length();
+  hosts[1].vm_executor().at(world.now(), [&] { hosts[1].vms().write(vm, 7); });
+  while (length() == before) world.run_for(10us);
+  hosts[1].vm_executor().hold();
+  world.run_for(100ms);
+  hosts[1].agent_executor().hold();
+  survival.allow_to_end({hosts[1].name(), vm}, /*order=*/1);
+  v1::RecoverVmsRequest request;
+  request.add_names(vm.value);
+  request.set_earlier_journal(true);
+  client.change_if([] { return true; }, &Api::recover_vms, request, [](const auto&) {});
+  ASSERT_TRUE(world.run_until([&] { return record().journal() == 0; }, 1s));
+  hosts[1].vm_executor().release();
+  world.run_for(100ms);
+  hosts[1].agent_executor().release();
+  world.run_for(10s);
+  EXPECT_EQ(record().running_run(), world.records.hosts.at(host_name(1)).run());
 }
 
 TEST_F(Rollback, AnAgentSurvivesAVmThatBeginsPrecopyAfterItsRecordWasForgotten) {

@@ -76,13 +76,17 @@ void Runbook::adopt_or_end(const Place& place) {
                       if (adopted.ok())
                         world_.log.reach("operator", given_up ? "adopted a given-up copy" : "adopted a VM");
                     });
-  const auto may_end = [this, place] {
-    if (should_end(place)) survival_.allow_to_end(place);
-    return should_end(place);
-  };
-  client_.change_if(may_end, &Api::end_unrecorded_vm, request, [this](const auto& ended) {
-    if (ended.ok()) world_.log.reach("operator", "ended a copy");
-  });
+  const uint64_t order = ++orders_to_end_;
+  client_.change_if(
+      [this, place] { return should_end(place); }, &Api::end_unrecorded_vm, request,
+      [this, place, order](const auto& ended) { on_answer(place.vm, order, ended.status(), "ended a copy"); },
+      [this, place, order] { survival_.allow_to_end(place, order); });
+}
+
+// An order whose outcome is unknown may yet end the copy.
+void Runbook::on_answer(const VmName& vm, uint64_t order, const absl::Status& status, std::string_view branch) {
+  if (status.ok()) return world_.log.reach("operator", branch);
+  if (Client::is_definite(status)) survival_.on_refused(vm, order);
 }
 
 bool Runbook::should_adopt(const Place& place) const {
@@ -126,21 +130,26 @@ void Runbook::undo_liars_claims() {
   if (!liar->second.fenced() && std::ranges::none_of(world_.records.vms, runs_elsewhere)) {
     client_.change(&Api::fence_host, fence_of(liar->second.spec(), liar->second.run()));
   }
-  for (const auto& [name, record] : world_.records.vms) {
-    const auto still_fake = [this, vm = VmName{name}] {
-      const cluster::VmRecord* fake = record_of(vm);
-      if (!fake || !is_fake(*fake)) return false;
-      if (fake->generation() != world_.records.generation) return runs_nowhere(vm, fake->id());
-      const HostName owner{fake->owner()};
-      if (owner == Liar::kName || !runs_as_recorded(world_.host(owner), vm)) return false;
-      survival_.allow_to_end({owner, vm});
-      return true;
-    };
-    client_.change_if(still_fake, &Api::recover_vms, recovery_of(VmName{name}, /*earlier_journal=*/true),
-                      [this](const auto& recovered) {
-                        if (recovered.ok()) world_.log.reach("operator", "went back to an earlier journal");
-                      });
-  }
+  for (const auto& [name, record] : world_.records.vms) leave_fake_journal(VmName{name});
+}
+
+void Runbook::leave_fake_journal(const VmName& vm) {
+  const auto still_fake = [this, vm] {
+    const cluster::VmRecord* fake = record_of(vm);
+    if (!fake || !is_fake(*fake)) return false;
+    if (fake->generation() != world_.records.generation) return runs_nowhere(vm, fake->id());
+    const HostName owner{fake->owner()};
+    return owner != Liar::kName && !owner.value.empty() && runs_as_recorded(world_.host(owner), vm);
+  };
+  const uint64_t order = ++orders_to_end_;
+  const auto allow_to_end = [this, vm, order] {
+    const cluster::VmRecord& fake = *record_of(vm);
+    if (fake.generation() == world_.records.generation) survival_.allow_to_end({HostName{fake.owner()}, vm}, order);
+  };
+  const auto done = [this, vm, order](const auto& recovered) {
+    on_answer(vm, order, recovered.status(), "went back to an earlier journal");
+  };
+  client_.change_if(still_fake, &Api::recover_vms, recovery_of(vm, /*earlier_journal=*/true), done, allow_to_end);
 }
 
 bool Runbook::is_fake(const cluster::VmRecord& record) const {

@@ -33,6 +33,8 @@ class Runbook final : public Witness {
 
   void recover(const VmName& vm);
   void adopt_or_end(const Place& place);
+  void leave_fake_journal(const VmName& vm);
+  void on_answer(const VmName& vm, uint64_t order, const absl::Status& status, std::string_view branch);
   bool runs_nowhere(const VmName& vm, uint64_t vm_id) const;
   bool should_adopt(const Place& place) const;
   bool should_end(const Place& place) const;
@@ -44,6 +46,7 @@ class Runbook final : public Witness {
   Client client_{world_, "restorer"};
   // The store has let that host start the VM, and the answer may still be on its way.
   std::set<Place> starts_;
+  uint64_t orders_to_end_ = 0;
 };
 
 }  // namespace baton::simulator

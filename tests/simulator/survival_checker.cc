@@ -3,9 +3,13 @@
 
 namespace baton::simulator {
 
-void SurvivalChecker::allow_to_end(const Place& place) {
+void SurvivalChecker::allow_to_end(const Place& place, uint64_t order) {
   const auto copy = copies_[place.vm].find(place.host);
-  if (copy != copies_[place.vm].end()) copy->second.may_end = true;
+  if (copy != copies_[place.vm].end()) copy->second.orders_to_end.insert(order);
+}
+
+void SurvivalChecker::on_refused(const VmName& vm, uint64_t order) {
+  for (auto& [host, copy] : copies_[vm]) copy.orders_to_end.erase(order);
 }
 
 bool SurvivalChecker::is_overtaken(const Place& place) const {
@@ -27,7 +31,7 @@ void SurvivalChecker::on_exit(const Place& place, bool by_fault) {
   const auto gone = copies_[place.vm].extract(place.host);
   if (!gone || by_fault) return;
   const Copy& copy = gone.mapped();
-  if (copy.overtaken || copy.may_end || deleted_.contains(copy.vm_id)) return;
+  if (copy.overtaken || !copy.orders_to_end.empty() || deleted_.contains(copy.vm_id)) return;
   world_.log.violate("promise 7", "{} ended the only copy of {}, which nobody deleted", place.host.value,
                      place.vm.value);
 }

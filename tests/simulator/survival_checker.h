@@ -10,8 +10,9 @@ class SurvivalChecker : public Witness {
  public:
   explicit SurvivalChecker(World& world) : world_(world) { world.witnesses.add(*this); }
 
-  // An operator is about to ask for that copy to be ended.
-  void allow_to_end(const Place& place);
+  // A controller is taking an operator's order that ends that copy. The caller numbers its orders.
+  void allow_to_end(const Place& place, uint64_t order);
+  void on_refused(const VmName& vm, uint64_t order);
   bool is_overtaken(const Place& place) const;
 
  private:
@@ -19,7 +20,8 @@ class SurvivalChecker : public Witness {
     uint64_t vm_id = 0;
     // Another copy of the VM has begun to run since this one last did.
     bool overtaken = false;
-    bool may_end = false;
+    // Those that have not been refused, and so may take effect.
+    std::set<uint64_t> orders_to_end;
   };
 
   void on_run(const Place& place, const model::Snapshot& state, std::string_view from) override;

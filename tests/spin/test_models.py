@@ -124,6 +124,35 @@ def test_each_mistake_in_resuming_is_caught_and_the_rare_steps_are_taken(search,
     assert result.failure == failure, result.output
 
 
+@pytest.mark.parametrize("model", ["repeats", "hold"])
+def test_a_repeated_chunk_lands_once_and_a_hold_ends(search, model):
+    result = search(model, cycles=False)
+    assert result.exhaustive_and_clean, result.output
+
+
+@pytest.mark.parametrize(
+    "model, switch, failure",
+    [
+        ("repeats", "COUNT_EVERY_COPY", "counted_twice"),
+        ("repeats", "CHECK_ONLY_AT_THE_HEADER", "overwrote"),
+        ("repeats", "WRITE_OUTSIDE_THE_LOCK", "overwrote"),
+        ("repeats", "WRITE_OUTSIDE_THE_LOCK ONLY_WATCH_VERIFYING NO_REVOKE", "landed_late"),
+        ("repeats", "FORGET_AT_EACH_ROUND", "overwrote"),
+        ("repeats", "ROUND_BEGINS_EARLY", "overwrote"),
+        ("repeats", "FIRST_TO_BEGIN_WINS", "stuck"),
+        ("repeats", "NEVER_REPEAT", "stuck"),
+        ("repeats", "WITNESS", "reached"),
+        ("hold", "RENEW_FOR_EACH_PAUSE", "starved"),
+        ("hold", "NO_TIMER", "starved"),
+        ("hold", "HOLD_LATER_PAUSES", "delayed_a_pause"),
+        ("hold", "WITNESS", "ran_out"),
+    ],
+)
+def test_each_mistake_in_repeating_or_holding_is_caught(search, model, switch, failure):
+    result = search(model, *switch.split(), cycles=False)
+    assert result.failure == failure, result.output
+
+
 # One search with all of these at once would not finish. Each mistake is tried within bounds that the rule passes.
 GENERATION_BOUNDS = {
     "one of each": "",

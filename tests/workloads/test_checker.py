@@ -303,12 +303,11 @@ def test_time_left_is_judged_whenever_it_is_given_and_against_at_least_a_fifth(t
     assert story.summary()["time_left_error"] == error
 
 
-def test_a_time_left_that_is_withheld_is_counted_and_a_lower_bound_is_judged_only_if_too_high():
+def test_a_time_left_that_is_withheld_is_counted():
     story = Story()
-    for t, seconds_left, least in (5, None, 1), (10, None, 33), (15, None, None), (20, 20, 10):
-        story.add(f"forecast {t}", t, drain="d1", seconds_left=seconds_left, least_seconds_left=least, bottleneck="")
-    summary = story.summary()
-    assert (summary["time_left_given"], summary["least_time_left_error"]) == (0.25, 0.1)
+    for t, seconds_left in (5, None), (10, None), (15, None), (20, 20):
+        story.add(f"forecast {t}", t, drain="d1", seconds_left=seconds_left, bottleneck="")
+    assert story.summary()["time_left_given"] == 0.25
 
 
 def test_tenants_kept_compares_the_drain_with_the_time_just_before_it():

@@ -1,13 +1,30 @@
-"""The file that every process of a run appends its events to (docs/records.md): writing, following, and sorting it."""
+"""The files that the processes of a run append their events to (docs/records.md): writing, following, and sorting."""
 
+import heapq
 import json
 import os
 import re
 import time
+from pathlib import Path
+
+# Writers to one file share a lock, and one that is preempted while it holds that stops all the others.
+_FILES_FOR_HOSTS = 24
 
 
 def _line(event):
     return json.dumps(event, separators=(",", ":")) + "\n"
+
+
+def make_files_for_hosts(path):
+    """Returns more files, which belong to the history at `path`. Call it before anything follows that."""
+    files = [Path(f"{path}.{number}") for number in range(_FILES_FOR_HOSTS)]
+    for file in files:
+        file.touch(0o600)
+    return files
+
+
+def _files(path):
+    return [path, *Path(path).parent.glob(f"{Path(path).name}.[0-9]*")]
 
 
 class History:
@@ -24,13 +41,17 @@ class Tail:
     """Follows some kinds of event, without paying to parse the rest."""
 
     def __init__(self, path, kinds, offset=0):
-        self._file = open(path, "rb", buffering=0)
-        self._file.seek(offset)
+        self._partial = {open(file, "rb", buffering=0): b"" for file in _files(path)}
+        next(iter(self._partial)).seek(offset)
         self._wanted = re.compile(rb'"ev":"(?:%b)"' % "|".join(kinds).encode())
-        self._partial = b""
 
     def read(self):
-        text, _, self._partial = (self._partial + self._file.readall()).rpartition(b"\n")
+        """One host's events come in the order in which they were written."""
+        events = [self._read(file, more) for file in self._partial if (more := file.read(1))]
+        return list(heapq.merge(*events, key=lambda event: event["t"]))
+
+    def _read(self, file, more):
+        text, _, self._partial[file] = (self._partial[file] + more + file.readall()).rpartition(b"\n")
         text += b"\n"
         return [
             json.loads(text[text.rfind(b"\n", 0, match.start()) + 1 : text.index(b"\n", match.end())])
@@ -40,8 +61,8 @@ class Tail:
 
 def read(path):
     """Every event, in order of time."""
-    with open(path, "rb") as file:
-        return sorted((json.loads(line) for line in file if line.endswith(b"\n")), key=lambda event: event["t"])
+    lines = (line for file in _files(path) for line in Path(file).read_bytes().splitlines(keepends=True))
+    return sorted((json.loads(line) for line in lines if line.endswith(b"\n")), key=lambda event: event["t"])
 
 
 def write(path, events):

@@ -27,7 +27,6 @@ def _lines(summary):
     yield "migrations", f"{summary['completed']} completed, {summary['peak_at_once']} at once; failed: {failed}"
     yield "drain", _say(summary, drain_s="{:.2f} s", floor_s="floor {:.2f} s", drain_over_floor="{:.3f} times that")
     yield "time left", _say(summary, time_left_given="given {:.0%} of the time", time_left_error="off by up to {:.0%}")
-    yield "lower bound", _say(summary, least_time_left_error="too high by up to {:.0%}")
     yield "bottleneck", _say(summary, bottleneck="{}")
     yield "tenants", _say(summary, tenants_kept="kept {:.2f} of their goodput")
     yield "retries", _say(summary, attempts_lost="{} attempts lost")

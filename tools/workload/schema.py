@@ -59,6 +59,7 @@ class Network:
     jitter_ms: float = 0
     loss: float = key(0.0, below=1)
     declared: bool = False
+    stock_kernel: bool = False
 
 
 @table

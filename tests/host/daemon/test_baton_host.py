@@ -1,6 +1,7 @@
 """baton-host as a process, in a real cluster."""
 
 import os
+import re
 import signal
 import subprocess
 import urllib.request
@@ -42,6 +43,16 @@ def test_metrics_count_a_migration_and_return_to_rest(cluster):
     assert after['baton_host_acks_total{answer="fresh"}'] == 3
     assert after["baton_host_sent_bytes_total"] > 4 << 20
     assert not any(value for name, value in after.items() if name.startswith("baton_host_attempts"))
+
+
+def test_an_agent_names_each_congestion_control_that_it_is_refused_and_works_without(cluster):
+    log = cluster.dir / "host-0/log"
+    before = len(log.read_text())
+    # Every kernel has Reno, and allows it.
+    cluster.restart("host-0", "--congestion-control", "nonesuch,reno,unheard-of")
+    assert re.findall(r'"algorithm": ?"(.*?)"', log.read_text()[before:]) == ["nonesuch", "unheard-of"]
+    cluster.run("vm", "create", "a", "--on", "host-0", *SMALL)
+    cluster.run("migrate", "a", "--to", "host-1")
 
 
 def test_an_agents_threads_do_not_grow_with_the_machines_cores(cluster):

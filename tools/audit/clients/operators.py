@@ -302,9 +302,9 @@ class RestoringOperators(Operators):
         copies = await self._client.read_all("ListVms", "vms", states=["UNRECORDED"])
         given_up = [vm for vm in copies if "given the VM up" in vm["waiting_for"]]
         for vm in (vm for vm in copies if "left running" in vm["waiting_for"]):
-            await self._client.change("AdoptVm", name=vm["name"], host=vm["host"])
+            await self._client.change("AdoptVm", name=vm["name"], host=vm["host"], etag=vm["etag"])
         for vm in given_up:
-            copy = {"name": vm["name"], "host": vm["host"]}
+            copy = {"name": vm["name"], "host": vm["host"], "etag": vm["etag"]}
             recorded = await self._client.read("GetVm", name=vm["name"])
             if recorded and recorded["state"] == "RUNNING" and recorded["host"] != vm["host"]:
                 await self._client.change("EndUnrecordedVm", **copy)
@@ -316,7 +316,7 @@ class RestoringOperators(Operators):
     async def _recover(self):
         for vm in await self._client.read_all("ListVms", "vms", states=["MISSING"]):
             if await self._has_no_process(vm["name"]):
-                await self._client.change_once("RecoverVms", names=[vm["name"]])
+                await self._client.change_once("RecoverVms", names=[vm["name"]], etags=[vm["etag"]])
 
     async def _has_no_process(self, vm, except_on=()):
         """A host that is away may be about to start one. So all must be up, for longer than it takes to miss one."""

@@ -9,12 +9,7 @@ _FIFTH = 0.2
 
 def worst_error(timeline):
     """Of the times that were given, as a share of the time that was really left. None if none was."""
-    return max(map(abs, _errors(timeline, "seconds_left")), default=None)
-
-
-def worst_lower_bound(timeline):
-    """By how much a lower bound exceeded the time that was really left, in the same measure."""
-    return max((max(error, 0) for error in _errors(timeline, "least_seconds_left")), default=None)
+    return max(map(abs, _errors(timeline)), default=None)
 
 
 def share_given(timeline):
@@ -27,10 +22,10 @@ def usual_bottleneck(timeline):
     return max(kinds, key=kinds.get, default=None)
 
 
-def _errors(timeline, field):
+def _errors(timeline):
     for forecast, left_s, whole_s in _judged(timeline):
-        if forecast.get(field) is not None:
-            yield (forecast[field] - left_s) / max(left_s, _FIFTH * whole_s)
+        if forecast["seconds_left"] is not None:
+            yield (forecast["seconds_left"] - left_s) / max(left_s, _FIFTH * whole_s)
 
 
 def _judged(timeline):

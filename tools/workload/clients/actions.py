@@ -108,7 +108,6 @@ class Operator:
             "forecast",
             drain=drain.name,
             seconds_left=drain.seconds_left if drain.HasField("seconds_left") else None,
-            least_seconds_left=drain.least_seconds_left if drain.HasField("least_seconds_left") else None,
             percent_done=drain.percent_done,
             bottleneck=pb.Bottleneck.Kind.Name(drain.bottleneck.kind).lower(),
             description=drain.bottleneck.description,

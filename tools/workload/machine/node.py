@@ -14,7 +14,7 @@ import signal
 import subprocess
 import time
 
-from . import linux
+from . import instruments, linux
 
 
 class Census:
@@ -42,7 +42,7 @@ class Census:
 
 
 class Node:
-    def __init__(self, name, role, command, *, network, log, disk, run_dir=None, clock=None):
+    def __init__(self, name, role, command, *, network, log, disk, run_dir=None, clock=None, libraries=()):
         self.name = name
         self.role = role
         self.disk = disk
@@ -55,6 +55,8 @@ class Node:
         # It was destroyed long enough ago for an operator to replace it.
         self.written_off = False
         self._command = [str(word) for word in command]
+        preloaded = [*libraries, clock.library] if clock else libraries
+        self._environment = (clock.environment if clock else {}) | instruments.preloading(preloaded)
         self._network = network
         self._programs = []
         # The processes that are stopped one by one, each with the number of faults that hold it.
@@ -78,7 +80,7 @@ class Node:
                     stdout=log,
                     stderr=log,
                     start_new_session=True,
-                    env=os.environ | self.clock.environment if self.clock else None,
+                    env=os.environ | self._environment,
                 )
             )
         self._meant_to_run = True
