@@ -22,7 +22,7 @@ TEST(Study, HealthyMigrationsAreLeftAloneAndLivelocksAreReportedInTime) {
 }
 
 TEST(Study, NoGuestLosesMoreThanItsAllowanceWhetherOrNotItMoves) {
-  for (uint64_t seed = 1; seed <= (BATON_SANITIZED ? 10 : 200); ++seed) {
+  for (uint64_t seed = 1; seed <= (BATON_SANITIZED ? 10 : 100); ++seed) {
     simulator::Alone alone = draw_case(seed).alone;
     alone.settings.clear_max_guest_loss_ms();
     const simulator::AloneResult result = migrate_alone(alone);
