@@ -1,4 +1,6 @@
 // The API's calls on the cluster as a whole, and those by which an operator settles what a restore has left open.
+#include <fmt/ranges.h>
+
 #include "control/keys.h"
 #include "control/parts.h"
 #include "control/validation.h"
@@ -22,16 +24,16 @@ absl::StatusOr<const cluster::Copy*> unrecorded_copy(const Context& context, con
   return *copy;
 }
 
-absl::Status check_adoptable(const Context& context, const std::string& host, const cluster::Copy& copy) {
+absl::Status check_adoptable(const Context& context, const Reports& reports, const std::string& host, const cluster::Copy& copy) {
   if (!context.options.cluster.is(copy.cluster_id())) {
     return refused("that copy belongs to cluster '{}', and cannot join this one", copy.cluster_id());
   }
   if (copy.end()) return refused("that copy is being ended");
-  for (const auto& [other, rival] : unrecorded_copies_of(copy.vm(), context)) {
-    const bool may_be_newer =
-        other != host && !(rival->given_up() && rival->lineage() == copy.lineage() && rival->epoch() < copy.epoch());
-    if (!copy.given_up() || !may_be_newer || !context.fleet.hosts().at(other).up()) continue;
-    return refused("that copy gave the VM up, and host {} may hold a newer one; adopt or end that one", other);
+  if (copy.given_up()) {
+    if (const std::string other = holder_of_newer_copy(host, copy, context); !other.empty()) {
+      return refused("that copy gave the VM up, and host {} may hold a newer one; see to that one first", other);
+    }
+    if (absl::Status status = check_all_reported(/*for_a_name=*/false, context, reports); !status.ok()) return status;
   }
   const Vm* vm = context.fleet.vm(copy.vm());
   if (!vm) return absl::OkStatus();
@@ -60,10 +62,10 @@ absl::Status check_adoptable(const Context& context, const std::string& host, co
 }
 
 // The record then follows the copy as after a restore, once its host has confirmed that it still holds it.
-absl::StatusOr<Calls::Write> plan_adopt(const Context& context, const v1::UnrecordedVmRequest& request) {
+absl::StatusOr<Calls::Write> plan_adopt(const Context& context, const Reports& reports, const v1::UnrecordedVmRequest& request) {
   const absl::StatusOr<const cluster::Copy*> copy = unrecorded_copy(context, request);
   if (!copy.ok()) return copy.status();
-  if (absl::Status status = check_adoptable(context, request.host(), **copy); !status.ok()) return status;
+  if (absl::Status status = check_adoptable(context, reports, request.host(), **copy); !status.ok()) return status;
   const Vm* vm = context.fleet.vm(request.name());
   const cluster::VmRecord& before = vm ? vm->record : cluster::VmRecord::default_instance();
   cluster::VmRecord record = before;
@@ -96,8 +98,12 @@ absl::Status check_recoverable(const Parts& parts, const Vm& vm, bool earlier_jo
   if (!current && parts.views.state_of(vm) != v1::Vm::MISSING) {
     return refused("{} may be running: {}", vm.name, parts.views.of(vm).waiting_for());
   }
+  if (!current) {
+    absl::Status status = check_all_reported(/*for_a_name=*/false, parts.context, parts.reports);
+    if (!status.ok()) return status;
+  }
   if (!earlier_journal) {
-    return current && !parts.context.holds_start(record) ? refused("{} is not waiting to be recovered", vm.name)
+    return current && !parts.context.holds_start(vm) ? refused("{} is not waiting to be recovered", vm.name)
                                                          : absl::OkStatus();
   }
   if (record.earlier_journals().empty()) return refused("no journal of {} has been set aside", vm.name);
@@ -115,6 +121,7 @@ absl::StatusOr<Calls::Write> plan_recover(Parts& parts, const v1::RecoverVmsRequ
     const cluster::StorePosition& present = parts.context.store.position();
     if (!parts.context.is_current(record)) migration::make_current(record, present, parts.context.new_id());
     record.set_timeline(present.timeline());
+    record.clear_taken_from_fenced();
     if (request.earlier_journal()) migration::return_to_earlier_journal(record);
     swap_in(write.transaction, vm->record, vm->revision, record);
     write.names.push_back(name);
@@ -159,8 +166,8 @@ v1::Cluster Parts::cluster_view() const {
   if (view.vms_not_found() > 0) view.set_state(v1::Cluster::RESTORING);
   if (view.hosts_awaited() > 0)
     view.set_advice(
-        "no VM starts again until a majority of the hosts that are not fenced have attached; see the runbook if they "
-        "are up");
+        fmt::format("VMs that are down wait for a majority of these hosts: {}; see \"Hosts are awaited\" in the runbook",
+                    fmt::join(context.fleet.quorum().voters(), ", ")));
   if (view.missing_vms() > 0) view.set_advice("some VMs wait for an operator; see `baton vm list --state missing`");
   return view;
 }
@@ -188,7 +195,7 @@ void Api::get_cluster(v1::GetRequest /*request*/, Reply<v1::Cluster> reply) {
 void Api::adopt_vm(const Caller& caller, v1::UnrecordedVmRequest request, Reply<v1::Vm> reply) {
   parts_.calls.change(
       {caller, "AdoptVm", request}, std::move(reply),
-      in_this_generation(parts_.context, [this, request] { return plan_adopt(parts_.context, request); }),
+      in_this_generation(parts_.context, [this, request] { return plan_adopt(parts_.context, parts_.reports, request); }),
       [this, request](const auto&) {
         const Vm* vm = parts_.context.fleet.vm(request.name());
         return vm ? parts_.views.of(*vm) : bare_view(request, v1::Vm::DELETING);

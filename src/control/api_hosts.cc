@@ -25,6 +25,8 @@ absl::StatusOr<Calls::Write> plan_fence(const Parts& parts, const v1::FenceHostR
   }
   cluster::HostRecord record = host->record;
   record.set_fenced(true);
+  record.set_fenced_in(parts.context.store.position().timeline());
+  record.set_generation(parts.context.store.position().generation());
   record.set_removed(false);
   Calls::Write write{.transaction = {.puts = {{keys::kRun + host->name, keys::kFenced}}}, .names = {host->name}};
   swap_in(write.transaction, keys::kHost + host->name, host->revision, record);
@@ -39,6 +41,10 @@ absl::StatusOr<Calls::Write> plan_remove(const Context& context, const std::stri
     return refused("host {0} is not empty; drain it, or if it is powered off for good, `baton host fence {0}`", name);
   }
   if (host->up()) return refused("host {} is up; stop its agent, and repeat this once it is unreachable", name);
+  if (!host->accounted_for && !host->record.removed()) {
+    return refused("host {0} has not said which VMs it runs since the store was restored; if it is powered off, first "
+                   "`baton host fence {0}`", name);
+  }
   cluster::HostRecord record = host->record;
   record.set_removed(true);
   record.clear_instances();

@@ -42,6 +42,8 @@ const std::unordered_map<const FieldDescriptor*, Bound>& declared_bounds() {
         {"baton.journal.Entry.content", {.bytes = 272 << 10}},
         // A controller's certificate, which an operator may have had issued with a long key.
         {"baton.cluster.StorePosition.signer", {.bytes = 8 << 10}},
+        // As many as a VM's record keeps.
+        {"baton.cluster.Copy.forebears", {.elements = 8}},
         // What is left is still no valid name, and the call can say of what kind.
         {"baton.v1.GetRequest.name", {.bytes = kDefaultBytes, .truncate = true}},
         {"baton.v1.HostSpec.labels", {.elements = 256}},

@@ -87,6 +87,15 @@ bool Context::is_current(const cluster::VmRecord& record) const {
   return migration::is_current(record, store.position());
 }
 
+bool Context::holds_start(const cluster::VmRecord& record, Revision revision) const {
+  if (record.taken_from_fenced()) return awaits_majority() || std::cmp_less(fleet.quorum().witnessed(), revision);
+  if (!awaits_majority() || record.timeline() == store.position().timeline()) return false;
+  // A VM leaves a run that has held it only by a migration or a false fence. After a lost migration, that run's agent
+  // would have shown the rollback as it attached.
+  const Host* owner = fleet.host(record.owner());
+  return !owner || (owner->record.run() != record.running_run() && owner->record.run() != record.epoch_run());
+}
+
 const store::Entry* found(const store::Outcome& outcome, const std::string& key) {
   const auto entry = std::ranges::find(outcome.entries, key, &store::Entry::key);
   return entry == outcome.entries.end() ? nullptr : &*entry;

@@ -92,13 +92,19 @@ class Steering {
                          .shunned = hosts_that_failed_to_start(vm_)};
     if (course_.migration && record().pinned()) wish.shunned.push_back(migration().destination());
     const Host* host = placement_.choose(wish).host;
-    host ? reassign_to(*host) : revisit_in(kLookForRoomEvery);
+    if (!host) return revisit_in(kLookForRoomEvery);
+    reassign_to(*host);
+    vm_.set_taken_from_fenced(true);
   }
 
   // Each host is given one turn. With none left, the VM stays with the last, whose next failure prompts another look.
   void reassign_if_start_failed() {
     if (!migration::is_down_after_failed_start(vm_) || vm_.deleting() || !vm_.migration().empty()) return;
     if (vm_.start_failures_size() >= migration::kMostStartFailures) return;
+    // Only its owner's word says that this is the VM, and the real one may be on a host that has yet to report it.
+    if (vm_.adopted().host() == vm_.owner() && may_have_rival_copy(vm_.name(), context_)) {
+      return revisit_in(kLookForHostsEvery);
+    }
     Placement::Wish wish{.need = Need::to_recover(*fleet_.vm(vm_.name())), .excluded = hosts_that_cannot_start_it()};
     std::ranges::copy(hosts_that_failed_to_start(vm_), std::back_inserter(wish.excluded));
     if (const Host* host = placement_.choose(wish).host) reassign_to(*host);

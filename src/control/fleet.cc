@@ -4,7 +4,6 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <charconv>
 #include <cmath>
 
 #include "control/keys.h"
@@ -177,7 +176,7 @@ void Fleet::apply(const std::string& key, const std::string* value, Revision rev
   if (prefix == keys::kCordon) return apply_cordon(name, value, revision);
   if (prefix == keys::kReceipt) return apply_receipt(name, value, revision);
   if (key == keys::kNewestCordon) newest_cordon_ = std::max(newest_cordon_, revision);
-  if (value && key == keys::kConfirmed) std::from_chars(value->data(), value->data() + value->size(), confirmed_);
+  if (value && key == keys::kQuorum) return apply_quorum(*value, revision);
   if (value && prefix == keys::kUnrecorded) return apply_unrecorded(host_entry(name), *value, revision);
   if (value && prefix == keys::kBooking) return apply_booking(host_entry(name), {key, *value, revision});
   if (value && key == keys::kPlanner && revision > planner_.revision) planner_ = {key, *value, revision};
@@ -198,6 +197,13 @@ void Fleet::apply_clock(const std::string* value, Revision revision) {
   if (!value || revision <= newest_reading_ || !reading.ParseFromString(*value)) return;
   newest_reading_ = revision;
   for (Listener* listener : listeners_) listener->on_clock(reading);
+}
+
+void Fleet::apply_quorum(const std::string& value, Revision revision) {
+  if (revision <= quorum_revision_) return;
+  quorum_revision_ = revision;
+  if (!quorum_.ParseFromString(value) || quorum_.generation() != generation_) quorum_.Clear();
+  for (Listener* listener : listeners_) listener->on_quorum();
 }
 
 void Fleet::apply_unrecorded(Host& host, const std::string& value, Revision revision) {
@@ -224,8 +230,10 @@ void Fleet::apply_host(const std::string& name, const std::string* value, Revisi
   if (!value || !is_news(hosts_, name, value, revision)) return;
   hosts_by_rack_.set(host_entry(name).spec().rack(), name, false);
   Host& host = fill(hosts_, name, *value, revision);
-  if (host.record.generation() != generation_) host.record.set_unreachable(true);
+  host.accounted_for = host.record.generation() == generation_;
+  if (!host.accounted_for) host.record.set_unreachable(true);
   const bool removed = host.record.removed();
+  set_member(unaccounted_, name, !host.accounted_for && !removed);
   set_member(removed_, name, removed);
   hosts_by_rack_.set(host.spec().rack(), name, !removed);
   set_member(fenced_, name, host.record.fenced() && !removed);
@@ -267,6 +275,7 @@ void Fleet::index(const Vm& vm, bool present) {
   vms_by_generation_[vm.record.generation()] += step;
   vms_by_missing_in_[vm.record.missing_in()] += step;
   if (!vm.record.start_failures().empty()) set_member(unstartable_, vm.name, present);
+  if (vm.record.taken_from_fenced()) set_member(taken_from_fenced_, vm.name, present);
   for (const auto& name : hosts_named(vm.record)) {
     Host& host = host_entry(name);
     const bool owner = name == vm.record.owner();

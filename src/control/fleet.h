@@ -64,6 +64,8 @@ struct Host {
   uint32_t unsettled = 0;
   // How many attempts it has stopped being the source of, since this controller started.
   uint64_t attempts_ended = 0;
+  // It has reported its copies in this generation, or was fenced in it. Otherwise it may hold any VM, and is not up.
+  bool accounted_for = false;
 
   const v1::HostSpec& spec() const { return record.spec(); }
   bool registered() const { return revision != 0; }
@@ -168,6 +170,7 @@ class Fleet : public store::Store::Follower {
     virtual void on_member(const Member& /*member*/) {}
     virtual void on_clock(const cluster::ClockReading& /*reading*/) {}
     virtual void on_revocations() {}
+    virtual void on_quorum() {}
     virtual void on_caught_up() {}
   };
   // By the order of a moment, so oldest first.
@@ -227,8 +230,12 @@ class Fleet : public store::Store::Follower {
   // Those that have failed to start, and have not run since.
   const Names& unstartable_vms() const { return unstartable_; }
   size_t removed_hosts() const { return removed_.size(); }
-  // See keys::kConfirmed.
-  uint64_t confirmed_timeline() const { return confirmed_; }
+  // Those that are neither accounted for nor removed.
+  const Names& unaccounted_hosts() const { return unaccounted_; }
+  // Empty if the store's is of another generation.
+  const cluster::QuorumRecord& quorum() const { return quorum_; }
+  Revision quorum_revision() const { return quorum_revision_; }
+  const Names& vms_taken_from_fenced_hosts() const { return taken_from_fenced_; }
   // How many VMs' records are of that generation; and how many were found to be missing in it.
   size_t vms_of(uint64_t generation) const { return count_in(vms_by_generation_, generation); }
   size_t vms_missing_in(uint64_t generation) const { return count_in(vms_by_missing_in_, generation); }
@@ -259,6 +266,7 @@ class Fleet : public store::Store::Follower {
   void apply_member(const std::string& name, const std::string* value, Revision revision);
   void stay_after(const cluster::Moment& moment, Revision stored_at);
   void apply_clock(const std::string* value, Revision revision);
+  void apply_quorum(const std::string& value, Revision revision);
   void apply_bandwidth(BandwidthTable& table, const std::string& name, const std::string* value, Revision revision);
   void apply_unrecorded(Host& host, const std::string& value, Revision revision);
   static void apply_booking(Host& host, store::Entry booking);
@@ -292,13 +300,16 @@ class Fleet : public store::Store::Follower {
   store::Entry planner_;
   Revision newest_cordon_ = 0;
   Revision newest_reading_ = 0;
-  uint64_t confirmed_ = 0;
+  cluster::QuorumRecord quorum_;
+  Revision quorum_revision_ = 0;
 
   Index hosts_by_rack_;
   Names unreachable_;
   Names fenced_;
   std::set<const Host*, ByName> cordoned_;
   Names removed_;
+  Names unaccounted_;
+  Names taken_from_fenced_;
   Names unstartable_;
   Counts vms_by_generation_;
   Counts vms_by_missing_in_;

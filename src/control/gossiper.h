@@ -14,7 +14,6 @@ class Gossiper {
   void pass_on(const Host& host, const cluster::HostHeartbeat& heartbeat, bool urgent);
   void pass_on(const cluster::RefusedAgent& agent);
   void pass_on(const cluster::Gossip::Weight& weight);
-  void pass_on(const cluster::Attendance& attendance) { *unsent_.mutable_attendance() = attendance; }
 
  private:
   void hurry();

@@ -29,8 +29,8 @@ store::Condition is_latest_run(const HostWrites::Author& author) {
   return {.key = keys::kRun + author.host.value, .value = std::to_string(author.run.value)};
 }
 
-bool must_wait(const cluster::Change& change, const cluster::VmRecord& record, const Context& context) {
-  if (change.kind() == cluster::Change::RECOVER) return context.holds_start(record);
+bool must_wait(const cluster::Change& change, const cluster::VmRecord& record, Revision revision, const Context& context) {
+  if (change.kind() == cluster::Change::RECOVER) return context.holds_start(record, revision);
   // A VM that moved to a host with no controller could confirm none of its guest's writes. The source will ask again.
   return change.kind() == cluster::Change::ARM &&
          context.fleet.unreachable_hosts().contains(record.attempt().destination());
@@ -73,7 +73,7 @@ cluster::RecordView record_view(const std::string& vm, const cluster::VmRecord* 
   view.set_predates_restore(record && !context.is_current(*record));
   if (!record || view.predates_restore()) return view;
   *view.mutable_record() = *record;
-  view.set_start_held(context.holds_start(*record));
+  view.set_start_held(context.holds_start(*record, revision));
   // A transaction can bring a new planner's record before the watch brings that planner's clock, which may be behind.
   if (record->has_attempt() && record->attempt().clock_generation() <= clock.generation()) {
     view.set_migration_age_ms(to_ms(clock.since(record->attempt().started_at())));
@@ -94,11 +94,13 @@ void HostWrites::register_run(const cluster::Hello& hello, std::function<void()>
   *record.mutable_spec() = hello.spec();
   record.clear_machine();
   if (hello.has_machine()) *record.mutable_machine() = hello.machine();
-  if (!host || record.fenced() || record.removed()) record.set_joined_in(context_.store.position().timeline());
+  // A machine that joins may hold VMs which began under records that have been lost.
+  if (record.fenced() || record.removed()) record.clear_generation();
   if (record.fenced()) record.set_fenced_run(record.run());
   const cluster::StorePosition& present = context_.store.position();
   record.set_run(std::max(record.run(), kRunsForEachGeneration * present.earlier_generations_size()) + 1);
-  record.set_generation(present.generation());
+  const bool holds_nothing = hello.has_processes() && hello.processes() == 0;
+  if (holds_nothing || present.earlier_generations().empty()) record.set_generation(present.generation());
   record.set_fenced(false);
   record.set_removed(false);
   record.set_unreachable(false);
@@ -145,7 +147,7 @@ void HostWrites::try_change(Change change, const cluster::VmRecord& record, Revi
   cluster::VmRecord after = record;
   if (current && wanted.kind() == cluster::Change::REMOVE && migration::removable(record, author.host)) {
     erase_vm(transaction, vm, revision);
-  } else if (current && !must_wait(wanted, record, context_) &&
+  } else if (current && !must_wait(wanted, record, revision, context_) &&
              migration::apply_change(after, author.host, author.run, wanted)) {
     swap_in(transaction, record, revision, after);
     // It follows every input that the source ever had, so the journal's length needs no check.

@@ -27,8 +27,7 @@ inline const std::string kLink = kMirrored + "link/";
 inline const std::string kUplink = kMirrored + "uplink/";
 inline const std::string kUnrecorded = kMirrored + "unrecorded/";  // UnrecordedCopies, by host
 inline const std::string kCluster = kMirrored + "cluster";         // ClusterRecord
-// The id of the latest timeline in which a majority of the hosts attached.
-inline const std::string kConfirmed = kMirrored + "confirmed";
+inline const std::string kQuorum = kMirrored + "quorum";  // QuorumRecord
 // By host: the controller that last booked a slot there. See booking.h.
 inline const std::string kBooking = kMirrored + "booking/";
 // The name of the controller that plans. Its revision is that planner's term.

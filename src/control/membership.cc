@@ -125,7 +125,8 @@ void Membership::beat() {
   context_.commit({.puts = {{keys::kMember + context_.options.name, record.SerializeAsString()}}},
                   [this](const store::Outcome& outcome) {
                     beat_overdue_ = Time::min();
-                    announced_ |= committed(outcome);
+                    // The watch may have brought this record first.
+                    if (committed(outcome) && !std::exchange(announced_, true)) review_.ring_soon();
                   });
   if (planning_) write_clock_reading();
 }

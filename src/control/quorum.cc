@@ -1,4 +1,4 @@
-// Controllers tell each other who is attached, and whichever first counts a majority records that in one write.
+// Works out what the quorum's record should say, from the mirror and this controller's sessions, and writes that.
 #include "control/quorum.h"
 
 #include <ranges>
@@ -8,56 +8,220 @@
 namespace baton::control {
 namespace {
 
-// A count visits every host, so a larger fleet is counted less often.
-constexpr Duration kCountEvery = 100ms;
+// Enough that a majority outlasts the loss of any one rack of several, and few enough that a vote is one small write.
+constexpr size_t kMostVoters = 15;
+// In a fleet of at most this many, every host's attendance is recorded.
+constexpr size_t kSmallFleet = 2 * kMostVoters;
+constexpr Duration kLookAgainAfter = 100ms;
+// A choice of voters visits every host, so in a larger fleet it is made less often.
 constexpr Duration kRestForEachHost = 20us;
+
+bool has(const auto& names, const std::string& name) {
+  return std::ranges::find(names, name) != names.end();
+}
+
+bool is_in_service(const Host& host) {
+  return host.registered() && !host.record.fenced() && !host.record.removed();
+}
+
+bool is_small(const Fleet& fleet) {
+  return fleet.hosts().size() - fleet.fenced_hosts().size() - fleet.removed_hosts() <= kSmallFleet;
+}
+
+// An odd number, since half of the voters could be two sets that share no host; or both hosts of a pair. Hosts that are
+// up come first, then those that no cordon marks as about to go down, with each rack in turn. None if most are down.
+std::vector<std::string> best_voters(const Fleet& fleet) {
+  std::vector<std::tuple<bool, bool, size_t, std::string_view>> ranks;
+  size_t up = 0;
+  for (const auto& [rack, names] : fleet.racks()) {
+    size_t turn = 0;
+    for (const std::string& name : names) {
+      const Host& host = fleet.hosts().at(name);
+      if (!is_in_service(host)) continue;
+      up += host.up();
+      ranks.emplace_back(!host.up(), host.cordoned(), host.up() && !host.cordoned() ? turn++ : 0, name);
+    }
+  }
+  size_t count = std::min(ranks.size(), std::clamp<size_t>(up, 3, kMostVoters));
+  if (count > 2 && count % 2 == 0) --count;
+  if (2 * up < count) return {};
+  std::ranges::partial_sort(ranks, ranks.begin() + static_cast<ptrdiff_t>(count));
+  std::vector<std::string> voters;
+  for (size_t i = 0; i < count; ++i) voters.emplace_back(std::get<std::string_view>(ranks[i]));
+  std::ranges::sort(voters);
+  return voters;
+}
+
+Names voters_and_next(const cluster::QuorumRecord& record) {
+  Names names{record.voters().begin(), record.voters().end()};
+  names.insert(record.next().begin(), record.next().end());
+  return names;
+}
+
+void ask_to_sync(cluster::QuorumRecord& record, uint64_t revision) {
+  record.set_asked(revision);
+  record.clear_synced();
+}
 
 }  // namespace
 
-Quorum::Quorum(Context& context, const Sessions& sessions, Gossiper& gossiper)
-    : context_(context), sessions_(sessions), gossiper_(gossiper), alarm_(context.timers, [this] { count(); }) {
-  context.store.on_timeline([this] {
-    attached_.clear();
-    alarm_.ring_soon();
+Quorum::Quorum(Context& context, const Membership& membership, Sessions& sessions)
+    : context_(context), membership_(membership), sessions_(sessions), alarm_(context.timers, [this] { review(); }) {
+  context.fleet.add_listener(*this);
+  context.store.on_timeline([this] { review_soon(); });
+}
+
+void Quorum::on_host(const Host& /*host*/) {
+  hosts_changed_ = true;
+  alarm_.ring_by(std::max(next_choice_, context_.now()));
+}
+
+void Quorum::on_vm(const cluster::VmRecord& /*before*/, const Vm* vm, Revision /*revision*/) {
+  if (vm && vm->record.taken_from_fenced()) review_soon();
+}
+
+size_t Quorum::awaited() const {
+  const Record& record = context_.fleet.quorum();
+  if (context_.awaits_majority()) {
+    const bool counted = record.attended_timeline() == context_.store.position().timeline();
+    return std::max<size_t>(shortfall(record.voters(), counted ? record.attended() : List{}), 1);
+  }
+  return revision_to_witness() > record.witnessed() ? shortfall(record.voters(), record.synced()) : 0;
+}
+
+void Quorum::review() {
+  const Fleet& fleet = context_.fleet;
+  if (writing_) return;
+  if (!fleet.ready() || fleet.caught_up() < context_.store.timeline_began()) return alarm_.ring_within(kLookAgainAfter / 10);
+  const cluster::StorePosition& present = context_.store.position();
+  Record record = fleet.quorum();
+  record.set_generation(present.generation());
+  if (record.confirmed_timeline() != present.timeline()) take_attendance(record);
+  if (record.confirmed_timeline() == present.timeline()) {
+    collect_syncs(record);
+    if (membership_.planning()) choose_voters(record);
+  }
+  if (context_.awaits_majority() || record.asked() != 0) alarm_.ring_within(kLookAgainAfter);
+  if (record.SerializeAsString() == fleet.quorum().SerializeAsString()) return;
+
+  store::Transaction transaction{.conditions = {context_.store.in_this_timeline()}, .reads = {{keys::kQuorum}}};
+  swap_in(transaction, keys::kQuorum, fleet.quorum_revision(), record);
+  writing_ = true;
+  context_.commit(std::move(transaction), [this](const store::Outcome& outcome) {
+    writing_ = false;
+    committed(outcome) ? review_soon() : alarm_.ring_within(kLookAgainAfter / 10);
   });
 }
 
-void Quorum::hear(const cluster::Attendance& attendance) {
-  if (attendance.timeline() != context_.store.position().timeline()) return;
-  attached_.insert(attendance.hosts().begin(), attendance.hosts().end());
+void Quorum::take_attendance(Record& record) const {
+  const Fleet& fleet = context_.fleet;
+  const uint64_t timeline = context_.store.position().timeline();
+  const auto start_afresh = [&record](uint64_t in) {
+    record.set_attended_timeline(in);
+    record.clear_attended();
+    record.clear_attended_blank();
+  };
+  if (record.attended_timeline() != timeline) start_afresh(timeline);
+  Names hosts = voters_and_next(record);
+  if (is_small(fleet)) {
+    for (const auto& [name, host] : fleet.hosts()) hosts.insert(name);
+  }
+  for (const std::string& name : hosts) {
+    if (has(record.attended(), name) || has(record.attended_blank(), name)) continue;
+    if (sessions_.remembers(name)) {
+      record.add_attended(name);
+    } else if (sessions_.lists_nothing(name)) {
+      record.add_attended_blank(name);
+    }
+  }
+  const size_t missing = shortfall(record.voters(), record.attended()) + shortfall(record.next(), record.attended());
+  if (missing > 0 && !has_heard_every_host(record)) return;
+  record.set_confirmed_timeline(timeline);
+  start_afresh(0);
 }
 
-void Quorum::count() {
+// Then a VM could run unseen only on a host that the store does not know of. Hosts that have all lost their positions
+// make that too likely, unless they were fenced, or no VM waits for them.
+bool Quorum::has_heard_every_host(const Record& record) const {
   const Fleet& fleet = context_.fleet;
-  if (!context_.awaits_majority()) return;
-  alarm_.ring_within(kCountEvery + kRestForEachHost * std::ssize(fleet.hosts()));
-  if (fleet.caught_up() < context_.store.timeline_began()) return;
-  cluster::Attendance ours;
-  ours.set_timeline(context_.store.position().timeline());
-  for (std::string& host : sessions_.assenting_hosts()) ours.add_hosts(std::move(host));
-  hear(ours);
-  gossiper_.pass_on(ours);
-
-  // A host that joined in one of these cannot have seen what the store lost before them, so it has no vote.
-  std::set<uint64_t> unconfirmed;
-  for (const auto& timeline : context_.store.record().timelines() | std::views::reverse) {
-    if (timeline.id() == fleet.confirmed_timeline()) break;
-    unconfirmed.insert(timeline.id());
-  }
-  size_t voters = 0;
-  size_t votes = 0;
+  if (!is_small(fleet)) return false;
+  bool all_fenced = true;
   for (const auto& [name, host] : fleet.hosts()) {
-    const cluster::HostRecord& record = host.record;
-    if (!host.registered() || record.fenced() || record.removed() || unconfirmed.contains(record.joined_in())) continue;
-    ++voters;
-    votes += attached_.count(name);
+    const bool votes = has(record.voters(), name);
+    if (host.record.fenced() || host.record.fenced_in() == record.attended_timeline()) continue;
+    all_fenced &= !votes;
+    if (!has(record.attended(), name) && !has(record.attended_blank(), name) && (votes || is_in_service(host))) return false;
   }
-  const size_t needed = std::min(voters, voters / 2 + 1);
-  awaited_ = needed - std::min(votes, needed);
-  if (awaited_ > 0) return;
-  context_.commit({.conditions = {context_.store.in_this_timeline()},
-                   .puts = {{keys::kConfirmed, std::to_string(ours.timeline())}}},
-                  [](const store::Outcome&) {});
+  const auto waits = [this](const Vm& vm) { return context_.is_current(vm.record) && context_.holds_start(vm); };
+  return !record.attended().empty() || all_fenced || std::ranges::none_of(fleet.vms() | std::views::values, waits);
+}
+
+void Quorum::choose_voters(Record& record) {
+  const Fleet& fleet = context_.fleet;
+  if (hosts_changed_ && context_.now() >= next_choice_) {
+    hosts_changed_ = false;
+    next_choice_ = context_.now() + kRestForEachHost * std::ssize(fleet.hosts());
+    wanted_ = best_voters(fleet);
+  }
+  if (hosts_changed_) return alarm_.ring_by(next_choice_);
+  if (wanted_.empty() || std::ranges::equal(wanted_, record.next().empty() ? record.voters() : record.next())) return;
+  record.clear_next();
+  ask_to_sync(record, 0);
+  // With no VM, there is nothing that the old voters would have to show.
+  List& list = record.voters().empty() || fleet.vms().empty() ? *record.mutable_voters() : *record.mutable_next();
+  if (!std::ranges::equal(wanted_, record.voters())) list.Assign(wanted_.begin(), wanted_.end());
+}
+
+void Quorum::collect_syncs(Record& record) {
+  const Fleet& fleet = context_.fleet;
+  if (record.asked() != 0) {
+    for (const std::string& name : voters_and_next(record)) {
+      if (has(record.synced(), name)) continue;
+      if (sessions_.has_synced(name, static_cast<Revision>(record.asked()))) record.add_synced(name);
+    }
+    if (!have_witnessed(record.voters(), record.synced())) return;
+    record.set_witnessed(record.asked());
+    if (!record.next().empty() && have_witnessed(record.next(), record.synced())) {
+      record.mutable_voters()->Swap(record.mutable_next());
+      record.clear_next();
+    }
+    if (record.next().empty()) ask_to_sync(record, 0);
+  }
+  // The mirror's record is no older than the write that named the next voters.
+  if (revision_to_witness() > record.witnessed() || (!record.next().empty() && record.asked() == 0)) {
+    ask_to_sync(record, std::max<uint64_t>(revision_to_witness(), fleet.quorum_revision()));
+  }
+}
+
+uint64_t Quorum::revision_to_witness() const {
+  Revision newest = 0;
+  for (const std::string& name : context_.fleet.vms_taken_from_fenced_hosts()) {
+    const Vm& vm = *context_.fleet.vm(name);
+    if (context_.is_current(vm.record)) newest = std::max(newest, vm.revision);
+  }
+  return newest;
+}
+
+size_t Quorum::shortfall(const List& voters, const List& hosts) const {
+  size_t count = 0;
+  size_t votes = 0;
+  for (const std::string& name : voters) {
+    const Host* host = context_.fleet.host(name);
+    if (host && host->record.fenced() && host->record.removed()) continue;
+    ++count;
+    votes += has(hosts, name);
+  }
+  const size_t needed = std::min(count, count / 2 + 1);
+  return needed - std::min(votes, needed);
+}
+
+// One of a pair is enough if the other is fenced. A new timeline then waits for that one, until it is fenced too.
+bool Quorum::have_witnessed(const List& voters, const List& synced) const {
+  const auto speaks_for = [&](const std::string& one, const std::string& other) {
+    return has(synced, one) && context_.fleet.fenced_hosts().contains(other);
+  };
+  if (voters.size() == 2 && (speaks_for(voters[0], voters[1]) || speaks_for(voters[1], voters[0]))) return true;
+  return shortfall(voters, synced) == 0;
 }
 
 }  // namespace baton::control

@@ -1,31 +1,56 @@
-// Rules out a rollback that nobody announced, without waiting for every host.
+// Rules out a rollback that nobody announced, without waiting for every host. tests/spin/quorum.pml models this.
 //
-// A store that was rolled back looks valid, and a VM that is down by its records may be running elsewhere. A host that
-// saw the lost writes shows that as it attaches. So if most hosts saw them, any majority includes one that does.
+// A store that was rolled back looks valid, and a VM that is down by its records may be running elsewhere. So a few
+// hosts are its voters, and any two majorities of them share a host:
+//   - A VM that was taken from a fenced host starts only once a majority have synced a position that includes that.
+//   - In a new timeline, a VM that is down waits until a majority have attached with their positions. One that saw lost
+//     writes shows that as it attaches.
+//   - Other voters take over only once a majority of the old ones have synced the write that names them. Until then a
+//     new timeline waits for a majority of each.
+// A fence takes no vote away. Only a host that is both fenced and removed is left out at once.
 #pragma once
 
-#include "control/gossiper.h"
+#include "control/sessions.h"
 
 namespace baton::control {
 
-class Quorum {
+// Each controller writes what its own hosts have done into one record, so none needs to hear another.
+class Quorum : private Fleet::Listener {
  public:
-  Quorum(Context& context, const Sessions& sessions, Gossiper& gossiper);
+  Quorum(Context& context, const Membership& membership, Sessions& sessions);
 
-  void hear(const cluster::Attendance& attendance);
-  // How many more hosts must attach.
-  size_t awaited() const { return context_.awaits_majority() ? std::max<size_t>(awaited_, 1) : 0; }
+  void review_soon() { alarm_.ring_soon(); }
+  // How many more voters must attach before the VMs that are down may start.
+  size_t awaited() const;
 
  private:
-  void count();
+  using Record = cluster::QuorumRecord;
+  using List = google::protobuf::RepeatedPtrField<std::string>;
+
+  void on_host(const Host& host) override;
+  void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
+  void on_quorum() override { review_soon(); }
+
+  void review();
+  void take_attendance(Record& record) const;
+  bool has_heard_every_host(const Record& record) const;
+  void choose_voters(Record& record);
+  void collect_syncs(Record& record);
+  // Of the newest record that was taken from a fenced host.
+  uint64_t revision_to_witness() const;
+  // How many more it takes for `hosts` to be a majority of `voters`.
+  size_t shortfall(const List& voters, const List& hosts) const;
+  bool have_witnessed(const List& voters, const List& synced) const;
 
   Context& context_;
-  const Sessions& sessions_;
-  Gossiper& gossiper_;
+  const Membership& membership_;
+  Sessions& sessions_;
   Alarm alarm_;
-  // To any controller, in this timeline.
-  Names attached_;
-  size_t awaited_ = 0;
+  bool writing_ = false;
+  // The voters that the planner would like, and whether a host has changed since it chose them.
+  std::vector<std::string> wanted_;
+  bool hosts_changed_ = true;
+  Time next_choice_ = Time::min();
 };
 
 }  // namespace baton::control

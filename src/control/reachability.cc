@@ -51,7 +51,8 @@ void Reachability::on_vouched_for(const std::string& host) {
 
 void Reachability::suspect(const Host& host, Duration grace) {
   const bool attached = sessions_.attached(host.name);
-  if (attached && host.record.unreachable()) {
+  // One that is not accounted for comes up when its list has been taken in.
+  if (attached && host.record.unreachable() && host.accounted_for) {
     doubts_[host.name] = context_.now();
     alarm_.ring_soon();
   } else if (!attached && host.up() && membership_.serves(host.spec().rack())) {
@@ -79,7 +80,6 @@ void Reachability::review() {
 void Reachability::record(const Host& host, bool unreachable) {
   cluster::HostRecord record = host.record;
   record.set_unreachable(unreachable);
-  record.set_generation(context_.store.position().generation());
   record.set_reachability_changed_at(context_.clock.now_ms());
   store::Transaction transaction{.reads = {{keys::kHost + host.name}}};
   swap_in(transaction, keys::kHost + host.name, host.revision, record);

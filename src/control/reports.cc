@@ -68,7 +68,18 @@ bool Reports::awaits_clock_of(const Host& host) const {
 }
 
 void Reports::on_agent_refused(const cluster::RefusedAgent& agent) {
-  if (context_.fleet.host(agent.host())) refusals_[agent.host()] = {agent, context_.now()};
+  if (!context_.fleet.host(agent.host())) return;
+  refusals_[agent.host()] = {agent, context_.now()};
+  if (agent.holds_vms()) refusals_with_vms_[agent.host()] = {agent, context_.now()};
+}
+
+Names Reports::hosts_with_refused_vms() const {
+  Names hosts;
+  for (const auto& [name, refusal] : refusals_with_vms_) {
+    const bool stands = refusal.agent.run() == context_.fleet.host(name)->record.run();
+    if (stands && context_.now() <= refusal.at + kRefusalLasts) hosts.insert(name);
+  }
+  return hosts;
 }
 
 const cluster::RefusedAgent* Reports::refused_agent(const std::string& host) const {

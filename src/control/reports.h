@@ -48,6 +48,8 @@ class Reports : public Fleet::Listener {
   // Null unless an agent has lately been refused in place of the host's present run.
   const cluster::RefusedAgent* refused_agent(const std::string& host) const;
   size_t count_refused_agents() const;
+  // Those whose name a refused agent asks for, while it holds VMs.
+  Names hosts_with_refused_vms() const;
 
   // Each is empty if nothing has been heard.
   const OfHost& of_host(const std::string& name) const;
@@ -77,6 +79,7 @@ class Reports : public Fleet::Listener {
   std::map<std::string, OfHost> hosts_;
   std::map<std::string, OfVm> vms_;
   std::map<std::string, Refusal> refusals_;
+  std::map<std::string, Refusal> refusals_with_vms_;
   std::map<std::string, OfMigration> migrations_;
   // Migrations that are over and still have their whole report, oldest first.
   std::deque<std::string> past_;

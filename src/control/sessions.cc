@@ -88,7 +88,15 @@ void Sessions::on_message(SessionId id, const cluster::HostMessage& message) {
   from->heard = context_.now();
   if (!from->host) return on_message_before_welcome(*from, message);
   if (message.has_heartbeat()) return listener_.on_heartbeat(*from->host, message.heartbeat());
-  if (message.has_unrecorded()) return unrecorded_.on_list(*from->host, message.unrecorded());
+  if (message.has_unrecorded()) {
+    from->lists_nothing = message.unrecorded().copies().empty();
+    return unrecorded_.on_list(*from->host, message.unrecorded());
+  }
+  if (message.has_synced_revision()) {
+    const bool awaited = from->synced < from->asked_to_sync;
+    from->synced = static_cast<Revision>(std::min<uint64_t>(message.synced_revision(), from->shown));
+    return awaited ? listener_.on_synced() : void();
+  }
   relay_write(*from, {HostName{from->host->name}, from->run}, message);
 }
 
@@ -169,8 +177,19 @@ void Sessions::check_position(Session& session, bool may_register) {
   const cluster::StorePosition& seen = session.hello.seen();
   const Continuity found = continuity(seen, context_.store.record(), context_.store.position().revision());
   session.outdated = seen.timeline() != 0 && found != Continuity::kKept;
-  session.dissents = session.outdated && found == Continuity::kLost;
-  if (!session.dissents || !context_.network.is_signed(seen)) return admit(session, may_register);
+  const bool dissents = session.outdated && found == Continuity::kLost;
+  session.remembers = seen.timeline() != 0 && !seen.provisional() && !dissents;
+  if (!dissents) return admit(session, may_register);
+  if (!context_.network.is_signed(seen)) {
+    const std::string& name = session.hello.spec().name();
+    if (dissenters_.insert(name).second) {
+      context_.observer.on_note("unproven_rollback", name,
+                                "it says that the store has lost writes, but its signer is not trusted");
+    }
+    // It may be right. So until it has been outvoted it keeps what it saw, and does nothing that these records say.
+    const bool may_be_right = context_.awaits_majority() && !context_.fleet.quorum().voters().empty();
+    return may_be_right ? close(session) : admit(session, may_register);
+  }
   // The barrier may have been passed without the store, and the host may have come from a controller that knows more.
   context_.commit({}, [this, seen, host = session.hello.spec().name()](const store::Outcome& outcome) {
     if (unknown(outcome) || continuity(seen, context_.store.record(), outcome.revision) != Continuity::kLost) return;
@@ -208,12 +227,18 @@ bool Sessions::may_replace(Session& session, const Host& host) {
   // A run of an older version left nothing to check.
   const bool nothing_to_ask = !record.has_machine() || (record.fenced() && !hello.has_machine());
   const bool answered = hello.answer().revision() == static_cast<uint64_t>(host.revision);
-  const bool proven = nothing_to_ask || (answered && hello.answer().obstacle().empty());
+  // Since that fence, any machine may have had the name, and none can show that it was the last.
+  const bool old_fence = record.fenced() && !host.accounted_for;
+  const bool proven = !old_fence && (nothing_to_ask || (answered && hello.answer().obstacle().empty()));
   // Virtual machines can be cloned with all their identifiers. One that is still heard has not rebooted.
   const bool contradicted = attached(host.name) && hello.machine().boot_id() != record.machine().boot_id();
   if (proven && !contradicted) return true;
   if (proven) {
     refuse(session, host, "the host's agent is still connected. Give a clone a name and a certificate of its own");
+  } else if (answered && old_fence) {
+    refuse(session, host,
+           "the host's fence is from before the store was restored, and another machine may have had the name since. "
+           "If every other machine of this name is powered off, fence the host again");
   } else if (answered) {
     refuse(session, host, hello.answer().obstacle());
   }
@@ -224,7 +249,7 @@ bool Sessions::may_replace(Session& session, const Host& host) {
     cluster::Challenge& challenge = *message.mutable_challenge();
     challenge.set_revision(host.revision);
     challenge.set_run(record.run());
-    challenge.set_fenced(record.fenced());
+    challenge.set_fenced(is_name_free(host));
     if (record.has_machine()) *challenge.mutable_machine() = record.machine();
   } else {
     session.restricted = true;
@@ -239,10 +264,17 @@ bool Sessions::may_replace(Session& session, const Host& host) {
   return false;
 }
 
+// A rollback may have brought the fence back, after the name was given to a machine that still runs.
+bool Sessions::is_name_free(const Host& host) const {
+  return host.record.fenced() && host.accounted_for &&
+         (!context_.awaits_majority() || host.record.fenced_in() == context_.store.position().timeline());
+}
+
 void Sessions::refuse(const Session& session, const Host& host, std::string_view why) {
   cluster::RefusedAgent agent;
   agent.set_host(host.name);
   agent.set_run(host.record.run());
+  agent.set_holds_vms(session.hello.processes() > 0);
   agent.set_why(
       fmt::format("the agent at {} may not run as {}: {}", session.hello.spec().peer_address(), host.name, why));
   listener_.on_agent_refused(agent);
@@ -264,14 +296,10 @@ void Sessions::welcome(Session& session, const Host& host) {
   greeting.mutable_welcome()->set_silence_ms(to_ms(session.pulse.silence));
   greeting.mutable_welcome()->set_cluster_id(context_.options.cluster.value);
   greeting.mutable_welcome()->set_forget_records(session.outdated);
-  greeting.mutable_welcome()->set_list_unrecorded(needs_list_from(host, context_));
+  greeting.mutable_welcome()->set_list_unrecorded(needs_list_from(host, context_) || !session.remembers);
   *greeting.mutable_welcome()->mutable_time() = context_.clock.now();
   send(session, std::move(greeting));
   session.hello.clear_seen();
-  if (session.dissents) {
-    context_.observer.on_note("unproven_rollback", host.name,
-                              "it says that the store has lost writes, but its signer is not trusted");
-  }
 
   cluster::ControllerMessage records;
   records.mutable_records()->set_everything(true);
@@ -364,12 +392,25 @@ void Sessions::send_guests_home() {
   }
 }
 
-std::vector<std::string> Sessions::assenting_hosts() const {
-  std::vector<std::string> hosts;
-  for (const auto& [name, session] : by_host_) {
-    if (!session->dissents) hosts.push_back(name);
+bool Sessions::remembers(const std::string& host) const {
+  return attached(host) && by_host_.at(host)->remembers;
+}
+
+bool Sessions::lists_nothing(const std::string& host) const {
+  return attached(host) && by_host_.at(host)->lists_nothing;
+}
+
+bool Sessions::has_synced(const std::string& host, Revision revision) {
+  Session* session = session_of(host);
+  if (!session) return false;
+  const Revision present = context_.store.position().revision();
+  if (session->asked_to_sync < revision && revision <= present) {
+    session->asked_to_sync = present;
+    cluster::ControllerMessage message;
+    message.set_sync_position(true);
+    send(*session, std::move(message));
   }
-  return hosts;
+  return session->synced >= revision;
 }
 
 std::vector<std::string> Sessions::hosts_to_vouch_for() const {
@@ -393,14 +434,24 @@ void Sessions::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision rev
   Names hosts;
   for (auto& host : hosts_named(before)) hosts.insert(std::move(host));
   for (auto& host : hosts_named(vm ? vm->record : before)) hosts.insert(std::move(host));
-  for (const auto& host : hosts) {
-    Session* session = session_of(host);
-    if (!session) continue;
-    if (session->unsent.views().empty()) with_unsent_.push_back(session->id);
-    *session->unsent.add_views() =
-        record_view(vm ? vm->name : before.name(), vm ? &vm->record : nullptr, revision, context_);
-    flush_.ring_soon();
+  for (const auto& host : hosts) send_soon(host, vm ? vm->name : before.name(), vm ? &vm->record : nullptr, revision);
+}
+
+// Their hosts would find out by themselves, but later.
+void Sessions::on_quorum() {
+  for (const std::string& name : context_.fleet.vms_taken_from_fenced_hosts()) {
+    const Vm& vm = *context_.fleet.vm(name);
+    if (!context_.holds_start(vm)) send_soon(vm.owner->name, name, &vm.record, vm.revision);
   }
+}
+
+void Sessions::send_soon(const std::string& host, const std::string& vm, const cluster::VmRecord* record,
+                         Revision revision) {
+  Session* session = session_of(host);
+  if (!session) return;
+  if (session->unsent.views().empty()) with_unsent_.push_back(session->id);
+  *session->unsent.add_views() = record_view(vm, record, revision, context_);
+  flush_.ring_soon();
 }
 
 void Sessions::send_records() {
@@ -415,10 +466,11 @@ void Sessions::send_records() {
 
 void Sessions::send(Session& session, cluster::ControllerMessage message) {
   const cluster::StorePosition& position = context_.store.position();
-  // A host may be right although its signer is no longer trusted. So it keeps what it saw until it has been outvoted.
-  session.dissents &= context_.awaits_majority();
-  if (!session.dissents && std::exchange(session.shown, position.revision()) != position.revision())
+  session.remembers |= !context_.awaits_majority() || context_.fleet.quorum().voters().empty();
+  if (std::exchange(session.shown, position.revision()) != position.revision()) {
     *message.mutable_position() = position;
+    message.set_provisional(!session.remembers);
+  }
   context_.network.send(session.id, std::move(message));
 }
 

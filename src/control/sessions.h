@@ -35,6 +35,8 @@ class Sessions : public Fleet::Listener {
     virtual void on_attached(const Host& host) = 0;
     virtual void on_detached(const Host& host) = 0;
     virtual void on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbeat) = 0;
+    // A host has synced its position.
+    virtual void on_synced() = 0;
     virtual void on_agent_refused(const cluster::RefusedAgent& agent) = 0;
     // Adds what the host should know about sharing the network.
     virtual void add_bandwidth(const Host& host, cluster::ControllerHeartbeat& heartbeat) = 0;
@@ -51,8 +53,12 @@ class Sessions : public Fleet::Listener {
   void send_heartbeat(const std::string& host);
 
   bool attached(const std::string& host) const { return by_host_.contains(host); }
-  // Those that are attached, and know of nothing that the store lacks.
-  std::vector<std::string> assenting_hosts() const;
+  // It is attached, and would have shown any rollback of what it had synced.
+  bool remembers(const std::string& host) const;
+  // It is attached, and has said that the records account for all its copies.
+  bool lists_nothing(const std::string& host) const;
+  // Whether it is attached, and has synced a position of that revision. If not, it is asked to.
+  bool has_synced(const std::string& host, Revision revision);
   // Those that another controller might otherwise call unreachable.
   std::vector<std::string> hosts_to_vouch_for() const;
   size_t size() const { return by_host_.size(); }
@@ -71,8 +77,13 @@ class Sessions : public Fleet::Listener {
     bool restricted = false;
     // What its host has seen of the store is not of this generation.
     bool outdated = false;
-    // It says that the store has lost writes, and cannot prove it.
-    bool dissents = false;
+    // Its host has lost no position since a rollback was last ruled out.
+    bool remembers = false;
+    // Its host's latest list had no copies.
+    bool lists_nothing = false;
+    // Of the positions that it was last asked to sync, and that it has.
+    Revision asked_to_sync = 0;
+    Revision synced = 0;
     // Of the position that it was last sent.
     Revision shown = 0;
     RunNumber run;
@@ -87,6 +98,8 @@ class Sessions : public Fleet::Listener {
 
   void on_host(const Host& host) override;
   void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
+  void on_quorum() override;
+  void send_soon(const std::string& host, const std::string& vm, const cluster::VmRecord* record, Revision revision);
 
   void on_hello(SessionId id, const cluster::Hello& hello);
   // Carries on with the session once the mirror is fresh.
@@ -98,6 +111,8 @@ class Sessions : public Fleet::Listener {
   void refuse(const Session& session, const Host& host, std::string_view why);
   void on_message_before_welcome(Session& session, const cluster::HostMessage& message);
   void relay_write(Session& session, const HostWrites::Author& author, const cluster::HostMessage& message);
+  // Whether the host's fence lets any machine have its name.
+  bool is_name_free(const Host& host) const;
   void welcome(Session& session, const Host& host);
   HostWrites::Done relay_to(Session& session);
   void on_pulse(Session& session);
@@ -123,6 +138,8 @@ class Sessions : public Fleet::Listener {
   std::map<SessionId, Session> sessions_;
   std::map<std::string, Session*> by_host_;
   Names guests_;
+  // Those that the log has named as unable to prove a rollback.
+  Names dissenters_;
   std::string last_looked_at_;
   // When each host was last sent elsewhere. If it comes straight back, it cannot get there.
   std::map<std::string, Time> redirected_;

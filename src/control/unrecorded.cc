@@ -1,6 +1,8 @@
 // One write in flight for each host, and none unless the store would change.
 #include "control/unrecorded.h"
 
+#include <fmt/ranges.h>
+
 #include "control/calls.h"
 #include "control/host_writes.h"
 #include "control/keys.h"
@@ -18,6 +20,9 @@ constexpr size_t kVmsInOneWrite = 16;
 constexpr size_t kBytesInOneWrite = 256 << 10;
 // Every controller goes through every stored list each second. The rest show once these are dealt with.
 constexpr int kMostCopiesStored = 1000;
+// Controllers start again after a restore, and hosts that are well have reported this long afterwards.
+constexpr Duration kTimeToReport = 8s;
+constexpr size_t kMostHostsNamed = 10;
 
 // A stored list is in order of name.
 const cluster::Copy* find_listed(const Host& host, const std::string& vm, const Context& context) {
@@ -50,13 +55,45 @@ std::map<std::string, const cluster::Copy*> unrecorded_copies_of(const std::stri
   return copies;
 }
 
+bool is_believed(const std::string& host, const Context& context) {
+  return context.fleet.hosts().at(host).up() || !context.fleet.revocations().contains("host:" + host);
+}
+
+bool may_have_rival_copy(const std::string& vm, const Context& context) {
+  return !context.fleet.unaccounted_hosts().empty() || !unrecorded_copies_of(vm, context).empty();
+}
+
+absl::Status check_all_reported(bool for_a_name, const Context& context, const Reports& reports) {
+  const Fleet& fleet = context.fleet;
+  if (context.store.record().restored_at() == 0) return absl::OkStatus();
+  std::vector<std::string> hosts;
+  for (const std::string& host : fleet.unaccounted_hosts()) {
+    if (for_a_name && fleet.fenced_hosts().contains(host)) continue;
+    hosts.push_back(hosts.size() == kMostHostsNamed ? "others" : host);
+    if (hosts.size() > kMostHostsNamed) break;
+  }
+  if (!hosts.empty()) {
+    const bool soon = context.healthy_for() < kTimeToReport;
+    return {soon ? absl::StatusCode::kUnavailable : absl::StatusCode::kFailedPrecondition,
+            fmt::format("the store was restored, and these hosts have yet to say which VMs they run: {}. Bring each "
+                        "back; or if it is powered off, fence it, even if the backup has it as fenced",
+                        fmt::join(hosts, ", "))};
+  }
+  for (const std::string& host : reports.hosts_with_refused_vms()) {
+    if (for_a_name && !fleet.fenced_hosts().contains(host)) continue;
+    return refused("an agent that was refused the name {0} holds VMs that are not listed; see `baton host show {0}`",
+                   host);
+  }
+  return absl::OkStatus();
+}
+
 absl::Status check_unlisted(const std::string& vm, absl::StatusCode code, const Context& context) {
   for (const auto& [host, copy] : unrecorded_copies_of(vm, context)) {
-    if (!context.fleet.hosts().at(host).up()) continue;
+    if (!is_believed(host, context)) continue;
     return {code,
             fmt::format("host {} holds an unrecorded VM named {}; see `baton vm list --state unrecorded`. If that host "
-                        "was taken over, revoke its certificate",
-                        host, vm)};
+                        "was taken over, `baton revoke host:{}`",
+                        host, vm, host)};
   }
   return absl::OkStatus();
 }
@@ -64,6 +101,20 @@ absl::Status check_unlisted(const std::string& vm, absl::StatusCode code, const 
 absl::Status no_such_vm(const std::string& vm, const Context& context) {
   const absl::Status listed = check_unlisted(vm, absl::StatusCode::kNotFound, context);
   return listed.ok() ? not_found("VM", vm) : listed;
+}
+
+std::string holder_of_newer_copy(const std::string& host, const cluster::Copy& copy, const Context& context) {
+  for (const auto& [other, rival] : unrecorded_copies_of(copy.vm(), context)) {
+    if (other == host || !is_believed(other, context)) continue;
+    if (!rival->given_up() || migration::descends_from(*rival, copy)) return other;
+  }
+  return "";
+}
+
+bool is_superseded(const std::string& host, const cluster::Copy& copy, const Context& context) {
+  const Vm* vm = context.fleet.vm(copy.vm());
+  return copy.given_up() && vm && vm->record.id() == copy.vm_id() && context.is_current(vm->record) &&
+         vm->owner->name != host;
 }
 
 std::string advice_on(const std::string& host, const cluster::Copy& copy, const Context& context) {
@@ -79,7 +130,15 @@ std::string advice_on(const std::string& host, const cluster::Copy& copy, const 
   }
   if (!copy.given_up()) return fmt::format("a copy is left running on host {}; {} or {}", host, adopt, end);
   const std::string paused = fmt::format("a copy is paused on host {}, having given the VM up", host);
-  if (vm && context.is_current(vm->record) && vm->owner->name != host) return fmt::format("{}; {}", paused, end);
+  if (is_superseded(host, copy, context)) return fmt::format("{}; {}", paused, end);
+  if (const std::string other = holder_of_newer_copy(host, copy, context); !other.empty()) {
+    return fmt::format("{}; see first to the copy on host {}, which may be newer", paused, other);
+  }
+  for (const auto& [other, rival] : unrecorded_copies_of(copy.vm(), context)) {
+    if (other == host || !is_believed(other, context) || migration::descends_from(copy, *rival)) continue;
+    return fmt::format("{}, and nothing shows whether it or that on host {} is newer; {} chooses it, and ends neither",
+                       paused, other, adopt);
+  }
   // Ending a copy cannot be undone, but adopting one only sets the journal aside.
   if (vm && !migration::describes(vm->record, host, copy)) {
     return fmt::format(
@@ -95,10 +154,15 @@ std::string advice_on(const std::string& host, const cluster::Copy& copy, const 
 
 bool needs_list_from(const Host& host, const Context& context) {
   const auto is_old = [&](const Vm* vm) { return !context.is_current(vm->record); };
-  return !host.unrecorded.copies().empty() || std::ranges::any_of(host.vms, is_old);
+  return !host.accounted_for || !host.unrecorded.copies().empty() || std::ranges::any_of(host.vms, is_old);
+}
+
+UnrecordedLists::UnrecordedLists(Context& context) : context_(context), alarm_(context.timers, [this] { work(); }) {
+  context.fleet.add_listener(*this);
 }
 
 void UnrecordedLists::on_list(const Host& host, const cluster::CopyList& list) {
+  deferred_.erase(&host);
   cluster::CopyList& kept = pending_[&host] = {};
   for (const cluster::Copy& copy : list.copies()) {
     const bool in_order = kept.copies().empty() || kept.copies().rbegin()->vm() < copy.vm();
@@ -106,8 +170,53 @@ void UnrecordedLists::on_list(const Host& host, const cluster::CopyList& list) {
   }
   // Another controller's write may be about to empty the stored list.
   if (!host.unrecorded.copies().empty()) in_doubt_.insert(&host);
+  enqueue(host);
+}
+
+void UnrecordedLists::on_detached(const Host& host) {
+  pending_.erase(&host);
+  deferred_.erase(&host);
+}
+
+void UnrecordedLists::on_vm(const cluster::VmRecord& before, const Vm* /*vm*/, Revision /*revision*/) {
+  reconsider(before.name());
+}
+
+void UnrecordedLists::on_host(const Host& host) {
+  if (deferred_.empty()) return;
+  for (const Vm* vm : host.vms) reconsider(vm->name);
+}
+
+void UnrecordedLists::reconsider(const std::string& vm) {
+  if (deferred_.empty()) return;
+  for (const std::string& name : context_.fleet.hosts_by_unrecorded_vm()[vm]) {
+    const Host& host = context_.fleet.hosts().at(name);
+    if (auto list = deferred_.extract(&host)) {
+      pending_.insert(std::move(list));
+      enqueue(host);
+    }
+  }
+}
+
+void UnrecordedLists::enqueue(const Host& host) {
   if (queued_or_writing_.insert(&host).second) queue_.push_back(&host);
   alarm_.ring_soon();
+}
+
+// Any host can learn a VM's id. So one that the record does not name is believed only once the owner has said that it
+// lacks the VM, or has been fenced.
+bool UnrecordedLists::awaits_owner(const Host& host, const cluster::Copy& copy) const {
+  const Vm* vm = context_.fleet.vm(copy.vm());
+  if (!vm || vm->owner == &host || context_.is_current(vm->record)) return false;
+  return !vm->owner->accounted_for || vm->record.missing_in() != context_.store.position().generation();
+}
+
+void UnrecordedLists::account_for(const Host& host, store::Transaction& transaction) const {
+  cluster::HostRecord record = host.record;
+  record.set_generation(context_.store.position().generation());
+  record.set_unreachable(false);
+  record.set_reachability_changed_at(context_.clock.now_ms());
+  swap_in(transaction, keys::kHost + host.name, host.revision, record);
 }
 
 void UnrecordedLists::work() {
@@ -120,9 +229,12 @@ void UnrecordedLists::work() {
     if (const auto list = pending_.find(&host); list != pending_.end()) {
       update_records(host, list->second, transaction);
       if (transaction.puts.empty()) update_list(host, list->second, transaction);
+      if (transaction.puts.empty() && !host.accounted_for) account_for(host, transaction);
     }
     if (transaction.puts.empty()) {
-      pending_.erase(&host);
+      auto list = pending_.extract(&host);
+      const auto waits = [&](const cluster::Copy& copy) { return awaits_owner(host, copy); };
+      if (list && std::ranges::any_of(list.mapped().copies(), waits)) deferred_.insert(std::move(list));
       queued_or_writing_.erase(&host);
       continue;
     }
@@ -148,7 +260,7 @@ void UnrecordedLists::update_records(const Host& host, const cluster::CopyList& 
     const Vm* vm = context_.fleet.vm(copy.vm());
     if (!vm || !(copy.silent() || migration::may_adopt(vm->record, present, host.name, copy))) continue;
     may_run_here.insert(vm->name);
-    if (copy.silent() || !copy.has_snapshot() || is_full()) continue;
+    if (copy.silent() || !copy.has_snapshot() || awaits_owner(host, copy) || is_full()) continue;
     cluster::VmRecord record = vm->record;
     migration::make_current(record, present, context_.new_id());
     migration::adopt(record, host.name, host.record.run(), copy);

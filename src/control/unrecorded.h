@@ -4,7 +4,7 @@
 
 #include <absl/status/status.h>
 
-#include "control/context.h"
+#include "control/reports.h"
 
 namespace baton::control {
 
@@ -12,32 +12,51 @@ namespace baton::control {
 const google::protobuf::RepeatedPtrField<cluster::Copy>& unrecorded_on(const Host& host, const Context& context);
 // By host.
 std::map<std::string, const cluster::Copy*> unrecorded_copies_of(const std::string& vm, const Context& context);
-// Refuses while a host that is up lists a VM of that name. So a host that lies can hold nothing up once it is shut out.
+// Whether what the host last listed still counts. So a host that lies can hold nothing up once it is revoked or fenced.
+bool is_believed(const std::string& host, const Context& context);
+// Whether some host lists a copy of the VM, or has yet to report.
+bool may_have_rival_copy(const std::string& vm, const Context& context);
+// Refuses, naming them, while there are hosts that may hold VMs which no list has. A fence from before the restore is
+// trusted only `for_a_name`.
+absl::Status check_all_reported(bool for_a_name, const Context& context, const Reports& reports);
+// Refuses while a host that is believed lists a VM of that name.
 absl::Status check_unlisted(const std::string& vm, absl::StatusCode code, const Context& context);
 // For a name that has no record. It says so if a host lists that name.
 absl::Status no_such_vm(const std::string& vm, const Context& context);
+// A host with a copy of that VM which is known to be newer than this paused one, or which may be running. Empty: none.
+std::string holder_of_newer_copy(const std::string& host, const cluster::Copy& copy, const Context& context);
+// Whether it is a paused copy of a VM that is recorded on another host.
+bool is_superseded(const std::string& host, const cluster::Copy& copy, const Context& context);
 // What the copy is, and what an operator should type.
 std::string advice_on(const std::string& host, const cluster::Copy& copy, const Context& context);
 // Whether the store is waiting for the host's list, even an empty one.
 bool needs_list_from(const Host& host, const Context& context);
 
-class UnrecordedLists {
+class UnrecordedLists : private Fleet::Listener {
  public:
-  explicit UnrecordedLists(Context& context) : context_(context), alarm_(context.timers, [this] { work(); }) {}
+  explicit UnrecordedLists(Context& context);
 
   // Replaces any from that host that the store does not reflect yet.
   void on_list(const Host& host, const cluster::CopyList& list);
   // The host sends it again after its next Welcome.
-  void on_detached(const Host& host) { pending_.erase(&host); }
+  void on_detached(const Host& host);
 
  private:
+  void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
+  void on_host(const Host& host) override;
+  void reconsider(const std::string& vm);
+  void enqueue(const Host& host);
   void work();
+  bool awaits_owner(const Host& host, const cluster::Copy& copy) const;
+  void account_for(const Host& host, store::Transaction& transaction) const;
   void update_records(const Host& host, const cluster::CopyList& list, store::Transaction& transaction) const;
   void update_list(const Host& host, const cluster::CopyList& list, store::Transaction& transaction) const;
 
   Context& context_;
   Alarm alarm_;
   std::map<const Host*, cluster::CopyList, ByName> pending_;
+  // Lists that the store reflects, but that have a copy which a record will follow once its owner has been heard.
+  std::map<const Host*, cluster::CopyList, ByName> deferred_;
   // Each waits for its turn here, and again after each write.
   std::deque<const Host*> queue_;
   std::set<const Host*, ByName> queued_or_writing_;

@@ -52,17 +52,24 @@ bool Views::is_missing(const Vm& vm) const {
 }
 
 bool Views::is_held(const Vm& vm) const {
-  return context_.holds_start(vm.record) && vm.owner->up() && !is_said_to_run(vm);
+  // The voters witness a fence within moments, if enough of them are up.
+  const auto& voters = fleet_.quorum().voters();
+  const auto up = std::ranges::count_if(voters, [&](const auto& name) { return fleet_.host(name) && fleet_.host(name)->up(); });
+  if (!context_.awaits_majority() && 2 * up >= voters.size()) return false;
+  return context_.holds_start(vm) && vm.owner->up() && !is_said_to_run(vm);
 }
 
 std::string Views::wait_after_restore(const Vm& vm) const {
   for (const auto& [host, copy] : unrecorded_copies_of(vm.name, context_)) {
-    if (fleet_.hosts().at(host).up() && (is_missing(vm) || copy->silent())) return advice_on(host, *copy, context_);
+    if (is_believed(host, context_) && (is_missing(vm) || copy->silent())) return advice_on(host, *copy, context_);
   }
   if (!is_missing(vm) && vm.owner->up())
     return fmt::format("waiting for host {} to confirm that it runs the VM", vm.owner->name);
   if (!is_missing(vm))
     return waiting_for_host(vm.owner->name, "say whether it runs the VM, since the store was restored");
+  if (const absl::Status status = check_all_reported(/*for_a_name=*/false, context_, reports_); !status.ok()) {
+    return fmt::format("no host has said that it runs the VM, and it may run on one that is away: {}", std::string(status.message()));
+  }
   return fmt::format(
       "the store was restored, and no host has said that it runs the VM. It may run on one that is away, "
       "or that joined after the backup. If it runs nowhere, `baton vm recover {}`",
@@ -101,10 +108,10 @@ v1::Vm Views::of(const Vm& vm) const {
     view.set_waiting_for(doubt_of(vm));
   } else if (is_held(vm)) {
     view.set_waiting_for(
-        fmt::format("waiting for a majority of the hosts, which would show if the store had been rolled "
-                    "back. Bring back or fence those that are away; if none is, look for `unproven_rollback` in the "
-                    "controllers' logs. Or, if the VM runs nowhere, `baton vm recover {}`",
-                    vm.name));
+        fmt::format("waiting for a majority of hosts {}, which would show a rollback of the store. Bring back those that "
+                    "are away, or fence and remove those that are gone; if none is, see \"Hosts are awaited\" in the "
+                    "runbook. Or, if the VM runs nowhere, `baton vm recover {}`",
+                    fmt::join(fleet_.quorum().voters(), ", "), vm.name));
   } else if (vm.record.deleting() && !vm.record.leftovers().empty()) {
     view.set_waiting_for(waiting_for_host(vm.record.leftovers(0).host(), "drop its old copy"));
   } else if (vm.owner->record.fenced()) {

@@ -40,7 +40,7 @@ class Views {
   bool is_said_to_run(const Vm& vm) const;
   // Its record predates a restore, and its owner is known not to run it.
   bool is_missing(const Vm& vm) const;
-  // It is down, and may not start until a majority of the hosts have attached.
+  // It is down, and may not start until more hosts have attached: see quorum.h.
   bool is_held(const Vm& vm) const;
   std::string wait_after_restore(const Vm& vm) const;
   std::string doubt_of(const Vm& vm) const;

@@ -28,9 +28,11 @@ void add_blocker(v1::Drain& view, const std::string& vm, const Host& host, const
   *blocker.mutable_failure() = failure;
 }
 
-// A VM that has no record cannot migrate, and a drain that leaves it behind has not emptied its host.
+// A VM that has no record cannot migrate, and a drain that leaves it behind has not emptied its host. A paused copy of
+// a VM that has left is not a VM, though the host is not safe to reboot until an operator has ended it.
 void count_unrecorded_vms(v1::Drain& view, const Host& host, const Context& context) {
   for (const cluster::Copy& copy : unrecorded_on(host, context)) {
+    if (is_superseded(host.name, copy, context)) continue;
     v1::Failure failure;
     failure.set_reason(v1::REASON_INCOMPATIBLE);
     failure.set_detail("the host holds it, but the records do not account for it");
@@ -89,6 +91,7 @@ struct Views::Census {
 void Views::count_host(const Host& host, const Drain& drain, Census& census) const {
   v1::Drain& view = census.view;
   count_unrecorded_vms(view, host, context_);
+  if (fleet_.unaccounted_hosts().contains(host.name)) census.unreachable = &host;
   DrainForecast::Work work;
   for (const Vm* vm : host.vms) {
     // One that is on its way here will have to leave again.

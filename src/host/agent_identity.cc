@@ -19,6 +19,7 @@ bool Agent::may_call() const {
 void Agent::complete_hello(cluster::Hello& hello) {
   hello.set_cluster_id(facts_.cluster.value);
   *hello.mutable_seen() = options_.position;
+  hello.set_processes(facts_.processes);
 }
 
 // Returns false, having hung up, if the controller is another cluster's.
@@ -50,10 +51,21 @@ void Agent::on_welcome(const cluster::Welcome& welcome) {
   }
 }
 
-void Agent::note_position(const cluster::StorePosition& position) {
+void Agent::note_position(const cluster::StorePosition& position, bool provisional) {
   options_.position.clear_earlier_generations();
   options_.position.MergeFrom(position);
+  options_.position.set_provisional(provisional);
   ports_.observer.on_position(options_.position);
+}
+
+void Agent::sync_position() {
+  ports_.observer.sync_position([this, generation = options_.position.generation(),
+                                 revision = options_.position.revision()] {
+    if (superseded_ || generation != options_.position.generation()) return;
+    cluster::HostMessage message;
+    message.set_synced_revision(revision);
+    session_.send(std::move(message));
+  });
 }
 
 void Agent::start_again() {
@@ -71,6 +83,7 @@ void Agent::list_unrecorded() {
   for (const auto& [name, vm] : vms_) {
     if (!vm.custody.is_listed()) continue;
     cluster::Copy& copy = *list.add_copies() = vm.custody.copy();
+    if (copy.silent() && now() < list_regardless_at_) return;
     copy.set_vm(name.value);
     snapshots += Bytes{copy.snapshot().ByteSizeLong()};
     if (snapshots > kMostSnapshots) copy.clear_snapshot();

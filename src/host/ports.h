@@ -1,6 +1,7 @@
 // Everything that an agent touches. A real host, a hollow one and the simulator each supply their own.
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "base/ids.h"
@@ -83,6 +84,9 @@ class Observer {
   virtual void on_joined(const ClusterId& /*cluster*/) {}
   // The host's next agents should be given this as Options::position. It comes with most messages.
   virtual void on_position(const cluster::StorePosition& /*position*/) {}
+  // Calls `done` on the agent's thread once the latest position would outlast a power cut, and never if the disk fails.
+  // It may call it before returning, and may drop an earlier `done` that it has yet to call.
+  virtual void sync_position(const std::function<void()>& done) { done(); }
   // The store has no record of this run, and the agent has stopped work. A new one should be started at once.
   virtual void on_outdated() { on_superseded(); }
 };

@@ -71,6 +71,8 @@ std::string RestartCheck::find_obstacle(const cluster::Challenge& challenge) {
 
   // A run of an older version left nothing to check.
   if (challenge.fenced() || !challenge.has_machine()) {
+    // The next agent must be able to find the adopted VMs by the locks that they hold.
+    if (machine_.has_vms_of_another_host(here_.lock_id())) here_ = machine_.describe();
     machine_.lock(here_.lock_id());
     return {};
   }

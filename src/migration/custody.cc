@@ -250,6 +250,7 @@ vm::Identity Custody::identity() const {
   identity.set_cluster_id(host_.cluster.value);
   identity.set_vm_id(record().id());
   identity.set_lineage(record().lineage());
+  *identity.mutable_forebears() = record().forebears();
   return identity;
 }
 
@@ -261,12 +262,20 @@ cluster::Copy Custody::bare_copy() const {
   return copy;
 }
 
+bool Custody::is_listed() const {
+  if (description_ || (has_process() && view_.predates_restore())) return true;
+  // One that has yet to answer may be any copy of the VM.
+  if (process_ == Process::kSilent) return newest_epoch_started_ == 0 && !names_host(record(), host_.name);
+  return process_ == Process::kHeld && (unrecorded_ || !view_.has_record());
+}
+
 cluster::Copy Custody::copy() const {
   cluster::Copy copy = bare_copy();
   copy.set_silent(!description_);
   if (!description_) return copy;
   copy.set_cluster_id(standing_.identity().cluster_id());
   copy.set_given_up(given_up());
+  *copy.mutable_forebears() = standing_.identity().forebears();
   copy.set_newest_attempt(description_->newest_attempt());
   *copy.mutable_spec() = description_->spec();
   if (view_.predates_restore()) *copy.mutable_snapshot() = description_->snapshot();

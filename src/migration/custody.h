@@ -50,7 +50,7 @@ class Custody {
   // The records do not account for the process, so it is left as it is.
   bool unrecorded() const { return unrecorded_; }
   // Whether there is a process that controllers should know of, since no record accounts for it.
-  bool is_listed() const { return description_ || (has_process() && view_.predates_restore()); }
+  bool is_listed() const;
   // For one that is listed. The caller adds the VM's name.
   cluster::Copy copy() const;
   // How the process began, and why the last one failed.

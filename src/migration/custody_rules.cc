@@ -128,7 +128,10 @@ Custody::Wish Custody::leave_unrecorded(Actions& actions) {
   // The process is not the one that the record describes, so the record can go, and the copy be adopted in its place.
   if (removable(record(), host_.name)) return change(Change::REMOVE, 0);
   if (!host_.name.is(record().attempt().destination())) return std::nullopt;
-  Change refusal = change(Change::REFUSE, record().attempt().number());
+  // A source that names no lineage in its offer may have given this very copy its grant, before a restore was heard of.
+  const cluster::Attempt& attempt = record().attempt();
+  if (attempt.state() != cluster::Attempt::OPEN && attempt.number() == standing_.arrived_by()) return std::nullopt;
+  Change refusal = change(Change::REFUSE, attempt.number());
   *refusal.mutable_ending() = failed_ending(v1::REASON_INCOMPATIBLE, Retry::kMayHelp,
                                             host_.name.value + " holds an unrecorded VM of the same name",
                                             "end that one, or choose another destination");

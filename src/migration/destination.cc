@@ -11,6 +11,7 @@ namespace baton::migration {
 Destination::Destination(const HostFacts& host, const cluster::VmRecord& record)
     : host_(host),
       attempt_(record.attempt().number()),
+      lineage_(record.lineage()),
       source_(record.owner()),
       arrivals_(record.spec(), host.largest_device_window, host.tick),
       responder_(attempt_.value, arrivals_.devices()),

@@ -6,6 +6,11 @@
 #include "migration/ending.h"
 
 namespace baton::migration {
+namespace {
+
+constexpr int kForebearsKept = 8;
+
+}  // namespace
 
 bool is_current(const cluster::VmRecord& record, const cluster::StorePosition& present) {
   return record.generation() == present.generation();
@@ -17,6 +22,8 @@ void make_current(cluster::VmRecord& record, const cluster::StorePosition& prese
   record.set_timeline(present.timeline());
   record.set_lineage(lineage);
   record.clear_adopted();
+  record.clear_forebears();
+  record.clear_taken_from_fenced();
   record.clear_missing_in();
   record.clear_chosen_host();
   record.clear_epoch_run();
@@ -42,6 +49,13 @@ bool is_same_copy(const cluster::Copy& one, const cluster::Copy& other) {
   return one.lineage() == other.lineage() && one.epoch() == other.epoch();
 }
 
+bool descends_from(const cluster::Copy& copy, const cluster::Copy& other) {
+  if (copy.lineage() == other.lineage()) return copy.epoch() > other.epoch();
+  return std::ranges::any_of(copy.forebears(), [&](const journal::Forebear& forebear) {
+    return forebear.lineage() == other.lineage() && forebear.epoch() >= other.epoch();
+  });
+}
+
 bool may_adopt(const cluster::VmRecord& record, const cluster::StorePosition& present, const std::string& host,
                const cluster::Copy& copy) {
   if (is_current(record, present) || copy.silent() || copy.vm_id() != record.id()) return false;
@@ -59,6 +73,11 @@ void adopt(cluster::VmRecord& record, const std::string& host, uint64_t run, con
   record.mutable_adopted()->set_host(host);
   record.mutable_adopted()->set_lineage(copy.lineage());
   record.mutable_adopted()->set_epoch(copy.epoch());
+  *record.mutable_forebears() = copy.forebears();
+  if (record.forebears_size() >= kForebearsKept) record.mutable_forebears()->DeleteSubrange(0, 1);
+  journal::Forebear& forebear = *record.add_forebears();
+  forebear.set_lineage(copy.lineage());
+  forebear.set_epoch(copy.epoch());
   record.set_owner(host);
   record.set_epoch(copy.epoch());
   record.set_epoch_run(run);
@@ -84,6 +103,7 @@ void return_to_earlier_journal(cluster::VmRecord& record) {
   std::rotate(earlier.begin(), earlier.end() - 1, earlier.end());
   record.set_journal(std::exchange(earlier[0], record.journal()));
   record.set_epoch(record.epoch() + 1);
+  record.clear_forebears();
   record.clear_epoch_run();
   record.clear_running_run();
 }

@@ -20,6 +20,8 @@ void discard_attempts(cluster::VmRecord& record);
 // and only then do the handover's rules apply to the copy.
 bool describes(const cluster::VmRecord& record, const std::string& host, const cluster::Copy& copy);
 bool is_same_copy(const cluster::Copy& one, const cluster::Copy& other);
+// Whether `copy` is known to descend from `other`, and so to hold all the writes that `other` does.
+bool descends_from(const cluster::Copy& copy, const cluster::Copy& other);
 
 // This is the only case in which a host is believed about a VM whose record does not name it.
 bool may_adopt(const cluster::VmRecord& record, const cluster::StorePosition& present, const std::string& host,

@@ -113,6 +113,7 @@ bool recover(VmRecord& record, const HostName& host, RunNumber run, const Change
   if (!host.is(record.owner()) || record.has_attempt() || record.deleting()) return false;
   if (record.epoch() != change.epoch()) return false;
   raise_epoch(record, host, run);
+  record.clear_taken_from_fenced();
   return true;
 }
 

@@ -129,6 +129,7 @@ class Source {
 
   const HostFacts& host_;
   AttemptNumber attempt_;
+  uint64_t lineage_;
   std::string migration_;
   HostName destination_;
   Bytes state_size_;

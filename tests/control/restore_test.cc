@@ -89,6 +89,29 @@ class RestoreTest : public Rig {
     wait(1s);
   }
 
+  // Its VM is then held by no run that the store knows of.
+  void reboot_owner() {
+    host("a").restart();
+    wait(1s);
+  }
+
+  void fence(const std::string& name) {
+    const uint64_t run = call(&Api::get_host, named(name))->run();
+    ASSERT_TRUE(call(&Api::fence_host, fmt::format("name: '{}' run: {}", name, run)).ok());
+    wait(1s);
+  }
+
+  absl::Status remove(const std::string& name) { return call(&Api::remove_host, named(name)).status(); }
+  absl::Status create() { return call(&Api::create_vm, "name: 'new' spec { memory_bytes: 4096 }").status(); }
+  absl::Status recover() { return call(&Api::recover_vms, "names: 'vm'").status(); }
+  absl::Status adopt(const std::string& on) { return call(&Api::adopt_vm, "name: 'vm' host: '" + on + "'").status(); }
+
+  cluster::QuorumRecord quorum() {
+    cluster::QuorumRecord record;
+    EXPECT_TRUE(record.ParseFromString(store.entries().at(keys::kQuorum).value));
+    return record;
+  }
+
   v1::Vm vm() { return call(&Api::get_vm, named("vm")).value(); }
   v1::Cluster cluster() { return call(&Api::get_cluster, "").value(); }
 
@@ -96,6 +119,7 @@ class RestoreTest : public Rig {
 };
 
 TEST_F(RestoreTest, AStartWaitsForAMajorityOfTheHostsAndSaysSo) {
+  reboot_owner();
   host("b").go_silent();
   host("c").go_silent();
   restart_controller();
@@ -112,6 +136,7 @@ TEST_F(RestoreTest, AStartWaitsForAMajorityOfTheHostsAndSaysSo) {
 }
 
 TEST_F(RestoreTest, HostsThatJoinSinceTheLastMajorityHaveNoVote) {
+  reboot_owner();
   host("b").go_silent();
   host("c").go_silent();
   restart_controller();
@@ -122,19 +147,85 @@ TEST_F(RestoreTest, HostsThatJoinSinceTheLastMajorityHaveNoVote) {
   EXPECT_FALSE(recovers());
 }
 
-TEST_F(RestoreTest, FencedAndRemovedHostsAreNotAwaited) {
+TEST_F(RestoreTest, NoMajorityIsAwaitedOnceEveryOtherHostIsFenced) {
+  reboot_owner();
   host("b").go_silent();
   host("c").go_silent();
   restart_controller();
-  ASSERT_TRUE(call(&Api::fence_host, named("b")).ok());
+  fence("b");
+  EXPECT_FALSE(recovers());
+  ASSERT_TRUE(remove("c").ok());
   wait(1s);
   EXPECT_FALSE(recovers());
-  ASSERT_TRUE(call(&Api::remove_host, named("c")).ok());
-  wait(1s);
+  fence("c");
   EXPECT_TRUE(recovers());
 }
 
+TEST_F(RestoreTest, ARunThatHasHeldItsVmNeedsNoMajorityToStartItAgain) {
+  host("b").go_silent();
+  host("c").go_silent();
+  restart_controller();
+  ASSERT_EQ(cluster().hosts_awaited(), 1);
+  EXPECT_TRUE(recovers());
+}
+
+TEST_F(RestoreTest, AHostThatHasLostItsPositionHasNoVoteUntilTheOthersHaveVoted) {
+  reboot_owner();
+  host("b").go_silent();
+  host("c").go_silent();
+  restart_controller();
+  host("b").position.Clear();
+  host("b").restart();
+  wait(2s);
+  ASSERT_TRUE(host("b").attached);
+  EXPECT_FALSE(recovers());
+  restart_controller();
+  EXPECT_FALSE(recovers());
+
+  host("c").speak_again();
+  wait(5s);
+  host("c").go_silent();
+  restart_controller();
+  EXPECT_TRUE(recovers());
+}
+
+TEST_F(RestoreTest, AFencedHostsVmStartsOnlyOnceAMajorityHaveSyncedItsMove) {
+  host("a").go_silent();
+  host("c").syncs = false;
+  fence("a");
+  ASSERT_NE(record("vm").owner(), "a");
+  EXPECT_FALSE(recovers());
+  EXPECT_EQ(cluster().hosts_awaited(), 1);
+
+  host("c").syncs = true;
+  host("c").on_lost();
+  wait(1s);
+  EXPECT_NE(record("vm").epoch_run(), 0);
+}
+
+TEST_F(RestoreTest, FencesTakeNoVoteAwayUntilAFencedHostIsRemoved) {
+  for (const char* name : {"a", "b"}) host(name).go_silent();
+  for (const char* name : {"b", "a"}) fence(name);
+  ASSERT_EQ(record("vm").owner(), "c");
+  EXPECT_FALSE(recovers());
+  wait(10s);
+  EXPECT_THAT(vm().waiting_for(), HasSubstr("a majority of hosts a, b, c"));
+  for (const char* name : {"a", "b"}) ASSERT_TRUE(remove(name).ok());
+  wait(1s);
+  EXPECT_NE(record("vm").epoch_run(), 0);
+}
+
+TEST_F(RestoreTest, AnOddNumberOfHostsVoteAndACordonedOneIsTheFirstToBeLeftOut) {
+  add_host("d");
+  wait(1s);
+  EXPECT_THAT(quorum().voters(), testing::ElementsAre("a", "b", "c"));
+  start_drain("selector { hosts: 'b' }");
+  wait(1s);
+  EXPECT_THAT(quorum().voters(), testing::ElementsAre("a", "c", "d"));
+}
+
 TEST_F(RestoreTest, AnOperatorsWordStandsInForTheMajority) {
+  reboot_owner();
   EXPECT_THAT(call(&Api::recover_vms, "names: 'vm'"), Fails(absl::StatusCode::kFailedPrecondition));
   host("b").go_silent();
   host("c").go_silent();
@@ -144,6 +235,7 @@ TEST_F(RestoreTest, AnOperatorsWordStandsInForTheMajority) {
 }
 
 TEST_F(RestoreTest, HostsCountTowardTheMajorityWhicheverControllerTheyAreAttachedTo) {
+  reboot_owner();
   for (int i = 0; i < 9; ++i) add_host(fmt::format("h{}", i), {.rack = fmt::format("rack-{}", i)});
   start_controllers(3);
   wait(10s);
@@ -183,7 +275,7 @@ TEST_F(RestoreTest, ThePastOfALostHistoryProvesNoFurtherRollback) {
   EXPECT_EQ(show("generation: 71"), generation);
 }
 
-TEST_F(RestoreTest, AListHoldsUpRecoveryAndCreationOnlyWhileItsHostIsUp) {
+TEST_F(RestoreTest, AListHoldsUpRecoveryAndCreationUntilItsHostIsShutOut) {
   restore();
   host("c").copies = parse<cluster::CopyList>("copies { vm: 'new' silent: true } copies { vm: 'vm' silent: true }");
   host("c").list_copies();
@@ -193,6 +285,9 @@ TEST_F(RestoreTest, AListHoldsUpRecoveryAndCreationOnlyWhileItsHostIsUp) {
   EXPECT_THAT(call(&Api::recover_vms, "names: 'vm'").status().message(), HasSubstr("host c"));
   host("c").go_silent();
   wait(10s);
+  EXPECT_THAT(call(&Api::create_vm, creation), Fails(absl::StatusCode::kAlreadyExists));
+  store.write({.puts = {{keys::kRevocation + "host:c", ""}}});
+  wait(1s);
   EXPECT_TRUE(call(&Api::create_vm, creation).ok());
   EXPECT_TRUE(call(&Api::recover_vms, "names: 'vm'").ok());
 }
@@ -219,6 +314,7 @@ TEST_F(RestoreTest, ALateWriteDoesNotReplaceANewerList) {
 }
 
 TEST_F(RestoreTest, AHostWhoseProofCannotBeCheckedKeepsItAndHasNoVote) {
+  reboot_owner();
   for (const char* name : {"b", "c"}) {
     host(name).go_silent();
     host(name).position.set_revision(1'000'000);
@@ -227,7 +323,7 @@ TEST_F(RestoreTest, AHostWhoseProofCannotBeCheckedKeepsItAndHasNoVote) {
   restart_controller();
   for (const char* name : {"b", "c"}) host(name).speak_again();
   wait(5s);
-  ASSERT_TRUE(host("b").attached);
+  EXPECT_FALSE(host("b").attached);
   EXPECT_EQ(host("b").position.revision(), 1'000'000);
   EXPECT_FALSE(recovers());
 }
@@ -340,10 +436,11 @@ TEST_F(RestoreTest, AVmWhoseOwnerIsAwayIsNotRecoveredUntilThatIsFenced) {
   restore();
   EXPECT_EQ(vm().state(), v1::Vm::UNKNOWN);
   EXPECT_THAT(call(&Api::recover_vms, "names: 'vm'"), Fails(absl::StatusCode::kFailedPrecondition));
-  EXPECT_TRUE(call(&Api::create_vm, "name: 'new' spec { memory_bytes: 4096 }").ok());
+  EXPECT_FALSE(create().ok());
 
-  ASSERT_TRUE(call(&Api::fence_host, named("a")).ok());
-  wait(2s);
+  fence("a");
+  wait(1s);
+  EXPECT_TRUE(create().ok());
   EXPECT_EQ(record("vm").owner(), "a");
   ASSERT_TRUE(call(&Api::recover_vms, "names: 'vm'").ok());
   wait(1s);
@@ -448,6 +545,117 @@ TEST_F(RestoreTest, AMigrationWaitsForAHostThatIsAwayButNotForOneThatWasRemoved)
   for (const char* gone : {"b", "c"}) ASSERT_TRUE(call(&Api::remove_host, named(gone)).ok());
   wait(5s);
   EXPECT_EQ(migration(name).failure().reason(), v1::REASON_NO_CAPACITY);
+}
+
+TEST_F(RestoreTest, ADrainDoesNotCountAPausedCopyOfAVmThatRunsElsewhere) {
+  const auto drain_b = [&] {
+    const std::string name = start_drain("selector { hosts: 'b' }");
+    wait(1s);
+    return drain(name);
+  };
+  restore();
+  list_copy("b", "given_up: true");
+  EXPECT_EQ(drain_b().state(), v1::Drain::INCOMPLETE);
+  list_copy("c");
+  const v1::Drain second = drain_b();
+  EXPECT_EQ(second.state(), v1::Drain::FINISHED);
+  EXPECT_EQ(second.vms_total(), 0);
+}
+
+TEST_F(RestoreTest, ADrainFinishesOnlyOnceItsHostHasReportedOrIsFenced) {
+  for (const char* name : {"b", "c"}) host(name).lists = false;
+  restore();
+  const std::string of_b = start_drain("selector { hosts: 'b' }");
+  const std::string of_c = start_drain("selector { hosts: 'c' }");
+  wait(5s);
+  EXPECT_EQ(drain(of_b).state(), v1::Drain::RUNNING);
+  EXPECT_THAT(drain(of_b).waiting_for(), HasSubstr("host b"));
+  host("b").lists = true;
+  host("b").list_copies();
+  host("c").go_silent();
+  wait(5s);
+  EXPECT_EQ(drain(of_b).state(), v1::Drain::FINISHED);
+  EXPECT_EQ(drain(of_c).state(), v1::Drain::RUNNING);
+  fence("c");
+  EXPECT_EQ(drain(of_c).state(), v1::Drain::FINISHED);
+}
+
+TEST_F(RestoreTest, AHostThatIsAttachedButHasNotReportedIsNotUpAndHoldsUpRecoveriesNamesAndPausedCopies) {
+  host("c").lists = false;
+  restore();
+  wait(5s);
+  ASSERT_TRUE(host("c").attached);
+  EXPECT_EQ(call(&Api::get_host, named("c"))->state(), v1::Host::UNREACHABLE);
+  EXPECT_THAT(recover().message(), HasSubstr("they run: c."));
+  EXPECT_THAT(create().message(), HasSubstr("they run: c."));
+  EXPECT_THAT(remove("c").message(), HasSubstr("has not said"));
+  list_copy("b", "given_up: true");
+  EXPECT_THAT(adopt("b").message(), HasSubstr("they run: c."));
+
+  host("c").lists = true;
+  host("c").list_copies();
+  wait(1s);
+  EXPECT_EQ(call(&Api::get_host, named("c"))->state(), v1::Host::UP);
+  EXPECT_TRUE(create().ok());
+  EXPECT_TRUE(adopt("b").ok());
+}
+
+TEST_F(RestoreTest, AFenceFromTheBackupFreesVmNamesButAllowsNoRecoveryAndAdmitsNoAgent) {
+  host("c").go_silent();
+  fence("c");
+  restore();
+  wait(5s);
+  EXPECT_TRUE(create().ok());
+  EXPECT_THAT(recover().message(), HasSubstr("they run: c."));
+  host("c").restart();
+  wait(3s);
+  EXPECT_EQ(call(&Api::get_host, named("c"))->state(), v1::Host::FENCED);
+
+  host("c").go_silent();
+  fence("c");
+  EXPECT_TRUE(recover().ok());
+  host("c").restart();
+  wait(3s);
+  EXPECT_EQ(call(&Api::get_host, named("c"))->state(), v1::Host::UP);
+}
+
+TEST_F(RestoreTest, ACopyOnAnotherHostIsFollowedOnlyOnceTheOwnerHasReported) {
+  host("a").lists = false;
+  restore();
+  list_copy("b");
+  EXPECT_EQ(record("vm").owner(), "a");
+  host("a").lists = true;
+  host("a").list_copies();
+  wait(1s);
+  EXPECT_EQ(record("vm").owner(), "b");
+}
+
+TEST_F(RestoreTest, TheOwnersCopyIsFollowedAlthoughAnotherHostListedOneFirst) {
+  host("a").lists = false;
+  restore();
+  list_copy("b");
+  host("a").lists = true;
+  list_copy("a");
+  EXPECT_EQ(record("vm").adopted().host(), "a");
+}
+
+TEST_F(RestoreTest, OfTwoPausedCopiesOnlyTheOneThatDescendsFromTheOtherIsAdopted) {
+  restore();
+  list_copy("a", "given_up: true");
+  const uint64_t lineage = before.lineage();
+  before.set_lineage(lineage + 1);
+  list_copy("b", fmt::format("given_up: true forebears {{ lineage: {} epoch: {} }}", lineage, before.epoch() + 1));
+  EXPECT_THAT(adopt("a").message(), HasSubstr("host b may hold a newer one"));
+  EXPECT_TRUE(adopt("b").ok());
+}
+
+TEST_F(RestoreTest, AnOperatorChoosesBetweenUnrelatedPausedCopiesWithoutEndingEither) {
+  restore();
+  list_copy("a", "given_up: true");
+  before.set_lineage(before.lineage() + 1);
+  list_copy("b", "given_up: true");
+  EXPECT_THAT(vm().waiting_for(), AllOf(HasSubstr("nothing shows"), Not(HasSubstr("vm end"))));
+  EXPECT_TRUE(adopt("b").ok());
 }
 
 TEST_F(RestoreTest, OnlyAnEmptyHostThatIsNotUpIsRemovedAndItCanJoinAgain) {

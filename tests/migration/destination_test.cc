@@ -124,6 +124,18 @@ TEST(RestartedDestination, WaitsForAnAdoptedProcessAndClaimsIfItHasRun) {
   EXPECT_THAT(host.vm("found { epoch: 6 arrived_by: 3 }"), ElementsAre("store CLAIM"));
 }
 
+TEST(RestartedDestination, NeverRefusesAnArmedAttemptWithTheNumberThatAnUnrecordedCopyArrivedBy) {
+  Script host("b", /*adopted=*/true, /*run=*/2);
+  host.attempt_is("ARMED");
+  ASSERT_THAT(host.vm("found { epoch: 6 arrived_by: 3 identity { lineage: 9 } }"), ElementsAre("store LOOK"));
+  cluster::ChangeReply reply;
+  *reply.mutable_view()->mutable_record() = host.custody().record();
+  reply.mutable_view()->set_revision(100);
+  Actions actions;
+  host.custody().on_reply({}, reply, actions);
+  EXPECT_THAT(host.wait(1s), ElementsAre("vm describe"));
+}
+
 TEST(RestartedDestination, DoesNotClaimOnARecordFromBeforeItsCopyGaveUp) {
   Script host("b", /*adopted=*/true, /*run=*/2);
   host.attempt_is("ARMED");

@@ -57,7 +57,7 @@ void Absences::all_come_back() {
 }
 
 void Absences::keep_a_minority() {
-  if (!awaits_majority(world_.store.entries())) return;
+  if (!awaits_voters(world_.store.entries())) return;
   const std::set<HostName> voters = voters_in(world_.store.entries());
   const auto is_absent_voter = [&](const Host* host) { return host->away() && voters.contains(host->name()); };
   const size_t absent = std::ranges::count_if(spares_, is_absent_voter);

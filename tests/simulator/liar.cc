@@ -124,6 +124,12 @@ void Liar::on_message(Call& call, const cluster::ControllerMessage& message) {
     instance_ = random_.bits();
     run_ = 0;
   }
+  // A voter that never answers is only one more host that is away.
+  if (message.sync_position()) {
+    cluster::HostMessage answer;
+    answer.set_synced_revision(UINT64_MAX);
+    call.stream.send(std::move(answer));
+  }
   if (message.has_heartbeat()) time_ = message.heartbeat().time();
   if (message.change().view().has_record()) records_[message.change().view().vm()] = message.change().view().record();
   for (const cluster::RecordView& view : message.records().views()) {

@@ -99,6 +99,8 @@ void Records::on_write(std::string_view key, const store::Entry* entry) {
     witnesses_.tell(&Witness::on_journal, journal_of(key), &written);
   } else if (!entry && key.starts_with(control::keys::kLength)) {
     witnesses_.tell(&Witness::on_journal, std::string(key.substr(control::keys::kLength.size())), nullptr);
+  } else if (entry && key == control::keys::kQuorum) {
+    if (log_.traces()) log_.trace("store", "quorum {}", decode<cluster::QuorumRecord>(*entry).ShortDebugString());
   } else if (entry && key == control::keys::kCluster) {
     on_cluster(decode<cluster::ClusterRecord>(*entry));
   }

@@ -82,6 +82,31 @@ TEST_F(Rollback, AVmOnAHostThatJoinedAfterTheBackupAndCannotBeReachedIsNotStarte
   EXPECT_EQ(state_on(3), State::kRunning);
 }
 
+TEST_F(Rollback, ADestinationThatHasNotHeardOfItDoesNotTakeANewAttemptForAnOldOneWithTheSameNumber) {
+  // The source never hears of the first attempt, so its number comes round again.
+  people.migrate(vm, host_name(1));
+  while (!record().has_attempt()) world.run_for(10us);
+  hosts[0].stop_agent();
+  const uint64_t number = record().attempt().number();
+  world.run_for(100ms);
+  ASSERT_NE(state_on(1), std::nullopt);
+
+  // Controllers go on hearing the destination, so they choose it again.
+  for (Controller& controller : world.controllers) world.network.cut(controller.node(), hosts[1].node());
+  ASSERT_TRUE(mistakes.roll_back());
+  hosts[0].start_agent();
+  world.run_for(10s);
+  people.migrate(vm, host_name(1));
+  for (int i = 0; i < 20'000 && !record().has_attempt(); ++i) world.run_for(1ms);
+  ASSERT_EQ(record().attempt().number(), number);
+  world.run_for(2s);
+  EXPECT_EQ(state_on(0), State::kRunning);
+
+  for (Controller& controller : world.controllers) world.network.heal(controller.node(), hosts[1].node());
+  world.run_for(20s);
+  EXPECT_EQ((state_on(0) == State::kRunning) + (state_on(1) == State::kRunning), 1);
+}
+
 TEST_F(Rollback, AGivenUpCopyIsNotAdoptedWhileItIsBeingEnded) {
   people.migrate(vm, host_name(1));
   while (state_on(1) != State::kRunning) world.run_for(10us);

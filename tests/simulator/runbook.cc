@@ -104,6 +104,10 @@ bool Runbook::should_end(const Place& place) const {
 void Runbook::fence_replaced_machines() {
   for (Host& host : world_.hosts) {
     if (host.away() || !world_.records.hosts.contains(host.name().value)) continue;
+    const cluster::HostRecord& record = world_.records.hosts.at(host.name().value);
+    if (host.retired() && record.generation() != world_.records.generation) {
+      client_.change(&Api::fence_host, fence_of(record.spec(), record.run()));
+    }
     client_.get(&Api::get_host, host.name().value, [this](const absl::StatusOr<v1::Host>& found) {
       if (found.ok() && !found->refused_agent().empty()) {
         client_.change(&Api::fence_host, fence_of(found->spec(), found->run()));
@@ -123,7 +127,8 @@ void Runbook::undo_liars_claims() {
     };
     return Liar::kName.is(vm.second.owner()) && !vm.second.deleting() && std::ranges::any_of(world_.hosts, runs_it);
   };
-  if (!liar->second.fenced() && std::ranges::none_of(world_.records.vms, runs_elsewhere)) {
+  const bool fenced = liar->second.fenced() && liar->second.generation() == world_.records.generation;
+  if (!fenced && std::ranges::none_of(world_.records.vms, runs_elsewhere)) {
     client_.change(&Api::fence_host, fence_of(liar->second.spec(), liar->second.run()));
   }
   for (const auto& [name, record] : world_.records.vms) {

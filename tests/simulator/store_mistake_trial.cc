@@ -54,6 +54,8 @@ class StoreMistakeTrial {
     const auto claimed = [](const auto& vm) { return Liar::kName.is(vm.second.owner()); };
     if (std::ranges::any_of(world_.records.vms, claimed)) absences_.all_come_back();
     settle();
+    hear_from_every_host();
+    settle();
     demand("no majority forms", [this] { return !awaits_majority(world_.store.entries()); });
     create_a_vm();
     crash_and_move_a_vm();
@@ -87,6 +89,18 @@ class StoreMistakeTrial {
                   });
   }
 
+  // No name is given out, and no VM recovered, while a host that is away may hold it.
+  void hear_from_every_host() {
+    for (Host* spare : absences_.spares()) {
+      if (is_unaccounted_for(*spare)) absences_.come_back(*spare);
+    }
+  }
+
+  bool is_unaccounted_for(const Host& host) const {
+    const auto record = world_.records.hosts.find(host.name().value);
+    return record != world_.records.hosts.end() && record->second.generation() != world_.records.generation;
+  }
+
   void settle() {
     for (const Time limit = world_.now() + kTimeToSettle; !world_.log.violation(); world_.run_for(1s)) {
       const Complaint complaint = unsettled();
@@ -105,7 +119,8 @@ class StoreMistakeTrial {
       const auto record = world_.records.hosts.find(host.name().value);
       const bool joined =
           record != world_.records.hosts.end() && host.position().generation() == world_.records.generation;
-      if (!joined || record->second.fenced() || record->second.unreachable()) return host.name().value + " is not up";
+      if (!joined || is_unaccounted_for(host) || record->second.fenced() || record->second.unreachable())
+        return host.name().value + " is not up";
     }
     for (const Scenario::Vm& vm : scenario_.vms) {
       if (waits_for_an_absent_host(vm.name)) continue;
@@ -131,8 +146,15 @@ class StoreMistakeTrial {
   // A record from before the restore does not wait for the host that it names, if a copy runs on another.
   bool waits_for_an_absent_host(const VmName& vm) {
     const auto found = world_.records.vms.find(vm.value);
+    const bool unheard =
+        std::ranges::any_of(world_.hosts, [this](const Host& host) { return host.away() && is_unaccounted_for(host); });
     if (found == world_.records.vms.end()) {
-      return std::ranges::any_of(world_.hosts, [&](Host& host) { return host.away() && host.vms().find(vm); });
+      const auto runs_it = [&](Host& host) {
+        const model::Process* process = host.vms().find(vm);
+        return process && process->state() == model::Process::State::kRunning;
+      };
+      return (unheard && std::ranges::none_of(world_.hosts, runs_it)) ||
+             std::ranges::any_of(world_.hosts, [&](Host& host) { return host.away() && host.vms().find(vm); });
     }
     const cluster::VmRecord& record = found->second;
     const std::string& migration = record.migration();
@@ -144,7 +166,7 @@ class StoreMistakeTrial {
       named |= host.away() && migration::names_host(record, host.name());
       (host.away() ? may_run_there : runs_here) |= runbook_.may_run(host, vm, record.id());
     }
-    return record.generation() == world_.records.generation ? named : (named || may_run_there) && !runs_here;
+    return record.generation() == world_.records.generation ? named : (named || may_run_there || unheard) && !runs_here;
   }
 
   Host& owner_of(const VmName& vm) { return world_.host(HostName{world_.records.vms.at(vm.value).owner()}); }

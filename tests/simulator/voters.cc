@@ -1,4 +1,4 @@
-// Decodes the cluster's record and the hosts'.
+// Decodes the cluster's record and the quorum's.
 #include "tests/simulator/voters.h"
 
 #include "base/check.h"
@@ -10,16 +10,13 @@ namespace {
 
 namespace keys = control::keys;
 
-// Those since the last in which a majority attached.
-std::set<uint64_t> unconfirmed_timelines(const Entries& entries) {
-  const auto confirmed = entries.find(keys::kConfirmed);
-  const cluster::ClusterRecord record = cluster_record_in(entries);
-  std::set<uint64_t> timelines;
-  for (const auto& timeline : record.timelines()) {
-    timelines.insert(timeline.id());
-    if (confirmed != entries.end() && confirmed->second.value == std::to_string(timeline.id())) timelines.clear();
+// Empty if it is of another generation.
+cluster::QuorumRecord quorum_in(const Entries& entries) {
+  cluster::QuorumRecord quorum;
+  if (const auto entry = entries.find(keys::kQuorum); entry != entries.end()) {
+    BATON_CHECK(quorum.ParseFromString(entry->second.value));
   }
-  return timelines;
+  return quorum.generation() == cluster_record_in(entries).generation() ? quorum : cluster::QuorumRecord{};
 }
 
 }  // namespace
@@ -30,18 +27,18 @@ cluster::ClusterRecord cluster_record_in(const Entries& entries) {
 }
 
 bool awaits_majority(const Entries& entries) {
-  return !unconfirmed_timelines(entries).empty();
+  const cluster::ClusterRecord record = cluster_record_in(entries);
+  return !record.timelines().empty() && quorum_in(entries).confirmed_timeline() != record.timelines().rbegin()->id();
+}
+
+bool awaits_voters(const Entries& entries) {
+  return awaits_majority(entries) || quorum_in(entries).asked() != 0;
 }
 
 std::set<HostName> voters_in(const Entries& entries) {
-  const std::set<uint64_t> unconfirmed = unconfirmed_timelines(entries);
+  const cluster::QuorumRecord quorum = quorum_in(entries);
   std::set<HostName> voters;
-  for (auto at = entries.lower_bound(keys::kHost); at != entries.end() && at->first.starts_with(keys::kHost); ++at) {
-    cluster::HostRecord host;
-    BATON_CHECK(host.ParseFromString(at->second.value));
-    if (!host.fenced() && !host.removed() && !unconfirmed.contains(host.joined_in()))
-      voters.emplace(host.spec().name());
-  }
+  for (const std::string& name : quorum.voters()) voters.emplace(name);
   return voters;
 }
 

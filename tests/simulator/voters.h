@@ -13,6 +13,8 @@ using Entries = std::map<std::string, store::Entry>;
 // Empty if the store holds none.
 cluster::ClusterRecord cluster_record_in(const Entries& entries);
 bool awaits_majority(const Entries& entries);
+// For that, or for them to sync a position.
+bool awaits_voters(const Entries& entries);
 std::set<HostName> voters_in(const Entries& entries);
 
 }  // namespace baton::simulator

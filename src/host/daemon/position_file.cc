@@ -1,5 +1,5 @@
-// The file is overwritten in place and never synced. A power cut loses only its last half minute, and a sync from every
-// host for every message would cost far more than that is worth.
+// The file is overwritten in place, and synced only when a controller asks. A sync from every host for every message
+// would cost far more than it is worth. A file that a power cut has torn costs the host its vote, and nothing else.
 #include "host/daemon/position_file.h"
 
 #include <fcntl.h>
@@ -18,6 +18,11 @@ namespace {
 constexpr const char* kName = ".store-position";
 constexpr Duration kRestBetweenWrites = 50ms;
 
+bool sync_folder(const std::filesystem::path& path) {
+  const Descriptor folder{::open(path.c_str(), O_RDONLY | O_CLOEXEC)};
+  return folder && ::fsync(folder.get()) == 0;
+}
+
 }  // namespace
 
 cluster::StorePosition PositionFile::read(const std::filesystem::path& data_dir) {
@@ -31,18 +36,30 @@ PositionFile::PositionFile(const std::filesystem::path& data_dir)
 
 void PositionFile::keep(const cluster::StorePosition& position) {
   const std::scoped_lock lock(mutex_);
-  if (std::exchange(unwritten_, position.SerializeAsString()).empty()) changed_.notify_one();
+  latest_ = position.SerializeAsString();
+  if (!std::exchange(unwritten_, true)) changed_.notify_one();
+}
+
+void PositionFile::sync(std::function<void()> done) {
+  const std::scoped_lock lock(mutex_);
+  on_synced_ = std::move(done);
+  unwritten_ = true;
+  changed_.notify_one();
 }
 
 void PositionFile::write_until(const std::stop_token& stop, const std::filesystem::path& path) {
   bool was_written = true;
   std::unique_lock lock(mutex_);
-  while (changed_.wait(lock, stop, [this] { return !unwritten_.empty(); })) {
-    const std::string bytes = std::exchange(unwritten_, {});
+  while (changed_.wait(lock, stop, [this] { return unwritten_; })) {
+    const std::string bytes = latest_;
+    const std::function<void()> on_synced = std::exchange(on_synced_, nullptr);
+    unwritten_ = false;
     lock.unlock();
     const Descriptor file{::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600)};
     const bool written = file && ::write(file.get(), bytes.data(), bytes.size()) == std::ssize(bytes) &&
-                         ::ftruncate(file.get(), std::ssize(bytes)) == 0;
+                         ::ftruncate(file.get(), std::ssize(bytes)) == 0 &&
+                         (!on_synced || (::fdatasync(file.get()) == 0 && sync_folder(path.parent_path())));
+    if (written && on_synced) on_synced();
     if (std::exchange(was_written, written) && !written) {
       log::warning("cannot keep the store's position, by which this host would show a rollback; repair the disk",
                    {{"file", path.string()}});

@@ -3,6 +3,7 @@
 
 #include <condition_variable>
 #include <filesystem>
+#include <functional>
 #include <mutex>
 #include <thread>
 
@@ -18,13 +19,17 @@ class PositionFile {
 
   explicit PositionFile(const std::filesystem::path& data_dir);
   void keep(const cluster::StorePosition& position);
+  // Calls `done`, on the file's own thread, once the latest position is synced. It replaces any that still waits.
+  void sync(std::function<void()> done);
 
  private:
   void write_until(const std::stop_token& stop, const std::filesystem::path& path);
 
   std::mutex mutex_;
   std::condition_variable_any changed_;
-  std::string unwritten_;
+  std::string latest_;
+  bool unwritten_ = false;
+  std::function<void()> on_synced_;
   std::jthread writer_;
 };
 

@@ -17,6 +17,7 @@ class Recorder final : public Observer {
     std::function<void()> on_superseded;
     std::function<void(const ClusterId&)> on_joined;
     std::function<void(const cluster::StorePosition&)> on_position;
+    std::function<void(const std::function<void()>&)> sync_position;
     std::function<void()> on_outdated;
   };
 
@@ -30,6 +31,7 @@ class Recorder final : public Observer {
   void on_superseded() override;
   void on_joined(const ClusterId& cluster) override { handlers_.on_joined(cluster); }
   void on_position(const cluster::StorePosition& position) override { handlers_.on_position(position); }
+  void sync_position(const std::function<void()>& done) override { handlers_.sync_position(done); }
   void on_outdated() override { handlers_.on_outdated(); }
 
  private:

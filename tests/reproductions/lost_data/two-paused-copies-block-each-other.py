@@ -24,6 +24,8 @@ def main():
         assert wait(lambda: c.serves("db", 1, 111), 20)
         if not CONTROL:
             c.restore("backup")
+            # The record names host-0, whose agent is down, so it follows this copy only on an operator's word.
+            assert wait(lambda: c.run("vm", "adopt", "db", "--on", "host-1", check=False).returncode == 0, 20)
             assert wait(lambda: c.serves("db", 1, 111), 20)
         c.await_host("host-2", "UP")
         c.run("migrate", "db", "--to", "host-2")
