@@ -208,8 +208,7 @@ TEST_F(RestoreTest, FencesTakeNoVoteAwayUntilAFencedHostIsRemoved) {
   for (const char* name : {"b", "a"}) fence(name);
   ASSERT_EQ(record("vm").owner(), "c");
   EXPECT_FALSE(recovers());
-  wait(10s);
-  EXPECT_THAT(vm().waiting_for(), HasSubstr("a majority of hosts a, b, c"));
+  EXPECT_THAT(cluster().advice(), HasSubstr("a majority of these hosts: a, b, c"));
   for (const char* name : {"a", "b"}) ASSERT_TRUE(remove(name).ok());
   wait(1s);
   EXPECT_NE(record("vm").epoch_run(), 0);
