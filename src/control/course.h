@@ -5,6 +5,8 @@
 //     |         |  ^ another attempt
 //     |         v--+
 //     +------> CLEANING_UP --(no leftovers)-------> FAILED
+//
+// One that is QUEUED or RUNNING when the store loses records ends as OUTCOME_LOST.
 #pragma once
 
 #include <optional>
@@ -42,5 +44,9 @@ void brief_attempt(const cluster::MigrationRecord& migration, cluster::VmRecord&
 // The hosts that have yet to clean up after this migration.
 std::vector<std::string> unclean_hosts(const cluster::MigrationRecord& migration, const cluster::VmRecord& vm);
 v1::Tally combined(const v1::Tally& earlier, const v1::Tally& latest);
+
+// Whether another attempt might not end as the migration's latest did. Its hosts may have judged that one by settings
+// that an operator had already loosened.
+bool may_try_again(const cluster::MigrationRecord& migration, const cluster::Ending& ending);
 
 }  // namespace baton::control

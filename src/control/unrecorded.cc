@@ -73,11 +73,11 @@ absl::Status check_all_reported(bool for_a_name, const Context& context, const R
     if (hosts.size() > kMostHostsNamed) break;
   }
   if (!hosts.empty()) {
-    const bool soon = context.healthy_for() < kTimeToReport;
-    return {soon ? absl::StatusCode::kUnavailable : absl::StatusCode::kFailedPrecondition,
-            fmt::format("the store was restored, and these hosts have yet to say which VMs they run: {}. Bring each "
-                        "back; or if it is powered off, fence it, even if the backup has it as fenced",
-                        fmt::join(hosts, ", "))};
+    const std::string why = fmt::format(
+        "the store was restored, and these hosts have yet to say which VMs they run: {}. Bring each back; or if it is "
+        "powered off, fence it, even if the backup has it as fenced",
+        fmt::join(hosts, ", "));
+    return context.healthy_for() < kTimeToReport ? not_yet(why) : absl::FailedPreconditionError(why);
   }
   for (const std::string& host : reports.hosts_with_refused_vms()) {
     if (for_a_name && !fleet.fenced_hosts().contains(host)) continue;
@@ -150,6 +150,14 @@ std::string advice_on(const std::string& host, const cluster::Copy& copy, const 
              ? fmt::format("{}; {} or {}", paused, adopt, end)
              : fmt::format("{}, and is older than the journal; {} and then `baton vm recover {}`", paused, end,
                            copy.vm());
+}
+
+void add_order_to_end(cluster::UnrecordedCopies& record, const cluster::Copy& copy) {
+  if (record.orders_to_end_size() == kMostCopiesStored) record.mutable_orders_to_end()->DeleteSubrange(0, 1);
+  cluster::Copy& order = *record.add_orders_to_end();
+  order.set_vm(copy.vm());
+  order.set_lineage(copy.lineage());
+  order.set_epoch(copy.epoch());
 }
 
 bool needs_list_from(const Host& host, const Context& context) {
@@ -279,6 +287,9 @@ void UnrecordedLists::update_records(const Host& host, const cluster::CopyList& 
 void UnrecordedLists::update_list(const Host& host, const cluster::CopyList& list,
                                   store::Transaction& transaction) const {
   cluster::UnrecordedCopies record;
+  if (host.unrecorded.generation() == context_.store.position().generation()) {
+    *record.mutable_orders_to_end() = host.unrecorded.orders_to_end();
+  }
   size_t bytes = 0;
   for (cluster::Copy copy : list.copies()) {
     // The host has yet to hear that it was adopted.
@@ -288,13 +299,14 @@ void UnrecordedLists::update_list(const Host& host, const cluster::CopyList& lis
       continue;
     }
     copy.clear_snapshot();
-    const cluster::Copy* listed = find_listed(host, copy.vm(), context_);
-    copy.set_end(listed && listed->end() && migration::is_same_copy(*listed, copy));
+    copy.set_end(std::ranges::any_of(record.orders_to_end(), [&](const cluster::Copy& order) {
+      return order.vm() == copy.vm() && migration::is_same_copy(order, copy);
+    }));
     bytes += copy.ByteSizeLong();
     if (bytes > kBytesInOneWrite || record.copies_size() == kMostCopiesStored) break;
     *record.add_copies() = std::move(copy);
   }
-  if (!record.copies().empty()) record.set_generation(context_.store.position().generation());
+  if (record.ByteSizeLong() > 0) record.set_generation(context_.store.position().generation());
   if (record.SerializeAsString() == host.unrecorded.SerializeAsString() && !in_doubt_.contains(&host)) return;
   swap_in(transaction, keys::kUnrecorded + host.name, host.unrecorded_revision, record);
 }

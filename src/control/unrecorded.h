@@ -29,6 +29,8 @@ std::string holder_of_newer_copy(const std::string& host, const cluster::Copy& c
 bool is_superseded(const std::string& host, const cluster::Copy& copy, const Context& context);
 // What the copy is, and what an operator should type.
 std::string advice_on(const std::string& host, const cluster::Copy& copy, const Context& context);
+// The order stands for the rest of the generation, whatever the host lists meanwhile.
+void add_order_to_end(cluster::UnrecordedCopies& record, const cluster::Copy& copy);
 // Whether the store is waiting for the host's list, even an empty one.
 bool needs_list_from(const Host& host, const Context& context);
 

@@ -95,16 +95,10 @@ class RestoreTest : public Rig {
     wait(1s);
   }
 
-  void fence(const std::string& name) {
-    const uint64_t run = call(&Api::get_host, named(name))->run();
-    ASSERT_TRUE(call(&Api::fence_host, fmt::format("name: '{}' run: {}", name, run)).ok());
-    wait(1s);
-  }
-
   absl::Status remove(const std::string& name) { return call(&Api::remove_host, named(name)).status(); }
   absl::Status create() { return call(&Api::create_vm, "name: 'new' spec { memory_bytes: 4096 }").status(); }
   absl::Status recover() { return call(&Api::recover_vms, "names: 'vm'").status(); }
-  absl::Status adopt(const std::string& on) { return call(&Api::adopt_vm, "name: 'vm' host: '" + on + "'").status(); }
+  absl::Status adopt(const std::string& on) { return call(&Api::adopt_vm, copy_on(on)).status(); }
 
   cluster::QuorumRecord quorum() {
     cluster::QuorumRecord record;
@@ -113,6 +107,12 @@ class RestoreTest : public Rig {
   }
 
   v1::Vm vm() { return call(&Api::get_vm, named("vm")).value(); }
+  // Each of these quotes the present etag.
+  std::string recovery() { return "names: 'vm' etags: '" + vm().etag() + "'"; }
+  std::string copy_on(const std::string& host) {
+    const auto listed = call(&Api::list_vms, "states: UNRECORDED host: '" + host + "'");
+    return fmt::format("name: 'vm' host: '{}' etag: '{}'", host, listed->vms().at(0).etag());
+  }
   v1::Cluster cluster() { return call(&Api::get_cluster, "").value(); }
 
   cluster::VmRecord before;
@@ -158,6 +158,7 @@ TEST_F(RestoreTest, NoMajorityIsAwaitedOnceEveryOtherHostIsFenced) {
   wait(1s);
   EXPECT_FALSE(recovers());
   fence("c");
+  wait(1s);
   EXPECT_TRUE(recovers());
 }
 
@@ -193,6 +194,7 @@ TEST_F(RestoreTest, AFencedHostsVmStartsOnlyOnceAMajorityHaveSyncedItsMove) {
   host("a").go_silent();
   host("c").syncs = false;
   fence("a");
+  wait(1s);
   ASSERT_NE(record("vm").owner(), "a");
   EXPECT_FALSE(recovers());
   EXPECT_EQ(cluster().hosts_awaited(), 1);
@@ -206,6 +208,7 @@ TEST_F(RestoreTest, AFencedHostsVmStartsOnlyOnceAMajorityHaveSyncedItsMove) {
 TEST_F(RestoreTest, FencesTakeNoVoteAwayUntilAFencedHostIsRemoved) {
   for (const char* name : {"a", "b"}) host(name).go_silent();
   for (const char* name : {"b", "a"}) fence(name);
+  wait(1s);
   ASSERT_EQ(record("vm").owner(), "c");
   EXPECT_FALSE(recovers());
   EXPECT_THAT(cluster().advice(), HasSubstr("a majority of these hosts: a, b, c"));
@@ -337,9 +340,11 @@ TEST_F(RestoreTest, AHostIsUpOnlyOnceItHasAttachedSinceARestoreAndItsLostRunsAre
   EXPECT_EQ(call(&Api::get_host, named("b"))->state(), v1::Host::UP);
   EXPECT_EQ(call(&Api::get_host, named("c"))->state(), v1::Host::UNREACHABLE);
 
+  const std::string lost_run = fmt::format("name: 'c' run: {}", host("c").run + 1);
   host("c").restart();
   wait(2s);
-  EXPECT_THAT(call(&Api::fence_host, "name: 'c' run: 2"), Fails(absl::StatusCode::kFailedPrecondition));
+  host("c").go_silent();
+  EXPECT_THAT(call(&Api::fence_host, lost_run), Fails(absl::StatusCode::kFailedPrecondition));
 }
 
 TEST_F(RestoreTest, EveryJournalThatWasSetAsideCanBeReturnedTo) {
@@ -390,20 +395,51 @@ TEST_F(RestoreTest, NobodyIsToldToEndAPausedCopyThatMayBeNewerThanTheJournal) {
               AllOf(HasSubstr("vm adopt"), HasSubstr("--earlier-journal"), Not(HasSubstr("vm end"))));
 }
 
-TEST_F(RestoreTest, AnOperatorsWordIsRefusedIfItWasGivenBeforeTheStoreWasRead) {
+TEST_F(RestoreTest, AnOperatorsWordIsRefusedIfTheStoreMayHaveBeenReplacedSince) {
   restore();
-  ASSERT_EQ(vm().state(), v1::Vm::MISSING);
-  asked->kill();
-  store.set_down(true);
-  asked = &start_controller();
-  absl::Status status;
-  asked->controller.api().recover_vms(caller, parse<v1::RecoverVmsRequest>("names: 'vm'"),
-                                      [&](const auto& answer) { status = answer.status(); });
-  store.set_down(false);
-  wait(8s);
-  EXPECT_EQ(status.code(), absl::StatusCode::kFailedPrecondition);
-  EXPECT_THAT(status.message(), HasSubstr("may have been replaced"));
-  EXPECT_TRUE(call(&Api::recover_vms, "names: 'vm'").ok());
+  const std::string word = recovery();
+  restart_controller();
+  EXPECT_THAT(call(&Api::recover_vms, word).status().message(), HasSubstr("may have changed"));
+  list_copy("b", "given_up: true");
+  const std::string copy = copy_on("b");
+  const std::string deletion = named("vm") + "etag: '" + vm().etag() + "'";
+  restore();
+  EXPECT_THAT(call(&Api::adopt_vm, copy).status().message(), HasSubstr("may have changed"));
+  EXPECT_THAT(call(&Api::end_unrecorded_vm, copy).status().message(), HasSubstr("may have changed"));
+  EXPECT_THAT(call(&Api::delete_vm, deletion).status().message(), HasSubstr("may have changed"));
+}
+
+TEST_F(RestoreTest, AnOperatorsWordIsRefusedIfTheVmOrTheCopyHasChangedSince) {
+  restore();
+  list_copy("b");
+  const std::string word = recovery() + " earlier_journal: true";
+  migrate("vm");
+  complete("vm");
+  EXPECT_THAT(call(&Api::recover_vms, word).status().message(), HasSubstr("may have changed"));
+  list_copy("b", "given_up: true");
+  const std::string copy = copy_on("b");
+  list_copy("b");
+  EXPECT_THAT(call(&Api::end_unrecorded_vm, copy).status().message(), HasSubstr("may have changed"));
+}
+
+TEST_F(RestoreTest, AnOperatorsWordTakesEffectOnceForEachKeyWhateverEtagItIsRepeatedWith) {
+  restore();
+  list_copy("b");
+  for (int i = 0; i < 2; ++i) {
+    ASSERT_TRUE(call(&Api::recover_vms, recovery() + " earlier_journal: true idempotency_key: 'once'").ok());
+    wait(1s);
+    EXPECT_EQ(record("vm").journal(), 0);
+  }
+}
+
+TEST_F(RestoreTest, AnOrderToEndACopyOutlastsAListThatLeavesItOut) {
+  list_copy("b");
+  ASSERT_TRUE(call(&Api::end_unrecorded_vm, copy_on("b")).ok());
+  host("b").copies.Clear();
+  host("b").list_copies();
+  wait(1s);
+  list_copy("b");
+  EXPECT_THAT(call(&Api::list_vms, "states: UNRECORDED")->vms().at(0).waiting_for(), HasSubstr("to end its copy"));
 }
 
 TEST_F(RestoreTest, AHostIsNotBelievedAboutAVmWhoseRecordIsCurrent) {
@@ -520,19 +556,50 @@ TEST_F(RestoreTest, AVmThatIsNotFoundCanBeDeletedAndItsMigrationEnds) {
   const std::string destination = record("vm").attempt().destination();
   restore();
   EXPECT_EQ(call(&Api::get_host, named(destination))->reserved_slots(), 0);
-  wait(20s);
-  EXPECT_EQ(migration(name).state(), v1::Migration::FAILED);
+  EXPECT_EQ(migration(name).state(), v1::Migration::OUTCOME_LOST);
   ASSERT_TRUE(call(&Api::delete_vm, named("vm")).ok());
   wait(1s);
   EXPECT_THAT(call(&Api::get_vm, named("vm")), Fails(absl::StatusCode::kNotFound));
 }
 
-TEST_F(RestoreTest, AMigrationCompletesIfItsVmIsFoundOnItsDestination) {
+// It may have failed, and another have brought the VM there.
+TEST_F(RestoreTest, AMigrationIsNotCalledCompleteBecauseItsVmIsFoundOnItsDestination) {
   const std::string name = migrate("vm");
   const std::string destination = record("vm").attempt().destination();
   restore();
   list_copy(destination, fmt::format("newest_attempt: {}", record("vm").last_attempt() + 3));
-  EXPECT_EQ(migration(name).state(), v1::Migration::COMPLETED);
+  EXPECT_EQ(record("vm").owner(), destination);
+  EXPECT_EQ(migration(name).state(), v1::Migration::OUTCOME_LOST);
+}
+
+TEST_F(RestoreTest, AMigrationThatMayHaveBeenCancelledMovesNothing) {
+  const std::string name = migrate("vm");
+  restore();
+  list_copy("a");
+  wait(5s);
+  EXPECT_EQ(migration(name).state(), v1::Migration::OUTCOME_LOST);
+  EXPECT_FALSE(record("vm").has_attempt());
+}
+
+TEST_F(RestoreTest, ADrainThatMayHaveBeenCancelledMovesNothingUntilItIsResumed) {
+  const std::string name = start_drain("selector { hosts: 'a' }");
+  restore();
+  list_copy("a");
+  wait(5s);
+  EXPECT_EQ(drain(name).state(), v1::Drain::PAUSED);
+  EXPECT_THAT(drain(name).waiting_for(), HasSubstr("the store lost records"));
+  EXPECT_FALSE(record("vm").has_attempt());
+  ASSERT_TRUE(call(&Api::resume_drain, named(name)).ok());
+  wait(5s);
+  EXPECT_TRUE(record("vm").has_attempt());
+}
+
+TEST_F(RestoreTest, ADrainWhoseOnlyRoomIsOnAHostThatIsAwayNamesThatHost) {
+  host("b").go_silent();
+  wait(20s);
+  const std::string name = start_drain("selector { hosts: ['a', 'c'] }");
+  wait(5s);
+  EXPECT_THAT(drain(name).waiting_for(), HasSubstr("waiting for host b, which is unreachable"));
 }
 
 TEST_F(RestoreTest, AMigrationWaitsForAHostThatIsAwayButNotForOneThatWasRemoved) {
@@ -576,6 +643,7 @@ TEST_F(RestoreTest, ADrainFinishesOnlyOnceItsHostHasReportedOrIsFenced) {
   EXPECT_EQ(drain(of_b).state(), v1::Drain::FINISHED);
   EXPECT_EQ(drain(of_c).state(), v1::Drain::RUNNING);
   fence("c");
+  wait(1s);
   EXPECT_EQ(drain(of_c).state(), v1::Drain::FINISHED);
 }
 
@@ -663,6 +731,7 @@ TEST_F(RestoreTest, OnlyAnEmptyHostThatIsNotUpIsRemovedAndItCanJoinAgain) {
   host("c").go_silent();
   wait(10s);
   EXPECT_THAT(call(&Api::remove_host, named("a")), Fails(absl::StatusCode::kFailedPrecondition));
+  const uint64_t removed_run = host("c").run;
   EXPECT_EQ(call(&Api::remove_host, named("c"))->state(), v1::Host::REMOVED);
   EXPECT_EQ(call(&Api::list_hosts, "")->hosts_size(), 2);
   EXPECT_EQ(asked->controller.stats().unreachable_hosts, 1);
@@ -670,7 +739,7 @@ TEST_F(RestoreTest, OnlyAnEmptyHostThatIsNotUpIsRemovedAndItCanJoinAgain) {
   host("c").speak_again();
   wait(5s);
   EXPECT_EQ(call(&Api::get_host, named("c"))->state(), v1::Host::UP);
-  EXPECT_EQ(host("c").run, 2);
+  EXPECT_GT(host("c").run, removed_run);
 }
 
 }  // namespace

@@ -30,11 +30,13 @@ class Liar {
     ControllerStream stream;
     cluster::Hello hello;
     bool welcomed = false;
+    // Its Hello showed a true position.
+    bool votes = false;
     Time began = Time::min();
   };
 
   void act();
-  // A forged position costs it its vote, which it may withhold only as one of a strict minority.
+  // A forged position costs it its vote, which it may withhold only while the others are a majority.
   bool must_vote() const;
   void dial(Call& call);
   void on_message(Call& call, const cluster::ControllerMessage& message);

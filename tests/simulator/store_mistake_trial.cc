@@ -9,6 +9,7 @@
 #include "tests/simulator/generation_checker.h"
 #include "tests/simulator/journal_checker.h"
 #include "tests/simulator/liar.h"
+#include "tests/simulator/lost_quorum.h"
 #include "tests/simulator/runbook.h"
 #include "tests/simulator/store_mistakes.h"
 #include "tests/simulator/storm.h"
@@ -107,6 +108,7 @@ class StoreMistakeTrial {
       if (!complaint) return;
       if (world_.now() > limit) world_.log.violate("progress", "after a mistake with the store, {}", *complaint);
       runbook_.fence_replaced_machines();
+      lost_quorum_.mend();
       runbook_.undo_liars_claims();
       runbook_.resolve_vms();
       people_.lift_all_cordons();
@@ -114,6 +116,7 @@ class StoreMistakeTrial {
   }
 
   Complaint unsettled() {
+    if (quorum_is_lost(world_)) return "the quorum is lost";
     for (const Host& host : world_.hosts) {
       if (host.away() || host.retired()) continue;
       const auto record = world_.records.hosts.find(host.name().value);
@@ -229,6 +232,7 @@ class StoreMistakeTrial {
   Storm storm_{world_, people_};
   StoreMistakes mistakes_{world_};
   Absences absences_{world_, scenario_};
+  LostQuorum lost_quorum_{world_, absences_};
   Liar liar_{world_, scenario_};
 };
 

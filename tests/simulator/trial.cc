@@ -4,6 +4,7 @@
 #include "tests/simulator/absences.h"
 #include "tests/simulator/checkers.h"
 #include "tests/simulator/liar.h"
+#include "tests/simulator/lost_quorum.h"
 #include "tests/simulator/storm.h"
 
 namespace baton::simulator {
@@ -60,6 +61,7 @@ class Trial {
     // A fenced host's VMs go to no host that is cordoned.
     const auto fenced = [](const auto& host) { return host.second.fenced(); };
     if (std::ranges::any_of(world_.records.hosts, fenced) || world_.random.chance(0.3)) people_.lift_all_cordons();
+    mend_a_lost_quorum();
     demand(kTimeToRunAgain, [this] { return not_running(); });
     const auto has_slots = [](const Host* spare) { return spare->away() && spare->slots() > 0; };
     if (std::ranges::any_of(absences_.spares(), has_slots)) {
@@ -71,6 +73,16 @@ class Trial {
     people_.lift_all_cordons();
     demand(kTimeToSettle, [this] { return unsettled(); });
     people_.check_requests();
+  }
+
+  // With most of its voters lost, Baton cannot rule out a rollback, and so waits for an operator.
+  void mend_a_lost_quorum() {
+    for (const Time limit = world_.now() + kTimeToSettle; quorum_is_lost(world_) && !world_.log.violation();) {
+      if (world_.now() > limit) world_.log.violate("progress", "the runbook does not mend a lost quorum");
+      lost_quorum_.mend();
+      lost_quorum_.vouch_for_vms();
+      world_.run_for(1s);
+    }
   }
 
   // The checker of migrations sees to it that these complete.
@@ -181,6 +193,7 @@ class Trial {
   Operator people_{world_, scenario_};
   Storm storm_{world_, people_};
   Absences absences_{world_, scenario_};
+  LostQuorum lost_quorum_{world_, absences_};
   Liar liar_{world_, scenario_};
 };
 

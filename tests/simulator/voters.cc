@@ -6,24 +6,19 @@
 #include "control/timelines.h"
 
 namespace baton::simulator {
-namespace {
-
 namespace keys = control::keys;
 
-// Empty if it is of another generation.
+cluster::ClusterRecord cluster_record_in(const Entries& entries) {
+  const auto entry = entries.find(keys::kCluster);
+  return entry == entries.end() ? cluster::ClusterRecord{} : control::parse_cluster_record(entry->second);
+}
+
 cluster::QuorumRecord quorum_in(const Entries& entries) {
   cluster::QuorumRecord quorum;
   if (const auto entry = entries.find(keys::kQuorum); entry != entries.end()) {
     BATON_CHECK(quorum.ParseFromString(entry->second.value));
   }
   return quorum.generation() == cluster_record_in(entries).generation() ? quorum : cluster::QuorumRecord{};
-}
-
-}  // namespace
-
-cluster::ClusterRecord cluster_record_in(const Entries& entries) {
-  const auto entry = entries.find(keys::kCluster);
-  return entry == entries.end() ? cluster::ClusterRecord{} : control::parse_cluster_record(entry->second);
 }
 
 bool awaits_majority(const Entries& entries) {

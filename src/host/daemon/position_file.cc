@@ -1,5 +1,5 @@
-// The file is overwritten in place, and synced only when a controller asks. A sync from every host for every message
-// would cost far more than it is worth. A file that a power cut has torn costs the host its vote, and nothing else.
+// Each position replaces the file whole. A sync from every host for every message would cost too much, so a power cut
+// can leave that file empty. A second file, which is synced, follows it within a second.
 #include "host/daemon/position_file.h"
 
 #include <fcntl.h>
@@ -9,63 +9,83 @@
 
 #include "base/descriptor.h"
 #include "base/log.h"
-#include "base/units.h"
 
 namespace baton::host {
 namespace {
 
 // No VM's name starts with a dot.
 constexpr const char* kName = ".store-position";
+constexpr const char* kSyncedName = ".store-position.synced";
 constexpr Duration kRestBetweenWrites = 50ms;
+constexpr Duration kSyncWithin = 1s;
 
-bool sync_folder(const std::filesystem::path& path) {
-  const Descriptor folder{::open(path.c_str(), O_RDONLY | O_CLOEXEC)};
-  return folder && ::fsync(folder.get()) == 0;
+bool replace(const std::filesystem::path& path, const std::string& bytes, bool sync) {
+  const std::filesystem::path draft = path.string() + ".draft";
+  const Descriptor file{::open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600)};
+  if (!file || ::write(file.get(), bytes.data(), bytes.size()) != std::ssize(bytes)) return false;
+  if ((sync && ::fdatasync(file.get()) != 0) || ::rename(draft.c_str(), path.c_str()) != 0) return false;
+  return !sync || ::fsync(Descriptor{::open(path.parent_path().c_str(), O_RDONLY | O_CLOEXEC)}.get()) == 0;
+}
+
+cluster::StorePosition read_file(const std::filesystem::path& path) {
+  std::ifstream file(path, std::ios::binary);
+  cluster::StorePosition position;
+  return position.ParseFromIstream(&file) ? position : cluster::StorePosition{};
 }
 
 }  // namespace
 
 cluster::StorePosition PositionFile::read(const std::filesystem::path& data_dir) {
-  std::ifstream file(data_dir / kName, std::ios::binary);
-  cluster::StorePosition position;
-  return position.ParseFromIstream(&file) ? position : cluster::StorePosition{};
+  const cluster::StorePosition latest = read_file(data_dir / kName);
+  const cluster::StorePosition synced = read_file(data_dir / kSyncedName);
+  // A power cut can leave the first behind the second, which a controller may be relying on.
+  const bool behind = latest.generation() == synced.generation() && latest.revision() < synced.revision();
+  return latest.timeline() == 0 || behind ? synced : latest;
 }
 
 PositionFile::PositionFile(const std::filesystem::path& data_dir)
-    : writer_([this, path = data_dir / kName](const std::stop_token& stop) { write_until(stop, path); }) {}
+    : latest_(data_dir / kName, /*sync=*/false, kRestBetweenWrites),
+      synced_(data_dir / kSyncedName, /*sync=*/true, kSyncWithin) {}
 
 void PositionFile::keep(const cluster::StorePosition& position) {
+  const std::string bytes = position.SerializeAsString();
+  latest_.keep(bytes);
+  synced_.keep(bytes);
+}
+
+PositionFile::Writer::Writer(const std::filesystem::path& path, bool sync, Duration rest)
+    : thread_([=, this](const std::stop_token& stop) { write_until(stop, path, sync, rest); }) {}
+
+void PositionFile::Writer::keep(const std::string& bytes) {
   const std::scoped_lock lock(mutex_);
-  latest_ = position.SerializeAsString();
+  bytes_ = bytes;
   if (!std::exchange(unwritten_, true)) changed_.notify_one();
 }
 
-void PositionFile::sync(std::function<void()> done) {
+void PositionFile::Writer::hurry(std::function<void()> done) {
   const std::scoped_lock lock(mutex_);
-  on_synced_ = std::move(done);
+  on_written_ = std::move(done);
   unwritten_ = true;
   changed_.notify_one();
 }
 
-void PositionFile::write_until(const std::stop_token& stop, const std::filesystem::path& path) {
+void PositionFile::Writer::write_until(const std::stop_token& stop, const std::filesystem::path& path, bool sync,
+                                       Duration rest) {
   bool was_written = true;
   std::unique_lock lock(mutex_);
   while (changed_.wait(lock, stop, [this] { return unwritten_; })) {
-    const std::string bytes = latest_;
-    const std::function<void()> on_synced = std::exchange(on_synced_, nullptr);
+    const std::string bytes = bytes_;
+    const std::function<void()> on_written = std::exchange(on_written_, nullptr);
     unwritten_ = false;
     lock.unlock();
-    const Descriptor file{::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600)};
-    const bool written = file && ::write(file.get(), bytes.data(), bytes.size()) == std::ssize(bytes) &&
-                         ::ftruncate(file.get(), std::ssize(bytes)) == 0 &&
-                         (!on_synced || (::fdatasync(file.get()) == 0 && sync_folder(path.parent_path())));
-    if (written && on_synced) on_synced();
+    const bool written = replace(path, bytes, sync);
+    if (written && on_written) on_written();
     if (std::exchange(was_written, written) && !written) {
       log::warning("cannot keep the store's position, by which this host would show a rollback; repair the disk",
                    {{"file", path.string()}});
     }
-    std::this_thread::sleep_for(kRestBetweenWrites);
     lock.lock();
+    changed_.wait_for(lock, stop, rest, [this] { return on_written_ != nullptr; });
   }
 }
 

@@ -7,11 +7,12 @@
 #include <mutex>
 #include <thread>
 
+#include "base/units.h"
 #include "baton/cluster.pb.h"
 
 namespace baton::host {
 
-// A thread of its own writes the file, so that a slow disk cannot stretch a pause.
+// Threads of its own write the files, so that a slow disk cannot stretch a pause.
 class PositionFile {
  public:
   // Empty if there is none. One that is damaged fails its signature.
@@ -19,18 +20,30 @@ class PositionFile {
 
   explicit PositionFile(const std::filesystem::path& data_dir);
   void keep(const cluster::StorePosition& position);
-  // Calls `done`, on the file's own thread, once the latest position is synced. It replaces any that still waits.
-  void sync(std::function<void()> done);
+  // Calls `done`, on another thread, once the latest position is synced. It replaces any that still waits.
+  void sync(std::function<void()> done) { synced_.hurry(std::move(done)); }
 
  private:
-  void write_until(const std::stop_token& stop, const std::filesystem::path& path);
+  class Writer {
+   public:
+    Writer(const std::filesystem::path& path, bool sync, Duration rest);
+    void keep(const std::string& bytes);
+    // Writes the latest bytes without resting first, and then calls `done`.
+    void hurry(std::function<void()> done);
 
-  std::mutex mutex_;
-  std::condition_variable_any changed_;
-  std::string latest_;
-  bool unwritten_ = false;
-  std::function<void()> on_synced_;
-  std::jthread writer_;
+   private:
+    void write_until(const std::stop_token& stop, const std::filesystem::path& path, bool sync, Duration rest);
+
+    std::mutex mutex_;
+    std::condition_variable_any changed_;
+    std::string bytes_;
+    bool unwritten_ = false;
+    std::function<void()> on_written_;
+    std::jthread thread_;
+  };
+
+  Writer latest_;
+  Writer synced_;
 };
 
 }  // namespace baton::host
