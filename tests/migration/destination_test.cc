@@ -69,6 +69,14 @@ TEST_F(DestinationTest, RunsOnTheGrantAndOnlyThenClaimsAndAppends) {
   EXPECT_THAT(host.record_is("owner: 'b' epoch: 6"), ElementsAre("journal"));
 }
 
+TEST_F(DestinationTest, TakesNoOfferFromAnotherLineage) {
+  reach_receiving();
+  peer::Offer offer;
+  EXPECT_TRUE(host.custody().destination()->accepts(offer));
+  offer.set_lineage(host.custody().record().lineage() + 1);
+  EXPECT_FALSE(host.custody().destination()->accepts(offer));
+}
+
 TEST_F(DestinationTest, IgnoresAGrantForAnotherState) {
   reach_prepared();
   EXPECT_THAT(host.peer("grant { step: 9 digest: 43 }"), IsEmpty());

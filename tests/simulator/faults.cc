@@ -74,13 +74,13 @@ Undo power_loss(const Target& at) {
 }
 
 Undo empty_disk(const Target& at) {
-  if (!at.world.rollback_witnesses.contains(at.host.name())) at.host.wipe_disk();
+  if (at.world.may_lose_disk(at.host)) at.host.wipe_disk();
   return crash(at);
 }
 
 // The host is fenced. Some time later a new machine may take its name, and must if it is one of the first two.
 Undo destroy(const Target& at) {
-  if (at.world.rollback_witnesses.contains(at.host.name())) return power_loss(at);
+  if (!at.world.may_lose_disk(at.host)) return power_loss(at);
   at.host.wipe_disk();
   at.host.crash(/*power_lost=*/true);
   at.host.replace_machine();

@@ -71,7 +71,7 @@ void Host::replace_machine() {
   machine_.install(std::to_string(random_.bits()));
 }
 
-void Host::start_clone(bool maybe_on_this_machine) {
+void Host::start_clone(bool maybe_in_a_container) {
   if (!run_ || absence_ || (clone_ && clone_->stops_ == 0)) return;
   if (!clone_) {
     host::Options options = options_;
@@ -82,7 +82,7 @@ void Host::start_clone(bool maybe_on_this_machine) {
   }
   Machine& machine = clone_->machine_ = {};
   machine.install("clone");
-  switch (random_.below(maybe_on_this_machine ? 5 : 3)) {
+  switch (random_.below(maybe_in_a_container ? 5 : 4)) {
     case 0:
       machine.description.set_firmware_uuid(machine_.description.firmware_uuid());
       break;

@@ -91,15 +91,14 @@ TEST_F(Rollback, ADestinationThatHasNotHeardOfItDoesNotTakeANewAttemptForAnOldOn
   world.run_for(100ms);
   ASSERT_NE(state_on(1), std::nullopt);
 
-  // Controllers go on hearing the destination, so they choose it again.
+  // Controllers go on hearing the destination, but it cannot report, and so is not chosen again until it has heard.
   for (Controller& controller : world.controllers) world.network.cut(controller.node(), hosts[1].node());
   ASSERT_TRUE(mistakes.roll_back());
   hosts[0].start_agent();
   world.run_for(10s);
   people.migrate(vm, host_name(1));
-  for (int i = 0; i < 20'000 && !record().has_attempt(); ++i) world.run_for(1ms);
-  ASSERT_EQ(record().attempt().number(), number);
-  world.run_for(2s);
+  world.run_for(20s);
+  EXPECT_EQ(record().last_attempt() + 1, number);
   EXPECT_EQ(state_on(0), State::kRunning);
 
   for (Controller& controller : world.controllers) world.network.heal(controller.node(), hosts[1].node());

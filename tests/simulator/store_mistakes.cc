@@ -130,7 +130,7 @@ void StoreMistakes::stop_store() {
     world_.after(world_.random.up_to(2 * down_for), [&controller] { controller.start(); });
   }
   for (Host& host : world_.hosts) {
-    if (world_.random.chance(hosts_wiped) && !world_.rollback_witnesses.contains(host.name())) {
+    if (world_.random.chance(hosts_wiped) && world_.may_lose_disk(host)) {
       // The worst case: a host that can show nothing is among the first to attach.
       host.wipe_disk();
       host.crash(/*power_lost=*/true);
@@ -149,7 +149,7 @@ StoreMistakes::Disk StoreMistakes::start_store(Disk disk) {
   world_.records.read_again(world_.store);
   for (Host& host : world_.hosts) {
     const bool known = world_.reserves_name_of(host);
-    if (!known || (host.has_clone_on_this_machine() && !world_.knows_boot_of(host))) host.stop_clone();
+    if (!known || (host.has_clone_in_a_container() && !world_.knows_boot_of(host))) host.stop_clone();
   }
   world_.store.hold_down(false);
   world_.log.trace("MISTAKE", "the store is up, at revision {}", world_.store.revision());

@@ -80,8 +80,13 @@ Host& World::pick_present_host() {
 }
 
 bool World::reserves_name_of(const Host& host) const {
-  const auto record = records.hosts.find(host.name().value);
-  return record != records.hosts.end() && !record->second.fenced();
+  return records.hosts.contains(host.name().value);
+}
+
+bool World::may_lose_disk(const Host& host) {
+  if (rollback_witnesses.size() == 1 && rollback_witnesses.contains(host.name())) return false;
+  rollback_witnesses.erase(host.name());
+  return true;
 }
 
 bool World::knows_boot_of(const Host& host) const {

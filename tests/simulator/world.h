@@ -48,10 +48,12 @@ class World {
   // It is one of `hosts`, and is not staying away.
   bool is_present(const HostName& name) const;
   Host& pick_present_host();
-  // docs/limits.md: the name of a host that is unknown or fenced goes to the first agent that asks.
+  // docs/limits.md: the name of a host that is unknown goes to the first agent that asks.
   bool reserves_name_of(const Host& host) const;
-  // docs/limits.md: a store with no record of a host's present boot cannot tell that host from a clone on the same
-  // machine.
+  // False only for the last witness of a rollback. Any other is no witness from now on.
+  bool may_lose_disk(const Host& host);
+  // docs/limits.md: a store with no record of a host's present boot cannot tell that host from a container on the
+  // same machine that sees none of its locks.
   bool knows_boot_of(const Host& host) const;
 
   // Both stop early if a promise is broken. `run_until` looks at `done` every few simulated milliseconds.
@@ -71,7 +73,7 @@ class World {
   Records records;
   // What each of the tenants' flows has delivered.
   std::vector<const Bytes*> tenant_bytes;
-  // A rollback has yet to be noticed, and Baton assumes that these hosts keep their disks and their votes until it is.
+  // A rollback has yet to be noticed, and these voters could show it.
   std::set<HostName> rollback_witnesses;
   Directory<ControllerRun> controller_directory;
 

@@ -14,7 +14,7 @@
    reduced to its generation and the disks that hold it. A signature is a choice between forged and genuine.
 
    Assumed: fences and the operator's words are true; at least half of the voters witness any unannounced rollback,
-   and are not fenced first; and the planner never gives the VM to the liar. A copy that descends from the liar's
+   and are not fenced first (quorum.pml has the rule that sees to that); and the planner never gives the VM to the liar. A copy that descends from the liar's
    claim is a `fake`, of which nothing is promised, except that it never passes for the real one.
 
    Not modelled: an agent that dies without its host, and the late frames and writes of one attempt (handover.pml has

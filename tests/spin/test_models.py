@@ -199,3 +199,44 @@ def test_each_weakening_of_the_rule_for_lost_records_is_caught(search, mistake, 
 def test_the_model_of_lost_records_takes_its_rare_steps(search, steps, bounds):
     result = search("generations", f"WITNESS={steps}", *GENERATION_BOUNDS[bounds].split(), cycles=False)
     assert result.failure == "reached", result.output
+
+
+QUORUM_BOUNDS = {
+    "a pair": "HOSTS=2",
+    "three, with lost disks": "HOSTS=3 FENCES=2 CHOICES=0",
+    "three, with new voters": "HOSTS=3 FENCES=2 WIPES=0",
+    "three, and a restart": "HOSTS=3 FENCES=1 CHOICES=0 RESTARTS=1",
+    "two join": "HOSTS=3 KNOWN=1 FENCES=1",
+    "four, split two and two": "HOSTS=4 WIPES=0 CHOICES=0",
+    "four, with new voters": "HOSTS=4 FENCES=1 WIPES=0",
+}
+
+
+@pytest.mark.parametrize("bounds", QUORUM_BOUNDS)
+def test_the_quorum_notices_a_rollback_before_a_vm_runs_twice(search, bounds):
+    result = search("quorum", *QUORUM_BOUNDS[bounds].split(), cycles=False)
+    assert result.exhaustive_and_clean, result.output
+
+
+@pytest.mark.parametrize(
+    "mistake, bounds, failure",
+    [
+        ("HALF_IS_ENOUGH", "four, split two and two", "ran_twice"),
+        ("FENCE_TAKES_VOTE", "three, with lost disks", "ran_twice"),
+        ("START_BEFORE_WITNESSED", "three, with lost disks", "ran_twice"),
+        ("NO_SYNC", "three, with lost disks", "ran_twice"),
+        ("BLANK_HOSTS_VOTE", "three, with lost disks", "ran_twice"),
+        ("ANY_POSITION_COUNTS", "three, with lost disks", "ran_twice"),
+        ("ANY_OWNER_RESTARTS", "three, with lost disks", "ran_twice"),
+        ("VOTERS_CHANGE_AT_ONCE", "three, with new voters", "ran_twice"),
+        ("NEXT_VOTERS_NEED_NOT_ATTEND", "three, with new voters", "ran_twice"),
+        ("WITNESS", "three, with new voters", "reached"),
+        # These drop an assumption, and so show what the rule gives up.
+        ("COUNT_UNKNOWN_HOSTS", "two join", "ran_twice"),
+        ("MIGRATIONS", "three, with lost disks", "ran_twice"),
+        ("REMOVALS", "three, with lost disks", "ran_twice"),
+    ],
+)
+def test_each_weakening_of_the_quorum_is_caught(search, mistake, bounds, failure):
+    result = search("quorum", mistake, *QUORUM_BOUNDS[bounds].split(), cycles=False)
+    assert result.failure == failure, result.output
