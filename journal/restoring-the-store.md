@@ -2,7 +2,7 @@
 
 A record from before a restore does nothing until it follows a running copy, or an operator says that the VM runs nowhere.
 Only `baton cluster restore`, or a position that a controller signed and the store lacks, says that there has been a restore.
-After any moment at which the store could have been replaced, starts wait for a majority of the hosts, and never for all.
+After any moment at which the store could have been replaced, starts wait for a majority of the voters, and never for all.
 
 ## The problem
 
@@ -113,6 +113,32 @@ letting `checked_store` fail requests while it checks the store, instead of hold
 every short outage visible to guests and operators. Without the second, a controller that was cut off since before the backup would
 carry on with the old disks, and wait for no majority. That timer only ever adds a wait. A swap that is quicker is still noticed
 by any controller that has seen a later revision, but the simulator draws none so quick.
+
+## The third design: reports and voters
+
+Fourteen more reproductions showed two gaps; [bugs/](bugs/) has each. Baton took a host that had attached for one that had reported,
+and took silence for the absence of VMs. And the majority was counted over whichever hosts the disk happened to list, though nothing
+had made them see what was lost.
+
+A host's record now carries the generation in which its list was taken in, or in which it was fenced. For the second gap we first
+tried this rule: a fence moves VMs once half of the hosts have synced it, and then no longer counts. `tests/spin/quorum.pml` fails
+it with four hosts (`HALF_IS_ENOUGH`). Two hosts fence a third and take its VM; after a rollback the other two fence one of the
+first pair, and start the VM again. The two halves see the same thing, so no rule can let every two of four go on.
+
+| Question | Chosen | Not chosen, and why |
+| --- | --- | --- |
+| Who votes? | An odd number of hosts, at most 15, named in one record. Hosts that are up and not cordoned come first, a rack at a time | Every host: 40,000 votes do not fit a record, gossip cannot be relied on to count them, and an even number can split |
+| What do they sync? | The write that gives the VM its new owner | The fence: a disk from between the two would give the VM to another host |
+| How do voters change? | As in Raft's joint consensus. The old majority syncs the write that names the new voters, and until then a new timeline needs both | At once (`VOTERS_CHANGE_AT_ONCE`): an old disk then asks hosts that never saw the change |
+| May a host with an empty disk vote? | Not until a rollback has been ruled out without it. The position that it gets meanwhile is marked, and stays so | Counting it after its next restart (`ANY_POSITION_COUNTS`) only puts the mistake off |
+| Does a migration wait for the voters? | No, so `most-voters-miss-a-migration` is open (`MIGRATIONS`) | The voters would have to sync the write that arms each attempt, before its first pause; syncing its opening leaves a disk from between the two. No VM could then leave a failing host while most voters were away. We modelled the gap, and did not build this |
+
+The model also showed that a fenced host which comes back and starts its own VM is seen by nobody else. It is one of the hosts
+that a disk cannot know of.
+
+**What it costs.** A fence's VMs start a few writes and one sync later. With three hosts, losing two at once now needs an operator.
+With four, two that are left go on only if both vote, which is three splits of six, and always if the third was drained or had been
+away. About one ordinary seed of the simulator in COSTSEEDS loses its quorum and needs the runbook; it destroys hosts in pairs.
 
 ## The store's own id
 

@@ -15,6 +15,7 @@ struct CreateArguments {
   v1::DeviceGroup devices;
   v1::Regrowth regrowth;
   bool no_wait = false;
+  bool name_is_new = false;
 
   // The defaults of docs/workloads.md.
   CreateArguments() {
@@ -96,6 +97,7 @@ void create(Context& context, const CreateArguments& arguments) {
     const auto batch = std::span(requests).subspan(first, std::min(kBatch, requests.size() - first));
     v1::CreateVmsRequest request;
     request.mutable_vms()->Add(batch.begin(), batch.end());
+    for (v1::CreateVmRequest& vm : *request.mutable_vms()) vm.set_name_is_new(arguments.name_is_new);
     context.client().call(&Stub::CreateVms, request);
   }
   std::vector<v1::Vm> vms;
@@ -170,6 +172,8 @@ void add_create(CLI::App& vm, Context& context) {
   }
   add_text(command, "--on", &arguments.group.on, "A host, or the hosts NAME-0, NAME-1, ... (default: any)");
   command.add_flag("--no-wait", arguments.no_wait, "Return as soon as they are accepted");
+  command.add_flag("--name-is-new", arguments.name_is_new,
+                   "After a restore: no host that is away has a VM of this name");
 }
 
 void add_list(CLI::App& vm, Context& context) {

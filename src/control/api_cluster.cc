@@ -26,7 +26,8 @@ absl::StatusOr<const cluster::Copy*> unrecorded_copy(const Context& context, con
   return *copy;
 }
 
-absl::Status check_adoptable(const Context& context, const Reports& reports, const std::string& host, const cluster::Copy& copy) {
+absl::Status check_adoptable(const Context& context, const Reports& reports, const std::string& host,
+                             const cluster::Copy& copy) {
   if (!context.options.cluster.is(copy.cluster_id())) {
     return refused("that copy belongs to cluster '{}', and cannot join this one", copy.cluster_id());
   }
@@ -64,7 +65,8 @@ absl::Status check_adoptable(const Context& context, const Reports& reports, con
 }
 
 // The record then follows the copy as after a restore, once its host has confirmed that it still holds it.
-absl::StatusOr<Calls::Write> plan_adopt(const Context& context, const Reports& reports, const v1::UnrecordedVmRequest& request) {
+absl::StatusOr<Calls::Write> plan_adopt(const Context& context, const Reports& reports,
+                                        const v1::UnrecordedVmRequest& request) {
   const absl::StatusOr<const cluster::Copy*> copy = unrecorded_copy(context, request);
   if (!copy.ok()) return copy.status();
   if (absl::Status status = check_adoptable(context, reports, request.host(), **copy); !status.ok()) return status;
@@ -108,7 +110,7 @@ absl::Status check_recoverable(const Parts& parts, const Vm& vm, bool earlier_jo
   }
   if (!earlier_journal) {
     return current && !parts.context.holds_start(vm) ? refused("{} is not waiting to be recovered", vm.name)
-                                                         : absl::OkStatus();
+                                                     : absl::OkStatus();
   }
   if (record.earlier_journals().empty()) return refused("no journal of {} has been set aside", vm.name);
   return record.migration().empty() ? absl::OkStatus()
@@ -161,9 +163,9 @@ v1::Cluster Parts::cluster_view() const {
   }
   if (view.vms_not_found() > 0) view.set_state(v1::Cluster::RESTORING);
   if (view.hosts_awaited() > 0)
-    view.set_advice(
-        fmt::format("VMs that are down wait for a majority of these hosts: {}; see \"Hosts are awaited\" in the runbook",
-                    fmt::join(context.fleet.quorum().voters(), ", ")));
+    view.set_advice(fmt::format(
+        "VMs that are down wait for a majority of these hosts: {}; see \"Hosts are awaited\" in the runbook",
+        fmt::join(context.fleet.quorum().voters(), ", ")));
   if (view.missing_vms() > 0) view.set_advice("some VMs wait for an operator; see `baton vm list --state missing`");
   return view;
 }
@@ -190,7 +192,8 @@ void Api::get_cluster(v1::GetRequest /*request*/, Reply<v1::Cluster> reply) {
 
 void Api::adopt_vm(const Caller& caller, v1::UnrecordedVmRequest request, Reply<v1::Vm> reply) {
   parts_.calls.change(
-      {caller, "AdoptVm", request}, std::move(reply), [this, request] { return plan_adopt(parts_.context, parts_.reports, request); },
+      {caller, "AdoptVm", request}, std::move(reply),
+      [this, request] { return plan_adopt(parts_.context, parts_.reports, request); },
       [this, request](const auto&) {
         const Vm* vm = parts_.context.fleet.vm(request.name());
         return vm ? parts_.views.of(*vm) : bare_view(request, v1::Vm::DELETING);

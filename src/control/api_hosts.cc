@@ -58,8 +58,10 @@ absl::StatusOr<Calls::Write> plan_remove(const Context& context, const v1::Chang
   }
   if (host->up()) return refused("host {} is up; stop its agent, and repeat this once it is unreachable", name);
   if (!host->accounted_for && !host->record.removed()) {
-    return refused("host {0} has not said which VMs it runs since the store was restored; if it is powered off, first "
-                   "`baton host fence {0}`", name);
+    return refused(
+        "host {0} has not said which VMs it runs since the store was restored; if it is powered off, first "
+        "`baton host fence {0}`",
+        name);
   }
   if (request.etag() != etag_of(*host, context)) return has_changed("host", name);
   cluster::HostRecord record = host->record;

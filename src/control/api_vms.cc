@@ -54,8 +54,10 @@ absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest
   if (absl::Status status = check_unlisted(request.name(), absl::StatusCode::kAlreadyExists, parts.context);
       !status.ok())
     return status;
-  if (absl::Status status = check_all_reported(/*for_a_name=*/true, parts.context, parts.reports); !status.ok())
-    return status;
+  if (!request.name_is_new()) {
+    absl::Status status = check_all_reported(/*for_a_name=*/true, parts.context, parts.reports);
+    if (!status.ok()) return status;
+  }
   const absl::StatusOr<const Host*> chosen = first_host(parts, request);
   if (!chosen.ok()) return chosen.status();
   const Host& host = **chosen;

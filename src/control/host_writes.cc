@@ -40,7 +40,8 @@ uint64_t next_run(const cluster::HostRecord& record, Context& context) {
          context.new_id() % kLargestStepBetweenRuns;
 }
 
-bool must_wait(const cluster::Change& change, const cluster::VmRecord& record, Revision revision, const Context& context) {
+bool must_wait(const cluster::Change& change, const cluster::VmRecord& record, Revision revision,
+               const Context& context) {
   if (change.kind() == cluster::Change::RECOVER) return context.holds_start(record, revision);
   // A VM that moved to a host with no controller could confirm none of its guest's writes. The source will ask again.
   return change.kind() == cluster::Change::ARM &&

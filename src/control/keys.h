@@ -27,7 +27,7 @@ inline const std::string kLink = kMirrored + "link/";
 inline const std::string kUplink = kMirrored + "uplink/";
 inline const std::string kUnrecorded = kMirrored + "unrecorded/";  // UnrecordedCopies, by host
 inline const std::string kCluster = kMirrored + "cluster";         // ClusterRecord
-inline const std::string kQuorum = kMirrored + "quorum";  // QuorumRecord
+inline const std::string kQuorum = kMirrored + "quorum";           // QuorumRecord
 // By host: the controller that last booked a slot there. See booking.h.
 inline const std::string kBooking = kMirrored + "booking/";
 // The name of the controller that plans. Its revision is that planner's term.

@@ -92,7 +92,8 @@ size_t Quorum::awaited() const {
 void Quorum::review() {
   const Fleet& fleet = context_.fleet;
   if (writing_) return;
-  if (!fleet.ready() || fleet.caught_up() < context_.store.timeline_began()) return alarm_.ring_within(kLookAgainAfter / 10);
+  if (!fleet.ready() || fleet.caught_up() < context_.store.timeline_began())
+    return alarm_.ring_within(kLookAgainAfter / 10);
   const cluster::StorePosition& present = context_.store.position();
   Record record = fleet.quorum();
   record.set_generation(present.generation());
@@ -150,7 +151,8 @@ bool Quorum::has_heard_every_host(const Record& record) const {
     const bool votes = has(record.voters(), name);
     if (host.record.fenced() || host.record.fenced_in() == record.attended_timeline()) continue;
     all_fenced &= !votes;
-    if (!has(record.attended(), name) && !has(record.attended_blank(), name) && (votes || is_in_service(host))) return false;
+    if (!has(record.attended(), name) && !has(record.attended_blank(), name) && (votes || is_in_service(host)))
+      return false;
   }
   const auto waits = [this](const Vm& vm) { return context_.is_current(vm.record) && context_.holds_start(vm); };
   return !record.attended().empty() || all_fenced || std::ranges::none_of(fleet.vms() | std::views::values, waits);

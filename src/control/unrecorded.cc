@@ -75,8 +75,9 @@ absl::Status check_all_reported(bool for_a_name, const Context& context, const R
   if (!hosts.empty()) {
     const std::string why = fmt::format(
         "the store was restored, and these hosts have yet to say which VMs they run: {}. Bring each back; or if it is "
-        "powered off, fence it, even if the backup has it as fenced",
-        fmt::join(hosts, ", "));
+        "powered off, fence it, even if the backup has it as fenced{}",
+        fmt::join(hosts, ", "),
+        for_a_name ? ". Or, if no VM has had this name since the backup, add --name-is-new" : "");
     return context.healthy_for() < kTimeToReport ? not_yet(why) : absl::FailedPreconditionError(why);
   }
   for (const std::string& host : reports.hosts_with_refused_vms()) {
@@ -109,6 +110,13 @@ std::string holder_of_newer_copy(const std::string& host, const cluster::Copy& c
     if (!rival->given_up() || migration::descends_from(*rival, copy)) return other;
   }
   return "";
+}
+
+bool awaits_owner(const Host& host, const cluster::Copy& copy, const Context& context) {
+  const Vm* vm = context.fleet.vm(copy.vm());
+  const cluster::StorePosition& present = context.store.position();
+  if (!vm || vm->owner == &host || !migration::may_adopt(vm->record, present, host.name, copy)) return false;
+  return !vm->owner->accounted_for || vm->record.missing_in() != present.generation();
 }
 
 bool is_superseded(const std::string& host, const cluster::Copy& copy, const Context& context) {
@@ -211,14 +219,6 @@ void UnrecordedLists::enqueue(const Host& host) {
   alarm_.ring_soon();
 }
 
-// Any host can learn a VM's id. So one that the record does not name is believed only once the owner has said that it
-// lacks the VM, or has been fenced.
-bool UnrecordedLists::awaits_owner(const Host& host, const cluster::Copy& copy) const {
-  const Vm* vm = context_.fleet.vm(copy.vm());
-  if (!vm || vm->owner == &host || context_.is_current(vm->record)) return false;
-  return !vm->owner->accounted_for || vm->record.missing_in() != context_.store.position().generation();
-}
-
 void UnrecordedLists::account_for(const Host& host, store::Transaction& transaction) const {
   cluster::HostRecord record = host.record;
   record.set_generation(context_.store.position().generation());
@@ -241,7 +241,10 @@ void UnrecordedLists::work() {
     }
     if (transaction.puts.empty()) {
       auto list = pending_.extract(&host);
-      const auto waits = [&](const cluster::Copy& copy) { return awaits_owner(host, copy); };
+      const auto waits = [&](const cluster::Copy& copy) {
+        const Vm* vm = context_.fleet.vm(copy.vm());
+        return vm && !context_.is_current(vm->record);
+      };
       if (list && std::ranges::any_of(list.mapped().copies(), waits)) deferred_.insert(std::move(list));
       queued_or_writing_.erase(&host);
       continue;
@@ -268,7 +271,7 @@ void UnrecordedLists::update_records(const Host& host, const cluster::CopyList& 
     const Vm* vm = context_.fleet.vm(copy.vm());
     if (!vm || !(copy.silent() || migration::may_adopt(vm->record, present, host.name, copy))) continue;
     may_run_here.insert(vm->name);
-    if (copy.silent() || !copy.has_snapshot() || awaits_owner(host, copy) || is_full()) continue;
+    if (copy.silent() || !copy.has_snapshot() || awaits_owner(host, copy, context_) || is_full()) continue;
     cluster::VmRecord record = vm->record;
     migration::make_current(record, present, context_.new_id());
     migration::adopt(record, host.name, host.record.run(), copy);

@@ -25,6 +25,9 @@ absl::Status check_unlisted(const std::string& vm, absl::StatusCode code, const 
 absl::Status no_such_vm(const std::string& vm, const Context& context);
 // A host with a copy of that VM which is known to be newer than this paused one, or which may be running. Empty: none.
 std::string holder_of_newer_copy(const std::string& host, const cluster::Copy& copy, const Context& context);
+// Any host can learn a VM's id. So a record follows a copy on a host that it does not name only once the owner has said
+// that it lacks the VM, or has been fenced.
+bool awaits_owner(const Host& host, const cluster::Copy& copy, const Context& context);
 // Whether it is a paused copy of a VM that is recorded on another host.
 bool is_superseded(const std::string& host, const cluster::Copy& copy, const Context& context);
 // What the copy is, and what an operator should type.
@@ -49,7 +52,6 @@ class UnrecordedLists : private Fleet::Listener {
   void reconsider(const std::string& vm);
   void enqueue(const Host& host);
   void work();
-  bool awaits_owner(const Host& host, const cluster::Copy& copy) const;
   void account_for(const Host& host, store::Transaction& transaction) const;
   void update_records(const Host& host, const cluster::CopyList& list, store::Transaction& transaction) const;
   void update_list(const Host& host, const cluster::CopyList& list, store::Transaction& transaction) const;
@@ -57,7 +59,7 @@ class UnrecordedLists : private Fleet::Listener {
   Context& context_;
   Alarm alarm_;
   std::map<const Host*, cluster::CopyList, ByName> pending_;
-  // Lists that the store reflects, but that have a copy which a record will follow once its owner has been heard.
+  // Lists that the store reflects, but that have a copy which a record from before the restore may yet follow.
   std::map<const Host*, cluster::CopyList, ByName> deferred_;
   // Each waits for its turn here, and again after each write.
   std::deque<const Host*> queue_;

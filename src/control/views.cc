@@ -56,7 +56,8 @@ bool Views::is_missing(const Vm& vm) const {
 bool Views::is_held(const Vm& vm) const {
   // The voters witness a fence within moments, if enough of them are up.
   const auto& voters = fleet_.quorum().voters();
-  const auto up = std::ranges::count_if(voters, [&](const auto& name) { return fleet_.host(name) && fleet_.host(name)->up(); });
+  const auto up =
+      std::ranges::count_if(voters, [&](const auto& name) { return fleet_.host(name) && fleet_.host(name)->up(); });
   if (!context_.awaits_majority() && 2 * up >= voters.size()) return false;
   return context_.holds_start(vm) && vm.owner->up() && !is_said_to_run(vm);
 }
@@ -65,12 +66,18 @@ std::string Views::wait_after_restore(const Vm& vm) const {
   for (const auto& [host, copy] : unrecorded_copies_of(vm.name, context_)) {
     if (is_believed(host, context_) && (is_missing(vm) || copy->silent())) return advice_on(host, *copy, context_);
   }
+  for (const auto& [host, copy] : unrecorded_copies_of(vm.name, context_)) {
+    if (vm.owner->up() || !awaits_owner(fleet_.hosts().at(host), *copy, context_)) continue;
+    return fmt::format("{}; or to keep the copy that host {} says it runs, `baton vm adopt {} --on {}`",
+                       waiting_for_host(vm.owner->name, "say that it lacks the VM"), host, vm.name, host);
+  }
   if (!is_missing(vm) && vm.owner->up())
     return fmt::format("waiting for host {} to confirm that it runs the VM", vm.owner->name);
   if (!is_missing(vm))
     return waiting_for_host(vm.owner->name, "say whether it runs the VM, since the store was restored");
   if (const absl::Status status = check_all_reported(/*for_a_name=*/false, context_, reports_); !status.ok()) {
-    return fmt::format("no host has said that it runs the VM, and it may run on one that is away: {}", std::string(status.message()));
+    return fmt::format("no host has said that it runs the VM, and it may run on one that is away: {}",
+                       std::string(status.message()));
   }
   return fmt::format(
       "the store was restored, and no host has said that it runs the VM. It may run on one that is away, "
@@ -110,11 +117,11 @@ v1::Vm Views::of(const Vm& vm) const {
   } else if (in_doubt(vm)) {
     view.set_waiting_for(doubt_of(vm));
   } else if (is_held(vm)) {
-    view.set_waiting_for(
-        fmt::format("waiting for a majority of hosts {}, which would show a rollback of the store. Bring back those that "
-                    "are away, or fence and remove those that are gone; if none is, see \"Hosts are awaited\" in the "
-                    "runbook. Or, if the VM runs nowhere, `baton vm recover {}`",
-                    fmt::join(fleet_.quorum().voters(), ", "), vm.name));
+    view.set_waiting_for(fmt::format(
+        "waiting for a majority of hosts {}, which would show a rollback of the store. Bring back those that "
+        "are away, or fence and remove those that are gone; if none is, see \"Hosts are awaited\" in the "
+        "runbook. Or, if the VM runs nowhere, `baton vm recover {}`",
+        fmt::join(fleet_.quorum().voters(), ", "), vm.name));
   } else if (vm.record.deleting() && !vm.record.leftovers().empty()) {
     view.set_waiting_for(waiting_for_host(vm.record.leftovers(0).host(), "drop its old copy"));
   } else if (vm.owner->record.fenced()) {

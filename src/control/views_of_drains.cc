@@ -93,6 +93,9 @@ void Views::count_host(const Host& host, const Drain& drain, Census& census) con
   v1::Drain& view = census.view;
   count_unrecorded_vms(view, host, context_);
   if (fleet_.unaccounted_hosts().contains(host.name)) census.unreachable = &host;
+  for (const cluster::Copy& copy : unrecorded_on(host, context_)) {
+    if (awaits_owner(host, copy, context_)) census.not_found = fleet_.vm(copy.vm());
+  }
   DrainForecast::Work work;
   for (const Vm* vm : host.vms) {
     // One that is on its way here will have to leave again.

@@ -59,13 +59,13 @@ void Agent::note_position(const cluster::StorePosition& position, bool provision
 }
 
 void Agent::sync_position() {
-  ports_.observer.sync_position([this, generation = options_.position.generation(),
-                                 revision = options_.position.revision()] {
-    if (superseded_ || generation != options_.position.generation()) return;
-    cluster::HostMessage message;
-    message.set_synced_revision(revision);
-    session_.send(std::move(message));
-  });
+  ports_.observer.sync_position(
+      [this, generation = options_.position.generation(), revision = options_.position.revision()] {
+        if (superseded_ || generation != options_.position.generation()) return;
+        cluster::HostMessage message;
+        message.set_synced_revision(revision);
+        session_.send(std::move(message));
+      });
 }
 
 void Agent::start_again() {

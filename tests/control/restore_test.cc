@@ -655,6 +655,7 @@ TEST_F(RestoreTest, AHostThatIsAttachedButHasNotReportedIsNotUpAndHoldsUpRecover
   EXPECT_EQ(call(&Api::get_host, named("c"))->state(), v1::Host::UNREACHABLE);
   EXPECT_THAT(recover().message(), HasSubstr("they run: c."));
   EXPECT_THAT(create().message(), HasSubstr("they run: c."));
+  EXPECT_TRUE(call(&Api::create_vm, "name: 'fresh' spec { memory_bytes: 4096 } name_is_new: true").ok());
   EXPECT_THAT(remove("c").message(), HasSubstr("has not said"));
   list_copy("b", "given_up: true");
   EXPECT_THAT(adopt("b").message(), HasSubstr("they run: c."));
@@ -690,7 +691,10 @@ TEST_F(RestoreTest, ACopyOnAnotherHostIsFollowedOnlyOnceTheOwnerHasReported) {
   host("a").lists = false;
   restore();
   list_copy("b");
+  const std::string name = start_drain("selector { hosts: 'b' }");
+  wait(1s);
   EXPECT_EQ(record("vm").owner(), "a");
+  EXPECT_THAT(drain(name).waiting_for(), HasSubstr("`baton vm adopt vm --on b`"));
   host("a").lists = true;
   host("a").list_copies();
   wait(1s);

@@ -57,8 +57,11 @@ def test_a_rollback_while_every_program_is_stopped_is_shown_by_the_old_hosts_dis
 
 
 def test_two_copies_with_one_epoch_are_both_kept_and_begin_one_generation(cluster):
-    """The old hosts have lost their proof too, so the rollback is noticed only once the VM runs twice."""
+    """The old hosts' disks go back with the store's, so the rollback is noticed only once the VM runs twice."""
     cluster.run("vm", "create", "other", "--on", "host-1", *SMALL)
+    for host in OLD_HOSTS:
+        eventually(position_file(cluster, host).exists, f"{host} to keep a position")
+    positions = {host: position_file(cluster, host).read_bytes() for host in OLD_HOSTS}
     copy_store(cluster)
     move_db_to_a_new_host_and_stop_its_agent(cluster)
     epoch = cluster.json("vm", "show", "db")["epoch"]
@@ -66,6 +69,7 @@ def test_two_copies_with_one_epoch_are_both_kept_and_begin_one_generation(cluste
     for host in OLD_HOSTS:
         for copy in position_file(cluster, host).parent.glob(".store-position*"):
             copy.unlink()
+        position_file(cluster, host).write_bytes(positions[host])
     cluster.start_only("store-0", "controller-0", *OLD_HOSTS)
     eventually(lambda: cluster.ask_guest("host-0", "db", "write 2 333") == "ok", "the second copy")
     assert cluster.json("vm", "show", "db")["epoch"] == epoch

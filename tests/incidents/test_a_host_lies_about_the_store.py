@@ -138,11 +138,15 @@ def test_a_host_that_lists_anothers_vm_as_its_own_gets_neither_the_record_nor_th
 
 def test_a_claim_during_a_real_restore_leaves_the_real_copy_running_for_an_operator_to_adopt(cluster, tmp_path):
     record = create_db_beside_a_liar(cluster)
-    processes = cluster.vm_processes()
+    # The record follows a claim only once the host that it names has said that it lacks the VM.
+    cluster.run("migrate", "db", "--to", "host-2")
     cluster.run("cluster", "backup", tmp_path / "backup")
+    cluster.run("migrate", "db", "--to", "host-1")
+    eventually(lambda: not cluster.vm_processes("host-2"), "the source's copy to end")
+    processes = cluster.vm_processes()
     stop(cluster, "host-1")
     restore(cluster, tmp_path / "backup")
-    cluster.await_state("vm", "db", "UNKNOWN")
+    cluster.await_state("vm", "db", "MISSING")
 
     with RogueHost(cluster, "host-0") as liar:
         liar.claim(record)

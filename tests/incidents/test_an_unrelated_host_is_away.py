@@ -51,9 +51,8 @@ def test_without_a_majority_a_vm_starts_only_on_an_operators_word(cluster):
     assert cluster.read("urgent", 1) == 111
     assert len(cluster.vm_processes()) == 1 and cluster.listing()["patient"] == ("UNKNOWN", "host-0")
 
-    cluster.await_state("host", "host-1", "UNREACHABLE")
-    cluster.run("host", "remove", "host-1")
-    cluster.fence("host-2")
+    for host in ("host-1", "host-2"):
+        cluster.fence(host)
     assert cluster.read("patient", 1) == 111
     cluster.await_metric("baton_hosts_awaited 0")
 

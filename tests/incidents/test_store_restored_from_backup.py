@@ -198,8 +198,14 @@ def test_recovering_all_starts_every_missing_vm_and_no_other(cluster, tmp_path):
 
     assert Api(cluster).refusal("RecoverVms", names=["dead-0", "away"])[0] == "FAILED_PRECONDITION"
     assert "away may be running" in cluster.run("vm", "recover", "away", status=4).stderr
+    assert "they run: host-2." in cluster.run("vm", "recover", "dead-0", "--timeout", "2m", status=4).stderr
     assert cluster.listing()["dead-0"][0] == "MISSING" and cluster.vm_processes() == survivors
 
+    # Its host reports, but the VM is still not found.
+    [away] = cluster.vm_processes("host-2")
+    os.kill(away, signal.SIGSTOP)
+    cluster.start_only("host-2")
+    cluster.await_state("host", "host-2", "UP")
     assert len(cluster.json("vm", "recover", "--all")) == 26
     eventually(lambda: len(cluster.json("vm", "list", "--state", "running")) == 27, "them to run")
     assert cluster.read("dead-25", 1) == 111

@@ -59,7 +59,9 @@ class Host final : private model::Observer, private host::Observer {
   // with another run directory. It is stopped before a fence, or the end of this host's processes, would let it in.
   void start_clone(bool maybe_in_a_container);
   bool has_clone_on_this_machine() const { return clone_ && clone_->machine_.count_others; }
-  bool has_clone_in_a_container() const { return has_clone_on_this_machine() && clone_->machine_.description.lock_files(0) == "container"; }
+  bool has_clone_in_a_container() const {
+    return has_clone_on_this_machine() && clone_->machine_.description.lock_files(0) == "container";
+  }
   void stop_clone();
   void wipe_disk();
   void kill_vm(const VmName& vm);

@@ -33,7 +33,9 @@ def main():
         time.sleep(3)
         assert wait(lambda: c.serves("db", 1, 111), 30)
 
+        c.stop("host-0")  # An agent that has held the VM would need no majority.
         os.kill(c.vm_pid("host-0", "db"), signal.SIGKILL)
+        c.start("host-0")
         time.sleep(1)
         resumed = wait(lambda: c.serves("db", 1, 111), 30)
         for command in (("host", "list"), ("cluster", "show"), ("vm", "list")):

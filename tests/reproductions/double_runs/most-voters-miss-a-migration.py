@@ -1,0 +1,37 @@
+"""Three hosts of five are off while a VM migrates between the other two. Then the store comes back on a disk from before the
+migration, the source with an empty disk, and the three with theirs. They are a majority, and saw nothing that was lost. So the VM
+is started again while the destination's agent is down, and runs twice. With --control the source keeps its disk."""
+
+import shutil
+
+from rig.cluster import finish
+from rig.lost_records import CONTROL, Fleet
+from rig.site_events import SMALL
+
+OFF = ("host-2", "host-3", "host-4")
+
+
+def main():
+    with Fleet("--hosts", 5) as c:
+        c.run("vm", "create", "db", "--on", "host-0", *SMALL)
+        c.run("vm", "write", "db", 1, 111)
+        for name in ("controller-0", "store-0"):
+            c.stop(name)
+        for host in OFF:
+            c.power_off(host)
+        shutil.copytree(c.dir + "/store-0/data", c.top + "/old")
+        c.start("store-0", "controller-0")
+        c.run("migrate", "db", "--to", "host-1")
+        c.run("vm", "write", "db", 1, 222)
+
+        for name in ("host-1", "controller-0", "store-0"):
+            c.stop(name)
+        c.power_off("host-0")
+        if not CONTROL:
+            c.wipe("host-0", "data")
+        c.mount_store_disk("old")
+        c.start("store-0", "controller-0", "host-0", *OFF)
+        return c.runs_twice("db", 8 if CONTROL else 30)
+
+
+finish(main)
