@@ -67,9 +67,10 @@ absl::StatusOr<Calls::Write> plan_lift(const Context& context, const v1::ChangeR
   const absl::StatusOr<Revision> seen = revision_seen(request.etag(), context);
   if (!seen.ok() || revocation->revision > *seen) return has_changed("the revocation of", name);
   const std::string key = keys::kRevocation + name;
-  return Calls::Write{
-      .transaction = {.conditions = {{.key = key, .revision = revocation->revision}}, .erases = {{key}}},
-      .names = {name}};
+  return Calls::Write{.transaction = {.conditions = {{.key = key, .revision = revocation->revision}},
+                                      .puts = {{keys::kLifted + revocation_line(revocation->record), "lifted"}},
+                                      .erases = {{key}}},
+                      .names = {name}};
 }
 
 // Only its name, once it has been lifted.

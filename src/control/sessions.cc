@@ -178,6 +178,8 @@ void Sessions::check_position(Session& session, bool may_register) {
   const cluster::StorePosition& seen = session.hello.seen();
   const Continuity found = continuity(seen, context_.store.record(), context_.store.position().revision());
   session.outdated = seen.timeline() != 0 && found != Continuity::kKept;
+  const bool of_the_past = session.outdated && found == Continuity::kOutdated;
+  if (of_the_past && lost_revocations_.restore_from(seen, session.hello.spec().name())) return close(session);
   const bool dissents = session.outdated && found == Continuity::kLost;
   session.remembers = seen.timeline() != 0 && !seen.provisional() && !dissents;
   if (!dissents) return admit(session, may_register);

@@ -53,6 +53,7 @@ void Agent::on_welcome(const cluster::Welcome& welcome) {
 
 void Agent::note_position(const cluster::StorePosition& position, bool provisional) {
   options_.position.clear_earlier_generations();
+  if (!position.signer().empty()) options_.position.clear_revocations();
   options_.position.MergeFrom(position);
   options_.position.set_provisional(provisional);
   ports_.observer.on_position(options_.position);
