@@ -43,6 +43,10 @@ absl::StatusOr<const Host*> first_host(const Parts& parts, const v1::CreateVmReq
   if (choice.reason == v1::REASON_NONE && std::ranges::none_of(fleet.hosts() | std::views::values, &Host::up)) {
     return absl::UnavailableError("no host is reachable; repeat the call once `baton host list` shows one up");
   }
+  if (choice.reason == v1::REASON_NONE && !std::ranges::includes(fleet.fenced_hosts(), fleet.unaccounted_hosts())) {
+    return absl::UnavailableError(
+        "no host that has reported since the restore has room; repeat the call once more have");
+  }
   return refusal_of(choice.reason, need);
 }
 

@@ -55,8 +55,9 @@ std::map<std::string, const cluster::Copy*> unrecorded_copies_of(const std::stri
   return copies;
 }
 
-bool is_believed(const std::string& host, const Context& context) {
-  return context.fleet.hosts().at(host).up() || !context.fleet.revocations().contains("host:" + host);
+bool still_counts(const std::string& host, const cluster::Copy& copy, const Context& context) {
+  if (context.fleet.hosts().at(host).up()) return true;
+  return !(copy.given_up() && copy.end()) && !context.fleet.revocations().contains("host:" + host);
 }
 
 bool may_have_rival_copy(const std::string& vm, const Context& context) {
@@ -90,7 +91,7 @@ absl::Status check_all_reported(bool for_a_name, const Context& context, const R
 
 absl::Status check_unlisted(const std::string& vm, absl::StatusCode code, const Context& context) {
   for (const auto& [host, copy] : unrecorded_copies_of(vm, context)) {
-    if (!is_believed(host, context)) continue;
+    if (!still_counts(host, *copy, context)) continue;
     return {code,
             fmt::format("host {} holds an unrecorded VM named {}; see `baton vm list --state unrecorded`. If that host "
                         "was taken over, `baton revoke host:{}`",
@@ -106,7 +107,7 @@ absl::Status no_such_vm(const std::string& vm, const Context& context) {
 
 std::string holder_of_newer_copy(const std::string& host, const cluster::Copy& copy, const Context& context) {
   for (const auto& [other, rival] : unrecorded_copies_of(copy.vm(), context)) {
-    if (other == host || !is_believed(other, context)) continue;
+    if (other == host || !still_counts(other, *rival, context)) continue;
     if (!rival->given_up() || migration::descends_from(*rival, copy)) return other;
   }
   return "";
@@ -143,7 +144,7 @@ std::string advice_on(const std::string& host, const cluster::Copy& copy, const 
     return fmt::format("{}; see first to the copy on host {}, which may be newer", paused, other);
   }
   for (const auto& [other, rival] : unrecorded_copies_of(copy.vm(), context)) {
-    if (other == host || !is_believed(other, context) || migration::descends_from(copy, *rival)) continue;
+    if (other == host || !still_counts(other, *rival, context) || migration::descends_from(copy, *rival)) continue;
     return fmt::format("{}, and nothing shows whether it or that on host {} is newer; {} chooses it, and ends neither",
                        paused, other, adopt);
   }
@@ -241,10 +242,7 @@ void UnrecordedLists::work() {
     }
     if (transaction.puts.empty()) {
       auto list = pending_.extract(&host);
-      const auto waits = [&](const cluster::Copy& copy) {
-        const Vm* vm = context_.fleet.vm(copy.vm());
-        return vm && !context_.is_current(vm->record);
-      };
+      const auto waits = [&](const cluster::Copy& copy) { return awaits_owner(host, copy, context_); };
       if (list && std::ranges::any_of(list.mapped().copies(), waits)) deferred_.insert(std::move(list));
       queued_or_writing_.erase(&host);
       continue;

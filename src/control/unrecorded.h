@@ -12,14 +12,15 @@ namespace baton::control {
 const google::protobuf::RepeatedPtrField<cluster::Copy>& unrecorded_on(const Host& host, const Context& context);
 // By host.
 std::map<std::string, const cluster::Copy*> unrecorded_copies_of(const std::string& vm, const Context& context);
-// Whether what the host last listed still counts. So a host that lies can hold nothing up once it is revoked or fenced.
-bool is_believed(const std::string& host, const Context& context);
+// Whether a listed copy must be reckoned with. If its host is away, it need not be once that is revoked, so that a liar
+// holds nothing up; nor if it is paused and an operator has ended it.
+bool still_counts(const std::string& host, const cluster::Copy& copy, const Context& context);
 // Whether some host lists a copy of the VM, or has yet to report.
 bool may_have_rival_copy(const std::string& vm, const Context& context);
 // Refuses, naming them, while there are hosts that may hold VMs which no list has. A fence from before the restore is
 // trusted only `for_a_name`.
 absl::Status check_all_reported(bool for_a_name, const Context& context, const Reports& reports);
-// Refuses while a host that is believed lists a VM of that name.
+// Refuses while a copy of that name still counts.
 absl::Status check_unlisted(const std::string& vm, absl::StatusCode code, const Context& context);
 // For a name that has no record. It says so if a host lists that name.
 absl::Status no_such_vm(const std::string& vm, const Context& context);
@@ -59,7 +60,7 @@ class UnrecordedLists : private Fleet::Listener {
   Context& context_;
   Alarm alarm_;
   std::map<const Host*, cluster::CopyList, ByName> pending_;
-  // Lists that the store reflects, but that have a copy which a record from before the restore may yet follow.
+  // Lists that the store reflects, but that have a copy which a record will follow once its owner has been heard.
   std::map<const Host*, cluster::CopyList, ByName> deferred_;
   // Each waits for its turn here, and again after each write.
   std::deque<const Host*> queue_;

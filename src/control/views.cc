@@ -64,7 +64,8 @@ bool Views::is_held(const Vm& vm) const {
 
 std::string Views::wait_after_restore(const Vm& vm) const {
   for (const auto& [host, copy] : unrecorded_copies_of(vm.name, context_)) {
-    if (is_believed(host, context_) && (is_missing(vm) || copy->silent())) return advice_on(host, *copy, context_);
+    if (still_counts(host, *copy, context_) && (is_missing(vm) || copy->silent()))
+      return advice_on(host, *copy, context_);
   }
   for (const auto& [host, copy] : unrecorded_copies_of(vm.name, context_)) {
     if (vm.owner->up() || !awaits_owner(fleet_.hosts().at(host), *copy, context_)) continue;

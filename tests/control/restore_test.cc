@@ -710,6 +710,16 @@ TEST_F(RestoreTest, TheOwnersCopyIsFollowedAlthoughAnotherHostListedOneFirst) {
   EXPECT_EQ(record("vm").adopted().host(), "a");
 }
 
+TEST_F(RestoreTest, APausedCopyOnAHostThatIsAwayHoldsUpRecoveryUntilAnOperatorEndsIt) {
+  restore();
+  list_copy("b", "given_up: true");
+  host("b").go_silent();
+  wait(10s);
+  EXPECT_THAT(recover().message(), HasSubstr("host b"));
+  ASSERT_TRUE(call(&Api::end_unrecorded_vm, copy_on("b")).ok());
+  EXPECT_TRUE(recover().ok());
+}
+
 TEST_F(RestoreTest, OfTwoPausedCopiesOnlyTheOneThatDescendsFromTheOtherIsAdopted) {
   restore();
   list_copy("a", "given_up: true");
