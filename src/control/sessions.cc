@@ -305,6 +305,7 @@ void Sessions::welcome(Session& session, const Host& host) {
   send(session, std::move(greeting));
   session.hello.clear_seen();
 
+  send_cap(session);
   cluster::ControllerMessage records;
   records.mutable_records()->set_everything(true);
   for (const Vm* vm : host.vms) {
@@ -438,6 +439,8 @@ void Sessions::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision rev
   Names hosts;
   for (auto& host : hosts_named(before)) hosts.insert(std::move(host));
   for (auto& host : hosts_named(vm ? vm->record : before)) hosts.insert(std::move(host));
+  const bool opened = vm && vm->record.has_attempt() && vm->record.attempt().number() != before.attempt().number();
+  if (Session* source = opened ? session_of(vm->owner->name) : nullptr) source->needs_cap = true;
   for (const auto& host : hosts) send_soon(host, vm ? vm->name : before.name(), vm ? &vm->record : nullptr, revision);
 }
 
@@ -462,10 +465,18 @@ void Sessions::send_records() {
   for (const SessionId id : std::exchange(with_unsent_, {})) {
     Session* to = session(id);
     if (!to) continue;
+    if (std::exchange(to->needs_cap, false)) send_cap(*to);
     cluster::ControllerMessage message;
     message.mutable_records()->Swap(&to->unsent);
     send(*to, std::move(message));
   }
+}
+
+// Ahead of an attempt, so that a cap which is newer than the last heartbeat holds from the first byte.
+void Sessions::send_cap(Session& session) {
+  cluster::ControllerHeartbeat heartbeat;
+  listener_.add_bandwidth(*session.host, heartbeat);
+  if (heartbeat.allowance().cap_bytes_per_s() != 0) send_heartbeat(session);
 }
 
 void Sessions::send(Session& session, cluster::ControllerMessage message) {
