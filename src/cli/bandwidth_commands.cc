@@ -20,8 +20,7 @@ void set_bandwidth(Context& context, Client::Method<Request, v1::SetBandwidthRes
   if (request.bandwidth().ByteSizeLong() == 0) {
     throw Error(Exit::kBadInput, "say what to change: the capacity, --cap or both");
   }
-  request.set_idempotency_key(context.idempotency_key());
-  const v1::SetBandwidthResponse response = context.client().call(method, request);
+  const v1::SetBandwidthResponse response = context.client().call(method, context.dated(std::move(request)));
   context.print({"Changed: " + absl::StrJoin(response.names(), " ") + "\n", to_json(response)});
 }
 

@@ -127,6 +127,17 @@ void Client::retry(const std::function<grpc::Status(Stub&, grpc::ClientContext&)
   }
 }
 
+std::string Client::moment() {
+  v1::Cluster cluster;
+  retry([&](Stub& stub, grpc::ClientContext& context) {
+    const grpc::Status status = stub.GetCluster(&context, {}, &cluster);
+    const bool wrong_store =
+        cluster.state() == v1::Cluster::NOT_CREATED || cluster.state() == v1::Cluster::OTHER_CLUSTER;
+    return status.ok() && wrong_store ? grpc::Status(grpc::UNAVAILABLE, cluster.advice()) : status;
+  });
+  return cluster.etag();
+}
+
 std::vector<v1::Host> Client::list(v1::ListHostsRequest request, size_t limit) {
   return gather(*request.mutable_page(), limit, &v1::ListHostsResponse::mutable_hosts,
                 [&] { return call(&Stub::ListHosts, request); });

@@ -45,6 +45,9 @@ class Client {
     return call(method, request);
   }
 
+  // A Cluster.etag. It waits for a controller that has the right store, as a change would.
+  std::string moment();
+
   // Each gathers pages until it has `limit` items or there are no more.
   std::vector<v1::Host> list(v1::ListHostsRequest request, size_t limit);
   std::vector<v1::Rack> list(v1::ListRacksRequest request, size_t limit);

@@ -57,6 +57,13 @@ class Context {
   // The same for the whole command, and so for each retry of its call.
   const std::string& idempotency_key();
   v1::ChangeRequest change(const std::string& name);
+  // Gives a request the command's key, and says that it is about the cluster as it is now.
+  template <typename Request>
+  Request dated(Request request) {
+    request.set_idempotency_key(idempotency_key());
+    request.set_etag(client().moment());
+    return request;
+  }
   // One for each name: those of --etag, or else what `read` finds now. A command is about the moment at which it is
   // given, so they are read at once or not at all. Only the call that quotes them is repeated.
   std::vector<std::string> etags(const std::vector<std::string>& names,

@@ -15,8 +15,7 @@ void require_hosts(const v1::HostSelector& selector) {
 
 void cordon(Context& context, v1::CordonHostsRequest request) {
   require_hosts(request.selector());
-  request.set_idempotency_key(context.idempotency_key());
-  const v1::Cordon cordon = context.client().call(&Stub::CordonHosts, request);
+  const v1::Cordon cordon = context.client().call(&Stub::CordonHosts, context.dated(std::move(request)));
   context.print({fmt::format("Made cordon {0}. Lift it with 'baton host uncordon --cordon {0}'.\n", cordon.name()),
                  to_json(cordon)});
 }
@@ -36,9 +35,7 @@ using LiftMethod = Client::Method<v1::UncordonHostsRequest, v1::UncordonHostsRes
 
 void lift(Context& context, LiftMethod method, v1::UncordonHostsRequest request) {
   if (request.cordon().empty()) require_hosts(request.selector());
-  request.set_etag(context.client().get(&Stub::GetCluster, "").etag());
-  request.set_idempotency_key(context.idempotency_key());
-  const v1::UncordonHostsResponse response = context.client().call(method, request);
+  const v1::UncordonHostsResponse response = context.client().call(method, context.dated(std::move(request)));
   // Lifting your own cordon is a success even if others remain. Changing nothing on a cordoned host is not.
   if (response.lifted().empty() && !response.remaining().empty()) context.exit = Exit::kFailed;
   context.print({outcome(response), to_json(response)});

@@ -74,7 +74,7 @@ void start(Context& context, StartArguments arguments) {
   if (is_empty(request.selector())) {
     throw Error(Exit::kBadInput, "say which hosts to drain: by name, --rack or --label; see 'baton drain --help'");
   }
-  if (!request.dry_run()) request.set_idempotency_key(context.idempotency_key());
+  if (!request.dry_run()) request = context.dated(request);
   const v1::Drain drain = context.client().call(&Stub::StartDrain, request);
   if (request.dry_run()) {
     context.exit = exit_for(drain);
@@ -148,7 +148,7 @@ void show(Context& context, const std::string& name) {
 void add_change(CLI::App& drain, Context& context, const std::string& verb, const std::string& description,
                 Client::Method<v1::ChangeRequest, v1::Drain> method) {
   add_named(drain, verb, description, [&context, method](const std::string& name) {
-    context.print(detail_view(context.client().call(method, context.change(name))));
+    context.print(detail_view(context.client().call(method, context.dated(context.change(name)))));
   });
 }
 
@@ -156,8 +156,7 @@ void add_set(CLI::App& drain, Context& context) {
   using Request = v1::UpdateDrainRequest;
   CLI::App& command = add_command(drain, "set", "Change a drain's cap", {"baton drain set DRAIN --cap 2Gbit/s"});
   auto& request = on_run<Request>(command, [&](Request given) {
-    given.set_idempotency_key(context.idempotency_key());
-    context.print(detail_view(context.client().call(&Stub::UpdateDrain, given)));
+    context.print(detail_view(context.client().call(&Stub::UpdateDrain, context.dated(std::move(given)))));
   });
   add_text(command, "DRAIN", request.mutable_name(), "Its name, from 'baton drain list'")->required();
   const auto set_cap = [&](uint64_t rate) { request.set_cap_bytes_per_s(rate); };

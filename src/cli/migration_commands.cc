@@ -30,7 +30,9 @@ struct MigrateArguments {
 
 void migrate(Context& context, MigrateArguments arguments) {
   arguments.request.set_idempotency_key(context.idempotency_key());
-  arguments.request.set_etag(etag_of_vm(context.client(), arguments.request.vm()));
+  // With no etag, a late try could move a VM that has been given this name since.
+  const std::string etag = etag_of_vm(context.client(), arguments.request.vm());
+  arguments.request.set_etag(etag.empty() ? "none" : etag);
   const v1::Migration migration = context.client().call(&Stub::StartMigration, arguments.request);
   const std::string started = fmt::format("Started migration {}.", migration.name());
   if (arguments.no_wait) return context.print({started + "\n", to_json(migration)});
@@ -129,7 +131,7 @@ struct CancelArguments {
 
 void cancel(Context& context, const CancelArguments& arguments) {
   const std::string name = resolve(context, arguments.name);
-  const v1::Migration migration = context.client().call(&Stub::CancelMigration, context.change(name));
+  const v1::Migration migration = context.client().call(&Stub::CancelMigration, context.dated(context.change(name)));
   if (arguments.no_wait) return context.print({fmt::format("Cancelling migration {}.\n", name), to_json(migration)});
   // Once the source has given the VM up it is too late, and the migration completes.
   follow_expecting(context, name, v1::Migration::FAILED);
@@ -148,8 +150,7 @@ void set(Context& context, v1::UpdateMigrationRequest request) {
     throw Error(Exit::kBadInput, "say what to change: --pause-budget, --deadline or --max-throttle");
   }
   request.set_name(resolve(context, request.name()));
-  request.set_idempotency_key(context.idempotency_key());
-  context.print(detail_view(context.client().call(&Stub::UpdateMigration, request)));
+  context.print(detail_view(context.client().call(&Stub::UpdateMigration, context.dated(request))));
 }
 
 void add_set(CLI::App& migration, Context& context) {

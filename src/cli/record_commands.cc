@@ -81,10 +81,15 @@ void end(Context& context, const v1::UnrecordedVmRequest& request) {
   Client& client = context.client();
   const v1::Vm copy = client.call(&Stub::EndUnrecordedVm, request);
   bool gone = false;
-  wait_until(request.name() + " is still being ended", [&] {
+  const auto settled = [&] {
     gone = etag_of_copy(client, request.name(), request.host()).empty();
-    return gone || client.get(&Stub::GetHost, request.host()).state() != v1::Host::UP;
-  });
+    const v1::Host::State state = client.get(&Stub::GetHost, request.host()).state();
+    // What an absent host last listed says nothing about now.
+    gone = gone && state != v1::Host::UNREACHABLE;
+    return gone || state != v1::Host::UP;
+  };
+  await_effect(request.name() + " is still being ended", settled,
+               [&] { client.call(&Stub::EndUnrecordedVm, request); });
   const char* outcome = gone ? "is ended" : "will be ended when that host returns";
   context.print({fmt::format("The copy of {} on {} {}.\n", request.name(), request.host(), outcome), to_json(copy)});
 }

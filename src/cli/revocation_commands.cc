@@ -22,8 +22,7 @@ std::string revocation_name(const std::string& given) {
 
 void revoke(Context& context, v1::RevokeCertificateRequest request) {
   request.set_name(revocation_name(request.name()));
-  request.set_idempotency_key(context.idempotency_key());
-  const v1::Revocation revocation = context.client().call(&Stub::RevokeCertificate, request);
+  const v1::Revocation revocation = context.client().call(&Stub::RevokeCertificate, context.dated(request));
   context.print(
       {fmt::format("Revoked {}. Its connections end within seconds.\n", revocation.name()), to_json(revocation)});
 }
@@ -53,9 +52,7 @@ void add_lift(CLI::App& parent, Context& context) {
       add_command(parent, "lift", "Accept a revoked certificate again", {"baton revocation lift operator:alice"});
   auto& request = on_run<v1::ChangeRequest>(command, [&](v1::ChangeRequest given) {
     given.set_name(revocation_name(given.name()));
-    given.set_etag(context.client().get(&Stub::GetCluster, "").etag());
-    given.set_idempotency_key(context.idempotency_key());
-    const v1::Revocation lifted = context.client().call(&Stub::LiftRevocation, given);
+    const v1::Revocation lifted = context.client().call(&Stub::LiftRevocation, context.dated(given));
     context.print({fmt::format("Lifted the revocation of {}.\n", lifted.name()), to_json(lifted)});
   });
   add_text(command, "CERTIFICATE", request.mutable_name(), "As it was revoked")->required();

@@ -96,6 +96,8 @@ void create(Context& context, const CreateArguments& arguments) {
     const auto batch = std::span(requests).subspan(first, std::min(kBatch, requests.size() - first));
     v1::CreateVmsRequest request;
     request.mutable_vms()->Add(batch.begin(), batch.end());
+    const std::string etag = context.client().moment();
+    for (v1::CreateVmRequest& vm : *request.mutable_vms()) vm.set_etag(etag);
     context.client().call(&Stub::CreateVms, request);
   }
   std::vector<v1::Vm> vms;
@@ -209,14 +211,18 @@ struct DeleteArguments {
 void delete_vms(Context& context, const DeleteArguments& arguments) {
   const std::vector<std::string> etags = context.etags(arguments.names, etag_of_vm);
   std::vector<v1::Vm> vms;
+  std::vector<v1::ChangeRequest> requests;
   for (const std::string& name : arguments.names) {
-    v1::ChangeRequest request = context.change(name);
+    v1::ChangeRequest& request = requests.emplace_back(context.change(name));
     request.set_etag(etags[vms.size()]);
     request.mutable_idempotency_key()->append(fmt::format("-{}", vms.size()));
     vms.push_back(context.client().call(&Stub::DeleteVm, request));
   }
-  for (const std::string& name : arguments.names) {
-    wait_until(name + " is still being deleted", [&] { return arguments.no_wait || is_gone(context, name); });
+  for (const v1::ChangeRequest& request : requests) {
+    if (arguments.no_wait) break;
+    await_effect(
+        request.name() + " is still being deleted", [&] { return is_gone(context, request.name()); },
+        [&] { context.client().call(&Stub::DeleteVm, request); });
   }
   context.print({fmt::format("{} {}.\n", arguments.no_wait ? "Deleting" : "Deleted", counted(vms.size(), "VM")),
                  list_view(vms).json});
@@ -240,6 +246,19 @@ void wait_until(const std::string& what, const std::function<bool()>& settled) {
     if (std::chrono::steady_clock::now() < give_up) continue;
     throw Error(Exit::kFailed, fmt::format("{} after {}; 'baton vm show' says why", what, to_string(kPatience)));
   }
+}
+
+void await_effect(const std::string& what, const std::function<bool()>& settled, const std::function<void()>& repeat) {
+  wait_until(what, settled);
+  try {
+    repeat();
+  } catch (const Error& error) {
+    if (error.exit() != Exit::kRefused && error.exit() != Exit::kNotFound) throw;
+    throw Error(Exit::kFailed,
+                "the store has lost the record of this command, which may not have been carried out; "
+                "see 'baton cluster show' and 'baton vm list'");
+  }
+  wait_until(what, settled);
 }
 
 std::string etag_of_vm(Client& client, const std::string& name) {

@@ -1,5 +1,6 @@
 // The API's calls on the capacities and caps of links and uplinks.
 #include "control/bandwidth.h"
+#include "control/etags.h"
 #include "control/keys.h"
 #include "control/paging.h"
 #include "control/parts.h"
@@ -14,7 +15,9 @@ constexpr size_t kMostRecordsInACall = 5000;
 
 // Merges `change` into the record of each name.
 absl::StatusOr<Calls::Write> plan_bandwidth(const std::string& key_prefix, const BandwidthTable& table,
-                                            const Names& names, const v1::Bandwidth& change) {
+                                            const Names& names, const v1::Bandwidth& change,
+                                            const absl::StatusOr<Revision>& seen) {
+  if (!seen.ok()) return seen.status();
   if (names.size() > kMostRecordsInACall) {
     return absl::InvalidArgumentError(fmt::format(
         "one call may change at most {} links, not {}; select fewer at a time", kMostRecordsInACall, names.size()));
@@ -22,6 +25,7 @@ absl::StatusOr<Calls::Write> plan_bandwidth(const std::string& key_prefix, const
   Calls::Write write{.names = {names.begin(), names.end()}, .detail = audit_text(change)};
   for (const std::string& name : names) {
     const StoredBandwidth* stored = find(table, name);
+    if (stored && stored->revision > *seen) return has_changed("the bandwidth of", name);
     v1::Bandwidth record = stored ? stored->record : v1::Bandwidth{};
     record.MergeFrom(change);
     record.DiscardUnknownFields();
@@ -30,18 +34,22 @@ absl::StatusOr<Calls::Write> plan_bandwidth(const std::string& key_prefix, const
   return write;
 }
 
-absl::StatusOr<Calls::Write> plan_links(const Fleet& fleet, const v1::SetHostBandwidthRequest& request) {
+absl::StatusOr<Calls::Write> plan_links(const Context& context, const v1::SetHostBandwidthRequest& request) {
+  const Fleet& fleet = context.fleet;
   const absl::StatusOr<Names> hosts = select_hosts(request.selector(), fleet);
   if (!hosts.ok()) return hosts.status();
-  return plan_bandwidth(keys::kLink, fleet.links(), *hosts, request.bandwidth());
+  return plan_bandwidth(keys::kLink, fleet.links(), *hosts, request.bandwidth(),
+                        revision_seen(request.etag(), context));
 }
 
-absl::StatusOr<Calls::Write> plan_uplinks(const Fleet& fleet, const v1::SetRackBandwidthRequest& request) {
+absl::StatusOr<Calls::Write> plan_uplinks(const Context& context, const v1::SetRackBandwidthRequest& request) {
+  const Fleet& fleet = context.fleet;
   for (const std::string& rack : request.racks()) {
     if (fleet.hosts_in_rack(rack).empty()) return not_found("rack", rack);
   }
   const Names racks{request.racks().begin(), request.racks().end()};
-  return plan_bandwidth(keys::kUplink, fleet.uplinks(), racks, request.bandwidth());
+  return plan_bandwidth(keys::kUplink, fleet.uplinks(), racks, request.bandwidth(),
+                        revision_seen(request.etag(), context));
 }
 
 v1::SetBandwidthResponse response_naming(const google::protobuf::RepeatedPtrField<std::string>& names) {
@@ -59,7 +67,7 @@ void Api::set_host_bandwidth(const Caller& caller, v1::SetHostBandwidthRequest r
   if (!status.ok()) return reply(status);
   parts_.calls.change(
       {caller, "SetHostBandwidth", request}, std::move(reply),
-      [this, request] { return plan_links(parts_.context.fleet, request); }, response_naming);
+      [this, request] { return plan_links(parts_.context, request); }, response_naming);
 }
 
 void Api::set_rack_bandwidth(const Caller& caller, v1::SetRackBandwidthRequest request,
@@ -68,7 +76,7 @@ void Api::set_rack_bandwidth(const Caller& caller, v1::SetRackBandwidthRequest r
   if (absl::Status status = validate(request.bandwidth()); !status.ok()) return reply(status);
   parts_.calls.change(
       {caller, "SetRackBandwidth", request}, std::move(reply),
-      [this, request] { return plan_uplinks(parts_.context.fleet, request); }, response_naming);
+      [this, request] { return plan_uplinks(parts_.context, request); }, response_naming);
 }
 
 void Api::list_racks(v1::ListRacksRequest request, Reply<v1::ListRacksResponse> reply) {

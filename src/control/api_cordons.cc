@@ -91,6 +91,8 @@ absl::StatusOr<Calls::Write> plan_lift(const Parts& parts, const Lift& lift, con
     }
   }
   Calls::Write write{.about = {hosts.begin(), hosts.end()}};
+  // To lift one cordon by name says nothing about another that is on its way.
+  if (lift.request.cordon().empty()) write.decides = cordons_of(lift.owner(), hosts);
   if (lift.owner() != lift.caller.value) write.detail = "owned by " + lift.owner();
   for (const Cordon* cordon : lifted) {
     lift_from(write.transaction, *cordon, hosts, parts);
@@ -152,7 +154,8 @@ absl::StatusOr<Calls::Write> plan_cordon(Context& context, const Caller& caller,
   const v1::Cordon cordon = new_cordon(context.new_name("c"), caller, request.reason(), context);
   Calls::Write write{.names = {cordon.name()}, .about = {hosts->begin(), hosts->end()}, .detail = request.reason()};
   if (absl::Status status = add_cordon(write.transaction, cordon, *hosts, context.fleet); !status.ok()) return status;
-  return write;
+  return unless_overtaken(std::move(write), cordons_of(caller.value, *hosts), revision_seen(request.etag(), context),
+                          context.fleet);
 }
 
 }  // namespace

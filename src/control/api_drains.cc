@@ -1,6 +1,7 @@
 // The API's calls on drains. A drain is one record, written together with the cordon on its hosts.
 #include "control/bandwidth.h"
 #include "control/cordons.h"
+#include "control/etags.h"
 #include "control/keys.h"
 #include "control/paging.h"
 #include "control/parts.h"
@@ -11,6 +12,8 @@ namespace baton::control {
 namespace {
 
 constexpr size_t kMostUnfinished = 1000;
+// Every answer about a drain repeats its selector.
+constexpr size_t kLargestSelector = 1 << 20;
 
 absl::StatusOr<v1::Drain> drain_named(const Parts& parts, const std::string& name) {
   const Drain* drain = parts.context.fleet.drain(name);
@@ -57,37 +60,46 @@ absl::StatusOr<Calls::Write> plan_start(Context& context, const Caller& caller, 
   v1::Cordon cordon = new_cordon(drain.name(), caller, request.reason().empty() ? "drain" : request.reason(), context);
   cordon.set_drain(drain.name());
   if (absl::Status status = add_cordon(write.transaction, cordon, *hosts, context.fleet); !status.ok()) return status;
-  return write;
+  return unless_overtaken(std::move(write), cordons_of(caller.value, *hosts), revision_seen(request.etag(), context),
+                          context.fleet);
 }
 
-absl::StatusOr<Calls::Write> plan_state(const Parts& parts, const std::string& name, v1::Drain::State state) {
+absl::StatusOr<Calls::Write> plan_state(const Parts& parts, const v1::ChangeRequest& request, v1::Drain::State state) {
+  const std::string& name = request.name();
   const Drain* drain = parts.context.fleet.drain(name);
   if (!drain) return not_found("drain", name);
-  Calls::Write write{.names = {name}};
-  if (drain->stored().state() == state) return write;
+  const Calls::Subjects subjects{"drain " + name, {"state"}};
+  Calls::Write write{.names = {name}, .decides = subjects};
+  if (drain->stored().state() == state) {
+    write.transaction.conditions.push_back({.key = keys::kDrain + name, .revision = drain->revision});
+    return write;
+  }
   if (is_over(drain->stored())) return refused("drain {} is already over; start another", name);
   cluster::DrainRecord record = state == v1::Drain::CANCELLED ? parts.views.cancelled(*drain) : drain->record;
   record.mutable_drain()->set_state(state);
   record.set_generation(parts.context.store.position().generation());
   swap_in(write.transaction, keys::kDrain + name, drain->revision, record);
-  return write;
+  return unless_overtaken(std::move(write), subjects, revision_seen(request.etag(), parts.context),
+                          parts.context.fleet);
 }
 
-absl::StatusOr<Calls::Write> plan_drain_cap(const Fleet& fleet, const v1::UpdateDrainRequest& request) {
-  const Drain* drain = fleet.drain(request.name());
+absl::StatusOr<Calls::Write> plan_drain_cap(const Context& context, const v1::UpdateDrainRequest& request) {
+  const Drain* drain = context.fleet.drain(request.name());
   if (!drain) return not_found("drain", request.name());
   if (is_over(drain->stored())) return refused("drain {} is already over; start another", drain->name);
   cluster::DrainRecord record = drain->record;
   record.mutable_drain()->mutable_limits()->set_cap_bytes_per_s(request.cap_bytes_per_s());
-  Calls::Write write{.names = {drain->name}, .detail = audit_text("cap", request.cap_bytes_per_s())};
+  const Calls::Subjects subjects{"drain " + drain->name, {"cap"}};
+  Calls::Write write{
+      .names = {drain->name}, .detail = audit_text("cap", request.cap_bytes_per_s()), .decides = subjects};
   swap_in(write.transaction, keys::kDrain + drain->name, drain->revision, record);
-  return write;
+  return unless_overtaken(std::move(write), subjects, revision_seen(request.etag(), context), context.fleet);
 }
 
-void set_state(Parts& parts, Calls::Request call, const std::string& name, v1::Drain::State state,
+void set_state(Parts& parts, Calls::Request call, const v1::ChangeRequest& request, v1::Drain::State state,
                Reply<v1::Drain> reply) {
   parts.calls.change(
-      std::move(call), std::move(reply), [&parts, name, state] { return plan_state(parts, name, state); },
+      std::move(call), std::move(reply), [&parts, request, state] { return plan_state(parts, request, state); },
       [&parts](const auto& names) { return drain_of_receipt(parts, names[0]); });
 }
 
@@ -98,6 +110,9 @@ void Api::start_drain(const Caller& caller, v1::StartDrainRequest request, Reply
   status.Update(validate(request.settings()));
   status.Update(validate_rate("cap_bytes_per_s", request.limits().cap_bytes_per_s()));
   status.Update(validate_reason(request.reason()));
+  if (request.selector().ByteSizeLong() > kLargestSelector) {
+    status.Update(absl::InvalidArgumentError("the selector takes more than 1 MiB; select by rack or by label"));
+  }
   if (!status.ok()) return reply(status);
   if (request.dry_run()) {
     return parts_.calls.read(std::move(reply), [this, request]() -> absl::StatusOr<v1::Drain> {
@@ -141,20 +156,20 @@ void Api::update_drain(const Caller& caller, v1::UpdateDrainRequest request, Rep
   }
   parts_.calls.change(
       {caller, "UpdateDrain", request}, std::move(reply),
-      [this, request] { return plan_drain_cap(parts_.context.fleet, request); },
+      [this, request] { return plan_drain_cap(parts_.context, request); },
       [this](const auto& names) { return drain_of_receipt(parts_, names[0]); });
 }
 
 void Api::pause_drain(const Caller& caller, v1::ChangeRequest request, Reply<v1::Drain> reply) {
-  set_state(parts_, {caller, "PauseDrain", request}, request.name(), v1::Drain::PAUSED, std::move(reply));
+  set_state(parts_, {caller, "PauseDrain", request}, request, v1::Drain::PAUSED, std::move(reply));
 }
 
 void Api::resume_drain(const Caller& caller, v1::ChangeRequest request, Reply<v1::Drain> reply) {
-  set_state(parts_, {caller, "ResumeDrain", request}, request.name(), v1::Drain::RUNNING, std::move(reply));
+  set_state(parts_, {caller, "ResumeDrain", request}, request, v1::Drain::RUNNING, std::move(reply));
 }
 
 void Api::cancel_drain(const Caller& caller, v1::ChangeRequest request, Reply<v1::Drain> reply) {
-  set_state(parts_, {caller, "CancelDrain", request}, request.name(), v1::Drain::CANCELLED, std::move(reply));
+  set_state(parts_, {caller, "CancelDrain", request}, request, v1::Drain::CANCELLED, std::move(reply));
 }
 
 }  // namespace baton::control

@@ -28,7 +28,8 @@ absl::StatusOr<Calls::Write> plan_start(Parts& parts, const v1::StartMigrationRe
   const Fleet& fleet = parts.context.fleet;
   const Vm* vm = fleet.vm(request.vm());
   if (!vm) return no_such_vm(request.vm(), parts.context);
-  if (!request.etag().empty() && !is_of_same_vm(request.etag(), *vm, parts.context)) return has_changed("VM", vm->name);
+  const absl::StatusOr<Revision> seen = revision_seen(request.etag(), *vm, parts.context);
+  if (!seen.ok()) return seen.status();
   if (vm->record.deleting()) return refused("VM {} is being deleted", vm->name);
   if (!vm->record.migration().empty()) {
     return refused("VM {} is already migrating; wait for migration {} or cancel it", vm->name, vm->record.migration());
@@ -51,16 +52,18 @@ absl::StatusOr<Calls::Write> plan_start(Parts& parts, const v1::StartMigrationRe
   const std::string& name = migration.migration().name();
   cluster::VmRecord record = vm->record;
   record.set_migration(name);
-  Calls::Write write{.names = {name}, .about = {vm->name}};
+  const Calls::Subjects subjects{"place of " + vm->name};
+  Calls::Write write{.names = {name}, .about = {vm->name}, .decides = subjects};
   swap_in(write.transaction, keys::kMigration + name, 0, migration);
   swap_in(write.transaction, vm->record, vm->revision, record);
-  return write;
+  return unless_overtaken(std::move(write), subjects, seen, fleet);
 }
 
 // Changes an unfinished migration and, in the same write, its open attempt.
 absl::StatusOr<Calls::Write> plan_amend(
-    const Fleet& fleet, const std::string& name,
+    const Context& context, const std::string& name, const std::string& etag,
     const std::function<absl::Status(cluster::MigrationRecord&, const Vm&)>& amend) {
+  const Fleet& fleet = context.fleet;
   const Migration* migration = fleet.migration(name);
   if (!migration) return not_found("migration", name);
   if (migration->record.released_vm() && !is_finished(migration->stored())) {
@@ -75,10 +78,13 @@ absl::StatusOr<Calls::Write> plan_amend(
 
   cluster::VmRecord record = vm->record;
   brief_attempt(amended, record);
-  Calls::Write write{.names = {name}, .about = {vm->name}};
+  const Calls::Subjects subjects{"migration " + name};
+  Calls::Write write{.names = {name}, .about = {vm->name}, .decides = subjects};
   swap_in(write.transaction, keys::kMigration + name, migration->revision, amended);
   swap_in(write.transaction, vm->record, vm->revision, record);
-  return write;
+  // A second cancel undoes nothing.
+  if (migration->record.cancel()) return write;
+  return unless_overtaken(std::move(write), subjects, revision_seen(etag, context), fleet);
 }
 
 // The planner may not have recorded it yet.
@@ -137,7 +143,7 @@ void Api::cancel_migration(const Caller& caller, v1::ChangeRequest request, Repl
   };
   parts_.calls.change(
       {caller, "CancelMigration", request}, std::move(reply),
-      [this, request, cancel] { return plan_amend(parts_.context.fleet, request.name(), cancel); },
+      [this, request, cancel] { return plan_amend(parts_.context, request.name(), request.etag(), cancel); },
       [this](const auto& names) { return migration_of_receipt(parts_, names[0]); });
 }
 
@@ -157,7 +163,7 @@ void Api::update_migration(const Caller& caller, v1::UpdateMigrationRequest requ
   };
   parts_.calls.change(
       {caller, "UpdateMigration", request}, std::move(reply),
-      [this, request, retune] { return plan_amend(parts_.context.fleet, request.name(), retune); },
+      [this, request, retune] { return plan_amend(parts_.context, request.name(), request.etag(), retune); },
       [this](const auto& names) { return migration_of_receipt(parts_, names[0]); });
 }
 

@@ -57,7 +57,8 @@ absl::StatusOr<Calls::Write> plan_revoke(const Context& context, const Caller& c
   record.set_revoked_by(caller.value);
   record.set_revoked_at(context.wall_ms());
   swap_in(write.transaction, keys::kRevocation + request.name(), 0, record);
-  return write;
+  return unless_overtaken(std::move(write), {"revocation " + request.name()}, revision_seen(request.etag(), context),
+                          context.fleet);
 }
 
 absl::StatusOr<Calls::Write> plan_lift(const Context& context, const v1::ChangeRequest& request) {
@@ -70,7 +71,8 @@ absl::StatusOr<Calls::Write> plan_lift(const Context& context, const v1::ChangeR
   return Calls::Write{.transaction = {.conditions = {{.key = key, .revision = revocation->revision}},
                                       .puts = {{keys::kLifted + revocation_line(revocation->record), "lifted"}},
                                       .erases = {{key}}},
-                      .names = {name}};
+                      .names = {name},
+                      .decides = Calls::Subjects{"revocation " + name}};
 }
 
 // Only its name, once it has been lifted.

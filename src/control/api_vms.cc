@@ -33,6 +33,10 @@ v1::Vm deleted_vm(const std::string& name) {
   return view;
 }
 
+Calls::Subjects existence_of(const std::string& name) {
+  return {"VM " + name};
+}
+
 absl::StatusOr<const Host*> first_host(const Parts& parts, const v1::CreateVmRequest& request) {
   const Need need = Need::to_boot(request.spec());
   if (!request.host().empty()) return usable_host(request.host(), need, parts.context.fleet, parts.placement);
@@ -69,6 +73,9 @@ absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest
   record.set_last_attempt(record.epoch());
 
   Calls::Write write{.transaction = {.conditions = {fleet.no_new_cordons()}}, .names = {request.name()}};
+  const absl::StatusOr<Revision> seen = revision_seen(request.etag(), parts.context);
+  if (absl::Status status = yield_to_later_calls(write, existence_of(request.name()), seen, fleet); !status.ok())
+    return status;
   book(write.transaction, host, parts.context);
   swap_in(write.transaction, keys::kVm + request.name(), 0, record);
   const HoldId hold = parts.placement.hold(request.name(), host, Bytes{}, nullptr);
@@ -94,7 +101,7 @@ absl::StatusOr<Calls::Write> plan_delete(const Context& context, const v1::Chang
     return context.fleet.unfinished_migrations().contains(migration);
   });
   awaited ? record.set_deleting(true) : migration::begin_deletion(record);
-  Calls::Write write{.names = {name}};
+  Calls::Write write{.names = {name}, .decides = existence_of(name)};
   swap_in(write.transaction, vm->record, vm->revision, record);
   return write;
 }

@@ -7,6 +7,7 @@
 #include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 #include <xxhash.h>
 
+#include "control/etags.h"
 #include "control/keys.h"
 #include "control/validation.h"
 
@@ -20,6 +21,22 @@ constexpr Duration kPlanAgainAfter = 100ms;
 constexpr char kNotYet[] = "not-yet";
 // A refusal may quote its request, and every controller keeps it for a day.
 constexpr size_t kLongestRefusal = 2000;
+// Topics share this many keys, so that none need ever be erased.
+constexpr uint64_t kTopicKeys = 256;
+
+uint64_t hash_of(const std::string& text, uint64_t seed = 0) {
+  return XXH3_64bits_withSeed(text.data(), text.size(), seed);
+}
+
+std::string key_of(const Calls::Subjects& subjects) {
+  return keys::kTopic + std::to_string(hash_of(subjects.topic) % kTopicKeys);
+}
+
+std::set<uint64_t> hashes_of(const Calls::Subjects& subjects) {
+  std::set<uint64_t> hashes;
+  for (const std::string& part : subjects.parts) hashes.insert(hash_of(part, hash_of(subjects.topic)));
+  return hashes;
+}
 
 absl::Status unconfirmed() {
   return absl::UnavailableError("the store did not confirm the change; repeat the call with the same key");
@@ -40,6 +57,25 @@ absl::StatusOr<cluster::Receipt> outcome_of(const cluster::Receipt& receipt) {
 }
 
 }  // namespace
+
+absl::Status yield_to_later_calls(Calls::Write& write, const Calls::Subjects& subjects,
+                                  const absl::StatusOr<Revision>& seen, const Fleet& fleet) {
+  if (!seen.ok() || *seen == kAnyRevision) return seen.status();
+  const store::Condition unchanged = fleet.no_new_decisions(key_of(subjects));
+  write.transaction.conditions.push_back(unchanged);
+  if (unchanged.revision <= *seen) return absl::OkStatus();
+  const std::set<uint64_t> hashes = hashes_of(subjects);
+  const Fleet::Timeline& by_age = fleet.receipts_by_age();
+  // They are in the order in which they were planned, so any beyond one that the sender saw was under way by then.
+  for (auto next = by_age.rbegin(); next != by_age.rend(); ++next) {
+    const Receipt& receipt = fleet.receipts().at(next->second);
+    if (receipt.revision <= *seen) return absl::OkStatus();
+    if (std::ranges::none_of(receipt.record.decided(), [&](uint64_t hash) { return hashes.contains(hash); })) continue;
+    return refused("since you looked, {} has called {} ({}); look again, and ask anew if you still want to",
+                   receipt.record.entry().caller(), receipt.record.entry().call(), receipt.record.entry().subject());
+  }
+  return absl::OkStatus();
+}
 
 bool is_final(const absl::Status& status) {
   return !absl::IsUnavailable(status) && !absl::IsCancelled(status) && !status.GetPayload(kRetryAfterMs);
@@ -149,6 +185,10 @@ void Calls::commit(const std::shared_ptr<Change>& change, Write write, const abs
                                        (write.detail.empty() ? "" : ": " + write.detail));
   receipt.set_fingerprint(change->request.fingerprint);
   receipt.mutable_names()->Add(write.names.begin(), write.names.end());
+  if (write.decides) {
+    for (const uint64_t hash : hashes_of(*write.decides)) receipt.add_decided(hash);
+    write.transaction.puts.push_back({key_of(*write.decides), "decided"});
+  }
   swap_in(write.transaction, keys::kReceipt + change->request.key, 0, receipt);
 
   ++in_flight_;

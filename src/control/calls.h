@@ -6,6 +6,7 @@
 #include <fmt/core.h>
 
 #include <memory>
+#include <optional>
 
 #include "control/api.h"
 #include "control/barrier.h"
@@ -27,6 +28,14 @@ class Calls {
     std::string key;
     uint64_t fingerprint;
   };
+  // Things on which an operator's latest call should stand, where no record can show that one was made: it may have
+  // erased the record, or changed nothing. Receipts show it instead.
+  struct Subjects {
+    // Such as "drain NAME".
+    std::string topic;
+    // Its parts, if they are decided separately.
+    Names parts = {""};
+  };
   struct Write {
     store::Transaction transaction;
     // What it makes or changes.
@@ -35,6 +44,8 @@ class Calls {
     std::vector<std::string> about;
     // For the audit trail too: the values that were set.
     std::string detail;
+    // What a request from before this one must leave alone.
+    std::optional<Subjects> decides;
     // Called once the outcome is in.
     std::function<void(const store::Outcome&)> afterwards;
   };
@@ -100,6 +111,16 @@ class Calls {
   std::vector<std::shared_ptr<Change>> waiting_;
   Alarm alarm_;
 };
+
+// Refuses if a call has decided any of the subjects since `seen`, and otherwise has the store refuse if one does first.
+absl::Status yield_to_later_calls(Calls::Write& write, const Calls::Subjects& subjects,
+                                  const absl::StatusOr<Revision>& seen, const Fleet& fleet);
+// The same, as the last step of a plan.
+inline absl::StatusOr<Calls::Write> unless_overtaken(Calls::Write write, const Calls::Subjects& subjects,
+                                                     const absl::StatusOr<Revision>& seen, const Fleet& fleet) {
+  if (absl::Status status = yield_to_later_calls(write, subjects, seen, fleet); !status.ok()) return status;
+  return write;
+}
 
 // False if the status tells the caller to repeat the call.
 bool is_final(const absl::Status& status);

@@ -4,6 +4,7 @@
 #include <absl/status/status.h>
 
 #include "control/api.h"
+#include "control/calls.h"
 #include "control/context.h"
 
 namespace baton::control {
@@ -17,5 +18,9 @@ v1::Cordon new_cordon(const std::string& name, const Caller& owner, const std::s
 // It replaces none of them, since whoever made one may be at work on the host.
 absl::Status add_cordon(store::Transaction& transaction, const v1::Cordon& cordon, const Names& hosts,
                         const Fleet& fleet);
+// What lifting an owner's cordons from hosts decides, even where there were none.
+inline Calls::Subjects cordons_of(const std::string& owner, const Names& hosts) {
+  return {"cordons of " + owner, hosts};
+}
 
 }  // namespace baton::control

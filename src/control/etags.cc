@@ -2,6 +2,7 @@
 #include "control/etags.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include "control/calls.h"
 
@@ -19,7 +20,8 @@ std::string identity_part(const Vm& vm, const Context& context) {
 }  // namespace
 
 std::string etag_of_cluster(const Context& context) {
-  return generation_part(context) + std::to_string(std::max(context.fleet.caught_up(), context.fleet.shown()));
+  return fmt::format("{}{:x}-{:x}-{:x}", generation_part(context), context.store.position().timeline(),
+                     std::max(context.fleet.caught_up(), context.fleet.shown()), context.clock.now_ms());
 }
 
 std::string etag_of(const Host& host, const Context& context) {
@@ -41,11 +43,27 @@ bool is_of_same_vm(const std::string& etag, const Vm& vm, const Context& context
 }
 
 absl::StatusOr<Revision> revision_seen(const std::string& etag, const Context& context) {
-  if (etag.empty()) return UINT64_MAX;
-  const std::string prefix = generation_part(context);
-  Revision revision = 0;
-  if (etag.starts_with(prefix) && absl::SimpleAtoi(etag.substr(prefix.size()), &revision)) return revision;
+  if (etag.empty()) return kAnyRevision;
+  std::vector<uint64_t> numbers;
+  for (const absl::string_view part : absl::StrSplit(etag, absl::MaxSplits('-', 3))) {
+    if (uint64_t number = 0; absl::SimpleHexAtoi(part, &number)) numbers.push_back(number);
+  }
+  if (numbers.size() != 4) return has_changed("cluster", context.options.cluster.value);
+  cluster::StorePosition seen;
+  seen.set_generation(numbers[0]);
+  seen.set_timeline(numbers[1]);
+  seen.set_revision(numbers[2]);
+  const bool kept = continuity(seen, context.store.record(), context.store.position().revision()) == Continuity::kKept;
+  if (kept && context.clock.since(numbers[3]) < context.options.keep_receipts) return seen.revision();
   return has_changed("cluster", context.options.cluster.value);
+}
+
+absl::StatusOr<Revision> revision_seen(const std::string& etag, const Vm& vm, const Context& context) {
+  if (etag.empty()) return kAnyRevision;
+  Revision revision = 0;
+  if (is_of_same_vm(etag, vm, context) && absl::SimpleAtoi(etag.substr(etag.rfind('-') + 1), &revision))
+    return revision;
+  return has_changed("VM", vm.name);
 }
 
 absl::Status has_changed(std::string_view kind, const std::string& name) {

@@ -15,8 +15,12 @@ std::string etag_of(const cluster::Copy& copy, const Context& context);
 
 // Whether the etag is one that this VM has had in this generation.
 bool is_of_same_vm(const std::string& etag, const Vm& vm, const Context& context);
-// The revision that a Cluster.etag stands for. An empty one stands for any, and one of another generation is refused.
+inline constexpr Revision kAnyRevision = UINT64_MAX;
+// The revision that a Cluster.etag stands for. An empty one stands for any. It is refused if the store has lost that
+// moment, or if the receipts of the calls since may have expired.
 absl::StatusOr<Revision> revision_seen(const std::string& etag, const Context& context);
+// The same for a Vm.etag, which is refused unless it is of this VM.
+absl::StatusOr<Revision> revision_seen(const std::string& etag, const Vm& vm, const Context& context);
 // The refusal of a request whose etag does not fit. `kind` is "VM", "host" and so on.
 absl::Status has_changed(std::string_view kind, const std::string& name);
 

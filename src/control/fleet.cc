@@ -139,6 +139,11 @@ store::Condition Fleet::no_new_cordons() const {
   return {.key = keys::kNewestCordon, .revision = std::min(newest_cordon_, caught_up_)};
 }
 
+store::Condition Fleet::no_new_decisions(const std::string& key) const {
+  const Revision* revision = find(topics_, key);
+  return {.key = key, .revision = revision ? std::min(*revision, caught_up_) : 0};
+}
+
 Rate Fleet::link_capacity(const Host& host) const {
   const uint64_t declared = bandwidth_in(links_, host.name).capacity_bytes_per_s();
   return rate_of(declared != 0 ? declared : host.spec().link_bytes_per_s());
@@ -176,6 +181,7 @@ void Fleet::apply(const std::string& key, const std::string* value, Revision rev
   if (prefix == keys::kUplink) return apply_bandwidth(uplinks_, name, value, revision);
   if (prefix == keys::kCordon) return apply_cordon(name, value, revision);
   if (prefix == keys::kReceipt) return apply_receipt(name, value, revision);
+  if (prefix == keys::kTopic) topics_[key] = std::max(topics_[key], revision);
   if (key == keys::kNewestCordon) newest_cordon_ = std::max(newest_cordon_, revision);
   if (value && key == keys::kConfirmed) std::from_chars(value->data(), value->data() + value->size(), confirmed_);
   if (value && prefix == keys::kUnrecorded) return apply_unrecorded(host_entry(name), *value, revision);

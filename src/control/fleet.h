@@ -214,6 +214,8 @@ class Fleet : public store::Store::Follower {
   // Makes a transaction fail if a cordon has been made that the mirror lacks. Each that gives a host a VM needs this,
   // or the VM could land on a host that has been called safe to reboot.
   store::Condition no_new_cordons() const;
+  // The same for the receipts of calls that wrote this key, which is one of keys::kTopic.
+  store::Condition no_new_decisions(const std::string& key) const;
 
   // Bytes a second on the wire, each way; 0 if unset. A link's capacity is the operator's, or else the host's own.
   Rate link_capacity(const Host& host) const;
@@ -302,6 +304,7 @@ class Fleet : public store::Store::Follower {
   Revision progress_revision_ = 0;
   store::Entry planner_;
   Revision newest_cordon_ = 0;
+  std::map<std::string, Revision> topics_;
   Revision newest_reading_ = 0;
   uint64_t confirmed_ = 0;
 

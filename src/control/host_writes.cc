@@ -34,8 +34,7 @@ store::Condition is_latest_run(const HostWrites::Author& author) {
 // timeline has begun since, and a host's first run in a timeline therefore takes a random step.
 uint64_t next_run(const cluster::HostRecord& record, Context& context) {
   const cluster::StorePosition& present = context.store.position();
-  const bool first_timeline = present.earlier_generations().empty() && present.timeline() == present.generation();
-  if (first_timeline || record.run_timeline() == present.timeline()) return record.run() + 1;
+  if (record.run_timeline() == present.timeline()) return record.run() + 1;
   return std::max(record.run(), kRunsForEachGeneration * present.earlier_generations_size()) + 1 +
          context.new_id() % kLargestStepBetweenRuns;
 }

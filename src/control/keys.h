@@ -37,6 +37,9 @@ inline const std::string kClock = kMirrored + "clock";        // ClockReading
 inline const std::string kProgress = kMirrored + "progress";  // ProgressBoard
 // The name of the cordon that was made last. See Fleet::no_new_cordons.
 inline const std::string kNewestCordon = kMirrored + "newest-cordon";
+// By a small hash of a topic. Only the revision matters: that of the last call to decide any of it. See
+// Calls::Subjects.
+inline const std::string kTopic = kMirrored + "topic/";
 
 // These are small, and are compared by value, so that a host's write needs no read first.
 inline const std::string kRun = "run/";           // by host: its latest run, or kFenced

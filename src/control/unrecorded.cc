@@ -27,6 +27,13 @@ const cluster::Copy* find_listed(const Host& host, const std::string& vm, const 
   return copy != copies.end() && copy->vm() == vm ? &*copy : nullptr;
 }
 
+// A controller that was cut off may still hold a list, after its host has given another controller a newer one.
+bool is_outdated(const cluster::CopyList& list, const Host& host) {
+  if (list.run() == 0) return false;
+  return list.run() < host.record.run() ||
+         (list.run() == host.unrecorded.run() && list.sequence() < host.unrecorded.sequence());
+}
+
 bool is_well_formed(const cluster::Copy& copy) {
   // An honest host's numbers leave room to count on from them.
   const bool numbers_fit = copy.epoch() > 0 && std::max(copy.epoch(), copy.newest_attempt()) < UINT64_MAX / 2;
@@ -108,6 +115,8 @@ bool needs_list_from(const Host& host, const Context& context) {
 
 void UnrecordedLists::on_list(const Host& host, const cluster::CopyList& list) {
   cluster::CopyList& kept = pending_[&host] = {};
+  kept.set_run(list.run());
+  kept.set_sequence(list.sequence());
   for (const cluster::Copy& copy : list.copies()) {
     const bool in_order = kept.copies().empty() || kept.copies().rbegin()->vm() < copy.vm();
     if (in_order && is_well_formed(copy)) *kept.add_copies() = copy;
@@ -125,7 +134,7 @@ void UnrecordedLists::work() {
     const Host& host = *queue_.front();
     queue_.pop_front();
     store::Transaction transaction;
-    if (const auto list = pending_.find(&host); list != pending_.end()) {
+    if (const auto list = pending_.find(&host); list != pending_.end() && !is_outdated(list->second, host)) {
       update_records(host, list->second, transaction);
       if (transaction.puts.empty()) update_list(host, list->second, transaction);
     }
@@ -135,6 +144,7 @@ void UnrecordedLists::work() {
       continue;
     }
     transaction.conditions.push_back({keys::kRun + host.name, std::to_string(host.record.run())});
+    transaction.conditions.push_back({.key = keys::kUnrecorded + host.name, .revision = host.unrecorded_revision});
     ++writes_in_flight_;
     context_.commit(std::move(transaction), [this, &host](const store::Outcome& outcome) {
       --writes_in_flight_;
@@ -194,6 +204,8 @@ void UnrecordedLists::update_list(const Host& host, const cluster::CopyList& lis
     if (bytes > kBytesInOneWrite || record.copies_size() == kMostCopiesStored) break;
     *record.add_copies() = std::move(copy);
   }
+  if (list.sequence() > 0) record.set_run(list.run());
+  record.set_sequence(list.sequence());
   if (record.ByteSizeLong() > 0) record.set_generation(context_.store.position().generation());
   if (record.SerializeAsString() == host.unrecorded.SerializeAsString() && !in_doubt_.contains(&host)) return;
   swap_in(transaction, keys::kUnrecorded + host.name, host.unrecorded_revision, record);

@@ -12,6 +12,7 @@ namespace {
 constexpr int kMostBlockers = 1000;
 // By default, etcd takes 1.5 MiB in one write.
 constexpr Bytes kLargestRecord = 1_MiB;
+constexpr Bytes kLargestView = 3_MiB;
 // So that 100 always means FINISHED.
 constexpr double kMostPercentUnfinished = 99.9;
 // Counting a host takes about a twentieth of this.
@@ -26,6 +27,13 @@ void add_blocker(v1::Drain& view, const std::string& vm, const Host& host, const
   blocker.set_vm(vm);
   blocker.set_host(host.name);
   *blocker.mutable_failure() = failure;
+}
+
+// Hosts word the failures, and a gRPC client takes 4 MiB at most. The counts stay whole.
+void shorten(v1::Drain& view) {
+  while (!view.blockers().empty() && Bytes{view.ByteSizeLong()} > kLargestView) {
+    view.mutable_blockers()->DeleteSubrange(view.blockers_size() / 2, (view.blockers_size() + 1) / 2);
+  }
 }
 
 // A VM that has no record cannot migrate, and a drain that leaves it behind has not emptied its host.
@@ -171,6 +179,7 @@ const v1::Drain& Views::recount(const Drain& drain) const {
       (100.0 * census.view.vms_moved() + census.percent_moving) / std::max(census.view.vms_total(), 1U);
   census.view.set_percent_done(std::clamp(percent, fleet_.percent_done(drain.name), kMostPercentUnfinished));
   census.forecast.write_to(census.view);
+  shorten(census.view);
   census.view.set_waiting_for(wait_of(drain, census));
   shown = {std::move(census.view), drain.revision, context_.now() + kFreshForEachHost * std::ssize(drain.hosts)};
   return shown.view;
@@ -254,6 +263,7 @@ v1::Drain Views::rehearsal(v1::Drain drain, const Names& hosts) const {
     drain.set_vms_total(drain.vms_total() + host.owned);
     allow_for(drain, bytes, reports_.link_rate(name));
   }
+  shorten(drain);
   return drain;
 }
 

@@ -41,7 +41,8 @@ bool Agent::join(const ClusterId& cluster) {
 
 void Agent::on_welcome(const cluster::Welcome& welcome) {
   may_list_ = false;
-  listed_ = welcome.list_unrecorded() ? std::nullopt : std::optional<std::string>{""};
+  // An earlier controller may yet store a list that it was sent.
+  listed_ = welcome.list_unrecorded() || list_sequence_ > 0 ? std::nullopt : std::optional<std::string>{""};
   if (!welcome.forget_records()) return;
   ports_.observer.on_note({}, "records_forgotten", "the store was restored; attempts end, and VMs keep running");
   for (auto& [name, vm] : vms_) {
@@ -77,6 +78,9 @@ void Agent::list_unrecorded() {
     if (snapshots > kMostSnapshots) copy.clear_snapshot();
   }
   const std::string text = list.SerializeAsString();
+  if (std::exchange(latest_list_, text) != text) ++list_sequence_;
+  list.set_run(facts_.run.value);
+  list.set_sequence(list_sequence_);
   if (std::exchange(listed_, text) != text) session_.send(std::move(message));
 }
 

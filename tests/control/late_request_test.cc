@@ -110,6 +110,127 @@ TEST_F(LateRequestTest, NoCordonOrRevocationIsLiftedByARequestFromBeforeItWasMad
   EXPECT_TRUE(call(&Api::lift_revocation, named("host:x") + late).ok());
 }
 
+TEST_F(LateRequestTest, NoSettingIsChangedByARequestFromBeforeAnOperatorLastSetIt) {
+  const std::string drain = named(start_drain("selector { hosts: 'a' }"));
+  const std::string migration = named(record("vm").migration());
+  const auto set_all = [&](int value, const std::string& etag) {
+    const std::string cap = fmt::format("cap_bytes_per_s: {}000000", value);
+    return std::vector<Code>{
+        call(&Api::update_migration, fmt::format("{} settings {{ deadline_ms: {}00000 }} {}", migration, value, etag))
+            .status()
+            .code(),
+        call(&Api::update_drain, drain + cap + etag).status().code(),
+        call(&Api::set_host_bandwidth, "selector { hosts: 'a' } bandwidth { " + cap + " }" + etag).status().code(),
+        call(&Api::set_rack_bandwidth, "racks: 'r0' bandwidth { " + cap + " }" + etag).status().code()};
+  };
+  const std::string early = etag_of_cluster();
+  // Neither the planner's writes nor a new timeline are an operator's.
+  arm("vm");
+  start_controller();
+  wait(3s);
+  EXPECT_THAT(set_all(2, early), testing::Each(Code::kOk));
+  EXPECT_THAT(set_all(3, early), testing::Each(Code::kFailedPrecondition));
+  EXPECT_THAT(call(&Api::cancel_migration, migration + early), Fails(Code::kFailedPrecondition));
+  EXPECT_THAT(set_all(4, etag_of_cluster()), testing::Each(Code::kOk));
+}
+
+TEST_F(LateRequestTest, ADrainStaysAsAnOperatorLastWantedItEvenIfThatCallChangedNothing) {
+  const std::string name = start_drain("selector { hosts: 'a' }");
+  std::string early = etag_of_cluster();
+  ASSERT_TRUE(call(&Api::resume_drain, named(name)).ok());
+  EXPECT_THAT(call(&Api::pause_drain, named(name) + early), Fails(Code::kFailedPrecondition));
+  EXPECT_THAT(call(&Api::cancel_drain, named(name) + early), Fails(Code::kFailedPrecondition));
+  early = etag_of_cluster();
+  ASSERT_TRUE(call(&Api::pause_drain, named(name) + early).ok());
+  EXPECT_TRUE(call(&Api::pause_drain, named(name) + early).ok());
+  EXPECT_THAT(call(&Api::resume_drain, named(name) + early), Fails(Code::kFailedPrecondition));
+}
+
+TEST_F(LateRequestTest, NoHostIsCordonedOrDrainedByARequestFromBeforeItsOwnerLiftedItsCordons) {
+  const std::string early = etag_of_cluster();
+  ASSERT_TRUE(call(&Api::undrain_hosts, "selector { hosts: 'a' }").ok());
+  EXPECT_THAT(call(&Api::start_drain, "selector { hosts: 'a' }" + early), Fails(Code::kFailedPrecondition));
+  const std::string cordon = "reason: 'repairs'" + early;
+  EXPECT_THAT(call(&Api::cordon_hosts, "selector { racks: 'r0' }" + cordon), Fails(Code::kFailedPrecondition));
+  EXPECT_TRUE(call(&Api::cordon_hosts, "selector { hosts: 'b' }" + cordon).ok());
+  caller = Caller{"operator:bob"};
+  EXPECT_TRUE(call(&Api::cordon_hosts, "selector { hosts: 'a' }" + cordon).ok());
+}
+
+TEST_F(LateRequestTest, TheStoreItselfRefusesADrainThatALiftHasOvertaken) {
+  const auto request = parse<v1::StartDrainRequest>("selector { hosts: 'b' }" + etag_of_cluster());
+  for (int i = 0; i < 30; ++i) {
+    store.weather = {.latency = 20ms, .late_requests = 0.3, .earliness = 1s, .lateness = 3s};
+    auto dated = request;
+    dated.set_etag(call(&Api::get_cluster, "").value_or(v1::Cluster{}).etag());
+    if (dated.etag().empty()) continue;
+    other_than(*asked).controller.api().start_drain(kCaller, dated, [](const auto&) {});
+    wait(100ms);
+    store.weather = {};
+    const bool lifted = call(&Api::undrain_hosts, "selector { hosts: 'b' }").ok();
+    wait(10s);
+    EXPECT_FALSE(lifted && call(&Api::get_host, named("b"))->cordoned()) << i;
+  }
+}
+
+TEST_F(LateRequestTest, NoVmIsCreatedOrMovedByARequestThatALaterOneHasReplaced) {
+  const std::string creation = "spec { memory_bytes: 1 }" + etag_of_cluster();
+  const std::string move = "vm: 'vm'" + etag_of_vm();
+  migrate("vm");
+  complete("vm");
+  EXPECT_THAT(call(&Api::start_migration, move), Fails(Code::kFailedPrecondition));
+  ASSERT_TRUE(call(&Api::delete_vm, named("vm")).ok());
+  wait(1s);
+  EXPECT_THAT(call(&Api::create_vm, named("vm") + creation), Fails(Code::kFailedPrecondition));
+  EXPECT_TRUE(call(&Api::create_vm, named("other") + creation).ok());
+  EXPECT_TRUE(call(&Api::create_vm, named("vm") + "spec { memory_bytes: 1 }" + etag_of_cluster()).ok());
+}
+
+TEST_F(LateRequestTest, AMomentThatTheStoreHasLostUnnoticedIsNotQuoted) {
+  for (const char* name : {"a", "b"}) host(name).go_silent();
+  const store::Entry record = store.entries().at(keys::kCluster);
+  const store::Entry timeline = store.entries().at(keys::kTimeline);
+  restart_controllers();
+  wait(3s);
+  const std::string lost = etag_of_cluster();
+  for (Node& node : nodes) node.kill();
+  store.write({.puts = {record, timeline}});
+  restart_controllers();
+  wait(3s);
+  ASSERT_EQ(call(&Api::get_cluster, "")->restore(), 0);
+  EXPECT_THAT(call(&Api::uncordon_hosts, "selector { hosts: 'a' }" + lost), Fails(Code::kFailedPrecondition));
+  EXPECT_THAT(call(&Api::start_drain, "selector { hosts: 'a' }" + lost), Fails(Code::kFailedPrecondition));
+}
+
+TEST_F(Rig, ARequestIsNotCarriedOutAgainOnceItsReceiptHasExpired) {
+  start_controller({.keep_receipts = 20s});
+  add_host("a");
+  const std::string cordon =
+      "selector { hosts: 'a' } reason: 'x' idempotency_key: 'k' etag: '" + call(&Api::get_cluster, "")->etag() + "'";
+  ASSERT_TRUE(call(&Api::cordon_hosts, cordon).ok());
+  wait(30s);
+  EXPECT_THAT(call(&Api::cordon_hosts, cordon), Fails(Code::kFailedPrecondition));
+}
+
+TEST_F(Rig, ANewClusterDoesNotCountRunsFromOne) {
+  start_controller();
+  EXPECT_NE(add_host("a").run, add_host("b").run);
+}
+
+TEST_F(LateRequestTest, AListOfCopiesDoesNotReplaceANewerOne) {
+  const auto list = [&](int sequence, const std::string& copies) {
+    host("b").send(parse<cluster::HostMessage>(
+        fmt::format("unrecorded {{ run: {} sequence: {} {} }}", host("b").run, sequence, copies)));
+    wait(1s);
+    return call(&Api::list_vms, "states: UNRECORDED")->vms_size();
+  };
+  const std::string copy = "copies { vm: 'stray' silent: true }";
+  EXPECT_EQ(list(2, ""), 0);
+  EXPECT_EQ(list(1, copy), 0);
+  EXPECT_EQ(list(3, copy), 1);
+  EXPECT_EQ(list(2, ""), 1);
+}
+
 TEST_F(LateRequestTest, ARemovalIsOfTheRunThatItsSenderSaw) {
   const std::string removal = named("b") + "etag: '" + call(&Api::get_host, named("b"))->etag() + "'";
   host("b").restart();
