@@ -7,7 +7,7 @@ Numbers skipped a million for each generation that the store knew of, so two res
 rollback that nobody had noticed skipped nothing.
 
 Whatever the store has lost, a timeline has begun since. So a host's first run in each timeline now takes a random step
-of up to a billion. Only the cluster's first timeline counts from 1. We did not give runs a separate random id, since
+of up to a billion. That goes for a new cluster too, which may be an old one on an empty store. We did not give runs a separate random id, since
 records, hosts and scripts all compare the number, and it still rises.
 
 The script of this name shows it, and `LateRequestTest.ARunThatTheStoreLostUnnoticed...` does for a rollback within a

@@ -71,7 +71,8 @@ def main():
             relay.open.clear()
             c.run("vm", "create", "unrelated-" + vm, *SMALL, *at(sound))
             threading.Timer(1 if "--control" in sys.argv else 2.75, relay.open.set).start()
-            deleted = c.run("vm", "delete", vm, *at(slow, sound), check=False)
+            # With --etag it makes no read first, so that it is the write which the slow controller holds.
+            deleted = c.run("vm", "delete", vm, "--etag", "none", *at(slow, sound), check=False)
             print(f"$ baton vm delete {vm}   -> exit {deleted.returncode}", deleted.stderr.strip())
             assert deleted.returncode in (3, 5)  # Even an unknown outcome gives no right to delete a later VM.
             created = c.run("vm", "create", vm, "--on", "host-0", *SMALL, *at(sound), check=False)

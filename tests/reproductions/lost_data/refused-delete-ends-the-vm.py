@@ -23,10 +23,12 @@ def main():
         if "--control" in sys.argv:
             c.run("migrate", "db", "--no-wait", *well)
 
+        # With --etag it makes no read first, so that it is the write which the stalled controller holds.
+        seen = c.etag_of("db")
         relay.stall()
         try:
             delete = subprocess.Popen(
-                ["baton", "--dir", c.dir, "vm", "delete", "db", *(well if "--control" in sys.argv else ())],
+                ["baton", "--dir", c.dir, "vm", "delete", "db", *seen, *(well if "--control" in sys.argv else ())],
                 stdout=subprocess.PIPE,
                 stderr=subprocess.STDOUT,
                 text=True,
