@@ -1,4 +1,4 @@
-"""A command gets no answer and exits with 5. The operator changes their mind, and gives another, which succeeds. The first
+"""A command ends without an answer from a controller. The operator changes their mind, and gives another, which succeeds. The first
 command's request then arrives and undoes that: a deleted VM is created, a host that is back in use is drained, a paused drain
 goes on, a cap is raised. With --control, the operator gives no second command, and each late request must be carried out."""
 
@@ -23,9 +23,12 @@ class Detour(grpc.GenericRpcHandler):
     def service(self, call):
         def handle(request, context):
             if call.method.rsplit("/", 1)[1].startswith(("Get", "List")):
-                return self.channel.unary_unary(call.method)(request, timeout=10)
+                try:
+                    return self.channel.unary_unary(call.method)(request, timeout=10)
+                except grpc.RpcError as error:
+                    context.abort(error.code(), error.details())
             self.kept = call.method, request
-            context.abort(grpc.StatusCode.UNAVAILABLE, "held up")
+            context.abort(grpc.StatusCode.INTERNAL, "held up")  # So that the command does not wait out its timeout.
 
         return grpc.unary_unary_rpc_method_handler(handle)
 
@@ -49,8 +52,9 @@ def main():
 
         def late(command, *overtaken_by):
             detour.kept = None
-            flags = "--controllers", detour.address, "--insecure", "--timeout", "1s"
-            assert c.run(*command, *flags, check=False).returncode == 5 and detour.kept
+            flags = "--controllers", detour.address, "--insecure"
+            first = c.run(*command, *flags, check=False)
+            assert first.returncode != 0 and detour.kept, first.stderr
             for newer in () if CONTROL else overtaken_by:
                 c.run(*newer)
             return detour.deliver()
