@@ -10,7 +10,9 @@ not give the rate to come.
 **Fix.** Half of the time since the last report is taken off. To take all of it off made a slow host's forecast too low, and
 mixing the measured rate with the expected one did not help. While other traffic competes, no time is given.
 
-**Tests.** That test, unchanged, and `NoTimeLeftBesideTenantsIsOverAFifthOff`, on eight seeds.
+**Tests.** That test, unchanged, and `WhatIsSaidBesideTenantsHoldsOnOtherSeedsToo`, on eight seeds.
 `ADrainBesideTenantsFinishesAndTheyKeepAQuarter` no longer demands a figure, and holds any that is given to the same fifth.
+That test was wrong in another way. It compared the bottleneck's rate in the last few seconds with the mean of the whole drain,
+from which the true rate swings by 40%. It now compares it with what tenants left of the uplink in those seconds, to the same quarter.
 
 **Cost.** Beside tenants, the time left is "not known".

@@ -41,6 +41,7 @@ class SharedNetwork : public testing::Test {
   void boot(Scenario scenario, uint64_t seed = 1) {
     client_.reset();
     views_.clear();
+    tenant_bytes_.clear();
     stage_.emplace(std::move(scenario), seed);
     client_.emplace(stage_->world, "tester");
   }
@@ -68,6 +69,7 @@ class SharedNetwork : public testing::Test {
     for (v1::Drain view; view.state() == v1::Drain::RUNNING && world().now() < began_ + 300s;) {
       world().run_for(100ms);
       views_[world().now()] = view = get(&Api::get_drain, name);
+      for (const Bytes* flow : world().tenant_bytes) tenant_bytes_[world().now()] += *flow;
     }
     took_ = world().now() - began_;
     stage_->expect_completed(stage_->scenario.vms.size());
@@ -77,10 +79,18 @@ class SharedNetwork : public testing::Test {
   struct Forecast {
     Bottleneck::Kind kind = Bottleneck::UNKNOWN;
     std::string place;
+    // Of the bottleneck. Migrations get what tenants leave of it, which changes from moment to moment.
     Rate rate;
     // The least share of the time for which a time left is given.
     double given = 1;
   };
+
+  // In the few seconds before that view.
+  Rate tenants_rate(Time time) const {
+    if (tenant_bytes_.empty()) return {};
+    const auto& [since, before] = *tenant_bytes_.lower_bound(time - 5s);
+    return Rate::of(tenant_bytes_.at(time) - before, time - since);
+  }
 
   // These two judge it from a fifth of the drain's time until a fifth is left.
   void expect_times_left_to_hold() const {
@@ -100,7 +110,8 @@ class SharedNetwork : public testing::Test {
       if (left > scaled(took_, 0.8) || left < scaled(took_, 0.2)) continue;
       ++views;
       const Bottleneck& named = view.bottleneck();
-      const double of_rate = Bytes{named.bytes_per_s()}.real() / expected.rate.bytes_per_s;
+      const double of_rate =
+          Bytes{named.bytes_per_s()}.real() / (expected.rate.bytes_per_s - tenants_rate(time).bytes_per_s);
       const bool same = named.kind() == expected.kind && named.host() + named.rack() == expected.place;
       right += same && std::abs(of_rate - 1) < 0.25 ? 1 : 0;
       given += view.has_seconds_left() ? 1 : 0;
@@ -139,6 +150,8 @@ class SharedNetwork : public testing::Test {
   Time began_;
   Duration took_{};
   std::map<Time, v1::Drain> views_;
+  // What tenants had delivered by then.
+  std::map<Time, Bytes> tenant_bytes_;
 };
 
 TEST_F(SharedNetwork, TheBusiestHostsLinkIsTheBottleneckWhereTheUplinkIsWide) {
@@ -203,16 +216,16 @@ TEST_F(SharedNetwork, ADrainBesideTenantsFinishesAndTheyKeepAQuarter) {
   drain();
   EXPECT_GE(Rate::of(delivered() - before, took()).bytes_per_s, kLink.bytes_per_s / 4);
   EXPECT_LE(took(), 3 * kLink.time_for(kAllState));
-  expect_forecast({.place = "rack-0", .rate = Rate::of(kAllState, took()), .given = 0});
+  expect_forecast({.place = "rack-0", .rate = kLink, .given = 0});
 }
 
-TEST_F(SharedNetwork, NoTimeLeftBesideTenantsIsOverAFifthOff) {
+TEST_F(SharedNetwork, WhatIsSaidBesideTenantsHoldsOnOtherSeedsToo) {
   for (uint64_t seed = 2; seed <= 9; ++seed) {
     Scenario scenario = with_tenants(uneven_rack(), {{0, 1}, {2, 3}});
     scenario.fleet.uplink = kLink;
     boot(scenario, seed);
     drain();
-    expect_times_left_to_hold();
+    expect_forecast({.place = "rack-0", .rate = kLink, .given = 0});
   }
 }
 
