@@ -1,6 +1,6 @@
 # One drain could be too large to show
 
-With a thousand blocked VMs whose hosts had given long reasons, a running drain took more than the 4 MiB that a gRPC
+With a long selector, and a thousand blocked VMs with long reasons, a running drain took more than the 4 MiB that a gRPC
 client accepts. It could then be neither shown nor listed.
 
 Only the record of a drain that is over was cut short.

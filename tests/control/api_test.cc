@@ -271,12 +271,14 @@ TEST_F(ApiTest, APageOfLargeDrainsIsShort) {
 TEST_F(ApiTest, ADrainWithManyWordyBlockersFitsOneAnswer) {
   for (const char* name : {"full", "empty"}) add_host(name, {.slots = 2000});
   add_vms(1001, "full");
-  const std::string name = start_drain("selector { hosts: 'full' } limits { parallel: 1001 at_once: true }");
+  std::string selector;
+  for (int i = 0; i < 170'000; ++i) selector += "hosts: 'full' ";
+  const std::string name = start_drain("selector { " + selector + "} limits { parallel: 1001 at_once: true }");
   cluster::Ending ending;
   ending.mutable_failure()->set_reason(v1::REASON_STALLED);
   ending.mutable_failure()->set_detail(std::string(1536, 'x'));
   ending.mutable_failure()->set_advice(std::string(1536, 'x'));
-  for (uint32_t device = 0; device < 256; ++device) ending.mutable_failure()->add_devices(UINT32_MAX - device);
+  for (uint32_t device = 0; device < 256; ++device) ending.mutable_failure()->add_devices(device);
   for (int round = 0; round < 100 && drain(name).vms_blocked() < 1000; ++round) {
     for (const cluster::VmRecord& vm : open_attempts()) {
       if (vm.name() != "full-vm0") host("full").change(vm.name(), cluster::Change::CLOSE, ending);
