@@ -40,6 +40,8 @@ absl::StatusOr<Calls::Write> plan_fence(Parts& parts, const v1::FenceHostRequest
   }
   cluster::HostRecord record = host->record;
   record.set_fenced(true);
+  record.set_fenced_in(parts.context.store.position().timeline());
+  record.set_generation(parts.context.store.position().generation());
   record.set_removed(false);
   Calls::Write write{.transaction = {.puts = {{keys::kRun + host->name, keys::kFenced}}}, .names = {host->name}};
   swap_in(write.transaction, keys::kHost + host->name, host->revision, record);
@@ -55,6 +57,12 @@ absl::StatusOr<Calls::Write> plan_remove(const Context& context, const v1::Chang
     return refused("host {0} is not empty; drain it, or if it is powered off for good, `baton host fence {0}`", name);
   }
   if (host->up()) return refused("host {} is up; stop its agent, and repeat this once it is unreachable", name);
+  if (!host->accounted_for && !host->record.removed()) {
+    return refused(
+        "host {0} has not said which VMs it runs since the store was restored; if it is powered off, first "
+        "`baton host fence {0}`",
+        name);
+  }
   if (request.etag() != etag_of(*host, context)) return has_changed("host", name);
   cluster::HostRecord record = host->record;
   record.set_removed(true);

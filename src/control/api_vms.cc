@@ -47,6 +47,10 @@ absl::StatusOr<const Host*> first_host(const Parts& parts, const v1::CreateVmReq
   if (choice.reason == v1::REASON_NONE && std::ranges::none_of(fleet.hosts() | std::views::values, &Host::up)) {
     return absl::UnavailableError("no host is reachable; repeat the call once `baton host list` shows one up");
   }
+  if (choice.reason == v1::REASON_NONE && !std::ranges::includes(fleet.fenced_hosts(), fleet.unaccounted_hosts())) {
+    return absl::UnavailableError(
+        "no host that has reported since the restore has room; repeat the call once more have");
+  }
   return refusal_of(choice.reason, need);
 }
 
@@ -58,6 +62,10 @@ absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest
   if (absl::Status status = check_unlisted(request.name(), absl::StatusCode::kAlreadyExists, parts.context);
       !status.ok())
     return status;
+  if (!request.name_is_new()) {
+    absl::Status status = check_all_reported(/*for_a_name=*/true, parts.context, parts.reports);
+    if (!status.ok()) return status;
+  }
   const absl::StatusOr<const Host*> chosen = first_host(parts, request);
   if (!chosen.ok()) return chosen.status();
   const Host& host = **chosen;

@@ -16,7 +16,6 @@ class Gossiper {
   // Has the others pass on the host's next heartbeat, even if that says nothing new.
   void ask_to_listen_for(const Host& host);
   void pass_on(const cluster::Gossip::Weight& weight);
-  void pass_on(const cluster::Attendance& attendance) { *unsent_.mutable_attendance() = attendance; }
 
  private:
   void hurry();

@@ -69,6 +69,14 @@ TEST_F(DestinationTest, RunsOnTheGrantAndOnlyThenClaimsAndAppends) {
   EXPECT_THAT(host.record_is("owner: 'b' epoch: 6"), ElementsAre("journal"));
 }
 
+TEST_F(DestinationTest, TakesNoOfferFromAnotherLineage) {
+  reach_receiving();
+  peer::Offer offer;
+  EXPECT_TRUE(host.custody().destination()->accepts(offer));
+  offer.set_lineage(host.custody().record().lineage() + 1);
+  EXPECT_FALSE(host.custody().destination()->accepts(offer));
+}
+
 TEST_F(DestinationTest, IgnoresAGrantForAnotherState) {
   reach_prepared();
   EXPECT_THAT(host.peer("grant { step: 9 digest: 43 }"), IsEmpty());
@@ -190,6 +198,18 @@ TEST(RestartedDestination, WaitsForAnAdoptedProcessAndClaimsIfItHasRun) {
   Script host("b", /*adopted=*/true, /*run=*/2);
   EXPECT_THAT(host.attempt_is("ASKED"), IsEmpty());
   EXPECT_THAT(host.vm("found { epoch: 6 arrived_by: 3 }"), ElementsAre("store CLAIM"));
+}
+
+TEST(RestartedDestination, NeverRefusesAnArmedAttemptWithTheNumberThatAnUnrecordedCopyArrivedBy) {
+  Script host("b", /*adopted=*/true, /*run=*/2);
+  host.attempt_is("ARMED");
+  ASSERT_THAT(host.vm("found { epoch: 6 arrived_by: 3 identity { lineage: 9 } }"), ElementsAre("store LOOK"));
+  cluster::ChangeReply reply;
+  *reply.mutable_view()->mutable_record() = host.custody().record();
+  reply.mutable_view()->set_revision(100);
+  Actions actions;
+  host.custody().on_reply({}, reply, actions);
+  EXPECT_THAT(host.wait(1s), ElementsAre("vm describe"));
 }
 
 TEST(RestartedDestination, DoesNotClaimOnARecordFromBeforeItsCopyGaveUp) {
