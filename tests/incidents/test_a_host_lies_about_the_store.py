@@ -34,6 +34,7 @@ def runs(cluster):
 def migrating():
     """The VM `db` is on its way from host-0 to host-1, and host-2's agent is stopped."""
     with Cluster() as cluster:
+        cluster.first_runs = runs(cluster)
         cluster.start_slow_migration("db")
         stop(cluster, "host-2")
         yield cluster
@@ -77,14 +78,14 @@ def test_a_forged_position_begins_no_generation_and_disturbs_no_migration(migrat
         "with an ancestor added": lambda: genuine | {"earlier_generations": [7]},
     }[forgery]()
     assert is_welcomed(cluster, position)
-    assert latest_restore(cluster) == 0 and runs(cluster) == ["1", "1"]
+    assert latest_restore(cluster) == 0 and runs(cluster) == cluster.first_runs
     migration = cluster.json("migration", "show", "db")
     assert (migration["state"], migration["attempts"]) == ("RUNNING", 1)
 
 
 def test_a_position_that_a_controller_signed_begins_one_generation_however_often_it_is_shown(cluster):
     cluster.run("vm", "create", "db", "--on", "host-0", *SMALL)
-    processes = cluster.vm_processes()
+    processes, first_runs = cluster.vm_processes(), runs(cluster)
     stop(cluster, "host-2")
     position = lost_position(cluster.json("cluster", "show")["id"], cluster.dir / "certs/controller-controller-0")
 
@@ -95,7 +96,7 @@ def test_a_position_that_a_controller_signed_begins_one_generation_however_often
     cluster.await_state("vm", "db", "RUNNING")
     cluster.run("vm", "write", "db", 1, 111)
     assert latest_restore(cluster) == generation
-    assert cluster.vm_processes() == processes and runs(cluster) == ["1", "1"]
+    assert cluster.vm_processes() == processes and runs(cluster) == first_runs
 
 
 def create_db_beside_a_liar(cluster):

@@ -49,11 +49,13 @@ def test_renaming_a_host_that_has_a_vm_disturbs_no_other_host(cluster):
     cluster.run("vm", "write", "web", 1, 111)
     cluster.start_slow_migration("db")
     processes = cluster.vm_processes()
+    first_runs = {name: hosts(cluster)[name]["run"] for name in ("host-0", "host-1")}
     stop(cluster, "host-2")
     cluster.set_flag("host-2", "--name", "renamed")
     cluster.set_flag("host-2", "--certs", str(issue(cluster.dir / "certs", "host", "renamed")))
     cluster.start_only("host-2")
     eventually(lambda: cluster.listing()["web"][1] == "renamed", "the VM to be listed under the new name")
+    first_runs["renamed"] = hosts(cluster)["renamed"]["run"]
     assert latest_restore(cluster) == 0
 
     # As the runbook says.
@@ -64,7 +66,7 @@ def test_renaming_a_host_that_has_a_vm_disturbs_no_other_host(cluster):
     cluster.run("host", "remove", "host-2")
 
     runs = {name: host["run"] for name, host in hosts(cluster).items()}
-    assert runs == {"host-0": "1", "host-1": "1", "renamed": "1"}
+    assert runs == first_runs
     migration = cluster.json("migration", "show", "db")
     assert (migration["state"], migration["attempts"]) == ("RUNNING", 1)
     assert cluster.vm_processes() == processes
