@@ -40,3 +40,4 @@ caps; and a cordoned destination. The forecast and the alert were judged by thei
   the control, simulator, incident and workload tests follow a changed rule, and are as strict.
 
 The simulator's operator sends no `Cluster.etag`, so only directed tests cover the order of such calls.
+Three incident tests expected run 1. They now compare each host's run with the one that it began with.
