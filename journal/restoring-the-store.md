@@ -138,7 +138,7 @@ that a disk cannot know of.
 
 **What it costs.** A fence's VMs start a few writes and one sync later. With three hosts, losing two at once now needs an operator.
 With four, two that are left go on only if both vote, which is three splits of six, and always if the third was drained or had been
-away. About one ordinary seed of the simulator in COSTSEEDS loses its quorum and needs the runbook; it destroys hosts in pairs.
+away. About one ordinary seed of the simulator in 65 loses its quorum and needs the runbook; it destroys hosts in pairs.
 
 ## The store's own id
 

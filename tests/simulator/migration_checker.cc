@@ -223,7 +223,9 @@ void MigrationChecker::check_deadline(const std::string& name, const Migration& 
 // Between attempts, with no room on the host that it last tried, or on any other that it could try.
 bool MigrationChecker::waits_for_a_slot(const std::string& name, const Migration& migration) const {
   const Records& records = world_.records;
-  if (migration.attempts.empty() || records.vms.at(migration.vm.value).has_attempt()) return false;
+  // A VM can be deleted while its migration waits for a dead destination to clean up.
+  const auto record = records.vms.find(migration.vm.value);
+  if (migration.attempts.empty() || record == records.vms.end() || record->second.has_attempt()) return false;
   const v1::Migration& report = records.migrations.at(name);
   const bool full = is_full(records, report.destination(), migration.vm);
   if (records.pinned.contains(name)) return full;

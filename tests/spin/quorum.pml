@@ -111,6 +111,12 @@ inline crash(host) {
 #else
 #define may_start (!store.taken && (confirmed || is_exempt))
 #endif
+/* An attempt to make up for MIGRATIONS: after a rollback, an owner waits for every host unless no disk was lost. */
+#ifdef BLANK_OWNER_WAITS
+#define waits_for_all (rolled_back && wipes > 0 && (store.in_service & (beyond | unsynced)) != 0)
+#else
+#define waits_for_all false
+#endif
 #ifdef BLANK_HOSTS_VOTE
 #define votes true
 #else
@@ -140,7 +146,7 @@ end:
 #endif
             }
   /* The owner starts the VM; its process dies; and the planner gives it a fenced host's VM. */
-  :: d_step { is_attached && store.owner == h && !has(runs, h) && may_start ->
+  :: d_step { is_attached && store.owner == h && !has(runs, h) && may_start && !waits_for_all ->
               write(); runs = runs | one(h); store.run_held = true; when(written, unsynced = unsynced | one(h));
 #ifdef WITNESS
               bool reached = changed_voters && h != 0; assert(!reached)
@@ -149,6 +155,12 @@ end:
   :: d_step { has(runs, h) -> runs = runs & ~one(h) }
   :: d_step { is_attached && has(store.fenced, store.owner) ->
               store.owner = h; store.taken = true; store.run_held = false; ask() }
+#ifdef WITNESSED_MIGRATIONS
+  /* Another: the VM runs on its destination only once the voters have synced the move. */
+  :: d_step { is_attached && store.owner != h && has(runs, store.owner) && has(store.in_service, store.owner) &&
+              !rolled_back ->
+              runs = runs & ~one(store.owner); store.owner = h; store.taken = true; store.run_held = false; ask() }
+#endif
 #ifdef MIGRATIONS
   /* Only its two hosts are sure to witness a migration. */
   :: d_step { is_attached && !rolled_back && store.owner != h && has(runs, store.owner) ->
