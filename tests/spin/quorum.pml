@@ -159,12 +159,13 @@ end:
   /* Another: the VM runs on its destination only once the voters have synced the move. */
   :: d_step { is_attached && store.owner != h && has(runs, store.owner) && has(store.in_service, store.owner) &&
               !rolled_back ->
+              write(); when(written, unsynced = unsynced | one(store.owner));
               runs = runs & ~one(store.owner); store.owner = h; store.taken = true; store.run_held = false; ask() }
 #endif
 #ifdef MIGRATIONS
-  /* Only its two hosts are sure to witness a migration. */
+  /* Only its two hosts are sure to witness a migration. They are taken to sync it at once. */
   :: d_step { is_attached && !rolled_back && store.owner != h && has(runs, store.owner) ->
-              write(); when(written, unsynced = unsynced | one(h) | one(store.owner));
+              write(); when(written, beyond = beyond | one(h) | one(store.owner));
               runs = runs & ~one(store.owner) | one(h); store.owner = h }
 #endif
 
