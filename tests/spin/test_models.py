@@ -206,7 +206,8 @@ QUORUM_BOUNDS = {
     "three, with lost disks": "HOSTS=3 FENCES=2 CHOICES=0",
     "three, with new voters": "HOSTS=3 FENCES=2 WIPES=0",
     "three, and a restart": "HOSTS=3 FENCES=1 CHOICES=0 RESTARTS=1",
-    "three, if migrations were witnessed": "HOSTS=3 FENCES=1 CHOICES=0 WITNESSED_MIGRATIONS",
+    "four, with lost disks": "HOSTS=4 FENCES=1 CHOICES=0",
+    "four, if migrations were witnessed": "HOSTS=4 FENCES=1 WIPES=0 CHOICES=0 WITNESSED_MIGRATIONS",
     "two join": "HOSTS=3 KNOWN=1 FENCES=1",
     "four, split two and two": "HOSTS=4 WIPES=0 CHOICES=0",
     "four, with new voters": "HOSTS=4 FENCES=1 WIPES=0",
@@ -234,8 +235,8 @@ def test_the_quorum_notices_a_rollback_before_a_vm_runs_twice(search, bounds):
         ("WITNESS", "three, with new voters", "reached"),
         # These drop an assumption, and so show what the rule gives up.
         ("COUNT_UNKNOWN_HOSTS", "two join", "ran_twice"),
-        ("MIGRATIONS", "three, with lost disks", "ran_twice"),
-        ("MIGRATIONS BLANK_OWNER_WAITS", "three, with lost disks", "ran_twice"),
+        ("MIGRATIONS", "four, with lost disks", "ran_twice"),
+        ("MIGRATIONS BLANK_OWNER_WAITS", "four, with lost disks", "ran_twice"),
         ("REMOVALS", "three, with lost disks", "ran_twice"),
     ],
 )
