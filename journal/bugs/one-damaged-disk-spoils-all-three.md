@@ -15,4 +15,5 @@ lagging, two that differ do not say which is right.
 
 Cost: 12 bytes a value, and two comparisons in etcd for each condition on a value, so that values from before still match. A
 member reads its whole database when it starts and joins, and for up to 2% of the time after. Earlier controllers cannot read
-the new values, so upgrade them together. Not covered: the key in the record of an erasure, and etcd's own bookkeeping.
+the new values, so upgrade them together. Erasures and etcd's own bookkeeping have
+[a weaker check](damage-outside-the-values-spoils-all-three.md).

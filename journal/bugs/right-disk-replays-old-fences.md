@@ -15,5 +15,5 @@ The reproduction of this name shows it, and so do the first three tests of `test
 simulator now swaps disks in as little as 1 ms.
 
 Every election in the store, and every restarted watch, now begins a timeline. That holds traffic for two transactions,
-and holds the start of a VM that is down until a majority of the hosts has been counted. The record's 256 timelines
-reach less far back.
+and holds the start of a VM that is down until a majority of the hosts has been counted. The record's timelines
+[are used up sooner](many-breaks-hide-a-rollback.md).

@@ -153,13 +153,15 @@ void CheckedStore::on_checked(const store::Outcome& outcome, store::Revision rep
   if (record_revision_ != 0 && continuity(position_, record, outcome.revision) != Continuity::kKept) return give_up();
   state_ = v1::Cluster::READY;
   advice_.clear();
-  if (needs_timeline_ && replaces == 0 && store_.skips_revisions()) {
+  const bool begins = needs_timeline_ && (replaces == 0 || replaces == entry->revision);
+  if (begins && is_confirmed_()) forget_timelines_before(position_.timeline(), record);
+  if (begins && replaces == 0 && store_.skips_revisions()) {
     return check(begin_timeline_after(outcome.revision, std::move(record), entry->revision, random_()),
                  entry->revision);
   }
   // If the record has changed, this controller began a timeline, or lost the race to another, whose timeline serves as
   // well. If it has not, a controller that has had no break is still writing, so the timeline has no gap at its end.
-  if (needs_timeline_ && (replaces == 0 || replaces == entry->revision)) {
+  if (begins) {
     return check(begin_timeline(std::move(record), entry->revision, random_()), entry->revision);
   }
   if (entry->revision >= announced_revision_) open(std::move(record), entry->revision);

@@ -24,6 +24,8 @@ class CheckedStore final : public store::Store, private store::Store::Follower {
 
   // The listener is called for each new timeline, before anything that was written in it is delivered.
   void on_timeline(std::function<void()> listener) { listeners_.push_back(std::move(listener)); }
+  // The test says whether enough hosts have attached in the present timeline to rule out a rollback before it.
+  void set_is_confirmed(std::function<bool()> test) { is_confirmed_ = std::move(test); }
   // Writes the cluster's record, if the store has none. `done` learns whether the store answered.
   void create(std::function<void(bool)> done);
   // A host has shown a signed position that the store lacks. If this fails, the host will show it again. If not, every
@@ -80,6 +82,7 @@ class CheckedStore final : public store::Store, private store::Store::Follower {
   std::string prefix_;
   store::Store::Follower* follower_ = nullptr;
   std::vector<std::function<void()>> listeners_;
+  std::function<bool()> is_confirmed_ = [] { return false; };
 
   v1::Cluster::State state_ = v1::Cluster::READY;
   std::string advice_;

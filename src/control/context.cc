@@ -52,6 +52,7 @@ Duration Context::jittered(Duration delay) {
 
 void Context::follow_store() {
   store.on_timeline([this] { fleet.set_generation(store.position().generation()); });
+  store.set_is_confirmed([this] { return fleet.ready() && !awaits_majority(); });
   store.follow(keys::kMirrored, fleet);
 }
 
@@ -62,8 +63,8 @@ void Context::commit(store::Transaction transaction, std::function<void(const st
     if (unknown(outcome)) return done(outcome);
     if (sent >= newest_answer_.sent) newest_answer_ = {sent, outcome.revision};
     // A store that is full answers everything else.
-    if (puts && !healthy()) healthy_since_ = now();
-    if (puts) answered_ = std::max(answered_, sent);
+    if (puts && !outcome.full && !healthy()) healthy_since_ = now();
+    if (puts && !outcome.full) answered_ = std::max(answered_, sent);
     if (committed(outcome)) {
       for (const auto& erased : writes.erases) fleet.on_erase(erased.key, outcome.revision);
       for (auto& put : writes.puts) {

@@ -138,7 +138,9 @@ void Membership::beat() {
     report.set_host(host);
     *report.mutable_heartbeat() = std::move(heartbeat);
   }
-  context_.commit({.puts = {{keys::kMember + context_.options.name, record.SerializeAsString()}}},
+  // No read is answered until the clock is set. In a store that is full, that takes a few beats and a claim.
+  context_.commit({.puts = {{keys::kMember + context_.options.name, record.SerializeAsString()}},
+                   .may_exceed_quota = !context_.clock.is_set()},
                   [this](const store::Outcome& outcome) {
                     beat_overdue_ = Time::min();
                     announced_ |= committed(outcome);
@@ -195,7 +197,8 @@ void Membership::claim_planner() {
   const std::string reading = context_.clock.first_reading_of_next_generation().SerializeAsString();
   context_.commit({.conditions = {{.key = keys::kPlanner, .revision = context_.fleet.planner().revision}},
                    .puts = {{keys::kPlanner, context_.options.name}, {keys::kClock, reading}},
-                   .reads = {{keys::kPlanner}}},
+                   .reads = {{keys::kPlanner}},
+                   .may_exceed_quota = !context_.clock.is_set()},
                   [this](const store::Outcome& outcome) {
                     claiming_ = false;
                     if (!committed(outcome)) return;

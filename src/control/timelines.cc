@@ -8,8 +8,10 @@
 namespace baton::control {
 namespace {
 
-// A host that is away for more timelines than this can no longer show a rollback.
+// A host that is away for more timelines than this, while most others attach, can no longer show a rollback.
 constexpr int kTimelinesKept = 256;
+// A list this long has dropped timelines that nobody confirmed, so a position in one is taken for lost.
+constexpr int kMostTimelines = 1024;
 
 }  // namespace
 
@@ -24,12 +26,19 @@ cluster::ClusterRecord parse_cluster_record(const store::Entry& entry) {
 }
 
 store::Transaction begin_timeline(cluster::ClusterRecord record, store::Revision revision, uint64_t timeline) {
-  if (record.timelines_size() == kTimelinesKept) record.mutable_timelines()->DeleteSubrange(0, 1);
+  if (record.timelines_size() == kMostTimelines) record.mutable_timelines()->DeleteSubrange(0, 1);
   record.add_timelines()->set_id(timeline);
   if (record.generation() == 0) record.set_generation(timeline);
   return {.conditions = {{.key = keys::kCluster, .revision = revision}},
           .puts = {{keys::kCluster, record.SerializeAsString()}, {keys::kTimeline, std::to_string(timeline)}},
-          .reads = {{keys::kCluster}}};
+          .reads = {{keys::kCluster}},
+          .may_exceed_quota = revision != 0 && record.timelines_size() < kMostTimelines};
+}
+
+void forget_timelines_before(uint64_t confirmed, cluster::ClusterRecord& record) {
+  auto& timelines = *record.mutable_timelines();
+  const auto older = std::ranges::find(timelines, confirmed, &cluster::ClusterRecord::Timeline::id) - timelines.begin();
+  timelines.DeleteSubrange(0, std::clamp(timelines.size() + 1 - kTimelinesKept, 0, static_cast<int>(older)));
 }
 
 store::Transaction begin_timeline_after(store::Revision last_write, cluster::ClusterRecord record,
@@ -60,7 +69,8 @@ Continuity continuity(const cluster::StorePosition& position, const cluster::Clu
   const auto& timelines = record.timelines();
   const auto timeline = std::ranges::find(timelines, position.timeline(), &cluster::ClusterRecord::Timeline::id);
   if (timeline == timelines.end()) {
-    const bool forgotten = timelines.size() == kTimelinesKept && position.revision() < timelines[0].began();
+    const bool forgotten = timelines.size() >= kTimelinesKept && timelines.size() < kMostTimelines &&
+                           position.revision() < timelines[0].began();
     return forgotten ? Continuity::kOutdated : Continuity::kLost;
   }
   if (timeline->ended() != 0) return position.revision() <= timeline->ended() ? Continuity::kKept : Continuity::kLost;

@@ -17,6 +17,9 @@ store::Transaction begin_timeline(cluster::ClusterRecord record, store::Revision
 // records that the newest ended with `last_write`, and fails if there has been another.
 store::Transaction begin_timeline_after(store::Revision last_write, cluster::ClusterRecord record,
                                         store::Revision revision, uint64_t timeline);
+// Call it before beginning a timeline, if no rollback before `confirmed` can have gone unnoticed. The newest few
+// hundred are kept in any case.
+void forget_timelines_before(uint64_t confirmed, cluster::ClusterRecord& record);
 // For a store that has lost writes.
 cluster::ClusterRecord without_generation(cluster::ClusterRecord record);
 // Does nothing to a store that has a cluster record.

@@ -109,20 +109,21 @@ size_t operations_in(const Transaction& transaction) {
                   transaction.puts.size() + transaction.erases.size() + transaction.reads.size());
 }
 
-void finish_batch(const Keyspace& keyspace, etcdserverpb::TxnRequest& batch) {
-  const auto has_any = [&](auto is_kind) {
-    return std::ranges::any_of(batch.success(), [&](const etcdserverpb::RequestOp& nested) {
-      return std::ranges::any_of(nested.request_txn().success(), is_kind);
-    });
-  };
-  const bool puts = has_any(&etcdserverpb::RequestOp::has_request_put);
+void finish_batch(const Keyspace& keyspace, etcdserverpb::TxnRequest& batch, bool subject_to_quota) {
   // etcd checks its quota only for a request with a put that is not nested. A batch has no conditions of its own, so
   // this one is never carried out.
-  if (puts) batch.add_failure()->mutable_request_put()->set_key(keyspace.whole().key);
+  if (subject_to_quota) batch.add_failure()->mutable_request_put()->set_key(keyspace.whole().key);
   if (!keyspace.shared()) return;
-  if (puts || has_any(&etcdserverpb::RequestOp::has_request_delete_range)) {
-    add_to_batch({.puts = {{keyspace.counter()}}}, batch);
+  std::vector<etcdserverpb::TxnRequest*> writers;
+  for (etcdserverpb::RequestOp& nested : *batch.mutable_success()) {
+    if (!std::ranges::all_of(nested.request_txn().success(), &etcdserverpb::RequestOp::has_request_range)) {
+      writers.push_back(nested.mutable_request_txn());
+    }
   }
+  // Before a timeline has begun, writes come one at a time. If one that failed raised the counter, it would pass for
+  // the last write of the timeline before, and hide a rollback.
+  if (writers.size() == 1) writers[0]->add_success()->mutable_request_put()->set_key(keyspace.counter());
+  if (writers.size() > 1) add_to_batch({.puts = {{keyspace.counter()}}}, batch);
   encode(Range{keyspace.counter()}, *batch.add_success()->mutable_request_range());
 }
 
@@ -140,15 +141,15 @@ Outcome take_outcome(const Keyspace& keyspace, etcdserverpb::TxnResponse& respon
   for (etcdserverpb::ResponseOp& part : *nested.mutable_responses()) {
     if (!part.has_response_range()) continue;
     for (mvccpb::KeyValue& pair : *part.mutable_response_range()->mutable_kvs()) {
-      if (is_damaged(pair)) return {};
+      if (is_damaged(keyspace, pair)) return {};
       outcome.entries.push_back(keyspace.from_etcd(take_entry(pair)));
     }
   }
   return outcome;
 }
 
-bool is_damaged(const mvccpb::KeyValue& pair) {
-  if (checksum_in(pair.key(), pair.value()) != Checksum::kWrong) return false;
+bool is_damaged(const Keyspace& keyspace, const mvccpb::KeyValue& pair) {
+  if (keyspace.shared() || checksum_in(pair.key(), pair.value()) != Checksum::kWrong) return false;
   log::error("a store member has served a damaged value, which is not used", {{"key", pair.key()}});
   return true;
 }

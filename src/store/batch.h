@@ -51,8 +51,8 @@ size_t operations_in(const Transaction& transaction);
 
 // How many operations `finish_batch` may add.
 inline constexpr size_t kFinishingOperations = 2;
-// Call it last. It makes the batch subject to etcd's quota, and in a shared etcd it raises and reads the counter.
-void finish_batch(const Keyspace& keyspace, etcdserverpb::TxnRequest& batch);
+// Call it last. In a shared etcd it raises and reads the counter.
+void finish_batch(const Keyspace& keyspace, etcdserverpb::TxnRequest& batch, bool subject_to_quota);
 
 // In a shared etcd, that of the counter.
 Revision revision_after(const Keyspace& keyspace, const etcdserverpb::TxnResponse& response);
@@ -60,8 +60,8 @@ Revision revision_after(const Keyspace& keyspace, const etcdserverpb::TxnRespons
 // Moves the entries out of `response`.
 Outcome take_outcome(const Keyspace& keyspace, etcdserverpb::TxnResponse& response, int position);
 
-// Whether its checksum is wrong. That is logged.
-bool is_damaged(const mvccpb::KeyValue& pair);
+// Whether its checksum is wrong. That is logged. Values in a shared etcd have none, whatever they end with.
+bool is_damaged(const Keyspace& keyspace, const mvccpb::KeyValue& pair);
 Entry take_entry(mvccpb::KeyValue& pair);
 
 }  // namespace baton::store

@@ -2,6 +2,7 @@
 // "key" has a KeyValue for each write, under its revision.
 #include "store/database.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_cat.h>
 #include <fcntl.h>
 #include <unistd.h>
@@ -169,11 +170,38 @@ class Database {
   std::optional<std::string_view> expected_key_;
 };
 
+int64_t number_in(std::string_view bytes) {
+  return boost::endian::load_big_s64(reinterpret_cast<const unsigned char*>(bytes.data()));
+}
+
+// What etcd notes in its bucket "meta".
+struct Bookkeeping {
+  std::optional<uint64_t> applied_index;
+  // History up to this revision may be missing.
+  int64_t compacting_to = 0;
+  int64_t compacted_to = 0;
+};
+
+Bookkeeping read_bookkeeping(Database& database) {
+  Bookkeeping noted;
+  database.visit_bucket("meta", [&](std::string_view name, std::string_view value) {
+    if (value.size() < sizeof(int64_t)) return;
+    if (name == "consistent_index") noted.applied_index = number_in(value);
+    if (name == "scheduledCompactRev") noted.compacting_to = number_in(value);
+    if (name == "finishedCompactRev") noted.compacted_to = number_in(value);
+  });
+  database.require(noted.compacted_to <= noted.compacting_to, "a compaction has ended that never began");
+  return noted;
+}
+
 }  // namespace
 
-void read_database(const std::filesystem::path& file,
-                   const std::function<void(mvccpb::KeyValue& pair, bool erased)>& on_write) {
+uint64_t read_database(const std::filesystem::path& file,
+                       const std::function<void(mvccpb::KeyValue& pair, bool erased)>& on_write) {
   Database database{file};
+  const Bookkeeping noted = read_bookkeeping(database);
+  // Hashes of the keys that exist. An erasure has no checksum, but etcd records one only for such a key.
+  absl::flat_hash_set<size_t> present;
   std::string previous;
   mvccpb::KeyValue pair;
   database.visit_bucket("key", [&](std::string_view revision, std::string_view record) {
@@ -183,16 +211,25 @@ void read_database(const std::filesystem::path& file,
     database.require(pair.ParseFromArray(record.data(), static_cast<int>(record.size())) &&
                          pair.GetReflection()->GetUnknownFields(pair).empty() && pair.ByteSizeLong() == record.size(),
                      "a record cannot be parsed");
-    const int64_t filed_under = boost::endian::load_big_s64(reinterpret_cast<const unsigned char*>(revision.data()));
+    const int64_t filed_under = number_in(revision);
     database.require(erased || pair.mod_revision() == filed_under, "a record has the wrong revision");
     database.require(checksum_in(pair.key(), pair.value()) != Checksum::kWrong, "a value fails its checksum");
+    const size_t hash = std::hash<std::string>{}(pair.key());
+    if (erased) {
+      database.require(present.erase(hash) == 1 || filed_under <= noted.compacting_to, "an erasure names no key");
+    } else {
+      present.insert(hash);
+    }
     on_write(pair, erased);
   });
+  database.require(noted.applied_index || previous.empty(), "it does not say how much of the log it has");
+  return noted.applied_index.value_or(0);
 }
 
-std::string find_damage(const std::filesystem::path& file) try {
-  read_database(file, [](const mvccpb::KeyValue&, bool) {});
-  return "";
+std::string find_damage(const std::filesystem::path& file, uint64_t last_index) try {
+  // etcd would skip every entry up to that one.
+  const uint64_t applied = read_database(file, [](const mvccpb::KeyValue&, bool) {});
+  return applied <= last_index ? "" : absl::StrCat(file.string(), " claims entry ", applied, ", which its log lacks");
 } catch (const std::runtime_error& error) {
   return error.what();
 }

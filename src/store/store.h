@@ -43,6 +43,8 @@ struct Transaction {
   std::vector<Range> reads;
   // Only for a store that skips revisions. Unless it is 0, one more condition: the store is still at this revision.
   Revision still_at = 0;
+  // For the few small writes without which nobody could read a store that is full.
+  bool may_exceed_quota = false;
 };
 
 struct Outcome {
@@ -59,6 +61,8 @@ struct Outcome {
   std::vector<Entry> entries;
   // With kUnknown: the store turned it away as too large or malformed, and would do so again.
   bool rejected = false;
+  // The store is at its quota, and refuses ordinary puts.
+  bool full = false;
 };
 
 // Callbacks run on the caller's one thread, and never before the method returns.

@@ -46,6 +46,15 @@ class LostStoreTest : public Rig {
     wait(5s);
   }
 
+  void break_often(int breaks, Duration apart = 100ms) {
+    for (int i = 0; i < breaks; ++i) {
+      store.set_down(true);
+      store.set_down(false);
+      wait(apart);
+    }
+  }
+
+  cluster::ClusterRecord cluster_record() const { return parse_cluster_record(store.entries().at(keys::kCluster)); }
   std::string timeline() const { return store.entries().at(keys::kTimeline).value; }
 };
 
@@ -92,6 +101,38 @@ TEST_F(LostStoreTest, AnotherTenantsRevisionsDoNotHideARollback) {
   asked = &start_controller();
   wait(8s);
   EXPECT_NE(parse_cluster_record(store.entries().at(keys::kCluster)).restored_at(), 0);
+}
+
+TEST_F(LostStoreTest, NoNumberOfBreaksHidesARollbackFromHostsThatWereAway) {
+  for (const int breaks : {300, 1100}) {
+    const uint64_t generation = cluster_record().generation();
+    const Disk old = store.copy_disk();
+    wait(5s);
+    for (const char* name : {"a", "b"}) host(name).go_silent();
+    asked->kill();
+    swap(old);
+    asked = &start_controller();
+    wait(1s);
+    break_often(breaks);
+    for (const char* name : {"a", "b"}) host(name).speak_again();
+    wait(10s);
+    EXPECT_NE(cluster_record().generation(), generation) << breaks;
+    asked = &start_controller();
+    wait(10s);
+  }
+}
+
+TEST_F(LostStoreTest, AHostThatMissedManyBreaksWhileTheOthersStayedShowsNoRollback) {
+  add_host("c");
+  wait(1s);
+  const uint64_t generation = cluster_record().generation();
+  host("c").go_silent();
+  break_often(1100, 1s);
+  EXPECT_LT(cluster_record().timelines_size(), 300);
+  host("c").speak_again();
+  wait(10s);
+  EXPECT_EQ(cluster_record().generation(), generation);
+  EXPECT_EQ(call(&Api::get_host, named("c"))->state(), v1::Host::UP);
 }
 
 TEST_F(LostStoreTest, BesideAnotherTenantAControllerThatStartsAmongBusyOnesFindsNoRollback) {

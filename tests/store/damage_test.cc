@@ -42,6 +42,16 @@ void spoil(const fs::path& database) {
   }
 }
 
+// Changes the byte that comes `offset` after each `text`.
+void flip(const fs::path& database, const std::string& text, size_t offset) {
+  std::string contents = security::read_file(database);
+  ASSERT_NE(contents.find(text), std::string::npos);
+  for (size_t at = contents.find(text); at != std::string::npos; at = contents.find(text, at + 1)) {
+    contents[at + offset] ^= 1;
+  }
+  std::fstream{database, std::ios::in | std::ios::out | std::ios::binary} << contents;
+}
+
 class DamageTest : public ::testing::Test {
  protected:
   void SetUp() override {
@@ -64,6 +74,14 @@ class DamageTest : public ::testing::Test {
   void await_repair(size_t member) {
     ASSERT_TRUE(client_.run_until([&] { return holds(database_of(cluster_, member), "key"); }, 100ms));
     EXPECT_EQ(read(), kValue);
+  }
+
+  // The one that would found the store. They must be stopped.
+  size_t best_member() const {
+    size_t best = 0;
+    const auto last_entry = [&](size_t each) { return member::Disk{cluster_.disk(each)}.log().last; };
+    for (const size_t each : {1, 2}) best = last_entry(each) > last_entry(best) ? each : best;
+    return best;
   }
 
   std::string read() { return client_.commit({.reads = {{"key"}}}).entries.at(0).value; }
@@ -90,12 +108,30 @@ TEST_F(DamageTest, ALeaderThatGoesBadServesNoWrongValueAndIsRebuilt) {
   await_repair(leader.value_or(0));
 }
 
+TEST_F(DamageTest, ADamagedErasureBringsNoKeyBack) {
+  client_.commit({.erases = {{"vm/123"}}});
+  client_.commit({.puts = {{"last", "v"}}});
+  for (size_t member = 0; member < cluster_.size(); ++member) {
+    ASSERT_TRUE(client_.run_until([&] { return holds(database_of(cluster_, member), "last"); }, 50ms));
+  }
+  cluster_.kill_all();
+  flip(database_of(cluster_, best_member()), "t\n\6vm/123", 3);
+  cluster_.start_all();
+  EXPECT_TRUE(client_.commit({.reads = {{"vm/123"}}}).entries.empty());
+}
+
+TEST_F(DamageTest, ADatabaseThatClaimsMoreThanItsLogHasDoesNotFoundTheStore) {
+  client_.commit({.puts = {{"last", "v"}}});
+  cluster_.kill_all();
+  const std::string name = "consistent_index";
+  flip(database_of(cluster_, best_member()), name, name.size() + 2);
+  cluster_.start_all();
+  EXPECT_EQ(client_.commit({.reads = {{"last"}}}).entries.size(), 1);
+}
+
 TEST_F(DamageTest, ACorruptCountOfMembersHoldsNobodyUp) {
   cluster_.kill_all();
-  size_t best = 0;
-  const auto last_entry = [&](size_t each) { return member::Disk{cluster_.disk(each)}.log().last; };
-  for (const size_t each : {1, 2}) best = last_entry(each) > last_entry(best) ? each : best;
-  std::ofstream{cluster_.disk(best) / "member-count"} << "7\n";
+  std::ofstream{cluster_.disk(best_member()) / "member-count"} << "7\n";
   cluster_.start_all();
   EXPECT_EQ(read(), kValue);
 }

@@ -105,6 +105,25 @@ TEST(MemberRules, AStoreThatAcceptedALossOutranksTheDisksThatWereLost) {
   EXPECT_LT(founding_term(last, {lost, waiting("b")}), kTermsPerLoss);
 }
 
+TEST(MemberRules, TheLossOfWritesThatOnlyDamagedDisksHaveCanBeAccepted) {
+  Report damaged = of("x", waiting("a", 6, 20));
+  damaged.set_commit_index(20);
+  damaged.set_damaged(true);
+  const Report sound = of("x", waiting("c", 6, 9));
+  for (const Report& third : {damaged, of("x", waiting("b", 6, 5))}) {
+    EXPECT_FALSE(should_found(sound, {damaged, third}));
+    EXPECT_TRUE(should_found(allowed(sound), {damaged, third}));
+    EXPECT_GT(founding_term(allowed(sound), {damaged, third}), kTermsPerLoss);
+  }
+}
+
+TEST(MemberRules, TwoStoresThatEachAcceptedALossCanTellTheirCopiesApart) {
+  Report last = allowed(of("x", waiting("c", 6, 9)));
+  const uint64_t first = founding_term(last, {waiting("a"), waiting("b")});
+  last.set_stint(last.stint() + 1);
+  EXPECT_NE(founding_term(last, {waiting("a"), waiting("b")}) / kTermsPerLoss, first / kTermsPerLoss);
+}
+
 TEST(MemberRules, AFounderOfFiveWaitsUntilThreeWholeDisksHaveItsTerm) {
   const auto with_term = [](Report report) {
     report.set_founding_term(kTermsPerFounding);

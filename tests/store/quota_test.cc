@@ -64,6 +64,14 @@ TEST_F(QuotaTest, ReadsAndErasuresGoOnAndTheSpaceComesBackUnattended) {
   EXPECT_EQ(client_.commit(put).kind, Outcome::Kind::kCommitted);
 }
 
+TEST_F(QuotaTest, AWriteThatMayExceedItIsCarriedOutAndSaysThatTheStoreIsFull) {
+  ASSERT_TRUE(client_.run_until([&] {
+    if (store_a_big_value()) return false;
+    const Outcome outcome = client_.commit_all({{.puts = {{"small", "v"}}, .may_exceed_quota = true}})[0];
+    return outcome.kind == Outcome::Kind::kCommitted && outcome.full;
+  }));
+}
+
 TEST_F(QuotaTest, RaisingItOnOneMemberAtATimeLetsWritesThroughAndLosesNothing) {
   for (size_t member = 0; member < cluster_.size(); ++member) {
     cluster_.kill(member);

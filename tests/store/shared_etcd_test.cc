@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "security/certificates.h"
+#include "store/checksum.h"
 #include "tests/store/client.h"
 #include "tests/store/cluster.h"
 
@@ -63,6 +64,23 @@ TEST_F(SharedEtcdTest, NoOutcomeIsBehindWhatAFollowerHasBeenTold) {
   client_.store.follow("", replica_);
   catch_up(1);
   EXPECT_EQ(client_.commit({}).revision, replica_.caught_up);
+}
+
+TEST_F(SharedEtcdTest, AValueThatEndsLikeAChecksumIsNotTakenForDamaged) {
+  const std::string value = with_checksum("another key", "what a guest wrote");
+  client_.commit({.puts = {{"a", value}}});
+  client_.store.follow("", replica_);
+  catch_up(client_.commit({.puts = {{"b", value}}}).revision);
+  EXPECT_THAT(replica_.values, ElementsAre(Pair("a", value), Pair("b", value)));
+  EXPECT_EQ(client_.commit({.reads = {{"a"}}}).entries.at(0).value, value);
+}
+
+// Such as `baton cluster create` after a rollback. The first timeline goes by this revision.
+TEST_F(SharedEtcdTest, AWriteThatFailsIsNotTakenForTheLastWrite) {
+  const Revision last = client_.commit({.puts = {{"a", "1"}}}).revision;
+  tenant_.commit({.puts = {{"a", "theirs"}}});
+  client_.commit_all({{.conditions = {{"a"}}, .puts = {{"a", "2"}}}, {}});
+  EXPECT_EQ(client_.commit({}).revision, last);
 }
 
 TEST_F(SharedEtcdTest, ABatchStaysWithinEtcdsDefaultLimitOnOperations) {

@@ -30,7 +30,7 @@ namespace {
 
 // Beside its database, a copy may have one that a leader has sent and that etcd has yet to switch to.
 std::string damage_in(const fs::path& copy) {
-  std::string damage = store::find_damage(copy / "member/snap/db");
+  std::string damage = store::find_damage(copy / "member/snap/db", summarize_log(copy).last.index);
   std::error_code missing;
   for (const fs::directory_entry& file : fs::directory_iterator{copy / "member/snap", missing}) {
     if (damage.empty() && file.path().string().ends_with(".snap.db")) damage = store::find_damage(file);

@@ -14,6 +14,8 @@ constexpr Duration kTurnPatience = 3s;
 constexpr Duration kElectionPatience = 4s;
 // A new member may be the vote that the others lack, and etcd is slow to start on a busy machine.
 constexpr Duration kJoinPatience = 15s;
+// Terms have room for hundreds of such skips.
+constexpr uint64_t kMostLossesSkipped = 10'000;
 
 size_t count(const Survey& others, Report::State state) {
   return std::ranges::count_if(others, [&](const auto& other) { return other && other->state() == state; });
@@ -73,6 +75,11 @@ size_t count_vouching(const Report& self, const Survey& others) {
   return count_all(self, others, [&](const Report& each) { return vouches_for(self, each); });
 }
 
+bool knows_more(const Report& member, const Report& founder) {
+  return member.cluster_id() == founder.cluster_id() && outranks(member, founder) &&
+         member.commit_index() > founder.last_index();
+}
+
 // Members that were left out of this one's --members may still be serving, unless they are a minority. So this is a
 // majority of the members that the disks last served with: of their median, since one disk's number may be corrupt.
 size_t majority_of(const Report& self, const Survey& others) {
@@ -108,10 +115,9 @@ Obstacle obstacle_to_founding(const Report& self, const Survey& others) {
     return Obstacle::kNotTheBest;
   }
   // Passing over a better log is like losing that disk, which is safe unless one of the others is old.
-  const auto knows_more = [&](const Report& each) {
-    return is_ours(each) && outranks(each, self) && each.commit_index() > self.last_index();
-  };
-  return any(knows_more) ? Obstacle::kBestLogUnusable : Obstacle::kNone;
+  // One that is only unfit can be copied to a disk that works. One that is damaged cannot, so its loss may be accepted.
+  const auto is_needed = [&](const Report& each) { return knows_more(each, self) && !(allowed && each.damaged()); };
+  return any(is_needed) ? Obstacle::kBestLogUnusable : Obstacle::kNone;
 }
 
 bool names_another_cluster(const std::string& disk_id, const std::string& configured_id) {
@@ -125,8 +131,11 @@ uint64_t founding_term(const Report& self, const Survey& others) {
   for (const auto& other : others) {
     if (other && !is_foreign(*other, self.cluster_id())) highest = std::max(highest, highest_of(*other));
   }
-  const bool accepts_loss = has_log(self) && count_vouching(self, others) < majority_of(self, others);
-  return (highest / kTermsPerFounding + 1) * kTermsPerFounding + (accepts_loss ? kTermsPerLoss : 0);
+  const bool passes_over = count_all(self, others, [&](const Report& each) { return knows_more(each, self); }) > 0;
+  const bool accepts_loss = has_log(self) && (passes_over || count_vouching(self, others) < majority_of(self, others));
+  // By a random number, so that two stores that were founded apart do not take each other's copies for their own past.
+  const uint64_t losses = accepts_loss ? 1 + self.stint() % kMostLossesSkipped : 0;
+  return (highest / kTermsPerFounding + 1) * kTermsPerFounding + losses * kTermsPerLoss;
 }
 
 uint64_t term_to_store(const Report& self, const Survey& others) {

@@ -53,7 +53,8 @@ const char* advice_on(Obstacle obstacle) {
              "--accept-data-loss";
     case Obstacle::kBestLogUnusable:
       return "a member that is damaged or cannot run etcd has committed writes that no other disk has. "
-             "Repair its disk, or copy its data directory to one that works";
+             "Repair its disk, or copy its data directory to one that works. If its database is damaged, stop this "
+             "member and run baton-store here once with --accept-data-loss";
     default:
       return nullptr;
   }
