@@ -143,7 +143,8 @@ void Membership::beat() {
                    .may_exceed_quota = !context_.clock.is_set()},
                   [this](const store::Outcome& outcome) {
                     beat_overdue_ = Time::min();
-                    announced_ |= committed(outcome);
+                    // The watch may have brought this record first.
+                    if (committed(outcome) && !std::exchange(announced_, true)) review_.ring_soon();
                   });
   if (planning_) write_clock_reading();
 }

@@ -19,6 +19,7 @@ bool Agent::may_call() const {
 void Agent::complete_hello(cluster::Hello& hello) {
   hello.set_cluster_id(facts_.cluster.value);
   *hello.mutable_seen() = options_.position;
+  hello.set_processes(facts_.processes);
 }
 
 // Returns false, having hung up, if the controller is another cluster's.
@@ -41,7 +42,8 @@ bool Agent::join(const ClusterId& cluster) {
 
 void Agent::on_welcome(const cluster::Welcome& welcome) {
   may_list_ = false;
-  listed_ = welcome.list_unrecorded() ? std::nullopt : std::optional<std::string>{""};
+  // An earlier controller may yet store a list that it was sent.
+  listed_ = welcome.list_unrecorded() || list_sequence_ > 0 ? std::nullopt : std::optional<std::string>{""};
   if (!welcome.forget_records()) return;
   ports_.observer.on_note({}, "records_forgotten", "the store was restored; attempts end, and VMs keep running");
   for (auto& [name, vm] : vms_) {
@@ -50,11 +52,22 @@ void Agent::on_welcome(const cluster::Welcome& welcome) {
   }
 }
 
-void Agent::note_position(const cluster::StorePosition& position) {
+void Agent::note_position(const cluster::StorePosition& position, bool provisional) {
   options_.position.clear_earlier_generations();
   if (!position.signer().empty()) options_.position.clear_revocations();
   options_.position.MergeFrom(position);
+  options_.position.set_provisional(provisional);
   ports_.observer.on_position(options_.position);
+}
+
+void Agent::sync_position() {
+  ports_.observer.sync_position(
+      [this, generation = options_.position.generation(), revision = options_.position.revision()] {
+        if (superseded_ || generation != options_.position.generation()) return;
+        cluster::HostMessage message;
+        message.set_synced_revision(revision);
+        session_.send(std::move(message));
+      });
 }
 
 void Agent::start_again() {
@@ -72,11 +85,15 @@ void Agent::list_unrecorded() {
   for (const auto& [name, vm] : vms_) {
     if (!vm.custody.is_listed()) continue;
     cluster::Copy& copy = *list.add_copies() = vm.custody.copy();
+    if (copy.silent() && now() < list_regardless_at_) return;
     copy.set_vm(name.value);
     snapshots += Bytes{copy.snapshot().ByteSizeLong()};
     if (snapshots > kMostSnapshots) copy.clear_snapshot();
   }
   const std::string text = list.SerializeAsString();
+  if (std::exchange(latest_list_, text) != text) ++list_sequence_;
+  list.set_run(facts_.run.value);
+  list.set_sequence(list_sequence_);
   if (std::exchange(listed_, text) != text) session_.send(std::move(message));
 }
 

@@ -27,15 +27,20 @@ bool replace(const std::filesystem::path& path, const std::string& bytes, bool s
   return !sync || ::fsync(Descriptor{::open(path.parent_path().c_str(), O_RDONLY | O_CLOEXEC)}.get()) == 0;
 }
 
+cluster::StorePosition read_file(const std::filesystem::path& path) {
+  std::ifstream file(path, std::ios::binary);
+  cluster::StorePosition position;
+  return position.ParseFromIstream(&file) ? position : cluster::StorePosition{};
+}
+
 }  // namespace
 
 cluster::StorePosition PositionFile::read(const std::filesystem::path& data_dir) {
-  for (const char* name : {kName, kSyncedName}) {
-    std::ifstream file(data_dir / name, std::ios::binary);
-    cluster::StorePosition position;
-    if (position.ParseFromIstream(&file) && position.timeline() != 0) return position;
-  }
-  return {};
+  const cluster::StorePosition latest = read_file(data_dir / kName);
+  const cluster::StorePosition synced = read_file(data_dir / kSyncedName);
+  // A power cut can leave the first behind the second, which a controller may be relying on.
+  const bool behind = latest.generation() == synced.generation() && latest.revision() < synced.revision();
+  return latest.timeline() == 0 || behind ? synced : latest;
 }
 
 PositionFile::PositionFile(const std::filesystem::path& data_dir)
@@ -53,23 +58,34 @@ PositionFile::Writer::Writer(const std::filesystem::path& path, bool sync, Durat
 
 void PositionFile::Writer::keep(const std::string& bytes) {
   const std::scoped_lock lock(mutex_);
-  if (std::exchange(unwritten_, bytes).empty()) changed_.notify_one();
+  bytes_ = bytes;
+  if (!std::exchange(unwritten_, true)) changed_.notify_one();
+}
+
+void PositionFile::Writer::hurry(std::function<void()> done) {
+  const std::scoped_lock lock(mutex_);
+  on_written_ = std::move(done);
+  unwritten_ = true;
+  changed_.notify_one();
 }
 
 void PositionFile::Writer::write_until(const std::stop_token& stop, const std::filesystem::path& path, bool sync,
                                        Duration rest) {
   bool was_written = true;
   std::unique_lock lock(mutex_);
-  while (changed_.wait(lock, stop, [this] { return !unwritten_.empty(); })) {
-    const std::string bytes = std::exchange(unwritten_, {});
+  while (changed_.wait(lock, stop, [this] { return unwritten_; })) {
+    const std::string bytes = bytes_;
+    const std::function<void()> on_written = std::exchange(on_written_, nullptr);
+    unwritten_ = false;
     lock.unlock();
     const bool written = replace(path, bytes, sync);
+    if (written && on_written) on_written();
     if (std::exchange(was_written, written) && !written) {
       log::warning("cannot keep the store's position, by which this host would show a rollback; repair the disk",
                    {{"file", path.string()}});
     }
     lock.lock();
-    changed_.wait_for(lock, stop, rest, [] { return false; });
+    changed_.wait_for(lock, stop, rest, [this] { return on_written_ != nullptr; });
   }
 }
 
