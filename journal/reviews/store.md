@@ -34,3 +34,7 @@ None is weaker than it was.
 
 With their fixes taken out, `LateRestoreTest.*`, `NewsFromADiskThatWasGoneBeforeItWasCheckedIsThrownAway` and
 `AnotherTenantsRevisionsDoNotHideARollback` fail.
+
+Both `right-disk-…` scripts now give their second member a loopback address of its own. One of them could not tell in one run, since no
+write was confirmed on the old disk. The member needs a port that the script had not reserved, and a tenth of such ports were in use.
+That is the likely cause; the member's log was not kept. Their triggers, limits and verdicts are unchanged.

@@ -26,8 +26,10 @@ HOSTS = [f"host-{i}" for i in range(1, 6)]
 def add_member_on_a_copy(site):
     """Returns its address. It is a store of one, like the first."""
     site.copy_store_disk("old")
-    with socket.create_server(("127.0.0.1", 0)) as client, socket.create_server(("127.0.0.1", 0)) as peer:
-        address, peer_port = f"127.0.0.1:{client.getsockname()[1]}", peer.getsockname()[1]
+    # It also listens on the port after its peers'. On 127.0.0.1, any outgoing connection may have taken that.
+    ip = f"127.{64 + (os.getpid() >> 16)}.{os.getpid() >> 8 & 255}.{os.getpid() & 255}"
+    with socket.create_server((ip, 0)) as client, socket.create_server((ip, 0)) as peer:
+        address, peer_port = f"{ip}:{client.getsockname()[1]}", peer.getsockname()[1]
     state = site.state()
     state["programs"].append({"name": "wrong", "command": site.program("store-0")["command"], "pid": 0})
     json.dump(state, open(site.dir + "/cluster.json", "w"))
