@@ -101,7 +101,7 @@ absl::Status check_unlisted(const std::string& vm, absl::StatusCode code, const 
     if (!still_counts(host, *copy, context)) continue;
     return {code,
             fmt::format("host {} holds an unrecorded VM named {}; see `baton vm list --state unrecorded`. If that host "
-                        "was taken over, `baton revoke host:{}`",
+                        "is powered off, fence it; if it was taken over, `baton revoke host:{}`",
                         host, vm, host)};
   }
   return absl::OkStatus();

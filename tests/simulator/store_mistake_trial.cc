@@ -3,6 +3,7 @@
 // Lost writes break what the API confirmed, and the records of migrations, so those are not checked. What must hold is
 // that no VM runs twice or is ended, that no journal is overwritten, and that afterwards every VM runs, can move, and
 // survives a crash with its inputs. Only the VMs of a host that is away may wait, and only until it comes back.
+#include "control/keys.h"
 #include "migration/record.h"
 #include "tests/simulator/absences.h"
 #include "tests/simulator/gate_checker.h"
@@ -93,8 +94,19 @@ class StoreMistakeTrial {
   // No name is given out, and no VM recovered, while a host that is away may hold it.
   void hear_from_every_host() {
     for (Host* spare : absences_.spares()) {
-      if (is_unaccounted_for(*spare)) absences_.come_back(*spare);
+      if (is_unaccounted_for(*spare) || !listed_by(*spare).empty()) absences_.come_back(*spare);
     }
+  }
+
+  // The copies that the store last heard of there. Baton cannot know whether they have ended since.
+  std::set<std::string> listed_by(const Host& host) const {
+    const auto entry = world_.store.entries().find(control::keys::kUnrecorded + host.name().value);
+    cluster::UnrecordedCopies list;
+    if (entry == world_.store.entries().end() || !list.ParseFromString(entry->second.value)) return {};
+    if (list.generation() != world_.records.generation) return {};
+    std::set<std::string> names;
+    for (const cluster::Copy& copy : list.copies()) names.insert(copy.vm());
+    return names;
   }
 
   bool is_unaccounted_for(const Host& host) const {
@@ -149,8 +161,9 @@ class StoreMistakeTrial {
   // A record from before the restore does not wait for the host that it names, if a copy runs on another.
   bool waits_for_an_absent_host(const VmName& vm) {
     const auto found = world_.records.vms.find(vm.value);
-    const bool unheard =
-        std::ranges::any_of(world_.hosts, [this](const Host& host) { return host.away() && is_unaccounted_for(host); });
+    const bool unheard = std::ranges::any_of(world_.hosts, [&](const Host& host) {
+      return host.away() && (is_unaccounted_for(host) || listed_by(host).contains(vm.value));
+    });
     if (found == world_.records.vms.end()) {
       const auto runs_it = [&](Host& host) {
         const model::Process* process = host.vms().find(vm);
