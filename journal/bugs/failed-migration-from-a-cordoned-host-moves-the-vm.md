@@ -1,14 +1,18 @@
-# Open: a failed migration from a cordoned host leaves its VM on the destination
+# A failed migration from a cordoned host left its VM on the destination
 
-A VM that no host could start was migrated from a cordoned host. The destination could not start it either. The
-migration was `FAILED`, but the VM stayed there, and would start there once that host was repaired. No data is at risk.
+**How it showed.** **How it showed.** A VM that no host could start was migrated from a cordoned host. The destination
+could not start it either. The migration was `FAILED`, but the VM stayed there, and would start there once that host was
+repaired.
 
-Such a migration gives the VM away at once ([failed-migration-moves-the-vm](failed-migration-moves-the-vm.md)), and a
-source that is cordoned or full cannot take it back.
+**Cause.** **Cause.** Such a migration gives the VM away at once
+([failed-migration-moves-the-vm](failed-migration-moves-the-vm.md)). The source then counted as empty, so it could be
+filled, or be called safe to reboot, and could not take the VM back.
 
-Two fixes were thought through, and neither was built. Giving the VM back through the cordon puts it on a host that may
-have been called safe to reboot, so the source would have to keep its slot, and stay unsafe, until the destination has
-answered. That needs a new kind of entry in the VM's record. Keeping the migration running until the VM starts somewhere
-would leave the VM impossible to delete, and its drain unfinished, for as long as no host can start it.
+**Fix.** **Fix.** The VM's record names the source as its `fallback` until the migration ends. Like every host that a
+record names, it keeps a slot and is not safe to reboot, and its drain goes on. So the VM can always go back, unless the
+source is fenced.
 
-The script of this name shows it, and is expected to fail.
+**Tests.** **Tests.** The script of this name, and `a-source-is-not-safe-while-its-vm-may-come-back.py`.
+
+**Cost.** **Cost.** One field in the record. A host cannot be drained of a VM that no host can start, until that VM is
+repaired or deleted. While the destination is away, the source is not safe to reboot.

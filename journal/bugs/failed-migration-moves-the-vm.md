@@ -9,8 +9,8 @@ applied after that, though nothing could take the VM back.
 
 **Fix.** Giving the VM away is a point of no return, like a grant. The migration then ends only when the destination
 runs the VM, has failed to start it and is not trying again, or is fenced. After a failed start the VM goes back to its
-source in the same write. If that host is cordoned or full by then, the VM, which runs nowhere, is placed as after any
-failed start. A cancel is told that it is too late.
+source in the same write. That host keeps its slot meanwhile
+([a later fix](failed-migration-from-a-cordoned-host-moves-the-vm.md)). A cancel is told that it is too late.
 
 **Tests.** `failed-migration-moves-the-vm.py`. `test_a_failed_vm_can_be_moved_and_the_move_completes_only_if_it_then_runs`
 relied on the VM staying at the destination, and now checks that it is back at its source.

@@ -156,6 +156,7 @@ class Steering {
     migration().set_state(v1::Migration::RUNNING);
     migration().set_destination(destination.name);
     record().set_restarts(true);
+    vm_.set_fallback(vm_.owner());
     reassign_to(destination);
   }
 
@@ -178,13 +179,15 @@ class Steering {
       return;
     }
     record().set_restarts(false);
+    vm_.clear_fallback();
   }
 
-  // So that a failed migration leaves the VM where it was. A source that is cordoned, or has no room any more, cannot
-  // take it back. The VM, which runs nowhere, is then placed as after any failed start.
+  // So that a failed migration leaves the VM where it was. The source has kept its slot, and was never called safe to
+  // reboot, so no cordon stands in the way. Only a fence ends that.
   void return_to_source() {
-    const Host* source = fleet_.host(migration().source());
-    if (source && placement_.consider(*source, Need::to_recover(*fleet_.vm(vm_.name()))).host) reassign_to(*source);
+    if (vm_.fallback().empty()) return;
+    course_.notes.emplace_back("vm_reassigned", "back to " + vm_.fallback());
+    migration::reassign(vm_, HostName{vm_.fallback()});
   }
 
   cluster::MigrationRecord& record() { return *course_.migration; }
@@ -515,7 +518,10 @@ class Steering {
     const double percent = reports_.of_migration(migration().name()).percent_done;
     migration().set_percent_done(
         state == v1::Migration::COMPLETED ? 100 : std::max(percent, fleet_.percent_done(migration().name())));
-    if (!record().released_vm()) vm_.clear_migration();
+    if (!record().released_vm()) {
+      vm_.clear_migration();
+      vm_.clear_fallback();
+    }
     const char* event = state == v1::Migration::FAILED ? "migration_failed" : "migration_outcome_lost";
     course_.notes.emplace_back(state == v1::Migration::COMPLETED ? "migration_completed" : event,
                                migration().failure().detail());

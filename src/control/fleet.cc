@@ -72,6 +72,7 @@ std::vector<std::string> hosts_named(const cluster::VmRecord& record) {
   };
   add(record.owner());
   add(record.attempt().destination());
+  add(record.fallback());
   for (const auto& leftover : record.leftovers()) add(leftover.host());
   return hosts;
 }

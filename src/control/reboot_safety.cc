@@ -24,6 +24,7 @@ std::string one_of(const std::string& vm, size_t count) {
 std::string describe_attempt(const Host& host) {
   const Vm& vm = **host.vms.begin();
   if (vm.record.attempt().destination() == host.name) return fmt::format("VM {} is migrating to it", vm.name);
+  if (vm.record.fallback() == host.name) return fmt::format("VM {} comes back if it fails to start", vm.name);
   return fmt::format("it has yet to drop its copy of VM {}", vm.name);
 }
 

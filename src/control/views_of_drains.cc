@@ -92,6 +92,7 @@ struct Views::Census {
   DrainForecast forecast;
   const Host* unreachable = nullptr;
   const Vm* not_found = nullptr;
+  const Vm* deleting = nullptr;
   const Vm* queued = nullptr;
   // The sum over the migrations that are under way.
   double percent_moving = 0;
@@ -109,10 +110,14 @@ void Views::count_host(const Host& host, const Drain& drain, Census& census) con
     // One that is on its way here will have to leave again.
     const bool arriving = vm->record.attempt().destination() == host.name && !drain.hosts.contains(vm->owner->name);
     if (arriving) view.set_vms_total(view.vms_total() + 1);
-    if (vm->owner != &host || vm->record.deleting()) continue;
-    view.set_vms_total(view.vms_total() + 1);
+    if (vm->owner != &host) continue;
     if (!host.up()) census.unreachable = &host;
     if (!context_.is_current(vm->record)) census.not_found = vm;
+    if (vm->record.deleting()) {
+      census.deleting = vm;
+      continue;
+    }
+    view.set_vms_total(view.vms_total() + 1);
     if (!vm->record.migration().empty()) {
       view.set_vms_moving(view.vms_moving() + 1);
       if (const Host* to = fleet_.host(vm->record.attempt().destination())) census.forecast.add_destination(*to);
@@ -157,6 +162,9 @@ std::string Views::wait_of(const Drain& drain, const Census& census) const {
     return fmt::format("waiting for host {} to return, or to be fenced", census.unreachable->name);
   }
   if (census.not_found) return fmt::format("VM {}: {}", census.not_found->name, wait_after_restore(*census.not_found));
+  if (census.deleting && view.vms_moving() == 0 && !census.queued) {
+    return fmt::format("waiting for host {} to end VM {}", census.deleting->owner->name, census.deleting->name);
+  }
   if (view.vms_moving() > 0 || view.vms_moved() + view.vms_blocked() == view.vms_total()) return "";
   if (fleet_.running_migrations() >= context_.options.fleet_limit) {
     return "waiting for other migrations: the fleet is at its limit";

@@ -36,6 +36,7 @@ void discard_attempts(cluster::VmRecord& record) {
   }
   record.clear_attempt();
   record.clear_leftovers();
+  record.clear_fallback();
 }
 
 bool describes(const cluster::VmRecord& record, const std::string& host, const cluster::Copy& copy) {

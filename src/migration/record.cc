@@ -240,6 +240,9 @@ bool apply_fence(VmRecord& record, const HostName& host) {
     changed = fail_attempt(record, fenced);
   } else if (record.has_attempt() && host.is(record.owner())) {
     changed = ask(record, fenced);
+  } else if (host.is(record.fallback())) {
+    record.clear_fallback();
+    changed = true;
   }
   return drop_leftover(record, host, record.last_attempt()) || changed;
 }
