@@ -7,4 +7,8 @@
 
 **Fix.** Once a path has been measured, the prediction uses that path's own best rate, or what the host is sending now.
 
+That was not enough. A window that begins large gets a burst through the shaper, so the path's best was three times its
+rate. The first pause overran, and once a guest had one allowance for all that it loses, there was none left to throttle it
+with. So a path's best leaves out its start, and no guess exceeds what that path last carried with a reservation.
+
 **Tests.** `fast-past-dooms-a-slow-path.py`.

@@ -22,6 +22,7 @@ class RateMeter {
     bytes_ = bytes_ * kept + bytes.real();
     seconds_ = seconds_ * kept + busy;
     if (settled()) best_ = std::max(best_, rate());
+    if (seconds_ >= 0.8 * memory_) sustained_ = std::max(sustained_, rate());
   }
 
   // A chunk has arrived that is not to count.
@@ -30,6 +31,8 @@ class RateMeter {
   bool settled() const { return seconds_ >= memory_ / 4; }
   Rate rate() const { return {bytes_ / std::max(seconds_, memory_ / 200)}; }
   Rate best() const { return best_.known() ? best_ : rate(); }
+  // The same, leaving out the start. A shaper lets a burst through then, which no later transfer will get.
+  Rate best_sustained() const { return sustained_.known() ? sustained_ : rate(); }
 
  private:
   double memory_;
@@ -38,6 +41,7 @@ class RateMeter {
   Time last_delivery_{};
   bool ever_saturated_ = false;
   Rate best_;
+  Rate sustained_;
 };
 
 }  // namespace baton::transport
