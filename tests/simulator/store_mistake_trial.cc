@@ -56,8 +56,11 @@ class StoreMistakeTrial {
     const auto claimed = [](const auto& vm) { return Liar::kName.is(vm.second.owner()); };
     if (std::ranges::any_of(world_.records.vms, claimed)) absences_.all_come_back();
     settle();
-    hear_from_every_host();
-    settle();
+    // One that comes back may show a rollback, after which another is awaited.
+    for (size_t round = 0; round < absences_.spares().size(); ++round) {
+      hear_from_every_host();
+      settle();
+    }
     demand("no majority forms", [this] { return !awaits_majority(world_.store.entries()); });
     create_a_vm();
     crash_and_move_a_vm();
