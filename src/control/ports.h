@@ -41,6 +41,8 @@ class Network {
   // Every revoked certificate, as in v1.Revocation.name. Only a network with TLS has a use for them.
   // `list` is signed with each position from now on: see revocation_list.h.
   virtual void set_revoked(const std::set<std::string>& /*names*/, const std::string& /*list*/) {}
+  // The revocations that would cover this controller's own certificate.
+  virtual std::set<std::string> own_revocation_names() const { return {}; }
 };
 
 // Hears what the controller does, for logs and metrics. It has no say in any of it.

@@ -27,8 +27,11 @@ std::string revocation_list(const Fleet& fleet) {
 
 bool LostRevocations::restore_from(const cluster::StorePosition& seen, const std::string& host) {
   std::vector<std::string> lost = absl::StrSplit(seen.revocations(), '\n', absl::SkipEmpty());
+  // As with an operator's call, a controller never revokes itself, so one always remains.
+  const std::set<std::string> own = context_.network.own_revocation_names();
   std::erase_if(lost, [&](const std::string& line) {
-    return lifted_.contains(line) || context_.fleet.revocations().contains(name_and_time(line).first);
+    const std::string name = name_and_time(line).first;
+    return lifted_.contains(line) || own.contains(name) || context_.fleet.revocations().contains(name);
   });
   if (lost.empty() || !context_.network.is_signed(seen)) return false;
   for (const std::string& line : lost) {
@@ -45,6 +48,10 @@ void LostRevocations::restore(const std::string& line, const std::string& host) 
   if (uint64_t revoked_at = 0; absl::SimpleAtoi(time, &revoked_at)) record.set_revoked_at(revoked_at);
   store::Transaction transaction{.conditions = {{.key = keys::kLifted + line}},
                                  .reads = {{keys::kLifted + line}, {keys::kRevocation + name}}};
+  // Nor may two revoke each other.
+  for (const std::string& own : context_.network.own_revocation_names()) {
+    transaction.conditions.push_back({.key = keys::kRevocation + own});
+  }
   swap_in(transaction, keys::kRevocation + name, 0, record);
   context_.commit(std::move(transaction), [this, line, record](const store::Outcome& outcome) {
     writing_.erase(line);

@@ -254,6 +254,9 @@ bool Sessions::may_replace(Session& session, const Host& host) {
     challenge.set_run(record.run());
     challenge.set_fenced(is_name_free(host));
     if (record.has_machine()) *challenge.mutable_machine() = record.machine();
+    // The store may have lost a later run, whose VMs an agent with this scope cannot see.
+    const bool may_be_old = !host.accounted_for || context_.awaits_majority();
+    if (record.has_machine() && may_be_old) challenge.mutable_machine()->clear_process_scope();
   } else {
     session.restricted = true;
     session.run = RunNumber{record.run()};

@@ -39,6 +39,8 @@ std::string ask_for_a_fence(const cluster::Challenge& challenge, std::string_vie
 }  // namespace
 
 RestartCheck::RestartCheck(Machine& machine, uint32_t lock_id) : machine_(machine), here_(machine.describe()) {
+  // Nothing says what scope the agent that left that id had.
+  if (here_.lock_id() != 0) here_.clear_process_scope();
   // VMs keep the locks that they started with, so the id must outlast a lost store, and a change of the host's name.
   if (here_.lock_id() == 0) here_.set_lock_id(lock_id);
   machine_.lock(here_.lock_id());
@@ -69,7 +71,8 @@ std::string RestartCheck::find_obstacle(const cluster::Challenge& challenge) {
   const Strings common_files = same_kernel ? in_both(here_.lock_files(), earlier.lock_files()) : Strings{};
   if (!common_files.empty()) *here_.mutable_lock_files() = common_files;
   const bool same_scope = !here_.process_scope().empty() && here_.process_scope() == earlier.process_scope();
-  if (same_kernel && !same_scope) here_.clear_process_scope();
+  const bool had_agents = same_kernel || machine_.describe().lock_id() != 0;
+  if (had_agents && !same_scope) here_.clear_process_scope();
 
   // A run of an older version left nothing to check.
   if (challenge.fenced() || !challenge.has_machine()) {

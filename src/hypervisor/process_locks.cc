@@ -6,8 +6,10 @@
 #include <unistd.h>
 #include <xxhash.h>
 
-#include <fstream>
+#include <algorithm>
+#include <array>
 #include <functional>
+#include <optional>
 #include <set>
 #include <sstream>
 
@@ -18,6 +20,8 @@ namespace {
 
 // With a lock id of 32 bits above it, every offset is positive. Two VMs share a byte once in a billion pairs.
 constexpr off_t kBytesForEachHost = off_t{1} << 30;
+
+constexpr off_t kNoVmsByte = -1;
 
 // Far more than a host has processes. Each takes longer to list than the last, and any account can add to them.
 constexpr size_t kMostLocksListed = 20'000;
@@ -54,8 +58,9 @@ void add_locked_bytes(const Descriptor& file, Range whole, std::set<off_t>& byte
     struct flock lock = {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = range.start, .l_len = range.length};
     if (::fcntl(file.get(), F_OFD_GETLK, &lock) != 0) throw_system_error("cannot list the locks of this host");
     if (lock.l_type == F_UNLCK) continue;
-    bytes.insert(lock.l_start);
-    if (lock.l_len != 1) continue;  // It is not Baton's, and could hide any number that are.
+    // A longer one is not Baton's, and could hide any number that are. It must not pass for a VM's by where it starts.
+    bytes.insert(lock.l_len == 1 ? lock.l_start : kNoVmsByte);
+    if (lock.l_len != 1) continue;
     const off_t after = range.start + range.length - lock.l_start - 1;
     if (lock.l_start > range.start) ranges.push_back({range.start, lock.l_start - range.start});
     if (after > 0) ranges.push_back({lock.l_start + 1, after});
@@ -66,10 +71,23 @@ Descriptor open_to_lock(const std::filesystem::path& path) {
   return Descriptor{::open(path.c_str(), O_RDONLY | O_CLOEXEC)};
 }
 
-// What follows `label` on each line of a file of /proc that begins with it.
-std::vector<std::string> lines_after(const std::filesystem::path& file, std::string_view label) {
+// The process has ended, or has closed that descriptor. No other error says anything about its locks.
+bool is_gone(int error) {
+  return error == ENOENT || error == ESRCH;
+}
+
+// What follows `label` on each line of a file of /proc that begins with it. Nothing if the file cannot be read.
+std::optional<std::vector<std::string>> lines_after(const std::filesystem::path& path, std::string_view label) {
+  const Descriptor file{::open(path.c_str(), O_RDONLY | O_CLOEXEC)};
+  std::string text;
+  std::array<char, 4096> buffer{};
+  ssize_t count = -1;
+  while (file && (count = ::read(file.get(), buffer.data(), buffer.size())) > 0) {
+    text.append(buffer.data(), static_cast<size_t>(count));
+  }
+  if (count < 0 && !is_gone(errno)) return std::nullopt;
   std::vector<std::string> lines;
-  std::ifstream stream{file};
+  std::istringstream stream{text};
   for (std::string line; std::getline(stream, line);) {
     if (line.starts_with(label)) lines.push_back(line.substr(label.size()));
   }
@@ -77,26 +95,32 @@ std::vector<std::string> lines_after(const std::filesystem::path& file, std::str
 }
 
 // By its real user, which a program that is set-user-ID does not change.
-bool is_of_this_user(const std::filesystem::path& process) {
-  const std::vector<std::string> users = lines_after(process / "status", "Uid:");
+bool may_be_of_this_user(const std::filesystem::path& process) {
+  const auto users = lines_after(process / "status", "Uid:");
   uid_t real = 0;
-  return !users.empty() && std::istringstream{users.front()} >> real && real == ::getuid();
+  return !users || (!users->empty() && (!(std::istringstream{users->front()} >> real) || real == ::getuid()));
 }
 
-// One of Baton's whose descriptors cannot be seen is taken to.
-bool holds_lock_on(const std::filesystem::path& process, const std::function<bool(off_t)>& is_wanted) {
+bool may_hold_lock_on(const std::filesystem::path& process, const std::function<bool(off_t)>& is_wanted) {
   std::error_code error;
   const std::filesystem::directory_iterator end;
   for (std::filesystem::directory_iterator each{process / "fdinfo", error}; each != end; each.increment(error)) {
-    if (!std::ifstream{each->path()} && errno != ENOENT) error = {errno, std::generic_category()};
-    if (error) break;
+    const auto locks = lines_after(each->path(), "lock:");
+    if (!locks) return true;
     // The line ends with the lock's last byte.
-    for (const std::string& lock : lines_after(each->path(), "lock:")) {
+    for (const std::string& lock : *locks) {
       if (off_t byte = 0; std::istringstream{lock.substr(lock.rfind(' ') + 1)} >> byte && is_wanted(byte)) return true;
     }
   }
-  if (!error || error == std::errc::no_such_file_or_directory) return false;
-  return !lines_after(process / "comm", "baton").empty();
+  return error && !is_gone(error.value());
+}
+
+// With `hidepid`, it leaves out even one's own user's, if they have another group or more capabilities.
+bool proc_lists_every_process() {
+  const auto mounts = lines_after("/proc/self/mounts", "");
+  return mounts && std::ranges::none_of(*mounts, [](const std::string& mount) {
+           return mount.find(" /proc proc ") != std::string::npos && mount.find("hidepid=") != std::string::npos;
+         });
 }
 
 }  // namespace
@@ -152,7 +176,8 @@ std::string ProcessLocks::scope() {
   std::error_code unknown;
   const std::string processes = std::filesystem::read_symlink("/proc/self/ns/pid", unknown);
   const std::string users = std::filesystem::read_symlink("/proc/self/ns/user", unknown);
-  return processes.empty() ? "" : std::to_string(::getuid()) + ' ' + processes + ' ' + users;
+  if (processes.empty() || !proc_lists_every_process()) return "";
+  return std::to_string(::getuid()) + ' ' + processes + ' ' + users;
 }
 
 size_t ProcessLocks::count_others_in_scope(uint32_t lock_id, const std::vector<VmName>& known) const {
@@ -163,14 +188,16 @@ size_t ProcessLocks::count_others_in_scope(uint32_t lock_id, const std::vector<V
   const auto is_anothers = [&](off_t byte) {
     return byte / kBytesForEachHost == lock_id && !known_bytes.contains(byte);
   };
-  const std::filesystem::path self = std::filesystem::read_symlink("/proc/self");
-  for (const auto& entry : std::filesystem::directory_iterator{"/proc"}) {
-    const std::string name = entry.path().filename();
+  std::error_code error;
+  const std::filesystem::path self = std::filesystem::read_symlink("/proc/self", error);
+  if (error) return others;
+  const std::filesystem::directory_iterator end;
+  for (std::filesystem::directory_iterator each{"/proc", error}; each != end; each.increment(error)) {
+    const std::string name = each->path().filename();
     if (name == self || name.find_first_not_of("0123456789") != std::string::npos) continue;
-    if (is_of_this_user(entry.path()) && holds_lock_on(entry.path(), is_anothers)) return others;
+    if (may_be_of_this_user(each->path()) && may_hold_lock_on(each->path(), is_anothers)) return others;
   }
-  // If it cannot read even about itself, as when it is short of descriptors, then to find nothing proves nothing.
-  return is_of_this_user("/proc/self") ? 0 : others;
+  return error ? others : 0;
 }
 
 }  // namespace baton::hypervisor

@@ -34,9 +34,9 @@ class ProcessLocks {
   size_t count_others(uint32_t lock_id, const std::vector<VmName>& known) const;
 
   // Any account can take a lock, and the kernel does not say whose it is. But /proc shows those of one's own user.
-  // This names that user, and the namespaces that decide what it shows.
+  // This names that user, and the namespaces that decide what it shows. Empty if /proc may hide some.
   static std::string scope();
-  // As count_others, but 0 if no process in that scope holds any of the locks.
+  // As count_others, but 0 if no process in that scope holds any of the locks. One that cannot be read may.
   size_t count_others_in_scope(uint32_t lock_id, const std::vector<VmName>& known) const;
 
  private:

@@ -46,7 +46,8 @@ bool add_cost(CodedInputStream& input, const Descriptor& type, size_t most, size
         wire_type == WireFormatLite::WIRETYPE_LENGTH_DELIMITED) {
       cost += kAllocation + size_of(*field->message_type());
       int length = 0;
-      if (!input.ReadVarintSizeAsInt(&length)) return false;
+      // The parser lets a message run past the end of the one that holds it, and objects only afterwards.
+      if (!input.ReadVarintSizeAsInt(&length) || length > input.BytesUntilLimit()) return false;
       const auto [outer, depth_left] = input.IncrementRecursionDepthAndPushLimit(length);
       whole = depth_left >= 0 && add_cost(input, *field->message_type(), most, cost) &&
               input.DecrementRecursionDepthAndPopLimit(outer);
@@ -65,8 +66,9 @@ bool add_cost(CodedInputStream& input, const Descriptor& type, size_t most, size
 bool parses_within(std::string_view bytes, const Descriptor& type, Bytes most) {
   CodedInputStream input{reinterpret_cast<const uint8_t*>(bytes.data()), static_cast<int>(bytes.size())};
   size_t cost = 0;
-  add_cost(input, type, most.count(), cost);
-  return cost <= most.count();
+  input.PushLimit(static_cast<int>(bytes.size()));
+  // The parser may get further through garbled bytes than this walk does.
+  return add_cost(input, type, most.count(), cost) && input.ConsumedEntireMessage();
 }
 
 }  // namespace baton::security

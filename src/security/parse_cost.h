@@ -11,7 +11,7 @@
 namespace baton::security {
 
 // Whether `bytes` would take at most about `most` of memory as a message of that type. It stops as soon as it knows.
-// Bytes that are garbled count as far as a parser would get.
+// False, too, if they are garbled.
 bool parses_within(std::string_view bytes, const google::protobuf::Descriptor& type, Bytes most);
 
 }  // namespace baton::security

@@ -275,3 +275,14 @@ def test_the_command_line_that_dials_a_controller(listening):
         flags = "--controllers", impostor.address, "--certs", listening.operator, "--timeout", "3s"
         call = lambda: baton("host", "list", *flags, status=None)
         assert_only_the_good_one(cases, lambda folder: impostor.is_sent_anything(folder, call))
+
+
+def test_the_command_line_that_dials_the_store(listening, tmp_path):
+    cases = certificates(listening, "store", "impostor", "store-client")
+    client = issue(listening.dir / "certs", "store-client", "archivist")
+    for case, folder in cases.items():
+        # The command dials more than once, so each case has a port of its own.
+        with Impostor() as impostor:
+            flags = "--store", impostor.address, "--store-certs", client, "--timeout", "3s"
+            call = lambda: baton("cluster", "backup", tmp_path / "backup", *flags, status=None)
+            assert impostor.is_sent_anything(folder, call) == (case == "good"), case

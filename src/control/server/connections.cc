@@ -21,6 +21,8 @@ constexpr Duration kSweepEvery = 1s;
 // A connection's certificate is first seen at its first call.
 constexpr Duration kFirstCallWithin = 60s;
 static_assert(kFirstCallWithin < security::Trust::kLongestUnchecked);
+// Longer than a stranger has for its handshake. Those that have made no call by then count as one caller's.
+constexpr Duration kUncountedFor = 15s;
 // Each run of the command line is a connection, and scripts run many at once.
 constexpr size_t kMostConnectionsOfACaller = 256;
 // gRPC buffers a message whole before it looks at its size. This is eight of the largest.
@@ -117,7 +119,9 @@ std::string reason_to_end(const Connections::Identified& each, const security::T
   if (totals.open_calls + open_calls > kMostOpenCallsOfACaller) return "it has too many unfinished calls";
   totals.open_calls += open_calls;
   if (!each.certificate) {
-    return Time::clock::now() > each.connection->accepted_at + kFirstCallWithin ? "it has made no call" : "";
+    const Duration age = Time::clock::now() - each.connection->accepted_at;
+    const bool too_many = age > kUncountedFor && ++totals.connections > kMostConnectionsOfACaller;
+    return too_many || age > kFirstCallWithin ? "it has made no call" : "";
   }
   if (++totals.connections > kMostConnectionsOfACaller) return "its caller has too many newer connections";
   return trust.objection_to(*each.certificate);

@@ -68,8 +68,9 @@ absl::Status parse_bounded(const grpc::ByteBuffer& bytes, Bytes largest, google:
                                                   message.GetTypeName(), bytes.Length(), largest.count()));
   }
   if (!parses_within(bytes, message, largest * kMostGrowth)) {
-    return absl::InvalidArgumentError(fmt::format("this {} has too many elements; parsed, it may take {} at most",
-                                                  message.GetTypeName(), to_string(largest * kMostGrowth)));
+    return absl::InvalidArgumentError(
+        fmt::format("this {} is garbled or has too many elements; parsed, it may take {} at most",
+                    message.GetTypeName(), to_string(largest * kMostGrowth)));
   }
   // Parsing empties the buffer that it is given. A copy shares the bytes.
   grpc::ByteBuffer copy{bytes};

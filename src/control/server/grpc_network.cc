@@ -195,6 +195,12 @@ void GrpcNetwork::set_revoked(const std::set<std::string>& names, const std::str
   if (!std::ranges::equal(revoked->names(), revoked_->names())) revoked_ = std::move(revoked);
 }
 
+std::set<std::string> GrpcNetwork::own_revocation_names() const {
+  if (!doorkeeper_.trust()) return {};
+  const auto names = security::revocation_names(doorkeeper_.trust()->own()->certificate);
+  return {names.begin(), names.end()};
+}
+
 void GrpcNetwork::send(SessionId session, cluster::ControllerMessage message) {
   if (const auto stream = streams_.find(session); stream != streams_.end()) stream->second->relay(std::move(message));
 }

@@ -27,6 +27,7 @@ class GrpcNetwork final : public Network, public cluster::Cluster::Service {
   void hang_up(SessionId session) override;
   void gossip(const std::string& address, const cluster::Gossip& gossip) override;
   void set_revoked(const std::set<std::string>& names, const std::string& list) override;
+  std::set<std::string> own_revocation_names() const override;
 
  private:
   // A host's messages are taken as bytes, so that their size is checked before they are parsed.

@@ -99,7 +99,7 @@ void HeaderDecoder::begin_header() {
 peer::Frame HeaderDecoder::parse() const {
   if (header_.size() > kHarmlessHeader.count() &&
       !security::parses_within(header_, *peer::Frame::descriptor(), kLargestParsedHeader)) {
-    throw ConnectionError("oversized frame: its header has too many parts");
+    throw ConnectionError("oversized frame: its header is garbled, or has too many parts");
   }
   peer::Frame frame;
   if (!frame.ParseFromString(header_)) throw ConnectionError("garbled frame: its header cannot be parsed");

@@ -51,6 +51,17 @@ class Site(Cluster):
     def vm_pid(self, host, vm):
         return int(open(f"{self.dir}/{host}/run/{vm}/lock").read())
 
+    def set_command(self, name, command):
+        state = self.state()
+        next(p for p in state["programs"] if p["name"] == name)["command"] = command
+        json.dump(state, open(self.dir + "/cluster.json", "w"))
+
+    def kept_by(self, host):
+        """The bytes of the file in which it keeps its position of the store."""
+        with contextlib.suppress(FileNotFoundError):
+            return open(f"{self.dir}/{host}/data/.store-position", "rb").read()
+        return b""
+
     def power_off(self, host):
         pids = [self.program(host)["pid"]]
         for vm in os.listdir(f"{self.dir}/{host}/run"):

@@ -70,6 +70,14 @@ TEST(Frame, IsRefusedIfItsHeaderWouldBeHugeOnceParsed) {
   expect_refusal(bytes, "too many parts");
 }
 
+// Protobuf would build every element before it noticed.
+TEST(Frame, IsRefusedUnparsedIfAPartRunsPastTheEndOfWhatHoldsIt) {
+  // An Abort of 6 bytes. Its Failure says that it has 2 MiB, and its first field lies across the Abort's end.
+  std::string header{"\xaa\x01\x06\x0a\xff\xff\x7f\xf8\x7f\x01"};
+  for (int i = 0; i < 100'000; ++i) header += "\xfb\x7f\xfc\x7f";  // Empty groups.
+  expect_refusal(lengths(static_cast<uint32_t>(header.size()), 0) + header, "too many parts");
+}
+
 TEST(Frame, HoldsTheLargestThatAnHonestHostSends) {
   peer::Frame finish;
   finish.mutable_finish()->mutable_machine_state()->resize((272_KiB).count());
