@@ -3,7 +3,7 @@
 ## What broke, and is fixed
 
 - [After a restore, an agent overlooked VMs of another user](../bugs/restore-hides-another-users-vms.md), and a VM ran twice.
-- [The search of `/proc` could miss a process](../bugs/search-for-lock-holders-misses-one.md), in four ways.
+- [The search of `/proc` could miss a process](../bugs/search-for-lock-holders-misses-one.md), in three ways.
 - [A garbled message escaped the bound on parsing](../bugs/garbled-message-escapes-its-measure.md).
 - [An old list made the last controller revoke itself](../bugs/old-list-revokes-the-last-controller.md).
 - [A revoked certificate could hold any number of idle connections](../bugs/revoked-viewer-holds-idle-connections.md).

@@ -106,13 +106,17 @@ bool may_hold_lock_on(const std::filesystem::path& process, const std::function<
   const std::filesystem::directory_iterator end;
   for (std::filesystem::directory_iterator each{process / "fdinfo", error}; each != end; each.increment(error)) {
     const auto locks = lines_after(each->path(), "lock:");
-    if (!locks) return true;
+    if (!locks) error = {errno, std::generic_category()};
+    if (!locks) break;
     // The line ends with the lock's last byte.
     for (const std::string& lock : *locks) {
       if (off_t byte = 0; std::istringstream{lock.substr(lock.rfind(' ') + 1)} >> byte && is_wanted(byte)) return true;
     }
   }
-  return error && !is_gone(error.value());
+  if (error != std::errc::permission_denied) return error && !is_gone(error.value());
+  // Some are closed even to root, as init may be. Only their names can rule those out.
+  const auto name = lines_after(process / "comm", "baton");
+  return !name || !name->empty();
 }
 
 // With `hidepid`, it leaves out even one's own user's, if they have another group or more capabilities.
