@@ -32,6 +32,22 @@ struct FenceArguments {
   bool powered_off = false;
 };
 
+std::string etag_of_host(Client& client, const std::string& name) {
+  return client.get(&Stub::GetHost, name).etag();
+}
+
+// Only a fence after a restore needs it. So one that is given while no controller answers goes without.
+std::string etag_if_known(Context& context, const std::string& name) {
+  if (!context.flags.etags.empty()) return context.etags({name}, etag_of_host)[0];
+  return context.client().without_waiting([&]() -> std::string {
+    try {
+      return etag_of_host(context.client(), name);
+    } catch (const Error&) {
+      return {};
+    }
+  });
+}
+
 void fence(Context& context, FenceArguments arguments) {
   if (!arguments.powered_off) {
     throw Error(Exit::kBadInput, fmt::format("if {} is in fact still running, fencing it makes its VMs run twice. Cut "
@@ -43,6 +59,7 @@ void fence(Context& context, FenceArguments arguments) {
                                              "show {}' gave while it was",
                                              arguments.request.name()));
   }
+  arguments.request.set_etag(etag_if_known(context, arguments.request.name()));
   arguments.request.set_idempotency_key(context.idempotency_key());
   const v1::Host host = context.client().call(&Stub::FenceHost, arguments.request);
   context.print(
@@ -59,14 +76,14 @@ void add_fence(CLI::App& host, Context& context) {
   command.add_option_function<uint64_t>(
       "--run", [&](uint64_t run) { arguments.request.set_run(run); },
       "Required: the run that 'baton host show' gave; refused if the host has started again since");
+  add_etag(command, context);
 }
 
 void add_remove(CLI::App& host, Context& context) {
   CLI::App& command =
       add_command(host, "remove", "Retire an empty host whose agent is stopped", {"baton host remove host-0"});
   auto& name = on_run<std::string>(command, [&](const std::string& name) {
-    const auto read = [](Client& client, const std::string& host) { return client.get(&Stub::GetHost, host).etag(); };
-    const std::string etag = context.etags({name}, read)[0];
+    const std::string etag = context.etags({name}, etag_of_host)[0];
     v1::ChangeRequest request = context.change(name);
     request.set_etag(etag);
     const v1::Host removed = context.client().call(&Stub::RemoveHost, request);

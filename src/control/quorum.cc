@@ -84,7 +84,7 @@ size_t Quorum::awaited() const {
   const Record& record = context_.fleet.quorum();
   if (context_.awaits_majority()) {
     const bool counted = record.attended_timeline() == context_.store.position().timeline();
-    return std::max<size_t>(shortfall(record.voters(), counted ? record.attended() : List{}), 1);
+    return std::max<size_t>(absentees(record.voters(), counted ? record.attended() : List{}), 1);
   }
   return revision_to_witness() > record.witnessed() ? shortfall(record.voters(), record.synced()) : 0;
 }
@@ -135,7 +135,7 @@ void Quorum::take_attendance(Record& record) const {
       record.add_attended_blank(name);
     }
   }
-  const size_t missing = shortfall(record.voters(), record.attended()) + shortfall(record.next(), record.attended());
+  const size_t missing = absentees(record.voters(), record.attended()) + absentees(record.next(), record.attended());
   if (missing > 0 && !has_heard_every_host(record)) return;
   record.set_confirmed_timeline(timeline);
   start_afresh(0);
@@ -214,6 +214,22 @@ size_t Quorum::shortfall(const List& voters, const List& hosts) const {
     votes += has(hosts, name);
   }
   const size_t needed = std::min(count, count / 2 + 1);
+  return needed - std::min(votes, needed);
+}
+
+// A large fleet cannot wait for every host instead. So once most voters are retired, it takes all of the rest.
+size_t Quorum::absentees(const List& voters, const List& attended) const {
+  const Fleet& fleet = context_.fleet;
+  size_t left = 0;
+  size_t votes = 0;
+  for (const std::string& name : voters) {
+    const Host* host = fleet.host(name);
+    if (host && host->record.fenced() && host->record.removed()) continue;
+    ++left;
+    votes += has(attended, name);
+  }
+  const auto count = static_cast<size_t>(voters.size());
+  const size_t needed = std::min(is_small(fleet) ? count : left, count / 2 + 1);
   return needed - std::min(votes, needed);
 }
 

@@ -7,7 +7,8 @@
 //     writes shows that as it attaches.
 //   - Other voters take over only once a majority of the old ones have synced the write that names them. Until then a
 //     new timeline waits for a majority of each.
-// A fence takes no vote away. Only a host that is both fenced and removed is left out at once.
+// A fence takes no vote away. A host that is both fenced and removed need not sync, but a new timeline does without
+// it only once every other host has been heard, since it may have been one of those that saw the lost writes.
 #pragma once
 
 #include "control/sessions.h"
@@ -40,6 +41,8 @@ class Quorum : private Fleet::Listener {
   uint64_t revision_to_witness() const;
   // How many more it takes for `hosts` to be a majority of `voters`.
   size_t shortfall(const List& voters, const List& hosts) const;
+  // The same for a new timeline, in which those that have been retired still count.
+  size_t absentees(const List& voters, const List& attended) const;
   bool have_witnessed(const List& voters, const List& synced) const;
 
   Context& context_;

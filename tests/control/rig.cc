@@ -85,7 +85,8 @@ void Rig::quote_etag(decltype(&Api::recover_vms) /*method*/, v1::RecoverVmsReque
 
 void Rig::fence(const std::string& name) {
   host(name).go_silent();
-  const std::string request = fmt::format("{} run: {}", named(name), call(&Api::get_host, named(name))->run());
+  const v1::Host shown = call(&Api::get_host, named(name)).value();
+  const std::string request = fmt::format("{} run: {} etag: '{}'", named(name), shown.run(), shown.etag());
   absl::Status status = call(&Api::fence_host, request).status();
   if (absl::IsUnavailable(status)) status = call(&Api::fence_host, request).status();
   ASSERT_TRUE(status.ok()) << status;

@@ -2,6 +2,7 @@
 #include "tests/simulator/runbook.h"
 
 #include "tests/simulator/liar.h"
+#include "tests/simulator/operator.h"
 
 namespace baton::simulator {
 namespace {
@@ -16,10 +17,11 @@ v1::RecoverVmsRequest recovery_of(const VmName& vm, bool earlier_journal) {
   return request;
 }
 
-v1::FenceHostRequest fence_of(const v1::HostSpec& host, uint64_t run) {
+v1::FenceHostRequest fence_as_shown(const v1::Host& host) {
   v1::FenceHostRequest request;
-  request.set_name(host.name());
-  request.set_run(run);
+  request.set_name(host.spec().name());
+  request.set_run(host.run());
+  request.set_etag(host.etag());
   return request;
 }
 
@@ -107,11 +109,11 @@ void Runbook::fence_replaced_machines() {
     if (host.away() || !world_.records.hosts.contains(host.name().value)) continue;
     const cluster::HostRecord& record = world_.records.hosts.at(host.name().value);
     if (host.retired() && record.generation() != world_.records.generation) {
-      client_.change(&Api::fence_host, fence_of(record.spec(), record.run()));
+      client_.change(&Api::fence_host, fence_of(world_, host.name().value));
     }
     client_.get(&Api::get_host, host.name().value, [this](const absl::StatusOr<v1::Host>& found) {
       if (found.ok() && !found->refused_agent().empty()) {
-        client_.change(&Api::fence_host, fence_of(found->spec(), found->run()));
+        client_.change(&Api::fence_host, fence_as_shown(*found));
       }
     });
   }
@@ -130,7 +132,7 @@ void Runbook::undo_liars_claims() {
   };
   const bool fenced = liar->second.fenced() && liar->second.generation() == world_.records.generation;
   if (!fenced && std::ranges::none_of(world_.records.vms, runs_elsewhere)) {
-    client_.change(&Api::fence_host, fence_of(liar->second.spec(), liar->second.run()));
+    client_.change(&Api::fence_host, fence_of(world_, liar->first));
   }
   for (const auto& [name, record] : world_.records.vms) {
     const auto still_fake = [this, vm = VmName{name}] {

@@ -1,0 +1,14 @@
+# Voters that were removed come back with an old store (open)
+
+Two hosts of three are lost. The operator fences and removes them, and their VM resumes on the third. The store later
+comes back on a disk from before that, and both hosts are repaired. While the third is away, they start the VM again. The
+reproduction `removed-voters-come-back` is expected to fail, and `REMOVALS` in `tests/spin/quorum.pml` fails likewise.
+
+A removal lets a VM move with fewer witnesses than a majority. So does `vm recover`, and so does a restore, which chooses
+new voters. Every word was true when it was given.
+
+No fix is possible short of giving up one of two things. The store and the two hosts are exactly as they would be after
+a power cut in which the third had died, so they could refuse only by waiting for every host after every power cut. Or
+the VM could have stayed down for good when most voters were lost.
+
+Wipe the data directory of a host that was removed before it is started again. It then has no vote.
