@@ -161,6 +161,7 @@ void HostWrites::try_change(Change change, const cluster::VmRecord& record, Revi
     erase_vm(transaction, vm, revision);
   } else if (current && !must_wait(wanted, record, revision, context_) &&
              migration::apply_change(after, author.host, author.run, wanted)) {
+    if (wanted.kind() == cluster::Change::REFUSE) context_.doubt_refusal(record, after);
     swap_in(transaction, record, revision, after);
     // It follows every input that the source ever had, so the journal's length needs no check.
     const bool arrives = wanted.kind() == cluster::Change::CLAIM && wanted.arrival().compacts();

@@ -24,6 +24,7 @@ void make_current(cluster::VmRecord& record, const cluster::StorePosition& prese
   record.clear_adopted();
   record.clear_forebears();
   record.clear_taken_from_fenced();
+  record.clear_doubted_after();
   record.clear_missing_in();
   record.clear_chosen_host();
   record.clear_epoch_run();

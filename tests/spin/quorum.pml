@@ -72,7 +72,11 @@ byte fences, wipes, choices, restarts;
 #define is_fit(set) true
 #else
 #define have_witnessed(of) (is_majority(store.synced, of) || speaks_for_pair(store.synced, of))
+#if defined(FENCE_TAKES_VOTE) || defined(RETIRED_NEED_NOT_ATTEND)
 #define have_attended(of) is_majority(attended, of)
+#else
+#define have_attended(of) ((of) == 0 || 2 * count(attended & (of)) > count(of))
+#endif
 #define is_fit(set) (count(set) % 2 == 1 || (count(set) == 2 && (set) == store.in_service))
 #endif
 
@@ -180,6 +184,10 @@ end:
 #ifdef REMOVALS
   :: d_step { has(store.fenced & ~store.retired, h) && store.owner != h ->
               write(); store.retired = store.retired | one(h) }
+#endif
+#ifdef REMOVALS_AFTER_ROLLBACK
+  :: d_step { rolled_back && has(store.fenced & ~store.retired, h) && store.owner != h ->
+              store.retired = store.retired | one(h) }
 #endif
   od
 }

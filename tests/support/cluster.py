@@ -93,8 +93,9 @@ class Cluster:
 
     def fence(self, host):
         """Fences its present run. That waits until the host is unreachable."""
-        run = self.json("host", "show", host, "--timeout", "2m")["run"]
-        return self.run("host", "fence", host, "--powered-off", "--run", run, "--timeout", "2m")
+        shown = self.json("host", "show", host, "--timeout", "2m")
+        as_shown = ("--run", shown["run"], "--etag", shown["etag"])
+        return self.run("host", "fence", host, "--powered-off", *as_shown, "--timeout", "2m")
 
     def listing(self):
         """Each VM's state and host. Where a name is listed twice, this has the unrecorded copy."""
