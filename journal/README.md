@@ -4,7 +4,8 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 a 32-core machine that was busy with other work, and say so. Those from a quiet one are in [the results](../docs/results.md).
 
 [bugs/](bugs/) has a file for each bug that was found once Baton was feature-complete: how it showed, its cause, its fix, its test, and
-what the fix cost. Commit 00dfcc2 keeps an unfinished third transport, in history only; its bug fixes were taken over one by one.
+what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, and [reviews/](reviews/) has the attempts to break the fixes.
+Commit 00dfcc2 keeps an unfinished third transport, in history only; its bug fixes were taken over one by one.
 
 **The drain**
 
@@ -84,7 +85,6 @@ open an `at_once` drain's later attempts more slowly. On fast links it is the ke
 - **The store tests' own probe gives a handshake 1 s.** That failed `EachInTurnComesBackWithAnEmptyDisk/5` once, under
   ThreadSanitizer at a load of 280 on 12 cores. The members no longer have that limit.
 - **etcd on a disk that is shared with the hosts** makes guests' writes, and recovery, take seconds.
-- **0.5 to 0.9% of guests that needed no throttling lose over a second** in the studies.
 - **Checkpoints are rarely used**, since a host writes none while it migrates. Replay is fast only because the simulated
   state is a function of its inputs.
 - **Admission keeps nothing for the zero pages of VMs that run**, nor for what another agent in the same cgroup has

@@ -1,0 +1,36 @@
+# What the bug fixes cost
+
+Each file in [bugs/](bugs/) has its own cost. These are the ones that an operator or a client will notice. The figures in
+[the results](../docs/results.md) are from before them.
+
+**Baton waits, or refuses, where it used to guess**
+
+- A controller answers no read while it cannot reach the store.
+- After a controller starts or the store has been away, a fenced host's VMs wait for a majority of the voters. So two hosts of
+  three that are lost together need an operator.
+- After a restore, one host that is away and not fenced holds up every recovery and every new name. Drains come back paused.
+- A fence waits until its host is unreachable.
+- A store whose newest disk is missing waits for it, or for `--accept-data-loss`.
+- A guest that needs more than 600 ms of throttling no longer moves, unless `--max-guest-loss` allows it.
+- A drain waits for a deleted VM to end, and cannot empty a host of a VM that no host can start.
+- A destination that really is gone is noticed after 3 s, not 1 s.
+
+**The API and the command line**
+
+- `host fence` needs `--run`. Calls that destroy something quote an etag. Run numbers jump.
+- A migration can end as `OUTCOME_LOST`, and a repeated call can find that its record has expired.
+- `Drain.least_seconds_left` is gone, and the time left is "not known" more often.
+- `--max-guest-loss` and `vm create --name-is-new` are new. Each lifts one of the refusals above.
+
+**Formats**
+
+- Values in the store end in a checksum of 12 bytes, which earlier controllers cannot read. Upgrade all controllers together.
+- Members of the store keep a term on disk. Upgrade them all before one has to found the store.
+- Records, and messages between hosts, have new fields that earlier versions ignore. Peers with the one-time acknowledgment still work.
+
+**Speed**
+
+- Progress is written to the store, up to four times a second while anything moves.
+- Each new path takes a few more round trips to reach its rate.
+- A member of the store reads its whole database when it starts, and for up to 2% of the time afterwards.
+- A full etcd can grow up to 12 MB past its quota.
