@@ -55,7 +55,7 @@ def host(t, **fields):
     return call(t, "ListHosts", [{"name": "a", "safe_to_reboot": False, "vms": 0, "reserved_slots": 0, **fields}])
 
 
-FRAME = [at(0, "begin", wall=0), at(99, "settled", open=[], ids=[])]
+FRAME = [at(0, "begin", wall=0), at(99, "settled", open=[], ids=[4], away=None)]
 # Process 1 runs the VM on host a throughout, and process 2 has been started on host b to receive it.
 SOURCE = [born(40, 1, "a"), stat(40.5, 1), born(42, 2, "b"), stat(43, 1), stat(50, 1)]
 RESTORE = [at(46, "replacing", back_to=44), at(47, "replaced")]
@@ -151,6 +151,15 @@ FORGERIES = {
     "a finished drain left a VM": (rules.empty_means_empty, SOURCE, [call(45, "ListDrains", [item("FINISHED")])]),
     "a safe host has a VM": (rules.empty_means_empty, SOURCE, [host(45, safe_to_reboot=True)]),
     "a VM vanishes": (rules.vms_come_and_go_as_asked, [], [change(1, "CreateVm", spec={"behaviour": {"seed": 5}})]),
+    "a guest is slow to come back": (
+        rules.guests_answer_soon_after_the_last_heal,
+        [
+            change(1, "CreateVm", spec={"behaviour": {"seed": 4}}),
+            at(2, "heal"),
+            {**guest(4, "read 0", "ok 0"), "id": 4},
+        ],
+        [at(5, "heal")],
+    ),
     "a program exits": (rules.everything_settles, [], [at(1, "exit", node="host-0", status=-6)]),
 }
 

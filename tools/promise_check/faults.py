@@ -68,7 +68,9 @@ class Faults:
             if self.restored.wait(rng.uniform(0.2, 2.5)):  # Faults crowd into the moments after a restore.
                 self.restored.clear()
                 time.sleep(rng.uniform(0, 0.7))
-            kind, group = rng.choices(list(kinds), kinds.values())[0], rng.choice([HOSTS] * 3 + [CONTROLLERS, STORES])
+            kind, group = rng.choices(list(kinds), kinds.values())[0], rng.choice(
+                [HOSTS] * 3 + [CONTROLLERS, STORES, STORES]
+            )
             on_host = group is HOSTS or kind in ("kill_vm", "freeze_vm", "retire")
             nodes = [self.aim(rng) if on_host else rng.choice(group)]
             if kind == "cut_controller":

@@ -431,7 +431,21 @@ def vms_come_and_go_as_asked(r):
         yield id in r.of["settled"][-1]["ids"] or deleted < math.inf or lost, f"VM {id} is gone at the end"
 
 
-@rule(37, 4, 13, 19, 20, 23, 57, 62, 67, 70)
+@rule(23)
+def guests_answer_soon_after_the_last_heal(r):
+    """Within 3 s, and the time between a client's calls. Not after a restore, which may need an operator."""
+    answers = grouped((op for op in r.of["guest"] if (op["answer"] or "").startswith("ok")), lambda op: op["id"])
+    made = {call["request"]["spec"]["behaviour"]["seed"]: call["t1"] for call in reversed(r.answered("CreateVm"))}
+    for before, lull in itertools.pairwise(r.of["begin"] + r.of["settled"]):
+        heals = [e["t1"] for e in r.of["heal"] + r.of["wrong_store"] if before["t1"] < e["t1"] < lull["t1"]]
+        if heals and not lull["away"] and r.calm(before["t0"], lull["t1"]):
+            healed, spared = max(heals), {e["id"] for e in r.deletions + r.of["round"]}
+            for id in [id for id in lull["ids"] if made.get(id, math.inf) < healed and id not in spared]:
+                after = min([lull["t1"]] + [op["t1"] for op in answers[id] if op["t1"] > healed]) - healed
+                yield after < 3.3, f"VM {id} answered {after:.1f} s after the last fault healed at {healed:.2f}"
+
+
+@rule(37, 4, 13, 19, 20, 57, 62, 67, 70)
 def everything_settles(r):
     """Every VM serves again, first with one host away; no program exits by itself; a rollback is noticed."""
     for event in r.of["settled"] + r.of["exit"] + r.of["replaced"]:
