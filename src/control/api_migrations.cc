@@ -5,6 +5,7 @@
 #include "control/parts.h"
 #include "control/selection.h"
 #include "control/validation.h"
+#include "migration/allowance.h"
 
 namespace baton::control {
 namespace {
@@ -63,6 +64,9 @@ absl::StatusOr<Calls::Write> plan_amend(
     const std::function<absl::Status(cluster::MigrationRecord&, const Vm&)>& amend) {
   const Migration* migration = fleet.migration(name);
   if (!migration) return not_found("migration", name);
+  if (migration->record.released_vm() && !is_finished(migration->stored())) {
+    return refused("migration {} has stopped, and only waits for its destination to clean up; its VM is free", name);
+  }
   const Vm* vm = fleet.vm(migration->stored().vm());
   const bool moved = vm && vm->record.owner() == migration->stored().destination();
   if (is_finished(migration->stored()) || !vm) return refused("migration {} has already finished", name);
@@ -86,7 +90,8 @@ bool is_failing(const cluster::MigrationRecord& migration, const cluster::VmReco
 
 bool loosens(const v1::Settings& change, const v1::Settings& before) {
   return change.deadline_ms() > before.deadline_ms() || change.pause_budget_ms() > before.pause_budget_ms() ||
-         change.max_throttle_percent() > before.max_throttle_percent();
+         change.max_throttle_percent() > before.max_throttle_percent() ||
+         from_ms(change.max_guest_loss_ms()) > migration::guest_allowance(before);
 }
 
 }  // namespace
