@@ -29,7 +29,8 @@ def record(options):
     site.spawn(operator.follow_runbook)
     site.spawn(operators.intrude, site)
     rng = site.random("first VMs")
-    assert any(operator.look("ListHosts") for _ in range(20)), "the cluster did not start"
+    looks = (operator.look("ListHosts", time.monotonic()) or [] for _ in range(200))
+    assert any(len(hosts) == len(machines.HOSTS) - len(site.off) for hosts in looks), "the cluster did not start"
     for _ in range(len(guests.NAMES) - 2):
         operator.create(rng)
     time.sleep(2)
@@ -56,7 +57,7 @@ def main():
         nargs="*",
         default=[],
         help="kinds of fault to leave out",
-        choices=[*faults.WEIGHTS, *faults.LOSSES, "stay_off", "fence"],
+        choices=[*faults.WEIGHTS, *faults.LOSSES, "stay_off", "lasting", "fence"],
     )
     parser.add_argument("--out", help="where record.jsonl, summary.json and the logs go")
     parser.add_argument("--recheck", action="store_true", help="only judge the record that is already in --out")

@@ -23,6 +23,9 @@ WEIGHTS = {
     "cut_controller": 2,
 }
 LOSSES = ["restore", "rollback", "wrong_store", "earlier_journal"]
+# The plurals come again and again.
+LASTING = ["frozen", "cut", "crashes", "freezes", "cuts"]
+RACKS = ["rack-0", "rack-1", "rack-2"]
 SETTLES_WITHIN = 60
 
 
@@ -291,7 +294,7 @@ class Faults:
     def lull(self, rng, last):
         """Between storms all must settle, but for what names a host that stays off. That may last another storm."""
         if self.away or rng.random() < 0.7:  # Otherwise drains must end by themselves.
-            self.operator.change(rng, "UndrainHosts", 40, selector={"racks": ["rack-0", "rack-1", "rack-2"]})
+            self.operator.change(rng, "UndrainHosts", 40, selector={"racks": RACKS})
         settled = self.settle()
         if self.away and (last or rng.random() < 0.6):
             away, self.away = self.away, None
@@ -301,12 +304,52 @@ class Faults:
             self.site.start(away)
             self.locks[away].release()
             return settled and self.settle()
+        if settled and not (self.away or "lasting" in self.without) and rng.random() < 0.6:
+            settled = self.settle_beside_a_sick_node(rng)
         if not (self.away or last or "stay_off" in self.without) and rng.random() < 0.4:
             self.locks[away := rng.choice(HOSTS)].acquire()
             self.site.note("fault", kind="stay_off", nodes=[away])
             self.site.power_off(away)
             self.away = away
         return settled
+
+    def settle_beside_a_sick_node(self, rng):
+        """One controller or member stays sick. A host is lost and fenced, VMs are moved, and all must settle."""
+        node, host, cured = rng.choice(CONTROLLERS + STORES), rng.choice(HOSTS), threading.Event()
+        kind = rng.choice(LASTING)
+        self.site.note("fault", kind=f"lasting_{kind}", nodes=[node, host])
+        self.operator.change(rng, "UndrainHosts", 40, selector={"racks": RACKS})
+        sickness = self.site.spawn(self.keep_sick, self.site.random(now()), kind, node, cured)
+        time.sleep(rng.uniform(0, 2))
+        self.killed_at[host] = now()
+        self.site.power_off(host)
+        self.site.spawn(self.fence, self.site.random(now()), host, "awaited")
+        for name in rng.sample(NAMES, 4):
+            self.operator.change(rng, "StartMigration", vm=name, destination="", settings={"deadline_ms": 4000})
+        settled = self.settle(sick=node)
+        cured.set()
+        sickness.join()
+        self.site.start(host)
+        return settled and self.settle()
+
+    def keep_sick(self, rng, kind, node, cured):
+        site = self.site
+        others = [peer for peer in rng.choice([STORES, CONTROLLERS, HOSTS, list(IP)]) if peer != node]
+        pairs = rng.choice([[(node, peer) for peer in others], [(peer, node) for peer in others]])
+        site.note("sick", kind=kind, node=node, pairs=pairs if "cut" in kind else None)
+        while not cured.is_set():
+            seconds = rng.choice([0.5, 1, 2, 3])
+            if kind == "cut" or kind == "cuts":
+                site.cut(pairs)
+                cured.wait(None if kind == "cut" else seconds)
+                site.cut(pairs, heal=True)
+            elif kind == "frozen":
+                site.signal(pids := site.pids(node), SIGSTOP)
+                cured.wait()
+                site.signal(pids, SIGCONT)
+            else:
+                {"freezes": self.freeze, "crashes": self.kill}[kind](rng, seconds, node)
+            cured.wait(rng.choice([0.5, 1, 2, 3]))
 
     def end(self):
         site, operator = self.site, self.operator
@@ -317,18 +360,14 @@ class Faults:
         for node in list(site.programs):
             site.kill(node)
 
-    def settle(self):
+    def settle(self, sick=None):
         """Waits until nothing is open but what names the host that is away, and records what still is."""
         began, look, away = now(), self.operator.look, self.away
+        unfinished = ["QUEUED", "RUNNING", "CLEANING_UP"]
         while now() < began + SETTLES_WITHIN:
-            vms, drains, unfinished = (
-                look("ListVms", now()),
-                look("ListDrains", now()),
-                ["QUEUED", "RUNNING", "CLEANING_UP"],
-            )
-            moves = self.operator.call(CONTROLLERS[0], "ListMigrations", {"filter": {"states": unfinished}}).get(
-                "reply"
-            )
+            vms, drains = look("ListVms", now()), look("ListDrains", now())
+            asked = next(controller for controller in CONTROLLERS if controller != sick)
+            moves = self.operator.call(asked, "ListMigrations", {"filter": {"states": unfinished}}).get("reply")
             copies, open = self.site.find(), ["no controller answers"] * (None in (vms, moves, drains))
             excused = {
                 item.get("vm", item["name"]) for item in (vms or []) + (moves or []) if away and away in str(item)
@@ -344,8 +383,8 @@ class Faults:
                 for item in (moves or []) + (drains or [])
                 if not away and item["state"] in unfinished
             ]
-            open += [f"{member} does not serve" for member in STORES if not self.site.serves(member)]
+            open += [f"{member} does not serve" for member in set(STORES) - {sick} if not self.site.serves(member)]
             if not open:
                 break
-        self.site.note("settled", t0=began, away=away, open=open, ids=[vm.get("id") for vm in vms or []])
+        self.site.note("settled", t0=began, away=away, sick=sick, open=open, ids=[vm.get("id") for vm in vms or []])
         return not open
