@@ -36,7 +36,7 @@ def record(options):
     time.sleep(2)
     trouble = faults.Faults(site, operator, options.without)
     actors = [trouble.strike] * options.faults + [operator.work] * 3 + [trouble.lose_records]
-    for storm in range(storms := max(1, round(options.seconds / 15))):
+    for storm in range(storms := max(1, round(options.seconds / options.storm))):
         site.storm_ends = time.monotonic() + options.seconds / storms
         for thread in [site.spawn(actor, site.random(f"actor {storm} {i}")) for i, actor in enumerate(actors)]:
             thread.join()
@@ -50,7 +50,8 @@ def record(options):
 def main():
     parser = argparse.ArgumentParser(prog="scripts/check-promises", description=__doc__)
     parser.add_argument("--seed", type=int, default=random.randrange(10**9), help="by default, a new one")
-    parser.add_argument("--seconds", type=float, default=60, help="of faults, in storms of 15 s")
+    parser.add_argument("--seconds", type=float, default=60, help="of faults, in all")
+    parser.add_argument("--storm", type=float, default=15, help="its seconds; all must settle after each")
     parser.add_argument("--faults", type=int, default=3, help="how many may be in force at once")
     parser.add_argument(
         "--without",
