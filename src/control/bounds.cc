@@ -44,6 +44,8 @@ const std::unordered_map<const FieldDescriptor*, Bound>& declared_bounds() {
         {"baton.cluster.StorePosition.signer", {.bytes = 8 << 10}},
         // A line for each of 1,000.
         {"baton.cluster.StorePosition.revocations", {.bytes = 256 << 10}},
+        // As many as a VM's record keeps.
+        {"baton.cluster.Copy.forebears", {.elements = 8}},
         // What is left is still no valid name, and the call can say of what kind.
         {"baton.v1.GetRequest.name", {.bytes = kDefaultBytes, .truncate = true}},
         {"baton.v1.HostSpec.labels", {.elements = 256}},

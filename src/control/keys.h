@@ -27,8 +27,7 @@ inline const std::string kLink = kMirrored + "link/";
 inline const std::string kUplink = kMirrored + "uplink/";
 inline const std::string kUnrecorded = kMirrored + "unrecorded/";  // UnrecordedCopies, by host
 inline const std::string kCluster = kMirrored + "cluster";         // ClusterRecord
-// The id of the latest timeline in which a majority of the hosts attached.
-inline const std::string kConfirmed = kMirrored + "confirmed";
+inline const std::string kQuorum = kMirrored + "quorum";           // QuorumRecord
 // By host: the controller that last booked a slot there. See booking.h.
 inline const std::string kBooking = kMirrored + "booking/";
 // The name of the controller that plans. Its revision is that planner's term.
@@ -37,6 +36,9 @@ inline const std::string kClock = kMirrored + "clock";        // ClockReading
 inline const std::string kProgress = kMirrored + "progress";  // ProgressBoard
 // The name of the cordon that was made last. See Fleet::no_new_cordons.
 inline const std::string kNewestCordon = kMirrored + "newest-cordon";
+// By a small hash of a topic. Only the revision matters: that of the last call to decide any of it. See
+// Calls::Subjects.
+inline const std::string kTopic = kMirrored + "topic/";
 
 // These are small, and are compared by value, so that a host's write needs no read first.
 inline const std::string kRun = "run/";           // by host: its latest run, or kFenced

@@ -1,7 +1,7 @@
 // Each lie is as close to the truth as the liar can make it, since those are the ones that a check might let through.
 #include "tests/simulator/liar.h"
 
-#include "tests/simulator/voters.h"
+#include "tests/simulator/lost_quorum.h"
 
 namespace baton::simulator {
 namespace {
@@ -46,7 +46,7 @@ void Liar::silence() {
 
 void Liar::act() {
   Call& call = random_.pick(calls_);
-  if (call.hello.has_seen() && must_vote()) return dial(call);
+  if (!call.votes && must_vote()) return dial(call);
   if (!call.welcomed || random_.chance(0.02)) {
     // A call that is welcomed ends any other to the same controller, so it makes few while it has one.
     const bool attached = std::ranges::any_of(calls_, &Call::welcomed);
@@ -78,7 +78,7 @@ void Liar::act() {
 }
 
 bool Liar::must_vote() const {
-  return awaits_majority(world_.store.entries()) && voters_in(world_.store.entries()).size() <= 2;
+  return quorum_is_lost(world_);
 }
 
 void Liar::dial(Call& call) {
@@ -95,7 +95,9 @@ void Liar::dial(Call& call) {
   hello.set_instance(instance_);
   hello.set_run(run_ == 0 ? 0 : near(run_));
   if (random_.chance(0.9)) hello.mutable_machine()->set_boot_id(std::to_string(random_.chance(0.1)));
-  if (!positions_.empty() && !must_vote() && random_.chance(0.7)) *hello.mutable_seen() = false_position();
+  call.votes = must_vote();
+  if (!positions_.empty() && call.votes) *hello.mutable_seen() = positions_.back();
+  if (!positions_.empty() && !call.votes && random_.chance(0.7)) *hello.mutable_seen() = false_position();
   call.welcomed = false;
   call.began = world_.now();
   call.stream.connect(random_.pick(world_.controllers).node().name, call);
@@ -123,6 +125,12 @@ void Liar::on_message(Call& call, const cluster::ControllerMessage& message) {
   if (message.has_start_again() || message.has_superseded()) {
     instance_ = random_.bits();
     run_ = 0;
+  }
+  // A voter that never answers is only one more host that is away.
+  if (message.sync_position()) {
+    cluster::HostMessage answer;
+    answer.set_synced_revision(UINT64_MAX);
+    call.stream.send(std::move(answer));
   }
   if (message.has_heartbeat()) time_ = message.heartbeat().time();
   if (message.change().view().has_record()) records_[message.change().view().vm()] = message.change().view().record();

@@ -3,6 +3,7 @@
 
 #include <condition_variable>
 #include <filesystem>
+#include <functional>
 #include <mutex>
 #include <thread>
 
@@ -19,19 +20,25 @@ class PositionFile {
 
   explicit PositionFile(const std::filesystem::path& data_dir);
   void keep(const cluster::StorePosition& position);
+  // Calls `done`, on another thread, once the latest position is synced. It replaces any that still waits.
+  void sync(std::function<void()> done) { synced_.hurry(std::move(done)); }
 
  private:
   class Writer {
    public:
     Writer(const std::filesystem::path& path, bool sync, Duration rest);
     void keep(const std::string& bytes);
+    // Writes the latest bytes without resting first, and then calls `done`.
+    void hurry(std::function<void()> done);
 
    private:
     void write_until(const std::stop_token& stop, const std::filesystem::path& path, bool sync, Duration rest);
 
     std::mutex mutex_;
     std::condition_variable_any changed_;
-    std::string unwritten_;
+    std::string bytes_;
+    bool unwritten_ = false;
+    std::function<void()> on_written_;
     std::jthread thread_;
   };
 
