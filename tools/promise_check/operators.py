@@ -210,9 +210,17 @@ class Operator:
         elif (vm["state"] == "MISSING" or "majority" in advice) and no_host_is_away and not copies:
             return self.word(id, True, rng, "RecoverVms", names=[name], etags=[vm["etag"]])
 
+    def fence_those_that_are_off(self, rng):
+        for host in self.look("ListHosts", now()) or []:
+            if host["name"] in self.site.off:
+                self.change(rng, "FenceHost", 1, name=host["name"], run=host["run"])
+
     def word(self, id, may_lose_writes, rng, method, **request):
         began, key = now(), f"word-{next(self.keys)}"
         status = self.change(rng, method, **request, idempotency_key=key)
+        answered = now()
+        if status == "FAILED_PRECONDITION":  # It may wait for a host that has not reported since the restore.
+            self.fence_those_that_are_off(rng)
         if may_lose_writes:
-            self.site.note("word", t0=began, id=id, key=key)
+            self.site.note("word", t0=began, t1=answered, id=id, key=key)
         return status in ("OK", *UNKNOWN)

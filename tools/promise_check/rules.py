@@ -134,7 +134,7 @@ def no_copy_is_ended_without_cause(r):
         heirs = [
             heir
             for heir in r.named[copy["vm"]]
-            if copy["t1"] < heir["t1"]
+            if copy["t0"] < heir["t1"]
             and heir["t0"] < gone
             and heir["host"] != copy["host"]
             and heir["gone"]["t1"] > gone - 60
