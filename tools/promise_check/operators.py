@@ -144,6 +144,11 @@ class Operator:
         if self.change(rng, "DeleteVm", name=vm["name"], etag=vm["etag"]) == "OK":
             self.deleted.add(vm["id"])
 
+    def cancel_and_delete(self, rng, vm):
+        if vm["migration"]:
+            self.change(rng, "CancelMigration", name=vm["migration"])
+        self.delete(rng, vm)
+
     def work(self, rng):
         while now() < self.site.storm_ends:
             time.sleep(rng.uniform(0, 0.6))
@@ -199,14 +204,12 @@ class Operator:
                 self.site.note("ending", pids=[copy["pid"] for copy in copies if copy["host"] == vm["host"]])
                 return self.change(rng, "EndUnrecordedVm", **copy_named) == "OK"
             if recorded and recorded[0]["id"] != id:  # The backup has an earlier VM of that name.
-                return self.delete(rng, recorded[0])
+                return self.cancel_and_delete(rng, recorded[0])
             if not any(copy.get("state") != "paused" for copy in others):
                 if "left running" in advice or no_host_is_away:
                     return self.word(id, "given the VM up" in advice, rng, "AdoptVm", **copy_named)
         elif id in self.deleted and vm["state"] not in ("DELETING", "UNRECORDED"):
-            if vm["migration"]:  # A restore has brought it back.
-                self.change(rng, "CancelMigration", name=vm["migration"])
-            self.delete(rng, vm)
+            self.cancel_and_delete(rng, vm)  # A restore has brought it back.
         elif (vm["state"] == "MISSING" or "majority" in advice) and no_host_is_away and not copies:
             return self.word(id, True, rng, "RecoverVms", names=[name], etags=[vm["etag"]])
 
