@@ -28,6 +28,8 @@ absl::StatusOr<Calls::Write> plan_fence(Parts& parts, const v1::FenceHostRequest
     return refused("host {} is on run {}, not {}; check that it is really powered off", host->name, host->record.run(),
                    request.run());
   }
+  // A restore brings back the number of a run that has ended, and forgets the one that followed it.
+  if (!host->accounted_for && request.etag() != etag_of(*host, parts.context)) return has_changed("host", host->name);
   if (host->up() || parts.sessions.attached(host->name)) {
     if (parts.reports.of_host(host->name).heard_at > arrived + kHeartbeatsLinger) {
       return refused(
@@ -60,6 +62,14 @@ absl::StatusOr<Calls::Write> plan_remove(const Context& context, const v1::Chang
   if (!host->accounted_for && !host->record.removed()) {
     return refused(
         "host {0} has not said which VMs it runs since the store was restored; if it is powered off, first "
+        "`baton host fence {0}`",
+        name);
+  }
+  // It may run a VM that the store has lost the move of. A voter is waited for even once it is removed.
+  const bool votes = std::ranges::count(context.fleet.quorum().voters(), name) > 0;
+  if (context.awaits_majority() && !votes && !host->record.fenced() && !host->record.removed()) {
+    return refused(
+        "too few hosts have attached to show that the records of host {0} are the latest; if it is powered off, first "
         "`baton host fence {0}`",
         name);
   }

@@ -44,12 +44,14 @@ class Steering {
         placement_(placement) {}
 
   void apply_fences() {
+    const cluster::VmRecord before = vm_;
     // Twice, since fencing one host of an attempt can end it, which leaves the other with a leftover.
     for (int pass = 0; pass < 2; ++pass) {
       for (const auto& name : hosts_named(vm_)) {
         if (is_fenced(name) && migration::apply_fence(vm_, HostName{name})) course_.fenced.push_back(name);
       }
     }
+    context_.doubt_refusal(before, vm_);
   }
 
   void steer_migration(bool may_start) {
@@ -487,6 +489,7 @@ class Steering {
     attempt.set_started_at(record().started().cluster_ms());
     if (is_timed_by(source)) attempt.set_started_on_source_ms(record().started_on_source_ms());
     attempt.set_clock_generation(context_.clock.generation());
+    attempt.set_timeline(context_.store.position().timeline());
     *attempt.mutable_earlier() = record().earlier();
     if (!migration::open_attempt(vm_, std::move(attempt))) return;
 

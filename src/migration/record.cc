@@ -116,6 +116,7 @@ bool recover(VmRecord& record, const HostName& host, RunNumber run, const Change
   if (record.epoch() != change.epoch()) return false;
   raise_epoch(record, host, run);
   record.clear_taken_from_fenced();
+  record.clear_doubted_after();
   return true;
 }
 

@@ -170,6 +170,86 @@ TEST_F(RestoreTest, ARunThatHasHeldItsVmNeedsNoMajorityToStartItAgain) {
   EXPECT_TRUE(recovers());
 }
 
+// The store is on a copy from while the attempt was armed, and the source has heard nothing since.
+class ArmedAttemptTest : public RestoreTest {
+ protected:
+  void SetUp() override {
+    RestoreTest::SetUp();
+    for (const char* name : {"d", "e"}) add_host(name);
+    wait(1s);
+  }
+
+  void arm_toward_b() {
+    migrate("vm", "destination: 'b'");
+    arm("vm");
+  }
+
+  void lose_majority() {
+    for (const char* name : {"c", "d", "e"}) host(name).go_silent();
+    restart_controller();
+  }
+};
+
+TEST_F(ArmedAttemptTest, ItsSourceWaitsForAMajorityIfTheDestinationIsFencedInANewTimeline) {
+  arm_toward_b();
+  lose_majority();
+  fence("b");
+  wait(1s);
+  ASSERT_FALSE(record("vm").has_attempt());
+  EXPECT_TRUE(host("a").views["vm"].start_held());
+  restart_controller();
+  EXPECT_FALSE(recovers());
+
+  for (const char* name : {"c", "d"}) host(name).speak_again();
+  wait(5s);
+  EXPECT_TRUE(recovers());
+}
+
+TEST_F(ArmedAttemptTest, ItsSourceWaitsForAMajorityIfTheDestinationRefusesItInANewTimeline) {
+  arm_toward_b();
+  lose_majority();
+  host("b").change("vm", cluster::Change::REFUSE);
+  wait(1s);
+  EXPECT_TRUE(host("a").views["vm"].start_held());
+}
+
+TEST_F(ArmedAttemptTest, OneThatWasOpenedInThisTimelineNeedsNoMajority) {
+  lose_majority();
+  arm_toward_b();
+  fence("b");
+  wait(1s);
+  EXPECT_TRUE(recovers());
+}
+
+TEST_F(RestoreTest, VotersThatAreRetiredInANewTimelineAreMadeUpForOnlyByEveryOtherHost) {
+  add_host("d");
+  reboot_owner();
+  for (const char* name : {"b", "c", "d"}) host(name).go_silent();
+  restart_controller();
+  for (const char* name : {"b", "c"}) {
+    fence(name);
+    ASSERT_TRUE(remove(name).ok());
+  }
+  wait(1s);
+  EXPECT_FALSE(recovers());
+  EXPECT_THAT(remove("d").message(), HasSubstr("baton host fence d"));
+  EXPECT_FALSE(recovers());
+  fence("d");
+  wait(1s);
+  EXPECT_TRUE(recovers());
+}
+
+TEST_F(RestoreTest, AFenceFromBeforeARestoreIsRefusedThoughItsRunIsTheLatestAgain) {
+  host("a").go_silent();
+  const v1::Host shown = call(&Api::get_host, named("a")).value();
+  const std::string word = fmt::format("name: 'a' run: {} ", shown.run());
+  restore();
+  EXPECT_THAT(call(&Api::fence_host, word), Fails(absl::StatusCode::kFailedPrecondition));
+  EXPECT_THAT(call(&Api::fence_host, word + "etag: '" + shown.etag() + "'"),
+              Fails(absl::StatusCode::kFailedPrecondition));
+  fence("a");
+}
+
 TEST_F(RestoreTest, AHostThatHasLostItsPositionHasNoVoteUntilTheOthersHaveVoted) {
   reboot_owner();
   host("b").go_silent();

@@ -53,4 +53,7 @@ class Operator {
   std::set<VmName> kept_;
 };
 
+// Of that host's latest run, with the etag that it has now.
+v1::FenceHostRequest fence_of(const World& world, const std::string& host);
+
 }  // namespace baton::simulator

@@ -156,7 +156,7 @@ class Destroy(EmptyDisk):
             if node.role == "host":
                 host = await self._around.api.call("GetHost", pb.GetRequest(name=node.name))
                 await self._around.api.call(
-                    "FenceHost", pb.FenceHostRequest(name=node.name, run=host.run), timeout_s=10
+                    "FenceHost", pb.FenceHostRequest(name=node.name, run=host.run, etag=host.etag), timeout_s=10
                 )
                 self._around.history.record("fenced", host=node.name)
             else:
