@@ -216,7 +216,7 @@ class Operator:
     def fence_those_that_are_off(self, rng):
         for host in self.look("ListHosts", now()) or []:
             if host["name"] in self.site.off:
-                self.change(rng, "FenceHost", 1, name=host["name"], run=host["run"])
+                self.change(rng, "FenceHost", 1, name=host["name"], run=host["run"], etag=host["etag"])
 
     def word(self, id, may_lose_writes, rng, method, **request):
         began, key = now(), f"word-{next(self.keys)}"
