@@ -29,13 +29,14 @@ def record(options):
     site.spawn(operator.follow_runbook)
     site.spawn(operators.intrude, site)
     rng = site.random("first VMs")
-    assert any(operator.look("ListHosts") for _ in range(20)), "the cluster did not start"
+    looks = (operator.look("ListHosts", time.monotonic()) or [] for _ in range(200))
+    assert any(len(hosts) == len(machines.HOSTS) - len(site.off) for hosts in looks), "the cluster did not start"
     for _ in range(len(guests.NAMES) - 2):
         operator.create(rng)
     time.sleep(2)
     trouble = faults.Faults(site, operator, options.without)
     actors = [trouble.strike] * options.faults + [operator.work] * 3 + [trouble.lose_records]
-    for storm in range(storms := max(1, round(options.seconds / 15))):
+    for storm in range(storms := max(1, round(options.seconds / options.storm))):
         site.storm_ends = time.monotonic() + options.seconds / storms
         for thread in [site.spawn(actor, site.random(f"actor {storm} {i}")) for i, actor in enumerate(actors)]:
             thread.join()
@@ -49,14 +50,15 @@ def record(options):
 def main():
     parser = argparse.ArgumentParser(prog="scripts/check-promises", description=__doc__)
     parser.add_argument("--seed", type=int, default=random.randrange(10**9), help="by default, a new one")
-    parser.add_argument("--seconds", type=float, default=60, help="of faults, in storms of 15 s")
+    parser.add_argument("--seconds", type=float, default=60, help="of faults, in all")
+    parser.add_argument("--storm", type=float, default=15, help="its seconds; all must settle after each")
     parser.add_argument("--faults", type=int, default=3, help="how many may be in force at once")
     parser.add_argument(
         "--without",
         nargs="*",
         default=[],
         help="kinds of fault to leave out",
-        choices=[*faults.WEIGHTS, *faults.LOSSES, "stay_off", "fence"],
+        choices=[*faults.WEIGHTS, *faults.LOSSES, "stay_off", "lasting", "fence"],
     )
     parser.add_argument("--out", help="where record.jsonl, summary.json and the logs go")
     parser.add_argument("--recheck", action="store_true", help="only judge the record that is already in --out")
