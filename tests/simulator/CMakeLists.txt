@@ -13,7 +13,8 @@ add_executable(baton-simulate main.cc)
 target_link_libraries(baton-simulate PRIVATE baton_simulator baton_allocator CLI11::CLI11)
 
 baton_test(simulator_test
-  SOURCES alone_test.cc cap_usage_test.cc crowded_link_test.cc deadline_test.cc journal_checker_test.cc late_attempt_test.cc
+  SOURCES allowance_test.cc alone_test.cc cap_usage_test.cc crowded_link_test.cc deadline_test.cc
+          journal_checker_test.cc late_attempt_test.cc
           migration_checker_test.cc pause_budget_test.cc restore_test.cc resume_test.cc returning_hosts_test.cc
           rollback_test.cc shared_network_test.cc simulator_test.cc slow_devices_test.cc stage.cc
           starvation_test.cc starved_control_plane_test.cc uneven_destinations_test.cc
