@@ -12,5 +12,5 @@ its part, the migration goes on unthrottled. A pause that would not fit what is 
 `SourceTest.GivesAPauseOnlyWhatIsLeftOfTheGuestsSecond`.
 
 **Cost.** **A guest that needs more than 600 ms of throttling no longer moves by default.** It ends as `stalled`, with advice to
-raise the new setting `max_guest_loss_ms` (`--max-guest-loss`). The study, and workloads with `needs_throttle`, now allow more,
-as their operator would.
+raise the new setting `max_guest_loss_ms` (`--max-guest-loss`). The study's cases that need a throttle, and
+workloads with `needs_throttle`, now allow more, as their operator would.

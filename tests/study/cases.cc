@@ -24,8 +24,6 @@ class Drawing {
     alone_.settings.set_deadline_ms(to_ms(deadline_));
     alone_.settings.set_pause_budget_ms(random_.one_of({300, 300, 300, 100, 1000}));
     alone_.settings.set_max_throttle_percent(random_.one_of({99, 99, 99, 99, 80, 50, 0, 0}));
-    // The oracle's ideal service may throttle for as long as it likes.
-    alone_.settings.set_max_guest_loss_ms(to_ms(deadline_));
     if (random_.chance(0.15)) alone_.destination = v1::PROTOCOL_LEGACY;
     alone_.spec = calm_guest();
     for (uint32_t count = random_.chance(0.2) ? random_.between(1, 6) : 0; count > 0; --count) {

@@ -82,8 +82,11 @@ std::string Outcome::describe() const {
 }
 
 Outcome run_case(uint64_t seed, simulator::Tracing tracing) {
-  const auto [family, alone] = draw_case(seed);
-  return {seed, family, truth_of(alone), alone.destination == v1::PROTOCOL_LEGACY, migrate_alone(alone, tracing)};
+  auto [family, alone] = draw_case(seed);
+  const Truth truth = truth_of(alone);
+  // The oracle's ideal service may throttle for as long as it likes. Any other case has the usual allowance.
+  if (truth == Truth::kConvergesThrottled) alone.settings.set_max_guest_loss_ms(alone.settings.deadline_ms());
+  return {seed, family, truth, alone.destination == v1::PROTOCOL_LEGACY, migrate_alone(alone, tracing)};
 }
 
 Study::Study(const Plan& plan) {

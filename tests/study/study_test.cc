@@ -5,12 +5,18 @@
 
 #include <thread>
 
+#include "migration/allowance.h"
+
 namespace baton::study {
 namespace {
 
 TEST(Study, HealthyMigrationsAreLeftAloneAndLivelocksAreReportedInTime) {
   const Study study({.cases = BATON_SANITIZED ? 44 : 2200, .threads = std::thread::hardware_concurrency()});
-  for (const Outcome& outcome : study.outcomes()) EXPECT_FALSE(outcome.result.violation) << outcome.describe();
+  for (const Outcome& outcome : study.outcomes()) {
+    EXPECT_FALSE(outcome.result.violation) << outcome.describe();
+    EXPECT_LE(outcome.result.guest_lost, migration::guest_allowance(outcome.result.migration.settings()))
+        << outcome.describe();
+  }
   if (BATON_SANITIZED) return;
   for (const Truth truth : {Truth::kConverges, Truth::kConvergesThrottled, Truth::kLivelock, Truth::kCannotPause}) {
     EXPECT_GE(std::ranges::count(study.outcomes(), truth, &Outcome::truth), 50) << name_of(truth);
@@ -23,8 +29,7 @@ TEST(Study, HealthyMigrationsAreLeftAloneAndLivelocksAreReportedInTime) {
 
 TEST(Study, NoGuestLosesMoreThanItsAllowanceWhetherOrNotItMoves) {
   for (uint64_t seed = 1; seed <= (BATON_SANITIZED ? 10 : 100); ++seed) {
-    simulator::Alone alone = draw_case(seed).alone;
-    alone.settings.clear_max_guest_loss_ms();
+    const simulator::Alone alone = draw_case(seed).alone;
     const simulator::AloneResult result = migrate_alone(alone);
     EXPECT_EQ(result.violation, std::nullopt) << seed;
     EXPECT_LE(to_ms(result.guest_lost), std::max(1000U, 3 * alone.settings.pause_budget_ms())) << seed;
