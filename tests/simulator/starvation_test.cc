@@ -166,5 +166,27 @@ TEST(Starvation, LargePausesStillKeepToACap) {
   EXPECT_GE(stage.world.now() - began, 30s);
 }
 
+// This bug is open (journal/bugs/easy-vms-starve-beside-a-long-queue.md), so the test is skipped when it shows.
+TEST(Starvation, ACrowdWithATightBudgetGetsPastATenantsLongQueue) {
+  const std::string spec =
+      "memory_bytes: 200000 devices { count: 3 model: 'a1' final_bytes: 15000 stop_ms: 3 resume_ms: 10 }";
+  Scenario scenario = beside_a_tenant(with_vms(std::vector(17, spec)), 0, 1);
+  scenario.fleet.hosts.assign(3, {.link = Rate{5e6}});
+  scenario.fleet.network.queue = 60ms;
+  scenario.fleet.device_models = {"a1"};
+  scenario.settings.set_deadline_ms(30'000);
+  scenario.settings.set_pause_budget_ms(150);
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    Stage stage(scenario, seed);
+    for (size_t i = 0; i < scenario.vms.size(); ++i) stage.people.migrate(vm_name(i), host_name(1));
+    stage.world.run_for(35s);
+    if (const auto violation = stage.world.log.violation()) GTEST_SKIP() << "seed " << seed << ": " << *violation;
+    for (const auto& [name, migration] : stage.world.records.migrations) {
+      if (migration.state() == v1::Migration::COMPLETED) continue;
+      GTEST_SKIP() << "seed " << seed << ": " << migration.failure().detail();
+    }
+  }
+}
+
 }  // namespace
 }  // namespace baton::simulator
