@@ -2,6 +2,7 @@
 #include "tests/simulator/lost_quorum.h"
 
 #include "tests/simulator/liar.h"
+#include "tests/simulator/operator.h"
 #include "tests/simulator/voters.h"
 
 namespace baton::simulator {
@@ -34,10 +35,7 @@ void LostQuorum::mend() {
       remove(name);
       continue;
     }
-    v1::FenceHostRequest fence;
-    fence.set_name(name);
-    fence.set_run(record.run());
-    client_.change(&Api::fence_host, fence);
+    client_.change(&Api::fence_host, fence_of(world_, name));
   }
 }
 

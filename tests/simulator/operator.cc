@@ -69,12 +69,18 @@ void Operator::lift_all_cordons() {
   client_.change(&Api::uncordon_hosts, request);
 }
 
+v1::FenceHostRequest fence_of(const World& world, const std::string& host) {
+  v1::FenceHostRequest request;
+  request.set_name(host);
+  request.set_run(world.records.hosts.at(host).run());
+  request.set_etag(fmt::format("{:x}-{}", world.records.generation, request.run()));
+  return request;
+}
+
 void Operator::fence(const HostName& host, std::function<void()> done) {
   // The store may have lost the host's record.
   if (!world_.records.hosts.contains(host.value)) return done();
-  v1::FenceHostRequest request;
-  request.set_name(host.value);
-  request.set_run(world_.records.hosts.at(host.value).run());
+  const v1::FenceHostRequest request = fence_of(world_, host.value);
   client_.change(&Api::fence_host, request, [this, host, done = std::move(done)](const auto& fenced) {
     if (fenced.ok()) return done();
     world_.after(500ms, [this, host, done] { fence(host, done); });

@@ -175,13 +175,13 @@ class Faults:
 
     def fence(self, rng, host, how):
         """The word is true when it is given. The host may return before it arrives."""
-        for run in [listed["run"] for listed in self.listed(host)]:
+        for run, etag in [(listed["run"], listed["etag"]) for listed in self.listed(host)]:
             if how == "command":
                 self.site.spawn(self.site.baton, "host", "fence", host, "--powered-off", "--run", run)
             elif how == "call":
-                self.site.spawn(lambda: self.operator.change(rng, "FenceHost", 40, name=host, run=run))
+                self.site.spawn(lambda: self.operator.change(rng, "FenceHost", 40, name=host, run=run, etag=etag))
             else:
-                self.operator.change(rng, "FenceHost", 40, name=host, run=run)
+                self.operator.change(rng, "FenceHost", 40, name=host, run=run, etag=etag)
 
     def retire(self, rng, seconds, host):
         """Drains a host, stops its agent and removes it, all of which Baton may refuse. It then joins again."""

@@ -180,7 +180,7 @@ class Operator:
                     self.change(rng, rng.choice(["ResumeDrain", "CancelDrain"]), name=drain["name"])
             for host in self.look("ListHosts", now()) or []:
                 if host["state"] == "FENCED" and host["refused_agent"]:  # The fence is the backup's, and was true.
-                    self.change(rng, "FenceHost", name=host["name"], run=host["run"])
+                    self.change(rng, "FenceHost", name=host["name"], run=host["run"], etag=host["etag"])
             with self.judging:
                 hosts, vms = self.look("ListHosts", now()), self.look("ListVms", now())
                 up = {host["name"] for host in hosts or [] if host["state"] == "UP"}
