@@ -20,7 +20,8 @@ The fix for the storm of regrowths was not attacked.
 
 ## Short queues
 
-Before the fix, `short-queues` lost 25 to 34 attempts a run on a busy machine, and often refused a VM. After it, SHORT
+Before the fix, `short-queues` lost 25 to 34 attempts a run on a busy machine, and often refused a VM. After it, five runs of five
+moved every VM, but still lost 9 to 35 attempts, so a refusal remains possible.
 The rest look like real losses at the end of a pause, since they come in steps of the retransmission timeout. With 20 ms for that
 instead of 50, two runs lost 4 and 11 attempts. That was not adopted, because its cost on other networks has not been measured.
 
