@@ -3,6 +3,7 @@
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -28,6 +29,7 @@ class Locks : public testing::Test {
   void start_process_of(const VmName& vm) {
     const std::vector<Descriptor> held = agent.lock_for(vm);
     child = ::fork();
+    if (child == 0) ::prctl(PR_SET_PDEATHSIG, SIGKILL);
     while (child == 0) ::pause();
   }
 
@@ -44,6 +46,7 @@ class Locks : public testing::Test {
 };
 
 TEST_F(Locks, AProcessIsCountedHoweverFewDescriptorsAreLeft) {
+  if (BATON_SANITIZED) GTEST_SKIP() << "UBSan itself needs two descriptors to check a virtual call";
   start_process_of(VmName{"lost"});
   rlimit before{};
   ASSERT_EQ(::getrlimit(RLIMIT_NOFILE, &before), 0);
