@@ -35,3 +35,16 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 - Each new path takes a few more round trips to reach its rate.
 - A member of the store reads its whole database when it starts, and for up to 2% of the time afterwards.
 - A full etcd can grow up to 12 MB past its quota.
+
+**Measured**
+
+Three runs each, in turn, of 0e7fac4 and of ffc1344, which lacks the last few fixes. The first two pairs of drains were short of
+processors. The fleet's run was shortened, so its figures do not compare with the published ones.
+
+| | 0e7fac4 | ffc1344 |
+| --- | --- | --- |
+| `drain-2000.toml` at 2 ms: drain over floor | 2.38, 1.64, 1.42 | 1.72, 1.52, 1.43 |
+| Pause p99, ms | 198, 155, 146 | 178, 141, 144 |
+| Longest pause, ms. Over 300 breaks a promise | 736, 249, 188 | 316, 302, 221 |
+| `fleet.toml`: takeover, s | 12.9, 12.8, 12.3 | 13.2, 12.1, 10.3 |
+| API p99, ms | 164, 176, 159 | 303, 240, 153 |
