@@ -71,11 +71,14 @@ TEST_P(PowerLossTest, NoConfirmedWriteIsLost) {
     ASSERT_TRUE(client.run_until([&] { return counters.least_since_mark() >= 2 + 20 * round; }));
     ASSERT_EQ(counters.wrong(), 0) << "in round " << round;
 
+    // The store must outlive the loss of one copy. With a member that has yet to get its own, that would be two.
+    const bool loses_a_copy = cluster.size() > 1 && round % 2 == 1;
+    ASSERT_TRUE(!loses_a_copy || client.run_until([&] { return cluster.all_serve(); }, 100ms));
     for (size_t member = 0; member < cluster.size(); ++member) cluster.signal(member, SIGSTOP);
     for (const Volume& volume : volumes) volume.cut_power();
     cluster.kill_all();
     for (const Volume& volume : volumes) volume.restore_power();
-    if (cluster.size() > 1 && round % 2 == 1) std::filesystem::remove_all(cluster.disk(round % 3) / "live");
+    if (loses_a_copy) std::filesystem::remove_all(cluster.disk(round % 3) / "live");
   }
 }
 
