@@ -47,7 +47,9 @@ def await_safe_to_reboot(baton, host, tries=60):
 
 def main(address, certificates, host):
     baton = connect(address, certificates)
-    request = api_pb2.StartDrainRequest(selector={"hosts": [host]}, idempotency_key=str(uuid.uuid4()))
+    # With the etag, a try that arrives late cannot drain a host that has been given back since.
+    etag = call(baton.GetCluster, api_pb2.GetRequest()).etag
+    request = api_pb2.StartDrainRequest(selector={"hosts": [host]}, idempotency_key=str(uuid.uuid4()), etag=etag)
     drain = call(baton.StartDrain, request)
     while drain.state in (api_pb2.Drain.RUNNING, api_pb2.Drain.PAUSED):
         time.sleep(0.5)

@@ -14,5 +14,5 @@ moment, or once the receipts since may have expired.
 
 The script of this name shows it for eight commands. `tests/control/late_request_test.cc` has a test for each rule.
 
-Each command makes one more read, and of two commands that set the same thing at once, one may be refused. The etag is
-optional in the API, so a client that sends none has no such order. Nor has a request that is overtaken by 400,000 others.
+Each command makes one more read, and of two commands that set the same thing at once, one may be refused. A request
+that is overtaken by 400,000 others has no such order. At first [the etag was optional](late-call-without-an-etag-lifts-a-newer-cordon.md).

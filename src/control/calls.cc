@@ -60,7 +60,7 @@ absl::StatusOr<cluster::Receipt> outcome_of(const cluster::Receipt& receipt) {
 
 absl::Status yield_to_later_calls(Calls::Write& write, const Calls::Subjects& subjects,
                                   const absl::StatusOr<Revision>& seen, const Fleet& fleet) {
-  if (!seen.ok() || *seen == kAnyRevision) return seen.status();
+  if (!seen.ok()) return seen.status();
   const store::Condition unchanged = fleet.no_new_decisions(key_of(subjects));
   write.transaction.conditions.push_back(unchanged);
   if (unchanged.revision <= *seen) return absl::OkStatus();

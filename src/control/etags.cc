@@ -43,7 +43,7 @@ bool is_of_same_vm(const std::string& etag, const Vm& vm, const Context& context
 }
 
 absl::StatusOr<Revision> revision_seen(const std::string& etag, const Context& context) {
-  if (etag.empty()) return kAnyRevision;
+  if (etag.empty()) return refused("the request lacks an etag; call GetCluster, and quote Cluster.etag");
   std::vector<uint64_t> numbers;
   for (const absl::string_view part : absl::StrSplit(etag, absl::MaxSplits('-', 3))) {
     if (uint64_t number = 0; absl::SimpleHexAtoi(part, &number)) numbers.push_back(number);
@@ -59,7 +59,7 @@ absl::StatusOr<Revision> revision_seen(const std::string& etag, const Context& c
 }
 
 absl::StatusOr<Revision> revision_seen(const std::string& etag, const Vm& vm, const Context& context) {
-  if (etag.empty()) return kAnyRevision;
+  if (etag.empty()) return refused("the request lacks an etag; call GetVm, and quote Vm.etag");
   Revision revision = 0;
   if (is_of_same_vm(etag, vm, context) && absl::SimpleAtoi(etag.substr(etag.rfind('-') + 1), &revision))
     return revision;

@@ -15,9 +15,8 @@ std::string etag_of(const cluster::Copy& copy, const Context& context);
 
 // Whether the etag is one that this VM has had in this generation.
 bool is_of_same_vm(const std::string& etag, const Vm& vm, const Context& context);
-inline constexpr Revision kAnyRevision = UINT64_MAX;
-// The revision that a Cluster.etag stands for. An empty one stands for any. It is refused if the store has lost that
-// moment, or if the receipts of the calls since may have expired.
+// The revision that a Cluster.etag stands for. It is refused if the store has lost that moment, or if the receipts of
+// the calls since may have expired.
 absl::StatusOr<Revision> revision_seen(const std::string& etag, const Context& context);
 // The same for a Vm.etag, which is refused unless it is of this VM.
 absl::StatusOr<Revision> revision_seen(const std::string& etag, const Vm& vm, const Context& context);

@@ -98,9 +98,10 @@ TEST_F(ApiTest, AChangeWhoseOutcomeWasLostTakesEffectOnce) {
 
 TEST_F(ApiTest, TwoControllersCannotFillOneSlot) {
   int created = 0;
+  const std::string creation = "host: 'b' spec { memory_bytes: 4096 }" + etag_of_cluster();
   for (Node& node : nodes) {
     for (const char* suffix : {"x", "y"}) {
-      auto request = parse<v1::CreateVmRequest>("host: 'b' spec { memory_bytes: 4096 } " + named(node.name + suffix));
+      auto request = parse<v1::CreateVmRequest>(creation + named(node.name + suffix));
       node.controller.api().create_vm(kCaller, request, [&](const auto& vm) { created += vm.ok(); });
     }
   }
@@ -112,8 +113,10 @@ TEST_F(ApiTest, TwoControllersCannotFillOneSlot) {
 TEST_F(Rig, TwoCreationsOfOneNameEachHoldTheirOwnSlot) {
   start_controller();
   add_host("large");
+  const std::string etag = etag_of_cluster();
   const auto create = [&](const std::string& name, const std::string& host) {
-    const auto request = parse<v1::CreateVmRequest>(named(name) + "host: '" + host + "' spec { memory_bytes: 4096 }");
+    const auto request =
+        parse<v1::CreateVmRequest>(named(name) + etag + "host: '" + host + "' spec { memory_bytes: 4096 }");
     asked->controller.api().create_vm(kCaller, request, [](const auto&) {});
   };
   for (int i = 0; i < 20; ++i) {
@@ -132,8 +135,9 @@ TEST_F(Rig, ACreationThatReachesTheStoreLateFindsItsSlotTaken) {
   start_controller();
   add_host("small", {.slots = 2});
   add_vm("first", "small");
+  const std::string etag = etag_of_cluster();
   const auto create = [&](const std::string& name) {
-    const auto request = parse<v1::CreateVmRequest>(named(name) + "host: 'small' spec { memory_bytes: 4096 }");
+    const auto request = parse<v1::CreateVmRequest>(named(name) + etag + "host: 'small' spec { memory_bytes: 4096 }");
     asked->controller.api().create_vm(kCaller, request, [](const auto&) {});
   };
   create("late");
@@ -161,12 +165,14 @@ TEST_F(Rig, ACreationAndAMigrationCannotFillOneSlot) {
     const std::string host = fmt::format("small{}", i);
     add_host(host, {.slots = 1 + static_cast<uint32_t>(i % 2)});
     add_vm(vm, "source");
-    const auto move = parse<v1::StartMigrationRequest>(fmt::format("vm: '{}' destination: '{}'", vm, host));
+    const std::string etag = etag_of_cluster();
+    const auto move =
+        parse<v1::StartMigrationRequest>(fmt::format("vm: '{}' destination: '{}'", vm, host) + etag_of_vm(vm));
     planner().controller.api().start_migration(kCaller, move, [](const auto&) {});
     wait(i * 250us);
     for (const char* suffix : {"x", "y"}) {
       const auto create = parse<v1::CreateVmRequest>(
-          fmt::format("name: '{}{}' host: '{}' spec {{ memory_bytes: 4096 }}", vm, suffix, host));
+          fmt::format("name: '{}{}' host: '{}' spec {{ memory_bytes: 4096 }}", vm, suffix, host) + etag);
       other_than(planner()).controller.api().create_vm(kCaller, create, [](const auto&) {});
     }
     wait(1s);
@@ -186,14 +192,16 @@ TEST_F(Rig, ThePlacementThatTakesTheLastSlotMayOvertakeAnother) {
     asked = &planner();
     add_vm(small + "-first", small);
     for (const char* suffix : {"-x", "-y"}) add_vm(source + suffix, source);
-    for (const char* suffix : {"-x", "-y"}) {
-      const auto move =
-          parse<v1::StartMigrationRequest>(fmt::format("vm: '{}{}' destination: '{}'", source, suffix, small));
-      planner().controller.api().start_migration(kCaller, move, [](const auto&) {});
+    const std::string etag = etag_of_cluster();
+    std::vector<v1::StartMigrationRequest> moves;
+    for (const std::string& vm : {source + "-x", source + "-y"}) {
+      moves.push_back(
+          parse<v1::StartMigrationRequest>(fmt::format("vm: '{}' destination: '{}'", vm, small) + etag_of_vm(vm)));
     }
+    for (const auto& move : moves) planner().controller.api().start_migration(kCaller, move, [](const auto&) {});
     wait(10ms + i * 100us);
-    const auto create =
-        parse<v1::CreateVmRequest>(fmt::format("name: '{0}-new' host: '{0}' spec {{ memory_bytes: 4096 }}", small));
+    const auto create = parse<v1::CreateVmRequest>(
+        fmt::format("name: '{0}-new' host: '{0}' spec {{ memory_bytes: 4096 }}", small) + etag);
     other_than(planner()).controller.api().create_vm(kCaller, create, [](const auto&) {});
     wait(200ms);
     const v1::Host after = call(&Api::get_host, named(small)).value();

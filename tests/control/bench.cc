@@ -83,7 +83,10 @@ class Bench : model::Scheduler, Clock, Network, Observer {
     request.mutable_limits()->set_parallel(2000);
     request.mutable_limits()->set_at_once(true);
     request.set_dry_run(dry_run);
-    controller_.api().start_drain({}, request, [this](const auto& drain) { last_drain_.set_name(drain->name()); });
+    controller_.api().get_cluster({}, [this, request](const auto& cluster) mutable {
+      request.set_etag(cluster->etag());
+      controller_.api().start_drain({}, request, [this](const auto& drain) { last_drain_.set_name(drain->name()); });
+    });
   }
 
   void measure(std::string_view what, Duration time, const std::function<void()>& begin) {

@@ -20,8 +20,6 @@ class LateRequestTest : public Rig {
     wait(7s);  // A controller that has just started calls nobody unreachable.
   }
 
-  std::string etag_of_vm() { return " etag: '" + call(&Api::get_vm, named("vm"))->etag() + "' "; }
-  std::string etag_of_cluster() { return " etag: '" + call(&Api::get_cluster, "")->etag() + "' "; }
   std::string fence_of(const std::string& name) { return fmt::format("{} run: {}", named(name), host(name).run); }
   void restart_controllers() {
     for (Node& node : nodes) node.kill();
@@ -30,7 +28,7 @@ class LateRequestTest : public Rig {
 };
 
 TEST_F(LateRequestTest, AKeyThatWasRefusedIsRefusedAtEveryControllerOnceTheObstacleIsGone) {
-  const std::string deletion = named("vm") + etag_of_vm() + "idempotency_key: 'k'";
+  const std::string deletion = named("vm") + etag_of_vm("vm") + "idempotency_key: 'k'";
   migrate("vm");
   const absl::Status refusal = call(&Api::delete_vm, deletion).status();
   ASSERT_EQ(refusal.code(), Code::kFailedPrecondition);
@@ -62,7 +60,7 @@ TEST_F(LateRequestTest, ACallIsNotRefusedWhileItsOwnWriteIsOnItsWay) {
 
 TEST_F(LateRequestTest, ACallIsNotPlannedAgainOnceItsCallerHasGone) {
   bool gone = false;
-  const auto request = parse<v1::ChangeRequest>(named("vm") + etag_of_vm());
+  const auto request = parse<v1::ChangeRequest>(named("vm") + etag_of_vm("vm"));
   store.weather.latency = 50ms;
   Api& api = asked->controller.api();
   api.run_for({kCaller, [&] { return std::exchange(gone, true) ? absl::CancelledError() : absl::OkStatus(); }},
@@ -72,7 +70,7 @@ TEST_F(LateRequestTest, ACallIsNotPlannedAgainOnceItsCallerHasGone) {
 }
 
 TEST_F(LateRequestTest, ADeletionOrAMigrationIsOfTheVmThatItsSenderSaw) {
-  const std::string etag = etag_of_vm();
+  const std::string etag = etag_of_vm("vm");
   migrate("vm");
   complete("vm");
   ASSERT_TRUE(call(&Api::delete_vm, named("vm") + etag).ok());
@@ -95,10 +93,40 @@ TEST_F(LateRequestTest, AHostsLateWordThatAVmIsGoneDoesNotRemoveALaterOne) {
   EXPECT_TRUE(call(&Api::get_vm, named("vm")).ok());
 }
 
+TEST_F(LateRequestTest, NoChangeIsMadeWithoutAnEtag) {
+  add_vm("idle", "a");
+  const std::string migration = named(migrate("vm"));
+  const std::string drain = named(start_drain("selector { hosts: 'a' } limits { parallel: 1 }"));
+  std::vector<absl::Status> answers;
+  const auto ask = [&]<typename Request, typename Response>(
+                       void (Api::*method)(const Caller&, Request, Reply<Response>), const std::string& text) {
+    (asked->controller.api().*method)(kCaller, parse<Request>(text),
+                                      [&](const auto& answer) { answers.push_back(answer.status()); });
+  };
+  ask(&Api::create_vm, named("new") + "spec { memory_bytes: 1 }");
+  ask(&Api::start_migration, "vm: 'idle'");
+  ask(&Api::update_migration, migration + "settings { deadline_ms: 500000 }");
+  ask(&Api::cancel_migration, migration);
+  ask(&Api::cordon_hosts, "selector { hosts: 'b' } reason: 'repairs'");
+  ask(&Api::uncordon_hosts, "selector { hosts: 'a' }");
+  ask(&Api::undrain_hosts, "selector { hosts: 'a' }");
+  ask(&Api::start_drain, "selector { hosts: 'b' }");
+  ask(&Api::update_drain, drain + "cap_bytes_per_s: 100000000");
+  ask(&Api::pause_drain, drain);
+  ask(&Api::cancel_drain, drain);
+  ask(&Api::set_host_bandwidth, "selector { hosts: 'a' } bandwidth { cap_bytes_per_s: 100000000 }");
+  ask(&Api::set_rack_bandwidth, "racks: 'r0' bandwidth { cap_bytes_per_s: 100000000 }");
+  asked->controller.api().revoke_certificate(kCaller, {}, parse<v1::RevokeCertificateRequest>(named("host:x")),
+                                             [&](const auto& answer) { answers.push_back(answer.status()); });
+  wait(1s);
+  ASSERT_EQ(answers.size(), 14);
+  for (const absl::Status& answer : answers) EXPECT_THAT(answer.ToString(), testing::HasSubstr("lacks an etag"));
+}
+
 TEST_F(LateRequestTest, NoCordonOrRevocationIsLiftedByARequestFromBeforeItWasMade) {
   const std::string early = etag_of_cluster();
   ASSERT_TRUE(call(&Api::cordon_hosts, "selector { hosts: 'a' hosts: 'b' } reason: 'repairs'").ok());
-  asked->controller.api().revoke_certificate(kCaller, {}, parse<v1::RevokeCertificateRequest>(named("host:x")),
+  asked->controller.api().revoke_certificate(kCaller, {}, parse<v1::RevokeCertificateRequest>(named("host:x") + early),
                                              [](const auto&) {});
   wait(1s);
   EXPECT_THAT(call(&Api::uncordon_hosts, "selector { hosts: 'a' }" + early), Fails(Code::kFailedPrecondition));
@@ -175,7 +203,7 @@ TEST_F(LateRequestTest, TheStoreItselfRefusesADrainThatALiftHasOvertaken) {
 
 TEST_F(LateRequestTest, NoVmIsCreatedOrMovedByARequestThatALaterOneHasReplaced) {
   const std::string creation = "spec { memory_bytes: 1 }" + etag_of_cluster();
-  const std::string move = "vm: 'vm'" + etag_of_vm();
+  const std::string move = "vm: 'vm'" + etag_of_vm("vm");
   migrate("vm");
   complete("vm");
   EXPECT_THAT(call(&Api::start_migration, move), Fails(Code::kFailedPrecondition));

@@ -270,7 +270,9 @@ TEST_F(MigrationTest, HowFarAFailedOneGotOutlivesItsTimeline) {
 }
 
 TEST_F(MigrationTest, UnknownFieldsInNewSettingsDoNotGrowTheRecord) {
-  auto request = parse<v1::UpdateMigrationRequest>(named(migrate("vm")) + "settings { pause_budget_ms: 100 }");
+  const std::string name = migrate("vm");
+  auto request =
+      parse<v1::UpdateMigrationRequest>(named(name) + etag_of_cluster() + "settings { pause_budget_ms: 100 }");
   v1::Settings& settings = *request.mutable_settings();
   settings.GetReflection()->MutableUnknownFields(&settings)->AddLengthDelimited(1000, std::string(1 << 20, 'x'));
   asked->controller.api().update_migration(kCaller, request, [](const auto& updated) { EXPECT_TRUE(updated.ok()); });

@@ -62,6 +62,15 @@ PuppetHost& Rig::add_host(const std::string& name, const HostPlan& plan) {
   return host;
 }
 
+void Rig::quote_etag(decltype(&Api::create_vms) /*method*/, v1::CreateVmsRequest& request) {
+  const std::string etag = call(&Api::get_cluster, "").value_or(v1::Cluster{}).etag();
+  for (v1::CreateVmRequest& vm : *request.mutable_vms()) vm.set_etag(etag);
+}
+
+void Rig::quote_etag(decltype(&Api::start_migration) /*method*/, v1::StartMigrationRequest& request) {
+  if (request.etag().empty()) request.set_etag(call(&Api::get_vm, named(request.vm())).value_or(v1::Vm{}).etag());
+}
+
 void Rig::quote_etag(decltype(&Api::delete_vm) /*method*/, v1::ChangeRequest& request) {
   if (request.etag().empty()) request.set_etag(call(&Api::get_vm, named(request.name())).value_or(v1::Vm{}).etag());
 }

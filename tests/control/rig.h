@@ -47,9 +47,12 @@ class Rig : public testing::Test {
   template <typename Request, typename Response>
   absl::StatusOr<Response> call(void (Api::*method)(const Caller&, Request, Reply<Response>), const std::string& text) {
     auto request = parse<Request>(text);
-    if constexpr (requires { quote_etag(method, request); }) quote_etag(method, request);
+    quote_etag(method, request);
     return await<Response>([&](auto reply) { (asked->controller.api().*method)(caller, request, reply); });
   }
+  // For a request in text form that is not made through call().
+  std::string etag_of_cluster() { return " etag: '" + call(&Api::get_cluster, "")->etag() + "' "; }
+  std::string etag_of_vm(const std::string& vm) { return " etag: '" + call(&Api::get_vm, named(vm))->etag() + "' "; }
   // Powers the host off, and fences its run.
   void fence(const std::string& name);
 
@@ -83,6 +86,13 @@ class Rig : public testing::Test {
   Node* asked = nullptr;
 
  private:
+  void quote_etag(auto /*method*/, auto& request) {
+    if (request.etag().empty()) request.set_etag(call(&Api::get_cluster, "").value_or(v1::Cluster{}).etag());
+  }
+  void quote_etag(decltype(&Api::create_cluster) /*method*/, v1::ChangeRequest& /*request*/) {}
+  void quote_etag(decltype(&Api::fence_host) /*method*/, v1::FenceHostRequest& /*request*/) {}
+  void quote_etag(decltype(&Api::create_vms) method, v1::CreateVmsRequest& request);
+  void quote_etag(decltype(&Api::start_migration) method, v1::StartMigrationRequest& request);
   void quote_etag(decltype(&Api::delete_vm) method, v1::ChangeRequest& request);
   void quote_etag(decltype(&Api::remove_host) method, v1::ChangeRequest& request);
   void quote_etag(decltype(&Api::adopt_vm) method, v1::UnrecordedVmRequest& request);

@@ -9,17 +9,22 @@ class Client {
  public:
   explicit Client(World& world, const std::string& name = "simulator") : world_(world), caller_{"operator:" + name} {}
 
-  // `done` hears the first definite answer.
+  // `done` hears the first definite answer. A request that has no etag gets one first, however long that takes.
   template <typename Request, typename Response>
   void change(
       void (control::Api::*method)(const control::Caller&, Request, control::Reply<Response>), Request request,
       std::type_identity_t<control::Reply<Response>> done = [](const auto&) {}) {
-    request.set_idempotency_key(fmt::format("{}-{}", caller_.value, ++keys_));
-    if (world_.log.traces()) {
-      world_.log.trace("client", "{} {}", Request::descriptor()->name(), request.ShortDebugString());
+    if constexpr (requires { request.etag(); }) {
+      if (request.etag().empty()) {
+        ++unanswered_;
+        return await_etag(request, [=, this](const std::string& etag) mutable {
+          --unanswered_;
+          request.set_etag(etag);
+          send(method, request, done);
+        });
+      }
     }
-    call<Response>([=, this](control::Api& api, auto reply) { (api.*method)(caller_, request, std::move(reply)); },
-                   std::move(done), request.idempotency_key());
+    send(method, std::move(request), std::move(done));
   }
 
   // As the command line does: it reads the etag at once or not at all, and then repeats the call that quotes it.
@@ -93,6 +98,30 @@ class Client {
   static bool is_definite(const absl::Status& status) {
     return !absl::IsUnavailable(status) && !absl::IsDeadlineExceeded(status) && !absl::IsAborted(status) &&
            !status.GetPayload(control::kRetryAfterMs);
+  }
+
+  template <typename Request, typename Response>
+  void send(void (control::Api::*method)(const control::Caller&, Request, control::Reply<Response>), Request request,
+            std::type_identity_t<control::Reply<Response>> done) {
+    request.set_idempotency_key(fmt::format("{}-{}", caller_.value, ++keys_));
+    if (world_.log.traces()) {
+      world_.log.trace("client", "{} {}", Request::descriptor()->name(), request.ShortDebugString());
+    }
+    call<Response>([=, this](control::Api& api, auto reply) { (api.*method)(caller_, request, std::move(reply)); },
+                   std::move(done), request.idempotency_key());
+  }
+
+  void await_etag(const v1::StartMigrationRequest& request, std::function<void(const std::string&)> then) {
+    get(&control::Api::get_vm, request.vm(),
+        [then](const absl::StatusOr<v1::Vm>& found) { then(found.ok() ? found->etag() : "none"); });
+  }
+
+  // A controller that does not have the cluster's store gives none.
+  void await_etag(const auto& request, std::function<void(const std::string&)> then) {
+    get(&control::Api::get_cluster, "", [=, this](const absl::StatusOr<v1::Cluster>& found) {
+      if (found.ok() && !found->etag().empty()) return then(found->etag());
+      world_.after(kBackoff, [=, this] { await_etag(request, then); });
+    });
   }
 
   static void read_etag(control::Api& api, const std::string& vm, auto then) {

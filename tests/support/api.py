@@ -1,5 +1,6 @@
-"""A bare gRPC client, which repeats nothing and hides nothing."""
+"""A bare gRPC client, which repeats nothing and hides nothing. It reads a change's etag first, unless it is given one."""
 
+import contextlib
 from pathlib import Path
 
 import grpc
@@ -12,6 +13,8 @@ _SERVICE = pb.DESCRIPTOR.services_by_name["Baton"]
 CALLS = [method.name for method in _SERVICE.methods]
 READS = [name for name in CALLS if name.startswith(("Get", "List", "Watch"))]
 CHANGES = [name for name in CALLS if name not in READS]
+# What these quote is for the test to choose.
+_NOT_DATED = ("CreateCluster", "DeleteVm", "FenceHost", "RemoveHost", "RecoverVms", "AdoptVm", "EndUnrecordedVm")
 # For hosts and for other controllers, on the same port.
 ATTACH, TELL = "/baton.cluster.Cluster/Attach", "/baton.cluster.Colleague/Tell"
 
@@ -37,7 +40,17 @@ class Api:
         request, response = getattr(pb, described.input_type.name), getattr(pb, described.output_type.name)
         connect = self.channel.unary_stream if name.startswith("Watch") else self.channel.unary_unary
         method = connect(f"/baton.v1.Baton/{name}", request.SerializeToString, response.FromString)
-        return lambda **fields: method(request(**fields), timeout=PATIENCE_S)
+        return lambda **fields: method(self._dated(name, request(**fields), "etag" in fields), timeout=PATIENCE_S)
+
+    def _dated(self, name, request, has_etag):
+        if has_etag or name in READS or name in _NOT_DATED:
+            return request
+        # If the read is refused, the change should be too, and that is the answer that a test wants.
+        with contextlib.suppress(grpc.RpcError):
+            etag = (self.GetVm(name=request.vm) if name == "StartMigration" else self.GetCluster()).etag
+            for each in request.vms if name == "CreateVms" else [request]:
+                each.etag = etag
+        return request
 
     def refusal(self, name, /, **fields):
         """The name of the status of a call that must fail, and its message."""

@@ -15,6 +15,7 @@ from .machines import CONTROLLERS, HOSTS, IP, TOP
 
 UNKNOWN = ("UNAVAILABLE", "DEADLINE_EXCEEDED")
 METHODS = pb.DESCRIPTOR.services_by_name["Baton"].methods_by_name
+HARMFUL = ("DeleteVm", "FenceHost", "RemoveHost", "RecoverVms", "AdoptVm", "EndUnrecordedVm")
 
 
 def brief(item):
@@ -86,6 +87,10 @@ class Operator:
     def change(self, rng, method, tries=8, **request):
         """Repeats a change with its key until it is answered. Copies wait at controllers that are held up."""
         request.setdefault("idempotency_key", f"key-{next(self.keys)}")
+        if "etag" in METHODS[method].input_type.fields_by_name and "etag" not in request:
+            if not (etag := self.read_etag(rng, request["vm"] if method == "StartMigration" else "", tries)):
+                return "UNAVAILABLE"
+            request["etag"] = etag
         for held_up in sorted(set(self.site.held_up) & set(CONTROLLERS)):
             self.site.spawn(self.call, held_up, method, request, 20)
         for _ in range(tries):
@@ -96,9 +101,17 @@ class Operator:
         self.sent.append((method, request))
         return status
 
+    def read_etag(self, rng, vm, tries):
+        """That VM's, or else the cluster's. None if no controller gives one."""
+        for _ in range(tries):
+            event = self.call(rng.choice(CONTROLLERS), "GetVm" if vm else "GetCluster", {"name": vm})
+            if etag := event["reply"]["etag"] if event["status"] == "OK" else event["status"] == "NOT_FOUND" and "none":
+                return etag
+            time.sleep(0.2)
+
     def repeat_late(self, rng):
         """Any earlier call arrives once more, however the store has fared. Those that can do harm are preferred."""
-        harmful = [each for each in self.sent if {"etag", "etags", "run"} & each[1].keys()]
+        harmful = [each for each in self.sent if each[0] in HARMFUL]
         self.site.spawn(
             self.call, rng.choice(CONTROLLERS), *rng.choice(rng.choice([self.sent, harmful or self.sent])), 10
         )

@@ -36,8 +36,10 @@ class Record:
         self.changes = [call for call in self.of["call"] if "idempotency_key" in call["request"]]
         self.tries = grouped(self.changes, lambda call: call["request"]["idempotency_key"])
         # An order that was refused excuses nothing.
-        self.deletions = [e for e in self.of["deleting"] if self.may_have_acted("etag", e["etag"])]
-        self.words = [e for e in self.of["word"] if self.may_have_acted("idempotency_key", e["key"])]
+        self.deletions = [
+            e for e in self.of["deleting"] if self.may_have_acted("etag", e["etag"], self.calls["DeleteVm"])
+        ]
+        self.words = [e for e in self.of["word"] if self.may_have_acted("idempotency_key", e["key"], self.changes)]
         self.words += self.of["round"] + list(self.creations_after_a_loss())
         stats, gone = grouped(self.of["stat"], lambda stat: stat["pid"]), {e["pid"]: e for e in self.of["gone"]}
         killed = {pid: event["t0"] for event in reversed(self.of["killed"]) for pid in event["pids"]}
@@ -70,8 +72,8 @@ class Record:
         if refused and all(self.calm(min(call["t0"], refused), max(call["t1"], refused)) for call in unsure):
             return False
 
-    def may_have_acted(self, field, value):
-        keys = {call["request"]["idempotency_key"] for call in self.changes if call["request"].get(field) == value}
+    def may_have_acted(self, field, value, calls):
+        keys = {call["request"]["idempotency_key"] for call in calls if call["request"].get(field) == value}
         return any(self.took_effect(self.tries[key]) is not False for key in keys)
 
     def creations_after_a_loss(self):

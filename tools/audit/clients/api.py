@@ -34,6 +34,10 @@ def _plain(message):
     return MessageToDict(message, including_default_value_fields=True, preserving_proto_field_name=True)
 
 
+def _lacks_etag(method, request):
+    return "etag" in _METHODS[method].input_type.fields_by_name and not request.get("etag")
+
+
 class Client:
     def __init__(self, endpoints, certificates, history, draws, caller):
         files = [Path(certificates, name).read_bytes() for name in ("ca.crt", "tls.key", "tls.crt")]
@@ -51,6 +55,8 @@ class Client:
     async def change(self, method, **request):
         """The answer, or None if it is refused. It may first be sent to two controllers at once, and hung up on."""
         request = {"idempotency_key": f"{self._caller}-{next(self._serials)}", **request}
+        while _lacks_etag(method, request):
+            request["etag"] = await self._read_etag(method, request)
         if self._draws.random() < 0.4:
             patience = [self._draws.choice([0.002, 0.01, _TIMEOUT_S]) for _ in range(2)]
             await asyncio.gather(*(self._try(method, request, seconds) for seconds in patience))
@@ -60,7 +66,8 @@ class Client:
         return answer
 
     async def change_once(self, method, **request):
-        """For a request that rests on what the caller has just seen, and has no etag to say so."""
+        """For a request that rests on more than its etag can say, and so must not be sent again later."""
+        request["etag"] = await self._read_etag(method, request)
         await self._try(method, {"idempotency_key": f"{self._caller}-{next(self._serials)}", **request}, _TIMEOUT_S)
 
     async def read_all(self, method, key, **request):
@@ -85,6 +92,14 @@ class Client:
                     self._history.record("watched", stream=stream, migration=_plain(migration))
             except grpc.RpcError:
                 await asyncio.sleep(0.2)
+
+    async def _read_etag(self, method, request):
+        """Empty if the controller does not have the cluster's store."""
+        if method == "StartMigration":
+            return (await self.read("GetVm", name=request["vm"]) or {"etag": "none"})["etag"]
+        if not (etag := (await self.read("GetCluster"))["etag"]):
+            await asyncio.sleep(0.02)
+        return etag
 
     async def _until_known(self, method, request):
         while True:
