@@ -58,6 +58,8 @@ void add_global_flags(CLI::App& app, Context::Flags& flags) {
   CLI::Option* certs = app.add_option("--certs", flags.certs, "The directory of your certificate")
                            ->type_name("DIR")
                            ->envname("BATON_CERTS");
+  // Off by default. It gains nothing but a way to controllers that run with --insecure; see security/flags.h, which
+  // names the journal entry.
   app.add_flag("--insecure", flags.insecure, "Use no TLS")->excludes(certs);
   add_duration(
       app, "--timeout", [&](Duration timeout) { flags.timeout = timeout; },

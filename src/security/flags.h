@@ -15,6 +15,9 @@ struct Flags {
   void add_to(CLI::App& app) {
     app.add_option("--certs", certs, "A directory with ca.crt, tls.crt and tls.key, from `baton certs`")
         ->type_name("DIR");
+    // Saves certificates, handshakes and encryption. The gain was not measured; journal/short-of-cores.md says where
+    // handshakes cost time. Off by default, since every check of a caller goes with it. Turn it on only to debug or
+    // measure, on a network of your own.
     app.add_flag("--insecure", insecure, "No TLS: anyone who can connect can do anything");
   }
 

@@ -16,6 +16,9 @@ struct Flags {
     auto* members = app.add_option("--store", options.members, "The store's members")->delimiter(',');
     auto* own = app.add_option("--store-certs", options.certificates, "A store-client's certificate directory");
     own->type_name("DIR");
+    // Saves running baton-store; no difference in speed was measured. Off by default, since a stock etcd lets a member
+    // vote with an old disk. Turn it on if someone already operates an etcd and guards against that
+    // (journal/rebuilding-store-members.md).
     auto* prefix = app.add_option("--etcd-prefix", options.prefix, "--store is a stock etcd: keep all keys under this");
     prefix->type_name("PREFIX/")->excludes(own);
     auto* authority = app.add_option("--etcd-ca", options.tls.authority, "The authority of that etcd's certificates");
@@ -23,6 +26,8 @@ struct Flags {
     auto* key = app.add_option("--etcd-key", options.tls.key, "The key of --etcd-cert")->type_name("FILE");
     auto* certificate = app.add_option("--etcd-cert", options.tls.certificate, "A client certificate for that etcd");
     key->needs(certificate->type_name("FILE")->needs(authority, key));
+    // Off by default, since anyone on the path could change the records. Turn it on only for an etcd that offers no
+    // TLS, on a network that you trust. Any gain in speed was not measured, and it has no journal entry.
     app.add_flag("--etcd-insecure", etcd_insecure, "That etcd has no TLS")->needs(prefix)->excludes(authority);
     return members->type_name("HOST:PORT");
   }

@@ -58,6 +58,8 @@ class Network:
     rtt_ms: float = 0
     jitter_ms: float = 0
     loss: float = key(0.0, below=1)
+    # Off by default, so that a run shows what Baton finds out by itself. Turn it on to play an operator who sets
+    # capacities: 1.07 times the floor against 1.10, in the simulator (journal/drain-scheduling.md).
     declared: bool = False
 
 
@@ -72,6 +74,8 @@ class HostGroup:
     device_slots: int = not_supported(0)
     protocol: str = key("reusable", one_of=("reusable", "legacy"))
     device_models: tuple[str, ...] = key(("a1",), pattern=NAME)
+    # Fits 40,000 hosts on one machine (journal/hollow-hosts.md). Off by default, since their VMs have no bytes to
+    # check. Turn it on to load the controllers.
     hollow: bool = False
 
 
@@ -129,6 +133,8 @@ class VmGroup:
     hot_fraction: float = key(0.1, most=1)
     page_skew: float = 0.0
     client_writes_s: float = 0.0
+    # This and `needs_throttle` are off by default. `packed` in spec.proto and `max_guest_loss_ms` in progress.proto say
+    # why.
     packed: bool = False
     expect: str = key("complete", one_of=("complete", "abort", "either"))
     reasons: tuple[str, ...] = key((), one_of=REASONS)
@@ -147,6 +153,7 @@ class Drain(Action):
     drain: str = key()
     hosts: int = 0
     parallel: int = 0
+    # Off by default, as `at_once` in api.proto is, which says why.
     at_once: bool = False
 
 
