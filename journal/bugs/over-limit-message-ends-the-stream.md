@@ -1,10 +1,13 @@
-# A host's own message that is over a bound ends its stream (open)
+# A host's own message that was over a bound ended its stream
 
-One report with a name of 2,000 bytes ended the sender's stream with `INVALID_ARGUMENT`.
+**How it showed.** One report with a name of 2,000 bytes ended the sender's stream with `INVALID_ARGUMENT`, and with it the writes of
+all that host's VMs. The review of security found it. No way is known to make an honest agent send one.
 
-A controller refuses such a message whole, and may not have parsed it, so it cannot tell which request to fail.
+**Cause.** Ending the stream was the controller's only way to say why it had refused a message.
 
-No fix was built. To drop it silently would leave a write unanswered, and the host would not learn why. What peers send
-is cut to size before it is passed on, so no way is known to make an honest agent send one.
+**Fix.** It now drops the message, or only the bad reports of a heartbeat, and sends the reason, which the agent logs. A write that is
+dropped is repeated, as any unanswered one is. A bad Hello still ends the stream, which has nothing else on it then.
 
-`tests/reproductions/security/over-limit-message-ends-the-stream.py` shows it, and is expected to fail.
+**Test.** The script of this name. It now also sends a bad change, and checks the reasons and that the stream still serves.
+
+**Cost.** `ControllerMessage` has a new kind, which older agents ignore. A refusal still costs the host as much as a registration.

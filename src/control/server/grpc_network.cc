@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "base/log.h"
+#include "control/bounds.h"
 #include "control/server/outbox.h"
 #include "control/validation.h"
 #include "security/grpc.h"
@@ -32,6 +33,18 @@ constexpr Bytes kMessageCost{256};
 Bytes cost_of(const cluster::HostMessage& message) {
   if (message.has_hello()) return kHelloCost;
   return message.has_change() ? kChangeCost : kMessageCost;
+}
+
+// Returns true if what is left is a heartbeat within its bounds.
+bool drop_bad_reports(cluster::HostMessage& message) {
+  if (!message.has_heartbeat()) return false;
+  auto& reports = *message.mutable_heartbeat()->mutable_vms();
+  google::protobuf::RepeatedPtrField<cluster::HostHeartbeat::VmReport> good;
+  for (auto& report : reports) {
+    if (enforce_bounds(report).ok()) good.Add(std::move(report));
+  }
+  reports.Swap(&good);
+  return enforce_bounds(message).ok();
 }
 
 }  // namespace
@@ -104,11 +117,13 @@ class GrpcNetwork::HostStream final : public Outbox<HostReactor, cluster::Contro
     const Duration debt = account_->charge(size + (status.ok() ? cost_of(message) : kHelloCost), core_.now());
     if (!status.ok()) {
       log::warning("refused a host's message", {{"host", host_}, {"why", std::string{status.message()}}});
-      return end(to_grpc(status));
+      if (!greeted_ || message.has_hello()) return end(to_grpc(status));
+      if (!absl::IsInvalidArgument(status) || !drop_bad_reports(message)) message.Clear();
     }
     greeted_ = true;
     const bool hold = ++unheard_ >= kMostUnheard || debt > Duration::zero();
-    core_.run([self = self(), message = std::move(message), hold, debt] {
+    core_.run([self = self(), message = std::move(message), status, hold, debt] {
+      if (!status.ok()) self->explain_refusal(status);
       self->deliver(message);
       if (hold) self->read_after(debt);
     });
@@ -122,6 +137,13 @@ class GrpcNetwork::HostStream final : public Outbox<HostReactor, cluster::Contro
       return absl::PermissionDeniedError("this certificate is host " + host_ + "'s, and no other's");
     }
     return validate(message.hello().spec());
+  }
+
+  // The stream goes on, since it carries the writes of the host's other VMs.
+  void explain_refusal(const absl::Status& status) {
+    cluster::ControllerMessage message;
+    message.set_refused(std::string{status.message()});
+    send(std::move(message));
   }
 
   void deliver(const cluster::HostMessage& message) {
