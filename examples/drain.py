@@ -13,7 +13,7 @@ from pathlib import Path
 import grpc
 from baton.v1 import api_pb2, api_pb2_grpc
 
-OUTCOME_UNKNOWN = (grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.DEADLINE_EXCEEDED)
+OUTCOME_UNKNOWN = ("UNAVAILABLE", "DEADLINE_EXCEEDED", "UNKNOWN", "INTERNAL")
 
 
 def connect(address, certificates):
@@ -30,7 +30,7 @@ def call(method, request, tries=10):
         try:
             return method(request, timeout=5)
         except grpc.RpcError as error:
-            if error.code() not in OUTCOME_UNKNOWN or not tries_left:
+            if error.code().name not in OUTCOME_UNKNOWN or not tries_left:
                 sys.exit(f"{error.code().name}: {error.details()}")
             time.sleep(1)
 

@@ -18,6 +18,7 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 **The API and the command line**
 
 - `host fence` needs `--run`. Every change must quote an etag, so a client of the API reads one first. Run numbers jump.
+- A command that creates or deletes only some of its VMs exits with 1. Numbers are decimal, and a label's key may be given once.
 - A migration can end as `OUTCOME_LOST`, and a repeated call can find that its record has expired.
 - `Drain.least_seconds_left` is gone, and the time left is "not known" more often.
 - `--max-guest-loss` and `vm create --name-is-new` are new. Each lifts one of the refusals above.

@@ -53,7 +53,7 @@ groups:
           summary: "No VM that goes down starts again until {{ $value }} more hosts attach. See `baton cluster show`."
 
       - alert: BatonStoreRolledBack
-        expr: max(changes(baton_store_restored_at_revision[1h])) > 0
+        expr: max(changes(baton_store_restore[1h])) > 0
         labels: { severity: ticket }
         annotations:
           summary: "The store has lost writes. Repeat the deletions, drains and revocations that came after its backup."

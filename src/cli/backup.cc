@@ -15,6 +15,7 @@
 #include "cli/error.h"
 #include "control/keys.h"
 #include "control/timelines.h"
+#include "store/checksum.h"
 #include "store/snapshot.h"
 
 namespace baton::cli {
@@ -145,7 +146,10 @@ Contents read_file(const fs::path& file) {
   Contents contents;
   for (cluster::BackupItem item; google::protobuf::util::ParseDelimitedFromZeroCopyStream(&item, &stream, nullptr);
        item.Clear()) {
-    if (item.key().empty() && item.checksum() == checksum_of(contents) && contents.contains(keys::kCluster)) {
+    if (item.key().empty() && item.checksum() == checksum_of(contents)) {
+      // A command line of an earlier version knows nothing of the values' own checksums, and so copies them.
+      for (auto& [key, value] : contents) value = store::without_checksum(key, std::move(value));
+      if (cluster_in(contents).value.empty()) break;
       return contents;
     }
     contents[item.key()] = item.value();

@@ -35,6 +35,9 @@ Exit exit_for(grpc::StatusCode code) {
     case grpc::UNAVAILABLE:
     case grpc::DEADLINE_EXCEEDED:
     case grpc::CANCELLED:
+    // These are what gRPC says of an answer that was damaged or cut short.
+    case grpc::UNKNOWN:
+    case grpc::INTERNAL:
       return Exit::kUnreachable;
     case grpc::UNAUTHENTICATED:
     case grpc::PERMISSION_DENIED:
@@ -127,10 +130,26 @@ void Client::retry(const std::function<grpc::Status(Stub&, grpc::ClientContext&)
   }
 }
 
-std::string Client::moment() {
+v1::GetRequest Client::late_look(const std::string& name) const {
+  v1::GetRequest request;
+  request.set_name(name);
+  request.set_waited_ms(to_ms(Time::clock::now() - made_at_));
+  return request;
+}
+
+std::string Client::first_etag_of_vm(const std::string& name) {
+  v1::Vm vm;
+  retry([&](Stub& stub, grpc::ClientContext& context) {
+    const grpc::Status status = stub.GetVm(&context, late_look(name), &vm);
+    return status.error_code() == grpc::NOT_FOUND ? grpc::Status::OK : status;
+  });
+  return vm.etag();
+}
+
+std::string Client::first_etag() {
   v1::Cluster cluster;
   retry([&](Stub& stub, grpc::ClientContext& context) {
-    const grpc::Status status = stub.GetCluster(&context, {}, &cluster);
+    const grpc::Status status = stub.GetCluster(&context, late_look(""), &cluster);
     const bool wrong_store =
         cluster.state() == v1::Cluster::NOT_CREATED || cluster.state() == v1::Cluster::OTHER_CLUSTER;
     return status.ok() && wrong_store ? grpc::Status(grpc::UNAVAILABLE, cluster.advice()) : status;

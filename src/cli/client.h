@@ -45,8 +45,10 @@ class Client {
     return call(method, request);
   }
 
-  // A Cluster.etag. It waits for a controller that has the right store, as a change would.
-  std::string moment();
+  // A Cluster.etag, or a Vm.etag, which is empty if there is no such VM. They wait for a controller that has the right
+  // store, as a change would, but the etag is as of when this client was made.
+  std::string first_etag();
+  std::string first_etag_of_vm(const std::string& name);
 
   // Each gathers pages until it has `limit` items or there are no more.
   std::vector<v1::Host> list(v1::ListHostsRequest request, size_t limit);
@@ -70,6 +72,7 @@ class Client {
 
  private:
   void dial(size_t controller);
+  v1::GetRequest late_look(const std::string& name) const;
   void retry(const std::function<grpc::Status(Stub&, grpc::ClientContext&)>& attempt);
 
   std::vector<std::string> controllers_;
@@ -77,6 +80,7 @@ class Client {
   // Empty unless the certificate is not valid now, in which case no retry can help.
   std::string certificate_problem_;
   Duration patience_;
+  const Time made_at_ = Time::clock::now();
   size_t current_ = 0;
   std::unique_ptr<Stub> stub_;
 };

@@ -27,6 +27,7 @@ std::vector<std::string> start_for_the_first_time(LocalCluster& cluster) {
 
 void up(Context& context, const ClusterShape& shape, bool shape_given) {
   const std::string& dir = context.flags.dir;
+  const Descriptor lock = LocalCluster::lock(dir);
   const bool exists = LocalCluster::exists(dir);
   if (exists && shape_given) {
     throw Error(Exit::kRefused, fmt::format("{} already holds a cluster, whose shape is fixed. Run 'baton up' without "
@@ -72,7 +73,9 @@ void add_down(CLI::App& app, Context& context) {
   CLI::App& command = add_command(app, "down", "Stop the cluster on this machine, VMs included, and delete it",
                                   {"baton down", "baton down --keep && baton up"});
   auto& keep = on_run<bool>(command, [&](bool keep) {
-    LocalCluster cluster = LocalCluster::open(context.flags.dir);
+    const std::string& dir = context.flags.dir;
+    const Descriptor lock = std::filesystem::exists(dir) ? LocalCluster::lock(dir) : Descriptor{};
+    LocalCluster cluster = LocalCluster::open(dir);
     const size_t ended = cluster.stop();
     if (!keep) cluster.remove();
     context.print({fmt::format("Stopped every process ({}), and {} {}.\n", ended, keep ? "kept" : "deleted",

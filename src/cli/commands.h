@@ -15,8 +15,6 @@ std::string etag_of_vm(Client& client, const std::string& name);
 // The same as wait_until, after a change. A store that has lost the change can look as if it had taken effect, so
 // `repeat` then makes the call again, with its key.
 void await_effect(const std::string& what, const std::function<bool()>& settled, const std::function<void()>& repeat);
-// For a command that uses Context::etags.
-CLI::Option* add_etag(CLI::App& command, Context& context);
 
 // up, down, certs, web and audit.
 void add_cluster_commands(CLI::App& app, Context& context);

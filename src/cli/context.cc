@@ -1,7 +1,7 @@
 // Finds the cluster, and prints views once or as they change.
 #include "cli/context.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <google/protobuf/util/json_util.h>
 
 #include <random>
@@ -46,6 +46,15 @@ v1::ChangeRequest Context::change(const std::string& name) {
   return request;
 }
 
+const std::string& Context::etag(const std::string& vm) {
+  if (flags.etags.size() > 1) throw Error(Exit::kBadInput, "this command takes only one --etag");
+  if (flags.etags.empty()) {
+    const std::string etag = vm.empty() ? client().first_etag() : client().first_etag_of_vm(vm);
+    flags.etags = {etag.empty() ? "none" : etag};
+  }
+  return flags.etags[0];
+}
+
 std::vector<std::string> Context::etags(const std::vector<std::string>& names,
                                         const std::function<std::string(Client&, const std::string&)>& read) {
   if (flags.etags.size() == names.size()) return flags.etags;
@@ -56,6 +65,15 @@ std::vector<std::string> Context::etags(const std::vector<std::string>& names,
     etags.push_back(etag.empty() ? "none" : etag);
   }
   return flags.etags = etags;
+}
+
+std::string Context::advice_on_repeating() const {
+  if (flags.idempotency_key.empty()) return "";
+  if (flags.etags.empty()) return ". This command sent no change; look again before you repeat it";
+  std::string advice = ". To repeat the change safely, ";
+  if (!meant_by_all.empty()) advice += fmt::format("put {} in place of --all, and ", fmt::join(meant_by_all, " "));
+  return fmt::format("{}add --etag {} --idempotency-key {}", advice, fmt::join(flags.etags, " --etag "),
+                     flags.idempotency_key);
 }
 
 void Context::print(const View& view) const {

@@ -52,22 +52,28 @@ class Context {
   Flags flags;
   // What the program returns if the command throws nothing.
   Exit exit = Exit::kOk;
+  // The names that --all stood for.
+  std::vector<std::string> meant_by_all;
 
   Client& client();
   // The same for the whole command, and so for each retry of its call.
   const std::string& idempotency_key();
   v1::ChangeRequest change(const std::string& name);
-  // Gives a request the command's key, and says that it is about the cluster as it is now.
+  // That of --etag, or else the cluster's or that VM's, as of when the command was given.
+  const std::string& etag(const std::string& vm = "");
+  // Gives a request the command's key and the cluster's etag.
   template <typename Request>
   Request dated(Request request) {
     request.set_idempotency_key(idempotency_key());
-    request.set_etag(client().moment());
+    request.set_etag(etag());
     return request;
   }
   // One for each name: those of --etag, or else what `read` finds now. A command is about the moment at which it is
   // given, so they are read at once or not at all. Only the call that quotes them is repeated.
   std::vector<std::string> etags(const std::vector<std::string>& names,
                                  const std::function<std::string(Client&, const std::string&)>& read);
+  // For a command that got no answer. A repeat must quote what this one saw, or it could undo what was done since.
+  std::string advice_on_repeating() const;
 
   void print(const View& view) const;
   // For people only: JSON output leaves it out.

@@ -79,7 +79,12 @@ void require_all_found(const v1::HostSelector& selector, const std::vector<v1::H
   for (const std::string& rack : selector.racks()) {
     if (!racks.contains(rack)) throw missing("no host is in rack " + rack);
   }
-  if (hosts.empty()) throw missing("no host carries those labels");
+  const auto carries_labels = [&](const v1::Host& host) {
+    return std::all_of(selector.labels().begin(), selector.labels().end(), [&](const auto& label) {
+      return host.spec().labels().contains(label.first) && host.spec().labels().at(label.first) == label.second;
+    });
+  };
+  if (std::ranges::none_of(hosts, carries_labels)) throw missing("no host carries those labels");
 }
 
 struct SafetyArguments {

@@ -3,6 +3,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include <charconv>
 #include <cmath>
 
 #include "cli/error.h"
@@ -33,7 +34,28 @@ CLI::Option* add_each(CLI::App& command, const std::string& name, const std::fun
   return option->allow_extra_args(option->get_positional());
 }
 
+// CLI11 would read 010 as 8, and make what it can of a number that does not fit.
+template <typename Number>
+CLI::Validator decimal() {
+  const auto rewrite = [](std::string& text) -> std::string {
+    Number number = 0;
+    const auto [rest, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+    if (error != std::errc{} || rest != text.data() + text.size()) return "'" + text + "' is not a number that fits";
+    text = std::to_string(number);
+    return "";
+  };
+  return {rewrite, ""};
+}
+
 }  // namespace
+
+void read_numbers_as_decimal(CLI::App& app) {
+  for (CLI::Option* option : app.get_options()) {
+    if (option->get_type_name().starts_with("UINT")) option->transform(decimal<uint64_t>());
+    if (option->get_type_name().starts_with("INT")) option->transform(decimal<int64_t>());
+  }
+  for (CLI::App* command : app.get_subcommands({})) read_numbers_as_decimal(*command);
+}
 
 CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& description,
                       const std::vector<std::string>& examples) {
@@ -80,7 +102,8 @@ void add_settings(CLI::App& command, v1::Settings& settings) {
       .add_option_function<uint32_t>(
           "--max-throttle", [&](uint32_t percent) { settings.set_max_throttle_percent(percent); },
           "The most that a guest may be slowed; 0 forbids it (default 99)")
-      ->type_name("PERCENT");
+      ->type_name("PERCENT")
+      ->transform(decimal<uint32_t>());
   add_duration(
       command, "--max-guest-loss", [&](Duration loss) { settings.set_max_guest_loss_ms(to_ms(loss)); },
       "All that a guest may lose to pauses and throttling (default 1s, or three pause budgets)");
@@ -92,7 +115,11 @@ void add_selector(CLI::App& command, v1::HostSelector& selector) {
   const auto add_label = [&](const std::string& label) {
     const size_t equals = label.find('=');
     if (equals == std::string::npos) throw CLI::ValidationError("--label", "'" + label + "' is not KEY=VALUE");
-    (*selector.mutable_labels())[label.substr(0, equals)] = label.substr(equals + 1);
+    const std::string key = label.substr(0, equals);
+    if (selector.labels().contains(key)) {
+      throw CLI::ValidationError("--label", "a host has one value for '" + key + "'; give a command for each value");
+    }
+    (*selector.mutable_labels())[key] = label.substr(equals + 1);
   };
   add_each(command, "HOST", add_host, "These hosts")->type_name("");
   add_each(command, "--host", add_host, "The same, for a host whose name is also a command")->type_name("NAME");

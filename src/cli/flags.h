@@ -12,6 +12,9 @@
 
 namespace baton::cli {
 
+// For every flag and argument that takes a whole number, once all the commands have been added.
+void read_numbers_as_decimal(CLI::App& app);
+
 // A command whose help ends with the examples.
 CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& description,
                       const std::vector<std::string>& examples = {});

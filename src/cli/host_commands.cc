@@ -38,14 +38,13 @@ std::string etag_of_host(Client& client, const std::string& name) {
 
 // Only a fence after a restore needs it. So one that is given while no controller answers goes without.
 std::string etag_if_known(Context& context, const std::string& name) {
-  if (!context.flags.etags.empty()) return context.etags({name}, etag_of_host)[0];
-  return context.client().without_waiting([&]() -> std::string {
+  return context.etags({name}, [](Client& client, const std::string& host) -> std::string {
     try {
-      return etag_of_host(context.client(), name);
+      return etag_of_host(client, host);
     } catch (const Error&) {
       return {};
     }
-  });
+  })[0];
 }
 
 void fence(Context& context, FenceArguments arguments) {
@@ -76,7 +75,6 @@ void add_fence(CLI::App& host, Context& context) {
   command.add_option_function<uint64_t>(
       "--run", [&](uint64_t run) { arguments.request.set_run(run); },
       "Required: the run that 'baton host show' gave; refused if the host has started again since");
-  add_etag(command, context);
 }
 
 void add_remove(CLI::App& host, Context& context) {
@@ -89,7 +87,6 @@ void add_remove(CLI::App& host, Context& context) {
     const v1::Host removed = context.client().call(&Stub::RemoveHost, request);
     context.print({fmt::format("Removed {}.\n", removed.spec().name()), to_json(removed)});
   });
-  add_etag(command, context);
   add_text(command, "HOST", &name, "Its name")->required();
 }
 

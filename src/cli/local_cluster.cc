@@ -3,13 +3,17 @@
 
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/file.h>
+#include <sys/stat.h>
 
 #include <fstream>
 #include <nlohmann/json.hpp>
 #include <random>
 #include <thread>
 
+#include "base/system_error.h"
 #include "cli/error.h"
 #include "security/authority.h"
 
@@ -49,6 +53,19 @@ fs::path LocalCluster::default_dir() {
   if (const char* state = std::getenv("XDG_STATE_HOME")) return fs::path(state) / "baton";
   const char* home = std::getenv("HOME");
   return fs::path(home != nullptr ? home : ".") / ".local/state/baton";
+}
+
+Descriptor LocalCluster::lock(const fs::path& dir) {
+  for (;;) {
+    fs::create_directories(dir);
+    Descriptor folder{::open(dir.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
+    struct stat status = {};
+    if (!folder || ::flock(folder.get(), LOCK_EX) != 0 || ::fstat(folder.get(), &status) != 0) {
+      throw_system_error("cannot lock " + dir.string());
+    }
+    // Otherwise the command that held the lock has deleted it.
+    if (status.st_nlink > 0) return folder;
+  }
 }
 
 bool LocalCluster::exists(const fs::path& dir) {

@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "base/descriptor.h"
 #include "cli/client.h"
 #include "cli/free_ports.h"
 #include "cli/processes.h"
@@ -38,6 +39,8 @@ class LocalCluster {
   };
 
   static std::filesystem::path default_dir();
+  // Makes the directory if need be, and waits until no other `baton up` or `baton down` is at work on it.
+  static Descriptor lock(const std::filesystem::path& dir);
   static bool exists(const std::filesystem::path& dir);
   // Chooses free ports and makes certificates, in a directory that must be new or empty. Starts nothing.
   static LocalCluster create(const std::filesystem::path& dir, const ClusterShape& shape);

@@ -66,6 +66,9 @@ void add_global_flags(CLI::App& app, Context::Flags& flags) {
       "How long to keep trying for an answer (default 15s)");
   app.add_option("--idempotency-key", flags.idempotency_key, "A change repeated with the same key is made only once")
       ->type_name("KEY");
+  app.add_option("--etag", flags.etags, "As it was shown to you. A change is refused if that is out of date")
+      ->type_name("ETAG")
+      ->allow_extra_args(false);
 }
 
 Exit complain(Exit exit, const std::string& message) {
@@ -99,6 +102,7 @@ Exit run(int argc, char** argv) {
   add_migration_commands(app, context);
   add_revocation_commands(app, context);
   add_completion_command(app, context);
+  read_numbers_as_decimal(app);
 
   try {
     app.parse(argc, argv);
@@ -116,11 +120,8 @@ Exit run(int argc, char** argv) {
     const std::string problem = unknown.empty() ? error.what() : "'" + unknown.front() + "' is not expected here";
     return complain(Exit::kBadInput, fmt::format("{}; see '{} --help'", problem, words));
   } catch (const Error& error) {
-    const bool changing = error.exit() == Exit::kUnreachable && !context.flags.idempotency_key.empty();
-    std::string advice = ". To repeat the change safely, add ";
-    for (const std::string& etag : context.flags.etags) advice += "--etag " + etag + " ";
-    advice += "--idempotency-key " + context.flags.idempotency_key;
-    return complain(error.exit(), error.what() + (changing ? advice : ""));
+    const std::string advice = error.exit() == Exit::kUnreachable ? context.advice_on_repeating() : "";
+    return complain(error.exit(), error.what() + advice);
   }
 }
 

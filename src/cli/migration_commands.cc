@@ -30,9 +30,7 @@ struct MigrateArguments {
 
 void migrate(Context& context, MigrateArguments arguments) {
   arguments.request.set_idempotency_key(context.idempotency_key());
-  // With no etag, a late try could move a VM that has been given this name since.
-  const std::string etag = etag_of_vm(context.client(), arguments.request.vm());
-  arguments.request.set_etag(etag.empty() ? "none" : etag);
+  arguments.request.set_etag(context.etag(arguments.request.vm()));
   const v1::Migration migration = context.client().call(&Stub::StartMigration, arguments.request);
   const std::string started = fmt::format("Started migration {}.", migration.name());
   if (arguments.no_wait) return context.print({started + "\n", to_json(migration)});

@@ -101,7 +101,6 @@ void add_resolution(CLI::App& command, Context& context, decltype(&adopt) resolv
     given.set_idempotency_key(context.idempotency_key());
     resolve(context, given);
   });
-  add_etag(command, context);
   add_text(command, "VM", request.mutable_name(), "Its name")->required();
   add_text(command, "--on", request.mutable_host(), "The host that holds it")->required();
 }
@@ -116,6 +115,7 @@ void recover(Context& context, RecoverArguments arguments) {
   constexpr size_t kVmsInOneCall = 25;
   std::vector<std::string>& names = arguments.names;
   if (arguments.all == !names.empty()) throw Error(Exit::kBadInput, "name some VMs, or give --all");
+  if (arguments.all && !context.flags.etags.empty()) throw Error(Exit::kBadInput, "--etag needs names, and not --all");
   // Nothing else could tell that a colleague has just gone back to that journal.
   if (arguments.earlier_journal && context.flags.etags.empty()) {
     throw Error(Exit::kBadInput, "say which copy is to be ended: add --etag, with the etag that 'baton vm show' gave");
@@ -129,6 +129,8 @@ void recover(Context& context, RecoverArguments arguments) {
       names.push_back(vm.name());
       etags.push_back(vm.etag());
     }
+    context.meant_by_all = names;
+    context.flags.etags = etags;
   }
   std::vector<v1::Vm> recovered;
   std::string refusal;
@@ -171,7 +173,6 @@ void add_recover(CLI::App& vm, Context& context) {
       .add_flag("--earlier-journal", arguments.earlier_journal,
                 "End the running copy, and start from the journal that was set aside when it was adopted")
       ->excludes(all);
-  add_etag(command, context)->excludes(all);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // baton vm: create, list, show and delete.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
+#include <ranges>
 #include <thread>
 
 #include "cli/commands.h"
@@ -90,6 +91,19 @@ v1::Vm await_start(Context& context, const std::string& name) {
   return vm;
 }
 
+// Each VM of a call that was refused has had its own outcome, which its key still gives.
+size_t count_created(Client& client, const v1::CreateVmsRequest& request) {
+  return static_cast<size_t>(std::ranges::count_if(request.vms(), [&](const v1::CreateVmRequest& vm) {
+    try {
+      client.call(&Stub::CreateVm, vm);
+      return true;
+    } catch (const Error& error) {
+      if (error.exit() == Exit::kUnreachable) throw;
+      return false;
+    }
+  }));
+}
+
 void create(Context& context, const CreateArguments& arguments) {
   constexpr size_t kBatch = 100;
   const std::vector<v1::CreateVmRequest> requests = requests_of(context, groups_of(arguments));
@@ -97,12 +111,19 @@ void create(Context& context, const CreateArguments& arguments) {
     const auto batch = std::span(requests).subspan(first, std::min(kBatch, requests.size() - first));
     v1::CreateVmsRequest request;
     request.mutable_vms()->Add(batch.begin(), batch.end());
-    const std::string etag = context.client().moment();
     for (v1::CreateVmRequest& vm : *request.mutable_vms()) {
-      vm.set_etag(etag);
+      vm.set_etag(context.etag());
       vm.set_name_is_new(arguments.name_is_new);
     }
-    context.client().call(&Stub::CreateVms, request);
+    try {
+      context.client().call(&Stub::CreateVms, request);
+    } catch (const Error& error) {
+      if (error.exit() == Exit::kUnreachable) throw;
+      const size_t created = first + count_created(context.client(), request);
+      if (created == 0) throw;
+      throw Error(Exit::kFailed, fmt::format("created {} of {}, as 'baton vm list' shows; the first to be refused: {}",
+                                             created, counted(requests.size(), "VM"), error.what()));
+    }
   }
   std::vector<v1::Vm> vms;
   vms.reserve(requests.size());
@@ -220,9 +241,21 @@ void delete_vms(Context& context, const DeleteArguments& arguments) {
   std::vector<v1::ChangeRequest> requests;
   for (const std::string& name : arguments.names) {
     v1::ChangeRequest& request = requests.emplace_back(context.change(name));
-    request.set_etag(etags[vms.size()]);
-    request.mutable_idempotency_key()->append(fmt::format("-{}", vms.size()));
-    vms.push_back(context.client().call(&Stub::DeleteVm, request));
+    request.set_etag(etags[requests.size() - 1]);
+    request.mutable_idempotency_key()->append(fmt::format("-{}", requests.size() - 1));
+  }
+  // A name that was not found goes first, so that a mistyped one stops the command before it has ended any VM.
+  std::ranges::stable_partition(requests, [](const v1::ChangeRequest& request) { return request.etag() == "none"; });
+  for (const v1::ChangeRequest& request : requests) {
+    try {
+      vms.push_back(context.client().call(&Stub::DeleteVm, request));
+    } catch (const Error& error) {
+      if (vms.empty()) throw;
+      throw Error(
+          error.exit() == Exit::kUnreachable ? Exit::kUnreachable : Exit::kFailed,
+          fmt::format("deleting {}, but stopped at {}: {}", fmt::join(vms | std::views::transform(&v1::Vm::name), " "),
+                      request.name(), error.what()));
+    }
   }
   for (const v1::ChangeRequest& request : requests) {
     if (arguments.no_wait) break;
@@ -239,7 +272,6 @@ void add_delete(CLI::App& vm, Context& context) {
   auto& arguments = on_run<DeleteArguments>(command, [&](const DeleteArguments& given) { delete_vms(context, given); });
   command.add_option("VM", arguments.names, "Their names")->type_name("")->required();
   command.add_flag("--no-wait", arguments.no_wait, "Return before their hosts have stopped them");
-  add_etag(command, context);
 }
 
 }  // namespace
@@ -274,12 +306,6 @@ std::string etag_of_vm(Client& client, const std::string& name) {
     if (error.exit() != Exit::kNotFound) throw;
     return "";
   }
-}
-
-CLI::Option* add_etag(CLI::App& command, Context& context) {
-  return command.add_option("--etag", context.flags.etags, "As it was shown to you; refused if that is out of date")
-      ->type_name("ETAG")
-      ->allow_extra_args(false);
 }
 
 void add_vm_commands(CLI::App& app, Context& context) {

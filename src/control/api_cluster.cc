@@ -185,9 +185,13 @@ void Api::create_cluster(const Caller& /*caller*/, v1::ChangeRequest request, Re
   });
 }
 
-void Api::get_cluster(v1::GetRequest /*request*/, Reply<v1::Cluster> reply) {
+void Api::get_cluster(v1::GetRequest request, Reply<v1::Cluster> reply) {
   if (parts_.context.store.state() != v1::Cluster::READY) return reply(parts_.cluster_view());
-  parts_.calls.read(std::move(reply), [this] { return parts_.cluster_view(); });
+  parts_.calls.read(std::move(reply), [this, waited = waited_for(request)] {
+    v1::Cluster view = parts_.cluster_view();
+    if (!view.etag().empty()) view.set_etag(etag_of_cluster(parts_.context, waited));
+    return view;
+  });
 }
 
 void Api::adopt_vm(const Caller& caller, v1::UnrecordedVmRequest request, Reply<v1::Vm> reply) {

@@ -135,14 +135,15 @@ void Api::list_drains(v1::ListDrainsRequest request, Reply<v1::ListDrainsRespons
   parts_.calls.read(std::move(reply), [this, request] {
     const Fleet& fleet = parts_.context.fleet;
     v1::ListDrainsResponse response;
-    size_t bytes = 0;
+    // One drain can take megabytes.
+    PageBytes bytes{.enough = 256 << 10};
     const auto add = [&](const std::string& name) {
       const Drain& drain = *fleet.drain(name);
       if (!request.states().empty() && std::ranges::count(request.states(), drain.stored().state()) == 0) return false;
-      bytes += (*response.add_drains() = parts_.views.of(drain)).ByteSizeLong();
+      bytes.count(*response.add_drains() = parts_.views.of(drain));
       return true;
     };
-    response.set_next_page_token(fill_page(fleet.drains(), request.page(), add, &bytes));
+    response.set_next_page_token(fill_page(fleet.drains(), request.page(), add, bytes));
     return response;
   });
 }

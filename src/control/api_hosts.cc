@@ -112,16 +112,18 @@ void Api::list_hosts(v1::ListHostsRequest request, Reply<v1::ListHostsResponse> 
   parts_.calls.read(std::move(reply), [this, request] {
     const Fleet& fleet = parts_.context.fleet;
     v1::ListHostsResponse response;
+    PageBytes bytes;
     const auto add = [&](const std::string& name) {
       const Host* host = fleet.host(name);
       if (!host || host->retired() || (request.only_cordoned() && !host->cordoned())) return false;
       if (!request.cordon().empty() && !has_cordon(*host, request.cordon())) return false;
-      *response.add_hosts() = parts_.views.of(*host);
+      bytes.count(*response.add_hosts() = parts_.views.of(*host));
       return true;
     };
-    response.set_next_page_token(request.selector().ByteSizeLong() == 0
-                                     ? fill_page(fleet.hosts(), request.page(), add)
-                                     : fill_page(matching_hosts(request.selector(), fleet), request.page(), add));
+    response.set_next_page_token(
+        request.selector().ByteSizeLong() == 0
+            ? fill_page(fleet.hosts(), request.page(), add, bytes)
+            : fill_page(matching_hosts(request.selector(), fleet), request.page(), add, bytes));
     return response;
   });
 }

@@ -25,6 +25,10 @@ v1::Migration migration_of_receipt(const Parts& parts, const std::string& name) 
   return expired;
 }
 
+Calls::Subjects place_of(const Vm& vm) {
+  return {"place of " + vm.name};
+}
+
 absl::StatusOr<Calls::Write> plan_start(Parts& parts, const v1::StartMigrationRequest& request) {
   const Fleet& fleet = parts.context.fleet;
   const Vm* vm = fleet.vm(request.vm());
@@ -53,7 +57,7 @@ absl::StatusOr<Calls::Write> plan_start(Parts& parts, const v1::StartMigrationRe
   const std::string& name = migration.migration().name();
   cluster::VmRecord record = vm->record;
   record.set_migration(name);
-  const Calls::Subjects subjects{"place of " + vm->name};
+  const Calls::Subjects subjects = place_of(*vm);
   Calls::Write write{.names = {name}, .about = {vm->name}, .decides = subjects};
   swap_in(write.transaction, keys::kMigration + name, 0, migration);
   swap_in(write.transaction, vm->record, vm->revision, record);
@@ -85,7 +89,10 @@ absl::StatusOr<Calls::Write> plan_amend(
   swap_in(write.transaction, vm->record, vm->revision, record);
   // A second cancel undoes nothing.
   if (migration->record.cancel()) return write;
-  return unless_overtaken(std::move(write), subjects, revision_seen(etag, context), fleet);
+  const absl::StatusOr<Revision> seen = revision_seen(etag, context);
+  // Its sender may have named the VM, and meant an earlier migration.
+  if (absl::Status status = yield_to_later_calls(write, place_of(*vm), seen, fleet); !status.ok()) return status;
+  return unless_overtaken(std::move(write), subjects, seen, fleet);
 }
 
 // The planner may not have recorded it yet.
@@ -125,15 +132,16 @@ void Api::list_migrations(v1::ListMigrationsRequest request, Reply<v1::ListMigra
   parts_.calls.read(std::move(reply), [this, request] {
     const Fleet& fleet = parts_.context.fleet;
     v1::ListMigrationsResponse response;
+    PageBytes bytes;
     const auto add = [&](const std::string& name) {
       const Migration& migration = *fleet.migration(name);
       if (!matches(request.filter(), migration.stored())) return false;
-      *response.add_migrations() = parts_.views.of(migration);
+      bytes.count(*response.add_migrations() = parts_.views.of(migration));
       return true;
     };
     const Names* names = candidates(request.filter(), fleet);
-    response.set_next_page_token(names ? fill_page(*names, request.page(), add)
-                                       : fill_page(fleet.migrations(), request.page(), add));
+    response.set_next_page_token(names ? fill_page(*names, request.page(), add, bytes)
+                                       : fill_page(fleet.migrations(), request.page(), add, bytes));
     return response;
   });
 }

@@ -17,10 +17,11 @@ namespace {
 
 constexpr int kMostInOneCall = 1000;
 
-absl::StatusOr<v1::Vm> vm_named(const Parts& parts, const std::string& name) {
+absl::StatusOr<v1::Vm> vm_named(const Parts& parts, const std::string& name, Duration waited = {}) {
   const Vm* vm = parts.context.fleet.vm(name);
   if (!vm) return no_such_vm(name, parts.context);
   v1::Vm view = parts.views.of(*vm);
+  view.set_etag(etag_of(*vm, parts.context, waited));
   const Reports::OfVm& report = parts.reports.of_vm(name);
   if (report.epoch >= vm->record.epoch()) view.set_started_from(report.started_from);
   return view;
@@ -131,10 +132,12 @@ void add_unrecorded(const Context& context, const v1::ListVmsRequest& request, v
   const bool wanted = request.states().empty() || std::ranges::count(request.states(), v1::Vm::UNRECORDED) > 0;
   if (!wanted || !response.next_page_token().empty()) return;
   const int most = response.vms_size() + kMostInOneCall;
+  PageBytes bytes{.enough = 1 << 20};
   for (const auto& [name, holders] : context.fleet.hosts_by_unrecorded_vm().groups()) {
     for (const auto& [host, copy] : unrecorded_copies_of(name, context)) {
-      if (response.vms_size() == most) return;
-      if (request.host().empty() || request.host() == host) *response.add_vms() = unrecorded_view(host, *copy, context);
+      if (response.vms_size() == most || bytes.full()) return;
+      if (!request.host().empty() && request.host() != host) continue;
+      bytes.count(*response.add_vms() = unrecorded_view(host, *copy, context));
     }
   }
 }
@@ -208,18 +211,20 @@ void Api::create_vms(const Caller& caller, v1::CreateVmsRequest request, Reply<v
 }
 
 void Api::get_vm(v1::GetRequest request, Reply<v1::Vm> reply) {
-  parts_.calls.read(std::move(reply), [this, request] { return vm_named(parts_, request.name()); });
+  parts_.calls.read(std::move(reply),
+                    [this, request] { return vm_named(parts_, request.name(), waited_for(request)); });
 }
 
 void Api::list_vms(v1::ListVmsRequest request, Reply<v1::ListVmsResponse> reply) {
   parts_.calls.read(std::move(reply), [this, request]() -> absl::StatusOr<v1::ListVmsResponse> {
     const Fleet& fleet = parts_.context.fleet;
     v1::ListVmsResponse response;
+    PageBytes bytes;
     const auto add = [&](const std::string& name) {
       const Vm& vm = *fleet.vm(name);
       if (!request.states().empty() && std::ranges::count(request.states(), parts_.views.state_of(vm)) == 0)
         return false;
-      *response.add_vms() = parts_.views.of(vm);
+      bytes.count(*response.add_vms() = parts_.views.of(vm));
       return true;
     };
     if (request.states_size() == 1 && request.states(0) == v1::Vm::UNRECORDED) {
@@ -227,7 +232,7 @@ void Api::list_vms(v1::ListVmsRequest request, Reply<v1::ListVmsResponse> reply)
       return response;
     }
     if (request.host().empty()) {
-      response.set_next_page_token(fill_page(fleet.vms(), request.page(), add));
+      response.set_next_page_token(fill_page(fleet.vms(), request.page(), add, bytes));
       add_unrecorded(parts_.context, request, response);
       return response;
     }
@@ -237,7 +242,7 @@ void Api::list_vms(v1::ListVmsRequest request, Reply<v1::ListVmsResponse> reply)
     for (const Vm* vm : host->vms) {
       if (vm->owner == host) owned.insert(vm->name);
     }
-    response.set_next_page_token(fill_page(owned, request.page(), add));
+    response.set_next_page_token(fill_page(owned, request.page(), add, bytes));
     add_unrecorded(parts_.context, request, response);
     return response;
   });

@@ -146,6 +146,12 @@ void Calls::try_change(const std::shared_ptr<Change>& change) {
     const Request& request = change->request;
     if (const Receipt* receipt = find(context_.fleet.receipts(), request.key)) {
       const cluster::Receipt& record = receipt->record;
+      // What a call on cordons means depends on who makes it.
+      const bool is_about_cordons = request.call.ends_with("Hosts") || request.call == "StartDrain";
+      if (is_about_cordons && record.entry().caller() != request.caller.value) {
+        return change->done(absl::InvalidArgumentError(
+            fmt::format("this idempotency key was used by {}; use a new one", record.entry().caller())));
+      }
       if (record.entry().call() == request.call && record.fingerprint() == request.fingerprint) {
         return change->done(outcome_of(record));
       }

@@ -51,7 +51,9 @@ Duration Context::jittered(Duration delay) {
 }
 
 void Context::follow_store() {
-  store.on_timeline([this] { fleet.set_generation(store.position().generation()); });
+  store.on_timeline([this] {
+    fleet.set_generation(store.position().generation(), static_cast<Revision>(store.record().restored_at()));
+  });
   store.set_is_confirmed([this] { return fleet.ready() && !awaits_majority(); });
   store.follow(keys::kMirrored, fleet);
 }

@@ -4,6 +4,8 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include <ranges>
+
 #include "control/calls.h"
 
 namespace baton::control {
@@ -17,11 +19,25 @@ std::string identity_part(const Vm& vm, const Context& context) {
   return fmt::format("{}{:x}-", generation_part(context), vm.record.id());
 }
 
+// Newest first. The cluster's clock stands still while no controller runs, so by itself it would also take in calls
+// from before an outage. A wrong wall clock can only leave out a call that was made while the reader's was under way.
+std::vector<const Receipt*> receipts_of_last(Duration time, const Context& context) {
+  std::vector<const Receipt*> receipts;
+  for (const auto& [order, key] : context.fleet.receipts_by_age() | std::views::reverse) {
+    const Receipt& receipt = context.fleet.receipts().at(key);
+    if (context.clock.since(receipt.record.created().cluster_ms()) >= time) break;
+    if (receipt.record.entry().at() + to_ms(time) > context.wall_ms()) receipts.push_back(&receipt);
+  }
+  return receipts;
+}
+
 }  // namespace
 
-std::string etag_of_cluster(const Context& context) {
-  return fmt::format("{}{:x}-{:x}-{:x}", generation_part(context), context.store.position().timeline(),
-                     std::max(context.fleet.caught_up(), context.fleet.shown()), context.clock.now_ms());
+std::string etag_of_cluster(const Context& context, Duration waited) {
+  Revision seen = std::max(context.fleet.caught_up(), context.fleet.shown());
+  for (const Receipt* receipt : receipts_of_last(waited, context)) seen = std::min(seen, receipt->revision - 1);
+  return fmt::format("{}{:x}-{:x}-{:x}", generation_part(context), context.store.position().timeline(), seen,
+                     context.clock.now_ms());
 }
 
 std::string etag_of(const Host& host, const Context& context) {
@@ -29,8 +45,14 @@ std::string etag_of(const Host& host, const Context& context) {
 }
 
 // The timeline, since a rollback begins a generation only once a host has proved it.
-std::string etag_of(const Vm& vm, const Context& context) {
-  return fmt::format("{}{:x}-{}", identity_part(vm, context), context.store.position().timeline(), vm.revision);
+std::string etag_of(const Vm& vm, const Context& context, Duration waited) {
+  Revision seen = vm.revision;
+  for (const Receipt* receipt : receipts_of_last(waited, context)) {
+    const bool creates = receipt->record.entry().call() == "CreateVm" && receipt->record.names(0) == vm.name;
+    if (creates) return "none";
+    seen = std::min(seen, receipt->revision - 1);
+  }
+  return fmt::format("{}{:x}-{}", identity_part(vm, context), context.store.position().timeline(), seen);
 }
 
 std::string etag_of(const cluster::Copy& copy, const Context& context) {

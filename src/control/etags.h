@@ -7,11 +7,16 @@
 
 namespace baton::control {
 
-// See Cluster.etag, Host.etag and Vm.etag in api.proto.
-std::string etag_of_cluster(const Context& context);
+// See Cluster.etag, Host.etag and Vm.etag in api.proto, and GetRequest.waited_ms for `waited`.
+std::string etag_of_cluster(const Context& context, Duration waited = {});
 std::string etag_of(const Host& host, const Context& context);
-std::string etag_of(const Vm& vm, const Context& context);
+std::string etag_of(const Vm& vm, const Context& context, Duration waited = {});
 std::string etag_of(const cluster::Copy& copy, const Context& context);
+
+// A caller can hardly have waited for longer, and the receipts of so long are few enough to go through.
+inline Duration waited_for(const v1::GetRequest& request) {
+  return from_ms(std::min<uint64_t>(request.waited_ms(), to_ms(1h)));
+}
 
 // Whether the etag is one that this VM has had in this generation.
 bool is_of_same_vm(const std::string& etag, const Vm& vm, const Context& context);

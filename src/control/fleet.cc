@@ -314,7 +314,8 @@ void Fleet::apply_migration(const std::string& name, const std::string* value, R
     for (Listener* listener : listeners_) listener->on_migration_expired(name);
     return void(migrations_.erase(name));
   }
-  const Migration& migration = fill(migrations_, name, *value, revision);
+  Migration& migration = fill(migrations_, name, *value, revision);
+  supply_generation(migration);
   stay_after(migration.record.has_finished() ? migration.record.finished() : migration.record.created(), revision);
   index(migration, true);
   for (Listener* listener : listeners_) listener->on_migration(migration);
@@ -338,6 +339,7 @@ void Fleet::apply_drain(const std::string& name, const std::string* value, Revis
   if (!is_news(drains_, name, value, revision)) return;
   if (!value) return void(drains_.erase(name));
   Drain& drain = fill(drains_, name, *value, revision);
+  supply_generation(drain);
   // It may have been cancelled, or have ended, in the records that were lost.
   if (drain.record.generation() != generation_ && drain.stored().state() == v1::Drain::RUNNING) {
     drain.record.mutable_drain()->set_state(v1::Drain::PAUSED);

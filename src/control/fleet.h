@@ -180,7 +180,11 @@ class Fleet : public store::Store::Follower {
   void add_listener(Listener& listener) { listeners_.push_back(&listener); }
 
   // Before the first entry.
-  void set_generation(uint64_t generation) { generation_ = generation; }
+  // `began` is 0 for the first.
+  void set_generation(uint64_t generation, Revision began) {
+    generation_ = generation;
+    generation_began_ = began;
+  }
   void on_put(const store::Entry& entry) override;
   void on_erase(const std::string& key, Revision revision) override;
   void on_caught_up(Revision revision) override;
@@ -268,6 +272,11 @@ class Fleet : public store::Store::Follower {
   void apply(const std::string& key, const std::string* value, Revision revision);
   void apply_host(const std::string& name, const std::string* value, Revision revision);
   void apply_vm(const std::string& name, const std::string* value, Revision revision);
+  // An earlier version wrote none. One of an earlier generation gets a number that stands for any.
+  void supply_generation(auto& entry) const {
+    if (entry.record.generation() == 0)
+      entry.record.set_generation(entry.revision > generation_began_ ? generation_ : 1);
+  }
   void apply_migration(const std::string& name, const std::string* value, Revision revision);
   void apply_drain(const std::string& name, const std::string* value, Revision revision);
   void apply_cordon(const std::string& name, const std::string* value, Revision revision);
@@ -287,6 +296,7 @@ class Fleet : public store::Store::Follower {
 
   std::vector<Listener*> listeners_;
   uint64_t generation_ = 0;
+  Revision generation_began_ = 0;
   bool ready_ = false;
   Revision caught_up_ = 0;
   Revision shown_ = 0;

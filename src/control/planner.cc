@@ -64,6 +64,7 @@ void Planner::on_planner_changed() {
   const Fleet& fleet = context_.fleet;
   if (!membership_.planning()) {
     revisits_.clear();
+    ending_.clear();
     untallied_.clear();
     return;
   }
@@ -85,10 +86,15 @@ void Planner::on_host(const Host& host) {
 void Planner::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision /*revision*/) {
   if (vm) return review_soon(vm->name);
   revisits_.erase(before.name());
-  untallied_.erase(before.name());
+  if (const auto name = untallied_.extract(before.name())) {
+    if (const Migration* migration = context_.fleet.migration(name.mapped())) {
+      context_.observer.on_migration_finished(migration->stored());
+    }
+  }
 }
 
 void Planner::on_migration(const Migration& migration) {
+  if (is_finished(migration.stored()) && ending_.erase(migration.name) > 0) count_ending(migration.stored());
   if (migration.record.released_vm() && released_.insert(migration.name).second) released_alarm_.ring_soon();
   review_soon(migration.stored().vm());
 }
@@ -171,10 +177,10 @@ void Planner::finish_released_migrations() {
     if (!is_finished(course.migration->migration())) continue;
     store::Transaction transaction{.conditions = {membership_.term()}};
     swap_in(transaction, keys::kMigration + name, migration.revision, *course.migration);
+    ending_.insert(name);
     context_.commit(std::move(transaction), [this, failed = course.migration->migration()](const auto& outcome) {
       if (!committed(outcome)) return;
       context_.observer.on_note("migration_failed", failed.name() + " " + failed.vm(), failed.failure().detail());
-      context_.observer.on_migration_finished(failed);
     });
   }
 }
@@ -254,6 +260,8 @@ void Planner::write(const Vm& vm, Course course, store::Transaction transaction)
     starting_[vm.name] = vm.owner->name;
     starting_by_source_.set(vm.owner->name, vm.name, true);
   }
+  if (course.migration && is_finished(course.migration->migration()))
+    ending_.insert(course.migration->migration().name());
   writing_.insert(vm.name);
   context_.commit(std::move(transaction), [this, doubt, sent = context_.now(), in_flight = writing_.size(),
                                            course = std::move(course)](const store::Outcome& outcome) {
@@ -289,11 +297,11 @@ void Planner::on_outcome(const std::string& vm, const Course& course, const stor
 
   const std::string subject = course.migration ? course.migration->migration().name() + " " + vm : vm;
   for (const auto& [event, detail] : course.notes) context_.observer.on_note(event, subject, detail);
-  if (!course.migration || !is_finished(course.migration->migration())) return;
-  const v1::Migration& migration = course.migration->migration();
-  if (migration.state() == v1::Migration::OUTCOME_LOST) return;
-  if (migration.state() == v1::Migration::FAILED) return context_.observer.on_migration_finished(migration);
-  untallied_[vm] = migration.name();
+}
+
+void Planner::count_ending(const v1::Migration& migration) {
+  if (migration.state() == v1::Migration::FAILED) context_.observer.on_migration_finished(migration);
+  if (migration.state() == v1::Migration::COMPLETED) untallied_[migration.vm()] = migration.name();
 }
 
 // A migration completes when its destination claims the VM. The source's tally comes later, with its release.

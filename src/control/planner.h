@@ -60,6 +60,7 @@ class Planner : public Fleet::Listener {
   bool is_below_fleet_limit() const;
   bool source_has_time_for(const Vm& vm, const v1::Migration& migration) const;
   void review(const Vm& vm, bool redirect = false);
+  void count_ending(const v1::Migration& migration);
   void count_late_tally(const Vm& vm);
   void write(const Vm& vm, Course course, store::Transaction transaction);
   void rule_out(const Doubt& doubt);
@@ -78,6 +79,8 @@ class Planner : public Fleet::Listener {
   Names writing_;
   std::map<std::string, std::string> starting_;
   Index starting_by_source_;
+  // Migrations that a write of this planner's ends, or may have. Only the mirror is sure to learn whether it did.
+  Names ending_;
   // By VM: the completed migration whose source has yet to send its tally.
   std::map<std::string, std::string> untallied_;
   Alarm alarm_;

@@ -35,8 +35,12 @@ absl::StatusOr<Names> select_hosts(const v1::HostSelector& selector, const Fleet
     if (!fleet.hosts_in_rack(rack).empty()) continue;
     return absl::NotFoundError(fmt::format("no host is in rack {}; see `baton host list`", rack));
   }
+  v1::HostSelector labels;
+  *labels.mutable_labels() = selector.labels();
   Names hosts = matching_hosts(selector, fleet);
-  if (hosts.empty()) return absl::NotFoundError("no host carries those labels; see `baton host list`");
+  if (hosts.empty() || (!labels.labels().empty() && matching_hosts(labels, fleet).empty())) {
+    return absl::NotFoundError("no host carries those labels; see `baton host list`");
+  }
   return hosts;
 }
 

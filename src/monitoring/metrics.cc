@@ -67,6 +67,9 @@ void Metrics::update(const control::Stats& stats) {
   set_of_fleet("baton_store_restored_at_revision", "When the store was last found to have lost writes; 0 if never.",
                stats.restored_at_revision);
   const v1::Cluster& cluster = stats.cluster;
+  // A sample holds 53 bits.
+  set_of_fleet("baton_store_restore", "Changes each time that the store is found to have lost writes; 0 if never.",
+               cluster.restore() >> 16);
   set_of_fleet("baton_vms_unrecorded", "VMs that hosts hold and the records do not account for.",
                cluster.unrecorded_vms());
   set_of_fleet("baton_vms_not_found", "VMs that no host has been found to run since a restore.",

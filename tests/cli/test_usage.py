@@ -45,6 +45,9 @@ def test_every_command_has_examples_that_it_accepts(tmp_path):
         ("host fence host-0", "--powered-off"),
         ("host fence host-0 --powered-off", "--run"),
         ("vm recover web --earlier-journal", "--etag"),
+        ("vm recover --all --etag seen", "--etag"),
+        ("vm write web 1 0x10", "0x10"),
+        ("drain host-0 --parallel 1e3", "1e3"),
         ("host set host-0", "say what to change"),
         ("host set --cap 1Gbit/s", "say which hosts"),
         ("rack set rack-0 --uplink-rate 100", "'100' is not a rate"),
@@ -65,7 +68,13 @@ def test_without_a_cluster_it_says_how_to_start_one(tmp_path):
 
 
 def test_an_unanswered_change_exits_5_with_the_key_to_repeat_it_by():
-    assert re.search(r"--idempotency-key \w{24}", baton(*NOBODY, "drain", "host-0", status=5).stderr)
+    said = baton(*NOBODY, "drain", "host-0", "--etag", "seen", status=5).stderr
+    assert re.search(r"add --etag seen --idempotency-key \w{24}", said)
+
+
+def test_a_change_that_could_read_nothing_exits_5_and_says_that_it_sent_nothing():
+    said = baton(*NOBODY, "drain", "host-0", status=5).stderr
+    assert "sent no change" in said and "safely" not in said
 
 
 def test_up_refuses_a_directory_that_holds_other_files(tmp_path):

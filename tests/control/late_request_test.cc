@@ -93,6 +93,27 @@ TEST_F(LateRequestTest, AHostsLateWordThatAVmIsGoneDoesNotRemoveALaterOne) {
   EXPECT_TRUE(call(&Api::get_vm, named("vm")).ok());
 }
 
+TEST_F(LateRequestTest, AnEtagThatWasWaitedForIsFromBeforeTheCallsOfThatWaitAndNoOthers) {
+  const auto lift_after = [&](const std::string& waited) {
+    const std::string etag = call(&Api::get_cluster, "waited_ms: " + waited)->etag();
+    return call(&Api::uncordon_hosts, "selector { hosts: 'a' } etag: '" + etag + "'");
+  };
+  ASSERT_TRUE(call(&Api::cordon_hosts, "selector { hosts: 'a' } reason: 'repairs'").ok());
+  wait(1s);
+  EXPECT_THAT(lift_after("2000"), Fails(Code::kFailedPrecondition));
+  // The cluster's clock stands still for that minute.
+  for (Node& node : nodes) node.kill();
+  wait(60s);
+  asked = &start_controller();
+  wait(5s);
+  EXPECT_TRUE(lift_after("60000").ok());
+}
+
+TEST_F(LateRequestTest, ACancelFromBeforeAnOperatorStartedTheMigrationIsRefused) {
+  const std::string early = etag_of_cluster();
+  EXPECT_THAT(call(&Api::cancel_migration, named(migrate("vm")) + early), Fails(Code::kFailedPrecondition));
+}
+
 TEST_F(LateRequestTest, NoChangeIsMadeWithoutAnEtag) {
   add_vm("idle", "a");
   const std::string migration = named(migrate("vm"));

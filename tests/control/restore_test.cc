@@ -674,6 +674,42 @@ TEST_F(RestoreTest, ADrainThatMayHaveBeenCancelledMovesNothingUntilItIsResumed) 
   EXPECT_TRUE(record("vm").has_attempt());
 }
 
+class UpgradeTest : public RestoreTest {
+ protected:
+  // A drain and its migration, as an earlier version wrote them.
+  void SetUp() override {
+    RestoreTest::SetUp();
+    drain_name = start_drain("selector { hosts: 'a' }");
+    wait(1s);
+    migration_name = record("vm").migration();
+    drop_generation<cluster::DrainRecord>(keys::kDrain + drain_name);
+    drop_generation<cluster::MigrationRecord>(keys::kMigration + migration_name);
+  }
+
+  template <typename Record>
+  void drop_generation(const std::string& key) {
+    Record stored;
+    ASSERT_TRUE(stored.ParseFromString(store.entries().at(key).value));
+    stored.clear_generation();
+    store.write({.puts = {{key, stored.SerializeAsString()}}});
+  }
+
+  std::string drain_name;
+  std::string migration_name;
+};
+
+TEST_F(UpgradeTest, ADrainAndAMigrationOfAnEarlierVersionGoOn) {
+  restart_controller();
+  EXPECT_EQ(drain(drain_name).state(), v1::Drain::RUNNING);
+  EXPECT_EQ(migration(migration_name).state(), v1::Migration::RUNNING);
+}
+
+TEST_F(UpgradeTest, TheyStopAfterARestoreAsAnyOthersDo) {
+  restore();
+  EXPECT_EQ(drain(drain_name).state(), v1::Drain::PAUSED);
+  EXPECT_EQ(migration(migration_name).state(), v1::Migration::OUTCOME_LOST);
+}
+
 TEST_F(RestoreTest, ADrainWhoseOnlyRoomIsOnAHostThatIsAwayNamesThatHost) {
   host("b").go_silent();
   wait(20s);

@@ -88,7 +88,7 @@ tests:
       - { series: baton_controller_planner, values: "1x60" }
       - { series: 'baton_store_wrong{instance="a"}', values: "1x60" }
       - { series: 'baton_store_wrong{instance="b"}', values: "0x60" }
-      - { series: baton_store_restored_at_revision, values: "0x50 700x10" }
+      - { series: baton_store_restore, values: "0x50 700x10" }
       - { series: baton_vms_missing, values: "0x50 4x10" }
       - { series: baton_vms_unrecorded, values: "0x50 1x10" }
     promql_expr_test:

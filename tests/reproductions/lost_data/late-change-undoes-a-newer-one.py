@@ -28,7 +28,7 @@ class Detour(grpc.GenericRpcHandler):
                 except grpc.RpcError as error:
                     context.abort(error.code(), error.details())
             self.kept = call.method, request
-            context.abort(grpc.StatusCode.INTERNAL, "held up")  # So that the command does not wait out its timeout.
+            context.abort(grpc.StatusCode.DATA_LOSS, "held up")  # So that the command does not wait out its timeout.
 
         return grpc.unary_unary_rpc_method_handler(handle)
 
