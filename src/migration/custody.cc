@@ -183,6 +183,7 @@ Time Custody::advance_attempt(Time now, const Flow& flow, Actions& actions) {
     const bool open = record_holds(source_->attempt());
     open ? source_->on_record(record().attempt(), actions) : source_->on_record_closed(now, actions);
     due = source_->advance(now, flow, actions);
+    if (source_->granted() && !open && owns()) source_->on_refused(now);
     if (source_->over() || (source_->granted() && !open)) end_attempt(actions);
   }
   if (destination_) {

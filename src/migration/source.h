@@ -32,6 +32,8 @@ class Source {
   // The record, while it holds this attempt; and once it no longer does.
   void on_record(const cluster::Attempt& attempt, Actions& actions);
   void on_record_closed(Time now, Actions& actions);
+  // It has given up, and the record says that the VM stays here.
+  void on_refused(Time now);
   void on_process_lost(Actions& actions);
   // The channel to the VM's process closed, and this is what the process said on the new one.
   void on_redialled(Time now, const vm::Standing& standing, Actions& actions);
@@ -148,6 +150,9 @@ class Source {
   Bytes state_size_;
   Time queue_left_at_;
   uint32_t undone_earlier_;
+  // What the guest lost in earlier attempts. The record lacks what an agent did not live to report, or reported late.
+  Duration lost_by_record_{};
+  Duration lost_by_process_{};
   bool only_destination_;
   // A pause has the budget that it began with, which is less than the operator's if the guest may lose no more.
   Limits limits_;

@@ -74,6 +74,7 @@ class Process : public std::enable_shared_from_this<Process> {
   void on_renounce(AttemptNumber attempt);
   void on_reinstate();
   void on_provoke(const vm::Provoke& provoke);
+  void count_loss();
   void undo_pause();
   void end_attempt();
   void regrow_on_time();
@@ -131,6 +132,9 @@ class Process : public std::enable_shared_from_this<Process> {
   Time resume_by_ = kNever;
   Time budget_ends_{};
   Time throttle_ends_ = kNever;
+  // In the migration that `schedule_` belongs to.
+  Duration guest_lost_{};
+  Time loss_counted_to_{};
   Time wake_at_ = kNever;
   // The device that does not answer, the commands that wait for it, and when it will be called hung.
   int hangs_ = 0;

@@ -31,6 +31,7 @@ void Process::on_begin_precopy(AttemptNumber attempt, const vm::BeginPrecopy& be
     schedule_->skip_timers();
   } else {
     schedule_ = std::make_unique<Schedule>(host_.environment().scheduler, *machine_, begin.migration());
+    guest_lost_ = {};
   }
   outgoing_ = std::make_unique<Outgoing>(*machine_, attempt, options().largest_device_window);
   for (uint32_t device = 0; device < outgoing_->devices().size(); ++device) {
@@ -38,6 +39,7 @@ void Process::on_begin_precopy(AttemptNumber attempt, const vm::BeginPrecopy& be
   }
   vm::Event answer = event();
   add_all_statuses(*answer.mutable_precopying());
+  answer.set_guest_lost_us(to_us(guest_lost_));
   tell(std::move(answer));
   regrow_on_time();
 }
@@ -54,7 +56,18 @@ void Process::on_read(const vm::Read& read) {
   tell(std::move(answer));
 }
 
+// Call before the guest's speed changes.
+void Process::count_loss() {
+  const Time from = std::exchange(loss_counted_to_, now());
+  if (state_ == State::kRunning) {
+    guest_lost_ += scaled(now() - from, throttle_percent_ / 100.0);
+  } else if (from < budget_ends_) {
+    guest_lost_ += std::min(now(), budget_ends_) - from;
+  }
+}
+
 void Process::on_throttle(uint32_t percent, Time until) {
+  count_loss();
   throttle_ends_ = until;
   wake_at(until);
   throttle_percent_ = std::min(percent, 99U);
@@ -68,6 +81,7 @@ void Process::on_pause(const vm::Pause& pause) {
   for (uint32_t device = 0; device < outgoing_->devices().size(); ++device) {
     apply(schedule_->fire(v1::Regrowth::PAUSE, device));
   }
+  count_loss();
   state_ = State::kPaused;
   machine_->set_speed(0);
   observer().on_stop(name_, machine_->snapshot(), attempt_);
@@ -138,6 +152,7 @@ void Process::on_provoke(const vm::Provoke& provoke) {
 
 void Process::undo_pause() {
   if (state_ != State::kPaused && state_ != State::kStopped) return;
+  count_loss();
   vm::Event answer = event();
   answer.mutable_resumed()->set_attempt_over(state_ == State::kStopped);
   state_ == State::kStopped ? end_attempt() : run("resume");
@@ -146,6 +161,7 @@ void Process::undo_pause() {
 }
 
 void Process::end_attempt() {
+  count_loss();
   queued_.clear();
   hung_at_ = kNever;
   renounced_ = std::max(renounced_, std::exchange(attempt_, {}));

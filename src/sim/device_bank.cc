@@ -52,6 +52,7 @@ DeviceBank::DeviceBank(const Identity& identity, const v1::VmSpec& spec, VmState
   for (const v1::DeviceGroup* group : hypervisor::devices_of(spec)) {
     Port& port = ports_[number];
     DeviceState& device = state.devices()[number];
+    port.write_rate = device.write_rate();
     if (spec.behaviour().packed()) {
       port.packed = std::make_unique<Device>(identity, number, *group, device, Window(state.shared().window(number)));
     } else {
@@ -66,11 +67,18 @@ DeviceBank::DeviceBank(const Identity& identity, const v1::VmSpec& spec, VmState
 
 void DeviceBank::post(uint32_t device, const wire::DeviceRequest& request) {
   Port& port = ports_[device];
-  ++port.unanswered;
+  if (port.unanswered++ == 0) port.step_reached = port.step;
+  port.step = request.step();
   if (request.has_fold()) port.answers_until_changed = port.unanswered;
   if (port.packed) return on_reply(port, port.packed->on_request(request));
   port.channel->queue(request);
-  if (!port.detector) port.detector.emplace(now());
+  if (!port.detector) port.await_reply();
+}
+
+// A device that has just been given its state has no writes to make, whatever the step.
+void DeviceBank::Port::await_reply() {
+  const uint64_t steps = step_reached == 0 ? 0 : std::max(step, step_reached) - step_reached;
+  detector.emplace(now(), write_rate.in(kStep * steps));
 }
 
 void DeviceBank::flush() {
@@ -85,8 +93,9 @@ void DeviceBank::hurry(Haste haste) const {
   }
 }
 
-bool DeviceBank::await_replies(Duration longest) {
-  const auto at_work = [](const Port& port) {
+bool DeviceBank::await_replies(Duration longest, bool paused) {
+  const auto at_work = [paused](const Port& port) {
+    if (paused && port.stuck()) return false;
     return !port.pending.empty() || (port.detector && !port.detector->overdue() && is_at_work(port.pid));
   };
   const Time give_up_at = now() + longest;
@@ -126,7 +135,9 @@ void DeviceBank::on_wake(const Poller& poller) {
       if (!port.channel->open()) throw DeviceFailure({device}, "died; see whether the host ran out of memory");
     }
     accept_due_replies(port);
-    if (port.detector && woke >= port.detector->next_sample()) port.detector->on_sample(woke, is_at_work(port.pid));
+    if (port.detector && woke >= port.detector->next_sample()) {
+      port.detector->on_sample(woke, is_at_work(port.pid), activity_of(port.pid));
+    }
   }
 }
 
@@ -134,7 +145,7 @@ void DeviceBank::on_reply(Port& port, wire::DeviceReply reply) {
   --port.unanswered;
   if (port.answers_until_changed > 0) --port.answers_until_changed;
   port.detector.reset();
-  if (port.unanswered > 0) port.detector.emplace(now());
+  if (port.unanswered > 0) port.await_reply();
   port.pending.push_back(std::move(reply));
   accept_due_replies(port);
 }
@@ -164,7 +175,7 @@ std::vector<uint32_t> DeviceBank::hung() const {
 
 bool DeviceBank::keeping_up() const {
   return std::ranges::all_of(ports_, [](const Port& port) {
-    return port.unanswered == 0 || port.hung() || (port.detector && port.detector->inactive());
+    return port.unanswered == 0 || port.hung() || port.stuck() || (port.detector && port.detector->inactive());
   });
 }
 

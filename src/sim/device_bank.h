@@ -35,8 +35,8 @@ class DeviceBank {
   void flush();
   void hurry(Haste haste) const;
   // Blocks until every request has been answered, and then returns true. It returns false after `longest`, or as
-  // soon as no device that owes an answer is at work.
-  bool await_replies(Duration longest);
+  // soon as no device that owes an answer is at work. A guest that is `paused` does not wait for a stuck one either.
+  bool await_replies(Duration longest, bool paused = false);
   void watch(Poller& poller) const;
   void on_wake(const Poller& poller);
 
@@ -47,7 +47,7 @@ class DeviceBank {
   bool idle() const { return count_busy() == 0; }
   // A device stays hung until its next reply.
   std::vector<uint32_t> hung() const;
-  // No device owes an answer, unless it is hung or is not at work.
+  // No device owes an answer, unless it is hung, stuck or not at work.
   bool keeping_up() const;
   const wire::DeviceReply& last_reply(uint32_t device) const { return ports_[device].last_reply; }
   // From the last replies: the sum of the digests, and when the last device entered its mode.
@@ -66,6 +66,11 @@ class DeviceBank {
     // With a channel. It is never reaped while this process lives, so the number stays its own.
     pid_t pid = 0;
 
+    Rate write_rate;
+    // Of its latest request; and the last that it is known to have reached.
+    uint64_t step = 0;
+    uint64_t step_reached = 0;
+
     int unanswered = 0;
     int answers_until_changed = 0;
     // Present while a request to its process is unanswered.
@@ -76,6 +81,8 @@ class DeviceBank {
 
     bool busy() const { return unanswered > 0 || !pending.empty(); }
     bool hung() const { return detector && detector->hung(); }
+    bool stuck() const { return detector && detector->stuck(); }
+    void await_reply();
   };
 
   void on_reply(Port& port, wire::DeviceReply reply);

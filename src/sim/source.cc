@@ -124,6 +124,7 @@ void Source::start_streams() {
 void Source::tell_precopying() {
   vm::Event event;
   *event.mutable_precopying() = machine_.devices().take_statuses();
+  event.set_guest_lost_us(to_us(migration_->guest_lost));
   agent_.share(attempt_, std::move(event), machine_.state().shared());
 }
 
@@ -184,7 +185,8 @@ void Source::stop_machine() {
   report_devices();
   const Duration budget = from_us(pause_.budget_us());
   machine_.hurry(Haste::kWatchdog);
-  budget_ends_ = machine_.begin_stop() + budget;
+  paused_at_ = machine_.begin_stop();
+  budget_ends_ = paused_at_ + budget;
   watchdog_ = budget_ends_ - time_to_resume(machine_.spec(), budget) - from_us(pause_.early_us());
   watchdog_ = std::min(watchdog_, deadline_);
   phase_ = Phase::kPaused;
@@ -262,10 +264,15 @@ void Source::resume() {
     end_attempt();
   } else {
     if (machine_.stopping()) continuation_ = nullptr;
-    machine_.run("resume", wire::PRE_COPY);
+    undo_pause(wire::PRE_COPY);
     phase_ = Phase::kPrecopy;
   }
   tell(std::move(event));
+}
+
+void Source::undo_pause(wire::Mode mode) {
+  machine_.run("resume", mode);
+  migration_->guest_lost += std::min(now(), budget_ends_) - paused_at_;
 }
 
 // Leaves the VM running, with nothing of the attempt left.
@@ -276,7 +283,7 @@ void Source::end_attempt() {
   if (machine_.running()) {
     machine_.set_mode(wire::RUNNING, /*report=*/false);
   } else {
-    machine_.run("resume", wire::RUNNING);
+    undo_pause(wire::RUNNING);
     standing_.set_from("resume");
   }
   on_throttle(0);
@@ -335,6 +342,7 @@ Schedule::IsChanging Source::is_changing() const {
 void Source::record_throttling() {
   const Duration lost = machine_.clock().take_lost();
   if (lost == Duration::zero()) return;
+  migration_->guest_lost += lost;
   const Identity& identity = machine_.identity();
   identity.history.record(
       now(), "throttled",

@@ -36,12 +36,13 @@ class Source {
  private:
   enum class Phase { kIdle, kPrecopy, kPaused, kStopCopy, kGivenUp };
 
-  // Its timers survive a retry.
+  // Its timers, and what it has cost the guest, survive a retry and the agent.
   struct Migration {
     std::string name;
     Schedule schedule;
     Time began;
     Duration began_for_guest;
+    Duration guest_lost{};
   };
 
   // The rest of a command, to be carried out once the devices have answered all that they were asked.
@@ -70,6 +71,7 @@ class Source {
 
   void check_watchdog();
   void resume();
+  void undo_pause(wire::Mode mode);
   void end_attempt();
   void release_windows();
   Elapsed elapsed() const;
@@ -101,6 +103,7 @@ class Source {
   // Of a pause.
   vm::Pause pause_;
   Time deadline_;
+  Time paused_at_;
   Time budget_ends_;
   Time watchdog_;
   peer::Seal seal_;

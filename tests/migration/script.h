@@ -39,6 +39,8 @@ class Script {
   HostFacts& facts() { return facts_; }
   // The ending in the latest change that had one.
   const cluster::Ending& ending() const { return ending_; }
+  // In the latest change that had one.
+  const v1::Tally& tally() const { return tally_; }
   // The latest to the VM's process.
   const vm::Command& command() const { return command_; }
 
@@ -52,6 +54,7 @@ class Script {
   Time now_ = Time{} + 1h;
   uint64_t revision_ = 0;
   cluster::Ending ending_;
+  v1::Tally tally_;
   vm::Command command_;
 };
 

@@ -61,6 +61,31 @@ TEST_F(Handover, TheWatchdogResumesAVmAtTheDeadlineHoweverLongItsBudget) {
   EXPECT_EQ(source.stat()["state"], "running");
 }
 
+TEST_F(Handover, TheProcessTellsTheNextAgentWhatItsGuestHasLostInTheMigration) {
+  source.start(spec);
+  const auto lost_before = [&](uint64_t attempt, const std::string& migration) {
+    source.send(attempt, "begin_precopy { migration: '" + migration + "' }");
+    return from_us(source.await(Event::kPrecopying).guest_lost_us());
+  };
+  EXPECT_EQ(lost_before(1, "first"), 0ms);
+  source.send(1, "throttle: 50");
+  source.send(1, "query {}");
+  source.await(Event::kDevices);
+  std::this_thread::sleep_for(200ms);
+  source.lose_agent();
+  source.start_agent();
+  source.await(Event::kFound);
+  const Duration throttled = lost_before(2, "first");
+  EXPECT_GE(throttled, 90ms);
+
+  source.send(2, "pause { budget_us: 100000 }");
+  source.await(Event::kResumed);
+  const Duration paused = lost_before(3, "first") - throttled;
+  EXPECT_GE(paused, 40ms);
+  EXPECT_LE(paused, 101ms);
+  EXPECT_EQ(lost_before(4, "second"), 0ms);
+}
+
 bool is_real_time(pid_t pid) {
   return (::sched_getscheduler(pid) & ~SCHED_RESET_ON_FORK) == SCHED_RR;
 }

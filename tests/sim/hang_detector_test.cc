@@ -34,6 +34,26 @@ TEST(HangDetector, ADeviceThatWorksNowAndThenIsNotHung) {
   EXPECT_FALSE(detector.hung());
 }
 
+// Whether it is called stuck after half a second in which it had that share of a processor.
+bool is_stuck(Bytes writes, double share, bool blocked = false) {
+  HangDetector detector(Time{}, writes);
+  for (Time now; now < Time{} + 500ms;) {
+    now = detector.next_sample();
+    detector.on_sample(now, /*at_work=*/true, {blocked, 1h + scaled(now - Time{}, share)});
+  }
+  return detector.stuck();
+}
+
+TEST(HangDetector, ADeviceThatSpinsOrStaysBlockedIsStuck) {
+  EXPECT_TRUE(is_stuck(256_KiB, 1));
+  EXPECT_TRUE(is_stuck(256_KiB, 0, /*blocked=*/true));
+}
+
+TEST(HangDetector, ADeviceThatLacksAProcessorOrHasMuchToWriteIsNotStuck) {
+  EXPECT_FALSE(is_stuck(256_KiB, 0.05));
+  EXPECT_FALSE(is_stuck(1_GiB, 1));
+}
+
 TEST(HangDetector, ARunningProcessIsAtWork) {
   EXPECT_TRUE(is_at_work(::getpid()));
 }

@@ -26,6 +26,40 @@ TEST(Allowance, IsNotUsedUpByPausesThatCountOnWhatThePathOnceCarried) {
   for (const auto& [name, migration] : stage.world.records.migrations) EXPECT_LE(migration.tally().pauses_undone(), 1);
 }
 
+// In all of the world's time so far.
+Duration lost_by(World& world, const VmName& vm) {
+  const model::Process* process = world.host(HostName{world.records.vms.at(vm.value).owner()}).vms().find(vm);
+  return world.now().time_since_epoch() - from_us(process->snapshot().step);
+}
+
+// Only a throttle could make its rounds shrink, and its allowance is too little for that.
+TEST(Allowance, DoesNotBeginAfreshWhenTheSourcesAgentRestarts) {
+  Scenario scenario{.fleet = {.racks = 1, .controllers = 1}};
+  scenario.fleet.hosts.resize(2, {.link = Rate{10e6}});
+  scenario.settings.set_deadline_ms(120'000);
+  scenario.add_vm(host_name(0), {}).spec =
+      parse<v1::VmSpec>("memory_bytes: 16000000 behaviour { hot_fraction: 0.8 dirty_bytes_per_s: 1e8 }");
+  Stage stage(scenario, /*seed=*/1);
+  Host& source = stage.world.hosts[0];
+  const Duration before = lost_by(stage.world, vm_name(0));
+  stage.people.migrate(vm_name(0));
+  int restarts = 0;
+  for (; restarts < 5; ++restarts) {
+    if (!stage.world.run_until([&] { return source.vms().find(vm_name(0))->throttle_percent() > 0; }, 20s)) break;
+    stage.world.run_for(400ms);
+    source.stop_agent();
+    source.start_agent();
+    stage.world.run_for(100ms);
+  }
+  stage.run_until_migrations_finish(120s);
+  EXPECT_EQ(stage.world.log.violation(), std::nullopt);
+  EXPECT_GE(restarts, 2);
+  const Duration lost = lost_by(stage.world, vm_name(0)) - before;
+  EXPECT_LE(lost, 1s);
+  const v1::Tally& tally = stage.world.records.migrations.begin()->second.tally();
+  EXPECT_LE(std::chrono::abs(from_us(tally.guest_lost_us()) - lost), 10ms);
+}
+
 Alone with_a_busy_guest(uint64_t allowance_ms) {
   Alone alone{.link = Rate{10e6}};
   alone.spec = parse<v1::VmSpec>("memory_bytes: 8000000 behaviour { hot_fraction: 0.5 dirty_bytes_per_s: 8e6 }");
