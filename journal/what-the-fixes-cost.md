@@ -8,7 +8,8 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 - A controller answers no read while it cannot reach the store.
 - After a controller starts or the store has been away, a fenced host's VMs wait for a majority of the voters. So two hosts of
   three that are lost together need an operator.
-- After a restore, one host that is away and not fenced holds up every recovery and every new name. Drains come back paused.
+- After a restore, one host that is away and not fenced holds up every recovery, every new name, and the deletion of a VM that
+  has not been found. Drains come back paused.
 - A fence waits until its host is unreachable.
 - A store whose newest disk is missing waits for it, or for `--accept-data-loss`.
 - A guest that needs more than 600 ms of throttling no longer moves, unless `--max-guest-loss` allows it.

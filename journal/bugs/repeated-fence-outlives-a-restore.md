@@ -9,4 +9,4 @@ same gap.
 **Fix.** Every command keeps the etags that it quoted, or `none` if it could read none, and its advice names them. For `--all`
 it names the VMs too. `--etag` is now a flag of every command.
 
-**Test.** The script of this name.
+**Test.** The script of this name, and `repeated-recover-all-outlives-a-restore`.

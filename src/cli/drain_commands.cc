@@ -37,18 +37,20 @@ v1::Drain follow(Context& context, const std::string& name) {
 }
 
 // Scripts reboot a host once `baton drain` has succeeded, so it succeeds only when that is safe.
-// A fenced host is powered off already.
+// A fenced host is powered off already, unless an agent asks for its name.
 void require_safe_to_reboot(Context& context, const v1::Drain& drain) {
   v1::ListHostsRequest request;
   request.set_cordon(drain.name());
   const auto look = [&] {
     std::vector<v1::Host> hosts = context.client().list(request, SIZE_MAX);
-    if (hosts.size() < drain.hosts() + drain.hosts_undrained()) {
+    const size_t missing = std::max<size_t>(drain.hosts() + drain.hosts_undrained(), hosts.size()) - hosts.size();
+    if (missing > 0 && missing != context.client().get(&Stub::GetDrain, drain.name()).hosts_removed()) {
       throw Error(Exit::kFailed, fmt::format("hosts of drain {} have been undrained, and may take VMs again; "
                                              "'baton audit' says by whom",
                                              drain.name()));
     }
-    std::erase_if(hosts, [](const v1::Host& host) { return host.state() == v1::Host::FENCED; });
+    std::erase_if(
+        hosts, [](const v1::Host& host) { return host.state() == v1::Host::FENCED && host.refused_agent().empty(); });
     return hosts;
   };
   const std::vector<v1::Host> hosts = await_safe_to_reboot(look, context.flags.timeout);

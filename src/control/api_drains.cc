@@ -18,7 +18,13 @@ constexpr size_t kLargestSelector = 1 << 20;
 absl::StatusOr<v1::Drain> drain_named(const Parts& parts, const std::string& name) {
   const Drain* drain = parts.context.fleet.drain(name);
   if (!drain) return not_found("drain", name);
-  return parts.views.of(*drain);
+  v1::Drain view = parts.views.of(*drain);
+  const Fleet& fleet = parts.context.fleet;
+  if (const Cordon* cordon = fleet.removed_hosts() > 0 ? fleet.cordon(name) : nullptr) {
+    view.set_hosts_removed(
+        std::ranges::count_if(cordon->hosts, [&](const auto& host) { return fleet.hosts().at(host).retired(); }));
+  }
+  return view;
 }
 
 // A receipt outlives the drain that it names.

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "control/unrecorded.h"
+#include "migration/allowance.h"
 #include "migration/ending.h"
 #include "migration/generations.h"
 #include "migration/interruption.h"
@@ -56,7 +57,7 @@ class Steering {
 
   void steer_migration(bool may_start) {
     if (record().restarts()) return await_restart();
-    if (is_dropped_by_its_drain()) record().set_cancel(true);
+    if (fleet_.is_dropped_by_its_drain(migration())) record().set_cancel(true);
     if (vm_.has_attempt()) withdraw_if_hopeless();
     if (vm_.has_attempt()) withdraw_if_cordoned();
     if (vm_.has_attempt() && course_.redirect) redirect();
@@ -100,6 +101,11 @@ class Steering {
     const uint64_t generation = context_.store.position().generation();
     if (is_fenced(vm_.owner())) vm_.set_missing_in(generation);
     course_.erase_vm = vm_.deleting() && (vm_.owner().empty() || vm_.missing_in() == generation);
+    // One that has no owner had been ended already.
+    if (course_.erase_vm && !vm_.owner().empty() && !sign_of_running_elsewhere(vm_, context_).empty()) {
+      course_.erase_vm = false;
+      revisit_in(kLookForHostsEvery);
+    }
     if (!course_.migration || is_finished(migration())) return;
     if (const auto failure = reason_to_stop()) fail_with(*failure);
     if (migration().state() == v1::Migration::CLEANING_UP) finish(v1::Migration::FAILED);
@@ -212,11 +218,6 @@ class Steering {
   bool is_fenced(const std::string& host) const { return fleet_.fenced_hosts().contains(host); }
   void revisit_in(Duration delay) { course_.revisit = std::min(course_.revisit.value_or(delay), delay); }
 
-  bool is_dropped_by_its_drain() {
-    const Drain* drain = fleet_.drain(migration().drain());
-    return drain && (drain->stored().state() == v1::Drain::CANCELLED || !drain->hosts.contains(migration().source()));
-  }
-
   // The source is heard, and has never said that the destination has accepted the VM.
   bool is_still_offered() const {
     const v1::Progress& progress = reports_.of_migration(vm_.attempt().migration()).progress;
@@ -305,14 +306,26 @@ class Steering {
     *migration().mutable_tally() = combined(record().earlier(), vm_.ending().tally());
   }
 
+  // Each attempt that regrowth ended in its pause has cost the guest that pause.
+  bool has_legacy_peer_spent_the_allowance() {
+    const Duration left =
+        migration::guest_allowance(migration().settings()) - from_us(record().earlier().guest_lost_us());
+    return migration().failure().reason() == v1::REASON_LEGACY_REGROWTH &&
+           left < from_ms(migration().settings().pause_budget_ms());
+  }
+
   void judge_ending() {
     const cluster::Ending& ending = vm_.ending();
     record().set_judged(true);
     count_latest_attempt();
     if (!ending.has_failure()) return complete();
-    *migration().mutable_failure() = ending.failure();
-    course_.notes.emplace_back("attempt_failed", ending.failure().detail());
     const v1::Reason reason = ending.failure().reason();
+    if (reason == v1::REASON_PAUSE_BUDGET && has_legacy_peer_spent_the_allowance()) {
+      migration().mutable_failure()->mutable_detail()->append("; the tries have cost the guest all that it may lose");
+    } else {
+      *migration().mutable_failure() = ending.failure();
+    }
+    course_.notes.emplace_back("attempt_failed", ending.failure().detail());
     if (reason == v1::REASON_CHECKSUM) record().set_checksum_failures(record().checksum_failures() + 1);
     if (is_last_word(ending)) return migration().set_state(v1::Migration::CLEANING_UP);
     if (reason == v1::REASON_PEER_LOST || reason == v1::REASON_NO_CAPACITY || reason == v1::REASON_INCOMPATIBLE ||
@@ -327,6 +340,8 @@ class Steering {
   bool is_last_word(const cluster::Ending& ending) {
     if (!may_try_again(record(), ending) || record().checksum_failures() >= kMostChecksumFailures) return true;
     const v1::Reason reason = ending.failure().reason();
+    // The deadline that it missed was already the longer one. Another attempt would only hide why.
+    if (reason == v1::REASON_DEADLINE && age() >= deadline() - std::min<Duration>(deadline() / 25, 500ms)) return true;
     if (reason == v1::REASON_LEGACY_REGROWTH) return age() >= deadline() / 2;
     // Placement goes back to a shunned destination only when there is no other.
     const bool only_choice = record().pinned() || std::ranges::count(record().shunned(), ending.destination()) > 0;
@@ -371,13 +386,22 @@ class Steering {
   // The deadline of a queued migration is not running, so nothing else would end this wait.
   void await_source() {
     if (migration().state() != v1::Migration::QUEUED) return;
-    const uint64_t began = std::max(record().created().cluster_ms(), reports_.of_host(vm_.owner()).clock.heard_at_ms());
+    const uint64_t began = std::max(
+        {record().created().cluster_ms(), record().followed_at(), reports_.of_host(vm_.owner()).clock.heard_at_ms()});
     const Duration waited = std::min(context_.clock.since(began), context_.healthy_for());
     if (waited < deadline() + kWellPastDeadline) return revisit_in(deadline() + kWellPastDeadline - waited);
     fail_with(failed_ending(v1::REASON_PEER_LOST, Retry::kUseless,
                             fmt::format("no timely heartbeat came from host {} for {}", vm_.owner(), to_string(waited)),
                             "check that host, its connection to a controller, and those between controllers")
                   .failure());
+  }
+
+  // The same for the host that it names. Until it ends, the VM can go nowhere else.
+  bool has_waited_enough_for_its_destination(const Host& source) {
+    const Host* destination = record().pinned() ? fleet_.host(migration().destination()) : nullptr;
+    if (migration().state() != v1::Migration::QUEUED || !destination || destination->up()) return false;
+    const Duration queued = context_.clock.since(record().created().cluster_ms());
+    return std::min(absence_of(*destination, &source), queued) >= deadline() + kWellPastDeadline;
   }
 
   // The source's clock began again, and cluster time may have stood still between two planners.
@@ -390,7 +414,10 @@ class Steering {
     // One that has not begun follows its VM, if a fence has that resume elsewhere.
     const bool follows = migration().state() == v1::Migration::QUEUED && !record().cancel();
     if (follows && is_fenced(vm_.owner())) return;
-    if (follows && vm_.owner() != migration().destination()) migration().set_source(vm_.owner());
+    if (follows && vm_.owner() != migration().destination() && vm_.owner() != migration().source()) {
+      migration().set_source(vm_.owner());
+      record().set_followed_at(context_.clock.now_ms());
+    }
     if (const auto failure = reason_to_stop()) return fail_with(*failure);
     const uint64_t now_ms = context_.clock.now_ms();
     if (now_ms < record().retry_at()) return revisit_in(from_ms(record().retry_at() - now_ms));
@@ -414,6 +441,12 @@ class Steering {
     const Need need = (down ? Need::to_recover : Need::to_migrate)(*fleet_.vm(vm_.name()));
     const Placement::Choice choice = choose_destination(*source, need);
     if (choice.host) return down ? restart_on(*choice.host) : open_attempt(*source, *choice.host);
+    if (has_waited_enough_for_its_destination(*source)) {
+      const std::string why =
+          fmt::format("host {} has been unreachable for longer than the deadline", migration().destination());
+      return fail_with(
+          failed_ending(v1::REASON_PEER_LOST, Retry::kUseless, why, "check that host, or choose another").failure());
+    }
     if (choice.reason == v1::REASON_NONE || is_a_host_about_to_join()) return revisit_in(kLookForRoomEvery);
     // If the last destination was lost and there is no other, that is the cause worth reporting.
     const Host* last = fleet_.host(migration().destination());

@@ -258,6 +258,10 @@ class Fleet : public store::Store::Follower {
   const Names& migrations_of_drain(const std::string& drain) const { return migrations_by_drain_[drain]; }
   const Names& unfinished_migrations() const { return unfinished_; }
   size_t running_migrations() const { return running_; }
+  bool is_dropped_by_its_drain(const v1::Migration& migration) const {
+    const Drain* its = drain(migration.drain());
+    return its && (its->stored().state() == v1::Drain::CANCELLED || !its->hosts.contains(migration.source()));
+  }
   const Timeline& finished_migrations() const { return finished_; }
   // Those of calls that took effect, and those of the others.
   const Timeline& receipts_by_age() const { return receipts_by_age_; }

@@ -82,11 +82,14 @@ bool Membership::hears(const std::string& name) const {
   return colleague && colleague->heard > context_.now() - kGossipLostAfter;
 }
 
-void Membership::pass_on(const Host& host, const cluster::HostHeartbeat& heartbeat) {
-  const auto is_deaf = [&](const auto& entry) {
+bool Membership::is_heard_by_all() const {
+  return std::ranges::none_of(colleagues_, [&](const auto& entry) {
     return entry.second.live && entry.second.heard_us < context_.now() - kGossipLostAfter;
-  };
-  if (std::ranges::any_of(colleagues_, is_deaf)) unsent_[host.name] = heartbeat;
+  });
+}
+
+void Membership::pass_on(const Host& host, const cluster::HostHeartbeat& heartbeat) {
+  if (!is_heard_by_all()) unsent_[host.name] = heartbeat;
 }
 
 store::Condition Membership::term() const {

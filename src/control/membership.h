@@ -34,6 +34,8 @@ class Membership : public Fleet::Listener {
   void pass_on(const Host& host, const cluster::HostHeartbeat& heartbeat);
   // Whether that controller's gossip is arriving.
   bool hears(const std::string& name) const;
+  // Whether our gossip is known to reach every live colleague.
+  bool is_heard_by_all() const;
 
   const std::map<std::string, Colleague>& colleagues() const { return colleagues_; }
   size_t live() const { return live_.size(); }

@@ -447,6 +447,17 @@ void Sessions::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision rev
   for (const auto& host : hosts) send_soon(host, vm ? vm->name : before.name(), vm ? &vm->record : nullptr, revision);
 }
 
+void Sessions::on_drain(const Drain& drain) {
+  if (drain.stored().state() != v1::Drain::CANCELLED && drain.stored().hosts_undrained() == 0) return;
+  const Fleet& fleet = context_.fleet;
+  for (const std::string& name : fleet.migrations_of_drain(drain.name)) {
+    const v1::Migration& migration = fleet.migration(name)->stored();
+    const Vm* vm = fleet.vm(migration.vm());
+    if (!vm || vm->record.attempt().migration() != name || !fleet.is_dropped_by_its_drain(migration)) continue;
+    for (const auto& host : hosts_named(vm->record)) send_soon(host, vm->name, &vm->record, vm->revision);
+  }
+}
+
 // Their hosts would find out by themselves, but later.
 void Sessions::on_quorum() {
   for (const std::string& name : context_.fleet.vms_taken_from_fenced_hosts()) {

@@ -101,6 +101,7 @@ class Sessions : public Fleet::Listener {
 
   void on_host(const Host& host) override;
   void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
+  void on_drain(const Drain& drain) override;
   void on_quorum() override;
   void send_soon(const std::string& host, const std::string& vm, const cluster::VmRecord* record, Revision revision);
 

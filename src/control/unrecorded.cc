@@ -67,6 +67,20 @@ bool still_counts(const std::string& host, const cluster::Copy& copy, const Cont
   return !(copy.given_up() && copy.end()) && !context.fleet.revocations().contains("host:" + host);
 }
 
+std::string sign_of_running_elsewhere(const cluster::VmRecord& record, const Context& context) {
+  for (const auto& [host, copy] : unrecorded_copies_of(record.name(), context)) {
+    const bool may_be_it = copy->silent() || (copy->vm_id() == record.id() && !copy->given_up());
+    if (!may_be_it || host == record.owner() || !still_counts(host, *copy, context)) continue;
+    return fmt::format("host {0} lists a copy of it; `baton vm end {1} --on {0}` ends that", host, record.name());
+  }
+  for (const std::string& host : context.fleet.unaccounted_hosts()) {
+    if (host == record.owner() || context.fleet.fenced_hosts().contains(host)) continue;
+    return fmt::format("host {} has yet to say which VMs it runs; bring it back, or fence it if it is powered off",
+                       host);
+  }
+  return "";
+}
+
 bool may_have_rival_copy(const std::string& vm, const Context& context) {
   return !context.fleet.unaccounted_hosts().empty() || !unrecorded_copies_of(vm, context).empty();
 }

@@ -15,6 +15,9 @@ std::map<std::string, const cluster::Copy*> unrecorded_copies_of(const std::stri
 // Whether a listed copy must be reckoned with. If its host is away, it need not be once that is revoked, so that a liar
 // holds nothing up; nor if it is paused and an operator has ended it.
 bool still_counts(const std::string& host, const cluster::Copy& copy, const Context& context);
+// For a record from before a restore: what shows that its VM may be running on another host than its owner. Empty if
+// nothing does.
+std::string sign_of_running_elsewhere(const cluster::VmRecord& record, const Context& context);
 // Whether some host lists a copy of the VM, or has yet to report.
 bool may_have_rival_copy(const std::string& vm, const Context& context);
 // Refuses, naming them, while there are hosts that may hold VMs which no list has. A fence from before the restore is

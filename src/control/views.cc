@@ -63,6 +63,10 @@ bool Views::is_held(const Vm& vm) const {
 }
 
 std::string Views::wait_after_restore(const Vm& vm) const {
+  if (vm.record.deleting()) {
+    const std::string sign = sign_of_running_elsewhere(vm.record, context_);
+    if (!sign.empty()) return "the store was restored, and the VM may have moved since the backup: " + sign;
+  }
   for (const auto& [host, copy] : unrecorded_copies_of(vm.name, context_)) {
     if (still_counts(host, *copy, context_) && (is_missing(vm) || copy->silent()))
       return advice_on(host, *copy, context_);

@@ -18,7 +18,9 @@ class Convergence {
   Convergence(AttemptNumber attempt, uint64_t seed) : attempt_(attempt), rounds_(attempt), reserver_(seed) {}
 
   // True when, answers aside, it is time to pause. `may_pause`: the source has nothing else to wait for.
-  bool advance(const Situation& situation, bool may_pause, Demand& demand, Actions& actions);
+  bool advance(const Situation& situation, bool armed, bool may_pause, Demand& demand, Actions& actions);
+  // It would throttle the guest, but that is of no use until the VM may pause. It does nothing more until then.
+  bool awaits_arming() const { return awaits_arming_since_.has_value(); }
   void on_pause_undone(Duration length) { guest_lost_ += length; }
   // Call instead of `advance` while the attempt has no link.
   void idle(const Situation& situation, Actions& actions);
@@ -39,6 +41,7 @@ class Convergence {
   Duration guest_lost() const { return guest_lost_; }
 
  private:
+  void await_arming(const Situation& situation, Demand& demand, Actions& actions);
   bool reservation_is_ready(const Situation& situation, Hold hold) const;
   void watch_for_stall(const Situation& situation, bool converged);
   bool stalled(const Situation& situation) const;
@@ -56,6 +59,7 @@ class Convergence {
   bool first_round_out_ = false;
   Time link_idle_since_{};
   std::optional<Time> too_far_since_;
+  std::optional<Time> awaits_arming_since_;
 
   uint32_t throttle_ = 0;
   Time throttle_counted_to_{};

@@ -24,7 +24,11 @@ Custody::Custody(const HostFacts& host, bool adopted)
     : host_(host), process_(adopted ? Process::kSilent : Process::kNone) {}
 
 void Custody::on_view(Time now, const cluster::RecordView& view) {
-  if (view.revision() == view_.revision()) view_.set_start_held(view.start_held());
+  if (view.revision() == view_.revision()) {
+    view_.set_start_held(view.start_held());
+    if (view.record().attempt().cancel() && record().has_attempt())
+      view_.mutable_record()->mutable_attempt()->set_cancel(true);
+  }
   if (view.revision() <= view_.revision()) return;
   const bool new_epoch = view.record().epoch() != record().epoch();
   // A new VM of the same name may count its epochs and attempts from lower down.

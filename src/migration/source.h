@@ -83,6 +83,7 @@ class Source {
     Duration queue{};
     // The destination's; see HostFacts::lateness.
     Duration lateness{};
+    Time asked_at{};
   };
 
   struct Interruption {
@@ -182,6 +183,9 @@ class Source {
 
   uint64_t turns_ = 0;
   std::optional<Turn> turn_;
+  // Of all that the attempt has had; and how long a request for a turn may go unanswered after that.
+  Duration shortest_deadline_ = Duration::max();
+  Duration wait_for_turn_ = 500ms;
   Time no_pause_before_{};
   // When a pause was first postponed because a host was running late.
   std::optional<Time> postponed_at_;

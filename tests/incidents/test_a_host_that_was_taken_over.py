@@ -35,12 +35,12 @@ def journal_length(rogue, epoch):
     return rogue.next("append").appended.length
 
 
-def test_a_huge_journal_entry_ends_the_stream_and_is_not_stored(cluster, rogue):
+def test_a_huge_journal_entry_is_refused_and_is_not_stored(cluster, rogue):
     epoch = rogue.change("own").epoch
     length = journal_length(rogue, epoch)
     append(rogue, epoch, length, length + 1, 2 * MIB)
-    assert rogue.next("append") is None
-    assert "baton.journal.Entry.content" in rogue.call.details()
+    assert "baton.journal.Entry.content" in rogue.next("refused")
+    assert journal_length(rogue, epoch) == length
 
     cluster.run("vm", "write", "other", 1, 22)
     cluster.run("revoke", "host:host-0")
@@ -83,11 +83,13 @@ def test_huge_statistics_in_a_release_do_not_wedge_the_vm(cluster, rogue, size):
     # Field 99 is not one that the controller knows.
     padding = generated("journal").Entry(content=bytes(size)).SerializeToString()
     statistics = progress_pb.Tally.FromString(b"\x08\x07\x9a\x06" + padding[1:])
-    record = rogue.change("own", kind="RELEASE", attempt=attempt, ending={"tally": statistics})
+    release = {"kind": "RELEASE", "attempt": attempt, "ending": {"tally": statistics}}
     if size < 4 * MIB:
-        assert record.ending.tally == progress_pb.Tally(sent_bytes=7)
+        assert rogue.change("own", **release).ending.tally == progress_pb.Tally(sent_bytes=7)
     else:
-        assert record is None
+        rogue.send(change={"vm": "own", "change": release})
+        assert "at most" in rogue.next("refused")
+        assert not rogue.change("own").ending.tally.sent_bytes
 
     cluster.run("revoke", "host:host-0")
     cluster.fence("host-0")
