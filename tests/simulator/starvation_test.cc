@@ -166,26 +166,33 @@ TEST(Starvation, LargePausesStillKeepToACap) {
   EXPECT_GE(stage.world.now() - began, 30s);
 }
 
-// This bug is open (journal/bugs/easy-vms-starve-beside-a-long-queue.md), so the test is skipped when it shows.
-TEST(Starvation, ACrowdWithATightBudgetGetsPastATenantsLongQueue) {
+// Their pauses fit only just after the tenant has backed off.
+void move_a_crowd_past_a_tenant(Duration queue, uint64_t seeds, bool all_must_move) {
   const std::string spec =
       "memory_bytes: 200000 devices { count: 3 model: 'a1' final_bytes: 15000 stop_ms: 3 resume_ms: 10 }";
   Scenario scenario = beside_a_tenant(with_vms(std::vector(17, spec)), 0, 1);
   scenario.fleet.hosts.assign(3, {.link = Rate{5e6}});
-  scenario.fleet.network.queue = 60ms;
+  scenario.fleet.network.queue = queue;
   scenario.fleet.device_models = {"a1"};
   scenario.settings.set_deadline_ms(30'000);
   scenario.settings.set_pause_budget_ms(150);
-  for (uint64_t seed = 1; seed <= 20; ++seed) {
+  for (uint64_t seed = 1; seed <= seeds; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed << ", with a queue of " << to_string(queue));
     Stage stage(scenario, seed);
     for (size_t i = 0; i < scenario.vms.size(); ++i) stage.people.migrate(vm_name(i), host_name(1));
     stage.world.run_for(35s);
-    if (const auto violation = stage.world.log.violation()) GTEST_SKIP() << "seed " << seed << ": " << *violation;
-    for (const auto& [name, migration] : stage.world.records.migrations) {
-      if (migration.state() == v1::Migration::COMPLETED) continue;
-      GTEST_SKIP() << "seed " << seed << ": " << migration.failure().detail();
-    }
+    EXPECT_EQ(stage.world.log.violation(), std::nullopt);
+    if (all_must_move) stage.expect_completed(scenario.vms.size());
   }
+}
+
+TEST(Starvation, ACrowdWithATightBudgetGetsPastATenantsLongQueue) {
+  for (const Duration queue : {60ms, 70ms}) move_a_crowd_past_a_tenant(queue, 20, /*all_must_move=*/true);
+}
+
+// This queue may never be short enough for a pause.
+TEST(Starvation, AGrantDoesNotWaitBehindItsHostsOtherVmsAsWellAsATenantsQueue) {
+  move_a_crowd_past_a_tenant(100ms, 30, /*all_must_move=*/false);
 }
 
 }  // namespace
