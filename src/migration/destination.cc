@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kShortestSilence = 5s;
 constexpr Duration kLongestSilence = 30s;
 constexpr uint32_t kLooksInASilence = 5;
+// So that a source cannot silence the others by asking for one turn after another.
+constexpr int kMostBudgetsOfQuiet = 8;
 
 }  // namespace
 
@@ -191,6 +193,11 @@ bool Destination::in_pause() const {
   return turn_ && turn_->expires != kNever && stage_ < Stage::kRunning;
 }
 
+std::optional<Time> Destination::quiet_until() const {
+  const bool wanted = in_pause() && turn_->request.needs_quiet() && stage_ < Stage::kStarting;
+  return wanted && quiet_for_ < kMostBudgetsOfQuiet * pause_budget_ ? std::optional{turn_->expires} : std::nullopt;
+}
+
 void Destination::on_turn(Time now, Duration queue, Actions& actions) {
   if (!turn_) return;
   // Other VMs wait for it, so the record says how long it may last, whatever the source asks for.
@@ -215,6 +222,8 @@ Time Destination::advance(Time now, Actions& actions) {
   const Time next_look = watch_process(now, actions);
   answer(actions);
   if (turn_ && now >= turn_->expires) turn_.reset();
+  quiet_for_ += now - quiet_at_.value_or(now);
+  quiet_at_ = quiet_until() ? std::optional{now} : std::nullopt;
   const Time next = std::min(turn_ ? turn_->expires : kNever, next_look);
   if (stage_ != Stage::kReceiving) return next;
 

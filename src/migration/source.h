@@ -127,6 +127,7 @@ class Source {
   Time await_link(const Situation& situation, Actions& actions);
   Time precopy(const Situation& situation, Actions& actions);
   Time take_turn(const Situation& situation, bool gate_open, Actions& actions);
+  bool grant_needs_quiet(const Situation& situation) const;
   bool postpone_for_late_hosts(const Situation& situation);
   void pause(const Situation& situation, Actions& actions);
   Duration margin_for_a_stall(const Situation& situation) const;

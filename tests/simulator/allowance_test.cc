@@ -60,6 +60,28 @@ TEST(Allowance, DoesNotBeginAfreshWhenTheSourcesAgentRestarts) {
   EXPECT_LE(std::chrono::abs(from_us(tally.guest_lost_us()) - lost), 10ms);
 }
 
+// From seed 94011898 of 0e7fac4. Each load is undone by a regrowth that no throttle can prevent.
+TEST(Allowance, HoldsThroughLoadsThatFollowOneAnotherOnALongPath) {
+  constexpr Duration kLoad = 500ms;
+  constexpr Duration kRoundTrip = 50ms;
+  constexpr int kLoads = 9;
+  Alone alone{.link = Rate{10e6}};
+  alone.network.delay = kRoundTrip / 2;
+  alone.settings.set_deadline_ms(30'000);
+  alone.spec = parse<v1::VmSpec>(R"(
+      memory_bytes: 200000
+      devices { count: 3 model: "a1" initial_bytes: 40000 can_regrow: true
+                behaviour { load_ms: 500 regrow { bytes: 20000 on: ACK_IN_FLIGHT chance: 1 times: 6 }
+                                         regrow { bytes: 20000 on: PAUSE chance: 1 times: 2 } } })");
+  const AloneResult result = migrate_alone(alone);
+  EXPECT_EQ(result.violation, std::nullopt);
+  EXPECT_EQ(result.migration.state(), v1::Migration::COMPLETED);
+  EXPECT_LE(result.guest_lost, 1s);
+  const Duration took = from_ms(result.migration.finished_at() - result.migration.started_at());
+  EXPECT_GE(took, kLoads * kLoad);
+  EXPECT_LE(took, kLoads * (kLoad + 2 * kRoundTrip) + 1s);
+}
+
 Alone with_a_busy_guest(uint64_t allowance_ms) {
   Alone alone{.link = Rate{10e6}};
   alone.spec = parse<v1::VmSpec>("memory_bytes: 8000000 behaviour { hot_fraction: 0.5 dirty_bytes_per_s: 8e6 }");

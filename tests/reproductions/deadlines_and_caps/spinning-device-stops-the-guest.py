@@ -31,7 +31,9 @@ def main():
     with Lab("--hosts", 2) as c:
         keep_history(c, "host-0")
         vm = c.create(
-            "db", "host-0", "memory_mib = 16\ndirty_mib_s = 50\n[[vms.devices]]\nstate_mib = 1\ndirty_mib_s = 1\nload_ms = 30000"
+            "db",
+            "host-0",
+            "memory_mib = 16\ndirty_mib_s = 50\n[[vms.devices]]\nstate_mib = 1\ndirty_mib_s = 1\nload_ms = 30000",
         )
         (device,) = c.device_pids("host-0", vm)
         migration = c.begin(vm)

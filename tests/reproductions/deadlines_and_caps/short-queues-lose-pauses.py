@@ -1,0 +1,35 @@
+"""Four hosts send easy VMs to one, through a queue of 1 ms. Packets are lost at the end of a pause, where only a timeout resends
+them, so pauses overrun and are undone. A guest that loses several has spent its allowance, and its VM is refused. The bug shows if
+a VM is refused, or loses a second pause. Needs root, for a network namespace of its own."""
+
+from rig.cluster import wait
+from rig.data_path import in_own_network, slow_down_path_to
+from rig.migration_probe import OVER, Lab
+
+SPEC = """memory_mib = 8
+packed = true
+[[vms.devices]]
+count = 10
+initial_mib = 0.01
+final_kib = 64
+stop_ms = 20
+resume_ms = 45"""
+
+
+def main():
+    with Lab("--hosts", 5) as c:
+        slow_down_path_to(c, "host-0", "400mbit", queue="1ms")
+        vms = [c.create(f"vm{i}", f"host-{1 + i % 4}", SPEC) for i in range(24)]
+        names = [c.begin(vm, "--to", "host-0", "--deadline", "25s") for vm in vms]
+        wait(lambda: all(c.migration(name).get("state") in OVER for name in names), 30)
+        ended = [c.migration(name) for name in names]
+        undone = [migration.get("tally", {}).get("pauses_undone", 0) for migration in ended]
+        refused = sum(migration.get("failure", {}).get("reason") == "REASON_PAUSE_BUDGET" for migration in ended)
+        print(f"{refused} VMs were refused; the pauses that each lost: {undone}")
+        print(
+            [(m["state"], m["attempts"], m.get("failure", {}).get("reason"), m["tally"]["pause_us"]) for m in ended]
+        )  # DBG
+        return refused > 0 or max(undone) >= 2
+
+
+in_own_network(main)
