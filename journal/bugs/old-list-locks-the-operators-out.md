@@ -1,13 +1,14 @@
-# After a restore, a host can bring back a lifted revocation (open)
+# After a restore, a host could bring back a lifted revocation
 
-An operator's revocation was made and lifted after a backup. Once that was restored, a host that had been away brought
-the revocation back. A host that was taken over can keep such a list until its signer expires, and choose its moment.
+**How it showed.** An operator's revocation was made and lifted after a backup. Once that was restored, a host that had been
+away brought the revocation back. The review of security found it.
 
-The mark that a lift leaves is lost with the rest, and lists are merged in no order. A controller does not know which
-operators exist, so it cannot spare the last.
+**Cause.** The mark that a lift leaves was lost with the rest, and hosts' lists had only the revocations.
 
-No fix was built. The latest list should win, but the old one may come first, and then a host's list would have to lift
-revocations. A mistake in that would let a thief back in. Each can come back only once for each restore. If no
-operator is left to lift it, issue a certificate with a new name.
+**Fix.** The signed list also has the latest 500 lifts, and those are made again too. A lift names one revocation, by its time,
+and undoes it only if a host's list brought it back. So the order in which hosts return makes no difference, and a name that was
+revoked again stays revoked.
 
-`tests/reproductions/security/old-list-locks-the-operators-out.py` shows it, and is expected to fail.
+**Test.** The script of this name, which now lets the hosts back in both orders, and has a thief whose name was revoked twice.
+
+**Cost.** The marks are now in every controller's mirror. Until a host with the later list attaches, the older one holds.

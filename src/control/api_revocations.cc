@@ -44,8 +44,10 @@ absl::StatusOr<Calls::Write> plan_revoke(const Context& context, const Caller& c
         request.name());
   }
   Calls::Write write{.names = {request.name()}};
-  if (is_revoked(request.name())) return write;
-  if (revocations.size() >= kMostRevocations) {
+  // Another host's list could lift one that came from a host, so that is made anew.
+  const Revocation* present = find(revocations, request.name());
+  if (present && !came_from_a_host(*present)) return write;
+  if (!present && revocations.size() >= kMostRevocations) {
     return refused("there are already {} revocations; lift those of expired certificates, or replace the authority",
                    kMostRevocations);
   }
@@ -56,7 +58,7 @@ absl::StatusOr<Calls::Write> plan_revoke(const Context& context, const Caller& c
   record.set_reason(request.reason());
   record.set_revoked_by(caller.value);
   record.set_revoked_at(context.wall_ms());
-  swap_in(write.transaction, keys::kRevocation + request.name(), 0, record);
+  swap_in(write.transaction, keys::kRevocation + request.name(), present ? present->revision : 0, record);
   return unless_overtaken(std::move(write), {"revocation " + request.name()}, revision_seen(request.etag(), context),
                           context.fleet);
 }

@@ -181,6 +181,9 @@ void Fleet::apply(const std::string& key, const std::string* value, Revision rev
   if (prefix == keys::kUplink) return apply_bandwidth(uplinks_, name, value, revision);
   if (prefix == keys::kCordon) return apply_cordon(name, value, revision);
   if (prefix == keys::kReceipt) return apply_receipt(name, value, revision);
+  if (value && prefix == keys::kLifted && lifted_.try_emplace(name, revision).second) {
+    for (Listener* listener : listeners_) listener->on_revocations();
+  }
   if (prefix == keys::kTopic) topics_[key] = std::max(topics_[key], revision);
   if (key == keys::kNewestCordon) newest_cordon_ = std::max(newest_cordon_, revision);
   if (value && key == keys::kQuorum) return apply_quorum(*value, revision);

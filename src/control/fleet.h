@@ -216,6 +216,8 @@ class Fleet : public store::Store::Follower {
   const std::map<std::string, Drain>& drains() const { return drains_; }
   const std::map<std::string, Receipt>& receipts() const { return receipts_; }
   const std::map<std::string, Revocation>& revocations() const { return revocations_; }
+  // The revision of each key under keys::kLifted.
+  const std::map<std::string, Revision>& lifted() const { return lifted_; }
   const std::map<std::string, Member>& members() const { return members_; }
   const store::Entry& planner() const { return planner_; }
   // Makes a transaction fail if a cordon has been made that the mirror lacks. Each that gives a host a VM needs this,
@@ -321,6 +323,7 @@ class Fleet : public store::Store::Follower {
   std::map<std::string, Cordon> cordons_;
   std::map<std::string, Receipt> receipts_;
   std::map<std::string, Revocation> revocations_;
+  std::map<std::string, Revision> lifted_;
   std::map<std::string, Member> members_;
   std::map<std::string, double> progress_;
   Revision progress_revision_ = 0;

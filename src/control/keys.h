@@ -22,6 +22,8 @@ inline const std::string kReceipt = kMirrored + "receipt/";      // Receipt, by 
 inline const std::string kMember = kMirrored + "member/";        // MemberRecord
 // v1.Revocation, by its name.
 inline const std::string kRevocation = kMirrored + "revocation/";
+// By a revocation's line in control/revocation_list.h: an operator has lifted it, so no host's list brings it back.
+inline const std::string kLifted = kMirrored + "lifted/";
 // v1::Bandwidth: what operators have set for a host's link, and for a rack's uplink.
 inline const std::string kLink = kMirrored + "link/";
 inline const std::string kUplink = kMirrored + "uplink/";
@@ -48,13 +50,10 @@ inline const std::string kTimeline = "timeline";  // the id of the cluster's new
 inline const std::string kJournal = "journal/";   // by journal, and the input at which it ends: journal::Entry
 inline const std::string kFenced = "fenced";
 
-// By a revocation's line in control/revocation_list.h: an operator has lifted it, so no host's list brings it back.
-inline const std::string kLifted = "lifted/";
-
 // Holds a random number while a backup is being restored. Each write of the restore is conditional on it.
 inline const std::string kRestoring = "restoring";
 // Every key that a backup restores begins with one of these.
-inline const std::vector<std::string> kDataPrefixes{kMirrored, kRun, kEpoch, kLength, kJournal, kLifted};
+inline const std::vector<std::string> kDataPrefixes{kMirrored, kRun, kEpoch, kLength, kJournal};
 
 // The other keys are about the store that a backup came from, and the programs that were running then.
 inline bool is_restored(const std::string& key) {

@@ -2,7 +2,7 @@
 //
 // Controllers sign the list of all revocations with each position that they give a host. If the store later loses
 // writes, the first host that shows the list has the missing ones made again, before it is welcomed and given a new
-// one.
+// one. The list also says which were lifted, so that the order in which hosts come back makes no difference.
 #pragma once
 
 #include "control/context.h"
@@ -11,8 +11,13 @@ namespace baton::control {
 
 // "NAME@REVOKED_AT". The time tells it from an earlier revocation of that name, which was lifted.
 std::string revocation_line(const v1::Revocation& revocation);
-// A line for each.
+// A line for each, and one with "-" before it for each of the latest that were lifted.
 std::string revocation_list(const Fleet& fleet);
+
+// It was made again from a host's list, and no operator has asked for it since.
+inline bool came_from_a_host(const Revocation& revocation) {
+  return revocation.record.revoked_by().empty();
+}
 
 class LostRevocations {
  public:
@@ -23,12 +28,15 @@ class LostRevocations {
   bool restore_from(const cluster::StorePosition& seen, const std::string& host);
 
  private:
+  // `lifted`: the lines that the same list has as lifted.
+  bool is_lost(const std::string& line, const Names& lifted) const;
+  bool is_lost_lift(const std::string& line) const;
   void restore(const std::string& line, const std::string& host);
+  void restore_lift(const std::string& line);
 
   Context& context_;
-  // Lines that are being written, and those that the store has said were lifted.
+  // Lines that are being written.
   Names writing_;
-  Names lifted_;
 };
 
 }  // namespace baton::control

@@ -265,9 +265,9 @@ void VmProcess::unshare() {
 
 void VmProcess::on_process_exit() {
   exited_ = true;
-  // A device that hung as it started has yet to arrange to die with its VM. Nothing of the group has been reaped, so
-  // the number is still its own.
-  if (child_group_) ::kill(-*child_group_, SIGKILL);
+  // A device that hung as it started has yet to arrange to die with its VM. While it holds the lock, the group's number
+  // is still its own. Otherwise that may be another's by now, since init reaps a VM that was adopted.
+  if (child_group_ && !folder_.try_lock()) ::kill(-*child_group_, SIGKILL);
   if (channel_) {
     // Its last words may say why.
     while (channel_->receive() && channel_->open()) deliver_events();
