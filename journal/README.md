@@ -42,7 +42,7 @@ Commit 00dfcc2 keeps an unfinished third transport, in history only; its bug fix
 
 **Finding out**
 
-- [bugs](bugs.md): each one, and what found it
+- [bugs](bugs.md): each one, and what found it; and [suspicions](suspicions.md)
 - [simulator](simulator.md), [spin-models](spin-models.md), [fault-workloads](fault-workloads.md), [audit](audit.md)
 - [emulating-a-network](emulating-a-network.md): delay, loss and tenants without netem, checked with plain TCP
 - [thread-sanitizer-and-grpc](thread-sanitizer-and-grpc.md)

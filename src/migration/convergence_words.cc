@@ -52,6 +52,14 @@ std::string describe_throttling(const Limits& limits, bool tried) {
 
 std::optional<cluster::Ending> refuse_slow_devices(const Situation& situation) {
   const DeviceWatch& devices = situation.devices;
+  // They are told to quiesce, to stop and to run. Not even a pause that is undone at once could keep a smaller budget.
+  if (const Duration least = 3 * devices.time_to_reach(); !situation.fits(least)) {
+    return failed_ending(
+        v1::REASON_PAUSE_BUDGET, Retry::kUseless,
+        fmt::format("it takes {} to have {} devices stop and run again, and the budget is {}, less a fifth to spare",
+                    to_string(least), devices.all().size(), to_string(situation.limits.pause_budget)),
+        fmt::format("allow a pause of {}", to_string(4 * least)));
+  }
   const auto load_of = [](const DeviceWatch::Device& device) {
     return device.bulk_load.settled() ? device.bulk_load.time_for(device.final_size) : Duration{};
   };

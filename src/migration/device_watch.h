@@ -71,6 +71,7 @@ class DeviceWatch {
   // Devices work in parallel, so each of these is the slowest device's time. To stop, and to run again on either host.
   Duration stop_time() const { return stop_time_; }
   Duration resume_time() const { return resume_time_; }
+  Duration time_to_reach() const { return time_to_reach_; }
   // For the destination to load: all that a pause begun now would leave it; what another round would send; what
   // it has been sent already, unless initial state holds that up; and the final state alone.
   Duration time_to_load_rest() const;
@@ -106,6 +107,7 @@ class DeviceWatch {
   std::vector<Device> devices_;
   Duration stop_time_;
   Duration resume_time_;
+  Duration time_to_reach_;
   uint32_t regrowths_ = 0;
   Time last_regrowth_at_{};
 };

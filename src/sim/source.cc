@@ -15,7 +15,8 @@ constexpr Duration kMostUnrecordedLoss = 100ms;
 
 // Beside the time that the devices declare, each one's process has to be scheduled, which takes a while on a busy host.
 Duration time_to_resume(const v1::VmSpec& spec, Duration budget) {
-  return hypervisor::resume_time(spec) + std::min(budget / 3, 15ms + budget / 10);
+  return hypervisor::resume_time(spec) + hypervisor::time_to_reach_devices(spec) +
+         std::min(budget / 3, 15ms + budget / 10);
 }
 
 Time time_after(uint64_t us_or_zero) {

@@ -1,0 +1,23 @@
+# What became of the bugs that were only suspected
+
+The round's first list of bugs ended with suspicions that nobody had reproduced.
+
+| Suspicion | Result |
+| --- | --- |
+| An armed source switches over long after a cancel | [Fixed](bugs/destination-ignores-a-cancel.md) |
+| Five members shrink to a quorum of two | [Fixed](bugs/five-store-members-shrink-to-a-quorum-of-two.md) |
+| A disk from before an accepted loss outranks the new store | [Fixed](bugs/abandoned-store-outranks-its-successor.md) |
+| A corrupt small file on one disk keeps the store down | [Fixed](bugs/corrupt-file-on-one-disk-keeps-the-store-down.md) |
+| At the quota, a restarted controller answers no reads | [Fixed](bugs/full-store-stops-a-restarted-controller.md) |
+| A torn position makes a host forget its proof; a power cut loses 30 s of it | [Fixed](bugs/torn-store-position.md) |
+| `vm recover --all` is refused when it is repeated with its key | Fixed: each call's key comes from its VMs' names. `test_store_restored_from_backup.py` repeats it |
+| Placement follows a null host | Not reproduced. A deleted VM with no owner, beside a drain and a change of bandwidth, did not lead there, and no host's record is ever erased. The lookup can no longer give null |
+| A process that ends in setup is called `no_capacity` | [Fixed](bugs/killed-process-is-called-no-capacity.md) |
+| After a restore, a queued migration of a missing VM never ends | Fixed with [the outcomes that a restore loses](bugs/restore-reverses-reported-outcomes.md). `RestoreTest.AVmThatIsNotFoundCanBeDeletedAndItsMigrationEnds` |
+| 256 devices overrun a budget of 5 ms | [Fixed](bugs/many-devices-overrun-a-tiny-budget.md) |
+| A VM that is given to a host just as that lists a copy of it stays down | True, and left. The copy may be running, or newer than the journal, so to start the VM elsewhere could run it twice or lose writes. An alert asks for an operator's word |
+| A thawed destination keeps real-time priority | [Fixed](bugs/thawed-destination-keeps-real-time-priority.md) |
+| An agent of an older version overruns a deadline | That version cannot be changed. Its destination now gives no turn to pause after the deadline |
+| Listing the pages of a 2 TiB VM holds other pauses for 90 ms | Not tried. It is within the usual budget, and [the limits](../docs/limits.md) say so |
+| A pause that cannot fit a contested link runs to its deadline | Not tried by itself; see [easy VMs beside a long queue](bugs/easy-vms-starve-beside-a-long-queue.md) |
+| Audit seed 73313 left two given-up copies and no record | Not traced, since its record is gone. [Such copies no longer block each other](bugs/two-paused-copies-block-each-other.md) |
