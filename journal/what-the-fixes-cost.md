@@ -33,7 +33,7 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 - Progress is written to the store, up to four times a second while anything moves.
 - A host that is sending wakes up to 100 more times a second.
 - Each new path takes a few more round trips to reach its rate.
-- A member of the store reads its whole database when it starts, and for up to 2% of the time afterwards.
+- A member of the store reads its whole database and log when it starts, and the database for up to 2% of the time afterwards.
 - A full etcd can grow up to 12 MB past its quota.
 
 **Measured**

@@ -10,4 +10,4 @@ there and is not beyond the log, and that no compaction has ended before it bega
 
 `DamageTest.ADamagedErasureBringsNoKeyBack` and `DamageTest.ADatabaseThatClaimsMoreThanItsLogHasDoesNotFoundTheStore` show it.
 
-Cost: a check holds about 16 bytes for each key. [Damage that leaves them possible](slightly-wrong-index-skips-a-write.md) is still open.
+Cost: a check holds about 16 bytes for each key. [Damage that leaves them possible](slightly-wrong-index-skips-a-write.md) was fixed later.

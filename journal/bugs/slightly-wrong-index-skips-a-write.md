@@ -1,13 +1,19 @@
-# A slightly wrong index in one database skips a write
+# A slightly wrong index in one database skipped a write
 
-This is still open. If the index of the last entry that a database holds goes bad in its lowest bits, and still lies within the
-log, its member may found the store. etcd then skips a few entries, or applies some twice, and the others copy the result. An erasure
-whose key changes into another key that exists goes unnoticed too.
+A review of the store's fixes found it. If the index of the last entry that a database holds went bad in its lowest bits, and still
+lay within the log, its member could found the store. etcd then skipped a few entries, or applied some twice, and the others copied
+the result. An erasure whose key changed into another key that exists went unnoticed too.
 
-etcd writes both without a checksum. [Values that are impossible](damage-outside-the-values-spoils-all-three.md) are noticed.
+etcd writes both without a checksum, and only [values that are impossible](damage-outside-the-values-spoils-all-three.md) were noticed.
 
-We looked for a second source of the index. The log does not say which revision an entry made, and etcd also saves the index at
-entries that write nothing. The database's earlier header gives only a lower bound. What remains is for each member to replay its
-own old copy before it deletes it, and compare, which has not been built.
+The log is the second source. It does not say which revision an entry made, but the database has every recent revision, so a member
+can work out what an entry would have written at each. While its etcd is stopped it now walks back through both, from the entry that
+the database claims, until either ends. Each entry must have written nothing, or exactly the next revision back. If not, the database
+counts as damaged, and the rules for that apply: the member does not found the store, and copies a sound one.
 
-The reproduction of this name shows it, and is expected to fail.
+We did not compare two members' copies, as first planned. When they differ, that does not say which is right.
+
+The script shows it, and so does `tests/store/replay_test.cc`, which tries every index of a real log.
+
+Cost: a member that stops reads its whole log, and holds that and an index of its keys in memory for a moment. `baton-store` now
+knows how etcd 3.4 carries out a transaction. The walk ends at a request of a kind that Baton never sends, such as one with a lease.

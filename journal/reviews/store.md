@@ -4,7 +4,7 @@ The reviewer wrote none of these fixes. "Read" means that the attack was followe
 
 | Fix | What was tried | Result |
 | --- | --- | --- |
-| One damaged disk | A bit in the record of an erasure, and in etcd's index of what it has applied | [Broken, and fixed](../bugs/damage-outside-the-values-spoils-all-three.md). [The lowest bits are open](../bugs/slightly-wrong-index-skips-a-write.md) |
+| One damaged disk | A bit in the record of an erasure, and in etcd's index of what it has applied | [Broken, and fixed](../bugs/damage-outside-the-values-spoils-all-three.md). [So are the lowest bits](../bugs/slightly-wrong-index-skips-a-write.md) |
 | | A busy leader goes bad while another member has no copy | Held three times of three. Read: if the third lags too, an operator is needed |
 | | The runbook, with two damaged disks and a third that lags | [Broken, and fixed](../bugs/loss-of-damaged-disks-cannot-be-accepted.md) |
 | | Checksums in a shared etcd, which has none | [A new bug, fixed](../bugs/value-passes-for-damaged-in-a-shared-etcd.md) |

@@ -82,6 +82,10 @@ class Database {
   }
 
   void visit_bucket(std::string_view name, const Visit& visit) {
+    require(visit_bucket_if_any(name, visit), "a bucket is missing");
+  }
+
+  bool visit_bucket_if_any(std::string_view name, const Visit& visit) {
     bool found = false;
     visit_page(header_.buckets.root, 0, [&](std::string_view key, std::string_view value) {
       if (key != name) return;
@@ -89,7 +93,7 @@ class Database {
       const uint64_t root = take<Bucket>(value, 0).root;
       root != 0 ? visit_page(root, 0, visit) : visit_elements(value.substr(sizeof(Bucket)), 0, visit);
     });
-    require(found, "a bucket is missing");
+    return found;
   }
 
   void require(bool sound, const char* otherwise) const {
@@ -174,30 +178,24 @@ int64_t number_in(std::string_view bytes) {
   return boost::endian::load_big_s64(reinterpret_cast<const unsigned char*>(bytes.data()));
 }
 
-// What etcd notes in its bucket "meta".
-struct Bookkeeping {
-  std::optional<uint64_t> applied_index;
-  // History up to this revision may be missing.
-  int64_t compacting_to = 0;
-  int64_t compacted_to = 0;
-};
-
 Bookkeeping read_bookkeeping(Database& database) {
   Bookkeeping noted;
+  int64_t compacted_to = 0;
   database.visit_bucket("meta", [&](std::string_view name, std::string_view value) {
     if (value.size() < sizeof(int64_t)) return;
     if (name == "consistent_index") noted.applied_index = number_in(value);
     if (name == "scheduledCompactRev") noted.compacting_to = number_in(value);
-    if (name == "finishedCompactRev") noted.compacted_to = number_in(value);
+    if (name == "finishedCompactRev") compacted_to = number_in(value);
   });
-  database.require(noted.compacted_to <= noted.compacting_to, "a compaction has ended that never began");
+  database.require(compacted_to <= noted.compacting_to, "a compaction has ended that never began");
+  database.visit_bucket_if_any("alarm", [&](std::string_view, std::string_view) { noted.has_alarm = true; });
   return noted;
 }
 
 }  // namespace
 
-uint64_t read_database(const std::filesystem::path& file,
-                       const std::function<void(mvccpb::KeyValue& pair, bool erased)>& on_write) {
+Bookkeeping read_database(const std::filesystem::path& file,
+                          const std::function<void(mvccpb::KeyValue& pair, bool erased)>& on_write) {
   Database database{file};
   const Bookkeeping noted = read_bookkeeping(database);
   // Hashes of the keys that exist. An erasure has no checksum, but etcd records one only for such a key.
@@ -220,16 +218,16 @@ uint64_t read_database(const std::filesystem::path& file,
     } else {
       present.insert(hash);
     }
+    pair.set_mod_revision(filed_under);
     on_write(pair, erased);
   });
-  database.require(noted.applied_index || previous.empty(), "it does not say how much of the log it has");
-  return noted.applied_index.value_or(0);
+  database.require(noted.applied_index != 0 || previous.empty(), "it does not say how much of the log it has");
+  return noted;
 }
 
-std::string find_damage(const std::filesystem::path& file, uint64_t last_index) try {
-  // etcd would skip every entry up to that one.
-  const uint64_t applied = read_database(file, [](const mvccpb::KeyValue&, bool) {});
-  return applied <= last_index ? "" : absl::StrCat(file.string(), " claims entry ", applied, ", which its log lacks");
+std::string find_damage(const std::filesystem::path& file) try {
+  read_database(file, [](const mvccpb::KeyValue&, bool) {});
+  return "";
 } catch (const std::runtime_error& error) {
   return error.what();
 }

@@ -9,12 +9,21 @@
 
 namespace baton::store {
 
-// Passes on each write that the file still holds, oldest first. Throws std::runtime_error, which says what it found,
-// if the file cannot be read or is damaged. Returns the index of the last entry of the log that the file has taken in.
-uint64_t read_database(const std::filesystem::path& file,
-                       const std::function<void(mvccpb::KeyValue& pair, bool erased)>& on_write);
+// What etcd notes beside the keys. None of it has a checksum.
+struct Bookkeeping {
+  // The last entry of the log that the file has taken in. It may have taken in later ones that wrote nothing.
+  uint64_t applied_index = 0;
+  // History up to this revision may be missing.
+  int64_t compacting_to = 0;
+  bool has_alarm = false;
+};
 
-// Empty if there is none. `last_index` is that of the log beside it, if etcd is stopped.
-std::string find_damage(const std::filesystem::path& file, uint64_t last_index = UINT64_MAX);
+// Passes on each write that the file still holds, oldest first. An erasure too has its `mod_revision`.
+// Throws std::runtime_error, which says what it found, if the file cannot be read or is damaged.
+Bookkeeping read_database(const std::filesystem::path& file,
+                          const std::function<void(mvccpb::KeyValue& pair, bool erased)>& on_write);
+
+// Empty if there is none.
+std::string find_damage(const std::filesystem::path& file);
 
 }  // namespace baton::store

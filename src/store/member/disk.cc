@@ -13,7 +13,7 @@
 #include "base/log.h"
 #include "base/system_error.h"
 #include "security/files.h"
-#include "store/database.h"
+#include "store/member/replay.h"
 #include "store/member/rules.h"
 
 namespace baton::member {
@@ -30,10 +30,11 @@ namespace {
 
 // Beside its database, a copy may have one that a leader has sent and that etcd has yet to switch to.
 std::string damage_in(const fs::path& copy) {
-  std::string damage = store::find_damage(copy / "member/snap/db", summarize_log(copy).last.index);
+  const std::deque<raftpb::Entry> log = read_entries(copy);
+  std::string damage = check_against_log(copy / "member/snap/db", log, summarize_log(copy).last.index);
   std::error_code missing;
   for (const fs::directory_entry& file : fs::directory_iterator{copy / "member/snap", missing}) {
-    if (damage.empty() && file.path().string().ends_with(".snap.db")) damage = store::find_damage(file);
+    if (damage.empty() && file.path().string().ends_with(".snap.db")) damage = check_against_log(file, log, UINT64_MAX);
   }
   return damage;
 }

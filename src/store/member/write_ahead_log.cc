@@ -8,11 +8,11 @@
 #include <boost/crc.hpp>
 #include <boost/endian/buffers.hpp>
 #include <fstream>
+#include <functional>
 #include <vector>
 
 #include "base/descriptor.h"
 #include "base/system_error.h"
-#include "etcd/raft/raftpb/raft.pb.h"
 #include "etcd/wal/walpb/record.pb.h"
 
 namespace baton::member {
@@ -63,7 +63,7 @@ void apply(const walpb::Record& record, Tail& tail) {
   }
 }
 
-void read_segment(const fs::path& segment, Tail& tail) {
+void read_segment(const fs::path& segment, Tail& tail, const std::function<void(const walpb::Record&)>& on_record) {
   tail.segment = segment;
   tail.offset = 0;
   std::ifstream file{segment, std::ios::binary};
@@ -80,22 +80,29 @@ void read_segment(const fs::path& segment, Tail& tail) {
     if (record.type() != kChecksum && record.crc() != extend_checksum(tail.checksum, record.data())) return;
     tail.checksum = record.crc();
     tail.offset += sizeof header + frame.size();
-    apply(record, tail);
+    on_record(record);
   }
 }
 
-Tail read_tail(const fs::path& etcd_directory) {
+std::vector<fs::path> segments_of(const fs::path& etcd_directory) {
   std::vector<fs::path> segments;
   std::error_code missing;
   for (const fs::directory_entry& file : fs::directory_iterator{etcd_directory / "member/wal", missing}) {
     if (file.path().extension() == ".wal") segments.push_back(file);
   }
   std::ranges::sort(segments);
+  return segments;
+}
+
+Tail read_tail(const fs::path& etcd_directory) {
+  const std::vector<fs::path> segments = segments_of(etcd_directory);
   // The last segment is enough, unless it is so new that it holds no entry.
   Tail tail;
   for (size_t first = segments.size(); first-- > 0 && tail.last_entry == Position{};) {
     tail = {};
-    for (size_t i = first; i < segments.size(); ++i) read_segment(segments[i], tail);
+    for (size_t i = first; i < segments.size(); ++i) {
+      read_segment(segments[i], tail, [&](const walpb::Record& record) { apply(record, tail); });
+    }
   }
   return tail;
 }
@@ -112,6 +119,26 @@ std::string to_frame(const walpb::Record& record) {
 LogSummary summarize_log(const fs::path& etcd_directory) {
   const Tail tail = read_tail(etcd_directory);
   return {tail.position(), tail.state.commit()};
+}
+
+std::deque<raftpb::Entry> read_entries(const fs::path& etcd_directory) {
+  std::deque<raftpb::Entry> entries;
+  const auto on_record = [&](const walpb::Record& record) {
+    if (raftpb::Entry entry; record.type() == kEntry && entry.ParseFromString(record.data())) {
+      // A new leader may replace what was not committed.
+      while (!entries.empty() && entries.back().index() >= entry.index()) entries.pop_back();
+      if (!entries.empty() && entries.back().index() + 1 != entry.index()) entries.clear();
+      entries.push_back(std::move(entry));
+    } else if (walpb::Snapshot snapshot; record.type() == kSnapshot && snapshot.ParseFromString(record.data())) {
+      // One that a leader has sent replaces the whole log.
+      if (entries.empty() || snapshot.index() < entries.front().index()) return;
+      const uint64_t at = snapshot.index() - entries.front().index();
+      if (at >= entries.size() || entries[at].term() != snapshot.term()) entries.clear();
+    }
+  };
+  Tail tail;
+  for (const fs::path& segment : segments_of(etcd_directory)) read_segment(segment, tail, on_record);
+  return entries;
 }
 
 void sync_log(const fs::path& etcd_directory) {

@@ -1,9 +1,12 @@
-// Reads the end of a stopped etcd's write-ahead log, which etcd has no way to report without also voting.
+// Reads a stopped etcd's write-ahead log, which etcd has no way to report without also voting.
 #pragma once
 
 #include <compare>
 #include <cstdint>
+#include <deque>
 #include <filesystem>
+
+#include "etcd/raft/raftpb/raft.pb.h"
 
 namespace baton::member {
 
@@ -22,6 +25,9 @@ struct LogSummary {
 
 // All zero if there is no log. Like etcd, this takes a torn record for the end.
 LogSummary summarize_log(const std::filesystem::path& etcd_directory);
+
+// The entries that lead up to the log's end without a gap, as far back as it has them.
+std::deque<raftpb::Entry> read_entries(const std::filesystem::path& etcd_directory);
 
 // Makes sure that what has been written to the log survives a power cut. Throws std::system_error.
 void sync_log(const std::filesystem::path& etcd_directory);

@@ -1,0 +1,17 @@
+// Checks a stopped etcd's database against its log. The log has checksums. The database's erasures do not, and nor
+// does the index from which etcd will go on applying the log: if that is wrong, writes are skipped or made twice.
+#pragma once
+
+#include <deque>
+#include <filesystem>
+#include <string>
+
+#include "etcd/raft/raftpb/raft.pb.h"
+
+namespace baton::member {
+
+// What is wrong with the database, in itself too. Empty: nothing. It may have taken in entries up to `last_index`.
+std::string check_against_log(const std::filesystem::path& database, const std::deque<raftpb::Entry>& log,
+                              uint64_t last_index);
+
+}  // namespace baton::member

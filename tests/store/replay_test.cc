@@ -1,0 +1,167 @@
+// A database is checked against the log that a real etcd left beside it.
+#include "store/member/replay.h"
+
+#include <gtest/gtest.h>
+
+#include <boost/endian/conversion.hpp>
+#include <random>
+
+#include "etcd/etcdserver/etcdserverpb/rpc.grpc.pb.h"
+#include "security/files.h"
+#include "store/batch.h"
+#include "store/database.h"
+#include "store/member/disk.h"
+#include "tests/store/client.h"
+#include "tests/store/cluster.h"
+
+namespace baton::store {
+namespace {
+
+class ReplayTest : public ::testing::Test {
+ protected:
+  // Returns its index. Nothing else writes to the log.
+  uint64_t commit(const Transaction& transaction) {
+    // Not through the client, which repeats a transaction that is slow.
+    etcdserverpb::TxnRequest request;
+    add_to_batch(Keyspace{""}.to_etcd(transaction), request);
+    etcdserverpb::TxnResponse response;
+    grpc::ClientContext writing;
+    EXPECT_TRUE(etcdserverpb::KV::Stub{channel_}.Txn(&writing, request, &response).ok());
+    grpc::ClientContext context;
+    etcdserverpb::StatusResponse status;
+    EXPECT_TRUE(etcdserverpb::Maintenance::Stub{channel_}.Status(&context, {}, &status).ok());
+    return status.raftindex();
+  }
+
+  // It returns once the database is on disk.
+  void compact() {
+    etcdserverpb::CompactionRequest request;
+    request.set_revision(static_cast<int64_t>(client_.commit({}).revision));
+    request.set_physical(true);
+    grpc::ClientContext context;
+    etcdserverpb::CompactionResponse response;
+    ASSERT_TRUE(etcdserverpb::KV::Stub{channel_}.Compact(&context, request, &response).ok());
+  }
+
+  // The database as it is once it has taken in that entry.
+  std::string database_with(uint64_t index) {
+    std::string contents;
+    EXPECT_TRUE(client_.run_until([&] {
+      // etcd may be writing to the file.
+      contents = security::read_file(database_);
+      security::replace_file(copy_, contents, security::kPrivate);
+      return contents == security::read_file(database_) && find_damage(copy_).empty() &&
+             read_database(copy_, [](auto&&...) {}).applied_index >= index;
+    }));
+    return contents;
+  }
+
+  bool is_sound(const std::string& database) const {
+    security::replace_file(copy_, database, security::kPrivate);
+    return member::check_against_log(copy_, member::read_entries(cluster_.disk(0) / "live"), UINT64_MAX).empty();
+  }
+
+  static std::string replaced(std::string database, const std::string& after, const std::string& bytes) {
+    for (size_t at = database.find(after); at != std::string::npos; at = database.find(after, at + 1)) {
+      database.replace(at + after.size(), bytes.size(), bytes);
+    }
+    return database;
+  }
+
+  static std::string claiming(const std::string& database, uint64_t index) {
+    const uint64_t big_endian = boost::endian::native_to_big(index);
+    return replaced(database, "consistent_index", {reinterpret_cast<const char*>(&big_endian), sizeof big_endian});
+  }
+
+  // Only from the write that the database ends with, up to the next, does the index make no difference.
+  void expect_sound_only_between(const std::string& database, uint64_t last_write, uint64_t next_write, uint64_t end) {
+    for (uint64_t index = 1; index <= end; ++index) {
+      EXPECT_EQ(is_sound(claiming(database, index)), index >= last_write && index < next_write)
+          << index << " in place of " << last_write;
+    }
+  }
+
+  static Transaction create(const std::string& key) { return {.conditions = {{.key = key}}, .puts = {{key, "v"}}}; }
+
+  Cluster cluster_{1};
+  Client client_{[&] {
+    EtcdStore::Options options = cluster_.options();
+    options.history = 1h;
+    return options;
+  }()};
+  const std::shared_ptr<grpc::Channel> channel_ = (client_.await_store(), cluster_.connect(0));
+  const std::filesystem::path database_ = cluster_.disk(0) / "live/member/snap/db";
+  const std::filesystem::path copy_ = cluster_.certificates() / "db";
+};
+
+TEST_F(ReplayTest, EveryIndexThatWouldSkipOrRepeatAWriteIsNoticed) {
+  commit(create("a"));
+  commit({.erases = {{"a"}}});
+  commit(create("b"));
+  const uint64_t last_write = commit({.conditions = {{"b", "v"}}, .puts = {{"b", "w"}}});
+  commit({.conditions = {{"b", "v"}}, .puts = {{"b", "w"}}});
+  const std::string database = database_with(last_write);
+  commit(create("b"));
+  const uint64_t next_write = commit({.erases = {{"a", "z"}}});
+  commit(create("c"));
+  expect_sound_only_between(database, last_write, next_write, commit(create("c")));
+}
+
+TEST_F(ReplayTest, AnIndexThatIsTooLowIsNoticedThoughEveryEntryBeforeItWouldNowBeInConflict) {
+  commit(create("a"));
+  const uint64_t last_write = commit(create("b"));
+  expect_sound_only_between(database_with(last_write), last_write, UINT64_MAX, commit(create("b")));
+}
+
+TEST_F(ReplayTest, AWrongIndexIsNoticedWithNoHistoryLeft) {
+  commit(create("a"));
+  const uint64_t last_write = commit({.puts = {{"b", "v"}}, .erases = {{"a"}}});
+  compact();
+  const std::string database = database_with(last_write);
+  commit(create("b"));
+  const uint64_t next_write = commit(create("c"));
+  expect_sound_only_between(database, last_write, next_write, commit(create("c")));
+}
+
+TEST_F(ReplayTest, AnErasureThatNamesAnotherKeyWhichExistsIsNoticed) {
+  commit({.puts = {{"vm/2", "v"}, {"vm/3", "v"}}});
+  commit({.erases = {{"vm/2"}}});
+  const std::string database = database_with(commit(create("last")));
+  EXPECT_TRUE(is_sound(database));
+  EXPECT_FALSE(is_sound(replaced(database, "t\n\4vm/", "3")));
+}
+
+// Few keys and values, so that entries conflict and repeat each other.
+TEST(Replay, NoDatabaseContradictsItsLogWheneverItsMemberIsKilled) {
+  Cluster cluster{3};
+  EtcdStore::Options options = cluster.options();
+  options.history = 100ms;
+  Client client{options};
+  std::mt19937 random{std::random_device{}()};
+  const auto any = [&] { return std::to_string(random() % 4); };
+  size_t committed = 0;
+  std::function<void()> write = [&] {
+    Transaction transaction;
+    if (random() % 3 == 0) transaction.conditions.push_back({any(), any()});
+    if (random() % 4 == 0) transaction.conditions.push_back({.key = any()});
+    if (random() % 2 == 0) transaction.puts.push_back({any(), any()});
+    if (transaction.puts.empty()) transaction.erases.push_back({any(), random() % 2 == 0 ? "" : "4"});
+    client.store.commit(std::move(transaction), [&](const Outcome& outcome) {
+      committed += outcome.kind == Outcome::Kind::kCommitted;
+      write();
+    });
+  };
+  for (int writer = 0; writer < 4; ++writer) write();
+  for (int round = 0; round < 4; ++round) {
+    ASSERT_TRUE(client.run_until([&, enough = committed + 200] { return committed >= enough; }));
+    cluster.kill_all();
+    for (size_t member = 0; member < cluster.size(); ++member) {
+      const std::string damage = member::Disk{cluster.disk(member)}.damage();
+      EXPECT_EQ(damage.find("contradicts"), std::string::npos) << damage;
+    }
+    cluster.start_all();
+  }
+}
+
+}  // namespace
+}  // namespace baton::store
