@@ -9,7 +9,7 @@ The reviewer wrote none of these fixes. "Read" means that the attack was followe
 | | The runbook, with two damaged disks and a third that lags | [Broken, and fixed](../bugs/loss-of-damaged-disks-cannot-be-accepted.md) |
 | | Checksums in a shared etcd, which has none | [A new bug, fixed](../bugs/value-passes-for-damaged-in-a-shared-etcd.md) |
 | | Read: the bounds that a value is compared with; false alarms of the database's reader | No other text lies between the bounds. A false alarm takes four races in a row, and costs a rebuild |
-| An old disk; the last disk of three | A loss accepted twice | [Open](../bugs/abandoned-store-outranks-its-successor.md), but the good copies are now kept |
+| An old disk; the last disk of three | A loss accepted twice | [Broken, and fixed](../bugs/abandoned-store-outranks-its-successor.md) |
 | | Read: a damaged log, a corrupt term, a permission left behind, a join that fails after its member is added | Held |
 | Five members | Read: two remove themselves at once | As its journal says. Not run |
 | The late write of a restore | Read: the write of a restore that gave up arrives after a creation, another restore, or a VM that came and went | Held |

@@ -124,6 +124,43 @@ TEST(MemberRules, TwoStoresThatEachAcceptedALossCanTellTheirCopiesApart) {
   EXPECT_NE(founding_term(last, {waiting("a"), waiting("b")}) / kTermsPerLoss, first / kTermsPerLoss);
 }
 
+TEST(MemberRules, ADiskOfAnAbandonedStoreCountsAsEmpty) {
+  const Report abandoned = allowed(of("x", waiting("a", 9 * kTermsPerLoss, 99)));
+  for (const uint64_t branch : {0, 4}) {
+    Report best = of("x", waiting("b", branch * kTermsPerLoss + 2, 9));
+    Report other = of("x", waiting("c", branch * kTermsPerLoss + 2, 8));
+    EXPECT_FALSE(should_found(abandoned, {best, other}));
+    EXPECT_FALSE(should_found(other, {abandoned, best}));
+    EXPECT_TRUE(should_found(best, {abandoned, other}));
+    best.set_founding_term(founding_term(best, {abandoned, other}));
+    EXPECT_EQ(branch_of(best.founding_term()), branch);
+    Report with_term = abandoned;
+    with_term.set_founding_term(abandoned.last_term());
+    EXPECT_FALSE(term_is_stored(best, {with_term, other}));
+    other.set_founding_term(best.founding_term());
+    EXPECT_TRUE(term_is_stored(best, {with_term, other}));
+  }
+}
+
+TEST(MemberRules, DisksThatAnAcceptedLossReplacedOutvoteItOnlyIfTheyHaveFoundedAStoreSince) {
+  Report lagging = of("x", waiting("a", 3 * kTermsPerFounding + 2, 9));
+  lagging.set_unfit(true);
+  const Report last = allowed(of("x", waiting("c", 3 * kTermsPerFounding + 2, 9)));
+  Report accepted = of("x", waiting("c", founding_term(last, {lagging, waiting("b")}), 20));
+  for (const uint64_t term : terms_to_replace(last, {lagging, waiting("b")})) accepted.add_replaced_terms(term);
+  lagging.set_unfit(false);
+  const Report old = of("x", waiting("b", 3 * kTermsPerFounding + 5, 12));
+  EXPECT_TRUE(should_found(accepted, {lagging, old}));
+  EXPECT_FALSE(should_found(old, {lagging, accepted}));
+
+  const Report revived = of("x", waiting("b", 4 * kTermsPerFounding + 1, 15));
+  EXPECT_FALSE(should_found(accepted, {lagging, revived}));
+  EXPECT_TRUE(should_found(revived, {lagging, accepted}));
+  // A member that could store the new term lags behind the new store.
+  lagging.set_founding_term(accepted.last_term());
+  EXPECT_TRUE(should_found(accepted, {lagging, revived}));
+}
+
 TEST(MemberRules, AFounderOfFiveWaitsUntilThreeWholeDisksHaveItsTerm) {
   const auto with_term = [](Report report) {
     report.set_founding_term(kTermsPerFounding);

@@ -4,6 +4,8 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <sys/file.h>
 
@@ -87,6 +89,15 @@ bool Disk::incomplete() const {
   return !complete_at || log().last.index < *complete_at;
 }
 
+std::set<uint64_t> Disk::replaced_terms() const {
+  std::set<uint64_t> terms;
+  const std::string text = fs::exists(replaced_file()) ? security::read_file(replaced_file()) : "";
+  for (const absl::string_view line : absl::StrSplit(text, '\n')) {
+    if (uint64_t term = 0; absl::SimpleAtoi(line, &term)) terms.insert(term);
+  }
+  return terms;
+}
+
 std::string Disk::damage() const {
   const Position of_kept = summarize_log(kept()).last;
   if (summarize_log(live()).last > of_kept) return damage_in(live());
@@ -111,6 +122,12 @@ void Disk::end_founding() {
 
 void Disk::set_founding_term(uint64_t term) {
   write(term_file(), absl::StrCat(term, "\n"));
+}
+
+void Disk::add_replaced_terms(std::set<uint64_t> terms) {
+  const std::set<uint64_t> known = replaced_terms();
+  terms.insert(known.begin(), known.end());
+  if (terms != known) write(replaced_file(), absl::StrJoin(terms, "\n") + "\n");
 }
 
 void Disk::unsettle() {
@@ -151,13 +168,22 @@ void Disk::set_aside() {
   rename(live(), kept());
 }
 
-void Disk::begin_joining() {
-  if (log().last == Position{} || incomplete()) {
+void Disk::begin_joining(uint64_t term) {
+  const Position last = log().last;
+  // A copy from an abandoned branch would pass for the better one, though only the new one gets confirmed writes.
+  const bool abandoned = branch_of(last.term) > branch_of(term);
+  if (last == Position{} || incomplete() || abandoned) {
     write(incomplete_mark(), "");
   } else {
     remove(incomplete_mark());
   }
   set_aside();
+  if (abandoned) {
+    end_founding();
+    retire_kept();
+    write(commit_file(), "0\n");
+  }
+  if (branch_of(founding_term()) != branch_of(term)) set_founding_term(term);
 }
 
 void Disk::complete_at(uint64_t index) {
@@ -183,8 +209,7 @@ void Disk::retire_kept() {
   const Position of_live = summarize_log(live()).last;
   // A store that was founded from old disks soon has the higher term, but not the entries.
   const bool has_entries = of_kept <= of_live && committed <= of_live.index;
-  const bool loss_accepted_since =
-      of_kept != Position{} && of_kept.term / kTermsPerLoss != of_live.term / kTermsPerLoss;
+  const bool loss_accepted_since = of_kept != Position{} && branch_of(of_kept.term) != branch_of(of_live.term);
   if (has_entries && !loss_accepted_since) return discard(kept());
   const fs::path saved = directory_ / absl::StrCat("diverged-", of_kept.term, "-", of_kept.index);
   discard(saved);

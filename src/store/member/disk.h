@@ -5,6 +5,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/descriptor.h"
@@ -33,9 +34,10 @@ class Disk {
   bool is_for_new_cluster() const;
   // How many members the store had when this disk last served it. 0 if it does not say.
   uint32_t member_count() const;
-  // These two are as in a Report.
+  // These three are as in a Report.
   uint64_t founding_term() const { return read_number(term_file()).value_or(0); }
   bool incomplete() const;
+  std::set<uint64_t> replaced_terms() const;
   // These two are of the better copy. Call them only while etcd is stopped.
   LogSummary log() const;
   // What is wrong with its database. Empty: nothing.
@@ -46,6 +48,7 @@ class Disk {
   void allow_founding(bool for_new_cluster);
   void end_founding();
   void set_founding_term(uint64_t term);
+  void add_replaced_terms(std::set<uint64_t> terms);
   // Before etcd starts. A founder commits entries by itself, so until settle(), log() keeps to the present commit
   // index.
   void unsettle();
@@ -55,8 +58,8 @@ class Disk {
   // copy that set_aside() would delete goes first.
   void check_writable(Bytes database);
 
-  // Before etcd joins: keeps the better copy, and leaves no live one.
-  void begin_joining();
+  // Before etcd joins a store that is in this term: keeps the better copy, and leaves no live one.
+  void begin_joining(uint64_t term);
   // An incomplete disk is whole once its log has this entry, which is later than any write that it may have lost.
   void complete_at(uint64_t index);
   // Before etcd founds the store: makes the better copy live and wholly committed, in a term no lower than `term`.
@@ -70,6 +73,7 @@ class Disk {
   std::filesystem::path count_file() const { return directory_ / "member-count"; }
   std::filesystem::path permit() const { return directory_ / "founding-allowed"; }
   std::filesystem::path term_file() const { return directory_ / "founding-term"; }
+  std::filesystem::path replaced_file() const { return directory_ / "replaced-terms"; }
   std::filesystem::path commit_file() const { return directory_ / "settled-commit"; }
   std::filesystem::path incomplete_mark() const { return directory_ / "incomplete"; }
   std::filesystem::path discarded() const { return directory_ / "discarded"; }

@@ -2,6 +2,7 @@
 #include "store/member/rules.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "store/member/write_ahead_log.h"
 
@@ -94,9 +95,68 @@ size_t majority_of(const Report& self, const Survey& others) {
   return std::max(others.size() + 1, counts.empty() ? 0 : counts[(counts.size() - 1) / 2]) / 2 + 1;
 }
 
-}  // namespace
+uint64_t highest_term(const Report& member) {
+  return std::max(member.last_term(), member.founding_term());
+}
 
-Obstacle obstacle_to_founding(const Report& self, const Survey& others) {
+// A majority of the disks cannot all be old, so the branch that they are on is the one in use. The exception is disks
+// that an accepted loss has replaced, and that have founded nothing since: one may only lag, and the rest be old.
+std::optional<uint64_t> branch_in_use(const Report& self, const Survey& others) {
+  std::vector<Report> disks = {self};
+  for (const auto& other : others) {
+    if (other && other->cluster_id() == self.cluster_id()) disks.push_back(*other);
+  }
+  const auto is_replaced = [&](uint64_t term) {
+    const auto covers = [&](uint64_t replaced) {
+      return branch_of(replaced) == branch_of(term) && term / kTermsPerFounding <= replaced / kTermsPerFounding;
+    };
+    return std::ranges::any_of(disks,
+                               [&](const Report& each) { return std::ranges::any_of(each.replaced_terms(), covers); });
+  };
+  for (const Report& disk : disks) {
+    const uint64_t branch = branch_of(highest_term(disk));
+    const auto is_on_it = [&](const Report& each) {
+      return has_log(each) && !each.incomplete() && branch_of(highest_term(each)) == branch;
+    };
+    const size_t on_it = std::ranges::count_if(disks, is_on_it);
+    if (is_on_it(disk) && !is_replaced(highest_term(disk)) && on_it >= majority_of(self, others)) return branch;
+  }
+  return std::nullopt;
+}
+
+// A disk of an abandoned branch would outrank the one in use if its terms are higher, so it counts as empty.
+std::pair<Report, Survey> without_abandoned(Report self, Survey others) {
+  const uint64_t in_use = branch_in_use(self, others).value_or(UINT64_MAX);
+  const auto forget = [&](Report& member) {
+    if (branch_of(member.founding_term()) > in_use) member.clear_founding_term();
+    if (branch_of(member.last_term()) <= in_use) return;
+    member.clear_last_term();
+    member.clear_last_index();
+    member.clear_commit_index();
+    member.clear_founding_allowed();
+  };
+  forget(self);
+  for (auto& other : others) {
+    if (other && !is_foreign(*other, self.cluster_id())) forget(*other);
+  }
+  return {self, others};
+}
+
+// Of every disk that is not foreign.
+std::set<uint64_t> highest_terms(const Report& self, const Survey& others) {
+  std::set<uint64_t> terms = {highest_term(self)};
+  for (const auto& other : others) {
+    if (other && !is_foreign(*other, self.cluster_id())) terms.insert(highest_term(*other));
+  }
+  return terms;
+}
+
+bool accepts_loss(const Report& self, const Survey& others) {
+  const bool passes_over = count_all(self, others, [&](const Report& each) { return knows_more(each, self); }) > 0;
+  return has_log(self) && (passes_over || count_vouching(self, others) < majority_of(self, others));
+}
+
+Obstacle obstacle_among(const Report& self, const Survey& others) {
   if (is_outnumbered(self, others)) return Obstacle::kForeignDisk;
   if (count(others, Report::WAITING) != others.size()) return Obstacle::kNotAllWaiting;
   const auto any = [&](auto test) { return count_all(self, others, test) > 0; };
@@ -120,22 +180,28 @@ Obstacle obstacle_to_founding(const Report& self, const Survey& others) {
   return any(is_needed) ? Obstacle::kBestLogUnusable : Obstacle::kNone;
 }
 
+}  // namespace
+
+Obstacle obstacle_to_founding(const Report& self, const Survey& others) {
+  return std::apply(obstacle_among, without_abandoned(self, others));
+}
+
 bool names_another_cluster(const std::string& disk_id, const std::string& configured_id) {
   const size_t slash = disk_id.find('/');
   return !configured_id.empty() && slash != std::string::npos && disk_id.substr(0, slash) != configured_id;
 }
 
 uint64_t founding_term(const Report& self, const Survey& others) {
-  const auto highest_of = [](const Report& each) { return std::max(each.last_term(), each.founding_term()); };
-  uint64_t highest = highest_of(self);
-  for (const auto& other : others) {
-    if (other && !is_foreign(*other, self.cluster_id())) highest = std::max(highest, highest_of(*other));
-  }
-  const bool passes_over = count_all(self, others, [&](const Report& each) { return knows_more(each, self); }) > 0;
-  const bool accepts_loss = has_log(self) && (passes_over || count_vouching(self, others) < majority_of(self, others));
+  const auto counted = without_abandoned(self, others);
+  const uint64_t highest = *std::apply(highest_terms, counted).rbegin();
   // By a random number, so that two stores that were founded apart do not take each other's copies for their own past.
-  const uint64_t losses = accepts_loss ? 1 + self.stint() % kMostLossesSkipped : 0;
+  const uint64_t losses = std::apply(accepts_loss, counted) ? 1 + self.stint() % kMostLossesSkipped : 0;
   return (highest / kTermsPerFounding + 1) * kTermsPerFounding + losses * kTermsPerLoss;
+}
+
+std::set<uint64_t> terms_to_replace(const Report& self, const Survey& others) {
+  const auto counted = without_abandoned(self, others);
+  return std::apply(accepts_loss, counted) ? std::apply(highest_terms, counted) : std::set<uint64_t>{};
 }
 
 uint64_t term_to_store(const Report& self, const Survey& others) {
@@ -148,11 +214,12 @@ uint64_t term_to_store(const Report& self, const Survey& others) {
 }
 
 bool term_is_stored(const Report& founder, const Survey& others) {
-  const size_t stored = count_all(founder, others, [&](const Report& each) {
+  const Survey counted = without_abandoned(founder, others).second;
+  const size_t stored = count_all(founder, counted, [&](const Report& each) {
     return vouches_for(founder, each) && each.founding_term() >= founder.founding_term();
   });
   // Fewer than a majority vouch only if an operator has allowed that.
-  return stored >= std::min(majority_of(founder, others), count_vouching(founder, others));
+  return stored >= std::min(majority_of(founder, counted), count_vouching(founder, counted));
 }
 
 bool majority_serves(const Report& self, const Survey& others) {

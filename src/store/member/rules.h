@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/units.h"
@@ -42,8 +43,15 @@ inline constexpr uint64_t kTermsPerFounding = 1'000'000;
 // One that accepts a loss cannot ask the lost disks how far they had got, so it skips a million foundings.
 inline constexpr uint64_t kTermsPerLoss = 1'000'000 * kTermsPerFounding;
 
+// Each accepted loss begins a branch of the store's history. Terms do not say which of two branches is the later.
+constexpr uint64_t branch_of(uint64_t term) {
+  return term / kTermsPerLoss;
+}
+
 // The term that a founder starts from.
 uint64_t founding_term(const Report& self, const Survey& others);
+// What a founder adds to its `replaced_terms`. None unless it accepts a loss.
+std::set<uint64_t> terms_to_replace(const Report& self, const Survey& others);
 // For a waiting member: the term of a founder that it must store before that one can start. 0: none.
 uint64_t term_to_store(const Report& self, const Survey& others);
 // Whether so many disks have stored the founder's term that every later founder will hear of it.

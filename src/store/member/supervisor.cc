@@ -131,6 +131,8 @@ void Supervisor::read_marks(Report& report) const {
   report.set_member_count(disk_.member_count());
   report.set_founding_term(disk_.founding_term());
   report.set_incomplete(disk_.incomplete());
+  const std::set<uint64_t> replaced = disk_.replaced_terms();
+  report.mutable_replaced_terms()->Assign(replaced.begin(), replaced.end());
 }
 
 void Supervisor::begin_waiting() {
@@ -175,7 +177,7 @@ void Supervisor::wait() {
   if (should_found(*report_, survey)) return found(survey);
   if (!any_has_leader(survey)) since_ = now();
   if (const auto through = join_through(*report_, survey, now() - since_)) {
-    return join(members_.others[*through], survey[*through]->cluster_id());
+    return join(members_.others[*through], *survey[*through]);
   }
   complain(survey);
 }
@@ -234,7 +236,10 @@ void Supervisor::complain(const Survey& survey) {
 }
 
 void Supervisor::found(const Survey& survey) {
-  store_term(founding_term(*report_, survey));
+  const uint64_t term = founding_term(*report_, survey);
+  disk_.add_replaced_terms(terms_to_replace(*report_, survey));
+  read_marks(*report_);
+  store_term(term);
   enter(Report::FOUNDING);
   for (;; std::this_thread::sleep_for(kAskAboutTermEvery)) {
     const Survey latest = reports_.survey();
@@ -252,19 +257,24 @@ void Supervisor::finish_founding(uint64_t member_id) {
   if (disk_.is_for_new_cluster()) admin_->commit(first_write_);
 }
 
-void Supervisor::join(const Address& through, const std::string& cluster_id) {
+void Supervisor::join(const Address& through, const Report& its_report) {
+  const std::string& cluster_id = its_report.cluster_id();
   enter(Report::JOINING);
   log::info("joining", {{"through", through.name}});
+  EtcdAdmin other{through.for_clients(), credentials_};
+  asking_to_join_ = true;
+  const uint64_t term = other.progress().raftterm();
+  asking_to_join_ = false;
   if (report_->cluster_id() != cluster_id) disk_.end_founding();
   disk_.unsettle();
-  disk_.begin_joining();
+  disk_.begin_joining(term);
   disk_.set_cluster_id(cluster_id);
-  report_->set_cluster_id(cluster_id);
-  EtcdAdmin other{through.for_clients(), credentials_};
+  disk_.add_replaced_terms({its_report.replaced_terms().begin(), its_report.replaced_terms().end()});
+  read_marks(*report_);
   asking_to_join_ = true;
   const std::vector<std::string> others =
       other.replace_member(settings_.url(members_.self.for_peers()), all_peer_urls());
-  const uint64_t committed = other.commit_index();
+  const uint64_t committed = other.progress().raftindex();
   asking_to_join_ = false;
   disk_.complete_at(committed);
   start_etcd(others);

@@ -38,7 +38,7 @@ class Supervisor {
   void complain(const Survey& survey);
   void finish_founding(uint64_t member_id);
   void found(const Survey& survey);
-  void join(const Address& through, const std::string& cluster_id);
+  void join(const Address& through, const Report& its_report);
   void on_failure(const std::string& error);
 
   void start_etcd(const std::vector<std::string>& peer_urls);

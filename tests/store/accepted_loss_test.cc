@@ -1,0 +1,85 @@
+// Most of the store's copies are lost, or seem to be, and an operator has it start all the same.
+#include <gtest/gtest.h>
+
+#include "store/member/disk.h"
+#include "store/member/rules.h"
+#include "tests/store/client.h"
+#include "tests/store/cluster.h"
+
+namespace baton::store {
+namespace {
+
+namespace fs = std::filesystem;
+
+class AcceptedLossTest : public ::testing::Test {
+ protected:
+  // Until each has caught up, and has been told that a majority serves.
+  void run_all() {
+    cluster_.start_all();
+    const auto is_settled = [&](size_t member) { return !fs::exists(cluster_.disk(member) / "settled-commit"); };
+    ASSERT_TRUE(client_.run_until(
+        [&] { return cluster_.all_serve() && is_settled(0) && is_settled(1) && is_settled(2); }, 100ms));
+  }
+
+  void unmount(size_t member, const char* as) { fs::rename(cluster_.disk(member), cluster_.disk(member) += as); }
+
+  void mount(size_t member, const char* from) {
+    cluster_.empty_disk(member);
+    fs::rename(cluster_.disk(member) += from, cluster_.disk(member));
+  }
+
+  bool has_diverged_copy(size_t member) const {
+    return std::ranges::any_of(fs::directory_iterator{cluster_.disk(member)}, [](const fs::directory_entry& each) {
+      return each.path().filename().string().starts_with("diverged-");
+    });
+  }
+
+  bool holds(const std::string& key) { return !client_.commit({.reads = {{key}}}).entries.empty(); }
+
+  Cluster cluster_{3};
+  Client client_{cluster_.options()};
+};
+
+TEST_F(AcceptedLossTest, ADiskOfTheStoreThatWasAbandonedLosesNoWriteOfTheOneInUse) {
+  run_all();
+  cluster_.kill_all();
+  cluster_.copy_disk(0);
+  for (const size_t member : {0, 1, 2}) unmount(member, ".right");
+  cluster_.restore_disk(0);
+  ASSERT_TRUE(cluster_.run_once(0, "--accept-data-loss"));
+  run_all();
+  cluster_.kill_all();
+  unmount(0, ".abandoned");
+
+  for (const size_t member : {0, 1, 2}) mount(member, ".right");
+  run_all();
+  client_.commit({.puts = {{"confirmed", "v"}}});
+  cluster_.kill_all();
+  mount(0, ".abandoned");
+  run_all();
+  EXPECT_TRUE(holds("confirmed"));
+  cluster_.kill_all();
+  for (const size_t member : {0, 1, 2}) {
+    EXPECT_EQ(has_diverged_copy(member), member == 0) << member;
+    EXPECT_EQ(member::branch_of(member::Disk{cluster_.disk(member)}.founding_term()), 0) << member;
+  }
+}
+
+TEST_F(AcceptedLossTest, EveryMemberKnowsWhichDisksWereReplacedSoTwoOldOnesDoNotOutvoteIt) {
+  run_all();
+  cluster_.kill_all();
+  for (const size_t member : {1, 2}) unmount(member, ".lost");
+  cluster_.copy_disk(0);
+  ASSERT_TRUE(cluster_.run_once(0, "--accept-data-loss"));
+  run_all();
+  cluster_.kill(0);
+  client_.commit({.puts = {{"confirmed", "v"}}});
+  cluster_.kill_all();
+  cluster_.restore_disk(0);
+  mount(1, ".lost");
+  run_all();
+  EXPECT_TRUE(holds("confirmed"));
+}
+
+}  // namespace
+}  // namespace baton::store
