@@ -10,7 +10,8 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
   three that are lost together need an operator.
 - After a restore, one host that is away and not fenced holds up every recovery and every new name. Drains come back paused.
 - A fence waits until its host is unreachable.
-- A store whose newest disk is missing waits for it, or for `--accept-data-loss`.
+- A store whose newest disk is missing waits for it, or for `--accept-data-loss`. So does one with a single copy of three left,
+  even if the third member had yet to get its first ([why](bugs/power-loss-test-left-one-copy-of-three.md)).
 - A guest that needs more than 600 ms of throttling no longer moves, unless `--max-guest-loss` allows it.
 - A drain waits for a deleted VM to end, and cannot empty a host of a VM that no host can start.
 - A destination that really is gone is noticed after 3 s, not 1 s.

@@ -81,5 +81,24 @@ TEST_F(AcceptedLossTest, EveryMemberKnowsWhichDisksWereReplacedSoTwoOldOnesDoNot
   EXPECT_TRUE(holds("confirmed"));
 }
 
+// The disks are then just as if the one that is left had lagged, and the other two had confirmed a write and been lost.
+TEST_F(AcceptedLossTest, OneCopyOfThreeWaitsForAnOperatorThoughTheThirdMemberNeverHadOne) {
+  ASSERT_TRUE(client_.run_until([&] { return fs::exists(cluster_.disk(0) / "live"); }, 1ms));
+  cluster_.kill(2);
+  cluster_.empty_disk(2);
+  client_.commit({.puts = {{"confirmed", "v"}}});
+  ASSERT_TRUE(client_.run_until([&] { return !fs::exists(cluster_.disk(0) / "founding-allowed"); }));
+  cluster_.kill_all();
+  cluster_.empty_disk(1);
+  cluster_.start_all();
+  client_.run_for(3s);
+  EXPECT_FALSE(cluster_.leader());
+
+  cluster_.kill(0);
+  ASSERT_TRUE(cluster_.run_once(0, "--accept-data-loss"));
+  cluster_.start(0);
+  EXPECT_TRUE(holds("confirmed"));
+}
+
 }  // namespace
 }  // namespace baton::store
