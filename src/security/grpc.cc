@@ -12,9 +12,11 @@
 #include <openssl/crypto.h>
 #include <openssl/ssl.h>
 
+#include <algorithm>
 #include <cstdlib>
 
 #include "base/log.h"
+#include "security/revoked_serials.h"
 
 namespace baton::security {
 namespace {
@@ -81,6 +83,29 @@ class ControllerVerifier final : public tls::ExternalCertificateVerifier {
   const std::shared_ptr<const Trust> trust_;
 };
 
+// This too takes the place of the check of the server's name.
+class ServerVerifier final : public tls::ExternalCertificateVerifier {
+ public:
+  explicit ServerVerifier(const std::filesystem::path& directory) : revoked_(directory) {}
+
+  bool Verify(tls::TlsCustomVerificationCheckRequest* request, std::function<void(grpc::Status)> /*later*/,
+              grpc::Status* verdict) override {
+    const grpc::string_ref chain = request->peer_cert_full_chain();
+    if (std::ranges::count(request->dns_names(), request->target_name()) == 0) {
+      *verdict = {grpc::StatusCode::UNAUTHENTICATED, "its certificate lacks the name that was dialled"};
+    } else if (revoked_.covers({chain.data(), chain.size()})) {
+      *verdict = {grpc::StatusCode::UNAUTHENTICATED, "its certificate is revoked"};
+    } else {
+      *verdict = grpc::Status::OK;
+    }
+    return true;
+  }
+  void Cancel(tls::TlsCustomVerificationCheckRequest* /*request*/) override {}
+
+ private:
+  RevokedSerials revoked_;
+};
+
 }  // namespace
 
 std::shared_ptr<grpc::ServerCredentials> server_credentials(const std::filesystem::path& directory) {
@@ -98,6 +123,7 @@ std::shared_ptr<grpc::ChannelCredentials> client_credentials(const std::filesyst
   options.set_certificate_provider(watch(directory));
   options.watch_root_certs();
   options.watch_identity_key_cert_pairs();
+  options.set_certificate_verifier(tls::ExternalCertificateVerifier::Create<ServerVerifier>(directory));
   return tls::TlsCredentials(options);
 }
 

@@ -20,6 +20,7 @@ namespace baton::security {
 // Each of these two has a thread that watches the directory, so new connections use replaced files within a second.
 // Make one and share it between channels.
 std::shared_ptr<grpc::ServerCredentials> server_credentials(const std::filesystem::path& directory);
+// The handshake fails, and so nothing is sent, if the directory's file "revoked" lists the server's certificate.
 std::shared_ptr<grpc::ChannelCredentials> client_credentials(const std::filesystem::path& directory);
 
 // These have no thread, and never change.

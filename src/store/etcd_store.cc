@@ -8,6 +8,7 @@
 
 #include "security/files.h"
 #include "security/grpc.h"
+#include "security/revoked_serials.h"
 #include "store/committer.h"
 #include "store/mirror.h"
 
@@ -18,6 +19,7 @@ constexpr Duration kTick = 100ms;
 constexpr Duration kCompactionTimeout = 10s;
 // In a shared etcd, only a transaction tells which revision the watch should have reached.
 constexpr Duration kAskRevisionEvery = 1s;
+constexpr Duration kReadRevokedEvery = 1s;
 
 // Like Baton's own certificates, these files are read again for new connections within a second of being replaced.
 std::shared_ptr<grpc::ChannelCredentials> credentials_from(const EtcdStore::Tls& files) {
@@ -43,6 +45,7 @@ class EtcdStore::Client : public std::enable_shared_from_this<Client> {
   Client(boost::asio::io_context& io, const Options& options)
       : history_(options.history),
         keyspace_(options.prefix),
+        revoked_file_(options.certificates),
         timer_(io),
         calls_(io),
         router_(calls_, options.members, keyspace_.shared() ? "" : security::kStoreName,
@@ -75,6 +78,7 @@ class EtcdStore::Client : public std::enable_shared_from_this<Client> {
 
   void on_tick() {
     const Time now = std::chrono::steady_clock::now();
+    if (now >= read_revoked_at_) follow_revocations(now);
     router_.probe();
     committer_.on_tick(now);
     mirror_.on_tick(now, keyspace_.shared() ? committer_.revision() : router_.revision());
@@ -97,6 +101,13 @@ class EtcdStore::Client : public std::enable_shared_from_this<Client> {
     committer_.on_new_route();
   }
 
+  // A member's certificate is checked only when a connection is made.
+  void follow_revocations(Time now) {
+    read_revoked_at_ = now + kReadRevokedEvery;
+    const security::Serials before = std::exchange(revoked_, revoked_file_.read());
+    if (revoked_ != before) router_.reconnect("the list of revoked certificates has changed");
+  }
+
   void ask_revision(Time now) {
     upkeep_at_ = now + kAskRevisionEvery;
     commit({}, [](const Outcome&) {});
@@ -113,6 +124,9 @@ class EtcdStore::Client : public std::enable_shared_from_this<Client> {
 
   const Duration history_;
   const Keyspace keyspace_;
+  security::RevokedSerials revoked_file_;
+  security::Serials revoked_ = revoked_file_.read();
+  Time read_revoked_at_;
   boost::asio::steady_timer timer_;
   Calls calls_;
   Router router_;

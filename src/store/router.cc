@@ -54,6 +54,11 @@ void Router::check_connection() {
   on_unavailable("the connection was lost");
 }
 
+void Router::reconnect(const std::string& why) {
+  for (Member& member : members_) member = {.address = member.address, .connection = connect(member.address)};
+  reroute(why);
+}
+
 void Router::probe() {
   check_connection();
   for (Member& member : members_) {

@@ -34,6 +34,9 @@ class Router {
   // Sends nothing more to the present member until it answers a probe.
   void on_unavailable(const std::string& error);
 
+  // Gives up every connection, and all that was heard over it.
+  void reconnect(const std::string& why);
+
   // Call before sending. gRPC would replace a lost connection without a word, and the next may lead to another store.
   // This gives the route up instead.
   void check_connection();

@@ -1,7 +1,7 @@
 """Every listener, and every kind of outgoing connection, meets each kind of certificate that must get nothing from it.
 
-Each also meets a good certificate, which shows that the test could tell. The command line knows of no revocation,
-and nor does a controller of the store's. The ports on which the store's members speak to each other are tried in
+Each also meets a good certificate, which shows that the test could tell. The command line knows of no revocation of a
+controller, and etcd of none when it dials. The ports on which the store's members listen to each other are tried in
 tests/store/member_security_test.cc.
 """
 
@@ -11,6 +11,7 @@ import http.client
 import itertools
 import queue
 import random
+import re
 import select
 import shutil
 import socket
@@ -26,7 +27,7 @@ import pytest
 from support.api import ATTACH, CALLS, TELL, Api
 from support.certificates import issue, shorten
 from support.cluster import PATIENCE_S, SMALL, Cluster, baton, eventually
-from support.store import edit_command, stop
+from support.store import await_serving, edit_command, stop
 
 from .hostile import framed, read_frame
 
@@ -57,6 +58,29 @@ def certificates(cluster, role, name, wrong_role):
             if role in ("host", "controller"):
                 eventually(lambda: known.exists() and revocation in known.read_text(), "the hosts to hear of it")
     return cases | {"good": fresh("good")}
+
+
+def certificates_of_members(cluster, dialler):
+    """One of them is revoked in the folder of certificates of whoever will dial."""
+    revoked = certificates(cluster, "store", "impostor", "store-client")["good"]
+    revoked = Path(shutil.copytree(revoked, revoked.parent.parent / "revoked/member"))
+    Path(dialler, "revoked").write_bytes(serial_of(revoked))
+    return {"revoked": revoked} | certificates(cluster, "store", "impostor", "store-client")
+
+
+def as_etcd(member):
+    """A folder beside the member's, with a certificate such as it signs for its etcd."""
+    folder = member.with_name("etcd")
+    folder.mkdir()
+    command = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=etcd -days 1".split()
+    command += ["-addext", "subjectAltName=DNS:baton-store-admin", "-addext", "basicConstraints=CA:FALSE"]
+    command += ["-CA", member / "tls.crt", "-CAkey", member / "tls.key", "-keyout", folder / "tls.key"]
+    (folder / "tls.crt").write_bytes(subprocess.check_output(command) + (member / "tls.crt").read_bytes())
+    return folder
+
+
+def serial_of(folder):
+    return subprocess.check_output(["openssl", "x509", "-noout", "-serial", "-in", folder / "tls.crt"])
 
 
 def assert_only_the_good_one(cases, succeeds):
@@ -166,8 +190,7 @@ def test_the_stores_port_for_clients(start_cluster):
     cases = certificates(cluster, "store-client", "caller", "operator")
     stolen = issue(cluster.dir / "certs", "store-client", "caller")
     stop(cluster, "store-0")
-    serial = subprocess.check_output(["openssl", "x509", "-noout", "-serial", "-in", stolen / "tls.crt"])
-    Path(cluster.flag("store-0", "--certs"), "revoked").write_bytes(serial)
+    Path(cluster.flag("store-0", "--certs"), "revoked").write_bytes(serial_of(stolen))
     cluster.run("up")
     eventually(lambda: is_answered(cases["good"]), "the store to serve")
     assert_only_the_good_one({"revoked": stolen} | cases, is_answered)
@@ -262,9 +285,34 @@ def test_a_controller_that_dials_a_controller(start_cluster):
 
 def test_a_controller_that_dials_the_store(start_cluster):
     cluster = start_cluster("--hosts", "1")
-    cases = certificates(cluster, "store", "impostor", "store-client")
+    cases = certificates_of_members(cluster, cluster.flag("controller-0", "--store-certs"))
     with Impostor() as impostor:
         redirect(cluster, "controller-0", "--store", impostor.address)
+        assert_only_the_good_one(cases, impostor.is_sent_anything)
+
+
+def test_a_member_of_the_store_that_asks_another_for_its_report(start_cluster):
+    cluster = start_cluster("--hosts", "1")
+    cases = certificates_of_members(cluster, cluster.flag("store-0", "--certs"))
+    with Impostor() as impostor:
+        peer_port = int(impostor.address.split(":")[1]) - 1
+        other = f"impostor=127.0.0.1:1:{peer_port}"
+        redirect(cluster, "store-0", "--members", cluster.flag("store-0", "--members") + "," + other)
+        assert_only_the_good_one(cases, impostor.is_sent_anything)
+
+
+def test_a_member_of_the_store_that_joins_through_another(start_cluster):
+    cluster = start_cluster("--hosts", "1", "--store-members", "3")
+    cases = certificates_of_members(cluster, cluster.flag("store-0", "--certs"))
+    for case in ("revoked", "good"):
+        cases[case] = as_etcd(cases[case])
+    await_serving(cluster, "store-1", "store-2")
+    with Impostor() as impostor:
+        port = impostor.address.split(":")[1]
+        members = cluster.flag("store-0", "--members")
+        for member, client_port in ("store-1", port), ("store-2", 1):
+            members = re.sub(rf"({member}=[\d.]+):\d+", rf"\1:{client_port}", members)
+        redirect(cluster, "store-0", "--members", members)
         assert_only_the_good_one(cases, impostor.is_sent_anything)
 
 
@@ -278,8 +326,8 @@ def test_the_command_line_that_dials_a_controller(listening):
 
 
 def test_the_command_line_that_dials_the_store(listening, tmp_path):
-    cases = certificates(listening, "store", "impostor", "store-client")
     client = issue(listening.dir / "certs", "store-client", "archivist")
+    cases = certificates_of_members(listening, client)
     for case, folder in cases.items():
         # The command dials more than once, so each case has a port of its own.
         with Impostor() as impostor:

@@ -13,6 +13,7 @@
 #include "security/files.h"
 #include "security/grpc.h"
 #include "security/trust.h"
+#include "store/snapshot.h"
 #include "tests/store/client.h"
 #include "tests/store/cluster.h"
 
@@ -135,6 +136,22 @@ TEST_F(MemberSecurityTest, ARevokedCertificateLosesItsConnectionsAndOpensNoPort)
   EXPECT_TRUE(can_read(Certificates{sound.authority, sound_peer, sound_peer}));
   EXPECT_TRUE(can_reach_raft(sound_peer, sound_peer));
   EXPECT_EQ(ask_for_report(sound), grpc::StatusCode::OK);
+}
+
+TEST_F(MemberSecurityTest, AClientLeavesAMemberOnceItIsRevokedAndComesBackToItsSuccessor) {
+  bool broke = false;
+  client_.store.on_break([&] { broke = true; });
+  const std::string serial = security::summarize(security::load_certificates(own_directory()).certificate)->serial;
+  const std::filesystem::path list = cluster_.options().certificates / "revoked";
+  security::replace_file(list, serial + "\n", security::kPublic);
+  const auto is_answered = [&] { return client_.commit_all({{}})[0].kind != Outcome::Kind::kUnknown; };
+  ASSERT_TRUE(client_.run_until([&] { return broke && !is_answered(); }));
+  EXPECT_THROW(read_snapshot(cluster_.options(), cluster_.certificates(), 1s), NoAnswer);
+  security::replace_file(list, "a slip of the keyboard\n", security::kPublic);
+  EXPECT_FALSE(is_answered());
+
+  security::issue_certificates(cluster_.certificates(), Role::kStore, {address_.name});
+  EXPECT_TRUE(client_.run_until(is_answered));
 }
 
 TEST_F(MemberSecurityTest, EtcdPicksUpACertificateWhoseKeyCouldNotBeReadAtFirst) {

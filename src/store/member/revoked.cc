@@ -1,15 +1,10 @@
-// The file has a serial number on each line, as `openssl x509 -noout -serial` prints it.
+// Applies the list to other members, and hands it to etcd.
 #include "store/member/revoked.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/str_split.h>
-#include <absl/strings/strip.h>
 #include <openssl/pem.h>
 
-#include <algorithm>
 #include <array>
 
-#include "security/files.h"
 #include "security/pem.h"
 
 namespace baton::member {
@@ -18,20 +13,6 @@ namespace {
 using security::Freer;
 using security::require;
 using Number = std::unique_ptr<BIGNUM, Freer<BN_free>>;
-
-std::string normalized(absl::string_view serial) {
-  while (absl::ConsumePrefix(&serial, "0")) continue;
-  return absl::AsciiStrToUpper(serial);
-}
-
-std::string serial_of(const security::Certificate& certificate) {
-  const Number number{ASN1_INTEGER_to_BN(X509_get0_serialNumber(certificate.get()), nullptr)};
-  char* digits = number ? BN_bn2hex(number.get()) : nullptr;
-  require(digits != nullptr, "read a serial number");
-  std::string serial = normalized(digits);
-  OPENSSL_free(digits);
-  return serial;
-}
 
 bool is_from_authority(const security::Certificate& certificate) {
   std::array<char, 64> unit{};
@@ -53,26 +34,10 @@ void add_to(X509_CRL* list, const std::string& serial, ASN1_TIME* since) {
 
 }  // namespace
 
-Revoked read_revoked(const std::filesystem::path& certificates) {
-  const std::filesystem::path file = certificates / "revoked";
-  Revoked revoked;
-  if (certificates.empty() || !exists(file)) return revoked;
-  const std::string text = security::read_file(file);
-  for (absl::string_view word : absl::StrSplit(text, absl::ByAnyChar(" \t\r\n"), absl::SkipEmpty())) {
-    absl::ConsumePrefix(&word, "serial=");
-    const std::string serial = normalized(word);
-    if (serial.empty() || !std::ranges::all_of(serial, absl::ascii_isxdigit)) {
-      throw std::runtime_error(file.string() + " must hold only serial numbers, in hexadecimal, one on each line");
-    }
-    revoked.insert(serial);
-  }
-  return revoked;
-}
-
 bool is_revoked_member(const Revoked& revoked, std::string_view certificate) try {
   if (revoked.empty()) return false;
   const security::Certificate parsed = security::parse_certificate(certificate);
-  return revoked.contains(serial_of(parsed)) || !is_from_authority(parsed);
+  return revoked.contains(security::serial_number(parsed)) || !is_from_authority(parsed);
 } catch (const std::runtime_error&) {
   return true;
 }

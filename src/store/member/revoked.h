@@ -1,19 +1,14 @@
-// The certificates that a member refuses. They are listed in a file, since the store cannot depend on its own records.
+// The certificates that a member refuses.
 #pragma once
 
-#include <filesystem>
-#include <set>
 #include <string>
 
 #include "security/certificates.h"
+#include "security/revoked_serials.h"
 
 namespace baton::member {
 
-// Serial numbers, in upper-case hexadecimal with no leading zeros.
-using Revoked = std::set<std::string>;
-
-// From the file "revoked" among the member's certificates, if there is one. Throws std::runtime_error.
-Revoked read_revoked(const std::filesystem::path& certificates);
+using Revoked = security::Serials;
 
 // Also true of a certificate that a member's key has signed, since a revoked member could give itself any number of
 // those.

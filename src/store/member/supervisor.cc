@@ -69,7 +69,7 @@ Supervisor::Supervisor(Members members, const std::filesystem::path& data_direct
       first_write_(std::move(first_write)),
       disk_(data_directory),
       credentials_(security::client_credentials(settings_.certificates)),
-      revoked_(read_revoked(settings_.certificates)),
+      revoked_(security::read_revoked(settings_.certificates)),
       reports_(members_, settings_.certificates, credentials_, revoked_) {}
 
 void Supervisor::run(const std::function<bool()>& stop_requested) {
@@ -398,7 +398,7 @@ void Supervisor::check_database() {
 bool Supervisor::follow_revocations() try {
   if (now() < read_revoked_at_) return false;
   read_revoked_at_ = now() + kReadRevokedEvery;
-  Revoked revoked = read_revoked(settings_.certificates);
+  Revoked revoked = security::read_revoked(settings_.certificates);
   if (revoked == revoked_) return false;
   log::info("the list of revoked certificates has changed", {{"revoked", revoked.size()}});
   revoked_ = std::move(revoked);
