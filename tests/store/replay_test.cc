@@ -58,7 +58,8 @@ class ReplayTest : public ::testing::Test {
 
   bool is_sound(const std::string& database) const {
     security::replace_file(copy_, database, security::kPrivate);
-    return member::check_against_log(copy_, member::read_entries(cluster_.disk(0) / "live"), UINT64_MAX).empty();
+    const std::filesystem::path live = cluster_.disk(0) / "live";
+    return member::check_against_log(copy_, member::Erasures{live}, member::read_entries(live), UINT64_MAX).empty();
   }
 
   static std::string replaced(std::string database, const std::string& after, const std::string& bytes) {
@@ -131,6 +132,21 @@ TEST_F(ReplayTest, AnErasureThatNamesAnotherKeyWhichExistsIsNoticed) {
   EXPECT_FALSE(is_sound(replaced(database, "t\n\4vm/", "3")));
 }
 
+TEST_F(ReplayTest, AnErasureThatTheLogLacksIsComparedWithTheLastCheck) {
+  commit({.puts = {{"vm/2", "v"}, {"vm/3", "v"}}});
+  commit({.erases = {{"vm/2"}}});
+  const std::string database = database_with(commit(create("last")));
+  const auto damage = [&] {
+    return member::check_against_log(copy_, member::Erasures{copy_.parent_path()}, {}, UINT64_MAX);
+  };
+  member::Erasures erasures{copy_.parent_path()};
+  erasures.read(copy_, [](auto&&...) {});
+  erasures.save();
+  EXPECT_EQ(damage(), "");
+  security::replace_file(copy_, replaced(database, "t\n\4vm/", "3"), security::kPrivate);
+  EXPECT_NE(damage(), "");
+}
+
 // Few keys and values, so that entries conflict and repeat each other.
 TEST(Replay, NoDatabaseContradictsItsLogWheneverItsMemberIsKilled) {
   Cluster cluster{3};
@@ -157,7 +173,7 @@ TEST(Replay, NoDatabaseContradictsItsLogWheneverItsMemberIsKilled) {
     cluster.kill_all();
     for (size_t member = 0; member < cluster.size(); ++member) {
       const std::string damage = member::Disk{cluster.disk(member)}.damage();
-      EXPECT_EQ(damage.find("contradicts"), std::string::npos) << damage;
+      for (const char* words : {"contradicts", "erasure"}) EXPECT_EQ(damage.find(words), std::string::npos) << damage;
     }
     cluster.start_all();
   }

@@ -33,10 +33,11 @@ namespace {
 // Beside its database, a copy may have one that a leader has sent and that etcd has yet to switch to.
 std::string damage_in(const fs::path& copy) {
   const std::deque<raftpb::Entry> log = read_entries(copy);
-  std::string damage = check_against_log(copy / "member/snap/db", log, summarize_log(copy).last.index);
+  std::string damage = check_against_log(copy / "member/snap/db", Erasures{copy}, log, summarize_log(copy).last.index);
   std::error_code missing;
   for (const fs::directory_entry& file : fs::directory_iterator{copy / "member/snap", missing}) {
-    if (damage.empty() && file.path().string().ends_with(".snap.db")) damage = check_against_log(file, log, UINT64_MAX);
+    if (damage.empty() && file.path().string().ends_with(".snap.db"))
+      damage = check_against_log(file, Erasures{copy}, log, UINT64_MAX);
   }
   return damage;
 }

@@ -63,8 +63,8 @@ Request request_in(const raftpb::Entry& entry) {
 class History {
  public:
   // Of the values, it keeps only those of `compared`.
-  History(const std::filesystem::path& database, const Keys& compared) {
-    noted_ = store::read_database(database, [&](mvccpb::KeyValue& pair, bool erased) {
+  History(const std::filesystem::path& database, Erasures& erasures, const Keys& compared) {
+    noted_ = erasures.read(database, [&](mvccpb::KeyValue& pair, bool erased) {
       auto& versions = keys_[pair.key()];
       if (!versions.empty() && versions.back().revision == pair.mod_revision()) {
         versions.pop_back();
@@ -240,10 +240,10 @@ uint64_t find_contradiction(const History& history, const std::deque<raftpb::Ent
 
 }  // namespace
 
-std::string check_against_log(const std::filesystem::path& database, const std::deque<raftpb::Entry>& log,
-                              uint64_t last_index) try {
+std::string check_against_log(const std::filesystem::path& database, Erasures erasures,
+                              const std::deque<raftpb::Entry>& log, uint64_t last_index) try {
   const Outline outline{log};
-  const History history{database, outline.compared};
+  const History history{database, erasures, outline.compared};
   const uint64_t applied = history.noted().applied_index;
   if (applied > last_index) return absl::StrCat(database.string(), " claims entry ", applied, ", which its log lacks");
   // A leader's snapshot has taken the place of this database, or has yet to.

@@ -7,11 +7,12 @@
 #include <string>
 
 #include "etcd/raft/raftpb/raft.pb.h"
+#include "store/member/erasures.h"
 
 namespace baton::member {
 
 // What is wrong with the database, in itself too. Empty: nothing. It may have taken in entries up to `last_index`.
-std::string check_against_log(const std::filesystem::path& database, const std::deque<raftpb::Entry>& log,
-                              uint64_t last_index);
+std::string check_against_log(const std::filesystem::path& database, Erasures erasures,
+                              const std::deque<raftpb::Entry>& log, uint64_t last_index);
 
 }  // namespace baton::member

@@ -362,7 +362,7 @@ void Supervisor::on_status(const etcdserverpb::StatusResponse& status) {
 // A founder has only itself to catch up with, and checked its database while it waited.
 void Supervisor::finish_joining() {
   if (report_->state() == Report::JOINING) {
-    const std::string damage = admin_->find_damage(disk_.live_database());
+    const std::string damage = admin_->find_damage(disk_);
     if (!damage.empty()) throw std::runtime_error("the copy that this member was sent is not sound: " + damage);
   }
   disk_.finish_joining();
@@ -387,7 +387,7 @@ void Supervisor::check_database() {
   if (!damage_.valid()) {
     if (now() < check_database_at_) return;
     check_database_at_ = now();
-    damage_ = std::async(std::launch::async, [this] { return admin_->find_damage(disk_.live_database()); });
+    damage_ = std::async(std::launch::async, [this] { return admin_->find_damage(disk_); });
   } else if (damage_.wait_for(0s) == std::future_status::ready) {
     if (const std::string damage = damage_.get(); !damage.empty()) throw std::runtime_error(damage);
     check_database_at_ = now() + std::max<Duration>(kCheckDatabaseEvery, kRestPerCheck * (now() - check_database_at_));

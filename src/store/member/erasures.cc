@@ -1,0 +1,70 @@
+// The file has a revision and then the hashes, as numbers on lines of their own, and ends in a checksum.
+#include "store/member/erasures.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <unistd.h>
+#include <xxhash.h>
+
+#include "base/descriptor.h"
+#include "base/system_error.h"
+#include "security/files.h"
+#include "store/checksum.h"
+
+namespace baton::member {
+namespace {
+
+constexpr char kFileName[] = "erasures";
+
+void sync(const std::filesystem::path& path) {
+  if (::fsync(Descriptor{::open(path.c_str(), O_RDONLY | O_CLOEXEC)}.get()) != 0) {
+    throw_system_error("cannot sync " + path.string());
+  }
+}
+
+}  // namespace
+
+Erasures::Erasures(const std::filesystem::path& copy) : file_(copy / kFileName) {
+  const std::string stored = exists(file_) ? security::read_file(file_) : "";
+  if (store::checksum_in(kFileName, stored) != store::Checksum::kRight) return;
+  const std::string text = store::without_checksum(kFileName, stored);
+  const std::vector<absl::string_view> lines = absl::StrSplit(text, '\n');
+  if (!absl::SimpleAtoi(lines[0], &saved_before_)) return;
+  for (size_t i = 1; i < lines.size(); ++i) {
+    if (uint64_t hash = 0; absl::SimpleAtoi(lines[i], &hash)) saved_.insert(hash);
+  }
+}
+
+store::Bookkeeping Erasures::read(const std::filesystem::path& database,
+                                  const std::function<void(mvccpb::KeyValue& pair, bool erased)>& on_write) {
+  int64_t changed = 0;
+  const store::Bookkeeping noted = store::read_database(database, [&](mvccpb::KeyValue& pair, bool erased) {
+    newest_ = pair.mod_revision();
+    if (erased) {
+      found_.push_back(XXH3_64bits_withSeed(pair.key().data(), pair.key().size(), newest_));
+      if (newest_ < saved_before_ && !saved_.contains(found_.back())) changed = newest_;
+    }
+    on_write(pair, erased);
+  });
+  // A leader's snapshot may still have erasures that this member had compacted away.
+  if (changed > noted.compacting_to) {
+    throw std::runtime_error(
+        absl::StrCat(database.string(), " is damaged: an erasure has changed at revision ", changed));
+  }
+  return noted;
+}
+
+void Erasures::save() const {
+  if (newest_ == saved_before_) return;
+  const std::filesystem::path draft = file_.string() + ".draft";
+  const std::string text = absl::StrCat(newest_, "\n", absl::StrJoin(found_, "\n"));
+  security::replace_file(draft, store::with_checksum(kFileName, text), security::kPublic);
+  sync(draft);
+  rename(draft, file_);
+  sync(file_.parent_path());
+}
+
+}  // namespace baton::member

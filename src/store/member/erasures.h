@@ -1,0 +1,36 @@
+// etcd's record of an erasure has no checksum, and the log may lack it: a member that was sent a snapshot has no log
+// from before. So a file beside the database has a hash of each erasure that the last check found.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <filesystem>
+#include <vector>
+
+#include "store/database.h"
+
+namespace baton::member {
+
+// One reading of a database.
+class Erasures {
+ public:
+  // `copy` is etcd's directory. A file that is missing or damaged vouches for nothing.
+  explicit Erasures(const std::filesystem::path& copy);
+
+  // As store::read_database, but also throws if an erasure has changed since the file was saved.
+  store::Bookkeeping read(const std::filesystem::path& database,
+                          const std::function<void(mvccpb::KeyValue& pair, bool erased)>& on_write);
+
+  // Replaces the file with what was read. Throws std::runtime_error.
+  void save() const;
+
+ private:
+  const std::filesystem::path file_;
+  absl::flat_hash_set<uint64_t> saved_;
+  // The file has every erasure before this revision.
+  int64_t saved_before_ = 0;
+  std::vector<uint64_t> found_;
+  int64_t newest_ = 0;
+};
+
+}  // namespace baton::member
