@@ -11,7 +11,8 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 - After a restore, one host that is away and not fenced holds up every recovery, every new name, and the deletion of a VM that
   has not been found. Drains come back paused.
 - A fence waits until its host is unreachable.
-- A store whose newest disk is missing waits for it, or for `--accept-data-loss`.
+- A store whose newest disk is missing waits for it, or for `--accept-data-loss`. So does one with a single copy of three left,
+  even if the third member had yet to get its first ([why](bugs/power-loss-test-left-one-copy-of-three.md)).
 - A guest that needs more than 600 ms of throttling no longer moves, unless `--max-guest-loss` allows it.
 - A drain waits for a deleted VM to end, and cannot empty a host of a VM that no host can start.
 - A destination that really is gone is noticed after 3 s, not 1 s.
@@ -27,7 +28,8 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 **Formats**
 
 - Values in the store end in a checksum of 12 bytes, which earlier controllers cannot read. Upgrade all controllers together.
-- Members of the store keep a term on disk. Upgrade them all before one has to found the store.
+- Members of the store keep a term on disk, and those that an accepted loss has replaced. Upgrade them all before one has to found the store.
+- The serial number of a revoked member of the store must be listed on the controllers' machines too.
 - Records, and messages between hosts, have new fields that earlier versions ignore. Peers with the one-time acknowledgment still work.
 
 **Speed**
@@ -35,7 +37,7 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 - Progress is written to the store, up to four times a second while anything moves.
 - A host that is sending wakes up to 100 more times a second.
 - Each new path takes a few more round trips to reach its rate.
-- A member of the store reads its whole database when it starts, and for up to 2% of the time afterwards.
+- A member of the store reads its whole database and log when it starts, and the database for up to 2% of the time afterwards.
 - A full etcd can grow up to 12 MB past its quota.
 
 **Measured**

@@ -69,7 +69,7 @@ Supervisor::Supervisor(Members members, const std::filesystem::path& data_direct
       first_write_(std::move(first_write)),
       disk_(data_directory),
       credentials_(security::client_credentials(settings_.certificates)),
-      revoked_(read_revoked(settings_.certificates)),
+      revoked_(security::read_revoked(settings_.certificates)),
       reports_(members_, settings_.certificates, credentials_, revoked_) {}
 
 void Supervisor::run(const std::function<bool()>& stop_requested) {
@@ -131,6 +131,8 @@ void Supervisor::read_marks(Report& report) const {
   report.set_member_count(disk_.member_count());
   report.set_founding_term(disk_.founding_term());
   report.set_incomplete(disk_.incomplete());
+  const std::set<uint64_t> replaced = disk_.replaced_terms();
+  report.mutable_replaced_terms()->Assign(replaced.begin(), replaced.end());
 }
 
 void Supervisor::begin_waiting() {
@@ -175,7 +177,7 @@ void Supervisor::wait() {
   if (should_found(*report_, survey)) return found(survey);
   if (!any_has_leader(survey)) since_ = now();
   if (const auto through = join_through(*report_, survey, now() - since_)) {
-    return join(members_.others[*through], survey[*through]->cluster_id());
+    return join(members_.others[*through], *survey[*through]);
   }
   complain(survey);
 }
@@ -234,7 +236,10 @@ void Supervisor::complain(const Survey& survey) {
 }
 
 void Supervisor::found(const Survey& survey) {
-  store_term(founding_term(*report_, survey));
+  const uint64_t term = founding_term(*report_, survey);
+  disk_.add_replaced_terms(terms_to_replace(*report_, survey));
+  read_marks(*report_);
+  store_term(term);
   enter(Report::FOUNDING);
   for (;; std::this_thread::sleep_for(kAskAboutTermEvery)) {
     const Survey latest = reports_.survey();
@@ -252,19 +257,24 @@ void Supervisor::finish_founding(uint64_t member_id) {
   if (disk_.is_for_new_cluster()) admin_->commit(first_write_);
 }
 
-void Supervisor::join(const Address& through, const std::string& cluster_id) {
+void Supervisor::join(const Address& through, const Report& its_report) {
+  const std::string& cluster_id = its_report.cluster_id();
   enter(Report::JOINING);
   log::info("joining", {{"through", through.name}});
+  EtcdAdmin other{through.for_clients(), credentials_};
+  asking_to_join_ = true;
+  const uint64_t term = other.progress().raftterm();
+  asking_to_join_ = false;
   if (report_->cluster_id() != cluster_id) disk_.end_founding();
   disk_.unsettle();
-  disk_.begin_joining();
+  disk_.begin_joining(term);
   disk_.set_cluster_id(cluster_id);
-  report_->set_cluster_id(cluster_id);
-  EtcdAdmin other{through.for_clients(), credentials_};
+  disk_.add_replaced_terms({its_report.replaced_terms().begin(), its_report.replaced_terms().end()});
+  read_marks(*report_);
   asking_to_join_ = true;
   const std::vector<std::string> others =
       other.replace_member(settings_.url(members_.self.for_peers()), all_peer_urls());
-  const uint64_t committed = other.commit_index();
+  const uint64_t committed = other.progress().raftindex();
   asking_to_join_ = false;
   disk_.complete_at(committed);
   start_etcd(others);
@@ -352,7 +362,7 @@ void Supervisor::on_status(const etcdserverpb::StatusResponse& status) {
 // A founder has only itself to catch up with, and checked its database while it waited.
 void Supervisor::finish_joining() {
   if (report_->state() == Report::JOINING) {
-    const std::string damage = admin_->find_damage(disk_.live_database());
+    const std::string damage = admin_->find_damage(disk_);
     if (!damage.empty()) throw std::runtime_error("the copy that this member was sent is not sound: " + damage);
   }
   disk_.finish_joining();
@@ -377,7 +387,7 @@ void Supervisor::check_database() {
   if (!damage_.valid()) {
     if (now() < check_database_at_) return;
     check_database_at_ = now();
-    damage_ = std::async(std::launch::async, [this] { return admin_->find_damage(disk_.live_database()); });
+    damage_ = std::async(std::launch::async, [this] { return admin_->find_damage(disk_); });
   } else if (damage_.wait_for(0s) == std::future_status::ready) {
     if (const std::string damage = damage_.get(); !damage.empty()) throw std::runtime_error(damage);
     check_database_at_ = now() + std::max<Duration>(kCheckDatabaseEvery, kRestPerCheck * (now() - check_database_at_));
@@ -388,7 +398,7 @@ void Supervisor::check_database() {
 bool Supervisor::follow_revocations() try {
   if (now() < read_revoked_at_) return false;
   read_revoked_at_ = now() + kReadRevokedEvery;
-  Revoked revoked = read_revoked(settings_.certificates);
+  Revoked revoked = security::read_revoked(settings_.certificates);
   if (revoked == revoked_) return false;
   log::info("the list of revoked certificates has changed", {{"revoked", revoked.size()}});
   revoked_ = std::move(revoked);
