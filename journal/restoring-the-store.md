@@ -131,7 +131,7 @@ first pair, and start the VM again. The two halves see the same thing, so no rul
 | What do they sync? | The write that gives the VM its new owner | The fence: a disk from between the two would give the VM to another host |
 | How do voters change? | As in Raft's joint consensus. The old majority syncs the write that names the new voters, and until then a new timeline needs both | At once (`VOTERS_CHANGE_AT_ONCE`): an old disk then asks hosts that never saw the change |
 | May a host with an empty disk vote? | Not until a rollback has been ruled out without it. The position that it gets meanwhile is marked, and stays so | Counting it after its next restart (`ANY_POSITION_COUNTS`) only puts the mistake off |
-| Does a migration wait for the voters? | No, so `most-voters-miss-a-migration` is open (`MIGRATIONS`) | The voters would have to sync the write that arms each attempt, before its first pause; syncing its opening leaves a disk from between the two. No VM could then leave a failing host while most voters were away. The model holds with that (`WITNESSED_MIGRATIONS`), but we did not build it |
+| Does a migration wait for the voters? | Yes. They sync the write that arms each attempt, before its first pause (`WITNESSED_MIGRATIONS`). So no VM can leave a failing host while most voters are away | Not waiting (`MIGRATIONS`) [ran a VM twice](bugs/most-voters-miss-a-migration.md). Syncing the attempt's opening leaves a disk from between the two |
 
 The model also showed that a fenced host which comes back and starts its own VM is seen by nobody else. It is one of the hosts
 that a disk cannot know of.

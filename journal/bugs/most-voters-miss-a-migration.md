@@ -1,17 +1,24 @@
-# Most voters miss a migration (open)
+# Most voters missed a migration
 
-Three hosts of five are off while a VM migrates between the other two. The store then comes back on a disk from before
-that, and the source with an empty disk. The three saw nothing that was lost, and are a majority. While the destination
-is away, the VM is started again on its source. The reproduction `most-voters-miss-a-migration` is expected to fail.
+Three hosts of five were off while a VM migrated between the other two. The store then came back on a disk from before
+that, and the source with an empty disk. The three had seen nothing that was lost, and were a majority. While the destination
+was away, the VM was started again on its source. The model of the quorum found it.
 
-A fence waits for the voters to sync it, but a migration is sure to be seen only by its two hosts. So this takes a
-rollback that nobody announces, a source that has lost its disk or is fenced, an absent destination, and most voters away
-from the time of the copy until the rollback.
+Only a fence waited for the voters to sync it. A migration was sure to be seen only by its two hosts, and so was the move of a VM
+that its host could not start.
 
-We tried two fixes in `tests/spin/quorum.pml`, and built neither. In the first, an owner that has lost its disk waits for
-every host (`BLANK_OWNER_WAITS`). That would pass the script, but the model still runs the VM twice, by fencing the source
-instead. To close that too, every fence would have to wait for every host.
+One rule now covers them all: a VM runs on a host only once a majority of the voters have synced a write which shows that it may be
+there. For a migration that is the write which arms the attempt, and the source waits for it before its first pause. So the guest
+runs during the wait, and nothing is added after the give-up. A disk from before that write is shown to be old. One from after it
+has an armed attempt, which only the destination can end.
 
-In the second, the voters sync each move before the VM runs on its destination (`WITNESSED_MIGRATIONS`), and the model
-holds. In the code they would sync the write that arms an attempt, before its first pause. Every migration would then take
-a round of the voters, and no VM could leave a failing host while most of them were away. It is the fix that is left to try.
+We also tried having an owner that has lost its disk wait for every host (`BLANK_OWNER_WAITS` in `tests/spin/quorum.pml`). The
+model still runs the VM twice, by fencing the source instead. With the rule above it holds (`WITNESSED_MIGRATIONS`).
+
+The reproduction `most-voters-miss-a-migration` shows it. So do `AVmIsNotEvenPausedForAMigrationThatMostVotersCouldNotShow`,
+`ItsSourceMayPauseOnlyOnceAMajorityHaveSyncedTheArming` and
+`AVmThatItsHostCannotStartStartsElsewhereOnlyOnceAMajorityHaveSyncedItsMove`.
+
+**Cost.** Each attempt takes a round of the voters: three or so writes, and a sync on each voter. Attempts share rounds. While most
+voters are away, or cannot write to their disks, no VM moves: its migration fails at its deadline, and says why. An agent of an older
+version does not wait as a source, and does not sync as a voter.

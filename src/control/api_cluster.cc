@@ -128,7 +128,7 @@ absl::StatusOr<Calls::Write> plan_recover(Parts& parts, const v1::RecoverVmsRequ
     const cluster::StorePosition& present = parts.context.store.position();
     if (!parts.context.is_current(record)) migration::make_current(record, present, parts.context.new_id());
     record.set_timeline(present.timeline());
-    record.clear_taken_from_fenced();
+    record.clear_newly_placed();
     if (request.earlier_journal()) migration::return_to_earlier_journal(record);
     swap_in(write.transaction, vm->record, vm->revision, record);
     write.names.push_back(name);
@@ -163,9 +163,10 @@ v1::Cluster Parts::cluster_view() const {
   }
   if (view.vms_not_found() > 0) view.set_state(v1::Cluster::RESTORING);
   if (view.hosts_awaited() > 0)
-    view.set_advice(fmt::format(
-        "VMs that are down wait for a majority of these hosts: {}; see \"Hosts are awaited\" in the runbook",
-        fmt::join(context.fleet.quorum().voters(), ", ")));
+    view.set_advice(
+        fmt::format("VMs that are down or migrating wait for a majority of these hosts: {}; see \"Hosts are awaited\" "
+                    "in the runbook",
+                    fmt::join(context.fleet.quorum().voters(), ", ")));
   if (view.missing_vms() > 0) view.set_advice("some VMs wait for an operator; see `baton vm list --state missing`");
   return view;
 }

@@ -91,13 +91,17 @@ bool Context::is_current(const cluster::VmRecord& record) const {
 }
 
 bool Context::holds_start(const cluster::VmRecord& record, Revision revision) const {
-  if (record.taken_from_fenced()) return awaits_majority() || std::cmp_less(fleet.quorum().witnessed(), revision);
+  if (record.newly_placed()) return awaits_majority() || std::cmp_less(fleet.quorum().witnessed(), revision);
   if (!awaits_majority() || record.timeline() == store.position().timeline()) return false;
   if (record.has_doubted_after() && record.doubted_after() == fleet.quorum().confirmed_timeline()) return true;
   // A VM leaves a run that has held it only by a migration or a false fence. If the store had lost the arming of that
   // migration, that run's agent would have shown the rollback as it attached.
   const Host* owner = fleet.host(record.owner());
   return !owner || (owner->record.run() != record.running_run() && owner->record.run() != record.epoch_run());
+}
+
+bool Context::holds_pause(const cluster::VmRecord& record, Revision revision) const {
+  return record.attempt().state() == cluster::Attempt::ARMED && std::cmp_less(fleet.quorum().witnessed(), revision);
 }
 
 // The source need have heard nothing since it armed the attempt. The VM may have arrived, and moved on.

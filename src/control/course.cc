@@ -122,7 +122,6 @@ class Steering {
     const Host* host = placement_.choose(wish).host;
     if (!host) return revisit_in(kLookForRoomEvery);
     reassign_to(*host);
-    vm_.set_taken_from_fenced(true);
   }
 
   // Each host is given one turn. With none left, the VM stays with the last, whose next failure prompts another look.
@@ -149,6 +148,7 @@ class Steering {
   void reassign_to(const Host& host) {
     course_.placed = &host;
     migration::reassign(vm_, HostName{host.name});
+    vm_.set_newly_placed(true);
     course_.notes.emplace_back("vm_reassigned", "to " + host.name);
   }
 
@@ -190,6 +190,7 @@ class Steering {
     if (vm_.fallback().empty()) return;
     course_.notes.emplace_back("vm_reassigned", "back to " + vm_.fallback());
     migration::reassign(vm_, HostName{vm_.fallback()});
+    vm_.set_newly_placed(true);
   }
 
   cluster::MigrationRecord& record() { return *course_.migration; }

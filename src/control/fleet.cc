@@ -297,7 +297,9 @@ void Fleet::index(const Vm& vm, bool present) {
   vms_by_generation_[vm.record.generation()] += step;
   vms_by_missing_in_[vm.record.missing_in()] += step;
   if (!vm.record.start_failures().empty()) set_member(unstartable_, vm.name, present);
-  if (vm.record.taken_from_fenced()) set_member(taken_from_fenced_, vm.name, present);
+  if (vm.record.newly_placed() || vm.record.attempt().state() == cluster::Attempt::ARMED) {
+    set_member(to_witness_, {vm.revision, vm.name}, present && vm.record.generation() == generation_);
+  }
   for (const auto& name : hosts_named(vm.record)) {
     Host& host = host_entry(name);
     const bool owner = name == vm.record.owner();

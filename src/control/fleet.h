@@ -243,7 +243,8 @@ class Fleet : public store::Store::Follower {
   // Empty if the store's is of another generation.
   const cluster::QuorumRecord& quorum() const { return quorum_; }
   Revision quorum_revision() const { return quorum_revision_; }
-  const Names& vms_taken_from_fenced_hosts() const { return taken_from_fenced_; }
+  // The VMs of this generation that need the voters to witness their records (quorum.h), by those records' revisions.
+  const std::set<std::pair<Revision, std::string>>& vms_to_witness() const { return to_witness_; }
   // How many VMs' records are of that generation; and how many were found to be missing in it.
   size_t vms_of(uint64_t generation) const { return count_in(vms_by_generation_, generation); }
   size_t vms_missing_in(uint64_t generation) const { return count_in(vms_by_missing_in_, generation); }
@@ -323,7 +324,7 @@ class Fleet : public store::Store::Follower {
   std::set<const Host*, ByName> cordoned_;
   Names removed_;
   Names unaccounted_;
-  Names taken_from_fenced_;
+  std::set<std::pair<Revision, std::string>> to_witness_;
   Names unstartable_;
   Counts vms_by_generation_;
   Counts vms_by_missing_in_;

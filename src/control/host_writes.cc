@@ -85,6 +85,7 @@ cluster::RecordView record_view(const std::string& vm, const cluster::VmRecord* 
   if (!record || view.predates_restore()) return view;
   *view.mutable_record() = *record;
   view.set_start_held(context.holds_start(*record, revision));
+  view.set_pause_held(context.holds_pause(*record, revision));
   // A transaction can bring a new planner's record before the watch brings that planner's clock, which may be behind.
   if (record->has_attempt() && record->attempt().clock_generation() <= clock.generation()) {
     view.set_migration_age_ms(to_ms(clock.since(record->attempt().started_at())));

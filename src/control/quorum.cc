@@ -13,6 +13,8 @@ constexpr size_t kMostVoters = 15;
 // In a fleet of at most this many, every host's attendance is recorded.
 constexpr size_t kSmallFleet = 2 * kMostVoters;
 constexpr Duration kLookAgainAfter = 100ms;
+// While VMs move, some round of syncs is nearly always under way. Nobody counts as awaited in one that is this short.
+constexpr Duration kUsualRound = 500ms;
 // A choice of voters visits every host, so in a larger fleet it is made less often.
 constexpr Duration kRestForEachHost = 20us;
 
@@ -77,7 +79,13 @@ void Quorum::on_host(const Host& /*host*/) {
 }
 
 void Quorum::on_vm(const cluster::VmRecord& /*before*/, const Vm* vm, Revision /*revision*/) {
-  if (vm && vm->record.taken_from_fenced()) review_soon();
+  if (vm && revision_to_witness() > context_.fleet.quorum().witnessed()) review_soon();
+}
+
+void Quorum::on_quorum() {
+  const uint64_t asked = context_.fleet.quorum().asked();
+  if (std::exchange(asked_, asked) != asked) asked_at_ = context_.now();
+  review_soon();
 }
 
 size_t Quorum::awaited() const {
@@ -86,7 +94,8 @@ size_t Quorum::awaited() const {
     const bool counted = record.attended_timeline() == context_.store.position().timeline();
     return std::max<size_t>(absentees(record.voters(), counted ? record.attended() : List{}), 1);
   }
-  return revision_to_witness() > record.witnessed() ? shortfall(record.voters(), record.synced()) : 0;
+  const bool overdue = record.asked() != 0 && context_.now() > asked_at_ + kUsualRound;
+  return overdue && revision_to_witness() > record.witnessed() ? shortfall(record.voters(), record.synced()) : 0;
 }
 
 void Quorum::review() {
@@ -196,12 +205,8 @@ void Quorum::collect_syncs(Record& record) {
 }
 
 uint64_t Quorum::revision_to_witness() const {
-  Revision newest = 0;
-  for (const std::string& name : context_.fleet.vms_taken_from_fenced_hosts()) {
-    const Vm& vm = *context_.fleet.vm(name);
-    if (context_.is_current(vm.record)) newest = std::max(newest, vm.revision);
-  }
-  return newest;
+  const auto& vms = context_.fleet.vms_to_witness();
+  return vms.empty() ? 0 : vms.rbegin()->first;
 }
 
 size_t Quorum::shortfall(const List& voters, const List& hosts) const {

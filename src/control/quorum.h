@@ -2,7 +2,8 @@
 //
 // A store that was rolled back looks valid, and a VM that is down by its records may be running elsewhere. So a few
 // hosts are its voters, and any two majorities of them share a host:
-//   - A VM that was taken from a fenced host starts only once a majority have synced a position that includes that.
+//   - A VM runs on a host only once a majority have synced a position that shows that it may be there: the write by
+//     which a controller gave it to that host, or the one that armed its migration, whose first pause waits for this.
 //   - In a new timeline, a VM that is down waits until a majority have attached with their positions. One that saw lost
 //     writes shows that as it attaches.
 //   - Other voters take over only once a majority of the old ones have synced the write that names them. Until then a
@@ -21,7 +22,7 @@ class Quorum : private Fleet::Listener {
   Quorum(Context& context, const Membership& membership, Sessions& sessions);
 
   void review_soon() { alarm_.ring_soon(); }
-  // How many more voters must attach before the VMs that are down may start.
+  // How many more voters must be heard before the VMs that wait for them may start, or move.
   size_t awaited() const;
 
  private:
@@ -30,14 +31,14 @@ class Quorum : private Fleet::Listener {
 
   void on_host(const Host& host) override;
   void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
-  void on_quorum() override { review_soon(); }
+  void on_quorum() override;
 
   void review();
   void take_attendance(Record& record) const;
   bool has_heard_every_host(const Record& record) const;
   void choose_voters(Record& record);
   void collect_syncs(Record& record);
-  // Of the newest record that was taken from a fenced host.
+  // Of the newest record that needs it.
   uint64_t revision_to_witness() const;
   // How many more it takes for `hosts` to be a majority of `voters`.
   size_t shortfall(const List& voters, const List& hosts) const;
@@ -50,6 +51,9 @@ class Quorum : private Fleet::Listener {
   Sessions& sessions_;
   Alarm alarm_;
   bool writing_ = false;
+  // What the voters were last asked to sync, and when this controller heard of that.
+  uint64_t asked_ = 0;
+  Time asked_at_;
   // The voters that the planner would like, and whether a host has changed since it chose them.
   std::vector<std::string> wanted_;
   bool hosts_changed_ = true;

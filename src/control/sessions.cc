@@ -449,9 +449,15 @@ void Sessions::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision rev
 
 // Their hosts would find out by themselves, but later.
 void Sessions::on_quorum() {
-  for (const std::string& name : context_.fleet.vms_taken_from_fenced_hosts()) {
-    const Vm& vm = *context_.fleet.vm(name);
-    if (!context_.holds_start(vm)) send_soon(vm.owner->name, name, &vm.record, vm.revision);
+  const Fleet& fleet = context_.fleet;
+  // A new timeline holds starts back again, until it is confirmed.
+  const uint64_t confirmed = fleet.quorum().confirmed_timeline();
+  if (std::exchange(confirmed_, confirmed) != confirmed) witnessed_ = 0;
+  auto next = fleet.vms_to_witness().lower_bound({witnessed_ + 1, ""});
+  witnessed_ = static_cast<Revision>(fleet.quorum().witnessed());
+  for (; next != fleet.vms_to_witness().end() && next->first <= witnessed_; ++next) {
+    const Vm& vm = *fleet.vm(next->second);
+    send_soon(vm.owner->name, vm.name, &vm.record, vm.revision);
   }
 }
 

@@ -149,6 +149,9 @@ class Sessions : public Fleet::Listener {
   // When each host was last sent elsewhere. If it comes straight back, it cannot get there.
   std::map<std::string, Time> redirected_;
   std::vector<SessionId> with_unsent_;
+  // From the quorum's record, as hosts were last told of it.
+  uint64_t confirmed_ = 0;
+  Revision witnessed_ = 0;
   Time hellos_from_ = Time::min();
   Time last_healthy_;
   size_t live_controllers_ = 0;

@@ -54,7 +54,7 @@ bool Views::is_missing(const Vm& vm) const {
 }
 
 bool Views::is_held(const Vm& vm) const {
-  // The voters witness a fence within moments, if enough of them are up.
+  // The voters witness a new owner within moments, if enough of them are up.
   const auto& voters = fleet_.quorum().voters();
   const auto up =
       std::ranges::count_if(voters, [&](const auto& name) { return fleet_.host(name) && fleet_.host(name)->up(); });

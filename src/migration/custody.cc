@@ -24,7 +24,10 @@ Custody::Custody(const HostFacts& host, bool adopted)
     : host_(host), process_(adopted ? Process::kSilent : Process::kNone) {}
 
 void Custody::on_view(Time now, const cluster::RecordView& view) {
-  if (view.revision() == view_.revision()) view_.set_start_held(view.start_held());
+  if (view.revision() == view_.revision()) {
+    view_.set_start_held(view.start_held());
+    view_.set_pause_held(view.pause_held());
+  }
   if (view.revision() <= view_.revision()) return;
   const bool new_epoch = view.record().epoch() != record().epoch();
   // A new VM of the same name may count its epochs and attempts from lower down.
@@ -181,7 +184,8 @@ Time Custody::advance_attempt(Time now, const Flow& flow, Actions& actions) {
   Time due = kNever;
   if (source_) {
     const bool open = record_holds(source_->attempt());
-    open ? source_->on_record(record().attempt(), actions) : source_->on_record_closed(now, actions);
+    open ? source_->on_record(record().attempt(), view_.pause_held(), actions)
+         : source_->on_record_closed(now, actions);
     due = source_->advance(now, flow, actions);
     if (source_->over() || (source_->granted() && !open)) end_attempt(actions);
   }

@@ -23,7 +23,7 @@ void make_current(cluster::VmRecord& record, const cluster::StorePosition& prese
   record.set_lineage(lineage);
   record.clear_adopted();
   record.clear_forebears();
-  record.clear_taken_from_fenced();
+  record.clear_newly_placed();
   record.clear_doubted_after();
   record.clear_missing_in();
   record.clear_chosen_host();

@@ -115,7 +115,7 @@ bool recover(VmRecord& record, const HostName& host, RunNumber run, const Change
   if (!host.is(record.owner()) || record.has_attempt() || record.deleting()) return false;
   if (record.epoch() != change.epoch()) return false;
   raise_epoch(record, host, run);
-  record.clear_taken_from_fenced();
+  record.clear_newly_placed();
   record.clear_doubted_after();
   return true;
 }

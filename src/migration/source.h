@@ -30,7 +30,7 @@ class Source {
   void on_frame(Time now, const peer::Frame& frame, Actions& actions);
   void on_vm_event(Time now, const vm::Event& event, Actions& actions);
   // The record, while it holds this attempt; and once it no longer does.
-  void on_record(const cluster::Attempt& attempt, Actions& actions);
+  void on_record(const cluster::Attempt& attempt, bool pause_held, Actions& actions);
   void on_record_closed(Time now, Actions& actions);
   void on_process_lost(Actions& actions);
   // The channel to the VM's process closed, and this is what the process said on the new one.
@@ -162,7 +162,9 @@ class Source {
   Flow flow_;
 
   bool wants_arm_ = false;
+  // The record is armed, and the store's voters have witnessed that; or they have yet to.
   bool armed_ = false;
+  bool awaits_voters_ = false;
   // The link is down, or the destination or the record has said that the attempt is off.
   bool abandoned_ = false;
   std::optional<cluster::Ending> ending_;

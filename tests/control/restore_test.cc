@@ -213,6 +213,22 @@ TEST_F(ArmedAttemptTest, ItsSourceWaitsForAMajorityIfTheDestinationRefusesItInAN
   EXPECT_TRUE(host("a").views["vm"].start_held());
 }
 
+TEST_F(ArmedAttemptTest, ItsSourceMayPauseOnlyOnceAMajorityHaveSyncedTheArming) {
+  for (const char* name : {"c", "d", "e"}) host(name).syncs = false;
+  arm_toward_b();
+  EXPECT_EQ(cluster().hosts_awaited(), 0);
+  wait(1s);
+  ASSERT_EQ(host("a").views["vm"].record().attempt().state(), cluster::Attempt::ARMED);
+  EXPECT_TRUE(host("a").views["vm"].pause_held());
+  EXPECT_EQ(cluster().hosts_awaited(), 1);
+
+  host("c").syncs = true;
+  host("c").on_lost();
+  wait(1s);
+  EXPECT_FALSE(host("a").views["vm"].pause_held());
+  EXPECT_EQ(cluster().hosts_awaited(), 0);
+}
+
 TEST_F(ArmedAttemptTest, OneThatWasOpenedInThisTimelineNeedsNoMajority) {
   lose_majority();
   arm_toward_b();
@@ -281,6 +297,19 @@ TEST_F(RestoreTest, AFencedHostsVmStartsOnlyOnceAMajorityHaveSyncedItsMove) {
 
   host("c").syncs = true;
   host("c").on_lost();
+  wait(1s);
+  EXPECT_NE(record("vm").epoch_run(), 0);
+}
+
+TEST_F(RestoreTest, AVmThatItsHostCannotStartStartsElsewhereOnlyOnceAMajorityHaveSyncedItsMove) {
+  for (const char* name : {"a", "c"}) host(name).syncs = false;
+  host("a").change("vm", cluster::Change::START_FAILED);
+  wait(1s);
+  ASSERT_NE(record("vm").owner(), "a");
+  EXPECT_FALSE(recovers());
+
+  host("a").syncs = true;
+  host("a").on_lost();
   wait(1s);
   EXPECT_NE(record("vm").epoch_run(), 0);
 }

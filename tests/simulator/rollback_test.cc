@@ -6,6 +6,7 @@
 #include "tests/simulator/operator.h"
 #include "tests/simulator/store_mistakes.h"
 #include "tests/simulator/survival_checker.h"
+#include "tests/simulator/voters.h"
 
 namespace baton::simulator {
 namespace {
@@ -79,6 +80,26 @@ TEST_F(Rollback, AVmOnAHostThatJoinedAfterTheBackupAndCannotBeReachedIsNotStarte
   --hosts[3].node().unplugged;
   world.run_for(30s);
   EXPECT_EQ(record().owner(), host_name(3));
+  EXPECT_EQ(state_on(3), State::kRunning);
+}
+
+TEST_F(Rollback, AVmIsNotEvenPausedForAMigrationThatMostVotersCouldNotShow) {
+  absences.come_back(hosts[3]);
+  world.run_for(5s);
+  ASSERT_FALSE(voters_in(world.store.entries()).contains(hosts[3].name()));
+  for (const size_t host : {1, 2}) ++hosts[host].node().unplugged;
+  people.migrate(vm, host_name(3));
+  world.run_for(15s);
+  const v1::Migration& failed = world.records.migrations.begin()->second;
+  EXPECT_EQ(failed.state(), v1::Migration::FAILED);
+  EXPECT_TRUE(failed.failure().detail().ends_with("voters had yet to hear of the attempt")) << failed.DebugString();
+  EXPECT_EQ(failed.tally().pauses_undone(), 0);
+  EXPECT_EQ(state_on(0), State::kRunning);
+
+  people.migrate(vm, host_name(3));
+  world.run_for(1s);
+  --hosts[1].node().unplugged;
+  world.run_for(10s);
   EXPECT_EQ(state_on(3), State::kRunning);
 }
 

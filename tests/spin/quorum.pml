@@ -44,7 +44,7 @@
 typedef Disk {
   byte in_service, fenced, retired, voters, next, synced, owner;
   bool asked;
-  bool taken;     /* The VM was taken from a fenced host, and the voters have yet to witness that. */
+  bool taken;     /* The VM has a new owner, and the voters have yet to witness that. */
   bool run_held   /* The owner's present run has held the VM. */
 }
 Disk store, spare;
@@ -160,14 +160,14 @@ end:
   :: d_step { is_attached && has(store.fenced, store.owner) ->
               store.owner = h; store.taken = true; store.run_held = false; ask() }
 #ifdef WITNESSED_MIGRATIONS
-  /* Another: the VM runs on its destination only once the voters have synced the move. */
+  /* A migration: the VM runs on its destination only once the voters have synced that it may. Only some bounds have it. */
   :: d_step { is_attached && store.owner != h && has(runs, store.owner) && has(store.in_service, store.owner) &&
               !rolled_back ->
               write(); when(written, unsynced = unsynced | one(store.owner));
               runs = runs & ~one(store.owner); store.owner = h; store.taken = true; store.run_held = false; ask() }
 #endif
 #ifdef MIGRATIONS
-  /* Only its two hosts are sure to witness a migration. They are taken to sync it at once. */
+  /* A mistake: only its two hosts witness a migration. They are taken to sync it at once. */
   :: d_step { is_attached && !rolled_back && store.owner != h && has(runs, store.owner) ->
               write(); when(written, beyond = beyond | one(h) | one(store.owner));
               runs = runs & ~one(store.owner) | one(h); store.owner = h }

@@ -207,7 +207,7 @@ QUORUM_BOUNDS = {
     "three, with new voters": "HOSTS=3 FENCES=2 WIPES=0",
     "three, and a restart": "HOSTS=3 FENCES=1 CHOICES=0 RESTARTS=1",
     "four, with lost disks": "HOSTS=4 FENCES=1 CHOICES=0",
-    "four, if migrations were witnessed": "HOSTS=4 FENCES=1 WIPES=0 CHOICES=0 WITNESSED_MIGRATIONS",
+    "four, with migrations": "HOSTS=4 FENCES=1 WIPES=0 CHOICES=0 WITNESSED_MIGRATIONS",
     "four, with late removals": "HOSTS=4 WIPES=0 CHOICES=0 REMOVALS_AFTER_ROLLBACK",
     "two join": "HOSTS=3 KNOWN=1 FENCES=1",
     "four, split two and two": "HOSTS=4 WIPES=0 CHOICES=0",
@@ -234,11 +234,11 @@ def test_the_quorum_notices_a_rollback_before_a_vm_runs_twice(search, bounds):
         ("VOTERS_CHANGE_AT_ONCE", "three, with new voters", "ran_twice"),
         ("NEXT_VOTERS_NEED_NOT_ATTEND", "three, with new voters", "ran_twice"),
         ("RETIRED_NEED_NOT_ATTEND", "four, with late removals", "ran_twice"),
+        ("MIGRATIONS", "four, with lost disks", "ran_twice"),
+        ("MIGRATIONS BLANK_OWNER_WAITS", "four, with lost disks", "ran_twice"),
         ("WITNESS", "three, with new voters", "reached"),
         # These drop an assumption, and so show what the rule gives up.
         ("COUNT_UNKNOWN_HOSTS", "two join", "ran_twice"),
-        ("MIGRATIONS", "four, with lost disks", "ran_twice"),
-        ("MIGRATIONS BLANK_OWNER_WAITS", "four, with lost disks", "ran_twice"),
         ("REMOVALS", "three, with lost disks", "ran_twice"),
     ],
 )

@@ -1,10 +1,11 @@
 """Three hosts of five are off while a VM migrates between the other two. Then the store comes back on a disk from before the
 migration, the source with an empty disk, and the three with theirs. They are a majority, and saw nothing that was lost. So the VM
-is started again while the destination's agent is down, and runs twice. With --control the source keeps its disk."""
+is started again while the destination's agent is down, and runs twice. The migration must not move it while the three are off,
+and the VM must run once at the end. With --control the source keeps its disk."""
 
 import shutil
 
-from rig.cluster import finish
+from rig.cluster import finish, wait
 from rig.lost_records import CONTROL, Fleet
 from rig.site_events import SMALL
 
@@ -21,7 +22,7 @@ def main():
             c.power_off(host)
         shutil.copytree(c.dir + "/store-0/data", c.top + "/old")
         c.start("store-0", "controller-0")
-        c.run("migrate", "db", "--to", "host-1")
+        c.say("migrate", "db", "--to", "host-1", "--deadline", "8s")
         c.run("vm", "write", "db", 1, 222)
 
         for name in ("host-1", "controller-0", "store-0"):
@@ -31,6 +32,7 @@ def main():
             c.wipe("host-0", "data")
         c.mount_store_disk("old")
         c.start("store-0", "controller-0", "host-0", *OFF)
+        assert wait(lambda: c.runners("db"), 30), "it did not resume"
         return c.runs_twice("db", 8 if CONTROL else 30)
 
 
