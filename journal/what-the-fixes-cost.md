@@ -8,7 +8,8 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 - A controller answers no read while it cannot reach the store.
 - After a controller starts or the store has been away, a fenced host's VMs wait for a majority of the voters. So two hosts of
   three that are lost together need an operator.
-- A migration's first pause waits for a majority of the voters to sync, and so does a start on another host. While most are away, no VM moves.
+- A migration's first pause waits for a majority of the voters to sync, and so does a start on another host, or a new VM's first.
+  While most are away, no VM moves, and a new one needs `--name-is-new`.
 - After a restore, one host that is away and not fenced holds up every recovery and every new name. Drains come back paused.
 - A fence waits until its host is unreachable.
 - A store whose newest disk is missing waits for it, or for `--accept-data-loss`.

@@ -1,11 +1,16 @@
-# A name is given twice after a rollback (open)
+# A name was given twice after a rollback
 
-The store comes back on an old disk, and the hosts that could show this are away. The name of a VM that the store has lost is given
-to a new one, and two VMs of that name run. Neither is ended when the hosts return. A review found it.
+The store came back on an old disk, and the hosts that could show this were away. The name of a VM that the store had lost was given
+to a new one, and two VMs of that name ran. A review found it.
 
-A VM that is down waits for a majority of the voters, but a creation does not.
+A VM that was down waited for a majority of the voters, but a creation did not. Nor did anything make the voters hear of the first VM.
 
-No fix has been tried yet. A creation should wait for that majority too, unless it has `--name-is-new`. That leaves the case of
-[most-voters-miss-a-migration](most-voters-miss-a-migration.md), since the voters need not have heard of the first VM either.
+In a new timeline a creation now waits for that majority. A new VM first starts once a majority have synced its record, as
+[one that moves](most-voters-miss-a-migration.md) does. Voters used to be replaced at once while there was no VM, after which the
+old ones would have missed the first. That shortcut is gone.
 
-The reproduction of this name shows it, and is expected to fail.
+The reproduction of this name shows it. So do `ANameIsGivenOutInANewTimelineOnlyOnceAMajorityHaveAttachedOrOnAnOperatorsWord`,
+`ANewVmStartsOnlyOnceAMajorityHaveSyncedItsName` and `VotersAreReplacedOnlyByTheirOwnMajorityEvenWhileThereIsNoVm`.
+
+**Cost.** A first start takes a round of the voters. While most are away, a new VM waits. `--name-is-new` skips both waits, so a VM
+that is created with it while most voters are away is one that [they cannot show](removed-voters-come-back.md).

@@ -177,7 +177,7 @@ void add_create(CLI::App& vm, Context& context) {
   add_text(command, "--on", &arguments.group.on, "A host, or the hosts NAME-0, NAME-1, ... (default: any)");
   command.add_flag("--no-wait", arguments.no_wait, "Return as soon as they are accepted");
   command.add_flag("--name-is-new", arguments.name_is_new,
-                   "After a restore: no host that is away has a VM of this name");
+                   "After a restore, or while hosts are awaited: no host that is away has a VM of this name");
 }
 
 void add_list(CLI::App& vm, Context& context) {

@@ -65,6 +65,11 @@ absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest
   if (!request.name_is_new()) {
     absl::Status status = check_all_reported(/*for_a_name=*/true, parts.context, parts.reports);
     if (!status.ok()) return status;
+    if (parts.context.awaits_majority()) {
+      return not_yet(
+          "too few hosts have attached to show that the store has lost no VM of this name; see `baton cluster show`. "
+          "Or, if no other VM can have the name, add --name-is-new");
+    }
   }
   const absl::StatusOr<const Host*> chosen = first_host(parts, request);
   if (!chosen.ok()) return chosen.status();
@@ -76,11 +81,13 @@ absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest
   record.set_id(parts.context.new_id());
   migration::make_current(record, parts.context.store.position(), parts.context.new_id());
   record.set_owner(host.name);
+  record.set_newly_placed(!request.name_is_new());
   record.set_epoch(std::max(fleet.caught_up(), fleet.shown()));
   record.set_first_epoch(record.epoch());
   record.set_last_attempt(record.epoch());
 
-  Calls::Write write{.transaction = {.conditions = {fleet.no_new_cordons()}}, .names = {request.name()}};
+  Calls::Write write{.transaction = {.conditions = {fleet.no_new_cordons(), parts.context.store.in_this_timeline()}},
+                     .names = {request.name()}};
   const absl::StatusOr<Revision> seen = revision_seen(request.etag(), parts.context);
   if (absl::Status status = yield_to_later_calls(write, existence_of(request.name()), seen, fleet); !status.ok())
     return status;

@@ -178,8 +178,7 @@ void Quorum::choose_voters(Record& record) {
   if (wanted_.empty() || std::ranges::equal(wanted_, record.next().empty() ? record.voters() : record.next())) return;
   record.clear_next();
   ask_to_sync(record, 0);
-  // With no VM, there is nothing that the old voters would have to show.
-  List& list = record.voters().empty() || fleet.vms().empty() ? *record.mutable_voters() : *record.mutable_next();
+  List& list = record.voters().empty() ? *record.mutable_voters() : *record.mutable_next();
   if (!std::ranges::equal(wanted_, record.voters())) list.Assign(wanted_.begin(), wanted_.end());
 }
 

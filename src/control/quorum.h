@@ -4,7 +4,8 @@
 // hosts are its voters, and any two majorities of them share a host:
 //   - A VM runs on a host only once a majority have synced a position that shows that it may be there: the write by
 //     which a controller gave it to that host, or the one that armed its migration, whose first pause waits for this.
-//   - In a new timeline, a VM that is down waits until a majority have attached with their positions. One that saw lost
+//   - In a new timeline, a VM that is down, or a new name, waits until a majority have attached with their positions.
+//   One that saw lost
 //     writes shows that as it attaches.
 //   - Other voters take over only once a majority of the old ones have synced the write that names them. Until then a
 //     new timeline waits for a majority of each.

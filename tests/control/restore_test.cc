@@ -135,6 +135,42 @@ TEST_F(RestoreTest, AStartWaitsForAMajorityOfTheHostsAndSaysSo) {
   EXPECT_TRUE(recovers());
 }
 
+TEST_F(RestoreTest, ANameIsGivenOutInANewTimelineOnlyOnceAMajorityHaveAttachedOrOnAnOperatorsWord) {
+  host("b").go_silent();
+  host("c").go_silent();
+  restart_controller();
+  EXPECT_THAT(create().message(), HasSubstr("--name-is-new"));
+  add_host("d");
+  ASSERT_TRUE(call(&Api::create_vm, "name: 'fresh' host: 'd' spec { memory_bytes: 4096 } name_is_new: true").ok());
+  wait(1s);
+  EXPECT_NE(record("fresh").epoch_run(), 0);
+
+  host("b").speak_again();
+  EXPECT_TRUE(create().ok());
+}
+
+TEST_F(RestoreTest, ANewVmStartsOnlyOnceAMajorityHaveSyncedItsName) {
+  for (const char* name : {"b", "c"}) host(name).syncs = false;
+  ASSERT_TRUE(create().ok());
+  wait(1s);
+  EXPECT_EQ(record("new").epoch_run(), 0);
+
+  host("b").syncs = true;
+  host("b").on_lost();
+  wait(1s);
+  EXPECT_NE(record("new").epoch_run(), 0);
+}
+
+// Or the first VM would be seen only by hosts that an old disk does not ask.
+TEST_F(RestoreTest, VotersAreReplacedOnlyByTheirOwnMajorityEvenWhileThereIsNoVm) {
+  ASSERT_TRUE(call(&Api::delete_vm, named("vm")).ok());
+  for (const char* name : {"d", "e"}) add_host(name);
+  wait(1s);
+  for (const char* name : {"a", "b", "c"}) host(name).go_silent();
+  wait(20s);
+  EXPECT_EQ(quorum().voters_size(), 5);
+}
+
 TEST_F(RestoreTest, HostsThatJoinSinceTheLastMajorityHaveNoVote) {
   reboot_owner();
   host("b").go_silent();
