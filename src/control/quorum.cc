@@ -189,7 +189,7 @@ void Quorum::collect_syncs(Record& record) {
       if (has(record.synced(), name)) continue;
       if (sessions_.has_synced(name, static_cast<Revision>(record.asked()))) record.add_synced(name);
     }
-    if (!have_witnessed(record.voters(), record.synced())) return;
+    if (!have_witnessed(record.voters(), record.synced()) && !is_enough_for_a_pair(record)) return;
     record.set_witnessed(record.asked());
     if (!record.next().empty() && have_witnessed(record.next(), record.synced())) {
       record.mutable_voters()->Swap(record.mutable_next());
@@ -201,6 +201,17 @@ void Quorum::collect_syncs(Record& record) {
   if (revision_to_witness() > record.witnessed() || (!record.next().empty() && record.asked() == 0)) {
     ask_to_sync(record, std::max<uint64_t>(revision_to_witness(), fleet.quorum_revision()));
   }
+}
+
+// A new timeline waits for each of a pair until it is fenced. So the one that is to run a VM may be its only witness,
+// and a host whose disk has failed can still be drained.
+bool Quorum::is_enough_for_a_pair(const Record& record) const {
+  const Fleet& fleet = context_.fleet;
+  if (record.voters_size() != 2 || !record.next().empty() || fleet.caught_up() < record.asked()) return false;
+  return !record.synced().empty() && std::ranges::all_of(fleet.vms_to_witness(), [&](const auto& entry) {
+    const cluster::VmRecord& vm = fleet.vm(entry.second)->record;
+    return has(record.synced(), vm.has_attempt() ? vm.attempt().destination() : vm.owner());
+  });
 }
 
 uint64_t Quorum::revision_to_witness() const {

@@ -39,6 +39,7 @@ class Quorum : private Fleet::Listener {
   bool has_heard_every_host(const Record& record) const;
   void choose_voters(Record& record);
   void collect_syncs(Record& record);
+  bool is_enough_for_a_pair(const Record& record) const;
   // Of the newest record that needs it.
   uint64_t revision_to_witness() const;
   // How many more it takes for `hosts` to be a majority of `voters`.

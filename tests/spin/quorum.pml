@@ -183,7 +183,11 @@ end:
               store.in_service = store.in_service & ~one(h); store.fenced = store.fenced | one(h) }
 #ifdef REMOVALS
   :: d_step { has(store.fenced & ~store.retired, h) && store.owner != h ->
-              write(); store.retired = store.retired | one(h) }
+              write(); store.retired = store.retired | one(h);
+#ifdef REMOVED_ARE_WIPED
+              remembers = remembers & ~one(h); beyond = beyond & ~one(h)
+#endif
+            }
 #endif
 #ifdef REMOVALS_AFTER_ROLLBACK
   :: d_step { rolled_back && has(store.fenced & ~store.retired, h) && store.owner != h ->
@@ -212,6 +216,9 @@ end:
               when(store.next && have_witnessed(store.next),
                    store.voters = store.next; store.next = 0; note_change());
               when(!store.next, store.asked = false; store.synced = 0; asked_beyond = false) }
+  /* In a pair, the host that is to run the VM is witness enough. */
+  :: d_step { confirmed && store.taken && count(store.voters) == 2 && !store.next && has(store.synced, store.owner) ->
+              write(); store.taken = false; store.asked = false; store.synced = 0; asked_beyond = false }
   :: d_step { restarts < RESTARTS -> restarts++; write(); begin_timeline() }
   :: d_step { !copied -> copied = true; copy_disk(spare, store) }
   :: d_step { written -> rolled_back = true; written = false; asked_beyond = false; copy_disk(store, spare);

@@ -1,7 +1,7 @@
 """Three hosts of five are off while a VM migrates between the other two. Then the store comes back on a disk from before the
 migration, the source with an empty disk, and the three with theirs. They are a majority, and saw nothing that was lost. So the VM
 is started again while the destination's agent is down, and runs twice. The migration must not move it while the three are off,
-and the VM must run once at the end. With --control the source keeps its disk."""
+and the VM must run once at the end. With --control the source keeps its disk, and so shows the rollback."""
 
 import shutil
 
@@ -32,7 +32,7 @@ def main():
             c.wipe("host-0", "data")
         c.mount_store_disk("old")
         c.start("store-0", "controller-0", "host-0", *OFF)
-        assert wait(lambda: c.runners("db"), 30), "it did not resume"
+        assert CONTROL or wait(lambda: c.runners("db"), 30), "it did not resume"
         return c.runs_twice("db", 8 if CONTROL else 30)
 
 
