@@ -230,7 +230,8 @@ operator after each later restore.
 
 **One exclusion was widened.** In one seed of 15,000 a clone in a container took its host's name, after a rollback to before
 that host's last reboot. Such a store knows as little as one with no record of the host, which was already a stated limit. The
-simulator now runs a clone on the same machine only while the store knows the host's present boot.
+simulator now runs a clone on the same machine only while the store knows the host's present boot. That bug has since been
+[fixed](bugs/container-takes-a-rebooted-hosts-name.md), and the exclusion is gone.
 
 Two things were left as they are. A queued migration, or a drain, whose only room is on a host that stays away waits without
 end (4 seeds in 8,200). That is documented, so the trial lifts its cordons if no present host has room. And a liar that does own a

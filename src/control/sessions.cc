@@ -253,6 +253,7 @@ bool Sessions::may_replace(Session& session, const Host& host) {
     challenge.set_revision(host.revision);
     challenge.set_run(record.run());
     challenge.set_fenced(is_name_free(host));
+    challenge.set_may_lack_later_run(!host.accounted_for || session.outdated || !session.remembers);
     if (record.has_machine()) *challenge.mutable_machine() = record.machine();
     // The store may have lost a later run, whose VMs an agent with this scope cannot see.
     const bool may_be_old = !host.accounted_for || context_.awaits_majority();

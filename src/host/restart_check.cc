@@ -86,6 +86,14 @@ std::string RestartCheck::find_obstacle(const cluster::Challenge& challenge) {
   }
   // The locks count after a reboot too, since a store that was restored may not know of a run in this boot.
   const bool rebooted = !same_kernel && hardware == Hardware::kSame;
+  // But they need not show from one side of an isolated container to the other. So a host enters one only by a fence,
+  // and from then on a reboot is proof only if the store has lost no run.
+  if (rebooted && earlier.isolated() && challenge.may_lack_later_run()) {
+    return ask_for_a_fence(challenge, "the store may have lost a later run, whose locks a container would hide");
+  }
+  if ((rebooted || !common_files.empty()) && here_.isolated() && !earlier.isolated()) {
+    return ask_for_a_fence(challenge, "it is in a container whose locks a later agent might not see");
+  }
   if (rebooted || !common_files.empty()) return take_locks(same_scope);
   if (same_kernel) return ask_for_a_fence(challenge, "it is in a container that cannot see the last run's locks");
   if (hardware == Hardware::kDifferent) return ask_for_a_fence(challenge, "it is on another machine");

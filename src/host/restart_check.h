@@ -3,7 +3,7 @@
 // An agent takes a VM that it did not adopt to be dead: it starts the VM again, and settles its handover. So it must
 // first know that each process of the last run has ended or is adopted. Any of these shows that:
 //   - an operator has fenced the run;
-//   - the hardware is the same, and the kernel has booted again;
+//   - the hardware is the same, the kernel has booted again, and no container could hide a run that began since;
 //   - the kernel is the same, and nothing else holds the locks that those processes took.
 #pragma once
 

@@ -98,5 +98,28 @@ TEST(Session, HoldsItsLockIfItIsWelcomedAfterAChallengeThatItCouldNotMeet) {
   EXPECT_TRUE(machine.agents_lock);
 }
 
+TEST(RestartCheck, ARebootIsNoProofWhereAContainerCouldHideARunThatTheStoreHasLost) {
+  const auto gets_in = [](bool was_isolated, bool is_isolated, bool may_lack_later_run) {
+    simulator::Machine machine;
+    machine.install("serial");
+    machine.description.set_isolated(was_isolated);
+    cluster::Challenge challenge;
+    challenge.set_revision(1);
+    challenge.set_may_lack_later_run(may_lack_later_run);
+    *challenge.mutable_machine() = machine.describe();
+    machine.reboot();
+    machine.description.set_isolated(is_isolated);
+    RestartCheck check{machine, /*lock_id=*/1};
+    check.examine(challenge);
+    return check.obstacle().empty();
+  };
+  for (const bool in_doubt : {false, true}) {
+    EXPECT_TRUE(gets_in(/*was_isolated=*/false, /*is_isolated=*/false, in_doubt));
+    EXPECT_FALSE(gets_in(/*was_isolated=*/false, /*is_isolated=*/true, in_doubt));
+    EXPECT_EQ(gets_in(/*was_isolated=*/true, /*is_isolated=*/false, in_doubt), !in_doubt);
+    EXPECT_EQ(gets_in(/*was_isolated=*/true, /*is_isolated=*/true, in_doubt), !in_doubt);
+  }
+}
+
 }  // namespace
 }  // namespace baton::host

@@ -220,7 +220,7 @@ Undo fail_starts(const Target& at) {
 }
 
 Undo clone_host(const Target& at) {
-  if (at.world.reserves_name_of(at.host)) at.host.start_clone(at.world.knows_boot_of(at.host));
+  if (at.world.reserves_name_of(at.host)) at.host.start_clone();
   return undone_by([at] { at.host.stop_clone(); });
 }
 

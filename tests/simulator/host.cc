@@ -71,7 +71,7 @@ void Host::replace_machine() {
   machine_.install(std::to_string(random_.bits()));
 }
 
-void Host::start_clone(bool maybe_in_a_container) {
+void Host::start_clone() {
   if (!run_ || absence_ || (clone_ && clone_->stops_ == 0)) return;
   if (!clone_) {
     host::Options options = options_;
@@ -82,7 +82,7 @@ void Host::start_clone(bool maybe_in_a_container) {
   }
   Machine& machine = clone_->machine_ = {};
   machine.install("clone");
-  switch (random_.below(maybe_in_a_container ? 5 : 4)) {
+  switch (random_.below(5)) {
     case 0:
       machine.description.set_firmware_uuid(machine_.description.firmware_uuid());
       break;
@@ -98,6 +98,7 @@ void Host::start_clone(bool maybe_in_a_container) {
       // A container that shares no file with the host's processes.
       machine.description = machine_.description;
       machine.description.set_lock_files(0, "container");
+      machine.description.set_isolated(true);
       machine.count_others = [](uint32_t /*lock_id*/) { return size_t{0}; };
       break;
     default:

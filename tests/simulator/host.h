@@ -29,7 +29,6 @@ class Host final : private model::Observer, private host::Observer {
 
   const HostName& name() const { return name_; }
   bool is_legacy() const { return options_.spec.protocol() == v1::PROTOCOL_LEGACY; }
-  const std::string& boot_id() const { return machine_.description.boot_id(); }
   uint32_t slots() const { return options_.spec.vm_slots(); }
   Node& node() { return node_; }
   Executor& agent_executor() { return agent_executor_; }
@@ -57,11 +56,8 @@ class Host final : private model::Observer, private host::Observer {
   void replace_machine();
   // An operator's mistake: a second agent with this host's name and certificate, on another machine or on this one
   // with another run directory. It is stopped before a fence, or the end of this host's processes, would let it in.
-  void start_clone(bool maybe_in_a_container);
+  void start_clone();
   bool has_clone_on_this_machine() const { return clone_ && clone_->machine_.count_others; }
-  bool has_clone_in_a_container() const {
-    return has_clone_on_this_machine() && clone_->machine_.description.lock_files(0) == "container";
-  }
   void stop_clone();
   void wipe_disk();
   void kill_vm(const VmName& vm);

@@ -34,7 +34,7 @@ class NewTimeline : public testing::Test {
 };
 
 TEST_F(NewTimeline, AFenceCountsAlthoughACloneWithNoVmsWasJustRefused) {
-  hosts[2].start_clone(/*maybe_in_a_container=*/true);
+  hosts[2].start_clone();
   world.run_for(1s);
   ASSERT_TRUE(world.log.coverage().contains("controller/agent_refused"));
   hosts[2].stop_clone();

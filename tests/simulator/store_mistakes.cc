@@ -148,8 +148,7 @@ StoreMistakes::Disk StoreMistakes::start_store(Disk disk) {
   Disk before = world_.store.swap_disk(std::move(disk));
   world_.records.read_again(world_.store);
   for (Host& host : world_.hosts) {
-    const bool known = world_.reserves_name_of(host);
-    if (!known || (host.has_clone_in_a_container() && !world_.knows_boot_of(host))) host.stop_clone();
+    if (!world_.reserves_name_of(host)) host.stop_clone();
   }
   world_.store.hold_down(false);
   world_.log.trace("MISTAKE", "the store is up, at revision {}", world_.store.revision());

@@ -89,11 +89,6 @@ bool World::may_lose_disk(const Host& host) {
   return true;
 }
 
-bool World::knows_boot_of(const Host& host) const {
-  const auto record = records.hosts.find(host.name().value);
-  return record != records.hosts.end() && record->second.machine().boot_id() == host.boot_id();
-}
-
 void World::run_for(Duration time) {
   const Time limit = now() + time;
   while (!log.violation() && queue.run_one(limit)) {

@@ -52,9 +52,6 @@ class World {
   bool reserves_name_of(const Host& host) const;
   // False only for the last witness of a rollback. Any other is no witness from now on.
   bool may_lose_disk(const Host& host);
-  // docs/limits.md: a store with no record of a host's present boot cannot tell that host from a container on the
-  // same machine that sees none of its locks.
-  bool knows_boot_of(const Host& host) const;
 
   // Both stop early if a promise is broken. `run_until` looks at `done` every few simulated milliseconds.
   void run_for(Duration time);

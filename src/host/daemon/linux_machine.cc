@@ -56,6 +56,15 @@ std::set<std::string> mac_addresses(const fs::path& root) {
   return addresses;
 }
 
+// All that are not have one file in common: that of the first time namespace, or in a kernel without those, of the
+// first user namespace. The kernel gives these fixed numbers.
+bool is_isolated(const fs::path& root) {
+  std::error_code ignored;
+  const fs::path user = read_symlink(root / "proc/self/ns/user", ignored);
+  const fs::path time = read_symlink(root / "proc/self/ns/time", ignored);
+  return time.empty() ? !user.empty() && user != "user:[4026531837]" : time != "time:[4026531834]";
+}
+
 }  // namespace
 
 LinuxMachine::LinuxMachine(const fs::path& root, const fs::path& run_dir, hypervisor::ProcessHypervisor& hypervisor)
@@ -70,6 +79,7 @@ LinuxMachine::LinuxMachine(const fs::path& root, const fs::path& run_dir, hyperv
   }
   for (const std::string& file : hypervisor.locks().file_ids()) description_.add_lock_files(file);
   description_.set_process_scope(hypervisor::ProcessLocks::scope());
+  description_.set_isolated(is_isolated(root));
   if (description_.firmware_uuid().empty() && description_.mac_addresses().empty()) {
     log::warning("no firmware UUID or network card identifies this machine, so after a reboot it must be fenced");
   }
