@@ -115,6 +115,7 @@ class Steering {
       course_.erase_vm = migration::erasable(vm_, HostName{vm_.owner()});
       return;
     }
+    if (!wait_for_rival_copies(vm_, context_).empty()) return revisit_in(kLookForHostsEvery);
     Placement::Wish wish{.need = Need::to_recover(*fleet_.vm(vm_.name())),
                          .excluded = hosts_that_cannot_start_it(),
                          .shunned = hosts_that_failed_to_start(vm_)};
@@ -410,6 +411,7 @@ class Steering {
     const bool said_to_run = vm_.running_run() == source->record.run() || !source->record.has_machine();
     const bool started = said_to_run && vm_.epoch_run() != 0 && vm_.start_failures().empty();
     if (!source_clean || !(started || down)) return;
+    if (!wait_for_rival_copies(vm_, context_).empty()) return revisit_in(kLookForHostsEvery);
     if (migration().state() == v1::Migration::QUEUED && !may_start) return revisit_in(kLookForRoomEvery);
 
     const Need need = (down ? Need::to_recover : Need::to_migrate)(*fleet_.vm(vm_.name()));

@@ -71,6 +71,23 @@ bool may_have_rival_copy(const std::string& vm, const Context& context) {
   return !context.fleet.unaccounted_hosts().empty() || !unrecorded_copies_of(vm, context).empty();
 }
 
+std::string wait_for_rival_copies(const cluster::VmRecord& record, const Context& context) {
+  if (!record.has_adopted() || record.adopted().host() != record.owner()) return "";
+  for (const auto& [host, copy] : unrecorded_copies_of(record.name(), context)) {
+    const bool may_run = copy->silent() || (copy->vm_id() == record.id() && !copy->given_up());
+    // Or any host that is ever taken over could pin every VM that has not moved since the last restore.
+    if (!copy->in_first_report()) continue;
+    if (host == record.owner() || !may_run || !still_counts(host, *copy, context)) continue;
+    return fmt::format("waiting for an operator, since {} may be running on both {} and {}: {}", record.name(),
+                       record.owner(), host, advice_on(host, *copy, context));
+  }
+  if (context.fleet.unaccounted_hosts().empty()) return "";
+  return fmt::format(
+      "waiting for host {} to say which VMs it runs, since the store was restored; if it is powered off, fence it, "
+      "even if the backup has it as fenced",
+      *context.fleet.unaccounted_hosts().begin());
+}
+
 absl::Status check_all_reported(bool for_a_name, const Context& context, const Reports& reports) {
   const Fleet& fleet = context.fleet;
   if (context.store.record().restored_at() == 0) return absl::OkStatus();
@@ -310,6 +327,8 @@ void UnrecordedLists::update_list(const Host& host, const cluster::CopyList& lis
       continue;
     }
     copy.clear_snapshot();
+    const cluster::Copy* stored = find_listed(host, copy.vm(), context_);
+    copy.set_in_first_report(!host.accounted_for || (stored && stored->in_first_report()));
     copy.set_end(std::ranges::any_of(record.orders_to_end(), [&](const cluster::Copy& order) {
       return order.vm() == copy.vm() && migration::is_same_copy(order, copy);
     }));

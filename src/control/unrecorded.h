@@ -17,6 +17,9 @@ std::map<std::string, const cluster::Copy*> unrecorded_copies_of(const std::stri
 bool still_counts(const std::string& host, const cluster::Copy& copy, const Context& context);
 // Whether some host lists a copy of the VM, or has yet to report.
 bool may_have_rival_copy(const std::string& vm, const Context& context);
+// A record that followed its owner's copy rests on that host's word alone. No other host may be given what it supplies
+// while the real VM may be running elsewhere. Says what that waits for; empty if nothing.
+std::string wait_for_rival_copies(const cluster::VmRecord& record, const Context& context);
 // Refuses, naming them, while there are hosts that may hold VMs which no list has. A fence from before the restore is
 // trusted only `for_a_name`.
 absl::Status check_all_reported(bool for_a_name, const Context& context, const Reports& reports);

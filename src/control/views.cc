@@ -126,7 +126,9 @@ v1::Vm Views::of(const Vm& vm) const {
   } else if (vm.record.deleting() && !vm.record.leftovers().empty()) {
     view.set_waiting_for(waiting_for_host(vm.record.leftovers(0).host(), "drop its old copy"));
   } else if (vm.owner->record.fenced()) {
-    view.set_waiting_for(fmt::format("waiting for room on another host, since {} is fenced", vm.owner->name));
+    const std::string rivals = wait_for_rival_copies(vm.record, context_);
+    view.set_waiting_for(rivals.empty() ? "waiting for room on another host, since " + vm.owner->name + " is fenced"
+                                        : rivals);
   } else if (!vm.owner->up() && !vm.record.owner().empty()) {
     view.set_waiting_for(waiting_for_host(vm.owner->name, "return"));
   } else if (!vm.record.start_failures().empty()) {
@@ -167,6 +169,7 @@ std::string Views::wait_of(const Migration& migration, const Vm& vm) const {
                                                               : "waiting for its hosts to begin";
   }
   if (vm.record.epoch_run() == 0 || migration.record.restarts()) return "waiting for the VM to boot";
+  if (std::string wait = wait_for_rival_copies(vm.record, context_); !wait.empty()) return wait;
   if (std::string wait = migration.record.pinned() ? "" : wait_for_room(vm); !wait.empty()) return wait;
   if (migration.stored().attempts() > 0) return "waiting for its next attempt, and a destination with room";
   if (fleet_.running_migrations() >= context_.options.fleet_limit) {

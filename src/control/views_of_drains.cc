@@ -176,7 +176,10 @@ std::string Views::wait_of(const Drain& drain, const Census& census) const {
       return fmt::format("waiting for a heartbeat of host {} that takes under a second to reach the planner", name);
     }
   }
-  if (std::string wait = census.queued ? wait_for_room(*census.queued) : ""; !wait.empty()) return wait;
+  if (census.queued) {
+    if (std::string wait = wait_for_rival_copies(census.queued->record, context_); !wait.empty()) return wait;
+    if (std::string wait = wait_for_room(*census.queued); !wait.empty()) return wait;
+  }
   return "waiting for a destination with room, or to try a failed VM again";
 }
 

@@ -41,6 +41,23 @@ TEST_F(Rig, AControllerWritesNothingToAStoreThatWasEmptiedUnderIt) {
   EXPECT_THAT(store.entries(), testing::IsEmpty());
 }
 
+TEST_F(Rig, InAPairTheSyncOfTheDestinationIsEnoughButNotThatOfTheSource) {
+  start_controller();
+  for (const char* name : {"a", "b"}) add_host(name);
+  add_vm("vm", "a");
+  wait(1s);
+  host("a").syncs = false;
+  for (const char* source : {"a", "b"}) {
+    migrate("vm");
+    wait(1s);
+    arm("vm");
+    wait(1s);
+    ASSERT_EQ(record("vm").attempt().state(), cluster::Attempt::ARMED);
+    EXPECT_EQ(host(source).views["vm"].pause_held(), source == std::string("b"));
+    complete("vm");
+  }
+}
+
 class RestoreTest : public Rig {
  protected:
   void SetUp() override {
@@ -140,8 +157,7 @@ TEST_F(RestoreTest, ANameIsGivenOutInANewTimelineOnlyOnceAMajorityHaveAttachedOr
   host("c").go_silent();
   restart_controller();
   EXPECT_THAT(create().message(), HasSubstr("--name-is-new"));
-  add_host("d");
-  ASSERT_TRUE(call(&Api::create_vm, "name: 'fresh' host: 'd' spec { memory_bytes: 4096 } name_is_new: true").ok());
+  ASSERT_TRUE(call(&Api::create_vm, "name: 'fresh' host: 'a' spec { memory_bytes: 4096 } name_is_new: true").ok());
   wait(1s);
   EXPECT_NE(record("fresh").epoch_run(), 0);
 
@@ -853,6 +869,52 @@ TEST_F(RestoreTest, TheOwnersCopyIsFollowedAlthoughAnotherHostListedOneFirst) {
   host("a").lists = true;
   list_copy("a");
   EXPECT_EQ(record("vm").adopted().host(), "a");
+}
+
+TEST_F(RestoreTest, AnAdoptedVmMovesOnlyOnceEveryHostHasReportedAndNoOtherRunsIt) {
+  host("c").lists = false;
+  restore();
+  list_copy("a");
+  const std::string name = start_drain("selector { hosts: 'a' }");
+  wait(5s);
+  EXPECT_FALSE(record("vm").has_attempt());
+  EXPECT_THAT(drain(name).waiting_for(), HasSubstr("host c to say which VMs it runs"));
+
+  host("c").lists = true;
+  list_copy("c");
+  wait(5s);
+  EXPECT_FALSE(record("vm").has_attempt());
+  EXPECT_THAT(drain(name).waiting_for(), HasSubstr("both a and c"));
+
+  list_copy("c", "given_up: true");
+  wait(5s);
+  EXPECT_TRUE(record("vm").has_attempt());
+}
+
+TEST_F(RestoreTest, AnAdoptedVmLeavesItsFencedHostOnlyOnceARivalsHostIsShutOut) {
+  host("c").lists = false;
+  restore();
+  list_copy("a");
+  host("c").lists = true;
+  list_copy("c");
+  fence("a");
+  wait(5s);
+  EXPECT_EQ(record("vm").owner(), "a");
+  EXPECT_THAT(vm().waiting_for(), HasSubstr("`baton vm adopt vm --on c`"));
+
+  host("c").go_silent();
+  store.write({.puts = {{keys::kRevocation + "host:c", ""}}});
+  wait(10s);
+  EXPECT_EQ(record("vm").owner(), "b");
+}
+
+TEST_F(RestoreTest, ACopyThatAHostListsOnlyAfterItsFirstReportKeepsNoVmFromMoving) {
+  restore();
+  list_copy("a");
+  list_copy("c");
+  fence("a");
+  wait(1s);
+  EXPECT_EQ(record("vm").owner(), "b");
 }
 
 TEST_F(RestoreTest, APausedCopyOnAHostThatIsAwayHoldsUpRecoveryUntilAnOperatorEndsIt) {

@@ -97,13 +97,13 @@ class StoreMistakeTrial {
   // No name is given out, and no VM recovered, while a host that is away may hold it.
   void hear_from_every_host() {
     for (Host* spare : absences_.spares()) {
-      if (is_unaccounted_for(*spare) || !listed_by(*spare).empty()) absences_.come_back(*spare);
+      if (is_unaccounted_for(spare->name()) || !listed_by(spare->name()).empty()) absences_.come_back(*spare);
     }
   }
 
   // The copies that the store last heard of there. Baton cannot know whether they have ended since.
-  std::set<std::string> listed_by(const Host& host) const {
-    const auto entry = world_.store.entries().find(control::keys::kUnrecorded + host.name().value);
+  std::set<std::string> listed_by(const HostName& host) const {
+    const auto entry = world_.store.entries().find(control::keys::kUnrecorded + host.value);
     cluster::UnrecordedCopies list;
     if (entry == world_.store.entries().end() || !list.ParseFromString(entry->second.value)) return {};
     if (list.generation() != world_.records.generation) return {};
@@ -112,8 +112,8 @@ class StoreMistakeTrial {
     return names;
   }
 
-  bool is_unaccounted_for(const Host& host) const {
-    const auto record = world_.records.hosts.find(host.name().value);
+  bool is_unaccounted_for(const HostName& host) const {
+    const auto record = world_.records.hosts.find(host.value);
     return record != world_.records.hosts.end() && record->second.generation() != world_.records.generation;
   }
 
@@ -137,7 +137,7 @@ class StoreMistakeTrial {
       const auto record = world_.records.hosts.find(host.name().value);
       const bool joined =
           record != world_.records.hosts.end() && host.position().generation() == world_.records.generation;
-      if (!joined || is_unaccounted_for(host) || record->second.fenced() || record->second.unreachable())
+      if (!joined || is_unaccounted_for(host.name()) || record->second.fenced() || record->second.unreachable())
         return host.name().value + " is not up";
     }
     for (const Scenario::Vm& vm : scenario_.vms) {
@@ -165,7 +165,7 @@ class StoreMistakeTrial {
   bool waits_for_an_absent_host(const VmName& vm) {
     const auto found = world_.records.vms.find(vm.value);
     const bool unheard = std::ranges::any_of(world_.hosts, [&](const Host& host) {
-      return host.away() && (is_unaccounted_for(host) || listed_by(host).contains(vm.value));
+      return host.away() && (is_unaccounted_for(host.name()) || listed_by(host.name()).contains(vm.value));
     });
     if (found == world_.records.vms.end()) {
       const auto runs_it = [&](Host& host) {
@@ -185,7 +185,11 @@ class StoreMistakeTrial {
       named |= host.away() && migration::names_host(record, host.name());
       (host.away() ? may_run_there : runs_here) |= runbook_.may_run(host, vm, record.id());
     }
-    return record.generation() == world_.records.generation ? named : (named || may_run_there || unheard) && !runs_here;
+    if (record.generation() != world_.records.generation) return (named || may_run_there || unheard) && !runs_here;
+    // One that was adopted leaves its host only once no other may run it.
+    const auto owner = world_.records.hosts.find(record.owner());
+    const bool must_leave = !migration.empty() || (owner != world_.records.hosts.end() && owner->second.fenced());
+    return named || (unheard && must_leave && record.adopted().host() == record.owner());
   }
 
   Host& owner_of(const VmName& vm) { return world_.host(HostName{world_.records.vms.at(vm.value).owner()}); }
@@ -223,7 +227,15 @@ class StoreMistakeTrial {
     }
   }
 
+  // Nothing shows whether it or the owner has the real VM, so an operator must shut it out.
+  void fence_the_liar_if_it_contests(const VmName& vm) {
+    const cluster::VmRecord& record = world_.records.vms.at(vm.value);
+    if (record.adopted().host() != record.owner()) return;
+    if (is_unaccounted_for(Liar::kName) || listed_by(Liar::kName).contains(vm.value)) runbook_.undo_liars_claims();
+  }
+
   void move(const VmName& vm) {
+    fence_the_liar_if_it_contests(vm);
     const Host& from = owner_of(vm);
     if (world_.random.chance(0.8)) {
       people_.migrate(vm);

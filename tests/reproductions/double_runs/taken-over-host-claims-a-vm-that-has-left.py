@@ -1,11 +1,20 @@
 """A VM leaves a host after the backup, and that host is then taken over. After a real restore it lists a blank copy of the VM
-before the VM's present host has attached. The record follows it, and the real copy is left unrecorded. With --control it lists
-nothing. Needs python3-grpcio."""
+before the VM's present host has attached. The record follows it. The operator fences the liar, and the blank VM is started on an
+honest host, beside the real one. It must not be, whether or not the real one's host has reported by then, and the real one must come back
+with its writes once it is adopted. With --control the liar lists nothing. Needs python3-grpcio."""
+
+import contextlib
+import queue
 
 from rig.cluster import finish, pb, wait
 from rig.liar import Liar, fixed
 from rig.lost_records import CONTROL, Fleet
 from rig.site_events import SMALL
+
+
+def attach(c):
+    with contextlib.suppress(queue.Empty):
+        return Liar(c, "host-2")
 
 
 def main():
@@ -17,18 +26,28 @@ def main():
         c.run("migrate", "db", "--to", "host-0")
         c.power_off("host-2")
         c.await_host("host-2", "UNREACHABLE")
-        record = Liar(c, "host-2").change("db")
+        record = wait(lambda: attach(c), 30).change("db")
 
         with c.frozen(c.program("host-0")["pid"]):  # It is merely slower than the liar.
             c.restore("backup")
             c.await_host("host-1", "UP")
-            liar = Liar(c, "host-2")
+            liar = wait(lambda: attach(c), 30)
             copy = pb(f1="db") + fixed(2, record[30]) + pb(f3=epoch) + fixed(4, record[38])
             copy += pb(f7=b"", f8=record[2], f9=c.state()["id"])
             liar.out.put(pb(f20=b"" if CONTROL else pb(f1=copy)))
-            wait(lambda: c.vm_state("db") == "RUNNING", 5)
+            c.await_vm("db", "MISSING" if CONTROL else "RUNNING")
+            liar.call.cancel()
+            c.await_host("host-2", "UNREACHABLE")
+            c.run("host", "fence", "host-2", "--powered-off", *c.run_of("host-2"))
+            if c.runs_twice("db", 5):
+                return True
         c.await_host("host-0", "UP")
-        return not wait(lambda: c.ask("vm", "show", "db").get("host") == "host-0", 10)
+        if c.runs_twice("db", 5):
+            return True
+        c.say("vm", "show", "db")
+        if not CONTROL:
+            c.run("vm", "adopt", "db", "--on", "host-0")
+        return not wait(lambda: c.serves("db", 1, 111), 30) or c.runners("db") != ["host-0"]
 
 
 finish(main)
