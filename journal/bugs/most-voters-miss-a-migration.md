@@ -2,7 +2,7 @@
 
 Three hosts of five were off while a VM migrated between the other two. The store then came back on a disk from before
 that, and the source with an empty disk. The three had seen nothing that was lost, and were a majority. While the destination
-was away, the VM was started again on its source. The model of the quorum found it.
+was away, the VM was started again on its source. It showed in the model of the quorum, and then on real processes.
 
 Only a fence waited for the voters to sync it. A migration was sure to be seen only by its two hosts, and so was the move of a VM
 that its host could not start.
@@ -11,6 +11,8 @@ One rule now covers them all: a VM runs on a host only once a majority of the vo
 there. For a migration that is the write which arms the attempt, and the source waits for it before its first pause. So the guest
 runs during the wait, and nothing is added after the give-up. A disk from before that write is shown to be old. One from after it
 has an armed attempt, which only the destination can end.
+
+In a pair the destination's sync is enough, since a new timeline waits for both. So a host whose disk has failed can still be drained.
 
 We also tried having an owner that has lost its disk wait for every host (`BLANK_OWNER_WAITS` in `tests/spin/quorum.pml`). The
 model still runs the VM twice, by fencing the source instead. With the rule above it holds (`WITNESSED_MIGRATIONS`).
