@@ -6,6 +6,7 @@
 #include "tests/simulator/liar.h"
 #include "tests/simulator/lost_quorum.h"
 #include "tests/simulator/storm.h"
+#include "tests/simulator/voters.h"
 
 namespace baton::simulator {
 namespace {
@@ -32,7 +33,8 @@ class Trial {
     people_.work_until(end);
     storm_.rage_until(end);
     for (Host* spare : absences_.spares()) {
-      if (!spare->away())
+      // One with slots that had to come back for its vote may have VMs by now.
+      if (!spare->away() && spare->slots() == 0)
         world_.after(world_.random.up_to(scenario_.storm), [this, spare] { absences_.leave(*spare); });
     }
     world_.run_for(scenario_.storm);
@@ -46,6 +48,7 @@ class Trial {
  private:
   void boot() {
     demand(10s, [this] { return not_shown_truly(); });
+    demand(10s, [this] { return complain_if(awaits_voters(world_.store.entries()), "no voters are chosen"); });
     // A spare host must stay empty, so one that has slots is seen to be gone before there are any VMs.
     for (Host* spare : absences_.spares()) {
       if (spare->slots() > 0) absences_.leave(*spare);
