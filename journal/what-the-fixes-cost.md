@@ -10,7 +10,7 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
   three that are lost together need an operator.
 - A migration's first pause waits for a majority of the voters to sync, and so does a start on another host, or a new VM's first.
   While most are away, no VM moves, and a new one needs `--name-is-new`.
-- After a restore, one host that is away and not fenced holds up every recovery, every migration and every new name. Drains come back paused.
+- After a restore, one host that is away and not fenced holds up every recovery, every new name and the VMs of fenced hosts. Drains come back paused.
 - An agent in a container with a time namespace of its own needs a fence to take over from one outside, or from an earlier version.
 - A fence waits until its host is unreachable.
 - A store whose newest disk is missing waits for it, or for `--accept-data-loss`.

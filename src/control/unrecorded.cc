@@ -81,7 +81,8 @@ std::string wait_for_rival_copies(const cluster::VmRecord& record, const Context
     return fmt::format("waiting for an operator, since {} may be running on both {} and {}: {}", record.name(),
                        record.owner(), host, advice_on(host, *copy, context));
   }
-  if (context.fleet.unaccounted_hosts().empty()) return "";
+  const bool is_down = context.fleet.fenced_hosts().contains(record.owner()) || !record.start_failures().empty();
+  if (!is_down || context.fleet.unaccounted_hosts().empty()) return "";
   return fmt::format(
       "waiting for host {} to say which VMs it runs, since the store was restored; if it is powered off, fence it, "
       "even if the backup has it as fenced",

@@ -18,7 +18,8 @@ bool still_counts(const std::string& host, const cluster::Copy& copy, const Cont
 // Whether some host lists a copy of the VM, or has yet to report.
 bool may_have_rival_copy(const std::string& vm, const Context& context);
 // A record that followed its owner's copy rests on that host's word alone. No other host may be given what it supplies
-// while the real VM may be running elsewhere. Says what that waits for; empty if nothing.
+// while another lists the VM; nor may it be started elsewhere while a host has yet to report. Says what that waits for;
+// empty if nothing.
 std::string wait_for_rival_copies(const cluster::VmRecord& record, const Context& context);
 // Refuses, naming them, while there are hosts that may hold VMs which no list has. A fence from before the restore is
 // trusted only `for_a_name`.

@@ -871,17 +871,13 @@ TEST_F(RestoreTest, TheOwnersCopyIsFollowedAlthoughAnotherHostListedOneFirst) {
   EXPECT_EQ(record("vm").adopted().host(), "a");
 }
 
-TEST_F(RestoreTest, AnAdoptedVmMovesOnlyOnceEveryHostHasReportedAndNoOtherRunsIt) {
+TEST_F(RestoreTest, AnAdoptedVmIsNotMigratedWhileAnotherHostRunsIt) {
   host("c").lists = false;
   restore();
   list_copy("a");
-  const std::string name = start_drain("selector { hosts: 'a' }");
-  wait(5s);
-  EXPECT_FALSE(record("vm").has_attempt());
-  EXPECT_THAT(drain(name).waiting_for(), HasSubstr("host c to say which VMs it runs"));
-
   host("c").lists = true;
   list_copy("c");
+  const std::string name = start_drain("selector { hosts: 'a' }");
   wait(5s);
   EXPECT_FALSE(record("vm").has_attempt());
   EXPECT_THAT(drain(name).waiting_for(), HasSubstr("both a and c"));
@@ -891,13 +887,15 @@ TEST_F(RestoreTest, AnAdoptedVmMovesOnlyOnceEveryHostHasReportedAndNoOtherRunsIt
   EXPECT_TRUE(record("vm").has_attempt());
 }
 
-TEST_F(RestoreTest, AnAdoptedVmLeavesItsFencedHostOnlyOnceARivalsHostIsShutOut) {
+TEST_F(RestoreTest, AnAdoptedVmLeavesItsFencedHostOnlyOnceEveryHostHasReportedAndAnyRivalIsShutOut) {
   host("c").lists = false;
   restore();
   list_copy("a");
+  fence("a");
+  wait(5s);
+  EXPECT_THAT(vm().waiting_for(), HasSubstr("host c to say which VMs it runs"));
   host("c").lists = true;
   list_copy("c");
-  fence("a");
   wait(5s);
   EXPECT_EQ(record("vm").owner(), "a");
   EXPECT_THAT(vm().waiting_for(), HasSubstr("`baton vm adopt vm --on c`"));

@@ -186,10 +186,13 @@ class StoreMistakeTrial {
       (host.away() ? may_run_there : runs_here) |= runbook_.may_run(host, vm, record.id());
     }
     if (record.generation() != world_.records.generation) return (named || may_run_there || unheard) && !runs_here;
-    // One that was adopted leaves its host only once no other may run it.
+    if (!record.has_adopted() || record.adopted().host() != record.owner()) return named;
+    // One that was adopted may have to stay on its host.
     const auto owner = world_.records.hosts.find(record.owner());
-    const bool must_leave = !migration.empty() || (owner != world_.records.hosts.end() && owner->second.fenced());
-    return named || (unheard && must_leave && record.adopted().host() == record.owner());
+    const bool is_down =
+        (owner != world_.records.hosts.end() && owner->second.fenced()) || !record.start_failures().empty();
+    const auto lists_it = [&](const Host& host) { return host.away() && listed_by(host.name()).contains(vm.value); };
+    return named || (is_down ? unheard : !migration.empty() && std::ranges::any_of(world_.hosts, lists_it));
   }
 
   Host& owner_of(const VmName& vm) { return world_.host(HostName{world_.records.vms.at(vm.value).owner()}); }
@@ -231,7 +234,7 @@ class StoreMistakeTrial {
   void fence_the_liar_if_it_contests(const VmName& vm) {
     const cluster::VmRecord& record = world_.records.vms.at(vm.value);
     if (record.adopted().host() != record.owner()) return;
-    if (is_unaccounted_for(Liar::kName) || listed_by(Liar::kName).contains(vm.value)) runbook_.undo_liars_claims();
+    if (listed_by(Liar::kName).contains(vm.value)) runbook_.undo_liars_claims();
   }
 
   void move(const VmName& vm) {
