@@ -45,7 +45,8 @@ def main():
                 add_controller(c, "controller-1", store)
             old, new = only(c, "controller-0"), only(c, "controller-1")
             c.run("host", "undrain", "host-0", *new)
-            c.run("vm", "create", "db", "--on", "host-0", *SMALL, "--no-wait", *new)
+            # No host knows the second controller, so no voter has attached to it.
+            c.run("vm", "create", "db", "--on", "host-0", *SMALL, "--no-wait", "--name-is-new", *new)
             time.sleep(10)
             print("10 s after the second controller confirmed an undrain of host-0, and a new VM on it:")
             answers = {}
