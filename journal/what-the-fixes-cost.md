@@ -8,8 +8,11 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 - A controller answers no read while it cannot reach the store.
 - After a controller starts or the store has been away, a fenced host's VMs wait for a majority of the voters. So two hosts of
   three that are lost together need an operator.
-- After a restore, one host that is away and not fenced holds up every recovery, every new name, and the deletion of a VM that
-  has not been found. Drains come back paused.
+- After a restore, one host that is away and not fenced holds up every recovery, every new name, the VMs of fenced hosts, and the
+  deletion of a VM that has not been found. Drains come back paused.
+- A migration's first pause waits for a majority of the voters to sync, and so does a start on another host, or a new VM's first.
+  While most are away, no VM moves, and a new one needs `--name-is-new`.
+- An agent in a container with a time namespace of its own needs a fence to take over from one outside, or from an earlier version.
 - A fence waits until its host is unreachable.
 - A store whose newest disk is missing waits for it, or for `--accept-data-loss`. So does one with a single copy of three left,
   even if the third member had yet to get its first ([why](bugs/power-loss-test-left-one-copy-of-three.md)).

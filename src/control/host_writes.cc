@@ -90,6 +90,7 @@ cluster::RecordView record_view(const std::string& vm, const cluster::VmRecord* 
   if (migration && context.fleet.is_dropped_by_its_drain(migration->stored())) {
     view.mutable_record()->mutable_attempt()->set_cancel(true);
   }
+  view.set_pause_held(context.holds_pause(*record, revision));
   // A transaction can bring a new planner's record before the watch brings that planner's clock, which may be behind.
   if (record->has_attempt() && record->attempt().clock_generation() <= clock.generation()) {
     view.set_migration_age_ms(to_ms(clock.since(record->attempt().started_at())));

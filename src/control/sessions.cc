@@ -253,6 +253,7 @@ bool Sessions::may_replace(Session& session, const Host& host) {
     challenge.set_revision(host.revision);
     challenge.set_run(record.run());
     challenge.set_fenced(is_name_free(host));
+    challenge.set_may_lack_later_run(!host.accounted_for || session.outdated || !session.remembers);
     if (record.has_machine()) *challenge.mutable_machine() = record.machine();
     // The store may have lost a later run, whose VMs an agent with this scope cannot see.
     const bool may_be_old = !host.accounted_for || context_.awaits_majority();
@@ -460,9 +461,15 @@ void Sessions::on_drain(const Drain& drain) {
 
 // Their hosts would find out by themselves, but later.
 void Sessions::on_quorum() {
-  for (const std::string& name : context_.fleet.vms_taken_from_fenced_hosts()) {
-    const Vm& vm = *context_.fleet.vm(name);
-    if (!context_.holds_start(vm)) send_soon(vm.owner->name, name, &vm.record, vm.revision);
+  const Fleet& fleet = context_.fleet;
+  // A new timeline holds starts back again, until it is confirmed.
+  const uint64_t confirmed = fleet.quorum().confirmed_timeline();
+  if (std::exchange(confirmed_, confirmed) != confirmed) witnessed_ = 0;
+  auto next = fleet.vms_to_witness().lower_bound({witnessed_ + 1, ""});
+  witnessed_ = static_cast<Revision>(fleet.quorum().witnessed());
+  for (; next != fleet.vms_to_witness().end() && next->first <= witnessed_; ++next) {
+    const Vm& vm = *fleet.vm(next->second);
+    send_soon(vm.owner->name, vm.name, &vm.record, vm.revision);
   }
 }
 

@@ -41,6 +41,23 @@ TEST_F(Rig, AControllerWritesNothingToAStoreThatWasEmptiedUnderIt) {
   EXPECT_THAT(store.entries(), testing::IsEmpty());
 }
 
+TEST_F(Rig, InAPairTheSyncOfTheDestinationIsEnoughButNotThatOfTheSource) {
+  start_controller();
+  for (const char* name : {"a", "b"}) add_host(name);
+  add_vm("vm", "a");
+  wait(1s);
+  host("a").syncs = false;
+  for (const char* source : {"a", "b"}) {
+    migrate("vm");
+    wait(1s);
+    arm("vm");
+    wait(1s);
+    ASSERT_EQ(record("vm").attempt().state(), cluster::Attempt::ARMED);
+    EXPECT_EQ(host(source).views["vm"].pause_held(), source == std::string("b"));
+    complete("vm");
+  }
+}
+
 class RestoreTest : public Rig {
  protected:
   void SetUp() override {
@@ -135,6 +152,41 @@ TEST_F(RestoreTest, AStartWaitsForAMajorityOfTheHostsAndSaysSo) {
   EXPECT_TRUE(recovers());
 }
 
+TEST_F(RestoreTest, ANameIsGivenOutInANewTimelineOnlyOnceAMajorityHaveAttachedOrOnAnOperatorsWord) {
+  host("b").go_silent();
+  host("c").go_silent();
+  restart_controller();
+  EXPECT_THAT(create().message(), HasSubstr("--name-is-new"));
+  ASSERT_TRUE(call(&Api::create_vm, "name: 'fresh' host: 'a' spec { memory_bytes: 4096 } name_is_new: true").ok());
+  wait(1s);
+  EXPECT_NE(record("fresh").epoch_run(), 0);
+
+  host("b").speak_again();
+  EXPECT_TRUE(create().ok());
+}
+
+TEST_F(RestoreTest, ANewVmStartsOnlyOnceAMajorityHaveSyncedItsName) {
+  for (const char* name : {"b", "c"}) host(name).syncs = false;
+  ASSERT_TRUE(create().ok());
+  wait(1s);
+  EXPECT_EQ(record("new").epoch_run(), 0);
+
+  host("b").syncs = true;
+  host("b").on_lost();
+  wait(1s);
+  EXPECT_NE(record("new").epoch_run(), 0);
+}
+
+// Or the first VM would be seen only by hosts that an old disk does not ask.
+TEST_F(RestoreTest, VotersAreReplacedOnlyByTheirOwnMajorityEvenWhileThereIsNoVm) {
+  ASSERT_TRUE(call(&Api::delete_vm, named("vm")).ok());
+  for (const char* name : {"d", "e"}) add_host(name);
+  wait(1s);
+  for (const char* name : {"a", "b", "c"}) host(name).go_silent();
+  wait(20s);
+  EXPECT_EQ(quorum().voters_size(), 5);
+}
+
 TEST_F(RestoreTest, HostsThatJoinSinceTheLastMajorityHaveNoVote) {
   reboot_owner();
   host("b").go_silent();
@@ -213,6 +265,22 @@ TEST_F(ArmedAttemptTest, ItsSourceWaitsForAMajorityIfTheDestinationRefusesItInAN
   EXPECT_TRUE(host("a").views["vm"].start_held());
 }
 
+TEST_F(ArmedAttemptTest, ItsSourceMayPauseOnlyOnceAMajorityHaveSyncedTheArming) {
+  for (const char* name : {"c", "d", "e"}) host(name).syncs = false;
+  arm_toward_b();
+  EXPECT_EQ(cluster().hosts_awaited(), 0);
+  wait(1s);
+  ASSERT_EQ(host("a").views["vm"].record().attempt().state(), cluster::Attempt::ARMED);
+  EXPECT_TRUE(host("a").views["vm"].pause_held());
+  EXPECT_EQ(cluster().hosts_awaited(), 1);
+
+  host("c").syncs = true;
+  host("c").on_lost();
+  wait(1s);
+  EXPECT_FALSE(host("a").views["vm"].pause_held());
+  EXPECT_EQ(cluster().hosts_awaited(), 0);
+}
+
 TEST_F(ArmedAttemptTest, OneThatWasOpenedInThisTimelineNeedsNoMajority) {
   lose_majority();
   arm_toward_b();
@@ -281,6 +349,19 @@ TEST_F(RestoreTest, AFencedHostsVmStartsOnlyOnceAMajorityHaveSyncedItsMove) {
 
   host("c").syncs = true;
   host("c").on_lost();
+  wait(1s);
+  EXPECT_NE(record("vm").epoch_run(), 0);
+}
+
+TEST_F(RestoreTest, AVmThatItsHostCannotStartStartsElsewhereOnlyOnceAMajorityHaveSyncedItsMove) {
+  for (const char* name : {"a", "c"}) host(name).syncs = false;
+  host("a").change("vm", cluster::Change::START_FAILED);
+  wait(1s);
+  ASSERT_NE(record("vm").owner(), "a");
+  EXPECT_FALSE(recovers());
+
+  host("a").syncs = true;
+  host("a").on_lost();
   wait(1s);
   EXPECT_NE(record("vm").epoch_run(), 0);
 }
@@ -824,6 +905,50 @@ TEST_F(RestoreTest, TheOwnersCopyIsFollowedAlthoughAnotherHostListedOneFirst) {
   host("a").lists = true;
   list_copy("a");
   EXPECT_EQ(record("vm").adopted().host(), "a");
+}
+
+TEST_F(RestoreTest, AnAdoptedVmIsNotMigratedWhileAnotherHostRunsIt) {
+  host("c").lists = false;
+  restore();
+  list_copy("a");
+  host("c").lists = true;
+  list_copy("c");
+  const std::string name = start_drain("selector { hosts: 'a' }");
+  wait(5s);
+  EXPECT_FALSE(record("vm").has_attempt());
+  EXPECT_THAT(drain(name).waiting_for(), HasSubstr("both a and c"));
+
+  list_copy("c", "given_up: true");
+  wait(5s);
+  EXPECT_TRUE(record("vm").has_attempt());
+}
+
+TEST_F(RestoreTest, AnAdoptedVmLeavesItsFencedHostOnlyOnceEveryHostHasReportedAndAnyRivalIsShutOut) {
+  host("c").lists = false;
+  restore();
+  list_copy("a");
+  fence("a");
+  wait(5s);
+  EXPECT_THAT(vm().waiting_for(), HasSubstr("host c to say which VMs it runs"));
+  host("c").lists = true;
+  list_copy("c");
+  wait(5s);
+  EXPECT_EQ(record("vm").owner(), "a");
+  EXPECT_THAT(vm().waiting_for(), HasSubstr("`baton vm adopt vm --on c`"));
+
+  host("c").go_silent();
+  store.write({.puts = {{keys::kRevocation + "host:c", ""}}});
+  wait(10s);
+  EXPECT_EQ(record("vm").owner(), "b");
+}
+
+TEST_F(RestoreTest, ACopyThatAHostListsOnlyAfterItsFirstReportKeepsNoVmFromMoving) {
+  restore();
+  list_copy("a");
+  list_copy("c");
+  fence("a");
+  wait(1s);
+  EXPECT_EQ(record("vm").owner(), "b");
 }
 
 TEST_F(RestoreTest, APausedCopyOnAHostThatIsAwayHoldsUpRecoveryUntilAnOperatorEndsIt) {
