@@ -15,5 +15,6 @@ We did not compare two members' copies, as first planned. When they differ, that
 
 The script shows it, and so does `tests/store/replay_test.cc`, which tries every index of a real log.
 
-Cost: a member that stops reads its whole log, and holds that and an index of its keys in memory for a moment. `baton-store` now
+Cost: a member that stops reads its whole log, and holds that and an index of its keys in memory for a moment. With 300,000 keys
+and 820,000 transactions of history, on a busy machine, the check took 2.3 s in place of 0.4 s, in one run. `baton-store` now
 knows how etcd 3.4 carries out a transaction. The walk ends at a request of a kind that Baton never sends, such as one with a lease.
