@@ -1,5 +1,6 @@
 // baton: the operator's command line.
 #include <fmt/core.h>
+#include <google/protobuf/stubs/common.h>
 #include <grpc/support/log.h>
 
 #include "cli/commands.h"
@@ -88,6 +89,9 @@ std::pair<std::string, const CLI::App*> innermost(const CLI::App& app) {
 }
 
 Exit run(int argc, char** argv) {
+  // A controller could not parse a request that held such text.
+  const auto is_text = [](const char* word) { return google::protobuf::internal::IsStructurallyValidUTF8(word); };
+  if (!std::all_of(argv + 1, argv + argc, is_text)) return complain(Exit::kBadInput, "every argument must be UTF-8");
   Context context;
   CLI::App app("Baton moves running VMs, and their devices, from host to host.", "baton");
   app.footer(kFooter)->fallthrough()->require_subcommand(1);
