@@ -11,4 +11,4 @@ and the watchdog acts that much sooner.
 
 **Test.** The script of this name.
 
-**Cost.** A VM with 256 devices needs a budget of 29 ms or more.
+**Cost.** A VM with 256 devices needs a budget of 29 ms or more, even if they share its process.
