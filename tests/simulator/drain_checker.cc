@@ -55,6 +55,8 @@ void DrainChecker::on_vm_record(const cluster::VmRecord& before, const cluster::
   }
   for (const auto& [name, drain] : world_.records.drains) {
     if (!ran_its_course(drain) || !world_.records.has_cordon(after.owner(), name)) continue;
+    // A failed migration leaves its VM where it was, and the drain has said that it could not move that one.
+    if (before.fallback() == after.owner() && is_blocked(drain, after.name())) continue;
     world_.log.violate("drain", "{} has come to {}, which {} has emptied", after.name(), after.owner(), name);
   }
 }
