@@ -8,10 +8,14 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 - A controller answers no read while it cannot reach the store.
 - After a controller starts or the store has been away, a fenced host's VMs wait for a majority of the voters. So two hosts of
   three that are lost together need an operator.
-- After a restore, one host that is away and not fenced holds up every recovery, every new name, and the deletion of a VM that
-  has not been found. Drains come back paused.
+- After a restore, one host that is away and not fenced holds up every recovery, every new name, the VMs of fenced hosts, and the
+  deletion of a VM that has not been found. Drains come back paused.
+- A migration's first pause waits for a majority of the voters to sync, and so does a start on another host, or a new VM's first.
+  While most are away, no VM moves, and a new one needs `--name-is-new`.
+- An agent in a container with a time namespace of its own needs a fence to take over from one outside, or from an earlier version.
 - A fence waits until its host is unreachable.
-- A store whose newest disk is missing waits for it, or for `--accept-data-loss`.
+- A store whose newest disk is missing waits for it, or for `--accept-data-loss`. So does one with a single copy of three left,
+  even if the third member had yet to get its first ([why](bugs/power-loss-test-left-one-copy-of-three.md)).
 - A guest that needs more than 600 ms of throttling no longer moves, unless `--max-guest-loss` allows it.
 - A drain waits for a deleted VM to end, and cannot empty a host of a VM that no host can start.
 - A destination that really is gone is noticed after 3 s, not 1 s.
@@ -27,7 +31,8 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 **Formats**
 
 - Values in the store end in a checksum of 12 bytes, which earlier controllers cannot read. Upgrade all controllers together.
-- Members of the store keep a term on disk. Upgrade them all before one has to found the store.
+- Members of the store keep a term on disk, and those that an accepted loss has replaced. Upgrade them all before one has to found the store.
+- The serial number of a revoked member of the store must be listed on the controllers' machines too.
 - Records, and messages between hosts, have new fields that earlier versions ignore. Peers with the one-time acknowledgment still work.
 
 **Speed**
@@ -35,7 +40,8 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 - Progress is written to the store, up to four times a second while anything moves.
 - A host that is sending wakes up to 100 more times a second.
 - Each new path takes a few more round trips to reach its rate.
-- A member of the store reads its whole database when it starts, and for up to 2% of the time afterwards.
+- A member of the store reads its whole database and log when it starts, and the database for up to 2% of the time afterwards.
+  After the heaviest load, that adds about 2 s to its start.
 - A full etcd can grow up to 12 MB past its quota.
 
 **Measured**

@@ -121,6 +121,7 @@ class Steering {
       course_.erase_vm = migration::erasable(vm_, HostName{vm_.owner()});
       return;
     }
+    if (!wait_for_rival_copies(vm_, context_).empty()) return revisit_in(kLookForHostsEvery);
     Placement::Wish wish{.need = Need::to_recover(*fleet_.vm(vm_.name())),
                          .excluded = hosts_that_cannot_start_it(),
                          .shunned = hosts_that_failed_to_start(vm_)};
@@ -128,7 +129,6 @@ class Steering {
     const Host* host = placement_.choose(wish).host;
     if (!host) return revisit_in(kLookForRoomEvery);
     reassign_to(*host);
-    vm_.set_taken_from_fenced(true);
   }
 
   // Each host is given one turn. With none left, the VM stays with the last, whose next failure prompts another look.
@@ -155,6 +155,7 @@ class Steering {
   void reassign_to(const Host& host) {
     course_.placed = &host;
     migration::reassign(vm_, HostName{host.name});
+    vm_.set_newly_placed(true);
     course_.notes.emplace_back("vm_reassigned", "to " + host.name);
   }
 
@@ -196,6 +197,7 @@ class Steering {
     if (vm_.fallback().empty()) return;
     course_.notes.emplace_back("vm_reassigned", "back to " + vm_.fallback());
     migration::reassign(vm_, HostName{vm_.fallback()});
+    vm_.set_newly_placed(true);
   }
 
   cluster::MigrationRecord& record() { return *course_.migration; }
@@ -436,6 +438,7 @@ class Steering {
     const bool said_to_run = vm_.running_run() == source->record.run() || !source->record.has_machine();
     const bool started = said_to_run && vm_.epoch_run() != 0 && vm_.start_failures().empty();
     if (!source_clean || !(started || down)) return;
+    if (!wait_for_rival_copies(vm_, context_).empty()) return revisit_in(kLookForHostsEvery);
     if (migration().state() == v1::Migration::QUEUED && !may_start) return revisit_in(kLookForRoomEvery);
 
     const Need need = (down ? Need::to_recover : Need::to_migrate)(*fleet_.vm(vm_.name()));

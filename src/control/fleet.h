@@ -216,6 +216,8 @@ class Fleet : public store::Store::Follower {
   const std::map<std::string, Drain>& drains() const { return drains_; }
   const std::map<std::string, Receipt>& receipts() const { return receipts_; }
   const std::map<std::string, Revocation>& revocations() const { return revocations_; }
+  // The revision of each key under keys::kLifted.
+  const std::map<std::string, Revision>& lifted() const { return lifted_; }
   const std::map<std::string, Member>& members() const { return members_; }
   const store::Entry& planner() const { return planner_; }
   // Makes a transaction fail if a cordon has been made that the mirror lacks. Each that gives a host a VM needs this,
@@ -247,7 +249,8 @@ class Fleet : public store::Store::Follower {
   // Empty if the store's is of another generation.
   const cluster::QuorumRecord& quorum() const { return quorum_; }
   Revision quorum_revision() const { return quorum_revision_; }
-  const Names& vms_taken_from_fenced_hosts() const { return taken_from_fenced_; }
+  // The VMs of this generation that need the voters to witness their records (quorum.h), by those records' revisions.
+  const std::set<std::pair<Revision, std::string>>& vms_to_witness() const { return to_witness_; }
   // How many VMs' records are of that generation; and how many were found to be missing in it.
   size_t vms_of(uint64_t generation) const { return count_in(vms_by_generation_, generation); }
   size_t vms_missing_in(uint64_t generation) const { return count_in(vms_by_missing_in_, generation); }
@@ -321,6 +324,7 @@ class Fleet : public store::Store::Follower {
   std::map<std::string, Cordon> cordons_;
   std::map<std::string, Receipt> receipts_;
   std::map<std::string, Revocation> revocations_;
+  std::map<std::string, Revision> lifted_;
   std::map<std::string, Member> members_;
   std::map<std::string, double> progress_;
   Revision progress_revision_ = 0;
@@ -337,7 +341,7 @@ class Fleet : public store::Store::Follower {
   std::set<const Host*, ByName> cordoned_;
   Names removed_;
   Names unaccounted_;
-  Names taken_from_fenced_;
+  std::set<std::pair<Revision, std::string>> to_witness_;
   Names unstartable_;
   Counts vms_by_generation_;
   Counts vms_by_missing_in_;

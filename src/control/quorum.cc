@@ -13,6 +13,8 @@ constexpr size_t kMostVoters = 15;
 // In a fleet of at most this many, every host's attendance is recorded.
 constexpr size_t kSmallFleet = 2 * kMostVoters;
 constexpr Duration kLookAgainAfter = 100ms;
+// While VMs move, some round of syncs is nearly always under way. Nobody counts as awaited in one that is this short.
+constexpr Duration kUsualRound = 500ms;
 // A choice of voters visits every host, so in a larger fleet it is made less often.
 constexpr Duration kRestForEachHost = 20us;
 
@@ -77,7 +79,13 @@ void Quorum::on_host(const Host& /*host*/) {
 }
 
 void Quorum::on_vm(const cluster::VmRecord& /*before*/, const Vm* vm, Revision /*revision*/) {
-  if (vm && vm->record.taken_from_fenced()) review_soon();
+  if (vm && revision_to_witness() > context_.fleet.quorum().witnessed()) review_soon();
+}
+
+void Quorum::on_quorum() {
+  const uint64_t asked = context_.fleet.quorum().asked();
+  if (std::exchange(asked_, asked) != asked) asked_at_ = context_.now();
+  review_soon();
 }
 
 size_t Quorum::awaited() const {
@@ -86,7 +94,8 @@ size_t Quorum::awaited() const {
     const bool counted = record.attended_timeline() == context_.store.position().timeline();
     return std::max<size_t>(absentees(record.voters(), counted ? record.attended() : List{}), 1);
   }
-  return revision_to_witness() > record.witnessed() ? shortfall(record.voters(), record.synced()) : 0;
+  const bool overdue = record.asked() != 0 && context_.now() > asked_at_ + kUsualRound;
+  return overdue && revision_to_witness() > record.witnessed() ? shortfall(record.voters(), record.synced()) : 0;
 }
 
 void Quorum::review() {
@@ -169,8 +178,7 @@ void Quorum::choose_voters(Record& record) {
   if (wanted_.empty() || std::ranges::equal(wanted_, record.next().empty() ? record.voters() : record.next())) return;
   record.clear_next();
   ask_to_sync(record, 0);
-  // With no VM, there is nothing that the old voters would have to show.
-  List& list = record.voters().empty() || fleet.vms().empty() ? *record.mutable_voters() : *record.mutable_next();
+  List& list = record.voters().empty() ? *record.mutable_voters() : *record.mutable_next();
   if (!std::ranges::equal(wanted_, record.voters())) list.Assign(wanted_.begin(), wanted_.end());
 }
 
@@ -181,7 +189,7 @@ void Quorum::collect_syncs(Record& record) {
       if (has(record.synced(), name)) continue;
       if (sessions_.has_synced(name, static_cast<Revision>(record.asked()))) record.add_synced(name);
     }
-    if (!have_witnessed(record.voters(), record.synced())) return;
+    if (!have_witnessed(record.voters(), record.synced()) && !is_enough_for_a_pair(record)) return;
     record.set_witnessed(record.asked());
     if (!record.next().empty() && have_witnessed(record.next(), record.synced())) {
       record.mutable_voters()->Swap(record.mutable_next());
@@ -195,13 +203,20 @@ void Quorum::collect_syncs(Record& record) {
   }
 }
 
+// A new timeline waits for each of a pair until it is fenced. So the one that is to run a VM may be its only witness,
+// and a host whose disk has failed can still be drained.
+bool Quorum::is_enough_for_a_pair(const Record& record) const {
+  const Fleet& fleet = context_.fleet;
+  if (record.voters_size() != 2 || !record.next().empty() || fleet.caught_up() < record.asked()) return false;
+  return !record.synced().empty() && std::ranges::all_of(fleet.vms_to_witness(), [&](const auto& entry) {
+    const cluster::VmRecord& vm = fleet.vm(entry.second)->record;
+    return has(record.synced(), vm.has_attempt() ? vm.attempt().destination() : vm.owner());
+  });
+}
+
 uint64_t Quorum::revision_to_witness() const {
-  Revision newest = 0;
-  for (const std::string& name : context_.fleet.vms_taken_from_fenced_hosts()) {
-    const Vm& vm = *context_.fleet.vm(name);
-    if (context_.is_current(vm.record)) newest = std::max(newest, vm.revision);
-  }
-  return newest;
+  const auto& vms = context_.fleet.vms_to_witness();
+  return vms.empty() ? 0 : vms.rbegin()->first;
 }
 
 size_t Quorum::shortfall(const List& voters, const List& hosts) const {
