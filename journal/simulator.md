@@ -265,6 +265,6 @@ A third campaign, at a6da6cf on seeds 94000000 to 94203274, ran 11,167,263 migra
 | Seed | What happened |
 | --- | --- |
 | 94160910 | A VM started without six confirmed inputs. A `vm recover --earlier-journal` took effect just as a migration completed, and ended the running copy. We do not yet know whether the call was still right when it was made. It names no journal, so it cannot notice that the VM has changed meanwhile |
-| 94131987 | A pause lasted 155 ms against a budget of 150. Not traced |
-| 94011898, 94077832 | An easy VM took over 6 s. Not traced |
+| 94131987 | A pause lasted 155 ms against a budget of 150. [Traced since](bugs/grant-waits-behind-other-migrations.md) |
+| 94011898, 94077832 | An easy VM took over 6 s. Traced since: [the first](bugs/loads-in-a-row-outlast-the-simulators-bound.md), [the second](bugs/easy-vms-starve-beside-a-long-queue.md) |
 | 94075263 | A VM was not running 5 s after the last fault had healed. Not traced |

@@ -17,6 +17,8 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 - A store whose newest disk is missing waits for it, or for `--accept-data-loss`. So does one with a single copy of three left,
   even if the third member had yet to get its first ([why](bugs/power-loss-test-left-one-copy-of-three.md)).
 - A guest that needs more than 600 ms of throttling no longer moves, unless `--max-guest-loss` allows it.
+- A pause that needs over half its budget, or whose round trip is over a tenth of it, has both hosts' links to itself until its
+  grant. Drains on such paths are slower, by a round trip or two for each VM.
 - A drain waits for a deleted VM to end, and cannot empty a host of a VM that no host can start.
 - A destination that really is gone is noticed after 3 s, not 1 s.
 

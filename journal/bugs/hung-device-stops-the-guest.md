@@ -10,4 +10,4 @@ and is still called hung only after 1.5 s.
 
 **Tests.** The script.
 
-**Cost.** None. A device that spins still holds its guest back, since it looks just like one that is busy.
+**Cost.** None. A device that spins was [dealt with later](spinning-device-stops-the-guest.md).

@@ -27,8 +27,9 @@ instead of 50, two runs lost 4 and 11 attempts. That was not adopted, because it
 
 ## Simulator seeds
 
-Seed 271058299 is traced, and [the starving of easy VMs](../bugs/easy-vms-starve-beside-a-long-queue.md) has a directed test. It is
-open. Seeds 94131987 and 94011898 were not looked at again, and have no directed test.
+Seed 271058299 is traced, and [the starving of easy VMs](../bugs/easy-vms-starve-beside-a-long-queue.md) has a directed test. It was
+fixed after this review, and so were most of [94131987](../bugs/grant-waits-behind-other-migrations.md) and
+[94011898](../bugs/loads-in-a-row-outlast-the-simulators-bound.md).
 
 ## Tests that were changed
 

@@ -11,7 +11,7 @@ packed = true
 [[vms.devices]]
 count = 10
 initial_mib = 0.01
-final_kib = 64
+final_kib = 128
 stop_ms = 20
 resume_ms = 45"""
 
@@ -19,16 +19,13 @@ resume_ms = 45"""
 def main():
     with Lab("--hosts", 5) as c:
         slow_down_path_to(c, "host-0", "400mbit", queue="1ms")
-        vms = [c.create(f"vm{i}", f"host-{1 + i % 4}", SPEC) for i in range(24)]
+        vms = [c.create(f"vm{i}", f"host-{1 + i % 4}", SPEC) for i in range(40)]
         names = [c.begin(vm, "--to", "host-0", "--deadline", "25s") for vm in vms]
         wait(lambda: all(c.migration(name).get("state") in OVER for name in names), 30)
         ended = [c.migration(name) for name in names]
         undone = [migration.get("tally", {}).get("pauses_undone", 0) for migration in ended]
         refused = sum(migration.get("failure", {}).get("reason") == "REASON_PAUSE_BUDGET" for migration in ended)
         print(f"{refused} VMs were refused; the pauses that each lost: {undone}")
-        print(
-            [(m["state"], m["attempts"], m.get("failure", {}).get("reason"), m["tally"]["pause_us"]) for m in ended]
-        )  # DBG
         return refused > 0 or max(undone) >= 2
 
 

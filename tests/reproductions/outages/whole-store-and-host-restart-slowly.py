@@ -1,41 +1,30 @@
-"""Every member of the store and a VM's host lose power together. The VM should answer within 3 s of their start, but its recovery
-waits until one member has founded the store again and another has joined it. The worst of three tries counts."""
+"""Every member of a store of 200 MiB loses power, and so does a VM's host. The VM should answer within 3 s of their start. But its
+recovery waits until one member has checked its database and founded the store again, and another has copied it."""
 
 import os
-import signal
 import time
 
-from rig.cluster import alive, finish, wait
-from rig.site_events import SMALL, Site
-
-TIMED = True
-MEMBERS = [f"store-{i}" for i in range(5)]
-
-
-def time_to_answer(c):
-    pids = [c.program(name)["pid"] for name in MEMBERS] + c.pids("etcd")
-    for pid in reversed(pids):
-        os.kill(pid, signal.SIGKILL)
-    c.power_off("host-0")
-    wait(lambda: not any(map(alive, pids)), 30)
-    time.sleep(3)
-    c.start(*MEMBERS, "host-0")
-    began = time.monotonic()
-    wait(lambda: c.guest("host-0/run", "db-0", "read 1") == "ok 7", 60)
-    return time.monotonic() - began
+from rig.cluster import finish, pb, wait
+from rig.site_events import SMALL
+from rig.store_members import MEMBERS, Stores
 
 
 def main():
-    with Site("--hosts", 3, "--store-members", len(MEMBERS)) as c:
+    with Stores("--hosts", 3, "--store-members", 3) as c:
         c.run("vm", "create", "db", "--count", 1, "--on", "host-0", *SMALL)
-        assert wait(lambda: c.guest("host-0/run", "db-0", "write 1 7") == "ok", 60)
-        for _ in range(3):
-            took = time_to_answer(c)
-            print(f"the VM answered after {took:.1f} s")
-            if took > 3:
-                return True
-            time.sleep(3)
-        return False
+        c.await_members()
+        for i in range(200):
+            put = pb(f1=b"/ballast/%d" % i, f2=os.urandom(1 << 20))
+            assert wait(lambda: c.store_call(c.addresses()[0], "KV/Put", put, timeout=30), 60), "cannot fill the store"
+        c.confirmed_write("host-0", "db-0", 1, 7, seconds=60)
+        c.cut_power(*MEMBERS)
+        c.power_off("host-0")
+        c.start(*MEMBERS, "host-0")
+        began = time.monotonic()
+        wait(lambda: c.guest("host-0/run", "db-0", "read 1") == "ok 7", 30)
+        took = time.monotonic() - began
+        print(f"waited {took:.1f} s for the VM to answer")
+        return took > 3
 
 
 finish(main)

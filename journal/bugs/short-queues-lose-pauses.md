@@ -1,0 +1,16 @@
+# Open: on very short queues many pauses are undone
+
+**How it shows.** A review of the allowance found it. Four hosts send forty easy VMs through a queue of 1 ms, and 9 to 15 pauses are
+undone, up to three of one VM's. A guest that loses four has spent its allowance, and its VM is refused.
+
+**Cause.** A pause's last packets have nothing behind them, so only TCP's timeout of 50 ms resends one that is lost. Several sources'
+bursts meet in the same queue, and a resent packet can be lost again.
+
+**Tried.** A timeout of 20 ms on the channels, only during a pause: 4 and 7 pauses were undone. With 20 ms always: 5 and 8. So it halves
+the losses and does not end them, and neither was adopted. A connection also gives up half its window for each timeout that it is idle,
+which could slow pauses on longer paths, and that has not been measured.
+
+One VM was once seen to repeat `reservation_unused` until its deadline. That did not come back, and is untraced. A stale round trip
+[did the same in the simulator](easy-vms-starve-beside-a-long-queue.md), and is fixed.
+
+**Tests.** The script of this name.

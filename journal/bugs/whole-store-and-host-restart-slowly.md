@@ -1,0 +1,13 @@
+# Open: a VM can take over 3 s to answer if its host and the whole store restart together
+
+**How it shows.** The check of the promises found it, in seed 370500: 3.8 s, of which the store took 2.8.
+
+**Cause.** A VM starts only once the store has raised its epoch. When every member has stopped, one checks its database and founds the
+store again, and clients are let in only once a second has copied it. With a tiny store that took 0.6 s and 0.25 s, and the VM answered
+after 1.0 s; with five members, after 1.5 s. With 200 MiB in the store it answered after 3.8 s. Why the seed's store was slow is not known.
+
+**Not fixed.** The timeline was searched for a wait that could go, and has none of note. No change was tried. The members could instead
+restart from their own disks, but the founding is what keeps an old disk from voting. The VM could start without the store, but its
+host may have been fenced meanwhile. Either would trade a right answer for time.
+
+**Tests.** The script of this name.
