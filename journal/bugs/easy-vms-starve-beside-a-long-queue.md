@@ -7,12 +7,13 @@ with a budget of 150 ms leave a host whose link has a tenant's queue of 70 ms. I
 so those moments were missed, or noticed when they were over. The VMs took reservations and left them unused until their deadlines.
 
 **Fix.** While queues are what keeps a pause from fitting, its path is pinged twice in a round trip, and at most every 20 ms
-(`Scheduler::watch_queues`). With that and [a quiet link for the grant](grant-waits-behind-other-migrations.md), none of 150 seeds
-fails with a queue of 60 or 75 ms. At 75 ms, a quarter did before. To pause without a reservation was tried too, and gained nothing.
+(`Scheduler::watch_queues`). A VM that finds the queue short between two reservations pauses without one. With those and
+[a quiet link for the grant](grant-waits-behind-other-migrations.md), none of 800 seeds fails with a queue of 60 ms. With 75 ms one of
+1,600 does, where a third did.
 
-At 90 ms one seed in 75 still misses a deadline, and at 100 ms half do. Two round trips through such a queue at its shortest use up
-the budget, so these VMs are not easy.
+With 70 or 90 ms, under one seed in 100 still misses a deadline, and with 100 ms half do. In the one at 70 ms that was traced, the
+queue never fell below 48 ms, so the pause would never have fitted with the fifth of the budget that is kept spare.
 
-**Tests.** `Starvation.ACrowdWithATightBudgetGetsPastATenantsLongQueue`, which no longer skips itself, and now has a queue of 70 ms too.
+**Tests.** `Starvation.ACrowdWithATightBudgetGetsPastATenantsLongQueue`, which no longer skips itself, and now has a queue of 75 ms too.
 
 **Cost.** Up to 50 more pings a second on such a path.

@@ -69,6 +69,21 @@ TEST_F(DestinationTest, RunsOnTheGrantAndOnlyThenClaimsAndAppends) {
   EXPECT_THAT(host.record_is("owner: 'b' epoch: 6"), ElementsAre("journal"));
 }
 
+TEST_F(DestinationTest, KeepsOtherSourcesQuietForOneAttemptOnlySoLong) {
+  reach_receiving();
+  int quiet_turns = 0;
+  for (int turn = 1; turn <= 20; ++turn) {
+    host.peer("turn_request { budget_us: 350000 needs_quiet: true number: " + std::to_string(turn) + " }");
+    host.vm("caught_up {}");
+    host.grant_turn();
+    quiet_turns += host.custody().destination()->quiet_until() ? 1 : 0;
+    host.wait(300ms);
+    host.peer("turn_over {}");
+    EXPECT_FALSE(host.custody().destination()->quiet_until());
+  }
+  EXPECT_EQ(quiet_turns, 8);
+}
+
 TEST_F(DestinationTest, TakesNoOfferFromAnotherLineage) {
   reach_receiving();
   peer::Offer offer;

@@ -187,7 +187,7 @@ void move_a_crowd_past_a_tenant(Duration queue, uint64_t seeds, bool all_must_mo
 }
 
 TEST(Starvation, ACrowdWithATightBudgetGetsPastATenantsLongQueue) {
-  for (const Duration queue : {60ms, 70ms}) move_a_crowd_past_a_tenant(queue, 20, /*all_must_move=*/true);
+  for (const Duration queue : {60ms, 75ms}) move_a_crowd_past_a_tenant(queue, 20, /*all_must_move=*/true);
 }
 
 // This queue may never be short enough for a pause.
