@@ -10,5 +10,5 @@ and how to end the copy.
 
 **Test.** The script of this name.
 
-**Cost.** After a restore, the deletion of a VM that has not been found waits for every host that is not fenced, as a new name
-does.
+**Cost.** After a restore, the deletion of a VM that has not been found waits for every host that has not been fenced since, as a
+recovery does.

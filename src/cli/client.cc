@@ -16,6 +16,7 @@ namespace {
 
 constexpr Duration kFirstTry = 2s;
 constexpr Duration kBetweenRounds = 200ms;
+constexpr Duration kPromptAnswer = 100ms;
 constexpr size_t kLargestPage = 1000;
 constexpr int kPingEveryMs = 5000;
 constexpr int kPingTimeoutMs = 5000;
@@ -130,17 +131,27 @@ void Client::retry(const std::function<grpc::Status(Stub&, grpc::ClientContext&)
   }
 }
 
-v1::GetRequest Client::late_look(const std::string& name) const {
+// A controller counts the wait back from when it answers, so a read that was itself held up is made again.
+void Client::look_back(const std::string& name,
+                       const std::function<grpc::Status(Stub&, grpc::ClientContext&, const v1::GetRequest&)>& look) {
   v1::GetRequest request;
   request.set_name(name);
-  request.set_waited_ms(to_ms(Time::clock::now() - made_at_));
-  return request;
+  for (Duration prompt = kPromptAnswer;; prompt *= 2) {
+    Time sent;
+    retry([&](Stub& stub, grpc::ClientContext& context) {
+      sent = Time::clock::now();
+      request.set_waited_ms(to_ms(sent - made_at_));
+      return look(stub, context, request);
+    });
+    if (Time::clock::now() - sent <= prompt) return;
+  }
 }
 
 std::string Client::first_etag_of_vm(const std::string& name) {
   v1::Vm vm;
-  retry([&](Stub& stub, grpc::ClientContext& context) {
-    const grpc::Status status = stub.GetVm(&context, late_look(name), &vm);
+  look_back(name, [&](Stub& stub, grpc::ClientContext& context, const v1::GetRequest& request) {
+    vm.Clear();
+    const grpc::Status status = stub.GetVm(&context, request, &vm);
     return status.error_code() == grpc::NOT_FOUND ? grpc::Status::OK : status;
   });
   return vm.etag();
@@ -148,8 +159,8 @@ std::string Client::first_etag_of_vm(const std::string& name) {
 
 std::string Client::first_etag() {
   v1::Cluster cluster;
-  retry([&](Stub& stub, grpc::ClientContext& context) {
-    const grpc::Status status = stub.GetCluster(&context, late_look(""), &cluster);
+  look_back("", [&](Stub& stub, grpc::ClientContext& context, const v1::GetRequest& request) {
+    const grpc::Status status = stub.GetCluster(&context, request, &cluster);
     const bool wrong_store =
         cluster.state() == v1::Cluster::NOT_CREATED || cluster.state() == v1::Cluster::OTHER_CLUSTER;
     return status.ok() && wrong_store ? grpc::Status(grpc::UNAVAILABLE, cluster.advice()) : status;

@@ -72,7 +72,8 @@ class Client {
 
  private:
   void dial(size_t controller);
-  v1::GetRequest late_look(const std::string& name) const;
+  void look_back(const std::string& name,
+                 const std::function<grpc::Status(Stub&, grpc::ClientContext&, const v1::GetRequest&)>& look);
   void retry(const std::function<grpc::Status(Stub&, grpc::ClientContext&)>& attempt);
 
   std::vector<std::string> controllers_;

@@ -10,8 +10,6 @@ using Stub = Client::Stub;
 
 // Looks at a VM until `settled` says so, and throws if that takes too long.
 void wait_until(const std::string& what, const std::function<bool()>& settled);
-// Empty if there is no such VM. The call that quotes it says so, or answers for an earlier try with its key.
-std::string etag_of_vm(Client& client, const std::string& name);
 // The same as wait_until, after a change. A store that has lost the change can look as if it had taken effect, so
 // `repeat` then makes the call again, with its key.
 void await_effect(const std::string& what, const std::function<bool()>& settled, const std::function<void()>& repeat);

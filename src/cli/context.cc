@@ -32,6 +32,7 @@ Client& Context::client() {
 }
 
 const std::string& Context::idempotency_key() {
+  has_used_key_ = true;
   if (flags.idempotency_key.empty()) {
     std::random_device random;
     flags.idempotency_key = fmt::format("{:08x}{:08x}{:08x}", random(), random(), random());
@@ -49,7 +50,9 @@ v1::ChangeRequest Context::change(const std::string& name) {
 const std::string& Context::etag(const std::string& vm) {
   if (flags.etags.size() > 1) throw Error(Exit::kBadInput, "this command takes only one --etag");
   if (flags.etags.empty()) {
+    awaits_etag_ = true;
     const std::string etag = vm.empty() ? client().first_etag() : client().first_etag_of_vm(vm);
+    awaits_etag_ = false;
     flags.etags = {etag.empty() ? "none" : etag};
   }
   return flags.etags[0];
@@ -68,12 +71,13 @@ std::vector<std::string> Context::etags(const std::vector<std::string>& names,
 }
 
 std::string Context::advice_on_repeating() const {
-  if (flags.idempotency_key.empty()) return "";
-  if (flags.etags.empty()) return ". This command sent no change; look again before you repeat it";
+  if (!has_used_key_) return "";
+  if (awaits_etag_) return ". This command sent no change; look again before you repeat it";
   std::string advice = ". To repeat the change safely, ";
   if (!meant_by_all.empty()) advice += fmt::format("put {} in place of --all, and ", fmt::join(meant_by_all, " "));
-  return fmt::format("{}add --etag {} --idempotency-key {}", advice, fmt::join(flags.etags, " --etag "),
-                     flags.idempotency_key);
+  advice += "add ";
+  for (const std::string& etag : flags.etags) advice += "--etag " + etag + " ";
+  return advice + "--idempotency-key " + flags.idempotency_key;
 }
 
 void Context::print(const View& view) const {

@@ -85,6 +85,8 @@ class Context {
 
  private:
   std::optional<Client> client_;
+  bool has_used_key_ = false;
+  bool awaits_etag_ = false;
 };
 
 // Another controller may answer the next look, and know less. Progress still never runs backwards.

@@ -120,7 +120,7 @@ void recover(Context& context, RecoverArguments arguments) {
   if (arguments.earlier_journal && context.flags.etags.empty()) {
     throw Error(Exit::kBadInput, "say which copy is to be ended: add --etag, with the etag that 'baton vm show' gave");
   }
-  std::vector<std::string> etags = context.etags(names, etag_of_vm);
+  std::vector<std::string> etags = context.etags(names, &Client::first_etag_of_vm);
   if (arguments.all) {
     v1::ListVmsRequest missing;
     missing.add_states(v1::Vm::MISSING);
@@ -150,7 +150,7 @@ void recover(Context& context, RecoverArguments arguments) {
     try {
       std::ranges::copy(context.client().call(&Stub::RecoverVms, request).vms(), std::back_inserter(recovered));
     } catch (const Error& error) {
-      if (error.exit() != Exit::kRefused) throw;
+      if (error.exit() != Exit::kRefused && (error.exit() != Exit::kNotFound || recovered.empty())) throw;
       singly_until = std::max(singly_until, end);
       if (end > next + 1) continue;
       refusal = error.what();

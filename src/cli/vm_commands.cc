@@ -236,7 +236,7 @@ struct DeleteArguments {
 };
 
 void delete_vms(Context& context, const DeleteArguments& arguments) {
-  const std::vector<std::string> etags = context.etags(arguments.names, etag_of_vm);
+  const std::vector<std::string> etags = context.etags(arguments.names, &Client::first_etag_of_vm);
   std::vector<v1::Vm> vms;
   std::vector<v1::ChangeRequest> requests;
   for (const std::string& name : arguments.names) {
@@ -297,15 +297,6 @@ void await_effect(const std::string& what, const std::function<bool()>& settled,
                 "see 'baton cluster show' and 'baton vm list'");
   }
   wait_until(what, settled);
-}
-
-std::string etag_of_vm(Client& client, const std::string& name) {
-  try {
-    return client.get(&Stub::GetVm, name).etag();
-  } catch (const Error& error) {
-    if (error.exit() != Exit::kNotFound) throw;
-    return "";
-  }
 }
 
 void add_vm_commands(CLI::App& app, Context& context) {

@@ -25,10 +25,6 @@ v1::Migration migration_of_receipt(const Parts& parts, const std::string& name) 
   return expired;
 }
 
-Calls::Subjects place_of(const Vm& vm) {
-  return {"place of " + vm.name};
-}
-
 absl::StatusOr<Calls::Write> plan_start(Parts& parts, const v1::StartMigrationRequest& request) {
   const Fleet& fleet = parts.context.fleet;
   const Vm* vm = fleet.vm(request.vm());
@@ -57,7 +53,7 @@ absl::StatusOr<Calls::Write> plan_start(Parts& parts, const v1::StartMigrationRe
   const std::string& name = migration.migration().name();
   cluster::VmRecord record = vm->record;
   record.set_migration(name);
-  const Calls::Subjects subjects = place_of(*vm);
+  const Calls::Subjects subjects{"place of " + vm->name};
   Calls::Write write{.names = {name}, .about = {vm->name}, .decides = subjects};
   swap_in(write.transaction, keys::kMigration + name, 0, migration);
   swap_in(write.transaction, vm->record, vm->revision, record);
@@ -91,7 +87,7 @@ absl::StatusOr<Calls::Write> plan_amend(
   if (migration->record.cancel()) return write;
   const absl::StatusOr<Revision> seen = revision_seen(etag, context);
   // Its sender may have named the VM, and meant an earlier migration.
-  if (absl::Status status = yield_to_later_calls(write, place_of(*vm), seen, fleet); !status.ok()) return status;
+  if (seen.ok() && fleet.is_after(migration->record.created(), *seen)) return has_changed("VM", vm->name);
   return unless_overtaken(std::move(write), subjects, seen, fleet);
 }
 

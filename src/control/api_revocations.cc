@@ -44,7 +44,7 @@ absl::StatusOr<Calls::Write> plan_revoke(const Context& context, const Caller& c
         request.name());
   }
   Calls::Write write{.names = {request.name()}};
-  // Another host's list could lift one that came from a host, so that is made anew.
+  // Another host's list could lift one that came from a host, so that becomes the operator's own.
   const Revocation* present = find(revocations, request.name());
   if (present && !came_from_a_host(*present)) return write;
   if (!present && revocations.size() >= kMostRevocations) {
@@ -57,7 +57,8 @@ absl::StatusOr<Calls::Write> plan_revoke(const Context& context, const Caller& c
   record.set_name(request.name());
   record.set_reason(request.reason());
   record.set_revoked_by(caller.value);
-  record.set_revoked_at(context.wall_ms());
+  // The time tells it from other revocations of that name, and other hosts' lists may have this one.
+  record.set_revoked_at(present ? present->record.revoked_at() : context.wall_ms());
   swap_in(write.transaction, keys::kRevocation + request.name(), present ? present->revision : 0, record);
   return unless_overtaken(std::move(write), {"revocation " + request.name()}, revision_seen(request.etag(), context),
                           context.fleet);

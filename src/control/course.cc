@@ -21,6 +21,7 @@ using migration::Retry;
 constexpr uint32_t kMostChecksumFailures = 4;
 constexpr uint32_t kFewUndonePauses = 6;
 constexpr int kMostShunned = 8;
+constexpr int kMostEarlierHosts = 32;
 // The source enforces the deadline. This is for one that is alive and does not, or that is never heard.
 constexpr Duration kWellPastDeadline = 15s;
 constexpr Duration kLookForRoomEvery = 250ms;
@@ -159,11 +160,20 @@ class Steering {
     course_.notes.emplace_back("vm_reassigned", "to " + host.name);
   }
 
+  // `host` is the migration's source or its destination.
+  void replace_host(std::string& host, const std::string& by) {
+    const auto& earlier = migration().earlier_hosts();
+    if (!host.empty() && host != by && earlier.size() < kMostEarlierHosts && std::ranges::count(earlier, host) == 0) {
+      migration().add_earlier_hosts(host);
+    }
+    host = by;
+  }
+
   // A VM with no process has no state to send. Its migration is a start on the destination.
   void restart_on(const Host& destination) {
     leave_queue();
     migration().set_state(v1::Migration::RUNNING);
-    migration().set_destination(destination.name);
+    replace_host(*migration().mutable_destination(), destination.name);
     record().set_restarts(true);
     vm_.set_fallback(vm_.owner());
     reassign_to(destination);
@@ -417,7 +427,7 @@ class Steering {
     const bool follows = migration().state() == v1::Migration::QUEUED && !record().cancel();
     if (follows && is_fenced(vm_.owner())) return;
     if (follows && vm_.owner() != migration().destination() && vm_.owner() != migration().source()) {
-      migration().set_source(vm_.owner());
+      replace_host(*migration().mutable_source(), vm_.owner());
       record().set_followed_at(context_.clock.now_ms());
     }
     if (const auto failure = reason_to_stop()) return fail_with(*failure);
@@ -530,7 +540,7 @@ class Steering {
     if (!migration::open_attempt(vm_, std::move(attempt))) return;
 
     migration().set_state(v1::Migration::RUNNING);
-    migration().set_destination(destination.name);
+    replace_host(*migration().mutable_destination(), destination.name);
     migration().set_attempts(migration().attempts() + 1);
     record().set_attempt(vm_.last_attempt());
     record().set_judged(false);

@@ -197,6 +197,10 @@ uint64_t Fleet::next_order(uint64_t counter) const {
   return (std::max(caught_up_, shown_) + order_offset_) << kCounterBits | counter % (uint64_t{1} << kCounterBits);
 }
 
+bool Fleet::is_after(const cluster::Moment& moment, Revision revision) const {
+  return moment.order() >> kCounterBits >= revision + order_offset_;
+}
+
 // A moment is stored at a later revision than the one in its order, unless it was restored from a backup.
 void Fleet::stay_after(const cluster::Moment& moment, Revision stored_at) {
   const Revision next = (moment.order() >> kCounterBits) + 1;
@@ -331,6 +335,7 @@ void Fleet::index(const Migration& migration, bool present) {
   migrations_by_vm_.set(stored.vm(), migration.name, present);
   migrations_by_host_.set(stored.source(), migration.name, present);
   migrations_by_host_.set(stored.destination(), migration.name, present);
+  for (const std::string& host : stored.earlier_hosts()) migrations_by_host_.set(host, migration.name, present);
   migrations_by_drain_.set(stored.drain(), migration.name, present);
   if (stored.state() == v1::Migration::RUNNING) running_ += present ? 1 : -1;
   if (is_finished(stored)) {

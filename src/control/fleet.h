@@ -197,6 +197,8 @@ class Fleet : public store::Store::Follower {
   Revision shown() const { return shown_; }
   // For a new moment: the newest revision here, and then the low bits of `counter` to tell apart those that share it.
   uint64_t next_order(uint64_t counter) const;
+  // Whether the moment was made by a controller that had seen that revision, and so was stored later.
+  bool is_after(const cluster::Moment& moment, Revision revision) const;
 
   // Null if there is none.
   const Host* host(const std::string& name) const;

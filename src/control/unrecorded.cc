@@ -74,9 +74,11 @@ std::string sign_of_running_elsewhere(const cluster::VmRecord& record, const Con
     return fmt::format("host {0} lists a copy of it; `baton vm end {1} --on {0}` ends that", host, record.name());
   }
   for (const std::string& host : context.fleet.unaccounted_hosts()) {
-    if (host == record.owner() || context.fleet.fenced_hosts().contains(host)) continue;
-    return fmt::format("host {} has yet to say which VMs it runs; bring it back, or fence it if it is powered off",
-                       host);
+    if (host == record.owner()) continue;
+    return fmt::format(
+        "host {} has yet to say which VMs it runs; bring it back, or if it is powered off, fence it, even if the "
+        "backup has it as fenced",
+        host);
   }
   return "";
 }

@@ -21,7 +21,8 @@ bool matches(const v1::MigrationFilter& filter, const v1::Migration& migration) 
   };
   return fits(filter.name(), migration.name()) && fits(filter.vm(), migration.vm()) &&
          fits(filter.drain(), migration.drain()) &&
-         (fits(filter.host(), migration.source()) || fits(filter.host(), migration.destination())) &&
+         (fits(filter.host(), migration.source()) || fits(filter.host(), migration.destination()) ||
+          std::ranges::count(migration.earlier_hosts(), filter.host()) > 0) &&
          (filter.states().empty() || std::ranges::count(filter.states(), migration.state()) > 0);
 }
 
@@ -93,22 +94,13 @@ void Watches::list_more(WatchId id) {
 }
 
 void Watches::on_migration(const Migration& migration) {
-  for (auto& [id, watch] : watches_) {
+  for (const auto& [id, watch] : watches_) {
     if (watch.listed || migration.name <= watch.listed_to) tell(watch, migration);
   }
 }
 
-void Watches::tell(Watch& watch, const Migration& migration) const {
-  const v1::Migration& stored = migration.stored();
-  const bool is_followed = watch.bound_for_host.contains(migration.name);
-  if (!is_followed && !matches(watch.filter, stored)) return;
-  const auto& states = watch.filter.states();
-  if (is_finished(stored)) {
-    watch.bound_for_host.erase(migration.name);
-  } else if (!watch.filter.host().empty() && watch.filter.host() == stored.destination()) {
-    watch.bound_for_host.insert(migration.name);
-  }
-  if (states.empty() || std::ranges::count(states, stored.state()) > 0) watch.each(views_.of(migration));
+void Watches::tell(const Watch& watch, const Migration& migration) const {
+  if (matches(watch.filter, migration.stored())) watch.each(views_.of(migration));
 }
 
 }  // namespace baton::control

@@ -28,15 +28,13 @@ class Watches : public Fleet::Listener {
     std::string listed_to;
     bool listed = false;
     bool begun = false;
-    // Those that it was told of as unfinished and bound for the filter's host. A later attempt may go elsewhere.
-    Names bound_for_host;
   };
 
   void on_migration(const Migration& migration) override;
   void begin(WatchId id, const absl::Status& status);
   void end_if_out_of_touch();
   void list_more(WatchId id);
-  void tell(Watch& watch, const Migration& migration) const;
+  void tell(const Watch& watch, const Migration& migration) const;
 
   const Fleet& fleet_;
   const Barrier& barrier_;

@@ -48,6 +48,11 @@ Descriptor RunFolder::try_lock() const {
   return lock;
 }
 
+bool RunFolder::is_locked() const {
+  const Descriptor lock{::open((path_ / kLockFile).c_str(), O_RDONLY | O_CLOEXEC)};
+  return lock && ::flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+}
+
 bool RunFolder::has_lock_file() const {
   return ::access((path_ / kLockFile).c_str(), F_OK) == 0;
 }

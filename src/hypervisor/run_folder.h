@@ -24,6 +24,8 @@ class RunFolder {
 
   // The lock lasts until every copy of the descriptor is closed, in every process. Empty if it cannot be had.
   Descriptor try_lock() const;
+  // False too if that cannot be told.
+  bool is_locked() const;
   bool has_lock_file() const;
   // Removes the folder, unless a process holds its lock. Returns whether it is gone.
   bool try_remove() const;

@@ -46,6 +46,11 @@ bool reap(pid_t group) {
   return reaped < 0;
 }
 
+bool has_child_in(pid_t group) {
+  siginfo_t child = {};
+  return ::waitid(P_PGID, static_cast<id_t>(group), &child, WEXITED | WNOHANG | WNOWAIT) == 0;
+}
+
 bool ends_sharing(const vm::Event& event, uint64_t shared_attempt) {
   if (event.has_found()) return event.found().arrived_by() >= shared_attempt;
   const bool over = event.has_running() || event.has_renounced() || event.resumed().attempt_over();
@@ -265,9 +270,9 @@ void VmProcess::unshare() {
 
 void VmProcess::on_process_exit() {
   exited_ = true;
-  // A device that hung as it started has yet to arrange to die with its VM. While it holds the lock, the group's number
-  // is still its own. Otherwise that may be another's by now, since init reaps a VM that was adopted.
-  if (child_group_ && !folder_.try_lock()) ::kill(-*child_group_, SIGKILL);
+  // A device that hung as it started has yet to arrange to die with its VM. The group's number is still its
+  // own while that holds the lock, or this agent has yet to reap the VM. But init reaps a VM that was adopted.
+  if (child_group_ && (has_child_in(*child_group_) || folder_.is_locked())) ::kill(-*child_group_, SIGKILL);
   if (channel_) {
     // Its last words may say why.
     while (channel_->receive() && channel_->open()) deliver_events();

@@ -22,7 +22,15 @@ def test_the_edits_still_fit_the_code(name):
 def test_the_simulator_catches(name, tmp_path):
     programs = build_mutant(MUTANTS[name], tmp_path)
     seeds = MUTANTS[name].get("seeds", ["--migrations", "20000"])
-    command = [programs / "baton-simulate", *seeds, "--most-failures", "10", "--threads", "4"]
+    # Other checkers may catch it first, in most seeds.
+    command = [
+        programs / "baton-simulate",
+        *seeds,
+        "--most-failures",
+        MUTANTS[name].get("most_failures", "10"),
+        "--threads",
+        "4",
+    ]
     done = subprocess.run(command, capture_output=True, text=True)
     print(done.stdout, done.stderr)
     assert done.returncode == 1

@@ -65,6 +65,7 @@ class Operator:
     def __init__(self, site):
         self.site, self.keys, self.ids, self.seen = site, itertools.count(), itertools.count(1), {}
         self.sent = []  # Every change that was asked for, whatever came of it.
+        self.etags = {}
         self.deleted, self.generations = set(), {"0"}
         self.judging = threading.Lock()  # Operators do not act on what /proc shows while another makes that untrue.
         self.channels = {controller: dial(controller, "operator-all") for controller in CONTROLLERS}
@@ -88,9 +89,7 @@ class Operator:
         """Repeats a change with its key until it is answered. Copies wait at controllers that are held up."""
         request.setdefault("idempotency_key", f"key-{next(self.keys)}")
         if "etag" in METHODS[method].input_type.fields_by_name and "etag" not in request:
-            if not (etag := self.read_etag(rng, request["vm"] if method == "StartMigration" else "", tries)):
-                return "UNAVAILABLE"
-            request["etag"] = etag
+            request["etag"] = self.read_etag(rng, request["vm"] if method == "StartMigration" else "")
         for held_up in sorted(set(self.site.held_up) & set(CONTROLLERS)):
             self.site.spawn(self.call, held_up, method, request, 20)
         for _ in range(tries):
@@ -101,13 +100,12 @@ class Operator:
         self.sent.append((method, request))
         return status
 
-    def read_etag(self, rng, vm, tries):
-        """That VM's, or else the cluster's. None if no controller gives one."""
-        for _ in range(tries):
-            event = self.call(rng.choice(CONTROLLERS), "GetVm" if vm else "GetCluster", {"name": vm})
-            if etag := event["reply"]["etag"] if event["status"] == "OK" else event["status"] == "NOT_FOUND" and "none":
-                return etag
-            time.sleep(0.2)
+    def read_etag(self, rng, vm):
+        """That VM's, or else the cluster's. If none comes, the last that did: a wrong store must still be sent changes."""
+        event = self.call(rng.choice(CONTROLLERS), "GetVm" if vm else "GetCluster", {"name": vm}, 0.5)
+        if event["status"] == "OK" and event["reply"]["etag"]:
+            self.etags[vm] = event["reply"]["etag"]
+        return self.etags.get(vm, "none")
 
     def repeat_late(self, rng):
         """Any earlier call arrives once more, however the store has fared. Those that can do harm are preferred."""
@@ -136,6 +134,8 @@ class Operator:
                 if (event := self.call(controller, method, request))["status"] == "OK":
                     self.seen[method] = event
                     self.generations.update([event["reply"]["restore"]] if method == "GetCluster" else [])
+                    if method == "GetCluster" and event["reply"]["etag"]:
+                        self.etags[""] = event["reply"]["etag"]
                 time.sleep(0.08)
 
     def create(self, rng):

@@ -22,6 +22,8 @@ initial_mib = 0.1
 load_ms = 2000
 """
 
+TIMED = True
+
 
 def main():
     with Lab("--hosts", 2) as c:

@@ -27,7 +27,7 @@ class Detour(grpc.GenericRpcHandler):
                     return self.channel.unary_unary(call.method)(request, timeout=10)
                 except grpc.RpcError as error:
                     context.abort(error.code(), error.details())
-            self.kept = call.method, request
+            self.kept = self.kept or (call.method, request)
             context.abort(grpc.StatusCode.DATA_LOSS, "held up")  # So that the command does not wait out its timeout.
 
         return grpc.unary_unary_rpc_method_handler(handle)

@@ -13,6 +13,8 @@ from rig.migration_probe import Lab, outcome
 from rig.site_events import SMALL
 from rig.stalling_relay import only
 
+TIMED = True
+
 
 def main():
     with Lab("--hosts", 2, "--controller-count", 2) as c:

@@ -9,7 +9,7 @@ from rig.site_events import SMALL
 
 def main():
     with Fleet("--hosts", 4) as c:
-        c.run("vm", "create", "slow", "--on", "host-0", *SMALL, "--devices", 1, "--load", "4s")
+        c.run("vm", "create", "slow", "--on", "host-0", *SMALL, "--devices", 1, "--load", "10s")
         c.power_off("host-3")
         c.await_host("host-3", "UNREACHABLE")
         drain = c.in_background("drain", "host-0", "host-3")

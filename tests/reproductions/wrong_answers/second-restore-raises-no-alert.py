@@ -31,6 +31,7 @@ def main():
         c.backup("friday")
         c.run("host", "cordon", "host-0", "--reason", "this is lost")
         before = wait(gauge, 10)
+        assert before, "no controller exports " + GAUGE
         c.restore("friday")
         changed = wait(lambda: gauge() not in ([], before), 10)
         print("before:", before, "after:", gauge())
