@@ -106,6 +106,8 @@ void Client::retry(const std::function<grpc::Status(Stub&, grpc::ClientContext&)
   const auto left = [&] { return give_up - std::chrono::steady_clock::now(); };
   // Short at first, so that a frozen controller costs little; then longer, so that a slow call can finish.
   Duration allowed = kFirstTry;
+  // The last reason that a controller gave for asking again.
+  std::string said;
   for (size_t tries = 1;; ++tries) {
     const std::string& address = controllers_[current_];
     grpc::ClientContext context;
@@ -119,6 +121,10 @@ void Client::retry(const std::function<grpc::Status(Stub&, grpc::ClientContext&)
     if (exit == Exit::kUnreachable && !certificate_problem_.empty()) throw Error(exit, certificate_problem_);
     dial((current_ + 1) % controllers_.size());
     const bool round_over = tries % controllers_.size() == 0;
+    if (hint && exit == Exit::kUnreachable) said = status.error_message();
+    if (round_over && left() <= 0s && !said.empty()) {
+      throw Error(Exit::kUnreachable, fmt::format("still waiting after {}: {}", to_string(patience_), said));
+    }
     if (round_over && left() <= 0s) {
       throw Error(
           Exit::kUnreachable,

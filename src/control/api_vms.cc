@@ -16,6 +16,8 @@ namespace baton::control {
 namespace {
 
 constexpr int kMostInOneCall = 1000;
+// Sooner than the command line gives up its second try.
+constexpr Duration kSayWhyAfter = 3500ms;
 
 absl::StatusOr<v1::Vm> vm_named(const Parts& parts, const std::string& name, Duration waited = {}) {
   const Vm* vm = parts.context.fleet.vm(name);
@@ -55,7 +57,7 @@ absl::StatusOr<const Host*> first_host(const Parts& parts, const v1::CreateVmReq
   return refusal_of(choice.reason, need);
 }
 
-absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest& request) {
+absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest& request, Time arrived) {
   const Fleet& fleet = parts.context.fleet;
   if (fleet.vm(request.name())) {
     return absl::AlreadyExistsError(fmt::format("there is already a VM named {}; choose another name", request.name()));
@@ -67,9 +69,10 @@ absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest
     absl::Status status = check_all_reported(/*for_a_name=*/true, parts.context, parts.reports);
     if (!status.ok()) return status;
     if (parts.context.awaits_majority()) {
-      return not_yet(
+      constexpr std::string_view kWhy =
           "too few hosts have attached to show that the store has lost no VM of this name; see `baton cluster show`. "
-          "Or, if no other VM can have the name, add --name-is-new");
+          "Or, if no other VM can have the name, add --name-is-new";
+      return parts.context.now() < arrived + kSayWhyAfter ? not_yet(kWhy) : ask_again(kWhy);
     }
   }
   const absl::StatusOr<const Host*> chosen = first_host(parts, request);
@@ -203,7 +206,8 @@ void Api::create_vm(const Caller& caller, v1::CreateVmRequest request, Reply<v1:
   status.Update(validate(request.spec()));
   if (!status.ok()) return reply(status);
   parts_.calls.change(
-      {caller, "CreateVm", request}, std::move(reply), [this, request] { return plan_create(parts_, request); },
+      {caller, "CreateVm", request}, std::move(reply),
+      [this, request, arrived = parts_.context.now()] { return plan_create(parts_, request, arrived); },
       // It was created, even if it has been deleted since.
       [this](const auto& names) { return vm_named(parts_, names[0]).value_or(deleted_vm(names[0])); });
 }

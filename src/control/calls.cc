@@ -87,6 +87,12 @@ absl::Status not_yet(std::string_view why) {
   return status;
 }
 
+absl::Status ask_again(std::string_view why) {
+  absl::Status status = absl::UnavailableError(std::string(why));
+  status.SetPayload(kRetryAfterMs, absl::Cord("100"));
+  return status;
+}
+
 absl::Status overloaded(std::string_view what) {
   absl::Status status = absl::ResourceExhaustedError(
       fmt::format("this controller has too many {}; try again in 500 ms, or ask another", what));

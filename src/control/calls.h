@@ -126,6 +126,8 @@ inline absl::StatusOr<Calls::Write> unless_overtaken(Calls::Write write, const C
 bool is_final(const absl::Status& status);
 // For a plan that may succeed in a few seconds.
 absl::Status not_yet(std::string_view why);
+// For one that has waited so long that its caller should hear why.
+absl::Status ask_again(std::string_view why);
 
 absl::Status overloaded(std::string_view what);
 // `kind` is "VM", "host" and so on.

@@ -17,8 +17,8 @@ def attach(c):
         return Liar(c, "host-2")
 
 
-def main():
-    with Fleet("--hosts", 3) as c:
+def main(hosts):
+    with Fleet("--hosts", hosts) as c:
         c.run("vm", "create", "db", "--on", "host-2", *SMALL)
         c.run("vm", "write", "db", 1, 111)
         epoch = int(c.json("vm", "show", "db")["epoch"])
@@ -50,4 +50,5 @@ def main():
         return not wait(lambda: c.serves("db", 1, 111), 30) or c.runners("db") != ["host-0"]
 
 
-finish(main)
+# Of three hosts, too few are left to let the blank VM start before the real one's host is back.
+finish(lambda: main(3) or main(5))
