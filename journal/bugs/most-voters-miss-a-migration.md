@@ -24,4 +24,4 @@ The reproduction `most-voters-miss-a-migration` shows it. So do `AVmIsNotEvenPau
 **Cost.** Each attempt takes a round of the voters: three or so writes, and a sync on each voter. Attempts share rounds. On a busy
 machine, the median migration of 4 MiB went from about 35 ms to about 40. Large fleets were not measured. While most
 voters are away, or cannot write to their disks, no VM moves: its migration fails at its deadline, and says why. An agent of an older
-version does not wait as a source, and does not sync as a voter.
+version does not wait as a source, and [does not sync as a voter](old-agents-keep-a-fenced-hosts-vm-down.md).

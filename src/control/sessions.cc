@@ -29,6 +29,9 @@ constexpr Duration kGiveUpHostsAfter = 1500ms;
 constexpr Duration kRefusedAgentSilence = 10s;
 // In bytes. An honest agent's evidence and answer together take about half as much.
 constexpr size_t kLargestEvidence = 1024;
+// An agent of an older version cannot be asked to sync. But it writes each position to its disk as it comes, and at
+// once repeats the name of a new cordon. So the revision is added to that name, after this, which no name has.
+constexpr char kRevisionMark = '@';
 
 // A run that was fenced while it lived must stop its VMs, even if another machine has taken its name since.
 bool was_fenced(const Host& host, uint64_t run) {
@@ -87,17 +90,29 @@ void Sessions::on_message(SessionId id, const cluster::HostMessage& message) {
   if (!from) return context_.network.hang_up(id);
   from->heard = context_.now();
   if (!from->host) return on_message_before_welcome(*from, message);
-  if (message.has_heartbeat()) return listener_.on_heartbeat(*from->host, message.heartbeat());
+  if (message.has_heartbeat()) return on_heartbeat(*from, message.heartbeat());
   if (message.has_unrecorded()) {
     from->lists_nothing = message.unrecorded().copies().empty();
     return unrecorded_.on_list(*from->host, message.unrecorded());
   }
-  if (message.has_synced_revision()) {
-    const bool awaited = from->synced < from->asked_to_sync;
-    from->synced = static_cast<Revision>(std::min<uint64_t>(message.synced_revision(), from->shown));
-    return awaited ? listener_.on_synced() : void();
-  }
+  if (message.has_synced_revision()) return on_synced(*from, message.synced_revision());
   relay_write(*from, {HostName{from->host->name}, from->run}, message);
+}
+
+void Sessions::on_heartbeat(Session& session, const cluster::HostHeartbeat& heartbeat) {
+  const std::string& cordon = heartbeat.inventory().cordon();
+  const size_t mark = cordon.find(kRevisionMark);
+  if (mark == std::string::npos) return listener_.on_heartbeat(*session.host, heartbeat);
+  if (cordon.substr(mark + 1) == std::to_string(session.asked_to_sync)) on_synced(session, session.asked_to_sync);
+  cluster::HostHeartbeat plain = heartbeat;
+  mark == 0 ? plain.clear_inventory() : plain.mutable_inventory()->set_cordon(cordon.substr(0, mark));
+  listener_.on_heartbeat(*session.host, plain);
+}
+
+void Sessions::on_synced(Session& session, uint64_t revision) {
+  const bool awaited = session.owes_sync();
+  session.synced = static_cast<Revision>(std::min<uint64_t>(revision, session.shown));
+  if (awaited) listener_.on_synced();
 }
 
 // Whatever is dropped here, a host sends again after its Welcome.
@@ -417,7 +432,7 @@ bool Sessions::has_synced(const std::string& host, Revision revision) {
     session->asked_to_sync = present;
     cluster::ControllerMessage message;
     message.set_sync_position(true);
-    send(*session, std::move(message));
+    session->hello.syncs_position() ? send(*session, std::move(message)) : send_heartbeat(*session);
   }
   return session->synced >= revision;
 }
@@ -552,6 +567,9 @@ void Sessions::send_heartbeat(Session& session) {
   cluster::ControllerMessage message;
   cluster::ControllerHeartbeat& heartbeat = *message.mutable_heartbeat();
   heartbeat.set_cordon(session.cordon);
+  if (session.owes_sync() && !session.hello.syncs_position()) {
+    heartbeat.set_cordon(fmt::format("{}{}{}", session.cordon, kRevisionMark, session.asked_to_sync));
+  }
   *heartbeat.mutable_time() = context_.clock.now();
   listener_.add_bandwidth(*session.host, heartbeat);
   heartbeat.set_heartbeat_ms(to_ms(session.pulse.heartbeat));

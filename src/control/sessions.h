@@ -67,6 +67,7 @@ class Sessions : public Fleet::Listener {
  private:
   struct Session {
     Session(Sessions& sessions, SessionId id);
+    bool owes_sync() const { return synced < asked_to_sync; }
 
     const SessionId id;
     cluster::Hello hello;
@@ -105,6 +106,8 @@ class Sessions : public Fleet::Listener {
   void on_quorum() override;
   void send_soon(const std::string& host, const std::string& vm, const cluster::VmRecord* record, Revision revision);
 
+  void on_heartbeat(Session& session, const cluster::HostHeartbeat& heartbeat);
+  void on_synced(Session& session, uint64_t revision);
   void on_hello(SessionId id, const cluster::Hello& hello);
   // Carries on with the session once the mirror is fresh.
   void admit_when_fresh(SessionId id, bool may_register);
