@@ -75,7 +75,7 @@ void PositionFile::Writer::write_until(const std::stop_token& stop, const std::f
   std::unique_lock lock(mutex_);
   while (changed_.wait(lock, stop, [this] { return unwritten_; })) {
     const std::string bytes = bytes_;
-    const std::function<void()> on_written = std::exchange(on_written_, nullptr);
+    std::function<void()> on_written = std::exchange(on_written_, nullptr);
     unwritten_ = false;
     lock.unlock();
     const bool written = replace(path, bytes, sync);
@@ -86,6 +86,11 @@ void PositionFile::Writer::write_until(const std::stop_token& stop, const std::f
     }
     lock.lock();
     changed_.wait_for(lock, stop, rest, [this] { return on_written_ != nullptr; });
+    // A controller asks only once.
+    if (!written && on_written && !on_written_ && !stop.stop_requested()) {
+      on_written_ = std::move(on_written);
+      unwritten_ = true;
+    }
   }
 }
 

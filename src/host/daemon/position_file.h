@@ -20,7 +20,8 @@ class PositionFile {
 
   explicit PositionFile(const std::filesystem::path& data_dir);
   void keep(const cluster::StorePosition& position);
-  // Calls `done`, on another thread, once the latest position is synced. It replaces any that still waits.
+  // Calls `done`, on another thread, once the latest position is synced, however many tries that takes. It replaces any
+  // that still waits.
   void sync(std::function<void()> done) { synced_.hurry(std::move(done)); }
 
  private:

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <fstream>
+#include <future>
 
 #include "tests/support/scratch.h"
 
@@ -22,6 +23,23 @@ TEST(PositionFile, OutlivesAPowerCutThatEmptiesOrTearsTheFileThatIsNotSynced) {
     std::ofstream(scratch.path() / ".store-position") << left;
     EXPECT_EQ(PositionFile::read(scratch.path()).revision(), 100);
   }
+}
+
+TEST(PositionFile, RepeatsASyncThatFailed) {
+  const testing::Scratch scratch;
+  const std::filesystem::path folder = scratch.path() / "missing";
+  cluster::StorePosition position;
+  position.set_timeline(7);
+  std::promise<void> promise;
+  const std::future<void> synced = promise.get_future();
+  PositionFile file(folder);
+  file.keep(position);
+  file.sync([&] { promise.set_value(); });
+  ASSERT_EQ(synced.wait_for(200ms), std::future_status::timeout);
+
+  std::filesystem::create_directory(folder);
+  ASSERT_EQ(synced.wait_for(30s), std::future_status::ready);
+  EXPECT_EQ(PositionFile::read(folder).timeline(), 7);
 }
 
 }  // namespace
