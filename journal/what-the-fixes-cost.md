@@ -12,6 +12,7 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
   deletion of a VM that has not been found. Drains come back paused.
 - A migration's first pause waits for a majority of the voters to sync, and so does a start on another host, or a new VM's first.
   While most are away, no VM moves, and a new one needs `--name-is-new`.
+- Each voter syncs a file every 10 s, as a test of its disk.
 - An agent in a container with a time namespace of its own needs a fence to take over from one outside, or from an earlier version.
 - A fence waits until its host is unreachable.
 - A store whose newest disk is missing waits for it, or for `--accept-data-loss`. So does one with a single copy of three left,

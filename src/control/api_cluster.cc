@@ -166,7 +166,7 @@ v1::Cluster Parts::cluster_view() const {
     view.set_advice(
         fmt::format("VMs that are down or migrating wait for a majority of these hosts: {}; see \"Hosts are awaited\" "
                     "in the runbook",
-                    fmt::join(context.fleet.quorum().voters(), ", ")));
+                    quorum.describe_voters()));
   if (view.missing_vms() > 0) view.set_advice("some VMs wait for an operator; see `baton vm list --state missing`");
   return view;
 }

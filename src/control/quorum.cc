@@ -1,6 +1,8 @@
 // Works out what the quorum's record should say, from the mirror and this controller's sessions, and writes that.
 #include "control/quorum.h"
 
+#include <fmt/ranges.h>
+
 #include <ranges>
 
 #include "control/keys.h"
@@ -15,6 +17,8 @@ constexpr size_t kSmallFleet = 2 * kMostVoters;
 constexpr Duration kLookAgainAfter = 100ms;
 // While VMs move, some round of syncs is nearly always under way. Nobody counts as awaited in one that is this short.
 constexpr Duration kUsualRound = 500ms;
+// A voter can be replaced only while most of the others work, so a bad disk must be found before its vote is needed.
+constexpr Duration kTestDisksEvery = 10s;
 // A choice of voters visits every host, so in a larger fleet it is made less often.
 constexpr Duration kRestForEachHost = 20us;
 
@@ -31,7 +35,8 @@ bool is_small(const Fleet& fleet) {
 }
 
 // An odd number, since half of the voters could be two sets that share no host; or both hosts of a pair. Hosts that are
-// up come first, then those that no cordon marks as about to go down, with each rack in turn. None if most are down.
+// up and can sync come first, then those that no cordon marks as about to go down, with each rack in turn. None if most
+// are down.
 std::vector<std::string> best_voters(const Fleet& fleet) {
   std::vector<std::tuple<bool, bool, size_t, std::string_view>> ranks;
   size_t up = 0;
@@ -40,8 +45,9 @@ std::vector<std::string> best_voters(const Fleet& fleet) {
     for (const std::string& name : names) {
       const Host& host = fleet.hosts().at(name);
       if (!is_in_service(host)) continue;
-      up += host.up();
-      ranks.emplace_back(!host.up(), host.cordoned(), host.up() && !host.cordoned() ? turn++ : 0, name);
+      const bool answers = host.up() && !has(fleet.quorum().failing(), name);
+      up += answers;
+      ranks.emplace_back(!answers, host.cordoned(), answers && !host.cordoned() ? turn++ : 0, name);
     }
   }
   size_t count = std::min(ranks.size(), std::clamp<size_t>(up, 3, kMostVoters));
@@ -85,6 +91,8 @@ void Quorum::on_vm(const cluster::VmRecord& /*before*/, const Vm* vm, Revision /
 void Quorum::on_quorum() {
   const uint64_t asked = context_.fleet.quorum().asked();
   if (std::exchange(asked_, asked) != asked) asked_at_ = context_.now();
+  const List& failing = context_.fleet.quorum().failing();
+  hosts_changed_ |= !std::ranges::equal(std::exchange(failing_, failing), failing);
   review_soon();
 }
 
@@ -98,6 +106,24 @@ size_t Quorum::awaited() const {
   return overdue && revision_to_witness() > record.witnessed() ? shortfall(record.voters(), record.synced()) : 0;
 }
 
+std::string Quorum::describe_voters() const {
+  const Record& record = context_.fleet.quorum();
+  const bool counted = record.attended_timeline() == context_.store.position().timeline();
+  const List answered = !context_.awaits_majority() ? record.synced() : counted ? record.attended() : List{};
+  std::vector<std::string> reasons;
+  for (const std::string& name : voters_and_next(record)) {
+    const Host* host = context_.fleet.host(name);
+    if (!host || has(answered, name) || (host->record.fenced() && host->record.removed())) continue;
+    if (!host->up()) {
+      reasons.push_back(name + (host->record.fenced() ? " is fenced" : " is away"));
+    } else if (has(record.failing(), name)) {
+      reasons.push_back(name + " cannot sync its data directory");
+    }
+  }
+  const std::string voters = fmt::format("{}", fmt::join(record.voters(), ", "));
+  return reasons.empty() ? voters : fmt::format("{} ({})", voters, fmt::join(reasons, ", "));
+}
+
 void Quorum::review() {
   const Fleet& fleet = context_.fleet;
   if (writing_) return;
@@ -109,6 +135,7 @@ void Quorum::review() {
   if (record.confirmed_timeline() != present.timeline()) take_attendance(record);
   if (record.confirmed_timeline() == present.timeline()) {
     collect_syncs(record);
+    test_disks(record);
     if (membership_.planning()) choose_voters(record);
   }
   if (context_.awaits_majority() || record.asked() != 0) alarm_.ring_within(kLookAgainAfter);
@@ -201,6 +228,23 @@ void Quorum::collect_syncs(Record& record) {
   if (revision_to_witness() > record.witnessed() || (!record.next().empty() && record.asked() == 0)) {
     ask_to_sync(record, std::max<uint64_t>(revision_to_witness(), fleet.quorum_revision()));
   }
+}
+
+void Quorum::test_disks(Record& record) {
+  if (context_.now() >= next_test_) {
+    next_test_ = context_.now() + kTestDisksEvery;
+    tested_ = context_.store.position().revision();
+  }
+  alarm_.ring_within(kTestDisksEvery / 10);
+  Names failing{record.failing().begin(), record.failing().end()};
+  Names hosts = voters_and_next(record);
+  hosts.insert(failing.begin(), failing.end());
+  for (const std::string& name : hosts) {
+    const Host* host = context_.fleet.host(name);
+    if (!host || !is_in_service(*host) || sessions_.has_synced(name, tested_)) failing.erase(name);
+    if (sessions_.fails_to_sync(name)) failing.insert(name);
+  }
+  record.mutable_failing()->Assign(failing.begin(), failing.end());
 }
 
 // A new timeline waits for each of a pair until it is fenced. So the one that is to run a VM may be its only witness,

@@ -25,6 +25,8 @@ class Quorum : private Fleet::Listener {
   void review_soon() { alarm_.ring_soon(); }
   // How many more voters must be heard before the VMs that wait for them may start, or move.
   size_t awaited() const;
+  // Names the voters, and those of them that have not answered.
+  std::string describe_voters() const;
 
  private:
   using Record = cluster::QuorumRecord;
@@ -39,6 +41,7 @@ class Quorum : private Fleet::Listener {
   bool has_heard_every_host(const Record& record) const;
   void choose_voters(Record& record);
   void collect_syncs(Record& record);
+  void test_disks(Record& record);
   bool is_enough_for_a_pair(const Record& record) const;
   // Of the newest record that needs it.
   uint64_t revision_to_witness() const;
@@ -56,6 +59,10 @@ class Quorum : private Fleet::Listener {
   // What the voters were last asked to sync, and when this controller heard of that.
   uint64_t asked_ = 0;
   Time asked_at_;
+  // What they were last asked to sync as a test, and who had failed when the record last changed.
+  Revision tested_ = 0;
+  Time next_test_ = Time::min();
+  List failing_;
   // The voters that the planner would like, and whether a host has changed since it chose them.
   std::vector<std::string> wanted_;
   bool hosts_changed_ = true;

@@ -27,6 +27,8 @@ constexpr size_t kLookedAtOnce = 1000;
 constexpr Duration kGiveUpHostsAfter = 1500ms;
 // A refused agent asks again twice a second.
 constexpr Duration kRefusedAgentSilence = 10s;
+// A disk that takes longer is too slow for a voter, even if it works.
+constexpr Duration kLongestSync = 3s;
 // In bytes. An honest agent's evidence and answer together take about half as much.
 constexpr size_t kLargestEvidence = 1024;
 // An agent of an older version cannot be asked to sync. But it writes each position to its disk as it comes, and at
@@ -112,6 +114,7 @@ void Sessions::on_heartbeat(Session& session, const cluster::HostHeartbeat& hear
 void Sessions::on_synced(Session& session, uint64_t revision) {
   const bool awaited = session.owes_sync();
   session.synced = static_cast<Revision>(std::min<uint64_t>(revision, session.shown));
+  session.owing_since = context_.now();
   if (awaited) listener_.on_synced();
 }
 
@@ -429,12 +432,18 @@ bool Sessions::has_synced(const std::string& host, Revision revision) {
   if (!session) return false;
   const Revision present = context_.store.position().revision();
   if (session->asked_to_sync < revision && revision <= present) {
+    if (!session->owes_sync()) session->owing_since = context_.now();
     session->asked_to_sync = present;
     cluster::ControllerMessage message;
     message.set_sync_position(true);
     session->hello.syncs_position() ? send(*session, std::move(message)) : send_heartbeat(*session);
   }
   return session->synced >= revision;
+}
+
+bool Sessions::fails_to_sync(const std::string& host) const {
+  return attached(host) && by_host_.at(host)->owes_sync() &&
+         context_.now() > by_host_.at(host)->owing_since + kLongestSync;
 }
 
 std::vector<std::string> Sessions::hosts_to_vouch_for() const {

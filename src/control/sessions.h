@@ -60,6 +60,8 @@ class Sessions : public Fleet::Listener {
   bool lists_nothing(const std::string& host) const;
   // Whether it is attached, and has synced a position of that revision. If not, it is asked to.
   bool has_synced(const std::string& host, Revision revision);
+  // It is attached, and has long left that request unanswered.
+  bool fails_to_sync(const std::string& host) const;
   // Those that another controller might otherwise call unreachable.
   std::vector<std::string> hosts_to_vouch_for() const;
   size_t size() const { return by_host_.size(); }
@@ -86,6 +88,8 @@ class Sessions : public Fleet::Listener {
     // Of the positions that it was last asked to sync, and that it has.
     Revision asked_to_sync = 0;
     Revision synced = 0;
+    // While it owes a sync: since when it has given none.
+    Time owing_since;
     // Of the position that it was last sent.
     Revision shown = 0;
     RunNumber run;

@@ -62,6 +62,10 @@ bool Views::is_held(const Vm& vm) const {
   return context_.holds_start(vm) && vm.owner->up() && !is_said_to_run(vm);
 }
 
+bool Views::awaits_voters(const Vm& vm) const {
+  return is_held(vm) || (context_.holds_start(vm) && vm.owner->up() && !is_said_to_run(vm) && quorum_.awaited() > 0);
+}
+
 std::string Views::wait_after_restore(const Vm& vm) const {
   if (vm.record.deleting()) {
     const std::string sign = sign_of_running_elsewhere(vm.record, context_);
@@ -121,12 +125,12 @@ v1::Vm Views::of(const Vm& vm) const {
     view.set_waiting_for(wait_after_restore(vm));
   } else if (in_doubt(vm)) {
     view.set_waiting_for(doubt_of(vm));
-  } else if (is_held(vm)) {
+  } else if (awaits_voters(vm)) {
     view.set_waiting_for(fmt::format(
         "waiting for a majority of hosts {}, which would show a rollback of the store. Bring back those that "
         "are away, or fence and remove those that are gone; if none is, see \"Hosts are awaited\" in the "
         "runbook. Or, if the VM runs nowhere, `baton vm recover {}`",
-        fmt::join(fleet_.quorum().voters(), ", "), vm.name));
+        quorum_.describe_voters(), vm.name));
   } else if (vm.record.deleting() && !vm.record.leftovers().empty()) {
     view.set_waiting_for(waiting_for_host(vm.record.leftovers(0).host(), "drop its old copy"));
   } else if (vm.owner->record.fenced()) {
@@ -153,7 +157,7 @@ std::string Views::wait_for_room(const Vm& vm) const {
 
 std::string Views::wait_of(const Migration& migration, const Vm& vm) const {
   if (!migration.record.released_vm()) {
-    if (!context_.is_current(vm.record) || is_held(vm)) return of(vm).waiting_for();
+    if (!context_.is_current(vm.record) || awaits_voters(vm)) return of(vm).waiting_for();
     if (in_doubt(vm)) return doubt_of(vm);
   }
   const auto unclean = unclean_hosts(migration.record, vm.record);

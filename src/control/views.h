@@ -4,14 +4,15 @@
 #include <map>
 
 #include "control/placement.h"
+#include "control/quorum.h"
 #include "control/reports.h"
 
 namespace baton::control {
 
 class Views {
  public:
-  Views(const Context& context, const Reports& reports, const Placement& placement)
-      : context_(context), fleet_(context.fleet), reports_(reports), placement_(placement) {}
+  Views(const Context& context, const Reports& reports, const Placement& placement, const Quorum& quorum)
+      : context_(context), fleet_(context.fleet), reports_(reports), placement_(placement), quorum_(quorum) {}
 
   v1::Host of(const Host& host) const;
   v1::Vm of(const Vm& vm) const;
@@ -44,6 +45,8 @@ class Views {
   bool is_missing(const Vm& vm) const;
   // It is down, and may not start until more hosts have attached: see quorum.h.
   bool is_held(const Vm& vm) const;
+  // The same, or they are up and have yet to sync.
+  bool awaits_voters(const Vm& vm) const;
   std::string wait_after_restore(const Vm& vm) const;
   std::string doubt_of(const Vm& vm) const;
   // Empty unless the only room for it is on a host that is away.
@@ -59,6 +62,7 @@ class Views {
   const Fleet& fleet_;
   const Reports& reports_;
   const Placement& placement_;
+  const Quorum& quorum_;
   // For each drain: so that a large one is not counted for every call.
   mutable std::map<std::string, Shown> shown_;
 };

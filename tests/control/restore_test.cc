@@ -432,6 +432,29 @@ TEST_F(OldAgentsTest, OneThatIsDrainedStaysSafeToRebootWhileItVotes) {
   }
 }
 
+TEST_F(RestoreTest, AVoterWhoseDiskHasFailedIsReplacedBeforeItsVoteIsNeededAndVotesAgainOnceRepaired) {
+  add_host("d");
+  wait(1s);
+  host("b").syncs = false;
+  wait(20s);
+  EXPECT_THAT(quorum().voters(), testing::ElementsAre("a", "c", "d"));
+
+  host("b").syncs = true;
+  host("b").on_lost();
+  wait(3s);
+  EXPECT_THAT(quorum().voters(), testing::ElementsAre("a", "b", "c"));
+}
+
+TEST_F(RestoreTest, AVmThatWaitsForAVoterWhichIsUpSaysWhichAndWhy) {
+  host("a").go_silent();
+  host("c").syncs = false;
+  fence("a");
+  wait(5s);
+  for (const std::string& text : {vm().waiting_for(), cluster().advice()}) {
+    EXPECT_THAT(text, HasSubstr("a, b, c (a is fenced, c cannot sync its data directory)"));
+  }
+}
+
 TEST_F(RestoreTest, AnOperatorsWordStandsInForTheMajority) {
   reboot_owner();
   EXPECT_THAT(call(&Api::recover_vms, "names: 'vm'"), Fails(absl::StatusCode::kFailedPrecondition));

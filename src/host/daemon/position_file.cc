@@ -5,6 +5,8 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <cstdio>
 #include <fstream>
 
 #include "base/descriptor.h"
@@ -19,12 +21,22 @@ constexpr const char* kSyncedName = ".store-position.synced";
 constexpr Duration kRestBetweenWrites = 50ms;
 constexpr Duration kSyncWithin = 1s;
 
+bool overwrite(const std::filesystem::path& path, const std::string& bytes, bool sync) {
+  const Descriptor file{::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600)};
+  return file && ::write(file.get(), bytes.data(), bytes.size()) == std::ssize(bytes) &&
+         ::ftruncate(file.get(), std::ssize(bytes)) == 0 && (!sync || ::fdatasync(file.get()) == 0);
+}
+
 bool replace(const std::filesystem::path& path, const std::string& bytes, bool sync) {
   const std::filesystem::path draft = path.string() + ".draft";
-  const Descriptor file{::open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600)};
-  if (!file || ::write(file.get(), bytes.data(), bytes.size()) != std::ssize(bytes)) return false;
-  if ((sync && ::fdatasync(file.get()) != 0) || ::rename(draft.c_str(), path.c_str()) != 0) return false;
-  return !sync || ::fsync(Descriptor{::open(path.parent_path().c_str(), O_RDONLY | O_CLOEXEC)}.get()) == 0;
+  if (!overwrite(draft, bytes, sync)) return false;
+  if (!sync) return ::rename(draft.c_str(), path.c_str()) == 0;
+  // The two files take turns, and keep their blocks, so that a full disk can still vote.
+  const bool exchanged = ::renameat2(AT_FDCWD, draft.c_str(), AT_FDCWD, path.c_str(), RENAME_EXCHANGE) == 0;
+  if (!exchanged && ::rename(draft.c_str(), path.c_str()) != 0) return false;
+  if (::fsync(Descriptor{::open(path.parent_path().c_str(), O_RDONLY | O_CLOEXEC)}.get()) != 0) return false;
+  if (!exchanged) overwrite(draft, bytes, /*sync=*/false);
+  return true;
 }
 
 cluster::StorePosition read_file(const std::filesystem::path& path) {
@@ -38,8 +50,10 @@ cluster::StorePosition read_file(const std::filesystem::path& path) {
 cluster::StorePosition PositionFile::read(const std::filesystem::path& data_dir) {
   const cluster::StorePosition latest = read_file(data_dir / kName);
   const cluster::StorePosition synced = read_file(data_dir / kSyncedName);
-  // A power cut can leave the first behind the second, which a controller may be relying on.
-  const bool behind = latest.generation() == synced.generation() && latest.revision() < synced.revision();
+  // A power cut or a full disk can leave the first behind the second, which a controller may be relying on.
+  const bool behind = latest.generation() == synced.generation()
+                          ? latest.revision() < synced.revision()
+                          : std::ranges::count(synced.earlier_generations(), latest.generation()) > 0;
   return latest.timeline() == 0 || behind ? synced : latest;
 }
 

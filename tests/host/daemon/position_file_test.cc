@@ -25,6 +25,19 @@ TEST(PositionFile, OutlivesAPowerCutThatEmptiesOrTearsTheFileThatIsNotSynced) {
   }
 }
 
+TEST(PositionFile, PrefersASyncedPositionOfALaterGeneration) {
+  const testing::Scratch scratch;
+  cluster::StorePosition position;
+  position.set_timeline(7);
+  position.set_generation(1);
+  const std::string stale = position.SerializeAsString();
+  position.set_generation(2);
+  position.add_earlier_generations(1);
+  PositionFile(scratch.path()).keep(position);
+  std::ofstream(scratch.path() / ".store-position") << stale;
+  EXPECT_EQ(PositionFile::read(scratch.path()).generation(), 2);
+}
+
 TEST(PositionFile, RepeatsASyncThatFailed) {
   const testing::Scratch scratch;
   const std::filesystem::path folder = scratch.path() / "missing";
