@@ -55,7 +55,12 @@ absl::StatusOr<Calls::Write> plan_remove(const Context& context, const v1::Chang
   const std::string& name = request.name();
   const Host* host = context.fleet.host(name);
   if (!host) return not_found("host", name);
-  if (!host->vms.empty() || !unrecorded_on(*host, context).empty()) {
+  const bool votes = std::ranges::count(context.fleet.quorum().voters(), name) > 0;
+  // The VMs of a fenced voter that have no room must not keep those that have from starting.
+  if (host->record.fenced() && !host->vms.empty() && !votes && !host->record.removed()) {
+    return refused("host {} is not empty; its VMs leave once other hosts have room for them", name);
+  }
+  if (!host->record.fenced() && (!host->vms.empty() || !unrecorded_on(*host, context).empty())) {
     return refused("host {0} is not empty; drain it, or if it is powered off for good, `baton host fence {0}`", name);
   }
   if (host->up()) return refused("host {} is up; stop its agent, and repeat this once it is unreachable", name);
@@ -66,7 +71,6 @@ absl::StatusOr<Calls::Write> plan_remove(const Context& context, const v1::Chang
         name);
   }
   // It may run a VM that the store has lost the move of. A voter is waited for even once it is removed.
-  const bool votes = std::ranges::count(context.fleet.quorum().voters(), name) > 0;
   if (context.awaits_majority() && !votes && !host->record.fenced() && !host->record.removed()) {
     return refused(
         "too few hosts have attached to show that the records of host {0} are the latest; if it is powered off, first "

@@ -260,7 +260,7 @@ void Fleet::apply_host(const std::string& name, const std::string* value, Revisi
   set_member(unaccounted_, name, !host.accounted_for && !removed);
   set_member(removed_, name, removed);
   hosts_by_rack_.set(host.spec().rack(), name, !removed);
-  set_member(fenced_, name, host.record.fenced() && !removed);
+  set_member(fenced_, name, host.record.fenced() && !host.retired());
   set_member(unreachable_, name, host.record.unreachable() && !host.record.fenced() && !removed);
   for (Listener* listener : listeners_) listener->on_host(host);
 }
@@ -307,6 +307,7 @@ void Fleet::index(const Vm& vm, bool present) {
     Host& host = host_entry(name);
     const bool owner = name == vm.record.owner();
     set_member(host.vms, &vm, present);
+    if (host.record.removed()) set_member(fenced_, name, host.record.fenced() && !host.retired());
     if (owner) host.owned += step;
     if (!owner || vm.record.has_attempt() || vm.record.deleting()) host.unsettled += step;
   }

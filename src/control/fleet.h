@@ -70,7 +70,8 @@ struct Host {
 
   const v1::HostSpec& spec() const { return record.spec(); }
   bool registered() const { return revision != 0; }
-  // A placement that was under way may still have given it a VM.
+  // A placement that was under way may still have given it a VM, and a fenced voter is removed with those that have no
+  // room.
   bool retired() const { return record.removed() && vms.empty(); }
   bool cordoned() const { return !cordons.empty(); }
   bool up() const { return registered() && !record.fenced() && !record.unreachable(); }

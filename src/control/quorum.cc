@@ -31,7 +31,7 @@ bool is_in_service(const Host& host) {
 }
 
 bool is_small(const Fleet& fleet) {
-  return fleet.hosts().size() - fleet.fenced_hosts().size() - fleet.removed_hosts() <= kSmallFleet;
+  return fleet.hosts().size() <= kSmallFleet + fleet.fenced_hosts().size() + fleet.removed_hosts();
 }
 
 // An odd number, since half of the voters could be two sets that share no host; or both hosts of a pair. Hosts that are

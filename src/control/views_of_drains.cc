@@ -158,6 +158,10 @@ std::string Views::wait_of(const Drain& drain, const Census& census) const {
     return fmt::format("waiting for an operator{}: `baton drain resume {}`",
                        restored ? ", since the store lost records, in which the drain may have ended" : "", drain.name);
   }
+  if (const Host* host = census.unreachable; host && host->record.fenced() && host->accounted_for) {
+    const Vm& vm = **std::ranges::find(host->vms, host, &Vm::owner);
+    return fmt::format("VM {}: {}", vm.name, of(vm).waiting_for());
+  }
   if (census.unreachable) {
     return fmt::format("waiting for host {} to return, or to be fenced", census.unreachable->name);
   }

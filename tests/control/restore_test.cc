@@ -455,6 +455,24 @@ TEST_F(RestoreTest, AVmThatWaitsForAVoterWhichIsUpSaysWhichAndWhy) {
   }
 }
 
+TEST_F(RestoreTest, FencedVotersAreRemovedWithTheVmsThatHaveNoRoomAndThoseLeaveLater) {
+  start_drain("selector { hosts: 'c' }");
+  for (const char* name : {"a", "b"}) host(name).go_silent();
+  for (const char* name : {"b", "a"}) fence(name);
+  const std::string of_a = start_drain("selector { hosts: 'a' }");
+  for (const char* name : {"a", "b"}) ASSERT_TRUE(remove(name).ok());
+  restart_controller();
+  EXPECT_EQ(call(&Api::get_host, named("a"))->state(), v1::Host::FENCED);
+  EXPECT_THAT(drain(of_a).waiting_for(), HasSubstr("waiting for room"));
+
+  add_host("d");
+  wait(5s);
+  EXPECT_EQ(record("vm").owner(), "d");
+  EXPECT_NE(record("vm").epoch_run(), 0);
+  EXPECT_EQ(call(&Api::get_host, named("a"))->state(), v1::Host::REMOVED);
+  EXPECT_EQ(asked->controller.stats().fenced_hosts, 0);
+}
+
 TEST_F(RestoreTest, AnOperatorsWordStandsInForTheMajority) {
   reboot_owner();
   EXPECT_THAT(call(&Api::recover_vms, "names: 'vm'"), Fails(absl::StatusCode::kFailedPrecondition));

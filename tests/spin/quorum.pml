@@ -182,7 +182,7 @@ end:
               fences++; crash(h); write();
               store.in_service = store.in_service & ~one(h); store.fenced = store.fenced | one(h) }
 #ifdef REMOVALS
-  :: d_step { has(store.fenced & ~store.retired, h) && store.owner != h ->
+  :: d_step { has(store.fenced & ~store.retired, h) ->
               write(); store.retired = store.retired | one(h);
 #ifdef REMOVED_ARE_WIPED
               remembers = remembers & ~one(h); beyond = beyond & ~one(h)
@@ -190,8 +190,7 @@ end:
             }
 #endif
 #ifdef REMOVALS_AFTER_ROLLBACK
-  :: d_step { rolled_back && has(store.fenced & ~store.retired, h) && store.owner != h ->
-              store.retired = store.retired | one(h) }
+  :: d_step { rolled_back && has(store.fenced & ~store.retired, h) -> store.retired = store.retired | one(h) }
 #endif
   od
 }
