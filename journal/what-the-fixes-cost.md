@@ -12,7 +12,8 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
   deletion of a VM that has not been found. Drains come back paused.
 - A migration's first pause waits for a majority of the voters to sync, and so does a start on another host, or a new VM's first.
   While most are away, no VM moves, and a new one needs `--name-is-new`.
-- Each voter syncs a file every 10 s, as a test of its disk.
+- While no VM moves, each voter syncs a file every 10 s, as a test of its disk.
+- A voter that the others cannot replace is removed only after a fence. There are fewer voters while most hosts are cordoned.
 - An agent in a container with a time namespace of its own needs a fence to take over from one outside, or from an earlier version.
 - A fence waits until its host is unreachable.
 - A store whose newest disk is missing waits for it, or for `--accept-data-loss`. So does one with a single copy of three left,

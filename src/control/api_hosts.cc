@@ -51,7 +51,8 @@ absl::StatusOr<Calls::Write> plan_fence(Parts& parts, const v1::FenceHostRequest
 }
 
 // It is no word that the host is powered off. Should its agent call after all, that starts again and joins anew.
-absl::StatusOr<Calls::Write> plan_remove(const Context& context, const v1::ChangeRequest& request) {
+absl::StatusOr<Calls::Write> plan_remove(const Parts& parts, const v1::ChangeRequest& request) {
+  const Context& context = parts.context;
   const std::string& name = request.name();
   const Host* host = context.fleet.host(name);
   if (!host) return not_found("host", name);
@@ -70,11 +71,17 @@ absl::StatusOr<Calls::Write> plan_remove(const Context& context, const v1::Chang
         "`baton host fence {0}`",
         name);
   }
-  // It may run a VM that the store has lost the move of. A voter is waited for even once it is removed.
-  if (context.awaits_majority() && !votes && !host->record.fenced() && !host->record.removed()) {
+  // It may run a VM that the store has lost the move of.
+  if (context.awaits_majority() && !host->record.fenced() && !host->record.removed()) {
     return refused(
         "too few hosts have attached to show that the records of host {0} are the latest; if it is powered off, first "
         "`baton host fence {0}`",
+        name);
+  }
+  if (!host->record.fenced() && !host->record.removed() && parts.quorum.needs_fence_to_remove(name)) {
+    return refused(
+        "host {0} is a voter, and too few of the others are up to replace it; bring them back, or if it is powered off "
+        "for good, first `baton host fence {0}`",
         name);
   }
   if (request.etag() != etag_of(*host, context)) return has_changed("host", name);
@@ -140,8 +147,7 @@ void Api::fence_host(const Caller& caller, v1::FenceHostRequest request, Reply<v
 
 void Api::remove_host(const Caller& caller, v1::ChangeRequest request, Reply<v1::Host> reply) {
   parts_.calls.change(
-      {caller, "RemoveHost", request}, std::move(reply),
-      [this, request] { return plan_remove(parts_.context, request); },
+      {caller, "RemoveHost", request}, std::move(reply), [this, request] { return plan_remove(parts_, request); },
       [this](const auto& names) { return host_named(parts_, names[0]); });
 }
 

@@ -40,17 +40,21 @@ bool is_small(const Fleet& fleet) {
 std::vector<std::string> best_voters(const Fleet& fleet) {
   std::vector<std::tuple<bool, bool, size_t, std::string_view>> ranks;
   size_t up = 0;
+  size_t staying = 0;
   for (const auto& [rack, names] : fleet.racks()) {
     size_t turn = 0;
+    size_t cordoned_turn = 0;
     for (const std::string& name : names) {
       const Host& host = fleet.hosts().at(name);
       if (!is_in_service(host)) continue;
       const bool answers = host.up() && !has(fleet.quorum().failing(), name);
       up += answers;
-      ranks.emplace_back(!answers, host.cordoned(), answers && !host.cordoned() ? turn++ : 0, name);
+      staying += answers && !host.cordoned();
+      ranks.emplace_back(!answers, host.cordoned(), answers ? (host.cordoned() ? cordoned_turn : turn)++ : 0, name);
     }
   }
-  size_t count = std::min(ranks.size(), std::clamp<size_t>(up, 3, kMostVoters));
+  // Cordoned hosts may be switched off together, and for good. The others must then be a majority, to replace them.
+  size_t count = std::min(ranks.size(), std::clamp<size_t>(std::min(up, 2 * staying), 3, kMostVoters));
   if (count > 2 && count % 2 == 0) --count;
   if (2 * up < count) return {};
   std::ranges::partial_sort(ranks, ranks.begin() + static_cast<ptrdiff_t>(count));
@@ -104,6 +108,26 @@ size_t Quorum::awaited() const {
   }
   const bool overdue = record.asked() != 0 && context_.now() > asked_at_ + kUsualRound;
   return overdue && revision_to_witness() > record.witnessed() ? shortfall(record.voters(), record.synced()) : 0;
+}
+
+// The last voter can do without the others. If they come back with an old store, they miss only what it did later, and
+// it can have given VMs only to hosts that joined since. So no other host may remain, and no move await their votes.
+bool Quorum::needs_fence_to_remove(const std::string& voter) const {
+  const Fleet& fleet = context_.fleet;
+  const List& voters = fleet.quorum().voters();
+  if (!has(voters, voter) || voters.size() <= 2) return false;
+  int up = 0;
+  int fenced = 0;
+  bool others = false;
+  for (const auto& [name, host] : fleet.hosts()) {
+    if (!host.registered() || host.record.removed()) continue;
+    const bool votes = has(voters, name);
+    up += votes && host.up();
+    fenced += votes && host.record.fenced();
+    others |= !votes;
+  }
+  if (2 * up > voters.size()) return false;
+  return others || up + fenced > 1 || revision_to_witness() > fleet.quorum().witnessed();
 }
 
 std::string Quorum::describe_voters() const {
@@ -184,11 +208,9 @@ bool Quorum::has_heard_every_host(const Record& record) const {
   if (!is_small(fleet)) return false;
   bool all_fenced = true;
   for (const auto& [name, host] : fleet.hosts()) {
-    const bool votes = has(record.voters(), name);
-    if (host.record.fenced() || host.record.fenced_in() == record.attended_timeline()) continue;
-    all_fenced &= !votes;
-    if (!has(record.attended(), name) && !has(record.attended_blank(), name) && (votes || is_in_service(host)))
-      return false;
+    if (!is_in_service(host) || host.record.fenced_in() == record.attended_timeline()) continue;
+    all_fenced &= !has(record.voters(), name);
+    if (!has(record.attended(), name) && !has(record.attended_blank(), name)) return false;
   }
   const auto waits = [this](const Vm& vm) { return context_.is_current(vm.record) && context_.holds_start(vm); };
   return !record.attended().empty() || all_fenced || std::ranges::none_of(fleet.vms() | std::views::values, waits);
@@ -231,8 +253,9 @@ void Quorum::collect_syncs(Record& record) {
 }
 
 void Quorum::test_disks(Record& record) {
-  if (context_.now() >= next_test_) {
-    next_test_ = context_.now() + kTestDisksEvery;
+  // Any round of syncs is a test.
+  if (context_.now() >= std::max(asked_at_, tested_at_) + kTestDisksEvery) {
+    tested_at_ = context_.now();
     tested_ = context_.store.position().revision();
   }
   alarm_.ring_within(kTestDisksEvery / 10);
@@ -241,7 +264,8 @@ void Quorum::test_disks(Record& record) {
   hosts.insert(failing.begin(), failing.end());
   for (const std::string& name : hosts) {
     const Host* host = context_.fleet.host(name);
-    if (!host || !is_in_service(*host) || sessions_.has_synced(name, tested_)) failing.erase(name);
+    const Revision revision = failing.contains(name) ? std::max<Revision>(tested_, 1) : tested_;
+    if (!host || !is_in_service(*host) || sessions_.has_synced(name, revision)) failing.erase(name);
     if (sessions_.fails_to_sync(name)) failing.insert(name);
   }
   record.mutable_failing()->Assign(failing.begin(), failing.end());
@@ -298,6 +322,12 @@ bool Quorum::have_witnessed(const List& voters, const List& synced) const {
     return has(synced, one) && context_.fleet.fenced_hosts().contains(other);
   };
   if (voters.size() == 2 && (speaks_for(voters[0], voters[1]) || speaks_for(voters[1], voters[0]))) return true;
+  // So is the last of a fleet that has shrunk to one host: see `needs_fence_to_remove`.
+  const auto is_left = [this](const std::string& name) {
+    const Host* host = context_.fleet.host(name);
+    return !host || !host->record.removed();
+  };
+  if (std::ranges::count_if(voters, is_left) == 1 && has(synced, *std::ranges::find_if(voters, is_left))) return true;
   return shortfall(voters, synced) == 0;
 }
 

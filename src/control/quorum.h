@@ -11,6 +11,7 @@
 //     new timeline waits for a majority of each.
 // A fence takes no vote away. A host that is both fenced and removed need not sync, but a new timeline does without
 // it only once every other host has been heard, since it may have been one of those that saw the lost writes.
+// One that is removed without a fence is replaced by the other voters, or by the last that is left.
 #pragma once
 
 #include "control/sessions.h"
@@ -25,6 +26,8 @@ class Quorum : private Fleet::Listener {
   void review_soon() { alarm_.ring_soon(); }
   // How many more voters must be heard before the VMs that wait for them may start, or move.
   size_t awaited() const;
+  // Whether the voters that are left could not replace that one.
+  bool needs_fence_to_remove(const std::string& voter) const;
   // Names the voters, and those of them that have not answered.
   std::string describe_voters() const;
 
@@ -59,9 +62,9 @@ class Quorum : private Fleet::Listener {
   // What the voters were last asked to sync, and when this controller heard of that.
   uint64_t asked_ = 0;
   Time asked_at_;
-  // What they were last asked to sync as a test, and who had failed when the record last changed.
+  // What they were last asked to sync as a test, and when; and who had failed when the record last changed.
   Revision tested_ = 0;
-  Time next_test_ = Time::min();
+  Time tested_at_ = context_.now();
   List failing_;
   // The voters that the planner would like, and whether a host has changed since it chose them.
   std::vector<std::string> wanted_;

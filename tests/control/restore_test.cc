@@ -206,7 +206,7 @@ TEST_F(RestoreTest, NoMajorityIsAwaitedOnceEveryOtherHostIsFenced) {
   restart_controller();
   fence("b");
   EXPECT_FALSE(recovers());
-  ASSERT_TRUE(remove("c").ok());
+  EXPECT_THAT(remove("c").message(), HasSubstr("baton host fence c"));
   wait(1s);
   EXPECT_FALSE(recovers());
   fence("c");
@@ -446,6 +446,7 @@ TEST_F(RestoreTest, AVoterWhoseDiskHasFailedIsReplacedBeforeItsVoteIsNeededAndVo
 }
 
 TEST_F(RestoreTest, AVmThatWaitsForAVoterWhichIsUpSaysWhichAndWhy) {
+  for (const char* name : {"b", "c"}) host(name).sends_reports = false;
   host("a").go_silent();
   host("c").syncs = false;
   fence("a");
@@ -471,6 +472,59 @@ TEST_F(RestoreTest, FencedVotersAreRemovedWithTheVmsThatHaveNoRoomAndThoseLeaveL
   EXPECT_NE(record("vm").epoch_run(), 0);
   EXPECT_EQ(call(&Api::get_host, named("a"))->state(), v1::Host::REMOVED);
   EXPECT_EQ(asked->controller.stats().fenced_hosts, 0);
+}
+
+class RetirementTest : public RestoreTest {
+ protected:
+  void switch_off(std::initializer_list<const char*> names) {
+    for (const char* name : names) host(name).go_silent();
+    wait(10s);
+  }
+
+  void retire(std::initializer_list<const char*> names) {
+    for (const char* name : names) start_drain(fmt::format("selector {{ hosts: '{}' }}", name));
+    wait(1s);
+    switch_off(names);
+    for (const char* name : names) ASSERT_TRUE(remove(name).ok());
+    wait(1s);
+  }
+};
+
+TEST_F(RetirementTest, TheLastHostTakesOverFromThoseThatWereRetired) {
+  retire({"b", "c"});
+  EXPECT_THAT(quorum().voters(), testing::ElementsAre("a"));
+  reboot_owner();
+  restart_controller();
+  EXPECT_TRUE(recovers());
+}
+
+TEST_F(RetirementTest, OneOfAPairIsRenamed) {
+  retire({"c"});
+  ASSERT_THAT(quorum().voters(), testing::ElementsAre("a", "b"));
+  host("b").go_silent();
+  add_host("renamed");
+  retire({"b"});
+  EXPECT_THAT(quorum().voters(), testing::ElementsAre("a", "renamed"));
+}
+
+TEST_F(RetirementTest, MostVotersHandOverWhileTheyAreDrained) {
+  for (const char* name : {"d", "e"}) add_host(name);
+  wait(1s);
+  retire({"c", "d", "e"});
+  EXPECT_THAT(quorum().voters(), testing::ElementsAre("a", "b"));
+}
+
+TEST_F(RetirementTest, TheLastHostDoesNotTakeOverWithoutAFenceWhileAVmAwaitsTheOthers) {
+  switch_off({"b", "c"});
+  ASSERT_TRUE(create().ok());
+  EXPECT_THAT(remove("b").message(), HasSubstr("baton host fence b"));
+}
+
+TEST_F(RetirementTest, VotersThatWereLostTogetherNeedAFenceWhileTheVmCouldMoveWithoutThem) {
+  add_host("d");
+  wait(1s);
+  switch_off({"b", "c"});
+  EXPECT_THAT(remove("b").message(), HasSubstr("baton host fence b"));
 }
 
 TEST_F(RestoreTest, AnOperatorsWordStandsInForTheMajority) {

@@ -42,7 +42,7 @@
 #define when(condition, action) if :: (condition) -> action :: else fi
 
 typedef Disk {
-  byte in_service, fenced, retired, voters, next, synced, owner;
+  byte in_service, fenced, retired, removed, voters, next, synced, owner;
   bool asked;
   bool taken;     /* The VM has a new owner, and the voters have yet to witness that. */
   bool run_held   /* The owner's present run has held the VM. */
@@ -55,7 +55,7 @@ bool written, asked_beyond;
 
 /* Sets of hosts. */
 byte runs, remembers, beyond, unsynced;
-byte fences, wipes, choices, restarts;
+byte fences, wipes, choices, restarts, retirements;
 
 #ifdef FENCE_TAKES_VOTE
 #define counted(set) ((set) & ~store.fenced)
@@ -71,7 +71,9 @@ byte fences, wipes, choices, restarts;
     (2 * count(attended & (of)) >= count(of) && is_majority(attended, (of) & ~store.fenced)))
 #define is_fit(set) true
 #else
-#define have_witnessed(of) (is_majority(store.synced, of) || speaks_for_pair(store.synced, of))
+#define left(set) ((set) & ~store.removed & ~store.retired)
+#define have_witnessed(of) (is_majority(store.synced, of) || speaks_for_pair(store.synced, of) || \
+    (count(left(of)) == 1 && (left(of) & store.synced) != 0))
 #if defined(FENCE_TAKES_VOTE) || defined(RETIRED_NEED_NOT_ATTEND)
 #define have_attended(of) is_majority(attended, of)
 #else
@@ -83,7 +85,7 @@ byte fences, wipes, choices, restarts;
 inline copy_disk(to, from) {
   to.in_service = from.in_service; to.fenced = from.fenced; to.retired = from.retired; to.voters = from.voters;
   to.next = from.next; to.synced = from.synced; to.owner = from.owner; to.asked = from.asked; to.taken = from.taken;
-  to.run_held = from.run_held
+  to.run_held = from.run_held; to.removed = from.removed
 }
 
 inline note_change() {
@@ -121,6 +123,12 @@ inline crash(host) {
 #else
 #define waits_for_all false
 #endif
+#ifdef ANY_VOTER_RETIRES
+#define may_retire true
+#else
+#define may_retire (!has(store.voters, h) || count(left(store.voters) & ~one(h)) > 1 || count(store.voters) == 2 || \
+    (!store.taken && left(store.in_service | store.fenced) == left(store.voters)))
+#endif
 #ifdef BLANK_HOSTS_VOTE
 #define votes true
 #else
@@ -132,7 +140,8 @@ end:
   do
   /* A host that was fenced, or that the store lacks, joins. */
   :: d_step { !is_witness && !has(store.in_service | store.retired, h) ->
-              write(); store.in_service = store.in_service | one(h); store.fenced = store.fenced & ~one(h) }
+              write(); store.in_service = store.in_service | one(h); store.fenced = store.fenced & ~one(h);
+              store.removed = store.removed & ~one(h) }
   /* A host that has lost its position gets one that counts only where a rollback has been ruled out. */
 #ifdef ANY_POSITION_COUNTS
   :: d_step { is_attached && !has(remembers, h) ->
@@ -189,6 +198,13 @@ end:
 #endif
             }
 #endif
+#ifdef RETIREMENTS
+  /* An empty host is removed without a fence. The last voter is left alone only in a pair, or as the last host
+     while no move awaits the others. */
+  :: d_step { confirmed && has(store.in_service, h) && store.owner != h && retirements < RETIREMENTS && may_retire ->
+              retirements++; write(); store.in_service = store.in_service & ~one(h);
+              store.removed = store.removed | one(h) }
+#endif
 #ifdef REMOVALS_AFTER_ROLLBACK
   :: d_step { rolled_back && has(store.fenced & ~store.retired, h) -> store.retired = store.retired | one(h) }
 #endif
@@ -201,7 +217,7 @@ end:
 #define has_majority (have_attended(store.voters) && have_attended(store.next))
 #endif
 #define has_heard_all ((store.in_service & ~attended & ~attended_blank) == 0 && \
-    (attended != 0 || (store.voters & ~store.fenced) == 0))
+    (attended != 0 || (store.voters & store.in_service) == 0))
 
 proctype Controller() {
 end:
