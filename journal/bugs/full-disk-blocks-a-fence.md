@@ -1,7 +1,7 @@
 # One full disk kept a fenced host's VMs down
 
 One voter of three had a full disk, and another died and was fenced. Its VM was given to a sound host, and stayed `starting` with no
-reason, although a fourth host could have voted. A tester of disk faults found it.
+reason, although a fourth host could have voted. A tester found it.
 
 There were three causes, and each has its fix:
 

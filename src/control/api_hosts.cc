@@ -126,7 +126,9 @@ void Api::list_hosts(v1::ListHostsRequest request, Reply<v1::ListHostsResponse> 
     PageBytes bytes;
     const auto add = [&](const std::string& name) {
       const Host* host = fleet.host(name);
-      if (!host || host->retired() || (request.only_cordoned() && !host->cordoned())) return false;
+      // Nothing else in the list would show why a machine cannot join under that name.
+      const bool wanted = parts_.reports.refused_agent(name) && request.cordon().empty() && !request.only_cordoned();
+      if (!host || (host->retired() && !wanted) || (request.only_cordoned() && !host->cordoned())) return false;
       if (!request.cordon().empty() && !has_cordon(*host, request.cordon())) return false;
       bytes.count(*response.add_hosts() = parts_.views.of(*host));
       return true;

@@ -498,6 +498,15 @@ TEST_F(RetirementTest, TheLastHostTakesOverFromThoseThatWereRetired) {
   EXPECT_TRUE(recovers());
 }
 
+TEST_F(RetirementTest, ARemovedHostIsListedWhileAnAgentIsRefusedItsName) {
+  retire({"c"});
+  asked->controller.on_gossip(
+      parse<cluster::Gossip>(fmt::format("refused_agents {{ host: 'c' run: {} why: 'no' }}", host("c").run)));
+  EXPECT_EQ(call(&Api::list_hosts, "")->hosts_size(), 3);
+  wait(60s);
+  EXPECT_EQ(call(&Api::list_hosts, "")->hosts_size(), 2);
+}
+
 TEST_F(RetirementTest, OneOfAPairIsRenamed) {
   retire({"c"});
   ASSERT_THAT(quorum().voters(), testing::ElementsAre("a", "b"));
