@@ -1,6 +1,8 @@
 // Works out what the quorum's record should say, from the mirror and this controller's sessions, and writes that.
 #include "control/quorum.h"
 
+#include <fmt/ranges.h>
+
 #include <ranges>
 
 #include "control/keys.h"
@@ -15,6 +17,8 @@ constexpr size_t kSmallFleet = 2 * kMostVoters;
 constexpr Duration kLookAgainAfter = 100ms;
 // While VMs move, some round of syncs is nearly always under way. Nobody counts as awaited in one that is this short.
 constexpr Duration kUsualRound = 500ms;
+// A voter can be replaced only while most of the others work, so a bad disk must be found before its vote is needed.
+constexpr Duration kTestDisksEvery = 10s;
 // A choice of voters visits every host, so in a larger fleet it is made less often.
 constexpr Duration kRestForEachHost = 20us;
 
@@ -27,24 +31,30 @@ bool is_in_service(const Host& host) {
 }
 
 bool is_small(const Fleet& fleet) {
-  return fleet.hosts().size() - fleet.fenced_hosts().size() - fleet.removed_hosts() <= kSmallFleet;
+  return fleet.hosts().size() <= kSmallFleet + fleet.fenced_hosts().size() + fleet.removed_hosts();
 }
 
 // An odd number, since half of the voters could be two sets that share no host; or both hosts of a pair. Hosts that are
-// up come first, then those that no cordon marks as about to go down, with each rack in turn. None if most are down.
+// up and can sync come first, then those that no cordon marks as about to go down, with each rack in turn. None if most
+// are down.
 std::vector<std::string> best_voters(const Fleet& fleet) {
   std::vector<std::tuple<bool, bool, size_t, std::string_view>> ranks;
   size_t up = 0;
+  size_t staying = 0;
   for (const auto& [rack, names] : fleet.racks()) {
     size_t turn = 0;
+    size_t cordoned_turn = 0;
     for (const std::string& name : names) {
       const Host& host = fleet.hosts().at(name);
       if (!is_in_service(host)) continue;
-      up += host.up();
-      ranks.emplace_back(!host.up(), host.cordoned(), host.up() && !host.cordoned() ? turn++ : 0, name);
+      const bool answers = host.up() && !has(fleet.quorum().failing(), name);
+      up += answers;
+      staying += answers && !host.cordoned();
+      ranks.emplace_back(!answers, host.cordoned(), answers ? (host.cordoned() ? cordoned_turn : turn)++ : 0, name);
     }
   }
-  size_t count = std::min(ranks.size(), std::clamp<size_t>(up, 3, kMostVoters));
+  // Cordoned hosts may be switched off together, and for good. The others must then be a majority, to replace them.
+  size_t count = std::min(ranks.size(), std::clamp<size_t>(std::min(up, 2 * staying), 3, kMostVoters));
   if (count > 2 && count % 2 == 0) --count;
   if (2 * up < count) return {};
   std::ranges::partial_sort(ranks, ranks.begin() + static_cast<ptrdiff_t>(count));
@@ -85,6 +95,8 @@ void Quorum::on_vm(const cluster::VmRecord& /*before*/, const Vm* vm, Revision /
 void Quorum::on_quorum() {
   const uint64_t asked = context_.fleet.quorum().asked();
   if (std::exchange(asked_, asked) != asked) asked_at_ = context_.now();
+  const List& failing = context_.fleet.quorum().failing();
+  hosts_changed_ |= !std::ranges::equal(std::exchange(failing_, failing), failing);
   review_soon();
 }
 
@@ -98,6 +110,44 @@ size_t Quorum::awaited() const {
   return overdue && revision_to_witness() > record.witnessed() ? shortfall(record.voters(), record.synced()) : 0;
 }
 
+// The last voter can do without the others. If they come back with an old store, they miss only what it did later, and
+// it can have given VMs only to hosts that joined since. So no other host may remain, and no move await their votes.
+bool Quorum::needs_fence_to_remove(const std::string& voter) const {
+  const Fleet& fleet = context_.fleet;
+  const List& voters = fleet.quorum().voters();
+  if (!has(voters, voter) || voters.size() <= 2) return false;
+  int up = 0;
+  int fenced = 0;
+  bool others = false;
+  for (const auto& [name, host] : fleet.hosts()) {
+    if (!host.registered() || host.record.removed()) continue;
+    const bool votes = has(voters, name);
+    up += votes && host.up();
+    fenced += votes && host.record.fenced();
+    others |= !votes;
+  }
+  if (2 * up > voters.size()) return false;
+  return others || up + fenced > 1 || revision_to_witness() > fleet.quorum().witnessed();
+}
+
+std::string Quorum::describe_voters() const {
+  const Record& record = context_.fleet.quorum();
+  const bool counted = record.attended_timeline() == context_.store.position().timeline();
+  const List answered = !context_.awaits_majority() ? record.synced() : counted ? record.attended() : List{};
+  std::vector<std::string> reasons;
+  for (const std::string& name : voters_and_next(record)) {
+    const Host* host = context_.fleet.host(name);
+    if (!host || has(answered, name) || (host->record.fenced() && host->record.removed())) continue;
+    if (!host->up()) {
+      reasons.push_back(name + (host->record.fenced() ? " is fenced" : " is away"));
+    } else if (has(record.failing(), name)) {
+      reasons.push_back(name + " cannot sync its data directory");
+    }
+  }
+  const std::string voters = fmt::format("{}", fmt::join(record.voters(), ", "));
+  return reasons.empty() ? voters : fmt::format("{} ({})", voters, fmt::join(reasons, ", "));
+}
+
 void Quorum::review() {
   const Fleet& fleet = context_.fleet;
   if (writing_) return;
@@ -109,6 +159,7 @@ void Quorum::review() {
   if (record.confirmed_timeline() != present.timeline()) take_attendance(record);
   if (record.confirmed_timeline() == present.timeline()) {
     collect_syncs(record);
+    test_disks(record);
     if (membership_.planning()) choose_voters(record);
   }
   if (context_.awaits_majority() || record.asked() != 0) alarm_.ring_within(kLookAgainAfter);
@@ -157,11 +208,9 @@ bool Quorum::has_heard_every_host(const Record& record) const {
   if (!is_small(fleet)) return false;
   bool all_fenced = true;
   for (const auto& [name, host] : fleet.hosts()) {
-    const bool votes = has(record.voters(), name);
-    if (host.record.fenced() || host.record.fenced_in() == record.attended_timeline()) continue;
-    all_fenced &= !votes;
-    if (!has(record.attended(), name) && !has(record.attended_blank(), name) && (votes || is_in_service(host)))
-      return false;
+    if (!is_in_service(host) || host.record.fenced_in() == record.attended_timeline()) continue;
+    all_fenced &= !has(record.voters(), name);
+    if (!has(record.attended(), name) && !has(record.attended_blank(), name)) return false;
   }
   const auto waits = [this](const Vm& vm) { return context_.is_current(vm.record) && context_.holds_start(vm); };
   return !record.attended().empty() || all_fenced || std::ranges::none_of(fleet.vms() | std::views::values, waits);
@@ -201,6 +250,25 @@ void Quorum::collect_syncs(Record& record) {
   if (revision_to_witness() > record.witnessed() || (!record.next().empty() && record.asked() == 0)) {
     ask_to_sync(record, std::max<uint64_t>(revision_to_witness(), fleet.quorum_revision()));
   }
+}
+
+void Quorum::test_disks(Record& record) {
+  // Any round of syncs is a test.
+  if (context_.now() >= std::max(asked_at_, tested_at_) + kTestDisksEvery) {
+    tested_at_ = context_.now();
+    tested_ = context_.store.position().revision();
+  }
+  alarm_.ring_within(kTestDisksEvery / 10);
+  Names failing{record.failing().begin(), record.failing().end()};
+  Names hosts = voters_and_next(record);
+  hosts.insert(failing.begin(), failing.end());
+  for (const std::string& name : hosts) {
+    const Host* host = context_.fleet.host(name);
+    const Revision revision = failing.contains(name) ? std::max<Revision>(tested_, 1) : tested_;
+    if (!host || !is_in_service(*host) || sessions_.has_synced(name, revision)) failing.erase(name);
+    if (sessions_.fails_to_sync(name)) failing.insert(name);
+  }
+  record.mutable_failing()->Assign(failing.begin(), failing.end());
 }
 
 // A new timeline waits for each of a pair until it is fenced. So the one that is to run a VM may be its only witness,
@@ -254,6 +322,12 @@ bool Quorum::have_witnessed(const List& voters, const List& synced) const {
     return has(synced, one) && context_.fleet.fenced_hosts().contains(other);
   };
   if (voters.size() == 2 && (speaks_for(voters[0], voters[1]) || speaks_for(voters[1], voters[0]))) return true;
+  // So is the last of a fleet that has shrunk to one host: see `needs_fence_to_remove`.
+  const auto is_left = [this](const std::string& name) {
+    const Host* host = context_.fleet.host(name);
+    return !host || !host->record.removed();
+  };
+  if (std::ranges::count_if(voters, is_left) == 1 && has(synced, *std::ranges::find_if(voters, is_left))) return true;
   return shortfall(voters, synced) == 0;
 }
 

@@ -206,7 +206,7 @@ TEST_F(RestoreTest, NoMajorityIsAwaitedOnceEveryOtherHostIsFenced) {
   restart_controller();
   fence("b");
   EXPECT_FALSE(recovers());
-  ASSERT_TRUE(remove("c").ok());
+  EXPECT_THAT(remove("c").message(), HasSubstr("baton host fence c"));
   wait(1s);
   EXPECT_FALSE(recovers());
   fence("c");
@@ -385,6 +385,155 @@ TEST_F(RestoreTest, AnOddNumberOfHostsVoteAndACordonedOneIsTheFirstToBeLeftOut) 
   start_drain("selector { hosts: 'b' }");
   wait(1s);
   EXPECT_THAT(quorum().voters(), testing::ElementsAre("a", "c", "d"));
+}
+
+class OldAgentsTest : public RestoreTest {
+ protected:
+  void SetUp() override {
+    RestoreTest::SetUp();
+    for (const char* name : {"a", "b", "c"}) {
+      host(name).old = true;
+      host(name).on_lost();
+    }
+    wait(1s);
+  }
+};
+
+TEST_F(OldAgentsTest, TheyWitnessANewVmAMigrationAndAFence) {
+  ASSERT_TRUE(call(&Api::create_vm, "name: 'new' host: 'c' spec { memory_bytes: 4096 }").ok());
+  migrate("vm", "destination: 'b'");
+  arm("vm");
+  wait(1s);
+  EXPECT_NE(record("new").epoch_run(), 0);
+  ASSERT_EQ(host("a").views["vm"].record().attempt().state(), cluster::Attempt::ARMED);
+  EXPECT_FALSE(host("a").views["vm"].pause_held());
+
+  host("c").go_silent();
+  fence("c");
+  wait(1s);
+  EXPECT_NE(record("new").owner(), "c");
+  EXPECT_NE(record("new").epoch_run(), 0);
+}
+
+TEST_F(OldAgentsTest, OneThatWasSentAPositionButDidNotHearItIsNoWitness) {
+  for (const char* name : {"b", "c"}) host(name).go_silent();
+  ASSERT_TRUE(call(&Api::create_vm, "name: 'new' host: 'a' spec { memory_bytes: 4096 }").ok());
+  wait(1s);
+  EXPECT_EQ(record("new").epoch_run(), 0);
+}
+
+TEST_F(OldAgentsTest, OneThatIsDrainedStaysSafeToRebootWhileItVotes) {
+  start_drain("selector { hosts: 'b' }");
+  wait(2s);
+  ASSERT_TRUE(call(&Api::create_vm, "name: 'new' spec { memory_bytes: 4096 }").ok());
+  for (int i = 0; i < 20; ++i) {
+    wait(50ms);
+    EXPECT_TRUE(call(&Api::get_host, named("b"))->safe_to_reboot());
+  }
+}
+
+TEST_F(RestoreTest, AVoterWhoseDiskHasFailedIsReplacedBeforeItsVoteIsNeededAndVotesAgainOnceRepaired) {
+  add_host("d");
+  wait(1s);
+  host("b").syncs = false;
+  wait(20s);
+  EXPECT_THAT(quorum().voters(), testing::ElementsAre("a", "c", "d"));
+
+  host("b").syncs = true;
+  host("b").on_lost();
+  wait(3s);
+  EXPECT_THAT(quorum().voters(), testing::ElementsAre("a", "b", "c"));
+}
+
+TEST_F(RestoreTest, AVmThatWaitsForAVoterWhichIsUpSaysWhichAndWhy) {
+  for (const char* name : {"b", "c"}) host(name).sends_reports = false;
+  host("a").go_silent();
+  host("c").syncs = false;
+  fence("a");
+  wait(5s);
+  for (const std::string& text : {vm().waiting_for(), cluster().advice()}) {
+    EXPECT_THAT(text, HasSubstr("a, b, c (a is fenced, c cannot sync its data directory)"));
+  }
+}
+
+TEST_F(RestoreTest, FencedVotersAreRemovedWithTheVmsThatHaveNoRoomAndThoseLeaveLater) {
+  start_drain("selector { hosts: 'c' }");
+  for (const char* name : {"a", "b"}) host(name).go_silent();
+  for (const char* name : {"b", "a"}) fence(name);
+  const std::string of_a = start_drain("selector { hosts: 'a' }");
+  for (const char* name : {"a", "b"}) ASSERT_TRUE(remove(name).ok());
+  restart_controller();
+  EXPECT_EQ(call(&Api::get_host, named("a"))->state(), v1::Host::FENCED);
+  EXPECT_THAT(drain(of_a).waiting_for(), HasSubstr("waiting for room"));
+
+  add_host("d");
+  wait(5s);
+  EXPECT_EQ(record("vm").owner(), "d");
+  EXPECT_NE(record("vm").epoch_run(), 0);
+  EXPECT_EQ(call(&Api::get_host, named("a"))->state(), v1::Host::REMOVED);
+  EXPECT_EQ(asked->controller.stats().fenced_hosts, 0);
+}
+
+class RetirementTest : public RestoreTest {
+ protected:
+  void switch_off(std::initializer_list<const char*> names) {
+    for (const char* name : names) host(name).go_silent();
+    wait(10s);
+  }
+
+  void retire(std::initializer_list<const char*> names) {
+    for (const char* name : names) start_drain(fmt::format("selector {{ hosts: '{}' }}", name));
+    wait(1s);
+    switch_off(names);
+    for (const char* name : names) ASSERT_TRUE(remove(name).ok());
+    wait(1s);
+  }
+};
+
+TEST_F(RetirementTest, TheLastHostTakesOverFromThoseThatWereRetired) {
+  retire({"b", "c"});
+  EXPECT_THAT(quorum().voters(), testing::ElementsAre("a"));
+  reboot_owner();
+  restart_controller();
+  EXPECT_TRUE(recovers());
+}
+
+TEST_F(RetirementTest, ARemovedHostIsListedWhileAnAgentIsRefusedItsName) {
+  retire({"c"});
+  asked->controller.on_gossip(
+      parse<cluster::Gossip>(fmt::format("refused_agents {{ host: 'c' run: {} why: 'no' }}", host("c").run)));
+  EXPECT_EQ(call(&Api::list_hosts, "")->hosts_size(), 3);
+  wait(60s);
+  EXPECT_EQ(call(&Api::list_hosts, "")->hosts_size(), 2);
+}
+
+TEST_F(RetirementTest, OneOfAPairIsRenamed) {
+  retire({"c"});
+  ASSERT_THAT(quorum().voters(), testing::ElementsAre("a", "b"));
+  host("b").go_silent();
+  add_host("renamed");
+  retire({"b"});
+  EXPECT_THAT(quorum().voters(), testing::ElementsAre("a", "renamed"));
+}
+
+TEST_F(RetirementTest, MostVotersHandOverWhileTheyAreDrained) {
+  for (const char* name : {"d", "e"}) add_host(name);
+  wait(1s);
+  retire({"c", "d", "e"});
+  EXPECT_THAT(quorum().voters(), testing::ElementsAre("a", "b"));
+}
+
+TEST_F(RetirementTest, TheLastHostDoesNotTakeOverWithoutAFenceWhileAVmAwaitsTheOthers) {
+  switch_off({"b", "c"});
+  ASSERT_TRUE(create().ok());
+  EXPECT_THAT(remove("b").message(), HasSubstr("baton host fence b"));
+}
+
+TEST_F(RetirementTest, VotersThatWereLostTogetherNeedAFenceWhileTheVmCouldMoveWithoutThem) {
+  add_host("d");
+  wait(1s);
+  switch_off({"b", "c"});
+  EXPECT_THAT(remove("b").message(), HasSubstr("baton host fence b"));
 }
 
 TEST_F(RestoreTest, AnOperatorsWordStandsInForTheMajority) {
