@@ -238,8 +238,9 @@ void Quorum::collect_syncs(Record& record) {
       if (has(record.synced(), name)) continue;
       if (sessions_.has_synced(name, static_cast<Revision>(record.asked()))) record.add_synced(name);
     }
-    if (!have_witnessed(record.voters(), record.synced()) && !is_enough_for_a_pair(record)) return;
+    if (!have_witnessed(record.voters(), record.synced())) return witness_without_partner(record);
     record.set_witnessed(record.asked());
+    record.clear_own_witnesses();
     if (!record.next().empty() && have_witnessed(record.next(), record.synced())) {
       record.mutable_voters()->Swap(record.mutable_next());
       record.clear_next();
@@ -271,15 +272,25 @@ void Quorum::test_disks(Record& record) {
   record.mutable_failing()->Assign(failing.begin(), failing.end());
 }
 
-// A new timeline waits for each of a pair until it is fenced. So the one that is to run a VM may be its only witness,
-// and a host whose disk has failed can still be drained.
-bool Quorum::is_enough_for_a_pair(const Record& record) const {
+// A new timeline waits for both of a pair, or else for every host. So one of them and the host that is to run a VM,
+// which may be the same, are witness enough for that VM. A host whose disk has failed can then still be drained.
+void Quorum::witness_without_partner(Record& record) {
   const Fleet& fleet = context_.fleet;
-  if (record.voters_size() != 2 || !record.next().empty() || fleet.caught_up() < record.asked()) return false;
-  return !record.synced().empty() && std::ranges::all_of(fleet.vms_to_witness(), [&](const auto& entry) {
-    const cluster::VmRecord& vm = fleet.vm(entry.second)->record;
-    return has(record.synced(), vm.has_attempt() ? vm.attempt().destination() : vm.owner());
-  });
+  const auto has_synced = [&](const std::string& name) { return has(record.synced(), name); };
+  if (record.voters_size() != 2) return;
+  for (const auto& [revision, name] : fleet.vms_to_witness()) {
+    const std::string& host = host_to_run(fleet.vm(name)->record);
+    if (!has_synced(host) && sessions_.has_synced(host, static_cast<Revision>(record.asked()))) record.add_synced(host);
+  }
+  if (std::ranges::none_of(record.voters(), has_synced)) return;
+  for (const std::string& host : record.synced()) {
+    auto& witnesses = *record.mutable_own_witnesses();
+    auto witness = std::ranges::find(witnesses, host, &Record::OwnWitness::host);
+    Record::OwnWitness& entry = witness == witnesses.end() ? *witnesses.Add() : *witness;
+    entry.set_host(host);
+    entry.set_revision(record.asked());
+  }
+  if (revision_to_witness() > record.asked()) ask_to_sync(record, revision_to_witness());
 }
 
 uint64_t Quorum::revision_to_witness() const {

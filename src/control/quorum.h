@@ -5,8 +5,7 @@
 //   - A VM runs on a host only once a majority have synced a position that shows that it may be there: the write by
 //     which a controller gave it to that host, or the one that armed its migration, whose first pause waits for this.
 //   - In a new timeline, a VM that is down, or a new name, waits until a majority have attached with their positions.
-//   One that saw lost
-//     writes shows that as it attaches.
+//     One that saw lost writes shows that as it attaches.
 //   - Other voters take over only once a majority of the old ones have synced the write that names them. Until then a
 //     new timeline waits for a majority of each.
 // A fence takes no vote away. A host that is both fenced and removed need not sync, but a new timeline does without
@@ -45,7 +44,7 @@ class Quorum : private Fleet::Listener {
   void choose_voters(Record& record);
   void collect_syncs(Record& record);
   void test_disks(Record& record);
-  bool is_enough_for_a_pair(const Record& record) const;
+  void witness_without_partner(Record& record);
   // Of the newest record that needs it.
   uint64_t revision_to_witness() const;
   // How many more it takes for `hosts` to be a majority of `voters`.

@@ -495,6 +495,10 @@ void Sessions::on_quorum() {
     const Vm& vm = *fleet.vm(next->second);
     send_soon(vm.owner->name, vm.name, &vm.record, vm.revision);
   }
+  for (; next != fleet.vms_to_witness().end() && !fleet.quorum().own_witnesses().empty(); ++next) {
+    const Vm& vm = *fleet.vm(next->second);
+    if (context_.is_witnessed(vm.record, vm.revision)) send_soon(vm.owner->name, vm.name, &vm.record, vm.revision);
+  }
 }
 
 void Sessions::send_soon(const std::string& host, const std::string& vm, const cluster::VmRecord* record,
