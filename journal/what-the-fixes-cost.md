@@ -31,7 +31,7 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 **Formats**
 
 - Values in the store end in a checksum of 12 bytes, which earlier controllers cannot read. Upgrade all controllers together.
-- Members of the store keep a term on disk, and those that an accepted loss has replaced. Upgrade them all before one has to found the store.
+- Members of the store keep a term on disk, and those that an accepted loss has replaced. That guards the store only once all are upgraded.
 - The serial number of a revoked member of the store must be listed on the controllers' machines too.
 - Records, and messages between hosts, have new fields that earlier versions ignore. Peers with the one-time acknowledgment still work.
 

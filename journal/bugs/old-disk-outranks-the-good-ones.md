@@ -15,5 +15,5 @@ copy is kept as `diverged-…`.
 the power lost after each step and disks emptied, rolled back, read-only or damaged. It fails if the founder does not wait for its term to be stored.
 `MemberRules.AStoreThatAcceptedALossOutranksTheDisksThatWereLost` covers the skip.
 
-Cost: a founding waits for one more round of reports and syncs. Terms are large numbers. Upgrade all members before one
-has to found the store, since an earlier version stores no term.
+Cost: a founding waits for one more round of reports and syncs. Terms are large numbers. An earlier version stores no term,
+so this holds only [once all members are upgraded](half-upgraded-store-does-not-start.md).

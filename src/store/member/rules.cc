@@ -76,6 +76,10 @@ size_t count_vouching(const Report& self, const Survey& others) {
   return count_all(self, others, [&](const Report& each) { return vouches_for(self, each); });
 }
 
+size_t count_able_to_store(const Report& self, const Survey& others) {
+  return count_all(self, others, [&](const Report& each) { return vouches_for(self, each) && each.stores_terms(); });
+}
+
 bool knows_more(const Report& member, const Report& founder) {
   return member.cluster_id() == founder.cluster_id() && outranks(member, founder) &&
          member.commit_index() > founder.last_index();
@@ -194,6 +198,12 @@ bool names_another_cluster(const std::string& disk_id, const std::string& config
 uint64_t founding_term(const Report& self, const Survey& others) {
   const auto counted = without_abandoned(self, others);
   const uint64_t highest = *std::apply(highest_terms, counted).rbegin();
+  // A store that is half upgraded goes on counting as its older members do. They cannot store a new range of terms, so
+  // what this founder wrote alone in one would outrank a store that they founded later.
+  if (highest < kTermsPerFounding && std::apply(count_able_to_store, counted) < majority_of(self, others) &&
+      has_log(self) && !std::apply(accepts_loss, counted)) {
+    return highest > self.last_term() ? highest + 1 : highest;
+  }
   // By a random number, so that two stores that were founded apart do not take each other's copies for their own past.
   const uint64_t losses = std::apply(accepts_loss, counted) ? 1 + self.stint() % kMostLossesSkipped : 0;
   return (highest / kTermsPerFounding + 1) * kTermsPerFounding + losses * kTermsPerLoss;
@@ -218,8 +228,8 @@ bool term_is_stored(const Report& founder, const Survey& others) {
   const size_t stored = count_all(founder, counted, [&](const Report& each) {
     return vouches_for(founder, each) && each.founding_term() >= founder.founding_term();
   });
-  // Fewer than a majority vouch only if an operator has allowed that.
-  return stored >= std::min(majority_of(founder, counted), count_vouching(founder, counted));
+  // Fewer than a majority are able to only if an operator has accepted a loss, or has yet to upgrade them.
+  return stored >= std::min(majority_of(founder, counted), count_able_to_store(founder, counted));
 }
 
 bool majority_serves(const Report& self, const Survey& others) {

@@ -140,6 +140,7 @@ void Supervisor::begin_waiting() {
   Report report;
   report.set_name(members_.self.name);
   report.set_failures(failures_);
+  report.set_stores_terms(true);
   LogSummary summary;
   std::string damage;
   unreadable_ = false;
@@ -243,8 +244,12 @@ void Supervisor::found(const Survey& survey) {
   enter(Report::FOUNDING);
   for (;; std::this_thread::sleep_for(kAskAboutTermEvery)) {
     const Survey latest = reports_.survey();
-    if (!unchanged(survey, latest) || now() > since_ + kTermPatience) return enter(Report::WAITING);
+    if (!unchanged(survey, latest)) return enter(Report::WAITING);
     if (term_is_stored(*report_, latest)) break;
+    if (now() > since_ + kTermPatience) {
+      log::warning("the store cannot start, since too few members have stored its new term. Check their disks");
+      return enter(Report::WAITING);
+    }
   }
   log::info("founding the store from this member's disk", {{"term", report_->founding_term()}});
   disk_.unsettle();
