@@ -8,6 +8,12 @@
 #include "store/member/etcd_admin.h"
 
 namespace baton::member {
+namespace {
+
+// Surveys are frequent, and a handshake is costly.
+constexpr Duration kRedialRefusalAfter = 500ms;
+
+}  // namespace
 
 Reports::Reports(const Members& members, const std::filesystem::path& certificates,
                  std::shared_ptr<grpc::ChannelCredentials> credentials, Revoked revoked)
@@ -28,6 +34,8 @@ void Reports::publish(std::optional<Report> report) {
 }
 
 void Reports::set_revoked(Revoked revoked) {
+  // A connection goes on showing the certificates that it was made with, though they may have been replaced since.
+  for (Peer& peer : peers_) peer.stub.reset();
   const std::lock_guard lock{mutex_};
   revoked_ = std::move(revoked);
 }
@@ -53,6 +61,7 @@ grpc::Status Reports::GetReport(grpc::ServerContext* context, const GetReportReq
 void Reports::connect(Peer& peer) {
   peer.channel = eager_channel(peer.address, security::kStoreName, credentials_);
   peer.stub = Member::NewStub(peer.channel);
+  peer.dialled_at = std::chrono::steady_clock::now();
 }
 
 Survey Reports::survey() {
@@ -77,13 +86,23 @@ Survey Reports::survey() {
 
   Survey survey;
   for (size_t i = 0; i < calls.size(); ++i) {
-    const bool answered = calls[i].status.ok() && is_member(calls[i].context.auth_context().get());
+    const bool answered = on_answer(peers_[i], calls[i].status, calls[i].context.auth_context().get());
     survey.push_back(answered ? std::optional{calls[i].report} : std::nullopt);
-    // Between surveys nothing drives a broken channel's attempts to reconnect. One that is only slow is kept, since
-    // a new handshake would be no faster.
-    if (peers_[i].channel->GetState(false) == GRPC_CHANNEL_TRANSIENT_FAILURE) peers_[i].stub.reset();
   }
   return survey;
+}
+
+bool Reports::on_answer(Peer& peer, const grpc::Status& status, const grpc::AuthContext* other_end) {
+  const std::string_view shown = security::certificate_of(other_end);
+  const bool sound = is_member(other_end);
+  peer.refuses = sound && status.error_code() == grpc::StatusCode::PERMISSION_DENIED;
+  // Either end may have a new certificate by now.
+  const bool refusal = peer.refuses || (!sound && !shown.empty());
+  if (refusal && std::chrono::steady_clock::now() > peer.dialled_at + kRedialRefusalAfter) peer.stub.reset();
+  // Between surveys nothing drives a broken channel's attempts to reconnect. One that is only slow is kept, since
+  // a new handshake would be no faster.
+  if (peer.channel->GetState(false) == GRPC_CHANNEL_TRANSIENT_FAILURE) peer.stub.reset();
+  return sound && status.ok();
 }
 
 }  // namespace baton::member

@@ -34,10 +34,14 @@ class Reports final : private Member::Service {
     std::string address;
     std::shared_ptr<grpc::Channel> channel;
     std::unique_ptr<Member::Stub> stub;
+    Time dialled_at;
+    bool refuses = false;
   };
 
   grpc::Status GetReport(grpc::ServerContext* context, const GetReportRequest* request, Report* report) override;
   void connect(Peer& peer);
+  // True if the report counts.
+  bool on_answer(Peer& peer, const grpc::Status& status, const grpc::AuthContext* other_end);
   bool is_member(const grpc::AuthContext* other_end);
 
   const bool secure_;
