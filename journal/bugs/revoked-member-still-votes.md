@@ -11,10 +11,19 @@ listeners, and its survey, consulted the file `revoked`. A thief with a member's
 
 Cost: the serial number must be added on the clients' machines too. A client does not start if its file cannot be parsed.
 
-**Still open between the etcds.** etcd 3.4 applies its list only to callers, and reads Raft's messages from streams that it has dialled
-itself. So the revoked member keeps its vote. The reproduction of this name shows it, and is expected to fail. These were weighed:
+**Fixed between the etcds.** etcd 3.4 applies its list only to callers, and reads Raft's messages from streams that it has dialled
+itself. So the revoked member kept its vote.
 
-- Removing its identity from etcd needs the leader, which it may be. Nor can it be told from a member that is only cut off.
-- Trusting only the other members' own certificates would restart every etcd at each renewal, since etcd reads those once.
-- Each etcd could trust an authority of its own, which certifies the other members when they ask. That would end it, but is a new
-  protocol between members, and has not been built.
+A member now removes from Raft any other at whose address it has last seen a revoked certificate. That tells it from one that is only cut off,
+and falling silent does not help it. This happens before the member restarts its etcd for the revocation, when it joins, and every 5 s
+while it serves. A member that is refused stays out, and logs why.
+
+Two members of three then have no quorum while one rejoins, so revoking on the second would have stopped the store. That restart now
+keeps etcd's identity and log ([why that is safe](../../docs/store.md#revoking-a-members-certificate)).
+
+The script of this name shows it, and so does `RevokedMemberTest.TheOthersServeWithoutItUntilItHasANewCertificate`.
+
+Cost: the store has one member less until the revoked one has a new certificate.
+
+What is left: the removal goes through Raft, which trusts its members. A thief who runs a hostile etcd as the leader can refuse it, and could
+have done any harm before. For that the runbook replaces the authority.

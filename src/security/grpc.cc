@@ -94,7 +94,7 @@ class ServerVerifier final : public tls::ExternalCertificateVerifier {
     if (std::ranges::count(request->dns_names(), request->target_name()) == 0) {
       *verdict = {grpc::StatusCode::UNAUTHENTICATED, "its certificate lacks the name that was dialled"};
     } else if (revoked_.covers({chain.data(), chain.size()})) {
-      *verdict = {grpc::StatusCode::UNAUTHENTICATED, "its certificate is revoked"};
+      *verdict = {grpc::StatusCode::UNAUTHENTICATED, kServerIsRevoked};
     } else {
       *verdict = grpc::Status::OK;
     }

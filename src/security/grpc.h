@@ -22,6 +22,8 @@ namespace baton::security {
 std::shared_ptr<grpc::ServerCredentials> server_credentials(const std::filesystem::path& directory);
 // The handshake fails, and so nothing is sent, if the directory's file "revoked" lists the server's certificate.
 std::shared_ptr<grpc::ChannelCredentials> client_credentials(const std::filesystem::path& directory);
+// The error of a call then includes this.
+inline constexpr char kServerIsRevoked[] = "its certificate is revoked";
 
 // These have no thread, and never change.
 std::shared_ptr<grpc::ChannelCredentials> static_client_credentials(const std::filesystem::path& directory);

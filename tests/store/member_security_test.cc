@@ -183,5 +183,63 @@ TEST_F(MemberSecurityTest, EtcdPicksUpAReplacedCertificate) {
   EXPECT_TRUE(client_.run_until([&] { return can_read(caller); }, 100ms));
 }
 
+class RevokedMemberTest : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(client_.run_until([&] { return serves(0) && serves(1) && serves(2); }, 100ms));
+    std::optional<size_t> leader;
+    ASSERT_TRUE(client_.run_until([&] { return (leader = cluster_.leader()).has_value(); }));
+    stolen_ = leader.value_or(0);
+    first_ = (stolen_ + 1) % 3;
+    second_ = (stolen_ + 2) % 3;
+    serial_ = security::summarize(security::load_certificates(directory_of(stolen_)).certificate)->serial;
+    client_.commit({.puts = {{"key", "value"}}});
+  }
+
+  std::filesystem::path directory_of(size_t member) const {
+    return security::directory_of(cluster_.certificates(), {Role::kStore, cluster_.address(member).name});
+  }
+
+  bool serves(size_t member) const {
+    return cluster_.leads(member).has_value() && !exists(cluster_.disk(member) / "settled-commit");
+  }
+
+  void revoke_on(size_t member) const {
+    security::replace_file(directory_of(member) / "revoked", serial_ + "\n", security::kPublic);
+  }
+
+  // Its etcd has started with the list, and the store is down to two members.
+  void await_revocation(size_t member) {
+    const auto is_done = [&] {
+      return exists(cluster_.disk(member) / "etcd.crl") && serves(member) && cluster_.count_listed(member) == 2;
+    };
+    ASSERT_TRUE(client_.run_until(is_done, 100ms));
+    EXPECT_EQ(client_.commit({.reads = {{"key"}}}).entries.at(0).value, "value");
+  }
+
+  Cluster cluster_{3};
+  Client client_{cluster_.options()};
+  size_t stolen_ = 0;
+  size_t first_ = 0;
+  size_t second_ = 0;
+  std::string serial_;
+};
+
+TEST_F(RevokedMemberTest, TheOthersServeWithoutItUntilItHasANewCertificate) {
+  for (const size_t member : {first_, second_}) {
+    revoke_on(member);
+    ASSERT_NO_FATAL_FAILURE(await_revocation(member));
+  }
+  security::issue_certificates(cluster_.certificates(), Role::kStore, {cluster_.address(stolen_).name});
+  EXPECT_TRUE(client_.run_until([&] { return serves(stolen_) && cluster_.count_listed(first_) == 3; }, 100ms));
+}
+
+TEST_F(RevokedMemberTest, AMemberThatJoinsRemovesItThoughItLeads) {
+  cluster_.kill(first_);
+  revoke_on(first_);
+  cluster_.start(first_);
+  await_revocation(first_);
+}
+
 }  // namespace
 }  // namespace baton::store

@@ -1,7 +1,10 @@
 // Both ends of the call for a member's report.
 #include "store/member/reports.h"
 
+#include <absl/strings/match.h>
 #include <grpcpp/server_builder.h>
+
+#include <algorithm>
 
 #include "security/grpc.h"
 #include "security/grpc_clock.h"
@@ -35,7 +38,10 @@ void Reports::publish(std::optional<Report> report) {
 
 void Reports::set_revoked(Revoked revoked) {
   // A connection goes on showing the certificates that it was made with, though they may have been replaced since.
-  for (Peer& peer : peers_) peer.stub.reset();
+  for (Peer& peer : peers_) {
+    peer.stub.reset();
+    peer.turned_down = false;
+  }
   const std::lock_guard lock{mutex_};
   revoked_ = std::move(revoked);
 }
@@ -46,6 +52,16 @@ bool Reports::is_member(const grpc::AuthContext* other_end) {
   if (!identity || identity->role != security::Role::kStore) return false;
   const std::lock_guard lock{mutex_};
   return !is_revoked_member(revoked_, security::certificate_of(other_end));
+}
+
+bool Reports::is_refused() const {
+  return std::ranges::any_of(peers_, &Peer::refuses);
+}
+
+bool Reports::is_revoked(size_t other) {
+  const Peer& peer = peers_[other];
+  const std::lock_guard lock{mutex_};
+  return peer.turned_down || (!peer.certificate.empty() && is_revoked_member(revoked_, peer.certificate));
 }
 
 grpc::Status Reports::GetReport(grpc::ServerContext* context, const GetReportRequest*, Report* report) {
@@ -94,6 +110,12 @@ Survey Reports::survey() {
 
 bool Reports::on_answer(Peer& peer, const grpc::Status& status, const grpc::AuthContext* other_end) {
   const std::string_view shown = security::certificate_of(other_end);
+  if (!shown.empty()) {
+    peer.certificate = shown;
+    peer.turned_down = false;
+  } else if (absl::StrContains(status.error_message(), security::kServerIsRevoked)) {
+    peer.turned_down = true;
+  }
   const bool sound = is_member(other_end);
   peer.refuses = sound && status.error_code() == grpc::StatusCode::PERMISSION_DENIED;
   // Either end may have a new certificate by now.

@@ -29,6 +29,11 @@ class Reports final : private Member::Service {
   // Asks all the others at once, and waits a second at most.
   Survey survey();
 
+  // In the last survey, some member refused this one's certificate.
+  bool is_refused() const;
+  // The last certificate that was shown at that other member's address is revoked. Its holder gains nothing by silence.
+  bool is_revoked(size_t other);
+
  private:
   struct Peer {
     std::string address;
@@ -36,6 +41,9 @@ class Reports final : private Member::Service {
     std::unique_ptr<Member::Stub> stub;
     Time dialled_at;
     bool refuses = false;
+    // The last one that a handshake accepted, and whether a later handshake met a revoked one.
+    std::string certificate;
+    bool turned_down = false;
   };
 
   grpc::Status GetReport(grpc::ServerContext* context, const GetReportRequest* request, Report* report) override;

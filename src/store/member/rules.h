@@ -61,6 +61,10 @@ bool term_is_stored(const Report& founder, const Survey& others);
 bool majority_serves(const Report& self, const Survey& others);
 // For a leader with too few members to let clients in: whether to list absent ones, so that it has enough.
 bool should_list_absent(const Report& self, const Survey& others);
+// For a serving member: whether a majority would serve without the revoked ones, and nobody is changing the members.
+inline bool may_remove_revoked(const Report& self, const Survey& others) {
+  return should_list_absent(self, others);
+}
 
 // A founder says that it is one, and then looks again. Of two that do so at once, at least one sees the other.
 bool unchanged(const Survey& before, const Survey& after);

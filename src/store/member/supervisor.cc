@@ -33,6 +33,8 @@ constexpr Duration kCheckDatabaseEvery = 10s;
 constexpr int kRestPerCheck = 50;
 constexpr Duration kRetryCertificateAfter = 1s;
 constexpr Duration kReadRevokedEvery = 1s;
+// Each look is a survey, which a member that is down holds up for a second.
+constexpr Duration kRemoveRevokedEvery = 5s;
 
 Time now() {
   return std::chrono::steady_clock::now();
@@ -109,11 +111,8 @@ void Supervisor::stop_etcd() {
 
 void Supervisor::step() {
   if (!report_) begin_waiting();
-  if (follow_revocations() && etcd_) {
-    // etcd checks a certificate only when a connection is made.
-    etcd_->shut_down();
-    begin_waiting();
-  }
+  // etcd checks a certificate only when a connection is made.
+  if (follow_revocations() && etcd_) restart_etcd();
   if (etcd_) return watch_etcd();
   wait();
 }
@@ -196,6 +195,8 @@ void Supervisor::check_fitness(const Survey& survey) {
     disk_error_ = "its disk belongs to another cluster than --cluster-id: " + report_->cluster_id();
   } else if (led != survey.end() && is_wrong(led->value().cluster_id())) {
     disk_error_ = "the other members serve another cluster than --cluster-id: " + led->value().cluster_id();
+  } else if (reports_.is_refused()) {
+    disk_error_ = "another member has revoked its certificate, so it needs a new one";
   } else if (now() >= check_disk_at_ &&
              (unreadable_ || obstacle_to_founding(*report_, survey) != Obstacle::kForeignDisk)) {
     uint64_t database_bytes = 0;
@@ -277,8 +278,13 @@ void Supervisor::join(const Address& through, const Report& its_report) {
   disk_.add_replaced_terms({its_report.replaced_terms().begin(), its_report.replaced_terms().end()});
   read_marks(*report_);
   asking_to_join_ = true;
-  const std::vector<std::string> others =
-      other.replace_member(settings_.url(members_.self.for_peers()), all_peer_urls());
+  const std::string own_url = settings_.url(members_.self.for_peers());
+  std::vector<std::string> others = other.replace_member(own_url, all_peer_urls());
+  // This member's vote takes the place of the revoked one's. If that one leads, etcd would refuse its snapshot.
+  if (const std::vector<std::string> revoked = revoked_peer_urls(); !revoked.empty()) {
+    others = other.remove_members(revoked, members_.size());
+    std::erase(others, own_url);
+  }
   const uint64_t committed = other.progress().raftindex();
   asking_to_join_ = false;
   disk_.complete_at(committed);
@@ -356,6 +362,10 @@ void Supervisor::on_status(const etcdserverpb::StatusResponse& status) {
   if (settled_ && open_to_clients_ && !was_serving) {
     log::info("serving", {{"cluster", report_->cluster_id()}});
   }
+  if (!revoked_.empty() && now() >= remove_revoked_at_) {
+    remove_revoked();
+    remove_revoked_at_ = now() + kRemoveRevokedEvery;
+  }
   if (now() >= reclaim_at_ && store::has_quota_alarm(status)) {
     log::error("the store has reached its quota, and refuses writes. If that lasts, raise --quota on every member",
                {{"bytes", status.dbsize()}, {"bytes_in_use", status.dbsizeinuse()}});
@@ -412,6 +422,43 @@ bool Supervisor::follow_revocations() try {
 } catch (const std::runtime_error& error) {
   log::error("keeping the old list of revoked certificates", {{"error", error.what()}});
   return false;
+}
+
+std::vector<std::string> Supervisor::revoked_peer_urls() {
+  std::vector<std::string> urls;
+  for (size_t i = 0; i < members_.others.size(); ++i) {
+    if (reports_.is_revoked(i)) urls.push_back(settings_.url(members_.others[i].for_peers()));
+  }
+  return urls;
+}
+
+// etcd believes whoever it dials, so a revoked member votes for as long as it is listed. True if none is.
+bool Supervisor::remove_revoked() try {
+  const bool may_remove = may_remove_revoked(*report_, reports_.survey());
+  const std::vector<std::string> revoked = revoked_peer_urls();
+  if (revoked.empty()) return true;
+  const auto left = admin_->remove_members(may_remove ? revoked : std::vector<std::string>{}, members_.size());
+  return std::ranges::find_first_of(left, revoked) == left.end();
+} catch (const std::runtime_error& error) {
+  log::warning("cannot remove a revoked member", {{"error", error.what()}});
+  return false;
+}
+
+// The others may have no quorum without this member, and then it could not join them anew. So etcd keeps its identity.
+// That is safe here alone: the disk has been in this process's hands all along, and is seen to have what etcd had.
+void Supervisor::restart_etcd() {
+  const bool may_resume = settled_ && open_to_clients_ && members_.size() > 1 && remove_revoked();
+  const uint64_t committed = may_resume ? admin_->progress().raftindex() : 0;
+  report_->set_has_leader(false);
+  enter(Report::JOINING);
+  etcd_->shut_down();
+  stop_etcd();
+  if (!may_resume || summarize_log(disk_.live()).last.index < committed || !disk_.damage().empty()) {
+    return begin_waiting();
+  }
+  sync_log(disk_.live());
+  const std::vector<std::string> all = all_peer_urls();
+  start_etcd({all.begin() + 1, all.end()});
 }
 
 void Supervisor::follow_certificates() try {

@@ -1,5 +1,6 @@
 // Runs one member of the store. Its disk may be old or empty and still look valid, so etcd never just restarts:
-// it either joins the others as a new member, or, holding the best log of all, founds the store anew.
+// it either joins the others as a new member, or, holding the best log of all, founds the store anew. The one
+// exception is an etcd that the supervisor itself stops, for a moment, to apply a revocation.
 //
 //   WAITING --- another member has a leader ----> JOINING ---+
 //      |                                                     +-- caught up --> SERVING -- etcd stops --> WAITING
@@ -50,6 +51,9 @@ class Supervisor {
   std::vector<std::string> all_peer_urls() const;
   void stop_etcd();
   bool follow_revocations();
+  std::vector<std::string> revoked_peer_urls();
+  bool remove_revoked();
+  void restart_etcd();
   void follow_certificates();
   void certify_etcd();
 
@@ -92,6 +96,7 @@ class Supervisor {
   security::Edition certificates_edition_;
   Time certify_at_;
   Time read_revoked_at_;
+  Time remove_revoked_at_;
 };
 
 }  // namespace baton::member
