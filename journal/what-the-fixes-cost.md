@@ -42,6 +42,7 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 - A host that is sending wakes up to 100 more times a second.
 - Each new path takes a few more round trips to reach its rate.
 - A member of the store reads its whole database and log when it starts, and the database for up to 2% of the time afterwards.
+- A member that joins lists every key, on its own etcd and on another member's, before it serves.
   After the heaviest load, that adds about 2 s to its start.
 - A full etcd can grow up to 12 MB past its quota.
 

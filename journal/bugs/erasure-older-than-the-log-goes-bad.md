@@ -11,6 +11,15 @@ The script shows it, and so does `ReplayTest.AnErasureThatTheLogLacksIsComparedW
 
 Cost: a small file is written and synced at each check, every 10 s.
 
-What is left: the leader's record goes bad while it runs, and a member is sent its snapshot before its next check. Or it goes bad before
-any check has seen it, and a member is sent it before it is compacted. The joiner has nothing to compare with. It could ask the leader,
-whose index in memory is right, whether each key was absent at that revision. That has not been built.
+**A joiner could still copy it.** The leader's record went bad while it ran, and a member was sent its snapshot before any check had noticed.
+The joiner had nothing to compare with. But a running etcd answers from an index in memory, which is right. So a joiner now compares its
+keys and their revisions with those of a member that serves. If none agrees, it marks its copy as damaged and starts over, until the leader has
+noticed or has compacted the record away. `joiner-copies-a-bad-erasure` shows it.
+
+If the power fails before the comparison, the leader's own check finds the damage. While any member is damaged, a copy that was sent and never
+compared counts as damaged too. `unchecked-copy-founds-the-store` shows it, and so does
+`MemberRules.ACopyThatMayHaveComeFromADamagedMemberDoesNotFoundTheStore`.
+
+Cost: a joiner lists every key twice. After such a power cut, the store waits for `--accept-data-loss` if the third member's log is behind both.
+
+What is left: nothing shows the damage if the power fails before the comparison and the leader's disk is lost as well.

@@ -188,6 +188,17 @@ TEST(MemberRules, AFounderWaitsForNoMemberThatIsTooOldToStoreItsTerm) {
   EXPECT_FALSE(term_is_stored(founder, {upgraded, old}));
 }
 
+TEST(MemberRules, ACopyThatMayHaveComeFromADamagedMemberDoesNotFoundTheStore) {
+  Report joiner = of("x", waiting("a", 4, 9));
+  joiner.set_uncompared(true);
+  Report leader = of("x", waiting("b", 4, 9));
+  const Report third = of("x", waiting("c", 4, 9));
+  EXPECT_TRUE(should_found(joiner, {leader, third}));
+  leader.set_damaged(true);
+  EXPECT_FALSE(should_found(joiner, {leader, third}));
+  EXPECT_TRUE(should_found(third, {joiner, leader}));
+}
+
 TEST(MemberRules, AMemberWhoseEtcdHasFailedJoinsLast) {
   Report failed = waiting("a");
   failed.set_failures(1);

@@ -25,13 +25,22 @@ namespace fs = std::filesystem;
 // etcd allocates two log segments of 64 MB each as it starts.
 constexpr Bytes kRoomForLog = 128_MiB;
 constexpr char kNewCluster[] = "new cluster\n";
+constexpr char kDamageMark[] = "damaged";
+constexpr char kUncomparedMark[] = "uncompared";
 // Terms and indexes never come near this.
 constexpr uint64_t kLargestNumber = uint64_t{1} << 62;
 
 namespace {
 
+void sync_path(const fs::path& path) {
+  if (::fsync(Descriptor{::open(path.c_str(), O_RDONLY | O_CLOEXEC)}.get()) != 0) {
+    throw_system_error("cannot sync " + path.string());
+  }
+}
+
 // Beside its database, a copy may have one that a leader has sent and that etcd has yet to switch to.
 std::string damage_in(const fs::path& copy) {
+  if (fs::exists(copy / kDamageMark)) return copy.string() + " has other keys than the rest of the store";
   const std::deque<raftpb::Entry> log = read_entries(copy);
   std::string damage = check_against_log(copy / "member/snap/db", Erasures{copy}, log, summarize_log(copy).last.index);
   std::error_code missing;
@@ -103,6 +112,14 @@ std::string Disk::damage() const {
   const Position of_kept = summarize_log(kept()).last;
   if (summarize_log(live()).last > of_kept) return damage_in(live());
   return of_kept == Position{} ? "" : damage_in(kept());
+}
+
+bool Disk::uncompared() const {
+  const fs::path copy = summarize_log(live()).last > summarize_log(kept()).last ? live() : kept();
+  if (!fs::exists(copy / kUncomparedMark)) return false;
+  // A database that was built from the whole log owes nothing to the leader's.
+  const std::deque<raftpb::Entry> log = read_entries(copy);
+  return log.empty() || log.front().index() > 1;
 }
 
 void Disk::set_cluster_id(const std::string& id) {
@@ -191,8 +208,24 @@ void Disk::complete_at(uint64_t index) {
   if (fs::exists(incomplete_mark())) write(incomplete_mark(), absl::StrCat(index, "\n"));
 }
 
+void Disk::expect_copy() {
+  fs::create_directory(live());
+  fs::permissions(live(), fs::perms::owner_all);
+  mark_live(kUncomparedMark);
+}
+
+void Disk::mark_damaged() {
+  mark_live(kDamageMark);
+}
+
+void Disk::mark_live(const char* name) {
+  write(live() / name, "");
+  sync_path(live());
+}
+
 void Disk::finish_joining() {
   sync_log(live());
+  if (fs::remove(live() / kUncomparedMark)) sync_path(live());
   retire_kept();
   remove(incomplete_mark());
 }
@@ -234,9 +267,7 @@ void Disk::remove(const fs::path& file) {
 void Disk::write(const fs::path& file, const std::string& contents) {
   const fs::path draft = directory_ / "draft";
   security::replace_file(draft, contents, security::kPublic);
-  if (::fsync(Descriptor{::open(draft.c_str(), O_RDONLY | O_CLOEXEC)}.get()) != 0) {
-    throw_system_error("cannot sync " + draft.string());
-  }
+  sync_path(draft);
   rename(draft, file);
 }
 

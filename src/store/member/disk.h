@@ -38,10 +38,12 @@ class Disk {
   uint64_t founding_term() const { return read_number(term_file()).value_or(0); }
   bool incomplete() const;
   std::set<uint64_t> replaced_terms() const;
-  // These two are of the better copy. Call them only while etcd is stopped.
+  // These three are of the better copy. Call them only while etcd is stopped.
   LogSummary log() const;
   // What is wrong with its database. Empty: nothing.
   std::string damage() const;
+  // As in a Report.
+  bool uncompared() const;
 
   void set_cluster_id(const std::string& id);
   void set_member_count(uint32_t count);
@@ -60,10 +62,14 @@ class Disk {
 
   // Before etcd joins a store that is in this term: keeps the better copy, and leaves no live one.
   void begin_joining(uint64_t term);
+  // After that. The live copy counts as uncompared until finish_joining().
+  void expect_copy();
   // An incomplete disk is whole once its log has this entry, which is later than any write that it may have lost.
   void complete_at(uint64_t index);
   // Before etcd founds the store: makes the better copy live and wholly committed, in a term no lower than `term`.
   void revive(uint64_t term);
+  // The live copy differs from the other members', which no check of it alone would show. damage() then reports that.
+  void mark_damaged();
   // Once the live copy has caught up, and its database has been found sound.
   void finish_joining();
 
@@ -81,6 +87,8 @@ class Disk {
   static std::optional<uint64_t> read_number(const std::filesystem::path& file);
   LogSummary log_of(const std::filesystem::path& copy) const;
   void set_aside();
+  // Puts an empty file in the live copy, which it then moves with.
+  void mark_live(const char* name);
   // A kept copy that may hold entries which the store lacks is renamed, and left for an operator.
   void retire_kept();
   void remove(const std::filesystem::path& file);

@@ -129,9 +129,13 @@ std::optional<uint64_t> branch_in_use(const Report& self, const Survey& others) 
 }
 
 // A disk of an abandoned branch would outrank the one in use if its terms are higher, so it counts as empty.
-std::pair<Report, Survey> without_abandoned(Report self, Survey others) {
+// An uncompared copy may have come from a member that is damaged, so while there is one it counts as damaged too.
+std::pair<Report, Survey> as_counted(Report self, Survey others) {
   const uint64_t in_use = branch_in_use(self, others).value_or(UINT64_MAX);
-  const auto forget = [&](Report& member) {
+  const auto is_damaged = [&](const Report& each) { return each.damaged() && each.cluster_id() == self.cluster_id(); };
+  const bool any_damaged = count_all(self, others, is_damaged) > 0;
+  const auto discount = [&](Report& member) {
+    if (any_damaged && member.uncompared()) member.set_damaged(true);
     if (branch_of(member.founding_term()) > in_use) member.clear_founding_term();
     if (branch_of(member.last_term()) <= in_use) return;
     member.clear_last_term();
@@ -139,9 +143,9 @@ std::pair<Report, Survey> without_abandoned(Report self, Survey others) {
     member.clear_commit_index();
     member.clear_founding_allowed();
   };
-  forget(self);
+  discount(self);
   for (auto& other : others) {
-    if (other && !is_foreign(*other, self.cluster_id())) forget(*other);
+    if (other && !is_foreign(*other, self.cluster_id())) discount(*other);
   }
   return {self, others};
 }
@@ -187,7 +191,7 @@ Obstacle obstacle_among(const Report& self, const Survey& others) {
 }  // namespace
 
 Obstacle obstacle_to_founding(const Report& self, const Survey& others) {
-  return std::apply(obstacle_among, without_abandoned(self, others));
+  return std::apply(obstacle_among, as_counted(self, others));
 }
 
 bool names_another_cluster(const std::string& disk_id, const std::string& configured_id) {
@@ -196,7 +200,7 @@ bool names_another_cluster(const std::string& disk_id, const std::string& config
 }
 
 uint64_t founding_term(const Report& self, const Survey& others) {
-  const auto counted = without_abandoned(self, others);
+  const auto counted = as_counted(self, others);
   const uint64_t highest = *std::apply(highest_terms, counted).rbegin();
   // A store that is half upgraded goes on counting as its older members do. They cannot store a new range of terms, so
   // what this founder wrote alone in one would outrank a store that they founded later.
@@ -210,7 +214,7 @@ uint64_t founding_term(const Report& self, const Survey& others) {
 }
 
 std::set<uint64_t> terms_to_replace(const Report& self, const Survey& others) {
-  const auto counted = without_abandoned(self, others);
+  const auto counted = as_counted(self, others);
   return std::apply(accepts_loss, counted) ? std::apply(highest_terms, counted) : std::set<uint64_t>{};
 }
 
@@ -224,7 +228,7 @@ uint64_t term_to_store(const Report& self, const Survey& others) {
 }
 
 bool term_is_stored(const Report& founder, const Survey& others) {
-  const Survey counted = without_abandoned(founder, others).second;
+  const Survey counted = as_counted(founder, others).second;
   const size_t stored = count_all(founder, counted, [&](const Report& each) {
     return vouches_for(founder, each) && each.founding_term() >= founder.founding_term();
   });

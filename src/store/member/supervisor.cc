@@ -146,6 +146,7 @@ void Supervisor::begin_waiting() {
   try {
     summary = disk_.log();
     damage = disk_.damage();
+    report.set_uncompared(disk_.uncompared());
     read_marks(report);
   } catch (const std::runtime_error& error) {
     // The others cannot start without its answer.
@@ -274,6 +275,7 @@ void Supervisor::join(const Address& through, const Report& its_report) {
   if (report_->cluster_id() != cluster_id) disk_.end_founding();
   disk_.unsettle();
   disk_.begin_joining(term);
+  disk_.expect_copy();
   disk_.set_cluster_id(cluster_id);
   disk_.add_replaced_terms({its_report.replaced_terms().begin(), its_report.replaced_terms().end()});
   read_marks(*report_);
@@ -347,7 +349,7 @@ void Supervisor::on_status(const etcdserverpb::StatusResponse& status) {
   report_->set_database_bytes(status.dbsize());
   const bool was_serving = settled_ && open_to_clients_;
   if (report_->state() == Report::FOUNDING) finish_founding(status.header().member_id());
-  if (report_->state() != Report::SERVING) finish_joining();
+  if (report_->state() != Report::SERVING && !finish_joining()) return;
   if (now() - started_at_ > kStableAfter) failures_ = 0;
   keep_quorum_large(status);
   if (!open_to_clients_ && redundant_enough(admin_->count_members(), members_.size())) {
@@ -374,15 +376,39 @@ void Supervisor::on_status(const etcdserverpb::StatusResponse& status) {
   }
 }
 
-// A founder has only itself to catch up with, and checked its database while it waited.
-void Supervisor::finish_joining() {
+// A founder has only itself to catch up with, and checked its database while it waited. False: try again.
+bool Supervisor::finish_joining() {
   if (report_->state() == Report::JOINING) {
     const std::string damage = admin_->find_damage(disk_);
     if (!damage.empty()) throw std::runtime_error("the copy that this member was sent is not sound: " + damage);
+    if (!compare_with_others()) return false;
   }
   disk_.finish_joining();
   enter(Report::SERVING);
   check_database_at_ = now() + kCheckDatabaseEvery;
+  return true;
+}
+
+// The record of an erasure has no checksum, and may have gone bad in the leader's file before it was sent here. Throws
+// if this copy differs, and is false if no member that serves could be asked.
+bool Supervisor::compare_with_others() {
+  const Survey survey = reports_.survey();
+  bool any_serves = false;
+  bool differs = false;
+  for (size_t i = 0; i < survey.size(); ++i) {
+    if (survey[i].value_or(Report{}).state() != Report::SERVING) continue;
+    any_serves = true;
+    try {
+      EtcdAdmin other{members_.others[i].for_clients(), credentials_};
+      if (admin_->has_same_keys_as(other)) return true;
+      differs = true;
+    } catch (const std::runtime_error& error) {
+      log::warning("cannot compare copies", {{"member", members_.others[i].name}, {"error", error.what()}});
+    }
+  }
+  if (!differs) return !any_serves;
+  disk_.mark_damaged();
+  throw std::runtime_error("the copy that this member was sent is not sound: it has other keys than the store");
 }
 
 // Three members of five have a quorum of two. With a fourth on the list, even one that is down, a write needs all

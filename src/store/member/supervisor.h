@@ -45,7 +45,8 @@ class Supervisor {
   void start_etcd(const std::vector<std::string>& peer_urls);
   void watch_etcd();
   void on_status(const etcdserverpb::StatusResponse& status);
-  void finish_joining();
+  bool finish_joining();
+  bool compare_with_others();
   void keep_quorum_large(const etcdserverpb::StatusResponse& status);
   void check_database();
   std::vector<std::string> all_peer_urls() const;

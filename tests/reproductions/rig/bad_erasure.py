@@ -1,0 +1,41 @@
+"""A store whose running leader has a bad record of an erasure, which no check has noticed yet."""
+
+import re
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+from rig.cluster import pb, wait
+from rig.store_members import MEMBERS, Stores
+
+ERASURE = b"t\n\5key-2"
+
+
+class BadErasure(Stores):
+    def ask(self, member, method, request):
+        return wait(lambda: self.store_call(self.addresses()[MEMBERS.index(member)], method, request), 60)
+
+    def prepare(self):
+        """Erases key-2, and turns that into key-3 unless --control is given. Returns the leader, and the first other
+        member, which is stopped."""
+        self.await_members()
+        self.cut_power("controller-0")
+        with ThreadPoolExecutor(16) as pool:  # The leader then sends a joiner a snapshot.
+            list(pool.map(lambda _: self.ask("store-0", "KV/Put", pb(f1="age")), range(10200)))
+        for key in ("key-2", "key-3"):
+            assert self.ask("store-0", "KV/Put", pb(f1=key, f2="confirmed"))
+        leader = wait(lambda: next((each for each in MEMBERS if (self.status(each) or {}).get("leads")), None), 30)
+        joiner = next(each for each in MEMBERS if each != leader)
+        assert self.ask(leader, "KV/DeleteRange", pb(f1="key-2"))
+        path = self.data(leader) + "/live/member/snap/db"
+        assert wait(lambda: ERASURE in open(path, "rb").read(), 30)
+        self.cut_power(joiner)
+        if "--control" not in sys.argv:
+            with open(path, "r+b") as database:
+                for found in re.finditer(ERASURE, database.read()):
+                    database.seek(found.end() - 1)
+                    database.write(b"3")
+        return leader, joiner
+
+    def all_have_the_other_key(self):
+        self.await_members(seconds=90)
+        return all(b"confirmed" in self.ask(member, "KV/Range", pb(f1="key-3")) for member in MEMBERS)
