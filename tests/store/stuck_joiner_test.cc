@@ -47,6 +47,13 @@ class MutePeer {
   std::list<asio::ssl::stream<tcp::socket>> callers_;
 };
 
+bool is_free(asio::io_context& io, const member::Address& address) try {
+  const tcp::acceptor listener{io, {asio::ip::make_address(address.ip), address.peer_port}};
+  return true;
+} catch (const boost::system::system_error&) {
+  return false;
+}
+
 TEST(Joiner, StartsOverIfItsEtcdHangs) {
   Cluster cluster{3};
   Client client{cluster.options()};
@@ -68,6 +75,8 @@ TEST(Joiner, StartsOverIfItsEtcdWaitsForAnAnswerThatNeverComes) {
   cluster.kill(0);
   cluster.kill(4);
   cluster.empty_disk(0);
+  // An etcd that is killed may let go of its disk a moment before its ports.
+  ASSERT_TRUE(client.run_until([&] { return is_free(client.io, cluster.address(4)); }));
   MutePeer mute{client.io, cluster, 4};
   cluster.start(0);
   ASSERT_TRUE(client.run_until([&] { return std::filesystem::exists(cluster.disk(0) / "live"); }));
