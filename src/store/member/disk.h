@@ -62,7 +62,7 @@ class Disk {
 
   // Before etcd joins a store that is in this term: keeps the better copy, and leaves no live one.
   void begin_joining(uint64_t term);
-  // After that. The live copy counts as uncompared until finish_joining().
+  // Just before etcd starts to join. The live copy counts as uncompared until finish_joining().
   void expect_copy();
   // An incomplete disk is whole once its log has this entry, which is later than any write that it may have lost.
   void complete_at(uint64_t index);

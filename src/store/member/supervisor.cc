@@ -275,7 +275,6 @@ void Supervisor::join(const Address& through, const Report& its_report) {
   if (report_->cluster_id() != cluster_id) disk_.end_founding();
   disk_.unsettle();
   disk_.begin_joining(term);
-  disk_.expect_copy();
   disk_.set_cluster_id(cluster_id);
   disk_.add_replaced_terms({its_report.replaced_terms().begin(), its_report.replaced_terms().end()});
   read_marks(*report_);
@@ -290,6 +289,7 @@ void Supervisor::join(const Address& through, const Report& its_report) {
   const uint64_t committed = other.progress().raftindex();
   asking_to_join_ = false;
   disk_.complete_at(committed);
+  disk_.expect_copy();
   start_etcd(others);
 }
 

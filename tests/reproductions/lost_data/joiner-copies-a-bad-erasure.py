@@ -9,15 +9,15 @@ from rig.cluster import finish, pb, wait
 def main():
     with BadErasure("--hosts", 1, "--store-members", 3) as c:
         leader, joiner = c.prepare()
-        times = lambda message: len(c.log(joiner, f'"message":"{message}"'))
-        served, failed = times("serving"), times("starting over")
+        times_served = lambda: len(c.log(joiner, '"message":"serving"'))
+        before = times_served()
         c.start(joiner)
-        assert wait(lambda: times("serving") > served or times("starting over") > failed, 60), "it has not joined"
+        assert wait(lambda: times_served() > before or c.log(joiner, "is not sound"), 90), "it has not joined"
         print(c.log(joiner, '"message"')[-1])
         # A controller does this every 30 s. It takes the bad record out of the leader's database.
         assert c.ask(leader, "KV/Put", pb(f1="age"))
         assert c.ask(leader, "KV/Compact", pb(f1=wait(lambda: c.status(leader), 30)["revision"]))
-        assert wait(lambda: times("serving") > served, 90), "the member never serves"
+        assert wait(lambda: times_served() > before, 90), "the member never serves"
         return not c.all_have_the_other_key()
 
 
