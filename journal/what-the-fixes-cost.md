@@ -35,8 +35,9 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 **Formats**
 
 - Values in the store end in a checksum of 12 bytes, which earlier controllers cannot read. Upgrade all controllers together.
-- Members of the store keep a term on disk, and those that an accepted loss has replaced. Upgrade them all before one has to found the store.
+- Members of the store keep a term on disk, and those that an accepted loss has replaced. That guards the store only once all are upgraded.
 - The serial number of a revoked member of the store must be listed on the controllers' machines too.
+- A revoked member is removed from Raft, so the store has one member less until it has a new certificate. Writes then stop for about a second while another restarts its etcd for the revocation.
 - Records, and messages between hosts, have new fields that earlier versions ignore. Peers with the one-time acknowledgment still work.
 
 **Speed**
@@ -45,6 +46,7 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 - A host that is sending wakes up to 100 more times a second.
 - Each new path takes a few more round trips to reach its rate.
 - A member of the store reads its whole database and log when it starts, and the database for up to 2% of the time afterwards.
+- A member that joins lists every key, on its own etcd and on another member's, before it serves.
   After the heaviest load, that adds about 2 s to its start.
 - A full etcd can grow up to 12 MB past its quota.
 

@@ -1,13 +1,22 @@
 // Both ends of the call for a member's report.
 #include "store/member/reports.h"
 
+#include <absl/strings/match.h>
 #include <grpcpp/server_builder.h>
+
+#include <algorithm>
 
 #include "security/grpc.h"
 #include "security/grpc_clock.h"
 #include "store/member/etcd_admin.h"
 
 namespace baton::member {
+namespace {
+
+// Surveys are frequent, and a handshake is costly.
+constexpr Duration kRedialRefusalAfter = 500ms;
+
+}  // namespace
 
 Reports::Reports(const Members& members, const std::filesystem::path& certificates,
                  std::shared_ptr<grpc::ChannelCredentials> credentials, Revoked revoked)
@@ -28,6 +37,11 @@ void Reports::publish(std::optional<Report> report) {
 }
 
 void Reports::set_revoked(Revoked revoked) {
+  // A connection goes on showing the certificates that it was made with, though they may have been replaced since.
+  for (Peer& peer : peers_) {
+    peer.stub.reset();
+    peer.turned_down = false;
+  }
   const std::lock_guard lock{mutex_};
   revoked_ = std::move(revoked);
 }
@@ -38,6 +52,16 @@ bool Reports::is_member(const grpc::AuthContext* other_end) {
   if (!identity || identity->role != security::Role::kStore) return false;
   const std::lock_guard lock{mutex_};
   return !is_revoked_member(revoked_, security::certificate_of(other_end));
+}
+
+bool Reports::is_refused() const {
+  return std::ranges::any_of(peers_, &Peer::refuses);
+}
+
+bool Reports::is_revoked(size_t other) {
+  const Peer& peer = peers_[other];
+  const std::lock_guard lock{mutex_};
+  return peer.turned_down || (!peer.certificate.empty() && is_revoked_member(revoked_, peer.certificate));
 }
 
 grpc::Status Reports::GetReport(grpc::ServerContext* context, const GetReportRequest*, Report* report) {
@@ -53,6 +77,7 @@ grpc::Status Reports::GetReport(grpc::ServerContext* context, const GetReportReq
 void Reports::connect(Peer& peer) {
   peer.channel = eager_channel(peer.address, security::kStoreName, credentials_);
   peer.stub = Member::NewStub(peer.channel);
+  peer.dialled_at = std::chrono::steady_clock::now();
 }
 
 Survey Reports::survey() {
@@ -77,13 +102,29 @@ Survey Reports::survey() {
 
   Survey survey;
   for (size_t i = 0; i < calls.size(); ++i) {
-    const bool answered = calls[i].status.ok() && is_member(calls[i].context.auth_context().get());
+    const bool answered = on_answer(peers_[i], calls[i].status, calls[i].context.auth_context().get());
     survey.push_back(answered ? std::optional{calls[i].report} : std::nullopt);
-    // Between surveys nothing drives a broken channel's attempts to reconnect. One that is only slow is kept, since
-    // a new handshake would be no faster.
-    if (peers_[i].channel->GetState(false) == GRPC_CHANNEL_TRANSIENT_FAILURE) peers_[i].stub.reset();
   }
   return survey;
+}
+
+bool Reports::on_answer(Peer& peer, const grpc::Status& status, const grpc::AuthContext* other_end) {
+  const std::string_view shown = security::certificate_of(other_end);
+  if (!shown.empty()) {
+    peer.certificate = shown;
+    peer.turned_down = false;
+  } else if (absl::StrContains(status.error_message(), security::kServerIsRevoked)) {
+    peer.turned_down = true;
+  }
+  const bool sound = is_member(other_end);
+  peer.refuses = sound && status.error_code() == grpc::StatusCode::PERMISSION_DENIED;
+  // Either end may have a new certificate by now.
+  const bool refusal = peer.refuses || (!sound && !shown.empty());
+  if (refusal && std::chrono::steady_clock::now() > peer.dialled_at + kRedialRefusalAfter) peer.stub.reset();
+  // Between surveys nothing drives a broken channel's attempts to reconnect. One that is only slow is kept, since
+  // a new handshake would be no faster.
+  if (peer.channel->GetState(false) == GRPC_CHANNEL_TRANSIENT_FAILURE) peer.stub.reset();
+  return sound && status.ok();
 }
 
 }  // namespace baton::member

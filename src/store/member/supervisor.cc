@@ -33,6 +33,8 @@ constexpr Duration kCheckDatabaseEvery = 10s;
 constexpr int kRestPerCheck = 50;
 constexpr Duration kRetryCertificateAfter = 1s;
 constexpr Duration kReadRevokedEvery = 1s;
+// Each look is a survey, which a member that is down holds up for a second.
+constexpr Duration kRemoveRevokedEvery = 5s;
 
 Time now() {
   return std::chrono::steady_clock::now();
@@ -109,11 +111,8 @@ void Supervisor::stop_etcd() {
 
 void Supervisor::step() {
   if (!report_) begin_waiting();
-  if (follow_revocations() && etcd_) {
-    // etcd checks a certificate only when a connection is made.
-    etcd_->shut_down();
-    begin_waiting();
-  }
+  // etcd checks a certificate only when a connection is made.
+  if (follow_revocations() && etcd_) restart_etcd();
   if (etcd_) return watch_etcd();
   wait();
 }
@@ -140,12 +139,14 @@ void Supervisor::begin_waiting() {
   Report report;
   report.set_name(members_.self.name);
   report.set_failures(failures_);
+  report.set_stores_terms(true);
   LogSummary summary;
   std::string damage;
   unreadable_ = false;
   try {
     summary = disk_.log();
     damage = disk_.damage();
+    report.set_uncompared(disk_.uncompared());
     read_marks(report);
   } catch (const std::runtime_error& error) {
     // The others cannot start without its answer.
@@ -195,6 +196,8 @@ void Supervisor::check_fitness(const Survey& survey) {
     disk_error_ = "its disk belongs to another cluster than --cluster-id: " + report_->cluster_id();
   } else if (led != survey.end() && is_wrong(led->value().cluster_id())) {
     disk_error_ = "the other members serve another cluster than --cluster-id: " + led->value().cluster_id();
+  } else if (reports_.is_refused()) {
+    disk_error_ = "another member has revoked its certificate, so it needs a new one";
   } else if (now() >= check_disk_at_ &&
              (unreadable_ || obstacle_to_founding(*report_, survey) != Obstacle::kForeignDisk)) {
     uint64_t database_bytes = 0;
@@ -243,8 +246,12 @@ void Supervisor::found(const Survey& survey) {
   enter(Report::FOUNDING);
   for (;; std::this_thread::sleep_for(kAskAboutTermEvery)) {
     const Survey latest = reports_.survey();
-    if (!unchanged(survey, latest) || now() > since_ + kTermPatience) return enter(Report::WAITING);
+    if (!unchanged(survey, latest)) return enter(Report::WAITING);
     if (term_is_stored(*report_, latest)) break;
+    if (now() > since_ + kTermPatience) {
+      log::warning("the store cannot start, since too few members have stored its new term. Check their disks");
+      return enter(Report::WAITING);
+    }
   }
   log::info("founding the store from this member's disk", {{"term", report_->founding_term()}});
   disk_.unsettle();
@@ -272,11 +279,17 @@ void Supervisor::join(const Address& through, const Report& its_report) {
   disk_.add_replaced_terms({its_report.replaced_terms().begin(), its_report.replaced_terms().end()});
   read_marks(*report_);
   asking_to_join_ = true;
-  const std::vector<std::string> others =
-      other.replace_member(settings_.url(members_.self.for_peers()), all_peer_urls());
+  const std::string own_url = settings_.url(members_.self.for_peers());
+  std::vector<std::string> others = other.replace_member(own_url, all_peer_urls());
+  // This member's vote takes the place of the revoked one's. If that one leads, etcd would refuse its snapshot.
+  if (const std::vector<std::string> revoked = revoked_peer_urls(); !revoked.empty()) {
+    others = other.remove_members(revoked, members_.size());
+    std::erase(others, own_url);
+  }
   const uint64_t committed = other.progress().raftindex();
   asking_to_join_ = false;
   disk_.complete_at(committed);
+  disk_.expect_copy();
   start_etcd(others);
 }
 
@@ -336,7 +349,7 @@ void Supervisor::on_status(const etcdserverpb::StatusResponse& status) {
   report_->set_database_bytes(status.dbsize());
   const bool was_serving = settled_ && open_to_clients_;
   if (report_->state() == Report::FOUNDING) finish_founding(status.header().member_id());
-  if (report_->state() != Report::SERVING) finish_joining();
+  if (report_->state() != Report::SERVING && !finish_joining()) return;
   if (now() - started_at_ > kStableAfter) failures_ = 0;
   keep_quorum_large(status);
   if (!open_to_clients_ && redundant_enough(admin_->count_members(), members_.size())) {
@@ -351,6 +364,10 @@ void Supervisor::on_status(const etcdserverpb::StatusResponse& status) {
   if (settled_ && open_to_clients_ && !was_serving) {
     log::info("serving", {{"cluster", report_->cluster_id()}});
   }
+  if (!revoked_.empty() && now() >= remove_revoked_at_) {
+    remove_revoked();
+    remove_revoked_at_ = now() + kRemoveRevokedEvery;
+  }
   if (now() >= reclaim_at_ && store::has_quota_alarm(status)) {
     log::error("the store has reached its quota, and refuses writes. If that lasts, raise --quota on every member",
                {{"bytes", status.dbsize()}, {"bytes_in_use", status.dbsizeinuse()}});
@@ -359,15 +376,39 @@ void Supervisor::on_status(const etcdserverpb::StatusResponse& status) {
   }
 }
 
-// A founder has only itself to catch up with, and checked its database while it waited.
-void Supervisor::finish_joining() {
+// A founder has only itself to catch up with, and checked its database while it waited. False: try again.
+bool Supervisor::finish_joining() {
   if (report_->state() == Report::JOINING) {
     const std::string damage = admin_->find_damage(disk_);
     if (!damage.empty()) throw std::runtime_error("the copy that this member was sent is not sound: " + damage);
+    if (!compare_with_others()) return false;
   }
   disk_.finish_joining();
   enter(Report::SERVING);
   check_database_at_ = now() + kCheckDatabaseEvery;
+  return true;
+}
+
+// The record of an erasure has no checksum, and may have gone bad in the leader's file before it was sent here. Throws
+// if this copy differs, and is false if no member that serves could be asked.
+bool Supervisor::compare_with_others() {
+  const Survey survey = reports_.survey();
+  bool any_serves = false;
+  bool differs = false;
+  for (size_t i = 0; i < survey.size(); ++i) {
+    if (survey[i].value_or(Report{}).state() != Report::SERVING) continue;
+    any_serves = true;
+    try {
+      EtcdAdmin other{members_.others[i].for_clients(), credentials_};
+      if (admin_->has_same_keys_as(other)) return true;
+      differs = true;
+    } catch (const std::runtime_error& error) {
+      log::warning("cannot compare copies", {{"member", members_.others[i].name}, {"error", error.what()}});
+    }
+  }
+  if (!differs) return !any_serves;
+  disk_.mark_damaged();
+  throw std::runtime_error("the copy that this member was sent is not sound: it has other keys than the store");
 }
 
 // Three members of five have a quorum of two. With a fourth on the list, even one that is down, a write needs all
@@ -407,6 +448,43 @@ bool Supervisor::follow_revocations() try {
 } catch (const std::runtime_error& error) {
   log::error("keeping the old list of revoked certificates", {{"error", error.what()}});
   return false;
+}
+
+std::vector<std::string> Supervisor::revoked_peer_urls() {
+  std::vector<std::string> urls;
+  for (size_t i = 0; i < members_.others.size(); ++i) {
+    if (reports_.is_revoked(i)) urls.push_back(settings_.url(members_.others[i].for_peers()));
+  }
+  return urls;
+}
+
+// etcd believes whoever it dials, so a revoked member votes for as long as it is listed. True if none is.
+bool Supervisor::remove_revoked() try {
+  const bool may_remove = may_remove_revoked(*report_, reports_.survey());
+  const std::vector<std::string> revoked = revoked_peer_urls();
+  if (revoked.empty()) return true;
+  const auto left = admin_->remove_members(may_remove ? revoked : std::vector<std::string>{}, members_.size());
+  return std::ranges::find_first_of(left, revoked) == left.end();
+} catch (const std::runtime_error& error) {
+  log::warning("cannot remove a revoked member", {{"error", error.what()}});
+  return false;
+}
+
+// The others may have no quorum without this member, and then it could not join them anew. So etcd keeps its identity.
+// That is safe here alone: the disk has been in this process's hands all along, and is seen to have what etcd had.
+void Supervisor::restart_etcd() {
+  const bool may_resume = settled_ && open_to_clients_ && members_.size() > 1 && remove_revoked();
+  const uint64_t committed = may_resume ? admin_->progress().raftindex() : 0;
+  report_->set_has_leader(false);
+  enter(Report::JOINING);
+  etcd_->shut_down();
+  stop_etcd();
+  if (!may_resume || summarize_log(disk_.live()).last.index < committed || !disk_.damage().empty()) {
+    return begin_waiting();
+  }
+  sync_log(disk_.live());
+  const std::vector<std::string> all = all_peer_urls();
+  start_etcd({all.begin() + 1, all.end()});
 }
 
 void Supervisor::follow_certificates() try {
