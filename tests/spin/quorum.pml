@@ -152,7 +152,8 @@ end:
   :: d_step { is_attached && !confirmed && votes && !has(attended, h) -> attended = attended | one(h) }
   :: d_step { is_attached && !confirmed && !votes && !has(attended_blank, h) && (!has(runs, h) || store.owner == h) ->
               attended_blank = attended_blank | one(h) }
-  :: d_step { is_attached && confirmed && store.asked && has(store.voters | store.next, h) && !has(store.synced, h) ->
+  :: d_step { is_attached && confirmed && store.asked && !has(store.synced, h) &&
+              (has(store.voters | store.next, h) || (count(store.voters) == 2 && store.taken && store.owner == h)) ->
               store.synced = store.synced | one(h); remembers = remembers | one(h);
 #ifndef NO_SYNC
               when(asked_beyond, beyond = beyond | one(h))
@@ -231,9 +232,10 @@ end:
               when(store.next && have_witnessed(store.next),
                    store.voters = store.next; store.next = 0; note_change());
               when(!store.next, store.asked = false; store.synced = 0; asked_beyond = false) }
-  /* In a pair, the host that is to run the VM is witness enough. */
-  :: d_step { confirmed && store.taken && count(store.voters) == 2 && !store.next && has(store.synced, store.owner) ->
-              write(); store.taken = false; store.asked = false; store.synced = 0; asked_beyond = false }
+  /* One of a pair and the host that is to run the VM, which may be the same, are witness enough. */
+  :: d_step { confirmed && store.taken && count(store.voters) == 2 && (store.synced & store.voters) != 0 &&
+              has(store.synced, store.owner) ->
+              write(); store.taken = false }
   :: d_step { restarts < RESTARTS -> restarts++; write(); begin_timeline() }
   :: d_step { !copied -> copied = true; copy_disk(spare, store) }
   :: d_step { written -> rolled_back = true; written = false; asked_beyond = false; copy_disk(store, spare);

@@ -204,6 +204,8 @@ def test_the_model_of_lost_records_takes_its_rare_steps(search, steps, bounds):
 QUORUM_BOUNDS = {
     "a pair": "HOSTS=2",
     "a pair, with migrations": "HOSTS=2 WITNESSED_MIGRATIONS",
+    "a pair that a third joins": "HOSTS=3 KNOWN=2 FENCES=1 WIPES=0 WITNESSED_MIGRATIONS",
+    "a pair that a third joins, with lost disks": "HOSTS=3 KNOWN=2 FENCES=1 CHOICES=0 WITNESSED_MIGRATIONS",
     "three, with lost disks": "HOSTS=3 FENCES=2 CHOICES=0",
     "three, with new voters": "HOSTS=3 FENCES=2 WIPES=0",
     "three, with removed hosts wiped": "HOSTS=3 FENCES=2 CHOICES=0 REMOVALS REMOVED_ARE_WIPED",
