@@ -51,7 +51,8 @@ absl::Status check_adoptable(const Context& context, const Reports& reports, con
   if (vm->owner->name != host && copy.given_up()) {
     return refused("that copy gave the VM up, which is now on host {}; `baton vm end` it", vm->owner->name);
   }
-  if (vm->owner->name != host && vm->owner->up()) {
+  const bool owner_waits = !vm->record.has_attempt() && !wait_to_start_adopted(vm->record, context).empty();
+  if (vm->owner->name != host && vm->owner->up() && !owner_waits) {
     return refused(
         "{0} is recorded on host {1}, which is up. If that has just gone, repeat this once it is unreachable. If it "
         "runs another copy, either end this one, or delete {0} and then adopt this one",

@@ -4,6 +4,7 @@
 #include <absl/strings/numbers.h>
 
 #include "control/keys.h"
+#include "control/unrecorded.h"
 #include "migration/record.h"
 
 namespace baton::control {
@@ -39,9 +40,13 @@ uint64_t next_run(const cluster::HostRecord& record, Context& context) {
          context.new_id() % kLargestStepBetweenRuns;
 }
 
+bool may_not_start(const cluster::VmRecord& record, Revision revision, const Context& context) {
+  return context.holds_start(record, revision) || !wait_to_start_adopted(record, context).empty();
+}
+
 bool must_wait(const cluster::Change& change, const cluster::VmRecord& record, Revision revision,
                const Context& context) {
-  if (change.kind() == cluster::Change::RECOVER) return context.holds_start(record, revision);
+  if (change.kind() == cluster::Change::RECOVER) return may_not_start(record, revision, context);
   // A VM that moved to a host with no controller could confirm none of its guest's writes. The source will ask again.
   return change.kind() == cluster::Change::ARM &&
          context.fleet.unreachable_hosts().contains(record.attempt().destination());
@@ -84,7 +89,7 @@ cluster::RecordView record_view(const std::string& vm, const cluster::VmRecord* 
   view.set_predates_restore(record && !context.is_current(*record));
   if (!record || view.predates_restore()) return view;
   *view.mutable_record() = *record;
-  view.set_start_held(context.holds_start(*record, revision));
+  view.set_start_held(may_not_start(*record, revision, context));
   // The planner writes this into the record, but there may be none for a while.
   const Migration* migration = context.fleet.migration(record->attempt().migration());
   if (migration && context.fleet.is_dropped_by_its_drain(migration->stored())) {
@@ -117,6 +122,7 @@ void HostWrites::register_run(const cluster::Hello& hello, std::function<void()>
   const cluster::StorePosition& present = context_.store.position();
   record.set_run(next_run(record, context_));
   record.set_run_timeline(present.timeline());
+  if (record.fenced() || hello.seen().timeline() == 0) record.set_fresh_run(record.run());
   const bool holds_nothing = hello.has_processes() && hello.processes() == 0;
   if (holds_nothing || present.earlier_generations().empty()) record.set_generation(present.generation());
   record.set_fenced(false);

@@ -47,6 +47,26 @@ bool is_well_formed(const cluster::Copy& copy) {
                             fits_journal(copy.snapshot(), copy.spec())));
 }
 
+bool rests_on_owners_word(const cluster::VmRecord& record) {
+  return record.has_adopted() && record.adopted().host() == record.owner();
+}
+
+std::string wait_for_rivals(const cluster::VmRecord& record, bool needs_every_report, const Context& context) {
+  for (const auto& [host, copy] : unrecorded_copies_of(record.name(), context)) {
+    const bool may_run = copy->silent() || (copy->vm_id() == record.id() && !copy->given_up());
+    // Or any host that is ever taken over could pin every VM that has not moved since the last restore.
+    if (!copy->in_first_report()) continue;
+    if (host == record.owner() || !may_run || !still_counts(host, *copy, context)) continue;
+    return fmt::format("waiting for an operator, since {} may be running on both {} and {}: {}", record.name(),
+                       record.owner(), host, advice_on(host, *copy, context));
+  }
+  if (!needs_every_report || context.fleet.unaccounted_hosts().empty()) return "";
+  return fmt::format(
+      "waiting for host {} to say which VMs it runs, since the store was restored; if it is powered off, fence it, "
+      "even if the backup has it as fenced",
+      *context.fleet.unaccounted_hosts().begin());
+}
+
 }  // namespace
 
 const google::protobuf::RepeatedPtrField<cluster::Copy>& unrecorded_on(const Host& host, const Context& context) {
@@ -86,21 +106,16 @@ bool may_have_rival_copy(const std::string& vm, const Context& context) {
 }
 
 std::string wait_for_rival_copies(const cluster::VmRecord& record, const Context& context) {
-  if (!record.has_adopted() || record.adopted().host() != record.owner()) return "";
-  for (const auto& [host, copy] : unrecorded_copies_of(record.name(), context)) {
-    const bool may_run = copy->silent() || (copy->vm_id() == record.id() && !copy->given_up());
-    // Or any host that is ever taken over could pin every VM that has not moved since the last restore.
-    if (!copy->in_first_report()) continue;
-    if (host == record.owner() || !may_run || !still_counts(host, *copy, context)) continue;
-    return fmt::format("waiting for an operator, since {} may be running on both {} and {}: {}", record.name(),
-                       record.owner(), host, advice_on(host, *copy, context));
-  }
+  if (!rests_on_owners_word(record)) return "";
   const bool is_down = context.fleet.fenced_hosts().contains(record.owner()) || !record.start_failures().empty();
-  if (!is_down || context.fleet.unaccounted_hosts().empty()) return "";
-  return fmt::format(
-      "waiting for host {} to say which VMs it runs, since the store was restored; if it is powered off, fence it, "
-      "even if the backup has it as fenced",
-      *context.fleet.unaccounted_hosts().begin());
+  return wait_for_rivals(record, is_down, context);
+}
+
+std::string wait_to_start_adopted(const cluster::VmRecord& record, const Context& context) {
+  const Host* owner = rests_on_owners_word(record) ? context.fleet.host(record.owner()) : nullptr;
+  const uint64_t last_held_by = std::max({record.adopted().run(), record.epoch_run(), record.running_run()});
+  if (!owner || owner->record.run() == last_held_by) return "";
+  return wait_for_rivals(record, owner->record.fresh_run() > last_held_by, context);
 }
 
 absl::Status check_all_reported(bool for_a_name, const Context& context, const Reports& reports) {

@@ -24,6 +24,9 @@ bool may_have_rival_copy(const std::string& vm, const Context& context);
 // while another lists the VM; nor may it be started elsewhere while a host has yet to report. Says what that waits for;
 // empty if nothing.
 std::string wait_for_rival_copies(const cluster::VmRecord& record, const Context& context);
+// Nor may a later run of that host start it, which could be an honest one. It waits for hosts that have yet to report
+// only if the machine may have been installed afresh, so that a plain reboot needs no operator.
+std::string wait_to_start_adopted(const cluster::VmRecord& record, const Context& context);
 // Refuses, naming them, while there are hosts that may hold VMs which no list has. A fence from before the restore is
 // trusted only `for_a_name`.
 absl::Status check_all_reported(bool for_a_name, const Context& context, const Reports& reports);

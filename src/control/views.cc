@@ -135,6 +135,8 @@ v1::Vm Views::of(const Vm& vm) const {
                                         : rivals);
   } else if (!vm.owner->up() && !vm.record.owner().empty()) {
     view.set_waiting_for(waiting_for_host(vm.owner->name, "return"));
+  } else if (std::string wait = wait_to_start_adopted(vm.record, context_); !wait.empty()) {
+    view.set_waiting_for(std::move(wait));
   } else if (!vm.record.start_failures().empty()) {
     view.set_waiting_for(migration::describe(*vm.record.start_failures().rbegin()));
   } else {
@@ -172,6 +174,7 @@ std::string Views::wait_of(const Migration& migration, const Vm& vm) const {
     return progress.attempt() == vm.record.attempt().number() ? progress.waiting_for()
                                                               : "waiting for its hosts to begin";
   }
+  if (std::string wait = wait_to_start_adopted(vm.record, context_); !wait.empty()) return wait;
   if (vm.record.epoch_run() == 0 || migration.record.restarts()) return "waiting for the VM to boot";
   if (std::string wait = wait_for_rival_copies(vm.record, context_); !wait.empty()) return wait;
   if (std::string wait = migration.record.pinned() ? "" : wait_for_room(vm); !wait.empty()) return wait;

@@ -75,6 +75,7 @@ void adopt(cluster::VmRecord& record, const std::string& host, uint64_t run, con
   record.mutable_adopted()->set_host(host);
   record.mutable_adopted()->set_lineage(copy.lineage());
   record.mutable_adopted()->set_epoch(copy.epoch());
+  record.mutable_adopted()->set_run(run);
   *record.mutable_forebears() = copy.forebears();
   if (record.forebears_size() >= kForebearsKept) record.mutable_forebears()->DeleteSubrange(0, 1);
   journal::Forebear& forebear = *record.add_forebears();

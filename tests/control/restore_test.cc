@@ -942,6 +942,61 @@ TEST_F(RestoreTest, AnAdoptedVmLeavesItsFencedHostOnlyOnceEveryHostHasReportedAn
   EXPECT_EQ(record("vm").owner(), "b");
 }
 
+TEST_F(RestoreTest, ALaterRunDoesNotStartAnAdoptedVmWhileAnotherHostRunsIt) {
+  host("c").lists = false;
+  restore();
+  list_copy("a");
+  host("c").lists = true;
+  list_copy("c");
+  EXPECT_TRUE(recovers()) << "the run that supplied the copy may";
+  host("a").copies.Clear();
+  reboot_owner();
+  EXPECT_FALSE(recovers());
+  EXPECT_TRUE(host("a").views["vm"].start_held());
+  EXPECT_THAT(vm().waiting_for(), HasSubstr("`baton vm adopt vm --on c`"));
+  EXPECT_FALSE(recover().ok());
+
+  EXPECT_TRUE(adopt("c").ok());
+  list_copy("c");
+  EXPECT_EQ(record("vm").adopted().host(), "c");
+}
+
+TEST_F(RestoreTest, AnAdoptedVmWaitsForEveryReportAfterItsHostWasWipedButNotAfterAReboot) {
+  host("c").lists = false;
+  restore();
+  list_copy("a");
+  host("a").copies.Clear();
+  reboot_owner();
+  EXPECT_TRUE(recovers());
+
+  host("a").position.Clear();
+  reboot_owner();
+  EXPECT_FALSE(recovers());
+  reboot_owner();
+  EXPECT_FALSE(recovers());
+  EXPECT_THAT(vm().waiting_for(), HasSubstr("host c to say which VMs it runs"));
+
+  host("c").lists = true;
+  host("c").list_copies();
+  wait(1s);
+  EXPECT_TRUE(recovers());
+}
+
+TEST_F(RestoreTest, AnAdoptedVmWaitsForEveryReportWhenItsFencedHostReturns) {
+  host("c").lists = false;
+  restore();
+  list_copy("a");
+  host("a").copies.Clear();
+  fence("a");
+  reboot_owner();
+  wait(5s);
+  EXPECT_FALSE(recovers());
+  host("c").lists = true;
+  host("c").list_copies();
+  wait(1s);
+  EXPECT_TRUE(recovers());
+}
+
 TEST_F(RestoreTest, ACopyThatAHostListsOnlyAfterItsFirstReportKeepsNoVmFromMoving) {
   restore();
   list_copy("a");

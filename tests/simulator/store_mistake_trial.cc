@@ -192,6 +192,11 @@ class StoreMistakeTrial {
     const bool is_down =
         (owner != world_.records.hosts.end() && owner->second.fenced()) || !record.start_failures().empty();
     const auto lists_it = [&](const Host& host) { return host.away() && listed_by(host.name()).contains(vm.value); };
+    // So may a later run of that host have to leave it stopped.
+    const uint64_t held_by = std::max({record.adopted().run(), record.epoch_run(), record.running_run()});
+    if (owner != world_.records.hosts.end() && owner->second.run() != held_by) {
+      if (owner->second.fresh_run() > held_by ? unheard : std::ranges::any_of(world_.hosts, lists_it)) return true;
+    }
     return named || (is_down ? unheard : !migration.empty() && std::ranges::any_of(world_.hosts, lists_it));
   }
 
