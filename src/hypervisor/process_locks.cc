@@ -26,6 +26,9 @@ constexpr off_t kNoVmsByte = -1;
 // Far more than a host has processes. Each takes longer to list than the last, and any account can add to them.
 constexpr size_t kMostLocksListed = 20'000;
 
+// The kernel gives out its list a page at a time, and skips a line if an earlier one has gone meanwhile.
+constexpr int kReadingsOfAllLocks = 3;
+
 // A length of 0 reaches to the end of the file.
 struct Range {
   off_t start = 0;
@@ -152,9 +155,11 @@ void ProcessLocks::lock_as_agent(uint32_t lock_id) {
   unlock();
   lock_id_ = lock_id;
   for (const Descriptor& file : files_) lock_byte(file, agent_byte(lock_id));
+  locked_ = true;
 }
 
 void ProcessLocks::unlock() {
+  locked_ = false;
   for (const Descriptor& file : files_) set_lock(file, F_UNLCK, {});
 }
 
@@ -172,6 +177,33 @@ std::vector<Descriptor> ProcessLocks::lock_for(const VmName& vm) const {
 size_t ProcessLocks::count_others(uint32_t lock_id, const std::vector<VmName>& known) const {
   std::set<off_t> bytes;
   for (const Descriptor& file : files_) add_locked_bytes(file, {agent_byte(lock_id), kBytesForEachHost}, bytes);
+  for (const VmName& vm : known) bytes.erase(vm_byte(lock_id, vm));
+  return bytes.size();
+}
+
+size_t ProcessLocks::count_others_anywhere(uint32_t lock_id, const std::vector<VmName>& known) const {
+  if (const size_t others = count_others(lock_id, known); others > 0) return others;
+  std::set<off_t> bytes;
+  std::set<std::string> agents_files;
+  for (int reading = 0; reading < kReadingsOfAllLocks; ++reading) {
+    const auto lines = lines_after("/proc/locks", "");
+    if (!lines) return 1;
+    for (const std::string& line : *lines) {
+      // 7: OFDLCK ADVISORY READ -1 MAJOR:MINOR:INODE FIRST LAST
+      std::istringstream words{line};
+      std::string skipped;
+      std::string kind;
+      std::string file;
+      off_t first = 0;
+      off_t last = 0;
+      if (!(words >> skipped >> kind >> skipped >> skipped >> skipped >> file >> first >> last)) continue;
+      if (kind != "OFDLCK" || first != last || last / kBytesForEachHost != lock_id) continue;
+      bytes.insert(last);
+      if (last == agent_byte(lock_id)) agents_files.insert(file);
+    }
+  }
+  // By their number, since some filesystems name a file otherwise there than to fstat.
+  if (locked_ && lock_id_ == lock_id && agents_files.size() <= files_.size()) bytes.erase(agent_byte(lock_id));
   for (const VmName& vm : known) bytes.erase(vm_byte(lock_id, vm));
   return bytes.size();
 }

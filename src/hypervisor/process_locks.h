@@ -32,6 +32,9 @@ class ProcessLocks {
   std::vector<Descriptor> lock_for(const VmName& vm) const;
   // How many locks under this id belong neither to this agent nor to one of these VMs.
   size_t count_others(uint32_t lock_id, const std::vector<VmName>& known) const;
+  // The same, on any file of the machine: /proc/locks lists even those of a container that has no file in common with
+  // us.
+  size_t count_others_anywhere(uint32_t lock_id, const std::vector<VmName>& known) const;
 
   // Any account can take a lock, and the kernel does not say whose it is. But /proc shows those of one's own user.
   // This names that user, and the namespaces that decide what it shows. Empty if /proc may hide some.
@@ -42,6 +45,7 @@ class ProcessLocks {
  private:
   std::vector<Descriptor> files_;
   uint32_t lock_id_ = 0;
+  bool locked_ = false;
 };
 
 }  // namespace baton::hypervisor

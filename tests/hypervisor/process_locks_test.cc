@@ -3,6 +3,7 @@
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
@@ -59,6 +60,24 @@ TEST_F(Locks, AProcessIsCountedHoweverFewDescriptorsAreLeft) {
     EXPECT_EQ(agent.count_others_in_scope(id, {}), 1) << left << " left";
   }
   ::setrlimit(RLIMIT_NOFILE, &before);
+}
+
+TEST_F(Locks, AProcessIsCountedAlthoughItHasNoFileInCommonWithTheAgent) {
+  const VmName vm{"hidden"};
+  const off_t vms_byte = byte_of(agent.lock_for(vm).front());
+  const Descriptor file{::memfd_create("of another container", MFD_CLOEXEC)};
+  const auto lock = [&](off_t byte) {
+    struct flock lock = {.l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = byte, .l_len = 1};
+    return ::fcntl(file.get(), F_OFD_SETLK, &lock) == 0;
+  };
+  EXPECT_EQ(agent.count_others_anywhere(id, {}), 0);
+  ASSERT_TRUE(lock(vms_byte));
+  EXPECT_EQ(agent.count_others_anywhere(id, {}), 1);
+  EXPECT_EQ(agent.count_others_anywhere(id, {vm}), 0);
+  EXPECT_EQ(agent.count_others_anywhere(id + 1, {}), 0);
+  const off_t agents_byte = off_t{id} << 30;
+  ASSERT_TRUE(lock(agents_byte));
+  EXPECT_EQ(agent.count_others_anywhere(id, {vm}), 1);
 }
 
 TEST_F(Locks, ALongLockThatStartsAtAKnownVmsByteHidesNoOtherVm) {

@@ -16,7 +16,7 @@ class LinuxMachine final : public Machine {
   void lock(uint32_t lock_id) override;
   void unlock() override { hypervisor_.locks().unlock(); }
   size_t count_other_processes(uint32_t lock_id) const override {
-    return hypervisor_.locks().count_others(lock_id, hypervisor_.vms());
+    return hypervisor_.locks().count_others_anywhere(lock_id, hypervisor_.vms());
   }
   size_t count_other_processes_in_scope(uint32_t lock_id) const override {
     return hypervisor_.locks().count_others_in_scope(lock_id, hypervisor_.vms());
