@@ -10,9 +10,11 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
   three that are lost together need an operator.
 - After a restore, one host that is away and not fenced holds up every recovery, every new name, the VMs of fenced hosts, and the
   deletion of a VM that has not been found. Drains come back paused.
+  It also holds up the VMs of a host that returns from a fence or with an empty disk. A VM that two hosts list is not started again.
 - A migration's first pause waits for a majority of the voters to sync, and so does a start on another host, or a new VM's first.
   While most are away, no VM moves, and a new one needs `--name-is-new`.
-- An agent in a container with a time namespace of its own needs a fence to take over from one outside, or from an earlier version.
+- An agent in a container with a time namespace of its own needs a fence to take over from one outside.
+- An agent that is forbidden to read `/proc/locks` needs a fence after a restore, or a change of its user or container.
 - A fence waits until its host is unreachable.
 - A store whose newest disk is missing waits for it, or for `--accept-data-loss`. So does one with a single copy of three left,
   even if the third member had yet to get its first ([why](bugs/power-loss-test-left-one-copy-of-three.md)).

@@ -15,8 +15,6 @@ The reproduction `container-takes-a-rebooted-hosts-name` shows it, and so does
 `ARebootIsNoProofWhereAContainerCouldHideARunThatTheStoreHasLost`. The simulator now draws such clones whatever the store has lost.
 
 **Cost.** Such a host needs a fence when it first enters the container, and after a reboot that comes with an empty disk or a restore.
-Records of earlier versions count as outside.
 
-**What is left.** Within one boot, two containers can each share a different file with an earlier one, and none with each other. If the
-store loses the run of the first, it lets the second in. Closing that would take a fence whenever such a host's agent restarts after a
-restore, although its VMs are well. We did not try it.
+This left [two other ways to hide a VM](restore-hides-a-containers-vm.md), and [locked out upgraded agents](upgrade-locks-a-container-out.md).
+Those are fixed.

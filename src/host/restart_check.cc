@@ -86,12 +86,13 @@ std::string RestartCheck::find_obstacle(const cluster::Challenge& challenge) {
   }
   // The locks count after a reboot too, since a store that was restored may not know of a run in this boot.
   const bool rebooted = !same_kernel && hardware == Hardware::kSame;
-  // But they need not show from one side of an isolated container to the other. So a host enters one only by a fence,
-  // and from then on a reboot is proof only if the store has lost no run.
+  // But only /proc/locks shows them from one side of an isolated container to the other, and a sandbox may hide that.
+  // So a host enters one only by a fence, and from then on a reboot is proof only if the store has lost no run.
   if (rebooted && earlier.isolated() && challenge.may_lack_later_run()) {
     return ask_for_a_fence(challenge, "the store may have lost a later run, whose locks a container would hide");
   }
-  if ((rebooted || !common_files.empty()) && here_.isolated() && !earlier.isolated()) {
+  const bool was_outside = earlier.has_isolated() && !earlier.isolated();
+  if ((rebooted || !common_files.empty()) && here_.isolated() && was_outside) {
     return ask_for_a_fence(challenge, "it is in a container whose locks a later agent might not see");
   }
   if (rebooted || !common_files.empty()) return take_locks(same_scope);

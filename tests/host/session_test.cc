@@ -121,5 +121,26 @@ TEST(RestartCheck, ARebootIsNoProofWhereAContainerCouldHideARunThatTheStoreHasLo
   }
 }
 
+TEST(RestartCheck, AnAgentInAContainerTakesOverFromAnOlderVersionOnceItsLocksAreFree) {
+  for (const bool reboots : {false, true}) {
+    simulator::Machine machine;
+    machine.install("serial");
+    machine.description.set_isolated(true);
+    cluster::Challenge challenge;
+    challenge.set_revision(1);
+    *challenge.mutable_machine() = machine.describe();
+    challenge.mutable_machine()->clear_isolated();
+    if (reboots) machine.reboot();
+    size_t others = 1;
+    machine.count_others = [&](uint32_t /*lock_id*/) { return others; };
+    RestartCheck check{machine, /*lock_id=*/1};
+    check.examine(challenge);
+    EXPECT_NE(check.obstacle(), "");
+    others = 0;
+    check.examine(challenge);
+    EXPECT_EQ(check.obstacle(), "");
+  }
+}
+
 }  // namespace
 }  // namespace baton::host

@@ -21,6 +21,7 @@ struct Machine final : host::Machine {
     description.set_boot_id(serial);
     description.clear_lock_files();
     description.add_lock_files("kernel");
+    description.set_isolated(false);
   }
 
   cluster::Machine description;
