@@ -16,6 +16,8 @@ from support.rogue_host import RogueHost
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="namespaces need root")
 # Runs a program where it shares no lock with the processes outside.
 ISOLATED = ("unshare", "--fork", "--map-root-user", "--time")
+# As on another kernel, no lock of this one shows.
+ELSEWHERE = (*ISOLATED, "--mount", "sh", "-c", 'mount --bind /dev/null /proc/locks && exec "$@"', "sh")
 
 
 def create_db(cluster):
@@ -151,7 +153,7 @@ def test_an_agent_that_cannot_see_the_locks_does_not_take_them_to_be_free(cluste
 def test_an_exact_copy_of_a_machine_does_not_displace_an_agent_that_is_connected(cluster):
     move_to_machine(cluster, boot="1", uuid="a")
     create_db(cluster)
-    with clone(cluster, {"boot": "2", "uuid": "a"}, ISOLATED):
+    with clone(cluster, {"boot": "2", "uuid": "a"}, ELSEWHERE):
         refusal(cluster, "still connected")
         assert not cluster.vm_processes("clone")
 
