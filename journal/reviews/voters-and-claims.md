@@ -49,7 +49,7 @@ begins with "-", which nobody can lift.
   That is the new rule, and is judged from the store's entries and the world's hosts. The liar is fenced before a move only if it lists that VM. No check of safety changed.
   The same range lets the simulator draw containers that it used to avoid, which is stricter. 1,500 such seeds pass.
 - The mutant `any_attempt_prevents_an_adoption`. The edit and the expected failure are the same, and the 1,500 seeds begin with the old 300. It is caught by
-  23 of them at 5954f3c, and by 28 at fe4861b, where the sound program fails on none. The first 300 have 2 and 5 of those, so the old number would pass at both, and the new one hides no
+  23 of them at 07c4338, and by 28 at 56b6c38, where the sound program fails on none. The first 300 have 2 and 5 of those, so the old number would pass at both, and the new one hides no
   failure there. At that rate 300 seeds would miss it after about one change in a hundred, so more are right.
 
 ## Since
