@@ -13,6 +13,7 @@ the branch that they are on is the one in use, and a disk of a higher one counts
 That alone would lose writes when a member that lagged through an accepted loss meets one old disk. So a member that has stored the
 founder's term counts for the new branch. And the founder records the terms of the disks that it saw, in the file `replaced-terms`,
 which joiners copy. Such disks outvote it only if one of them has taken part in a later founding.
+[Two](unfinished-founding-lets-an-abandoned-store-win.md) [later](abandoned-store-outranks-one-that-never-stopped.md) fixes narrowed this.
 
 The script shows it. So do `AcceptedLossTest.ADiskOfTheStoreThatWasAbandonedLosesNoWriteOfTheOneInUse`, and
 `MemberRules.ADiskOfAnAbandonedStoreCountsAsEmpty` with the test after it.

@@ -11,4 +11,5 @@ and the watchdog acts that much sooner.
 
 **Test.** The script of this name.
 
-**Cost.** A VM with 256 devices needs a budget of 29 ms or more, even if they share its process.
+**Cost.** A VM with 256 devices is refused a budget under 29 ms, even if they share its process. With 256 processes and 30 ms,
+every pause was undone in three runs of three, where the VM used to move.

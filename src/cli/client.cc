@@ -108,6 +108,7 @@ void Client::retry(const std::function<grpc::Status(Stub&, grpc::ClientContext&)
   Duration allowed = kFirstTry;
   // The last reason that a controller gave for asking again.
   std::string said;
+  bool one_ran_out = false;
   for (size_t tries = 1;; ++tries) {
     const std::string& address = controllers_[current_];
     grpc::ClientContext context;
@@ -132,7 +133,8 @@ void Client::retry(const std::function<grpc::Status(Stub&, grpc::ClientContext&)
                       "they run, and that --controllers and --certs are this cluster's",
                       patience_ > 0s ? "within " + to_string(patience_) : "at once", address, status.error_message()));
     }
-    if (round_over && status.error_code() == grpc::DEADLINE_EXCEEDED) allowed *= 2;
+    one_ran_out |= status.error_code() == grpc::DEADLINE_EXCEEDED;
+    if (round_over && std::exchange(one_ran_out, false)) allowed *= 2;
     if (round_over || hint) std::this_thread::sleep_for(std::min(hint.value_or(kBetweenRounds), left()));
   }
 }

@@ -57,8 +57,13 @@ absl::StatusOr<Calls::Write> plan_revoke(const Context& context, const Caller& c
   record.set_name(request.name());
   record.set_reason(request.reason());
   record.set_revoked_by(caller.value);
-  // The time tells it from other revocations of that name, and other hosts' lists may have this one.
-  record.set_revoked_at(present ? present->record.revoked_at() : context.wall_ms());
+  // The time tells it from other revocations of that name. Other hosts' lists may have the one that it replaces, either
+  // as revoked or as lifted, so that one ends here.
+  record.set_revoked_at(context.wall_ms());
+  if (present) {
+    record.set_revoked_at(std::max(record.revoked_at(), present->record.revoked_at() + 1));
+    write.transaction.puts.push_back({keys::kLifted + revocation_line(present->record), "lifted"});
+  }
   swap_in(write.transaction, keys::kRevocation + request.name(), present ? present->revision : 0, record);
   return unless_overtaken(std::move(write), {"revocation " + request.name()}, revision_seen(request.etag(), context),
                           context.fleet);

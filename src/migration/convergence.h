@@ -41,7 +41,7 @@ class Convergence {
   Duration guest_lost() const { return guest_lost_; }
 
  private:
-  void await_arming(const Situation& situation, Demand& demand, Actions& actions);
+  void stand_by(Time since, const Situation& situation, Demand& demand, Actions& actions);
   bool reservation_is_ready(const Situation& situation, Hold hold) const;
   void watch_for_stall(const Situation& situation, bool converged);
   bool stalled(const Situation& situation) const;
@@ -60,6 +60,7 @@ class Convergence {
   Time link_idle_since_{};
   std::optional<Time> too_far_since_;
   std::optional<Time> awaits_arming_since_;
+  std::optional<Time> kept_quiet_since_;
 
   uint32_t throttle_ = 0;
   Time throttle_counted_to_{};

@@ -56,8 +56,9 @@ std::optional<cluster::Ending> refuse_slow_devices(const Situation& situation) {
   if (const Duration least = 3 * devices.time_to_reach(); !situation.fits(least)) {
     return failed_ending(
         v1::REASON_PAUSE_BUDGET, Retry::kUseless,
-        fmt::format("it takes {} to have {} devices stop and run again, and the budget is {}, less a fifth to spare",
-                    to_string(least), devices.all().size(), to_string(situation.limits.pause_budget)),
+        fmt::format(
+            "{} is set aside to have {} devices stop and run again, and the budget is {}, less a fifth to spare",
+            to_string(least), devices.all().size(), to_string(situation.limits.pause_budget)),
         fmt::format("allow a pause of {}", to_string(4 * least)));
   }
   const auto load_of = [](const DeviceWatch::Device& device) {

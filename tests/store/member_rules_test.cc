@@ -143,6 +143,35 @@ TEST(MemberRules, ADiskOfAnAbandonedStoreCountsAsEmpty) {
   }
 }
 
+TEST(MemberRules, DisksThatAnAcceptedLossNeverSawOutvoteIt) {
+  const Report last = allowed(of("x", waiting("c", 3 * kTermsPerFounding + 2, 9)));
+  const Survey empty = {waiting("a"), waiting("b")};
+  Report accepted = of("x", waiting("c", founding_term(last, empty), 20));
+  for (const uint64_t term : terms_to_replace(last, empty)) accepted.add_replaced_terms(term);
+  const Report a = of("x", waiting("a", 3 * kTermsPerFounding + 2, 12));
+  const Report b = of("x", waiting("b", 3 * kTermsPerFounding + 2, 12));
+  EXPECT_FALSE(should_found(accepted, {a, b}));
+  EXPECT_TRUE(should_found(a, {b, accepted}));
+}
+
+TEST(MemberRules, ATermThatWasOnlyAnnouncedReplacesNoStoreThatIsLaterFoundedWithIt) {
+  Report sick = of("x", waiting("a", 3 * kTermsPerFounding + 2, 9));
+  sick.set_unfit(true);
+  Report last = allowed(of("x", waiting("c", 3 * kTermsPerFounding + 2, 9)));
+  last.set_founding_term(4 * kTermsPerFounding);
+  Report accepted = of("x", waiting("c", founding_term(last, {sick, waiting("b")}), 20));
+  for (const uint64_t term : terms_to_replace(last, {sick, waiting("b")})) accepted.add_replaced_terms(term);
+  const Report a = of("x", waiting("a", 4 * kTermsPerFounding + 1, 12));
+  const Report b = of("x", waiting("b", 4 * kTermsPerFounding + 1, 12));
+  EXPECT_FALSE(should_found(accepted, {a, b}));
+  EXPECT_TRUE(should_found(a, {b, accepted}));
+
+  Report old = of("x", waiting("b", 3 * kTermsPerFounding + 2, 9));
+  old.set_founding_term(4 * kTermsPerFounding);
+  sick.set_unfit(false);
+  EXPECT_TRUE(should_found(accepted, {sick, old}));
+}
+
 TEST(MemberRules, DisksThatAnAcceptedLossReplacedOutvoteItOnlyIfTheyHaveFoundedAStoreSince) {
   Report lagging = of("x", waiting("a", 3 * kTermsPerFounding + 2, 9));
   lagging.set_unfit(true);

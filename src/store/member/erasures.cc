@@ -32,7 +32,7 @@ Erasures::Erasures(const std::filesystem::path& copy) : file_(copy / kFileName) 
   if (store::checksum_in(kFileName, stored) != store::Checksum::kRight) return;
   const std::string text = store::without_checksum(kFileName, stored);
   const std::vector<absl::string_view> lines = absl::StrSplit(text, '\n');
-  if (!absl::SimpleAtoi(lines[0], &saved_before_)) return;
+  if (!absl::SimpleAtoi(lines[0], &saved_through_)) return;
   for (size_t i = 1; i < lines.size(); ++i) {
     if (uint64_t hash = 0; absl::SimpleAtoi(lines[i], &hash)) saved_.insert(hash);
   }
@@ -45,7 +45,7 @@ store::Bookkeeping Erasures::read(const std::filesystem::path& database,
     newest_ = pair.mod_revision();
     if (erased) {
       found_.push_back(XXH3_64bits_withSeed(pair.key().data(), pair.key().size(), newest_));
-      if (newest_ < saved_before_ && !saved_.contains(found_.back())) changed = newest_;
+      if (newest_ <= saved_through_ && !saved_.contains(found_.back())) changed = newest_;
     }
     on_write(pair, erased);
   });
@@ -58,7 +58,7 @@ store::Bookkeeping Erasures::read(const std::filesystem::path& database,
 }
 
 void Erasures::save() const {
-  if (newest_ == saved_before_) return;
+  if (newest_ == saved_through_) return;
   const std::filesystem::path draft = file_.string() + ".draft";
   const std::string text = absl::StrCat(newest_, "\n", absl::StrJoin(found_, "\n"));
   security::replace_file(draft, store::with_checksum(kFileName, text), security::kPublic);

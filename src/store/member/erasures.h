@@ -27,8 +27,8 @@ class Erasures {
  private:
   const std::filesystem::path file_;
   absl::flat_hash_set<uint64_t> saved_;
-  // The file has every erasure before this revision.
-  int64_t saved_before_ = 0;
+  // The file has every erasure up to this revision.
+  int64_t saved_through_ = 0;
   std::vector<uint64_t> found_;
   int64_t newest_ = 0;
 };

@@ -103,6 +103,12 @@ uint64_t highest_term(const Report& member) {
   return std::max(member.last_term(), member.founding_term());
 }
 
+// A term that was only announced may be chosen again, so it says no more than which branch the disk is on.
+uint64_t used_term(const Report& member) {
+  const uint64_t highest = highest_term(member);
+  return branch_of(highest) == branch_of(member.last_term()) ? member.last_term() : highest;
+}
+
 // A majority of the disks cannot all be old, so the branch that they are on is the one in use. The exception is disks
 // that an accepted loss has replaced, and that have founded nothing since: one may only lag, and the rest be old.
 std::optional<uint64_t> branch_in_use(const Report& self, const Survey& others) {
@@ -123,7 +129,7 @@ std::optional<uint64_t> branch_in_use(const Report& self, const Survey& others) 
       return has_log(each) && !each.incomplete() && branch_of(highest_term(each)) == branch;
     };
     const size_t on_it = std::ranges::count_if(disks, is_on_it);
-    if (is_on_it(disk) && !is_replaced(highest_term(disk)) && on_it >= majority_of(self, others)) return branch;
+    if (is_on_it(disk) && !is_replaced(used_term(disk)) && on_it >= majority_of(self, others)) return branch;
   }
   return std::nullopt;
 }
@@ -215,7 +221,18 @@ uint64_t founding_term(const Report& self, const Survey& others) {
 
 std::set<uint64_t> terms_to_replace(const Report& self, const Survey& others) {
   const auto counted = as_counted(self, others);
-  return std::apply(accepts_loss, counted) ? std::apply(highest_terms, counted) : std::set<uint64_t>{};
+  if (!std::apply(accepts_loss, counted)) return {};
+  const Report& founder = counted.first;
+  const bool waits_for_all_able = std::apply(count_able_to_store, counted) <= majority_of(self, others);
+  std::set<uint64_t> terms = {used_term(founder)};
+  bool one_may_lag = false;
+  for (const auto& other : counted.second) {
+    if (!other || !has_log(*other) || is_foreign(*other, self.cluster_id())) continue;
+    terms.insert(used_term(*other));
+    one_may_lag |= !(waits_for_all_able && vouches_for(founder, *other) && other->stores_terms());
+  }
+  // Otherwise every disk that is later found on the old branch is either old, or of a store that went on.
+  return one_may_lag ? terms : std::set<uint64_t>{};
 }
 
 uint64_t term_to_store(const Report& self, const Survey& others) {

@@ -50,7 +50,8 @@ constexpr uint64_t branch_of(uint64_t term) {
 
 // The term that a founder starts from.
 uint64_t founding_term(const Report& self, const Survey& others);
-// What a founder adds to its `replaced_terms`. None unless it accepts a loss.
+// What a founder adds to its `replaced_terms`. None unless it accepts a loss, beside a disk that may not store its
+// term.
 std::set<uint64_t> terms_to_replace(const Report& self, const Survey& others);
 // For a waiting member: the term of a founder that it must store before that one can start. 0: none.
 uint64_t term_to_store(const Report& self, const Survey& others);

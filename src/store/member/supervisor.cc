@@ -7,6 +7,7 @@
 #include "security/authority.h"
 #include "security/files.h"
 #include "security/grpc.h"
+#include "store/database.h"
 #include "store/quota.h"
 
 namespace baton::member {
@@ -158,8 +159,11 @@ void Supervisor::begin_waiting() {
     log::error("this member's database is damaged. If no other member has a sound one, restore a backup",
                {{"error", damage}});
   }
-  // In a store of one there is no better copy to wait for. Clients use no value that is damaged.
-  report.set_damaged(!damage.empty() && members_.size() > 1);
+  // In a store of one there is no better copy to wait for. Clients use no value that is damaged, but would not notice
+  // a write that is missing, so other damage needs an operator's word.
+  const bool may_serve_anyway =
+      members_.size() == 1 && (damage.ends_with(store::kBadValue) || report.founding_allowed());
+  report.set_damaged(!damage.empty() && !may_serve_anyway);
   report.set_last_term(summary.last.term);
   report.set_last_index(summary.last.index);
   report.set_commit_index(summary.commit_index);

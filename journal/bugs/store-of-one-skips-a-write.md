@@ -1,0 +1,12 @@
+# A store of one member started without a confirmed write
+
+**How it showed.** Its index of applied entries went bad. The member logged the damage, started all the same, and answered
+without the last write. A tester of the store's fixes found it.
+
+**Cause.** A store of one ignored all damage, since clients check each value. They cannot notice a missing write.
+
+**Fix.** It starts by itself only if the damage is a value that fails its checksum.
+
+**Test.** The script of this name.
+
+**Cost.** With any other damage, a store of one stays down until an operator restores a backup or accepts the loss.
