@@ -32,6 +32,7 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 - A command that creates or deletes only some of its VMs exits with 1. Numbers are decimal, and a label's key may be given once.
 - A migration can end as `OUTCOME_LOST`, and a repeated call can find that its record has expired.
 - `Drain.least_seconds_left` is gone, and the time left is "not known" more often.
+- A store of one member stays down if its database contradicts its log.
 - `--max-guest-loss` and `vm create --name-is-new` are new. Each lifts one of the refusals above.
 
 **Formats**
@@ -48,8 +49,9 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 - A host that is sending wakes up to 100 more times a second.
 - Each new path takes a few more round trips to reach its rate.
 - A member of the store reads its whole database and log when it starts, and the database for up to 2% of the time afterwards.
-- A member that joins lists every key, on its own etcd and on another member's, before it serves.
   After the heaviest load, that adds about 2 s to its start.
+- A member that joins lists every key, on its own etcd and on another member's, before it serves.
+- A pause with little time to spare idles its hosts' links. A drain of 40 VMs with slow devices took 2.5 s, against 0.5 s.
 - A full etcd can grow up to 12 MB past its quota.
 
 **Measured**
