@@ -268,3 +268,7 @@ A third campaign, at a6da6cf on seeds 94000000 to 94203274, ran 11,167,263 migra
 | 94131987 | A pause lasted 155 ms against a budget of 150. [Traced since](bugs/grant-waits-behind-other-migrations.md) |
 | 94011898, 94077832 | An easy VM took over 6 s. Traced since: [the first](bugs/loads-in-a-row-outlast-the-simulators-bound.md), [the second](bugs/easy-vms-starve-beside-a-long-queue.md) |
 | 94075263 | A VM was not running 5 s after the last fault had healed. Not traced |
+
+Two short campaigns ran at 4ae748b. Seeds 460000000 to 460003836 made 171,881 migrations, and none failed. Of the 10,000 seeds with
+mistakes from 461000000, **one failed, and is open**. In 461011710 a missing VM was told to migrate after a restore, and that stayed queued.
+`vm recover --earlier-journal` then asked for it to be cancelled, which the simulated operator does not do. Why it stayed queued has not been traced.

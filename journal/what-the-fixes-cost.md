@@ -16,7 +16,7 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 - While no VM moves, each voter syncs a file every 10 s, as a test of its disk.
 - A voter that the others cannot replace is removed only after a fence. There are fewer voters while most hosts are cordoned.
 - An agent in a container with a time namespace of its own needs a fence to take over from one outside.
-- An agent that is forbidden to read `/proc/locks` needs a fence after a restore, or a change of its user or container.
+- An agent whose sandbox hides `/proc/locks` can need a fence after a restore, or after it has lost its disk.
 - A fence waits until its host is unreachable.
 - A store whose newest disk is missing waits for it, or for `--accept-data-loss`. So does one with a single copy of three left,
   even if the third member had yet to get its first ([why](bugs/power-loss-test-left-one-copy-of-three.md)).
@@ -32,7 +32,8 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 - A command that creates or deletes only some of its VMs exits with 1. Numbers are decimal, and a label's key may be given once.
 - A migration can end as `OUTCOME_LOST`, and a repeated call can find that its record has expired.
 - `Drain.least_seconds_left` is gone, and the time left is "not known" more often.
-- A store of one member stays down if its database contradicts its log.
+- A store of one member stays down if its database is damaged.
+- To remove most of the voters together, or the last of them, takes a fence.
 - `--max-guest-loss` and `vm create --name-is-new` are new. Each lifts one of the refusals above.
 
 **Formats**

@@ -9,3 +9,4 @@ tester of the fixes to pauses and revocations found it.
 
 **Test.** The script of this name. As found, it had a pause of 10 s, which [no longer asks for
 quiet](long-pause-stops-other-migrations.md). It now has one of 1.4 s, which does, and showed the bug until this fix.
+It also fails if the guest loses over 450 ms, since a second tester found that the VM sometimes moved all the same.

@@ -7,8 +7,9 @@ failed. All three called their databases damaged, and the store stayed down. A t
 newest revision. The real one was older than the log.
 
 **Fix.** If the log does not begin at the first entry, a later entry is no proof of damage unless applying the entries up to it
-would change a value.
+would write something.
 
 **Test.** The script of this name.
 
-**Cost.** An index that is too low goes unnoticed in such a log if all that it does is to write the same value again.
+**Cost.** A plain write that repeats the last one from before the log, within 0.1 s of a power cut, cannot be told from a wrong
+index. That member then passes for damaged.

@@ -14,5 +14,5 @@ one. Both reproductions show it, and so does `AProcessIsCountedAlthoughItHasNoFi
 
 **Cost.** Such an agent takes some tens of milliseconds longer to register. One that is forbidden to read `/proc/locks` needs a fence.
 
-**Limit.** A sandbox that shows an empty `/proc/locks`, or none, is left with the earlier rules. The kernel gives the list out a page at a
+**Limit.** A sandbox that shows an empty `/proc/locks`, or none, [needs a fence](sandbox-hides-a-containers-vm.md). The kernel gives the list out a page at a
 time, and can skip a line while other locks are released, so each of the agent's two looks reads it three times.

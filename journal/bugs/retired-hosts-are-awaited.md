@@ -6,7 +6,7 @@ controller a VM whose host rebooted waited for them. So did the old name of a re
 Voters are replaced only by their own majority. Drained hosts kept their votes until they were off, and then it was too late.
 
 - Cordoned hosts now hand over their votes while they are up, until the others are a majority, or only three voters are left.
-- The last voter that has not been removed takes over by itself. That covers a pair, and a fleet that shrinks to one host.
+- The last voter that has not been removed takes over by itself. That covers a pair. [It once covered more](removed-voters-run-a-vm-twice.md).
 - Any other removal that would leave a voter which cannot be replaced is refused, and asks for a fence. So is one while a majority is awaited.
   A host that was removed is therefore no longer awaited in a small fleet.
 
@@ -15,5 +15,4 @@ At first the last voter could take over while a move awaited the others, or whil
 
 The reproduction `retired-hosts-are-awaited` shows it, and so do the `RetirementTest` tests.
 
-**Cost.** There are fewer voters while most hosts are cordoned. Hosts that were retired down to one, and come back with their old disks and a
-store from before that, know nothing of hosts that joined later. [The limits](../../docs/limits.md) have that case.
+**Cost.** There are fewer voters while most hosts are cordoned.

@@ -5,8 +5,8 @@ without the last write. A tester of the store's fixes found it.
 
 **Cause.** A store of one ignored all damage, since clients check each value. They cannot notice a missing write.
 
-**Fix.** It starts by itself only if the damage is a value that fails its checksum.
+**Fix.** It stays down. An exception for bad values [was a mistake](store-of-one-forgets-a-renamed-key.md).
 
 **Test.** The script of this name.
 
-**Cost.** With any other damage, a store of one stays down until an operator restores a backup or accepts the loss.
+**Cost.** A damaged store of one stays down until an operator restores a backup or accepts the loss.

@@ -54,7 +54,9 @@ std::vector<std::string> best_voters(const Fleet& fleet) {
     }
   }
   // Cordoned hosts may be switched off together, and for good. The others must then be a majority, to replace them.
-  size_t count = std::min(ranks.size(), std::clamp<size_t>(std::min(up, 2 * staying), 3, kMostVoters));
+  // A single one cannot be, and then fewer voters would only mean less slack.
+  const size_t wanted = staying >= 2 ? std::min(up, 2 * staying) : up;
+  size_t count = std::min(ranks.size(), std::clamp<size_t>(wanted, 3, kMostVoters));
   if (count > 2 && count % 2 == 0) --count;
   if (2 * up < count) return {};
   std::ranges::partial_sort(ranks, ranks.begin() + static_cast<ptrdiff_t>(count));
@@ -110,24 +112,17 @@ size_t Quorum::awaited() const {
   return overdue && revision_to_witness() > record.witnessed() ? shortfall(record.voters(), record.synced()) : 0;
 }
 
-// The last voter can do without the others. If they come back with an old store, they miss only what it did later, and
-// it can have given VMs only to hosts that joined since. So no other host may remain, and no move await their votes.
+// A majority that was removed could come back with an old store, and would know nothing of what the rest had done. One
+// of a pair is no majority, but must leave a voter that can take over.
 bool Quorum::needs_fence_to_remove(const std::string& voter) const {
   const Fleet& fleet = context_.fleet;
   const List& voters = fleet.quorum().voters();
-  if (!has(voters, voter) || voters.size() <= 2) return false;
-  int up = 0;
-  int fenced = 0;
-  bool others = false;
-  for (const auto& [name, host] : fleet.hosts()) {
-    if (!host.registered() || host.record.removed()) continue;
-    const bool votes = has(voters, name);
-    up += votes && host.up();
-    fenced += votes && host.record.fenced();
-    others |= !votes;
-  }
-  if (2 * up > voters.size()) return false;
-  return others || up + fenced > 1 || revision_to_witness() > fleet.quorum().witnessed();
+  if (!has(voters, voter)) return false;
+  const auto up = std::ranges::count_if(voters, [&](const std::string& name) {
+    const Host* host = fleet.host(name);
+    return host && host->up() && !host->record.removed();
+  });
+  return voters.size() == 2 ? up == 0 : 2 * up <= voters.size();
 }
 
 std::string Quorum::describe_voters() const {
@@ -333,7 +328,7 @@ bool Quorum::have_witnessed(const List& voters, const List& synced) const {
     return has(synced, one) && context_.fleet.fenced_hosts().contains(other);
   };
   if (voters.size() == 2 && (speaks_for(voters[0], voters[1]) || speaks_for(voters[1], voters[0]))) return true;
-  // So is the last of a fleet that has shrunk to one host: see `needs_fence_to_remove`.
+  // So is the last voter that has not been removed: see `needs_fence_to_remove`.
   const auto is_left = [this](const std::string& name) {
     const Host* host = context_.fleet.host(name);
     return !host || !host->record.removed();

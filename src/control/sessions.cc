@@ -44,6 +44,11 @@ size_t evidence_bytes(const cluster::Hello& hello) {
   return hello.machine().ByteSizeLong() + hello.answer().ByteSizeLong();
 }
 
+// Agents began to do so in the version that first counted its processes, which was before they began to say so.
+bool syncs_when_asked(const cluster::Hello& hello) {
+  return hello.syncs_position() || hello.has_processes();
+}
+
 }  // namespace
 
 // gRPC answers every message with a window update, so a controller pays to hear each heartbeat that it sends, too.
@@ -436,7 +441,7 @@ bool Sessions::has_synced(const std::string& host, Revision revision) {
     session->asked_to_sync = present;
     cluster::ControllerMessage message;
     message.set_sync_position(true);
-    session->hello.syncs_position() ? send(*session, std::move(message)) : send_heartbeat(*session);
+    syncs_when_asked(session->hello) ? send(*session, std::move(message)) : send_heartbeat(*session);
   }
   return session->synced >= revision;
 }
@@ -580,7 +585,7 @@ void Sessions::send_heartbeat(Session& session) {
   cluster::ControllerMessage message;
   cluster::ControllerHeartbeat& heartbeat = *message.mutable_heartbeat();
   heartbeat.set_cordon(session.cordon);
-  if (session.owes_sync() && !session.hello.syncs_position()) {
+  if (session.owes_sync() && !syncs_when_asked(session.hello)) {
     heartbeat.set_cordon(fmt::format("{}{}{}", session.cordon, kRevisionMark, session.asked_to_sync));
   }
   *heartbeat.mutable_time() = context_.clock.now();

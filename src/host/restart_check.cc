@@ -95,7 +95,14 @@ std::string RestartCheck::find_obstacle(const cluster::Challenge& challenge) {
   if ((rebooted || !common_files.empty()) && here_.isolated() && was_outside) {
     return ask_for_a_fence(challenge, "it is in a container whose locks a later agent might not see");
   }
-  if (rebooted || !common_files.empty()) return take_locks(same_scope);
+  if (rebooted || !common_files.empty()) {
+    std::string obstacle = take_locks(same_scope);
+    if (!obstacle.empty() || same_scope || !challenge.may_lack_later_run() || machine_.sees_into_containers()) {
+      return obstacle;
+    }
+    machine_.unlock();
+    return ask_for_a_fence(challenge, "the store may have lost a later run, and its sandbox hides /proc/locks");
+  }
   if (same_kernel) return ask_for_a_fence(challenge, "it is in a container that cannot see the last run's locks");
   if (hardware == Hardware::kDifferent) return ask_for_a_fence(challenge, "it is on another machine");
   return ask_for_a_fence(challenge, "neither a firmware UUID nor a network card shows that it is on the same machine");

@@ -130,6 +130,34 @@ bool proc_lists_every_process() {
          });
 }
 
+struct ListedLocks {
+  std::set<off_t> bytes;
+  std::set<std::string> agents_files;
+};
+
+// None if /proc/locks cannot be read.
+ListedLocks list_locks(uint32_t lock_id) {
+  ListedLocks listed;
+  for (int reading = 0; reading < kReadingsOfAllLocks; ++reading) {
+    const auto lines = lines_after("/proc/locks", "");
+    if (!lines) return {};
+    for (const std::string& line : *lines) {
+      // 7: OFDLCK ADVISORY READ -1 MAJOR:MINOR:INODE FIRST LAST
+      std::istringstream words{line};
+      std::string skipped;
+      std::string kind;
+      std::string file;
+      off_t first = 0;
+      off_t last = 0;
+      if (!(words >> skipped >> kind >> skipped >> skipped >> skipped >> file >> first >> last)) continue;
+      if (kind != "OFDLCK" || first != last || last / kBytesForEachHost != lock_id) continue;
+      listed.bytes.insert(last);
+      if (last == agent_byte(lock_id)) listed.agents_files.insert(file);
+    }
+  }
+  return listed;
+}
+
 }  // namespace
 
 ProcessLocks::ProcessLocks(const std::filesystem::path& run_dir) {
@@ -183,29 +211,15 @@ size_t ProcessLocks::count_others(uint32_t lock_id, const std::vector<VmName>& k
 
 size_t ProcessLocks::count_others_anywhere(uint32_t lock_id, const std::vector<VmName>& known) const {
   if (const size_t others = count_others(lock_id, known); others > 0) return others;
-  std::set<off_t> bytes;
-  std::set<std::string> agents_files;
-  for (int reading = 0; reading < kReadingsOfAllLocks; ++reading) {
-    const auto lines = lines_after("/proc/locks", "");
-    if (!lines) return 1;
-    for (const std::string& line : *lines) {
-      // 7: OFDLCK ADVISORY READ -1 MAJOR:MINOR:INODE FIRST LAST
-      std::istringstream words{line};
-      std::string skipped;
-      std::string kind;
-      std::string file;
-      off_t first = 0;
-      off_t last = 0;
-      if (!(words >> skipped >> kind >> skipped >> skipped >> skipped >> file >> first >> last)) continue;
-      if (kind != "OFDLCK" || first != last || last / kBytesForEachHost != lock_id) continue;
-      bytes.insert(last);
-      if (last == agent_byte(lock_id)) agents_files.insert(file);
-    }
-  }
+  auto [bytes, agents_files] = list_locks(lock_id);
   // By their number, since some filesystems name a file otherwise there than to fstat.
   if (locked_ && lock_id_ == lock_id && agents_files.size() <= files_.size()) bytes.erase(agent_byte(lock_id));
   for (const VmName& vm : known) bytes.erase(vm_byte(lock_id, vm));
   return bytes.size();
+}
+
+bool ProcessLocks::is_listed() const {
+  return !list_locks(lock_id_).agents_files.empty();
 }
 
 std::string ProcessLocks::scope() {

@@ -35,6 +35,8 @@ class ProcessLocks {
   // The same, on any file of the machine: /proc/locks lists even those of a container that has no file in common with
   // us.
   size_t count_others_anywhere(uint32_t lock_id, const std::vector<VmName>& known) const;
+  // Whether /proc/locks shows the lock that this agent holds. A sandbox may hide that file, or show an empty one.
+  bool is_listed() const;
 
   // Any account can take a lock, and the kernel does not say whose it is. But /proc shows those of one's own user.
   // This names that user, and the namespaces that decide what it shows. Empty if /proc may hide some.

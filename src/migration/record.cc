@@ -124,6 +124,8 @@ bool started(VmRecord& record, const HostName& host, RunNumber run, const Change
   if (!host.is(record.owner()) || record.epoch() != change.epoch() || record.epoch_run() == 0) return false;
   if (run.is(record.running_run())) return false;
   note_running(record, run);
+  // This outlasts a report that the VM has stopped.
+  if (host.is(record.adopted().host())) record.mutable_adopted()->set_run(record.running_run());
   return true;
 }
 

@@ -211,7 +211,7 @@ Bookkeeping read_database(const std::filesystem::path& file,
                      "a record cannot be parsed");
     const int64_t filed_under = number_in(revision);
     database.require(erased || pair.mod_revision() == filed_under, "a record has the wrong revision");
-    database.require(checksum_in(pair.key(), pair.value()) != Checksum::kWrong, kBadValue);
+    database.require(checksum_in(pair.key(), pair.value()) != Checksum::kWrong, "a value fails its checksum");
     const size_t hash = std::hash<std::string>{}(pair.key());
     if (erased) {
       database.require(present.erase(hash) == 1 || filed_under <= noted.compacting_to, "an erasure names no key");

@@ -9,9 +9,6 @@
 
 namespace baton::store {
 
-// Ends the error for the one kind of damage that a client of the store would notice by itself.
-inline constexpr char kBadValue[] = "a value fails its checksum";
-
 // What etcd notes beside the keys. None of it has a checksum.
 struct Bookkeeping {
   // The last entry of the log that the file has taken in. It may have taken in later ones that wrote nothing.

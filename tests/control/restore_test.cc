@@ -399,6 +399,22 @@ class OldAgentsTest : public RestoreTest {
   }
 };
 
+TEST_F(OldAgentsTest, OneThatCanSyncIsAWitnessOnlyOnceItHas) {
+  for (const char* name : {"a", "b"}) {
+    host(name).old = host(name).syncs = false;
+    host(name).unannounced = true;
+    host(name).on_lost();
+  }
+  wait(1s);
+  ASSERT_TRUE(call(&Api::create_vm, "name: 'new' host: 'c' spec { memory_bytes: 4096 }").ok());
+  wait(2s);
+  EXPECT_EQ(record("new").epoch_run(), 0);
+  host("a").syncs = true;
+  host("a").on_lost();
+  wait(2s);
+  EXPECT_NE(record("new").epoch_run(), 0);
+}
+
 TEST_F(OldAgentsTest, TheyWitnessANewVmAMigrationAndAFence) {
   ASSERT_TRUE(call(&Api::create_vm, "name: 'new' host: 'c' spec { memory_bytes: 4096 }").ok());
   migrate("vm", "destination: 'b'");
@@ -491,7 +507,22 @@ class RetirementTest : public RestoreTest {
 };
 
 TEST_F(RetirementTest, TheLastHostTakesOverFromThoseThatWereRetired) {
-  retire({"b", "c"});
+  retire({"b"});
+  retire({"c"});
+  EXPECT_THAT(quorum().voters(), testing::ElementsAre("a"));
+  reboot_owner();
+  restart_controller();
+  EXPECT_TRUE(recovers());
+}
+
+TEST_F(RetirementTest, MostVotersThatAreOffTogetherAreRemovedOnlyWithAFence) {
+  switch_off({"b", "c"});
+  for (const char* name : {"b", "c"}) {
+    EXPECT_THAT(remove(name).message(), HasSubstr("baton host fence"));
+    fence(name);
+    ASSERT_TRUE(remove(name).ok());
+  }
+  wait(1s);
   EXPECT_THAT(quorum().voters(), testing::ElementsAre("a"));
   reboot_owner();
   restart_controller();
@@ -949,12 +980,16 @@ TEST_F(RestoreTest, ADrainWhoseOnlyRoomIsOnAHostThatIsAwayNamesThatHost) {
 }
 
 TEST_F(RestoreTest, AMigrationWaitsForAHostThatIsAwayButNotForOneThatWasRemoved) {
-  for (const char* name : {"b", "c"}) host(name).go_silent();
+  host("c").go_silent();
+  wait(20s);
+  ASSERT_TRUE(call(&Api::remove_host, named("c")).ok());
+  wait(1s);
+  host("b").go_silent();
   wait(20s);
   const std::string name = migrate("vm");
   wait(5s);
   EXPECT_EQ(migration(name).state(), v1::Migration::QUEUED);
-  for (const char* gone : {"b", "c"}) ASSERT_TRUE(call(&Api::remove_host, named(gone)).ok());
+  ASSERT_TRUE(call(&Api::remove_host, named("b")).ok());
   wait(5s);
   EXPECT_EQ(migration(name).failure().reason(), v1::REASON_NO_CAPACITY);
 }
@@ -1190,9 +1225,13 @@ TEST_F(RestoreTest, OnlyAnEmptyHostThatIsNotUpIsRemovedAndItCanJoinAgain) {
   host("c").go_silent();
   wait(10s);
   EXPECT_THAT(call(&Api::remove_host, named("a")), Fails(absl::StatusCode::kFailedPrecondition));
+  host("a").speak_again();
+  wait(5s);
   const uint64_t removed_run = host("c").run;
   EXPECT_EQ(call(&Api::remove_host, named("c"))->state(), v1::Host::REMOVED);
   EXPECT_EQ(call(&Api::list_hosts, "")->hosts_size(), 2);
+  host("a").go_silent();
+  wait(10s);
   EXPECT_EQ(asked->controller.stats().unreachable_hosts, 1);
 
   host("c").speak_again();

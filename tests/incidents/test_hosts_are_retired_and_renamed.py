@@ -34,9 +34,13 @@ def test_only_an_empty_host_that_is_down_is_removed_and_it_may_join_again(cluste
     for host in ("host-0", "host-1"):
         cluster.await_state("host", host, "UNREACHABLE")
     assert "not empty" in cluster.run("host", "remove", "host-0", status=4).stderr
+    assert "is a voter" in cluster.run("host", "remove", "host-1", status=4).stderr
 
+    cluster.start_only("host-0")
+    cluster.await_state("host", "host-0", "UP")
     cluster.run("host", "remove", "host-1")
     assert list(hosts(cluster)) == ["host-0", "host-2"]
+    stop(cluster, "host-0")
     cluster.await_metric('baton_hosts{state="unreachable"} 1')
 
     cluster.run("up")

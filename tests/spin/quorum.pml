@@ -126,8 +126,7 @@ inline crash(host) {
 #ifdef ANY_VOTER_RETIRES
 #define may_retire true
 #else
-#define may_retire (!has(store.voters, h) || count(left(store.voters) & ~one(h)) > 1 || count(store.voters) == 2 || \
-    (!store.taken && left(store.in_service | store.fenced) == left(store.voters)))
+#define may_retire (!has(store.voters, h) || count(left(store.voters) & ~one(h)) > 1 || count(store.voters) == 2)
 #endif
 #ifdef BLANK_HOSTS_VOTE
 #define votes true
@@ -200,8 +199,7 @@ end:
             }
 #endif
 #ifdef RETIREMENTS
-  /* An empty host is removed without a fence. The last voter is left alone only in a pair, or as the last host
-     while no move awaits the others. */
+  /* An empty host is removed without a fence. The last voter is left alone only in a pair. */
   :: d_step { confirmed && has(store.in_service, h) && store.owner != h && retirements < RETIREMENTS && may_retire ->
               retirements++; write(); store.in_service = store.in_service & ~one(h);
               store.removed = store.removed | one(h) }

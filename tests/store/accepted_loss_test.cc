@@ -65,18 +65,21 @@ TEST_F(AcceptedLossTest, ADiskOfTheStoreThatWasAbandonedLosesNoWriteOfTheOneInUs
   }
 }
 
-TEST_F(AcceptedLossTest, EveryMemberKnowsWhichDisksWereReplacedSoTwoOldOnesDoNotOutvoteIt) {
+TEST_F(AcceptedLossTest, EveryMemberKnowsWhichDisksWereReplacedSoOneThatLagsAndAnOldOneDoNotOutvoteIt) {
   run_all();
+  cluster_.kill(1);
+  client_.commit({.puts = {{"missed", "v"}}});
   cluster_.kill_all();
-  for (const size_t member : {1, 2}) unmount(member, ".lost");
+  unmount(2, ".lost");
   cluster_.copy_disk(0);
   ASSERT_TRUE(cluster_.run_once(0, "--accept-data-loss"));
-  run_all();
-  cluster_.kill(0);
+  // It answers, but stays out.
+  cluster_.start(1, "--cluster-id=another");
+  for (const size_t member : {0, 2}) cluster_.start(member);
   client_.commit({.puts = {{"confirmed", "v"}}});
+  ASSERT_TRUE(client_.run_until([&] { return !fs::exists(cluster_.disk(2) / "settled-commit"); }));
   cluster_.kill_all();
   cluster_.restore_disk(0);
-  mount(1, ".lost");
   run_all();
   EXPECT_TRUE(holds("confirmed"));
 }

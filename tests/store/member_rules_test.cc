@@ -222,6 +222,9 @@ TEST(MemberRules, ACopyThatMayHaveComeFromADamagedMemberDoesNotFoundTheStore) {
   joiner.set_uncompared(true);
   Report leader = of("x", waiting("b", 4, 9));
   const Report third = of("x", waiting("c", 4, 9));
+  EXPECT_FALSE(should_found(joiner, {leader, third}));
+  EXPECT_TRUE(should_found(leader, {joiner, third}));
+  joiner.set_last_index(10);
   EXPECT_TRUE(should_found(joiner, {leader, third}));
   leader.set_damaged(true);
   EXPECT_FALSE(should_found(joiner, {leader, third}));

@@ -18,6 +18,7 @@ class LinuxMachine final : public Machine {
   size_t count_other_processes(uint32_t lock_id) const override {
     return hypervisor_.locks().count_others_anywhere(lock_id, hypervisor_.vms());
   }
+  bool sees_into_containers() const override { return hypervisor_.locks().is_listed(); }
   size_t count_other_processes_in_scope(uint32_t lock_id) const override {
     return hypervisor_.locks().count_others_in_scope(lock_id, hypervisor_.vms());
   }

@@ -214,6 +214,10 @@ void Disk::expect_copy() {
   mark_live(kUncomparedMark);
 }
 
+bool Disk::expects_copy() const {
+  return fs::exists(live() / kUncomparedMark);
+}
+
 void Disk::mark_damaged() {
   mark_live(kDamageMark);
 }

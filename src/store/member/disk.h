@@ -64,6 +64,7 @@ class Disk {
   void begin_joining(uint64_t term);
   // Just before etcd starts to join. The live copy counts as uncompared until finish_joining().
   void expect_copy();
+  bool expects_copy() const;
   // An incomplete disk is whole once its log has this entry, which is later than any write that it may have lost.
   void complete_at(uint64_t index);
   // Before etcd founds the store: makes the better copy live and wholly committed, in a term no lower than `term`.

@@ -86,12 +86,6 @@ class History {
     return writes_of(transaction, revision).empty();
   }
 
-  // It writes something else after this revision than before it.
-  bool writes_anew(const TxnRequest& transaction, int64_t revision) const {
-    const Writes writes = writes_of(transaction, revision);
-    return !writes.empty() && writes != writes_of(transaction, revision - 1);
-  }
-
   bool makes(const TxnRequest& transaction, int64_t revision) const {
     const auto count = keys_written_.find(revision);
     if (revision <= oldest() || count == keys_written_.end()) return false;
@@ -236,11 +230,11 @@ uint64_t find_contradiction(const History& history, const std::deque<raftpb::Ent
   }
   if (*revisions.begin() < history.newest()) return 0;
   // No entry so far made the last revision, and it must not come from a later entry. But if it can be older than the
-  // log, that entry may only repeat it. This is believed if to apply the entries up to there would change no value.
+  // log, that entry may only repeat it. This is believed if to apply the entries up to there would write nothing.
   bool may_be_a_repeat = first > 1;
   for (index = applied + 1; index <= log.back().index(); ++index) {
     const Request request = request_in(log[index - first]);
-    may_be_a_repeat = may_be_a_repeat && !history.writes_anew(request.txn(), history.newest());
+    may_be_a_repeat = may_be_a_repeat && history.writes_nothing(request.txn(), history.newest());
     if (history.makes(request.txn(), history.newest())) return may_be_a_repeat ? 0 : index;
   }
   return 0;

@@ -35,7 +35,8 @@ bool has_log(const Report& member) {
 }
 
 bool outranks(const Report& one, const Report& other) {
-  return position_of(one) != position_of(other) ? position_of(one) > position_of(other) : one.name() < other.name();
+  if (position_of(one) != position_of(other)) return position_of(one) > position_of(other);
+  return one.uncompared() != other.uncompared() ? other.uncompared() : one.name() < other.name();
 }
 
 // A disk with no log has nothing to lose, so it may become any cluster's.
@@ -224,11 +225,14 @@ std::set<uint64_t> terms_to_replace(const Report& self, const Survey& others) {
   if (!std::apply(accepts_loss, counted)) return {};
   const Report& founder = counted.first;
   const bool waits_for_all_able = std::apply(count_able_to_store, counted) <= majority_of(self, others);
-  std::set<uint64_t> terms = {used_term(founder)};
+  // The two differ if an earlier try at this founding has stored a term of another branch.
+  std::set<uint64_t> terms = {founder.last_term(), used_term(founder)};
   bool one_may_lag = false;
   for (const auto& other : counted.second) {
+    // A disk that has been the store's, and shows no log, may only be unable to read it.
+    one_may_lag |= other && !has_log(*other) && (other->unfit() || other->cluster_id() == self.cluster_id());
     if (!other || !has_log(*other) || is_foreign(*other, self.cluster_id())) continue;
-    terms.insert(used_term(*other));
+    terms.insert({other->last_term(), used_term(*other)});
     one_may_lag |= !(waits_for_all_able && vouches_for(founder, *other) && other->stores_terms());
   }
   // Otherwise every disk that is later found on the old branch is either old, or of a store that went on.

@@ -7,7 +7,6 @@
 #include "security/authority.h"
 #include "security/files.h"
 #include "security/grpc.h"
-#include "store/database.h"
 #include "store/quota.h"
 
 namespace baton::member {
@@ -34,6 +33,8 @@ constexpr Duration kCheckDatabaseEvery = 10s;
 constexpr int kRestPerCheck = 50;
 constexpr Duration kRetryCertificateAfter = 1s;
 constexpr Duration kReadRevokedEvery = 1s;
+// How long a revocation waits for a moment at which etcd can restart with its identity.
+constexpr Duration kRestartPatience = 20s;
 // Each look is a survey, which a member that is down holds up for a second.
 constexpr Duration kRemoveRevokedEvery = 5s;
 
@@ -108,12 +109,14 @@ void Supervisor::stop_etcd() {
   damage_ = {};
   open_to_clients_ = false;
   settled_ = false;
+  restart_by_.reset();
 }
 
 void Supervisor::step() {
   if (!report_) begin_waiting();
   // etcd checks a certificate only when a connection is made.
-  if (follow_revocations() && etcd_) restart_etcd();
+  if (follow_revocations() && etcd_ && !restart_by_) restart_by_ = now() + kRestartPatience;
+  if (restart_by_) restart_etcd();
   if (etcd_) return watch_etcd();
   wait();
 }
@@ -159,11 +162,8 @@ void Supervisor::begin_waiting() {
     log::error("this member's database is damaged. If no other member has a sound one, restore a backup",
                {{"error", damage}});
   }
-  // In a store of one there is no better copy to wait for. Clients use no value that is damaged, but would not notice
-  // a write that is missing, so other damage needs an operator's word.
-  const bool may_serve_anyway =
-      members_.size() == 1 && (damage.ends_with(store::kBadValue) || report.founding_allowed());
-  report.set_damaged(!damage.empty() && !may_serve_anyway);
+  // In a store of one there is no better copy to wait for, so an operator may accept the loss.
+  report.set_damaged(!damage.empty() && !(members_.size() == 1 && report.founding_allowed()));
   report.set_last_term(summary.last.term);
   report.set_last_index(summary.last.index);
   report.set_commit_index(summary.commit_index);
@@ -304,7 +304,8 @@ std::vector<std::string> Supervisor::all_peer_urls() const {
 }
 
 void Supervisor::start_etcd(const std::vector<std::string>& peer_urls) {
-  open_to_clients_ = redundant_enough(peer_urls.size() + 1, members_.size());
+  // A joiner lets clients in once its copy has been compared.
+  open_to_clients_ = !disk_.expects_copy() && redundant_enough(peer_urls.size() + 1, members_.size());
   certify_etcd();
   std::vector<std::string> command = etcd_command(settings_, members_.self, disk_, peer_urls);
   if (!revoked_.empty()) {
@@ -410,7 +411,7 @@ bool Supervisor::compare_with_others() {
       log::warning("cannot compare copies", {{"member", members_.others[i].name}, {"error", error.what()}});
     }
   }
-  if (!differs) return !any_serves;
+  if (!differs) return !any_serves && !disk_.uncompared();
   disk_.mark_damaged();
   throw std::runtime_error("the copy that this member was sent is not sound: it has other keys than the store");
 }
@@ -462,22 +463,23 @@ std::vector<std::string> Supervisor::revoked_peer_urls() {
   return urls;
 }
 
-// etcd believes whoever it dials, so a revoked member votes for as long as it is listed. True if none is.
-bool Supervisor::remove_revoked() try {
+// etcd believes whoever it dials, so a revoked member votes for as long as it is listed.
+void Supervisor::remove_revoked() try {
   const bool may_remove = may_remove_revoked(*report_, reports_.survey());
   const std::vector<std::string> revoked = revoked_peer_urls();
-  if (revoked.empty()) return true;
-  const auto left = admin_->remove_members(may_remove ? revoked : std::vector<std::string>{}, members_.size());
-  return std::ranges::find_first_of(left, revoked) == left.end();
+  if (may_remove && !revoked.empty()) admin_->remove_members(revoked, members_.size());
 } catch (const std::runtime_error& error) {
   log::warning("cannot remove a revoked member", {{"error", error.what()}});
-  return false;
 }
 
 // The others may have no quorum without this member, and then it could not join them anew. So etcd keeps its identity.
 // That is safe here alone: the disk has been in this process's hands all along, and is seen to have what etcd had.
 void Supervisor::restart_etcd() {
-  const bool may_resume = settled_ && open_to_clients_ && members_.size() > 1 && remove_revoked();
+  const bool may_resume = settled_ && open_to_clients_ && members_.size() > 1;
+  const bool may_wait = members_.size() > 1 && now() < restart_by_;
+  const bool is_led = may_resume && report_->has_leader() && majority_serves(*report_, reports_.survey());
+  if (may_wait && !is_led) return;
+  if (is_led) remove_revoked();
   const uint64_t committed = may_resume ? admin_->progress().raftindex() : 0;
   report_->set_has_leader(false);
   enter(Report::JOINING);

@@ -53,7 +53,7 @@ class Supervisor {
   void stop_etcd();
   bool follow_revocations();
   std::vector<std::string> revoked_peer_urls();
-  bool remove_revoked();
+  void remove_revoked();
   void restart_etcd();
   void follow_certificates();
   void certify_etcd();
@@ -98,6 +98,8 @@ class Supervisor {
   Time certify_at_;
   Time read_revoked_at_;
   Time remove_revoked_at_;
+  // Set while etcd runs with an older list of revoked certificates.
+  std::optional<Time> restart_by_;
 };
 
 }  // namespace baton::member

@@ -1,6 +1,6 @@
 """A VM needs a short throttle, and with the default settings it moves. Here another VM of its host is paused for 1.4 s, which its
 operator has allowed, and keeps the link to itself. The first guest is throttled all the same, while nothing may be sent for it, until
-its allowance is spent. It then fails as `stalled`, which a drain does not try again. With --control the other VM's budget is larger,
+its allowance is spent. It then needs 19 s instead of 6, or fails as `stalled`. With --control the other VM's budget is larger,
 so it does not keep the link."""
 
 import sys
@@ -35,7 +35,8 @@ def main():
         c.begin("slow", "--to", "host-2", "--pause-budget", "30s" if "--control" in sys.argv else "1850ms")
         migration = c.await_end(name, 45)
         print(outcome(migration), migration.get("tally"))
-        return migration.get("state") == "FAILED"
+        # Without the neighbour it loses about 230 ms, and the whole allowance is 600 ms.
+        return migration.get("state") == "FAILED" or int(migration["tally"]["guest_lost_us"]) > 450_000
 
 
 finish(main)

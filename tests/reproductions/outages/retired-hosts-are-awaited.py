@@ -15,7 +15,9 @@ def retire(c, *hosts):
         c.stop(host)
     for host in hosts:
         c.await_host(host, "UNREACHABLE")
-        c.run("host", "remove", host)
+        if "baton host fence" in c.say("host", "remove", host).stderr:
+            c.run("host", "fence", host, "--powered-off", *c.run_of(host))
+            c.run("host", "remove", host)
     time.sleep(3)
 
 

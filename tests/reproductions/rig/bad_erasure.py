@@ -11,6 +11,9 @@ ERASURE = b"t\n\5key-2"
 
 
 class BadErasure(Stores):
+    # A joiner answers to this name before it lets clients in.
+    status_name = "baton-store-admin"
+
     def ask(self, member, method, request):
         return wait(lambda: self.store_call(self.addresses()[MEMBERS.index(member)], method, request), 60)
 

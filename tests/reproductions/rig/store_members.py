@@ -32,31 +32,35 @@ class Stores(Site):
     def addresses(self):
         return self.flag("controller-0", "--store").split(",")
 
-    def store_call(self, address, method, request=b"", timeout=5):
+    status_name = "baton-store"
+
+    def store_call(self, address, method, request=b"", timeout=5, name="baton-store"):
         """One call to a member, as a client of the store."""
         import grpc
 
-        if address not in self.__dict__.setdefault("channels", {}):
+        if (address, name) not in self.__dict__.setdefault("channels", {}):
             read = lambda name: open(f"{self.flag('controller-0', '--store-certs')}/{name}", "rb").read()
-            self.channels[address] = grpc.secure_channel(
+            self.channels[address, name] = grpc.secure_channel(
                 address,
                 grpc.ssl_channel_credentials(read("ca.crt"), read("tls.key"), read("tls.crt")),
                 [
-                    ("grpc.ssl_target_name_override", "baton-store"),
+                    ("grpc.ssl_target_name_override", name),
                     ("grpc.enable_http_proxy", 0),
                     ("grpc.use_local_subchannel_pool", 1),
                     ("grpc.max_receive_message_length", -1),
                 ],
             )
         try:
-            return self.channels[address].unary_unary("/etcdserverpb." + method)(request, timeout=timeout)
+            return self.channels[address, name].unary_unary("/etcdserverpb." + method)(request, timeout=timeout)
         except grpc.RpcError:
-            self.channels.pop(address).close()
+            self.channels.pop((address, name)).close()
             return None
 
     def status(self, member):
         """Nothing unless the member serves clients and knows a leader."""
-        answer = self.store_call(self.addresses()[MEMBERS.index(member)], "Maintenance/Status", timeout=1)
+        answer = self.store_call(
+            self.addresses()[MEMBERS.index(member)], "Maintenance/Status", timeout=1, name=self.status_name
+        )
         fields = unpb(answer) if answer else {}
         if not fields.get(4):
             return None
