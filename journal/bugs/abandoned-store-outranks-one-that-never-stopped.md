@@ -15,5 +15,6 @@ founder sees a disk that may not store its term. Otherwise the majority of the d
 `diverged-…`. With five members, a loss that is accepted beside a sick disk, while three that are said to be lost still serve,
 remains a false word that can cost writes.
 
-`AcceptedLossTest` had demanded that two old disks of three do not outvote an accepted loss. Those disks cannot be told from this bug's,
-where only one is old, so the test now has one old disk and one that lags.
+`AcceptedLossTest` had demanded that two old disks of three do not outvote an accepted loss. That is more than is promised. If the abandoned
+store had been given two new machines, those disks would be just like this bug's, where only one is old. So the test now has one old disk
+and one that lags.

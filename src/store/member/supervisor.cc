@@ -110,6 +110,7 @@ void Supervisor::stop_etcd() {
   open_to_clients_ = false;
   settled_ = false;
   restart_by_.reset();
+  resumed_ = false;
 }
 
 void Supervisor::step() {
@@ -326,6 +327,8 @@ void Supervisor::watch_etcd() {
   if (status) on_status(*status);
   report_->set_has_leader(status && status->leader() != 0);
   reports_.publish(report_);
+  // An etcd cannot answer without a quorum, and to give up an identity that it has kept would not bring one.
+  if (resumed_ && report_->state() != Report::SERVING && !any_has_leader(reports_.survey())) started_at_ = now();
   if (report_->state() != Report::SERVING && now() > started_at_ + start_patience_) {
     start_patience_ *= 2;
     throw std::runtime_error("etcd has started, but does not serve");
@@ -491,6 +494,7 @@ void Supervisor::restart_etcd() {
   sync_log(disk_.live());
   const std::vector<std::string> all = all_peer_urls();
   start_etcd({all.begin() + 1, all.end()});
+  resumed_ = true;
 }
 
 void Supervisor::follow_certificates() try {

@@ -100,6 +100,8 @@ class Supervisor {
   Time remove_revoked_at_;
   // Set while etcd runs with an older list of revoked certificates.
   std::optional<Time> restart_by_;
+  // etcd was restarted with its identity.
+  bool resumed_ = false;
 };
 
 }  // namespace baton::member
