@@ -27,7 +27,10 @@ def main():
 
         c.stop("controller-0")
         c.lose_store_and_restore(backup)
+        earlier = len(c.log("host-0", '"attached"'))
         c.start("controller-0")
+        # Until a host that knows of the revocation is back, revoked-certificate-works-until-a-host-attaches shows.
+        assert wait(lambda: len(c.log("host-0", '"attached"')) > earlier, 60)
         assert wait(lambda: c.ask("cluster", "show").get("hosts_awaited") == 0, 60)
         c.run("revocation", "lift", "viewer:third")
         attached = len(c.log("host-2", '"attached"'))
