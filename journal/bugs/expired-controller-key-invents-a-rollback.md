@@ -11,5 +11,5 @@ renewed signs again, and sends that with its next heartbeat even if the store ha
 `tests/reproductions/security/expired-controller-key-invents-a-rollback.py` shows it, and
 `tests/incidents/test_certificates_that_end.py` rolls a store back across a renewal.
 
-A host that stays away from before a renewal until the old certificate has expired can no longer prove a rollback. It
-still does not count toward the majority, and is logged as `unproven_rollback`.
+A host that stayed away until the old certificate had expired could then prove no rollback. [A seal](expired-signer-proves-no-rollback.md)
+has since mended that.

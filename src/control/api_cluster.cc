@@ -114,8 +114,11 @@ absl::Status check_recoverable(const Parts& parts, const Vm& vm, bool earlier_jo
                                                      : absl::OkStatus();
   }
   if (record.earlier_journals().empty()) return refused("no journal of {} has been set aside", vm.name);
-  return record.migration().empty() ? absl::OkStatus()
-                                    : refused("{} is migrating; wait for that, or cancel it", vm.name);
+  // One that is queued has done nothing yet, and may be waiting for this very recovery.
+  const Migration* migration = parts.context.fleet.migration(record.migration());
+  const bool is_queued = migration && migration->stored().state() == v1::Migration::QUEUED && !record.has_attempt();
+  return record.migration().empty() || is_queued ? absl::OkStatus()
+                                                 : refused("{} is migrating; wait for that, or cancel it", vm.name);
 }
 
 absl::StatusOr<Calls::Write> plan_recover(Parts& parts, const v1::RecoverVmsRequest& request) {

@@ -9,6 +9,7 @@
 
 #include "control/etags.h"
 #include "control/keys.h"
+#include "control/unrecorded.h"
 #include "control/validation.h"
 
 namespace baton::control {
@@ -163,6 +164,9 @@ void Calls::try_change(const std::shared_ptr<Change>& change) {
       }
       return change->done(absl::InvalidArgumentError(
           fmt::format("this idempotency key was used for a different {}; use a new one", record.entry().call())));
+    }
+    if (awaits_first_report(context_)) {
+      return on_no_plan(change, not_yet("the store was restored, and no host has reported yet; repeat the call"));
     }
     absl::StatusOr<Write> write = change->plan();
     write.ok() ? commit(change, *std::move(write)) : on_no_plan(change, write.status());

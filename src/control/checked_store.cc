@@ -154,6 +154,7 @@ void CheckedStore::on_checked(const store::Outcome& outcome, store::Revision rep
   state_ = v1::Cluster::READY;
   advice_.clear();
   const bool begins = needs_timeline_ && (replaces == 0 || replaces == entry->revision);
+  if (begins && record.seal_key().empty()) record.set_seal_key(options_.seal_key);
   if (begins && is_confirmed_()) forget_timelines_before(position_.timeline(), record);
   if (begins && replaces == 0 && store_.skips_revisions()) {
     return check(begin_timeline_after(outcome.revision, std::move(record), entry->revision, random_()),
@@ -200,7 +201,7 @@ void CheckedStore::open(cluster::ClusterRecord record, store::Revision record_re
 }
 
 void CheckedStore::create(std::function<void(bool)> done) {
-  store::Transaction creation = create_cluster(options_.cluster, random_());
+  store::Transaction creation = create_cluster(options_.cluster, random_(), options_.seal_key);
   creation.conditions.push_back({keys::kRestoring});
   store_.commit(std::move(creation), [this, breaks = breaks_, done = std::move(done)](const store::Outcome& outcome) {
     if (committed(outcome)) observer_.on_note("cluster_created", options_.cluster.value, "");

@@ -16,6 +16,8 @@ struct Options {
   std::string address;
   // Must differ each time that a controller starts. All its randomness comes from this.
   uint64_t instance = 0;
+  // Except this secret, which it gives to a store that has none yet.
+  std::string seal_key;
   // Migrations under way at once, in the whole fleet.
   uint32_t fleet_limit = 5000;
   // Attached at once. Each takes a file descriptor.

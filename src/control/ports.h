@@ -41,6 +41,10 @@ class Network {
   // Every revoked certificate, as in v1.Revocation.name. Only a network with TLS has a use for them.
   // `list` is signed with each position from now on: see revocation_list.h.
   virtual void set_revoked(const std::set<std::string>& /*names*/, const std::string& /*list*/) {}
+  // Whoever finds an old key can put any date on what it signs. So positions are also sealed with the store's secret,
+  // and an expired signer is believed only with that seal, and if it was never revoked: a thief may have read the
+  // store.
+  virtual void set_seal(const std::string& /*key*/, const std::set<std::string>& /*once_revoked*/) {}
   // The revocations that would cover this controller's own certificate.
   virtual std::set<std::string> own_revocation_names() const { return {}; }
 };

@@ -34,6 +34,12 @@ std::string revocation_list(const Fleet& fleet) {
   return list;
 }
 
+Names once_revoked(const Fleet& fleet) {
+  Names names;
+  for (const auto& [line, revision] : fleet.lifted()) names.insert(name_and_time(line).first);
+  return names;
+}
+
 bool LostRevocations::restore_from(const cluster::StorePosition& seen, const std::string& host) {
   Names revoked;
   Names lifted;

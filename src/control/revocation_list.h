@@ -13,6 +13,8 @@ namespace baton::control {
 std::string revocation_line(const v1::Revocation& revocation);
 // A line for each, and one with "-" before it for each of the latest that were lifted.
 std::string revocation_list(const Fleet& fleet);
+// The names in those that were ever lifted.
+Names once_revoked(const Fleet& fleet);
 
 // It was made again from a host's list, and no operator has asked for it since.
 inline bool came_from_a_host(const Revocation& revocation) {

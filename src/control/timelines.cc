@@ -56,8 +56,9 @@ cluster::ClusterRecord without_generation(cluster::ClusterRecord record) {
   return record;
 }
 
-store::Transaction create_cluster(const ClusterId& id, uint64_t timeline) {
+store::Transaction create_cluster(const ClusterId& id, uint64_t timeline, const std::string& seal_key) {
   cluster::ClusterRecord record;
+  record.set_seal_key(seal_key);
   record.set_id(id.value);
   return begin_timeline(std::move(record), 0, timeline);
 }

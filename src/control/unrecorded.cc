@@ -145,6 +145,13 @@ absl::Status check_all_reported(bool for_a_name, const Context& context, const R
   return absl::OkStatus();
 }
 
+bool awaits_first_report(const Context& context) {
+  const Fleet& fleet = context.fleet;
+  if (context.store.record().restored_at() == 0 || context.healthy_for() >= kTimeToReport) return false;
+  return !fleet.unaccounted_hosts().empty() &&
+         fleet.unaccounted_hosts().size() + fleet.removed_hosts() >= fleet.hosts().size();
+}
+
 absl::Status check_unlisted(const std::string& vm, absl::StatusCode code, const Context& context) {
   for (const auto& [host, copy] : unrecorded_copies_of(vm, context)) {
     if (!still_counts(host, *copy, context)) continue;

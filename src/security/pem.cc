@@ -5,6 +5,7 @@
 
 #include <openssl/ec.h>
 #include <openssl/err.h>
+#include <openssl/hmac.h>
 #include <openssl/pem.h>
 
 #include <stdexcept>
@@ -59,6 +60,18 @@ std::string sign(const Key& key, std::string_view statement) {
           "sign a statement");
   signature.resize(size);
   return signature;
+}
+
+std::string seal(std::string_view secret, std::string_view statement) {
+  std::string result(kSealBytes, '\0');
+  require(HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()), bytes_of(statement), statement.size(),
+               reinterpret_cast<unsigned char*>(result.data()), nullptr) != nullptr,
+          "seal a statement");
+  return result;
+}
+
+bool is_sealed(std::string_view secret, std::string_view statement, std::string_view shown) {
+  return shown.size() == kSealBytes && CRYPTO_memcmp(seal(secret, statement).data(), shown.data(), kSealBytes) == 0;
 }
 
 bool verify(const Certificate& signer, std::string_view statement, std::string_view signature) {

@@ -34,6 +34,11 @@ Key generate_key();
 std::string sign(const Key& key, std::string_view statement);
 bool verify(const Certificate& signer, std::string_view statement, std::string_view signature);
 
+// HMAC-SHA-256.
+inline constexpr size_t kSealBytes = 32;
+std::string seal(std::string_view secret, std::string_view statement);
+bool is_sealed(std::string_view secret, std::string_view statement, std::string_view shown);
+
 Key parse_key(std::string_view pem);
 Certificate parse_certificate(std::string_view pem);
 // One or more, as in a ca.crt while one authority replaces another.

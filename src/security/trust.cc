@@ -44,12 +44,13 @@ std::string serial_of(const X509* certificate) {
   return absl::AsciiStrToUpper(absl::BytesToHexString({bytes, static_cast<size_t>(ASN1_STRING_length(serial))}));
 }
 
-bool is_signed_by(X509_STORE* authorities, const std::string& pem) {
+bool is_signed_by(X509_STORE* authorities, const std::string& pem, unsigned long flags = 0) {
   const Certificate certificate{PEM_read_bio_X509(reading(pem).get(), nullptr, nullptr, nullptr)};
   const std::unique_ptr<X509_STORE_CTX, Freer<X509_STORE_CTX_free>> check{X509_STORE_CTX_new()};
-  const bool good = certificate && check &&
-                    X509_STORE_CTX_init(check.get(), authorities, certificate.get(), nullptr) == 1 &&
-                    X509_verify_cert(check.get()) == 1;
+  const bool ready =
+      certificate && check && X509_STORE_CTX_init(check.get(), authorities, certificate.get(), nullptr) == 1;
+  if (ready) X509_STORE_CTX_set_flags(check.get(), flags);
+  const bool good = ready && X509_verify_cert(check.get()) == 1;
   // Left behind, an error would be blamed on this thread's next TLS call.
   ERR_clear_error();
   return good;
@@ -174,13 +175,12 @@ bool Trust::is_revoked(const CertificateSummary& certificate) const {
   return !revoked_.empty() && std::ranges::any_of(revocation_names(certificate), is_listed);
 }
 
-std::optional<Identity> Trust::signer_of(std::string_view statement, std::string_view signature,
-                                         const std::string& pem) const {
+std::optional<CertificateSummary> Trust::signer_of(std::string_view statement, std::string_view signature,
+                                                   const std::string& pem) const {
   const std::optional<CertificateSummary> signer = summarize(pem);
-  // A stolen key can put any date on what it signs, and its revocation may be lifted once it has expired.
-  if (!signer || signer->expires_at < std::chrono::system_clock::now()) return std::nullopt;
-  if (is_revoked(*signer) || !is_signed_by(state()->store.get(), pem)) return std::nullopt;
-  return verify(parse_certificate(pem), statement, signature) ? std::optional{signer->identity} : std::nullopt;
+  if (!signer || is_revoked(*signer)) return std::nullopt;
+  if (!is_signed_by(state()->store.get(), pem, X509_V_FLAG_NO_CHECK_TIME)) return std::nullopt;
+  return verify(parse_certificate(pem), statement, signature) ? signer : std::nullopt;
 }
 
 std::string Trust::objection_to(const PeerCertificate& peer) const {

@@ -71,9 +71,9 @@ class Trust {
   // Why its connection must end, or empty. It verifies a signature only after an authority has been removed.
   std::string objection_to(const PeerCertificate& peer) const;
 
-  // Who signed the statement, if their certificate is from a trusted authority, and neither expired nor revoked.
-  std::optional<Identity> signer_of(std::string_view statement, std::string_view signature,
-                                    const std::string& pem) const;
+  // Who signed the statement, if their certificate is from a trusted authority, and not revoked. It may have expired.
+  std::optional<CertificateSummary> signer_of(std::string_view statement, std::string_view signature,
+                                              const std::string& pem) const;
 
  private:
   struct State;

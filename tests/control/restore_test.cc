@@ -702,6 +702,20 @@ TEST_F(RestoreTest, EveryJournalThatWasSetAsideCanBeReturnedTo) {
   }
 }
 
+TEST_F(RestoreTest, AQueuedMigrationDoesNotKeepAMissingVmFromAnEarlierJournal) {
+  append("first");
+  restore();
+  list_copy("a");
+  host("a").copies.Clear();
+  restore();
+  ASSERT_EQ(call(&Api::get_vm, named("vm"))->state(), v1::Vm::MISSING);
+  const std::string name = migrate("vm");
+  ASSERT_EQ(migration(name).state(), v1::Migration::QUEUED);
+  ASSERT_TRUE(call(&Api::recover_vms, "names: 'vm' earlier_journal: true").ok());
+  wait(1s);
+  EXPECT_EQ(host("a").last_change.journal(0).content(), "first");
+}
+
 TEST_F(RestoreTest, AVmThatMayStillRunIsNotReportedDeleted) {
   host("a").go_silent();
   restore();

@@ -86,7 +86,7 @@ class GrpcNetwork::HostStream final : public Outbox<HostReactor, cluster::Contro
   std::shared_ptr<HostStream> self() { return std::static_pointer_cast<HostStream>(shared_from_this()); }
 
   void sign_position(cluster::ControllerMessage& message) {
-    // What an expired certificate signed proves nothing, so a new one signs again even if the store has not moved.
+    // The old certificate may be revoked, or lose its authority. So a new one signs even if the store has not moved.
     if (message.has_heartbeat() && !message.has_position() && signer_.own && signer_ != network_.present_signer()) {
       *message.mutable_position() = network_.signed_;
     }
@@ -217,6 +217,11 @@ void GrpcNetwork::set_revoked(const std::set<std::string>& names, const std::str
   if (!std::ranges::equal(revoked->names(), revoked_->names())) revoked_ = std::move(revoked);
 }
 
+void GrpcNetwork::set_seal(const std::string& key, const std::set<std::string>& once_revoked) {
+  seal_key_ = key;
+  once_revoked_ = once_revoked;
+}
+
 std::set<std::string> GrpcNetwork::own_revocation_names() const {
   if (!doorkeeper_.trust()) return {};
   const auto names = security::revocation_names(doorkeeper_.trust()->own()->certificate);
@@ -237,7 +242,9 @@ void GrpcNetwork::sign(cluster::StorePosition& position) {
   if (position.revision() != signed_.revision() || signer_ != present_signer()) {
     signer_ = present_signer();
     signed_ = position;
-    signed_.set_signature(security::sign(signer_.own->key, statement_of(position, *signer_.revocations)));
+    const std::string statement = statement_of(position, *signer_.revocations);
+    // In one field, which agents of every version keep.
+    signed_.set_signature(security::sign(signer_.own->key, statement) + security::seal(seal_key_, statement));
   }
   position = signed_;
 }
@@ -245,9 +252,17 @@ void GrpcNetwork::sign(cluster::StorePosition& position) {
 bool GrpcNetwork::is_signed(const cluster::StorePosition& position) const {
   const security::Trust* trust = doorkeeper_.trust();
   if (!trust) return true;
-  const auto signer =
-      trust->signer_of(statement_of(position, position.revocations()), position.signature(), position.signer());
-  return signer && signer->role == security::Role::kController;
+  const std::string statement = statement_of(position, position.revocations());
+  const std::string_view both = position.signature();
+  const size_t cut = both.size() - std::min(both.size(), security::kSealBytes);
+  auto signer = trust->signer_of(statement, both.substr(0, cut), position.signer());
+  // A controller of an older version added no seal.
+  if (!signer) signer = trust->signer_of(statement, both, position.signer());
+  if (!signer || signer->identity.role != security::Role::kController) return false;
+  if (signer->expires_at >= std::chrono::system_clock::now()) return true;
+  const auto was_revoked = [this](const std::string& name) { return once_revoked_.contains(name); };
+  return !seal_key_.empty() && security::is_sealed(seal_key_, statement, both.substr(cut)) &&
+         std::ranges::none_of(security::revocation_names(*signer), was_revoked);
 }
 
 void GrpcNetwork::hang_up(SessionId session) {

@@ -27,6 +27,7 @@ class GrpcNetwork final : public Network, public cluster::Cluster::Service {
   void hang_up(SessionId session) override;
   void gossip(const std::string& address, const cluster::Gossip& gossip) override;
   void set_revoked(const std::set<std::string>& names, const std::string& list) override;
+  void set_seal(const std::string& key, const std::set<std::string>& once_revoked) override;
   std::set<std::string> own_revocation_names() const override;
 
  private:
@@ -68,6 +69,8 @@ class GrpcNetwork final : public Network, public cluster::Cluster::Service {
   cluster::StorePosition signed_;
   Signer signer_;
   std::shared_ptr<const std::string> revocation_list_ = std::make_shared<std::string>();
+  std::string seal_key_;
+  std::set<std::string> once_revoked_;
   // What hosts need to know of the revocations. It is replaced whenever that changes.
   std::shared_ptr<const cluster::Revoked> revoked_ = std::make_shared<cluster::Revoked>();
 };

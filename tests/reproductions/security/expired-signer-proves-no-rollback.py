@@ -1,5 +1,5 @@
 """One host alone has seen the store's latest writes. It stays away until the certificate that signed its position has expired,
-and meanwhile the store comes back on an older disk. The others outvote it, so the rollback is never noticed. With --control,
+and meanwhile the store comes back on an older disk. The others outvoted it, so the rollback went unnoticed. With --control,
 the certificate is still good. Needs python3-cryptography."""
 
 import datetime

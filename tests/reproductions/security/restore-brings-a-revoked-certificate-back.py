@@ -3,7 +3,6 @@ thief can change the cluster again. A second revocation, which was made and lift
 after the restore, must stay lifted, although a host that was away still lists them. With --control, the backup has the revocation."""
 
 import sys
-import time
 
 from rig.cluster import finish, wait
 from rig.site_events import Site
@@ -16,14 +15,14 @@ def main():
         c.run("certs", "--dir", c.dir + "/certs", "--role", "operator", "thief")
         c.run("revoke", "viewer:second")
         c.run("revoke", "viewer:third")
-        time.sleep(5)  # A host hears of a revocation within 4 s.
+        assert wait(lambda: b"viewer:third" in c.kept_by("host-2"), 30)
         c.stop("host-2")
         c.run("revocation", "lift", "viewer:second")
         if "--control" in sys.argv:
             c.run("revoke", "operator:thief")
         c.run("cluster", "backup", backup)
         c.run("revoke", "operator:thief")
-        time.sleep(5)
+        assert wait(lambda: all(b"operator:thief" in c.kept_by(host) for host in ("host-0", "host-1")), 30)
 
         c.stop("controller-0")
         c.lose_store_and_restore(backup)
