@@ -52,8 +52,13 @@ groups:
         annotations:
           summary: "No VM that goes down starts again until {{ $value }} more hosts attach. See `baton cluster show`."
 
+      # The second part is for a gauge that was absent for the hour before, as it is while the store is away.
       - alert: BatonStoreRolledBack
         expr: max(changes(baton_store_restore[1h])) > 0
+          or count(
+            count_values("restore", baton_store_restore > 0)
+            unless count_values("restore", last_over_time(baton_store_restore[30d] offset 1h)))
+          and count(last_over_time(baton_store_restore[30d] offset 1h))
         labels: { severity: ticket }
         annotations:
           summary: "The store has lost writes. Repeat the deletions, drains and revocations that came after its backup."

@@ -14,6 +14,5 @@ says that it sent nothing. A cancel or a new setting is refused if the migration
 in `test_usage.py` demanded a key where nothing had been read, which is the unsafe advice. It is now two tests, one for each
 case.
 
-**Cost.** `GetRequest` has a new field. A call counts as part of the wait only if both the cluster's clock and the wall clock
-say so, since the first stands still in an outage. With a wrong wall clock, two commands that overlap may take effect in either
-order, as before.
+**Cost.** `GetRequest` has a new field. The wait was first timed partly by the wall clock, which was
+[a bug of its own](clock-step-lets-a-waiting-command-undo-a-newer-one.md).

@@ -115,9 +115,24 @@ BackupSummary summary_of(const Contents& contents) {
   return {cluster_in(contents), count(keys::kVm), count(keys::kHost)};
 }
 
+Error file_exists(const fs::path& file) {
+  return {Exit::kRefused, fmt::format("{} exists, and may be the last good backup; give a new name", file.string())};
+}
+
+// Never replaces a file.
+bool rename_to_new(const fs::path& from, const fs::path& to) {
+  if (::renameat2(AT_FDCWD, from.c_str(), AT_FDCWD, to.c_str(), RENAME_NOREPLACE) == 0) return true;
+  if (errno != EINVAL && errno != ENOSYS) return false;
+  // NFS lacks that. Some filesystems lack links too, and there the name is claimed with an empty file.
+  if (::link(from.c_str(), to.c_str()) == 0) return ::unlink(from.c_str()) == 0;
+  if (!Descriptor{::open(to.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600)}) return false;
+  return ::rename(from.c_str(), to.c_str()) == 0;
+}
+
 void write_file(const fs::path& file, const Contents& contents) {
-  const fs::path draft = file.string() + ".partial";
-  const Descriptor descriptor{::open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600)};
+  // Another command may be writing a backup of the same name.
+  std::string draft = file.string() + ".partial-XXXXXX";
+  const Descriptor descriptor{::mkostemp(draft.data(), O_CLOEXEC)};
   bool written = static_cast<bool>(descriptor);
   {
     google::protobuf::io::FileOutputStream stream(descriptor.get());
@@ -132,11 +147,11 @@ void write_file(const fs::path& file, const Contents& contents) {
     written = written && google::protobuf::util::SerializeDelimitedToZeroCopyStream(item, &stream) && stream.Flush();
   }
   const Descriptor folder{::open(fs::absolute(file).parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
-  if (written && ::fsync(descriptor.get()) == 0 && ::rename(draft.c_str(), file.c_str()) == 0 &&
-      ::fsync(folder.get()) == 0) {
-    return;
-  }
-  throw Error(Exit::kFailed, fmt::format("cannot write {}: {}", file.string(), std::strerror(errno)));
+  if (written && ::fsync(descriptor.get()) == 0 && rename_to_new(draft, file) && ::fsync(folder.get()) == 0) return;
+  const int error = errno;
+  if (descriptor) ::unlink(draft.c_str());
+  if (error == EEXIST) throw file_exists(file);
+  throw Error(Exit::kFailed, fmt::format("cannot write {}: {}", file.string(), std::strerror(error)));
 }
 
 Contents read_file(const fs::path& file) {
@@ -219,10 +234,7 @@ Contents read_store(const store::EtcdStore::Options& store, const fs::path& file
 }  // namespace
 
 BackupSummary back_up(const store::EtcdStore::Options& store, const fs::path& file, Duration patience) {
-  if (fs::exists(file)) {
-    throw Error(Exit::kRefused,
-                fmt::format("{} exists, and may be the last good backup; give a new name", file.string()));
-  }
+  if (fs::exists(file)) throw file_exists(file);
   const Contents contents = read_store(store, file, patience);
   if (!contents.contains(keys::kCluster)) {
     throw Error(Exit::kRefused, "the store holds no cluster, so there is nothing to back up; check --store");

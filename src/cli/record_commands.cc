@@ -158,8 +158,9 @@ void recover(Context& context, RecoverArguments arguments) {
     next = end;
   }
   if (refusal.empty()) return context.print(list_view(recovered));
-  throw Error(Exit::kRefused, fmt::format("recovered {} of {}; the last to be refused: {}", recovered.size(),
-                                          counted(names.size(), "VM"), refusal));
+  throw Error(recovered.empty() ? Exit::kRefused : Exit::kFailed,
+              fmt::format("recovered {} of {}; the last to be refused: {}", recovered.size(),
+                          counted(names.size(), "VM"), refusal));
 }
 
 void add_recover(CLI::App& vm, Context& context) {

@@ -193,6 +193,10 @@ void Calls::commit(const std::shared_ptr<Change>& change, Write write, const abs
   receipt.set_refusal(refusal.message().size() <= kLongestRefusal ? std::string(refusal.message())
                                                                   : "the call was refused; look for a very long name");
   *receipt.mutable_created() = context_.moment();
+  if (context_.options.steady_clock != 0) {
+    receipt.set_steady_clock(context_.options.steady_clock);
+    receipt.set_steady_ms(to_ms(context_.now().time_since_epoch()));
+  }
   receipt.mutable_entry()->set_at(context_.wall_ms());
   receipt.mutable_entry()->set_caller(change->request.caller.value);
   receipt.mutable_entry()->set_call(change->request.call);

@@ -20,13 +20,17 @@ std::string identity_part(const Vm& vm, const Context& context) {
 }
 
 // Newest first. The cluster's clock stands still while no controller runs, so by itself it would also take in calls
-// from before an outage. A wrong wall clock can only leave out a call that was made while the reader's was under way.
+// from before an outage. Those are left out only if this machine's monotonic clock has timed them.
 std::vector<const Receipt*> receipts_of_last(Duration time, const Context& context) {
   std::vector<const Receipt*> receipts;
   for (const auto& [order, key] : context.fleet.receipts_by_age() | std::views::reverse) {
     const Receipt& receipt = context.fleet.receipts().at(key);
     if (context.clock.since(receipt.record.created().cluster_ms()) >= time) break;
-    if (receipt.record.entry().at() + to_ms(time) > context.wall_ms()) receipts.push_back(&receipt);
+    const bool timed_here =
+        receipt.record.steady_clock() != 0 && receipt.record.steady_clock() == context.options.steady_clock;
+    const bool is_older =
+        timed_here && receipt.record.steady_ms() + to_ms(time) < to_ms(context.now().time_since_epoch());
+    if (!is_older) receipts.push_back(&receipt);
   }
   return receipts;
 }

@@ -35,6 +35,21 @@ Bytes unsent_in_first_round(const Vm& vm, const Reports& reports) {
   return std::min(Bytes{progress.left_bytes()}, vm.size - Bytes{progress.tally().sent_bytes()});
 }
 
+// It has completed, and no planner has seen its source's tally.
+bool lacks_tally(const Migration& migration, const Fleet& fleet) {
+  const v1::Migration& stored = migration.stored();
+  const Vm* vm = fleet.vm(stored.vm());
+  if (!vm || stored.state() != v1::Migration::COMPLETED || stored.attempts() == 0) return false;
+  // Attempts' numbers come round again after a restore, and for a new VM of that name.
+  if (migration.record.generation() != vm->record.generation() || stored.destination() != vm->record.owner())
+    return false;
+  if (migration.record.attempt() != vm->record.last_attempt() || vm->record.has_attempt()) return false;
+  if (*fleet.migrations_of_vm(vm->name).rbegin() != migration.name && vm->record.migration().empty()) return false;
+  const cluster::Ending& ending = vm->record.ending();
+  return migration::has_leftover(vm->record, HostName{stored.source()}) ||
+         (ending.has_tally() && !same(stored.tally(), combined(migration.record.earlier(), ending.tally())));
+}
+
 }  // namespace
 
 void Planner::Queue::push(const std::string& vm) {
@@ -62,6 +77,7 @@ Planner::Planner(Context& context, const Membership& membership, const Reports& 
 
 void Planner::on_planner_changed() {
   const Fleet& fleet = context_.fleet;
+  const bool takes_over = !std::exchange(was_planning_, membership_.planning());
   if (!membership_.planning()) {
     revisits_.clear();
     ending_.clear();
@@ -74,6 +90,13 @@ void Planner::on_planner_changed() {
   // No host will tidy a record that has no owner, or that is from before a restore.
   for (const auto& [name, vm] : fleet.vms()) {
     if (vm.record.deleting() || !vm.record.leftovers().empty()) review_soon(name);
+  }
+  if (!takes_over) return;
+  for (const auto& [order, name] : fleet.finished_migrations()) {
+    const Migration& migration = *fleet.migration(name);
+    if (!lacks_tally(migration, fleet)) continue;
+    untallied_[migration.stored().vm()] = name;
+    review_soon(migration.stored().vm());
   }
 }
 

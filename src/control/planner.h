@@ -83,6 +83,7 @@ class Planner : public Fleet::Listener {
   Names ending_;
   // By VM: the completed migration whose source has yet to send its tally.
   std::map<std::string, std::string> untallied_;
+  bool was_planning_ = false;
   Alarm alarm_;
   // Migrations that have released their VMs, and may be unfinished.
   Names released_;

@@ -47,6 +47,9 @@ class Machine {
   virtual ~Machine() = default;
   // Its `lock_id` is the one that the last agent left with its VMs, or 0.
   virtual cluster::Machine describe() const = 0;
+  // The one with which the host last attached, perhaps before a reboot; or 0.
+  virtual uint32_t kept_lock_id() const { return 0; }
+  virtual void keep_lock_id(uint32_t /*lock_id*/) {}
   // Takes the agent's lock in place of any that it holds. VMs that are launched from now on take theirs under this id.
   virtual void lock(uint32_t lock_id) = 0;
   virtual void unlock() = 0;

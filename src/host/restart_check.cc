@@ -42,6 +42,7 @@ RestartCheck::RestartCheck(Machine& machine, uint32_t lock_id) : machine_(machin
   // Nothing says what scope the agent that left that id had.
   if (here_.lock_id() != 0) here_.clear_process_scope();
   // VMs keep the locks that they started with, so the id must outlast a lost store, and a change of the host's name.
+  if (here_.lock_id() == 0) here_.set_lock_id(machine.kept_lock_id());
   if (here_.lock_id() == 0) here_.set_lock_id(lock_id);
   machine_.lock(here_.lock_id());
 }
@@ -58,6 +59,7 @@ void RestartCheck::examine(const cluster::Challenge& challenge) {
 }
 
 void RestartCheck::on_welcome() {
+  machine_.keep_lock_id(here_.lock_id());
   if (obstacle().empty()) return;
   answer_.Clear();
   machine_.lock(here_.lock_id());
@@ -96,6 +98,15 @@ std::string RestartCheck::find_obstacle(const cluster::Challenge& challenge) {
     return ask_for_a_fence(challenge, "it is in a container whose locks a later agent might not see");
   }
   if (rebooted || !common_files.empty()) {
+    if (machine_.has_vms_of_another_host(here_.lock_id()) && machine_.has_vms_of_another_host(kept_or_recorded())) {
+      return challenge.may_lack_later_run()
+                 ? fmt::format(
+                       "its --run-dir holds the VMs of another host, or of a run that the store has lost. If the "
+                       "directory is this host's, keep it, and fence the run that ended with `baton host fence --run "
+                       "{}`. If not, correct the flag",
+                       challenge.run())
+                 : "its --run-dir holds the VMs of another host. Give it its own, and that host its directory back";
+    }
     std::string obstacle = take_locks(same_scope);
     if (!obstacle.empty() || same_scope || !challenge.may_lack_later_run() || machine_.sees_into_containers()) {
       return obstacle;
@@ -108,9 +119,16 @@ std::string RestartCheck::find_obstacle(const cluster::Challenge& challenge) {
   return ask_for_a_fence(challenge, "neither a firmware UUID nor a network card shows that it is on the same machine");
 }
 
+uint32_t RestartCheck::kept_or_recorded() const {
+  return machine_.kept_lock_id() != 0 ? machine_.kept_lock_id() : here_.lock_id();
+}
+
 std::string RestartCheck::take_locks(bool same_scope) {
+  // A run that the store has lost may have had another id. The agent keeps that of its VMs, and both are searched.
+  uint32_t other_id = kept_or_recorded();
   if (machine_.has_vms_of_another_host(here_.lock_id())) {
-    return "its --run-dir holds the VMs of another host. Give it its own, and that host its directory back";
+    const uint32_t recorded = here_.lock_id();
+    here_.set_lock_id(std::exchange(other_id, recorded));
   }
   // The first look keeps an agent that is bound to fail from getting in another's way. The second catches one that
   // took its lock at the same time.
@@ -118,7 +136,7 @@ std::string RestartCheck::take_locks(bool same_scope) {
     return same_scope ? machine_.count_other_processes_in_scope(here_.lock_id())
                       : machine_.count_other_processes(here_.lock_id());
   };
-  size_t others = count_others();
+  size_t others = count_others() + (other_id != here_.lock_id() ? machine_.count_other_processes(other_id) : 0);
   if (others == 0) {
     machine_.lock(here_.lock_id());
     others = count_others();

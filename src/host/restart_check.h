@@ -27,6 +27,7 @@ class RestartCheck {
 
  private:
   std::string find_obstacle(const cluster::Challenge& challenge);
+  uint32_t kept_or_recorded() const;
   std::string take_locks(bool same_scope);
 
   Machine& machine_;

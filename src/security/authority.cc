@@ -116,8 +116,8 @@ Authority Authority::open(const std::filesystem::path& directory, Role role) {
   if (!std::filesystem::exists(certificate_file)) {
     const Key key = generate_key();
     const Profile profile{"authority", "Baton " + name, kAuthorityLifetime, "", "CA:TRUE"};
-    replace_file(key_file, to_pem(key), kPrivate);
-    replace_file(certificate_file, to_pem(sign(profile, key, nullptr, key)), kPublic);
+    replace_file_durably(key_file, to_pem(key), kPrivate);
+    replace_file_durably(certificate_file, to_pem(sign(profile, key, nullptr, key)), kPublic);
   }
   return Authority{read_file(certificate_file), read_file(key_file)};
 }

@@ -16,5 +16,7 @@ std::string read_file(const std::filesystem::path& path);
 
 // A reader sees the old contents or the new, never a mixture.
 void replace_file(const std::filesystem::path& path, std::string_view contents, mode_t mode);
+// The same, and it outlasts a power cut, as do the folders that lead to it.
+void replace_file_durably(const std::filesystem::path& path, std::string_view contents, mode_t mode);
 
 }  // namespace baton::security

@@ -109,6 +109,17 @@ TEST_F(LateRequestTest, AnEtagThatWasWaitedForIsFromBeforeTheCallsOfThatWaitAndN
   EXPECT_TRUE(lift_after("60000").ok());
 }
 
+TEST_F(LateRequestTest, AControllerOnAnotherMachineCannotTellHowLongAnOutageWas) {
+  ASSERT_TRUE(call(&Api::cordon_hosts, "selector { hosts: 'a' } reason: 'repairs'").ok());
+  for (Node& node : nodes) node.kill();
+  wait(60s);
+  asked = &start_controller({.steady_clock = 2});
+  wait(5s);
+  const std::string etag = call(&Api::get_cluster, "waited_ms: 60000")->etag();
+  EXPECT_THAT(call(&Api::uncordon_hosts, "selector { hosts: 'a' } etag: '" + etag + "'"),
+              Fails(Code::kFailedPrecondition));
+}
+
 TEST_F(LateRequestTest, ACancelFromBeforeAnOperatorStartedTheMigrationIsRefused) {
   const std::string early = etag_of_cluster();
   EXPECT_THAT(call(&Api::cancel_migration, named(migrate("vm")) + early), Fails(Code::kFailedPrecondition));

@@ -27,6 +27,7 @@ Node& Rig::start_controller(Options options) {
   options.cluster = simulator::MemoryStore::kCluster;
   options.address = options.name;
   options.instance = nodes.size() + 1;
+  if (options.steady_clock == 0) options.steady_clock = 1;
   Node& node = nodes.emplace_back(*this, std::move(options));
   node.controller.start();
   if (!asked) asked = &node;

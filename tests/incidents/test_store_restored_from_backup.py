@@ -169,7 +169,7 @@ def test_a_stopped_process_holds_back_only_the_vm_of_its_name(cluster):
     eventually(lambda: "process on host host-1" in cluster.json("vm", "show", "moved")["waiting_for"], "its report")
     assert "host-1" in cluster.run("vm", "recover", "moved", status=4).stderr
     cluster.await_state("vm", "moved", "MISSING")
-    assert "recovered 1 of 2" in cluster.run("vm", "recover", "--all", status=4).stderr
+    assert "recovered 1 of 2" in cluster.run("vm", "recover", "--all", status=1).stderr
     cluster.await_state("vm", "dead", "RUNNING")
     processes = cluster.vm_processes()
     assert len(processes) == 2

@@ -11,6 +11,7 @@ import pytest
 from support.cluster import PATIENCE_S, SMALL, eventually
 from support.machines import describe_machine, move_to_machine
 from support.rogue_host import RogueHost
+from support.store import restore
 
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="namespaces need root")
@@ -197,6 +198,23 @@ def test_a_vm_that_was_adopted_into_a_new_store_is_not_started_again_without_its
     with agent(cluster, "host-0"):
         eventually(lambda: cluster.vm_processes() != processes or host(cluster).get("refused_agent"), "its call")
         assert cluster.vm_processes() == processes
+
+
+def test_a_lock_id_that_the_store_has_lost_hides_no_vm(cluster, tmp_path):
+    cluster.run("cluster", "backup", tmp_path / "backup")
+    for name in ("store-0", "controller-0", "host-0"):
+        cluster.kill(name, signal.SIGTERM)
+    wipe(*(cluster.dir / each for each in ("store-0/data", "host-0/run", "host-0/data")))
+    cluster.run("up")
+    create_db(cluster)
+    processes = cluster.vm_processes()
+    cluster.kill("host-0", signal.SIGTERM)
+    restore(cluster, tmp_path / "backup")
+    with agent(cluster, "elsewhere", {"--run-dir": cluster.dir / "elsewhere/run"}):
+        refusal(cluster, "does not lead to")
+    cluster.run("up")
+    eventually(lambda: cluster.run("vm", "adopt", "db", "--on", "host-0", status=None).returncode == 0, "the adoption")
+    assert db_remembers(cluster) and cluster.vm_processes() == processes
 
 
 def test_an_agent_that_is_given_another_hosts_run_directory_does_not_take_its_vms(cluster):

@@ -67,8 +67,20 @@ bool is_isolated(const fs::path& root) {
 
 }  // namespace
 
-LinuxMachine::LinuxMachine(const fs::path& root, const fs::path& run_dir, hypervisor::ProcessHypervisor& hypervisor)
-    : hypervisor_(hypervisor), lock_id_file_(run_dir / kLockIdFile) {
+KeptLockId::KeptLockId(const fs::path& data_dir, std::string host)
+    : file_(data_dir / kLockIdFile), host_(std::move(host)) {
+  // The name comes last, so that a line which was cut short does not count.
+  std::string name;
+  if (!(std::ifstream(file_) >> id_ >> name) || name != host_) id_ = 0;
+}
+
+void KeptLockId::set(uint32_t id) {
+  if (std::exchange(id_, id) != id) std::ofstream(file_) << id << ' ' << host_ << '\n';
+}
+
+LinuxMachine::LinuxMachine(const fs::path& root, const fs::path& run_dir, KeptLockId kept,
+                           hypervisor::ProcessHypervisor& hypervisor)
+    : hypervisor_(hypervisor), lock_id_file_(run_dir / kLockIdFile), kept_(std::move(kept)) {
   if (uint32_t id = 0; absl::SimpleAtoi(first_word(lock_id_file_), &id)) description_.set_lock_id(id);
   const fs::path boot_id = root / "proc/sys/kernel/random/boot_id";
   description_.set_boot_id(first_word(boot_id));

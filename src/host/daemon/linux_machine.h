@@ -6,13 +6,30 @@
 
 namespace baton::host {
 
+// A reboot empties the run directory, and a restored store may have no record of the host. So the data directory
+// remembers the lock id too, or a later restore could bring back one by which the host's VMs cannot be found.
+class KeptLockId {
+ public:
+  KeptLockId(const std::filesystem::path& data_dir, std::string host);
+  // 0 if there is none, or it is another host's.
+  uint32_t get() const { return id_; }
+  void set(uint32_t id);
+
+ private:
+  std::filesystem::path file_;
+  std::string host_;
+  uint32_t id_ = 0;
+};
+
 class LinuxMachine final : public Machine {
  public:
   // Reads proc/ and sys/ under `root`. Throws std::runtime_error if there is no boot id.
-  LinuxMachine(const std::filesystem::path& root, const std::filesystem::path& run_dir,
+  LinuxMachine(const std::filesystem::path& root, const std::filesystem::path& run_dir, KeptLockId kept,
                hypervisor::ProcessHypervisor& hypervisor);
 
   cluster::Machine describe() const override { return description_; }
+  uint32_t kept_lock_id() const override { return kept_.get(); }
+  void keep_lock_id(uint32_t lock_id) override { kept_.set(lock_id); }
   void lock(uint32_t lock_id) override;
   void unlock() override { hypervisor_.locks().unlock(); }
   size_t count_other_processes(uint32_t lock_id) const override {
@@ -29,6 +46,7 @@ class LinuxMachine final : public Machine {
  private:
   hypervisor::ProcessHypervisor& hypervisor_;
   const std::filesystem::path lock_id_file_;
+  KeptLockId kept_;
   cluster::Machine description_;
 };
 
