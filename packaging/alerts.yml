@@ -25,7 +25,7 @@ groups:
           summary: "The store has used {{ $value | humanizePercentage }} of its quota, at which it will refuse writes."
 
       - alert: BatonStoreMemberDown
-        expr: up{job="baton-store"} == 0
+        expr: up{job="baton-store"} == 0 or etcd_server_has_leader{job="baton-store"} == 0
         for: 5m
         labels: { severity: ticket }
         annotations:

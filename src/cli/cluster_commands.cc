@@ -135,7 +135,10 @@ struct WebArguments {
 
 void web(const Context& context, const WebArguments& arguments) {
   const Context::Flags& flags = context.flags;
-  const auto local = [&] { return LocalCluster::open(flags.dir); };
+  const auto local = [&] {
+    if (flags.controllers.empty()) return LocalCluster::open(flags.dir);
+    throw Error(Exit::kBadInput, "with --controllers, give --at with the address of the web page, and --certs");
+  };
   std::string link =
       (flags.insecure ? "http://" : "https://") + (arguments.address.empty() ? local().web() : arguments.address) + "/";
   if (!flags.insecure) {

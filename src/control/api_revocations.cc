@@ -27,7 +27,8 @@ absl::Status validate_revocation(const std::string& name) {
   }
   if (Names{"viewer", "operator", "host", "controller"}.contains(parts[0])) return absl::OkStatus();
   return absl::InvalidArgumentError(
-      "the role must be viewer, operator, host or controller; for a certificate of the store, replace its authority");
+      "the role must be viewer, operator, host or controller; for a certificate of the store, see \"A stolen "
+      "certificate\" in the runbook");
 }
 
 absl::StatusOr<Calls::Write> plan_revoke(const Context& context, const Caller& caller,
@@ -46,7 +47,11 @@ absl::StatusOr<Calls::Write> plan_revoke(const Context& context, const Caller& c
   Calls::Write write{.names = {request.name()}};
   // Another host's list could lift one that came from a host, so that becomes the operator's own.
   const Revocation* present = find(revocations, request.name());
-  if (present && !came_from_a_host(*present)) return write;
+  if (present && !came_from_a_host(*present)) {
+    // Written again as it is, so that a lift from before this call is refused.
+    swap_in(write.transaction, keys::kRevocation + request.name(), present->revision, present->record);
+    return write;
+  }
   if (!present && revocations.size() >= kMostRevocations) {
     return refused("there are already {} revocations; lift those of expired certificates, or replace the authority",
                    kMostRevocations);

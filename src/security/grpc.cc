@@ -16,6 +16,7 @@
 #include <cstdlib>
 
 #include "base/log.h"
+#include "security/key_files.h"
 #include "security/revoked_serials.h"
 
 namespace baton::security {
@@ -54,7 +55,8 @@ std::shared_ptr<tls::CertificateProviderInterface> watch(const std::filesystem::
   constexpr unsigned kRefreshSeconds = 1;
   // gRPC would only log a bad directory, and then fail every handshake.
   load_certificates(directory);
-  return std::make_shared<tls::FileWatcherCertificateProvider>(directory / kKeyFile, directory / kCertificateFile,
+  return std::make_shared<tls::FileWatcherCertificateProvider>(never_empty(directory / kKeyFile),
+                                                               never_empty(directory / kCertificateFile),
                                                                directory / kAuthorityFile, kRefreshSeconds);
 }
 

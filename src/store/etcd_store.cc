@@ -8,6 +8,7 @@
 
 #include "security/files.h"
 #include "security/grpc.h"
+#include "security/key_files.h"
 #include "security/revoked_serials.h"
 #include "store/committer.h"
 #include "store/mirror.h"
@@ -26,12 +27,12 @@ std::shared_ptr<grpc::ChannelCredentials> credentials_from(const EtcdStore::Tls&
   if (files.authority.empty()) return grpc::InsecureChannelCredentials();
   // gRPC would only log a file that it cannot read, and then fail every handshake.
   for (const std::filesystem::path& file : {files.authority, files.certificate, files.key}) {
-    if (!file.empty()) security::read_file(file);
+    if (!file.empty() && security::read_file(file).empty()) throw std::runtime_error(file.string() + " is empty");
   }
   constexpr unsigned kRefreshSeconds = 1;
   grpc::experimental::TlsChannelCredentialsOptions options;
   options.set_certificate_provider(std::make_shared<grpc::experimental::FileWatcherCertificateProvider>(
-      files.key, files.certificate, files.authority, kRefreshSeconds));
+      security::never_empty(files.key), security::never_empty(files.certificate), files.authority, kRefreshSeconds));
   options.watch_root_certs();
   if (!files.certificate.empty()) options.watch_identity_key_cert_pairs();
   return grpc::experimental::TlsCredentials(options);
