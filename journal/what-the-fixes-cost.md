@@ -51,7 +51,8 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 - Each new path takes a few more round trips to reach its rate.
 - A member of the store reads its whole database and log when it starts, and the database for up to 2% of the time afterwards.
   After the heaviest load, that adds about 2 s to its start.
-- A member that joins lists every key, on its own etcd and on another member's, before it serves.
+- A member that joins lists every key, on its own etcd and on another member's, before it serves. So does one that has
+  been sent a snapshot, or has defragmented its database.
 - A pause with little time to spare idles its hosts' links. A drain of 40 VMs with slow devices took 2.5 s, against 0.5 s.
 - A full etcd can grow up to 12 MB past its quota.
 

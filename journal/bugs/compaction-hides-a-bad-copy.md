@@ -6,6 +6,6 @@ before the comparison. The joiner founded the store. A tester of the fixes to th
 **Cause.** An uncompared copy was passed over only while some member was damaged.
 
 **Fix.** Of two equal logs, the compared copy ranks first. An uncompared one with a longer log still founds: to pass over it
-would lose a confirmed write beside one old disk.
+would lose a confirmed write beside one old disk. [It is now compared first](longest-log-has-a-bad-copy.md).
 
 **Test.** The script of this name.

@@ -231,6 +231,39 @@ TEST(MemberRules, ACopyThatMayHaveComeFromADamagedMemberDoesNotFoundTheStore) {
   EXPECT_TRUE(should_found(third, {joiner, leader}));
 }
 
+Report with_keys(Report report, int64_t revision, uint64_t hash) {
+  report.mutable_keys()->set_revision(revision);
+  report.mutable_keys()->set_hash(hash);
+  return report;
+}
+
+TEST(MemberRules, OneDiskContradictsACopyThatWasNeverComparedAndAMajorityAnyOther) {
+  const KeyDigests keys{{{7, 70}, {8, 80}}};
+  Report self = waiting("a", 4, 10);
+  const Report agrees = with_keys(waiting("b", 4, 8), 7, 70);
+  const Report differs = with_keys(waiting("c", 4, 9), 8, 81);
+  EXPECT_FALSE(is_contradicted(self, keys, {agrees, differs}));
+  EXPECT_TRUE(is_contradicted(self, keys, {differs, differs}));
+  self.set_uncompared(true);
+  EXPECT_TRUE(is_contradicted(self, keys, {agrees, differs}));
+  EXPECT_FALSE(is_contradicted(self, keys, {agrees, std::nullopt}));
+}
+
+TEST(MemberRules, OnlyASoundDiskWithTheSameHistoryContradictsACopy) {
+  Report self = waiting("a", 4, 10);
+  self.set_uncompared(true);
+  const Report differs = with_keys(waiting("b", 4, 9), 8, 81);
+  std::vector<Report> others = {differs,
+                                differs,
+                                of("y", differs),
+                                with_keys(differs, 6, 60),
+                                with_keys(waiting("b", kTermsPerFounding, 9), 8, 81),
+                                waiting("b", 4, 9)};
+  others[0].set_damaged(true);
+  others[1].set_uncompared(true);
+  for (const Report& other : others) EXPECT_FALSE(is_contradicted(self, {{{8, 80}}}, {other, other}));
+}
+
 TEST(MemberRules, AMemberWhoseEtcdHasFailedJoinsLast) {
   Report failed = waiting("a");
   failed.set_failures(1);

@@ -1,6 +1,7 @@
 // A database is checked against the log that a real etcd left beside it.
 #include "store/member/replay.h"
 
+#include <absl/strings/str_cat.h>
 #include <gtest/gtest.h>
 
 #include <boost/endian/conversion.hpp>
@@ -59,7 +60,8 @@ class ReplayTest : public ::testing::Test {
   bool is_sound(const std::string& database) const {
     security::replace_file(copy_, database, security::kPrivate);
     const std::filesystem::path live = cluster_.disk(0) / "live";
-    return member::check_against_log(copy_, member::Erasures{live}, member::read_entries(live), UINT64_MAX).empty();
+    return member::check_against_log(copy_, member::Erasures{live}, member::read_entries(live), UINT64_MAX)
+        .damage.empty();
   }
 
   static std::string replaced(std::string database, const std::string& after, const std::string& bytes) {
@@ -137,7 +139,7 @@ TEST_F(ReplayTest, AnErasureThatTheLogLacksIsComparedWithTheLastCheck) {
   commit({.erases = {{"vm/2"}}});
   const std::string database = database_with(commit(create("last")));
   const auto damage = [&] {
-    return member::check_against_log(copy_, member::Erasures{copy_.parent_path()}, {}, UINT64_MAX);
+    return member::check_against_log(copy_, member::Erasures{copy_.parent_path()}, {}, UINT64_MAX).damage;
   };
   member::Erasures erasures{copy_.parent_path()};
   erasures.read(copy_, [](auto&&...) {});
@@ -145,6 +147,46 @@ TEST_F(ReplayTest, AnErasureThatTheLogLacksIsComparedWithTheLastCheck) {
   EXPECT_EQ(damage(), "");
   security::replace_file(copy_, replaced(database, "t\n\4vm/", "3"), security::kPrivate);
   EXPECT_NE(damage(), "");
+}
+
+TEST_F(ReplayTest, DatabasesAgreeOnTheirKeysWhateverEachHasCompactedUnlessAnErasureIsBad) {
+  const auto keys_of = [&](const std::string& database) {
+    security::replace_file(copy_, database, security::kPrivate);
+    return member::check_against_log(copy_, member::Erasures{copy_.parent_path()}, {}, UINT64_MAX).keys;
+  };
+  commit({.puts = {{"vm/2", "v"}, {"vm/3", "v"}}});
+  commit({.erases = {{"vm/2"}}});
+  const std::string early = database_with(commit(create("last")));
+  compact();
+  const member::KeyDigests late = keys_of(database_with(commit(create("later"))));
+  const int64_t shared = keys_of(early).newest();
+  EXPECT_EQ(late.newest(), shared + 1);
+  EXPECT_EQ(late.at(shared - 1), std::nullopt);
+  EXPECT_EQ(late.at(shared), keys_of(early).at(shared));
+  const member::KeyDigests bad = keys_of(replaced(early, "t\n\4vm/", "3"));
+  EXPECT_EQ(bad.newest(), shared);
+  EXPECT_NE(late.at(shared), bad.at(shared));
+}
+
+TEST_F(ReplayTest, ADatabaseThatWasSentCountsOnlyUntilItIsOvertaken) {
+  commit({.puts = {{"vm/2", "v"}}});
+  const uint64_t sent_at = commit({.erases = {{"vm/2"}}});
+  const std::string sent = database_with(sent_at);
+  commit(create("later"));
+  compact();
+  const uint64_t last = commit(create("last"));
+  database_with(last);
+  member::Erasures erasures{cluster_.disk(0) / "live"};
+  erasures.read(copy_, [](auto&&...) {});
+  cluster_.kill_all();
+  erasures.save();
+  const auto damage_if_sent_at = [&](uint64_t index) {
+    const std::string name = absl::StrCat(absl::Hex(index, absl::kZeroPad16), ".snap.db");
+    security::replace_file(database_.parent_path() / name, sent, security::kPrivate);
+    return member::Disk{cluster_.disk(0)}.damage();
+  };
+  EXPECT_EQ(damage_if_sent_at(sent_at), "");
+  EXPECT_NE(damage_if_sent_at(last + 100), "");
 }
 
 // Few keys and values, so that entries conflict and repeat each other.
@@ -171,8 +213,10 @@ TEST(Replay, NoDatabaseContradictsItsLogWheneverItsMemberIsKilled) {
   for (int round = 0; round < 4; ++round) {
     ASSERT_TRUE(client.run_until([&, enough = committed + 200] { return committed >= enough; }));
     cluster.kill_all();
+    std::map<int64_t, uint64_t> seen;
     for (size_t member = 0; member < cluster.size(); ++member) {
-      const std::string damage = member::Disk{cluster.disk(member)}.damage();
+      const auto [damage, applied, keys] = member::Disk{cluster.disk(member)}.check();
+      for (const auto& [revision, hash] : keys.by_revision) EXPECT_EQ(seen.emplace(revision, hash).first->second, hash);
       for (const char* words : {"contradicts", "erasure"}) EXPECT_EQ(damage.find(words), std::string::npos) << damage;
     }
     cluster.start_all();

@@ -8,6 +8,7 @@
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <thread>
@@ -15,7 +16,6 @@
 #include "base/log.h"
 #include "base/system_error.h"
 #include "security/files.h"
-#include "store/member/replay.h"
 #include "store/member/rules.h"
 
 namespace baton::member {
@@ -38,17 +38,22 @@ void sync_path(const fs::path& path) {
   }
 }
 
-// Beside its database, a copy may have one that a leader has sent and that etcd has yet to switch to.
-std::string damage_in(const fs::path& copy) {
-  if (fs::exists(copy / kDamageMark)) return copy.string() + " has other keys than the rest of the store";
+// Beside its database, a copy may have one that a leader has sent and that etcd has yet to switch to. Its name is the
+// index that it stands for. etcd never switches to one that its own database has overtaken, but leaves it for a while.
+Findings check_copy(const fs::path& copy) {
+  if (fs::exists(copy / kDamageMark)) return {copy.string() + " has other keys than the rest of the store"};
   const std::deque<raftpb::Entry> log = read_entries(copy);
-  std::string damage = check_against_log(copy / "member/snap/db", Erasures{copy}, log, summarize_log(copy).last.index);
+  Findings found = check_against_log(copy / "member/snap/db", Erasures{copy}, log, summarize_log(copy).last.index);
+  const uint64_t applied = found.applied_index;
   std::error_code missing;
   for (const fs::directory_entry& file : fs::directory_iterator{copy / "member/snap", missing}) {
-    if (damage.empty() && file.path().string().ends_with(".snap.db"))
-      damage = check_against_log(file, Erasures{copy}, log, UINT64_MAX);
+    const std::string name = file.path().filename();
+    if (!found.damage.empty() || !name.ends_with(".snap.db")) continue;
+    if (uint64_t index = 0; absl::SimpleHexAtoi(name.substr(0, name.find('.')), &index) && index <= applied) continue;
+    Findings sent = check_against_log(file, Erasures{copy}, log, UINT64_MAX);
+    if (!sent.damage.empty() || sent.applied_index > found.applied_index) found = std::move(sent);
   }
-  return damage;
+  return found;
 }
 
 }  // namespace
@@ -108,10 +113,10 @@ std::set<uint64_t> Disk::replaced_terms() const {
   return terms;
 }
 
-std::string Disk::damage() const {
+Findings Disk::check() const {
   const Position of_kept = summarize_log(kept()).last;
-  if (summarize_log(live()).last > of_kept) return damage_in(live());
-  return of_kept == Position{} ? "" : damage_in(kept());
+  if (summarize_log(live()).last > of_kept) return check_copy(live());
+  return of_kept == Position{} ? Findings{} : check_copy(kept());
 }
 
 bool Disk::uncompared() const {
@@ -176,7 +181,7 @@ void Disk::set_aside() {
   if (!fs::exists(live())) return;
   if (fs::exists(kept())) {
     if (summarize_log(live()).last <= summarize_log(kept()).last) return discard(live());
-    if (!damage_in(live()).empty()) {
+    if (!check_copy(live()).damage.empty()) {
       // The kept copy may have the only sound version of a value. But it lacks what the live one has acknowledged.
       write(incomplete_mark(), "");
       return discard(live());
@@ -218,6 +223,15 @@ bool Disk::expects_copy() const {
   return fs::exists(live() / kUncomparedMark);
 }
 
+uint64_t Disk::database_inode() const {
+  struct stat status = {};
+  return ::stat(live_database().c_str(), &status) == 0 ? status.st_ino : 0;
+}
+
+void Disk::mark_compared() {
+  if (fs::remove(live() / kUncomparedMark)) sync_path(live());
+}
+
 void Disk::mark_damaged() {
   mark_live(kDamageMark);
 }
@@ -229,7 +243,7 @@ void Disk::mark_live(const char* name) {
 
 void Disk::finish_joining() {
   sync_log(live());
-  if (fs::remove(live() / kUncomparedMark)) sync_path(live());
+  mark_compared();
   retire_kept();
   remove(incomplete_mark());
 }

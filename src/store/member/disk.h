@@ -10,6 +10,7 @@
 
 #include "base/descriptor.h"
 #include "base/units.h"
+#include "store/member/replay.h"
 #include "store/member/write_ahead_log.h"
 
 namespace baton::member {
@@ -34,14 +35,16 @@ class Disk {
   bool is_for_new_cluster() const;
   // How many members the store had when this disk last served it. 0 if it does not say.
   uint32_t member_count() const;
+  // It changes when etcd switches to a database that a leader has sent, or defragments its own.
+  uint64_t database_inode() const;
   // These three are as in a Report.
   uint64_t founding_term() const { return read_number(term_file()).value_or(0); }
   bool incomplete() const;
   std::set<uint64_t> replaced_terms() const;
-  // These three are of the better copy. Call them only while etcd is stopped.
+  // These four are of the better copy. Call them only while etcd is stopped.
   LogSummary log() const;
-  // What is wrong with its database. Empty: nothing.
-  std::string damage() const;
+  Findings check() const;
+  std::string damage() const { return check().damage; }
   // As in a Report.
   bool uncompared() const;
 
@@ -62,9 +65,11 @@ class Disk {
 
   // Before etcd joins a store that is in this term: keeps the better copy, and leaves no live one.
   void begin_joining(uint64_t term);
-  // Just before etcd starts to join. The live copy counts as uncompared until finish_joining().
+  // Just before etcd starts to join, or when it has switched databases. The live copy counts as uncompared until
+  // mark_compared() or finish_joining().
   void expect_copy();
   bool expects_copy() const;
+  void mark_compared();
   // An incomplete disk is whole once its log has this entry, which is later than any write that it may have lost.
   void complete_at(uint64_t index);
   // Before etcd founds the store: makes the better copy live and wholly committed, in a term no lower than `term`.

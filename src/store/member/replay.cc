@@ -8,6 +8,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 #include <absl/strings/str_cat.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <optional>
@@ -81,6 +82,21 @@ class History {
   // Every revision from the one to the other can be read.
   int64_t oldest() const { return std::max(noted_.compacting_to, kFirstRevision); }
   int64_t newest() const { return std::max(newest_, oldest()); }
+
+  KeyDigests digests() const {
+    // At first, how each revision changes the hash.
+    std::map<int64_t, uint64_t> hashes = {{oldest(), 0}};
+    for (const auto& [key, versions] : keys_) {
+      uint64_t before = 0;
+      for (const Version& version : versions) {
+        const uint64_t after = version.value ? XXH3_64bits_withSeed(key.data(), key.size(), version.revision) : 0;
+        hashes[std::max(version.revision, oldest())] ^= std::exchange(before, after) ^ after;
+      }
+    }
+    uint64_t so_far = 0;
+    for (auto& [revision, hash] : hashes) hash = so_far ^= hash;
+    return {std::move(hashes)};
+  }
 
   bool writes_nothing(const TxnRequest& transaction, int64_t revision) const {
     return writes_of(transaction, revision).empty();
@@ -244,19 +260,20 @@ uint64_t find_contradiction(const History& history, const std::deque<raftpb::Ent
 
 }  // namespace
 
-std::string check_against_log(const std::filesystem::path& database, Erasures erasures,
-                              const std::deque<raftpb::Entry>& log, uint64_t last_index) try {
+Findings check_against_log(const std::filesystem::path& database, Erasures erasures,
+                           const std::deque<raftpb::Entry>& log, uint64_t last_index) try {
   const Outline outline{log};
   const History history{database, erasures, outline.compared};
   const uint64_t applied = history.noted().applied_index;
-  if (applied > last_index) return absl::StrCat(database.string(), " claims entry ", applied, ", which its log lacks");
-  // A leader's snapshot has taken the place of this database, or has yet to.
-  if (log.empty() || applied + 1 < log.front().index() || applied > log.back().index()) return "";
-  const uint64_t entry = find_contradiction(history, log, outline);
-  if (entry == 0) return "";
-  return absl::StrCat(database.string(), " claims its log up to entry ", applied, ", but contradicts entry ", entry);
+  if (applied > last_index)
+    return {absl::StrCat(database.string(), " claims entry ", applied, ", which its log lacks")};
+  // Otherwise a leader's snapshot has taken the place of this database, or has yet to.
+  const bool is_within_log = !log.empty() && applied + 1 >= log.front().index() && applied <= log.back().index();
+  const uint64_t entry = is_within_log ? find_contradiction(history, log, outline) : 0;
+  if (entry == 0) return {.applied_index = applied, .keys = history.digests()};
+  return {absl::StrCat(database.string(), " claims its log up to entry ", applied, ", but contradicts entry ", entry)};
 } catch (const std::runtime_error& error) {
-  return error.what();
+  return {error.what()};
 }
 
 }  // namespace baton::member

@@ -8,11 +8,19 @@
 
 #include "etcd/raft/raftpb/raft.pb.h"
 #include "store/member/erasures.h"
+#include "store/member/key_digests.h"
 
 namespace baton::member {
 
-// What is wrong with the database, in itself too. Empty: nothing. It may have taken in entries up to `last_index`.
-std::string check_against_log(const std::filesystem::path& database, Erasures erasures,
-                              const std::deque<raftpb::Entry>& log, uint64_t last_index);
+struct Findings {
+  // What is wrong with the database, in itself too. Empty: nothing, and only then is the rest filled in.
+  std::string damage;
+  uint64_t applied_index = 0;
+  KeyDigests keys;
+};
+
+// The database may have taken in entries up to `last_index`.
+Findings check_against_log(const std::filesystem::path& database, Erasures erasures,
+                           const std::deque<raftpb::Entry>& log, uint64_t last_index);
 
 }  // namespace baton::member

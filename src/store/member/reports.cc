@@ -36,6 +36,11 @@ void Reports::publish(std::optional<Report> report) {
   report_ = std::move(report);
 }
 
+void Reports::set_keys(KeyDigests keys) {
+  const std::lock_guard lock{mutex_};
+  keys_ = std::move(keys);
+}
+
 void Reports::set_revoked(Revoked revoked) {
   // A connection goes on showing the certificates that it was made with, though they may have been replaced since.
   for (Peer& peer : peers_) {
@@ -64,13 +69,18 @@ bool Reports::is_revoked(size_t other) {
   return peer.turned_down || (!peer.certificate.empty() && is_revoked_member(revoked_, peer.certificate));
 }
 
-grpc::Status Reports::GetReport(grpc::ServerContext* context, const GetReportRequest*, Report* report) {
+grpc::Status Reports::GetReport(grpc::ServerContext* context, const GetReportRequest* request, Report* report) {
   if (!is_member(context->auth_context().get())) {
     return {grpc::StatusCode::PERMISSION_DENIED, "only the store's members may ask"};
   }
   const std::lock_guard lock{mutex_};
   if (!report_) return {grpc::StatusCode::UNAVAILABLE, "reading its disk"};
   *report = *report_;
+  const int64_t revision = std::min(request->revision(), keys_.newest());
+  if (const std::optional<uint64_t> hash = keys_.at(revision)) {
+    report->mutable_keys()->set_revision(revision);
+    report->mutable_keys()->set_hash(*hash);
+  }
   return grpc::Status::OK;
 }
 
@@ -87,13 +97,15 @@ Survey Reports::survey() {
     Report report;
     grpc::Status status;
   };
+  GetReportRequest request;
+  request.set_revision(keys_.newest());
   grpc::CompletionQueue queue;
   std::vector<Call> calls(peers_.size());
   for (size_t i = 0; i < calls.size(); ++i) {
     Call& call = calls[i];
     if (!peers_[i].stub) connect(peers_[i]);
     call.context.set_deadline(security::deadline_in(1s));
-    call.reader = peers_[i].stub->AsyncGetReport(&call.context, {}, &queue);
+    call.reader = peers_[i].stub->AsyncGetReport(&call.context, request, &queue);
     call.reader->Finish(&call.report, &call.status, &call);
   }
   queue.Shutdown();

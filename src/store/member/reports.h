@@ -26,6 +26,10 @@ class Reports final : private Member::Service {
   // With nothing, this member seems not to answer.
   void publish(std::optional<Report> report);
 
+  // Those of a waiting member's database, for its reports. Otherwise none.
+  void set_keys(KeyDigests keys);
+  const KeyDigests& keys() const { return keys_; }
+
   // Asks all the others at once, and waits a second at most.
   Survey survey();
 
@@ -57,6 +61,7 @@ class Reports final : private Member::Service {
   std::vector<Peer> peers_;
   std::mutex mutex_;
   std::optional<Report> report_;
+  KeyDigests keys_;
   Revoked revoked_;
   std::unique_ptr<grpc::Server> server_;
 };

@@ -201,6 +201,18 @@ Obstacle obstacle_to_founding(const Report& self, const Survey& others) {
   return std::apply(obstacle_among, as_counted(self, others));
 }
 
+bool is_contradicted(const Report& self, const KeyDigests& keys, const Survey& others) {
+  const size_t against = std::ranges::count_if(others, [&](const auto& other) {
+    if (!other || other->state() != Report::WAITING || other->damaged() || other->uncompared()) return false;
+    // Only within one founding does a revision always stand for the same writes.
+    const bool same_history = other->cluster_id() == self.cluster_id() &&
+                              other->last_term() / kTermsPerFounding == self.last_term() / kTermsPerFounding;
+    const std::optional<uint64_t> ours = keys.at(other->keys().revision());
+    return same_history && ours && *ours != other->keys().hash();
+  });
+  return self.uncompared() ? against > 0 : 2 * against > others.size() + 1;
+}
+
 bool names_another_cluster(const std::string& disk_id, const std::string& configured_id) {
   const size_t slash = disk_id.find('/');
   return !configured_id.empty() && slash != std::string::npos && disk_id.substr(0, slash) != configured_id;

@@ -7,6 +7,7 @@
 
 #include "base/units.h"
 #include "baton/store_member.pb.h"
+#include "store/member/key_digests.h"
 
 namespace baton::member {
 
@@ -34,6 +35,10 @@ Obstacle obstacle_to_founding(const Report& self, const Survey& others);
 inline bool should_found(const Report& self, const Survey& others) {
   return obstacle_to_founding(self, others) == Obstacle::kNone;
 }
+
+// For a waiting member: whether the other disks show that its database, which has these keys, is damaged. It takes one
+// of them if this copy was never compared, and otherwise a majority.
+bool is_contradicted(const Report& self, const KeyDigests& keys, const Survey& others);
 
 // Whether a disk's id, which is CLUSTER-ID/RANDOM, names some other cluster. One that names none may be any cluster's.
 bool names_another_cluster(const std::string& disk_id, const std::string& configured_id);

@@ -146,11 +146,11 @@ void Supervisor::begin_waiting() {
   report.set_failures(failures_);
   report.set_stores_terms(true);
   LogSummary summary;
-  std::string damage;
+  Findings found;
   unreadable_ = false;
   try {
     summary = disk_.log();
-    damage = disk_.damage();
+    found = disk_.check();
     report.set_uncompared(disk_.uncompared());
     read_marks(report);
   } catch (const std::runtime_error& error) {
@@ -159,16 +159,17 @@ void Supervisor::begin_waiting() {
     disk_error_ = error.what();
     report.set_unfit(true);
   }
-  if (!damage.empty()) {
+  if (!found.damage.empty()) {
     log::error("this member's database is damaged. If no other member has a sound one, restore a backup",
-               {{"error", damage}});
+               {{"error", found.damage}});
   }
   // In a store of one there is no better copy to wait for, so an operator may accept the loss.
-  report.set_damaged(!damage.empty() && !(members_.size() == 1 && report.founding_allowed()));
+  report.set_damaged(!found.damage.empty() && !(members_.size() == 1 && report.founding_allowed()));
   report.set_last_term(summary.last.term);
   report.set_last_index(summary.last.index);
   report.set_commit_index(summary.commit_index);
   report_ = report;
+  reports_.set_keys(std::move(found.keys));
   enter(Report::WAITING);
   check_disk_at_ = now();
   complain_at_ = now() + kComplainEvery;
@@ -178,6 +179,11 @@ void Supervisor::begin_waiting() {
 
 void Supervisor::wait() {
   const Survey survey = reports_.survey();
+  if (!report_->damaged() && is_contradicted(*report_, reports_.keys(), survey)) {
+    log::error("this member's database is damaged: it has other keys than the other members' disks");
+    report_->set_damaged(true);
+    enter(Report::WAITING);
+  }
   check_fitness(survey);
   if (const uint64_t term = term_to_store(*report_, survey)) store_term(term);
   if (should_found(*report_, survey)) return found(survey);
@@ -308,6 +314,7 @@ void Supervisor::start_etcd(const std::vector<std::string>& peer_urls) {
   // A joiner lets clients in once its copy has been compared.
   open_to_clients_ = !disk_.expects_copy() && redundant_enough(peer_urls.size() + 1, members_.size());
   certify_etcd();
+  reports_.set_keys({});
   std::vector<std::string> command = etcd_command(settings_, members_.self, disk_, peer_urls);
   if (!revoked_.empty()) {
     const std::string list = to_revocation_list(revoked_, security::load_certificates(settings_.certificates));
@@ -358,6 +365,7 @@ void Supervisor::on_status(const etcdserverpb::StatusResponse& status) {
   const bool was_serving = settled_ && open_to_clients_;
   if (report_->state() == Report::FOUNDING) finish_founding(status.header().member_id());
   if (report_->state() != Report::SERVING && !finish_joining()) return;
+  if (members_.size() > 1) compare_if_replaced();
   if (now() - started_at_ > kStableAfter) failures_ = 0;
   keep_quorum_large(status);
   if (!open_to_clients_ && redundant_enough(admin_->count_members(), members_.size())) {
@@ -386,6 +394,7 @@ void Supervisor::on_status(const etcdserverpb::StatusResponse& status) {
 
 // A founder has only itself to catch up with, and checked its database while it waited. False: try again.
 bool Supervisor::finish_joining() {
+  database_inode_ = disk_.database_inode();
   if (report_->state() == Report::JOINING) {
     const std::string damage = admin_->find_damage(disk_);
     if (!damage.empty()) throw std::runtime_error("the copy that this member was sent is not sound: " + damage);
@@ -395,6 +404,16 @@ bool Supervisor::finish_joining() {
   enter(Report::SERVING);
   check_database_at_ = now() + kCheckDatabaseEvery;
   return true;
+}
+
+// A member that has fallen far behind is sent the leader's database, just as one that joins is.
+void Supervisor::compare_if_replaced() {
+  if (const uint64_t inode = disk_.database_inode(); std::exchange(database_inode_, inode) != inode)
+    disk_.expect_copy();
+  // Until it has loaded the new database, etcd answers from the old.
+  if (disk_.expects_copy() && report_->has_leader() && admin_->has_caught_up() && compare_with_others()) {
+    disk_.mark_compared();
+  }
 }
 
 // The record of an erasure has no checksum, and may have gone bad in the leader's file before it was sent here. Throws

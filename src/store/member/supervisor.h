@@ -46,6 +46,7 @@ class Supervisor {
   void watch_etcd();
   void on_status(const etcdserverpb::StatusResponse& status);
   bool finish_joining();
+  void compare_if_replaced();
   bool compare_with_others();
   void keep_quorum_large(const etcdserverpb::StatusResponse& status);
   void check_database();
@@ -89,6 +90,7 @@ class Supervisor {
   bool settled_ = false;
   Time check_database_at_;
   Time reclaim_at_;
+  uint64_t database_inode_ = 0;
   std::optional<EtcdProcess> etcd_;
   std::optional<EtcdAdmin> admin_;
   // A check of the live database, while one is under way. It uses `admin_`.
