@@ -96,6 +96,9 @@ class Database {
     return found;
   }
 
+  // Where in the file some bytes are that are being visited.
+  uint64_t offset_of(std::string_view bytes) const { return page_ * header_.page_size + (bytes.data() - page_start_); }
+
   void require(bool sound, const char* otherwise) const {
     if (!sound) throw std::runtime_error(absl::StrCat(path_.string(), " is damaged at page ", page_, ": ", otherwise));
   }
@@ -137,6 +140,7 @@ class Database {
     if (header.further_pages > 0) {
       page += read((id + 1) * header_.page_size, size_t{header.further_pages} * header_.page_size);
     }
+    page_start_ = page.data();
     visit_elements(page, depth, visit);
   }
 
@@ -170,6 +174,7 @@ class Database {
   FileHeader header_{};
   // The one that was read last.
   uint64_t page_ = 0;
+  const char* page_start_ = nullptr;
   // What a branch says that the next leaf begins with.
   std::optional<std::string_view> expected_key_;
 };
@@ -223,6 +228,20 @@ Bookkeeping read_database(const std::filesystem::path& file,
   });
   database.require(noted.applied_index != 0 || previous.empty(), "it does not say how much of the log it has");
   return noted;
+}
+
+void limit_applied_index(const std::filesystem::path& file, uint64_t index) {
+  Database database{file};
+  database.visit_bucket("meta", [&](std::string_view name, std::string_view value) {
+    if (name != "consistent_index" || value.size() != sizeof index) return;
+    if (static_cast<uint64_t>(number_in(value)) <= index) return;
+    const uint64_t big_endian = boost::endian::native_to_big(index);
+    const Descriptor writable{::open(file.c_str(), O_WRONLY | O_CLOEXEC)};
+    const auto offset = static_cast<off_t>(database.offset_of(value));
+    if (::pwrite(writable.get(), &big_endian, sizeof index, offset) != sizeof index || ::fsync(writable.get()) != 0) {
+      throw_system_error("cannot write " + file.string());
+    }
+  });
 }
 
 std::string find_damage(const std::filesystem::path& file) try {

@@ -231,6 +231,15 @@ TEST(MemberRules, ACopyThatMayHaveComeFromADamagedMemberDoesNotFoundTheStore) {
   EXPECT_TRUE(should_found(third, {joiner, leader}));
 }
 
+TEST(MemberRules, ALogThatMayHaveLostItsEndVouchesForNobody) {
+  Report cut = waiting("a", 4, 2);
+  cut.set_damaged(true);
+  cut.set_log_is_cut(true);
+  EXPECT_EQ(obstacle_to_founding(waiting("c", 4, 9), {cut, waiting("b")}), Obstacle::kTooFewDisks);
+  EXPECT_TRUE(should_found(waiting("c", 4, 9), {cut, waiting("b", 4, 8)}));
+  EXPECT_TRUE(should_found(allowed(waiting("c", 4, 9)), {cut, waiting("b")}));
+}
+
 Report with_keys(Report report, int64_t revision, uint64_t hash) {
   report.mutable_keys()->set_revision(revision);
   report.mutable_keys()->set_hash(hash);

@@ -189,6 +189,31 @@ TEST_F(ReplayTest, ADatabaseThatWasSentCountsOnlyUntilItIsOvertaken) {
   EXPECT_NE(damage_if_sent_at(last + 100), "");
 }
 
+TEST_F(ReplayTest, ABadBitInTheLogIsDamageAndAWriteThatWasTornIsNot) {
+  commit(create("first"));
+  const uint64_t spoiled = commit({.puts = {{"spoiled", std::string(1500, 'v')}}});
+  commit(create("last"));
+  cluster_.kill_all();
+  const std::filesystem::path segment = cluster_.disk(0) / "live/member/wal/0000000000000000-0000000000000000.wal";
+  std::filesystem::resize_file(segment, 16384);
+  const std::string log = security::read_file(segment);
+  const auto summary_of = [&](const std::string& contents) {
+    security::replace_file(segment, contents, security::kPrivate);
+    return member::summarize_log(cluster_.disk(0) / "live");
+  };
+  const size_t key = log.find("spoiled");
+  for (size_t bit = 8 * (key - 128); bit < 8 * (key + 16); ++bit) {
+    std::string bad = log;
+    bad[bit / 8] = static_cast<char>(bad[bit / 8] ^ 1 << bit % 8);
+    const member::LogSummary summary = summary_of(bad);
+    EXPECT_TRUE(summary.is_cut || summary.last.index > spoiled) << bit;
+  }
+  for (size_t end = key - 128; end < log.size() / 2; ++end) {
+    EXPECT_FALSE(summary_of(log.substr(0, end)).is_cut) << end;
+    if (end % 512 == 0) EXPECT_FALSE(summary_of(std::string{log}.replace(end, 512, 512, '\0')).is_cut) << end;
+  }
+}
+
 // Few keys and values, so that entries conflict and repeat each other.
 TEST(Replay, NoDatabaseContradictsItsLogWheneverItsMemberIsKilled) {
   Cluster cluster{3};
@@ -215,9 +240,10 @@ TEST(Replay, NoDatabaseContradictsItsLogWheneverItsMemberIsKilled) {
     cluster.kill_all();
     std::map<int64_t, uint64_t> seen;
     for (size_t member = 0; member < cluster.size(); ++member) {
-      const auto [damage, applied, keys] = member::Disk{cluster.disk(member)}.check();
+      const auto [damage, applied, keys, log_is_cut] = member::Disk{cluster.disk(member)}.check();
       for (const auto& [revision, hash] : keys.by_revision) EXPECT_EQ(seen.emplace(revision, hash).first->second, hash);
-      for (const char* words : {"contradicts", "erasure"}) EXPECT_EQ(damage.find(words), std::string::npos) << damage;
+      for (const char* words : {"contradicts", "erasure", "gone bad"})
+        EXPECT_EQ(damage.find(words), std::string::npos) << damage;
     }
     cluster.start_all();
   }

@@ -42,8 +42,11 @@ void sync_path(const fs::path& path) {
 // index that it stands for. etcd never switches to one that its own database has overtaken, but leaves it for a while.
 Findings check_copy(const fs::path& copy) {
   if (fs::exists(copy / kDamageMark)) return {copy.string() + " has other keys than the rest of the store"};
+  const LogSummary summary = summarize_log(copy);
+  if (summary.is_cut)
+    return {.damage = copy.string() + " has a record in its log that has gone bad", .log_is_cut = true};
   const std::deque<raftpb::Entry> log = read_entries(copy);
-  Findings found = check_against_log(copy / "member/snap/db", Erasures{copy}, log, summarize_log(copy).last.index);
+  Findings found = check_against_log(copy / "member/snap/db", Erasures{copy}, log, summary.last.index);
   const uint64_t applied = found.applied_index;
   std::error_code missing;
   for (const fs::directory_entry& file : fs::directory_iterator{copy / "member/snap", missing}) {
@@ -115,8 +118,11 @@ std::set<uint64_t> Disk::replaced_terms() const {
 
 Findings Disk::check() const {
   const Position of_kept = summarize_log(kept()).last;
-  if (summarize_log(live()).last > of_kept) return check_copy(live());
-  return of_kept == Position{} ? Findings{} : check_copy(kept());
+  const LogSummary of_live = summarize_log(live());
+  if (of_live.last > of_kept) return check_copy(live());
+  Findings found = of_kept == Position{} ? Findings{} : check_copy(kept());
+  found.log_is_cut |= of_live.is_cut;
+  return found;
 }
 
 bool Disk::uncompared() const {
@@ -191,11 +197,11 @@ void Disk::set_aside() {
   rename(live(), kept());
 }
 
-void Disk::begin_joining(uint64_t term) {
+void Disk::begin_joining(uint64_t term, bool log_is_cut) {
   const Position last = log().last;
   // A copy from an abandoned branch would pass for the better one, though only the new one gets confirmed writes.
   const bool abandoned = branch_of(last.term) > branch_of(term);
-  if (last == Position{} || incomplete() || abandoned) {
+  if (last == Position{} || incomplete() || log_is_cut || abandoned) {
     write(incomplete_mark(), "");
   } else {
     remove(incomplete_mark());
@@ -251,13 +257,15 @@ void Disk::finish_joining() {
 void Disk::revive(uint64_t term) {
   set_aside();
   if (summarize_log(kept()).last == Position{}) return;
+  // If the loss of a log's end is accepted, etcd would skip as many new entries as the database has of the lost ones.
+  if (founding_allowed()) store::limit_applied_index(kept() / "member/snap/db", summarize_log(kept()).last.index);
   commit_whole_log(kept(), term);
   rename(kept(), live());
 }
 
 void Disk::retire_kept() {
   if (!fs::exists(kept())) return;
-  const auto [of_kept, committed] = log_of(kept());
+  const auto [of_kept, committed, is_cut] = log_of(kept());
   const Position of_live = summarize_log(live()).last;
   // A store that was founded from old disks soon has the higher term, but not the entries.
   const bool has_entries = of_kept <= of_live && committed <= of_live.index;

@@ -64,7 +64,7 @@ class Disk {
   void check_writable(Bytes database);
 
   // Before etcd joins a store that is in this term: keeps the better copy, and leaves no live one.
-  void begin_joining(uint64_t term);
+  void begin_joining(uint64_t term, bool log_is_cut);
   // Just before etcd starts to join, or when it has switched databases. The live copy counts as uncompared until
   // mark_compared() or finish_joining().
   void expect_copy();

@@ -265,8 +265,10 @@ Findings check_against_log(const std::filesystem::path& database, Erasures erasu
   const Outline outline{log};
   const History history{database, erasures, outline.compared};
   const uint64_t applied = history.noted().applied_index;
-  if (applied > last_index)
-    return {absl::StrCat(database.string(), " claims entry ", applied, ", which its log lacks")};
+  if (applied > last_index) {
+    return {.damage = absl::StrCat(database.string(), " claims entry ", applied, ", which its log lacks"),
+            .log_is_cut = true};
+  }
   // Otherwise a leader's snapshot has taken the place of this database, or has yet to.
   const bool is_within_log = !log.empty() && applied + 1 >= log.front().index() && applied <= log.back().index();
   const uint64_t entry = is_within_log ? find_contradiction(history, log, outline) : 0;

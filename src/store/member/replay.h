@@ -13,10 +13,12 @@
 namespace baton::member {
 
 struct Findings {
-  // What is wrong with the database, in itself too. Empty: nothing, and only then is the rest filled in.
+  // What is wrong with the database, in itself too. Empty: nothing, and only then are the next two filled in.
   std::string damage;
   uint64_t applied_index = 0;
   KeyDigests keys;
+  // Its log may have lost its end.
+  bool log_is_cut = false;
 };
 
 // The database may have taken in entries up to `last_index`.

@@ -70,7 +70,8 @@ bool is_ahead_in_line(const Report& other, const Report& self, const std::string
 // founder's place, so it vouches only for a log that is as good as its own.
 bool vouches_for(const Report& founder, const Report& member) {
   if (member.cluster_id() != founder.cluster_id() || member.unfit() || !has_log(member)) return false;
-  return !member.incomplete() && (!member.damaged() || position_of(member) <= position_of(founder));
+  if (member.incomplete() || member.log_is_cut()) return false;
+  return !member.damaged() || position_of(member) <= position_of(founder);
 }
 
 size_t count_vouching(const Report& self, const Survey& others) {

@@ -165,6 +165,7 @@ void Supervisor::begin_waiting() {
   }
   // In a store of one there is no better copy to wait for, so an operator may accept the loss.
   report.set_damaged(!found.damage.empty() && !(members_.size() == 1 && report.founding_allowed()));
+  report.set_log_is_cut(found.log_is_cut);
   report.set_last_term(summary.last.term);
   report.set_last_index(summary.last.index);
   report.set_commit_index(summary.commit_index);
@@ -285,7 +286,7 @@ void Supervisor::join(const Address& through, const Report& its_report) {
   asking_to_join_ = false;
   if (report_->cluster_id() != cluster_id) disk_.end_founding();
   disk_.unsettle();
-  disk_.begin_joining(term);
+  disk_.begin_joining(term, report_->log_is_cut());
   disk_.set_cluster_id(cluster_id);
   disk_.add_replaced_terms({its_report.replaced_terms().begin(), its_report.replaced_terms().end()});
   read_marks(*report_);

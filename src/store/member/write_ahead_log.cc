@@ -26,6 +26,11 @@ enum RecordType { kEntry = 2, kState = 3, kChecksum = 4, kSnapshot = 5 };
 using FrameHeader = boost::endian::little_uint64_buf_t;
 constexpr int kSizeBits = 56;
 constexpr uint64_t kLargestRecord = 16 << 20;
+constexpr uint64_t kSector = 512;
+
+uint64_t size_in(const FrameHeader& header) {
+  return header.value() & ((uint64_t{1} << kSizeBits) - 1);
+}
 
 constexpr uint64_t padding_after(uint64_t size) {
   return -size % 8;
@@ -71,7 +76,7 @@ void read_segment(const fs::path& segment, Tail& tail, const std::function<void(
   std::string frame;
   walpb::Record record;
   while (file.read(reinterpret_cast<char*>(&header), sizeof header)) {
-    const uint64_t size = header.value() & ((uint64_t{1} << kSizeBits) - 1);
+    const uint64_t size = size_in(header);
     if (size == 0 || size > kLargestRecord) return;
     frame.resize(size + padding_after(size));
     if (!file.read(frame.data(), std::ssize(frame)) || !record.ParseFromArray(frame.data(), static_cast<int>(size))) {
@@ -107,6 +112,39 @@ Tail read_tail(const fs::path& etcd_directory) {
   return tail;
 }
 
+// What follows the last good frame, up to where the disk was never written: the file's end, or a sector of zeros.
+std::string written_after(const Tail& tail) {
+  std::ifstream file{tail.segment, std::ios::binary};
+  file.seekg(static_cast<std::streamoff>(tail.offset));
+  std::string written;
+  while (written.size() <= 2 * kLargestRecord) {
+    std::string sector(kSector - (tail.offset + written.size()) % kSector, '\0');
+    const size_t count = file.read(sector.data(), std::ssize(sector)).gcount();
+    sector.resize(count - count % sizeof(FrameHeader));
+    if (sector.find_first_not_of('\0') == std::string::npos) break;
+    written += sector;
+  }
+  written.resize(written.find_last_not_of('\0') + 1);
+  return written;
+}
+
+// A power cut leaves a part of the bad frame unwritten. So if it is all there, it has gone bad since. Its length may be
+// what has gone bad, and then a later frame shows that.
+bool is_cut(const Tail& tail) {
+  const std::string written = written_after(tail);
+  FrameHeader header{};
+  for (size_t at = 0; at + sizeof header <= written.size(); at += sizeof header) {
+    written.copy(reinterpret_cast<char*>(&header), sizeof header, at);
+    const uint64_t size = size_in(header);
+    if (size == 0 || at + sizeof header + size > written.size()) continue;
+    if (at == 0) return true;
+    walpb::Record record;
+    const bool parses = record.ParseFromArray(&written[at + sizeof header], static_cast<int>(size));
+    if (parses && (record.type() == kEntry || record.type() == kState)) return true;
+  }
+  return false;
+}
+
 std::string to_frame(const walpb::Record& record) {
   const std::string body = record.SerializeAsString();
   const uint64_t padding = padding_after(body.size());
@@ -118,7 +156,7 @@ std::string to_frame(const walpb::Record& record) {
 
 LogSummary summarize_log(const fs::path& etcd_directory) {
   const Tail tail = read_tail(etcd_directory);
-  return {tail.position(), tail.state.commit()};
+  return {tail.position(), tail.state.commit(), is_cut(tail)};
 }
 
 std::deque<raftpb::Entry> read_entries(const fs::path& etcd_directory) {

@@ -21,9 +21,11 @@ struct Position {
 struct LogSummary {
   Position last;
   uint64_t commit_index = 0;
+  // It ends at a record that was written whole and has gone bad, so it may once have been longer.
+  bool is_cut = false;
 };
 
-// All zero if there is no log. Like etcd, this takes a torn record for the end.
+// All zero if there is no log. Like etcd, this takes a torn record for the end. So it does one that has gone bad.
 LogSummary summarize_log(const std::filesystem::path& etcd_directory);
 
 // The entries that lead up to the log's end without a gap, as far back as it has them.

@@ -1,0 +1,16 @@
+# A store of one cut its log off at a bad bit
+
+**How it showed.** Two confirmed writes were in the log and not yet in the database when the power failed, and a bit of the first went
+bad. The member served without both, and gave no warning. A tester of the store found it.
+
+**Cause.** Any bad record was taken for a write that the power cut had torn, and the founder cut it off before etcd could object.
+
+**Fix.** A torn write leaves a sector unwritten. A bad record that is all there, or that a whole one follows with no such sector between,
+is damage. etcd draws nearly the same line.
+
+**What is left.** Damage that leaves a sector of zeros, or that hits a record which has one, still looks torn. It is noticed only if the
+database is ahead of it.
+
+**Test.** The script of this name, and `ReplayTest.ABadBitInTheLogIsDamageAndAWriteThatWasTornIsNot`.
+
+**Cost.** A disk that leaves garbage in a sector at a power cut now passes for damaged.
