@@ -43,6 +43,7 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 - Members of the store keep a term on disk, and those that an accepted loss has replaced. That guards the store only once all are upgraded.
 - The serial number of a revoked member of the store must be listed on the controllers' machines too.
 - A revoked member is removed from Raft, so the store has one member less until it has a new certificate. Writes then stop for about a second while another restarts its etcd for the revocation.
+- A store of which half the members are revoked stops until they have new certificates.
 - Records, and messages between hosts, have new fields that earlier versions ignore. Peers with the one-time acknowledgment still work.
 
 **Speed**

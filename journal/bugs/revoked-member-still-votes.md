@@ -25,5 +25,5 @@ The script of this name shows it, and so does `RevokedMemberTest.TheOthersServeW
 
 Cost: the store has one member less until the revoked one has a new certificate.
 
-What is left: [a second revoked member of five](second-revoked-of-five-still-votes.md). And the removal goes through Raft, which trusts its members. A thief who runs a hostile etcd as the leader can refuse it, and could
+[A second revoked member of five](second-revoked-of-five-still-votes.md) was fixed later. What is left: the removal goes through Raft, which trusts its members. A thief who runs a hostile etcd as the leader can refuse it, and could
 have done any harm before. For that the runbook replaces the authority.

@@ -240,6 +240,18 @@ TEST(MemberRules, ALogThatMayHaveLostItsEndVouchesForNobody) {
   EXPECT_TRUE(should_found(allowed(waiting("c", 4, 9)), {cut, waiting("b")}));
 }
 
+TEST(MemberRules, AMemberStaysOutOfAStoreThatDoesNotListIt) {
+  Report without = kLed;
+  without.add_listed("b");
+  Report with = without;
+  with.add_listed("a");
+  EXPECT_TRUE(is_taken_out("a", {without, std::nullopt}));
+  EXPECT_FALSE(is_taken_out("a", {without, with}));
+  EXPECT_FALSE(is_taken_out("a", {kLed, std::nullopt}));
+  without.set_has_leader(false);
+  EXPECT_FALSE(is_taken_out("a", {without, without}));
+}
+
 Report with_keys(Report report, int64_t revision, uint64_t hash) {
   report.mutable_keys()->set_revision(revision);
   report.mutable_keys()->set_hash(hash);

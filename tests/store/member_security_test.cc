@@ -241,5 +241,54 @@ TEST_F(RevokedMemberTest, AMemberThatJoinsRemovesItThoughItLeads) {
   await_revocation(first_);
 }
 
+// Stores of two, four and five, in which to remove the revoked members would make the quorum smaller.
+class RevokedMembersTest : public ::testing::TestWithParam<size_t> {};
+
+TEST_P(RevokedMembersTest, LoseTheirVotesUntilTheyHaveNewCertificates) {
+  Cluster cluster{GetParam()};
+  Client client{cluster.options()};
+  const size_t sound = cluster.size() == 2 ? 1 : 3;
+  const auto directory_of = [&](size_t member) {
+    return security::directory_of(cluster.certificates(), {Role::kStore, cluster.address(member).name});
+  };
+  const auto await_all = [&](size_t begin, size_t end, const auto& holds) {
+    const auto all_hold = [&] {
+      size_t member = begin;
+      while (member < end && holds(member)) ++member;
+      return member == end;
+    };
+    return client.run_until(all_hold, 100ms);
+  };
+  const auto serves = [&](size_t member) {
+    return cluster.leads(member).has_value() && !exists(cluster.disk(member) / "settled-commit");
+  };
+  ASSERT_TRUE(await_all(0, cluster.size(), serves));
+  client.commit({.puts = {{"key", "value"}}});
+  std::string serials;
+  for (size_t member = sound; member < cluster.size(); ++member) {
+    serials += security::summarize(security::load_certificates(directory_of(member)).certificate)->serial + "\n";
+  }
+  for (size_t member = 0; member < sound; ++member) {
+    security::replace_file(directory_of(member) / "revoked", serials, security::kPublic);
+  }
+
+  // Their etcds end once they are removed. In a store of two, the sound member's does.
+  const auto has_left = [&](size_t member) { return !cluster.leads(member).has_value(); };
+  ASSERT_TRUE(sound == 1 ? await_all(0, 1, has_left) : await_all(sound, cluster.size(), has_left));
+  if (sound > 1) {
+    ASSERT_TRUE(await_all(0, sound, [&](size_t member) {
+      return exists(cluster.disk(member) / "etcd.crl") && serves(member) && cluster.count_listed(member) == 4;
+    }));
+  }
+  for (size_t member = sound; member < cluster.size(); ++member) {
+    security::issue_certificates(cluster.certificates(), Role::kStore, {cluster.address(member).name});
+  }
+  ASSERT_TRUE(await_all(0, cluster.size(), serves));
+  EXPECT_LE(cluster.count_listed(0), cluster.size() | 1);
+  EXPECT_EQ(client.commit({.reads = {{"key"}}}).entries.at(0).value, "value");
+}
+
+INSTANTIATE_TEST_SUITE_P(Members, RevokedMembersTest, ::testing::Values(2, 4, 5));
+
 }  // namespace
 }  // namespace baton::store

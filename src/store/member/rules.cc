@@ -302,6 +302,13 @@ std::optional<size_t> join_through(const Report& self, const Survey& others, Dur
   return led - others.begin();
 }
 
+bool is_taken_out(const std::string& address, const Survey& others) {
+  const auto lists_it = [&](const auto& other) {
+    return has_leader(other) && (other->listed().empty() || std::ranges::count(other->listed(), address) > 0);
+  };
+  return any_has_leader(others) && std::ranges::none_of(others, lists_it);
+}
+
 bool any_has_leader(const Survey& others) {
   return std::ranges::any_of(others, has_leader);
 }

@@ -78,6 +78,10 @@ bool unchanged(const Survey& before, const Survey& after);
 // For a waiting member: which other to join through, if it is time to. `waited` is how long there has been one.
 std::optional<size_t> join_through(const Report& self, const Survey& others, Duration waited);
 
+// Whether the store serves, and its members have taken this address out of their --members. Its vote would make a
+// quorum that a later founder does not count.
+bool is_taken_out(const std::string& address, const Survey& others);
+
 bool any_has_leader(const Survey& others);
 
 // For a running member, when none has had a leader for `leaderless`: whether to stop, so that the store can be founded

@@ -1,6 +1,8 @@
 // Surveys the other members, and starts or stops etcd as the rules say.
 #include "store/member/supervisor.h"
 
+#include <absl/strings/str_join.h>
+
 #include <thread>
 
 #include "base/log.h"
@@ -73,7 +75,8 @@ Supervisor::Supervisor(Members members, const std::filesystem::path& data_direct
       first_write_(std::move(first_write)),
       disk_(data_directory),
       credentials_(security::client_credentials(settings_.certificates)),
-      revoked_(security::read_revoked(settings_.certificates)),
+      own_revoked_(security::read_revoked(settings_.certificates)),
+      revoked_(own_revoked_),
       reports_(members_, settings_.certificates, credentials_, revoked_) {}
 
 void Supervisor::run(const std::function<bool()>& stop_requested) {
@@ -110,7 +113,8 @@ void Supervisor::stop_etcd() {
   open_to_clients_ = false;
   settled_ = false;
   restart_by_.reset();
-  resumed_ = false;
+  resumed_with_.reset();
+  revoked_were_needed_ = false;
 }
 
 void Supervisor::step() {
@@ -141,10 +145,14 @@ void Supervisor::read_marks(Report& report) const {
 
 void Supervisor::begin_waiting() {
   stop_etcd();
+  adopt_revocations({});
   Report report;
   report.set_name(members_.self.name);
   report.set_failures(failures_);
   report.set_stores_terms(true);
+  report.add_listed(members_.self.for_peers());
+  for (const Address& other : members_.others) report.add_listed(other.for_peers());
+  report.mutable_revoked()->Assign(own_revoked_.begin(), own_revoked_.end());
   LogSummary summary;
   Findings found;
   unreadable_ = false;
@@ -190,6 +198,7 @@ void Supervisor::wait() {
   if (should_found(*report_, survey)) return found(survey);
   if (!any_has_leader(survey)) since_ = now();
   if (const auto through = join_through(*report_, survey, now() - since_)) {
+    adopt_revocations(survey);
     return join(members_.others[*through], *survey[*through]);
   }
   complain(survey);
@@ -208,6 +217,8 @@ void Supervisor::check_fitness(const Survey& survey) {
     disk_error_ = "its disk belongs to another cluster than --cluster-id: " + report_->cluster_id();
   } else if (led != survey.end() && is_wrong(led->value().cluster_id())) {
     disk_error_ = "the other members serve another cluster than --cluster-id: " + led->value().cluster_id();
+  } else if (is_taken_out(members_.self.for_peers(), survey)) {
+    disk_error_ = "the members that serve do not list it in their --members";
   } else if (reports_.is_refused()) {
     disk_error_ = "another member has revoked its certificate, so it needs a new one";
   } else if (now() >= check_disk_at_ &&
@@ -266,6 +277,7 @@ void Supervisor::found(const Survey& survey) {
     }
   }
   log::info("founding the store from this member's disk", {{"term", report_->founding_term()}});
+  adopt_revocations(survey);
   disk_.unsettle();
   disk_.revive(report_->founding_term());
   start_etcd({});
@@ -295,7 +307,7 @@ void Supervisor::join(const Address& through, const Report& its_report) {
   std::vector<std::string> others = other.replace_member(own_url, all_peer_urls());
   // This member's vote takes the place of the revoked one's. If that one leads, etcd would refuse its snapshot.
   if (const std::vector<std::string> revoked = revoked_peer_urls(); !revoked.empty()) {
-    others = other.remove_members(revoked, members_.size());
+    others = other.remove_members(revoked, members_.size(), /*with_stand_ins=*/false);
     std::erase(others, own_url);
   }
   const uint64_t committed = other.progress().raftindex();
@@ -336,7 +348,7 @@ void Supervisor::watch_etcd() {
   report_->set_has_leader(status && status->leader() != 0);
   reports_.publish(report_);
   // An etcd cannot answer without a quorum, and to give up an identity that it has kept would not bring one.
-  if (resumed_ && report_->state() != Report::SERVING && !any_has_leader(reports_.survey())) started_at_ = now();
+  if (resumed_with_ && report_->state() != Report::SERVING && !any_has_leader(reports_.survey())) started_at_ = now();
   if (report_->state() != Report::SERVING && now() > started_at_ + start_patience_) {
     start_patience_ *= 2;
     throw std::runtime_error("etcd has started, but does not serve");
@@ -383,6 +395,7 @@ void Supervisor::on_status(const etcdserverpb::StatusResponse& status) {
   }
   if (!revoked_.empty() && now() >= remove_revoked_at_) {
     remove_revoked();
+    stop_if_revoked_are_needed(status);
     remove_revoked_at_ = now() + kRemoveRevokedEvery;
   }
   if (now() >= reclaim_at_ && store::has_quota_alarm(status)) {
@@ -468,14 +481,39 @@ bool Supervisor::follow_revocations() try {
   if (now() < read_revoked_at_) return false;
   read_revoked_at_ = now() + kReadRevokedEvery;
   Revoked revoked = security::read_revoked(settings_.certificates);
-  if (revoked == revoked_) return false;
+  if (revoked == own_revoked_) return false;
   log::info("the list of revoked certificates has changed", {{"revoked", revoked.size()}});
-  revoked_ = std::move(revoked);
-  reports_.set_revoked(revoked_);
+  own_revoked_ = std::move(revoked);
+  report_->mutable_revoked()->Assign(own_revoked_.begin(), own_revoked_.end());
+  reports_.publish(report_);
+  std::erase_if(adopted_, [&](const std::string& serial) { return own_revoked_.contains(serial); });
+  apply_revocations();
   return true;
 } catch (const std::runtime_error& error) {
   log::error("keeping the old list of revoked certificates", {{"error", error.what()}});
   return false;
+}
+
+// A new machine lacks the file. These last only until it next waits, so that none outlives the files that list it.
+void Supervisor::adopt_revocations(const Survey& survey) {
+  Revoked adopted;
+  for (const auto& other : survey) {
+    if (other) adopted.insert(other->revoked().begin(), other->revoked().end());
+  }
+  std::erase_if(adopted, [&](const std::string& serial) { return own_revoked_.contains(serial); });
+  if (adopted == adopted_) return;
+  if (!adopted.empty()) {
+    log::warning("other members have revoked certificates that this one's file lacks. It refuses those too; add them",
+                 {{"serials", absl::StrJoin(adopted, " ")}});
+  }
+  adopted_ = std::move(adopted);
+  apply_revocations();
+}
+
+void Supervisor::apply_revocations() {
+  revoked_ = own_revoked_;
+  revoked_.insert(adopted_.begin(), adopted_.end());
+  reports_.set_revoked(revoked_);
 }
 
 std::vector<std::string> Supervisor::revoked_peer_urls() {
@@ -490,20 +528,31 @@ std::vector<std::string> Supervisor::revoked_peer_urls() {
 void Supervisor::remove_revoked() try {
   const bool may_remove = may_remove_revoked(*report_, reports_.survey());
   const std::vector<std::string> revoked = revoked_peer_urls();
-  if (may_remove && !revoked.empty()) admin_->remove_members(revoked, members_.size());
+  if (may_remove && !revoked.empty()) admin_->remove_members(revoked, members_.size(), /*with_stand_ins=*/true);
 } catch (const std::runtime_error& error) {
   log::warning("cannot remove a revoked member", {{"error", error.what()}});
+}
+
+// With half of the members revoked, none can be removed. It takes two looks, since one that has a new certificate may
+// have been too slow to show it.
+void Supervisor::stop_if_revoked_are_needed(const etcdserverpb::StatusResponse& status) {
+  const bool are_needed = status.leader() != 0 && 2 * revoked_peer_urls().size() >= members_.size();
+  if (std::exchange(revoked_were_needed_, are_needed) && are_needed) {
+    throw std::runtime_error("every quorum needs a revoked member. Give those new certificates");
+  }
 }
 
 // The others may have no quorum without this member, and then it could not join them anew. So etcd keeps its identity.
 // That is safe here alone: the disk has been in this process's hands all along, and is seen to have what etcd had.
 void Supervisor::restart_etcd() {
-  const bool may_resume = settled_ && open_to_clients_ && members_.size() > 1;
+  const bool may_resume = resumed_with_ || (settled_ && open_to_clients_ && members_.size() > 1);
   const bool may_wait = members_.size() > 1 && now() < restart_by_;
   const bool is_led = may_resume && report_->has_leader() && majority_serves(*report_, reports_.survey());
   if (may_wait && !is_led) return;
   if (is_led) remove_revoked();
-  const uint64_t committed = may_resume ? admin_->progress().raftindex() : 0;
+  // One that has had no quorum since its last restart does not answer.
+  const bool answers = may_resume && (report_->state() == Report::SERVING || report_->has_leader());
+  const uint64_t committed = answers ? admin_->progress().raftindex() : resumed_with_.value_or(0);
   report_->set_has_leader(false);
   enter(Report::JOINING);
   etcd_->shut_down();
@@ -514,7 +563,7 @@ void Supervisor::restart_etcd() {
   sync_log(disk_.live());
   const std::vector<std::string> all = all_peer_urls();
   start_etcd({all.begin() + 1, all.end()});
-  resumed_ = true;
+  resumed_with_ = committed;
 }
 
 void Supervisor::follow_certificates() try {

@@ -53,8 +53,11 @@ class Supervisor {
   std::vector<std::string> all_peer_urls() const;
   void stop_etcd();
   bool follow_revocations();
+  void adopt_revocations(const Survey& survey);
+  void apply_revocations();
   std::vector<std::string> revoked_peer_urls();
   void remove_revoked();
+  void stop_if_revoked_are_needed(const etcdserverpb::StatusResponse& status);
   void restart_etcd();
   void follow_certificates();
   void certify_etcd();
@@ -64,6 +67,9 @@ class Supervisor {
   const store::Transaction first_write_;
   Disk disk_;
   std::shared_ptr<grpc::ChannelCredentials> credentials_;
+  // Its own file's, those that only other members list, and both.
+  Revoked own_revoked_;
+  Revoked adopted_;
   Revoked revoked_;
   Reports reports_;
   absl::BitGen random_;
@@ -100,10 +106,11 @@ class Supervisor {
   Time certify_at_;
   Time read_revoked_at_;
   Time remove_revoked_at_;
+  bool revoked_were_needed_ = false;
   // Set while etcd runs with an older list of revoked certificates.
   std::optional<Time> restart_by_;
-  // etcd was restarted with its identity.
-  bool resumed_ = false;
+  // Set if etcd was restarted with its identity: the entry that it had committed then.
+  std::optional<uint64_t> resumed_with_;
 };
 
 }  // namespace baton::member

@@ -1,0 +1,13 @@
+# A member on a new machine let a revoked certificate in
+
+**How it showed.** A client's certificate was revoked on every member, and one member's machine was then replaced as the runbook said.
+The thief took a backup through the new one. A tester of the runbook found it.
+
+**Cause.** The list is a file on each machine, and nothing carried it over.
+
+**Fix.** A report has its member's list. One that joins or founds refuses all that the others list too, and warns if its own file lacks
+any. It does not store them or pass them on, so a line that is taken out of every file ends at the next restart. The runbook now says to copy the file.
+
+**What is left.** A controller on a new machine, and a store whose machines are all new, still depend on that copy.
+
+**Test.** The script of this name.
