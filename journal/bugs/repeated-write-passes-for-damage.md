@@ -11,5 +11,5 @@ would write something.
 
 **Test.** The script of this name.
 
-**Cost.** A plain write that repeats the last one from before the log, within 0.1 s of a power cut, cannot be told from a wrong
-index. That member then passes for damaged.
+**Cost.** A plain write that repeats the last one from before the log, within 0.1 s of a power cut, could not be told from a wrong
+index. That was [fixed later](repeated-put-passes-for-damage.md).

@@ -189,6 +189,24 @@ TEST_F(ReplayTest, ADatabaseThatWasSentCountsOnlyUntilItIsOvertaken) {
   EXPECT_NE(damage_if_sent_at(last + 100), "");
 }
 
+TEST_F(ReplayTest, ARepeatOfAWriteThatTheLogLacksIsToldFromALowIndexByTheLastCheck) {
+  const uint64_t write = commit({.puts = {{"key", "v"}}});
+  const std::string database = database_with(write);
+  commit({.puts = {{"key", "v"}}});
+  const auto is_sound_from = [&](uint64_t first, const std::string& contents) {
+    security::replace_file(copy_, contents, security::kPrivate);
+    std::deque<raftpb::Entry> log = member::read_entries(cluster_.disk(0) / "live");
+    while (log.front().index() < first) log.pop_front();
+    return member::check_against_log(copy_, member::Erasures{copy_.parent_path()}, log, UINT64_MAX).damage.empty();
+  };
+  EXPECT_FALSE(is_sound_from(write + 1, database));
+  member::Erasures erasures{copy_.parent_path()};
+  erasures.read(copy_, [](auto&&...) {});
+  erasures.save(write);
+  EXPECT_TRUE(is_sound_from(write + 1, database));
+  EXPECT_FALSE(is_sound_from(write, claiming(database, write - 1)));
+}
+
 TEST_F(ReplayTest, ABadBitInTheLogIsDamageAndAWriteThatWasTornIsNot) {
   commit(create("first"));
   const uint64_t spoiled = commit({.puts = {{"spoiled", std::string(1500, 'v')}}});

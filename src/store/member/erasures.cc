@@ -1,6 +1,7 @@
-// The file has a revision and then the hashes, as numbers on lines of their own, and ends in a checksum.
+// The file has a revision, an index after an '@', and then the hashes, on lines of their own. It ends in a checksum.
 #include "store/member/erasures.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
@@ -34,6 +35,7 @@ Erasures::Erasures(const std::filesystem::path& copy) : file_(copy / kFileName) 
   const std::vector<absl::string_view> lines = absl::StrSplit(text, '\n');
   if (!absl::SimpleAtoi(lines[0], &saved_through_)) return;
   for (size_t i = 1; i < lines.size(); ++i) {
+    if (absl::StartsWith(lines[i], "@") && !absl::SimpleAtoi(lines[i].substr(1), &committed_)) committed_ = 0;
     if (uint64_t hash = 0; absl::SimpleAtoi(lines[i], &hash)) saved_.insert(hash);
   }
 }
@@ -57,10 +59,10 @@ store::Bookkeeping Erasures::read(const std::filesystem::path& database,
   return noted;
 }
 
-void Erasures::save() const {
-  if (newest_ == saved_through_) return;
+void Erasures::save(uint64_t committed) const {
+  if (newest_ == saved_through_ && committed_ != 0) return;
   const std::filesystem::path draft = file_.string() + ".draft";
-  const std::string text = absl::StrCat(newest_, "\n", absl::StrJoin(found_, "\n"));
+  const std::string text = absl::StrCat(newest_, "\n@", committed, "\n", absl::StrJoin(found_, "\n"));
   security::replace_file(draft, store::with_checksum(kFileName, text), security::kPublic);
   sync(draft);
   rename(draft, file_);

@@ -21,14 +21,22 @@ class Erasures {
   store::Bookkeeping read(const std::filesystem::path& database,
                           const std::function<void(mvccpb::KeyValue& pair, bool erased)>& on_write);
 
-  // Replaces the file with what was read. Throws std::runtime_error.
-  void save() const;
+  // Replaces the file with what was read. `committed` is an entry that etcd had committed after that, or 0. Throws
+  // std::runtime_error.
+  void save(uint64_t committed = 0) const;
+
+  // Whether the file shows that an entry before this one made the revision.
+  bool was_made_before(int64_t revision, uint64_t index) const {
+    return committed_ != 0 && revision <= saved_through_ && committed_ < index;
+  }
 
  private:
   const std::filesystem::path file_;
   absl::flat_hash_set<uint64_t> saved_;
   // The file has every erasure up to this revision.
   int64_t saved_through_ = 0;
+  // An entry by which the store had reached that revision. 0: not known.
+  uint64_t committed_ = 0;
   std::vector<uint64_t> found_;
   int64_t newest_ = 0;
 };

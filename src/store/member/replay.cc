@@ -223,7 +223,8 @@ bool counts_against_quota(const TxnRequest& transaction) {
 }
 
 // The index of an entry that the database contradicts. 0: none.
-uint64_t find_contradiction(const History& history, const std::deque<raftpb::Entry>& log, const Outline& outline) try {
+uint64_t find_contradiction(const History& history, const std::deque<raftpb::Entry>& log, const Outline& outline,
+                            const Erasures& last_check) try {
   const uint64_t applied = history.noted().applied_index;
   const uint64_t first = log.front().index();
   const uint64_t compacted_at = outline.compacted_at(history.oldest(), applied);
@@ -246,12 +247,14 @@ uint64_t find_contradiction(const History& history, const std::deque<raftpb::Ent
   }
   if (*revisions.begin() < history.newest()) return 0;
   // No entry so far made the last revision, and it must not come from a later entry. But if it can be older than the
-  // log, that entry may only repeat it. This is believed if to apply the entries up to there would write nothing.
+  // log, that entry may only repeat it. This is believed if to apply the entries up to there would write nothing,
+  // or if a check saw the revision before that entry was committed.
   bool may_be_a_repeat = first > 1;
   for (index = applied + 1; index <= log.back().index(); ++index) {
     const Request request = request_in(log[index - first]);
     may_be_a_repeat = may_be_a_repeat && history.writes_nothing(request.txn(), history.newest());
-    if (history.makes(request.txn(), history.newest())) return may_be_a_repeat ? 0 : index;
+    if (!history.makes(request.txn(), history.newest())) continue;
+    return may_be_a_repeat || last_check.was_made_before(history.newest(), index) ? 0 : index;
   }
   return 0;
 } catch (const NotUnderstood&) {
@@ -271,7 +274,7 @@ Findings check_against_log(const std::filesystem::path& database, Erasures erasu
   }
   // Otherwise a leader's snapshot has taken the place of this database, or has yet to.
   const bool is_within_log = !log.empty() && applied + 1 >= log.front().index() && applied <= log.back().index();
-  const uint64_t entry = is_within_log ? find_contradiction(history, log, outline) : 0;
+  const uint64_t entry = is_within_log ? find_contradiction(history, log, outline, erasures) : 0;
   if (entry == 0) return {.applied_index = applied, .keys = history.digests()};
   return {absl::StrCat(database.string(), " claims its log up to entry ", applied, ", but contradicts entry ", entry)};
 } catch (const std::runtime_error& error) {
