@@ -20,6 +20,7 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 - A fence waits until its host is unreachable.
 - A store whose newest disk is missing waits for it, or for `--accept-data-loss`. So does one with a single copy of three left,
   even if the third member had yet to get its first ([why](bugs/power-loss-test-left-one-copy-of-three.md)).
+- A disk whose log has gone bad counts as a lost one, so a store of three that loses another waits for `--accept-data-loss`.
 - A guest that needs more than 600 ms of throttling no longer moves, unless `--max-guest-loss` allows it.
 - A pause that needs over half its budget, or whose round trip is over a tenth of it, has both hosts' links to itself until its
   grant. Drains on such paths are slower, by a round trip or two for each VM.
@@ -42,6 +43,7 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 - Members of the store keep a term on disk, and those that an accepted loss has replaced. That guards the store only once all are upgraded.
 - The serial number of a revoked member of the store must be listed on the controllers' machines too.
 - A revoked member is removed from Raft, so the store has one member less until it has a new certificate. Writes then stop for about a second while another restarts its etcd for the revocation.
+- A store of which half the members are revoked stops until they have new certificates.
 - Records, and messages between hosts, have new fields that earlier versions ignore. Peers with the one-time acknowledgment still work.
 
 **Speed**
@@ -51,7 +53,8 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 - Each new path takes a few more round trips to reach its rate.
 - A member of the store reads its whole database and log when it starts, and the database for up to 2% of the time afterwards.
   After the heaviest load, that adds about 2 s to its start.
-- A member that joins lists every key, on its own etcd and on another member's, before it serves.
+- A member that joins lists every key, on its own etcd and on another member's, before it serves. So does one that has
+  been sent a snapshot, or has defragmented its database.
 - A pause with little time to spare idles its hosts' links. A drain of 40 VMs with slow devices took 2.5 s, against 0.5 s.
 - A full etcd can grow up to 12 MB past its quota.
 

@@ -1,6 +1,7 @@
 // A database is checked against the log that a real etcd left beside it.
 #include "store/member/replay.h"
 
+#include <absl/strings/str_cat.h>
 #include <gtest/gtest.h>
 
 #include <boost/endian/conversion.hpp>
@@ -59,7 +60,8 @@ class ReplayTest : public ::testing::Test {
   bool is_sound(const std::string& database) const {
     security::replace_file(copy_, database, security::kPrivate);
     const std::filesystem::path live = cluster_.disk(0) / "live";
-    return member::check_against_log(copy_, member::Erasures{live}, member::read_entries(live), UINT64_MAX).empty();
+    return member::check_against_log(copy_, member::Erasures{live}, member::read_entries(live), UINT64_MAX)
+        .damage.empty();
   }
 
   static std::string replaced(std::string database, const std::string& after, const std::string& bytes) {
@@ -137,7 +139,7 @@ TEST_F(ReplayTest, AnErasureThatTheLogLacksIsComparedWithTheLastCheck) {
   commit({.erases = {{"vm/2"}}});
   const std::string database = database_with(commit(create("last")));
   const auto damage = [&] {
-    return member::check_against_log(copy_, member::Erasures{copy_.parent_path()}, {}, UINT64_MAX);
+    return member::check_against_log(copy_, member::Erasures{copy_.parent_path()}, {}, UINT64_MAX).damage;
   };
   member::Erasures erasures{copy_.parent_path()};
   erasures.read(copy_, [](auto&&...) {});
@@ -145,6 +147,89 @@ TEST_F(ReplayTest, AnErasureThatTheLogLacksIsComparedWithTheLastCheck) {
   EXPECT_EQ(damage(), "");
   security::replace_file(copy_, replaced(database, "t\n\4vm/", "3"), security::kPrivate);
   EXPECT_NE(damage(), "");
+}
+
+TEST_F(ReplayTest, DatabasesAgreeOnTheirKeysWhateverEachHasCompactedUnlessAnErasureIsBad) {
+  const auto keys_of = [&](const std::string& database) {
+    security::replace_file(copy_, database, security::kPrivate);
+    return member::check_against_log(copy_, member::Erasures{copy_.parent_path()}, {}, UINT64_MAX).keys;
+  };
+  commit({.puts = {{"vm/2", "v"}, {"vm/3", "v"}}});
+  commit({.erases = {{"vm/2"}}});
+  const std::string early = database_with(commit(create("last")));
+  compact();
+  const member::KeyDigests late = keys_of(database_with(commit(create("later"))));
+  const int64_t shared = keys_of(early).newest();
+  EXPECT_EQ(late.newest(), shared + 1);
+  EXPECT_EQ(late.at(shared - 1), std::nullopt);
+  EXPECT_EQ(late.at(shared), keys_of(early).at(shared));
+  const member::KeyDigests bad = keys_of(replaced(early, "t\n\4vm/", "3"));
+  EXPECT_EQ(bad.newest(), shared);
+  EXPECT_NE(late.at(shared), bad.at(shared));
+}
+
+TEST_F(ReplayTest, ADatabaseThatWasSentCountsOnlyUntilItIsOvertaken) {
+  commit({.puts = {{"vm/2", "v"}}});
+  const uint64_t sent_at = commit({.erases = {{"vm/2"}}});
+  const std::string sent = database_with(sent_at);
+  commit(create("later"));
+  compact();
+  const uint64_t last = commit(create("last"));
+  database_with(last);
+  member::Erasures erasures{cluster_.disk(0) / "live"};
+  erasures.read(copy_, [](auto&&...) {});
+  cluster_.kill_all();
+  erasures.save();
+  const auto damage_if_sent_at = [&](uint64_t index) {
+    const std::string name = absl::StrCat(absl::Hex(index, absl::kZeroPad16), ".snap.db");
+    security::replace_file(database_.parent_path() / name, sent, security::kPrivate);
+    return member::Disk{cluster_.disk(0)}.damage();
+  };
+  EXPECT_EQ(damage_if_sent_at(sent_at), "");
+  EXPECT_NE(damage_if_sent_at(last + 100), "");
+}
+
+TEST_F(ReplayTest, ARepeatOfAWriteThatTheLogLacksIsToldFromALowIndexByTheLastCheck) {
+  const uint64_t write = commit({.puts = {{"key", "v"}}});
+  const std::string database = database_with(write);
+  commit({.puts = {{"key", "v"}}});
+  const auto is_sound_from = [&](uint64_t first, const std::string& contents) {
+    security::replace_file(copy_, contents, security::kPrivate);
+    std::deque<raftpb::Entry> log = member::read_entries(cluster_.disk(0) / "live");
+    while (log.front().index() < first) log.pop_front();
+    return member::check_against_log(copy_, member::Erasures{copy_.parent_path()}, log, UINT64_MAX).damage.empty();
+  };
+  EXPECT_FALSE(is_sound_from(write + 1, database));
+  member::Erasures erasures{copy_.parent_path()};
+  erasures.read(copy_, [](auto&&...) {});
+  erasures.save(write);
+  EXPECT_TRUE(is_sound_from(write + 1, database));
+  EXPECT_FALSE(is_sound_from(write, claiming(database, write - 1)));
+}
+
+TEST_F(ReplayTest, ABadBitInTheLogIsDamageAndAWriteThatWasTornIsNot) {
+  commit(create("first"));
+  const uint64_t spoiled = commit({.puts = {{"spoiled", std::string(1500, 'v')}}});
+  commit(create("last"));
+  cluster_.kill_all();
+  const std::filesystem::path segment = cluster_.disk(0) / "live/member/wal/0000000000000000-0000000000000000.wal";
+  std::filesystem::resize_file(segment, 16384);
+  const std::string log = security::read_file(segment);
+  const auto summary_of = [&](const std::string& contents) {
+    security::replace_file(segment, contents, security::kPrivate);
+    return member::summarize_log(cluster_.disk(0) / "live");
+  };
+  const size_t key = log.find("spoiled");
+  for (size_t bit = 8 * (key - 128); bit < 8 * (key + 16); ++bit) {
+    std::string bad = log;
+    bad[bit / 8] = static_cast<char>(bad[bit / 8] ^ 1 << bit % 8);
+    const member::LogSummary summary = summary_of(bad);
+    EXPECT_TRUE(summary.is_cut || summary.last.index > spoiled) << bit;
+  }
+  for (size_t end = key - 128; end < log.size() / 2; ++end) {
+    EXPECT_FALSE(summary_of(log.substr(0, end)).is_cut) << end;
+    if (end % 512 == 0) EXPECT_FALSE(summary_of(std::string{log}.replace(end, 512, 512, '\0')).is_cut) << end;
+  }
 }
 
 // Few keys and values, so that entries conflict and repeat each other.
@@ -171,9 +256,12 @@ TEST(Replay, NoDatabaseContradictsItsLogWheneverItsMemberIsKilled) {
   for (int round = 0; round < 4; ++round) {
     ASSERT_TRUE(client.run_until([&, enough = committed + 200] { return committed >= enough; }));
     cluster.kill_all();
+    std::map<int64_t, uint64_t> seen;
     for (size_t member = 0; member < cluster.size(); ++member) {
-      const std::string damage = member::Disk{cluster.disk(member)}.damage();
-      for (const char* words : {"contradicts", "erasure"}) EXPECT_EQ(damage.find(words), std::string::npos) << damage;
+      const auto [damage, applied, keys, log_is_cut] = member::Disk{cluster.disk(member)}.check();
+      for (const auto& [revision, hash] : keys.by_revision) EXPECT_EQ(seen.emplace(revision, hash).first->second, hash);
+      for (const char* words : {"contradicts", "erasure", "gone bad"})
+        EXPECT_EQ(damage.find(words), std::string::npos) << damage;
     }
     cluster.start_all();
   }

@@ -70,7 +70,8 @@ bool is_ahead_in_line(const Report& other, const Report& self, const std::string
 // founder's place, so it vouches only for a log that is as good as its own.
 bool vouches_for(const Report& founder, const Report& member) {
   if (member.cluster_id() != founder.cluster_id() || member.unfit() || !has_log(member)) return false;
-  return !member.incomplete() && (!member.damaged() || position_of(member) <= position_of(founder));
+  if (member.incomplete() || member.log_is_cut()) return false;
+  return !member.damaged() || position_of(member) <= position_of(founder);
 }
 
 size_t count_vouching(const Report& self, const Survey& others) {
@@ -201,6 +202,18 @@ Obstacle obstacle_to_founding(const Report& self, const Survey& others) {
   return std::apply(obstacle_among, as_counted(self, others));
 }
 
+bool is_contradicted(const Report& self, const KeyDigests& keys, const Survey& others) {
+  const size_t against = std::ranges::count_if(others, [&](const auto& other) {
+    if (!other || other->state() != Report::WAITING || other->damaged() || other->uncompared()) return false;
+    // Only within one founding does a revision always stand for the same writes.
+    const bool same_history = other->cluster_id() == self.cluster_id() &&
+                              other->last_term() / kTermsPerFounding == self.last_term() / kTermsPerFounding;
+    const std::optional<uint64_t> ours = keys.at(other->keys().revision());
+    return same_history && ours && *ours != other->keys().hash();
+  });
+  return self.uncompared() ? against > 0 : 2 * against > others.size() + 1;
+}
+
 bool names_another_cluster(const std::string& disk_id, const std::string& configured_id) {
   const size_t slash = disk_id.find('/');
   return !configured_id.empty() && slash != std::string::npos && disk_id.substr(0, slash) != configured_id;
@@ -287,6 +300,13 @@ std::optional<size_t> join_through(const Report& self, const Survey& others, Dur
       others, [&](const auto& other) { return !other || is_ahead_in_line(*other, self, cluster_id); });
   if (waited < ahead * kTurnPatience) return std::nullopt;
   return led - others.begin();
+}
+
+bool is_taken_out(const std::string& address, const Survey& others) {
+  const auto lists_it = [&](const auto& other) {
+    return has_leader(other) && (other->listed().empty() || std::ranges::count(other->listed(), address) > 0);
+  };
+  return any_has_leader(others) && std::ranges::none_of(others, lists_it);
 }
 
 bool any_has_leader(const Survey& others) {
