@@ -145,6 +145,7 @@ void Host::end_absence() {
 }
 
 void Host::wipe_disk() {
+  wiped_ = true;
   vms_.wipe_disk();
   options_.position.Clear();
 }

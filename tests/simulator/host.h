@@ -43,6 +43,7 @@ class Host final : private model::Observer, private host::Observer {
   const cluster::StorePosition& position() const { return options_.position; }
   bool away() const { return away_; }
   bool retired() const { return retired_; }
+  bool was_ever_wiped() const { return wiped_; }
 
   // It begins stopped. Stops and crashes add up: the agent starts when each has been undone.
   void stop_agent();
@@ -107,6 +108,7 @@ class Host final : private model::Observer, private host::Observer {
   Node node_;
   model::Hypervisor vms_;
   int stops_ = 1;
+  bool wiped_ = false;
   // The loss of an agent counts as a fault until a controller has welcomed the next.
   std::optional<size_t> absence_;
   bool away_ = false;

@@ -2,7 +2,7 @@
 //
 // Lost writes break what the API confirmed, and the records of migrations, so those are not checked. What must hold is
 // that no VM runs twice or is ended, that no journal is overwritten, and that afterwards every VM runs, can move, and
-// survives a crash with its inputs. Only the VMs of a host that is away may wait, and only until it comes back.
+// survives a crash with its inputs. Only a VM that may be on a host that is away may wait, and only until that is back.
 #include "control/keys.h"
 #include "migration/record.h"
 #include "tests/simulator/absences.h"
@@ -192,10 +192,15 @@ class StoreMistakeTrial {
     const bool is_down =
         (owner != world_.records.hosts.end() && owner->second.fenced()) || !record.start_failures().empty();
     const auto lists_it = [&](const Host& host) { return host.away() && listed_by(host.name()).contains(vm.value); };
-    // So may a later run of that host have to leave it stopped.
+    // So may a later run of that host have to leave it stopped. After a plain reboot, only a listed copy excuses that.
     const uint64_t held_by = std::max({record.adopted().run(), record.epoch_run(), record.running_run()});
-    if (owner != world_.records.hosts.end() && owner->second.run() != held_by) {
-      if (owner->second.fresh_run() > held_by ? unheard : std::ranges::any_of(world_.hosts, lists_it)) return true;
+    if (owner != world_.records.hosts.end() && owner->second.run() != held_by && !runs_here) {
+      const auto is_wiped_owner = [&](const Host& host) {
+        return host.name().is(record.owner()) && host.was_ever_wiped();
+      };
+      const bool may_be_new = owner->second.fenced_run() != 0 || std::ranges::any_of(world_.hosts, is_wiped_owner);
+      if (may_be_new && owner->second.fresh_run() > held_by ? unheard : std::ranges::any_of(world_.hosts, lists_it))
+        return true;
     }
     return named || (is_down ? unheard : !migration.empty() && std::ranges::any_of(world_.hosts, lists_it));
   }

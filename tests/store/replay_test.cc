@@ -228,7 +228,8 @@ TEST_F(ReplayTest, ABadBitInTheLogIsDamageAndAWriteThatWasTornIsNot) {
   }
   for (size_t end = key - 128; end < log.size() / 2; ++end) {
     EXPECT_FALSE(summary_of(log.substr(0, end)).is_cut) << end;
-    if (end % 512 == 0) EXPECT_FALSE(summary_of(std::string{log}.replace(end, 512, 512, '\0')).is_cut) << end;
+    if (end % 512 != 0) continue;
+    EXPECT_FALSE(summary_of(std::string{log}.replace(end, 512, 512, '\0')).is_cut) << end;
   }
 }
 
