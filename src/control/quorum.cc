@@ -207,7 +207,10 @@ bool Quorum::has_heard_every_host(const Record& record) const {
     all_fenced &= !has(record.voters(), name);
     if (!has(record.attended(), name) && !has(record.attended_blank(), name)) return false;
   }
-  const auto waits = [this](const Vm& vm) { return context_.is_current(vm.record) && context_.holds_start(vm); };
+  const auto waits = [this](const Vm& vm) {
+    return context_.is_current(vm.record) && context_.holds_start(vm) &&
+           vm.record.running_run() != vm.owner->record.run();
+  };
   return !record.attended().empty() || all_fenced || std::ranges::none_of(fleet.vms() | std::views::values, waits);
 }
 

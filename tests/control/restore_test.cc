@@ -265,6 +265,23 @@ TEST_F(ArmedAttemptTest, ItsSourceWaitsForAMajorityIfTheDestinationRefusesItInAN
   EXPECT_TRUE(host("a").views["vm"].start_held());
 }
 
+TEST_F(ArmedAttemptTest, AVmThatRanOnThroughItsRefusalDoesNotKeepHostsWithNoPositionAwaited) {
+  host("a").change("vm", cluster::Change::STARTED);
+  arm_toward_b();
+  lose_majority();
+  host("b").change("vm", cluster::Change::REFUSE);
+  wait(1s);
+  asked->kill();
+  for (const char* name : {"a", "b", "c", "d", "e"}) {
+    host(name).position.Clear();
+    host(name).speak_again();
+  }
+  restart_controller();
+  ASSERT_TRUE(record("vm").has_doubted_after());
+  ASSERT_EQ(vm().state(), v1::Vm::RUNNING);
+  EXPECT_EQ(cluster().hosts_awaited(), 0);
+}
+
 TEST_F(ArmedAttemptTest, ItsSourceMayPauseOnlyOnceAMajorityHaveSyncedTheArming) {
   for (const char* name : {"c", "d", "e"}) host(name).syncs = false;
   arm_toward_b();

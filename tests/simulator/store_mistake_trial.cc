@@ -61,6 +61,12 @@ class StoreMistakeTrial {
       hear_from_every_host();
       settle();
     }
+    // The liar may have shown a true rollback as its last word. No name is given out until it is fenced.
+    if (is_unaccounted_for(Liar::kName)) {
+      runbook_.undo_liars_claims();
+      world_.run_for(10s);
+      settle();
+    }
     demand("no majority forms", [this] { return !awaits_majority(world_.store.entries()); });
     create_a_vm();
     crash_and_move_a_vm();
@@ -215,6 +221,8 @@ class StoreMistakeTrial {
   void create_a_vm() {
     people_.lift_all_cordons();
     world_.run_for(1s);
+    // The operator's calls may be delayed.
+    world_.run_until([this] { return world_.records.cordons.empty(); }, 30s);
     const VmName vm = vm_name(scenario_.vms.size());
     v1::CreateVmRequest request;
     request.set_name(vm.value);
