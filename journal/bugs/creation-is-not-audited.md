@@ -1,7 +1,13 @@
-# The creation of a cluster is not in the audit trail (open)
+# The creation of a cluster was not in the audit trail
 
-A tester of the clients saw that `CreateCluster` has no entry. It writes no receipt, since it can take effect only once, and a receipt
-is what the trail lists. Only the controller's log has it, without the caller.
+**How it showed.** A tester of the clients saw that `CreateCluster` had no entry.
 
-No fix has been tried. The receipt would go into the write that creates the cluster, and the checkers that count the trail's entries
-would have to expect it. The script of this name shows it, and is expected to fail.
+**Cause.** It writes no receipt, since it can take effect only once, and receipts were all that the trail listed.
+
+**Fix.** The cluster's record holds the entry, so it is written by the one call that takes effect. The trail lists it last.
+`baton-store --create` makes no call
+and has no caller, so it still leaves no entry.
+
+**Test.** The script of this name, and `test_the_audit_trail_ends_with_the_creation_on_a_page_of_any_size`.
+
+**Cost.** This entry never expires.

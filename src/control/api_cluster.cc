@@ -172,15 +172,21 @@ v1::Cluster Parts::cluster_view() const {
   return view;
 }
 
-// It needs no receipt: it can take effect only once, and repeating it gives the same answer.
-void Api::create_cluster(const Caller& /*caller*/, v1::ChangeRequest request, Reply<v1::Cluster> reply) {
+// It needs no receipt: it can take effect only once, and repeating it gives the same answer. The cluster's record has
+// its entry for the audit trail.
+void Api::create_cluster(const Caller& caller, v1::ChangeRequest request, Reply<v1::Cluster> reply) {
   if (absl::Status status = validate_name("cluster", request.name()); !status.ok()) return reply(status);
   Context& context = parts_.context;
   if (!context.options.cluster.is(request.name())) {
     return reply(refused("this controller was started for cluster '{}'; give that id, or correct its --cluster-id",
                          context.options.cluster.value));
   }
-  context.store.create([this, &context, reply = std::move(reply)](bool answered) {
+  v1::AuditEntry call;
+  call.set_at(context.wall_ms());
+  call.set_caller(caller.value);
+  call.set_call("CreateCluster");
+  call.set_subject(request.name());
+  context.store.create(call, [this, &context, reply = std::move(reply)](bool answered) {
     if (!answered) return reply(absl::UnavailableError("this controller cannot reach the store; repeat the call"));
     if (context.store.state() != v1::Cluster::READY) return reply(refused("{}", context.store.advice()));
     reply(parts_.cluster_view());

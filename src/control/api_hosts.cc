@@ -94,7 +94,8 @@ absl::StatusOr<Calls::Write> plan_remove(const Parts& parts, const v1::ChangeReq
 }
 
 // The token is the order and key of the last entry shown.
-absl::StatusOr<v1::ListAuditResponse> audit_page(const Fleet& fleet, const v1::Page& page) {
+absl::StatusOr<v1::ListAuditResponse> audit_page(const Fleet& fleet, const cluster::ClusterRecord& cluster,
+                                                 const v1::Page& page) {
   const Fleet::Timeline& receipts = fleet.receipts_by_age();
   auto next = receipts.end();
   if (!page.token().empty()) {
@@ -106,10 +107,15 @@ absl::StatusOr<v1::ListAuditResponse> audit_page(const Fleet& fleet, const v1::P
     next = receipts.lower_bound({order, page.token().substr(space + 1)});
   }
   v1::ListAuditResponse response;
-  for (size_t left = page_size(page); left > 0 && next != receipts.begin(); --left) {
+  size_t left = page_size(page);
+  for (; left > 0 && next != receipts.begin(); --left) {
     *response.add_entries() = fleet.receipts().at((--next)->second).record.entry();
   }
-  if (next != receipts.begin()) response.set_next_page_token(fmt::format("{} {}", next->first, next->second));
+  if (left > 0) {
+    if (cluster.has_creation()) *response.add_entries() = cluster.creation();
+  } else if (next != receipts.begin() || cluster.has_creation()) {
+    response.set_next_page_token(fmt::format("{} {}", next->first, next->second));
+  }
   return response;
 }
 
@@ -154,7 +160,8 @@ void Api::remove_host(const Caller& caller, v1::ChangeRequest request, Reply<v1:
 }
 
 void Api::list_audit(v1::Page page, Reply<v1::ListAuditResponse> reply) {
-  parts_.calls.read(std::move(reply), [this, page] { return audit_page(parts_.context.fleet, page); });
+  parts_.calls.read(std::move(reply),
+                    [this, page] { return audit_page(parts_.context.fleet, parts_.context.store.record(), page); });
 }
 
 }  // namespace baton::control

@@ -199,8 +199,8 @@ void CheckedStore::open(cluster::ClusterRecord record, store::Revision record_re
   for (Request& request : std::exchange(held_requests_, {})) send(std::move(request));
 }
 
-void CheckedStore::create(std::function<void(bool)> done) {
-  store::Transaction creation = create_cluster(options_.cluster, random_());
+void CheckedStore::create(const v1::AuditEntry& call, std::function<void(bool)> done) {
+  store::Transaction creation = create_cluster(options_.cluster, random_(), call);
   creation.conditions.push_back({keys::kRestoring});
   store_.commit(std::move(creation), [this, breaks = breaks_, done = std::move(done)](const store::Outcome& outcome) {
     if (committed(outcome)) observer_.on_note("cluster_created", options_.cluster.value, "");

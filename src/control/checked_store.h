@@ -27,7 +27,7 @@ class CheckedStore final : public store::Store, private store::Store::Follower {
   // The test says whether enough hosts have attached in the present timeline to rule out a rollback before it.
   void set_is_confirmed(std::function<bool()> test) { is_confirmed_ = std::move(test); }
   // Writes the cluster's record, if the store has none. `done` learns whether the store answered.
-  void create(std::function<void(bool)> done);
+  void create(const v1::AuditEntry& call, std::function<void(bool)> done);
   // A host has shown a signed position that the store lacks. If this fails, the host will show it again. If not, every
   // controller starts again, so none ever knows two generations.
   void begin_generation(const std::string& host, const cluster::StorePosition& lost);

@@ -56,9 +56,10 @@ cluster::ClusterRecord without_generation(cluster::ClusterRecord record) {
   return record;
 }
 
-store::Transaction create_cluster(const ClusterId& id, uint64_t timeline) {
+store::Transaction create_cluster(const ClusterId& id, uint64_t timeline, const v1::AuditEntry& call) {
   cluster::ClusterRecord record;
   record.set_id(id.value);
+  if (!call.call().empty()) *record.mutable_creation() = call;
   return begin_timeline(std::move(record), 0, timeline);
 }
 

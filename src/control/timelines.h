@@ -23,7 +23,7 @@ void forget_timelines_before(uint64_t confirmed, cluster::ClusterRecord& record)
 // For a store that has lost writes.
 cluster::ClusterRecord without_generation(cluster::ClusterRecord record);
 // Does nothing to a store that has a cluster record.
-store::Transaction create_cluster(const ClusterId& id, uint64_t timeline);
+store::Transaction create_cluster(const ClusterId& id, uint64_t timeline, const v1::AuditEntry& call = {});
 
 enum class Continuity {
   kKept,

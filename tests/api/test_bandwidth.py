@@ -30,6 +30,7 @@ def test_only_the_fields_that_are_present_change(cluster):
         ("SetHostBandwidth", "host-0: cap unset"),
         ("SetHostBandwidth", "host-0: cap 1 Gbit/s"),
         ("SetHostBandwidth", "host-0 and 1 more: capacity 25 Gbit/s"),
+        ("CreateCluster", cluster.flag("controller-0", "--cluster-id")),
     ]
 
 
@@ -82,7 +83,7 @@ def test_a_bad_rate_or_name_is_refused_and_changes_nothing(shared_cluster, call,
     api = Api(shared_cluster)
     refusal = api.refusal(call, **fields)
     assert refusal[0] == status and culprit in refusal[1]
-    assert link_of(api, "host-0") == (0, 0) and not api.ListAudit().entries
+    assert link_of(api, "host-0") == (0, 0) and [entry.call for entry in api.ListAudit().entries] == ["CreateCluster"]
 
 
 def test_the_command_line_sets_and_shows_capacities_and_caps(cluster):

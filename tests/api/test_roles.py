@@ -88,3 +88,14 @@ def test_a_thousand_bad_requests_are_refused_and_disturb_no_drain(cluster):
     eventually(lambda: api.GetDrain(name=drain).state == pb.Drain.FINISHED, "the drain to finish")
     migrations = api.ListMigrations().migrations
     assert [(each.state, each.attempts) for each in migrations] == [(pb.Migration.COMPLETED, 1)] * 6
+
+
+def test_the_audit_trail_ends_with_the_creation_on_a_page_of_any_size(cluster):
+    api = Api(cluster)
+    api.UndrainHosts(selector={"hosts": ["host-0"]})
+    first = api.ListAudit(size=1)
+    last = api.ListAudit(size=1, token=first.next_page_token)
+    whole = api.ListAudit(size=2)
+    assert [*first.entries, *last.entries] == [*whole.entries]
+    assert not last.next_page_token and not whole.next_page_token
+    assert (last.entries[0].call, last.entries[0].caller) == ("CreateCluster", "operator:local")

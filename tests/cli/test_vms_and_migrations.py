@@ -36,7 +36,8 @@ def test_a_list_gathers_every_page(cluster):
     with ThreadPoolExecutor(16) as pool:
         list(pool.map(lambda _: api.UndrainHosts(selector={"hosts": ["host-0"]}), range(1010)))
     times = [int(entry["at"]) for entry in cluster.json("audit", "--limit", 5000)]
-    assert len(times) == 1010 and times == sorted(times, reverse=True)
+    # The oldest is the cluster's creation.
+    assert len(times) == 1011 and times == sorted(times, reverse=True)
 
 
 def test_a_migrated_guest_remembers_what_it_confirmed(shared_cluster):

@@ -51,6 +51,7 @@ def test_hostile_requests_during_a_drain_are_refused_and_disturb_no_migration(st
         ("host-1", pb.Host.UP, runs[1]),
     ]
     assert {entry.call for entry in api.ListAudit(size=1000).entries} <= {
+        "CreateCluster",
         "CreateVm",
         "CreateVms",
         "StartDrain",
