@@ -230,8 +230,11 @@ void Source::on_give_up(const vm::GiveUp& give_up) {
   // THE POINT OF NO RETURN. From here only the record of a refusal lets this copy run again.
   phase_ = Phase::kGivenUp;
   standing_.set_gave_up_to(attempt_);
+  const Time gave_up_at = now();
   tell_gave_up();
   agent_.flush();
+  const Identity& identity = machine_.identity();
+  identity.history.record(gave_up_at, "gave_up", {identity.vm(), identity.host()});
   machine_.set_mode(wire::STOP, /*report=*/false);
 }
 

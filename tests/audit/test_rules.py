@@ -156,6 +156,26 @@ def test_a_migration_that_an_old_store_carries_out_again_confirms_only_its_first
     assert bool(judge(changes)["no_confirmed_step_is_undone"]["violations"]) == is_undone
 
 
+@pytest.mark.parametrize(
+    "holds, fits",
+    [
+        ([("a", 4.05, 4.3)], True),
+        ([("b", 4.3, 4.49)], False),
+        ([("a", 4.05, 4.2), ("b", 4.3, 4.4)], True),
+        ([("a", 4.05, 4.2), ("b", 4.05, 4.2)], False),
+        ([("a", 3.5, 4.1)], False),
+        ([("a", 4.2, 4.5)], False),
+        ([("c", 4.05, 4.5)], False),
+    ],
+)
+def test_a_pause_is_excused_only_the_time_for_which_the_runner_held_its_grant(holds, fits):
+    changes = {f"hold {on}": {"t": t, "ev": "held", "host": on, "until": until} for on, t, until in holds}
+    changes["gave up"] = event(4.04, "gave_up", host="a")
+    changes["granted"] = {**attempt(4.3, "attempt", 1, "b", "destination"), "phase": "handover"}
+    changes["arrival"] = run(4.5, "b", "migration", 2900, 1)
+    assert bool(judge(changes)["pauses_fit_the_budget"]["violations"]) != fits
+
+
 def test_a_write_of_unknown_outcome_may_land_late_or_never():
     unknown = {**guest(1.5, "write", "a", 8), "confirmed": False}
     for value in (7, 8):

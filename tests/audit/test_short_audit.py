@@ -16,4 +16,6 @@ def test_every_promise_holds_under_overlapping_faults(tmp_path):
     verdict = json.loads((tmp_path / "verdict.json").read_text())
     for rule in ("moves_keep_the_state", "slots_are_linearizable", "repeats_get_the_same_answer"):
         assert verdict[rule]["checked"], rule
-    assert '"ev":"fault"' in (tmp_path / "record.jsonl").read_text()
+    record = (tmp_path / "record.jsonl").read_text()
+    for kind in ("fault", "held", "gave_up"):
+        assert f'"ev":"{kind}"' in record

@@ -42,7 +42,11 @@ void Recorder::on_phase(const Subject& subject, v1::Phase phase) {
   const bool in_pause = phase == v1::PHASE_PAUSED || phase == v1::PHASE_HANDOVER;
   log_about(subject, in_pause ? log::Level::kDebug : log::Level::kInfo, "phase", {{"phase", name_of(phase)}});
   metrics_.on_phase(subject, phase);
-  if (test_points_.reach(subject, phase) == TestPoints::Order::kCorrupt) handlers_.corrupt(subject.vm, subject.attempt);
+  const Time reached = Time::clock::now();
+  const TestPoints::Order order = test_points_.reach(subject, phase);
+  if (order == TestPoints::Order::kNotHeld) return;
+  history_.record(reached, "held", {{"host", host_.value}, {"until", Time::clock::now()}});
+  if (order == TestPoints::Order::kCorrupt) handlers_.corrupt(subject.vm, subject.attempt);
 }
 
 void Recorder::on_request(const Subject& subject, uint32_t device, uint64_t request) {

@@ -89,8 +89,26 @@ def _pauses(record):
                 yield stop, run, record.attempt_behind(stop)
 
 
-def _fits(record, stop, run, attempt):
-    took, budget = run["t_all"] - stop["t"], _budget_s(record, attempt.migration, stop, run)
+def _held_s(record, stop, run, attempt):
+    """For how long the runner held the grant up at its test points, which it also does when it strikes elsewhere or not at all.
+
+    A hold before the VM gave up excuses nothing, since the watchdog covers that.
+    """
+    during = [each for each in record.of_vm[attempt.vm] if stop["t"] <= each["t"] <= run["t"]]
+    gave_up = min((each["t"] for each in during if each["ev"] == "gave_up"), default=math.inf)
+    handovers = (each for each in during if each["ev"] == "attempt" and each.get("phase") == "handover")
+    granted = min((each["t"] for each in handovers if each["role"] == "destination"), default=run["t"])
+    needed_until = {attempt.source: granted, attempt.destination: run["t"]}
+    held_s, counted_until = 0, gave_up
+    for hold in record.events("held"):
+        began, ended = max(hold["t"], counted_until), min(hold["until"], needed_until.get(hold["host"], -math.inf))
+        if began < ended:
+            held_s, counted_until = held_s + ended - began, ended
+    return held_s
+
+
+def _fits(record, stop, run, attempt, held_s=0):
+    took, budget = run["t_all"] - stop["t"] - held_s, _budget_s(record, attempt.migration, stop, run)
     return took <= budget, f"{attempt.label} paused at {stop['t']} for {took:.3f} s of {budget} s"
 
 
@@ -99,7 +117,7 @@ def pauses_fit_the_budget(record):
         if not attempt:
             yield False, f"{stop['vm']} stopped on {stop['host']} at {stop['t']} in no attempt"
         elif not record.struck_vm(attempt.vm, [attempt.source, attempt.destination], attempt.t, run["t_all"]):
-            yield _fits(record, stop, run, attempt)
+            yield _fits(record, stop, run, attempt, _held_s(record, stop, run, attempt))
 
 
 def only_a_handover_stretches_a_pause(record):

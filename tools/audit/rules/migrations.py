@@ -84,7 +84,7 @@ def reasons_are_true(record):
         name, failure = migration["name"], migration.get("failure", {})
         hosts = _hosts(record, migration)
         # A watch may report its end before any call has shown it.
-        began = min(each.t for each in [report, record.sightings["migration"][name][0], *record.attempts_of[name]])
+        began = min(each.t for each in [report, *record.sightings["migration"][name][:1], *record.attempts_of[name]])
         struck = record.struck_vm(migration["vm"], hosts, began - AFTERMATH_S, report.t)
         possible = {
             "REASON_NONE": False,
