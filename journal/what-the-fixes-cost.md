@@ -53,6 +53,7 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
   After the heaviest load, that adds about 2 s to its start.
 - A member that joins lists every key, on its own etcd and on another member's, before it serves.
 - A pause with little time to spare idles its hosts' links. A drain of 40 VMs with slow devices took 2.5 s, against 0.5 s.
+  It also waits for the other sources' bytes to arrive before it begins. On a path that has lost a pause, every pause does both.
 - A full etcd can grow up to 12 MB past its quota.
 
 **Measured**

@@ -190,21 +190,39 @@ std::optional<Destination::TurnWish> Destination::turn_wish() const {
 }
 
 bool Destination::in_pause() const {
-  return turn_ && turn_->expires != kNever && stage_ < Stage::kRunning;
+  return turn_ && turn_->expires != kNever && !awaits_quiet() && stage_ < Stage::kRunning;
 }
 
 std::optional<Time> Destination::quiet_until() const {
-  const bool wanted = in_pause() && turn_->request.needs_quiet() && stage_ < Stage::kStarting;
+  const bool wanted = (in_pause() || awaits_quiet()) && turn_->request.needs_quiet() && stage_ < Stage::kStarting;
   return wanted && quiet_for_ < kMostBudgetsOfQuiet * pause_budget_ ? std::optional{turn_->expires} : std::nullopt;
 }
 
+// Other VMs wait for it, so the record says how long it may last, whatever the source asks for.
+Duration Destination::length_of_turn() const {
+  return std::min(from_us(turn_->request.budget_us()), pause_budget_ + host_.tick);
+}
+
+// What another source sent before it heard `Quiet` could arrive just ahead of the grant, where no ping would meet it.
+// The guest runs while that is waited for. The wait has a limit, since that source may be dead.
 void Destination::on_turn(Time now, Duration queue, Actions& actions) {
   if (!turn_) return;
-  // Other VMs wait for it, so the record says how long it may last, whatever the source asks for.
-  turn_->expires = now + std::min(from_us(turn_->request.budget_us()), pause_budget_ + host_.tick);
+  turn_->queue = queue;
+  turn_->held_until = now + length_of_turn();
+  turn_->expires = turn_->held_until + length_of_turn();
+  if (queue == Duration::zero() || !quiet_until()) tell_turn(now, actions);
+}
+
+void Destination::on_quiet(Time now, Actions& actions) {
+  if (awaits_quiet()) tell_turn(now, actions);
+}
+
+void Destination::tell_turn(Time now, Actions& actions) {
+  turn_->held_until = kNever;
+  turn_->expires = now + length_of_turn();
   peer::Turn& turn = *actions.to_peer(attempt_).mutable_turn();
   turn.set_number(turn_->request.number());
-  turn.set_queue_us(to_us(queue));
+  turn.set_queue_us(to_us(turn_->queue));
   turn.set_lateness_us(to_us(host_.lateness));
 }
 
@@ -221,10 +239,11 @@ Time Destination::advance(Time now, Actions& actions) {
   if (now >= drop_at) drop_for_lost_link(interruption_->why, actions);
   const Time next_look = watch_process(now, actions);
   answer(actions);
+  if (turn_ && now >= turn_->held_until) tell_turn(now, actions);
   if (turn_ && now >= turn_->expires) turn_.reset();
   quiet_for_ += now - quiet_at_.value_or(now);
   quiet_at_ = quiet_until() ? std::optional{now} : std::nullopt;
-  const Time next = std::min(turn_ ? turn_->expires : kNever, next_look);
+  const Time next = std::min(turn_ ? std::min(turn_->held_until, turn_->expires) : kNever, next_look);
   if (stage_ != Stage::kReceiving) return next;
 
   // With a legacy peer, loading stands in for the answers that it is not asked for.

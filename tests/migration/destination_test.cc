@@ -69,6 +69,20 @@ TEST_F(DestinationTest, RunsOnTheGrantAndOnlyThenClaimsAndAppends) {
   EXPECT_THAT(host.record_is("owner: 'b' epoch: 6"), ElementsAre("journal"));
 }
 
+TEST_F(DestinationTest, ATurnThatNeedsQuietWaitsForOtherSourcesButNotForADeadOne) {
+  reach_receiving();
+  host.peer("turn_request { budget_us: 350000 needs_quiet: true number: 1 }");
+  host.vm("caught_up {}");
+  EXPECT_THAT(host.grant_turn(/*queue=*/8ms), IsEmpty());
+  EXPECT_TRUE(host.custody().destination()->quiet_until());
+  EXPECT_FALSE(host.custody().destination()->in_pause());
+  EXPECT_THAT(host.wait(349ms), IsEmpty());
+  EXPECT_THAT(host.wait(1ms), ElementsAre("peer turn"));
+  host.wait(349ms);
+  EXPECT_TRUE(host.custody().destination()->in_pause());
+  EXPECT_TRUE(host.custody().destination()->quiet_until());
+}
+
 TEST_F(DestinationTest, KeepsOtherSourcesQuietForOneAttemptOnlySoLong) {
   reach_receiving();
   int quiet_turns = 0;

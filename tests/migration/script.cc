@@ -90,8 +90,8 @@ Transcript Script::new_link() {
   return advance();
 }
 
-Transcript Script::grant_turn() {
-  custody_.destination()->on_turn(now_, {}, actions_);
+Transcript Script::grant_turn(Duration queue) {
+  custody_.destination()->on_turn(now_, queue, actions_);
   return advance();
 }
 

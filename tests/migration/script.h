@@ -29,7 +29,7 @@ class Script {
   Transcript link_up(uint32_t version = v1::PROTOCOL_REUSABLE);
   Transcript link_down(LinkFailure failure = LinkFailure::kBroken);
   Transcript new_link();
-  Transcript grant_turn();
+  Transcript grant_turn(Duration queue = {});
   Transcript wait(Duration time);
   // Everything that the source has asked to be sent so far has arrived.
   Transcript round_lands();

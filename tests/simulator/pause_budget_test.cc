@@ -41,11 +41,10 @@ void add_small_vm(Scenario& scenario, uint32_t stop_ms) {
   device.set_stop_ms(stop_ms);
 }
 
-// This bug is open, and tests/reproductions/deadlines_and_caps/grant-waits-behind-an-earlier-window.py runs the test.
 // Small VMs arrive one after another at host-1. Two other hosts send it guests that
 // outwrite its link, so they keep taking reservations. Each begins with a whole window, which is large because tenants
 // keep queues of 60 ms on those hosts' own links.
-TEST(PauseBudget, DISABLED_AGrantDoesNotWaitBehindAWindowThatAnotherSourceSentJustBeforeThePause) {
+TEST(PauseBudget, AGrantDoesNotWaitBehindAWindowThatAnotherSourceSentJustBeforeThePause) {
   constexpr size_t kWriters = 2;
   constexpr size_t kEnd = kWriters + 30;
   Scenario scenario{.fleet = {.racks = 1, .tenant_flows = {{2, 4}, {3, 4}}, .controllers = 1}};

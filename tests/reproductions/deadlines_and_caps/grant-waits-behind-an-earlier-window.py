@@ -6,11 +6,11 @@ import subprocess
 
 from rig.cluster import finish
 
-TEST = "PauseBudget.DISABLED_AGrantDoesNotWaitBehindAWindowThatAnotherSourceSentJustBeforeThePause"
+TEST = "PauseBudget.AGrantDoesNotWaitBehindAWindowThatAnotherSourceSentJustBeforeThePause"
 
 
 def main():
-    command = ["simulator_test", "--gtest_also_run_disabled_tests", f"--gtest_filter={TEST}"]
+    command = ["simulator_test", f"--gtest_filter={TEST}"]
     output = subprocess.run(command, capture_output=True, text=True).stdout
     print(output)
     assert TEST in output and "1 test ran" in output.replace("from 1 test suite ", "")
