@@ -1,12 +1,20 @@
-# Open: on very short queues many pauses are undone
+# On very short queues many pauses were undone
 
-**How it shows.** A review of the allowance found it. Four hosts send forty easy VMs through a queue of 1 ms, and 9 to 15 pauses are
+**How it showed.** A review of the allowance found it. Four hosts send forty easy VMs through a queue of 1 ms, and 9 to 15 pauses are
 undone, up to three of one VM's. A guest that loses four has spent its allowance, and its VM is refused.
 
 **Cause.** A pause's last packets have nothing behind them, so only TCP's timeout of 50 ms resends one that is lost. Several sources'
 bursts meet in the same queue, and a resent packet can be lost again.
 
-**Tried.** A timeout of 20 ms on the channels, only during a pause: 4 and 7 pauses were undone. With 20 ms always: 5 and 8. So it halves
+**Fix.** Once a pause on a path has ended with its state still on the way, later pauses on that path ask for
+[quiet](grant-waits-behind-other-migrations.md), and so do a VM's pauses after an attempt that lost one. Before, some VM lost a second
+pause in three runs of three. Now 2 to 7 VMs lose one, and none lost a second in eight runs. Quiet for the VM's own second try alone
+was not enough: one run in six still had such a VM.
+
+**Cost.** The first pauses on a path are still lost, within their budget. After that the other VMs of both hosts wait during each
+pause, for as long as the link stays up.
+
+**Tried first.** A timeout of 20 ms on the channels, only during a pause: 4 and 7 pauses were undone. With 20 ms always: 5 and 8. So it halves
 the losses and does not end them, and neither was adopted. A connection also gives up half its window for each timeout that it is idle,
 which could slow pauses on longer paths, and that has not been measured.
 
