@@ -11,5 +11,5 @@ and the watchdog acts that much sooner.
 
 **Test.** The script of this name.
 
-**Cost.** A VM with 256 devices is refused a budget under 29 ms, even if they share its process. With 256 processes and 30 ms,
+**Cost.** A VM with 256 devices is refused a budget under 29 ms, [unless they share its process](packed-devices-are-refused-a-budget-that-fits.md). With 256 processes and 30 ms,
 every pause was undone in three runs of three, where the VM used to move.

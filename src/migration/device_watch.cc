@@ -53,9 +53,7 @@ void finish_loads(DeviceWatch::Device& device, Time now) {
 }  // namespace
 
 DeviceWatch::DeviceWatch(const v1::VmSpec& spec)
-    : stop_time_(hypervisor::stop_time(spec)),
-      resume_time_(hypervisor::resume_time(spec)),
-      time_to_reach_(hypervisor::time_to_reach_devices(spec)) {
+    : stop_time_(hypervisor::stop_time(spec)), resume_time_(hypervisor::resume_time(spec)) {
   for (const v1::DeviceGroup* group : hypervisor::devices_of(spec)) {
     devices_.push_back({.can_regrow = group->can_regrow(),
                         .final_size = Bytes{group->final_bytes()},

@@ -71,7 +71,9 @@ class DeviceWatch {
   // Devices work in parallel, so each of these is the slowest device's time. To stop, and to run again on either host.
   Duration stop_time() const { return stop_time_; }
   Duration resume_time() const { return resume_time_; }
+  // Only the VM's process knows it, so it is 0 until precopy has begun.
   Duration time_to_reach() const { return time_to_reach_; }
+  void set_time_to_reach(Duration time) { time_to_reach_ = time; }
   // For the destination to load: all that a pause begun now would leave it; what another round would send; what
   // it has been sent already, unless initial state holds that up; and the final state alone.
   Duration time_to_load_rest() const;
@@ -107,7 +109,7 @@ class DeviceWatch {
   std::vector<Device> devices_;
   Duration stop_time_;
   Duration resume_time_;
-  Duration time_to_reach_;
+  Duration time_to_reach_{};
   uint32_t regrowths_ = 0;
   Time last_regrowth_at_{};
 };

@@ -13,10 +13,16 @@ constexpr Duration kReleaseGrace = 200ms;
 // So that little of the record is lost if the process is killed.
 constexpr Duration kMostUnrecordedLoss = 100ms;
 
+Duration time_to_reach(const v1::VmSpec& spec) {
+  constexpr Duration kTimeToCallADevice = 10us;
+  return hypervisor::time_to_reach_devices(
+      spec, spec.behaviour().packed() ? kTimeToCallADevice : hypervisor::kTimeToReachAProcess);
+}
+
 // Beside the time that the devices declare, each one's process has to be scheduled, which takes a while on a busy host.
 Duration time_to_resume(const v1::VmSpec& spec, Duration budget) {
-  return hypervisor::resume_time(spec) + hypervisor::time_to_reach_devices(spec) +
-         std::min(budget / 3, 15ms + budget / 10);
+  const Duration for_processes = spec.behaviour().packed() ? Duration{} : time_to_reach(spec);
+  return hypervisor::resume_time(spec) + for_processes + std::min(budget / 3, 15ms + budget / 10);
 }
 
 Time time_after(uint64_t us_or_zero) {
@@ -126,6 +132,7 @@ void Source::tell_precopying() {
   vm::Event event;
   *event.mutable_precopying() = machine_.devices().take_statuses();
   event.set_guest_lost_us(to_us(migration_->guest_lost));
+  event.set_time_to_reach_us(to_us(time_to_reach(machine_.spec())));
   agent_.share(attempt_, std::move(event), machine_.state().shared());
 }
 
