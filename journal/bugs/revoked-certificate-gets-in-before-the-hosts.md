@@ -5,10 +5,13 @@ reached the restored store before they did, and changed the cluster. A tester of
 
 **Cause.** Only hosts keep the revocations that the store has lost, and calls were served as soon as the store was read.
 
-**Fix.** After a restore no change is made until a host has reported, or for 8 s. A host's lost revocations are made again
-before it is welcomed, and a waiting call's certificate is checked again. [What is
-left](revoked-certificate-works-until-a-host-attaches.md) needs every host that knew to stay away.
+**Fix.** For its first 8 s, a controller makes no change until most voters have attached or, after a restore, half of the hosts
+have reported. A host's lost revocations are made again before it is welcomed, and a waiting call's certificate is checked
+again. [What is left](revoked-certificate-works-until-a-host-attaches.md) needs every host that knew to be late or away. A
+tester broke the first form of this fix in three ways: it missed an old disk, one host that had never heard ended the wait, and
+a slow store kept starting the 8 s again.
 
-**Test.** The script of this name.
+**Test.** The script of this name, `revoked-certificate-gets-in-on-an-old-disk`, `stale-host-lets-a-revoked-certificate-in` and
+`slow-store-takes-no-change-after-a-restore`.
 
-**Cost.** If every host is down after a restore, the first fence waits up to 8 s.
+**Cost.** While most hosts are away, changes other than fences wait for up to 8 s after a controller starts.

@@ -165,10 +165,12 @@ void Calls::try_change(const std::shared_ptr<Change>& change) {
       return change->done(absl::InvalidArgumentError(
           fmt::format("this idempotency key was used for a different {}; use a new one", record.entry().call())));
     }
-    if (awaits_first_report(context_)) {
-      return on_no_plan(change, not_yet("the store was restored, and no host has reported yet; repeat the call"));
-    }
     absl::StatusOr<Write> write = change->plan();
+    // A fence has a wait of its own, for the host to be unreachable, and may be what the others wait for.
+    if (write.ok() && request.call != "FenceHost" && awaits_revocations(context_)) {
+      if (write->afterwards) write->afterwards({.kind = store::Outcome::Kind::kConflict});
+      write = not_yet("this controller has just started, and too few hosts have attached yet; repeat the call");
+    }
     write.ok() ? commit(change, *std::move(write)) : on_no_plan(change, write.status());
   });
 }

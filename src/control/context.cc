@@ -52,6 +52,7 @@ Duration Context::jittered(Duration delay) {
 
 void Context::follow_store() {
   store.on_timeline([this] {
+    found_store_at_ = found_store_at();
     fleet.set_generation(store.position().generation(), static_cast<Revision>(store.record().restored_at()));
   });
   store.set_is_confirmed([this] { return fleet.ready() && !awaits_majority(); });

@@ -145,11 +145,12 @@ absl::Status check_all_reported(bool for_a_name, const Context& context, const R
   return absl::OkStatus();
 }
 
-bool awaits_first_report(const Context& context) {
+bool awaits_revocations(const Context& context) {
   const Fleet& fleet = context.fleet;
-  if (context.store.record().restored_at() == 0 || context.healthy_for() >= kTimeToReport) return false;
-  return !fleet.unaccounted_hosts().empty() &&
-         fleet.unaccounted_hosts().size() + fleet.removed_hosts() >= fleet.hosts().size();
+  const bool has_certificates = !context.network.own_revocation_names().empty();
+  if (!has_certificates || context.now() >= context.found_store_at() + kTimeToReport) return false;
+  if (context.awaits_majority() && !fleet.quorum().voters().empty()) return true;
+  return 2 * fleet.unaccounted_hosts().size() + fleet.removed_hosts() > fleet.hosts().size();
 }
 
 absl::Status check_unlisted(const std::string& vm, absl::StatusCode code, const Context& context) {

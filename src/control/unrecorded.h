@@ -30,9 +30,9 @@ std::string wait_to_start_adopted(const cluster::VmRecord& record, const Context
 // Refuses, naming them, while there are hosts that may hold VMs which no list has. A fence from before the restore is
 // trusted only `for_a_name`.
 absl::Status check_all_reported(bool for_a_name, const Context& context, const Reports& reports);
-// Only hosts know of the revocations that a backup lacks. So just after a restore, nothing changes until one has
-// reported.
-bool awaits_first_report(const Context& context);
+// Only hosts know of the revocations that a backup or an old disk lacks, and a controller starts again on either. So
+// for its first few seconds it makes no change until enough of them have been heard.
+bool awaits_revocations(const Context& context);
 // Refuses while a copy of that name still counts.
 absl::Status check_unlisted(const std::string& vm, absl::StatusCode code, const Context& context);
 // For a name that has no record. It says so if a host lists that name.
