@@ -7,4 +7,7 @@ served, but answered no request. A tester of the store found it.
 
 **Fix.** The founder lowers the database's index to the log's end. The database keeps all that it had.
 
+**What is left.** By reading, its history contradicts the shortened log until the next compactions, so a restart in the first minute or two
+asks for the loss to be accepted again.
+
 **Test.** The script of this name.

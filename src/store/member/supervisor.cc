@@ -75,8 +75,7 @@ Supervisor::Supervisor(Members members, const std::filesystem::path& data_direct
       first_write_(std::move(first_write)),
       disk_(data_directory),
       credentials_(security::client_credentials(settings_.certificates)),
-      own_revoked_(security::read_revoked(settings_.certificates)),
-      revoked_(own_revoked_),
+      revoked_(security::read_revoked(settings_.certificates)),
       reports_(members_, settings_.certificates, credentials_, revoked_) {}
 
 void Supervisor::run(const std::function<bool()>& stop_requested) {
@@ -145,14 +144,13 @@ void Supervisor::read_marks(Report& report) const {
 
 void Supervisor::begin_waiting() {
   stop_etcd();
-  adopt_revocations({});
   Report report;
   report.set_name(members_.self.name);
   report.set_failures(failures_);
   report.set_stores_terms(true);
   report.add_listed(members_.self.for_peers());
   for (const Address& other : members_.others) report.add_listed(other.for_peers());
-  report.mutable_revoked()->Assign(own_revoked_.begin(), own_revoked_.end());
+  report.mutable_revoked()->Assign(revoked_.begin(), revoked_.end());
   LogSummary summary;
   Findings found;
   unreadable_ = false;
@@ -329,8 +327,10 @@ void Supervisor::start_etcd(const std::vector<std::string>& peer_urls) {
   certify_etcd();
   reports_.set_keys({});
   std::vector<std::string> command = etcd_command(settings_, members_.self, disk_, peer_urls);
-  if (!revoked_.empty()) {
-    const std::string list = to_revocation_list(revoked_, security::load_certificates(settings_.certificates));
+  Revoked refused = revoked_;
+  refused.insert(adopted_.begin(), adopted_.end());
+  if (!refused.empty()) {
+    const std::string list = to_revocation_list(refused, security::load_certificates(settings_.certificates));
     security::replace_file(disk_.revocation_list(), list, security::kPublic);
     for (const char* flag : {"--client-crl-file=", "--peer-crl-file="}) {
       command.push_back(flag + disk_.revocation_list().string());
@@ -481,39 +481,30 @@ bool Supervisor::follow_revocations() try {
   if (now() < read_revoked_at_) return false;
   read_revoked_at_ = now() + kReadRevokedEvery;
   Revoked revoked = security::read_revoked(settings_.certificates);
-  if (revoked == own_revoked_) return false;
+  if (revoked == revoked_) return false;
   log::info("the list of revoked certificates has changed", {{"revoked", revoked.size()}});
-  own_revoked_ = std::move(revoked);
-  report_->mutable_revoked()->Assign(own_revoked_.begin(), own_revoked_.end());
+  revoked_ = std::move(revoked);
+  report_->mutable_revoked()->Assign(revoked_.begin(), revoked_.end());
   reports_.publish(report_);
-  std::erase_if(adopted_, [&](const std::string& serial) { return own_revoked_.contains(serial); });
-  apply_revocations();
+  std::erase_if(adopted_, [&](const std::string& serial) { return revoked_.contains(serial); });
+  reports_.set_revoked(revoked_);
   return true;
 } catch (const std::runtime_error& error) {
   log::error("keeping the old list of revoked certificates", {{"error", error.what()}});
   return false;
 }
 
-// A new machine lacks the file. These last only until it next waits, so that none outlives the files that list it.
+// A new machine lacks the file, so its etcd refuses what the others list too. Whom to remove is left to them.
 void Supervisor::adopt_revocations(const Survey& survey) {
-  Revoked adopted;
+  adopted_.clear();
   for (const auto& other : survey) {
-    if (other) adopted.insert(other->revoked().begin(), other->revoked().end());
+    if (other) adopted_.insert(other->revoked().begin(), other->revoked().end());
   }
-  std::erase_if(adopted, [&](const std::string& serial) { return own_revoked_.contains(serial); });
-  if (adopted == adopted_) return;
-  if (!adopted.empty()) {
-    log::warning("other members have revoked certificates that this one's file lacks. It refuses those too; add them",
-                 {{"serials", absl::StrJoin(adopted, " ")}});
-  }
-  adopted_ = std::move(adopted);
-  apply_revocations();
-}
-
-void Supervisor::apply_revocations() {
-  revoked_ = own_revoked_;
-  revoked_.insert(adopted_.begin(), adopted_.end());
-  reports_.set_revoked(revoked_);
+  std::erase_if(adopted_, [&](const std::string& serial) { return revoked_.contains(serial); });
+  if (adopted_.empty()) return;
+  log::warning(
+      "other members have revoked certificates that this one's file lacks. Its etcd refuses those too; add them",
+      {{"serials", absl::StrJoin(adopted_, " ")}});
 }
 
 std::vector<std::string> Supervisor::revoked_peer_urls() {

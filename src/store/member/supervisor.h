@@ -54,7 +54,6 @@ class Supervisor {
   void stop_etcd();
   bool follow_revocations();
   void adopt_revocations(const Survey& survey);
-  void apply_revocations();
   std::vector<std::string> revoked_peer_urls();
   void remove_revoked();
   void stop_if_revoked_are_needed(const etcdserverpb::StatusResponse& status);
@@ -67,10 +66,9 @@ class Supervisor {
   const store::Transaction first_write_;
   Disk disk_;
   std::shared_ptr<grpc::ChannelCredentials> credentials_;
-  // Its own file's, those that only other members list, and both.
-  Revoked own_revoked_;
-  Revoked adopted_;
   Revoked revoked_;
+  // What only other members listed when this one last joined or founded.
+  Revoked adopted_;
   Reports reports_;
   absl::BitGen random_;
 
