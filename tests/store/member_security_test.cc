@@ -273,8 +273,15 @@ TEST_P(RevokedMembersTest, LoseTheirVotesUntilTheyHaveNewCertificates) {
   }
 
   // Their etcds end once they are removed. In a store of two, the sound member's does.
-  const auto has_left = [&](size_t member) { return !cluster.leads(member).has_value(); };
-  ASSERT_TRUE(sound == 1 ? await_all(0, 1, has_left) : await_all(sound, cluster.size(), has_left));
+  Time answered_at = std::chrono::steady_clock::now();
+  const auto has_left = [&](size_t member) {
+    if (cluster.leads(member).has_value()) answered_at = std::chrono::steady_clock::now();
+    // A restart for the revocation takes less.
+    return std::chrono::steady_clock::now() > answered_at + 4s;
+  };
+  for (size_t member = sound; member < cluster.size(); ++member) {
+    ASSERT_TRUE(client.run_until([&] { return has_left(sound == 1 ? 0 : member); }, 100ms));
+  }
   if (sound > 1) {
     ASSERT_TRUE(await_all(0, sound, [&](size_t member) {
       return exists(cluster.disk(member) / "etcd.crl") && serves(member) && cluster.count_listed(member) == 4;
