@@ -10,7 +10,8 @@ agent had stood still all that time, and the record showed no fault on its host.
 **Evidence.** `--peak 750` on 12 cores, seed 271001, under a trace of the scheduler. The two longest pauses, of 322 and 250 ms, were on four
 different hosts and ended in the same millisecond. In each, an agent had gone to sleep in the test point's `poll` as it entered `handover`,
 and the runner was cutting another host's power. The next run recorded the holds: pauses of 451 and 371 ms had holds of 428 and 334 ms.
-The longest that a thread with real-time priority waited for anything else was 23 ms: for a lock of the agent's, the history's file, or the kernel.
+With `--tenants`, seed 271009, and on another run, holds explained all seven pauses of 0.33 to 1.8 s.
+In the first run, the longest that a thread with real-time priority waited for anything else was 23 ms: for a lock of the agent's, the history's file, or the kernel.
 `--peak 2000` itself does not finish on 12 cores, so its nine pauses are explained only by their likeness to these.
 
 **Fix.** The agent records each hold, and the VM its give-up. `pauses_fit_the_budget` takes off the time for which the grant was held:

@@ -9,7 +9,11 @@ priority again.
 **Fix.** The agent keeps it only for the turn, and the process for half a second after the last state. The source asks again
 only when the lateness can have faded.
 
-**Tests.** `DestinationTest.IsInAPauseForNoLongerThanItsTurnEvenIfItHearsNothingMore`;
+**It came back** in `scripts/audit --peak 750`, seed 271001. Such a source may still ask every 300 ms, and the process kept the priority for
+500 ms after each request, though the turn had been given back at once. The agent now tells the process when a turn is given back.
+
+**Tests.** `DestinationTest.TellsItsProcessWhenATurnIsGivenBack`; `Handover.ADestinationGivesRealTimePriorityBackAtOnceIfThePauseIsOff`;
+`DestinationTest.IsInAPauseForNoLongerThanItsTurnEvenIfItHearsNothingMore`;
 `Handover.ADestinationGivesRealTimePriorityBackIfNoGrantComes`;
 `SourceTest.DoesNotAskALateDestinationAgainUntilThatCanHaveFaded`.
 

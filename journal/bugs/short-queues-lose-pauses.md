@@ -8,7 +8,7 @@ bursts meet in the same queue, and a resent packet can be lost again.
 
 **Fix.** Once a pause on a path has ended with its state still on the way, later pauses on that path ask for
 [quiet](grant-waits-behind-other-migrations.md), and so do a VM's pauses after an attempt that lost one. Before, some VM lost a second
-pause in three runs of three. Now 2 to 7 VMs lose one, and none lost a second in eight runs. Quiet for the VM's own second try alone
+pause in three runs of three. Now up to 7 VMs lose one, and none lost a second in 24 runs. Quiet for the VM's own second try alone
 was not enough: one run in six still had such a VM.
 
 **Cost.** The first pauses on a path are still lost, within their budget. After that the other VMs of both hosts wait during each

@@ -76,7 +76,10 @@ void Destination::on_frame(const peer::Frame& frame, uint32_t channel, Actions& 
   if (frame.has_resume() && accepts(frame.resume())) return resume(frame.resume(), actions);
   if (frame.has_grant()) return on_grant(frame.grant(), actions);
   if (frame.has_abort()) return drop(ending_of(frame.abort()), actions);
-  if (frame.has_turn_over()) return turn_.reset();
+  if (frame.has_turn_over()) {
+    if (std::exchange(turn_, std::nullopt)) actions.to_vm(attempt_).mutable_stand_down();
+    return;
+  }
   if (stage_ >= Stage::kStarting || (stage_ == Stage::kReceiving && take_frame(frame, channel, actions))) return;
   // Padding may trail the last of the state on another channel.
   if (frame.has_chunk() && is_padding(frame.chunk())) return;

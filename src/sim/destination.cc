@@ -39,6 +39,7 @@ void Destination::on_command(const vm::Command& command) {
     event.mutable_pong();
     return agent_.tell(attempt_, std::move(event));
   }
+  if (command.has_stand_down()) return pause_expected_until_.reset();
   if (finished_) return;
   if (command.has_load()) return on_load(command.load());
   if (command.has_verify()) return on_verify(command.verify());

@@ -83,6 +83,13 @@ TEST_F(DestinationTest, ATurnThatNeedsQuietWaitsForOtherSourcesButNotForADeadOne
   EXPECT_TRUE(host.custody().destination()->quiet_until());
 }
 
+TEST_F(DestinationTest, TellsItsProcessWhenATurnIsGivenBack) {
+  reach_receiving();
+  host.peer("turn_request { budget_us: 350000 number: 1 }");
+  EXPECT_THAT(host.peer("turn_over {}"), ElementsAre("vm stand_down"));
+  EXPECT_THAT(host.peer("turn_over {}"), IsEmpty());
+}
+
 TEST_F(DestinationTest, KeepsOtherSourcesQuietForOneAttemptOnlySoLong) {
   reach_receiving();
   int quiet_turns = 0;

@@ -123,6 +123,20 @@ TEST_F(Handover, ADestinationGivesRealTimePriorityBackIfNoGrantComes) {
   destination.await(Event::kRunning);
 }
 
+TEST_F(Handover, ADestinationGivesRealTimePriorityBackAtOnceIfThePauseIsOff) {
+  if (!may_take_real_time_priority()) GTEST_SKIP() << "this user may not take real-time priority";
+  const Mover mover = begin();
+  destination.send(1, "catch_up {}");
+  destination.await(Event::kCaughtUp);
+  destination.send(1, "stand_down {}");
+  // The process changes its priority before it next sleeps, which is before the second answer.
+  for (int ping = 0; ping < 2; ++ping) {
+    destination.send(1, "ping {}");
+    destination.await(Event::kPong);
+  }
+  EXPECT_FALSE(is_real_time(destination.pid()));
+}
+
 TEST_F(Handover, AProcessThatWakesAfterTheBudgetDoesNotGiveUp) {
   Mover mover = begin();
   mover.pause(3s);
