@@ -12,6 +12,10 @@ only when the lateness can have faded.
 **It came back** in `scripts/audit --peak 750`, seed 271001. Such a source may still ask every 300 ms, and the process kept the priority for
 500 ms after each request, though the turn had been given back at once. The agent now tells the process when a turn is given back.
 
+**Still open.** The next run had one process with the priority 1.7 and 1.2 s before its pause, which had not been postponed. It probably
+asked for turns again and again, and waited in line for each; the record does not show requests. Taking the priority only when the turn
+is given would put a wake-up at ordinary priority into each pause, so that was not done.
+
 **Tests.** `DestinationTest.TellsItsProcessWhenATurnIsGivenBack`; `Handover.ADestinationGivesRealTimePriorityBackAtOnceIfThePauseIsOff`;
 `DestinationTest.IsInAPauseForNoLongerThanItsTurnEvenIfItHearsNothingMore`;
 `Handover.ADestinationGivesRealTimePriorityBackIfNoGrantComes`;
