@@ -12,5 +12,5 @@ other agent counts every lock as before, since running a VM twice is worse.
 
 `tests/reproductions/security/local-user-keeps-the-agent-out.py` shows it.
 
-`Machine` has a new field. An agent that finds unknown locks reads `/proc`. A host whose agents run in containers, or
-that was upgraded from an older version and has not rebooted, can still be kept out this way.
+`Machine` has a new field. An agent that finds unknown locks reads `/proc`. Some agents
+[can still be kept out](local-user-keeps-a-changed-agent-out.md) this way.

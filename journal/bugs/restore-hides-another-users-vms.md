@@ -11,5 +11,5 @@ has been ruled out. An agent makes a new claim only if no earlier one has used i
 
 `tests/reproductions/double_runs/restore-hides-another-users-vms.py` shows it.
 
-An agent that registers at such a time counts every lock, and so do its successors until the host reboots. See
+An agent that registers at such a time counts every lock. For its successors, see
 [local-user-keeps-a-changed-agent-out](local-user-keeps-a-changed-agent-out.md).

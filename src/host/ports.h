@@ -55,10 +55,12 @@ class Machine {
   virtual void unlock() = 0;
   // How many processes hold a lock under this id, other than this agent and the VMs that it has adopted.
   virtual size_t count_other_processes(uint32_t lock_id) const = 0;
-  // Whether that takes in the processes of other containers. It can tell only while this agent holds its lock.
+  // Whether the last count took in the processes of other containers. It can tell only if this agent held its lock.
   virtual bool sees_into_containers() const { return true; }
   // The same, given that all of the host's have this agent's Machine.process_scope. Other accounts' need not count.
   virtual size_t count_other_processes_in_scope(uint32_t lock_id) const { return count_other_processes(lock_id); }
+  // Whether every VM that it has adopted is known to have that scope.
+  virtual bool vms_are_in_scope() const { return false; }
   // Whether it has adopted VMs that an agent with another lock id left, and so hold no lock under this one.
   virtual bool has_vms_of_another_host(uint32_t /*lock_id*/) const { return false; }
 };

@@ -108,9 +108,13 @@ std::string RestartCheck::find_obstacle(const cluster::Challenge& challenge) {
                  : "its --run-dir holds the VMs of another host. Give it its own, and that host its directory back";
     }
     std::string obstacle = take_locks(same_scope);
-    if (!obstacle.empty() || same_scope || !challenge.may_lack_later_run() || machine_.sees_into_containers()) {
-      return obstacle;
+    if (!obstacle.empty() || same_scope) return obstacle;
+    if (machine_.sees_into_containers()) {
+      // Every lock on the machine has been counted, so the host has no process but this agent and its VMs.
+      if (machine_.vms_are_in_scope()) here_.set_process_scope(machine_.describe().process_scope());
+      return {};
     }
+    if (!challenge.may_lack_later_run()) return {};
     machine_.unlock();
     return ask_for_a_fence(challenge, "the store may have lost a later run, and its sandbox hides /proc/locks");
   }

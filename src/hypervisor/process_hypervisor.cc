@@ -3,6 +3,7 @@
 
 #include <sys/prctl.h>
 
+#include <algorithm>
 #include <boost/asio/post.hpp>
 #include <boost/asio/use_future.hpp>
 
@@ -134,6 +135,13 @@ std::vector<VmName> ProcessHypervisor::vms() const {
   names.reserve(processes_.size());
   for (const auto& [name, process] : processes_) names.push_back(name);
   return names;
+}
+
+bool ProcessHypervisor::vms_are_in_scope() const {
+  return std::ranges::all_of(vms(), [this](const VmName& vm) {
+    const std::optional<pid_t> pid = RunFolder(options_.run_dir / vm.value).noted_pid();
+    return pid && locks_.is_in_scope(*pid, vm);
+  });
 }
 
 DirtyLog& ProcessHypervisor::dirty_log(const VmName& vm) {

@@ -50,6 +50,8 @@ class ProcessHypervisor final : public Hypervisor {
   ProcessLocks& locks() { return locks_; }
   // Those that were adopted or launched, and have not exited.
   std::vector<VmName> vms() const;
+  // Whether each of those is known to be in this agent's ProcessLocks::scope.
+  bool vms_are_in_scope() const;
 
  private:
   std::shared_ptr<VmProcess> track(const VmName& vm);

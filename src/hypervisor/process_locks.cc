@@ -187,7 +187,7 @@ void ProcessLocks::lock_as_agent(uint32_t lock_id) {
 }
 
 void ProcessLocks::unlock() {
-  locked_ = false;
+  locked_ = listed_ = false;
   for (const Descriptor& file : files_) set_lock(file, F_UNLCK, {});
 }
 
@@ -209,17 +209,14 @@ size_t ProcessLocks::count_others(uint32_t lock_id, const std::vector<VmName>& k
   return bytes.size();
 }
 
-size_t ProcessLocks::count_others_anywhere(uint32_t lock_id, const std::vector<VmName>& known) const {
+size_t ProcessLocks::count_others_anywhere(uint32_t lock_id, const std::vector<VmName>& known) {
   if (const size_t others = count_others(lock_id, known); others > 0) return others;
   auto [bytes, agents_files] = list_locks(lock_id);
+  listed_ = locked_ && lock_id_ == lock_id && !agents_files.empty();
   // By their number, since some filesystems name a file otherwise there than to fstat.
-  if (locked_ && lock_id_ == lock_id && agents_files.size() <= files_.size()) bytes.erase(agent_byte(lock_id));
+  if (listed_ && agents_files.size() <= files_.size()) bytes.erase(agent_byte(lock_id));
   for (const VmName& vm : known) bytes.erase(vm_byte(lock_id, vm));
   return bytes.size();
-}
-
-bool ProcessLocks::is_listed() const {
-  return !list_locks(lock_id_).agents_files.empty();
 }
 
 std::string ProcessLocks::scope() {
@@ -248,6 +245,24 @@ size_t ProcessLocks::count_others_in_scope(uint32_t lock_id, const std::vector<V
     if (may_be_of_this_user(each->path()) && may_hold_lock_on(each->path(), is_anothers)) return others;
   }
   return error ? others : 0;
+}
+
+bool ProcessLocks::is_in_scope(pid_t process, const VmName& vm) const {
+  const std::filesystem::path folder = "/proc/" + std::to_string(process);
+  const auto users = lines_after(folder / "status", "Uid:");
+  if (!users || users->empty() || !users->front().starts_with('\t' + std::to_string(::getuid()) + '\t')) return false;
+  // Of the files that are locked, only this one is sure to be that agent's too.
+  std::error_code error;
+  const std::filesystem::path shared = std::filesystem::read_symlink("/proc/self/ns/user", error);
+  if (error) return false;
+  const std::string last_byte = ' ' + std::to_string(vm_byte(lock_id_, vm));
+  const std::filesystem::directory_iterator end;
+  for (std::filesystem::directory_iterator each{folder / "fd", error}; each != end; each.increment(error)) {
+    if (std::filesystem::read_symlink(each->path(), error) != shared) continue;
+    const auto locks = lines_after(folder / "fdinfo" / each->path().filename(), "lock:");
+    if (locks && !locks->empty() && locks->front().ends_with(last_byte)) return true;
+  }
+  return false;
 }
 
 }  // namespace baton::hypervisor

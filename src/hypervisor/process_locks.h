@@ -9,6 +9,8 @@
 // has either the same file, or proof that nobody holds the old one.
 #pragma once
 
+#include <sys/types.h>
+
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -34,20 +36,24 @@ class ProcessLocks {
   size_t count_others(uint32_t lock_id, const std::vector<VmName>& known) const;
   // The same, on any file of the machine: /proc/locks lists even those of a container that has no file in common with
   // us.
-  size_t count_others_anywhere(uint32_t lock_id, const std::vector<VmName>& known) const;
-  // Whether /proc/locks shows the lock that this agent holds. A sandbox may hide that file, or show an empty one.
-  bool is_listed() const;
+  size_t count_others_anywhere(uint32_t lock_id, const std::vector<VmName>& known);
+  // Whether the last such count saw there the lock that this agent holds. A sandbox may hide that file, or show an
+  // empty one.
+  bool is_listed() const { return listed_; }
 
   // Any account can take a lock, and the kernel does not say whose it is. But /proc shows those of one's own user.
   // This names that user, and the namespaces that decide what it shows. Empty if /proc may hide some.
   static std::string scope();
   // As count_others, but 0 if no process in that scope holds any of the locks. An error rules out none.
   size_t count_others_in_scope(uint32_t lock_id, const std::vector<VmName>& known) const;
+  // Whether any later agent in that scope would count this process as that VM's. An error means no.
+  bool is_in_scope(pid_t process, const VmName& vm) const;
 
  private:
   std::vector<Descriptor> files_;
   uint32_t lock_id_ = 0;
   bool locked_ = false;
+  bool listed_ = false;
 };
 
 }  // namespace baton::hypervisor

@@ -80,6 +80,22 @@ TEST_F(Locks, AProcessIsCountedAlthoughItHasNoFileInCommonWithTheAgent) {
   EXPECT_EQ(agent.count_others_anywhere(id, {vm}), 1);
 }
 
+TEST_F(Locks, AProcessIsInScopeOnlyAsTheVmWhoseLockItHolds) {
+  start_process_of(VmName{"a"});
+  EXPECT_TRUE(agent.is_in_scope(child, VmName{"a"}));
+  EXPECT_FALSE(agent.is_in_scope(child, VmName{"b"}));
+  EXPECT_FALSE(agent.is_in_scope(::getpid(), VmName{"a"}));
+  EXPECT_FALSE(agent.is_in_scope(0, VmName{"a"}));
+}
+
+TEST_F(Locks, AProcessIsNotInScopeIfItLacksTheLockOnTheUserNamespace) {
+  const VmName vm{"a"};
+  std::vector<Descriptor> held = agent.lock_for(vm);
+  EXPECT_TRUE(agent.is_in_scope(::getpid(), vm));
+  held.erase(held.begin());
+  EXPECT_FALSE(agent.is_in_scope(::getpid(), vm));
+}
+
 TEST_F(Locks, ALongLockThatStartsAtAKnownVmsByteHidesNoOtherVm) {
   std::array vms{VmName{"a"}, VmName{"b"}};
   std::ranges::sort(vms, {}, [&](const VmName& vm) { return byte_of(agent.lock_for(vm).front()); });

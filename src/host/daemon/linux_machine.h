@@ -39,6 +39,7 @@ class LinuxMachine final : public Machine {
   size_t count_other_processes_in_scope(uint32_t lock_id) const override {
     return hypervisor_.locks().count_others_in_scope(lock_id, hypervisor_.vms());
   }
+  bool vms_are_in_scope() const override { return hypervisor_.vms_are_in_scope(); }
   bool has_vms_of_another_host(uint32_t lock_id) const override {
     return description_.lock_id() != 0 && description_.lock_id() != lock_id && !hypervisor_.vms().empty();
   }

@@ -15,6 +15,14 @@ import time
 from rig.cluster import alive, wait
 from rig.site_events import Site
 
+LOCKER = """
+import fcntl, os, struct, sys
+file = os.open("/proc/self/ns/user", os.O_RDONLY)
+fcntl.fcntl(file, fcntl.F_OFD_SETLK, struct.pack("hhqqi", fcntl.F_RDLCK, 0, int(sys.argv[1]), 1, 0))
+print("locked", flush=True)
+sys.stdin.read()
+"""
+
 
 class Wire:
     """A TCP path on loopback, which can be slow, or be cut. A cut drops its connections and refuses new ones."""
@@ -162,6 +170,14 @@ class Fleet(Site):
             yield
             with contextlib.suppress(OSError):
                 held.sendall(b"go\n")
+
+    def lock_as_a_stranger(self, host):
+        """Has the user nobody lock one byte of that host's range, as any account may."""
+        byte = (int(open(f"{self.dir}/{host}/run/.lock-id").read()) << 30) + 1
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        locker = subprocess.Popen([sys.executable, "-c", LOCKER, str(byte)], user=65534, cwd="/", env={}, **pipes)
+        self.undo.append(locker.kill)
+        assert locker.stdout.readline()
 
     def describe_machine(self, name, uuid, boot):
         """Has that agent run on a machine with this firmware UUID and boot id, from its next start."""
