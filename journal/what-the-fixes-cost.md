@@ -57,6 +57,7 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
   been sent a snapshot, or has defragmented its database.
 - A pause with little time to spare idles its hosts' links. A drain of 40 VMs with slow devices took 2.5 s, against 0.5 s.
   It also waits for the other sources' bytes to arrive before it begins. On a path that has lost a pause, every pause does both.
+- A turn to pause that was waited for longer than a tick begins one wake-up of the arriving process later.
 - A full etcd can grow up to 12 MB past its quota.
 
 **Measured**

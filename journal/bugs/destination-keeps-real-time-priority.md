@@ -12,13 +12,21 @@ only when the lateness can have faded.
 **It came back** in `scripts/audit --peak 750`, seed 271001. Such a source may still ask every 300 ms, and the process kept the priority for
 500 ms after each request, though the turn had been given back at once. The agent now tells the process when a turn is given back.
 
-**Still open.** The next run had one process with the priority 1.7 and 1.2 s before its pause, which had not been postponed. It probably
-asked for turns again and again, and waited in line for each; the record does not show requests. Taking the priority only when the turn
-is given would put a wake-up at ordinary priority into each pause, so that was not done.
+**And again.** The next audit had a process with the priority 1.7 and 1.2 s before its pause, which had not been postponed. A process
+took it when its source asked for a turn, however long the line. In a trace with one long pause ahead of it, it had the priority for the
+first 500 ms of a wait of 3 s, and then had none in its own pause. That record does not show requests, so it is not proven to be the same case.
 
-**Tests.** `DestinationTest.TellsItsProcessWhenATurnIsGivenBack`; `Handover.ADestinationGivesRealTimePriorityBackAtOnceIfThePauseIsOff`;
+A process that has waited in line for a tick is now told to stand down. When its turn comes it catches up again, and the source hears of
+the turn only after it has answered, which it now does after taking the priority. One that does not answer within the length of a turn goes
+to the back of the line. A process still has the priority during a turn that its source then does not use, for at most 500 ms.
+
+**Tests.** `vm-waits-in-line-with-real-time-priority`;
+`DestinationTest.AProcessThatWaitsInLineStandsDownAndCatchesUpAgainBeforeTheSourceHearsOfItsTurn`;
+`DestinationTest.AProcessThatIsSlowToCatchUpAgainDoesNotHoldUpTheLine`;
+`DestinationTest.TellsItsProcessWhenATurnIsGivenBack`; `Handover.ADestinationGivesRealTimePriorityBackAtOnceIfThePauseIsOff`;
 `DestinationTest.IsInAPauseForNoLongerThanItsTurnEvenIfItHearsNothingMore`;
 `Handover.ADestinationGivesRealTimePriorityBackIfNoGrantComes`;
 `SourceTest.DoesNotAskALateDestinationAgainUntilThatCanHaveFaded`.
 
-**Cost.** A grant that comes later than that is handled at ordinary priority.
+**Cost.** A grant that comes later than that is handled at ordinary priority. A turn that was long waited for begins one wake-up of the
+process later. The guest runs meanwhile, but those behind it in the line wait.

@@ -188,7 +188,7 @@ void Destination::on_grant(const peer::Seal& seal, Actions& actions) {
 }
 
 std::optional<Destination::TurnWish> Destination::turn_wish() const {
-  if (!turn_ || catching_up_ > 0 || stage_ != Stage::kReceiving) return std::nullopt;
+  if (!turn_ || stage_ != Stage::kReceiving || (catching_up_ > 0 && turn_->kept_until == kNever)) return std::nullopt;
   return TurnWish{turn_->request.number(), from_us(turn_->request.transfer_us())};
 }
 
@@ -211,6 +211,13 @@ Duration Destination::length_of_turn() const {
 void Destination::on_turn(Time now, Duration queue, Actions& actions) {
   if (!turn_) return;
   turn_->queue = queue;
+  turn_->stand_down_at = kNever;
+  if (std::exchange(turn_->stood_down, false)) {
+    turn_->kept_until = now + length_of_turn();
+    ++catching_up_;
+    actions.to_vm(attempt_).mutable_catch_up();
+    return;
+  }
   turn_->held_until = now + length_of_turn();
   turn_->expires = turn_->held_until + length_of_turn();
   if (queue == Duration::zero() || !quiet_until()) tell_turn(now, actions);
@@ -218,6 +225,23 @@ void Destination::on_turn(Time now, Duration queue, Actions& actions) {
 
 void Destination::on_quiet(Time now, Actions& actions) {
   if (awaits_quiet()) tell_turn(now, actions);
+}
+
+// A process takes real-time priority when it catches up. It should not have that through a long wait, and must have it
+// again before the source hears of the turn. One that is slow to answer goes to the back of the line.
+Time Destination::wait_in_line(Time now, Actions& actions) {
+  if (!turn_wish() || turn_->expires != kNever || turn_->stood_down) return kNever;
+  if (turn_->kept_until != kNever) {
+    if (catching_up_ > 0 && now < turn_->kept_until) return turn_->kept_until;
+    turn_->kept_until = kNever;
+    if (catching_up_ == 0) on_turn(now, turn_->queue, actions);
+    return kNever;
+  }
+  turn_->stand_down_at = std::min(turn_->stand_down_at, now + host_.tick);
+  if (now < turn_->stand_down_at) return turn_->stand_down_at;
+  turn_->stood_down = true;
+  actions.to_vm(attempt_).mutable_stand_down();
+  return kNever;
 }
 
 void Destination::tell_turn(Time now, Actions& actions) {
@@ -242,11 +266,12 @@ Time Destination::advance(Time now, Actions& actions) {
   if (now >= drop_at) drop_for_lost_link(interruption_->why, actions);
   const Time next_look = watch_process(now, actions);
   answer(actions);
+  const Time next_in_line = wait_in_line(now, actions);
   if (turn_ && now >= turn_->held_until) tell_turn(now, actions);
   if (turn_ && now >= turn_->expires) turn_.reset();
   quiet_for_ += now - quiet_at_.value_or(now);
   quiet_at_ = quiet_until() ? std::optional{now} : std::nullopt;
-  const Time next = std::min(turn_ ? std::min(turn_->held_until, turn_->expires) : kNever, next_look);
+  const Time next = std::min(turn_ ? std::min({turn_->held_until, turn_->expires, next_in_line}) : kNever, next_look);
   if (stage_ != Stage::kReceiving) return next;
 
   // With a legacy peer, loading stands in for the answers that it is not asked for.

@@ -46,6 +46,8 @@ void Destination::on_command(const vm::Command& command) {
   if (command.has_catch_up()) {
     machine_.state().memory().hash_landed();
     pause_expected_until_ = now() + kLongestExpectation;
+    // The answer lets the pause begin.
+    machine_.hurry(Haste::kInPause);
     vm::Event event;
     event.mutable_caught_up();
     agent_.tell(attempt_, std::move(event));

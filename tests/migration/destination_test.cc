@@ -90,6 +90,32 @@ TEST_F(DestinationTest, TellsItsProcessWhenATurnIsGivenBack) {
   EXPECT_THAT(host.peer("turn_over {}"), IsEmpty());
 }
 
+TEST_F(DestinationTest, AProcessThatWaitsInLineStandsDownAndCatchesUpAgainBeforeTheSourceHearsOfItsTurn) {
+  reach_receiving();
+  host.peer("turn_request { budget_us: 350000 number: 1 }");
+  host.vm("caught_up {}");
+  EXPECT_THAT(host.wait(host.facts().tick - 1ms), IsEmpty());
+  EXPECT_THAT(host.wait(1ms), ElementsAre("vm stand_down"));
+  EXPECT_THAT(host.wait(100ms), IsEmpty());
+  EXPECT_THAT(host.grant_turn(), ElementsAre("vm catch_up"));
+  EXPECT_TRUE(host.custody().destination()->turn_wish());
+  EXPECT_THAT(host.vm("caught_up {}"), ElementsAre("peer turn"));
+  EXPECT_THAT(host.wait(300ms), IsEmpty());
+}
+
+TEST_F(DestinationTest, AProcessThatIsSlowToCatchUpAgainDoesNotHoldUpTheLine) {
+  reach_receiving();
+  host.peer("turn_request { budget_us: 350000 number: 1 }");
+  host.vm("caught_up {}");
+  host.wait(host.facts().tick);
+  host.grant_turn();
+  EXPECT_THAT(host.wait(350ms), IsEmpty());
+  EXPECT_FALSE(host.custody().destination()->turn_wish());
+  EXPECT_THAT(host.vm("caught_up {}"), IsEmpty());
+  EXPECT_TRUE(host.custody().destination()->turn_wish());
+  EXPECT_THAT(host.grant_turn(), ElementsAre("peer turn"));
+}
+
 TEST_F(DestinationTest, KeepsOtherSourcesQuietForOneAttemptOnlySoLong) {
   reach_receiving();
   int quiet_turns = 0;
