@@ -35,6 +35,17 @@ def call(method, request, tries=10):
             time.sleep(1)
 
 
+def read_etag(baton):
+    """Each try says how long it has waited, so that the etag is from when the drain was decided on."""
+    began = time.monotonic()
+
+    def get_cluster(request, timeout):
+        request.waited_ms = int(1000 * (time.monotonic() - began))
+        return baton.GetCluster(request, timeout=timeout)
+
+    return call(get_cluster, api_pb2.GetRequest()).etag
+
+
 def await_safe_to_reboot(baton, host, tries=60):
     """A moment after its last VM has left, the host's agent confirms that it is empty."""
     for _ in range(tries):
@@ -48,7 +59,7 @@ def await_safe_to_reboot(baton, host, tries=60):
 def main(address, certificates, host):
     baton = connect(address, certificates)
     # With the etag, a try that arrives late cannot drain a host that has been given back since.
-    etag = call(baton.GetCluster, api_pb2.GetRequest()).etag
+    etag = read_etag(baton)
     request = api_pb2.StartDrainRequest(selector={"hosts": [host]}, idempotency_key=str(uuid.uuid4()), etag=etag)
     drain = call(baton.StartDrain, request)
     while drain.state in (api_pb2.Drain.RUNNING, api_pb2.Drain.PAUSED):

@@ -24,6 +24,11 @@ std::string ask(Context& context, const SlotArguments& arguments, const std::str
   const Duration patience = context.flags.timeout;
   if (!arguments.run_dir.empty()) return ask_guest(arguments.run_dir + "/" + arguments.vm, request, patience);
   const LocalCluster cluster = LocalCluster::open(context.flags.dir);
+  // Another cluster may have a host and a VM of the same names as this machine's.
+  if (!context.flags.controllers.empty() && context.client().get(&Stub::GetCluster, "").id() != cluster.id()) {
+    throw Error(Exit::kBadInput,
+                "--controllers names another cluster than this machine's; on the VM's host, give --run-dir");
+  }
   const Time give_up = std::chrono::steady_clock::now() + patience;
   for (;; std::this_thread::sleep_for(kAskAgainAfter)) {
     const v1::Vm vm = context.client().get(&Stub::GetVm, arguments.vm);

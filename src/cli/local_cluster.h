@@ -46,6 +46,7 @@ class LocalCluster {
   static LocalCluster create(const std::filesystem::path& dir, const ClusterShape& shape);
   static LocalCluster open(const std::filesystem::path& dir);
 
+  const std::string& id() const { return id_; }
   // Starts each program that is not running, and returns their names once every host is up.
   std::vector<std::string> start();
   // Ends every process that start() ever led to, VMs included, and returns how many there were.

@@ -60,6 +60,16 @@ def test_a_cluster_is_found_through_flags_the_environment_or_a_file(shared_clust
         assert len(json.loads(baton("host", "list", "--json", *flags, env=variables).stdout)) == 3
 
 
+def test_a_guest_of_the_local_cluster_is_not_taken_for_another_clusters(start_cluster):
+    local, other = start_cluster("--hosts", "1"), start_cluster("--hosts", "1")
+    for cluster in (local, other):
+        cluster.run("vm", "create", "db", *SMALL)
+    flags_for = lambda cluster: ("--controllers", cluster.controllers[0], "--certs", cluster.operator)
+    local.run("vm", "write", "db", 1, 111, *flags_for(local))
+    local.run("vm", "write", "db", 1, 222, *flags_for(other), status=2)
+    assert local.run("vm", "read", "db", 1).stdout == "111\n"
+
+
 def test_commands_go_on_to_the_next_controller_when_one_is_frozen_or_dead(start_cluster):
     cluster = start_cluster("--controller-count", "2")
     with cluster.paused("controller-0"):

@@ -3,6 +3,7 @@
 
 #include "hypervisor/shape.h"
 #include "migration/record.h"
+#include "tests/simulator/lost_quorum.h"
 
 namespace baton::simulator {
 namespace {
@@ -236,13 +237,18 @@ bool MigrationChecker::waits_for_a_slot(const std::string& name, const Migration
 
 // A lost wake-up would otherwise pass for a missed deadline, which any earlier fault excuses.
 void MigrationChecker::check_moving(const std::string& name, Migration& migration) {
-  if (waits_for_a_slot(name, migration)) migration.lacked_a_slot_at = world_.now();
+  if (waits_for_a_slot(name, migration)) migration.held_up_at = world_.now();
   if (!easy_.contains(migration.vm) || migration.retuned || !migration.started) return;
   // No service could give it the part of a cap that other VMs' state had to have.
   const Duration allowed = std::max(cap_usage_.time_that_leaves(kTimeForAnEasyVm, world_.records.migrations.at(name)),
                                     migration.loading + kTimeBesideLoading);
   const Time since = world_.now() - allowed;
-  if (*migration.started > since || migration.lacked_a_slot_at > since || world_.faults.hit_anything(since)) return;
+  if (*migration.started > since || migration.held_up_at > since || world_.faults.hit_anything(since)) return;
+  // Hosts that lost their disks may have been replaced long ago, but the quorum is lost until an operator mends it.
+  if (quorum_is_lost(world_)) {
+    migration.held_up_at = world_.now();
+    return;
+  }
   world_.log.violate("progress", "{} of {} is unfinished after {} with no fault", name, migration.vm.value,
                      to_string(allowed));
 }
@@ -285,10 +291,11 @@ void MigrationChecker::check_excused(const v1::Migration& report, const Migratio
     return world_.log.violate("promise 3", "{} failed without saying why", report.name());
   }
   if (failure.reason() == v1::REASON_CANCELLED || own_hosts_hit(report, migration)) return;
-  // One that runs out of time gives the reason of its last attempt, which a cut-off controller may have withdrawn.
+  // One that runs out of time gives the reason of its last attempt, which a cut-off controller may have withdrawn,
+  // or been too late to follow with another.
   const bool timed_out = report.finished_at() >= report.started_at() + report.settings().deadline_ms();
-  const bool withdrawn = failure.reason() == v1::REASON_PEER_LOST;
-  if (timed_out && withdrawn && world_.faults.hit(FaultHistory::kControlPlane, *migration.started)) return;
+  const bool may_be_retried = failure.reason() == v1::REASON_PEER_LOST || failure.reason() == v1::REASON_PAUSE_BUDGET;
+  if (timed_out && may_be_retried && world_.faults.hit(FaultHistory::kControlPlane, *migration.started)) return;
   if (failure.reason() == v1::REASON_NO_CAPACITY && migration.ended_cornered) return;
 
   const bool delayed = world_.faults.hit_anything(*migration.started) && may_follow_from_delay(failure.reason());

@@ -52,7 +52,8 @@ class MigrationChecker final : public Witness {
     // Its VM had failed to start, and was given to another host; and where the VM last began a new process.
     bool moved_while_down = false;
     HostName restarted_on;
-    Time lacked_a_slot_at{};
+    // When it last lacked a slot, or a quorum of hosts.
+    Time held_up_at{};
     // Cornered: its destination has been cordoned, and no other host that it may go to has room.
     Time cornered_until{};
     bool ended_cornered = false;

@@ -70,6 +70,7 @@ class Site:
         os.makedirs(out, exist_ok=True)
         self.out, self.seed, self.file = out, seed, open(f"{out}/record.jsonl", "w")
         self.lock, self.open, self.broken, self.storm_ends = threading.Lock(), True, False, 0
+        self.wall, self.wall_read = time.time() - now(), now()
         self.programs, self.off, self.cuts, self.log_start = {}, set(), [], {}
         self.held_up = []  # The nodes that are frozen, or cut off from the store.
         self.cutting = threading.Lock()
@@ -92,7 +93,7 @@ class Site:
         subprocess.run([*command(STORES[0]), "--create"], check=True, capture_output=True)
         self.off.update(IP)
         self.start(*[node for node in IP if node != HOSTS[4] or seed % 2])  # That one may join only after a backup.
-        self.note("begin", seed=seed, wall=time.time() - now())
+        self.note("begin", seed=seed, wall=self.wall)
 
     def random(self, purpose):
         return random.Random(f"{self.seed} {purpose}")
@@ -101,7 +102,17 @@ class Site:
         """An event happened between t0 and t1, on the monotonic clock."""
         with self.lock:
             if self.open:
+                self.note_clock_step()
                 self.file.write(json.dumps({"ev": ev, "t0": now(), "t1": now(), **fields}) + "\n")
+
+    def note_clock_step(self):
+        """The API's times are by this machine's wall clock, which may be stepped during a run."""
+        before, wall, after = now(), time.time(), now()
+        if after - before > 0.001:
+            return
+        if abs(wall - after - self.wall) > 0.01:
+            self.file.write(json.dumps({"ev": "step", "t0": self.wall_read, "t1": after, "wall": wall - after}) + "\n")
+        self.wall, self.wall_read = wall - after, before
 
     def close(self):
         with self.lock:

@@ -94,7 +94,8 @@ class Record:
         return not any(loss["t0"] < t1 and t0 < loss["t1"] for loss in self.losses)
 
     def created(self, item):
-        return int(item["created_at"]) / 1000 - self.wall
+        at = int(item["created_at"]) / 1000
+        return at - [self.wall, *(step["wall"] for step in self.of["step"] if at - step["wall"] >= step["t0"])][-1]
 
     def endings(self, state):
         """The first report of each migration or drain that ended so, with no restore since it began."""
