@@ -272,3 +272,17 @@ A third campaign, at a6da6cf on seeds 94000000 to 94203274, ran 11,167,263 migra
 Two short campaigns ran at 4ae748b. Seeds 460000000 to 460003836 made 171,881 migrations, and none failed. Of the 10,000 seeds with
 mistakes from 461000000, **one failed, and is open**. In 461011710 a missing VM was told to migrate after a restore, and that stayed queued.
 `vm recover --earlier-journal` then asked for it to be cancelled, which the simulated operator does not do. Why it stayed queued has not been traced.
+
+## The campaigns on 32b8a07
+
+Three million migrations with faults, from seed 510000001, and 50,000 seeds that lose records, from 520000001. Then 6,000 more from 530000001,
+on later code. No VM ran twice or was ended. Nine seeds failed, and each was traced.
+
+| Seeds | Cause |
+| --- | --- |
+| 520070160, 520379350 | A bug: [a queued migration blocked a recovery](bugs/queued-migration-blocks-a-recovery.md). With only that fix they pass, as does 461011710 |
+| 520228560, 530045720 | A bug: [a running VM kept the hosts awaited](bugs/running-vm-keeps-hosts-awaited.md) |
+| 520001260, 520230150 | The trial moved a VM before its own delayed call had lifted the cordons on the hosts with room. It now waits for that |
+| 530011740 | The liar showed a true rollback as its last word, and the trial's operator never fenced it, so no name was given out. It now does |
+| 510066088 | Two voters of five had new disks and a third was away, so the quorum was lost, as documented. The check of progress took that for no fault |
+| 510071718 | A pause was undone on a crowded link, and the controllers were down until the deadline had passed. The check excused that only if the last attempt had lost its peer |

@@ -18,6 +18,8 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 - An agent in a container with a time namespace of its own needs a fence to take over from one outside.
 - An agent whose sandbox hides `/proc/locks` can need a fence after a restore, or after it has lost its disk.
 - A fence waits until its host is unreachable.
+- While most hosts are away, every other change waits for up to 8 s after a controller starts.
+- A command that is given while no controller runs is refused if the same thing was changed just before, on another machine.
 - A store whose newest disk is missing waits for it, or for `--accept-data-loss`. So does one with a single copy of three left,
   even if the third member had yet to get its first ([why](bugs/power-loss-test-left-one-copy-of-three.md)).
 - A disk whose log has gone bad counts as a lost one, so a store of three that loses another waits for `--accept-data-loss`.
@@ -30,7 +32,8 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 **The API and the command line**
 
 - `host fence` needs `--run`. Every change must quote an etag, so a client of the API reads one first. Run numbers jump.
-- A command that creates or deletes only some of its VMs exits with 1. Numbers are decimal, and a label's key may be given once.
+- With `--controllers`, `cluster backup` and `cluster restore` need `--store`, and `web` needs `--at`.
+- A command that creates, deletes or recovers only some of its VMs exits with 1. Numbers are decimal, and a label's key may be given once.
 - A migration can end as `OUTCOME_LOST`, and a repeated call can find that its record has expired.
 - `Drain.least_seconds_left` is gone, and the time left is "not known" more often.
 - A store of one member stays down if its database is damaged.
@@ -40,6 +43,7 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 **Formats**
 
 - Values in the store end in a checksum of 12 bytes, which earlier controllers cannot read. Upgrade all controllers together.
+- A signed position ends in a seal of 32 bytes, and earlier controllers do not believe it. The store and its backups hold the secret.
 - Members of the store keep a term on disk, and those that an accepted loss has replaced. That guards the store only once all are upgraded.
 - The serial number of a revoked member of the store must be listed on the controllers' machines too.
 - A revoked member is removed from Raft, so the store has one member less until it has a new certificate. Writes then stop for about a second while another restarts its etcd for the revocation.
