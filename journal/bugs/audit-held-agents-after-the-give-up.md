@@ -18,4 +18,6 @@ In the first run, the longest that a thread with real-time priority waited for a
 on the source from the give-up until the grant arrived, and on the destination until the VM ran. It excuses nothing else, and
 `only_a_handover_stretches_a_pause` is unchanged. An agent has test points only if it is started with `--test-points`.
 
+A second reader [accepted that](../reviews/held-turns.md). `reasons_are_true` also no longer crashes on a migration that only a watch has shown.
+
 **Tests.** `test_a_pause_is_excused_only_the_time_for_which_the_runner_held_its_grant`; the short audit checks that both events are recorded.

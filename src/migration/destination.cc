@@ -189,7 +189,7 @@ void Destination::on_grant(const peer::Seal& seal, Actions& actions) {
 
 std::optional<Destination::TurnWish> Destination::turn_wish() const {
   if (!turn_ || catching_up_ > 0 || stage_ != Stage::kReceiving) return std::nullopt;
-  return TurnWish{turn_->request.number(), from_us(turn_->request.transfer_us())};
+  return TurnWish{turn_->request.number(), from_us(turn_->request.transfer_us()), pause_budget_};
 }
 
 bool Destination::in_pause() const {
@@ -209,9 +209,10 @@ Duration Destination::length_of_turn() const {
 // What another source sent before it heard `Quiet` could arrive just ahead of the grant, where no ping would meet it.
 // The guest runs while that is waited for. The wait has a limit, since that source may be dead.
 void Destination::on_turn(Time now, Duration queue, Actions& actions) {
+  constexpr Duration kLongestHold = 400ms;
   if (!turn_) return;
   turn_->queue = queue;
-  turn_->held_until = now + length_of_turn();
+  turn_->held_until = now + std::min(length_of_turn(), kLongestHold);
   turn_->expires = turn_->held_until + length_of_turn();
   if (queue == Duration::zero() || !quiet_until()) tell_turn(now, actions);
 }

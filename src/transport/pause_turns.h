@@ -2,7 +2,6 @@
 #pragma once
 
 #include <algorithm>
-#include <utility>
 #include <vector>
 
 #include "base/ids.h"
@@ -10,21 +9,35 @@
 
 namespace baton::transport {
 
-// Whether a pause that needs the link for `wanted` may join those that need it for `taken` in all.
-constexpr bool pause_has_room(Duration taken, Duration wanted, Duration slack) {
-  return taken == Duration::zero() || taken + wanted <= 8 * slack;
-}
+// For how long the pauses that are under way need a link.
+class PauseLoad {
+ public:
+  void add(Duration transfer, Duration paused_for) { (paused_for < kLongPause ? brisk_ : lingering_) += transfer; }
+
+  // A long pause with little to send is waiting for its devices. Others may pass it, if its bytes would hardly delay
+  // them.
+  bool has_room(Duration wanted, Duration budget, Duration slack) const {
+    const Duration taken = brisk_ + (lingering_ <= budget / 8 ? Duration{} : lingering_);
+    return taken == Duration::zero() || taken + wanted <= 8 * slack;
+  }
+
+ private:
+  static constexpr Duration kLongPause = 1s;
+
+  Duration brisk_{};
+  Duration lingering_{};
+};
 
 class PauseTurns {
  public:
   explicit PauseTurns(Duration slack) : slack_(slack) {}
 
   // A repeat with the same number changes nothing.
-  void wish(const VmName& vm, uint64_t number, Duration transfer) {
+  void wish(const VmName& vm, uint64_t number, Duration transfer, Duration budget) {
     const auto known = std::ranges::find(queue_, vm, &Turn::vm);
     if (known != queue_.end() && known->number == number) return;
     drop(vm);
-    queue_.push_back({vm, number, std::max<Duration>(transfer, 1ns)});
+    queue_.push_back({vm, number, std::max<Duration>(transfer, 1ns), budget});
   }
 
   void drop(const VmName& vm) {
@@ -32,13 +45,16 @@ class PauseTurns {
   }
 
   // The VMs whose turn has come since the last call.
-  std::vector<VmName> grant() {
+  std::vector<VmName> grant(Time now) {
     std::vector<VmName> granted;
-    Duration taken{};
+    PauseLoad load;
     for (Turn& turn : queue_) {
-      if (!turn.granted && !pause_has_room(taken, turn.transfer, slack_)) break;
-      if (!std::exchange(turn.granted, true)) granted.push_back(turn.vm);
-      taken += turn.transfer;
+      if (turn.granted_at == kNever) {
+        if (!load.has_room(turn.transfer, turn.budget, slack_)) break;
+        turn.granted_at = now;
+        granted.push_back(turn.vm);
+      }
+      load.add(turn.transfer, now - turn.granted_at);
     }
     return granted;
   }
@@ -48,7 +64,8 @@ class PauseTurns {
     VmName vm;
     uint64_t number = 0;
     Duration transfer{};
-    bool granted = false;
+    Duration budget{};
+    Time granted_at = kNever;
   };
 
   Duration slack_;

@@ -1,7 +1,7 @@
 // Which of the VMs that are coming to a host may pause together.
 #include "transport/pause_turns.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 namespace baton::transport {
 namespace {
@@ -11,14 +11,26 @@ TEST(PauseTurns, LetShortPausesGoTogetherAndALongOneAlone) {
   const VmName first{"first"};
   const VmName second{"second"};
   const VmName slow{"slow"};
-  turns.wish(first, 1, 1ms);
-  turns.wish(second, 1, 1ms);
-  turns.wish(slow, 1, 100ms);
-  EXPECT_EQ(turns.grant(), (std::vector{first, second}));
+  turns.wish(first, 1, 1ms, 300ms);
+  turns.wish(second, 1, 1ms, 300ms);
+  turns.wish(slow, 1, 100ms, 300ms);
+  EXPECT_EQ(turns.grant(Time{}), (std::vector{first, second}));
   turns.drop(first);
-  EXPECT_TRUE(turns.grant().empty());
+  EXPECT_TRUE(turns.grant(Time{}).empty());
   turns.drop(second);
-  EXPECT_EQ(turns.grant(), std::vector{slow});
+  EXPECT_EQ(turns.grant(Time{}), std::vector{slow});
+}
+
+TEST(PauseTurns, LetOthersPassALongPauseWithLittleToSend) {
+  PauseTurns turns(2ms);
+  turns.wish(VmName{"slow"}, 1, 20ms, 30s);
+  turns.wish(VmName{"easy"}, 1, 20ms, 300ms);
+  turns.wish(VmName{"tight"}, 1, 1ms, 50ms);
+  EXPECT_THAT(turns.grant(Time{}), testing::ElementsAre(VmName{"slow"}));
+  EXPECT_THAT(turns.grant(Time{} + 900ms), testing::IsEmpty());
+  EXPECT_THAT(turns.grant(Time{} + 1s), testing::ElementsAre(VmName{"easy"}));
+  turns.drop(VmName{"easy"});
+  EXPECT_THAT(turns.grant(Time{} + 2s), testing::IsEmpty());
 }
 
 }  // namespace
