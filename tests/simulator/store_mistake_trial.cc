@@ -56,6 +56,10 @@ class StoreMistakeTrial {
     const auto claimed = [](const auto& vm) { return Liar::kName.is(vm.second.owner()); };
     if (std::ranges::any_of(world_.records.vms, claimed)) absences_.all_come_back();
     settle();
+    // Hosts that are away may hold up only what they could have a part in.
+    use_the_cluster(/*name_is_new=*/true);
+    undrain_own_hosts();
+    settle();
     // One that comes back may show a rollback, after which another is awaited.
     for (size_t round = 0; round < absences_.spares().size(); ++round) {
       hear_from_every_host();
@@ -67,9 +71,7 @@ class StoreMistakeTrial {
       world_.run_for(10s);
       settle();
     }
-    demand("no majority forms", [this] { return !awaits_majority(world_.store.entries()); });
-    create_a_vm();
-    crash_and_move_a_vm();
+    use_the_cluster(/*name_is_new=*/false);
     if (world_.random.chance(0.5)) absences_.all_come_back();
     settle();
     return {world_.log.violation(), {}, world_.log.coverage(), world_.events(), world_.fingerprint()};
@@ -218,14 +220,28 @@ class StoreMistakeTrial {
       world_.log.violate("progress", "after a mistake with the store, {}", what);
   }
 
-  void create_a_vm() {
+  void use_the_cluster(bool name_is_new) {
+    demand("no majority forms", [this] { return !awaits_majority(world_.store.entries()); });
+    create_a_vm(name_is_new);
+    crash_and_move_a_vm();
+  }
+
+  void undrain_own_hosts() {
+    v1::UncordonHostsRequest request;
+    for (const auto& [host, record] : world_.records.hosts) request.mutable_selector()->add_hosts(host);
+    client_.change(&Api::undrain_hosts, request);
+    demand("a request is not answered", [this] { return client_.unanswered() == 0; });
+  }
+
+  void create_a_vm(bool name_is_new) {
     people_.lift_all_cordons();
     world_.run_for(1s);
     // The operator's calls may be delayed.
     world_.run_until([this] { return world_.records.cordons.empty(); }, 30s);
-    const VmName vm = vm_name(scenario_.vms.size());
+    const VmName vm = vm_name(scenario_.vms.size() + (name_is_new ? 1 : 0));
     v1::CreateVmRequest request;
     request.set_name(vm.value);
+    request.set_name_is_new(name_is_new);
     request.mutable_spec()->set_memory_bytes(4096);
     client_.change(&Api::create_vm, request);
     demand("no VM can be created",
