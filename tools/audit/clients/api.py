@@ -65,11 +65,6 @@ class Client:
             await self._until_known(method, request)
         return answer
 
-    async def change_once(self, method, **request):
-        """For a request that rests on more than its etag can say, and so must not be sent again later."""
-        request["etag"] = await self._read_etag(method, request)
-        await self._try(method, {"idempotency_key": f"{self._caller}-{next(self._serials)}", **request}, _TIMEOUT_S)
-
     async def read_all(self, method, key, **request):
         """The items of every page."""
         items, page = [], {"size": _LARGEST_PAGE}

@@ -290,14 +290,10 @@ class RestoringOperators(Operators):
     async def _create_late_vms(self):
         for vm in (vm for vm in self._plan.vms.values() if vm.group.group == LATE_GROUP):
             await sleep_unless(self._finishing, self._draws.uniform(0, 8))
-            create = partial(self._client.change_once, "CreateVm", name=vm.name, spec=self._spec(vm))
-            await self._client.read("GetCluster")  # So that the first try is seldom lost to an outage.
-            await create()
-            # A creation can itself be lost. Its VM may run even so, and does not hold its name until its host attaches.
+            # A creation can itself be lost, before its host has heard of it.
             while not guest_sockets.hosts_with(self._run_root, vm.name):
+                await self._client.change("CreateVm", name=vm.name, spec=self._spec(vm))
                 await self._dawdle(1)
-                if await self._has_no_process(vm.name):
-                    await create()
 
     async def _adopt(self):
         """It ends only a copy that gave its VM up to one which is recorded and runs."""
