@@ -17,7 +17,7 @@ took it when its source asked for a turn, however long the line. In a trace with
 first 500 ms of a wait of 3 s, and then had none in its own pause. That record does not show requests, so it is not proven to be the same case.
 
 A process that has waited in line for a tick is now told to stand down. When its turn comes it catches up again, and the source hears of
-the turn only after it has answered, which it now does after taking the priority. One that does not answer within the length of a turn goes
+the turn only after it has answered, which it now does after taking the priority. One that does not answer within 400 ms goes
 to the back of the line. A process still has the priority during a turn that its source then does not use, for at most 500 ms.
 
 **Tests.** `vm-waits-in-line-with-real-time-priority`;

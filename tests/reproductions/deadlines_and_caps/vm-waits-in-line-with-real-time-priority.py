@@ -1,4 +1,4 @@
-"""A VM is ready to pause while another's long pause has the destination's link, so it waits in line for its turn. Its arriving
+"""A VM is ready to pause while others' long pauses have the destination's link, so it waits in line for its turn. Its arriving
 process has real-time priority for the first half second of that wait, seconds before the pause. By the time that the pause
 begins it has lost it again."""
 
@@ -20,10 +20,13 @@ def main():
         # So that any two pauses need more of its link than it gives at once.
         c.set_flag("host-2", "--slack", "1us")
         c.restart_agent("host-2")
-        c.run("vm", "create", "slow", "--on", "host-0", *SMALL, "--dirty", "1MiB/s", "--devices", 1, "--stop", "3s")
-        c.run("vm", "create", "db", "--on", "host-1", *SMALL, "--dirty", "1MiB/s", "--devices", 1, "--stop", "200ms")
-        c.in_background("migrate", "slow", "--to", "host-2", "--pause-budget", "20s")
-        assert wait(lambda: '"paused"' in c.guest("host-0/run", "slow", "stat"), 20), "it did not pause"
+        shape = (*SMALL, "--dirty", "1MiB/s", "--devices", 1)
+        c.run("vm", "create", "slow", "--count", 3, "--on", "host-0", *shape, "--stop", "3s")
+        c.run("vm", "create", "db", "--on", "host-1", *shape, "--stop", "200ms")
+        slow = [f"slow-{number}" for number in range(3)]
+        for vm in slow:
+            c.in_background("migrate", vm, "--to", "host-2", "--pause-budget", "20s")
+        assert wait(lambda: any('"paused"' in c.guest("host-0/run", vm, "stat") for vm in slow), 20), "none paused"
         command = c.in_background("migrate", "db", "--to", "host-2", "--pause-budget", "5s")
         raised = []
         while command.poll() is None:
