@@ -14,4 +14,7 @@ a slow store kept starting the 8 s again.
 **Test.** The script of this name, `revoked-certificate-gets-in-on-an-old-disk`, `stale-host-lets-a-revoked-certificate-in` and
 `slow-store-takes-no-change-after-a-restore`.
 
-**Cost.** While most hosts are away, changes other than fences wait for up to 8 s after a controller starts.
+**Cost.** While most hosts are away, changes wait for up to 8 s after a controller starts.
+
+The second form let fences through at once, and a fenced host counted as heard. Another tester showed that
+(`revoked-certificate-fences-before-the-hosts`), and fences now wait too.

@@ -1,13 +1,14 @@
-# After a restore, a revoked certificate works while the hosts stay away (open)
+# After a restore, a revoked certificate works while all who knew stay away (open)
 
-An operator's certificate was revoked after the backup. The store was restored while every host that knew of that was away, and the
-thief could change the cluster. A tester of the fixes to security found it.
+An operator's certificate was revoked after the backup. The store was restored, every controller was stopped, and every host that knew of
+the revocation was away. The thief could change the cluster. A tester of the fixes to security found it.
 
-Only hosts keep the revocations that the store has lost. A controller has no disk.
+Only hosts, and [controllers that keep running](running-controller-forgets-a-revocation.md), keep the revocations that the store has lost.
 
-[Changes now wait for the first host](revoked-certificate-gets-in-before-the-hosts.md), which ends the race when hosts are well. That
-wait must end, since hosts that are all dead have to be fenced by somebody. Nothing that can then be reached tells the thief from any other
-operator, so any call or override that is left to the one is left to the other. No fix is possible for that case: the store and every host
-that can be reached have gone back together. Keep the API's port closed to others until you have revoked it again.
+[Changes now wait for the hosts](revoked-certificate-gets-in-before-the-hosts.md), which ends the race when those are well. That wait must
+end, since hosts that are all dead have to be fenced by somebody. Nothing that can then be reached knows of the revocation: the store and
+every node that can be reached have gone back together. Only the operator knows. A second reader pointed out that `cluster restore` could
+ask for that knowledge, with a new option that names certificates to revoke. That would be a new feature, and is not built. Keep the API's
+port closed to others until you have revoked it again.
 
 `tests/reproductions/security/revoked-certificate-works-until-a-host-attaches.py` shows it, and is expected to fail.

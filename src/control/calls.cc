@@ -166,8 +166,7 @@ void Calls::try_change(const std::shared_ptr<Change>& change) {
           fmt::format("this idempotency key was used for a different {}; use a new one", record.entry().call())));
     }
     absl::StatusOr<Write> write = change->plan();
-    // A fence has a wait of its own, for the host to be unreachable, and may be what the others wait for.
-    if (write.ok() && request.call != "FenceHost" && awaits_revocations(context_)) {
+    if (write.ok() && awaits_revocations(context_)) {
       if (write->afterwards) write->afterwards({.kind = store::Outcome::Kind::kConflict});
       write = not_yet("this controller has just started, and too few hosts have attached yet; repeat the call");
     }

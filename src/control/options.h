@@ -18,6 +18,8 @@ struct Options {
   uint64_t instance = 0;
   // Except this secret, which it gives to a store that has none yet.
   std::string seal_key;
+  // What this controller knew before it last started again by itself: see revocation_list.h.
+  std::string kept_revocations;
   // The same for controllers whose monotonic clock is the same, as on one machine until it reboots. 0 if unknown.
   uint64_t steady_clock = 0;
   // Migrations under way at once, in the whole fleet.

@@ -41,18 +41,23 @@ Names once_revoked(const Fleet& fleet) {
 }
 
 bool LostRevocations::restore_from(const cluster::StorePosition& seen, const std::string& host) {
+  return restore_from(seen.revocations(), "host " + host, [&] { return context_.network.is_signed(seen); });
+}
+
+bool LostRevocations::restore_from(const std::string& list, const std::string& keeper,
+                                   const std::function<bool()>& is_believed) {
   Names revoked;
   Names lifted;
-  for (const absl::string_view line : absl::StrSplit(seen.revocations(), '\n', absl::SkipEmpty())) {
+  for (const absl::string_view line : absl::StrSplit(list, '\n', absl::SkipEmpty())) {
     line.front() == '-' ? lifted.emplace(line.substr(1)) : revoked.emplace(line);
   }
   std::erase_if(revoked, [&](const std::string& line) { return !is_lost(line, lifted); });
   const auto lost_lift = std::ranges::find_if(lifted, [&](const std::string& line) { return is_lost_lift(line); });
-  if ((revoked.empty() && lost_lift == lifted.end()) || !context_.network.is_signed(seen)) return false;
+  if ((revoked.empty() && lost_lift == lifted.end()) || !is_believed()) return false;
   // Revocations go first, so that a name which was revoked again is never free in between.
   for (const std::string& line : revoked.empty() ? lifted : revoked) {
     if (revoked.empty() && !is_lost_lift(line)) continue;
-    if (writing_.insert(line).second) revoked.empty() ? restore_lift(line) : restore(line, host);
+    if (writing_.insert(line).second) revoked.empty() ? restore_lift(line) : restore(line, keeper);
   }
   return true;
 }
@@ -74,11 +79,11 @@ bool LostRevocations::is_lost_lift(const std::string& line) const {
   return !is_kept && !context_.fleet.lifted().contains(line);
 }
 
-void LostRevocations::restore(const std::string& line, const std::string& host) {
+void LostRevocations::restore(const std::string& line, const std::string& keeper) {
   const auto [name, time] = name_and_time(line);
   v1::Revocation record;
   record.set_name(name);
-  record.set_reason("the store had lost this revocation, and host " + host + " had kept it");
+  record.set_reason("the store had lost this revocation, and " + keeper + " had kept it");
   if (uint64_t revoked_at = 0; absl::SimpleAtoi(time, &revoked_at)) record.set_revoked_at(revoked_at);
   store::Transaction transaction{.conditions = {{.key = keys::kLifted + line}},
                                  .reads = {{keys::kLifted + line}, {keys::kRevocation + name}}};

@@ -28,12 +28,17 @@ class LostRevocations {
   // For a position that this generation of the store has not passed through. Returns true if it has begun to write:
   // the host must then keep that position, and call again.
   bool restore_from(const cluster::StorePosition& seen, const std::string& host);
+  // The same for Options::kept_revocations. Call it until it returns false.
+  bool restore_kept() {
+    return restore_from(context_.options.kept_revocations, "a controller", [] { return true; });
+  }
 
  private:
+  bool restore_from(const std::string& list, const std::string& keeper, const std::function<bool()>& is_believed);
   // `lifted`: the lines that the same list has as lifted.
   bool is_lost(const std::string& line, const Names& lifted) const;
   bool is_lost_lift(const std::string& line) const;
-  void restore(const std::string& line, const std::string& host);
+  void restore(const std::string& line, const std::string& keeper);
   void restore_lift(const std::string& line);
 
   Context& context_;

@@ -249,6 +249,8 @@ class StoreMistakeTrial {
   }
 
   void crash_and_move_a_vm() {
+    // One of the operator's own creations may have waited until now.
+    settle();
     for (const Scenario::Vm& vm : scenario_.vms) {
       if (!vm.easy || !world_.records.vms.contains(vm.name.value) || world_.log.violation()) continue;
       if (waits_for_an_absent_host(vm.name)) continue;

@@ -14,5 +14,6 @@ def test_a_member_serves_the_metrics_that_the_alert_needs(cluster):
     cluster.run("host", "list", "--timeout", "2m")
     with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{address}/metrics") as page:
         values = dict(re.findall(r"^(etcd_\w+) (.+)", page.read().decode(), re.M))
-    used, quota = re.findall(r"etcd_\w+", (REPOSITORY / "packaging/alerts.yml").read_text())
+    used, quota, has_leader = re.findall(r"etcd_\w+", (REPOSITORY / "packaging/alerts.yml").read_text())
+    assert float(values[has_leader]) == 1
     assert 0 < float(values[used]) < float(values[quota]) == 1 << 30

@@ -38,9 +38,11 @@ class Stores(Site):
         """One call to a member, as a client of the store."""
         import grpc
 
-        if (address, name) not in self.__dict__.setdefault("channels", {}):
+        # A channel for each thread, since one that fails is closed.
+        key = address, name, threading.get_ident()
+        if key not in self.__dict__.setdefault("channels", {}):
             read = lambda name: open(f"{self.flag('controller-0', '--store-certs')}/{name}", "rb").read()
-            self.channels[address, name] = grpc.secure_channel(
+            self.channels[key] = grpc.secure_channel(
                 address,
                 grpc.ssl_channel_credentials(read("ca.crt"), read("tls.key"), read("tls.crt")),
                 [
@@ -51,9 +53,9 @@ class Stores(Site):
                 ],
             )
         try:
-            return self.channels[address, name].unary_unary("/etcdserverpb." + method)(request, timeout=timeout)
+            return self.channels[key].unary_unary("/etcdserverpb." + method)(request, timeout=timeout)
         except grpc.RpcError:
-            self.channels.pop((address, name)).close()
+            self.channels.pop(key).close()
             return None
 
     def status(self, member):

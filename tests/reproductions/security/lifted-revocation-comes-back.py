@@ -16,7 +16,9 @@ def main():
         c.run("revoke", "operator:last")
         assert wait(lambda: all(b"operator:last" in c.kept_by(f"host-{n}") for n in range(3)), 30)
         c.stop("host-2")
-        c.restore("backup")
+        c.stop("controller-0")  # So that only hosts have kept any list.
+        c.lose_store_and_restore(c.top + "/backup")
+        c.start("controller-0")
         for host in ("host-0", "host-1"):
             c.await_host(host, "UP")
         assert not may_call()

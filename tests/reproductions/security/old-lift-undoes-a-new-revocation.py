@@ -12,6 +12,13 @@ from rig.lost_records import CONTROL, Fleet
 HOSTS = "host-0", "host-1", "host-2"
 
 
+def restore(c):
+    """With the controller stopped, so that only hosts have kept any list."""
+    c.stop("controller-0")
+    c.lose_store_and_restore(c.top + "/backup")
+    c.start("controller-0")
+
+
 def main():
     with Fleet("--hosts", 3) as c:
         c.run("certs", "--dir", c.dir + "/certs", "--role", "operator", "thief")
@@ -27,7 +34,7 @@ def main():
             assert wait(lambda: all(b"-operator:thief" in c.kept_by(host) for host in HOSTS[:2]), 30)
         for host in HOSTS[:2]:
             c.stop(host)
-        c.restore("backup")
+        restore(c)
         c.start("host-2")
         assert wait(lambda: c.ask("revocation", "list"), 30), "the revocation did not come back"
 
@@ -38,7 +45,7 @@ def main():
         c.say("revocation", "list")
         assert not may_call()
 
-        c.restore("backup")
+        restore(c)
         c.start("host-1")
         for host in HOSTS:
             c.await_host(host, "UP")

@@ -1,7 +1,7 @@
 """docs/api.md: "Any controller answers any call, and a read sees every change that any of them has confirmed." The only controller
 loses its path to the store, so an operator starts a second one, which works. The first has never read the second's member record, so
 it has nobody to ask, and answers every read from its old mirror for as long as the cut lasts. Through the second, a host is uncordoned
-and given a VM. The first then still exits with 0 from `baton host safe-to-reboot`, and says that the VM does not exist.
+and a certificate revoked. The first then still exits with 0 from `baton host safe-to-reboot`, and lists no revocation.
 With --control, the second controller is started before the cut."""
 
 import json
@@ -11,7 +11,7 @@ import sys
 import time
 
 from rig.cluster import finish, wait
-from rig.site_events import SMALL, Site
+from rig.site_events import Site
 from rig.stalling_relay import only, put_before_store
 
 
@@ -45,20 +45,19 @@ def main():
                 add_controller(c, "controller-1", store)
             old, new = only(c, "controller-0"), only(c, "controller-1")
             c.run("host", "undrain", "host-0", *new)
-            # No host knows the second controller, so no voter has attached to it.
-            c.run("vm", "create", "db", "--on", "host-0", *SMALL, "--no-wait", "--name-is-new", *new)
+            c.run("revoke", "viewer:late", *new)
             time.sleep(10)
-            print("10 s after the second controller confirmed an undrain of host-0, and a new VM on it:")
+            print("10 s after the second controller confirmed an undrain of host-0, and a revocation:")
             answers = {}
             for name, flags in (("second", new), ("first", old)):
-                for command in (("host", "safe-to-reboot", "host-0"), ("vm", "show", "db")):
+                for command in (("host", "safe-to-reboot", "host-0"), ("revocation", "list")):
                     done = c.run(*command, *flags, "--timeout", "3s", check=False)
                     answers[name, command[0]] = done.returncode
                     print(
                         f"{name}: $ baton {' '.join(command)}   -> exit {done.returncode}   {(done.stdout + done.stderr).splitlines()[0][:120]}"
                     )
-            assert answers["second", "host"] == 1 and answers["second", "vm"] == 0
-            return answers["first", "host"] == 0 or answers["first", "vm"] == 3
+            assert answers["second", "host"] == 1 and answers["second", "revocation"] == 0
+            return answers["first", "host"] == 0 or answers["first", "revocation"] == 0
         finally:
             relay.heal()
 

@@ -170,6 +170,9 @@ class Timeline:
             self.arrivals[event["vm"]].append(Arrival(event["t"], event["host"]))
 
     def _on_report(self, event):
+        # The VM that is created after a restore is in no plan, and may land on a host just before that is drained.
+        if event["vm"] not in self.plan.vms:
+            return
         migration = self._migration(event["migration"], event["vm"])
         migration.report = event
         if migration.vm.hollow and migration.completed:
