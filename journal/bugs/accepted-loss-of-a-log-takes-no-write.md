@@ -7,7 +7,6 @@ served, but answered no request. A tester of the store found it.
 
 **Fix.** The founder lowers the database's index to the log's end. The database keeps all that it had.
 
-**What is left.** By reading, its history contradicts the shortened log until the next compactions, so a restart in the first minute or two
-asks for the loss to be accepted again.
+That [lasted for one start](accepted-loss-of-a-log-lasts-one-start.md), until the log was padded too.
 
 **Test.** The script of this name.

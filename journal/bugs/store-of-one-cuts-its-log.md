@@ -13,4 +13,4 @@ database is ahead of it.
 
 **Test.** The script of this name, and `ReplayTest.ABadBitInTheLogIsDamageAndAWriteThatWasTornIsNot`.
 
-**Cost.** A disk that leaves garbage in a sector at a power cut now passes for damaged.
+**Cost.** A store of one whose disk [leaves garbage](garbled-ends-of-all-logs-end-the-store.md) in a sector at a power cut can wait for `--accept-data-loss`.

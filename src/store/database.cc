@@ -230,18 +230,24 @@ Bookkeeping read_database(const std::filesystem::path& file,
   return noted;
 }
 
-void limit_applied_index(const std::filesystem::path& file, uint64_t index) {
-  Database database{file};
-  database.visit_bucket("meta", [&](std::string_view name, std::string_view value) {
-    if (name != "consistent_index" || value.size() != sizeof index) return;
-    if (static_cast<uint64_t>(number_in(value)) <= index) return;
-    const uint64_t big_endian = boost::endian::native_to_big(index);
-    const Descriptor writable{::open(file.c_str(), O_WRONLY | O_CLOEXEC)};
-    const auto offset = static_cast<off_t>(database.offset_of(value));
-    if (::pwrite(writable.get(), &big_endian, sizeof index, offset) != sizeof index || ::fsync(writable.get()) != 0) {
-      throw_system_error("cannot write " + file.string());
-    }
-  });
+bool limit_applied_index(const std::filesystem::path& file, uint64_t index) {
+  std::optional<off_t> offset;
+  try {
+    Database database{file};
+    database.visit_bucket("meta", [&](std::string_view name, std::string_view value) {
+      if (name != "consistent_index" || value.size() != sizeof index) return;
+      if (static_cast<uint64_t>(number_in(value)) >= index) offset = static_cast<off_t>(database.offset_of(value));
+    });
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+  if (!offset) return false;
+  const uint64_t big_endian = boost::endian::native_to_big(index);
+  const Descriptor writable{::open(file.c_str(), O_WRONLY | O_CLOEXEC)};
+  if (::pwrite(writable.get(), &big_endian, sizeof index, *offset) != sizeof index || ::fsync(writable.get()) != 0) {
+    throw_system_error("cannot write " + file.string());
+  }
+  return true;
 }
 
 std::string find_damage(const std::filesystem::path& file) try {

@@ -23,8 +23,9 @@ struct Bookkeeping {
 Bookkeeping read_database(const std::filesystem::path& file,
                           const std::function<void(mvccpb::KeyValue& pair, bool erased)>& on_write);
 
-// Has a file that no etcd is using claim no entry after `index`. Throws std::runtime_error.
-void limit_applied_index(const std::filesystem::path& file, uint64_t index);
+// Has a file that no etcd is using claim no entry after `index`. False if it claims an earlier one, or cannot be read.
+// Throws std::system_error if it cannot be written.
+bool limit_applied_index(const std::filesystem::path& file, uint64_t index);
 
 // Empty if there is none.
 std::string find_damage(const std::filesystem::path& file);

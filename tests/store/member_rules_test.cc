@@ -240,6 +240,49 @@ TEST(MemberRules, ALogThatMayHaveLostItsEndVouchesForNobody) {
   EXPECT_TRUE(should_found(allowed(waiting("c", 4, 9)), {cut, waiting("b")}));
 }
 
+Report garbled(Report report) {
+  report.set_log_is_garbled(true);
+  return report;
+}
+
+Report with_cut_log(Report report) {
+  report.set_damaged(true);
+  report.set_log_is_cut(true);
+  report.set_only_log_is_damaged(true);
+  return report;
+}
+
+TEST(MemberRules, GarbledLogsVouchOnlyIfNoDiskIsLost) {
+  const Report best = garbled(waiting("a", 4, 9));
+  const Report next = garbled(waiting("b", 4, 8));
+  const Survey all = {next, garbled(waiting("c", 4, 8))};
+  EXPECT_TRUE(should_found(best, all));
+  EXPECT_EQ(branch_of(founding_term(best, all)), 0);
+  EXPECT_EQ(obstacle_to_founding(best, {next, waiting("c")}), Obstacle::kTooFewDisks);
+  EXPECT_EQ(obstacle_to_founding(best, {next, with_cut_log(waiting("c", 4, 2))}), Obstacle::kTooFewDisks);
+  EXPECT_EQ(obstacle_to_founding(best, {}), Obstacle::kTooFewDisks);
+  EXPECT_TRUE(should_found(allowed(best), {next, waiting("c")}));
+  EXPECT_TRUE(should_found(allowed(best), {}));
+}
+
+TEST(MemberRules, WithNoSoundDiskAnAcceptedLossFoundsFromADatabaseWithNoKnownFault) {
+  const Report best = with_cut_log(waiting("a", 4, 9));
+  const Report next = with_cut_log(waiting("b", 4, 8));
+  EXPECT_FALSE(should_found(best, {next, waiting("c")}));
+  EXPECT_TRUE(should_found(best, {allowed(next), waiting("c")}));
+  EXPECT_FALSE(should_found(allowed(next), {best, waiting("c")}));
+  EXPECT_FALSE(should_found(allowed(best), {next, waiting("c", 4, 7)}));
+
+  Report bad = allowed(waiting("b", 4, 9));
+  bad.set_damaged(true);
+  EXPECT_FALSE(should_found(bad, {waiting("a"), waiting("c")}));
+  Report copy = waiting("a", 4, 9);
+  copy.set_uncompared(true);
+  EXPECT_TRUE(should_found(copy, {bad, waiting("c")}));
+  bad.set_founding_allowed(false);
+  EXPECT_FALSE(should_found(copy, {bad, waiting("c", 4, 8)}));
+}
+
 TEST(MemberRules, AMemberStaysOutOfAStoreThatDoesNotListIt) {
   Report without = kLed;
   without.add_listed("b");

@@ -231,6 +231,11 @@ TEST_F(ReplayTest, ABadBitInTheLogIsDamageAndAWriteThatWasTornIsNot) {
     if (end % 512 != 0) continue;
     EXPECT_FALSE(summary_of(std::string{log}.replace(end, 512, 512, '\0')).is_cut) << end;
   }
+  const size_t sector = (key / 512 + 1) * 512;
+  const member::LogSummary garbled = summary_of(log.substr(0, sector) + std::string(2048, 'g'));
+  EXPECT_TRUE(garbled.is_garbled);
+  EXPECT_FALSE(garbled.is_cut);
+  EXPECT_TRUE(summary_of(std::string{log}.replace(sector, 512, 512, 'g')).is_cut);
 }
 
 // Few keys and values, so that entries conflict and repeat each other.
@@ -259,10 +264,13 @@ TEST(Replay, NoDatabaseContradictsItsLogWheneverItsMemberIsKilled) {
     cluster.kill_all();
     std::map<int64_t, uint64_t> seen;
     for (size_t member = 0; member < cluster.size(); ++member) {
-      const auto [damage, applied, keys, log_is_cut] = member::Disk{cluster.disk(member)}.check();
-      for (const auto& [revision, hash] : keys.by_revision) EXPECT_EQ(seen.emplace(revision, hash).first->second, hash);
+      const member::Findings found = member::Disk{cluster.disk(member)}.check();
+      for (const auto& [revision, hash] : found.keys.by_revision) {
+        EXPECT_EQ(seen.emplace(revision, hash).first->second, hash);
+      }
       for (const char* words : {"contradicts", "erasure", "gone bad"})
-        EXPECT_EQ(damage.find(words), std::string::npos) << damage;
+        EXPECT_EQ(found.damage.find(words), std::string::npos) << found.damage;
+      EXPECT_FALSE(found.log_is_garbled);
     }
     cluster.start_all();
   }

@@ -27,6 +27,8 @@ constexpr Bytes kRoomForLog = 128_MiB;
 constexpr char kNewCluster[] = "new cluster\n";
 constexpr char kDamageMark[] = "damaged";
 constexpr char kUncomparedMark[] = "uncompared";
+// More than etcd applies between snapshots and keeps behind one, so that it then sends each joiner its database.
+constexpr uint64_t kEntriesToForgetLog = 12'000;
 // Terms and indexes never come near this.
 constexpr uint64_t kLargestNumber = uint64_t{1} << 62;
 
@@ -43,8 +45,6 @@ void sync_path(const fs::path& path) {
 Findings check_copy(const fs::path& copy) {
   if (fs::exists(copy / kDamageMark)) return {copy.string() + " has other keys than the rest of the store"};
   const LogSummary summary = summarize_log(copy);
-  if (summary.is_cut)
-    return {.damage = copy.string() + " has a record in its log that has gone bad", .log_is_cut = true};
   const std::deque<raftpb::Entry> log = read_entries(copy);
   Findings found = check_against_log(copy / "member/snap/db", Erasures{copy}, log, summary.last.index);
   const uint64_t applied = found.applied_index;
@@ -56,7 +56,11 @@ Findings check_copy(const fs::path& copy) {
     Findings sent = check_against_log(file, Erasures{copy}, log, UINT64_MAX);
     if (!sent.damage.empty() || sent.applied_index > found.applied_index) found = std::move(sent);
   }
-  return found;
+  found.log_is_garbled = summary.is_garbled;
+  if (!summary.is_cut) return found;
+  return {.damage = copy.string() + " has a record in its log that has gone bad",
+          .log_is_cut = true,
+          .only_log_is_damaged = found.damage.empty() || found.only_log_is_damaged};
 }
 
 }  // namespace
@@ -122,6 +126,7 @@ Findings Disk::check() const {
   if (of_live.last > of_kept) return check_copy(live());
   Findings found = of_kept == Position{} ? Findings{} : check_copy(kept());
   found.log_is_cut |= of_live.is_cut;
+  found.log_is_garbled |= of_live.is_garbled;
   return found;
 }
 
@@ -256,16 +261,18 @@ void Disk::finish_joining() {
 
 void Disk::revive(uint64_t term) {
   set_aside();
-  if (summarize_log(kept()).last == Position{}) return;
-  // If the loss of a log's end is accepted, etcd would skip as many new entries as the database has of the lost ones.
-  if (founding_allowed()) store::limit_applied_index(kept() / "member/snap/db", summarize_log(kept()).last.index);
+  const Position last = summarize_log(kept()).last;
+  if (last == Position{}) return;
+  // Once the loss of a log's end is accepted, the database may have entries that the log lacks. etcd would skip as many
+  // new ones, and a joiner that replayed the log would lack their writes.
+  if (store::limit_applied_index(kept() / "member/snap/db", last.index + 1)) pad_log(kept(), term, kEntriesToForgetLog);
   commit_whole_log(kept(), term);
   rename(kept(), live());
 }
 
 void Disk::retire_kept() {
   if (!fs::exists(kept())) return;
-  const auto [of_kept, committed, is_cut] = log_of(kept());
+  const auto [of_kept, committed, is_cut, is_garbled] = log_of(kept());
   const Position of_live = summarize_log(live()).last;
   // A store that was founded from old disks soon has the higher term, but not the entries.
   const bool has_entries = of_kept <= of_live && committed <= of_live.index;

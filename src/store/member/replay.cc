@@ -16,6 +16,7 @@
 
 #include "etcd/etcdserver/etcdserverpb/raft_internal.pb.h"
 #include "store/database.h"
+#include "store/member/rules.h"
 
 namespace baton::member {
 namespace {
@@ -235,6 +236,8 @@ uint64_t find_contradiction(const History& history, const std::deque<raftpb::Ent
   for (; index >= first; --index) {
     const bool beyond_history = index <= std::min(applied, compacted_at) && revisions.contains(history.oldest());
     if (beyond_history || revisions.size() > kMostReadings) return 0;
+    // Where a loss was accepted, the database may have kept writes that the log lost.
+    if (branch_of(log[index - first].term()) != branch_of(log.back().term())) return 0;
     const Request request = request_in(log[index - first]);
     if (request.has_lease_revoke()) throw NotUnderstood{};
     const bool may_be_refused =
@@ -270,7 +273,8 @@ Findings check_against_log(const std::filesystem::path& database, Erasures erasu
   const uint64_t applied = history.noted().applied_index;
   if (applied > last_index) {
     return {.damage = absl::StrCat(database.string(), " claims entry ", applied, ", which its log lacks"),
-            .log_is_cut = true};
+            .log_is_cut = true,
+            .only_log_is_damaged = true};
   }
   // Otherwise a leader's snapshot has taken the place of this database, or has yet to.
   const bool is_within_log = !log.empty() && applied + 1 >= log.front().index() && applied <= log.back().index();

@@ -19,6 +19,9 @@ struct Findings {
   KeyDigests keys;
   // Its log may have lost its end.
   bool log_is_cut = false;
+  // These two are as in a Report.
+  bool log_is_garbled = false;
+  bool only_log_is_damaged = false;
 };
 
 // The database may have taken in entries up to `last_index`.

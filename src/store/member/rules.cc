@@ -136,14 +136,38 @@ std::optional<uint64_t> branch_in_use(const Report& self, const Survey& others) 
   return std::nullopt;
 }
 
+// What a garbled log may have lost is on another disk, unless that one is lost. If none is, the power cut explains it.
+bool no_disk_is_lost(const Report& self, const Survey& others) {
+  const auto is_there = [&](const Report& each) {
+    return each.cluster_id() == self.cluster_id() && has_log(each) && !each.incomplete() && !each.log_is_cut();
+  };
+  return !others.empty() && count_all(self, others, is_there) == others.size() + 1;
+}
+
+bool is_allowed(const Report& self, const Survey& others) {
+  const auto allows = [&](const Report& each) {
+    return each.cluster_id() == self.cluster_id() && each.founding_allowed();
+  };
+  return count_all(self, others, allows) > 0;
+}
+
 // A disk of an abandoned branch would outrank the one in use if its terms are higher, so it counts as empty.
 // An uncompared copy may have come from a member that is damaged, so while there is one it counts as damaged too.
+// If that leaves no sound disk, an accepted loss lets any found whose database has no known fault.
 std::pair<Report, Survey> as_counted(Report self, Survey others) {
   const uint64_t in_use = branch_in_use(self, others).value_or(UINT64_MAX);
   const auto is_damaged = [&](const Report& each) { return each.damaged() && each.cluster_id() == self.cluster_id(); };
   const bool any_damaged = count_all(self, others, is_damaged) > 0;
+  const auto is_sound = [&](const Report& each) {
+    return each.cluster_id() == self.cluster_id() && has_log(each) && branch_of(each.last_term()) <= in_use &&
+           !each.incomplete() && !each.unfit() && !each.damaged() && !each.uncompared();
+  };
+  const bool is_last_resort = is_allowed(self, others) && count_all(self, others, is_sound) == 0;
+  const bool garbled_logs_vouch = no_disk_is_lost(self, others);
   const auto discount = [&](Report& member) {
-    if (any_damaged && member.uncompared()) member.set_damaged(true);
+    if (any_damaged && member.uncompared() && !is_last_resort) member.set_damaged(true);
+    if (member.only_log_is_damaged() && is_last_resort) member.set_damaged(false);
+    if (member.log_is_garbled() && !garbled_logs_vouch) member.set_log_is_cut(true);
     if (branch_of(member.founding_term()) > in_use) member.clear_founding_term();
     if (branch_of(member.last_term()) <= in_use) return;
     member.clear_last_term();
@@ -181,9 +205,8 @@ Obstacle obstacle_among(const Report& self, const Survey& others) {
   const auto can_found = [](const Report& each) { return !each.unfit() && !each.damaged(); };
   if (!can_found(self) || !is_candidate(self)) return Obstacle::kNotTheBest;
 
-  const auto is_ours = [&](const Report& each) { return each.cluster_id() == self.cluster_id(); };
-  const bool allowed = any([&](const Report& each) { return is_ours(each) && each.founding_allowed(); }) &&
-                       !any([&](const Report& each) { return is_foreign(each, self.cluster_id()); });
+  const bool allowed =
+      is_allowed(self, others) && !any([&](const Report& each) { return is_foreign(each, self.cluster_id()); });
   if (count_vouching(self, others) < majority_of(self, others) && !allowed) return Obstacle::kTooFewDisks;
 
   const auto is_rival = [&](const Report& each) { return is_candidate(each) && !is_foreign(each, self.cluster_id()); };

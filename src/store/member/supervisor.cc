@@ -169,9 +169,12 @@ void Supervisor::begin_waiting() {
     log::error("this member's database is damaged. If no other member has a sound one, restore a backup",
                {{"error", found.damage}});
   }
+  if (found.log_is_garbled) log::warning("this member's log ends in garbage. Check its disk");
   // In a store of one there is no better copy to wait for, so an operator may accept the loss.
   report.set_damaged(!found.damage.empty() && !(members_.size() == 1 && report.founding_allowed()));
   report.set_log_is_cut(found.log_is_cut);
+  report.set_log_is_garbled(found.log_is_garbled);
+  report.set_only_log_is_damaged(found.only_log_is_damaged);
   report.set_last_term(summary.last.term);
   report.set_last_index(summary.last.index);
   report.set_commit_index(summary.commit_index);
@@ -548,9 +551,8 @@ void Supervisor::restart_etcd() {
   enter(Report::JOINING);
   etcd_->shut_down();
   stop_etcd();
-  if (!may_resume || summarize_log(disk_.live()).last.index < committed || !disk_.damage().empty()) {
-    return begin_waiting();
-  }
+  const LogSummary left = summarize_log(disk_.live());
+  if (!may_resume || left.last.index < committed || left.is_garbled || !disk_.damage().empty()) return begin_waiting();
   sync_log(disk_.live());
   const std::vector<std::string> all = all_peer_urls();
   start_etcd({all.begin() + 1, all.end()});

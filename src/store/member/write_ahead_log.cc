@@ -128,21 +128,28 @@ std::string written_after(const Tail& tail) {
   return written;
 }
 
-// A power cut leaves a part of the bad frame unwritten. So if it is all there, it has gone bad since. Its length may be
-// what has gone bad, and then a later frame shows that.
-bool is_cut(const Tail& tail) {
+enum class End { kWholeOrTorn, kGarbled, kCut };
+
+// A power cut leaves a part of the bad frame unwritten, or fills sectors with garbage. So if the frame is all there and
+// nothing follows, or a whole one does, it has gone bad since.
+End end_of(const Tail& tail) {
   const std::string written = written_after(tail);
+  End end = End::kWholeOrTorn;
   FrameHeader header{};
   for (size_t at = 0; at + sizeof header <= written.size(); at += sizeof header) {
     written.copy(reinterpret_cast<char*>(&header), sizeof header, at);
     const uint64_t size = size_in(header);
     if (size == 0 || at + sizeof header + size > written.size()) continue;
-    if (at == 0) return true;
+    if (at == 0) {
+      if (sizeof header + size == written.size()) return End::kCut;
+      end = End::kGarbled;
+      continue;
+    }
     walpb::Record record;
     const bool parses = record.ParseFromArray(&written[at + sizeof header], static_cast<int>(size));
-    if (parses && (record.type() == kEntry || record.type() == kState)) return true;
+    if (parses && (record.type() == kEntry || record.type() == kState)) return End::kCut;
   }
-  return false;
+  return end;
 }
 
 std::string to_frame(const walpb::Record& record) {
@@ -152,11 +159,31 @@ std::string to_frame(const walpb::Record& record) {
   return std::string{reinterpret_cast<const char*>(&header), sizeof header} + body + std::string(padding, '\0');
 }
 
+// In place of whatever follows the last good frame.
+void append(const Tail& tail, RecordType type, const std::vector<std::string>& contents) {
+  std::string frames;
+  walpb::Record record;
+  record.set_type(type);
+  record.set_crc(tail.checksum);
+  for (const std::string& data : contents) {
+    record.set_data(data);
+    record.set_crc(extend_checksum(record.crc(), data));
+    frames += to_frame(record);
+  }
+  const auto end = static_cast<off_t>(tail.offset);
+  const Descriptor file{::open(tail.segment.c_str(), O_WRONLY | O_CLOEXEC)};
+  if (!file || ::ftruncate(file.get(), end) != 0 ||
+      ::pwrite(file.get(), frames.data(), frames.size(), end) != std::ssize(frames) || ::fsync(file.get()) != 0) {
+    throw_system_error("cannot write " + tail.segment.string());
+  }
+}
+
 }  // namespace
 
 LogSummary summarize_log(const fs::path& etcd_directory) {
   const Tail tail = read_tail(etcd_directory);
-  return {tail.position(), tail.state.commit(), is_cut(tail)};
+  const End end = end_of(tail);
+  return {tail.position(), tail.state.commit(), end == End::kCut, end == End::kGarbled};
 }
 
 std::deque<raftpb::Entry> read_entries(const fs::path& etcd_directory) {
@@ -187,22 +214,23 @@ void sync_log(const fs::path& etcd_directory) {
   }
 }
 
+void pad_log(const fs::path& etcd_directory, uint64_t term, uint64_t count) {
+  const Tail tail = read_tail(etcd_directory);
+  std::vector<std::string> entries;
+  raftpb::Entry entry;
+  entry.set_term(term);
+  while (entries.size() < count) {
+    entry.set_index(tail.position().index + 1 + entries.size());
+    entries.push_back(entry.SerializeAsString());
+  }
+  append(tail, kEntry, entries);
+}
+
 void commit_whole_log(const fs::path& etcd_directory, uint64_t term) {
   Tail tail = read_tail(etcd_directory);
   tail.state.set_term(std::max({tail.state.term(), tail.position().term, term}));
   tail.state.set_commit(tail.position().index);
-  walpb::Record record;
-  record.set_type(kState);
-  record.set_data(tail.state.SerializeAsString());
-  record.set_crc(extend_checksum(tail.checksum, record.data()));
-  const std::string frame = to_frame(record);
-
-  const auto end = static_cast<off_t>(tail.offset);
-  const Descriptor file{::open(tail.segment.c_str(), O_WRONLY | O_CLOEXEC)};
-  if (!file || ::ftruncate(file.get(), end) != 0 ||
-      ::pwrite(file.get(), frame.data(), frame.size(), end) != std::ssize(frame) || ::fsync(file.get()) != 0) {
-    throw_system_error("cannot write " + tail.segment.string());
-  }
+  append(tail, kState, {tail.state.SerializeAsString()});
 }
 
 }  // namespace baton::member

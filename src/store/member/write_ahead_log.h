@@ -23,6 +23,8 @@ struct LogSummary {
   uint64_t commit_index = 0;
   // It ends at a record that was written whole and has gone bad, so it may once have been longer.
   bool is_cut = false;
+  // It ends at a bad record that only garbage follows, which may be either that or a write that was torn.
+  bool is_garbled = false;
 };
 
 // All zero if there is no log. Like etcd, this takes a torn record for the end. So it does one that has gone bad.
@@ -33,6 +35,9 @@ std::deque<raftpb::Entry> read_entries(const std::filesystem::path& etcd_directo
 
 // Makes sure that what has been written to the log survives a power cut. Throws std::system_error.
 void sync_log(const std::filesystem::path& etcd_directory);
+
+// Adds entries that do nothing, in a term that no entry has yet. Throws std::system_error.
+void pad_log(const std::filesystem::path& etcd_directory, uint64_t term, uint64_t count);
 
 // Marks every entry as committed, as winning an election would. etcd's --force-new-cluster drops the entries that
 // the log does not mark so, and the mark lags: a write may have been confirmed to a client before it is made.
