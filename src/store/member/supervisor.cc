@@ -39,6 +39,7 @@ constexpr Duration kReadRevokedEvery = 1s;
 constexpr Duration kRestartPatience = 20s;
 // Each look is a survey, which a member that is down holds up for a second.
 constexpr Duration kRemoveRevokedEvery = 5s;
+constexpr Duration kAskAboutAdoptedEvery = 2s;
 
 Time now() {
   return std::chrono::steady_clock::now();
@@ -64,6 +65,14 @@ const char* advice_on(Obstacle obstacle) {
     default:
       return nullptr;
   }
+}
+
+Revoked revoked_by_any(const Survey& survey) {
+  Revoked revoked;
+  for (const auto& other : survey) {
+    if (other) revoked.insert(other->revoked().begin(), other->revoked().end());
+  }
+  return revoked;
 }
 
 }  // namespace
@@ -119,7 +128,8 @@ void Supervisor::stop_etcd() {
 void Supervisor::step() {
   if (!report_) begin_waiting();
   // etcd checks a certificate only when a connection is made.
-  if (follow_revocations() && etcd_ && !restart_by_) restart_by_ = now() + kRestartPatience;
+  if ((follow_revocations() || drop_lifted_revocations()) && etcd_ && !restart_by_)
+    restart_by_ = now() + kRestartPatience;
   if (restart_by_) restart_etcd();
   if (etcd_) return watch_etcd();
   wait();
@@ -499,15 +509,27 @@ bool Supervisor::follow_revocations() try {
 
 // A new machine lacks the file, so its etcd refuses what the others list too. Whom to remove is left to them.
 void Supervisor::adopt_revocations(const Survey& survey) {
-  adopted_.clear();
-  for (const auto& other : survey) {
-    if (other) adopted_.insert(other->revoked().begin(), other->revoked().end());
-  }
+  last_heard_ = survey;
+  adopted_ = revoked_by_any(last_heard_);
   std::erase_if(adopted_, [&](const std::string& serial) { return revoked_.contains(serial); });
   if (adopted_.empty()) return;
   log::warning(
       "other members have revoked certificates that this one's file lacks. Its etcd refuses those too; add them",
       {{"serials", absl::StrJoin(adopted_, " ")}});
+}
+
+// True if one has gone from the files of all the others. One that does not answer still lists what it last did.
+bool Supervisor::drop_lifted_revocations() {
+  if (adopted_.empty() || !etcd_ || now() < ask_about_adopted_at_) return false;
+  const Survey survey = reports_.survey();
+  ask_about_adopted_at_ = now() + kAskAboutAdoptedEvery;
+  for (size_t i = 0; i < survey.size(); ++i) {
+    if (survey[i]) last_heard_[i] = survey[i];
+  }
+  const Revoked listed = revoked_by_any(last_heard_);
+  if (std::erase_if(adopted_, [&](const std::string& serial) { return !listed.contains(serial); }) == 0) return false;
+  log::info("the other members have lifted a revocation that this one had taken from them");
+  return true;
 }
 
 std::vector<std::string> Supervisor::revoked_peer_urls() {

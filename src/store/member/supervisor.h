@@ -54,6 +54,7 @@ class Supervisor {
   void stop_etcd();
   bool follow_revocations();
   void adopt_revocations(const Survey& survey);
+  bool drop_lifted_revocations();
   std::vector<std::string> revoked_peer_urls();
   void remove_revoked();
   void stop_if_revoked_are_needed(const etcdserverpb::StatusResponse& status);
@@ -67,8 +68,10 @@ class Supervisor {
   Disk disk_;
   std::shared_ptr<grpc::ChannelCredentials> credentials_;
   Revoked revoked_;
-  // What only other members listed when this one last joined or founded.
+  // What only other members listed when this one last joined or founded, and still do.
   Revoked adopted_;
+  // Each other member's newest report since then.
+  Survey last_heard_;
   Reports reports_;
   absl::BitGen random_;
 
@@ -104,6 +107,7 @@ class Supervisor {
   Time certify_at_;
   Time read_revoked_at_;
   Time remove_revoked_at_;
+  Time ask_about_adopted_at_;
   bool revoked_were_needed_ = false;
   // Set while etcd runs with an older list of revoked certificates.
   std::optional<Time> restart_by_;
