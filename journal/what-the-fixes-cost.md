@@ -21,7 +21,8 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 - A store whose newest disk is missing waits for it, or for `--accept-data-loss`. So does one with a single copy of three left,
   even if the third member had yet to get its first ([why](bugs/power-loss-test-left-one-copy-of-three.md)).
 - A disk whose log has gone bad counts as a lost one, so a store of three that loses another waits for `--accept-data-loss`.
-  So does one whose log ends in garbage, in a store of one or beside a lost disk.
+  So does one whose log ends in garbage, in a store of one or beside a lost disk. So can a store that loses its power and its
+  leader's disk while a member joins.
 - A guest that needs more than 600 ms of throttling no longer moves, unless `--max-guest-loss` allows it.
 - A pause that needs over half its budget, or whose round trip is over a tenth of it, has both hosts' links to itself until its
   grant. Drains on such paths are slower, by a round trip or two for each VM.

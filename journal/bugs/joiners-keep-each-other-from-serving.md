@@ -9,5 +9,6 @@ the store showed it by pausing the third's supervisor.
 **Not fixed.** No change was run; two were thought through. If the joiners compared with each other, both could have the same bad erasure
 from the same leader, which is [the bug that the wait ended](lone-joiner-vouches-for-a-bad-copy.md). A joiner's own old copy says nothing
 of the erasures since it stopped. The wait does protect a key: the third's disk [is compared](longest-log-has-a-bad-copy.md) when it returns.
+If that disk is lost and the two have copies from a snapshot, they [wait for an operator](bad-copy-founds-with-no-witness.md).
 
 **Test.** The script of this name, which is expected to fail.

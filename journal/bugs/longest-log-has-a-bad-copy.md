@@ -11,9 +11,7 @@ may have the only record of a confirmed write.
 theirs if that is earlier. An uncompared copy that differs from any sound one is damaged, and so is any copy that differs from a
 majority. Only disks of the same founding are compared, since a founder that was left alone may have made other revisions.
 
-**What is left.** If no other disk shares a revision from the erasure on, the copy still founds the store. That takes the bad bit, the
-power cut and the loss of the leader's disk, or a joiner that is 30 s behind its own log. Nothing is then left to tell a bad copy from a
-sound one, and to wait would stop every store that loses its leader's disk while a member joins.
+If no other disk shared a revision from the erasure on, the copy still founded the store. [It now waits](bad-copy-founds-with-no-witness.md).
 
 **Test.** The script of this name, `MemberRules.OneDiskContradicts…`, `MemberRules.OnlyASoundDisk…` and `ReplayTest.DatabasesAgree…`.
 

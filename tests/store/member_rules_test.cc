@@ -328,6 +328,26 @@ TEST(MemberRules, OnlyASoundDiskWithTheSameHistoryContradictsACopy) {
   for (const Report& other : others) EXPECT_FALSE(is_contradicted(self, {{{8, 80}}}, {other, other}));
 }
 
+TEST(MemberRules, AnUncomparedCopyFoundsOnlyIfAnotherDiskBearsOutItsErasures) {
+  Report self = waiting("a", 4, 10);
+  const KeyDigests keys = {.by_revision = {{6, 60}, {7, 70}, {8, 80}}, .last_copied_erasure = 7};
+  const Report empty = waiting("c");
+  const Report witness = with_keys(waiting("b", 4, 9), 7, 70);
+  EXPECT_FALSE(lacks_witness(self, keys, {waiting("b", 4, 9), empty}));
+  self.set_uncompared(true);
+  EXPECT_FALSE(lacks_witness(self, keys, {witness, empty}));
+  EXPECT_FALSE(lacks_witness(self, keys, {}));
+
+  Report uncompared = witness;
+  uncompared.set_uncompared(true);
+  EXPECT_FALSE(lacks_witness(self, keys, {uncompared, uncompared}));
+  for (const Report& other : {waiting("b", 4, 9), with_keys(witness, 5, 50), with_keys(witness, 6, 60),
+                              with_keys(witness, 7, 71), of("y", witness), uncompared}) {
+    EXPECT_TRUE(lacks_witness(self, keys, {other, empty}));
+    EXPECT_FALSE(lacks_witness(allowed(self), keys, {other, empty}));
+  }
+}
+
 TEST(MemberRules, AMemberWhoseEtcdHasFailedJoinsLast) {
   Report failed = waiting("a");
   failed.set_failures(1);

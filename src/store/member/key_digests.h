@@ -18,6 +18,8 @@ struct KeyDigests {
   }
 
   std::map<int64_t, uint64_t> by_revision;
+  // The newest revision with an erasure that no entry of the log asks for, so that it came in a snapshot. 0: none.
+  int64_t last_copied_erasure = 0;
 };
 
 }  // namespace baton::member

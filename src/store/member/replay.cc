@@ -28,6 +28,8 @@ using Request = etcdserverpb::InternalRaftRequest;
 using Keys = absl::flat_hash_set<std::string>;
 // The hash of each key's new value, or nothing if it is erased.
 using Writes = absl::btree_map<std::string, std::optional<size_t>>;
+// The end of each range of keys, by its first key.
+using Ranges = absl::btree_map<std::string, std::string>;
 
 // An empty store has this one.
 constexpr int64_t kFirstRevision = 1;
@@ -84,7 +86,21 @@ class History {
   int64_t oldest() const { return std::max(noted_.compacting_to, kFirstRevision); }
   int64_t newest() const { return std::max(newest_, oldest()); }
 
-  KeyDigests digests() const {
+  int64_t last_erasure_outside(const Ranges& ranges) const {
+    int64_t last = 0;
+    std::string_view covered_until;
+    auto range = ranges.begin();
+    for (const auto& [key, versions] : keys_) {
+      for (; range != ranges.end() && range->first <= key; ++range) {
+        covered_until = std::max<std::string_view>(covered_until, range->second);
+      }
+      if (key < covered_until) continue;
+      for (const Version& version : versions) last = std::max(last, version.value ? 0 : version.revision);
+    }
+    return last;
+  }
+
+  KeyDigests digests(const Ranges& erased_by_log) const {
     // At first, how each revision changes the hash.
     std::map<int64_t, uint64_t> hashes = {{oldest(), 0}};
     for (const auto& [key, versions] : keys_) {
@@ -96,7 +112,7 @@ class History {
     }
     uint64_t so_far = 0;
     for (auto& [revision, hash] : hashes) hash = so_far ^= hash;
-    return {std::move(hashes)};
+    return {std::move(hashes), last_erasure_outside(erased_by_log)};
   }
 
   bool writes_nothing(const TxnRequest& transaction, int64_t revision) const {
@@ -188,21 +204,28 @@ struct Outline {
   explicit Outline(const std::deque<raftpb::Entry>& log) {
     for (const raftpb::Entry& entry : log) {
       const Request request = request_in(entry);
-      add_compared(request.txn());
+      add_keys(request.txn());
       if (request.has_compaction()) compactions[request.compaction().revision()].insert(entry.index());
       if (request.alarm().action() == etcdserverpb::AlarmRequest::DEACTIVATE) alarm_cleared_at = entry.index();
     }
   }
 
-  void add_compared(const TxnRequest& transaction) {
+  void add_keys(const TxnRequest& transaction) {
     for (const Compare& compare : transaction.compare()) {
       if (compare.target() == Compare::VALUE) compared.insert(compare.key());
     }
     for (const auto* branch : {&transaction.success(), &transaction.failure()}) {
       for (const RequestOp& each : *branch) {
-        if (each.has_request_txn()) add_compared(each.request_txn());
+        if (each.has_request_txn()) add_keys(each.request_txn());
+        if (each.has_request_delete_range()) add_erased(each.request_delete_range());
       }
     }
+  }
+
+  void add_erased(const etcdserverpb::DeleteRangeRequest& request) {
+    std::string end = request.range_end().empty() ? request.key() + '\0' : request.range_end();
+    if (end == std::string_view{"\0", 1}) end = "\xff";
+    erased[request.key()] = std::max(erased[request.key()], end);
   }
 
   // An entry by which the store had reached the revision, as near before `index` as there is one. 0: none.
@@ -214,6 +237,7 @@ struct Outline {
   }
 
   Keys compared;
+  Ranges erased;
   absl::flat_hash_map<int64_t, std::set<uint64_t>> compactions;
   uint64_t alarm_cleared_at = 0;
 };
@@ -279,7 +303,7 @@ Findings check_against_log(const std::filesystem::path& database, Erasures erasu
   // Otherwise a leader's snapshot has taken the place of this database, or has yet to.
   const bool is_within_log = !log.empty() && applied + 1 >= log.front().index() && applied <= log.back().index();
   const uint64_t entry = is_within_log ? find_contradiction(history, log, outline, erasures) : 0;
-  if (entry == 0) return {.applied_index = applied, .keys = history.digests()};
+  if (entry == 0) return {.applied_index = applied, .keys = history.digests(outline.erased)};
   return {absl::StrCat(database.string(), " claims its log up to entry ", applied, ", but contradicts entry ", entry)};
 } catch (const std::runtime_error& error) {
   return {error.what()};

@@ -237,6 +237,18 @@ bool is_contradicted(const Report& self, const KeyDigests& keys, const Survey& o
   return self.uncompared() ? against > 0 : 2 * against > others.size() + 1;
 }
 
+bool lacks_witness(const Report& self, const KeyDigests& keys, const Survey& others) {
+  if (!self.uncompared() || is_allowed(self, others)) return false;
+  const auto agrees = [&](const auto& other) {
+    return other && other->cluster_id() == self.cluster_id() && !other->damaged() &&
+           other->keys().revision() >= keys.last_copied_erasure &&
+           keys.at(other->keys().revision()) == other->keys().hash();
+  };
+  // Copies that are uncompared may all have come from one leader. But if every disk agrees, that one does too.
+  return !std::ranges::all_of(others, agrees) &&
+         std::ranges::none_of(others, [&](const auto& other) { return agrees(other) && !other->uncompared(); });
+}
+
 bool names_another_cluster(const std::string& disk_id, const std::string& configured_id) {
   const size_t slash = disk_id.find('/');
   return !configured_id.empty() && slash != std::string::npos && disk_id.substr(0, slash) != configured_id;

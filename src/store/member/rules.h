@@ -40,6 +40,10 @@ inline bool should_found(const Report& self, const Survey& others) {
 // of them if this copy was never compared, and otherwise a majority.
 bool is_contradicted(const Report& self, const KeyDigests& keys, const Survey& others);
 
+// For a member that would found the store: whether its copy was never compared, and no other disk shows that the
+// erasures in it are right. It then waits for an operator. To pass it over could lose a write that only it has.
+bool lacks_witness(const Report& self, const KeyDigests& keys, const Survey& others);
+
 // Whether a disk's id, which is CLUSTER-ID/RANDOM, names some other cluster. One that names none may be any cluster's.
 bool names_another_cluster(const std::string& disk_id, const std::string& configured_id);
 

@@ -206,7 +206,7 @@ void Supervisor::wait() {
   }
   check_fitness(survey);
   if (const uint64_t term = term_to_store(*report_, survey)) store_term(term);
-  if (should_found(*report_, survey)) return found(survey);
+  if (should_found(*report_, survey) && !lacks_witness(*report_, reports_.keys(), survey)) return found(survey);
   if (!any_has_leader(survey)) since_ = now();
   if (const auto through = join_through(*report_, survey, now() - since_)) {
     adopt_revocations(survey);
@@ -263,6 +263,11 @@ void Supervisor::complain(const Survey& survey) {
   }
   const char* advice = etcd_ ? nullptr : advice_on(obstacle_to_founding(*report_, survey));
   if (advice != nullptr) log::error(advice, {{"cluster", report_->cluster_id()}});
+  if (!etcd_ && should_found(*report_, survey)) {
+    log::error(
+        "this member has the best copy, but no other disk is recent enough to check it. Mount or repair the others. "
+        "If they are lost, stop this member and run baton-store here once with --accept-data-loss");
+  }
   for (size_t i = 0; i < survey.size() && !any_has_leader(survey); ++i) {
     if (survey[i]) continue;
     log::warning(

@@ -1,7 +1,11 @@
 """A store whose running leader has a bad record of an erasure, which no check has noticed yet."""
 
+import os
 import re
+import shutil
+import signal
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 from rig.cluster import pb, wait
@@ -20,11 +24,14 @@ class BadErasure(Stores):
     def leader(self):
         return wait(lambda: next((each for each in MEMBERS if (self.status(each) or {}).get("leads")), None), 30)
 
-    def erase_a_key(self, member, earlier_writes):
+    def put_keys(self, member, earlier_writes):
         with ThreadPoolExecutor(16) as pool:  # The leader then sends a snapshot to a member that lacks these.
             list(pool.map(lambda _: self.ask(member, "KV/Put", pb(f1="age")), range(earlier_writes)))
         for key in ("key-2", "key-3"):
             assert self.ask(member, "KV/Put", pb(f1=key, f2="confirmed"))
+
+    def erase_a_key(self, member, earlier_writes):
+        self.put_keys(member, earlier_writes)
         assert self.ask(member, "KV/DeleteRange", pb(f1="key-2"))
 
     def spoil_the_erasure(self, leader):
@@ -47,6 +54,49 @@ class BadErasure(Stores):
         self.cut_power(joiner)
         self.spoil_the_erasure(leader)
         return leader, joiner
+
+    def lose_the_leader_while_one_joins(self, then_erase=()):
+        """The third member's database has yet to take in the erasure. Returns the joiner, unless it waits."""
+        self.await_members()
+        self.cut_power("controller-0")
+        self.put_keys("store-0", 10200)
+        leader = self.leader()
+        joiner, third = (each for each in MEMBERS if each != leader)
+        database = self.data(third) + "/live/member/snap/db"
+        assert wait(lambda: b"key-3" in open(database, "rb").read(), 30)
+        time.sleep(1)
+        before_the_erasure = open(database, "rb").read()
+        assert self.ask(leader, "KV/DeleteRange", pb(f1="key-2"))
+        self.cut_power(joiner)
+        self.spoil_the_erasure(leader)
+        self.start(joiner)
+        supervisor, deadline = self.program(joiner)["pid"], time.monotonic() + 60
+        while not self.etcd_pid(joiner):
+            assert time.monotonic() < deadline, "the member has not joined"
+            time.sleep(0.001)
+        os.kill(supervisor, signal.SIGSTOP)
+        self.await_members()
+        time.sleep(1)
+        self.cut_power(third)
+        assert self.ask(leader, "KV/Put", pb(f1="last", f2="on two disks"))
+        for key in then_erase:
+            assert self.ask(leader, "KV/DeleteRange", pb(f1=key))
+        time.sleep(1)
+        self.cut_power(leader, joiner)
+        shutil.rmtree(self.data(leader))
+        if "--control" not in sys.argv:
+            with open(database, "wb") as file:
+                file.write(before_the_erasure)
+        self.start(*MEMBERS)
+        waits = lambda: self.log(joiner, "no other disk is recent enough")
+        ended = wait(lambda: waits() or self.status(joiner), 60)
+        for member in (joiner, third):
+            print(*self.log(member, '"message"')[-8:], sep="\n")
+        assert ended, "the store neither serves nor says that it waits"
+        return None if waits() else joiner
+
+    def has(self, member, key, value):
+        return value in self.ask(member, "KV/Range", pb(f1=key))
 
     def all_have_the_other_key(self):
         self.await_members(seconds=90)
