@@ -158,6 +158,8 @@ std::shared_ptr<grpc::Channel> connect(const std::string& address, const std::st
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
   // gRPC inflates a compressed message whole, before any limit on size applies.
   arguments.SetInt(GRPC_ARG_ENABLE_PER_MESSAGE_DECOMPRESSION, 0);
+  // gRPC's code for retries aborts if a stream ends with no status, as one can when etcd shuts down.
+  if (server_name == kStoreName) arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
   return grpc::CreateCustomChannel(address, credentials, arguments);
 }
 
