@@ -39,6 +39,7 @@ constexpr Duration kReadRevokedEvery = 1s;
 constexpr Duration kRestartPatience = 20s;
 // Each look is a survey, which a member that is down holds up for a second.
 constexpr Duration kRemoveRevokedEvery = 5s;
+constexpr Duration kAskAboutAdoptedEvery = 2s;
 
 Time now() {
   return std::chrono::steady_clock::now();
@@ -64,6 +65,14 @@ const char* advice_on(Obstacle obstacle) {
     default:
       return nullptr;
   }
+}
+
+Revoked revoked_by_any(const Survey& survey) {
+  Revoked revoked;
+  for (const auto& other : survey) {
+    if (other) revoked.insert(other->revoked().begin(), other->revoked().end());
+  }
+  return revoked;
 }
 
 }  // namespace
@@ -119,7 +128,8 @@ void Supervisor::stop_etcd() {
 void Supervisor::step() {
   if (!report_) begin_waiting();
   // etcd checks a certificate only when a connection is made.
-  if (follow_revocations() && etcd_ && !restart_by_) restart_by_ = now() + kRestartPatience;
+  if ((follow_revocations() || drop_lifted_revocations()) && etcd_ && !restart_by_)
+    restart_by_ = now() + kRestartPatience;
   if (restart_by_) restart_etcd();
   if (etcd_) return watch_etcd();
   wait();
@@ -169,9 +179,12 @@ void Supervisor::begin_waiting() {
     log::error("this member's database is damaged. If no other member has a sound one, restore a backup",
                {{"error", found.damage}});
   }
+  if (found.log_is_garbled) log::warning("this member's log ends in garbage. Check its disk");
   // In a store of one there is no better copy to wait for, so an operator may accept the loss.
   report.set_damaged(!found.damage.empty() && !(members_.size() == 1 && report.founding_allowed()));
   report.set_log_is_cut(found.log_is_cut);
+  report.set_log_is_garbled(found.log_is_garbled);
+  report.set_only_log_is_damaged(found.only_log_is_damaged);
   report.set_last_term(summary.last.term);
   report.set_last_index(summary.last.index);
   report.set_commit_index(summary.commit_index);
@@ -193,7 +206,7 @@ void Supervisor::wait() {
   }
   check_fitness(survey);
   if (const uint64_t term = term_to_store(*report_, survey)) store_term(term);
-  if (should_found(*report_, survey)) return found(survey);
+  if (should_found(*report_, survey) && !lacks_witness(*report_, reports_.keys(), survey)) return found(survey);
   if (!any_has_leader(survey)) since_ = now();
   if (const auto through = join_through(*report_, survey, now() - since_)) {
     adopt_revocations(survey);
@@ -250,6 +263,11 @@ void Supervisor::complain(const Survey& survey) {
   }
   const char* advice = etcd_ ? nullptr : advice_on(obstacle_to_founding(*report_, survey));
   if (advice != nullptr) log::error(advice, {{"cluster", report_->cluster_id()}});
+  if (!etcd_ && should_found(*report_, survey)) {
+    log::error(
+        "this member has the best copy, but no other disk is recent enough to check it. Mount or repair the others. "
+        "If they are lost, stop this member and run baton-store here once with --accept-data-loss");
+  }
   for (size_t i = 0; i < survey.size() && !any_has_leader(survey); ++i) {
     if (survey[i]) continue;
     log::warning(
@@ -496,15 +514,27 @@ bool Supervisor::follow_revocations() try {
 
 // A new machine lacks the file, so its etcd refuses what the others list too. Whom to remove is left to them.
 void Supervisor::adopt_revocations(const Survey& survey) {
-  adopted_.clear();
-  for (const auto& other : survey) {
-    if (other) adopted_.insert(other->revoked().begin(), other->revoked().end());
-  }
+  last_heard_ = survey;
+  adopted_ = revoked_by_any(last_heard_);
   std::erase_if(adopted_, [&](const std::string& serial) { return revoked_.contains(serial); });
   if (adopted_.empty()) return;
   log::warning(
       "other members have revoked certificates that this one's file lacks. Its etcd refuses those too; add them",
       {{"serials", absl::StrJoin(adopted_, " ")}});
+}
+
+// True if one has gone from the files of all the others. One that does not answer still lists what it last did.
+bool Supervisor::drop_lifted_revocations() {
+  if (adopted_.empty() || !etcd_ || now() < ask_about_adopted_at_) return false;
+  const Survey survey = reports_.survey();
+  ask_about_adopted_at_ = now() + kAskAboutAdoptedEvery;
+  for (size_t i = 0; i < survey.size(); ++i) {
+    if (survey[i]) last_heard_[i] = survey[i];
+  }
+  const Revoked listed = revoked_by_any(last_heard_);
+  if (std::erase_if(adopted_, [&](const std::string& serial) { return !listed.contains(serial); }) == 0) return false;
+  log::info("the other members have lifted a revocation that this one had taken from them");
+  return true;
 }
 
 std::vector<std::string> Supervisor::revoked_peer_urls() {
@@ -548,9 +578,8 @@ void Supervisor::restart_etcd() {
   enter(Report::JOINING);
   etcd_->shut_down();
   stop_etcd();
-  if (!may_resume || summarize_log(disk_.live()).last.index < committed || !disk_.damage().empty()) {
-    return begin_waiting();
-  }
+  const LogSummary left = summarize_log(disk_.live());
+  if (!may_resume || left.last.index < committed || left.is_garbled || !disk_.damage().empty()) return begin_waiting();
   sync_log(disk_.live());
   const std::vector<std::string> all = all_peer_urls();
   start_etcd({all.begin() + 1, all.end()});
