@@ -18,3 +18,4 @@ a slow store kept starting the 8 s again.
 
 The second form let fences through at once, and a fenced host counted as heard. Another tester showed that
 (`revoked-certificate-fences-before-the-hosts`), and fences now wait too.
+That tester also used the 8 s up by pausing the controller (`paused-controller-lets-a-revoked-certificate-in`). A pause no longer counts.

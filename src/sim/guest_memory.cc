@@ -54,6 +54,12 @@ void GuestMemory::advance(uint64_t step) {
   step_ = step;
 }
 
+void GuestMemory::advance_in_pause(uint64_t step) {
+  region_.set_hurried(true);
+  advance(step);
+  region_.set_hurried(false);
+}
+
 void GuestMemory::write_slots(const wire::Fold& fold) {
   std::array<std::byte, kPage.count()> page;
   fill_randomly(page, region_.shape().key);

@@ -27,6 +27,8 @@ class GuestMemory {
   // The bytes are already those of this step.
   void assume(uint64_t step) { step_ = step; }
   void advance(uint64_t step);
+  // The same for a guest that has stopped, where no watchdog could cut a wait short.
+  void advance_in_pause(uint64_t step);
   void write_slots(const wire::Fold& fold);
   uint64_t read_slot(int slot) const;
 

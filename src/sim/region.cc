@@ -65,7 +65,7 @@ void Region::update(Run run, HashOf hash_of) const {
 void Region::generate(Run run, uint64_t version) const {
   in_parallel(run, Bytes{shape_.block_size}, [&](Run piece) {
     std::array<std::byte, kLargestBlock> scratch;
-    allocate(piece);
+    if (!hurried_) allocate(piece);
     update(piece, [&](uint64_t block) {
       const std::span<std::byte> content = file_ ? bytes({block, 1}) : std::span(scratch).first(shape_.block_size);
       fill_randomly(content, draw(draw(shape_.key, block), version));

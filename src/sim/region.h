@@ -39,6 +39,9 @@ class Region {
 
   // Fills blocks with incompressible content that no other place or version has.
   void generate(Run run, uint64_t version) const;
+  // While this is set, that allocates only the pages that it writes. Huge ones can take a good part of a second to
+  // find.
+  void set_hurried(bool hurried) { hurried_ = hurried; }
   void store(uint64_t block, std::span<const std::byte> content) const;
   void free(Run run) const;
 
@@ -65,6 +68,7 @@ class Region {
   std::span<uint64_t> hashes_;
   const MemoryFile* file_;
   uint64_t offset_;
+  bool hurried_ = false;
 };
 
 // Its size is a multiple of 8.

@@ -50,7 +50,9 @@ def test_hostile_requests_during_a_drain_are_refused_and_disturb_no_migration(st
         ("host-0", pb.Host.UP, runs[0]),
         ("host-1", pb.Host.UP, runs[1]),
     ]
-    assert {entry.call for entry in api.ListAudit(size=1000).entries} <= {
+    calls = [entry.call for entry in api.ListAudit(size=1000).entries]
+    assert calls.count("CreateCluster") <= 1
+    assert set(calls) <= {
         "CreateCluster",
         "CreateVm",
         "CreateVms",

@@ -291,11 +291,16 @@ void MigrationChecker::check_excused(const v1::Migration& report, const Migratio
     return world_.log.violate("promise 3", "{} failed without saying why", report.name());
   }
   if (failure.reason() == v1::REASON_CANCELLED || own_hosts_hit(report, migration)) return;
-  // One that runs out of time gives the reason of its last attempt, which a cut-off controller may have withdrawn,
-  // or been too late to follow with another.
+  // One that runs out of time gives the reason of its last attempt, which a cut-off controller may have withdrawn.
   const bool timed_out = report.finished_at() >= report.started_at() + report.settings().deadline_ms();
-  const bool may_be_retried = failure.reason() == v1::REASON_PEER_LOST || failure.reason() == v1::REASON_PAUSE_BUDGET;
-  if (timed_out && may_be_retried && world_.faults.hit(FaultHistory::kControlPlane, *migration.started)) return;
+  const bool withdrawn = failure.reason() == v1::REASON_PEER_LOST;
+  if (timed_out && withdrawn && world_.faults.hit(FaultHistory::kControlPlane, *migration.started)) return;
+  // Or the controllers may have been in trouble at the deadline, and so too late to follow an undone pause with a
+  // retry.
+  if (timed_out && failure.reason() == v1::REASON_PAUSE_BUDGET) {
+    const Time due = *migration.started + migration.deadline;
+    if (world_.faults.hit_between(FaultHistory::kControlPlane, due, due)) return;
+  }
   if (failure.reason() == v1::REASON_NO_CAPACITY && migration.ended_cornered) return;
 
   const bool delayed = world_.faults.hit_anything(*migration.started) && may_follow_from_delay(failure.reason());
