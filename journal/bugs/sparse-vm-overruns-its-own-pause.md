@@ -9,5 +9,5 @@ huge pages, for which the kernel may first have to compact. The watchdog is on t
 **Fix.** Writes in a pause allocate only their own pages. A first try, which made the writes that were due just before the stop,
 did not help.
 
-**Test.** That script, which shows it only on a busy machine. In four runs at once, the large VM's longest pause was 173 to 609
-ms before the fix, and AFTER after it.
+**Test.** `Region.AHurriedWriteAllocatesLittleMoreThanItsPage`, and that script, which shows it only on a busy machine. In four
+runs at once, the large VM's longest pause was 173 to 609 ms before the fix, and 34 to 79 ms after it.

@@ -114,6 +114,16 @@ TEST(VmState, InitialStateGrowsToALargerRegrowth) {
   EXPECT_EQ(vm.held(kInitial), 300_KiB);
 }
 
+TEST(Region, AHurriedWriteAllocatesLittleMoreThanItsPage) {
+  const RegionShape shape{.block_size = 4096, .blocks = 1 << 18};
+  std::vector<uint64_t> ledger(shape.ledger_words());
+  const MemoryFile file("test", Bytes{shape.size()});
+  Region region(shape, ledger, &file, 0);
+  region.set_hurried(true);
+  region.generate({100'000, 1}, 1);
+  EXPECT_LT(file.allocated(), MemoryFile::kUnit);
+}
+
 // How often each of 100 targets is written in 50 seconds, at 1,000 writes a second.
 std::vector<int> count_writes(double skew) {
   const RegionShape shape{.block_size = 512, .blocks = 120};
