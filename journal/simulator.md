@@ -286,3 +286,13 @@ on later code. No VM ran twice or was ended. Nine seeds failed, and each was tra
 | 530011740 | The liar showed a true rollback as its last word, and the trial's operator never fenced it, so no name was given out. It now does |
 | 510066088 | Two voters of five had new disks and a third was away, so the quorum was lost, as documented. The check of progress took that for no fault |
 | 510071718 | A pause was undone on a crowded link, and the controllers were down until the deadline had passed. The check excused that only if the last attempt had lost its peer |
+
+Then four million migrations from 540000001, and 20,000 seeds that lose records from 550000001, on 2fde8de. Nine more failed, and again none on safety.
+
+| Seeds | Cause |
+| --- | --- |
+| 540022907 | A bug: [a retry waited for a clock that had gone back](bugs/retry-waits-for-a-clock-that-went-back.md) |
+| 540002923, 540041176, 540087759, 540097708 | Most voters were destroyed or away. The trial's operator looked for that only once, a moment before the voters were next needed. It now looks until the VMs run |
+| 540068278 | Two of the three next voters were switched off before they had taken over, and a new timeline waits for them too. The trial kept only a minority of the present voters away, and now does the same for the next |
+| 550200940 | The trial crashed, since it killed a VM whose delayed creation had only just been made |
+| 540018157, 540026428 | An easy VM was still moving when its 6 or 8 s were up. One had waited 4 s for a reservation, and had just paused. **Not traced further**: they pass on later code only because every seed has changed |

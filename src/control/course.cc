@@ -432,7 +432,9 @@ class Steering {
     }
     if (const auto failure = reason_to_stop()) return fail_with(*failure);
     const uint64_t now_ms = context_.clock.now_ms();
-    if (now_ms < record().retry_at()) return revisit_in(from_ms(record().retry_at() - now_ms));
+    const Duration until_retry = from_ms(record().retry_at() - std::min(record().retry_at(), now_ms));
+    // No backoff is longer, but a new planner may have gone on from an old reading of the clock.
+    if (until_retry > 0s && until_retry <= std::max<Duration>(2s, deadline() / 10)) return revisit_in(until_retry);
     const Host* source = fleet_.host(vm_.owner());
     if (!source || !source->up()) return await_source();
     if (has_lost_track_of_time(*source)) {

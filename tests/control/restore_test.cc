@@ -41,6 +41,24 @@ TEST_F(Rig, AControllerWritesNothingToAStoreThatWasEmptiedUnderIt) {
   EXPECT_THAT(store.entries(), testing::IsEmpty());
 }
 
+TEST_F(Rig, ARetryDoesNotWaitForAClusterTimeThatHasGoneBack) {
+  start_controller();
+  for (const char* name : {"a", "b"}) add_host(name);
+  add_vm("vm", "a");
+  const std::string name = migrate("vm");
+  host("a").releases = false;
+  fail("vm", v1::REASON_PEER_LOST, /*retry=*/true);
+  wait(1s);
+  cluster::MigrationRecord stored;
+  ASSERT_TRUE(stored.ParseFromString(store.entries().at(keys::kMigration + name).value));
+  stored.set_retry_at(stored.retry_at() + 3'600'000);
+  store.write({.puts = {{keys::kMigration + name, stored.SerializeAsString()}}});
+  wait(1s);
+  host("a").release_leftovers();
+  wait(1s);
+  EXPECT_EQ(migration(name).attempts(), 2);
+}
+
 TEST_F(Rig, InAPairTheSyncOfTheDestinationIsEnoughButNotThatOfTheSource) {
   start_controller();
   for (const char* name : {"a", "b"}) add_host(name);

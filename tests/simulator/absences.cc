@@ -58,11 +58,16 @@ void Absences::all_come_back() {
 
 void Absences::keep_a_minority() {
   if (!awaits_voters(world_.store.entries())) return;
-  const std::set<HostName> voters = voters_in(world_.store.entries());
-  const auto is_absent_voter = [&](const Host* host) { return host->away() && voters.contains(host->name()); };
-  const size_t absent = std::ranges::count_if(spares_, is_absent_voter);
-  if (absent > 0 && 2 * (absent + voters.count(Liar::kName)) >= voters.size())
-    come_back(**std::ranges::find_if(spares_, is_absent_voter));
+  const cluster::QuorumRecord quorum = quorum_in(world_.store.entries());
+  // A new timeline waits for a majority of those that are about to take over, too.
+  for (const auto* voters : {&quorum.voters(), &quorum.next()}) {
+    if (voters == &quorum.next() && !awaits_majority(world_.store.entries())) return;
+    const auto votes = [&](const HostName& host) { return std::ranges::count(*voters, host.value); };
+    const auto is_absent_voter = [&](const Host* host) { return host->away() && votes(host->name()) > 0; };
+    const auto absent = std::ranges::count_if(spares_, is_absent_voter);
+    if (absent > 0 && 2 * (absent + votes(Liar::kName)) >= voters->size())
+      come_back(**std::ranges::find_if(spares_, is_absent_voter));
+  }
 }
 
 void Absences::remove(Host& host) {

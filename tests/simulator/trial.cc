@@ -65,7 +65,12 @@ class Trial {
     const auto fenced = [](const auto& host) { return host.second.fenced(); };
     if (std::ranges::any_of(world_.records.hosts, fenced) || world_.random.chance(0.3)) people_.lift_all_cordons();
     mend_a_lost_quorum();
-    demand(kTimeToRunAgain, [this] { return not_running(); });
+    // It can be lost later too, once the voters are next needed.
+    const auto runs_or_is_lost = [this] { return !not_running() || quorum_is_lost(world_); };
+    const Time due = world_.now() + kTimeToRunAgain;
+    const bool lost = world_.run_until(runs_or_is_lost, kTimeToRunAgain) && quorum_is_lost(world_);
+    if (lost) mend_a_lost_quorum();
+    demand(lost ? kTimeToRunAgain : due - world_.now(), [this] { return not_running(); });
     const auto has_slots = [](const Host* spare) { return spare->away() && spare->slots() > 0; };
     if (std::ranges::any_of(absences_.spares(), has_slots)) {
       // docs/control.md: what has room only on an unreachable host waits for it, where it would otherwise fail.
