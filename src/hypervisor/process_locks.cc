@@ -251,8 +251,11 @@ bool ProcessLocks::is_in_scope(pid_t process, const VmName& vm) const {
   const std::filesystem::path folder = "/proc/" + std::to_string(process);
   const auto users = lines_after(folder / "status", "Uid:");
   if (!users || users->empty() || !users->front().starts_with('\t' + std::to_string(::getuid()) + '\t')) return false;
-  // Of the files that are locked, only this one is sure to be that agent's too.
+  // This /proc may be that of an outer namespace, and a later agent's own would not list the process.
   std::error_code error;
+  const std::filesystem::path its_namespace = std::filesystem::read_symlink(folder / "ns/pid", error);
+  if (error || its_namespace != std::filesystem::read_symlink("/proc/self/ns/pid", error)) return false;
+  // Of the files that are locked, only this one is sure to be that agent's too.
   const std::filesystem::path shared = std::filesystem::read_symlink("/proc/self/ns/user", error);
   if (error) return false;
   const std::string last_byte = ' ' + std::to_string(vm_byte(lock_id_, vm));
