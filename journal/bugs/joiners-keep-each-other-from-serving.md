@@ -1,7 +1,7 @@
 # Open: two joiners wait for a third member that has died
 
 **How it shows.** Two members of three restart one after the other, and the third dies before either has compared its copy. The two have
-a leader and every write, but serve nobody until the third answers, with any disk. No data is lost. A review foresaw it, and a tester of
+a leader and every write, but serve nobody until the third answers, and [not always then](three-joiners-keep-the-store-down.md). No data is lost. A review foresaw it, and a tester of
 the store showed it by pausing the third's supervisor.
 
 **Cause.** A copy is compared only with a member that serves.
