@@ -21,4 +21,7 @@ which could slow pauses on longer paths, and that has not been measured.
 One VM was once seen to repeat `reservation_unused` until its deadline. That did not come back, and is untraced. A stale round trip
 [did the same in the simulator](easy-vms-starve-beside-a-long-queue.md), and is fixed.
 
-**Tests.** The script of this name.
+**Still open.** In a later run, on a busy machine, one VM did lose a second pause. That was not traced. So the fix makes this rare, and does not
+end it, and the script and `short-queues-lose-longer-pauses` are listed as races.
+
+**Tests.** Those scripts, and `SourceTest.AsksForQuietOnAPathThatHasLostAPause`.

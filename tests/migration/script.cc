@@ -116,6 +116,7 @@ Transcript Script::advance() {
     if (to_store && to_store->change.ending().has_failure()) ending_ = to_store->change.ending();
     if (to_store && to_store->change.ending().has_tally()) tally_ = to_store->change.ending().tally();
     if (const auto* to_vm = std::get_if<action::ToVm>(&action)) command_ = to_vm->command;
+    if (const auto* to_peer = std::get_if<action::ToPeer>(&action)) frame_ = to_peer->frame;
   }
   return transcript;
 }

@@ -43,6 +43,8 @@ class Script {
   const v1::Tally& tally() const { return tally_; }
   // The latest to the VM's process.
   const vm::Command& command() const { return command_; }
+  // The latest to the peer.
+  const peer::Frame& frame() const { return frame_; }
 
  private:
   Transcript advance();
@@ -56,6 +58,7 @@ class Script {
   cluster::Ending ending_;
   v1::Tally tally_;
   vm::Command command_;
+  peer::Frame frame_;
 };
 
 }  // namespace baton::migration
