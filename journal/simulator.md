@@ -296,3 +296,11 @@ Then four million migrations from 540000001, and 20,000 seeds that lose records 
 | 540068278 | Two of the three next voters were switched off before they had taken over, and a new timeline waits for them too. The trial kept only a minority of the present voters away, and now does the same for the next |
 | 550200940 | The trial crashed, since it killed a VM whose delayed creation had only just been made |
 | 540018157, 540026428 | An easy VM was still moving when its 6 or 8 s were up. One had waited 4 s for a reservation, and had just paused. **Not traced further**: they pass on later code only because every seed has changed |
+
+Then 100,000 seeds that lose records, from 570000001. Four failed, and **none is traced yet**.
+
+| Seeds | What it showed |
+| --- | --- |
+| 570801000 | A process that was still recovering when the cluster was created again ran 12 s later, beside a new VM of that name |
+| 570409750, 570485510 | Just after a rollback, a clone's agent was given its original's name |
+| 570588920 | A VM did not move |

@@ -78,3 +78,12 @@ processors. The fleet's run was shortened, so its figures do not compare with th
 | Longest pause, ms. Over 300 breaks a promise | 736, 249, 188 | 316, 302, 221 |
 | `fleet.toml`: takeover, s | 12.9, 12.8, 12.3 | 13.2, 12.1, 10.3 |
 | API p99, ms | 164, 176, 159 | 303, 240, 153 |
+
+Later, the same drain on a184051. All six runs kept every promise.
+
+| | 0e7fac4 | a184051 |
+| --- | --- | --- |
+| Drain over floor | 1.69, 1.50, 1.48 | 1.75, 1.82, 1.86 |
+| Pause p99, ms | 164, 155, 142 | 135, 152, 143 |
+| Longest pause, ms | 250, 245, 231 | 228, 239, 264 |
+| CPU, s a GiB | 39, 34, 34 | 41, 41, 42 |

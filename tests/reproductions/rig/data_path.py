@@ -97,7 +97,9 @@ def keep_history(c, *hosts):
 
     def pauses():
         stopped, found = {}, []
-        for event in sorted(map(json.loads, open(c.top + "/history")), key=lambda event: event["t"]):
+        # The last line may be half written.
+        lines = open(c.top + "/history").read().split("\n")[:-1]
+        for event in sorted(map(json.loads, lines), key=lambda event: event["t"]):
             if event["ev"] == "stop":
                 stopped[event["vm"]] = event["t"]
             elif event["ev"] == "run" and event["vm"] in stopped:
