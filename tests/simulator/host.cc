@@ -104,6 +104,7 @@ void Host::start_clone() {
     default:
       break;
   }
+  machine.description.clear_lock_id();
   clone_->start_agent();
 }
 
@@ -148,6 +149,7 @@ void Host::wipe_disk() {
   wiped_ = true;
   vms_.wipe_disk();
   options_.position.Clear();
+  machine_.lock_id_on_disk = 0;
 }
 
 void Host::kill_vm(const VmName& vm) {

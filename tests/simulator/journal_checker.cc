@@ -11,6 +11,10 @@ void JournalChecker::on_run(const Place& place, const model::Snapshot& state, st
   const Inputs inputs{state.sequence, state.history};
   copies_[place] = {.applied = inputs, .confirmed = inputs};
   if (from == "migration" || includes(inputs, owed_[place.vm])) return;
+  // The name may have been given out again while this process's host was unknown to the store.
+  const auto record = world_.records.vms.find(place.vm.value);
+  const uint64_t vm_id = world_.host(place.host).vms().find(place.vm)->vm_id();
+  if (record != world_.records.vms.end() && record->second.id() != vm_id) return;
   world_.log.violate("promise 7", "{} starts {} without some of the {} inputs that it confirmed", place.host.value,
                      place.vm.value, owed_[place.vm].sequence);
 }

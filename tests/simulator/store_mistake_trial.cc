@@ -110,11 +110,15 @@ class StoreMistakeTrial {
   }
 
   // The copies that the store last heard of there. Baton cannot know whether they have ended since.
-  std::set<std::string> listed_by(const HostName& host) const {
+  cluster::UnrecordedCopies list_of(const HostName& host) const {
     const auto entry = world_.store.entries().find(control::keys::kUnrecorded + host.value);
     cluster::UnrecordedCopies list;
     if (entry == world_.store.entries().end() || !list.ParseFromString(entry->second.value)) return {};
-    if (list.generation() != world_.records.generation) return {};
+    return list.generation() == world_.records.generation ? list : cluster::UnrecordedCopies{};
+  }
+
+  std::set<std::string> listed_by(const HostName& host) const {
+    const cluster::UnrecordedCopies list = list_of(host);
     std::set<std::string> names;
     for (const cluster::Copy& copy : list.copies()) names.insert(copy.vm());
     return names;
@@ -273,8 +277,21 @@ class StoreMistakeTrial {
     if (listed_by(Liar::kName).contains(vm.value)) runbook_.undo_liars_claims();
   }
 
+  // So it is with a host that left before it could say more of a copy than that it does not answer.
+  void hear_from_hosts_that_contest(const VmName& vm) {
+    const cluster::VmRecord& record = world_.records.vms.at(vm.value);
+    if (record.adopted().host() != record.owner()) return;
+    const auto contests = [&](const cluster::Copy& copy) {
+      return vm.is(copy.vm()) && copy.silent() && copy.in_first_report();
+    };
+    for (Host* spare : absences_.spares()) {
+      if (spare->away() && std::ranges::any_of(list_of(spare->name()).copies(), contests)) absences_.come_back(*spare);
+    }
+  }
+
   void move(const VmName& vm) {
     fence_the_liar_if_it_contests(vm);
+    hear_from_hosts_that_contest(vm);
     const Host& from = owner_of(vm);
     if (world_.random.chance(0.8)) {
       people_.migrate(vm);
