@@ -469,7 +469,16 @@ class Steering {
     if (migration().failure().reason() == v1::REASON_PEER_LOST && still_lost) {
       return fail_with(v1::Failure{migration().failure()});
     }
-    fail_with(no_place(choice.reason, need, record().pinned() ? migration().destination() : ""));
+    fail_with(lack_of_a_place(choice.reason, need, *source));
+  }
+
+  v1::Failure lack_of_a_place(v1::Reason reason, const Need& need, const Host& source) {
+    if (record().pinned()) return no_place(reason, need, migration().destination());
+    const Host* absent = placement_.absent_host_for({.need = need, .source = &source, .excluded = hosts_named(vm_)});
+    if (!absent) return no_place(reason, need, "");
+    const std::string why = fmt::format("the only room is on host {}, which has been unreachable for over {}",
+                                        absent->name, to_string(Placement::kLongestAbsence));
+    return failed_ending(v1::REASON_NO_CAPACITY, Retry::kUseless, why, "bring that host back, or add one").failure();
   }
 
   // A fence lets in the agent that was waiting for the host's name, when that next asks.

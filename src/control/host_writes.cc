@@ -124,11 +124,15 @@ void HostWrites::register_run(const cluster::Hello& hello, std::function<void()>
   record.set_run_timeline(present.timeline());
   if (record.fenced() || hello.seen().timeline() == 0) record.set_fresh_run(record.run());
   const bool holds_nothing = hello.has_processes() && hello.processes() == 0;
-  if (holds_nothing || present.earlier_generations().empty()) record.set_generation(present.generation());
+  const bool restored = !present.earlier_generations().empty();
+  // A machine that has attached before may have VMs that its agent cannot find. So its first record stands for the run
+  // that was lost, and the agent must show that it may follow that run, like any other.
+  const bool stands_for_lost_run = !host && restored && hello.has_machine() && hello.seen().timeline() != 0;
+  if (!restored || (holds_nothing && !stands_for_lost_run)) record.set_generation(present.generation());
   record.set_fenced(false);
   record.set_removed(false);
   record.set_unreachable(false);
-  record.add_instances(hello.instance());
+  if (!stands_for_lost_run) record.add_instances(hello.instance());
   if (record.instances_size() > kInstancesKept) record.mutable_instances()->erase(record.instances().begin());
 
   store::Transaction transaction{.conditions = {context_.store.in_this_timeline()},

@@ -1028,6 +1028,17 @@ TEST_F(RestoreTest, ADrainWhoseOnlyRoomIsOnAHostThatIsAwayNamesThatHost) {
   EXPECT_THAT(drain(name).waiting_for(), HasSubstr("waiting for host b, which is unreachable"));
 }
 
+TEST_F(RestoreTest, ADrainGivesUpOnRoomThatHasBeenAwayForHalfAnHour) {
+  host("b").go_silent();
+  wait(20s);
+  const std::string name = start_drain("selector { hosts: ['a', 'c'] }");
+  wait(29min);
+  ASSERT_EQ(drain(name).state(), v1::Drain::RUNNING);
+  wait(2min);
+  EXPECT_EQ(drain(name).state(), v1::Drain::INCOMPLETE);
+  EXPECT_THAT(drain(name).DebugString(), HasSubstr("the only room is on host b, which has been unreachable"));
+}
+
 TEST_F(RestoreTest, AMigrationWaitsForAHostThatIsAwayButNotForOneThatWasRemoved) {
   host("c").go_silent();
   wait(20s);

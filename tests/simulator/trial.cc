@@ -1,6 +1,7 @@
 // The stages of a trial, and what progress means in each.
 #include "tests/simulator/trial.h"
 
+#include "control/placement.h"
 #include "tests/simulator/absences.h"
 #include "tests/simulator/checkers.h"
 #include "tests/simulator/liar.h"
@@ -72,12 +73,14 @@ class Trial {
     if (lost) mend_a_lost_quorum();
     demand(lost ? kTimeToRunAgain : due - world_.now(), [this] { return not_running(); });
     const auto has_slots = [](const Host* spare) { return spare->away() && spare->slots() > 0; };
+    const auto undone = [this] { return people_.idle() ? unfinished() : "a request is not answered"; };
     if (std::ranges::any_of(absences_.spares(), has_slots)) {
-      // docs/control.md: what has room only on an unreachable host waits for it, where it would otherwise fail.
-      const bool finished = world_.run_until([this] { return people_.idle() && !unfinished(); }, kTimeToSettle);
-      if (!finished && !could_go_to_a_present_host()) people_.lift_all_cordons();
+      // docs/control.md: what has room only on an unreachable host waits for it, up to a limit.
+      const bool finished = world_.run_until([&] { return !undone(); }, kTimeToSettle);
+      if (!finished && !could_go_to_a_present_host())
+        world_.run_until([&] { return !undone(); }, control::Placement::kLongestAbsence);
     }
-    demand(kTimeToSettle, [this] { return people_.idle() ? unfinished() : "a request is not answered"; });
+    demand(kTimeToSettle, undone);
     people_.lift_all_cordons();
     demand(kTimeToSettle, [this] { return unsettled(); });
     people_.check_requests();
