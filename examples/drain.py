@@ -40,8 +40,15 @@ def read_etag(baton):
     began = time.monotonic()
 
     def get_cluster(request, timeout):
-        request.waited_ms = int(1000 * (time.monotonic() - began))
-        return baton.GetCluster(request, timeout=timeout)
+        # The controller counts back from when it answers, so a read that was itself held up is made again.
+        prompt = 0.1
+        while True:
+            sent = time.monotonic()
+            request.waited_ms = int(1000 * (sent - began))
+            cluster = baton.GetCluster(request, timeout=timeout)
+            if time.monotonic() - sent <= prompt:
+                return cluster
+            prompt *= 2
 
     return call(get_cluster, api_pb2.GetRequest()).etag
 

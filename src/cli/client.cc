@@ -215,15 +215,24 @@ std::vector<v1::Revocation> Client::list_revocations(size_t limit) {
 void Client::watch(const v1::MigrationFilter& filter, const std::function<void(const v1::Migration&)>& on_change) {
   v1::ListMigrationsRequest probe;
   *probe.mutable_filter() = filter;
-  for (;; std::this_thread::sleep_for(kBetweenRounds)) {
+  // Since a controller last sent anything, or ended the stream for another reason.
+  size_t refusals = 0;
+  for (Time give_up;; std::this_thread::sleep_for(kBetweenRounds)) {
     // A stream has no deadline, so an ordinary call first finds a controller that answers, or gives up.
     list(probe, 1);
     grpc::ClientContext context;
     const auto stream = stub_->WatchMigrations(&context, filter);
-    for (v1::Migration migration; stream->Read(&migration);) on_change(migration);
+    for (v1::Migration migration; stream->Read(&migration); refusals = 0) on_change(migration);
     const grpc::Status status = stream->Finish();
     const Exit exit = exit_for(status.error_code());
     if (!status.ok() && exit != Exit::kUnreachable && exit != Exit::kRefused) throw Error(exit, status.error_message());
+    refusals = exit == Exit::kRefused ? refusals + 1 : 0;
+    if (refusals == 0) continue;
+    if (refusals == 1) give_up = Time::clock::now() + patience_;
+    if (refusals > controllers_.size() && Time::clock::now() >= give_up) {
+      throw Error(Exit::kUnreachable, "no controller has taken the watch: " + status.error_message());
+    }
+    dial((current_ + 1) % controllers_.size());
   }
 }
 

@@ -44,7 +44,13 @@ void require_safe_to_reboot(Context& context, const v1::Drain& drain) {
   const auto look = [&] {
     std::vector<v1::Host> hosts = context.client().list(request, SIZE_MAX);
     const size_t missing = std::max<size_t>(drain.hosts() + drain.hosts_undrained(), hosts.size()) - hosts.size();
-    if (missing > 0 && missing != context.client().get(&Stub::GetDrain, drain.name()).hosts_removed()) {
+    const v1::Drain now = missing > 0 ? context.client().get(&Stub::GetDrain, drain.name()) : v1::Drain{};
+    if (now.hosts_removed_unfenced() > 0) {
+      throw Error(Exit::kFailed, fmt::format("hosts of drain {} have been removed with no fence, so nothing shows that "
+                                             "their machines run no VM; check the names in 'baton host list'",
+                                             drain.name()));
+    }
+    if (missing != now.hosts_removed()) {
       throw Error(Exit::kFailed, fmt::format("hosts of drain {} have been undrained, and may take VMs again; "
                                              "'baton audit' says by whom",
                                              drain.name()));

@@ -91,7 +91,7 @@ Explanation explain_completed(const v1::Migration& migration) {
 }
 
 Explanation explain_failed(const v1::Migration& migration) {
-  Explanation explanation{fmt::format("{} did not move, and stays on {}.", migration.vm(), migration.source())};
+  Explanation explanation{fmt::format("This migration did not move {} from {}.", migration.vm(), migration.source())};
   add_failure(explanation, "", migration.failure());
   if (!is_over(migration)) explanation.reasons.push_back(migration.waiting_for());
   add_tally(explanation, migration.tally());

@@ -87,8 +87,13 @@ CLI::Option* add_link_rate(CLI::App& command, const std::string& name, const std
   return add_rate(command, name, set_bytes_per_s, help)->type_name("RATE");
 }
 
+CLI::Validator not_empty() {
+  return {[](const std::string& value) { return value.empty() ? "it may not be empty" : ""; }, ""};
+}
+
 CLI::Option* add_text(CLI::App& command, const std::string& name, std::string* field, const std::string& help) {
-  return command.add_option(name, *field, help)->type_name(name.starts_with('-') ? "NAME" : "");
+  CLI::Option* option = command.add_option(name, *field, help)->type_name(name.starts_with('-') ? "NAME" : "");
+  return name == "--reason" ? option : option->check(not_empty());
 }
 
 void add_settings(CLI::App& command, v1::Settings& settings) {

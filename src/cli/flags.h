@@ -38,6 +38,8 @@ CLI::Option* add_link_rate(CLI::App& command, const std::string& name, const std
                            const std::string& help);
 
 // A string flag or argument that fills a field of a message.
+// A script's variable may be empty by mistake, and to leave a flag out often means "any" or "all".
+CLI::Validator not_empty();
 CLI::Option* add_text(CLI::App& command, const std::string& name, std::string* field, const std::string& help);
 
 // --pause-budget, --deadline, --max-throttle and --max-guest-loss.

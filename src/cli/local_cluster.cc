@@ -169,15 +169,30 @@ LocalCluster LocalCluster::open(const fs::path& dir) {
     state.at("web").get_to(cluster.web_);
     state.at("programs").get_to(cluster.programs_);
     state.at("sessions").get_to(cluster.sessions_);
+    cluster.starting_ = state.value("starting", "");
   } catch (const nlohmann::json::exception& error) {
     throw Error(Exit::kBadInput, fmt::format("{} is damaged: {}", (dir / kStateFile).string(), error.what()));
   }
+  // The directory may have been moved, or be a copy of one whose programs run.
+  for (Session& session : cluster.sessions_) session.dir = cluster.dir_ / session.dir.filename();
+  cluster.find_program_that_was_starting();
   return cluster;
 }
 
+void LocalCluster::find_program_that_was_starting() {
+  const auto program = std::ranges::find(programs_, starting_, &Program::name);
+  if (program == programs_.end()) return;
+  if (const std::optional<Session> session = find_session(program->command, dir_ / program->name)) {
+    sessions_.push_back(*session);
+    program->pid = session->leader;
+  }
+  starting_.clear();
+}
+
 void LocalCluster::save() const {
-  const nlohmann::json state{{"id", id_},   {"restore", restore_},   {"controllers", controllers_}, {"runs", runs_},
-                             {"web", web_}, {"programs", programs_}, {"sessions", sessions_}};
+  const nlohmann::json state{
+      {"id", id_},   {"restore", restore_},   {"controllers", controllers_}, {"runs", runs_},
+      {"web", web_}, {"programs", programs_}, {"sessions", sessions_},       {"starting", starting_}};
   const fs::path draft = dir_ / "cluster.json.new";
   std::ofstream file(draft);
   file.exceptions(std::ios::failbit | std::ios::badbit);
@@ -208,8 +223,11 @@ std::vector<std::string> LocalCluster::start() {
   std::vector<std::string> started;
   for (Program& program : programs_) {
     if (Session{program.pid, dir_ / program.name}.leader_runs()) continue;
+    starting_ = program.name;
+    save();
     sessions_.push_back(start_session(program.command, dir_ / program.name));
     program.pid = sessions_.back().leader;
+    starting_.clear();
     save();
     started.push_back(program.name);
   }

@@ -73,6 +73,7 @@ class LocalCluster {
   void add(std::string_view program, const std::string& name, std::vector<std::string> flags);
 
   void save() const;
+  void find_program_that_was_starting();
   // Only if no member runs, and none has anything on its disk.
   void create_store_if_empty() const;
   void wait_for_hosts(const std::vector<std::string>& started);
@@ -90,6 +91,8 @@ class LocalCluster {
   std::vector<Program> programs_;
   // Every session ever started: VMs stay in that of the agent that started them, after it has gone.
   std::vector<Session> sessions_;
+  // A program that may have been started, by a command that was interrupted before it could note the pid.
+  std::string starting_;
 };
 
 }  // namespace baton::cli

@@ -50,6 +50,7 @@ void add_global_flags(CLI::App& app, Context::Flags& flags) {
   app.add_flag("-w,--watch", flags.watch, "Print a list or a resource again whenever it changes");
   app.add_option("--dir", flags.dir, "The directory of a local cluster (default ~/.local/state/baton)")
       ->type_name("DIR")
+      ->check(not_empty())
       ->envname("BATON_DIR");
   app.add_option("--controllers", flags.controllers, "Use these controllers, in turn, instead of a local cluster")
       ->type_name("HOST:PORT")
@@ -66,7 +67,8 @@ void add_global_flags(CLI::App& app, Context::Flags& flags) {
       app, "--timeout", [&](Duration timeout) { flags.timeout = timeout; },
       "How long to keep trying for an answer (default 15s)");
   app.add_option("--idempotency-key", flags.idempotency_key, "A change repeated with the same key is made only once")
-      ->type_name("KEY");
+      ->type_name("KEY")
+      ->check(not_empty());
   app.add_option("--etag", flags.etags, "As it was shown to you. A change is refused if that is out of date")
       ->type_name("ETAG")
       ->allow_extra_args(false);

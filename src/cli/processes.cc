@@ -10,6 +10,7 @@
 
 #include <csignal>
 #include <cstring>
+#include <fstream>
 #include <set>
 #include <thread>
 
@@ -70,6 +71,18 @@ Session start_session(std::vector<std::string> command, const fs::path& dir) {
                                            std::strerror(error)));
   }
   return session;
+}
+
+std::optional<Session> find_session(const std::vector<std::string>& command, const fs::path& dir) {
+  for (const pid_t process : all_processes()) {
+    Session session{process, dir};
+    if (!session.leader_runs()) continue;
+    std::ifstream file(fmt::format("/proc/{}/cmdline", process));
+    std::vector<std::string> words;
+    for (std::string word; std::getline(file, word, '\0');) words.push_back(word);
+    if (words == command) return session;
+  }
+  return std::nullopt;
 }
 
 size_t end_sessions(const std::vector<Session>& sessions) {

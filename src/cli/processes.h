@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -21,6 +22,9 @@ struct Session {
 
 // Its output is appended to the file `log` in `dir`. Throws Error.
 Session start_session(std::vector<std::string> command, const std::filesystem::path& dir);
+
+// The one whose leader was started with just that command, in that directory.
+std::optional<Session> find_session(const std::vector<std::string>& command, const std::filesystem::path& dir);
 
 // Ends every process of these sessions, politely at first, and returns how many there were.
 size_t end_sessions(const std::vector<Session>& sessions);

@@ -75,13 +75,27 @@ void require_running(const std::vector<v1::Vm>& vms) {
   }
 }
 
+// The name may be another VM's by now. A repeat of the call shows the one that it made.
+v1::Vm look_at_created(Client& client, v1::CreateVmRequest request) {
+  // So that it makes nothing, should the store have lost the first.
+  request.set_etag("none");
+  try {
+    return client.call(&Stub::CreateVm, request);
+  } catch (const Error& error) {
+    if (error.exit() != Exit::kRefused) throw;
+    throw Error(Exit::kFailed, fmt::format("VM {} was created, but the store has lost that call; see 'baton vm list'",
+                                           request.name()));
+  }
+}
+
 // A VM that one host has failed to start is soon given to another, if there is one to try.
-v1::Vm await_start(Context& context, const std::string& name) {
+v1::Vm await_start(Context& context, const v1::CreateVmRequest& request) {
   constexpr Duration kTimeToReassign = 5s;
+  const std::string& name = request.name();
   v1::Vm vm;
   Time last_starting = Time::clock::now();
   wait_until(name + " is still starting", [&] {
-    vm = context.client().get(&Stub::GetVm, name);
+    vm = look_at_created(context.client(), request);
     if (vm.state() == v1::Vm::STARTING) last_starting = Time::clock::now();
     if (vm.state() != v1::Vm::FAILED) return vm.state() != v1::Vm::STARTING;
     if (Time::clock::now() < last_starting + kTimeToReassign) return false;
@@ -106,15 +120,15 @@ size_t count_created(Client& client, const v1::CreateVmsRequest& request) {
 
 void create(Context& context, const CreateArguments& arguments) {
   constexpr size_t kBatch = 100;
-  const std::vector<v1::CreateVmRequest> requests = requests_of(context, groups_of(arguments));
+  std::vector<v1::CreateVmRequest> requests = requests_of(context, groups_of(arguments));
+  for (v1::CreateVmRequest& vm : requests) {
+    vm.set_etag(context.etag());
+    vm.set_name_is_new(arguments.name_is_new);
+  }
   for (size_t first = 0; first < requests.size(); first += kBatch) {
     const auto batch = std::span(requests).subspan(first, std::min(kBatch, requests.size() - first));
     v1::CreateVmsRequest request;
     request.mutable_vms()->Add(batch.begin(), batch.end());
-    for (v1::CreateVmRequest& vm : *request.mutable_vms()) {
-      vm.set_etag(context.etag());
-      vm.set_name_is_new(arguments.name_is_new);
-    }
     try {
       context.client().call(&Stub::CreateVms, request);
     } catch (const Error& error) {
@@ -128,8 +142,7 @@ void create(Context& context, const CreateArguments& arguments) {
   std::vector<v1::Vm> vms;
   vms.reserve(requests.size());
   for (const v1::CreateVmRequest& request : requests) {
-    vms.push_back(arguments.no_wait ? context.client().get(&Stub::GetVm, request.name())
-                                    : await_start(context, request.name()));
+    vms.push_back(arguments.no_wait ? look_at_created(context.client(), request) : await_start(context, request));
   }
   context.print(list_view(vms));
   if (!arguments.no_wait) require_running(vms);

@@ -36,7 +36,8 @@ absl::Status check_adoptable(const Context& context, const Reports& reports, con
     if (const std::string other = holder_of_newer_copy(host, copy, context); !other.empty()) {
       return refused("that copy gave the VM up, and host {} may hold a newer one; see to that one first", other);
     }
-    if (absl::Status status = check_all_reported(/*for_a_name=*/false, context, reports); !status.ok()) return status;
+    if (absl::Status status = check_all_reported(/*for_a_name=*/false, context, reports, host); !status.ok())
+      return status;
   }
   const Vm* vm = context.fleet.vm(copy.vm());
   if (!vm) return absl::OkStatus();
@@ -78,7 +79,7 @@ absl::StatusOr<Calls::Write> plan_adopt(const Context& context, const Reports& r
   record.set_id((*copy)->vm_id());
   if (!vm) *record.mutable_spec() = (*copy)->spec();
   migration::choose_copy(record, context.store.position(), request.host());
-  Calls::Write write{.names = {request.name()}, .about = {request.host()}};
+  Calls::Write write{.names = {request.name()}, .vm_ids = {record.id()}, .about = {request.host()}};
   swap_in(write.transaction, before, vm ? vm->revision : 0, record);
   return write;
 }
@@ -136,6 +137,7 @@ absl::StatusOr<Calls::Write> plan_recover(Parts& parts, const v1::RecoverVmsRequ
     if (request.earlier_journal()) migration::return_to_earlier_journal(record);
     swap_in(write.transaction, vm->record, vm->revision, record);
     write.names.push_back(name);
+    write.vm_ids.push_back(record.id());
   }
   return write;
 }
@@ -209,8 +211,8 @@ void Api::adopt_vm(const Caller& caller, v1::UnrecordedVmRequest request, Reply<
   parts_.calls.change(
       {caller, "AdoptVm", request}, std::move(reply),
       [this, request] { return plan_adopt(parts_.context, parts_.reports, request); },
-      [this, request](const auto&) {
-        const Vm* vm = parts_.context.fleet.vm(request.name());
+      [this, request](const auto&, const cluster::Receipt& receipt) {
+        const Vm* vm = vm_of(receipt, 0, parts_.context.fleet);
         return vm ? parts_.views.of(*vm) : bare_view(request, v1::Vm::DELETING);
       });
 }
@@ -228,10 +230,10 @@ void Api::recover_vms(const Caller& caller, v1::RecoverVmsRequest request, Reply
   }
   parts_.calls.change(
       {caller, "RecoverVms", request}, std::move(reply), [this, request] { return plan_recover(parts_, request); },
-      [this](const auto& names) {
+      [this](const auto& names, const cluster::Receipt& receipt) {
         v1::ListVmsResponse response;
-        for (const std::string& name : names) {
-          if (const Vm* vm = parts_.context.fleet.vm(name)) *response.add_vms() = parts_.views.of(*vm);
+        for (int index = 0; index < names.size(); ++index) {
+          if (const Vm* vm = vm_of(receipt, index, parts_.context.fleet)) *response.add_vms() = parts_.views.of(*vm);
         }
         return response;
       });

@@ -21,8 +21,11 @@ absl::StatusOr<v1::Drain> drain_named(const Parts& parts, const std::string& nam
   v1::Drain view = parts.views.of(*drain);
   const Fleet& fleet = parts.context.fleet;
   if (const Cordon* cordon = fleet.removed_hosts() > 0 ? fleet.cordon(name) : nullptr) {
-    view.set_hosts_removed(
-        std::ranges::count_if(cordon->hosts, [&](const auto& host) { return fleet.hosts().at(host).retired(); }));
+    for (const std::string& each : cordon->hosts) {
+      const Host& host = fleet.hosts().at(each);
+      view.set_hosts_removed(view.hosts_removed() + host.retired());
+      view.set_hosts_removed_unfenced(view.hosts_removed_unfenced() + (host.retired() && !host.record.fenced()));
+    }
   }
   return view;
 }

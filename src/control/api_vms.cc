@@ -91,7 +91,8 @@ absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest
   record.set_last_attempt(record.epoch());
 
   Calls::Write write{.transaction = {.conditions = {fleet.no_new_cordons(), parts.context.store.in_this_timeline()}},
-                     .names = {request.name()}};
+                     .names = {request.name()},
+                     .vm_ids = {record.id()}};
   const absl::StatusOr<Revision> seen = revision_seen(request.etag(), parts.context);
   if (absl::Status status = yield_to_later_calls(write, existence_of(request.name()), seen, fleet); !status.ok())
     return status;
@@ -120,7 +121,7 @@ absl::StatusOr<Calls::Write> plan_delete(const Context& context, const v1::Chang
     return context.fleet.unfinished_migrations().contains(migration);
   });
   awaited ? record.set_deleting(true) : migration::begin_deletion(record);
-  Calls::Write write{.names = {name}, .decides = existence_of(name)};
+  Calls::Write write{.names = {name}, .vm_ids = {record.id()}, .decides = existence_of(name)};
   swap_in(write.transaction, vm->record, vm->revision, record);
   return write;
 }
@@ -209,7 +210,9 @@ void Api::create_vm(const Caller& caller, v1::CreateVmRequest request, Reply<v1:
       {caller, "CreateVm", request}, std::move(reply),
       [this, request, arrived = parts_.context.now()] { return plan_create(parts_, request, arrived); },
       // It was created, even if it has been deleted since.
-      [this](const auto& names) { return vm_named(parts_, names[0]).value_or(deleted_vm(names[0])); });
+      [this](const auto& names, const cluster::Receipt& receipt) {
+        return vm_of(receipt, 0, parts_.context.fleet) ? *vm_named(parts_, names[0]) : deleted_vm(names[0]);
+      });
 }
 
 void Api::create_vms(const Caller& caller, v1::CreateVmsRequest request, Reply<v1::CreateVmsResponse> reply) {
@@ -262,8 +265,8 @@ void Api::list_vms(v1::ListVmsRequest request, Reply<v1::ListVmsResponse> reply)
 void Api::delete_vm(const Caller& caller, v1::ChangeRequest request, Reply<v1::Vm> reply) {
   parts_.calls.change(
       {caller, "DeleteVm", request}, std::move(reply), [this, request] { return plan_delete(parts_.context, request); },
-      [this](const auto& names) {
-        const Vm* vm = parts_.context.fleet.vm(names[0]);
+      [this](const auto& names, const cluster::Receipt& receipt) {
+        const Vm* vm = vm_of(receipt, 0, parts_.context.fleet);
         return vm && vm->record.deleting() ? parts_.views.of(*vm) : deleted_vm(names[0]);
       });
 }

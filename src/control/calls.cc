@@ -78,6 +78,12 @@ absl::Status yield_to_later_calls(Calls::Write& write, const Calls::Subjects& su
   return absl::OkStatus();
 }
 
+const Vm* vm_of(const cluster::Receipt& receipt, int index, const Fleet& fleet) {
+  const Vm* vm = fleet.vm(receipt.names(index));
+  // An older controller noted no ids.
+  return vm && (index >= receipt.vm_ids_size() || vm->record.id() == receipt.vm_ids(index)) ? vm : nullptr;
+}
+
 bool is_final(const absl::Status& status) {
   return !absl::IsUnavailable(status) && !absl::IsCancelled(status) && !status.GetPayload(kRetryAfterMs);
 }
@@ -206,6 +212,7 @@ void Calls::commit(const std::shared_ptr<Change>& change, Write write, const abs
                                        (write.detail.empty() ? "" : ": " + write.detail));
   receipt.set_fingerprint(change->request.fingerprint);
   receipt.mutable_names()->Add(write.names.begin(), write.names.end());
+  receipt.mutable_vm_ids()->Add(write.vm_ids.begin(), write.vm_ids.end());
   if (write.decides) {
     for (const uint64_t hash : hashes_of(*write.decides)) receipt.add_decided(hash);
     write.transaction.puts.push_back({key_of(*write.decides), "decided"});

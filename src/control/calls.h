@@ -40,6 +40,8 @@ class Calls {
     store::Transaction transaction;
     // What it makes or changes.
     std::vector<std::string> names;
+    // If the answer shows VMs, their ids. A repeat must not show a later VM of the same name.
+    std::vector<uint64_t> vm_ids;
     // For the audit trail, which outlives migrations and drains: their VM, or their hosts.
     std::vector<std::string> about;
     // For the audit trail too: the values that were set.
@@ -74,7 +76,12 @@ class Calls {
   void change(Request request, Reply<Response> reply, Plan plan, auto answer) {
     run(std::move(request), std::move(plan),
         [reply = std::move(reply), answer = std::move(answer)](const absl::StatusOr<cluster::Receipt>& receipt) {
-          receipt.ok() ? reply(answer(receipt->names())) : reply(receipt.status());
+          if (!receipt.ok()) return reply(receipt.status());
+          if constexpr (requires { answer(receipt->names(), *receipt); }) {
+            reply(answer(receipt->names(), *receipt));
+          } else {
+            reply(answer(receipt->names()));
+          }
         });
   }
 
@@ -137,5 +144,8 @@ template <typename... Args>
 absl::Status refused(fmt::format_string<Args...> format, Args&&... args) {
   return absl::FailedPreconditionError(fmt::format(format, std::forward<Args>(args)...));
 }
+
+// The VM that one of a receipt's names stood for, or null if that VM is gone.
+const Vm* vm_of(const cluster::Receipt& receipt, int index, const Fleet& fleet);
 
 }  // namespace baton::control

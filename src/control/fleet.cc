@@ -226,6 +226,7 @@ void Fleet::apply_unrecorded(Host& host, const std::string& value, Revision revi
   for (const auto& copy : host.unrecorded.copies()) hosts_by_unrecorded_vm_.set(copy.vm(), host.name, false);
   host.unrecorded.ParseFromString(value);
   host.unrecorded_revision = revision;
+  set_member(lists_cut_short_, host.name, host.unrecorded.cut_short());
   for (const auto& copy : host.unrecorded.copies()) hosts_by_unrecorded_vm_.set(copy.vm(), host.name, true);
 }
 

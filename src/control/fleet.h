@@ -249,6 +249,8 @@ class Fleet : public store::Store::Follower {
   size_t removed_hosts() const { return removed_.size(); }
   // Those that are neither accounted for nor removed.
   const Names& unaccounted_hosts() const { return unaccounted_; }
+  // Those whose stored list of unrecorded copies lacks some. It may be of an earlier generation.
+  const Names& lists_cut_short() const { return lists_cut_short_; }
   // Empty if the store's is of another generation.
   const cluster::QuorumRecord& quorum() const { return quorum_; }
   Revision quorum_revision() const { return quorum_revision_; }
@@ -343,6 +345,7 @@ class Fleet : public store::Store::Follower {
   Names fenced_;
   std::set<const Host*, ByName> cordoned_;
   Names removed_;
+  Names lists_cut_short_;
   Names unaccounted_;
   std::set<std::pair<Revision, std::string>> to_witness_;
   Names unstartable_;

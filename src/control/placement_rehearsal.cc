@@ -12,6 +12,8 @@ using Unplaced = std::vector<std::pair<const Vm*, v1::Reason>>;
 struct Group {
   std::vector<const Vm*> vms;
   std::vector<size_t*> free_slots;
+  // How many it has taken of each.
+  std::map<size_t*, size_t> taken;
 };
 
 std::map<Need, Group> leaving(const Names& hosts, const Fleet& fleet) {
@@ -25,19 +27,37 @@ std::map<Need, Group> leaving(const Names& hosts, const Fleet& fleet) {
   return groups;
 }
 
+// If all its kinds are full, a VM of another group makes way, and takes a slot of a kind that has not been tried.
+bool take_a_slot(Group& group, std::vector<Group>& groups, std::set<const size_t*>& tried) {
+  const auto free = std::ranges::find_if(group.free_slots, [](const size_t* count) { return *count > 0; });
+  if (free != group.free_slots.end()) {
+    --**free;
+    ++group.taken[*free];
+    return true;
+  }
+  for (size_t* kind : group.free_slots) {
+    if (!tried.insert(kind).second) continue;
+    for (Group& other : groups) {
+      if (&other == &group || other.taken[kind] == 0 || !take_a_slot(other, groups, tried)) continue;
+      --other.taken[kind];
+      ++group.taken[kind];
+      return true;
+    }
+  }
+  return false;
+}
+
 // The VMs with the fewest kinds of host to choose from go first.
 Unplaced deal_out(std::vector<Group> groups, bool any_host_is_left) {
   std::ranges::stable_sort(groups, {}, [](const Group& group) { return group.free_slots.size(); });
   Unplaced unplaced;
-  for (const Group& group : groups) {
+  for (Group& group : groups) {
     const bool incompatible = any_host_is_left && group.free_slots.empty();
+    bool has_room = true;
     for (const Vm* vm : group.vms) {
-      const auto slots = std::ranges::find_if(group.free_slots, [](const size_t* count) { return *count > 0; });
-      if (slots != group.free_slots.end()) {
-        --**slots;
-      } else {
-        unplaced.emplace_back(vm, incompatible ? v1::REASON_INCOMPATIBLE : v1::REASON_NO_CAPACITY);
-      }
+      std::set<const size_t*> tried;
+      has_room = has_room && take_a_slot(group, groups, tried);
+      if (!has_room) unplaced.emplace_back(vm, incompatible ? v1::REASON_INCOMPATIBLE : v1::REASON_NO_CAPACITY);
     }
   }
   return unplaced;

@@ -47,6 +47,19 @@ bool is_well_formed(const cluster::Copy& copy) {
                             fits_journal(copy.snapshot(), copy.spec())));
 }
 
+// Why a host other than `except` may hold a copy that no stored list has, although it has reported. Empty if none may.
+std::string sign_of_unlisted_copies(const std::string& except, const Context& context) {
+  for (const std::string& name : context.fleet.lists_cut_short()) {
+    if (name == except || unrecorded_on(context.fleet.hosts().at(name), context).empty()) continue;
+    if (!still_counts(name, {}, context)) continue;
+    return fmt::format(
+        "host {0} holds more unrecorded VMs than can be listed at once; adopt or end those in `baton vm list --state "
+        "unrecorded --host {0}`, and the rest will show",
+        name);
+  }
+  return "";
+}
+
 bool rests_on_owners_word(const cluster::VmRecord& record) {
   return record.has_adopted() && record.adopted().host() == record.owner();
 }
@@ -60,6 +73,8 @@ std::string wait_for_rivals(const cluster::VmRecord& record, bool needs_every_re
     return fmt::format("waiting for an operator, since {} may be running on both {} and {}: {}", record.name(),
                        record.owner(), host, advice_on(host, *copy, context));
   }
+  if (const std::string why = sign_of_unlisted_copies(record.owner(), context); needs_every_report && !why.empty())
+    return "waiting for an operator, since " + why;
   if (!needs_every_report || context.fleet.unaccounted_hosts().empty()) return "";
   return fmt::format(
       "waiting for host {} to say which VMs it runs, since the store was restored; if it is powered off, fence it, "
@@ -100,11 +115,12 @@ std::string sign_of_running_elsewhere(const cluster::VmRecord& record, const Con
         "backup has it as fenced",
         host);
   }
-  return "";
+  return sign_of_unlisted_copies(record.owner(), context);
 }
 
 bool may_have_rival_copy(const std::string& vm, const Context& context) {
-  return !context.fleet.unaccounted_hosts().empty() || !unrecorded_copies_of(vm, context).empty();
+  return !context.fleet.unaccounted_hosts().empty() || !unrecorded_copies_of(vm, context).empty() ||
+         !sign_of_unlisted_copies("", context).empty();
 }
 
 std::string wait_for_rival_copies(const cluster::VmRecord& record, const Context& context) {
@@ -120,7 +136,8 @@ std::string wait_to_start_adopted(const cluster::VmRecord& record, const Context
   return wait_for_rivals(record, owner->record.fresh_run() > last_held_by, context);
 }
 
-absl::Status check_all_reported(bool for_a_name, const Context& context, const Reports& reports) {
+absl::Status check_all_reported(bool for_a_name, const Context& context, const Reports& reports,
+                                const std::string& holder) {
   const Fleet& fleet = context.fleet;
   if (context.store.record().restored_at() == 0) return absl::OkStatus();
   std::vector<std::string> hosts;
@@ -137,6 +154,7 @@ absl::Status check_all_reported(bool for_a_name, const Context& context, const R
         for_a_name ? ". Or, if no VM has had this name since the backup, add --name-is-new" : "");
     return context.healthy_for() < kTimeToReport ? not_yet(why) : absl::FailedPreconditionError(why);
   }
+  if (const std::string why = sign_of_unlisted_copies(holder, context); !why.empty()) return refused("{}", why);
   for (const std::string& host : reports.hosts_with_refused_vms()) {
     if (for_a_name && !fleet.fenced_hosts().contains(host)) continue;
     return refused("an agent that was refused the name {0} holds VMs that are not listed; see `baton host show {0}`",
@@ -355,9 +373,8 @@ void UnrecordedLists::update_records(const Host& host, const cluster::CopyList& 
 void UnrecordedLists::update_list(const Host& host, const cluster::CopyList& list,
                                   store::Transaction& transaction) const {
   cluster::UnrecordedCopies record;
-  if (host.unrecorded.generation() == context_.store.position().generation()) {
-    *record.mutable_orders_to_end() = host.unrecorded.orders_to_end();
-  }
+  const bool stands = host.unrecorded.generation() == context_.store.position().generation();
+  if (stands) *record.mutable_orders_to_end() = host.unrecorded.orders_to_end();
   size_t bytes = 0;
   for (cluster::Copy copy : list.copies()) {
     // The host has yet to hear that it was adopted.
@@ -368,12 +385,17 @@ void UnrecordedLists::update_list(const Host& host, const cluster::CopyList& lis
     }
     copy.clear_snapshot();
     const cluster::Copy* stored = find_listed(host, copy.vm(), context_);
-    copy.set_in_first_report(!host.accounted_for || (stored && stored->in_first_report()));
+    copy.set_in_first_report(!host.accounted_for || (stands && host.unrecorded.cut_short()) ||
+                             (stored && stored->in_first_report()));
     copy.set_end(std::ranges::any_of(record.orders_to_end(), [&](const cluster::Copy& order) {
       return order.vm() == copy.vm() && migration::is_same_copy(order, copy);
     }));
     bytes += copy.ByteSizeLong();
-    if (bytes > kBytesInOneWrite || record.copies_size() == kMostCopiesStored) break;
+    if (bytes > kBytesInOneWrite || record.copies_size() == kMostCopiesStored) {
+      // Or any host that is ever taken over could hold up every new name.
+      record.set_cut_short(!host.accounted_for || (stands && host.unrecorded.cut_short()));
+      break;
+    }
     *record.add_copies() = std::move(copy);
   }
   if (list.sequence() > 0) record.set_run(list.run());

@@ -28,8 +28,9 @@ std::string wait_for_rival_copies(const cluster::VmRecord& record, const Context
 // only if the machine may have been installed afresh, so that a plain reboot needs no operator.
 std::string wait_to_start_adopted(const cluster::VmRecord& record, const Context& context);
 // Refuses, naming them, while there are hosts that may hold VMs which no list has. A fence from before the restore is
-// trusted only `for_a_name`.
-absl::Status check_all_reported(bool for_a_name, const Context& context, const Reports& reports);
+// trusted only `for_a_name`. The `holder` of a copy of the VM can have no other.
+absl::Status check_all_reported(bool for_a_name, const Context& context, const Reports& reports,
+                                const std::string& holder = "");
 // Only hosts know of the revocations that a backup or an old disk lacks, and a controller starts again on either. So
 // for its first few seconds it makes no change until enough of them have been heard.
 bool awaits_revocations(const Context& context);

@@ -57,6 +57,11 @@ bool RunFolder::has_lock_file() const {
   return ::access((path_ / kLockFile).c_str(), F_OK) == 0;
 }
 
+bool RunFolder::is_lock_file(const struct stat& file) const {
+  struct stat lock = {};
+  return ::stat((path_ / kLockFile).c_str(), &lock) == 0 && lock.st_dev == file.st_dev && lock.st_ino == file.st_ino;
+}
+
 bool RunFolder::try_remove() const {
   const Descriptor lock = try_lock();
   if (!lock && has_lock_file()) return false;

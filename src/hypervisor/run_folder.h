@@ -1,6 +1,7 @@
 // A VM's folder of sockets, and the kernel lock that keeps a host from starting a second VM of that name.
 #pragma once
 
+#include <sys/stat.h>
 #include <sys/types.h>
 
 #include <filesystem>
@@ -27,6 +28,7 @@ class RunFolder {
   // False too if that cannot be told.
   bool is_locked() const;
   bool has_lock_file() const;
+  bool is_lock_file(const struct stat& file) const;
   // Removes the folder, unless a process holds its lock. Returns whether it is gone.
   bool try_remove() const;
 

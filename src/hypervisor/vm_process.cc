@@ -8,6 +8,7 @@
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
 #include <csignal>
+#include <fstream>
 
 #include "base/system_error.h"
 
@@ -23,6 +24,19 @@ constexpr Duration kRedialAfter = 10ms;
 
 Descriptor open_pidfd(pid_t pid) {
   return Descriptor{static_cast<int>(::syscall(SYS_pidfd_open, pid, 0))};
+}
+
+// A pid that was noted in another pid namespace may be anybody's here. False if /proc does not show that.
+bool is_a_stranger(const Descriptor& pidfd, const RunFolder& folder) {
+  // This /proc may be that of an outer namespace, and know the process by yet another number.
+  std::ifstream info("/proc/self/fdinfo/" + std::to_string(pidfd.get()));
+  std::string word;
+  while (info >> word && word != "Pid:") continue;
+  if (!(info >> word)) return false;
+  const std::string descriptors = "/proc/" + word + "/fd";
+  struct stat held = {};
+  if (::stat((descriptors + '/' + std::to_string(kLockFd)).c_str(), &held) == 0) return !folder.is_lock_file(held);
+  return errno == ENOENT && ::access(descriptors.c_str(), R_OK) == 0;
 }
 
 // The lock is taken and the socket listens before the process exists, so a later agent never finds it half made.
@@ -133,9 +147,9 @@ void VmProcess::adopt() {
   // Only the VM's process listens. So if it can still be dialled, the pid was still its own when it was opened.
   const std::optional<pid_t> pid = folder_.noted_pid();
   Descriptor pidfd = pid ? open_pidfd(*pid) : Descriptor{};
-  Descriptor socket = folder_.connect(kAgentSocket);
-  // If not, it is either dying or has only just been started.
-  adopting_ = !pidfd || !socket;
+  Descriptor socket = pidfd && !is_a_stranger(pidfd, folder_) ? folder_.connect(kAgentSocket) : Descriptor{};
+  // If not, it is dying, has only just been started, or is in another pid namespace.
+  adopting_ = !socket;
   if (adopting_) return clean_up();
   // An agent that has replaced its own program is still the parent, and must reap the VM.
   child_group_ = pid;

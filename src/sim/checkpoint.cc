@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <sys/eventfd.h>
 
+#include "base/disk_wait.h"
 #include "base/system_error.h"
 #include "sim/hash.h"
 #include "sim/parallel.h"
@@ -14,6 +15,33 @@ namespace {
 
 constexpr uint64_t kBlocksAPiece = 64;
 constexpr Bytes kLargestTrailer = 1_MiB;
+// For each read. The journal alone gives the same state, only more slowly.
+constexpr Duration kLongestRead = 2s;
+
+// Once one read has hung, all fail.
+class Reader {
+ public:
+  explicit Reader(const std::filesystem::path& path) {
+    const auto open = [path] { return std::make_shared<Descriptor>(::open(path.c_str(), O_RDONLY | O_CLOEXEC)); };
+    file_ = unless_disk_hangs(kLongestRead, open).value_or(nullptr);
+  }
+
+  // Less than `size`, if the file ends or cannot be read.
+  std::string read(uint64_t offset, size_t size) {
+    if (!file_ || hung_) return {};
+    std::optional<std::string> bytes = unless_disk_hangs(kLongestRead, [file = file_, offset, size] {
+      std::string buffer(size, '\0');
+      buffer.resize(std::max<ssize_t>(::pread(file->get(), buffer.data(), size, static_cast<off_t>(offset)), 0));
+      return buffer;
+    });
+    if (!bytes) hung_ = true;
+    return std::move(bytes).value_or("");
+  }
+
+ private:
+  std::shared_ptr<Descriptor> file_;
+  std::atomic<bool> hung_ = false;
+};
 
 // Calls visit(first block, buffer of the piece's size) for pieces of a run, while it returns true.
 template <typename Visit>
@@ -35,23 +63,23 @@ void write_at(const Descriptor& file, uint64_t offset, std::span<const std::byte
   }
 }
 
-std::optional<wire::CheckpointTrailer> read_trailer(const Descriptor& file, const VmState& state) {
+std::optional<wire::CheckpointTrailer> read_trailer(Reader& file, const VmState& state) {
   uint64_t offset = 0;
   for (const Region* region : state.regions()) offset += region->shape().size();
-  std::string packed(kLargestTrailer.count(), '\0');
-  packed.resize(std::max<ssize_t>(::pread(file.get(), packed.data(), packed.size(), static_cast<off_t>(offset)), 0));
+  const std::string packed = file.read(offset, kLargestTrailer.count());
   wire::CheckpointTrailer trailer;
   if (!unpack(packed, trailer) || !state.fold_rules().accepts(trailer.fold())) return std::nullopt;
   return trailer;
 }
 
 // What cannot be read stays zero, and so fails the digest.
-void load_region(const Descriptor& file, uint64_t offset, const Region& region) {
+void load_region(Reader& file, uint64_t offset, const Region& region) {
   const uint64_t block_size = region.shape().block_size;
   in_parallel(region.all(), Bytes{block_size}, [&](Run run) {
     for_each_piece(region, run, [&](uint64_t block, std::span<std::byte> piece) {
-      const auto at = static_cast<off_t>(offset + block * block_size);
-      if (::pread(file.get(), piece.data(), piece.size(), at) != std::ssize(piece)) return false;
+      const std::string bytes = file.read(offset + block * block_size, piece.size());
+      if (bytes.size() != piece.size()) return false;
+      std::ranges::copy(std::as_bytes(std::span(bytes)), piece.begin());
       if (is_zero(piece)) return true;
       const Run blocks{block, piece.size() / block_size};
       region.allocate(blocks);
@@ -128,8 +156,9 @@ void CheckpointWriter::write(const std::stop_token& stop) {
 }
 
 bool load_checkpoint(const std::filesystem::path& path, const wire::Fold& journal, VmState& state) {
-  const Descriptor file{::open(path.c_str(), O_RDONLY | O_CLOEXEC)};
-  const auto trailer = file ? read_trailer(file, state) : std::nullopt;
+  if (journal.checkpoints().empty()) return false;
+  Reader file(path);
+  const auto trailer = read_trailer(file, state);
   if (!trailer || trailer->step() > journal.step() ||
       std::count(journal.checkpoints().begin(), journal.checkpoints().end(), trailer->name()) == 0) {
     return false;

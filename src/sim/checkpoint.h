@@ -51,7 +51,7 @@ class CheckpointWriter {
 };
 
 // Fills a state of zeros from a checkpoint, ready to become what the journal says. Returns false, and leaves zeros,
-// if the file is missing, torn, or not named by the journal.
+// if the file is missing, torn, or not named by the journal, or if its disk hangs.
 bool load_checkpoint(const std::filesystem::path& path, const wire::Fold& journal, VmState& state);
 
 }  // namespace baton::sim

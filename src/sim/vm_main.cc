@@ -1,4 +1,6 @@
 // baton-vm: one simulated VM. Its agent starts it empty, and proto/baton/vm.proto says what it can be told.
+#include <cstdlib>
+
 #include "hypervisor/run_folder.h"
 #include "hypervisor/spawn.h"
 #include "sim/vm_loop.h"
@@ -23,6 +25,7 @@ int main(int argc, char** argv) {
     }
     agent.tell(loop ? loop->attempt() : 0, std::move(event));
     agent.flush();
-    return 1;
+    // A checkpoint's thread may be waiting for a disk that hangs, so it is not joined.
+    std::_Exit(1);
   }
 }

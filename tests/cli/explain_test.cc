@@ -42,7 +42,7 @@ TEST(Explain, SuggestsALargerBudgetOnlyIfThePauseWouldNotFit) {
 
 TEST(Explain, AFailureGivesItsReasonWhereTheVmIsAndWhatWouldHelp) {
   EXPECT_EQ(explained(R"(state: FAILED failure { reason: REASON_STALLED detail: "it regrows" advice: "calm it" })"),
-            "web did not move, and stays on old.\n"
+            "This migration did not move web from old.\n"
             "  - stalled: it regrows\n"
             "What would help:\n"
             "  - calm it\n");

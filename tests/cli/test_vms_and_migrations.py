@@ -52,7 +52,7 @@ def test_a_migrated_guest_remembers_what_it_confirmed(shared_cluster):
 def test_a_failed_migration_exits_1_and_says_why(shared_cluster):
     shared_cluster.run("vm", "create", "late", "--on", "host-0", *SMALL, "--devices", 1, "--load", "10m")
     told = shared_cluster.run("migrate", "late", "--deadline", "2s", status=1).stdout
-    assert "late did not move, and stays on host-0" in told and "deadline: " in told and "What would help" in told
+    assert "did not move late from host-0" in told and "deadline: " in told and "What would help" in told
 
 
 def test_a_waiting_migration_can_be_shown_explained_changed_and_cancelled(shared_cluster):
