@@ -27,6 +27,7 @@ constexpr Bytes kRoomForLog = 128_MiB;
 constexpr char kNewCluster[] = "new cluster\n";
 constexpr char kDamageMark[] = "damaged";
 constexpr char kUncomparedMark[] = "uncompared";
+constexpr char kUnpaddedMark[] = "unpadded";
 // More than etcd applies between snapshots and keeps behind one, so that it then sends each joiner its database.
 constexpr uint64_t kEntriesToForgetLog = 12'000;
 // Terms and indexes never come near this.
@@ -105,9 +106,9 @@ LogSummary Disk::log() const {
   return std::ranges::max(log_of(kept()), log_of(live()), {}, &LogSummary::last);
 }
 
-bool Disk::incomplete() const {
-  if (!fs::exists(incomplete_mark())) return false;
-  const std::optional<uint64_t> complete_at = read_number(incomplete_mark());
+bool Disk::is_in_force(const fs::path& mark) const {
+  if (!fs::exists(mark)) return false;
+  const std::optional<uint64_t> complete_at = read_number(mark);
   return !complete_at || log().last.index < *complete_at;
 }
 
@@ -123,10 +124,10 @@ std::set<uint64_t> Disk::replaced_terms() const {
 Findings Disk::check() const {
   const Position of_kept = summarize_log(kept()).last;
   const LogSummary of_live = summarize_log(live());
-  if (of_live.last > of_kept) return check_copy(live());
-  Findings found = of_kept == Position{} ? Findings{} : check_copy(kept());
+  Findings found;
+  if (std::max(of_live.last, of_kept) != Position{}) found = check_copy(of_live.last > of_kept ? live() : kept());
   found.log_is_cut |= of_live.is_cut;
-  found.log_is_garbled |= of_live.is_garbled;
+  found.log_is_garbled |= of_live.is_garbled || is_in_force(garbled_mark());
   return found;
 }
 
@@ -192,7 +193,7 @@ void Disk::set_aside() {
   if (!fs::exists(live())) return;
   if (fs::exists(kept())) {
     if (summarize_log(live()).last <= summarize_log(kept()).last) return discard(live());
-    if (!check_copy(live()).damage.empty()) {
+    if (const Findings found = check_copy(live()); !found.damage.empty() && !found.only_log_is_damaged) {
       // The kept copy may have the only sound version of a value. But it lacks what the live one has acknowledged.
       write(incomplete_mark(), "");
       return discard(live());
@@ -211,6 +212,11 @@ void Disk::begin_joining(uint64_t term, bool log_is_cut) {
   } else {
     remove(incomplete_mark());
   }
+  if (summarize_log(live()).is_garbled || summarize_log(kept()).is_garbled || is_in_force(garbled_mark())) {
+    write(garbled_mark(), "");
+  } else {
+    remove(garbled_mark());
+  }
   set_aside();
   if (abandoned) {
     end_founding();
@@ -221,13 +227,15 @@ void Disk::begin_joining(uint64_t term, bool log_is_cut) {
 }
 
 void Disk::complete_at(uint64_t index) {
-  if (fs::exists(incomplete_mark())) write(incomplete_mark(), absl::StrCat(index, "\n"));
+  for (const fs::path& mark : {incomplete_mark(), garbled_mark()}) {
+    if (fs::exists(mark)) write(mark, absl::StrCat(index, "\n"));
+  }
 }
 
 void Disk::expect_copy() {
   fs::create_directory(live());
   fs::permissions(live(), fs::perms::owner_all);
-  mark_live(kUncomparedMark);
+  mark(live(), kUncomparedMark);
 }
 
 bool Disk::expects_copy() const {
@@ -244,12 +252,12 @@ void Disk::mark_compared() {
 }
 
 void Disk::mark_damaged() {
-  mark_live(kDamageMark);
+  mark(live(), kDamageMark);
 }
 
-void Disk::mark_live(const char* name) {
-  write(live() / name, "");
-  sync_path(live());
+void Disk::mark(const fs::path& copy, const char* name) {
+  write(copy / name, "");
+  sync_path(copy);
 }
 
 void Disk::finish_joining() {
@@ -257,15 +265,24 @@ void Disk::finish_joining() {
   mark_compared();
   retire_kept();
   remove(incomplete_mark());
+  remove(garbled_mark());
 }
 
 void Disk::revive(uint64_t term) {
+  // A log that is cut may only seem the shorter.
+  const bool kept_is_better = fs::exists(kept()) && summarize_log(live()).last <= summarize_log(kept()).last;
+  if (kept_is_better && check_copy(live()).log_is_cut) leave_for_operator(live());
   set_aside();
   const Position last = summarize_log(kept()).last;
   if (last == Position{}) return;
   // Once the loss of a log's end is accepted, the database may have entries that the log lacks. etcd would skip as many
   // new ones, and a joiner that replayed the log would lack their writes.
-  if (store::limit_applied_index(kept() / "member/snap/db", last.index + 1)) pad_log(kept(), term, kEntriesToForgetLog);
+  if (store::limit_applied_index(kept() / "member/snap/db", last.index + 1)) mark(kept(), kUnpaddedMark);
+  if (fs::exists(kept() / kUnpaddedMark)) {
+    pad_log(kept(), term, kEntriesToForgetLog);
+    fs::remove(kept() / kUnpaddedMark);
+    sync_path(kept());
+  }
   commit_whole_log(kept(), term);
   rename(kept(), live());
 }
@@ -278,9 +295,14 @@ void Disk::retire_kept() {
   const bool has_entries = of_kept <= of_live && committed <= of_live.index;
   const bool loss_accepted_since = of_kept != Position{} && branch_of(of_kept.term) != branch_of(of_live.term);
   if (has_entries && !loss_accepted_since) return discard(kept());
-  const fs::path saved = directory_ / absl::StrCat("diverged-", of_kept.term, "-", of_kept.index);
+  leave_for_operator(kept());
+}
+
+void Disk::leave_for_operator(const fs::path& copy) {
+  const Position last = summarize_log(copy).last;
+  const fs::path saved = directory_ / absl::StrCat("diverged-", last.term, "-", last.index);
   discard(saved);
-  rename(kept(), saved);
+  rename(copy, saved);
   log::error(
       "this member's old copy was ahead of the store, which may have lost writes. Delete it once you have checked",
       {{"copy", saved.string()}});

@@ -39,7 +39,7 @@ class Disk {
   uint64_t database_inode() const;
   // These three are as in a Report.
   uint64_t founding_term() const { return read_number(term_file()).value_or(0); }
-  bool incomplete() const;
+  bool incomplete() const { return is_in_force(incomplete_mark()); }
   std::set<uint64_t> replaced_terms() const;
   // These four are of the better copy. Call them only while etcd is stopped.
   LogSummary log() const;
@@ -70,7 +70,8 @@ class Disk {
   void expect_copy();
   bool expects_copy() const;
   void mark_compared();
-  // An incomplete disk is whole once its log has this entry, which is later than any write that it may have lost.
+  // A disk that is incomplete, or whose log was garbled, is whole once its log has this entry, which is later than any
+  // write that it may have lost.
   void complete_at(uint64_t index);
   // Before etcd founds the store: makes the better copy live and wholly committed, in a term no lower than `term`.
   void revive(uint64_t term);
@@ -88,15 +89,19 @@ class Disk {
   std::filesystem::path replaced_file() const { return directory_ / "replaced-terms"; }
   std::filesystem::path commit_file() const { return directory_ / "settled-commit"; }
   std::filesystem::path incomplete_mark() const { return directory_ / "incomplete"; }
+  std::filesystem::path garbled_mark() const { return directory_ / "garbled"; }
   std::filesystem::path discarded() const { return directory_ / "discarded"; }
   // Nothing if the file is missing or corrupt.
   static std::optional<uint64_t> read_number(const std::filesystem::path& file);
   LogSummary log_of(const std::filesystem::path& copy) const;
+  // Such a mark lasts until the log has the entry that complete_at() wrote in it.
+  bool is_in_force(const std::filesystem::path& mark) const;
   void set_aside();
-  // Puts an empty file in the live copy, which it then moves with.
-  void mark_live(const char* name);
+  // Puts an empty file in the copy, which it then moves with.
+  void mark(const std::filesystem::path& copy, const char* name);
   // A kept copy that may hold entries which the store lacks is renamed, and left for an operator.
   void retire_kept();
+  void leave_for_operator(const std::filesystem::path& copy);
   void remove(const std::filesystem::path& file);
   void discard(const std::filesystem::path& copy);
   void write(const std::filesystem::path& file, const std::string& contents);
