@@ -6,11 +6,11 @@ third member's database had yet to take in the erasure. A confirmed key was gone
 **Cause.** That no disk contradicted the copy counted as agreement.
 
 **Fix.** An uncompared copy founds the store only if another disk agrees with it, at a revision that has every erasure which came in the
-snapshot. Those are the ones that no entry of its own log asks for. That disk must itself have been compared, unless every disk agrees. Otherwise
+snapshot. That disk must itself have been compared, unless every disk agrees. Otherwise
 the member waits, and says so. `--accept-data-loss` starts it. The leader's disk is always recent enough, and so is any other that outlived the
 snapshot by 0.1 s and is less than 30 s behind.
 
-**What is left.** [An erasure in its own log can seem to explain the bad one](later-erasure-hides-a-bad-copy.md).
+At first [an erasure in its own log could seem to explain the bad one](later-erasure-hides-a-bad-copy.md).
 
 **Test.** The script of this name, and `MemberRules.AnUncomparedCopyFounds…`.
 

@@ -1,13 +1,16 @@
-# Open: a later erasure hides a bad one in an uncompared copy
+# A later erasure hid a bad one in an uncompared copy
 
-**How it shows.** As in [the bug that was fixed](bad-copy-founds-with-no-witness.md), and a client also erases the very key that the bad
-erasure names. The copy founds the store, and the key that was really erased is back. The author of that fix found it.
+**How it showed.** As in [an earlier bug](bad-copy-founds-with-no-witness.md), and a client also erased the very key that the bad
+erasure named. The copy founded the store, and the key that was really erased was back. The author of that fix found it.
 
-**Cause.** The joiner takes the erasure for one that its own log made, and so asks no other disk to bear it out.
+**Cause.** The joiner took the erasure for one that its own log had made, and so asked no other disk to bear it out.
 
-**What was tried.** That fix. The rest was thought through, and not run. The joiner's disk is the same as if the snapshot had come one revision
-earlier and nothing had gone bad, so no check of it alone can tell. To ask a witness for every erasure would stop most busy stores that lose their
-power and their leader's disk while a member joins, since the databases then lag by different amounts. The third member's log does have the true
-erasure. It could apply its committed entries in memory before it compares, but a mistake in that would call sound disks damaged. That is left to try.
+**Fix.** It no longer guesses which erasures came in the snapshot. A witness must agree with it at a revision that has either all of its erasures,
+or the writes of every entry before its log begins. For that, each disk says up to which committed entry its database is current: the one that it
+claims, and those after it that would write nothing. Indexes are compared only within one founding. No disk is called damaged by this rule.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name, `MemberRules.AWitnessMayLackAnErasure…` and `ReplayTest.ADatabaseIsCurrent…`.
+
+**Cost.** Reports have a new field. A disk that lacks some write of the snapshot, or whose member lacks that field, is no witness if any
+key has been erased since its revision. Before, it was one if the joiner's log named that key. The store then waits for an operator, if it has also
+lost its power and its leader's disk while a member joined.

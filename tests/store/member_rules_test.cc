@@ -330,7 +330,7 @@ TEST(MemberRules, OnlyASoundDiskWithTheSameHistoryContradictsACopy) {
 
 TEST(MemberRules, AnUncomparedCopyFoundsOnlyIfAnotherDiskBearsOutItsErasures) {
   Report self = waiting("a", 4, 10);
-  const KeyDigests keys = {.by_revision = {{6, 60}, {7, 70}, {8, 80}}, .last_copied_erasure = 7};
+  const KeyDigests keys = {.by_revision = {{6, 60}, {7, 70}, {8, 80}}, .last_erasure = 7};
   const Report empty = waiting("c");
   const Report witness = with_keys(waiting("b", 4, 9), 7, 70);
   EXPECT_FALSE(lacks_witness(self, keys, {waiting("b", 4, 9), empty}));
@@ -345,6 +345,25 @@ TEST(MemberRules, AnUncomparedCopyFoundsOnlyIfAnotherDiskBearsOutItsErasures) {
                               with_keys(witness, 7, 71), of("y", witness), uncompared}) {
     EXPECT_TRUE(lacks_witness(self, keys, {other, empty}));
     EXPECT_FALSE(lacks_witness(allowed(self), keys, {other, empty}));
+  }
+}
+
+TEST(MemberRules, AWitnessMayLackAnErasureOnlyIfItHasEveryEntryOfTheSnapshot) {
+  Report self = waiting("a", 4, 30);
+  self.set_uncompared(true);
+  KeyDigests keys = {.by_revision = {{6, 60}, {7, 70}}, .last_erasure = 7};
+  for (const bool log_goes_on : {false, true}) {
+    if (log_goes_on) keys.before_log = {4, 20};
+    for (const uint64_t term : {uint64_t{3}, uint64_t{4}, kTermsPerFounding}) {
+      for (const uint64_t index : {0, 19, 20, 21}) {
+        for (const uint64_t hash : {60, 61}) {
+          Report other = with_keys(waiting("b", term, 25), 6, hash);
+          other.mutable_keys()->set_current_through(index);
+          const bool is_witness = log_goes_on && term < kTermsPerFounding && index >= 20 && hash == 60;
+          EXPECT_EQ(lacks_witness(self, keys, {other, waiting("c")}), !is_witness) << other.ShortDebugString();
+        }
+      }
+    }
   }
 }
 

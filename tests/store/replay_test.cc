@@ -168,6 +168,27 @@ TEST_F(ReplayTest, DatabasesAgreeOnTheirKeysWhateverEachHasCompactedUnlessAnEras
   EXPECT_NE(late.at(shared), bad.at(shared));
 }
 
+TEST_F(ReplayTest, ADatabaseIsCurrentUpToTheNextEntryThatWouldWrite) {
+  commit({.puts = {{"a", "v"}, {"b", "v"}}});
+  const uint64_t erasure = commit({.erases = {{"a"}}});
+  database_with(erasure);
+  commit({.erases = {{"a"}}});
+  commit(create("b"));
+  const uint64_t next_write = commit({.erases = {{"b"}}});
+  commit(create("c"));
+  std::deque<raftpb::Entry> log = member::read_entries(cluster_.disk(0) / "live");
+  const auto keys_from = [&](uint64_t first) {
+    while (log.front().index() < first) log.pop_front();
+    return member::check_against_log(copy_, member::Erasures{copy_.parent_path()}, log, UINT64_MAX).keys;
+  };
+  const member::KeyDigests keys = keys_from(erasure);
+  EXPECT_EQ(keys.current_through, next_write - 1);
+  EXPECT_EQ(keys.last_erasure, keys.newest());
+  EXPECT_EQ(keys.before_log, (member::Position{log.back().term(), erasure - 1}));
+  EXPECT_EQ(keys_from(next_write).current_through, erasure);
+  EXPECT_EQ(keys_from(next_write).before_log, std::nullopt);
+}
+
 TEST_F(ReplayTest, ADatabaseThatWasSentCountsOnlyUntilItIsOvertaken) {
   commit({.puts = {{"vm/2", "v"}}});
   const uint64_t sent_at = commit({.erases = {{"vm/2"}}});

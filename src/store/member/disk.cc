@@ -57,6 +57,9 @@ Findings check_copy(const fs::path& copy) {
     Findings sent = check_against_log(file, Erasures{copy}, log, UINT64_MAX);
     if (!sent.damage.empty() || sent.applied_index > found.applied_index) found = std::move(sent);
   }
+  // A leader may have replaced the entries that this log does not know to be committed.
+  found.keys.current_through =
+      std::min(found.keys.current_through, std::max(summary.commit_index, found.applied_index));
   found.log_is_garbled = summary.is_garbled;
   if (!summary.is_cut) return found;
   return {.damage = copy.string() + " has a record in its log that has gone bad",

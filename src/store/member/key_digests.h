@@ -5,6 +5,8 @@
 #include <map>
 #include <optional>
 
+#include "store/member/write_ahead_log.h"
+
 namespace baton::member {
 
 // A hash of the keys that exist, and of their revisions, at each revision that a database can still be read at.
@@ -18,8 +20,13 @@ struct KeyDigests {
   }
 
   std::map<int64_t, uint64_t> by_revision;
-  // The newest revision with an erasure that no entry of the log asks for, so that it came in a snapshot. 0: none.
-  int64_t last_copied_erasure = 0;
+  // The newest revision with an erasure. 0: none.
+  int64_t last_erasure = 0;
+  // The newest revision has the writes of all entries up to this one.
+  uint64_t current_through = 0;
+  // Whatever a leader's snapshot brought was written by this entry or an earlier one. The term is the log's last.
+  // Nothing if the log does not go on from the database.
+  std::optional<Position> before_log;
 };
 
 }  // namespace baton::member

@@ -28,8 +28,6 @@ using Request = etcdserverpb::InternalRaftRequest;
 using Keys = absl::flat_hash_set<std::string>;
 // The hash of each key's new value, or nothing if it is erased.
 using Writes = absl::btree_map<std::string, std::optional<size_t>>;
-// The end of each range of keys, by its first key.
-using Ranges = absl::btree_map<std::string, std::string>;
 
 // An empty store has this one.
 constexpr int64_t kFirstRevision = 1;
@@ -78,6 +76,7 @@ class History {
       versions.push_back({pair.mod_revision(), erased ? std::nullopt : std::optional{hash_of(pair.value())}});
       if (compared.contains(pair.key())) values_[hash_of(pair.value())] = pair.value();
       newest_ = pair.mod_revision();
+      if (erased) last_erasure_ = newest_;
     });
   }
 
@@ -86,21 +85,7 @@ class History {
   int64_t oldest() const { return std::max(noted_.compacting_to, kFirstRevision); }
   int64_t newest() const { return std::max(newest_, oldest()); }
 
-  int64_t last_erasure_outside(const Ranges& ranges) const {
-    int64_t last = 0;
-    std::string_view covered_until;
-    auto range = ranges.begin();
-    for (const auto& [key, versions] : keys_) {
-      for (; range != ranges.end() && range->first <= key; ++range) {
-        covered_until = std::max<std::string_view>(covered_until, range->second);
-      }
-      if (key < covered_until) continue;
-      for (const Version& version : versions) last = std::max(last, version.value ? 0 : version.revision);
-    }
-    return last;
-  }
-
-  KeyDigests digests(const Ranges& erased_by_log) const {
+  KeyDigests digests() const {
     // At first, how each revision changes the hash.
     std::map<int64_t, uint64_t> hashes = {{oldest(), 0}};
     for (const auto& [key, versions] : keys_) {
@@ -112,7 +97,7 @@ class History {
     }
     uint64_t so_far = 0;
     for (auto& [revision, hash] : hashes) hash = so_far ^= hash;
-    return {std::move(hashes), last_erasure_outside(erased_by_log)};
+    return {std::move(hashes), last_erasure_};
   }
 
   bool writes_nothing(const TxnRequest& transaction, int64_t revision) const {
@@ -197,6 +182,7 @@ class History {
   // By their hashes.
   absl::flat_hash_map<size_t, std::string> values_;
   int64_t newest_ = 0;
+  int64_t last_erasure_ = 0;
 };
 
 // What has to be known of the whole log beforehand.
@@ -217,15 +203,8 @@ struct Outline {
     for (const auto* branch : {&transaction.success(), &transaction.failure()}) {
       for (const RequestOp& each : *branch) {
         if (each.has_request_txn()) add_keys(each.request_txn());
-        if (each.has_request_delete_range()) add_erased(each.request_delete_range());
       }
     }
-  }
-
-  void add_erased(const etcdserverpb::DeleteRangeRequest& request) {
-    std::string end = request.range_end().empty() ? request.key() + '\0' : request.range_end();
-    if (end == std::string_view{"\0", 1}) end = "\xff";
-    erased[request.key()] = std::max(erased[request.key()], end);
   }
 
   // An entry by which the store had reached the revision, as near before `index` as there is one. 0: none.
@@ -237,7 +216,6 @@ struct Outline {
   }
 
   Keys compared;
-  Ranges erased;
   absl::flat_hash_map<int64_t, std::set<uint64_t>> compactions;
   uint64_t alarm_cleared_at = 0;
 };
@@ -288,6 +266,18 @@ uint64_t find_contradiction(const History& history, const std::deque<raftpb::Ent
   return 0;
 }
 
+// The last entry up to which the log would write nothing more to the database.
+uint64_t unchanged_through(const History& history, const std::deque<raftpb::Entry>& log) try {
+  uint64_t index = history.noted().applied_index;
+  for (; index < log.back().index(); ++index) {
+    const Request next = request_in(log[index + 1 - log.front().index()]);
+    if (next.has_lease_revoke() || !history.writes_nothing(next.txn(), history.newest())) break;
+  }
+  return index;
+} catch (const NotUnderstood&) {
+  return history.noted().applied_index;
+}
+
 }  // namespace
 
 Findings check_against_log(const std::filesystem::path& database, Erasures erasures,
@@ -303,8 +293,14 @@ Findings check_against_log(const std::filesystem::path& database, Erasures erasu
   // Otherwise a leader's snapshot has taken the place of this database, or has yet to.
   const bool is_within_log = !log.empty() && applied + 1 >= log.front().index() && applied <= log.back().index();
   const uint64_t entry = is_within_log ? find_contradiction(history, log, outline, erasures) : 0;
-  if (entry == 0) return {.applied_index = applied, .keys = history.digests(outline.erased)};
-  return {absl::StrCat(database.string(), " claims its log up to entry ", applied, ", but contradicts entry ", entry)};
+  if (entry != 0) {
+    return {
+        absl::StrCat(database.string(), " claims its log up to entry ", applied, ", but contradicts entry ", entry)};
+  }
+  KeyDigests keys = history.digests();
+  keys.current_through = is_within_log ? unchanged_through(history, log) : applied;
+  if (is_within_log) keys.before_log = {log.back().term(), log.front().index() - 1};
+  return {.applied_index = applied, .keys = std::move(keys)};
 } catch (const std::runtime_error& error) {
   return {error.what()};
 }

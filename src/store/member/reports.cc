@@ -80,6 +80,7 @@ grpc::Status Reports::GetReport(grpc::ServerContext* context, const GetReportReq
   if (const std::optional<uint64_t> hash = keys_.at(revision)) {
     report->mutable_keys()->set_revision(revision);
     report->mutable_keys()->set_hash(*hash);
+    if (revision == keys_.newest()) report->mutable_keys()->set_current_through(keys_.current_through);
   }
   return grpc::Status::OK;
 }

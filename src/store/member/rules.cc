@@ -196,6 +196,17 @@ bool accepts_loss(const Report& self, const Survey& others) {
   return has_log(self) && (passes_over || count_vouching(self, others) < majority_of(self, others));
 }
 
+// Whether the disk has the copy's keys, at a revision that has every erasure which a leader may have sent. The copy
+// cannot tell those from its own: one that has gone bad may name a key that a later entry erases.
+bool bears_out(const Report& disk, const std::string& cluster_id, const KeyDigests& copy) {
+  const KeyDigest& digest = disk.keys();
+  if (disk.cluster_id() != cluster_id || disk.damaged() || copy.at(digest.revision()) != digest.hash()) return false;
+  // Only within one founding does an index always stand for the same entry.
+  const bool has_snapshot = copy.before_log && digest.current_through() >= copy.before_log->index &&
+                            disk.last_term() / kTermsPerFounding == copy.before_log->term / kTermsPerFounding;
+  return has_snapshot || digest.revision() >= copy.last_erasure;
+}
+
 Obstacle obstacle_among(const Report& self, const Survey& others) {
   if (is_outnumbered(self, others)) return Obstacle::kForeignDisk;
   if (count(others, Report::WAITING) != others.size()) return Obstacle::kNotAllWaiting;
@@ -239,11 +250,7 @@ bool is_contradicted(const Report& self, const KeyDigests& keys, const Survey& o
 
 bool lacks_witness(const Report& self, const KeyDigests& keys, const Survey& others) {
   if (!self.uncompared() || is_allowed(self, others)) return false;
-  const auto agrees = [&](const auto& other) {
-    return other && other->cluster_id() == self.cluster_id() && !other->damaged() &&
-           other->keys().revision() >= keys.last_copied_erasure &&
-           keys.at(other->keys().revision()) == other->keys().hash();
-  };
+  const auto agrees = [&](const auto& other) { return other && bears_out(*other, self.cluster_id(), keys); };
   // Copies that are uncompared may all have come from one leader. But if every disk agrees, that one does too.
   return !std::ranges::all_of(others, agrees) &&
          std::ranges::none_of(others, [&](const auto& other) { return agrees(other) && !other->uncompared(); });
