@@ -367,6 +367,42 @@ TEST(MemberRules, AWitnessMayLackAnErasureOnlyIfItHasEveryEntryOfTheSnapshot) {
   }
 }
 
+TEST(MemberRules, AJoinersOldCopyMustAgreeWithItsNewOneAndSomeSoundCopyMustHaveItsErasures) {
+  const KeyDigests sent = {.by_revision = {{6, 60}, {7, 70}, {8, 80}}, .last_erasure = 7};
+  const Report witness = with_keys(kJoining, 7, 70);
+  std::vector<Report> useless = {
+      kJoining, with_keys(kJoining, 5, 50), of("y", witness), with_keys(kJoining, 6, 60), witness, witness};
+  useless[4].set_damaged(true);
+  useless[5].set_uncompared(true);
+  const KeyDigests before_the_erasure{{{6, 60}}};
+  const KeyDigests after_the_erasure{{{7, 70}}};
+  for (const Report& other : useless) {
+    EXPECT_FALSE(is_borne_out(kJoining, before_the_erasure, sent, {other, std::nullopt}));
+    EXPECT_TRUE(is_borne_out(kJoining, before_the_erasure, sent, {other, witness}));
+    EXPECT_TRUE(is_borne_out(kJoining, after_the_erasure, sent, {other, std::nullopt}));
+  }
+  EXPECT_FALSE(is_borne_out(kJoining, after_the_erasure, sent, {witness, with_keys(kJoining, 8, 81)}));
+  EXPECT_FALSE(is_borne_out(kJoining, after_the_erasure, {}, {witness, witness}));
+  for (const KeyDigests& old_copy :
+       {KeyDigests{}, KeyDigests{{{5, 50}}}, KeyDigests{{{7, 71}}}, KeyDigests{{{9, 90}}}}) {
+    EXPECT_FALSE(is_borne_out(kJoining, old_copy, sent, {witness, witness}));
+  }
+  for (const Report& self : {useless[4], useless[5]}) {
+    EXPECT_FALSE(is_borne_out(self, after_the_erasure, sent, {witness, witness}));
+  }
+}
+
+TEST(MemberRules, AStoreThatWasSeenToHaveOnlyJoinersCountsAsSuchUntilAMemberServes) {
+  const Report led_joiner = report("joiner", Report::JOINING, true);
+  for (const bool before : {false, true}) {
+    for (const Report& other : {waiting("b"), kJoining, led_joiner})
+      EXPECT_TRUE(none_serves({led_joiner, other}, before));
+    for (const Report& other : {kLed, kLeaderless}) EXPECT_FALSE(none_serves({std::nullopt, other}, before));
+    // One that gives up does not answer while it reads its disk.
+    EXPECT_EQ(none_serves({led_joiner, std::nullopt}, before), before);
+  }
+}
+
 TEST(MemberRules, AMemberWhoseEtcdHasFailedJoinsLast) {
   Report failed = waiting("a");
   failed.set_failures(1);

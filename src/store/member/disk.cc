@@ -142,6 +142,10 @@ bool Disk::uncompared() const {
   return log.empty() || log.front().index() > 1;
 }
 
+KeyDigests Disk::live_keys() const {
+  return check_against_log(live_database(), Erasures{live()}, read_entries(live()), UINT64_MAX).keys;
+}
+
 void Disk::set_cluster_id(const std::string& id) {
   if (id != cluster_id()) write(id_file(), id + "\n");
 }

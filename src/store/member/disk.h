@@ -47,6 +47,8 @@ class Disk {
   std::string damage() const { return check().damage; }
   // As in a Report.
   bool uncompared() const;
+  // etcd may be running. None if the database seems damaged, as it can if etcd changes it meanwhile.
+  KeyDigests live_keys() const;
 
   void set_cluster_id(const std::string& id);
   void set_member_count(uint32_t count);

@@ -91,7 +91,7 @@ void Reports::connect(Peer& peer) {
   peer.dialled_at = std::chrono::steady_clock::now();
 }
 
-Survey Reports::survey() {
+Survey Reports::survey(int64_t revision) {
   struct Call {
     grpc::ClientContext context;
     std::unique_ptr<grpc::ClientAsyncResponseReader<Report>> reader;
@@ -99,7 +99,7 @@ Survey Reports::survey() {
     grpc::Status status;
   };
   GetReportRequest request;
-  request.set_revision(keys_.newest());
+  request.set_revision(revision);
   grpc::CompletionQueue queue;
   std::vector<Call> calls(peers_.size());
   for (size_t i = 0; i < calls.size(); ++i) {

@@ -26,12 +26,14 @@ class Reports final : private Member::Service {
   // With nothing, this member seems not to answer.
   void publish(std::optional<Report> report);
 
-  // Those of a waiting member's database, for its reports. Otherwise none.
+  // Those of the database that it had while it waited, for its reports. None once it serves.
   void set_keys(KeyDigests keys);
   const KeyDigests& keys() const { return keys_; }
 
   // Asks all the others at once, and waits a second at most.
-  Survey survey();
+  Survey survey() { return survey(keys_.newest()); }
+  // For their keys at another revision than the newest of keys().
+  Survey survey(int64_t revision);
 
   // In the last survey, some member refused this one's certificate.
   bool is_refused() const;

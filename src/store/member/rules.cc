@@ -256,6 +256,20 @@ bool lacks_witness(const Report& self, const KeyDigests& keys, const Survey& oth
          std::ranges::none_of(others, [&](const auto& other) { return agrees(other) && !other->uncompared(); });
 }
 
+bool is_borne_out(const Report& self, const KeyDigests& old_copy, const KeyDigests& new_copy, const Survey& others) {
+  // Another disk may be the one that sent the copy, and cannot check an erasure that it has compacted away.
+  const std::optional<uint64_t> own = old_copy.at(old_copy.newest());
+  if (self.damaged() || self.uncompared() || !own || own != new_copy.at(old_copy.newest())) return false;
+  bool has_witness = old_copy.newest() >= new_copy.last_erasure;
+  for (const auto& other : others) {
+    if (!other || other->cluster_id() != self.cluster_id() || other->damaged() || other->uncompared()) continue;
+    const std::optional<uint64_t> hash = new_copy.at(other->keys().revision());
+    if (hash && *hash != other->keys().hash()) return false;
+    has_witness = has_witness || bears_out(*other, self.cluster_id(), new_copy);
+  }
+  return has_witness;
+}
+
 bool names_another_cluster(const std::string& disk_id, const std::string& configured_id) {
   const size_t slash = disk_id.find('/');
   return !configured_id.empty() && slash != std::string::npos && disk_id.substr(0, slash) != configured_id;
@@ -342,6 +356,11 @@ std::optional<size_t> join_through(const Report& self, const Survey& others, Dur
       others, [&](const auto& other) { return !other || is_ahead_in_line(*other, self, cluster_id); });
   if (waited < ahead * kTurnPatience) return std::nullopt;
   return led - others.begin();
+}
+
+bool none_serves(const Survey& others, bool none_served) {
+  if (count(others, Report::SERVING) > 0) return false;
+  return none_served || count(others, Report::WAITING) + count(others, Report::JOINING) == others.size();
 }
 
 bool is_taken_out(const std::string& address, const Survey& others) {

@@ -44,6 +44,10 @@ bool is_contradicted(const Report& self, const KeyDigests& keys, const Survey& o
 // erasures in it are right. It then waits for an operator. To pass it over could lose a write that only it has.
 bool lacks_witness(const Report& self, const KeyDigests& keys, const Survey& others);
 
+// For a joiner that finds no member serving: whether old copies, which are at rest, show that its new one is right.
+// `self` and `old_copy` are of the one that it has kept.
+bool is_borne_out(const Report& self, const KeyDigests& old_copy, const KeyDigests& new_copy, const Survey& others);
+
 // Whether a disk's id, which is CLUSTER-ID/RANDOM, names some other cluster. One that names none may be any cluster's.
 bool names_another_cluster(const std::string& disk_id, const std::string& configured_id);
 
@@ -81,6 +85,10 @@ bool unchanged(const Survey& before, const Survey& after);
 
 // For a waiting member: which other to join through, if it is time to. `waited` is how long there has been one.
 std::optional<size_t> join_through(const Report& self, const Survey& others, Duration waited);
+
+// For a waiting member: whether it knows that no other serves, given whether it knew that before. It must not join
+// then: joiners that cannot compare their copies give up in turns, and the store would never be founded.
+bool none_serves(const Survey& others, bool none_served);
 
 // Whether the store serves, and its members have taken this address out of their --members. Its vote would make a
 // quorum that a later founder does not count.

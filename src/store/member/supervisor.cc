@@ -208,7 +208,8 @@ void Supervisor::wait() {
   if (const uint64_t term = term_to_store(*report_, survey)) store_term(term);
   if (should_found(*report_, survey) && !lacks_witness(*report_, reports_.keys(), survey)) return found(survey);
   if (!any_has_leader(survey)) since_ = now();
-  if (const auto through = join_through(*report_, survey, now() - since_)) {
+  none_serves_ = none_serves(survey, none_serves_);
+  if (const auto through = join_through(*report_, survey, now() - since_); through && !none_serves_) {
     adopt_revocations(survey);
     return join(members_.others[*through], *survey[*through]);
   }
@@ -343,7 +344,6 @@ void Supervisor::start_etcd(const std::vector<std::string>& peer_urls) {
   // A joiner lets clients in once its copy has been compared.
   open_to_clients_ = !disk_.expects_copy() && redundant_enough(peer_urls.size() + 1, members_.size());
   certify_etcd();
-  reports_.set_keys({});
   std::vector<std::string> command = etcd_command(settings_, members_.self, disk_, peer_urls);
   Revoked refused = revoked_;
   refused.insert(adopted_.begin(), adopted_.end());
@@ -433,6 +433,7 @@ bool Supervisor::finish_joining() {
     if (!compare_with_others()) return false;
   }
   disk_.finish_joining();
+  reports_.set_keys({});
   enter(Report::SERVING);
   check_database_at_ = now() + kCheckDatabaseEvery;
   return true;
@@ -449,7 +450,7 @@ void Supervisor::compare_if_replaced() {
 }
 
 // The record of an erasure has no checksum, and may have gone bad in the leader's file before it was sent here. Throws
-// if this copy differs, and is false if no member that serves could be asked.
+// if this copy differs, and is false if neither a member that serves nor the old copies bear it out.
 bool Supervisor::compare_with_others() {
   const Survey survey = reports_.survey();
   bool any_serves = false;
@@ -465,9 +466,17 @@ bool Supervisor::compare_with_others() {
       log::warning("cannot compare copies", {{"member", members_.others[i].name}, {"error", error.what()}});
     }
   }
-  if (!differs) return !any_serves && !disk_.uncompared();
+  if (!differs) return !any_serves && (!disk_.uncompared() || compare_with_old_copies());
   disk_.mark_damaged();
   throw std::runtime_error("the copy that this member was sent is not sound: it has other keys than the store");
+}
+
+bool Supervisor::compare_with_old_copies() {
+  if (reports_.keys().newest() == 0) return false;
+  const KeyDigests keys = disk_.live_keys();
+  if (!is_borne_out(*report_, reports_.keys(), keys, reports_.survey(keys.newest()))) return false;
+  log::info("no member serves, but the old copies agree with the one that this member was sent");
+  return true;
 }
 
 // Three members of five have a quorum of two. With a fourth on the list, even one that is down, a write needs all

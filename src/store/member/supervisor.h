@@ -48,6 +48,7 @@ class Supervisor {
   bool finish_joining();
   void compare_if_replaced();
   bool compare_with_others();
+  bool compare_with_old_copies();
   void keep_quorum_large(const etcdserverpb::StatusResponse& status);
   void check_database();
   std::vector<std::string> all_peer_urls() const;
@@ -84,6 +85,7 @@ class Supervisor {
   // the end.
   Duration start_patience_ = 20s;
   bool asking_to_join_ = false;
+  bool none_serves_ = false;
   Time started_at_;
   uint32_t failures_ = 0;
   // A member whose etcd keeps failing is unfit until then, so that the others can go ahead without it.

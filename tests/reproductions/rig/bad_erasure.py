@@ -95,6 +95,27 @@ class BadErasure(Stores):
         assert ended, "the store neither serves nor says that it waits"
         return None if waits() else joiner
 
+    def two_join_unchecked(self):
+        """store-0 and then store-1 catch up, and their supervisors are left paused. key-2 is erased while the first is down."""
+        assert wait(lambda: all(self.log(member, '"message":"serving"') for member in MEMBERS), 60)
+        self.cut_power("controller-0")
+        self.put_keys("store-0", 10200)
+        time.sleep(1)
+        self.cut_power("store-0")
+        assert self.ask("store-1", "KV/DeleteRange", pb(f1="key-2"))
+        assert wait(lambda: ERASURE in open(self.data("store-1") + "/live/member/snap/db", "rb").read(), 30)
+        for member in MEMBERS[:2]:
+            if member != "store-0":
+                self.cut_power(member)
+            self.start(member)
+            deadline = time.monotonic() + 60
+            while not self.etcd_pid(member):
+                assert time.monotonic() < deadline, "the member has not joined"
+                time.sleep(0.001)
+            os.kill(self.program(member)["pid"], signal.SIGSTOP)
+            self.await_members()
+            time.sleep(1)
+
     def has(self, member, key, value):
         return value in self.ask(member, "KV/Range", pb(f1=key))
 
