@@ -259,6 +259,28 @@ TEST_F(ReplayTest, ABadBitInTheLogIsDamageAndAWriteThatWasTornIsNot) {
   EXPECT_TRUE(summary_of(std::string{log}.replace(sector, 512, 512, 'g')).is_cut);
 }
 
+TEST_F(ReplayTest, ALastRecordThatIsBadMayHaveBeenTornOnlyIfItFillsASector) {
+  commit(create("small"));
+  commit({.puts = {{"large", std::string(1500, 'v')}}});
+  cluster_.kill_all();
+  const std::filesystem::path segment = cluster_.disk(0) / "live/member/wal/0000000000000000-0000000000000000.wal";
+  std::filesystem::resize_file(segment, 16384);
+  const std::string log = security::read_file(segment);
+  for (const std::string key : {"small", "large"}) {
+    size_t end = 0;
+    while (end <= log.find(key)) {
+      const uint32_t size = boost::endian::load_little_u32(reinterpret_cast<const unsigned char*>(&log.at(end)));
+      end += 8 + size + -size % 8;
+    }
+    std::string bad = log.substr(0, end);
+    bad.at(log.find(key)) ^= 1;
+    security::replace_file(segment, bad, security::kPrivate);
+    const member::LogSummary summary = member::summarize_log(cluster_.disk(0) / "live");
+    EXPECT_EQ(summary.is_cut, key == "small");
+    EXPECT_EQ(summary.is_garbled, key == "large");
+  }
+}
+
 // Few keys and values, so that entries conflict and repeat each other.
 TEST(Replay, NoDatabaseContradictsItsLogWheneverItsMemberIsKilled) {
   Cluster cluster{3};

@@ -130,8 +130,8 @@ std::string written_after(const Tail& tail) {
 
 enum class End { kWholeOrTorn, kGarbled, kCut };
 
-// A power cut leaves a part of the bad frame unwritten, or fills sectors with garbage. So if the frame is all there and
-// nothing follows, or a whole one does, it has gone bad since.
+// A power cut leaves a part of the bad frame unwritten, or fills sectors with garbage. So it has gone bad since if a
+// whole frame follows, or if nothing does and it is all there, with no sector of its own that could be the garbage.
 End end_of(const Tail& tail) {
   const std::string written = written_after(tail);
   End end = End::kWholeOrTorn;
@@ -141,7 +141,8 @@ End end_of(const Tail& tail) {
     const uint64_t size = size_in(header);
     if (size == 0 || at + sizeof header + size > written.size()) continue;
     if (at == 0) {
-      if (sizeof header + size == written.size()) return End::kCut;
+      const bool has_own_sector = (tail.offset + written.size()) / kSector > tail.offset / kSector + 1;
+      if (sizeof header + size == written.size() && !has_own_sector) return End::kCut;
       end = End::kGarbled;
       continue;
     }
