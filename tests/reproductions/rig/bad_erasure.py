@@ -95,7 +95,7 @@ class BadErasure(Stores):
         assert ended, "the store neither serves nor says that it waits"
         return None if waits() else joiner
 
-    def two_join_unchecked(self):
+    def two_join_unchecked(self, with_empty_disks=False):
         """store-0 and then store-1 catch up, and their supervisors are left paused. key-2 is erased while the first is down."""
         assert wait(lambda: all(self.log(member, '"message":"serving"') for member in MEMBERS), 60)
         self.cut_power("controller-0")
@@ -107,6 +107,8 @@ class BadErasure(Stores):
         for member in MEMBERS[:2]:
             if member != "store-0":
                 self.cut_power(member)
+            if with_empty_disks:
+                shutil.rmtree(self.data(member))
             self.start(member)
             deadline = time.monotonic() + 60
             while not self.etcd_pid(member):
