@@ -21,3 +21,13 @@ The round's first list of bugs ended with suspicions that nobody had reproduced.
 | Listing the pages of a 2 TiB VM holds other pauses for 90 ms | Not tried. It is within the usual budget, and [the limits](../docs/limits.md) say so |
 | A pause that cannot fit a contested link runs to its deadline | Not tried by itself; see [easy VMs beside a long queue](bugs/easy-vms-starve-beside-a-long-queue.md) |
 | Audit seed 73313 left two given-up copies and no record | Not traced, since its record is gone. [Such copies no longer block each other](bugs/two-paused-copies-block-each-other.md) |
+
+The reviews of the store left leads too.
+
+| Lead | Result |
+| --- | --- |
+| An accepted loss starts from a disk's older copy | [Fixed](bugs/accepted-loss-starts-from-the-older-copy.md) |
+| A garbled disk vouches before it has caught up | [Fixed](bugs/garbled-disk-vouches-before-it-has-caught-up.md) |
+| A power cut leaves a log half padded | [Fixed](bugs/half-padded-log-keeps-joiners-out.md) |
+| The only member that lists a revocation is replaced without its file, and the others take that for a lifting | True by reading, and left. The line is then in no file, which is what a lifting is. To hold on to it would keep nobody out, since the new member would let that certificate in; to pass it on would make it [one that cannot be lifted](bugs/lifted-revocation-lives-on-in-a-joiner.md). The runbook has every member list it |
+| A new machine without the file takes over a stolen member's list, and removes sound members | Not so, by reading: [a member removes others by its own file alone](bugs/joiner-removes-a-member-with-a-new-certificate.md). A thief who still answers at a member's address can have that machine's etcd refuse sound ones, until the file is copied there as the runbook says. That was not run, and is left |

@@ -24,7 +24,10 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
   even if the third member had yet to get its first ([why](bugs/power-loss-test-left-one-copy-of-three.md)).
 - A disk whose log has gone bad counts as a lost one, so a store of three that loses another waits for `--accept-data-loss`.
   So does one whose log ends in garbage, in a store of one or beside a lost disk. So can a store that loses its power and its
-  leader's disk while a member joins.
+  leader's disk while a member joins, if the third disk lacks a write that the joiner was sent. A store whose members are all joiners, with
+  no old copies to go by, is down for 20 s or more.
+- A backup reads back the keys that were erased in the last minute. While values from before checksums remain, each check of a member
+  reads up to 16 of them from the others.
 - A guest that needs more than 600 ms of throttling no longer moves, unless `--max-guest-loss` allows it.
 - A pause that needs over half its budget, or whose round trip is over a tenth of it, has both hosts' links to itself until its
   grant. Drains on such paths are slower, by a round trip or two for each VM.

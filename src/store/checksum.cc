@@ -5,12 +5,19 @@
 
 #include <boost/endian/buffers.hpp>
 
+#include "base/units.h"
+#include "etcd/etcdserver/etcdserverpb/rpc.grpc.pb.h"
+#include "security/grpc_clock.h"
+
 namespace baton::store {
 namespace {
 
 constexpr std::string_view kMark{"\0\0\xba\x70", 4};
 using Hash = boost::endian::little_uint64_buf_t;
 constexpr size_t kTrailerSize = kMark.size() + sizeof(Hash);
+// Each costs a call to every other member, at each check of a store that an earlier version wrote to.
+constexpr size_t kMostUnchecked = 16;
+constexpr Duration kAnswerTimeout = 2s;
 
 Hash hash_of(std::string_view key, std::string_view value) {
   return Hash{XXH3_64bits_withSeed(value.data(), value.size(), XXH3_64bits(key.data(), key.size()))};
@@ -40,6 +47,30 @@ Checksum checksum_in(std::string_view key, std::string_view stored) {
 std::string without_checksum(std::string_view key, std::string stored) {
   if (checksum_in(key, stored) == Checksum::kRight) stored.resize(stored.size() - kTrailerSize);
   return stored;
+}
+
+bool UncheckedValues::note(const mvccpb::KeyValue& pair) {
+  if (pair.value().size() < kTrailerSize || checksum_in(pair.key(), pair.value()) != Checksum::kAbsent) return false;
+  writes_.push_back({pair.key(), pair.mod_revision()});
+  if (writes_.size() > kMostUnchecked) writes_.pop_front();
+  return true;
+}
+
+bool UncheckedValues::have_checksums_at(const std::shared_ptr<grpc::Channel>& member) const {
+  for (const Write& write : writes_) {
+    grpc::ClientContext context;
+    context.set_deadline(security::deadline_in(kAnswerTimeout));
+    etcdserverpb::RangeRequest request;
+    request.set_key(write.key);
+    request.set_serializable(true);
+    etcdserverpb::RangeResponse response;
+    if (!etcdserverpb::KV::Stub{member}.Range(&context, request, &response).ok()) return false;
+    for (const mvccpb::KeyValue& pair : response.kvs()) {
+      if (pair.mod_revision() == write.revision && checksum_in(pair.key(), pair.value()) == Checksum::kRight)
+        return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace baton::store

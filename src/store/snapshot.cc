@@ -20,6 +20,7 @@ namespace {
 // How long one member may be silent before the next is asked. It doubles with each round.
 constexpr Duration kFirstSilence = 3s;
 constexpr Duration kBetweenRounds = 100ms;
+constexpr int kKeysInQuestion = 1000;
 
 // A read that goes through the leader. Once it is answered, this member has every write that was confirmed before.
 bool is_current(const std::shared_ptr<grpc::Channel>& member, Duration silence) {
@@ -71,16 +72,56 @@ Descriptor unnamed_file(const std::filesystem::path& directory) {
   return file;
 }
 
-std::map<std::string, std::string> replay(const Descriptor& file) {
+struct Replayed {
   std::map<std::string, std::string> values;
+  int64_t revision = 0;
+  // The revision of each key's last erasure.
+  std::map<std::string, int64_t> erasures;
+  UncheckedValues unchecked;
+};
+
+Replayed replay(const Descriptor& file) {
+  Replayed replayed;
   read_database("/proc/self/fd/" + std::to_string(file.get()), [&](mvccpb::KeyValue& pair, bool erased) {
+    replayed.revision = pair.mod_revision();
     if (erased) {
-      values.erase(pair.key());
+      replayed.values.erase(pair.key());
+      replayed.erasures[pair.key()] = pair.mod_revision();
     } else {
-      values[pair.key()] = without_checksum(pair.key(), std::move(*pair.mutable_value()));
+      replayed.unchecked.note(pair);
+      replayed.values[pair.key()] = without_checksum(pair.key(), std::move(*pair.mutable_value()));
     }
   });
-  return values;
+  return replayed;
+}
+
+// The record of an erasure has no checksum, but the member's index in memory knows which keys exist. So this throws
+// std::runtime_error if a key has outlived its erasure there, as of `revision` (0: now). False if it gets no answer.
+bool check_erasures(const Replayed& replayed, const std::shared_ptr<grpc::Channel>& member, int64_t revision,
+                    Duration silence) {
+  for (auto next = replayed.erasures.begin(); next != replayed.erasures.end();) {
+    etcdserverpb::TxnRequest request;
+    for (; next != replayed.erasures.end() && request.success_size() < kKeysInQuestion; ++next) {
+      etcdserverpb::RangeRequest& range = *request.add_success()->mutable_request_range();
+      range.set_key(next->first);
+      range.set_revision(revision);
+      range.set_keys_only(true);
+      range.set_serializable(true);
+    }
+    grpc::ClientContext context;
+    context.set_deadline(security::deadline_in(silence));
+    etcdserverpb::TxnResponse response;
+    if (!etcdserverpb::KV::Stub{member}.Txn(&context, request, &response).ok()) return false;
+    for (const etcdserverpb::ResponseOp& part : response.responses()) {
+      for (const mvccpb::KeyValue& pair : part.response_range().kvs()) {
+        const auto erasure = replayed.erasures.find(pair.key());
+        if (erasure != replayed.erasures.end() && pair.create_revision() < erasure->second) {
+          throw std::runtime_error("an erasure names a key that exists");
+        }
+      }
+    }
+  }
+  return true;
 }
 
 }  // namespace
@@ -97,7 +138,19 @@ std::map<std::string, std::string> read_snapshot(const EtcdStore::Options& optio
       const Descriptor file = unnamed_file(scratch);
       if (!download(member, file.get(), silence)) continue;
       try {
-        return replay(file);
+        Replayed replayed = replay(file);
+        // The snapshot's revision may have been compacted since.
+        if (!check_erasures(replayed, member, replayed.revision, silence) &&
+            !check_erasures(replayed, member, 0, silence)) {
+          continue;
+        }
+        for (const std::string& other : options.members) {
+          if (other == address || replayed.unchecked.newest() == 0) continue;
+          if (replayed.unchecked.have_checksums_at(security::connect(other, security::kStoreName, credentials))) {
+            throw std::runtime_error("a value lacks the checksum that it has at " + other);
+          }
+        }
+        return std::move(replayed.values);
       } catch (const std::runtime_error& error) {
         damage = "the store's member " + address + " has sent a damaged database: " + error.what();
       }

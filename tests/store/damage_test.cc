@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <fstream>
+#include <sstream>
 
 #include "etcd/etcdserver/etcdserverpb/rpc.grpc.pb.h"
 #include "security/files.h"
@@ -39,6 +40,16 @@ void spoil(const fs::path& database) {
   std::fstream file{database, std::ios::in | std::ios::out | std::ios::binary};
   for (size_t at = contents.find(kValue); at != std::string::npos; at = contents.find(kValue, at + 1)) {
     file.seekp(static_cast<std::streamoff>(at)).put('A');
+  }
+}
+
+// As a sector of zeros would, this leaves neither the value's end nor any of its checksum.
+void wipe_checksum(const fs::path& database, const std::string& key) {
+  const std::string stored = with_checksum(key, kValue);
+  const std::string contents = security::read_file(database);
+  std::fstream file{database, std::ios::in | std::ios::out | std::ios::binary};
+  for (size_t at = contents.find(stored); at != std::string::npos; at = contents.find(stored, at + 1)) {
+    file.seekp(static_cast<std::streamoff>(at + 1)) << std::string(stored.size() - 1, '\0');
   }
 }
 
@@ -106,6 +117,53 @@ TEST_F(DamageTest, ALeaderThatGoesBadServesNoWrongValueAndIsRebuilt) {
   EXPECT_EQ(read_snapshot(cluster_.options(), cluster_.certificates(), 2min).at("key"), kValue);
   EXPECT_EQ(read(), kValue);
   await_repair(leader.value_or(0));
+}
+
+TEST_F(DamageTest, AValueThatLosesItsWholeChecksumIsNeitherBackedUpNorKept) {
+  const fs::path database = database_of(cluster_, 0);
+  wipe_checksum(database, "key");
+  EXPECT_EQ(read_snapshot(cluster_.options(), cluster_.certificates(), 2min).at("key"), kValue);
+  const auto is_repaired = [&] {
+    std::ostringstream contents;
+    contents << std::ifstream{database}.rdbuf();
+    return contents.view().find(with_checksum("key", kValue)) != std::string_view::npos;
+  };
+  EXPECT_TRUE(client_.run_until(is_repaired, 100ms));
+}
+
+TEST_F(DamageTest, AValueThatHadAChecksumAtTheLastCheckMustStillHaveOne) {
+  cluster_.kill_all();
+  const fs::path database = database_of(cluster_, 0);
+  const auto check = [&] {
+    member::Erasures erasures{cluster_.certificates()};
+    erasures.read(database, [](auto&&...) {});
+    erasures.save();
+  };
+  check();
+  wipe_checksum(database, "key");
+  EXPECT_THROW(check(), std::runtime_error);
+  // An earlier version may have written a value that has had none from the first.
+  fs::remove(cluster_.certificates() / "erasures");
+  check();
+  EXPECT_NO_THROW(check());
+}
+
+TEST_F(DamageTest, ABackupHasEveryKeyThatWasPutBackAndNoneThatADamagedErasureBringsBack) {
+  client_.commit({.erases = {{"vm/123"}, {"vm/500"}}});
+  client_.commit({.puts = {{"vm/500", "again"}, {"last", "v"}}});
+  ASSERT_TRUE(client_.run_until([&] { return holds(database_of(cluster_, 0), "last"); }, 50ms));
+  const std::string contents = security::read_file(database_of(cluster_, 0));
+  const std::string erasure = "t\n\6vm/123";
+  {
+    std::fstream file{database_of(cluster_, 0), std::ios::in | std::ios::out | std::ios::binary};
+    for (size_t at = contents.find(erasure); at != std::string::npos; at = contents.find(erasure, at + 1)) {
+      file.seekp(static_cast<std::streamoff>(at + erasure.size() - 1)).put('2');
+    }
+  }
+  const auto values = read_snapshot(cluster_.options(), cluster_.certificates(), 2min);
+  EXPECT_TRUE(values.contains("vm/122"));
+  EXPECT_FALSE(values.contains("vm/123"));
+  EXPECT_EQ(values.at("vm/500"), "again");
 }
 
 TEST_F(DamageTest, ADamagedErasureBringsNoKeyBack) {

@@ -44,7 +44,7 @@ void sync_path(const fs::path& path) {
 // Beside its database, a copy may have one that a leader has sent and that etcd has yet to switch to. Its name is the
 // index that it stands for. etcd never switches to one that its own database has overtaken, but leaves it for a while.
 Findings check_copy(const fs::path& copy) {
-  if (fs::exists(copy / kDamageMark)) return {copy.string() + " has other keys than the rest of the store"};
+  if (fs::exists(copy / kDamageMark)) return {copy.string() + " has other keys or values than the rest of the store"};
   const LogSummary summary = summarize_log(copy);
   const std::deque<raftpb::Entry> log = read_entries(copy);
   Findings found = check_against_log(copy / "member/snap/db", Erasures{copy}, log, summary.last.index);

@@ -428,7 +428,7 @@ void Supervisor::on_status(const etcdserverpb::StatusResponse& status) {
 bool Supervisor::finish_joining() {
   database_inode_ = disk_.database_inode();
   if (report_->state() == Report::JOINING) {
-    const std::string damage = admin_->find_damage(disk_);
+    const std::string damage = damage_in(admin_->find_damage(disk_));
     if (!damage.empty()) throw std::runtime_error("the copy that this member was sent is not sound: " + damage);
     if (!compare_with_others()) return false;
   }
@@ -498,9 +498,22 @@ void Supervisor::check_database() {
     check_database_at_ = now();
     damage_ = std::async(std::launch::async, [this] { return admin_->find_damage(disk_); });
   } else if (damage_.wait_for(0s) == std::future_status::ready) {
-    if (const std::string damage = damage_.get(); !damage.empty()) throw std::runtime_error(damage);
+    if (const std::string damage = damage_in(damage_.get()); !damage.empty()) throw std::runtime_error(damage);
     check_database_at_ = now() + std::max<Duration>(kCheckDatabaseEvery, kRestPerCheck * (now() - check_database_at_));
   }
+}
+
+// Only another member can tell a value that has lost its checksum, before any check saw it, from one that had none.
+std::string Supervisor::damage_in(const EtcdAdmin::Check& check) {
+  if (check.unchecked.newest() == 0) return check.damage;
+  const Survey survey = reports_.survey();
+  for (size_t i = 0; i < survey.size(); ++i) {
+    if (!survey[i] || survey[i]->state() != Report::SERVING) continue;
+    if (!EtcdAdmin{members_.others[i].for_clients(), credentials_}.has_checksums_of(check.unchecked)) continue;
+    disk_.mark_damaged();
+    return "the database is damaged: a value lacks the checksum that it has at " + members_.others[i].name;
+  }
+  return "";
 }
 
 // True if the list has changed.

@@ -51,6 +51,7 @@ class Supervisor {
   bool compare_with_old_copies();
   void keep_quorum_large(const etcdserverpb::StatusResponse& status);
   void check_database();
+  std::string damage_in(const EtcdAdmin::Check& check);
   std::vector<std::string> all_peer_urls() const;
   void stop_etcd();
   bool follow_revocations();
@@ -103,7 +104,7 @@ class Supervisor {
   std::optional<EtcdProcess> etcd_;
   std::optional<EtcdAdmin> admin_;
   // A check of the live database, while one is under way. It uses `admin_`.
-  std::future<std::string> damage_;
+  std::future<EtcdAdmin::Check> damage_;
   bool open_to_clients_ = false;
   security::Edition certificates_edition_;
   Time certify_at_;
