@@ -168,6 +168,27 @@ TEST_F(ReplayTest, DatabasesAgreeOnTheirKeysWhateverEachHasCompactedUnlessAnEras
   EXPECT_NE(late.at(shared), bad.at(shared));
 }
 
+TEST_F(ReplayTest, ADatabaseIsCurrentUpToTheNextEntryThatWouldWrite) {
+  commit({.puts = {{"a", "v"}, {"b", "v"}}});
+  const uint64_t erasure = commit({.erases = {{"a"}}});
+  database_with(erasure);
+  commit({.erases = {{"a"}}});
+  commit(create("b"));
+  const uint64_t next_write = commit({.erases = {{"b"}}});
+  commit(create("c"));
+  std::deque<raftpb::Entry> log = member::read_entries(cluster_.disk(0) / "live");
+  const auto keys_from = [&](uint64_t first) {
+    while (log.front().index() < first) log.pop_front();
+    return member::check_against_log(copy_, member::Erasures{copy_.parent_path()}, log, UINT64_MAX).keys;
+  };
+  const member::KeyDigests keys = keys_from(erasure);
+  EXPECT_EQ(keys.current_through, next_write - 1);
+  EXPECT_EQ(keys.last_erasure, keys.newest());
+  EXPECT_EQ(keys.before_log, (member::Position{log.back().term(), erasure - 1}));
+  EXPECT_EQ(keys_from(next_write).current_through, erasure);
+  EXPECT_EQ(keys_from(next_write).before_log, std::nullopt);
+}
+
 TEST_F(ReplayTest, ADatabaseThatWasSentCountsOnlyUntilItIsOvertaken) {
   commit({.puts = {{"vm/2", "v"}}});
   const uint64_t sent_at = commit({.erases = {{"vm/2"}}});
@@ -236,6 +257,28 @@ TEST_F(ReplayTest, ABadBitInTheLogIsDamageAndAWriteThatWasTornIsNot) {
   EXPECT_TRUE(garbled.is_garbled);
   EXPECT_FALSE(garbled.is_cut);
   EXPECT_TRUE(summary_of(std::string{log}.replace(sector, 512, 512, 'g')).is_cut);
+}
+
+TEST_F(ReplayTest, ALastRecordThatIsBadMayHaveBeenTornOnlyIfItFillsASector) {
+  commit(create("small"));
+  commit({.puts = {{"large", std::string(1500, 'v')}}});
+  cluster_.kill_all();
+  const std::filesystem::path segment = cluster_.disk(0) / "live/member/wal/0000000000000000-0000000000000000.wal";
+  std::filesystem::resize_file(segment, 16384);
+  const std::string log = security::read_file(segment);
+  for (const std::string key : {"small", "large"}) {
+    size_t end = 0;
+    while (end <= log.find(key)) {
+      const uint32_t size = boost::endian::load_little_u32(reinterpret_cast<const unsigned char*>(&log.at(end)));
+      end += 8 + size + -size % 8;
+    }
+    std::string bad = log.substr(0, end);
+    bad.at(log.find(key)) ^= 1;
+    security::replace_file(segment, bad, security::kPrivate);
+    const member::LogSummary summary = member::summarize_log(cluster_.disk(0) / "live");
+    EXPECT_EQ(summary.is_cut, key == "small");
+    EXPECT_EQ(summary.is_garbled, key == "large");
+  }
 }
 
 // Few keys and values, so that entries conflict and repeat each other.

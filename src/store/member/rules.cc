@@ -196,6 +196,17 @@ bool accepts_loss(const Report& self, const Survey& others) {
   return has_log(self) && (passes_over || count_vouching(self, others) < majority_of(self, others));
 }
 
+// Whether the disk has the copy's keys, at a revision that has every erasure which a leader may have sent. The copy
+// cannot tell those from its own: one that has gone bad may name a key that a later entry erases.
+bool bears_out(const Report& disk, const std::string& cluster_id, const KeyDigests& copy) {
+  const KeyDigest& digest = disk.keys();
+  if (disk.cluster_id() != cluster_id || disk.damaged() || copy.at(digest.revision()) != digest.hash()) return false;
+  // Only within one founding does an index always stand for the same entry.
+  const bool has_snapshot = copy.before_log && digest.current_through() >= copy.before_log->index &&
+                            disk.last_term() / kTermsPerFounding == copy.before_log->term / kTermsPerFounding;
+  return has_snapshot || digest.revision() >= copy.last_erasure;
+}
+
 Obstacle obstacle_among(const Report& self, const Survey& others) {
   if (is_outnumbered(self, others)) return Obstacle::kForeignDisk;
   if (count(others, Report::WAITING) != others.size()) return Obstacle::kNotAllWaiting;
@@ -239,14 +250,24 @@ bool is_contradicted(const Report& self, const KeyDigests& keys, const Survey& o
 
 bool lacks_witness(const Report& self, const KeyDigests& keys, const Survey& others) {
   if (!self.uncompared() || is_allowed(self, others)) return false;
-  const auto agrees = [&](const auto& other) {
-    return other && other->cluster_id() == self.cluster_id() && !other->damaged() &&
-           other->keys().revision() >= keys.last_copied_erasure &&
-           keys.at(other->keys().revision()) == other->keys().hash();
-  };
+  const auto agrees = [&](const auto& other) { return other && bears_out(*other, self.cluster_id(), keys); };
   // Copies that are uncompared may all have come from one leader. But if every disk agrees, that one does too.
   return !std::ranges::all_of(others, agrees) &&
          std::ranges::none_of(others, [&](const auto& other) { return agrees(other) && !other->uncompared(); });
+}
+
+bool is_borne_out(const Report& self, const KeyDigests& old_copy, const KeyDigests& new_copy, const Survey& others) {
+  // Another disk may be the one that sent the copy, and cannot check an erasure that it has compacted away.
+  const std::optional<uint64_t> own = old_copy.at(old_copy.newest());
+  if (self.damaged() || self.uncompared() || !own || own != new_copy.at(old_copy.newest())) return false;
+  bool has_witness = old_copy.newest() >= new_copy.last_erasure;
+  for (const auto& other : others) {
+    if (!other || other->cluster_id() != self.cluster_id() || other->damaged() || other->uncompared()) continue;
+    const std::optional<uint64_t> hash = new_copy.at(other->keys().revision());
+    if (hash && *hash != other->keys().hash()) return false;
+    has_witness = has_witness || bears_out(*other, self.cluster_id(), new_copy);
+  }
+  return has_witness;
 }
 
 bool names_another_cluster(const std::string& disk_id, const std::string& configured_id) {
@@ -335,6 +356,11 @@ std::optional<size_t> join_through(const Report& self, const Survey& others, Dur
       others, [&](const auto& other) { return !other || is_ahead_in_line(*other, self, cluster_id); });
   if (waited < ahead * kTurnPatience) return std::nullopt;
   return led - others.begin();
+}
+
+bool none_serves(const Survey& others, bool none_served) {
+  if (count(others, Report::SERVING) > 0) return false;
+  return none_served || count(others, Report::WAITING) + count(others, Report::JOINING) == others.size();
 }
 
 bool is_taken_out(const std::string& address, const Survey& others) {

@@ -208,7 +208,8 @@ void Supervisor::wait() {
   if (const uint64_t term = term_to_store(*report_, survey)) store_term(term);
   if (should_found(*report_, survey) && !lacks_witness(*report_, reports_.keys(), survey)) return found(survey);
   if (!any_has_leader(survey)) since_ = now();
-  if (const auto through = join_through(*report_, survey, now() - since_)) {
+  none_serves_ = none_serves(survey, none_serves_);
+  if (const auto through = join_through(*report_, survey, now() - since_); through && !none_serves_) {
     adopt_revocations(survey);
     return join(members_.others[*through], *survey[*through]);
   }
@@ -343,7 +344,6 @@ void Supervisor::start_etcd(const std::vector<std::string>& peer_urls) {
   // A joiner lets clients in once its copy has been compared.
   open_to_clients_ = !disk_.expects_copy() && redundant_enough(peer_urls.size() + 1, members_.size());
   certify_etcd();
-  reports_.set_keys({});
   std::vector<std::string> command = etcd_command(settings_, members_.self, disk_, peer_urls);
   Revoked refused = revoked_;
   refused.insert(adopted_.begin(), adopted_.end());
@@ -428,11 +428,12 @@ void Supervisor::on_status(const etcdserverpb::StatusResponse& status) {
 bool Supervisor::finish_joining() {
   database_inode_ = disk_.database_inode();
   if (report_->state() == Report::JOINING) {
-    const std::string damage = admin_->find_damage(disk_);
+    const std::string damage = damage_in(admin_->find_damage(disk_));
     if (!damage.empty()) throw std::runtime_error("the copy that this member was sent is not sound: " + damage);
     if (!compare_with_others()) return false;
   }
   disk_.finish_joining();
+  reports_.set_keys({});
   enter(Report::SERVING);
   check_database_at_ = now() + kCheckDatabaseEvery;
   return true;
@@ -449,7 +450,7 @@ void Supervisor::compare_if_replaced() {
 }
 
 // The record of an erasure has no checksum, and may have gone bad in the leader's file before it was sent here. Throws
-// if this copy differs, and is false if no member that serves could be asked.
+// if this copy differs, and is false if neither a member that serves nor the old copies bear it out.
 bool Supervisor::compare_with_others() {
   const Survey survey = reports_.survey();
   bool any_serves = false;
@@ -465,9 +466,17 @@ bool Supervisor::compare_with_others() {
       log::warning("cannot compare copies", {{"member", members_.others[i].name}, {"error", error.what()}});
     }
   }
-  if (!differs) return !any_serves && !disk_.uncompared();
+  if (!differs) return !any_serves && (!disk_.uncompared() || compare_with_old_copies());
   disk_.mark_damaged();
   throw std::runtime_error("the copy that this member was sent is not sound: it has other keys than the store");
+}
+
+bool Supervisor::compare_with_old_copies() {
+  if (reports_.keys().newest() == 0) return false;
+  const KeyDigests keys = disk_.live_keys();
+  if (!is_borne_out(*report_, reports_.keys(), keys, reports_.survey(keys.newest()))) return false;
+  log::info("no member serves, but the old copies agree with the one that this member was sent");
+  return true;
 }
 
 // Three members of five have a quorum of two. With a fourth on the list, even one that is down, a write needs all
@@ -489,9 +498,22 @@ void Supervisor::check_database() {
     check_database_at_ = now();
     damage_ = std::async(std::launch::async, [this] { return admin_->find_damage(disk_); });
   } else if (damage_.wait_for(0s) == std::future_status::ready) {
-    if (const std::string damage = damage_.get(); !damage.empty()) throw std::runtime_error(damage);
+    if (const std::string damage = damage_in(damage_.get()); !damage.empty()) throw std::runtime_error(damage);
     check_database_at_ = now() + std::max<Duration>(kCheckDatabaseEvery, kRestPerCheck * (now() - check_database_at_));
   }
+}
+
+// Only another member can tell a value that has lost its checksum, before any check saw it, from one that had none.
+std::string Supervisor::damage_in(const EtcdAdmin::Check& check) {
+  if (check.unchecked.newest() == 0) return check.damage;
+  const Survey survey = reports_.survey();
+  for (size_t i = 0; i < survey.size(); ++i) {
+    if (!survey[i] || survey[i]->state() != Report::SERVING) continue;
+    if (!EtcdAdmin{members_.others[i].for_clients(), credentials_}.has_checksums_of(check.unchecked)) continue;
+    disk_.mark_damaged();
+    return "the database is damaged: a value lacks the checksum that it has at " + members_.others[i].name;
+  }
+  return "";
 }
 
 // True if the list has changed.

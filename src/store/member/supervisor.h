@@ -48,8 +48,10 @@ class Supervisor {
   bool finish_joining();
   void compare_if_replaced();
   bool compare_with_others();
+  bool compare_with_old_copies();
   void keep_quorum_large(const etcdserverpb::StatusResponse& status);
   void check_database();
+  std::string damage_in(const EtcdAdmin::Check& check);
   std::vector<std::string> all_peer_urls() const;
   void stop_etcd();
   bool follow_revocations();
@@ -84,6 +86,7 @@ class Supervisor {
   // the end.
   Duration start_patience_ = 20s;
   bool asking_to_join_ = false;
+  bool none_serves_ = false;
   Time started_at_;
   uint32_t failures_ = 0;
   // A member whose etcd keeps failing is unfit until then, so that the others can go ahead without it.
@@ -101,7 +104,7 @@ class Supervisor {
   std::optional<EtcdProcess> etcd_;
   std::optional<EtcdAdmin> admin_;
   // A check of the live database, while one is under way. It uses `admin_`.
-  std::future<std::string> damage_;
+  std::future<EtcdAdmin::Check> damage_;
   bool open_to_clients_ = false;
   security::Edition certificates_edition_;
   Time certify_at_;
