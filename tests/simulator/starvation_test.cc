@@ -78,6 +78,19 @@ TEST(Starvation, AVmDoesNotWaitWhileOthersRegrowInTurn) {
   EXPECT_LT(move_easy_vm(with_vms(specs), 500ms).took, 1s);
 }
 
+TEST(Starvation, AVmWithLittleDeviceStateKeepsItsPlaceAheadOfLaterVms) {
+  std::vector<std::string> specs(9, "memory_bytes: 10000000");
+  specs[0] = R"(memory_bytes: 10000000 devices { count: 2 model: "a1" initial_bytes: 2000 can_regrow: true })";
+  Stage stage(with_vms(specs), /*seed=*/1);
+  for (size_t i = 0; i < specs.size(); ++i) {
+    stage.people.migrate(vm_name(i), host_name(1));
+    stage.world.run_for(20ms);
+  }
+  stage.world.run_for(3s);
+  EXPECT_EQ(stage.world.log.violation(), std::nullopt);
+  EXPECT_EQ(stage.world.records.vms.at(vm_name(0).value).owner(), host_name(1));
+}
+
 TEST(Starvation, AVmIsNotCrowdedOutByItsHostsReservationOnAnotherPath) {
   Scenario scenario = beside_a_tenant(with_vms({"memory_bytes: 1000000", kLongWriter}), 0, 2);
   scenario.settings.clear_max_throttle_percent();

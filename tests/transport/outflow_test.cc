@@ -9,7 +9,7 @@
 namespace baton::transport {
 namespace {
 
-class NoMemory final : public hypervisor::DirtyLog {
+class NoMemory : public hypervisor::DirtyLog {
   Bytes round_left() const override { return {}; }
   Bytes dirtied() const override { return {}; }
   void begin_round() override {}
@@ -31,6 +31,24 @@ TEST(Outflow, OneWildEstimateDoesNotHideAFlood) {
     ASSERT_TRUE(outflow.next_chunk(Outflow::Scope::kInitial, 1_MiB, chunk));
   }
   EXPECT_TRUE(outflow.flooding());
+}
+
+class EndlessMemory final : public NoMemory {
+  Bytes round_left() const override { return 1_GiB; }
+  void take(Bytes most, peer::Chunk& chunk) override { chunk.set_bytes(most.count()); }
+};
+
+TEST(Outflow, MemoryThatGoesAheadOfInitialStateIsNoFlood) {
+  EndlessMemory memory;
+  Outflow outflow(parse<v1::VmSpec>("devices { count: 1 initial_bytes: 60000 can_regrow: true }"), 1_MiB, memory);
+  outflow.on_demand({.round = 1});
+  outflow.on_devices(parse<vm::Devices>("devices { initial_bytes: 60000 }"));
+  for (int chunks = 0; chunks < 100; ++chunks) {
+    peer::Chunk chunk;
+    ASSERT_TRUE(outflow.next_chunk(Outflow::Scope::kEverything, 1_MiB, chunk));
+  }
+  outflow.release_devices();
+  EXPECT_FALSE(outflow.flooding());
 }
 
 TEST(Outflow, AReadThatIsNotAnsweredStopsCountingAsWork) {
