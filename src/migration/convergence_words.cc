@@ -113,7 +113,11 @@ cluster::Ending Convergence::explain_pause_budget(const Situation& situation) co
 }
 
 cluster::Ending Convergence::explain_deadline(const Situation& situation) const {
-  const std::string why = obstacle(situation);
+  std::string why = obstacle(situation);
+  if (why.empty() && situation.devices.stop_time() > situation.limits.deadline - last_moment(situation.limits)) {
+    why = fmt::format("it could not pause while there was time for its devices to stop, which takes {}",
+                      to_string(situation.devices.stop_time()));
+  }
   const std::string advice = "allow a longer deadline, or run fewer migrations at once";
   return blaming(
       failed_ending(v1::REASON_DEADLINE, Retry::kUseless,

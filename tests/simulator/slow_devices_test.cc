@@ -60,6 +60,19 @@ TEST(SlowDevices, DeclaredTimesThatCannotFitAreRefusedBeforeAnythingIsSent) {
   EXPECT_EQ(migration.tally().sent_bytes(), 0);
 }
 
+TEST(SlowDevices, AVmIsPausedOnlyIfTheyCanStopBeforeTheDeadline) {
+  Alone alone = with_slow_devices(10'000, 1ms, 0);
+  alone.settings.set_pause_budget_ms(30'000);
+  alone.settings.set_deadline_ms(11'000);
+  const v1::Migration late = migrate(alone);
+  EXPECT_EQ(late.failure().reason(), v1::REASON_DEADLINE);
+  EXPECT_THAT(late.failure().detail(), testing::HasSubstr("for its devices to stop"));
+  EXPECT_EQ(late.tally().pauses_undone(), 0);
+
+  alone.settings.set_deadline_ms(14'000);
+  EXPECT_EQ(migrate(alone).state(), v1::Migration::COMPLETED);
+}
+
 TEST(SlowDevices, FinalStateThatLoadsTooSlowlyIsRefusedWithoutAPause) {
   const v1::Migration migration = migrate(with_slow_devices(0, 400ms, 0));
   EXPECT_EQ(migration.failure().reason(), v1::REASON_PAUSE_BUDGET);
