@@ -10,5 +10,4 @@ for a source's link.
 
 **Test.** The script of this name, and `PauseTurns.LetOthersPassALongPauseWithLittleToSend`.
 
-**Still open.** With more final state the long pause is not passed (`long-pause-with-more-state-keeps-the-turn`, found by a tester of this
-fix). Its bytes may come at any moment, and if they get ahead of another VM's grant, nothing can undo that pause.
+With more final state it was [still not passed](long-pause-with-more-state-keeps-the-turn.md).

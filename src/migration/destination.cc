@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include "hypervisor/peer_messages.h"
+#include "hypervisor/shape.h"
 #include "migration/ending.h"
 
 namespace baton::migration {
@@ -23,6 +24,7 @@ Destination::Destination(const HostFacts& host, const cluster::VmRecord& record)
       attempt_(record.attempt().number()),
       lineage_(record.lineage()),
       source_(record.owner()),
+      stop_time_(hypervisor::stop_time(record.spec())),
       arrivals_(record.spec(), host.largest_device_window, host.tick),
       responder_(attempt_.value, arrivals_.devices()),
       legacy_(arrivals_.devices()) {}
@@ -189,7 +191,7 @@ void Destination::on_grant(const peer::Seal& seal, Actions& actions) {
 
 std::optional<Destination::TurnWish> Destination::turn_wish() const {
   if (!turn_ || stage_ != Stage::kReceiving || (catching_up_ > 0 && turn_->kept_until == kNever)) return std::nullopt;
-  return TurnWish{turn_->request.number(), from_us(turn_->request.transfer_us()), pause_budget_};
+  return TurnWish{turn_->request.number(), from_us(turn_->request.transfer_us()), pause_budget_, stop_time_};
 }
 
 bool Destination::in_pause() const {

@@ -12,20 +12,36 @@ namespace baton::transport {
 // For how long the pauses that are under way need a link.
 class PauseLoad {
  public:
-  void add(Duration transfer, Duration paused_for) { (paused_for < kLongPause ? brisk_ : lingering_) += transfer; }
+  // `stop_time` is how long its devices take to stop. It sends nothing until then.
+  void add(Duration transfer, Duration paused_for, Duration stop_time) {
+    pauses_.push_back({transfer, paused_for, stop_time});
+  }
 
-  // A long pause with little to send is waiting for its devices. Others may pass it, if its bytes would hardly delay
-  // them.
+  // A long pause is mostly a wait for its devices. Another may pass it if that one will be over before they have
+  // stopped, or if the long one's bytes would hardly delay it.
   bool has_room(Duration wanted, Duration budget, Duration slack) const {
-    const Duration taken = brisk_ + (lingering_ <= budget / 8 ? Duration{} : lingering_);
+    Duration brisk{};
+    Duration lingering{};
+    for (const Pause& pause : pauses_) {
+      if (pause.paused_for + kLongestWaitToBegin + budget < pause.stop_time) continue;
+      (pause.paused_for < kLongPause ? brisk : lingering) += pause.transfer;
+    }
+    const Duration taken = brisk + (lingering <= budget / 8 ? Duration{} : lingering);
     return taken == Duration::zero() || taken + wanted <= 8 * slack;
   }
 
  private:
-  static constexpr Duration kLongPause = 1s;
+  struct Pause {
+    Duration transfer{};
+    Duration paused_for{};
+    Duration stop_time{};
+  };
 
-  Duration brisk_{};
-  Duration lingering_{};
+  static constexpr Duration kLongPause = 1s;
+  // From a turn to its pause. The destination may hold a turn back twice, for 400 ms each.
+  static constexpr Duration kLongestWaitToBegin = 1s;
+
+  std::vector<Pause> pauses_;
 };
 
 class PauseTurns {
@@ -33,11 +49,11 @@ class PauseTurns {
   explicit PauseTurns(Duration slack) : slack_(slack) {}
 
   // A repeat with the same number changes nothing.
-  void wish(const VmName& vm, uint64_t number, Duration transfer, Duration budget) {
+  void wish(const VmName& vm, uint64_t number, Duration transfer, Duration budget, Duration stop_time = {}) {
     const auto known = std::ranges::find(queue_, vm, &Turn::vm);
     if (known != queue_.end() && known->number == number) return;
     drop(vm);
-    queue_.push_back({vm, number, std::max<Duration>(transfer, 1ns), budget});
+    queue_.push_back({vm, number, std::max<Duration>(transfer, 1ns), budget, stop_time});
   }
 
   void drop(const VmName& vm) {
@@ -54,7 +70,7 @@ class PauseTurns {
         turn.granted_at = now;
         granted.push_back(turn.vm);
       }
-      load.add(turn.transfer, now - turn.granted_at);
+      load.add(turn.transfer, now - turn.granted_at, turn.stop_time);
     }
     return granted;
   }
@@ -65,6 +81,7 @@ class PauseTurns {
     uint64_t number = 0;
     Duration transfer{};
     Duration budget{};
+    Duration stop_time{};
     Time granted_at = kNever;
   };
 

@@ -146,6 +146,26 @@ TEST(Starvation, AQueueThatAppearsAsThePauseBeginsIsKeptInReserveForTheGrant) {
   EXPECT_EQ(stage.world.log.violation(), std::nullopt);
 }
 
+TEST(Starvation, AVmDoesNotWaitWhileTheDevicesOfAHeavyPauseStop) {
+  for (const size_t source : {0, 2}) {
+    Scenario scenario = with_vms({R"(memory_bytes: 1000000 devices { count: 1 model: "a1" final_bytes: 200000 })",
+                                  R"(memory_bytes: 100000 devices { count: 1 model: "a1" final_bytes: 10000000 })"});
+    scenario.vms[1].spec.mutable_devices(0)->set_stop_ms(10'000);
+    scenario.vms[1].first_host = host_name(source);
+    const auto pause_the_slow_one = [](Stage& stage) {
+      stage.scenario.settings.set_pause_budget_ms(30'000);
+      stage.people.migrate(vm_name(1), host_name(1));
+      stage.world.run_for(1s);
+      stage.scenario.settings.clear_pause_budget_ms();
+    };
+    const Worst early = move_easy_vm(scenario, 2s, pause_the_slow_one);
+    EXPECT_LT(early.took, 1s) << "from host " << source;
+    // Some of these meet the end of the stop, and must then wait and not lose a pause.
+    const Worst late = move_easy_vm(scenario, 7500ms, pause_the_slow_one);
+    EXPECT_EQ(late.attempts, 1) << "from host " << source;
+  }
+}
+
 void cap_the_source(Stage& stage) {
   Client client(stage.world, "tester");
   client.change(&Api::set_host_bandwidth, parse<v1::SetHostBandwidthRequest>(

@@ -33,5 +33,16 @@ TEST(PauseTurns, LetOthersPassALongPauseWithLittleToSend) {
   EXPECT_THAT(turns.grant(Time{} + 2s), testing::IsEmpty());
 }
 
+TEST(PauseTurns, LetOthersPassAHeavyPauseOnlyIfTheyEndBeforeItsDevicesHaveStopped) {
+  PauseTurns turns(2ms);
+  turns.wish(VmName{"slow"}, 1, 5s, 30s, /*stop_time=*/10s);
+  turns.wish(VmName{"easy"}, 1, 20ms, 300ms);
+  EXPECT_THAT(turns.grant(Time{}), testing::ElementsAre(VmName{"slow"}, VmName{"easy"}));
+  turns.wish(VmName{"easy"}, 2, 20ms, 300ms);
+  EXPECT_THAT(turns.grant(Time{} + 8600ms), testing::ElementsAre(VmName{"easy"}));
+  turns.wish(VmName{"easy"}, 3, 20ms, 300ms);
+  EXPECT_THAT(turns.grant(Time{} + 8800ms), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace baton::transport
