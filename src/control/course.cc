@@ -649,6 +649,11 @@ v1::Tally combined(const v1::Tally& earlier, const v1::Tally& latest) {
   sum.set_stale_acks(earlier.stale_acks() + latest.stale_acks());
   sum.set_pauses_undone(earlier.pauses_undone() + latest.pauses_undone());
   sum.set_guest_lost_us(earlier.guest_lost_us() + latest.guest_lost_us());
+  // A handover that failed may have kept the guest stopped for far longer than the one that followed.
+  if (earlier.pause_us() > latest.pause_us()) {
+    sum.set_pause_us(earlier.pause_us());
+    sum.set_predicted_pause_us(earlier.predicted_pause_us());
+  }
   return sum;
 }
 

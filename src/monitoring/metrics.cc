@@ -20,7 +20,7 @@ Metrics::Metrics(const std::string& address)
       failed_(counters("baton_migrations_failed_total", "Migrations that left their VM where it was.")),
       completed_(counters("baton_migrations_completed_total", "Migrations that moved their VM.").Add({})),
       over_budget_(
-          counters("baton_pauses_over_budget_total", "Migrations whose last pause exceeded its budget.").Add({})),
+          counters("baton_pauses_over_budget_total", "Migrations with a pause that exceeded its budget.").Add({})),
       stale_acks_(counters("baton_stale_acks_total", "Acknowledgments ignored by finished migrations.").Add({})),
       regrowths_(counters("baton_regrowths_total", "Regrowths of a device during finished migrations.").Add({})),
       pauses_undone_(counters("baton_pauses_undone_total", "Pauses undone by finished migrations.").Add({})),

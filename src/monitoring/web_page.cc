@@ -149,8 +149,9 @@ void answer(control::Controller& controller, const std::string& path, Query quer
   } else if (path == "/api/migration") {
     api.get_migration(get_request(query), reply_with<v1::Migration>(respond));
   } else if (path == "/api/pauses") {
-    api.list_migrations(migrations_request(query["drain"], "COMPLETED", kPauses),
-                        reply_with<v1::ListMigrationsResponse>(respond, pauses_json));
+    v1::ListMigrationsRequest request = migrations_request(query["drain"], "COMPLETED", kPauses);
+    request.mutable_filter()->add_states(v1::Migration::FAILED);
+    api.list_migrations(request, reply_with<v1::ListMigrationsResponse>(respond, pauses_json));
   } else {
     respond([] { return refusal(404, "there is no such data"); });
   }
