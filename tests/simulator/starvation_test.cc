@@ -78,6 +78,19 @@ TEST(Starvation, AVmDoesNotWaitWhileOthersRegrowInTurn) {
   EXPECT_LT(move_easy_vm(with_vms(specs), 500ms).took, 1s);
 }
 
+TEST(Starvation, AVmWithLittleDeviceStateKeepsItsPlaceAheadOfLaterVms) {
+  std::vector<std::string> specs(9, "memory_bytes: 10000000");
+  specs[0] = R"(memory_bytes: 10000000 devices { count: 2 model: "a1" initial_bytes: 2000 can_regrow: true })";
+  Stage stage(with_vms(specs), /*seed=*/1);
+  for (size_t i = 0; i < specs.size(); ++i) {
+    stage.people.migrate(vm_name(i), host_name(1));
+    stage.world.run_for(20ms);
+  }
+  stage.world.run_for(3s);
+  EXPECT_EQ(stage.world.log.violation(), std::nullopt);
+  EXPECT_EQ(stage.world.records.vms.at(vm_name(0).value).owner(), host_name(1));
+}
+
 TEST(Starvation, AVmIsNotCrowdedOutByItsHostsReservationOnAnotherPath) {
   Scenario scenario = beside_a_tenant(with_vms({"memory_bytes: 1000000", kLongWriter}), 0, 2);
   scenario.settings.clear_max_throttle_percent();
@@ -131,6 +144,26 @@ TEST(Starvation, AQueueThatAppearsAsThePauseBeginsIsKeptInReserveForTheGrant) {
   stage.people.migrate(vm_name(0));
   stage.world.run_for(1s);
   EXPECT_EQ(stage.world.log.violation(), std::nullopt);
+}
+
+TEST(Starvation, AVmDoesNotWaitWhileTheDevicesOfAHeavyPauseStop) {
+  for (const size_t source : {0, 2}) {
+    Scenario scenario = with_vms({R"(memory_bytes: 1000000 devices { count: 1 model: "a1" final_bytes: 200000 })",
+                                  R"(memory_bytes: 100000 devices { count: 1 model: "a1" final_bytes: 10000000 })"});
+    scenario.vms[1].spec.mutable_devices(0)->set_stop_ms(10'000);
+    scenario.vms[1].first_host = host_name(source);
+    const auto pause_the_slow_one = [](Stage& stage) {
+      stage.scenario.settings.set_pause_budget_ms(30'000);
+      stage.people.migrate(vm_name(1), host_name(1));
+      stage.world.run_for(1s);
+      stage.scenario.settings.clear_pause_budget_ms();
+    };
+    const Worst early = move_easy_vm(scenario, 2s, pause_the_slow_one);
+    EXPECT_LT(early.took, 1s) << "from host " << source;
+    // Some of these meet the end of the stop, and must then wait and not lose a pause.
+    const Worst late = move_easy_vm(scenario, 7500ms, pause_the_slow_one);
+    EXPECT_EQ(late.attempts, 1) << "from host " << source;
+  }
 }
 
 void cap_the_source(Stage& stage) {
