@@ -170,6 +170,7 @@ void HostWrites::try_change(Change change, const cluster::VmRecord& record, Revi
   if (current && wanted.kind() == cluster::Change::RECOVER && author.host.is(record.owner())) {
     transaction.conditions.push_back(context_.store.in_this_timeline());
     transaction.reads.push_back(keys::under(keys::kJournal + keys::journal_name(record) + "/"));
+    transaction.reads.push_back({keys::kLength + keys::journal_name(record)});
   }
 
   cluster::VmRecord after = record;
@@ -213,6 +214,13 @@ void HostWrites::on_change_outcome(Change change, const store::Outcome& outcome)
   if (migration::recovered(record, change.author.host, change.author.run, reply.change())) {
     for (const auto& read : outcome.entries) {
       if (read.key.starts_with(keys::kJournal)) reply.add_journal()->ParseFromString(read.value);
+    }
+    // A damaged member may have left out the last entries, and the VM could not tell. The host asks again.
+    const store::Entry* length = found(outcome, keys::kLength + keys::journal_name(record));
+    const uint64_t end = reply.journal().empty() ? 0 : reply.journal().rbegin()->to();
+    if (length && length->value != std::to_string(end)) {
+      context_.observer.on_note("journal_cut_short", vm, "the store has served less of the journal than it holds");
+      return change.done(std::nullopt);
     }
   }
   change.done(std::move(message));

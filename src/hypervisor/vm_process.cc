@@ -147,10 +147,16 @@ void VmProcess::adopt() {
   // Only the VM's process listens. So if it can still be dialled, the pid was still its own when it was opened.
   const std::optional<pid_t> pid = folder_.noted_pid();
   Descriptor pidfd = pid ? open_pidfd(*pid) : Descriptor{};
-  Descriptor socket = pidfd && !is_a_stranger(pidfd, folder_) ? folder_.connect(kAgentSocket) : Descriptor{};
-  // If not, it is dying, has only just been started, or is in another pid namespace.
+  out_of_sight_ = pid && (pidfd ? is_a_stranger(pidfd, folder_) : errno == ESRCH || errno == EINVAL || errno == ENOENT);
+  Descriptor socket = pidfd || out_of_sight_ ? folder_.connect(kAgentSocket) : Descriptor{};
+  // If not, it is either dying or has only just been started.
   adopting_ = !socket;
   if (adopting_) return clean_up();
+  if (out_of_sight_) {
+    attach(std::move(socket));
+    if (killed_) kill();
+    return;
+  }
   // An agent that has replaced its own program is still the parent, and must reap the VM.
   child_group_ = pid;
   attach(std::move(socket));
@@ -189,6 +195,8 @@ void VmProcess::redial_later() {
 }
 
 void VmProcess::redial() {
+  // Only its lock can show that it has ended.
+  if (out_of_sight_) return adopt();
   if (exited_ || killed_) return;
   Descriptor socket = folder_.connect(kAgentSocket);
   socket ? attach(std::move(socket)) : redial_later();
@@ -213,12 +221,18 @@ void VmProcess::on_pidfd_ready() {
 // Its devices die with it.
 void VmProcess::kill() {
   killed_ = true;
+  if (out_of_sight_ && channel_) {
+    vm::Command command;
+    command.mutable_die();
+    channel_->queue(command);
+    flush();
+  }
   if (pidfd_.is_open()) ::syscall(SYS_pidfd_send_signal, pidfd_.native_handle(), SIGKILL, nullptr, 0);
 }
 
 // Commands wait for the end of the agent's present turn, so that the process wakes once for all of them.
 void VmProcess::send(const vm::Command& command) {
-  if (!channel_ || killed_) return;
+  if (!channel_ || (killed_ && !command.has_attach())) return;
   channel_->queue(command);
   if (is_urgent(command)) {
     flush();

@@ -85,6 +85,8 @@ class VmProcess : public std::enable_shared_from_this<VmProcess> {
   // The process group to reap, if this agent started it.
   std::optional<pid_t> child_group_;
   bool adopting_ = false;
+  // It is in another pid namespace, so this agent can neither watch nor signal it.
+  bool out_of_sight_ = false;
   bool killed_ = false;
   bool exited_ = false;
   boost::asio::steady_timer redial_;

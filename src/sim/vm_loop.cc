@@ -1,6 +1,8 @@
 // The one thread of a VM's process: it sleeps until something is due, and hands each thing to the part that owns it.
 #include "sim/vm_loop.h"
 
+#include <csignal>
+
 #include "hypervisor/run_folder.h"
 #include "sim/admission.h"
 #include "sim/guest_requests.h"
@@ -68,6 +70,7 @@ void VmLoop::sleep() {
 }
 
 void VmLoop::on_command(const vm::Command& command) {
+  if (command.has_die()) std::raise(SIGKILL);
   if (!machine_) {
     if (command.has_start()) on_start(command.start(), Bytes{command.promised_bytes()});
     if (command.has_receive()) on_receive(command.attempt(), command.receive(), Bytes{command.promised_bytes()});

@@ -149,7 +149,9 @@ Outcome take_outcome(const Keyspace& keyspace, etcdserverpb::TxnResponse& respon
 }
 
 bool is_damaged(const Keyspace& keyspace, const mvccpb::KeyValue& pair) {
-  if (keyspace.shared() || checksum_in(pair.key(), pair.value()) != Checksum::kWrong) return false;
+  // A record that etcd cannot read comes as a pair with no key.
+  const bool sound = keyspace.shared() || checksum_in(pair.key(), pair.value()) != Checksum::kWrong;
+  if (sound && !pair.key().empty()) return false;
   log::error("a store member has served a damaged value, which is not used", {{"key", pair.key()}});
   return true;
 }

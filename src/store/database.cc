@@ -57,6 +57,8 @@ struct LeafElement {
 static_assert(sizeof(BranchElement) == sizeof(LeafElement));
 
 enum PageKind { kBranch = 1, kLeaf = 2 };
+// etcd reads a record with this flag as empty. It puts no bucket within another.
+constexpr uint32_t kHoldsABucket = 1;
 constexpr int kDeepestTree = 32;
 // Eight bytes of revision, '_', and eight that number the writes within it. An erasure has a 't' after those.
 constexpr size_t kRevisionSize = 17;
@@ -87,11 +89,14 @@ class Database {
 
   bool visit_bucket_if_any(std::string_view name, const Visit& visit) {
     bool found = false;
+    flags_ = kHoldsABucket;
     visit_page(header_.buckets.root, 0, [&](std::string_view key, std::string_view value) {
       if (key != name) return;
       found = true;
+      flags_ = 0;
       const uint64_t root = take<Bucket>(value, 0).root;
       root != 0 ? visit_page(root, 0, visit) : visit_elements(value.substr(sizeof(Bucket)), 0, visit);
+      flags_ = kHoldsABucket;
     });
     return found;
   }
@@ -161,6 +166,7 @@ class Database {
       } else {
         const auto element = take<LeafElement>(page, at);
         require(at + element.offset == data, "an element is out of place");
+        require(element.flags == flags_, "an element is of the wrong kind");
         const std::string_view key = part_of(page, data, element.key_size);
         require(std::exchange(expected_key_, std::nullopt).value_or(key) == key, "its parent names another key");
         visit(key, part_of(page, data + key.size(), element.value_size));
@@ -175,6 +181,8 @@ class Database {
   // The one that was read last.
   uint64_t page_ = 0;
   const char* page_start_ = nullptr;
+  // Those of each leaf's elements, in the tree that is being visited.
+  uint32_t flags_ = 0;
   // What a branch says that the next leaf begins with.
   std::optional<std::string_view> expected_key_;
 };

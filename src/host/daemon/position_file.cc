@@ -4,10 +4,12 @@
 
 #include <fcntl.h>
 #include <unistd.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <cstdio>
 #include <fstream>
+#include <sstream>
 
 #include "base/descriptor.h"
 #include "base/log.h"
@@ -20,6 +22,14 @@ constexpr const char* kName = ".store-position";
 constexpr const char* kSyncedName = ".store-position.synced";
 constexpr Duration kRestBetweenWrites = 50ms;
 constexpr Duration kSyncWithin = 1s;
+
+// A checksum follows the position. This makes it a fixed64 of field 2047, which an earlier version passes over.
+constexpr std::string_view kChecksumTag = "\xf9\x7f";
+
+std::string with_checksum(std::string bytes) {
+  const uint64_t hash = XXH3_64bits(bytes.data(), bytes.size());
+  return std::move(bytes.append(kChecksumTag).append(reinterpret_cast<const char*>(&hash), sizeof hash));
+}
 
 bool overwrite(const std::filesystem::path& path, const std::string& bytes, bool sync) {
   const Descriptor file{::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600)};
@@ -41,8 +51,17 @@ bool replace(const std::filesystem::path& path, const std::string& bytes, bool s
 
 cluster::StorePosition read_file(const std::filesystem::path& path) {
   std::ifstream file(path, std::ios::binary);
+  std::ostringstream contents;
+  contents << file.rdbuf();
+  const std::string stored = contents.str();
+  std::string bytes = stored.substr(0, stored.size() - std::min(stored.size(), kChecksumTag.size() + sizeof(uint64_t)));
+  if (!stored.substr(bytes.size()).starts_with(kChecksumTag)) {
+    bytes = stored;
+  } else if (with_checksum(bytes) != stored) {
+    return {};
+  }
   cluster::StorePosition position;
-  return position.ParseFromIstream(&file) ? position : cluster::StorePosition{};
+  return position.ParseFromString(bytes) ? position : cluster::StorePosition{};
 }
 
 }  // namespace
@@ -62,7 +81,7 @@ PositionFile::PositionFile(const std::filesystem::path& data_dir)
       synced_(data_dir / kSyncedName, /*sync=*/true, kSyncWithin) {}
 
 void PositionFile::keep(const cluster::StorePosition& position) {
-  const std::string bytes = position.SerializeAsString();
+  const std::string bytes = with_checksum(position.SerializeAsString());
   latest_.keep(bytes);
   synced_.keep(bytes);
 }

@@ -38,7 +38,7 @@ def main():
         killed = wait(lambda: not alive(db), 3)
         c.say("vm", "list")
         print(f"db's process was killed: {killed}; the deleted VM runs on:", c.runners("old"))
-        return killed
+        return killed or c.runners("old")
 
 
 if sys.argv[-1] != "inside":
