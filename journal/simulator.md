@@ -297,10 +297,11 @@ Then four million migrations from 540000001, and 20,000 seeds that lose records 
 | 550200940 | The trial crashed, since it killed a VM whose delayed creation had only just been made |
 | 540018157, 540026428 | An easy VM was still moving when its 6 or 8 s were up. One had waited 4 s for a reservation, and had just paused. **Not traced further**: they pass on later code only because every seed has changed |
 
-Then 100,000 seeds that lose records, from 570000001. Four failed, and **none is traced yet**.
+Then 100,000 seeds that lose records, from 570000001. Four failed. Each was the simulator's mistake. With only that mended, each takes the same
+course up to where it failed, and passes.
 
-| Seeds | What it showed |
+| Seeds | Cause |
 | --- | --- |
-| 570801000 | A process that was still recovering when the cluster was created again ran 12 s later, beside a new VM of that name |
-| 570409750, 570485510 | Just after a rollback, a clone's agent was given its original's name |
-| 570588920 | A VM did not move |
+| 570801000 | A host that the store had no record of stayed away, so a name was given out again. Its frozen process was listed, and then ran. The check of journals held it to the other VM's inputs. It now compares ids, as the check of copies does |
+| 570409750, 570485510 | A simulated machine forgot its lock id whenever its agent restarted, so a second agent looked for the wrong locks. It now keeps the id in its run and data directories, as a real one does |
+| 570588920 | A host listed a copy that did not answer, and left for good. Baton rightly waited for it before moving the VM. The trial now brings that host back, and still demands the move |

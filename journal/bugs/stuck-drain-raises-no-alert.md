@@ -6,8 +6,8 @@ drain did not name the host.
 **Cause.** The rule needed 25 minutes in which no migration completed anywhere.
 
 **Fix.** Controllers export the longest time for which a running drain has moved none of its own VMs, and the rule uses
-that. A drain or a queued migration that waits for an absent host names it. It still waits: that host may be the only
-room there will be, and a reboot should not end a drain.
+that. A drain or a queued migration that waits for an absent host names it. It waits
+[for half an hour](drain-waits-for-ever-for-an-absent-host.md), since a reboot should not end a drain.
 
 **Tests.** `stuck-drain-raises-no-alert.py`; `DrainTest.ItsStandstillIsCountedFromItsOwnLastMove`;
 `RestoreTest.ADrainWhoseOnlyRoomIsOnAHostThatIsAwayNamesThatHost`.

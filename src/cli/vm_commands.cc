@@ -274,7 +274,13 @@ void delete_vms(Context& context, const DeleteArguments& arguments) {
     if (arguments.no_wait) break;
     await_effect(
         request.name() + " is still being deleted", [&] { return is_gone(context, request.name()); },
-        [&] { context.client().call(&Stub::DeleteVm, request); });
+        [&] {
+          if (context.client().call(&Stub::DeleteVm, request).state() == v1::Vm::DELETING) return;
+          throw Error(
+              Exit::kFailed,
+              fmt::format("a copy of {} has been adopted meanwhile, which undid its deletion; see 'baton vm list'",
+                          request.name()));
+        });
   }
   context.print({fmt::format("{} {}.\n", arguments.no_wait ? "Deleting" : "Deleted", counted(vms.size(), "VM")),
                  list_view(vms).json});

@@ -67,7 +67,7 @@ absl::Status check_adoptable(const Context& context, const Reports& reports, con
 }
 
 // The record then follows the copy as after a restore, once its host has confirmed that it still holds it.
-absl::StatusOr<Calls::Write> plan_adopt(const Context& context, const Reports& reports,
+absl::StatusOr<Calls::Write> plan_adopt(Context& context, const Reports& reports,
                                         const v1::UnrecordedVmRequest& request) {
   const absl::StatusOr<const cluster::Copy*> copy = unrecorded_copy(context, request);
   if (!copy.ok()) return copy.status();
@@ -77,6 +77,7 @@ absl::StatusOr<Calls::Write> plan_adopt(const Context& context, const Reports& r
   cluster::VmRecord record = before;
   record.set_name(request.name());
   record.set_id((*copy)->vm_id());
+  record.set_adoption(context.new_id());
   if (!vm) *record.mutable_spec() = (*copy)->spec();
   migration::choose_copy(record, context.store.position(), request.host());
   Calls::Write write{.names = {request.name()}, .vm_ids = {record.id()}, .about = {request.host()}};

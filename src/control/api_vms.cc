@@ -267,7 +267,8 @@ void Api::delete_vm(const Caller& caller, v1::ChangeRequest request, Reply<v1::V
       {caller, "DeleteVm", request}, std::move(reply), [this, request] { return plan_delete(parts_.context, request); },
       [this](const auto& names, const cluster::Receipt& receipt) {
         const Vm* vm = vm_of(receipt, 0, parts_.context.fleet);
-        return vm && vm->record.deleting() ? parts_.views.of(*vm) : deleted_vm(names[0]);
+        // One that is not being deleted has had a copy adopted since.
+        return vm && (vm->record.deleting() || !receipt.vm_ids().empty()) ? parts_.views.of(*vm) : deleted_vm(names[0]);
       });
 }
 

@@ -16,7 +16,8 @@ std::string generation_part(const Context& context) {
 }
 
 std::string identity_part(const Vm& vm, const Context& context) {
-  return fmt::format("{}{:x}-", generation_part(context), vm.record.id());
+  // Two copies of a VM have one id. A request that was meant for one must not strike the other, once that is adopted.
+  return fmt::format("{}{:x}-", generation_part(context), vm.record.id() ^ vm.record.adoption());
 }
 
 // Newest first. The cluster's clock stands still while no controller runs, so by itself it would also take in calls
@@ -52,8 +53,8 @@ std::string etag_of(const Host& host, const Context& context) {
 std::string etag_of(const Vm& vm, const Context& context, Duration waited) {
   Revision seen = vm.revision;
   for (const Receipt* receipt : receipts_of_last(waited, context)) {
-    const bool creates = receipt->record.entry().call() == "CreateVm" && receipt->record.names(0) == vm.name;
-    if (creates) return "none";
+    const std::string& call = receipt->record.entry().call();
+    if ((call == "CreateVm" || call == "AdoptVm") && receipt->record.names(0) == vm.name) return "none";
     seen = std::min(seen, receipt->revision - 1);
   }
   return fmt::format("{}{:x}-{}", identity_part(vm, context), context.store.position().timeline(), seen);

@@ -303,7 +303,7 @@ void Fleet::index(const Vm& vm, bool present) {
   const int step = present ? 1 : -1;
   if (vm.revision == 0) return;
   vms_by_generation_[vm.record.generation()] += step;
-  vms_by_missing_in_[vm.record.missing_in()] += step;
+  if (!vm.record.deleting()) vms_by_missing_in_[vm.record.missing_in()] += step;
   if (!vm.record.start_failures().empty()) set_member(unstartable_, vm.name, present);
   if (vm.record.newly_placed() || vm.record.attempt().state() == cluster::Attempt::ARMED) {
     set_member(to_witness_, {vm.revision, vm.name}, present && vm.record.generation() == generation_);
