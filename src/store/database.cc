@@ -150,12 +150,14 @@ class Database {
     require(header.kind == kLeaf || header.kind == kBranch, "it is of the wrong kind");
     require(header.count > 0 || (header.kind == kLeaf && depth == 0), "it is empty");
     const size_t end = sizeof header + header.count * sizeof(LeafElement);
+    std::string_view previous;
     for (size_t at = sizeof header, data = end; at < end; at += sizeof(LeafElement)) {
       if (header.kind == kBranch) {
         const auto element = take<BranchElement>(page, at);
         require(at + element.offset == data, "an element is out of place");
         const std::string_view first_key = part_of(page, data, element.key_size);
         data += element.key_size;
+        require(expected_key_.value_or(first_key) == first_key, "its parent names another key");
         expected_key_ = first_key;
         visit_page(element.child, depth + 1, visit);
       } else {
@@ -164,6 +166,8 @@ class Database {
         const std::string_view key = part_of(page, data, element.key_size);
         require(std::exchange(expected_key_, std::nullopt).value_or(key) == key, "its parent names another key");
         visit(key, part_of(page, data + key.size(), element.value_size));
+        // bbolt searches a page by halves, and would miss keys.
+        require(std::exchange(previous, key) < key, "its keys are out of order");
         data += key.size() + element.value_size;
       }
     }

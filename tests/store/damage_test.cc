@@ -187,6 +187,17 @@ TEST_F(DamageTest, ADatabaseThatClaimsMoreThanItsLogHasDoesNotFoundTheStore) {
   EXPECT_EQ(client_.commit({.reads = {{"last"}}}).entries.size(), 1);
 }
 
+TEST_F(DamageTest, ABucketWhoseNameIsOutOfOrderIsDamage) {
+  cluster_.kill_all();
+  const fs::path database = database_of(cluster_, 0);
+  std::string contents = security::read_file(database);
+  for (size_t at = contents.find("authUsers"); at != std::string::npos; at = contents.find("authUsers", at + 1)) {
+    contents[at] = 'q';
+  }
+  security::replace_file(database, contents, security::kPrivate);
+  EXPECT_NE(find_damage(database).find("out of order"), std::string::npos);
+}
+
 TEST_F(DamageTest, ACorruptCountOfMembersHoldsNobodyUp) {
   cluster_.kill_all();
   std::ofstream{cluster_.disk(best_member()) / "member-count"} << "7\n";
