@@ -403,6 +403,29 @@ TEST(MemberRules, AStoreThatWasSeenToHaveOnlyJoinersCountsAsSuchUntilAMemberServ
   }
 }
 
+Report at_entry(uint64_t index, Report report = kLed) {
+  report.set_applied_index(index);
+  return report;
+}
+
+TEST(MemberRules, AMemberJoinsThroughTheOneThatHasGotFurthest) {
+  EXPECT_EQ(join_through(waiting("a"), {at_entry(5), at_entry(9), at_entry(9), at_entry(7)}, 0s), 1);
+  EXPECT_EQ(join_through(waiting("a"), {at_entry(9, kLeaderless), kLed, of("y", at_entry(9)), kLed}, 0s), 1);
+}
+
+TEST(MemberRules, AnEtcdThatStandsStillStopsOnlyForAJoinerThatFailsAndIfAMajorityIsAhead) {
+  Report failing = kJoining;
+  failing.set_failures(1);
+  const Report ahead = at_entry(6);
+  EXPECT_TRUE(holds_up_a_joiner(at_entry(5), {ahead, ahead, ahead, failing}));
+  const Survey not_ahead = {at_entry(5), at_entry(6, kLeaderless), of("y", ahead), kJoining, std::nullopt};
+  for (const auto& other : not_ahead) {
+    EXPECT_FALSE(holds_up_a_joiner(at_entry(5), {ahead, ahead, other, failing}));
+    EXPECT_FALSE(holds_up_a_joiner(at_entry(5), {ahead, ahead, ahead, other}));
+  }
+  EXPECT_FALSE(holds_up_a_joiner(at_entry(5), {ahead, failing}));
+}
+
 TEST(MemberRules, AMemberWhoseEtcdHasFailedJoinsLast) {
   Report failed = waiting("a");
   failed.set_failures(1);

@@ -355,12 +355,25 @@ std::optional<size_t> join_through(const Report& self, const Survey& others, Dur
   const auto ahead = std::ranges::count_if(
       others, [&](const auto& other) { return !other || is_ahead_in_line(*other, self, cluster_id); });
   if (waited < ahead * kTurnPatience) return std::nullopt;
-  return led - others.begin();
+  // An etcd whose disk has hung goes on naming the leader that it last knew.
+  const auto progress = [&](const auto& other) {
+    return has_leader(other) && other->cluster_id() == cluster_id ? other->applied_index() : 0;
+  };
+  return std::ranges::max_element(led, others.end(), {}, progress) - others.begin();
 }
 
 bool none_serves(const Survey& others, bool none_served) {
   if (count(others, Report::SERVING) > 0) return false;
   return none_served || count(others, Report::WAITING) + count(others, Report::JOINING) == others.size();
+}
+
+bool holds_up_a_joiner(const Report& self, const Survey& others) {
+  const auto is_ahead = [&](const Report& each) {
+    return each.cluster_id() == self.cluster_id() && each.state() == Report::SERVING && each.has_leader() &&
+           each.applied_index() > self.applied_index();
+  };
+  const auto fails_to_join = [](const Report& each) { return each.state() != Report::SERVING && each.failures() > 0; };
+  return 2 * count_all(self, others, is_ahead) > others.size() + 1 && count_all(self, others, fails_to_join) > 0;
 }
 
 bool is_taken_out(const std::string& address, const Survey& others) {

@@ -90,6 +90,10 @@ std::optional<size_t> join_through(const Report& self, const Survey& others, Dur
 // then: joiners that cannot compare their copies give up in turns, and the store would never be founded.
 bool none_serves(const Survey& others, bool none_served);
 
+// For a serving member whose etcd applies nothing: whether to stop it. A joiner's etcd may take the list of members
+// from it, and exits if that is old. Never unless a majority serves without it.
+bool holds_up_a_joiner(const Report& self, const Survey& others);
+
 // Whether the store serves, and its members have taken this address out of their --members. Its vote would make a
 // quorum that a later founder does not count.
 bool is_taken_out(const std::string& address, const Survey& others);

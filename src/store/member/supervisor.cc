@@ -40,6 +40,11 @@ constexpr Duration kRestartPatience = 20s;
 // Each look is a survey, which a member that is down holds up for a second.
 constexpr Duration kRemoveRevokedEvery = 5s;
 constexpr Duration kAskAboutAdoptedEvery = 2s;
+// An etcd counts as hung once it has applied nothing between so many looks, and another member was ahead at each.
+constexpr Duration kLookForHangEvery = 2s;
+constexpr int kLooksAtHang = 2;
+// A joiner's etcd puts two questions to a member that has hung, and waits 10 s for each answer.
+constexpr Duration kPatienceWithSilence = 10s;
 
 Time now() {
   return std::chrono::steady_clock::now();
@@ -123,6 +128,7 @@ void Supervisor::stop_etcd() {
   restart_by_.reset();
   resumed_with_.reset();
   revoked_were_needed_ = false;
+  joins_beside_silence_ = false;
 }
 
 void Supervisor::step() {
@@ -211,6 +217,7 @@ void Supervisor::wait() {
   none_serves_ = none_serves(survey, none_serves_);
   if (const auto through = join_through(*report_, survey, now() - since_); through && !none_serves_) {
     adopt_revocations(survey);
+    joins_beside_silence_ = std::ranges::any_of(survey, [](const auto& other) { return !other; });
     return join(members_.others[*through], *survey[*through]);
   }
   complain(survey);
@@ -367,12 +374,15 @@ void Supervisor::watch_etcd() {
   reports_.publish(report_);
   // An etcd cannot answer without a quorum, and to give up an identity that it has kept would not bring one.
   if (resumed_with_ && report_->state() != Report::SERVING && !any_has_leader(reports_.survey())) started_at_ = now();
-  if (report_->state() != Report::SERVING && now() > started_at_ + start_patience_) {
+  const Duration patience = start_patience_ + (joins_beside_silence_ ? kPatienceWithSilence : 0s);
+  if (report_->state() != Report::SERVING && now() > started_at_ + patience) {
     start_patience_ *= 2;
     throw std::runtime_error("etcd has started, but does not serve");
   }
   follow_certificates();
   if (report_->state() == Report::SERVING && members_.size() > 1) check_database();
+  // In a smaller store, the others are no majority without this member and a joiner.
+  if (report_->state() == Report::SERVING && members_.size() >= 5) stop_if_hung();
 
   const Survey survey = report_->has_leader() ? Survey{} : reports_.survey();
   if (report_->has_leader() || any_has_leader(survey)) {
@@ -393,6 +403,7 @@ void Supervisor::watch_etcd() {
 // etcd answers only once it has caught up.
 void Supervisor::on_status(const etcdserverpb::StatusResponse& status) {
   report_->set_database_bytes(status.dbsize());
+  report_->set_applied_index(status.raftappliedindex());
   const bool was_serving = settled_ && open_to_clients_;
   if (report_->state() == Report::FOUNDING) finish_founding(status.header().member_id());
   if (report_->state() != Report::SERVING && !finish_joining()) return;
@@ -501,6 +512,15 @@ void Supervisor::check_database() {
     if (const std::string damage = damage_in(damage_.get()); !damage.empty()) throw std::runtime_error(damage);
     check_database_at_ = now() + std::max<Duration>(kCheckDatabaseEvery, kRestPerCheck * (now() - check_database_at_));
   }
+}
+
+void Supervisor::stop_if_hung() {
+  if (now() < look_for_hang_at_) return;
+  const bool stands_still = std::exchange(applied_at_last_look_, report_->applied_index()) == report_->applied_index();
+  looks_at_hang_ = stands_still && holds_up_a_joiner(*report_, reports_.survey()) ? looks_at_hang_ + 1 : 0;
+  look_for_hang_at_ = now() + kLookForHangEvery;
+  if (looks_at_hang_ >= kLooksAtHang)
+    throw std::runtime_error("etcd has hung, and keeps others from joining. Check its disk");
 }
 
 // Only another member can tell a value that has lost its checksum, before any check saw it, from one that had none.

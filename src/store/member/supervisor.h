@@ -51,6 +51,7 @@ class Supervisor {
   bool compare_with_old_copies();
   void keep_quorum_large(const etcdserverpb::StatusResponse& status);
   void check_database();
+  void stop_if_hung();
   std::string damage_in(const EtcdAdmin::Check& check);
   std::vector<std::string> all_peer_urls() const;
   void stop_etcd();
@@ -87,6 +88,8 @@ class Supervisor {
   Duration start_patience_ = 20s;
   bool asking_to_join_ = false;
   bool none_serves_ = false;
+  // Some member did not answer as this one began to join.
+  bool joins_beside_silence_ = false;
   Time started_at_;
   uint32_t failures_ = 0;
   // A member whose etcd keeps failing is unfit until then, so that the others can go ahead without it.
@@ -100,6 +103,9 @@ class Supervisor {
   bool settled_ = false;
   Time check_database_at_;
   Time reclaim_at_;
+  Time look_for_hang_at_;
+  uint64_t applied_at_last_look_ = 0;
+  int looks_at_hang_ = 0;
   uint64_t database_inode_ = 0;
   std::optional<EtcdProcess> etcd_;
   std::optional<EtcdAdmin> admin_;
