@@ -295,7 +295,8 @@ Then four million migrations from 540000001, and 20,000 seeds that lose records 
 | 540002923, 540041176, 540087759, 540097708 | Most voters were destroyed or away. The trial's operator looked for that only once, a moment before the voters were next needed. It now looks until the VMs run |
 | 540068278 | Two of the three next voters were switched off before they had taken over, and a new timeline waits for them too. The trial kept only a minority of the present voters away, and now does the same for the next |
 | 550200940 | The trial crashed, since it killed a VM whose delayed creation had only just been made |
-| 540018157, 540026428 | An easy VM was still moving when its 6 or 8 s were up. One had waited 4 s for a reservation, and had just paused. **Not traced further**: they pass on later code only because every seed has changed |
+| 540018157 | A bug: [a reservation was held in vain](bugs/reservation-is-held-for-slow-devices.md) |
+| 540026428 | A bug: [memory was taken for a flood](bugs/memory-is-taken-for-a-flood.md) |
 
 Then 100,000 seeds that lose records, from 570000001. Four failed, and **none is traced yet**.
 

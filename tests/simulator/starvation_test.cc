@@ -117,6 +117,25 @@ TEST(Starvation, APauseThatQueuesWouldSpoilWaitsForThemToEmpty) {
   EXPECT_LE(move_easy_vm(scenario, 5s).attempts, 3);
 }
 
+// The other VMs' devices load little faster than their guests rewrite them, so a short queue is seldom enough for them.
+TEST(Starvation, AVmDoesNotWaitWhileOthersHoldTheReservationInVain) {
+  const std::string slow_to_load = R"(
+      memory_bytes: 220000
+      devices { count: 2 model: "a1" state_bytes: 34000 stop_ms: 30
+                behaviour { dirty_bytes_per_s: 26000 bulk_load_bytes_per_s: 48000 } })";
+  for (const size_t vms : {5, 12, 20}) {
+    std::vector<std::string> specs(vms, slow_to_load);
+    specs[0] = "memory_bytes: 500000";
+    Scenario scenario = beside_a_tenant(with_vms(specs), 0, 2);
+    scenario.settings.set_pause_budget_ms(150);
+    for (const Duration queue : {75ms, 90ms}) {
+      scenario.fleet.network.queue = queue;
+      // Beside the longer queue it can take 4 s by itself.
+      for (const Duration head_start : {0s, 6s}) EXPECT_LT(move_easy_vm(scenario, head_start).took, 12s);
+    }
+  }
+}
+
 TEST(Starvation, AQueueThatHasEmptiedDoesNotUndoAPause) {
   Scenario scenario = beside_a_tenant(with_vms({"memory_bytes: 600000", "memory_bytes: 20000000"}), 1, 2);
   scenario.settings.set_pause_budget_ms(150);
