@@ -26,6 +26,7 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
   So does one whose log ends in garbage, in a store of one or beside a lost disk. So can a store that loses its power and its
   leader's disk while a member joins.
 - A guest that needs more than 600 ms of throttling no longer moves, unless `--max-guest-loss` allows it.
+- A VM is not paused once less of its deadline is left than its devices take to stop. It fails at the deadline, as it would have.
 - A pause that needs over half its budget, or whose round trip is over a tenth of it, has both hosts' links to itself until its
   grant. Drains on such paths are slower, by a round trip or two for each VM.
 - A drain waits for a deleted VM to end, and cannot empty a host of a VM that no host can start.

@@ -22,6 +22,7 @@ One VM was once seen to repeat `reservation_unused` until its deadline. That did
 [did the same in the simulator](easy-vms-starve-beside-a-long-queue.md), and is fixed.
 
 **Still open.** In a later run, on a busy machine, one VM did lose a second pause. That was not traced. So the fix makes this rare, and does not
-end it, and the script and `short-queues-lose-longer-pauses` are listed as races.
+end it, and the script and `short-queues-lose-longer-pauses` are listed as races. In two more runs of each, 2 to 4 VMs lost one pause and none a second.
+We found no small rule for the rest: quiet does not stop two pauses from sharing the queue, nor one pause from overfilling it.
 
 **Tests.** Those scripts, and `SourceTest.AsksForQuietOnAPathThatHasLostAPause`.

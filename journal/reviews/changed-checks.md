@@ -56,6 +56,22 @@ disks are swapped sooner, clones and lost disks are drawn in more states, and on
 
 The last two are in the documents. Neither is among the README's known issues, or has a test that is expected to fail.
 
+## The simulator's changes from 32b8a07 to 14ffe45
+
+Another reader who wrote none of them counted how often each new branch is taken, in 113,363 migrations from seed 642000001. No limit, timing or seed was changed.
+
+- **`trial.cc`, a quorum that is lost late.** As strict. Unless the quorum is lost, the VMs have the same 5 s, from the same moment. If it is, they have them from the mend, as they always had
+  after the first look. Whether it is lost is asked of the hosts. But the voters are Baton's choice, so a bad choice would be mended and not reported; that was so before. It was never taken.
+- **`absences.cc`, the next voters.** As strict for the present voters. It brings one more host back only while a new timeline waits and half of the next voters or more are away. That happened
+  once, against 28 times for the present ones, so it costs little of the workload.
+- **`migration_checker.cc`, an undone pause.** Narrower than the excuse that it replaced, and than the one for `deadline`, which any earlier fault gives to the same missed deadline.
+  It needs a fault of the controllers or the store within the deadline's last 2 s. It still does not ask that the last attempt ended during that fault, and no test pins it. It was taken 11 times,
+  never for an easy VM, so it changed no verdict.
+- **The same file, a lost quorum.** As strict: the bound starts again when the quorum is mended. It was never taken.
+
+`Region.AHurriedWriteAllocatesLittleMoreThanItsPage` and `SourceTest.AsksForQuietOnAPathThatHasLostAPause` each fail with their fix taken out, and no other test of their suites does.
+Neither covers its fix's other end: that a stopping machine makes hurried writes, and that the scheduler marks a path on which a pause was lost.
+
 ## Four tests, with their fixes taken out
 
 Each fails without its fix, and passes with it. No other test of its suite failed.
