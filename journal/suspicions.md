@@ -20,4 +20,7 @@ The round's first list of bugs ended with suspicions that nobody had reproduced.
 | An agent of an older version overruns a deadline | That version cannot be changed. Its destination now gives no turn to pause after the deadline |
 | Listing the pages of a 2 TiB VM holds other pauses for 90 ms | Not tried. It is within the usual budget, and [the limits](../docs/limits.md) say so |
 | A pause that cannot fit a contested link runs to its deadline | Not tried by itself; see [easy VMs beside a long queue](bugs/easy-vms-starve-beside-a-long-queue.md) |
+| A source pauses a VM though the pause cannot end before the deadline | [Fixed](bugs/vm-is-paused-with-no-time-to-stop.md) |
+| A legacy source's VM regrows while its turn is held | [Fixed](bugs/frozen-source-fails-a-legacy-migration.md) |
+| A waiting pause that may not pass a long one holds back all behind it | True, by reading, and left: if light pauses could pass it, it might never have its turn. It [now waits](bugs/long-pause-with-more-state-keeps-the-turn.md) only if the long one's devices stop within a second and its own budget, and after the first second only if that one's bytes need over an eighth of that budget. So the wait is about a second and nine times what those bytes need |
 | Audit seed 73313 left two given-up copies and no record | Not traced, since its record is gone. [Such copies no longer block each other](bugs/two-paused-copies-block-each-other.md) |

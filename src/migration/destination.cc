@@ -211,7 +211,6 @@ Duration Destination::length_of_turn() const {
 // What another source sent before it heard `Quiet` could arrive just ahead of the grant, where no ping would meet it.
 // The guest runs while that is waited for. The wait has a limit, since that source may be dead.
 void Destination::on_turn(Time now, Duration queue, Actions& actions) {
-  constexpr Duration kLongestHold = 400ms;
   if (!turn_) return;
   turn_->queue = queue;
   turn_->stand_down_at = kNever;
