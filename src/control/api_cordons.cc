@@ -92,7 +92,7 @@ absl::StatusOr<Calls::Write> plan_lift(const Parts& parts, const Lift& lift, con
   }
   Calls::Write write{.about = {hosts.begin(), hosts.end()}};
   // To lift one cordon by name says nothing about another that is on its way.
-  if (lift.request.cordon().empty()) write.decides = cordons_of(lift.owner(), hosts);
+  if (lift.request.cordon().empty()) write.decides = {cordons_of(lift.owner(), hosts)};
   if (lift.owner() != lift.caller.value) write.detail = "owned by " + lift.owner();
   for (const Cordon* cordon : lifted) {
     lift_from(write.transaction, *cordon, hosts, parts);

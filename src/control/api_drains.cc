@@ -49,6 +49,11 @@ v1::Drain describe(const v1::StartDrainRequest& request, const Names& hosts) {
   return drain;
 }
 
+// What cancelling or pausing any drain of these hosts decides. A start from before that must not move their VMs.
+Calls::Subjects halt_of(const Names& hosts) {
+  return {"drains", hosts};
+}
+
 absl::StatusOr<Calls::Write> plan_start(Context& context, const Caller& caller, const v1::StartDrainRequest& request) {
   const absl::StatusOr<Names> hosts = select_hosts(request.selector(), context.fleet);
   if (!hosts.ok()) return hosts.status();
@@ -69,8 +74,10 @@ absl::StatusOr<Calls::Write> plan_start(Context& context, const Caller& caller, 
   v1::Cordon cordon = new_cordon(drain.name(), caller, request.reason().empty() ? "drain" : request.reason(), context);
   cordon.set_drain(drain.name());
   if (absl::Status status = add_cordon(write.transaction, cordon, *hosts, context.fleet); !status.ok()) return status;
-  return unless_overtaken(std::move(write), cordons_of(caller.value, *hosts), revision_seen(request.etag(), context),
-                          context.fleet);
+  const absl::StatusOr<Revision> seen = revision_seen(request.etag(), context);
+  if (absl::Status status = yield_to_later_calls(write, halt_of(*hosts), seen, context.fleet); !status.ok())
+    return status;
+  return unless_overtaken(std::move(write), cordons_of(caller.value, *hosts), seen, context.fleet);
 }
 
 absl::StatusOr<Calls::Write> plan_state(const Parts& parts, const v1::ChangeRequest& request, v1::Drain::State state) {
@@ -78,7 +85,8 @@ absl::StatusOr<Calls::Write> plan_state(const Parts& parts, const v1::ChangeRequ
   const Drain* drain = parts.context.fleet.drain(name);
   if (!drain) return not_found("drain", name);
   const Calls::Subjects subjects{"drain " + name, {"state"}};
-  Calls::Write write{.names = {name}, .decides = subjects};
+  Calls::Write write{.names = {name}, .decides = {subjects}};
+  if (state != v1::Drain::RUNNING) write.decides.push_back(halt_of(drain->hosts));
   if (drain->stored().state() == state) {
     write.transaction.conditions.push_back({.key = keys::kDrain + name, .revision = drain->revision});
     return write;
@@ -100,7 +108,7 @@ absl::StatusOr<Calls::Write> plan_drain_cap(const Context& context, const v1::Up
   record.mutable_drain()->mutable_limits()->set_cap_bytes_per_s(request.cap_bytes_per_s());
   const Calls::Subjects subjects{"drain " + drain->name, {"cap"}};
   Calls::Write write{
-      .names = {drain->name}, .detail = audit_text("cap", request.cap_bytes_per_s()), .decides = subjects};
+      .names = {drain->name}, .detail = audit_text("cap", request.cap_bytes_per_s()), .decides = {subjects}};
   swap_in(write.transaction, keys::kDrain + drain->name, drain->revision, record);
   return unless_overtaken(std::move(write), subjects, revision_seen(request.etag(), context), context.fleet);
 }

@@ -54,7 +54,7 @@ absl::StatusOr<Calls::Write> plan_start(Parts& parts, const v1::StartMigrationRe
   cluster::VmRecord record = vm->record;
   record.set_migration(name);
   const Calls::Subjects subjects{"place of " + vm->name};
-  Calls::Write write{.names = {name}, .about = {vm->name}, .decides = subjects};
+  Calls::Write write{.names = {name}, .about = {vm->name}, .decides = {subjects}};
   swap_in(write.transaction, keys::kMigration + name, 0, migration);
   swap_in(write.transaction, vm->record, vm->revision, record);
   return unless_overtaken(std::move(write), subjects, seen, fleet);
@@ -80,7 +80,7 @@ absl::StatusOr<Calls::Write> plan_amend(
   cluster::VmRecord record = vm->record;
   brief_attempt(amended, record);
   const Calls::Subjects subjects{"migration " + name};
-  Calls::Write write{.names = {name}, .about = {vm->name}, .decides = subjects};
+  Calls::Write write{.names = {name}, .about = {vm->name}, .decides = {subjects}};
   swap_in(write.transaction, keys::kMigration + name, migration->revision, amended);
   swap_in(write.transaction, vm->record, vm->revision, record);
   // A second cancel undoes nothing.

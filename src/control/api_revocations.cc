@@ -85,7 +85,7 @@ absl::StatusOr<Calls::Write> plan_lift(const Context& context, const v1::ChangeR
                                       .puts = {{keys::kLifted + revocation_line(revocation->record), "lifted"}},
                                       .erases = {{key}}},
                       .names = {name},
-                      .decides = Calls::Subjects{"revocation " + name}};
+                      .decides = {Calls::Subjects{"revocation " + name}}};
 }
 
 // Only its name, once it has been lifted.

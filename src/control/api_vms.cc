@@ -121,7 +121,7 @@ absl::StatusOr<Calls::Write> plan_delete(const Context& context, const v1::Chang
     return context.fleet.unfinished_migrations().contains(migration);
   });
   awaited ? record.set_deleting(true) : migration::begin_deletion(record);
-  Calls::Write write{.names = {name}, .vm_ids = {record.id()}, .decides = existence_of(name)};
+  Calls::Write write{.names = {name}, .vm_ids = {record.id()}, .decides = {existence_of(name)}};
   swap_in(write.transaction, vm->record, vm->revision, record);
   return write;
 }

@@ -213,10 +213,12 @@ void Calls::commit(const std::shared_ptr<Change>& change, Write write, const abs
   receipt.set_fingerprint(change->request.fingerprint);
   receipt.mutable_names()->Add(write.names.begin(), write.names.end());
   receipt.mutable_vm_ids()->Add(write.vm_ids.begin(), write.vm_ids.end());
-  if (write.decides) {
-    for (const uint64_t hash : hashes_of(*write.decides)) receipt.add_decided(hash);
-    write.transaction.puts.push_back({key_of(*write.decides), "decided"});
+  Names topic_keys;
+  for (const Subjects& subjects : write.decides) {
+    for (const uint64_t hash : hashes_of(subjects)) receipt.add_decided(hash);
+    topic_keys.insert(key_of(subjects));
   }
+  for (const std::string& key : topic_keys) write.transaction.puts.push_back({key, "decided"});
   swap_in(write.transaction, keys::kReceipt + change->request.key, 0, receipt);
 
   ++in_flight_;

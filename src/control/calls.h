@@ -47,7 +47,7 @@ class Calls {
     // For the audit trail too: the values that were set.
     std::string detail;
     // What a request from before this one must leave alone.
-    std::optional<Subjects> decides;
+    std::vector<Subjects> decides;
     // Called once the outcome is in.
     std::function<void(const store::Outcome&)> afterwards;
   };

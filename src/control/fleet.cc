@@ -228,6 +228,15 @@ void Fleet::apply_unrecorded(Host& host, const std::string& value, Revision revi
   host.unrecorded_revision = revision;
   set_member(lists_cut_short_, host.name, host.unrecorded.cut_short());
   for (const auto& copy : host.unrecorded.copies()) hosts_by_unrecorded_vm_.set(copy.vm(), host.name, true);
+  for (Listener* listener : listeners_) listener->on_host_load(host);
+}
+
+size_t Fleet::slots_taken(const Host& host) const {
+  if (host.unrecorded.generation() != generation_) return host.vms.size();
+  return host.vms.size() + std::ranges::count_if(host.unrecorded.copies(), [&](const cluster::Copy& copy) {
+           const Vm* recorded = vm(copy.vm());
+           return !recorded || !host.vms.contains(recorded);
+         });
 }
 
 void Fleet::apply_progress(const std::string& value, Revision revision) {

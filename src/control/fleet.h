@@ -246,6 +246,8 @@ class Fleet : public store::Store::Follower {
   const Names& fenced_hosts() const { return fenced_; }
   // Those that have failed to start, and have not run since.
   const Names& unstartable_vms() const { return unstartable_; }
+  // By the VMs whose records name the host, and by the other copies that it lists.
+  size_t slots_taken(const Host& host) const;
   size_t removed_hosts() const { return removed_.size(); }
   // Those that are neither accounted for nor removed.
   const Names& unaccounted_hosts() const { return unaccounted_; }

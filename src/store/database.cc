@@ -2,6 +2,7 @@
 // "key" has a KeyValue for each write, under its revision.
 #include "store/database.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_cat.h>
 #include <fcntl.h>
@@ -10,7 +11,9 @@
 #include <boost/endian/conversion.hpp>
 #include <cstring>
 #include <optional>
+#include <set>
 #include <stdexcept>
+#include <vector>
 
 #include "base/descriptor.h"
 #include "base/system_error.h"
@@ -101,6 +104,16 @@ class Database {
     return found;
   }
 
+  // etcd does too as it starts, to find the pages that are free.
+  void visit_other_buckets(const std::set<std::string>& visited) {
+    std::vector<std::string> names;
+    flags_ = kHoldsABucket;
+    visit_page(header_.buckets.root, 0, [&](std::string_view key, std::string_view) { names.emplace_back(key); });
+    for (const std::string& name : names) {
+      if (!visited.contains(name)) visit_bucket(name, [](std::string_view, std::string_view) {});
+    }
+  }
+
   // Where in the file some bytes are that are being visited.
   uint64_t offset_of(std::string_view bytes) const { return page_ * header_.page_size + (bytes.data() - page_start_); }
 
@@ -142,6 +155,9 @@ class Database {
     std::string page = read(id * header_.page_size, header_.page_size);
     const auto header = take<PageHeader>(page, 0);
     require(header.id == id && id + header.further_pages < header_.pages, "its header is wrong");
+    for (uint64_t each = id; each <= id + header.further_pages; ++each) {
+      require(first_pages_.try_emplace(each, id).first->second == id, "it overlaps another page");
+    }
     if (header.further_pages > 0) {
       page += read((id + 1) * header_.page_size, size_t{header.further_pages} * header_.page_size);
     }
@@ -185,6 +201,8 @@ class Database {
   // The one that was read last.
   uint64_t page_ = 0;
   const char* page_start_ = nullptr;
+  // Each page that has been read, and the one that it is a further page of, or else itself.
+  absl::flat_hash_map<uint64_t, uint64_t> first_pages_;
   // Those of each leaf's elements, in the tree that is being visited.
   uint32_t flags_ = 0;
   // What a branch says that the next leaf begins with.
@@ -238,6 +256,7 @@ Bookkeeping read_database(const std::filesystem::path& file,
     pair.set_mod_revision(filed_under);
     on_write(pair, erased);
   });
+  database.visit_other_buckets({"alarm", "key", "meta"});
   database.require(noted.applied_index != 0 || previous.empty(), "it does not say how much of the log it has");
   return noted;
 }
