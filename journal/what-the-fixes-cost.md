@@ -28,7 +28,8 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 - A guest that needs more than 600 ms of throttling no longer moves, unless `--max-guest-loss` allows it.
 - A VM is not paused once less of its deadline is left than its devices take to stop. It fails at the deadline, as it would have.
 - A pause that needs over half its budget, or whose round trip is over a tenth of it, has both hosts' links to itself until its
-  grant. Drains on such paths are slower, by a round trip or two for each VM.
+  grant. Drains on such paths are slower, by a round trip or two for each VM. A long run of such pauses rests for two fifths of the time, if another source is
+  sending to the same host.
 - A drain waits for a deleted VM to end, and cannot empty a host of a VM that no host can start.
 - A destination that really is gone is noticed after 3 s, not 1 s.
 

@@ -1,14 +1,17 @@
-# Open: pauses that ask for quiet, one after another, starve other sources
+# Pauses that asked for quiet, one after another, starved other sources
 
-**How it shows.** A tester of pauses and deadlines found it. Fourteen VMs with little time to spare move to one host, and an easy VM from another host
-misses its deadline on an idle link. The simulator met it too, in seed 643000608 at edd8892: an easy VM's host was kept quiet for most of 6 s.
+**How it showed.** A tester of pauses and deadlines found it. Fourteen VMs with little time to spare moved to one host, and an easy VM from another host
+missed its deadline on an idle link.
 
-**Cause.** A destination keeps its other sources [quiet](grant-waits-behind-other-migrations.md) for the whole of such a turn, and the next turn begins at once.
-There is a bound for each attempt, but none on the share of the destination's time.
+**Cause.** A destination keeps its other sources [quiet](grant-waits-behind-other-migrations.md) for the whole of such a turn, and the next turn began at once.
+There was a bound for each attempt, but none on the share of the destination's time.
 
-**Not fixed.** Two remedies were considered, and neither was built, since there was no time left for the campaign that each would need.
+**Fix.** A destination counts the time for which it silences a source that may have something to send, less one and a half times the rest. Above 1.5 s it gives no turn until
+that is paid off, which takes 2 s at most. No pause loses its quiet. Asking for quiet only near a pause's end was not tried: the guest would be paused before the others had answered.
 
-- A rest after each spell of quiet. It makes the tight pauses wait instead, so that they can miss their deadlines, and a legacy source waits with its only acknowledgment spent.
-- Quiet only once the devices have nearly stopped. That does not help where a long path asks for it. And the guest would be paused before the other sources had answered.
+**Cost.** Beside another source's precopy, a long run of such pauses can take two thirds longer. Light pauses wait during a rest too, and a legacy source may lose an attempt to one.
 
-**Test.** The script of this name, which is expected to fail.
+**Still open.** In the simulator's seed 643000608, at edd8892, an easy VM outlasts the bound of 6 s, with or without this fix. Its destination has 30 short pauses in 7 s, which never add up to a rest. Its host is
+kept quiet in most samples of that time, and gives way to reservations throughout, so its rate falls from 1.5 MB/s to as little as 0.06.
+
+**Tests.** The script of this name, and `QuietShare.RestsOnlyAfterMuchQuietAndNeverForLong`.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 #include "base/ids.h"
@@ -42,6 +43,28 @@ class PauseLoad {
   static constexpr Duration kLongestWaitToBegin = 1s;
 
   std::vector<Pause> pauses_;
+};
+
+// Pauses that ask for quiet one after another would leave the host's other sources no time to send. So once they have had
+// much of it, no turn is given for a while. In the long run that leaves the others two fifths.
+class QuietShare {
+ public:
+  // `silencing`: from now on, a source that may have something to send is kept quiet.
+  void advance(Time now, bool silencing) {
+    const Duration elapsed = now - std::exchange(counted_to_, now);
+    const Duration change = std::exchange(silencing_, silencing) ? elapsed : -scaled(std::min(elapsed, kMostOwed), 1.5);
+    owed_ = std::clamp(owed_ + change, Duration::zero(), kMostOwed);
+    resting_ = owed_ > (resting_ ? Duration::zero() : kMostOwed / 2);
+  }
+  bool resting() const { return resting_; }
+
+ private:
+  static constexpr Duration kMostOwed = 3s;
+
+  Time counted_to_{};
+  bool silencing_ = false;
+  Duration owed_{};
+  bool resting_ = false;
 };
 
 class PauseTurns {

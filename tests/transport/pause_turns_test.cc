@@ -44,5 +44,21 @@ TEST(PauseTurns, LetOthersPassAHeavyPauseOnlyIfTheyEndBeforeItsDevicesHaveStoppe
   EXPECT_THAT(turns.grant(Time{} + 8800ms), testing::IsEmpty());
 }
 
+TEST(QuietShare, RestsOnlyAfterMuchQuietAndNeverForLong) {
+  QuietShare share;
+  Time now{1h};
+  for (int spell = 0; spell < 100; ++spell) {
+    share.advance(now += 300ms, /*silencing=*/true);
+    share.advance(now += 300ms, /*silencing=*/false);
+    ASSERT_FALSE(share.resting());
+  }
+  share.advance(now, /*silencing=*/true);
+  share.advance(now += 30s, /*silencing=*/false);
+  share.advance(now += 1900ms, /*silencing=*/false);
+  EXPECT_TRUE(share.resting());
+  share.advance(now += 110ms, /*silencing=*/false);
+  EXPECT_FALSE(share.resting());
+}
+
 }  // namespace
 }  // namespace baton::transport
