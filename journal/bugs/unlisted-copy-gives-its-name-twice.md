@@ -10,6 +10,6 @@ reported.
 listed copies can still be adopted or ended, and the rest then show. Only a host's first report after a restore can have this
 effect.
 
-**Test.** The script of this name.
+**Test.** The script of this name, and `unlisted-frozen-copy-runs-twice`, in which the same cause ran one VM twice.
 
 **Cost.** New names and recoveries wait until such a list has been dealt with.

@@ -14,8 +14,9 @@ constexpr size_t kMostRevocations = 1000;
 // X.509 allows a serial number 20 bytes.
 constexpr size_t kLongestSerial = 40;
 
+// As certificates are named. With zeros in front it would match none.
 bool is_serial(std::string_view text) {
-  return !text.empty() && text.size() % 2 == 0 && text.size() <= kLongestSerial &&
+  return !text.empty() && text.size() % 2 == 0 && text.size() <= kLongestSerial && !text.starts_with("00") &&
          text.find_first_not_of("0123456789ABCDEF") == std::string_view::npos;
 }
 

@@ -190,7 +190,12 @@ std::string Views::wait_of(const Drain& drain, const Census& census) const {
 const v1::Drain& Views::recount(const Drain& drain) const {
   Census census{.view = drain.stored(), .forecast = {context_, reports_, drain}};
   census.view.set_vms_total(drain.record.undrained_vms_total());
-  census.view.set_vms_moved(drain.record.undrained_vms_moved());
+  const auto has_completed = [&](const std::string& name) {
+    const Migration* migration = fleet_.migration(name);
+    return migration && migration->stored().state() == v1::Migration::COMPLETED;
+  };
+  census.view.set_vms_moved(drain.record.undrained_vms_moved() +
+                            std::ranges::count_if(drain.record.undrained_migrations(), has_completed));
   for (const auto& host : drain.hosts) count_host(fleet_.hosts().at(host), drain, census);
   if (!shown_.contains(drain.name)) {
     std::erase_if(shown_, [this](const auto& each) { return !fleet_.drain(each.first); });
@@ -264,6 +269,16 @@ cluster::DrainRecord Views::without_hosts(const Drain& drain, const Names& undra
                                               record.hosts_size());
   record.set_undrained_vms_total(record.undrained_vms_total() + census.view.vms_total());
   record.set_undrained_vms_moved(record.undrained_vms_moved() + census.view.vms_moved());
+  for (const std::string& name : fleet_.unfinished_migrations()) {
+    const v1::Migration& migration = fleet_.migration(name)->stored();
+    const std::string& source = migration.source();
+    if (migration.state() != v1::Migration::RUNNING || !undrained.contains(source) || !drain.hosts.contains(source))
+      continue;
+    // One that has reached another of the drain's hosts is counted there.
+    const Vm* vm = fleet_.vm(migration.vm());
+    if (vm && (vm->owner->name == source || !drain.hosts.contains(vm->owner->name)))
+      record.add_undrained_migrations(name);
+  }
   return record;
 }
 

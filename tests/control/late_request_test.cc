@@ -155,6 +155,15 @@ TEST_F(LateRequestTest, NoChangeIsMadeWithoutAnEtag) {
   for (const absl::Status& answer : answers) EXPECT_THAT(answer.ToString(), testing::HasSubstr("lacks an etag"));
 }
 
+TEST_F(LateRequestTest, ARevocationThatCouldMatchNoCertificateIsRefused) {
+  absl::Status status;
+  const auto request = parse<v1::RevokeCertificateRequest>(named("host:x:00AB") + etag_of_cluster());
+  asked->controller.api().revoke_certificate(kCaller, {}, request,
+                                             [&](const auto& answer) { status = answer.status(); });
+  wait(1s);
+  EXPECT_EQ(status.code(), Code::kInvalidArgument);
+}
+
 TEST_F(LateRequestTest, NoCordonOrRevocationIsLiftedByARequestFromBeforeItWasMade) {
   const std::string early = etag_of_cluster();
   ASSERT_TRUE(call(&Api::cordon_hosts, "selector { hosts: 'a' hosts: 'b' } reason: 'repairs'").ok());
