@@ -13,5 +13,6 @@ that is paid off, which takes 2 s at most. No pause loses its quiet. Asking for 
 
 **Still open.** In the simulator's seed 643000608, at edd8892, an easy VM outlasts the bound of 6 s, with or without this fix. Its destination has 30 short pauses in 7 s, which never add up to a rest. Its host is
 kept quiet in most samples of that time, and gives way to reservations throughout, so its rate falls from 1.5 MB/s to as little as 0.06.
+`Starvation.AVmIsNotHeldUpByManyShortSpellsOfQuiet` shows the part that quiet plays, and is expected to fail: a VM takes twice as long, and so over 6 s. A larger share for it would be taken from the tight pauses.
 
 **Tests.** The script of this name, and `QuietShare.RestsOnlyAfterMuchQuietAndNeverForLong`.

@@ -45,8 +45,8 @@ class PauseLoad {
   std::vector<Pause> pauses_;
 };
 
-// Pauses that ask for quiet one after another would leave the host's other sources no time to send. So once they have had
-// much of it, no turn is given for a while. In the long run that leaves the others two fifths.
+// Pauses that ask for quiet one after another would leave the host's other sources no time to send. So once they have
+// had much of it, no turn is given for a while. In the long run that leaves the others two fifths.
 class QuietShare {
  public:
   // `silencing`: from now on, a source that may have something to send is kept quiet.

@@ -1,4 +1,5 @@
 // An easy VM must soon move, whatever other VMs, tenants and caps do to its link.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/simulator/stage.h"
@@ -183,6 +184,35 @@ TEST(Starvation, AVmDoesNotWaitWhileTheDevicesOfAHeavyPauseStop) {
     const Worst late = move_easy_vm(scenario, 7500ms, pause_the_slow_one);
     EXPECT_EQ(late.attempts, 1) << "from host " << source;
   }
+}
+
+// Another host pauses a VM toward the same destination four times a second, for 150 ms each.
+Duration move_beside_short_pauses(Duration their_budget, uint64_t seed) {
+  std::vector<std::string> specs(41, "memory_bytes: 50000 devices { count: 1 model: 'a1' stop_ms: 150 }");
+  specs[0] = "memory_bytes: 12000000";
+  Scenario scenario = beside_a_tenant(with_vms(specs), 0, 1);
+  for (size_t i = 1; i < specs.size(); ++i) scenario.vms[i].first_host = host_name(2);
+  Stage stage(scenario, seed);
+  const Time began = stage.world.now();
+  stage.people.migrate(vm_name(0), host_name(1));
+  stage.scenario.settings.set_pause_budget_ms(to_ms(their_budget));
+  const auto has_moved = [&] { return stage.world.records.vms.at(vm_name(0).value).owner() == host_name(1); };
+  for (size_t i = 1; i < specs.size() && !has_moved(); ++i) {
+    stage.people.migrate(vm_name(i), host_name(1));
+    stage.world.run_for(250ms);
+  }
+  EXPECT_EQ(stage.world.log.violation(), std::nullopt);
+  return stage.world.now() - began;
+}
+
+TEST(Starvation, AVmIsNotHeldUpByManyShortSpellsOfQuiet) {
+  Duration beside_tight_pauses{};
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    EXPECT_LT(move_beside_short_pauses(/*their_budget=*/2s, seed), 6s);
+    beside_tight_pauses = std::max(beside_tight_pauses, move_beside_short_pauses(/*their_budget=*/300ms, seed));
+  }
+  // Expected to fail: the bug is open, and among the README's known issues.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(beside_tight_pauses, 6s), "beside_tight_pauses");
 }
 
 void cap_the_source(Stage& stage) {
