@@ -35,7 +35,8 @@ Runbook::Runbook(World& world, const Scenario& scenario, SurvivalChecker& surviv
 
 void Runbook::on_vm_record(const cluster::VmRecord& before, const cluster::VmRecord& after) {
   const bool recovered = !before.has_attempt() && after.epoch() == before.epoch() + 1 && after.running_run() == 0;
-  if (recovered && after.epoch_run() != 0) starts_.insert({HostName{after.owner()}, VmName{after.name()}});
+  if (recovered && after.epoch_run() != 0 && !new_agents_.contains(HostName{after.owner()}))
+    starts_.insert({HostName{after.owner()}, VmName{after.name()}});
   if (after.start_failures_size() > before.start_failures_size())
     starts_.erase({HostName{before.owner()}, VmName{after.name()}});
 }
@@ -45,6 +46,8 @@ void Runbook::on_run(const Place& place, const model::Snapshot& /*state*/, std::
 }
 
 void Runbook::on_note(const HostName& host, std::string_view event) {
+  if (event == "agent_started") new_agents_.insert(host);
+  if (event == "attached") new_agents_.erase(host);
   if (event != "records_forgotten" && event != "agent_started") return;
   std::erase_if(starts_, [&](const Place& place) { return place.host == host; });
 }

@@ -44,6 +44,8 @@ class Runbook final : public Witness {
   Client client_{world_, "restorer"};
   // The store has let that host start the VM, and the answer may still be on its way.
   std::set<Place> starts_;
+  // Those that have yet to attach. A start that the store allows now was asked for by an agent that is dead.
+  std::set<HostName> new_agents_;
 };
 
 }  // namespace baton::simulator

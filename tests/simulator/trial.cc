@@ -77,7 +77,7 @@ class Trial {
     if (std::ranges::any_of(absences_.spares(), has_slots)) {
       // docs/control.md: what has room only on an unreachable host waits for it, up to a limit.
       const bool finished = world_.run_until([&] { return !undone(); }, kTimeToSettle);
-      if (!finished && !could_go_to_a_present_host())
+      if (!finished && people_.idle() && only_room_is_awaited() && !could_go_to_a_present_host())
         world_.run_until([&] { return !undone(); }, control::Placement::kLongestAbsence);
     }
     demand(kTimeToSettle, undone);
@@ -151,6 +151,17 @@ class Trial {
       if (!is_finished(migration)) return name + " is unfinished";
     }
     return std::nullopt;
+  }
+
+  bool only_room_is_awaited() const {
+    bool any = false;
+    for (const auto& [name, migration] : world_.records.migrations) {
+      if (is_finished(migration)) continue;
+      if (migration.state() == v1::Migration::CLEANING_UP || world_.records.vms.at(migration.vm()).has_attempt())
+        return false;
+      any = true;
+    }
+    return any;
   }
 
   bool could_go_to_a_present_host() {
