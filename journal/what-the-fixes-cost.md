@@ -23,7 +23,7 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 - A store whose newest disk is missing waits for it, or for `--accept-data-loss`. So does one with a single copy of three left,
   even if the third member had yet to get its first ([why](bugs/power-loss-test-left-one-copy-of-three.md)).
 - A disk whose log has gone bad counts as a lost one, so a store of three that loses another waits for `--accept-data-loss`.
-  So does one whose log ends in garbage, in a store of one or beside a lost disk. So can a store that loses its power and its
+  So does one whose log ends in garbage, in a store of one, beside a lost disk, or beside a longer log that cannot be used. So can a store that loses its power and its
   leader's disk while a member joins, if the third disk lacks a write that the joiner was sent. A store whose members are all joiners, with
   no old copies to go by, is down for 20 s or more.
 - In a store of five, a member that applies nothing for 4 s while another fails to join is stopped, and copies the database again.

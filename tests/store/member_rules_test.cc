@@ -265,6 +265,26 @@ TEST(MemberRules, GarbledLogsVouchOnlyIfNoDiskIsLost) {
   EXPECT_TRUE(should_found(allowed(best), {}));
 }
 
+TEST(MemberRules, AGarbledLogDoesNotVouchWhileALongerOneIsPassedOver) {
+  const Report founder = garbled(waiting("a", 4, 8));
+  const Report behind = waiting("c", 4, 2);
+  Report full = waiting("b", 4, 9);
+  full.set_unfit(true);
+  Report bad = waiting("b", 4, 9);
+  bad.set_damaged(true);
+  for (Report passed_over : {full, bad}) {
+    EXPECT_EQ(obstacle_to_founding(founder, {passed_over, behind}), Obstacle::kTooFewDisks);
+    EXPECT_TRUE(should_found(allowed(founder), {passed_over, behind}));
+    passed_over.set_last_index(8);
+    EXPECT_TRUE(should_found(founder, {passed_over, behind}));
+  }
+  Report uncompared = waiting("b", 4, 9);
+  uncompared.set_uncompared(true);
+  bad.set_last_index(2);
+  bad.set_name("c");
+  EXPECT_EQ(obstacle_to_founding(founder, {uncompared, bad}), Obstacle::kTooFewDisks);
+}
+
 TEST(MemberRules, WithNoSoundDiskAnAcceptedLossFoundsFromADatabaseWithNoKnownFault) {
   const Report best = with_cut_log(waiting("a", 4, 9));
   const Report next = with_cut_log(waiting("b", 4, 8));

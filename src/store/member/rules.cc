@@ -137,8 +137,11 @@ std::optional<uint64_t> branch_in_use(const Report& self, const Survey& others) 
 }
 
 // What a garbled log may have lost is on another disk, unless that one is lost. If none is, the power cut explains it.
-bool no_disk_is_lost(const Report& self, const Survey& others) {
+// To pass over a longer log, since its disk cannot found, is to lose it.
+bool no_disk_is_lost(const Report& self, const Survey& others, bool any_damaged) {
   const auto is_there = [&](const Report& each) {
+    const bool cannot_found = each.unfit() || each.damaged() || (any_damaged && each.uncompared());
+    if (cannot_found && position_of(each) > position_of(self)) return false;
     return each.cluster_id() == self.cluster_id() && has_log(each) && !each.incomplete() && !each.log_is_cut();
   };
   return !others.empty() && count_all(self, others, is_there) == others.size() + 1;
@@ -163,7 +166,7 @@ std::pair<Report, Survey> as_counted(Report self, Survey others) {
            !each.incomplete() && !each.unfit() && !each.damaged() && !each.uncompared();
   };
   const bool is_last_resort = is_allowed(self, others) && count_all(self, others, is_sound) == 0;
-  const bool garbled_logs_vouch = no_disk_is_lost(self, others);
+  const bool garbled_logs_vouch = no_disk_is_lost(self, others, any_damaged);
   const auto discount = [&](Report& member) {
     if (any_damaged && member.uncompared() && !is_last_resort) member.set_damaged(true);
     if (member.only_log_is_damaged() && is_last_resort) member.set_damaged(false);
