@@ -304,6 +304,8 @@ void Supervisor::found(const Survey& survey) {
   adopt_revocations(survey);
   disk_.unsettle();
   disk_.revive(report_->founding_term());
+  // Once etcd has logged an entry of the new founding, the witness could not bear this copy out again.
+  disk_.mark_compared();
   start_etcd({});
 }
 
