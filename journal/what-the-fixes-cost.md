@@ -27,6 +27,7 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
   leader's disk while a member joins, if the third disk lacks a write that the joiner was sent. A store whose members are all joiners, with
   no old copies to go by, is down for 20 s or more.
 - In a store of five, a member that applies nothing for 4 s while another fails to join is stopped, and copies the database again.
+- A backup fails if every member's database lacks a revision since the last compaction.
 - A backup reads back the keys that were erased in the last minute. While values from before checksums remain, each check of a member
   reads up to 16 of them from the others.
 - A guest that needs more than 600 ms of throttling no longer moves, unless `--max-guest-loss` allows it.

@@ -4,6 +4,7 @@
 #include <fcntl.h>
 
 #include <cstdlib>
+#include <optional>
 #include <thread>
 
 #include "base/descriptor.h"
@@ -23,13 +24,14 @@ constexpr Duration kBetweenRounds = 100ms;
 constexpr int kKeysInQuestion = 1000;
 
 // A read that goes through the leader. Once it is answered, this member has every write that was confirmed before.
-bool is_current(const std::shared_ptr<grpc::Channel>& member, Duration silence) {
+std::optional<int64_t> current_revision(const std::shared_ptr<grpc::Channel>& member, Duration silence) {
   grpc::ClientContext context;
   context.set_deadline(security::deadline_in(silence));
   etcdserverpb::RangeRequest request;
   request.set_key("any");
   etcdserverpb::RangeResponse response;
-  return etcdserverpb::KV::Stub{member}.Range(&context, request, &response).ok();
+  if (!etcdserverpb::KV::Stub{member}.Range(&context, request, &response).ok()) return std::nullopt;
+  return response.header().revision();
 }
 
 // False if the member fails or falls silent.
@@ -80,18 +82,31 @@ struct Replayed {
   UncheckedValues unchecked;
 };
 
-Replayed replay(const Descriptor& file) {
+// A disk that loses a write can leave an older version of a page, which is well formed. So this requires a record of
+// every revision from the last compaction to `confirmed`, or beyond. An empty store is at revision 1.
+Replayed replay(const Descriptor& file, int64_t confirmed) {
   Replayed replayed;
-  read_database("/proc/self/fd/" + std::to_string(file.get()), [&](mvccpb::KeyValue& pair, bool erased) {
+  int64_t last_missing = 0;
+  const auto on_write = [&](mvccpb::KeyValue& pair, bool erased) {
+    if (pair.mod_revision() > replayed.revision + 1) last_missing = pair.mod_revision() - 1;
     replayed.revision = pair.mod_revision();
     if (erased) {
       replayed.values.erase(pair.key());
       replayed.erasures[pair.key()] = pair.mod_revision();
     } else {
+      const auto erasure = replayed.erasures.find(pair.key());
+      if (erasure != replayed.erasures.end() && pair.create_revision() < erasure->second) {
+        throw std::runtime_error("a key has outlived its erasure");
+      }
       replayed.unchecked.note(pair);
       replayed.values[pair.key()] = without_checksum(pair.key(), std::move(*pair.mutable_value()));
     }
-  });
+  };
+  const Bookkeeping noted = read_database("/proc/self/fd/" + std::to_string(file.get()), on_write);
+  if (replayed.revision < confirmed) last_missing = confirmed;
+  if (last_missing > std::max<int64_t>(noted.compacting_to, 1)) {
+    throw std::runtime_error("it lacks revision " + std::to_string(last_missing));
+  }
   return replayed;
 }
 
@@ -134,11 +149,12 @@ std::map<std::string, std::string> read_snapshot(const EtcdStore::Options& optio
   for (Duration silence = kFirstSilence; damage.empty(); silence = std::min(2 * silence, patience)) {
     for (const std::string& address : options.members) {
       const auto member = security::connect(address, security::kStoreName, credentials);
-      if (!is_current(member, std::min(silence, patience))) continue;
+      const std::optional<int64_t> confirmed = current_revision(member, std::min(silence, patience));
+      if (!confirmed) continue;
       const Descriptor file = unnamed_file(scratch);
       if (!download(member, file.get(), silence)) continue;
       try {
-        Replayed replayed = replay(file);
+        Replayed replayed = replay(file, *confirmed);
         // The snapshot's revision may have been compacted since.
         if (!check_erasures(replayed, member, replayed.revision, silence) &&
             !check_erasures(replayed, member, 0, silence)) {
