@@ -304,7 +304,8 @@ void Sessions::refuse(const Session& session, const Host& host, std::string_view
   cluster::RefusedAgent agent;
   agent.set_host(host.name);
   agent.set_run(host.record.run());
-  agent.set_holds_vms(session.hello.processes() > 0);
+  // A host that the backup has as removed may have joined again since. Nothing else waits for its report.
+  agent.set_holds_vms(session.hello.processes() > 0 || (host.record.removed() && !host.accounted_for));
   agent.set_why(
       fmt::format("the agent at {} may not run as {}: {}", session.hello.spec().peer_address(), host.name, why));
   listener_.on_agent_refused(agent);

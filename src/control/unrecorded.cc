@@ -156,7 +156,8 @@ absl::Status check_all_reported(bool for_a_name, const Context& context, const R
   }
   if (const std::string why = sign_of_unlisted_copies(holder, context); !why.empty()) return refused("{}", why);
   for (const std::string& host : reports.hosts_with_refused_vms()) {
-    if (for_a_name && !fleet.fenced_hosts().contains(host)) continue;
+    const cluster::HostRecord& record = fleet.host(host)->record;
+    if (for_a_name && !record.fenced() && !record.removed()) continue;
     return refused("an agent that was refused the name {0} holds VMs that are not listed; see `baton host show {0}`",
                    host);
   }
@@ -392,8 +393,13 @@ void UnrecordedLists::update_list(const Host& host, const cluster::CopyList& lis
     }));
     bytes += copy.ByteSizeLong();
     if (bytes > kBytesInOneWrite || record.copies_size() == kMostCopiesStored) {
-      // Or any host that is ever taken over could hold up every new name.
-      record.set_cut_short(!host.accounted_for || (stands && host.unrecorded.cut_short()));
+      // Only for the first report's sake, or any host that is ever taken over could hold up every new name. Its copies
+      // can also drop out later, as those before them grow.
+      const auto drops_out = [&](const cluster::Copy& each) {
+        return each.in_first_report() && each.vm() >= copy.vm();
+      };
+      record.set_cut_short(!host.accounted_for || (stands && host.unrecorded.cut_short()) ||
+                           std::ranges::any_of(unrecorded_on(host, context_), drops_out));
       break;
     }
     *record.add_copies() = std::move(copy);
