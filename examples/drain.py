@@ -41,13 +41,16 @@ def read_etag(baton):
 
     def get_cluster(request, timeout):
         # The controller counts back from when it answers, so a read that was itself held up is made again.
-        prompt = 0.1
+        # On a slow link, a read also counts its own way there. The first has to connect, so it says nothing of that.
+        prompt, one_way = 0.1, 0
         while True:
             sent = time.monotonic()
-            request.waited_ms = int(1000 * (sent - began))
+            request.waited_ms = int(1000 * (sent - began + one_way))
             cluster = baton.GetCluster(request, timeout=timeout)
-            if time.monotonic() - sent <= prompt:
+            took = time.monotonic() - sent
+            if one_way <= took <= 2 * one_way + prompt:
                 return cluster
+            one_way = took / 2 if prompt > 0.1 else 0
             prompt *= 2
 
     return call(get_cluster, api_pb2.GetRequest()).etag

@@ -19,6 +19,8 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 - An agent whose sandbox hides `/proc/locks` can need a fence after a restore, or after it has lost its disk.
 - A fence waits until its host is unreachable.
 - While most hosts are away, every change waits for up to 8 s after a controller starts.
+- On a link with a round trip of over 200 ms, a change can take one more read. If the link is slower one way, the change can be refused for
+  another that was made just before it.
 - A command that is given while no controller runs is refused if the same thing was changed just before, on another machine.
 - A store whose newest disk is missing waits for it, or for `--accept-data-loss`. So does one with a single copy of three left,
   even if the third member had yet to get its first ([why](bugs/power-loss-test-left-one-copy-of-three.md)).

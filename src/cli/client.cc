@@ -139,19 +139,26 @@ void Client::retry(const std::function<grpc::Status(Stub&, grpc::ClientContext&)
   }
 }
 
-// A controller counts the wait back from when it answers, so a read that was itself held up is made again.
+// A controller counts the wait back from when it answers, so a read that was itself held up is made again. If the
+// link is slow, the next read also counts its own way there, as half of the last round trip. The first has to connect,
+// and so says nothing of the link.
 void Client::look_back(const std::string& name,
                        const std::function<grpc::Status(Stub&, grpc::ClientContext&, const v1::GetRequest&)>& look) {
   v1::GetRequest request;
   request.set_name(name);
+  Duration one_way = 0s;
   for (Duration prompt = kPromptAnswer;; prompt *= 2) {
     Time sent;
     retry([&](Stub& stub, grpc::ClientContext& context) {
       sent = Time::clock::now();
-      request.set_waited_ms(to_ms(sent - made_at_));
+      request.set_waited_ms(to_ms(sent - made_at_ + one_way));
       return look(stub, context, request);
     });
-    if (Time::clock::now() - sent <= prompt) return;
+    const Duration took = Time::clock::now() - sent;
+    // One that was much quicker than the last has looked too far back, and could have the caller's own last change
+    // refused.
+    if (took >= one_way && took <= 2 * one_way + prompt) return;
+    if (prompt > kPromptAnswer) one_way = took / 2;
   }
 }
 
