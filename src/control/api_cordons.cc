@@ -94,10 +94,17 @@ absl::StatusOr<Calls::Write> plan_lift(const Parts& parts, const Lift& lift, con
   // To lift one cordon by name says nothing about another that is on its way.
   if (lift.request.cordon().empty()) write.decides = {cordons_of(lift.owner(), hosts)};
   if (lift.owner() != lift.caller.value) write.detail = "owned by " + lift.owner();
+  Names halted;
   for (const Cordon* cordon : lifted) {
     lift_from(write.transaction, *cordon, hosts, parts);
     write.names.push_back(cordon->name);
+    const Drain* drain = parts.context.fleet.drain(cordon->stored().drain());
+    if (!drain || is_over(drain->stored())) continue;
+    for (const auto& host : cordon->hosts) {
+      if (hosts.contains(host)) halted.insert(host);
+    }
   }
+  if (!halted.empty()) write.decides.push_back(halt_of(halted));
   return write;
 }
 

@@ -49,11 +49,6 @@ v1::Drain describe(const v1::StartDrainRequest& request, const Names& hosts) {
   return drain;
 }
 
-// What cancelling or pausing any drain of these hosts decides. A start from before that must not move their VMs.
-Calls::Subjects halt_of(const Names& hosts) {
-  return {"drains", hosts};
-}
-
 absl::StatusOr<Calls::Write> plan_start(Context& context, const Caller& caller, const v1::StartDrainRequest& request) {
   const absl::StatusOr<Names> hosts = select_hosts(request.selector(), context.fleet);
   if (!hosts.ok()) return hosts.status();

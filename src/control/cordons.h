@@ -22,5 +22,9 @@ absl::Status add_cordon(store::Transaction& transaction, const v1::Cordon& cordo
 inline Calls::Subjects cordons_of(const std::string& owner, const Names& hosts) {
   return {"cordons of " + owner, hosts};
 }
+// What cancelling or pausing any drain of these hosts decides. A start from before that must not move their VMs.
+inline Calls::Subjects halt_of(const Names& hosts) {
+  return {"drains", hosts};
+}
 
 }  // namespace baton::control
