@@ -47,6 +47,7 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 - A command that creates, deletes or recovers only some of its VMs exits with 1. Numbers are decimal, and a label's key may be given once.
 - A migration can end as `OUTCOME_LOST`, and a repeated call can find that its record has expired.
 - `Drain.least_seconds_left` is gone, and the time left is "not known" more often.
+- A local cluster's directory works only where it was created, unless every path in `cluster.json` is changed.
 - A store of one member stays down if its database is damaged.
 - To remove most of the voters together, or the last of them, takes a fence.
 - `--max-guest-loss` and `vm create --name-is-new` are new. Each lifts one of the refusals above.

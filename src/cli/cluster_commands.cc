@@ -75,7 +75,7 @@ void add_down(CLI::App& app, Context& context) {
   auto& keep = on_run<bool>(command, [&](bool keep) {
     const std::string& dir = context.flags.dir;
     const Descriptor lock = std::filesystem::exists(dir) ? LocalCluster::lock(dir) : Descriptor{};
-    LocalCluster cluster = LocalCluster::open(dir);
+    LocalCluster cluster = LocalCluster::open_to_stop(dir);
     const size_t ended = cluster.stop();
     if (!keep) cluster.remove();
     context.print({fmt::format("Stopped every process ({}), and {} {}.\n", ended, keep ? "kept" : "deleted",

@@ -47,7 +47,7 @@ std::string last_line(const fs::path& path) {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalCluster::Program, name, command, pid)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Session, leader, dir)
 
-LocalCluster::LocalCluster(const fs::path& dir) : dir_(fs::weakly_canonical(fs::absolute(dir))) {}
+LocalCluster::LocalCluster(const fs::path& dir) : dir_(fs::weakly_canonical(fs::absolute(dir))), home_(dir_) {}
 
 fs::path LocalCluster::default_dir() {
   if (const char* state = std::getenv("XDG_STATE_HOME")) return fs::path(state) / "baton";
@@ -153,6 +153,15 @@ void LocalCluster::plan_hosts(const ClusterShape& shape, FreePorts& ports) {
 }
 
 LocalCluster LocalCluster::open(const fs::path& dir) {
+  LocalCluster cluster = open_to_stop(dir);
+  if (std::error_code missing; fs::equivalent(cluster.home_, cluster.dir_, missing)) return cluster;
+  throw Error(Exit::kRefused,
+              fmt::format("{} was copied or moved from {}, whose disks and ports its programs would use. Move it back "
+                          "there, or delete it with 'baton down'",
+                          cluster.dir_.string(), cluster.home_.string()));
+}
+
+LocalCluster LocalCluster::open_to_stop(const fs::path& dir) {
   if (!exists(dir)) {
     throw Error(Exit::kNotFound, fmt::format("there is no cluster in {}; start one with 'baton up', or name one with "
                                              "--dir, or with --controllers and --certs",
@@ -170,6 +179,7 @@ LocalCluster LocalCluster::open(const fs::path& dir) {
     state.at("programs").get_to(cluster.programs_);
     state.at("sessions").get_to(cluster.sessions_);
     cluster.starting_ = state.value("starting", "");
+    cluster.home_ = state.value("dir", cluster.dir_.string());
   } catch (const nlohmann::json::exception& error) {
     throw Error(Exit::kBadInput, fmt::format("{} is damaged: {}", (dir / kStateFile).string(), error.what()));
   }
@@ -190,9 +200,15 @@ void LocalCluster::find_program_that_was_starting() {
 }
 
 void LocalCluster::save() const {
-  const nlohmann::json state{
-      {"id", id_},   {"restore", restore_},   {"controllers", controllers_}, {"runs", runs_},
-      {"web", web_}, {"programs", programs_}, {"sessions", sessions_},       {"starting", starting_}};
+  const nlohmann::json state{{"id", id_},
+                             {"restore", restore_},
+                             {"controllers", controllers_},
+                             {"runs", runs_},
+                             {"web", web_},
+                             {"programs", programs_},
+                             {"sessions", sessions_},
+                             {"starting", starting_},
+                             {"dir", home_.string()}};
   const fs::path draft = dir_ / "cluster.json.new";
   std::ofstream file(draft);
   file.exceptions(std::ios::failbit | std::ios::badbit);

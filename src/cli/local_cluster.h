@@ -44,7 +44,10 @@ class LocalCluster {
   static bool exists(const std::filesystem::path& dir);
   // Chooses free ports and makes certificates, in a directory that must be new or empty. Starts nothing.
   static LocalCluster create(const std::filesystem::path& dir, const ClusterShape& shape);
+  // Refuses a directory that was copied or moved.
   static LocalCluster open(const std::filesystem::path& dir);
+  // Does not, so use only stop() and remove().
+  static LocalCluster open_to_stop(const std::filesystem::path& dir);
 
   const std::string& id() const { return id_; }
   // Starts each program that is not running, and returns their names once every host is up.
@@ -81,6 +84,8 @@ class LocalCluster {
   void check_running(const Program& program) const;
 
   std::filesystem::path dir_;
+  // Where it was created, and where its programs' command lines point.
+  std::filesystem::path home_;
   std::vector<std::string> controllers_;
   std::string web_;
   std::string id_;
