@@ -10,5 +10,4 @@ member is asked.
 
 **Test.** The script of this name.
 
-**What is left.** A member that serves does not check for this, only one that waits. A page that is older than the last
-compaction would not show.
+**What is left.** See [the same fault in a member that serves](lost-disk-write-spreads-to-every-member.md).

@@ -213,6 +213,17 @@ int64_t number_in(std::string_view bytes) {
   return boost::endian::load_big_s64(reinterpret_cast<const unsigned char*>(bytes.data()));
 }
 
+// A disk that loses a write can leave an older version of a page. That is well formed, but lacks its last records.
+bool follows_without_a_gap(std::string_view revision, std::string_view previous, const Bookkeeping& noted) {
+  const auto place = [](std::string_view each) {
+    return static_cast<uint64_t>(number_in(each.substr(kRevisionSize - sizeof(int64_t))));
+  };
+  const int64_t number = number_in(revision);
+  if (number <= noted.oldest_revision()) return true;
+  const int64_t before = std::max(previous.empty() ? 0 : number_in(previous), noted.oldest_revision());
+  return number == before ? place(revision) - 1 == place(previous) : number - 1 == before && place(revision) == 0;
+}
+
 Bookkeeping read_bookkeeping(Database& database) {
   Bookkeeping noted;
   int64_t compacted_to = 0;
@@ -240,6 +251,7 @@ Bookkeeping read_database(const std::filesystem::path& file,
   database.visit_bucket("key", [&](std::string_view revision, std::string_view record) {
     const bool erased = revision.size() == kRevisionSize + 1 && revision.back() == 't';
     database.require((erased || revision.size() == kRevisionSize) && revision > previous, "a revision is wrong");
+    database.require(follows_without_a_gap(revision, previous, noted), "a write is missing");
     previous = revision;
     database.require(pair.ParseFromArray(record.data(), static_cast<int>(record.size())) &&
                          pair.GetReflection()->GetUnknownFields(pair).empty() && pair.ByteSizeLong() == record.size(),

@@ -1,6 +1,7 @@
 // Reads and checks etcd's database file, or a snapshot of it, without etcd.
 #pragma once
 
+#include <algorithm>
 #include <filesystem>
 #include <functional>
 #include <string>
@@ -16,6 +17,9 @@ struct Bookkeeping {
   // History up to this revision may be missing.
   int64_t compacting_to = 0;
   bool has_alarm = false;
+
+  // Every write of a later one is in the file. An empty store is at revision 1.
+  int64_t oldest_revision() const { return std::max<int64_t>(compacting_to, 1); }
 };
 
 // Passes on each write that the file still holds, oldest first. An erasure too has its `mod_revision`.

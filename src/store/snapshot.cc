@@ -82,13 +82,11 @@ struct Replayed {
   UncheckedValues unchecked;
 };
 
-// A disk that loses a write can leave an older version of a page, which is well formed. So this requires a record of
-// every revision from the last compaction to `confirmed`, or beyond. An empty store is at revision 1.
+// A disk that loses a write can leave an older version of the newest page, which is well formed. So the file must reach
+// the revision that was `confirmed`.
 Replayed replay(const Descriptor& file, int64_t confirmed) {
   Replayed replayed;
-  int64_t last_missing = 0;
   const auto on_write = [&](mvccpb::KeyValue& pair, bool erased) {
-    if (pair.mod_revision() > replayed.revision + 1) last_missing = pair.mod_revision() - 1;
     replayed.revision = pair.mod_revision();
     if (erased) {
       replayed.values.erase(pair.key());
@@ -103,9 +101,8 @@ Replayed replay(const Descriptor& file, int64_t confirmed) {
     }
   };
   const Bookkeeping noted = read_database("/proc/self/fd/" + std::to_string(file.get()), on_write);
-  if (replayed.revision < confirmed) last_missing = confirmed;
-  if (last_missing > std::max<int64_t>(noted.compacting_to, 1)) {
-    throw std::runtime_error("it lacks revision " + std::to_string(last_missing));
+  if (std::max(replayed.revision, noted.oldest_revision()) < confirmed) {
+    throw std::runtime_error("it lacks revision " + std::to_string(confirmed));
   }
   return replayed;
 }
