@@ -95,7 +95,7 @@ void start(Context& context, StartArguments arguments) {
                 fmt::format("this key started drain {}, which has ended and been undone; use a new key", drain.name()));
   }
   context.say(started + " Ctrl-C stops watching, not the drain.\n");
-  follow_until_safe(context, drain.name());
+  await_own_work([&] { follow_until_safe(context, drain.name()); });
 }
 
 void add_limits(CLI::App& command, v1::DrainLimits& limits) {

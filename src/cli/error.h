@@ -1,6 +1,7 @@
 // How a command ends. Scripts rely on these numbers, and docs/cli.md lists them.
 #pragma once
 
+#include <functional>
 #include <stdexcept>
 #include <string>
 
@@ -27,5 +28,13 @@ class Error : public std::runtime_error {
  private:
   Exit exit_;
 };
+
+// For a command that has started some work, and waits for it. "Not found" would then pass for "nothing was done".
+inline void await_own_work(const std::function<void()>& wait) try { wait(); } catch (const Error& error) {
+  if (error.exit() != Exit::kNotFound) throw;
+  throw Error(Exit::kFailed, std::string("it was started, but its record has gone, as after a restore of the store; "
+                                         "'baton vm list' says where the VMs are: ") +
+                                 error.what());
+}
 
 }  // namespace baton::cli

@@ -40,7 +40,7 @@ void migrate(Context& context, MigrateArguments arguments) {
                                            migration.name()));
   }
   context.say(started + " Ctrl-C stops watching, not the migration.\n");
-  follow_expecting(context, migration.name(), v1::Migration::COMPLETED);
+  await_own_work([&] { follow_expecting(context, migration.name(), v1::Migration::COMPLETED); });
 }
 
 void add_migrate(CLI::App& app, Context& context) {
