@@ -248,6 +248,13 @@ struct DeleteArguments {
   bool no_wait = false;
 };
 
+void require_deleting(const v1::Vm& vm) {
+  if (vm.state() == v1::Vm::DELETING) return;
+  throw Error(
+      Exit::kFailed,
+      fmt::format("a copy of {} has been adopted meanwhile, which undid its deletion; see 'baton vm list'", vm.name()));
+}
+
 void delete_vms(Context& context, const DeleteArguments& arguments) {
   const std::vector<std::string> etags = context.etags(arguments.names, &Client::first_etag_of_vm);
   std::vector<v1::Vm> vms;
@@ -274,14 +281,9 @@ void delete_vms(Context& context, const DeleteArguments& arguments) {
     if (arguments.no_wait) break;
     await_effect(
         request.name() + " is still being deleted", [&] { return is_gone(context, request.name()); },
-        [&] {
-          if (context.client().call(&Stub::DeleteVm, request).state() == v1::Vm::DELETING) return;
-          throw Error(
-              Exit::kFailed,
-              fmt::format("a copy of {} has been adopted meanwhile, which undid its deletion; see 'baton vm list'",
-                          request.name()));
-        });
+        [&] { require_deleting(context.client().call(&Stub::DeleteVm, request)); });
   }
+  if (arguments.no_wait) std::ranges::for_each(vms, require_deleting);
   context.print({fmt::format("{} {}.\n", arguments.no_wait ? "Deleting" : "Deleted", counted(vms.size(), "VM")),
                  list_view(vms).json});
 }
