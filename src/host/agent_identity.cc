@@ -9,6 +9,8 @@ namespace {
 
 // Well within what a controller takes in one message. Copies that are adopted leave the list, and so make room.
 constexpr Bytes kMostSnapshots = 1_MiB;
+// Copies beyond this are listed by name alone, as if they were silent. A controller shows far fewer at once.
+constexpr Bytes kMostSpecs = 4_MiB;
 
 }  // namespace
 
@@ -83,10 +85,17 @@ void Agent::list_unrecorded() {
   cluster::HostMessage message;
   cluster::CopyList& list = *message.mutable_unrecorded();
   Bytes snapshots;
+  Bytes specs;
   for (const auto& [name, vm] : vms_) {
     if (!vm.custody.is_listed()) continue;
     cluster::Copy& copy = *list.add_copies() = vm.custody.copy();
     if (copy.silent() && now() < list_regardless_at_) return;
+    specs += Bytes{copy.spec().ByteSizeLong()};
+    if (specs > kMostSpecs) {
+      copy.set_silent(true);
+      copy.clear_spec();
+      copy.clear_snapshot();
+    }
     copy.set_vm(name.value);
     snapshots += Bytes{copy.snapshot().ByteSizeLong()};
     if (snapshots > kMostSnapshots) copy.clear_snapshot();
