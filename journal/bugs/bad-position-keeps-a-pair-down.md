@@ -5,7 +5,7 @@ hosts nobody could outvote it. A tester of the operator's tools found it.
 
 **Cause.** The file had no checksum, and was preferred to the sound copy beside it.
 
-**Fix.** Both files end in a checksum, and one that fails it is passed over.
+**Fix.** Both files begin with a checksum, and one that fails it is passed over.
 
 **Test.** The script of this name.
 

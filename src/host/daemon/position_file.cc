@@ -23,12 +23,14 @@ constexpr const char* kSyncedName = ".store-position.synced";
 constexpr Duration kRestBetweenWrites = 50ms;
 constexpr Duration kSyncWithin = 1s;
 
-// A checksum follows the position. This makes it a fixed64 of field 2047, which an earlier version passes over.
+// A checksum comes before the position. This makes it a fixed64 of field 2047. An earlier version keeps that as an
+// unknown field, and writes it after each later position, where it means nothing.
 constexpr std::string_view kChecksumTag = "\xf9\x7f";
+constexpr int kChecksumField = 2047;
 
-std::string with_checksum(std::string bytes) {
+std::string with_checksum(const std::string& bytes) {
   const uint64_t hash = XXH3_64bits(bytes.data(), bytes.size());
-  return std::move(bytes.append(kChecksumTag).append(reinterpret_cast<const char*>(&hash), sizeof hash));
+  return std::string(kChecksumTag).append(reinterpret_cast<const char*>(&hash), sizeof hash).append(bytes);
 }
 
 bool overwrite(const std::filesystem::path& path, const std::string& bytes, bool sync) {
@@ -54,14 +56,12 @@ cluster::StorePosition read_file(const std::filesystem::path& path) {
   std::ostringstream contents;
   contents << file.rdbuf();
   const std::string stored = contents.str();
-  std::string bytes = stored.substr(0, stored.size() - std::min(stored.size(), kChecksumTag.size() + sizeof(uint64_t)));
-  if (!stored.substr(bytes.size()).starts_with(kChecksumTag)) {
-    bytes = stored;
-  } else if (with_checksum(bytes) != stored) {
-    return {};
-  }
+  const size_t start = std::min(stored.size(), kChecksumTag.size() + sizeof(uint64_t));
+  if (stored.starts_with(kChecksumTag) && with_checksum(stored.substr(start)) != stored) return {};
   cluster::StorePosition position;
-  return position.ParseFromString(bytes) ? position : cluster::StorePosition{};
+  if (!position.ParseFromString(stored)) return {};
+  position.GetReflection()->MutableUnknownFields(&position)->DeleteByNumber(kChecksumField);
+  return position;
 }
 
 }  // namespace

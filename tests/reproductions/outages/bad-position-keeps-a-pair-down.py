@@ -9,7 +9,8 @@ import time
 from rig.cluster import finish, wait
 from rig.site_events import SMALL, Site
 
-IN_THE_TIMELINE = 3
+# The checksum's ten bytes come first.
+IN_THE_TIMELINE = 13
 
 
 def main():
