@@ -28,6 +28,8 @@ Descriptor open_pidfd(pid_t pid) {
 
 // A pid that was noted in another pid namespace may be anybody's here. False if /proc does not show that.
 bool is_a_stranger(const Descriptor& pidfd, const RunFolder& folder) {
+  // Another user's process is closed to inspection. Even if it is the VM, only its socket could end it.
+  if (::syscall(SYS_pidfd_send_signal, pidfd.get(), 0, nullptr, 0) != 0 && errno == EPERM) return true;
   // This /proc may be that of an outer namespace, and know the process by yet another number.
   std::ifstream info("/proc/self/fdinfo/" + std::to_string(pidfd.get()));
   std::string word;
