@@ -6,6 +6,7 @@
 #include <fstream>
 #include <set>
 
+#include "base/disk_wait.h"
 #include "base/log.h"
 
 namespace baton::host {
@@ -75,7 +76,10 @@ KeptLockId::KeptLockId(const fs::path& data_dir, std::string host)
 }
 
 void KeptLockId::set(uint32_t id) {
-  if (std::exchange(id_, id) != id) std::ofstream(file_) << id << ' ' << host_ << '\n';
+  if (std::exchange(id_, id) == id) return;
+  // On a disk that is only slow, the write goes on.
+  unless_disk_hangs(
+      1s, [file = file_, id, host = host_] { return (std::ofstream(file) << id << ' ' << host << '\n').good(); });
 }
 
 LinuxMachine::LinuxMachine(const fs::path& root, const fs::path& run_dir, KeptLockId kept,
