@@ -17,8 +17,11 @@ constexpr uint64_t kBlocksAPiece = 64;
 constexpr Bytes kLargestTrailer = 1_MiB;
 // For each read. The journal alone gives the same state, only more slowly.
 constexpr Duration kLongestRead = 2s;
+// Together, the reads may take that much longer than this for each, and their bytes at this rate.
+constexpr Duration kSlowRead = 100ms;
+constexpr Rate kSlowDisk{16 << 20};
 
-// Once one read has hung, all fail.
+// Once one read has hung, or many have been slow, all fail.
 class Reader {
  public:
   explicit Reader(const std::filesystem::path& path) {
@@ -29,18 +32,21 @@ class Reader {
   // Less than `size`, if the file ends or cannot be read.
   std::string read(uint64_t offset, size_t size) {
     if (!file_ || hung_) return {};
+    const Time began = Time::clock::now();
     std::optional<std::string> bytes = unless_disk_hangs(kLongestRead, [file = file_, offset, size] {
       std::string buffer(size, '\0');
       buffer.resize(std::max<ssize_t>(::pread(file->get(), buffer.data(), size, static_cast<off_t>(offset)), 0));
       return buffer;
     });
-    if (!bytes) hung_ = true;
+    const Duration excess = Time::clock::now() - began - kSlowRead - kSlowDisk.time_for(Bytes{size});
+    if (!bytes || Duration{excess_ += excess.count()} > kLongestRead) hung_ = true;
     return std::move(bytes).value_or("");
   }
 
  private:
   std::shared_ptr<Descriptor> file_;
   std::atomic<bool> hung_ = false;
+  std::atomic<Duration::rep> excess_ = 0;
 };
 
 // Calls visit(first block, buffer of the piece's size) for pieces of a run, while it returns true.
