@@ -43,12 +43,18 @@ function drainsSection(drains) {
   return section("Drains", drains.length > 0 ? table(drains, columns) : note("None. Start one with: baton drain HOST"));
 }
 
-// The first hosts of one cordon or, with no name, of any. In a large fleet a page can be empty and yet have a next.
-async function cordonedSection(get, cordon = "") {
-  let page = await get("cordoned", { cordon });
-  while (page.hosts.length === 0 && page.next_page_token) {
-    page = await get("cordoned", { cordon, token: page.next_page_token });
+// In a large fleet a page can be empty and yet have a next.
+async function firstPageWith(rows, get, what, query) {
+  let page = await get(what, query);
+  while (page[rows].length === 0 && page.next_page_token) {
+    page = await get(what, { ...query, token: page.next_page_token });
   }
+  return page;
+}
+
+// The first hosts of one cordon or, with no name, of any.
+async function cordonedSection(get, cordon = "") {
+  const page = await firstPageWith("hosts", get, "cordoned", { cordon });
   const describe = ({ name, owner, reason, drain }) =>
     html("div", {}, drain ? link("drain", drain) : name, ` by ${owner}: ${reason}`);
   const columns = {
@@ -62,7 +68,7 @@ async function cordonedSection(get, cordon = "") {
 }
 
 async function migrationsSection(get, title, filter) {
-  const { migrations, next_page_token: more } = await get("migrations", filter);
+  const { migrations, next_page_token: more } = await firstPageWith("migrations", get, "migrations", filter);
   const columns = {
     VM: (migration) => link("migration", migration.name, migration.vm),
     Path: (migration) => `${migration.source} → ${migration.destination || "?"}`,

@@ -144,8 +144,9 @@ void answer(control::Controller& controller, const std::string& path, Query quer
   } else if (path == "/api/drain") {
     api.get_drain(get_request(query), reply_with<v1::Drain>(respond));
   } else if (path == "/api/migrations") {
-    api.list_migrations(migrations_request(query["drain"], query["state"], kRows),
-                        reply_with<v1::ListMigrationsResponse>(respond));
+    v1::ListMigrationsRequest request = migrations_request(query["drain"], query["state"], kRows);
+    request.mutable_page()->set_token(query["token"]);
+    api.list_migrations(request, reply_with<v1::ListMigrationsResponse>(respond));
   } else if (path == "/api/migration") {
     api.get_migration(get_request(query), reply_with<v1::Migration>(respond));
   } else if (path == "/api/pauses") {

@@ -101,6 +101,24 @@ def test_a_drain_says_what_blocks_it_and_what_would_help(page, link, eventful):
     page.screenshot("drain")
 
 
+def test_failed_migrations_are_shown_though_the_first_page_has_none(page, link):
+    """As behind 10,000 newer migrations. Every name sorts between the two tokens."""
+    page.open(link, "Failed")
+    script = """
+        const [token, done] = arguments;
+        const headers = { Authorization: `Bearer ${localStorage.getItem("pass")}` };
+        const get = async (what, query = {}) =>
+          what === "migrations" && !query.token
+            ? { migrations: [], next_page_token: token }
+            : (await fetch(`api/${what}?${new URLSearchParams(query)}`, { headers })).json();
+        import("./views.js")
+          .then(({ fleetView }) => fleetView(get))
+          .then((parts) => done(parts.flat(3).some((part) => part?.textContent?.startsWith("Failed"))));
+    """
+    assert page.browser.execute_async_script(script, "z")
+    assert not page.browser.execute_async_script(script, "a")
+
+
 def test_a_drain_that_left_a_vm_behind_is_not_shown_as_a_success(page, link):
     text = page.open(link, "Cordoned hosts")
     assert page.each(".state.bad", "innerText")[:2] == ["incomplete", "not safe"]
