@@ -24,6 +24,12 @@ The round's first list of bugs ended with suspicions that nobody had reproduced.
 | A legacy source's VM regrows while its turn is held | [Fixed](bugs/frozen-source-fails-a-legacy-migration.md) |
 | A waiting pause that may not pass a long one holds back all behind it | True, by reading, and left: if light pauses could pass it, it might never have its turn. It [now waits](bugs/long-pause-with-more-state-keeps-the-turn.md) only if the long one's devices stop within a second and its own budget, and after the first second only if that one's bytes need over an eighth of that budget. So the wait is about a second and nine times what those bytes need |
 | Audit seed 73313 left two given-up copies and no record | Not traced, since its record is gone. [Such copies no longer block each other](bugs/two-paused-copies-block-each-other.md) |
+| A list of copies is too large for a controller | [Fixed](bugs/large-list-of-copies-is-never-taken.md) |
+| A waiting command exits with "not found" after a restore | [Fixed](bugs/waiting-command-says-not-found-after-a-restore.md) |
+| The web page's failed migrations hide behind newer ones | [Fixed](bugs/web-page-hides-old-failures.md) |
+| Under a cap, the advice for `stalled` is to use a faster link | Not reproduced: under a host's cap it said to raise the cap. By reading, it names the link only if the cap was hardly waited for in the last 200 ms. `pause_budget` does name the link, rightly, since a paused VM does not wait for a cap |
+| No alert covers a fenced host's VM that stays down for lack of room | True by reading, and left. No document promises one: such a VM resumes only "once there is room" |
+| A controller that starts again after a rollback, just while its key is empty, exits with 1 | Left, and not run again. It cannot serve without a key, as at any start. The packaged unit starts it again a second later, so it costs only time. It then lacks the revocations that it would have handed itself, as [after any stop](bugs/revoked-certificate-works-until-a-host-attaches.md) |
 
 The reviews of the store left leads too.
 
