@@ -10,7 +10,7 @@ import subprocess
 import sys
 import time
 
-from rig.cluster import alive, wait
+from rig.cluster import alive
 from rig.data_path import in_own_network, sh
 from rig.lost_records import CONTROL, Fleet
 from rig.site_events import SMALL
