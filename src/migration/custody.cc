@@ -79,6 +79,7 @@ void Custody::forget_record() {
   view_.Clear();
   confirmed_ = false;
   recovering_.reset();
+  found_pause_ = {};
   // A restored store gives out epochs and attempts' numbers again.
   newest_epoch_started_ = failed_epoch_ = joined_ = reinstated_ = 0;
   take_off_list();
@@ -116,6 +117,8 @@ void Custody::on_vm_event(Time now, const vm::Event& event, Actions& actions) {
 }
 
 void Custody::on_found(Time now, const vm::Standing& standing, Actions& actions) {
+  if (process_ == Process::kSilent && standing.paused_for_us() != 0)
+    found_pause_ = {.attempt = standing.gave_up_to(), .began = now - from_us(standing.paused_for_us())};
   if (process_ == Process::kSilent) return actions.note(standing.gave_up_to() ? "adopted_given_up" : "adopted");
   // Its channel closed, so whatever it was told and has not answered must be said again.
   actions.note(standing.gave_up_to() ? "redialled_given_up" : "redialled");
@@ -235,7 +238,12 @@ cluster::Change Custody::change(Change::Kind kind, uint64_t attempt) const {
   const bool may_fail_it = kind == Change::CLOSE || kind == Change::ASK || kind == Change::REFUSE;
   // A release brings the tally.
   if (!may_fail_it && kind != Change::RELEASE) return change;
-  if (ending_ && attempt == joined_) *change.mutable_ending() = *ending_;
+  if (ending_ && attempt == joined_) {
+    *change.mutable_ending() = *ending_;
+  } else if (kind == Change::RELEASE && attempt == found_pause_.attempt && found_pause_.length > 0s) {
+    v1::Tally& tally = *change.mutable_ending()->mutable_tally() = record().ending().tally();
+    tally.set_pause_us(to_us(found_pause_.length));
+  }
   if (may_fail_it && !change.ending().has_failure()) {
     change.mutable_ending()->MergeFrom(failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp,
                                                      "host " + host_.name.value + " restarted during the attempt"));

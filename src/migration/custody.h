@@ -137,6 +137,13 @@ class Custody {
   // How that attempt ended here.
   std::optional<cluster::Ending> ending_;
   bool owes_over_ = false;
+  // A handover that an earlier agent left in doubt. Its length is known only if the VM resumes here.
+  struct FoundPause {
+    uint64_t attempt = 0;
+    Time began{};
+    Duration length{};
+  };
+  FoundPause found_pause_;
 
   Wish requested_;
   Time request_again_at_{};

@@ -151,6 +151,7 @@ Custody::Wish Custody::as_owner(Time now, Actions& actions) {
     }
     if (view_.start_held()) return change(Change::STOPPED, 0);
     if (std::exchange(reinstated_, gave_up_to) != gave_up_to) {
+      if (found_pause_.attempt == gave_up_to) found_pause_.length = now - found_pause_.began;
       actions.note("reinstated");
       actions.to_vm(AttemptNumber{gave_up_to}).mutable_reinstate();
     }

@@ -18,6 +18,7 @@ class Source {
   Source(Machine& machine, AgentLink& agent, vm::Standing standing);
 
   const vm::Standing& standing() const { return standing_; }
+  Time paused_at() const { return paused_at_; }
   uint64_t newest_attempt() const { return std::max(attempt_, renounced_); }
   bool given_up() const { return phase_ == Phase::kGivenUp; }
   bool pause_can_be_undone() const { return phase_ == Phase::kPaused || phase_ == Phase::kStopCopy; }

@@ -137,6 +137,7 @@ void VmLoop::on_first_run(std::string_view from, uint64_t arrived_by) {
 void VmLoop::on_new_agent() {
   vm::Event event;
   *event.mutable_found() = source_->standing();
+  if (event.found().gave_up_to() != 0) event.mutable_found()->set_paused_for_us(to_us(now() - source_->paused_at()));
   agent_.tell(0, std::move(event));
   machine_->journal().on_new_agent(now());
 }
