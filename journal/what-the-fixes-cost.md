@@ -38,6 +38,8 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
   grant. Drains on such paths are slower, by a round trip or two for each VM. A long run of such pauses rests for two fifths of the time, if another source is
   sending to the same host.
 - A drain waits for a deleted VM to end, and cannot empty a host of a VM that no host can start.
+- After a restore, a refused agent of a host that the backup has as removed holds up recoveries and new names.
+- A checkpoint on a very slow disk is given up, and the VM replays its journal.
 - A destination that really is gone is noticed after 3 s, not 1 s.
 
 **The API and the command line**
