@@ -19,14 +19,17 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 - An agent whose sandbox hides `/proc/locks` can need a fence after a restore, or after it has lost its disk.
 - A fence waits until its host is unreachable.
 - While most hosts are away, every change waits for up to 8 s after a controller starts.
+- On a link with a round trip of over 200 ms, a change can take one more read. If the link is slower one way, the change can be refused for
+  another that was made just before it.
 - A command that is given while no controller runs is refused if the same thing was changed just before, on another machine.
 - A store whose newest disk is missing waits for it, or for `--accept-data-loss`. So does one with a single copy of three left,
   even if the third member had yet to get its first ([why](bugs/power-loss-test-left-one-copy-of-three.md)).
 - A disk whose log has gone bad counts as a lost one, so a store of three that loses another waits for `--accept-data-loss`.
-  So does one whose log ends in garbage, in a store of one or beside a lost disk. So can a store that loses its power and its
+  So does one whose log ends in garbage, in a store of one, beside a lost disk, or beside a longer log that cannot be used. So can a store that loses its power and its
   leader's disk while a member joins, if the third disk lacks a write that the joiner was sent. A store whose members are all joiners, with
   no old copies to go by, is down for 20 s or more.
 - In a store of five, a member that applies nothing for 4 s while another fails to join is stopped, and copies the database again.
+- A backup fails if every member's database lacks a revision since the last compaction.
 - A backup reads back the keys that were erased in the last minute. While values from before checksums remain, each check of a member
   reads up to 16 of them from the others.
 - A guest that needs more than 600 ms of throttling no longer moves, unless `--max-guest-loss` allows it.
@@ -35,6 +38,8 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
   grant. Drains on such paths are slower, by a round trip or two for each VM. A long run of such pauses rests for two fifths of the time, if another source is
   sending to the same host.
 - A drain waits for a deleted VM to end, and cannot empty a host of a VM that no host can start.
+- After a restore, a refused agent of a host that the backup has as removed holds up recoveries and new names.
+- A checkpoint on a very slow disk is given up, and the VM replays its journal.
 - A destination that really is gone is noticed after 3 s, not 1 s.
 
 **The API and the command line**
@@ -44,6 +49,7 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 - A command that creates, deletes or recovers only some of its VMs exits with 1. Numbers are decimal, and a label's key may be given once.
 - A migration can end as `OUTCOME_LOST`, and a repeated call can find that its record has expired.
 - `Drain.least_seconds_left` is gone, and the time left is "not known" more often.
+- A local cluster's directory works only where it was created, unless every path in `cluster.json` is changed.
 - A store of one member stays down if its database is damaged.
 - To remove most of the voters together, or the last of them, takes a fence.
 - `--max-guest-loss` and `vm create --name-is-new` are new. Each lifts one of the refusals above.
