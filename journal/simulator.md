@@ -306,3 +306,10 @@ course up to where it failed, and passes.
 | 570801000 | A host that the store had no record of stayed away, so a name was given out again. Its frozen process was listed, and then ran. The check of journals held it to the other VM's inputs. It now compares ids, as the check of copies does |
 | 570409750, 570485510 | A simulated machine forgot its lock id whenever its agent restarted, so a second agent looked for the wrong locks. It now keeps the id in its run and data directories, as a real one does |
 | 570588920 | A host listed a copy that did not answer, and left for good. Baton rightly waited for it before moving the VM. The trial now brings that host back, and still demands the move |
+
+Then three million migrations from 610000001 on 14ffe45, and two million from 640000001 on ff6a276; and 50,000 seeds that lose records, from
+620000001 and 630000001. One failed.
+
+| Seeds | Cause |
+| --- | --- |
+| 640025300 | Every voter had lost its disk, so the runbook has the operator recover the VMs that wait. A dead agent's request to start three of them was committed late, and the trial's operator took it for the new agent's, and never gave its word. With only that mended, the seed passes |

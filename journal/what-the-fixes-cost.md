@@ -40,6 +40,9 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 - A drain waits for a deleted VM to end, and cannot empty a host of a VM that no host can start.
 - After a restore, a refused agent of a host that the backup has as removed holds up recoveries and new names.
 - A checkpoint on a very slow disk is given up, and the VM replays its journal.
+- After a restore, a host that the store does not know is questioned before it attaches. A host with more unrecorded VMs than its list
+  holds keeps recoveries and new names waiting, until those that are listed have been dealt with.
+- A drain gives up on room that is on a host which has been away for 30 minutes.
 - A destination that really is gone is noticed after 3 s, not 1 s.
 
 **The API and the command line**
@@ -50,6 +53,8 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 - A migration can end as `OUTCOME_LOST`, and a repeated call can find that its record has expired.
 - `Drain.least_seconds_left` is gone, and the time left is "not known" more often.
 - A local cluster's directory works only where it was created, unless every path in `cluster.json` is changed.
+- An empty name, key or directory is refused. `baton drain` exits with 1 if one of its hosts was removed with no fence.
+- An operator's adoption of a copy ends the VM's etags. A drain's start is refused if a drain of one of its hosts was halted since the look.
 - A store of one member stays down if its database is damaged.
 - To remove most of the voters together, or the last of them, takes a fence.
 - `--max-guest-loss` and `vm create --name-is-new` are new. Each lifts one of the refusals above.
@@ -57,6 +62,7 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 **Formats**
 
 - Values in the store end in a checksum of 12 bytes, which earlier controllers cannot read. Upgrade all controllers together.
+- A host's position files begin with a checksum, which earlier agents ignore.
 - A signed position ends in a seal of 32 bytes, and earlier controllers do not believe it. The store and its backups hold the secret.
 - Members of the store keep a term on disk, and those that an accepted loss has replaced. That guards the store only once all are upgraded.
 - The serial number of a revoked member of the store must be listed on the controllers' machines too.
@@ -99,3 +105,14 @@ Later, the same drain on a184051. All six runs kept every promise.
 | Pause p99, ms | 164, 155, 142 | 135, 152, 143 |
 | Longest pause, ms | 250, 245, 231 | 228, 239, 264 |
 | CPU, s a GiB | 39, 34, 34 | 41, 41, 42 |
+
+And all of `fleet.toml`, on 4346ea4. All six runs kept every promise, and completed all 6,886 migrations. Which of the fixes raised the
+API's p99 has not been traced.
+
+| | 0e7fac4 | 4346ea4 |
+| --- | --- | --- |
+| Drain over floor | 1.004, 1.006, 1.005 | 1.023, 1.030, 1.027 |
+| Takeover, s | 12.2, 9.8, 10.1 | 12.8, 13.4, 14.5 |
+| API p50, ms | 10, 10, 9 | 13, 13, 15 |
+| API p99, ms | 107, 94, 91 | **1,060, 1,081, 1,067** |
+| A controller's cores, mean | 1.34, 1.23, 1.29 | 1.47, 1.48, 1.62 |
