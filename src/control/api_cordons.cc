@@ -98,8 +98,7 @@ absl::StatusOr<Calls::Write> plan_lift(const Parts& parts, const Lift& lift, con
   for (const Cordon* cordon : lifted) {
     lift_from(write.transaction, *cordon, hosts, parts);
     write.names.push_back(cordon->name);
-    const Drain* drain = parts.context.fleet.drain(cordon->stored().drain());
-    if (!drain || is_over(drain->stored())) continue;
+    if (cordon->stored().drain().empty()) continue;
     for (const auto& host : cordon->hosts) {
       if (hosts.contains(host)) halted.insert(host);
     }

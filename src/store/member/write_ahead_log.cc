@@ -128,13 +128,25 @@ std::string written_after(const Tail& tail) {
   return written;
 }
 
+// Whether a sound record follows the first frame's header, so that only its length can be wrong.
+bool has_whole_record(const std::string& written, const Tail& tail) {
+  std::string body = written.substr(std::min(written.size(), sizeof(FrameHeader)));
+  // Its last bytes may be zeros.
+  for (size_t zeros = 0; zeros < sizeof(FrameHeader); ++zeros, body += '\0') {
+    walpb::Record record;
+    if (!record.ParseFromString(body) || record.data().empty()) continue;
+    if (record.crc() == extend_checksum(tail.checksum, record.data())) return true;
+  }
+  return false;
+}
+
 enum class End { kWholeOrTorn, kGarbled, kCut };
 
 // A power cut leaves a part of the bad frame unwritten, or fills sectors with garbage. So it has gone bad since if a
 // whole frame follows, or if nothing does and it is all there, with no sector of its own that could be the garbage.
 End end_of(const Tail& tail) {
   const std::string written = written_after(tail);
-  End end = End::kWholeOrTorn;
+  End end = has_whole_record(written, tail) ? End::kGarbled : End::kWholeOrTorn;
   FrameHeader header{};
   for (size_t at = 0; at + sizeof header <= written.size(); at += sizeof header) {
     written.copy(reinterpret_cast<char*>(&header), sizeof header, at);

@@ -1,0 +1,26 @@
+"""A script uncordons a host, and then drains it. Between the two, its link grows slow on the way back, as when a download
+fills it. The drain counts half of each round trip as its way out, and so looks back to before the script's own last
+command. It is refused "since you looked", though nothing has happened since it was given. With --control, the link
+stays quick."""
+
+from rig.cluster import finish
+from rig.lost_records import CONTROL, Fleet, Wire
+
+
+class SlowOnTheWayBack(Wire):
+    def take(self, source, on_the_way):
+        is_far = source.getsockname() != self.server.getsockname()
+        (self.back if is_far else super()).take(source, on_the_way)
+
+
+def main():
+    with Fleet("--hosts", 2) as c:
+        wire = SlowOnTheWayBack(c.state()["controllers"][0])
+        wire.back = Wire(wire.to)
+        c.run(*c.via(wire.address), "host", "cordon", "host-0", "--reason", "repair")
+        c.run(*c.via(wire.address), "host", "uncordon", "host-0")
+        wire.back.delay = 0 if CONTROL else 0.5
+        return c.say(*c.via(wire.address), "drain", "host-0", "--no-wait").returncode != 0
+
+
+finish(main)
