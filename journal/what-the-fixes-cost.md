@@ -42,6 +42,7 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 - A checkpoint on a very slow disk is given up, and the VM replays its journal.
 - After a restore, a host that the store does not know is questioned before it attaches. A host with more unrecorded VMs than its list
   holds keeps recoveries and new names waiting, until those that are listed have been dealt with.
+- In a store that was ever restored, new names and recoveries wait for up to 4 s after a controller starts.
 - A drain gives up on room that is on a host which has been away for 30 minutes.
 - A destination that really is gone is noticed after 3 s, not 1 s.
 

@@ -22,6 +22,8 @@ constexpr size_t kBytesInOneWrite = 256 << 10;
 constexpr int kMostCopiesStored = 1000;
 // Controllers start again after a restore, and hosts that are well have reported this long afterwards.
 constexpr Duration kTimeToReport = 8s;
+// A host that the store does not know of, or has as removed, has called by then if it is well.
+constexpr Duration kTimeToCall = 4s;
 constexpr size_t kMostHostsNamed = 10;
 
 // A stored list is in order of name.
@@ -161,7 +163,8 @@ absl::Status check_all_reported(bool for_a_name, const Context& context, const R
     return refused("an agent that was refused the name {0} holds VMs that are not listed; see `baton host show {0}`",
                    host);
   }
-  return absl::OkStatus();
+  if (context.now() >= context.found_store_at() + kTimeToCall) return absl::OkStatus();
+  return not_yet("this controller has just started, and hosts that the backup lacks may yet call; repeat the call");
 }
 
 bool awaits_revocations(const Context& context) {
