@@ -57,7 +57,7 @@ Time Reachability::latest_verdict_on(const Host& host) {
   const Time now = context_.now();
   const Duration longest = 2 * time_to_find_us();
   Missing& missing = missing_[host.name];
-  if (now > missing.last_missed_at + longest) missing.since = now;
+  if (now > missing.last_missed_at + longest) missing = {.since = now};
   missing.last_missed_at = now;
   return std::max(missing.since + longest, now + 2 * kReviewEvery);
 }
@@ -81,11 +81,15 @@ void Reachability::review() {
   if (doubts_.empty()) return;
   alarm_.ring_within(kReviewEvery);
   // Hosts are not welcomed while the store is out of reach.
-  const bool may_accuse = context_.healthy_for() >= time_to_find_us() && context_.now() >= crowd_until_;
+  const bool steady = context_.healthy_for() >= time_to_find_us();
+  const bool may_accuse = context_.healthy() && context_.now() >= crowd_until_;
+  const Duration elapsed = std::min(context_.now() - std::exchange(reviewed_at_, context_.now()), kReviewEvery);
   for (auto& [name, due] : doubts_) {
     if (due > context_.now() || writes_in_flight_ == kMostWritesInFlight) continue;
     const bool attached = sessions_.attached(name);
     if (!attached && !may_accuse) continue;
+    // A store that keeps coming and going would otherwise hide a dead host for good.
+    if (!attached && !steady && (missing_[name].overdue += elapsed) < 2 * time_to_find_us()) continue;
     due = context_.now() + 1s;  // Success removes the doubt, by way of on_host.
     record(*context_.fleet.host(name), !attached);
   }

@@ -22,6 +22,8 @@ class Reachability : public Fleet::Listener {
   struct Missing {
     Time since;
     Time last_missed_at = Time::min();
+    // For how long it could have been welcomed since it was due, over all the breaks in reaching the store.
+    Duration overdue{};
   };
 
   void on_host(const Host& host) override;
@@ -40,6 +42,7 @@ class Reachability : public Fleet::Listener {
   std::map<std::string, Time> doubts_;
   // Hosts that are recorded as up, and were not here when their racks were last ours.
   std::map<std::string, Missing> missing_;
+  Time reviewed_at_;
   Time crowd_until_ = Time::min();
   size_t writes_in_flight_ = 0;
   Alarm alarm_;
