@@ -313,3 +313,10 @@ Then three million migrations from 610000001 on 14ffe45, and two million from 64
 | Seeds | Cause |
 | --- | --- |
 | 640025300 | Every voter had lost its disk, so the runbook has the operator recover the VMs that wait. A dead agent's request to start three of them was committed late, and the trial's operator took it for the new agent's, and never gave its word. With only that mended, the seed passes |
+
+Then five million from 650000001, on 6b60f93. Two failed, neither on safety.
+
+| Seeds | Cause |
+| --- | --- |
+| 650026934 | A drain waited for room on an absent host, and the trial allowed the 30 minutes only to a migration. With only that mended, the drain ends incomplete on time |
+| 650100896 | An easy VM whose devices had all answered was not paused within its 6 s. **Not traced** |

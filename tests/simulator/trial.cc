@@ -154,7 +154,9 @@ class Trial {
   }
 
   bool only_room_is_awaited() const {
-    bool any = false;
+    // A drain records no migration until it has a destination.
+    const auto runs = [](const auto& entry) { return entry.second.drain().state() == v1::Drain::RUNNING; };
+    bool any = std::ranges::any_of(world_.records.drains, runs);
     for (const auto& [name, migration] : world_.records.migrations) {
       if (is_finished(migration)) continue;
       if (migration.state() == v1::Migration::CLEANING_UP || world_.records.vms.at(migration.vm()).has_attempt())
