@@ -172,12 +172,16 @@ class Trial {
       return !host.away() && !host.retired() && !world_.records.is_cordoned(host.name().value) &&
              std::ranges::count_if(world_.records.vms, is_its_own) < host.slots();
     };
-    return std::ranges::any_of(world_.records.migrations, [&](const auto& entry) {
-      const v1::Migration& migration = entry.second;
-      if (is_finished(migration)) return false;
-      const Host& source = world_.host(HostName{migration.source()});
-      const auto& devices = world_.records.vms.at(migration.vm()).spec().devices();
-      const bool needs_reusable = source.is_legacy() && std::ranges::any_of(devices, &v1::DeviceGroup::can_regrow);
+    return std::ranges::any_of(world_.records.vms, [&](const auto& entry) {
+      const cluster::VmRecord& vm = entry.second;
+      const auto drains_it = [&](const auto& drain) {
+        return drain.second.drain().state() == v1::Drain::RUNNING &&
+               std::ranges::count(drain.second.hosts(), vm.owner()) > 0;
+      };
+      if (vm.migration().empty() && std::ranges::none_of(world_.records.drains, drains_it)) return false;
+      const Host& source = world_.host(HostName{vm.owner()});
+      const bool needs_reusable =
+          source.is_legacy() && std::ranges::any_of(vm.spec().devices(), &v1::DeviceGroup::can_regrow);
       return std::ranges::any_of(world_.hosts, [&](const Host& host) {
         return &host != &source && has_room(host) && !(needs_reusable && host.is_legacy());
       });
