@@ -5,9 +5,9 @@ slot on a third host, and a drain onto that slot waited for ever. Simulator seed
 
 **Cause.** The record stayed, with its owner, until every host that it had ever named was clean.
 
-**Fix.** A deletion no longer waits for the destination of a failed attempt, whose copy never ran. For a former source
-it keeps only the name: once the owner has ended the VM, the record has no owner.
+**Fix.** For such a host a deletion keeps only the name: once the owner has ended the VM, the record has no owner. At first
+it did not wait at all for the destination of a failed attempt, which [was a bug](deleted-vm-leaves-an-arriving-copy.md).
 
 **Tests.** `deleted-vm-blocks-a-drain.py`; the six `DeletionBesideAnAbsentHost` tests.
 
-**Cost.** A `DELETING` VM may have no `host`. A leftover in the record says whether that host ever ran the VM.
+**Cost.** A `DELETING` VM may have no `host`.

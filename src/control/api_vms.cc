@@ -116,11 +116,7 @@ absl::StatusOr<Calls::Write> plan_delete(const Context& context, const v1::Chang
   }
   if (!is_of_same_vm(request.etag(), *vm, context)) return has_changed("VM", name);
   cluster::VmRecord record = vm->record;
-  // Such a migration may not be reported as failed until its destination is known to be clean.
-  const bool awaited = std::ranges::any_of(context.fleet.migrations_of_vm(name), [&](const std::string& migration) {
-    return context.fleet.unfinished_migrations().contains(migration);
-  });
-  awaited ? record.set_deleting(true) : migration::begin_deletion(record);
+  record.set_deleting(true);
   Calls::Write write{.names = {name}, .vm_ids = {record.id()}, .decides = {existence_of(name)}};
   swap_in(write.transaction, vm->record, vm->revision, record);
   return write;

@@ -1,4 +1,5 @@
-// A drain's dry run: deals its VMs out to the free slots of each kind of host, and takes none of them.
+// Deals VMs out to the free slots of each kind of host, and takes none of them. That is a drain's dry run, and also
+// shows which slots a real drain must keep.
 #include <algorithm>
 
 #include "control/placement.h"
@@ -27,24 +28,40 @@ std::map<Need, Group> leaving(const Names& hosts, const Fleet& fleet) {
   return groups;
 }
 
-// If all its kinds are full, a VM of another group makes way, and takes a slot of a kind that has not been tried.
-bool take_a_slot(Group& group, std::vector<Group>& groups, std::set<const size_t*>& tried) {
+// Takes up to `wanted` slots of one kind, and says how many. If all its kinds are full, VMs of another group make way,
+// and take slots of a kind that has not been tried.
+size_t take_some(Group& group, size_t wanted, std::vector<Group>& groups, std::set<const size_t*>& tried) {
   const auto free = std::ranges::find_if(group.free_slots, [](const size_t* count) { return *count > 0; });
   if (free != group.free_slots.end()) {
-    --**free;
-    ++group.taken[*free];
-    return true;
+    const size_t count = std::min(wanted, **free);
+    **free -= count;
+    group.taken[*free] += count;
+    return count;
   }
   for (size_t* kind : group.free_slots) {
     if (!tried.insert(kind).second) continue;
     for (Group& other : groups) {
-      if (&other == &group || other.taken[kind] == 0 || !take_a_slot(other, groups, tried)) continue;
-      --other.taken[kind];
-      ++group.taken[kind];
-      return true;
+      const auto taken = other.taken.find(kind);
+      if (&other == &group || taken == other.taken.end() || taken->second == 0) continue;
+      const size_t count = take_some(other, std::min(wanted, taken->second), groups, tried);
+      if (count == 0) continue;
+      taken->second -= count;
+      group.taken[kind] += count;
+      return count;
     }
   }
-  return false;
+  return 0;
+}
+
+size_t take_slots(Group& group, size_t wanted, std::vector<Group>& groups) {
+  size_t count = 0;
+  while (count < wanted) {
+    std::set<const size_t*> tried;
+    const size_t more = take_some(group, wanted - count, groups, tried);
+    if (more == 0) break;
+    count += more;
+  }
+  return count;
 }
 
 // The VMs with the fewest kinds of host to choose from go first.
@@ -53,17 +70,33 @@ Unplaced deal_out(std::vector<Group> groups, bool any_host_is_left) {
   Unplaced unplaced;
   for (Group& group : groups) {
     const bool incompatible = any_host_is_left && group.free_slots.empty();
-    bool has_room = true;
-    for (const Vm* vm : group.vms) {
-      std::set<const size_t*> tried;
-      has_room = has_room && take_a_slot(group, groups, tried);
-      if (!has_room) unplaced.emplace_back(vm, incompatible ? v1::REASON_INCOMPATIBLE : v1::REASON_NO_CAPACITY);
+    for (const Vm* vm : std::span(group.vms).subspan(take_slots(group, group.vms.size(), groups))) {
+      unplaced.emplace_back(vm, incompatible ? v1::REASON_INCOMPATIBLE : v1::REASON_NO_CAPACITY);
     }
   }
   return unplaced;
 }
 
 }  // namespace
+
+// Whether fewer of the waiting VMs with other needs would fit, if this kind of host had a slot less.
+bool Placement::kept_for_others(const Kind& kind, const Need& need) const {
+  const auto is_rival = [&](const auto& entry) { return entry.first != need && entry.first.met_by(kind.offer); };
+  if (std::ranges::none_of(demand_, is_rival)) return false;
+  std::map<const Kind*, size_t> free_slots;
+  for (const auto& [offer, each] : kinds_) free_slots[&each] = each.free_slots;
+  std::vector<Group> groups;
+  for (const auto& [other, waiting] : demand_) {
+    if (other == need) continue;
+    Group& group = groups.emplace_back();
+    for (auto& [each, count] : free_slots) {
+      if (other.met_by(each->offer)) group.free_slots.push_back(&count);
+    }
+    take_slots(group, waiting, groups);
+  }
+  Group one_more{.free_slots = {&free_slots.at(&kind)}};
+  return take_slots(one_more, 1, groups) == 0;
+}
 
 Unplaced Placement::rehearse(const Names& hosts) const {
   // What would be left of each kind.

@@ -2,7 +2,6 @@
 #include "migration/record.h"
 
 #include <algorithm>
-#include <functional>
 
 #include "migration/ending.h"
 
@@ -14,13 +13,12 @@ using cluster::Change;
 using cluster::Ending;
 using cluster::VmRecord;
 
-void add_leftover(VmRecord& record, const std::string& host, bool never_ran) {
+void add_leftover(VmRecord& record, const std::string& host) {
   auto& leftovers = *record.mutable_leftovers();
   const auto earlier = std::ranges::find(leftovers, host, &cluster::Leftover::host);
   auto& leftover = earlier == leftovers.end() ? *leftovers.Add() : *earlier;
   leftover.set_host(host);
   leftover.set_attempt(record.last_attempt());
-  leftover.set_never_ran(never_ran);
 }
 
 bool drop_leftover(VmRecord& record, const HostName& host, uint64_t up_to_attempt) {
@@ -34,8 +32,8 @@ bool drop_leftover(VmRecord& record, const HostName& host, uint64_t up_to_attemp
 void end_attempt(VmRecord& record, Ending ending) {
   ending.set_source(record.owner());
   ending.set_destination(record.attempt().destination());
-  add_leftover(record, ending.source(), /*never_ran=*/false);
-  if (ending.has_failure()) add_leftover(record, ending.destination(), /*never_ran=*/true);
+  add_leftover(record, ending.source());
+  if (ending.has_failure()) add_leftover(record, ending.destination());
   *record.mutable_ending() = std::move(ending);
   record.clear_attempt();
 }
@@ -175,13 +173,6 @@ bool recovered(const VmRecord& record, const HostName& host, RunNumber run, cons
   // An attempt may have been opened since. It cannot be armed, because that takes a process.
   return change.kind() == Change::RECOVER && host.is(record.owner()) && record.epoch() == change.epoch() + 1 &&
          run.is(record.epoch_run()) && record.attempt().state() == Attempt::OPEN;
-}
-
-void begin_deletion(VmRecord& record) {
-  record.set_deleting(true);
-  auto& leftovers = *record.mutable_leftovers();
-  leftovers.erase(std::remove_if(leftovers.begin(), leftovers.end(), std::mem_fn(&cluster::Leftover::never_ran)),
-                  leftovers.end());
 }
 
 // An agent of an older version names no epoch.

@@ -785,6 +785,22 @@ TEST_F(RestoreTest, NobodyIsToldToEndAPausedCopyThatMayBeNewerThanTheJournal) {
               AllOf(HasSubstr("vm adopt"), HasSubstr("--earlier-journal"), Not(HasSubstr("vm end"))));
 }
 
+TEST_F(RestoreTest, AnOperatorsWordIsRefusedIfItWasGivenBeforeTheStoreWasReadButAFreshOneIsTaken) {
+  restore();
+  ASSERT_EQ(vm().state(), v1::Vm::MISSING);
+  const std::string word = recovery();
+  asked->kill();
+  store.set_down(true);
+  asked = &start_controller();
+  absl::Status status;
+  asked->controller.api().recover_vms(caller, parse<v1::RecoverVmsRequest>(word),
+                                      [&](const auto& answer) { status = answer.status(); });
+  store.set_down(false);
+  wait(8s);
+  EXPECT_EQ(status.code(), absl::StatusCode::kFailedPrecondition) << status;
+  EXPECT_TRUE(call(&Api::recover_vms, recovery()).ok());
+}
+
 TEST_F(RestoreTest, AnOperatorsWordIsRefusedIfTheStoreMayHaveBeenReplacedSince) {
   restore();
   const std::string word = recovery();

@@ -101,13 +101,14 @@ class DeletionBesideAnAbsentHost : public testing::Test {
   uint64_t first_id = 0;
 };
 
-TEST_F(DeletionBesideAnAbsentHost, DoesNotWaitForOneThatWasOnlyTriedAsADestination) {
+TEST_F(DeletionBesideAnAbsentHost, KeepsTheNameForOneThatWasOnlyTriedAsADestinationButNoSlotOnItsLastHost) {
   Host& tried = world.host(HostName{record().attempt().destination()});
   while (!tried.vms().find(vm)) world.run_for(10us);
   ++tried.node().unplugged;
   tried.agent_executor().hold();
   delete_once_moved();
-  EXPECT_TRUE(is_replaced());
+  EXPECT_EQ(record().id(), first_id);
+  EXPECT_EQ(control::hosts_named(record()), std::vector{tried.name().value});
   tried.agent_executor().release();
   expect_nothing_left_once_back(tried);
 }
