@@ -60,7 +60,7 @@ export function workLeftChart(samples, span) {
 
 // Budgets differ between migrations, so each pause is drawn as a share of its own.
 export function pausesChart(pauses) {
-  if (pauses.length === 0) return note("No VM has switched over yet.");
+  if (pauses.length === 0) return note("No recent migration has paused its VM.");
   const bottom = 130;
   const share = (pause) => pause.pause_us / 1000 / pause.budget_ms;
   const times = pauses.map((pause) => pause.at);

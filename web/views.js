@@ -28,7 +28,7 @@ function selection({ hosts, racks, labels }) {
   return parts.slice(0, 3).join(", ") + (parts.length > 3 ? ` and ${count(parts.length - 3)} more` : "");
 }
 
-function drainsSection(drains) {
+function drainsSection(drains, more) {
   const columns = {
     Drain: (drain) => link("drain", drain.name),
     Of: (drain) => selection(drain.selector),
@@ -40,7 +40,8 @@ function drainsSection(drains) {
     "Held up by": ({ waiting_for, bottleneck, blockers: [first] }) =>
       [waiting_for || (first && `${first.vm}, ${why(first)}`), bottleneck?.description].filter(Boolean).join("; "),
   };
-  return section("Drains", drains.length > 0 ? table(drains, columns) : note("None. Start one with: baton drain HOST"));
+  const rows = drains.length > 0 ? table(drains, columns) : note("None. Start one with: baton drain HOST");
+  return section("Drains", rows, more && note("There may be more: see baton drain list."));
 }
 
 // In a large fleet a page can be empty and yet have a next.
@@ -115,12 +116,13 @@ export async function fleetView(get) {
   ]);
   const recent = over.flat().sort(newestFirst).slice(0, 10);
   const unrecorded = summary.unrecorded_vms > 0 && (await unrecordedSection(get));
-  return [section("", counts), unrecorded, drainsSection([...running, ...paused, ...recent]), ...sections];
+  const more = pages.slice(0, 2).some((page) => page.next_page_token);
+  return [section("", counts), unrecorded, drainsSection([...running, ...paused, ...recent], more), ...sections];
 }
 
-function leftBehind({ state, vms_total: total, vms_moved: moved }) {
-  const left = endedEarly({ state }) && moved < total;
-  return left && `It is over, and ${count(total - moved)} of its ${count(total)} VMs did not move.`;
+function leftBehind({ state, vms_total: total, vms_moved: moved, vms_moving: moving }) {
+  const left = endedEarly({ state }) && moved + moving < total;
+  return left && `It is over, and ${count(total - moved - moving)} of its ${count(total)} VMs did not move.`;
 }
 
 export async function drainView(get, name) {

@@ -12,6 +12,7 @@
 #include <random>
 
 #include "base/descriptor.h"
+#include "base/steady_clock.h"
 #include "cli/error.h"
 #include "control/keys.h"
 #include "control/timelines.h"
@@ -268,8 +269,13 @@ BackupSummary restore(const store::EtcdStore::Options& store, const fs::path& fi
   }
   must_commit(connection, batch);
 
-  const cluster::ClusterRecord record = control::parse_cluster_record({{}, contents.at(keys::kCluster)});
-  store::Transaction last = control::begin_timeline(control::without_generation(record), 0, timeline);
+  cluster::ClockReading clock;
+  if (contents.contains(keys::kClock)) clock.ParseFromString(contents.at(keys::kClock));
+  cluster::ClusterRecord record =
+      control::without_generation(control::parse_cluster_record({{}, contents.at(keys::kCluster)}), clock.cluster_ms());
+  record.set_restored_steady_clock(identify_steady_clock());
+  record.set_restored_steady_ms(to_ms(std::chrono::steady_clock::now().time_since_epoch()));
+  store::Transaction last = control::begin_timeline(std::move(record), 0, timeline);
   last.conditions.push_back(ours);
   last.erases.push_back({kRestoring});
   // Controllers may have begun a later timeline by the time that this is sent again, but in the same generation.

@@ -69,6 +69,8 @@ class Api {
   void start_migration(const Caller& caller, v1::StartMigrationRequest request, Reply<v1::Migration> reply);
   void get_migration(v1::GetRequest request, Reply<v1::Migration> reply);
   void list_migrations(v1::ListMigrationsRequest request, Reply<v1::ListMigrationsResponse> reply);
+  // For the web page: the finished migrations of one drain or, with no name, of the fleet, the last to end first.
+  void list_last_to_end(std::string drain, size_t count, Reply<v1::ListMigrationsResponse> reply);
   void cancel_migration(const Caller& caller, v1::ChangeRequest request, Reply<v1::Migration> reply);
   void update_migration(const Caller& caller, v1::UpdateMigrationRequest request, Reply<v1::Migration> reply);
   // `each` hears every match until unwatch(), or until it is given an error. The caller chooses an unused id.

@@ -22,7 +22,7 @@ absl::StatusOr<const cluster::Copy*> unrecorded_copy(const Context& context, con
   if (!copy)
     return absl::NotFoundError("that host has no unrecorded VM of that name; see `baton vm list --state unrecorded`");
   if ((*copy)->silent()) return refused("that process does not answer; if it is stopped, continue or kill it");
-  if (request.etag() != etag_of(**copy, context)) return has_changed("that copy of", request.name());
+  if (request.etag() != etag_of(request.host(), **copy, context)) return has_changed("that copy of", request.name());
   return *copy;
 }
 
@@ -81,19 +81,34 @@ absl::StatusOr<Calls::Write> plan_adopt(Context& context, const Reports& reports
   if (!vm) *record.mutable_spec() = (*copy)->spec();
   migration::choose_copy(record, context.store.position(), request.host());
   Calls::Write write{.names = {request.name()}, .vm_ids = {record.id()}, .about = {request.host()}};
+  const Host& host = *context.fleet.host(request.host());
+  write.transaction.conditions.push_back({.key = keys::kUnrecorded + host.name, .revision = host.unrecorded_revision});
   swap_in(write.transaction, before, vm ? vm->revision : 0, record);
   return write;
+}
+
+// A copy stays listed until its host has heard.
+bool is_adopted(const cluster::Copy& copy, const std::string& host, const cluster::VmRecord& record,
+                const Context& context) {
+  if (record.owner() != host || record.id() != copy.vm_id() || record.deleting()) return false;
+  if (context.is_current(record)) return migration::describes(record, host, copy) && copy.epoch() == record.epoch();
+  return record.chosen_host() == host && record.timeline() == context.store.position().timeline();
 }
 
 // The host's controller passes the order on with each heartbeat, until the copy has left the list.
 absl::StatusOr<Calls::Write> plan_end(const Context& context, const v1::UnrecordedVmRequest& request) {
   const absl::StatusOr<const cluster::Copy*> copy = unrecorded_copy(context, request);
   if (!copy.ok()) return copy.status();
+  const Vm* vm = context.fleet.vm(request.name());
+  if (vm && !(*copy)->end() && is_adopted(**copy, request.host(), vm->record, context)) {
+    return refused("that copy has been adopted; to end it, `baton vm delete {}`", vm->name);
+  }
   const Host& host = *context.fleet.host(request.host());
   cluster::UnrecordedCopies record = host.unrecorded;
   std::ranges::find(*record.mutable_copies(), request.name(), &cluster::Copy::vm)->set_end(true);
   if (!(*copy)->end()) add_order_to_end(record, **copy);
   Calls::Write write{.names = {request.name()}, .about = {host.name}};
+  write.transaction.conditions.push_back({.key = keys::kVm + request.name(), .revision = vm ? vm->revision : 0});
   swap_in(write.transaction, keys::kUnrecorded + host.name, host.unrecorded_revision, record);
   return write;
 }
@@ -135,6 +150,7 @@ absl::StatusOr<Calls::Write> plan_recover(Parts& parts, const v1::RecoverVmsRequ
     if (!parts.context.is_current(record)) migration::make_current(record, present, parts.context.new_id());
     record.set_timeline(present.timeline());
     record.clear_newly_placed();
+    record.set_adoption(parts.context.new_id());
     if (request.earlier_journal()) migration::return_to_earlier_journal(record);
     swap_in(write.transaction, vm->record, vm->revision, record);
     write.names.push_back(name);

@@ -49,6 +49,11 @@ v1::Drain describe(const v1::StartDrainRequest& request, const Names& hosts) {
   return drain;
 }
 
+// The lowest cap of a host's drains holds, so a late drain could put back one that was raised.
+Calls::Subjects caps_on(const Names& hosts) {
+  return {"caps of drains", hosts};
+}
+
 absl::StatusOr<Calls::Write> plan_start(Context& context, const Caller& caller, const v1::StartDrainRequest& request) {
   const absl::StatusOr<Names> hosts = select_hosts(request.selector(), context.fleet);
   if (!hosts.ok()) return hosts.status();
@@ -72,6 +77,10 @@ absl::StatusOr<Calls::Write> plan_start(Context& context, const Caller& caller, 
   const absl::StatusOr<Revision> seen = revision_seen(request.etag(), context);
   if (absl::Status status = yield_to_later_calls(write, halt_of(*hosts), seen, context.fleet); !status.ok())
     return status;
+  if (request.limits().cap_bytes_per_s() != 0) {
+    if (absl::Status status = yield_to_later_calls(write, caps_on(*hosts), seen, context.fleet); !status.ok())
+      return status;
+  }
   return unless_overtaken(std::move(write), cordons_of(caller.value, *hosts), seen, context.fleet);
 }
 
@@ -91,8 +100,12 @@ absl::StatusOr<Calls::Write> plan_state(const Parts& parts, const v1::ChangeRequ
   record.mutable_drain()->set_state(state);
   record.set_generation(parts.context.store.position().generation());
   swap_in(write.transaction, keys::kDrain + name, drain->revision, record);
-  return unless_overtaken(std::move(write), subjects, revision_seen(request.etag(), parts.context),
-                          parts.context.fleet);
+  const absl::StatusOr<Revision> seen = revision_seen(request.etag(), parts.context);
+  if (state == v1::Drain::RUNNING) {
+    absl::Status status = yield_to_later_calls(write, halt_of(drain->hosts), seen, parts.context.fleet);
+    if (!status.ok()) return status;
+  }
+  return unless_overtaken(std::move(write), subjects, seen, parts.context.fleet);
 }
 
 absl::StatusOr<Calls::Write> plan_drain_cap(const Context& context, const v1::UpdateDrainRequest& request) {
@@ -102,8 +115,9 @@ absl::StatusOr<Calls::Write> plan_drain_cap(const Context& context, const v1::Up
   cluster::DrainRecord record = drain->record;
   record.mutable_drain()->mutable_limits()->set_cap_bytes_per_s(request.cap_bytes_per_s());
   const Calls::Subjects subjects{"drain " + drain->name, {"cap"}};
-  Calls::Write write{
-      .names = {drain->name}, .detail = audit_text("cap", request.cap_bytes_per_s()), .decides = {subjects}};
+  Calls::Write write{.names = {drain->name},
+                     .detail = audit_text("cap", request.cap_bytes_per_s()),
+                     .decides = {subjects, caps_on(drain->hosts)}};
   swap_in(write.transaction, keys::kDrain + drain->name, drain->revision, record);
   return unless_overtaken(std::move(write), subjects, revision_seen(request.etag(), context), context.fleet);
 }

@@ -142,6 +142,27 @@ void Api::list_migrations(v1::ListMigrationsRequest request, Reply<v1::ListMigra
   });
 }
 
+void Api::list_last_to_end(std::string drain, size_t count, Reply<v1::ListMigrationsResponse> reply) {
+  parts_.calls.read(std::move(reply), [this, drain = std::move(drain), count] {
+    const Fleet& fleet = parts_.context.fleet;
+    Fleet::Timeline of_drain;
+    if (!drain.empty()) {
+      for (const std::string& name : fleet.migrations_of_drain(drain)) {
+        const Migration& migration = *fleet.migration(name);
+        if (is_finished(migration.stored())) of_drain.emplace(migration.record.finished().order(), name);
+        if (of_drain.size() > count) of_drain.erase(of_drain.begin());
+      }
+    }
+    v1::ListMigrationsResponse response;
+    const Fleet::Timeline& finished = drain.empty() ? fleet.finished_migrations() : of_drain;
+    for (auto next = finished.rbegin(); next != finished.rend() && std::cmp_less(response.migrations_size(), count);
+         ++next) {
+      *response.add_migrations() = parts_.views.of(*fleet.migration(next->second));
+    }
+    return response;
+  });
+}
+
 void Api::cancel_migration(const Caller& caller, v1::ChangeRequest request, Reply<v1::Migration> reply) {
   const auto cancel = [](cluster::MigrationRecord& migration, const Vm&) {
     migration.set_cancel(true);

@@ -129,7 +129,7 @@ v1::Vm unrecorded_view(const std::string& host, const cluster::Copy& copy, const
   view.set_state(v1::Vm::UNRECORDED);
   view.set_host(host);
   view.set_epoch(copy.epoch());
-  view.set_etag(etag_of(copy, context));
+  view.set_etag(etag_of(host, copy, context));
   view.set_waiting_for(advice_on(host, copy, context));
   return view;
 }

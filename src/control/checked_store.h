@@ -30,7 +30,7 @@ class CheckedStore final : public store::Store, private store::Store::Follower {
   void create(const v1::AuditEntry& call, std::function<void(bool)> done);
   // A host has shown a signed position that the store lacks. If this fails, the host will show it again. If not, every
   // controller starts again, so none ever knows two generations.
-  void begin_generation(const std::string& host, const cluster::StorePosition& lost);
+  void begin_generation(const std::string& host, const cluster::StorePosition& lost, uint64_t cluster_ms);
 
   // NOT_CREATED or OTHER_CLUSTER if a check has just found that, and then `advice` explains it.
   v1::Cluster::State state() const { return state_; }

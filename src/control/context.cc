@@ -11,6 +11,7 @@ namespace {
 
 // A controller writes a few times a second even when it is idle.
 constexpr Duration kHealthyWithin = 1500ms;
+constexpr Duration kTimeToReopen = 1s;
 
 // What a transaction would change in the mirror.
 store::Transaction mirrored_writes(const store::Transaction& transaction) {
@@ -52,7 +53,6 @@ Duration Context::jittered(Duration delay) {
 
 void Context::follow_store() {
   store.on_timeline([this] {
-    found_store_at_ = found_store_at();
     fleet.set_generation(store.position().generation(), static_cast<Revision>(store.record().restored_at()));
   });
   store.set_is_confirmed([this] { return fleet.ready() && !awaits_majority(); });
@@ -64,6 +64,9 @@ void Context::commit(store::Transaction transaction, std::function<void(const st
                      done = std::move(done)](const store::Outcome& outcome) mutable {
     observer.on_transaction(outcome.kind, now() - sent);
     if (unknown(outcome)) return done(outcome);
+    if (last_answer_at_ < now() - kHealthyWithin) open_from_ = now() + kTimeToReopen;
+    time_open_ += std::max(now() - std::max(last_answer_at_, open_from_), Duration::zero());
+    last_answer_at_ = now();
     if (sent >= newest_answer_.sent) newest_answer_ = {sent, outcome.revision};
     // A store that is full answers everything else.
     if (puts && !outcome.full && !healthy()) healthy_since_ = now();

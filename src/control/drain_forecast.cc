@@ -158,6 +158,19 @@ std::optional<Bottleneck> DrainForecast::operators_limit(const Slowest& slowest)
                  fmt::format("the cap of {} on host {}", format_bit_rate(cap), host->name));
   }
 
+  // The lowest cap of a host's drains holds.
+  for (const Cordon* cordon : host->cordons) {
+    const Drain* other = context_.fleet.drain(cordon->name);
+    if (!other || other == &drain_ || is_over(other->stored())) continue;
+    Rate sent;
+    for (const std::string& name : other->hosts)
+      sent.bytes_per_s += reports_.present_rates().of(name, context_.now(), began_).mean.bytes_per_s;
+    if (const Rate cap = Fleet::drain_cap(*other); fills(sent, cap)) {
+      return named(Bottleneck::DRAIN_CAP, {}, sent,
+                   fmt::format("the cap of {} on drain {}", format_bit_rate(cap), other->name));
+    }
+  }
+
   // A limit on migrations matters only while it leaves links with nothing to carry.
   const v1::DrainLimits& limits = drain_.stored().limits();
   const auto starves_links = [](const Group& group) {

@@ -58,4 +58,18 @@ Standing standing_of(const Vm& vm, const Drain& drain, const Fleet& fleet, const
   return standing;
 }
 
+cluster::DrainRecord with_last_migrations(cluster::DrainRecord record, const Fleet& fleet) {
+  v1::Drain& view = *record.mutable_drain();
+  for (const std::string& name : std::exchange(*record.mutable_last_migrations(), {})) {
+    const Migration* migration = fleet.migration(name);
+    if (!migration) continue;
+    const v1::Migration& stored = migration->stored();
+    if (!is_finished(stored)) record.add_last_migrations(name);
+    if (stored.state() == v1::Migration::COMPLETED && std::ranges::count(record.hosts(), stored.destination()) == 0)
+      view.set_vms_moved(std::min(view.vms_moved() + 1, view.vms_total()));
+  }
+  view.set_vms_moving(record.last_migrations_size());
+  return record;
+}
+
 }  // namespace baton::control

@@ -19,4 +19,7 @@ bool is_for_lack_of_a_host(const v1::Failure& failure);
 
 Standing standing_of(const Vm& vm, const Drain& drain, const Fleet& fleet, const Placement& placement);
 
+// The record of a drain that is over, with those of its last migrations counted that have finished since.
+cluster::DrainRecord with_last_migrations(cluster::DrainRecord record, const Fleet& fleet);
+
 }  // namespace baton::control

@@ -17,21 +17,33 @@ std::string generation_part(const Context& context) {
 
 std::string identity_part(const Vm& vm, const Context& context) {
   // Two copies of a VM have one id. A request that was meant for one must not strike the other, once that is adopted.
+  // Nor must one that was meant for a missing VM strike it once it is recovered.
   return fmt::format("{}{:x}-", generation_part(context), vm.record.id() ^ vm.record.adoption());
 }
 
-// Newest first. The cluster's clock stands still while no controller runs, so by itself it would also take in calls
-// from before an outage. Those are left out only if this machine's monotonic clock has timed them.
+// The cluster's clock stands still while no controller runs, so by itself it would also take in what was done before
+// an outage. That is left out only if this machine's monotonic clock has timed it.
+bool is_timed_as_older(Duration time, uint64_t steady_clock, uint64_t steady_ms, const Context& context) {
+  const bool timed_here = steady_clock != 0 && steady_clock == context.options.steady_clock;
+  return timed_here && steady_ms + to_ms(time) < to_ms(context.now().time_since_epoch());
+}
+
+// A restore loses receipts, though what their calls did may last.
+bool cannot_look_back(Duration time, const Context& context) {
+  if (time >= kLongestLookBack) return true;
+  const cluster::ClusterRecord& record = context.store.record();
+  return record.restored_at() != 0 && context.clock.since(record.restored_ms()) < time &&
+         !is_timed_as_older(time, record.restored_steady_clock(), record.restored_steady_ms(), context);
+}
+
+// Newest first.
 std::vector<const Receipt*> receipts_of_last(Duration time, const Context& context) {
   std::vector<const Receipt*> receipts;
   for (const auto& [order, key] : context.fleet.receipts_by_age() | std::views::reverse) {
     const Receipt& receipt = context.fleet.receipts().at(key);
     if (context.clock.since(receipt.record.created().cluster_ms()) >= time) break;
-    const bool timed_here =
-        receipt.record.steady_clock() != 0 && receipt.record.steady_clock() == context.options.steady_clock;
-    const bool is_older =
-        timed_here && receipt.record.steady_ms() + to_ms(time) < to_ms(context.now().time_since_epoch());
-    if (!is_older) receipts.push_back(&receipt);
+    if (!is_timed_as_older(time, receipt.record.steady_clock(), receipt.record.steady_ms(), context))
+      receipts.push_back(&receipt);
   }
   return receipts;
 }
@@ -39,6 +51,7 @@ std::vector<const Receipt*> receipts_of_last(Duration time, const Context& conte
 }  // namespace
 
 std::string etag_of_cluster(const Context& context, Duration waited) {
+  if (cannot_look_back(waited, context)) return "none";
   Revision seen = std::max(context.fleet.caught_up(), context.fleet.shown());
   for (const Receipt* receipt : receipts_of_last(waited, context)) seen = std::min(seen, receipt->revision - 1);
   return fmt::format("{}{:x}-{:x}-{:x}", generation_part(context), context.store.position().timeline(), seen,
@@ -51,18 +64,27 @@ std::string etag_of(const Host& host, const Context& context) {
 
 // The timeline, since a rollback begins a generation only once a host has proved it.
 std::string etag_of(const Vm& vm, const Context& context, Duration waited) {
+  if (cannot_look_back(waited, context)) return "none";
   Revision seen = vm.revision;
   for (const Receipt* receipt : receipts_of_last(waited, context)) {
     const std::string& call = receipt->record.entry().call();
-    if ((call == "CreateVm" || call == "AdoptVm") && receipt->record.names(0) == vm.name) return "none";
+    const bool renews = call == "CreateVm" || call == "AdoptVm" || call == "RecoverVms";
+    if (renews && std::ranges::count(receipt->record.names(), vm.name) > 0) return "none";
     seen = std::min(seen, receipt->revision - 1);
   }
   return fmt::format("{}{:x}-{}", identity_part(vm, context), context.store.position().timeline(), seen);
 }
 
-std::string etag_of(const cluster::Copy& copy, const Context& context) {
-  return fmt::format("{:x}-{:x}-{}-{:d}", context.store.position().timeline(), copy.lineage(), copy.epoch(),
-                     copy.given_up());
+// To adopt or end a copy is to choose between it and the recorded VM of that name, so the etag stands for that too.
+std::string etag_of(const std::string& host, const cluster::Copy& copy, const Context& context) {
+  std::string etag = fmt::format("{:x}-{:x}-{}-{:d}", context.store.position().timeline(), copy.lineage(), copy.epoch(),
+                                 copy.given_up());
+  const Vm* vm = context.fleet.vm(copy.vm());
+  if (!vm) return etag;
+  // Its guest may have confirmed writes if its host has been back since.
+  const Revision owner = vm->owner->name == host ? 0 : vm->owner->revision;
+  return fmt::format("{}-{:x}-{}-{:d}-{}", etag, vm->record.id() ^ vm->record.adoption(), vm->record.epoch(),
+                     vm->record.deleting(), owner);
 }
 
 bool is_of_same_vm(const std::string& etag, const Vm& vm, const Context& context) {

@@ -11,11 +11,12 @@ namespace baton::control {
 std::string etag_of_cluster(const Context& context, Duration waited = {});
 std::string etag_of(const Host& host, const Context& context);
 std::string etag_of(const Vm& vm, const Context& context, Duration waited = {});
-std::string etag_of(const cluster::Copy& copy, const Context& context);
+std::string etag_of(const std::string& host, const cluster::Copy& copy, const Context& context);
 
-// A caller can hardly have waited for longer, and the receipts of so long are few enough to go through.
+// The receipts of so long are few enough to go through. A caller that has waited longer gets an etag that never fits.
+inline constexpr Duration kLongestLookBack = 1h;
 inline Duration waited_for(const v1::GetRequest& request) {
-  return from_ms(std::min<uint64_t>(request.waited_ms(), to_ms(1h)));
+  return from_ms(std::min<uint64_t>(request.waited_ms(), to_ms(kLongestLookBack)));
 }
 
 // Whether the etag is one that this VM has had in this generation.

@@ -22,7 +22,9 @@ std::map<Need, Group> leaving(const Names& hosts, const Fleet& fleet) {
   for (const auto& name : hosts) {
     const Host& host = *fleet.host(name);
     for (const Vm* vm : host.vms) {
-      if (vm->owner == &host && !vm->record.has_attempt()) groups[Need::to_migrate(*vm)].vms.push_back(vm);
+      // One that is on its way to these hosts will have to leave again.
+      const std::string& bound_for = vm->record.has_attempt() ? vm->record.attempt().destination() : vm->owner->name;
+      if (bound_for == name) groups[Need::to_migrate(*vm)].vms.push_back(vm);
     }
   }
   return groups;
@@ -115,6 +117,10 @@ Unplaced Placement::rehearse(const Names& hosts) const {
 
   std::vector<Group> groups;
   for (auto& [need, group] : leaving(hosts, fleet_)) {
+    for (const Vm* vm : group.vms) {
+      const Seat& left = seats_.at(vm->owner->name);
+      if (!hosts.contains(vm->owner->name) && left.kind) ++rests[left.kind].free_slots;
+    }
     for (const auto& [offer, kind] : kinds_) {
       if (rests[&kind].hosts > 0 && need.met_by(kind.offer)) group.free_slots.push_back(&rests[&kind].free_slots);
     }

@@ -85,6 +85,8 @@ void Reachability::review() {
   const bool may_accuse = context_.healthy() && context_.now() >= crowd_until_;
   const Duration elapsed = std::min(context_.now() - std::exchange(reviewed_at_, context_.now()), kReviewEvery);
   for (auto& [name, due] : doubts_) {
+    if (const auto missing = missing_.find(name); missing != missing_.end())
+      missing->second.last_missed_at = context_.now();
     if (due > context_.now() || writes_in_flight_ == kMostWritesInFlight) continue;
     const bool attached = sessions_.attached(name);
     if (!attached && !may_accuse) continue;

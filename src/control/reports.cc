@@ -69,22 +69,22 @@ bool Reports::awaits_clock_of(const Host& host) const {
 
 void Reports::on_agent_refused(const cluster::RefusedAgent& agent) {
   if (!context_.fleet.host(agent.host())) return;
-  refusals_[agent.host()] = {agent, context_.now()};
-  if (agent.holds_vms()) refusals_with_vms_[agent.host()] = {agent, context_.now()};
+  refusals_[agent.host()] = {agent, context_.time_open()};
+  if (agent.holds_vms()) refusals_with_vms_[agent.host()] = {agent, context_.time_open()};
 }
 
 Names Reports::hosts_with_refused_vms() const {
   Names hosts;
   for (const auto& [name, refusal] : refusals_with_vms_) {
     const bool stands = refusal.agent.run() == context_.fleet.host(name)->record.run();
-    if (stands && context_.now() <= refusal.at + kRefusalLasts) hosts.insert(name);
+    if (stands && context_.time_open() <= refusal.at + kRefusalLasts) hosts.insert(name);
   }
   return hosts;
 }
 
 const cluster::RefusedAgent* Reports::refused_agent(const std::string& host) const {
   const Refusal* refusal = find(refusals_, host);
-  if (!refusal || context_.now() > refusal->at + kRefusalLasts) return nullptr;
+  if (!refusal || context_.time_open() > refusal->at + kRefusalLasts) return nullptr;
   return refusal->agent.run() == context_.fleet.host(host)->record.run() ? &refusal->agent : nullptr;
 }
 

@@ -68,7 +68,8 @@ class Reports : public Fleet::Listener {
  private:
   struct Refusal {
     cluster::RefusedAgent agent;
-    Time at;
+    // By Context::time_open().
+    Duration at{};
   };
 
   void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;

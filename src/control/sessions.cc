@@ -219,7 +219,7 @@ void Sessions::check_position(Session& session, bool may_register) {
   // The host may have come from a controller that knows more.
   context_.commit({}, [this, seen, host = session.hello.spec().name()](const store::Outcome& outcome) {
     if (unknown(outcome) || continuity(seen, context_.store.record(), outcome.revision) != Continuity::kLost) return;
-    context_.store.begin_generation(host, seen);
+    context_.store.begin_generation(host, seen, context_.clock.now_ms());
   });
   close(session);
 }

@@ -49,7 +49,9 @@ store::Transaction begin_timeline_after(store::Revision last_write, cluster::Clu
   return transaction;
 }
 
-cluster::ClusterRecord without_generation(cluster::ClusterRecord record) {
+cluster::ClusterRecord without_generation(cluster::ClusterRecord record, uint64_t cluster_ms) {
+  record.set_restored_ms(cluster_ms);
+  record.clear_restored_steady_clock();
   record.add_earlier_generations(record.generation());
   record.clear_generation();
   record.clear_timelines();

@@ -21,7 +21,7 @@ store::Transaction begin_timeline_after(store::Revision last_write, cluster::Clu
 // hundred are kept in any case.
 void forget_timelines_before(uint64_t confirmed, cluster::ClusterRecord& record);
 // For a store that has lost writes.
-cluster::ClusterRecord without_generation(cluster::ClusterRecord record);
+cluster::ClusterRecord without_generation(cluster::ClusterRecord record, uint64_t cluster_ms = 0);
 // Does nothing to a store that has a cluster record.
 store::Transaction create_cluster(const ClusterId& id, uint64_t timeline, const v1::AuditEntry& call = {},
                                   const std::string& seal_key = "");

@@ -22,8 +22,8 @@ constexpr size_t kBytesInOneWrite = 256 << 10;
 constexpr int kMostCopiesStored = 1000;
 // Controllers start again after a restore, and hosts that are well have reported this long afterwards.
 constexpr Duration kTimeToReport = 8s;
-// A host that the store does not know of, or has as removed, has called by then if it is well.
-constexpr Duration kTimeToCall = 4s;
+// By Context::time_open(). A host that is well has called by then, even if it first tried a controller that is silent.
+constexpr Duration kTimeToCall = 7s;
 constexpr size_t kMostHostsNamed = 10;
 
 // A stored list is in order of name.
@@ -32,6 +32,13 @@ const cluster::Copy* find_listed(const Host& host, const std::string& vm, const 
   const auto copy = std::lower_bound(copies.begin(), copies.end(), vm,
                                      [](const auto& each, const auto& name) { return each.vm() < name; });
   return copy != copies.end() && copy->vm() == vm ? &*copy : nullptr;
+}
+
+bool has_order_to_end(const cluster::UnrecordedCopies& list, const cluster::Copy& copy, const Context& context) {
+  return list.generation() == context.store.position().generation() &&
+         std::ranges::any_of(list.orders_to_end(), [&](const cluster::Copy& order) {
+           return order.vm() == copy.vm() && migration::is_same_copy(order, copy);
+         });
 }
 
 // A controller that was cut off may still hold a list, after its host has given another controller a newer one.
@@ -163,14 +170,14 @@ absl::Status check_all_reported(bool for_a_name, const Context& context, const R
     return refused("an agent that was refused the name {0} holds VMs that are not listed; see `baton host show {0}`",
                    host);
   }
-  if (context.now() >= context.found_store_at() + kTimeToCall) return absl::OkStatus();
+  if (context.time_open() >= kTimeToCall) return absl::OkStatus();
   return not_yet("this controller has just started, and hosts that the backup lacks may yet call; repeat the call");
 }
 
 bool awaits_revocations(const Context& context) {
   const Fleet& fleet = context.fleet;
   const bool has_certificates = !context.network.own_revocation_names().empty();
-  if (!has_certificates || context.now() >= context.found_store_at() + kTimeToReport) return false;
+  if (!has_certificates || context.time_open() >= kTimeToCall) return false;
   if (context.awaits_majority() && !fleet.quorum().voters().empty()) return true;
   return 2 * fleet.unaccounted_hosts().size() + fleet.removed_hosts() > fleet.hosts().size();
 }
@@ -358,6 +365,7 @@ void UnrecordedLists::update_records(const Host& host, const cluster::CopyList& 
     const Vm* vm = context_.fleet.vm(copy.vm());
     if (!vm || !(copy.silent() || migration::may_adopt(vm->record, present, host.name, copy))) continue;
     may_run_here.insert(vm->name);
+    if (has_order_to_end(host.unrecorded, copy, context_)) continue;
     if (copy.silent() || !copy.has_snapshot() || awaits_owner(host, copy, context_) || is_full()) continue;
     cluster::VmRecord record = vm->record;
     migration::make_current(record, present, context_.new_id());
@@ -391,9 +399,7 @@ void UnrecordedLists::update_list(const Host& host, const cluster::CopyList& lis
     const cluster::Copy* stored = find_listed(host, copy.vm(), context_);
     copy.set_in_first_report(!host.accounted_for || (stands && host.unrecorded.cut_short()) ||
                              (stored && stored->in_first_report()));
-    copy.set_end(std::ranges::any_of(record.orders_to_end(), [&](const cluster::Copy& order) {
-      return order.vm() == copy.vm() && migration::is_same_copy(order, copy);
-    }));
+    copy.set_end(has_order_to_end(host.unrecorded, copy, context_));
     bytes += copy.ByteSizeLong();
     if (bytes > kBytesInOneWrite || record.copies_size() == kMostCopiesStored) {
       // Only for the first report's sake, or any host that is ever taken over could hold up every new name. Its copies

@@ -79,6 +79,21 @@ void count_progress(const Vm& vm, const v1::Progress& progress, DrainForecast::W
   forecast.add_progress(vm.size - unsent, Bytes{progress.tally().sent_bytes()});
 }
 
+// The migrations that may yet take a VM from these hosts of the drain.
+std::vector<std::string> running_from(const Names& hosts, const Drain& drain, const Fleet& fleet) {
+  std::vector<std::string> names;
+  for (const std::string& name : fleet.unfinished_migrations()) {
+    const v1::Migration& migration = fleet.migration(name)->stored();
+    const std::string& source = migration.source();
+    if (migration.state() != v1::Migration::RUNNING || !hosts.contains(source) || !drain.hosts.contains(source))
+      continue;
+    // One that has reached another of the drain's hosts is counted there.
+    const Vm* vm = fleet.vm(migration.vm());
+    if (vm && (vm->owner->name == source || !drain.hosts.contains(vm->owner->name))) names.push_back(name);
+  }
+  return names;
+}
+
 // The slowest host sets the time.
 void allow_for(v1::Drain& view, Bytes left, Rate rate) {
   if (!rate.known() || left.none()) return;
@@ -221,7 +236,7 @@ double Views::count_percent_done(const Drain& drain) const {
 }
 
 v1::Drain Views::of(const Drain& drain) const {
-  v1::Drain view = is_over(drain.stored()) ? drain.stored() : recent_count(drain);
+  v1::Drain view = is_over(drain.stored()) ? with_last_migrations(drain.record, fleet_).drain() : recent_count(drain);
   view.set_percent_done(std::max(drain.stored().percent_done(), fleet_.percent_done(drain.name)));
   return view;
 }
@@ -231,6 +246,10 @@ cluster::DrainRecord Views::last_record(const Drain& drain) const {
   v1::Drain& view = *record.mutable_drain() = recount(drain);
   *record.mutable_finished() = context_.moment();
   view.set_finished_at(label_after(view.created_at(), record.created(), record.finished()));
+  for (const std::string& name : running_from(drain.hosts, drain, fleet_)) record.add_last_migrations(name);
+  for (const std::string& name : drain.record.undrained_migrations()) {
+    if (fleet_.unfinished_migrations().contains(name)) record.add_last_migrations(name);
+  }
   view.set_vms_moving(0);
   view.clear_seconds_left();
   view.clear_bottleneck();
@@ -269,16 +288,7 @@ cluster::DrainRecord Views::without_hosts(const Drain& drain, const Names& undra
                                               record.hosts_size());
   record.set_undrained_vms_total(record.undrained_vms_total() + census.view.vms_total());
   record.set_undrained_vms_moved(record.undrained_vms_moved() + census.view.vms_moved());
-  for (const std::string& name : fleet_.unfinished_migrations()) {
-    const v1::Migration& migration = fleet_.migration(name)->stored();
-    const std::string& source = migration.source();
-    if (migration.state() != v1::Migration::RUNNING || !undrained.contains(source) || !drain.hosts.contains(source))
-      continue;
-    // One that has reached another of the drain's hosts is counted there.
-    const Vm* vm = fleet_.vm(migration.vm());
-    if (vm && (vm->owner->name == source || !drain.hosts.contains(vm->owner->name)))
-      record.add_undrained_migrations(name);
-  }
+  for (const std::string& name : running_from(undrained, drain, fleet_)) record.add_undrained_migrations(name);
   return record;
 }
 
@@ -292,6 +302,8 @@ v1::Drain Views::rehearsal(v1::Drain drain, const Names& hosts) const {
     count_unrecorded_vms(drain, host, context_);
     Bytes bytes;
     for (const Vm* vm : host.vms) {
+      const bool arriving = vm->record.attempt().destination() == name && !hosts.contains(vm->owner->name);
+      if (arriving) drain.set_vms_total(drain.vms_total() + 1);
       if (vm->owner != &host) continue;
       bytes += vm->size;
       if (!host.up()) add_blocker(drain, vm->name, host, source_is_down(host));

@@ -115,9 +115,9 @@ v1::ListDrainsRequest drains_request(Query& query) {
   return request;
 }
 
-v1::ListMigrationsRequest migrations_request(const std::string& drain, const std::string& state_name, uint32_t size) {
+v1::ListMigrationsRequest migrations_request(const std::string& drain, const std::string& state_name) {
   v1::ListMigrationsRequest request;
-  request.mutable_page()->set_size(size);
+  request.mutable_page()->set_size(kRows);
   request.mutable_page()->set_reverse(true);
   request.mutable_filter()->set_drain(drain);
   v1::Migration::State state{};
@@ -144,15 +144,13 @@ void answer(control::Controller& controller, const std::string& path, Query quer
   } else if (path == "/api/drain") {
     api.get_drain(get_request(query), reply_with<v1::Drain>(respond));
   } else if (path == "/api/migrations") {
-    v1::ListMigrationsRequest request = migrations_request(query["drain"], query["state"], kRows);
+    v1::ListMigrationsRequest request = migrations_request(query["drain"], query["state"]);
     request.mutable_page()->set_token(query["token"]);
     api.list_migrations(request, reply_with<v1::ListMigrationsResponse>(respond));
   } else if (path == "/api/migration") {
     api.get_migration(get_request(query), reply_with<v1::Migration>(respond));
   } else if (path == "/api/pauses") {
-    v1::ListMigrationsRequest request = migrations_request(query["drain"], "COMPLETED", kPauses);
-    request.mutable_filter()->add_states(v1::Migration::FAILED);
-    api.list_migrations(request, reply_with<v1::ListMigrationsResponse>(respond, pauses_json));
+    api.list_last_to_end(query["drain"], kPauses, reply_with<v1::ListMigrationsResponse>(respond, pauses_json));
   } else {
     respond([] { return refusal(404, "there is no such data"); });
   }

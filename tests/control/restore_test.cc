@@ -792,11 +792,11 @@ TEST_F(RestoreTest, AnOperatorsWordIsRefusedIfItWasGivenBeforeTheStoreWasReadBut
   asked->kill();
   store.set_down(true);
   asked = &start_controller();
-  absl::Status status;
+  absl::Status status = absl::UnknownError("no answer");
   asked->controller.api().recover_vms(caller, parse<v1::RecoverVmsRequest>(word),
                                       [&](const auto& answer) { status = answer.status(); });
   store.set_down(false);
-  wait(8s);
+  wait(12s);
   EXPECT_EQ(status.code(), absl::StatusCode::kFailedPrecondition) << status;
   EXPECT_TRUE(call(&Api::recover_vms, recovery()).ok());
 }

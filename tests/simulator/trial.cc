@@ -155,8 +155,13 @@ class Trial {
 
   bool only_room_is_awaited() const {
     // A drain records no migration until it has a destination.
-    const auto runs = [](const auto& entry) { return entry.second.drain().state() == v1::Drain::RUNNING; };
-    bool any = std::ranges::any_of(world_.records.drains, runs);
+    bool any = false;
+    for (const auto& [name, drain] : world_.records.drains) {
+      if (drain.drain().state() != v1::Drain::RUNNING) continue;
+      const auto is_left = [&](const auto& vm) { return std::ranges::count(drain.hosts(), vm.second.owner()) > 0; };
+      if (std::ranges::none_of(world_.records.vms, is_left)) return false;
+      any = true;
+    }
     for (const auto& [name, migration] : world_.records.migrations) {
       if (is_finished(migration)) continue;
       if (migration.state() == v1::Migration::CLEANING_UP || world_.records.vms.at(migration.vm()).has_attempt())

@@ -130,6 +130,16 @@ class Fleet(Site):
     def hosts(self, *flags):
         return {host["spec"]["name"]: host["state"] for host in self.ask(*flags, "host", "list")}
 
+    def accepts_before_up(self, host, command, *flags):
+        """Repeats the command until it is accepted, or has been refused with that host up."""
+        end = time.monotonic() + 60
+        while time.monotonic() < end:
+            was_up = self.hosts(*flags).get(host) == "UP"
+            status = self.run(*flags, *command, "--timeout", "15s", check=False).returncode
+            if status == 0 or (was_up and status == 4):
+                return status == 0
+        raise TimeoutError(f"{host} did not come up")
+
     def wipe(self, host, *folders):
         for folder in folders:
             shutil.rmtree(f"{self.dir}/{host}/{folder}")
