@@ -23,7 +23,7 @@ constexpr int kMostCopiesStored = 1000;
 // Controllers start again after a restore, and hosts that are well have reported this long afterwards.
 constexpr Duration kTimeToReport = 8s;
 // By Context::time_open(). A host that is well has called by then, even if it first tried a controller that is silent.
-constexpr Duration kTimeToCall = 7s;
+constexpr Duration kTimeToCall = 6s;
 constexpr size_t kMostHostsNamed = 10;
 
 // A stored list is in order of name.

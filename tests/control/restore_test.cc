@@ -796,8 +796,9 @@ TEST_F(RestoreTest, AnOperatorsWordIsRefusedIfItWasGivenBeforeTheStoreWasReadBut
   asked->controller.api().recover_vms(caller, parse<v1::RecoverVmsRequest>(word),
                                       [&](const auto& answer) { status = answer.status(); });
   store.set_down(false);
-  wait(12s);
-  EXPECT_EQ(status.code(), absl::StatusCode::kFailedPrecondition) << status;
+  wait(8s);
+  EXPECT_EQ(status.code(), absl::StatusCode::kFailedPrecondition);
+  EXPECT_THAT(status.message(), HasSubstr("may have changed"));
   EXPECT_TRUE(call(&Api::recover_vms, recovery()).ok());
 }
 
