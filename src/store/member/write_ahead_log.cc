@@ -20,7 +20,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-enum RecordType { kEntry = 2, kState = 3, kChecksum = 4, kSnapshot = 5 };
+enum RecordType { kMetadata = 1, kEntry = 2, kState = 3, kChecksum = 4, kSnapshot = 5 };
 
 // The low 56 bits are the record's size. The high byte is 0x80 plus the padding, if there is any.
 using FrameHeader = boost::endian::little_uint64_buf_t;
@@ -34,6 +34,27 @@ uint64_t size_in(const FrameHeader& header) {
 
 constexpr uint64_t padding_after(uint64_t size) {
   return -size % 8;
+}
+
+FrameHeader header_for(uint64_t size) {
+  const uint64_t padding = padding_after(size);
+  return FrameHeader{size | (padding == 0 ? 0 : (0x80 | padding) << kSizeBits)};
+}
+
+bool parses_exactly(const std::string& data, google::protobuf::Message& message) {
+  return message.ParseFromString(data) && message.GetReflection()->GetUnknownFields(message).empty();
+}
+
+// No checksum covers a record's type. But an entry and a state do not pass for each other, since the one has its type
+// where the other has its term, and the rest have their places. `place` is 0 for a segment's first record.
+bool has_its_own_type(const walpb::Record& record, size_t place) {
+  if (raftpb::Entry entry; record.type() == kEntry) {
+    return parses_exactly(record.data(), entry) && entry.type() != raftpb::EntryConfChangeV2 && entry.term() != 0;
+  }
+  if (raftpb::HardState state; record.type() == kState) {
+    return parses_exactly(record.data(), state) && state.term() != 0 && state.has_commit();
+  }
+  return record.type() == (place == 0 ? kChecksum : place == 1 ? kMetadata : kSnapshot);
 }
 
 uint32_t extend_checksum(uint32_t checksum, const std::string& data) {
@@ -75,14 +96,16 @@ void read_segment(const fs::path& segment, Tail& tail, const std::function<void(
   FrameHeader header{};
   std::string frame;
   walpb::Record record;
-  while (file.read(reinterpret_cast<char*>(&header), sizeof header)) {
+  for (size_t place = 0; file.read(reinterpret_cast<char*>(&header), sizeof header); ++place) {
     const uint64_t size = size_in(header);
-    if (size == 0 || size > kLargestRecord) return;
+    // etcd takes the padding from the header, and would lose its place.
+    if (size == 0 || size > kLargestRecord || header.value() != header_for(size).value()) return;
     frame.resize(size + padding_after(size));
     if (!file.read(frame.data(), std::ssize(frame)) || !record.ParseFromArray(frame.data(), static_cast<int>(size))) {
       return;
     }
     if (record.type() != kChecksum && record.crc() != extend_checksum(tail.checksum, record.data())) return;
+    if (!has_its_own_type(record, place)) return;
     tail.checksum = record.crc();
     tail.offset += sizeof header + frame.size();
     on_record(record);
@@ -167,8 +190,8 @@ End end_of(const Tail& tail) {
 
 std::string to_frame(const walpb::Record& record) {
   const std::string body = record.SerializeAsString();
+  const FrameHeader header = header_for(body.size());
   const uint64_t padding = padding_after(body.size());
-  const FrameHeader header{body.size() | (padding == 0 ? 0 : (0x80 | padding) << kSizeBits)};
   return std::string{reinterpret_cast<const char*>(&header), sizeof header} + body + std::string(padding, '\0');
 }
 
