@@ -10,8 +10,7 @@ exist, and an older controller or command line may still write one.
 one that the last check saw must still have its own. And a member that joins or serves, and a backup, ask the other members for the newest 16
 values that have none. If one has the same write with a right checksum, this copy is damaged.
 
-**What is left.** Until the member's next check, a controller that reads the value from it takes it for sound. A member that joins in that time, while no
-third one serves, keeps the damage. A store of one notices it only while its history still has the write.
+**What it left.** The damage went unseen until the member's next check, and in a store of one for good: see [a later fix](joiner-copies-a-wiped-checksum.md).
 
 **Test.** The script of this name, also with `--backup`; `DamageTest.AValueThatLosesItsWholeChecksum…` and `DamageTest.AValueThatHadAChecksum…`.
 

@@ -1,8 +1,11 @@
 // A value is followed by a fixed mark and a hash. Either shows that it has a checksum, so damage to one is noticed too.
 #include "store/checksum.h"
 
+#include <absl/strings/ascii.h>
+#include <google/protobuf/unknown_field_set.h>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <boost/endian/buffers.hpp>
 
 #include "base/units.h"
@@ -27,6 +30,14 @@ std::string_view bytes_of(const Hash& hash) {
   return {reinterpret_cast<const char*>(hash.data()), sizeof hash};
 }
 
+// Before there were checksums, every value was plain text or a protobuf message. With other bytes in place of its
+// checksum, a later one is neither: no field begins with a zero, and random bytes seldom read as whole fields.
+bool could_be_old(std::string_view stored) {
+  const auto is_text = [](char each) { return absl::ascii_isprint(each) || absl::ascii_isspace(each); };
+  google::protobuf::UnknownFieldSet fields;
+  return std::ranges::all_of(stored, is_text) || fields.ParseFromArray(stored.data(), static_cast<int>(stored.size()));
+}
+
 }  // namespace
 
 std::string with_checksum(std::string_view key, std::string value) {
@@ -41,7 +52,8 @@ Checksum checksum_in(std::string_view key, std::string_view stored) {
   const bool marked = stored.substr(value.size()).starts_with(kMark);
   const bool matches = stored.ends_with(bytes_of(hash_of(key, value)));
   if (marked != matches) return Checksum::kWrong;
-  return marked ? Checksum::kRight : Checksum::kAbsent;
+  if (marked) return Checksum::kRight;
+  return could_be_old(stored) ? Checksum::kAbsent : Checksum::kWrong;
 }
 
 std::string without_checksum(std::string_view key, std::string stored) {

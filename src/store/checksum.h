@@ -25,7 +25,7 @@ Checksum checksum_in(std::string_view key, std::string_view stored);
 // Leaves a value as it is unless its checksum is right.
 std::string without_checksum(std::string_view key, std::string stored);
 
-// Damage to the whole of a checksum leaves a value that seems to be from an earlier version. This keeps the newest
+// Damage to the whole of a checksum can leave a value that seems to be from an earlier version. This keeps the newest
 // few such writes of a database: those that really are old come before all that have a checksum.
 class UncheckedValues {
  public:

@@ -1,0 +1,19 @@
+# A joiner copied a value whose checksum had been wiped
+
+**How it showed.** A review of [an earlier fix](zeroed-sector-passes-for-an-old-value.md) read it from the code, and it then showed on real processes.
+The end of a journal's entry turned to zeros on the leader's disk. A member that joined before the next check, while no third one answered, served the
+damage. A store of one put such a value in a backup, and exited with 0.
+
+**Cause.** Only an earlier check or another member could tell such a value from one that never had a checksum.
+
+**Fix.** The value itself tells. Every value that was written before there were checksums is plain text or a protobuf message, and one with twelve
+foreign bytes at its end is neither. It now fails its checksum wherever it is read: by a controller, a check, a joiner or a backup.
+
+**Test.** The script of this name, `store-of-one-backs-up-a-wiped-checksum` and `Checksums.AValueWithNoneIsSoundOnlyIf…`.
+
+**What is left.** Zeros and ones never read as fields, but random bytes do one time in 40. The value is then byte for byte one that an earlier
+version could have written, so no rule about the value can refuse it while such values must be read. The two earlier checks still find it in a store of
+three. `well-formed-garbage-passes-for-an-old-value` shows it in a store of one, and is expected to fail.
+
+**Cost.** Other binary values, which only somebody with `etcdctl` could have put there, count as damage. Six scripts that filled the store with such
+ballast now use text or a message.
