@@ -12,6 +12,4 @@ starts over at its next check, and copies a sound database.
 
 **Test.** The script of this name.
 
-**What is left.** A gap is not seen if it is compacted before any check, as it can be in a database so large that checks are a
-minute apart. If a member is then sent that database, the one sound disk that is left still does not outvote it. Neither was
-run.
+**What it left.** A gap was not seen if it was compacted before any check: [a later fix](compacted-lost-write-spreads-to-every-member.md) is for that.

@@ -241,13 +241,15 @@ Bookkeeping read_bookkeeping(Database& database) {
 }  // namespace
 
 Bookkeeping read_database(const std::filesystem::path& file,
-                          const std::function<void(mvccpb::KeyValue& pair, bool erased)>& on_write) {
+                          const std::function<void(mvccpb::KeyValue& pair, bool erased)>& on_write, KeyCount counted) {
   Database database{file};
   const Bookkeeping noted = read_bookkeeping(database);
   // Hashes of the keys that exist. An erasure has no checksum, but etcd records one only for such a key.
   absl::flat_hash_set<size_t> present;
   std::string previous;
   mvccpb::KeyValue pair;
+  int64_t newest = noted.oldest_revision();
+  int64_t keys_when_counted = 0;
   database.visit_bucket("key", [&](std::string_view revision, std::string_view record) {
     const bool erased = revision.size() == kRevisionSize + 1 && revision.back() == 't';
     database.require((erased || revision.size() == kRevisionSize) && revision > previous, "a revision is wrong");
@@ -265,9 +267,15 @@ Bookkeeping read_database(const std::filesystem::path& file,
     } else {
       present.insert(hash);
     }
+    newest = std::max(newest, filed_under);
+    if (filed_under <= counted.revision) keys_when_counted = std::ssize(present);
     pair.set_mod_revision(filed_under);
     on_write(pair, erased);
   });
+  if (counted.revision >= noted.oldest_revision() && counted.revision <= newest && keys_when_counted != counted.keys) {
+    throw std::runtime_error(absl::StrCat(file.string(), " is damaged: it has ", keys_when_counted,
+                                          " keys at revision ", counted.revision, ", where etcd had ", counted.keys));
+  }
   database.visit_other_buckets({"alarm", "key", "meta"});
   database.require(noted.applied_index != 0 || previous.empty(), "it does not say how much of the log it has");
   return noted;

@@ -22,10 +22,19 @@ struct Bookkeeping {
   int64_t oldest_revision() const { return std::max<int64_t>(compacting_to, 1); }
 };
 
+// How many keys existed at a revision. A compaction hides the gap that a lost write leaves, but not that a key is gone.
+struct KeyCount {
+  // 0: none was taken.
+  int64_t revision = 0;
+  int64_t keys = 0;
+};
+
 // Passes on each write that the file still holds, oldest first. An erasure too has its `mod_revision`.
-// Throws std::runtime_error, which says what it found, if the file cannot be read or is damaged.
+// Throws std::runtime_error, which says what it found, if the file cannot be read or is damaged. It must have
+// the keys that were `counted`, if it can be read at that revision.
 Bookkeeping read_database(const std::filesystem::path& file,
-                          const std::function<void(mvccpb::KeyValue& pair, bool erased)>& on_write);
+                          const std::function<void(mvccpb::KeyValue& pair, bool erased)>& on_write,
+                          KeyCount counted = {});
 
 // Has a file that no etcd is using claim no entry after `index`. False if it claims an earlier one, or cannot be read.
 // Throws std::system_error if it cannot be written.

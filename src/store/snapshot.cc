@@ -24,14 +24,17 @@ constexpr Duration kBetweenRounds = 100ms;
 constexpr int kKeysInQuestion = 1000;
 
 // A read that goes through the leader. Once it is answered, this member has every write that was confirmed before.
-std::optional<int64_t> current_revision(const std::shared_ptr<grpc::Channel>& member, Duration silence) {
+// etcd counts in its index in memory, which damage to its file does not reach.
+std::optional<KeyCount> count_keys(const std::shared_ptr<grpc::Channel>& member, Duration silence) {
   grpc::ClientContext context;
   context.set_deadline(security::deadline_in(silence));
   etcdserverpb::RangeRequest request;
-  request.set_key("any");
+  request.set_key(std::string(1, '\0'));
+  request.set_range_end(request.key());
+  request.set_count_only(true);
   etcdserverpb::RangeResponse response;
   if (!etcdserverpb::KV::Stub{member}.Range(&context, request, &response).ok()) return std::nullopt;
-  return response.header().revision();
+  return KeyCount{.revision = response.header().revision(), .keys = response.count()};
 }
 
 // False if the member fails or falls silent.
@@ -84,7 +87,7 @@ struct Replayed {
 
 // A disk that loses a write can leave an older version of the newest page, which is well formed. So the file must reach
 // the revision that was `confirmed`.
-Replayed replay(const Descriptor& file, int64_t confirmed) {
+Replayed replay(const Descriptor& file, KeyCount confirmed) {
   Replayed replayed;
   const auto on_write = [&](mvccpb::KeyValue& pair, bool erased) {
     replayed.revision = pair.mod_revision();
@@ -100,9 +103,9 @@ Replayed replay(const Descriptor& file, int64_t confirmed) {
       replayed.values[pair.key()] = without_checksum(pair.key(), std::move(*pair.mutable_value()));
     }
   };
-  const Bookkeeping noted = read_database("/proc/self/fd/" + std::to_string(file.get()), on_write);
-  if (std::max(replayed.revision, noted.oldest_revision()) < confirmed) {
-    throw std::runtime_error("it lacks revision " + std::to_string(confirmed));
+  const Bookkeeping noted = read_database("/proc/self/fd/" + std::to_string(file.get()), on_write, confirmed);
+  if (std::max(replayed.revision, noted.oldest_revision()) < confirmed.revision) {
+    throw std::runtime_error("it lacks revision " + std::to_string(confirmed.revision));
   }
   return replayed;
 }
@@ -146,7 +149,7 @@ std::map<std::string, std::string> read_snapshot(const EtcdStore::Options& optio
   for (Duration silence = kFirstSilence; damage.empty(); silence = std::min(2 * silence, patience)) {
     for (const std::string& address : options.members) {
       const auto member = security::connect(address, security::kStoreName, credentials);
-      const std::optional<int64_t> confirmed = current_revision(member, std::min(silence, patience));
+      const std::optional<KeyCount> confirmed = count_keys(member, std::min(silence, patience));
       if (!confirmed) continue;
       const Descriptor file = unnamed_file(scratch);
       if (!download(member, file.get(), silence)) continue;

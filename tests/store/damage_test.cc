@@ -7,9 +7,11 @@
 
 #include "etcd/etcdserver/etcdserverpb/rpc.grpc.pb.h"
 #include "security/files.h"
+#include "security/grpc.h"
 #include "store/checksum.h"
 #include "store/database.h"
 #include "store/member/disk.h"
+#include "store/member/etcd_admin.h"
 #include "store/snapshot.h"
 #include "tests/store/client.h"
 #include "tests/store/cluster.h"
@@ -43,13 +45,13 @@ void spoil(const fs::path& database) {
   }
 }
 
-// As a sector of zeros would, this leaves neither the value's end nor any of its checksum.
+// This leaves neither the value's end nor any of its checksum, but text that an earlier version could have written.
 void wipe_checksum(const fs::path& database, const std::string& key) {
   const std::string stored = with_checksum(key, kValue);
   const std::string contents = security::read_file(database);
   std::fstream file{database, std::ios::in | std::ios::out | std::ios::binary};
   for (size_t at = contents.find(stored); at != std::string::npos; at = contents.find(stored, at + 1)) {
-    file.seekp(static_cast<std::streamoff>(at + 1)) << std::string(stored.size() - 1, '\0');
+    file.seekp(static_cast<std::streamoff>(at + 1)) << std::string(stored.size() - 1, 'x');
   }
 }
 
@@ -217,6 +219,28 @@ TEST_F(DamageTest, AMemberThatCannotReadItsIdHoldsNobodyUpAndJoinsOnceItCan) {
   await_all();
 }
 
+TEST(KeyCounts, ALargeStoreIsCountedRightlyInSlices) {
+  Cluster cluster{1};
+  Client client{cluster.options()};
+  client.fill(40'000);
+  const auto revision = static_cast<int64_t>(client.commit({}).revision);
+  const fs::path database = database_of(cluster, 0);
+  ASSERT_TRUE(client.run_until([&] { return holds(database, "vm/39999"); }, 50ms));
+  const member::Disk elsewhere{cluster.certificates() / "disk"};
+  fs::create_directories(elsewhere.live_database().parent_path());
+  fs::create_symlink(database, elsewhere.live_database());
+  member::EtcdAdmin admin{cluster.address(0).for_clients(),
+                          security::client_credentials(cluster.options().certificates)};
+  // The first count finds that it needs slices.
+  for (int count = 0; count < 2; ++count) {
+    member::forget_key_count(elsewhere.live());
+    admin.note_key_count(elsewhere);
+    member::Erasures erasures{elsewhere.live()};
+    EXPECT_EQ(erasures.counted_revision(), revision);
+    EXPECT_NO_THROW(erasures.read(database, [](auto&&...) {}));
+  }
+}
+
 TEST(Checksums, AnyOneBitThatChangesIsNoticed) {
   const std::string whole = "key" + with_checksum("key", "value");
   EXPECT_EQ(without_checksum("key", whole.substr(3)), "value");
@@ -224,6 +248,24 @@ TEST(Checksums, AnyOneBitThatChangesIsNoticed) {
     std::string changed = whole;
     changed[bit / 8] = static_cast<char>(changed[bit / 8] ^ 1 << bit % 8);
     EXPECT_EQ(checksum_in(changed.substr(0, 3), changed.substr(3)), Checksum::kWrong) << bit;
+  }
+}
+
+TEST(Checksums, AValueWithNoneIsSoundOnlyIfAnEarlierVersionCouldHaveWrittenIt) {
+  etcdserverpb::PutRequest message;
+  message.set_value(std::string(600, '\0'));
+  for (const std::string& value : {message.SerializeAsString(), kValue}) {
+    EXPECT_EQ(checksum_in("key", value), Checksum::kAbsent);
+    const std::string stored = with_checksum("key", value);
+    for (const char blank : {'\0', '\xff'}) {
+      // A sector may begin or end anywhere.
+      for (size_t edge = 1; edge < stored.size(); ++edge) {
+        for (const std::string& wiped : {stored.substr(0, edge) + std::string(stored.size() - edge, blank),
+                                         std::string(edge, blank) + stored.substr(edge)}) {
+          EXPECT_TRUE(wiped == stored || checksum_in("key", wiped) == Checksum::kWrong) << edge;
+        }
+      }
+    }
   }
 }
 

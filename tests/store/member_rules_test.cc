@@ -333,6 +333,18 @@ TEST(MemberRules, OneDiskContradictsACopyThatWasNeverComparedAndAMajorityAnyOthe
   EXPECT_FALSE(is_contradicted(self, keys, {agrees, std::nullopt}));
 }
 
+TEST(MemberRules, ACopyThatHasOutrunItsCountYieldsToOneDiskUnlessAnotherAgrees) {
+  KeyDigests keys = {.by_revision = {{7, 70}, {8, 80}}};
+  const Report self = waiting("a", 4, 10);
+  const Report agrees = with_keys(waiting("b", 4, 8), 7, 70);
+  const Report differs = with_keys(waiting("c", 4, 9), 8, 81);
+  EXPECT_FALSE(is_contradicted(self, keys, {waiting("b"), differs}));
+  keys.outran_count = true;
+  EXPECT_TRUE(is_contradicted(self, keys, {waiting("b"), differs}));
+  EXPECT_FALSE(is_contradicted(self, keys, {agrees, differs}));
+  EXPECT_FALSE(is_contradicted(self, keys, {waiting("b"), waiting("c")}));
+}
+
 TEST(MemberRules, OnlyASoundDiskWithTheSameHistoryContradictsACopy) {
   Report self = waiting("a", 4, 10);
   self.set_uncompared(true);

@@ -228,6 +228,50 @@ TEST_F(ReplayTest, ARepeatOfAWriteThatTheLogLacksIsToldFromALowIndexByTheLastChe
   EXPECT_FALSE(is_sound_from(write, claiming(database, write - 1)));
 }
 
+TEST_F(ReplayTest, ACountOfKeysMustHoldAtAnyRevisionThatCanStillBeRead) {
+  commit({.puts = {{"a", "v"}, {"b", "v"}, {"c", "v"}}});
+  commit({.erases = {{"a"}}});
+  compact();
+  const int64_t compacted = static_cast<int64_t>(client_.commit({}).revision);
+  database_with(commit(create("d")));
+  const auto check = [&](KeyCount count) {
+    member::save_key_count(copy_.parent_path(), count);
+    return member::check_against_log(copy_, member::Erasures{copy_.parent_path()}, {}, UINT64_MAX);
+  };
+  for (const KeyCount right : {KeyCount{compacted, 2}, KeyCount{compacted + 1, 3}}) {
+    EXPECT_EQ(check(right).damage, "");
+    EXPECT_FALSE(check(right).keys.outran_count);
+    EXPECT_NE(check({right.revision, right.keys + 1}).damage, "");
+    EXPECT_NE(check({right.revision, right.keys - 1}).damage, "");
+  }
+  EXPECT_EQ(check({compacted + 2, 100}).damage, "");
+  EXPECT_EQ(check({compacted - 1, 100}).damage, "");
+  EXPECT_TRUE(check({compacted - 1, 100}).keys.outran_count);
+}
+
+TEST_F(ReplayTest, ABadBitInTheHeaderOrTypeOfAnyFrameIsNoticed) {
+  commit(create("first"));
+  commit(create("last"));
+  cluster_.kill_all();
+  const std::filesystem::path live = cluster_.disk(0) / "live";
+  member::commit_whole_log(live, 7);
+  const std::filesystem::path segment = live / "member/wal/0000000000000000-0000000000000000.wal";
+  const std::string log = security::read_file(segment);
+  EXPECT_FALSE(member::summarize_log(live).is_cut || member::summarize_log(live).is_garbled);
+  // Eight bytes of length and padding, and then the type's tag and the type.
+  constexpr size_t kUnchecked = 10;
+  for (size_t at = 0; at < log.size();) {
+    for (size_t bit = 8 * at; bit < 8 * (at + kUnchecked); ++bit) {
+      std::string bad = log;
+      bad[bit / 8] = static_cast<char>(bad[bit / 8] ^ 1 << bit % 8);
+      security::replace_file(segment, bad + std::string(4096, '\0'), security::kPrivate);
+      const member::LogSummary summary = member::summarize_log(live);
+      EXPECT_TRUE(summary.is_cut || summary.is_garbled) << "bit " << bit - 8 * at << " of the frame at " << at;
+    }
+    at += 8 + (boost::endian::load_little_u32(reinterpret_cast<const unsigned char*>(&log[at])) + 7) / 8 * 8;
+  }
+}
+
 TEST_F(ReplayTest, ABadBitInTheLogIsDamageAndAWriteThatWasTornIsNot) {
   commit(create("first"));
   const uint64_t spoiled = commit({.puts = {{"spoiled", std::string(1500, 'v')}}});

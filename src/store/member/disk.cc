@@ -291,6 +291,8 @@ void Disk::revive(uint64_t term) {
     sync_path(kept());
   }
   commit_whole_log(kept(), term);
+  // If the log has lost its end, other writes will make the revision that was counted.
+  forget_key_count(kept());
   rename(kept(), live());
 }
 

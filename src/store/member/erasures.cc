@@ -20,6 +20,7 @@ namespace baton::member {
 namespace {
 
 constexpr char kFileName[] = "erasures";
+constexpr char kCountFileName[] = "key-count";
 
 void sync(const std::filesystem::path& path) {
   if (::fsync(Descriptor{::open(path.c_str(), O_RDONLY | O_CLOEXEC)}.get()) != 0) {
@@ -27,9 +28,36 @@ void sync(const std::filesystem::path& path) {
   }
 }
 
+store::KeyCount read_key_count(const std::filesystem::path& copy) {
+  const std::string stored = exists(copy / kCountFileName) ? security::read_file(copy / kCountFileName) : "";
+  if (store::checksum_in(kCountFileName, stored) != store::Checksum::kRight) return {};
+  const std::pair<std::string, std::string> numbers =
+      absl::StrSplit(store::without_checksum(kCountFileName, stored), ' ');
+  store::KeyCount count;
+  const bool sound = absl::SimpleAtoi(numbers.first, &count.revision) && absl::SimpleAtoi(numbers.second, &count.keys);
+  return sound ? count : store::KeyCount{};
+}
+
 }  // namespace
 
-Erasures::Erasures(const std::filesystem::path& copy) : file_(copy / kFileName) {
+// In place and always of one size, so that it needs no room on a full disk.
+void save_key_count(const std::filesystem::path& copy, store::KeyCount count) {
+  const std::filesystem::path path = copy / kCountFileName;
+  const std::string stored = store::with_checksum(
+      kCountFileName,
+      absl::StrCat(absl::Dec(count.revision, absl::kZeroPad20), " ", absl::Dec(count.keys, absl::kZeroPad20)));
+  const Descriptor file{::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, security::kPublic)};
+  if (!file || ::write(file.get(), stored.data(), stored.size()) != std::ssize(stored) || ::fsync(file.get()) != 0) {
+    throw_system_error("cannot write " + path.string());
+  }
+  sync(copy);
+}
+
+void forget_key_count(const std::filesystem::path& copy) {
+  if (remove(copy / kCountFileName)) sync(copy);
+}
+
+Erasures::Erasures(const std::filesystem::path& copy) : file_(copy / kFileName), counted_(read_key_count(copy)) {
   const std::string stored = exists(file_) ? security::read_file(file_) : "";
   if (store::checksum_in(kFileName, stored) != store::Checksum::kRight) return;
   const std::string text = store::without_checksum(kFileName, stored);
@@ -47,7 +75,7 @@ Erasures::Erasures(const std::filesystem::path& copy) : file_(copy / kFileName) 
 store::Bookkeeping Erasures::read(const std::filesystem::path& database,
                                   const std::function<void(mvccpb::KeyValue& pair, bool erased)>& on_write) {
   int64_t changed = 0;
-  const store::Bookkeeping noted = store::read_database(database, [&](mvccpb::KeyValue& pair, bool erased) {
+  const auto note = [&](mvccpb::KeyValue& pair, bool erased) {
     newest_ = pair.mod_revision();
     if (erased) {
       found_.push_back(XXH3_64bits_withSeed(pair.key().data(), pair.key().size(), newest_));
@@ -57,7 +85,8 @@ store::Bookkeeping Erasures::read(const std::filesystem::path& database,
           absl::StrCat(database.string(), " is damaged: a checksum has gone at revision ", newest_));
     }
     on_write(pair, erased);
-  });
+  };
+  const store::Bookkeeping noted = store::read_database(database, note, counted_);
   // A leader's snapshot may still have erasures that this member had compacted away.
   if (changed > noted.compacting_to) {
     throw std::runtime_error(

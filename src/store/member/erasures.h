@@ -1,6 +1,7 @@
 // etcd's record of an erasure has no checksum, and the log may lack it: a member that was sent a snapshot has no log
 // from before. So a file beside the database has a hash of each erasure that the last check found. It also says from
-// which revision on every value had a checksum.
+// which revision on every value had a checksum. A second file has etcd's own count of its keys, which is cheap enough
+// to take more often than the history is compacted.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -14,6 +15,10 @@
 
 namespace baton::member {
 
+// `copy` is etcd's directory. Both throw std::system_error.
+void save_key_count(const std::filesystem::path& copy, store::KeyCount count);
+void forget_key_count(const std::filesystem::path& copy);
+
 // One reading of a database.
 class Erasures {
  public:
@@ -21,7 +26,7 @@ class Erasures {
   explicit Erasures(const std::filesystem::path& copy);
 
   // As store::read_database, but also throws if an erasure has changed, or a checksum has gone, since the file was
-  // saved.
+  // saved, or if the last count of its keys does not hold.
   store::Bookkeeping read(const std::filesystem::path& database,
                           const std::function<void(mvccpb::KeyValue& pair, bool erased)>& on_write);
 
@@ -31,6 +36,9 @@ class Erasures {
 
   const store::UncheckedValues& unchecked() const { return unchecked_; }
 
+  // That of the last count of keys. 0: there is none.
+  int64_t counted_revision() const { return counted_.revision; }
+
   // Whether the file shows that an entry before this one made the revision.
   bool was_made_before(int64_t revision, uint64_t index) const {
     return committed_ != 0 && revision <= saved_through_ && committed_ < index;
@@ -38,6 +46,7 @@ class Erasures {
 
  private:
   const std::filesystem::path file_;
+  const store::KeyCount counted_;
   absl::flat_hash_set<uint64_t> saved_;
   // The file has every erasure up to this revision.
   int64_t saved_through_ = 0;

@@ -240,15 +240,18 @@ Obstacle obstacle_to_founding(const Report& self, const Survey& others) {
 }
 
 bool is_contradicted(const Report& self, const KeyDigests& keys, const Survey& others) {
-  const size_t against = std::ranges::count_if(others, [&](const auto& other) {
-    if (!other || other->state() != Report::WAITING || other->damaged() || other->uncompared()) return false;
+  size_t agreeing = 0;
+  size_t against = 0;
+  for (const auto& other : others) {
+    if (!other || other->state() != Report::WAITING || other->damaged() || other->uncompared()) continue;
     // Only within one founding does a revision always stand for the same writes.
     const bool same_history = other->cluster_id() == self.cluster_id() &&
                               other->last_term() / kTermsPerFounding == self.last_term() / kTermsPerFounding;
     const std::optional<uint64_t> ours = keys.at(other->keys().revision());
-    return same_history && ours && *ours != other->keys().hash();
-  });
-  return self.uncompared() ? against > 0 : 2 * against > others.size() + 1;
+    if (same_history && ours) ++(*ours == other->keys().hash() ? agreeing : against);
+  }
+  const bool is_in_doubt = self.uncompared() || (keys.outran_count && agreeing == 0);
+  return is_in_doubt ? against > 0 : 2 * against > others.size() + 1;
 }
 
 bool lacks_witness(const Report& self, const KeyDigests& keys, const Survey& others) {

@@ -37,7 +37,7 @@ inline bool should_found(const Report& self, const Survey& others) {
 }
 
 // For a waiting member: whether the other disks show that its database, which has these keys, is damaged. It takes one
-// of them if this copy was never compared, and otherwise a majority.
+// of them if this copy was never compared, or has outrun its count and none agrees. Otherwise it takes a majority.
 bool is_contradicted(const Report& self, const KeyDigests& keys, const Survey& others);
 
 // For a member that would found the store: whether its copy was never compared, and no other disk shows that the

@@ -33,6 +33,8 @@ constexpr Duration kAskAboutTermEvery = 5ms;
 // Between two checks of the live database: at least this long, and at least so many times what the last one took.
 constexpr Duration kCheckDatabaseEvery = 10s;
 constexpr int kRestPerCheck = 50;
+// Clients keep 30 s of history, so the database can still be read at the revision of the last count.
+constexpr Duration kCountKeysEvery = 10s;
 constexpr Duration kRetryCertificateAfter = 1s;
 constexpr Duration kReadRevokedEvery = 1s;
 // How long a revocation waits for a moment at which etcd can restart with its identity.
@@ -123,6 +125,8 @@ void Supervisor::stop_etcd() {
   etcd_.reset();
   // This waits for a check that is under way.
   damage_ = {};
+  counting_ = {};
+  count_keys_at_ = {};
   open_to_clients_ = false;
   settled_ = false;
   restart_by_.reset();
@@ -382,6 +386,7 @@ void Supervisor::watch_etcd() {
     throw std::runtime_error("etcd has started, but does not serve");
   }
   follow_certificates();
+  if (report_->state() == Report::SERVING) count_keys();
   if (report_->state() == Report::SERVING && members_.size() > 1) check_database();
   // In a smaller store, the others are no majority without this member and a joiner.
   if (report_->state() == Report::SERVING && members_.size() >= 5) stop_if_hung();
@@ -502,6 +507,13 @@ void Supervisor::keep_quorum_large(const etcdserverpb::StatusResponse& status) t
   if (open_to_clients_ || should_list_absent(*report_, reports_.survey())) admin_->list_absent_member(all_peer_urls());
 } catch (const std::runtime_error& error) {
   log::warning("the store lists too few members", {{"error", error.what()}});
+}
+
+// The count is kept on disk, since etcd dies when it reads a key that its file has lost.
+void Supervisor::count_keys() {
+  if (now() < count_keys_at_ || (counting_.valid() && counting_.wait_for(0s) != std::future_status::ready)) return;
+  count_keys_at_ = now() + kCountKeysEvery;
+  counting_ = std::async(std::launch::async, [this] { admin_->note_key_count(disk_); });
 }
 
 // A member whose database goes bad while it serves starts over, before others copy the damage.

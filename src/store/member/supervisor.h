@@ -50,6 +50,7 @@ class Supervisor {
   bool compare_with_others();
   bool compare_with_old_copies();
   void keep_quorum_large(const etcdserverpb::StatusResponse& status);
+  void count_keys();
   void check_database();
   void stop_if_hung();
   std::string damage_in(const EtcdAdmin::Check& check);
@@ -101,6 +102,7 @@ class Supervisor {
   bool unreadable_ = false;
   // A majority has served since its etcd started.
   bool settled_ = false;
+  Time count_keys_at_;
   Time check_database_at_;
   Time reclaim_at_;
   Time look_for_hang_at_;
@@ -111,6 +113,8 @@ class Supervisor {
   std::optional<EtcdAdmin> admin_;
   // A check of the live database, while one is under way. It uses `admin_`.
   std::future<EtcdAdmin::Check> damage_;
+  // So does a count of its keys.
+  std::future<void> counting_;
   bool open_to_clients_ = false;
   security::Edition certificates_edition_;
   Time certify_at_;

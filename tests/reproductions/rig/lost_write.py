@@ -1,0 +1,62 @@
+"""A store member whose disk has lost the write of one page, and shows that only once its history has been compacted. The page cache can hide
+a lost write for so long, and in a large database the checks are further apart than the compactions."""
+
+import struct
+import time
+
+from rig.bad_erasure import BadErasure
+from rig.cluster import pb, unpb
+from rig.lost_records import CONTROL
+
+PAGE = 4096
+
+
+def elements(file, page):
+    """As (key, value) on a leaf, and (key, child) on a branch."""
+    kind, count = struct.unpack_from("<HH", file, page * PAGE + 8)
+    for at in range(page * PAGE + 16, page * PAGE + 16 + 16 * count, 16):
+        if kind == 1:
+            offset, key, child = struct.unpack_from("<IIQ", file, at)
+            yield file[at + offset : at + offset + key], child
+        elif kind == 2:
+            _, offset, key, value = struct.unpack_from("<4I", file, at)
+            yield file[at + offset : at + offset + key], file[at + offset + key : at + offset + key + value]
+
+
+def leaves(file, page=None):
+    if page is None:
+        header = max((0, PAGE), key=lambda at: struct.unpack_from("<Q", file, at + 64))
+        buckets = dict(elements(file, struct.unpack_from("<Q", file, header + 32)[0]))
+        page = struct.unpack_from("<Q", buckets[b"key"])[0]
+    children = [child for _, child in elements(file, page) if isinstance(child, int)]
+    return [leaf for child in children for leaf in leaves(file, child)] if children else [page]
+
+
+def without_its_last_record(file, page):
+    """The leaf as it was before that record was added."""
+    records = list(elements(file, page))[:-1]
+    header, data = bytearray(file[page * PAGE : page * PAGE + 16]), b""
+    struct.pack_into("<H", header, 10, len(records))
+    for i, (key, value) in enumerate(records):
+        header += struct.pack("<4I", 0, 16 * (len(records) - i) + len(data), len(key), len(value))
+        data += key + value
+    return (bytes(header) + data).ljust(PAGE, b"\0")
+
+
+class LostWrite(BadErasure):
+    def lose_a_compacted_write(self, member):
+        """Returns the key that it held. No controller may be running."""
+        for number in range(400):
+            answer = self.ask(member, "KV/Put", pb(f1=f"state/key-{number:03}", f2="confirmed"))
+        time.sleep(15)  # A controller would wait for 30 s or more.
+        assert self.ask(member, "KV/Compact", pb(f1=unpb(unpb(answer)[1])[3], f2=1))
+        time.sleep(1)
+        with open(self.data(member) + "/live/member/snap/db", "r+b") as database:
+            file = database.read()
+            page = leaves(file)[-3]
+            key = unpb(list(elements(file, page))[-1][1])[1]
+            assert key.startswith(b"state/key-")
+            if not CONTROL:
+                database.seek(page * PAGE)
+                database.write(without_its_last_record(file, page))
+        return key
