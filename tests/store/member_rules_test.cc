@@ -345,6 +345,26 @@ TEST(MemberRules, ACopyThatHasOutrunItsCountYieldsToOneDiskUnlessAnotherAgrees) 
   EXPECT_FALSE(is_contradicted(self, keys, {waiting("b"), waiting("c")}));
 }
 
+TEST(MemberRules, ACopyIsShortIfADiskHasMoreRevisionsBeyondItThanEntries) {
+  const KeyDigests keys = {.by_revision = {{7, 70}, {8, 80}}, .current_through = 20, .before_log = {{4, 15}}};
+  Report self = waiting("a", 4, 30);
+  self.set_uncompared(true);
+  const auto is_short_beside = [&](int64_t revision, uint64_t entry) {
+    Report disk = with_keys(waiting("b", 4, 25), 8, 80);
+    disk.mutable_keys()->set_newest_revision(revision);
+    disk.mutable_keys()->set_newest_made_by(entry);
+    const bool is_short = is_contradicted(self, keys, {disk, waiting("c")});
+    EXPECT_EQ(is_borne_out(kJoining, {{{7, 70}}}, keys, {disk, std::nullopt}), !is_short);
+    return is_short;
+  };
+  EXPECT_FALSE(is_short_beside(0, 0));
+  EXPECT_FALSE(is_short_beside(8, 18));
+  EXPECT_TRUE(is_short_beside(9, 18));
+  EXPECT_TRUE(is_short_beside(9, 20));
+  EXPECT_FALSE(is_short_beside(9, 21));
+  EXPECT_TRUE(is_short_beside(10, 21));
+}
+
 TEST(MemberRules, OnlyASoundDiskWithTheSameHistoryContradictsACopy) {
   Report self = waiting("a", 4, 10);
   self.set_uncompared(true);

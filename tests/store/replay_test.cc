@@ -168,6 +168,27 @@ TEST_F(ReplayTest, DatabasesAgreeOnTheirKeysWhateverEachHasCompactedUnlessAnEras
   EXPECT_NE(late.at(shared), bad.at(shared));
 }
 
+TEST_F(ReplayTest, ADatabaseThatLagsItsLogHasTheKeysThatItsCommittedEntriesWillGiveIt) {
+  std::vector<uint64_t> entries = {commit({.puts = {{"a", "1"}, {"b", "1"}}})};
+  const std::string lagging = database_with(entries[0]);
+  entries.push_back(commit({.erases = {{"a"}}}));
+  entries.push_back(commit({.conditions = {{"b", "1"}}, .puts = {{"b", "2"}}}));
+  commit({.conditions = {{"b", "1"}}, .puts = {{"refused", "v"}}});
+  entries.push_back(commit({.conditions = {{"b", "2"}}, .puts = {{"a", "3"}}, .erases = {{"b"}}}));
+  database_with(entries.back());
+  const std::deque<raftpb::Entry> log = member::read_entries(cluster_.disk(0) / "live");
+  const auto keys_at = [&](uint64_t committed) {
+    return member::check_against_log(copy_, member::Erasures{copy_.parent_path()}, log, UINT64_MAX, committed).keys;
+  };
+  member::KeyDigests expected = keys_at(0);
+  security::replace_file(copy_, lagging, security::kPrivate);
+  for (; !entries.empty(); entries.pop_back(), expected.by_revision.erase(expected.newest())) {
+    const member::KeyDigests keys = keys_at(entries.back());
+    EXPECT_EQ(keys.by_revision, expected.by_revision);
+    EXPECT_EQ(keys.newest_made_by, entries.back());
+  }
+}
+
 TEST_F(ReplayTest, ADatabaseIsCurrentUpToTheNextEntryThatWouldWrite) {
   commit({.puts = {{"a", "v"}, {"b", "v"}}});
   const uint64_t erasure = commit({.erases = {{"a"}}});

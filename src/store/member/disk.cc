@@ -47,14 +47,15 @@ Findings check_copy(const fs::path& copy) {
   if (fs::exists(copy / kDamageMark)) return {copy.string() + " has other keys or values than the rest of the store"};
   const LogSummary summary = summarize_log(copy);
   const std::deque<raftpb::Entry> log = read_entries(copy);
-  Findings found = check_against_log(copy / "member/snap/db", Erasures{copy}, log, summary.last.index);
+  Findings found =
+      check_against_log(copy / "member/snap/db", Erasures{copy}, log, summary.last.index, summary.commit_index);
   const uint64_t applied = found.applied_index;
   std::error_code missing;
   for (const fs::directory_entry& file : fs::directory_iterator{copy / "member/snap", missing}) {
     const std::string name = file.path().filename();
     if (!found.damage.empty() || !name.ends_with(".snap.db")) continue;
     if (uint64_t index = 0; absl::SimpleHexAtoi(name.substr(0, name.find('.')), &index) && index <= applied) continue;
-    Findings sent = check_against_log(file, Erasures{copy}, log, UINT64_MAX);
+    Findings sent = check_against_log(file, Erasures{copy}, log, UINT64_MAX, summary.commit_index);
     if (!sent.damage.empty() || sent.applied_index > found.applied_index) found = std::move(sent);
   }
   // A leader may have replaced the entries that this log does not know to be committed.

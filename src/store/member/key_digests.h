@@ -24,6 +24,8 @@ struct KeyDigests {
   int64_t last_erasure = 0;
   // The newest revision has the writes of all entries up to this one.
   uint64_t current_through = 0;
+  // That revision was made by this entry or an earlier one.
+  uint64_t newest_made_by = 0;
   // Whatever a leader's snapshot brought was written by this entry or an earlier one. The term is the log's last.
   // Nothing if the log does not go on from the database.
   std::optional<Position> before_log;

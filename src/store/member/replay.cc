@@ -114,6 +114,15 @@ class History {
            });
   }
 
+  // Takes in the entry after the last that it has.
+  void apply(const TxnRequest& transaction) {
+    const Writes writes = writes_of(transaction, newest());
+    keep_values(transaction);
+    if (!writes.empty()) newest_ = newest() + 1;
+    for (const auto& [key, value] : writes) keys_[key].push_back({newest_, value});
+    ++noted_.applied_index;
+  }
+
  private:
   struct Version {
     int64_t revision = 0;
@@ -147,6 +156,15 @@ class History {
                                                : version.revision <=> compare.mod_revision());
     });
     return any ? all : !of_value && is_result(compare, 0 <=> compare.mod_revision());
+  }
+
+  void keep_values(const TxnRequest& transaction) {
+    for (const auto* branch : {&transaction.success(), &transaction.failure()}) {
+      for (const RequestOp& each : *branch) {
+        if (each.has_request_txn()) keep_values(each.request_txn());
+        if (each.has_request_put()) values_[hash_of(each.request_put().value())] = each.request_put().value();
+      }
+    }
   }
 
   Writes writes_of(const TxnRequest& transaction, int64_t revision) const {
@@ -266,6 +284,16 @@ uint64_t find_contradiction(const History& history, const std::deque<raftpb::Ent
   return 0;
 }
 
+// A database lags its log, and may lack the very write that another's has lost.
+void catch_up(History& history, const std::deque<raftpb::Entry>& log, uint64_t committed) try {
+  while (history.noted().applied_index < std::min(committed, log.back().index())) {
+    const Request next = request_in(log[history.noted().applied_index + 1 - log.front().index()]);
+    if (next.has_lease_revoke() || next.has_alarm()) return;
+    history.apply(next.txn());
+  }
+} catch (const NotUnderstood&) {
+}
+
 // The last entry up to which the log would write nothing more to the database.
 uint64_t unchanged_through(const History& history, const std::deque<raftpb::Entry>& log) try {
   uint64_t index = history.noted().applied_index;
@@ -281,9 +309,9 @@ uint64_t unchanged_through(const History& history, const std::deque<raftpb::Entr
 }  // namespace
 
 Findings check_against_log(const std::filesystem::path& database, Erasures erasures,
-                           const std::deque<raftpb::Entry>& log, uint64_t last_index) try {
+                           const std::deque<raftpb::Entry>& log, uint64_t last_index, uint64_t committed) try {
   const Outline outline{log};
-  const History history{database, erasures, outline.compared};
+  History history{database, erasures, outline.compared};
   const uint64_t applied = history.noted().applied_index;
   if (applied > last_index) {
     return {.damage = absl::StrCat(database.string(), " claims entry ", applied, ", which its log lacks"),
@@ -297,7 +325,11 @@ Findings check_against_log(const std::filesystem::path& database, Erasures erasu
     return {
         absl::StrCat(database.string(), " claims its log up to entry ", applied, ", but contradicts entry ", entry)};
   }
+  // While there is an alarm, etcd refuses some entries.
+  const bool had_alarm = history.noted().has_alarm || outline.alarm_cleared_at > applied;
+  if (is_within_log && !had_alarm) catch_up(history, log, committed);
   KeyDigests keys = history.digests();
+  keys.newest_made_by = history.noted().applied_index;
   keys.current_through = is_within_log ? unchanged_through(history, log) : applied;
   keys.outran_count = erasures.counted_revision() != 0 && erasures.counted_revision() < history.oldest();
   if (is_within_log) keys.before_log = {log.back().term(), log.front().index() - 1};

@@ -24,8 +24,9 @@ struct Findings {
   bool only_log_is_damaged = false;
 };
 
-// The database may have taken in entries up to `last_index`.
+// The database may have taken in entries up to `last_index`. The keys that are found are those that it will have once
+// it has also taken in those up to `committed`.
 Findings check_against_log(const std::filesystem::path& database, Erasures erasures,
-                           const std::deque<raftpb::Entry>& log, uint64_t last_index);
+                           const std::deque<raftpb::Entry>& log, uint64_t last_index, uint64_t committed = 0);
 
 }  // namespace baton::member

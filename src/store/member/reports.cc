@@ -81,6 +81,8 @@ grpc::Status Reports::GetReport(grpc::ServerContext* context, const GetReportReq
     report->mutable_keys()->set_revision(revision);
     report->mutable_keys()->set_hash(*hash);
     if (revision == keys_.newest()) report->mutable_keys()->set_current_through(keys_.current_through);
+    report->mutable_keys()->set_newest_revision(keys_.newest());
+    report->mutable_keys()->set_newest_made_by(keys_.newest_made_by);
   }
   return grpc::Status::OK;
 }

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 #include "store/member/write_ahead_log.h"
 
@@ -210,6 +211,13 @@ bool bears_out(const Report& disk, const std::string& cluster_id, const KeyDiges
   return has_snapshot || digest.revision() >= copy.last_erasure;
 }
 
+// A copy that has lost its newest writes agrees with a disk up to there. But an entry makes one revision at most, so
+// the disk cannot be further ahead than it has entries that the copy lacks. Both must be of one founding.
+bool shows_it_short(const KeyDigest& digest, const KeyDigests& copy) {
+  const uint64_t entries = digest.newest_made_by() - std::min(digest.newest_made_by(), copy.current_through);
+  return std::cmp_greater(digest.newest_revision() - copy.newest(), entries);
+}
+
 Obstacle obstacle_among(const Report& self, const Survey& others) {
   if (is_outnumbered(self, others)) return Obstacle::kForeignDisk;
   if (count(others, Report::WAITING) != others.size()) return Obstacle::kNotAllWaiting;
@@ -248,7 +256,8 @@ bool is_contradicted(const Report& self, const KeyDigests& keys, const Survey& o
     const bool same_history = other->cluster_id() == self.cluster_id() &&
                               other->last_term() / kTermsPerFounding == self.last_term() / kTermsPerFounding;
     const std::optional<uint64_t> ours = keys.at(other->keys().revision());
-    if (same_history && ours) ++(*ours == other->keys().hash() ? agreeing : against);
+    if (!same_history || !ours) continue;
+    ++(*ours == other->keys().hash() && !shows_it_short(other->keys(), keys) ? agreeing : against);
   }
   const bool is_in_doubt = self.uncompared() || (keys.outran_count && agreeing == 0);
   return is_in_doubt ? against > 0 : 2 * against > others.size() + 1;
@@ -271,6 +280,9 @@ bool is_borne_out(const Report& self, const KeyDigests& old_copy, const KeyDiges
     if (!other || other->cluster_id() != self.cluster_id() || other->damaged() || other->uncompared()) continue;
     const std::optional<uint64_t> hash = new_copy.at(other->keys().revision());
     if (hash && *hash != other->keys().hash()) return false;
+    const bool same_founding =
+        new_copy.before_log && other->last_term() / kTermsPerFounding == new_copy.before_log->term / kTermsPerFounding;
+    if (same_founding && shows_it_short(other->keys(), new_copy)) return false;
     has_witness = has_witness || bears_out(*other, self.cluster_id(), new_copy);
   }
   return has_witness;

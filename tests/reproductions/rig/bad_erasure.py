@@ -88,7 +88,9 @@ class BadErasure(Stores):
             with open(database, "wb") as file:
                 file.write(before_the_erasure)
         self.start(*MEMBERS)
-        waits = lambda: self.log(joiner, "no other disk is recent enough")
+        # The third member's log may show the copy to be damaged. Otherwise nothing bears it out.
+        is_refuted = lambda: self.log(joiner, "has other keys") and self.log(third, "only a minority")
+        waits = lambda: is_refuted() or self.log(joiner, "no other disk is recent enough")
         ended = wait(lambda: waits() or self.status(joiner), 60)
         for member in (joiner, third):
             print(*self.log(member, '"message"')[-8:], sep="\n")
