@@ -12,8 +12,9 @@ the supervisor is paused, one disk that differs is enough to pass that copy over
 
 To hold compactions back until a check has covered them would not have done: the page cache can hide a lost write from that check.
 
-**What is left.** A store of one has no other disk to ask if its supervisor is paused for over 20 s, and its etcd dies in that time. And a count, like any
-checksum, misses damage that takes one key away and brings another back.
+**What is left.** A store of one has no other disk to ask if its supervisor is paused for over 20 s, and its etcd dies in that time. No check can then
+find the loss, since nothing remembers the key, and to refuse every such disk would keep sound stores down. `paused-store-of-one-misses-a-lost-write` shows it,
+and is expected to fail. And a count, like any checksum, misses damage that takes one key away and brings another back.
 
 **Test.** The script of this name, `compacted-lost-write-leaves-a-store-of-one-short`, `ReplayTest.ACountOfKeysMustHold…` and
 `MemberRules.ACopyThatHasOutrunItsCount…`.

@@ -1,0 +1,25 @@
+"""The supervisor of a store of one is paused, so it counts no keys, while its etcd takes writes and compacts them. The disk loses one of those, and the
+power fails before the supervisor goes on. Nothing remembers the key, so the member serves without it. With --control no write is lost. Needs python3-grpcio."""
+
+import os
+import signal
+
+from rig.cluster import finish, wait
+from rig.lost_records import CONTROL
+from rig.lost_write import LostWrite
+
+
+def main():
+    with LostWrite("--hosts", 1, "--store-members", 1) as c:
+        c.cut_power("controller-0")
+        os.kill(c.program("store-0")["pid"], signal.SIGSTOP)
+        try:
+            key = c.lose_a_compacted_write("store-0")
+        finally:
+            c.cut_power("store-0")
+        c.start("store-0")
+        assert wait(lambda: c.log("store-0", "damaged") or c.status("store-0"), 60)
+        return CONTROL if c.log("store-0", "damaged") else not c.has("store-0", key, b"confirmed")
+
+
+finish(main)
