@@ -168,6 +168,27 @@ TEST_F(ReplayTest, DatabasesAgreeOnTheirKeysWhateverEachHasCompactedUnlessAnEras
   EXPECT_NE(late.at(shared), bad.at(shared));
 }
 
+TEST_F(ReplayTest, ADatabaseThatLagsItsLogHasTheKeysThatItsCommittedEntriesWillGiveIt) {
+  std::vector<uint64_t> entries = {commit({.puts = {{"a", "1"}, {"b", "1"}}})};
+  const std::string lagging = database_with(entries[0]);
+  entries.push_back(commit({.erases = {{"a"}}}));
+  entries.push_back(commit({.conditions = {{"b", "1"}}, .puts = {{"b", "2"}}}));
+  commit({.conditions = {{"b", "1"}}, .puts = {{"refused", "v"}}});
+  entries.push_back(commit({.conditions = {{"b", "2"}}, .puts = {{"a", "3"}}, .erases = {{"b"}}}));
+  database_with(entries.back());
+  const std::deque<raftpb::Entry> log = member::read_entries(cluster_.disk(0) / "live");
+  const auto keys_at = [&](uint64_t committed) {
+    return member::check_against_log(copy_, member::Erasures{copy_.parent_path()}, log, UINT64_MAX, committed).keys;
+  };
+  member::KeyDigests expected = keys_at(0);
+  security::replace_file(copy_, lagging, security::kPrivate);
+  for (; !entries.empty(); entries.pop_back(), expected.by_revision.erase(expected.newest())) {
+    const member::KeyDigests keys = keys_at(entries.back());
+    EXPECT_EQ(keys.by_revision, expected.by_revision);
+    EXPECT_EQ(keys.newest_made_by, entries.back());
+  }
+}
+
 TEST_F(ReplayTest, ADatabaseIsCurrentUpToTheNextEntryThatWouldWrite) {
   commit({.puts = {{"a", "v"}, {"b", "v"}}});
   const uint64_t erasure = commit({.erases = {{"a"}}});
@@ -226,6 +247,50 @@ TEST_F(ReplayTest, ARepeatOfAWriteThatTheLogLacksIsToldFromALowIndexByTheLastChe
   erasures.save(write);
   EXPECT_TRUE(is_sound_from(write + 1, database));
   EXPECT_FALSE(is_sound_from(write, claiming(database, write - 1)));
+}
+
+TEST_F(ReplayTest, ACountOfKeysMustHoldAtAnyRevisionThatCanStillBeRead) {
+  commit({.puts = {{"a", "v"}, {"b", "v"}, {"c", "v"}}});
+  commit({.erases = {{"a"}}});
+  compact();
+  const int64_t compacted = static_cast<int64_t>(client_.commit({}).revision);
+  database_with(commit(create("d")));
+  const auto check = [&](KeyCount count) {
+    member::save_key_count(copy_.parent_path(), count);
+    return member::check_against_log(copy_, member::Erasures{copy_.parent_path()}, {}, UINT64_MAX);
+  };
+  for (const KeyCount right : {KeyCount{compacted, 2}, KeyCount{compacted + 1, 3}}) {
+    EXPECT_EQ(check(right).damage, "");
+    EXPECT_FALSE(check(right).keys.outran_count);
+    EXPECT_NE(check({right.revision, right.keys + 1}).damage, "");
+    EXPECT_NE(check({right.revision, right.keys - 1}).damage, "");
+  }
+  EXPECT_EQ(check({compacted + 2, 100}).damage, "");
+  EXPECT_EQ(check({compacted - 1, 100}).damage, "");
+  EXPECT_TRUE(check({compacted - 1, 100}).keys.outran_count);
+}
+
+TEST_F(ReplayTest, ABadBitInTheHeaderOrTypeOfAnyFrameIsNoticed) {
+  commit(create("first"));
+  commit(create("last"));
+  cluster_.kill_all();
+  const std::filesystem::path live = cluster_.disk(0) / "live";
+  member::commit_whole_log(live, 7);
+  const std::filesystem::path segment = live / "member/wal/0000000000000000-0000000000000000.wal";
+  const std::string log = security::read_file(segment);
+  EXPECT_FALSE(member::summarize_log(live).is_cut || member::summarize_log(live).is_garbled);
+  // Eight bytes of length and padding, and then the type's tag and the type.
+  constexpr size_t kUnchecked = 10;
+  for (size_t at = 0; at < log.size();) {
+    for (size_t bit = 8 * at; bit < 8 * (at + kUnchecked); ++bit) {
+      std::string bad = log;
+      bad[bit / 8] = static_cast<char>(bad[bit / 8] ^ 1 << bit % 8);
+      security::replace_file(segment, bad + std::string(4096, '\0'), security::kPrivate);
+      const member::LogSummary summary = member::summarize_log(live);
+      EXPECT_TRUE(summary.is_cut || summary.is_garbled) << "bit " << bit - 8 * at << " of the frame at " << at;
+    }
+    at += 8 + (boost::endian::load_little_u32(reinterpret_cast<const unsigned char*>(&log[at])) + 7) / 8 * 8;
+  }
 }
 
 TEST_F(ReplayTest, ABadBitInTheLogIsDamageAndAWriteThatWasTornIsNot) {
