@@ -40,6 +40,8 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 - A drain waits for a deleted VM to end, and cannot empty a host of a VM that no host can start.
 - After a restore, a refused agent of a host that the backup has as removed holds up recoveries and new names.
 - A checkpoint on a very slow disk is given up, and the VM replays its journal.
+- The data disk is used through `baton-disk`: two more processes for each agent, and one for each checkpoint. An agent does not start without
+  that program. While a write that an earlier agent left behind still hangs, the host does not vote.
 - After a restore, a host that the store does not know is questioned before it attaches. A host with more unrecorded VMs than its list
   holds keeps recoveries and new names waiting, until those that are listed have been dealt with.
 - In a store that was ever restored, new names and recoveries wait for up to 4 s after a controller starts.

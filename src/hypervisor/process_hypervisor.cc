@@ -9,6 +9,7 @@
 
 #include "base/check.h"
 #include "hypervisor/checkpoint_files.h"
+#include "hypervisor/disk.h"
 #include "hypervisor/vm_process.h"
 
 namespace baton::hypervisor {
@@ -21,8 +22,14 @@ void wait_for_jobs(boost::asio::thread_pool& worker) {
 }
 
 void remove_checkpoints(const CheckpointFiles& files) {
-  ::unlink(files.whole.c_str());
-  ::unlink(files.partial.c_str());
+  Disk disk;
+  const auto remove = [&] {
+    disk.remove(files.whole);
+    disk.remove(files.partial);
+    return true;
+  };
+  // A full disk may have no room for the lock's file until these are gone.
+  if (!disk.with_lock(files.whole, remove)) remove();
 }
 
 const std::filesystem::path& made_private(const std::filesystem::path& folder) {
@@ -39,11 +46,7 @@ ProcessHypervisor::ProcessHypervisor(boost::asio::io_context& io, ProcessOptions
       workers_(std::make_shared<Workers>()) {
   // It holds only checkpoints, each of which reports its own failure. A host whose disk has failed needs its agent all
   // the more, to confirm its guests' writes and to be drained.
-  std::error_code ignored;
-  std::filesystem::create_directories(options_.data_dir, ignored);
-  if (std::filesystem::is_directory(options_.data_dir, ignored)) {
-    std::filesystem::permissions(options_.data_dir, std::filesystem::perms::owner_all, ignored);
-  }
+  Disk().make_private_folder(options_.data_dir);
   // The devices of a VM that was killed become this process's to reap, since a container may have no other that does.
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
 }
@@ -121,11 +124,10 @@ void ProcessHypervisor::forget(const VmName& vm) {
 
 std::vector<VmName> ProcessHypervisor::checkpoints() const {
   std::vector<VmName> found;
-  std::error_code error;
-  for (std::filesystem::directory_iterator file(options_.data_dir, error), end; file != end; file.increment(error)) {
-    const VmName vm{file->path().stem().string()};
+  for (const std::filesystem::path& file : Disk().list_files(options_.data_dir)) {
+    const VmName vm{file.stem().string()};
     const CheckpointFiles files(options_.data_dir, vm);
-    if (is_valid_name(vm.value) && (file->path() == files.whole || file->path() == files.partial)) found.push_back(vm);
+    if (is_valid_name(vm.value) && (file == files.whole || file == files.partial)) found.push_back(vm);
   }
   return found;
 }

@@ -61,7 +61,7 @@ class ProcessHypervisor final : public Hypervisor {
   const ProcessOptions options_;
   ProcessLocks locks_;
   std::shared_ptr<Workers> workers_;
-  // The only thread of a running agent that touches the data disk, which may hang. Nothing waits for it.
+  // It deletes checkpoints from the data disk, which may hang. Nothing waits for it.
   std::unique_ptr<boost::asio::thread_pool> disk_worker_ = std::make_unique<boost::asio::thread_pool>(1);
   Listener* listener_ = nullptr;
   std::unordered_map<VmName, std::shared_ptr<VmProcess>> processes_;

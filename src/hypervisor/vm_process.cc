@@ -9,6 +9,7 @@
 #include <boost/asio/post.hpp>
 #include <csignal>
 #include <fstream>
+#include <thread>
 
 #include "base/system_error.h"
 
@@ -21,6 +22,8 @@ using Watch = asio::posix::stream_descriptor;
 constexpr Duration kLongestRetryDelay = 50ms;
 // Short beside a pause budget, since the VM may have been paused when its channel closed.
 constexpr Duration kRedialAfter = 10ms;
+// For the rest of a VM's process group, once the VM's own process has ended.
+constexpr Duration kLongestWaitToReap = 1s;
 
 Descriptor open_pidfd(pid_t pid) {
   return Descriptor{static_cast<int>(::syscall(SYS_pidfd_open, pid, 0))};
@@ -60,6 +63,16 @@ bool reap(pid_t group) {
     reaped = ::waitpid(-group, nullptr, WNOHANG);
   } while (reaped > 0);
   return reaped < 0;
+}
+
+// For a baton-disk that waits for a hung disk. It holds nothing of the VM's.
+bool reap_later(pid_t group) try {
+  std::thread([group] {
+    while (::waitpid(-group, nullptr, 0) > 0 || errno == EINTR) continue;
+  }).detach();
+  return true;
+} catch (const std::system_error&) {
+  return false;
 }
 
 bool has_child_in(pid_t group) {
@@ -300,6 +313,7 @@ void VmProcess::unshare() {
 
 void VmProcess::on_process_exit() {
   exited_ = true;
+  reap_by_ = Time::clock::now() + kLongestWaitToReap;
   // A device that hung as it started has yet to arrange to die with its VM. The group's number is still its
   // own while that holds the lock, or this agent has yet to reap the VM. But init reaps a VM that was adopted.
   if (child_group_ && (has_child_in(*child_group_) || folder_.is_locked())) ::kill(-*child_group_, SIGKILL);
@@ -314,7 +328,10 @@ void VmProcess::on_process_exit() {
 
 // Every device holds the lock too, so the folder can be removed only when they are all gone.
 void VmProcess::clean_up() {
-  auto job = [folder = folder_, group = child_group_] { return (!group || reap(*group)) && folder.try_remove(); };
+  auto job = [folder = folder_, group = child_group_, reap_by = reap_by_] {
+    if (!group || reap(*group)) return folder.try_remove();
+    return Time::clock::now() > reap_by && folder.try_remove() && reap_later(*group);
+  };
   delegate(workers_->cleaner, std::move(job), &VmProcess::on_cleaned_up);
 }
 

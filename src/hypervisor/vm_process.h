@@ -89,6 +89,7 @@ class VmProcess : public std::enable_shared_from_this<VmProcess> {
   bool out_of_sight_ = false;
   bool killed_ = false;
   bool exited_ = false;
+  Time reap_by_ = kNever;
   boost::asio::steady_timer redial_;
   boost::asio::steady_timer retry_;
   Duration retry_delay_ = 500us;

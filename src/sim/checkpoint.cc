@@ -4,7 +4,6 @@
 #include <fcntl.h>
 #include <sys/eventfd.h>
 
-#include "base/disk_wait.h"
 #include "base/system_error.h"
 #include "sim/hash.h"
 #include "sim/parallel.h"
@@ -24,29 +23,22 @@ constexpr Rate kSlowDisk{16 << 20};
 // Once one read has hung, or many have been slow, all fail.
 class Reader {
  public:
-  explicit Reader(const std::filesystem::path& path) {
-    const auto open = [path] { return std::make_shared<Descriptor>(::open(path.c_str(), O_RDONLY | O_CLOEXEC)); };
-    file_ = unless_disk_hangs(kLongestRead, open).value_or(nullptr);
-  }
+  explicit Reader(const std::filesystem::path& path) { disk_.open(path, O_RDONLY); }
 
   // Less than `size`, if the file ends or cannot be read.
   std::string read(uint64_t offset, size_t size) {
-    if (!file_ || hung_) return {};
+    const std::scoped_lock lock(mutex_);
+    if (excess_ > kLongestRead) return {};
     const Time began = Time::clock::now();
-    std::optional<std::string> bytes = unless_disk_hangs(kLongestRead, [file = file_, offset, size] {
-      std::string buffer(size, '\0');
-      buffer.resize(std::max<ssize_t>(::pread(file->get(), buffer.data(), size, static_cast<off_t>(offset)), 0));
-      return buffer;
-    });
-    const Duration excess = Time::clock::now() - began - kSlowRead - kSlowDisk.time_for(Bytes{size});
-    if (!bytes || Duration{excess_ += excess.count()} > kLongestRead) hung_ = true;
-    return std::move(bytes).value_or("");
+    std::string bytes = disk_.read(offset, size);
+    excess_ += Time::clock::now() - began - kSlowRead - kSlowDisk.time_for(Bytes{size});
+    return bytes;
   }
 
  private:
-  std::shared_ptr<Descriptor> file_;
-  std::atomic<bool> hung_ = false;
-  std::atomic<Duration::rep> excess_ = 0;
+  std::mutex mutex_;
+  hypervisor::Disk disk_{kLongestRead};
+  Duration excess_{};
 };
 
 // Calls visit(first block, buffer of the piece's size) for pieces of a run, while it returns true.
@@ -60,12 +52,9 @@ bool for_each_piece(const Region& region, Run run, Visit visit) {
   return true;
 }
 
-void write_at(const Descriptor& file, uint64_t offset, std::span<const std::byte> bytes) {
-  while (!bytes.empty()) {
-    const ssize_t written = ::pwrite(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
-    if (written <= 0) throw_system_error("a write failed");
-    bytes = bytes.subspan(written);
-    offset += written;
+void write_at(hypervisor::Disk& disk, uint64_t offset, std::span<const std::byte> bytes) {
+  if (!disk.write(offset, {reinterpret_cast<const char*>(bytes.data()), bytes.size()})) {
+    throw_system_error("a write failed");
   }
 }
 
@@ -109,12 +98,20 @@ CheckpointWriter::CheckpointWriter(const VmState& state, hypervisor::CheckpointF
   trailer_.set_step(step);
   *trailer_.mutable_fold() = fold;
   thread_ = std::jthread([this](const std::stop_token& stop) {
-    try {
-      write(stop);
-    } catch (const std::system_error& error) {
-      error_ = "cannot write " + files_.partial.string() + ": " + error.code().message() + "; check that disk";
-    }
-    ::unlink(files_.partial.c_str());
+    const auto fail = [this](const std::error_code& error) {
+      error_ = "cannot write " + files_.partial.string() + ": " + error.message() + "; check that disk";
+    };
+    hypervisor::Disk disk;
+    const bool locked = disk.with_lock(files_.whole, [&] {
+      try {
+        write(disk, stop);
+      } catch (const std::system_error& error) {
+        fail(error.code());
+      }
+      disk.remove(files_.partial);
+      return true;
+    });
+    if (!locked) fail({errno, std::generic_category()});
     ::eventfd_write(finished_.get(), 1);
   });
 }
@@ -137,9 +134,8 @@ std::string CheckpointWriter::finish() {
   return error_;
 }
 
-void CheckpointWriter::write(const std::stop_token& stop) {
-  const Descriptor file{::open(files_.partial.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600)};
-  if (!file) throw_system_error("it cannot be opened");
+void CheckpointWriter::write(hypervisor::Disk& disk, const std::stop_token& stop) {
+  if (!disk.open(files_.partial, O_WRONLY | O_CREAT | O_TRUNC)) throw_system_error("it cannot be opened");
   uint64_t offset = 0;
   for (const Region* region : state_.regions()) {
     const bool whole = for_each_piece(*region, region->all(), [&](uint64_t block, std::span<std::byte> piece) {
@@ -148,17 +144,17 @@ void CheckpointWriter::write(const std::stop_token& stop) {
       if (is_zero(piece)) return true;
       if (!await_allowance(Bytes{piece.size()}, stop)) return false;
       trailer_.set_digest(trailer_.digest() + region->digest_of(block, piece));
-      write_at(file, at, piece);
+      write_at(disk, at, piece);
       return true;
     });
     if (!whole) return;
   }
   const std::string trailer = pack(trailer_);
-  write_at(file, offset, std::as_bytes(std::span(trailer)));
+  write_at(disk, offset, std::as_bytes(std::span(trailer)));
   // The folder is not synced. If a power cut undoes the rename, the checkpoint before this one is used.
-  if (::fdatasync(file.get()) != 0) throw_system_error("it cannot be synced");
-  ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
-  std::filesystem::rename(files_.partial, files_.whole);
+  if (!disk.sync_data()) throw_system_error("it cannot be synced");
+  disk.drop_cache();
+  if (!disk.rename(files_.partial, files_.whole)) throw_system_error("it cannot be renamed");
 }
 
 bool load_checkpoint(const std::filesystem::path& path, const wire::Fold& journal, VmState& state) {

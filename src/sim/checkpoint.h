@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "hypervisor/checkpoint_files.h"
+#include "hypervisor/disk.h"
 #include "sim/vm_state.h"
 
 namespace baton::sim {
@@ -33,7 +34,7 @@ class CheckpointWriter {
   std::string finish();
 
  private:
-  void write(const std::stop_token& stop);
+  void write(hypervisor::Disk& disk, const std::stop_token& stop);
   bool await_allowance(Bytes bytes, const std::stop_token& stop);
 
   const VmState& state_;

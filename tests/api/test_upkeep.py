@@ -18,7 +18,7 @@ def served_certificate(address, certificates, server_name):
 def test_replaced_certificates_are_served_without_restarting_anything(cluster):
     certs = cluster.dir / "certs"
     cluster.run("vm", "create", "web", "--on", "host-0", *SMALL)
-    before = cluster.processes()
+    before = cluster.lasting_processes()
     baton("certs", "--dir", certs, "--role", "host", "host-0", "host-1", "host-2")
     baton("certs", "--dir", certs, "--role", "controller", "controller-0")
     baton("certs", "--dir", certs, "--role", "operator", "local")
@@ -27,7 +27,7 @@ def test_replaced_certificates_are_served_without_restarting_anything(cluster):
         new = ssl.PEM_cert_to_DER_cert((certs / f"{role}-{name}/tls.crt").read_text())
         address = cluster.flag(name, "--listen")
         eventually(lambda: served_certificate(address, certs / client, f"baton-{role}") == new, f"{name}'s new one")
-    assert cluster.processes() == before
+    assert cluster.lasting_processes() == before
     cluster.run("migrate", "web", "--to", "host-1")
 
 

@@ -17,7 +17,7 @@ def test_down_ends_its_own_processes_even_orphaned_vms_and_no_others(start_clust
     ours, theirs = start_cluster("--hosts", "1"), start_cluster("--hosts", "1")
     for cluster in (ours, theirs):
         cluster.run("vm", "create", "web", *SMALL, "--devices", "2")
-    untouched = theirs.processes()
+    untouched = theirs.lasting_processes()
     ours.kill("host-0")
     ours.run("up")
     assert len(ours.vm_processes()) == 3
@@ -25,7 +25,7 @@ def test_down_ends_its_own_processes_even_orphaned_vms_and_no_others(start_clust
     with subprocess.Popen(["cat"], stdin=subprocess.PIPE, cwd=ours.dir / "host-0") as visitor:
         ours.run("down", "--keep")
         assert list(ours.processes()) == [visitor.pid]
-    assert theirs.processes() == untouched
+    assert theirs.lasting_processes() == untouched
 
 
 def test_down_deletes_the_cluster(cluster):

@@ -4,5 +4,8 @@ baton_fuzzer(fuzz_vm_inputs SOURCES vm_inputs.cc USES baton_sim protobuf::libpro
 # These use a header that comes with Clang.
 if(BATON_FUZZ)
   baton_fuzzer(fuzz_checkpoint SOURCES checkpoint.cc USES baton_sim protobuf::libprotobuf)
+  # It looks for that program beside itself.
+  add_custom_command(TARGET fuzz_checkpoint POST_BUILD
+    COMMAND ${CMAKE_COMMAND} -E create_symlink $<TARGET_FILE:baton-disk> $<TARGET_FILE_DIR:fuzz_checkpoint>/baton-disk)
   baton_fuzzer(fuzz_device_stream SOURCES device_stream.cc USES baton_sim protobuf::libprotobuf)
 endif()

@@ -56,7 +56,8 @@ void recover(FuzzedDataProvider& data) {
   BATON_CHECK(::write(file.get(), bytes.data(), bytes.size()) == std::ssize(bytes));
 
   VmState state(small_vm(), Keeping::kBytes);
-  const bool loaded = load_checkpoint("/proc/self/fd/" + std::to_string(file.get()), kOriginal.journal, state);
+  const bool loaded = load_checkpoint("/proc/" + std::to_string(::getpid()) + "/fd/" + std::to_string(file.get()),
+                                      kOriginal.journal, state);
   BATON_CHECK(loaded == (bytes == kOriginal.bytes));
   if (!loaded) state.boot();
   state.become(kOriginal.journal.step(), kOriginal.journal);

@@ -1,5 +1,5 @@
 baton_test(hypervisor_test
-  SOURCES channel_test.cc process_locks_test.cc reservations_test.cc shared_state_test.cc
+  SOURCES channel_test.cc disk_test.cc process_locks_test.cc reservations_test.cc shared_state_test.cc
   USES baton_process_hypervisor)
 string(COMPARE NOTEQUAL "${BATON_SANITIZE}" "" sanitized)
 target_compile_definitions(hypervisor_test PRIVATE BATON_SANITIZED=${sanitized})

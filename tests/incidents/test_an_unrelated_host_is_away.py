@@ -61,6 +61,7 @@ def stop_vms_as_they_boot(cluster, host):
     """An agent runs the baton-vm that is beside its own program."""
     stop(cluster, host)
     agent = shutil.copy(PROGRAMS / "baton-host", cluster.dir / host)
+    shutil.copy(PROGRAMS / "baton-disk", cluster.dir / host)
     wrapper = cluster.dir / host / "baton-vm"
     wrapper.write_text(f'#!/bin/sh\nkill -STOP $$\nexec "{PROGRAMS}/baton-vm" "$@"\n')
     wrapper.chmod(0o755)

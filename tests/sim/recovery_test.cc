@@ -144,6 +144,7 @@ TEST_F(Recovery, ADiskThatRefusesACheckpointDoesNotHarmTheVm) {
   const rlimit small_files{1'000'000, 1'000'000};
   ASSERT_EQ(::prlimit(source.pid(), RLIMIT_FSIZE, &small_files, nullptr), 0);
   EXPECT_THAT(checkpoint(), StartsWith("cannot write"));
+  EXPECT_TRUE(std::filesystem::remove(source.options().data_dir / ".locks"));
   EXPECT_TRUE(std::filesystem::is_empty(source.options().data_dir));
   EXPECT_TRUE(source.matches_reference(spec));
 }

@@ -230,8 +230,18 @@ class Cluster:
                     found[int(process.name)] = (process / "cmdline").read_text().split("\0")
         return found
 
+    def lasting_processes(self, name=""):
+        """Without each baton-disk, which comes and goes. For a moment as it starts, it has its parent's command line."""
+        found, lasting = self.processes(name), {}
+        for pid, command in found.items():
+            with contextlib.suppress(OSError):
+                parent = int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1])
+                if command[0] and not command[0].endswith("baton-disk") and found.get(parent) != command:
+                    lasting[pid] = command
+        return lasting
+
     def vm_processes(self, name=""):
-        return {pid for pid, command in self.processes(name).items() if "--vm" in command}
+        return {pid for pid, command in self.lasting_processes(name).items() if "--vm" in command}
 
     def _signal_all(self, name, signal_number):
         for pid in self.processes(name):

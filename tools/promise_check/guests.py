@@ -49,6 +49,9 @@ def watch_processes(site):
                 if words[0].endswith("baton-device"):
                     ignored.add(pid)
                 elif words[0].endswith("baton-vm") and (host := site.node_of(pid)):
+                    # Only a VM leads a process group. What it starts has its command line for a moment.
+                    if os.getpgid(pid) != pid:
+                        continue
                     alive.add(pid)
                     if pid not in site.copies:
                         site.copies[pid] = {"pid": pid, "host": host, "vm": words[words.index("--vm") + 1]}

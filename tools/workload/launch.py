@@ -9,7 +9,16 @@ from .machine import delay, linux, sandbox, tenant_flows, tenants, wall_clock
 from .machine.network import Fabric, Loopback
 from .run import Run
 
-_PROGRAMS = ("baton", "baton-store", "baton-controller", "baton-host", "baton-vm", "baton-device", "baton-reference")
+_PROGRAMS = (
+    "baton",
+    "baton-store",
+    "baton-controller",
+    "baton-host",
+    "baton-vm",
+    "baton-device",
+    "baton-disk",
+    "baton-reference",
+)
 
 
 def launch(plan, programs, out, alongside=None):

@@ -7,6 +7,6 @@ baton_library(baton_host_io
 
 baton_library(baton_host_daemon
   SOURCES certificate_guard.cc flags.cc metrics.cc position_file.cc recorder.cc test_points.cc
-  USES baton_agent baton_host_io baton_tcp_peers prometheus-cpp::pull xxhash)
+  USES baton_agent baton_host_io baton_tcp_peers baton_vm_link prometheus-cpp::pull xxhash)
 
 baton_program(baton-host SOURCES grpc_threads.cc linux_machine.cc main.cc USES baton_host_daemon baton_process_hypervisor)

@@ -2,12 +2,15 @@
 #include "host/daemon/linux_machine.h"
 
 #include <absl/strings/numbers.h>
+#include <fcntl.h>
 
 #include <fstream>
 #include <set>
+#include <sstream>
 
 #include "base/disk_wait.h"
 #include "base/log.h"
+#include "hypervisor/disk.h"
 
 namespace baton::host {
 namespace {
@@ -72,14 +75,20 @@ KeptLockId::KeptLockId(const fs::path& data_dir, std::string host)
     : file_(data_dir / kLockIdFile), host_(std::move(host)) {
   // The name comes last, so that a line which was cut short does not count.
   std::string name;
-  if (!(std::ifstream(file_) >> id_ >> name) || name != host_) id_ = 0;
+  uint32_t id = 0;
+  if (std::istringstream(hypervisor::Disk().read_small_file(file_)) >> id >> name && name == host_) *id_ = id;
 }
 
 void KeptLockId::set(uint32_t id) {
-  if (std::exchange(id_, id) == id) return;
+  if (id_->exchange(id) == id) return;
   // On a disk that is only slow, the write goes on.
-  unless_disk_hangs(
-      1s, [file = file_, id, host = host_] { return (std::ofstream(file) << id << ' ' << host << '\n').good(); });
+  unless_disk_hangs(1s, [file = file_, latest = id_, host = host_] {
+    hypervisor::Disk disk;
+    return disk.with_lock(file, [&] {
+      return disk.open(file, O_WRONLY | O_CREAT | O_TRUNC) &&
+             disk.write(0, std::to_string(*latest) + ' ' + host + '\n');
+    });
+  });
 }
 
 LinuxMachine::LinuxMachine(const fs::path& root, const fs::path& run_dir, KeptLockId kept,

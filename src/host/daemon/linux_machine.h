@@ -1,6 +1,8 @@
 // The Machine of a real host: what Linux says of the hardware and of this boot, and the locks of the host's processes.
 #pragma once
 
+#include <atomic>
+
 #include "host/ports.h"
 #include "hypervisor/process_hypervisor.h"
 
@@ -12,13 +14,14 @@ class KeptLockId {
  public:
   KeptLockId(const std::filesystem::path& data_dir, std::string host);
   // 0 if there is none, or it is another host's.
-  uint32_t get() const { return id_; }
+  uint32_t get() const { return *id_; }
   void set(uint32_t id);
 
  private:
   std::filesystem::path file_;
   std::string host_;
-  uint32_t id_ = 0;
+  // A write that has waited for the disk takes the latest.
+  std::shared_ptr<std::atomic<uint32_t>> id_ = std::make_shared<std::atomic<uint32_t>>();
 };
 
 class LinuxMachine final : public Machine {

@@ -3,19 +3,18 @@
 #include "host/daemon/position_file.h"
 
 #include <fcntl.h>
-#include <unistd.h>
 #include <xxhash.h>
 
 #include <algorithm>
 #include <cstdio>
-#include <fstream>
-#include <sstream>
 
-#include "base/descriptor.h"
 #include "base/log.h"
+#include "hypervisor/disk.h"
 
 namespace baton::host {
 namespace {
+
+using hypervisor::Disk;
 
 // No VM's name starts with a dot.
 constexpr const char* kName = ".store-position";
@@ -33,29 +32,20 @@ std::string with_checksum(const std::string& bytes) {
   return std::string(kChecksumTag).append(reinterpret_cast<const char*>(&hash), sizeof hash).append(bytes);
 }
 
-bool overwrite(const std::filesystem::path& path, const std::string& bytes, bool sync) {
-  const Descriptor file{::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600)};
-  return file && ::write(file.get(), bytes.data(), bytes.size()) == std::ssize(bytes) &&
-         ::ftruncate(file.get(), std::ssize(bytes)) == 0 && (!sync || ::fdatasync(file.get()) == 0);
-}
-
-bool replace(const std::filesystem::path& path, const std::string& bytes, bool sync) {
+bool replace(Disk& disk, const std::filesystem::path& path, const std::string& bytes, bool sync) {
   const std::filesystem::path draft = path.string() + ".draft";
-  if (!overwrite(draft, bytes, sync)) return false;
-  if (!sync) return ::rename(draft.c_str(), path.c_str()) == 0;
+  if (!disk.overwrite(draft, bytes)) return false;
+  if (!sync) return disk.rename(draft, path);
+  if (!disk.sync_data()) return false;
   // The two files take turns, and keep their blocks, so that a full disk can still vote.
-  const bool exchanged = ::renameat2(AT_FDCWD, draft.c_str(), AT_FDCWD, path.c_str(), RENAME_EXCHANGE) == 0;
-  if (!exchanged && ::rename(draft.c_str(), path.c_str()) != 0) return false;
-  if (::fsync(Descriptor{::open(path.parent_path().c_str(), O_RDONLY | O_CLOEXEC)}.get()) != 0) return false;
-  if (!exchanged) overwrite(draft, bytes, /*sync=*/false);
+  const bool exchanged = disk.rename(draft, path, RENAME_EXCHANGE);
+  if (!exchanged && !disk.rename(draft, path)) return false;
+  if (!disk.open(path.parent_path(), O_RDONLY) || !disk.sync()) return false;
+  if (!exchanged) disk.overwrite(draft, bytes);
   return true;
 }
 
-cluster::StorePosition read_file(const std::filesystem::path& path) {
-  std::ifstream file(path, std::ios::binary);
-  std::ostringstream contents;
-  contents << file.rdbuf();
-  const std::string stored = contents.str();
+cluster::StorePosition parse(const std::string& stored) {
   const size_t start = std::min(stored.size(), kChecksumTag.size() + sizeof(uint64_t));
   if (stored.starts_with(kChecksumTag) && with_checksum(stored.substr(start)) != stored) return {};
   cluster::StorePosition position;
@@ -67,8 +57,9 @@ cluster::StorePosition read_file(const std::filesystem::path& path) {
 }  // namespace
 
 cluster::StorePosition PositionFile::read(const std::filesystem::path& data_dir) {
-  const cluster::StorePosition latest = read_file(data_dir / kName);
-  const cluster::StorePosition synced = read_file(data_dir / kSyncedName);
+  Disk disk;
+  const cluster::StorePosition latest = parse(disk.read_small_file(data_dir / kName));
+  const cluster::StorePosition synced = parse(disk.read_small_file(data_dir / kSyncedName));
   // A power cut or a full disk can leave the first behind the second, which a controller may be relying on.
   const bool behind = latest.generation() == synced.generation()
                           ? latest.revision() < synced.revision()
@@ -104,6 +95,7 @@ void PositionFile::Writer::hurry(std::function<void()> done) {
 
 void PositionFile::Writer::write_until(const std::stop_token& stop, const std::filesystem::path& path, bool sync,
                                        Duration rest) {
+  Disk disk;
   bool was_written = true;
   std::unique_lock lock(mutex_);
   while (changed_.wait(lock, stop, [this] { return unwritten_; })) {
@@ -111,7 +103,7 @@ void PositionFile::Writer::write_until(const std::stop_token& stop, const std::f
     std::function<void()> on_written = std::exchange(on_written_, nullptr);
     unwritten_ = false;
     lock.unlock();
-    const bool written = replace(path, bytes, sync);
+    const bool written = disk.with_lock(path, [&] { return replace(disk, path, bytes, sync); });
     if (written && on_written) on_written();
     if (std::exchange(was_written, written) && !written) {
       log::warning("cannot keep the store's position, by which this host would show a rollback; repair the disk",

@@ -6,6 +6,7 @@
 #include <fstream>
 #include <future>
 
+#include "hypervisor/disk.h"
 #include "tests/support/scratch.h"
 
 namespace baton::host {
@@ -53,6 +54,25 @@ TEST(PositionFile, RepeatsASyncThatFailed) {
   std::filesystem::create_directory(folder);
   ASSERT_EQ(synced.wait_for(30s), std::future_status::ready);
   EXPECT_EQ(PositionFile::read(folder).timeline(), 7);
+}
+
+TEST(PositionFile, ConfirmsNoSyncWhileAnEarlierAgentsWriteMayStillLand) {
+  const testing::Scratch scratch;
+  const std::filesystem::path path = scratch.path() / ".store-position.synced";
+  cluster::StorePosition position;
+  position.set_timeline(7);
+  std::promise<void> promise;
+  const std::future<void> synced = promise.get_future();
+  PositionFile file(scratch.path());
+  hypervisor::Disk straggler;
+  ASSERT_TRUE(straggler.with_lock(path, [&] {
+    file.keep(position);
+    file.sync([&] { promise.set_value(); });
+    EXPECT_EQ(synced.wait_for(300ms), std::future_status::timeout);
+    return straggler.overwrite(path, "");
+  }));
+  ASSERT_EQ(synced.wait_for(30s), std::future_status::ready);
+  EXPECT_NE(straggler.read_small_file(path), "");
 }
 
 }  // namespace

@@ -22,7 +22,7 @@ def main():
         program, *flags = c.program("host-0")["command"]
         c.stop("host-0")
         # That user must be able to reach the programs, its certificate and its folders.
-        for name in ("baton-host", "baton-vm", "baton-device"):
+        for name in ("baton-host", "baton-vm", "baton-device", "baton-disk"):
             shutil.copy(os.path.join(os.path.dirname(program), name), c.top)
         sh("chmod", "a+x", c.top, c.dir, c.dir + "/certs")
         sh("chown", "-R", "65533", c.dir + "/host-0", c.dir + "/certs/host-host-0")

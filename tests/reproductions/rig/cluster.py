@@ -104,15 +104,16 @@ class Cluster:
         return [line.strip() for line in open(f"{self.dir}/{name}/log", errors="replace") if word in line]
 
     def pids(self, program):
-        found = []
+        found = {}
         for pid in filter(str.isdigit, os.listdir("/proc")):
             with contextlib.suppress(OSError):
                 if (
                     os.readlink(f"/proc/{pid}/cwd").startswith(self.top)
                     and open(f"/proc/{pid}/comm").read().strip() == program
                 ):
-                    found.append(int(pid))
-        return found
+                    found[int(pid)] = int(open(f"/proc/{pid}/stat").read().rpartition(")")[2].split()[1])
+        # For a moment as it starts, a child has its parent's name.
+        return [pid for pid, parent in found.items() if parent not in found]
 
     def guest(self, run_dir, vm, request, timeout=3):
         try:

@@ -40,7 +40,9 @@ class Lab(Site):
 
     def device_pids(self, host, vm):
         pid = self.vm_pid(host, vm)
-        return [int(child) for child in open(f"/proc/{pid}/task/{pid}/children").read().split()]
+        children = map(int, open(f"/proc/{pid}/task/{pid}/children").read().split())
+        devices = self.pids("baton-device")
+        return [child for child in children if child in devices]
 
     def freeze(self, pid):
         os.kill(pid, signal.SIGSTOP)

@@ -1,0 +1,63 @@
+// What passes between a Disk and its baton-disk. A VM outlives an upgrade, so add to it and change nothing.
+#pragma once
+
+#include <sys/socket.h>
+
+#include <cerrno>
+#include <cstdint>
+#include <span>
+
+namespace baton::hypervisor {
+
+// `size` bytes follow it: a path, two with a zero between them, or what is to be written.
+struct DiskCall {
+  enum Kind : uint64_t {
+    kLock,
+    kRelease,
+    kOpen,
+    kRead,
+    kWrite,
+    kTruncate,
+    kSyncData,
+    kSync,
+    kDropCache,
+    kRename,
+    kRemove,
+    kMakeFolder,
+    kList,
+  };
+
+  Kind kind = kRelease;
+  uint64_t offset = 0;
+  // Flags, or how much to read.
+  uint64_t number = 0;
+  uint64_t size = 0;
+};
+
+// `size` bytes follow it too.
+struct DiskAnswer {
+  int64_t error = 0;
+  uint64_t size = 0;
+};
+
+// Both block, and fail once the other end has closed.
+inline bool send_all(int socket, const void* data, size_t size) {
+  for (std::span rest(static_cast<const char*>(data), size); !rest.empty();) {
+    const ssize_t sent = ::send(socket, rest.data(), rest.size(), MSG_NOSIGNAL);
+    if (sent < 0 && errno != EINTR) return false;
+    if (sent > 0) rest = rest.subspan(sent);
+  }
+  return true;
+}
+
+inline bool receive_all(int socket, void* data, size_t size) {
+  for (std::span rest(static_cast<char*>(data), size); !rest.empty();) {
+    const ssize_t received = ::recv(socket, rest.data(), rest.size(), 0);
+    if (received == 0) errno = EPIPE;
+    if (received <= 0 && errno != EINTR) return false;
+    if (received > 0) rest = rest.subspan(received);
+  }
+  return true;
+}
+
+}  // namespace baton::hypervisor
