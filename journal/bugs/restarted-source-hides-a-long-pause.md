@@ -13,5 +13,4 @@ whole pause.
 
 **Cost.** A new field from the VM's process. One of an older version lacks it.
 
-**What is left.** If the destination takes the VM over instead, a restarted source cannot tell when that was, and reports no
-pause for that attempt.
+If the destination takes the VM over instead, [it measures the pause](restarted-source-hides-a-slow-handover.md).

@@ -79,11 +79,12 @@ Explanation explain_completed(const v1::Migration& migration) {
   const Duration took = from_ms(std::max(migration.finished_at(), migration.started_at()) - migration.started_at());
   Explanation explanation{fmt::format("{} moved from {} to {} in {}.", migration.vm(), migration.source(),
                                       migration.destination(), to_string(took))};
-  // The figures come from the source, which may not have reported them.
+  // The source may not have reported its figures. The destination then gives only the pause.
   if (tally.pause_us() != 0) {
-    explanation.reasons.push_back(
-        fmt::format("it sent {}, and paused for {} of the {} ms allowed", to_string(Bytes{tally.sent_bytes()}),
-                    to_string(from_us(tally.pause_us())), migration.settings().pause_budget_ms()));
+    const std::string sent = tally.sent_bytes() == 0 ? "" : "sent " + to_string(Bytes{tally.sent_bytes()}) + ", and ";
+    explanation.reasons.push_back(fmt::format("it {}paused for {} of the {} ms allowed", sent,
+                                              to_string(from_us(tally.pause_us())),
+                                              migration.settings().pause_budget_ms()));
   }
   if (migration.attempts() > 1) explanation.reasons.push_back("it took " + counted(migration.attempts(), "attempt"));
   add_tally(explanation, tally);

@@ -197,6 +197,7 @@ v1::Migration Views::of(const Migration& migration) const {
   const bool reported = report.progress.has_tally() && report.progress.attempt() == migration.record.attempt();
   if (reported && view.tally().sent_bytes() <= migration.record.earlier().sent_bytes()) {
     *view.mutable_tally() = combined(migration.record.earlier(), report.progress.tally());
+    view.mutable_tally()->set_pause_us(std::max(view.tally().pause_us(), migration.stored().tally().pause_us()));
   }
   const Vm* vm = fleet_.vm(view.vm());
   if (is_finished(view) || !vm) return view;

@@ -137,7 +137,7 @@ class Custody {
   // How that attempt ended here.
   std::optional<cluster::Ending> ending_;
   bool owes_over_ = false;
-  // A handover that an earlier agent left in doubt. Its length is known only if the VM resumes here.
+  // A handover that an earlier agent left in doubt. Unless the VM resumes here, its destination measures it.
   struct FoundPause {
     uint64_t attempt = 0;
     Time began{};

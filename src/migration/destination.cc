@@ -255,8 +255,15 @@ void Destination::tell_turn(Time now, Actions& actions) {
   turn.set_lateness_us(to_us(host_.lateness));
 }
 
+// The source measures it too, but forgets it if its agent restarts.
+void Destination::measure_pause(Time now) {
+  if (finish_ && !paused_at_) paused_at_ = now - from_us(std::min(finish_->paused_for_us(), to_us(pause_budget_)));
+  if (stage_ == Stage::kRunning && !pause_) pause_ = now - paused_at_.value_or(now);
+}
+
 Time Destination::advance(Time now, Actions& actions) {
   began_ = std::min(began_, now);
+  measure_pause(now);
   if (stage_ == Stage::kReady && dialect_) {
     stage_ = Stage::kReceiving;
     actions.add(action::Admit{});

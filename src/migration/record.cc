@@ -93,6 +93,7 @@ bool apply_to_attempt(VmRecord& record, const HostName& host, RunNumber run, con
     case Change::CLAIM:
       if (!destination || record.attempt().state() == Attempt::OPEN) return false;
       end_attempt(record, {});
+      record.mutable_ending()->set_destination_pause_us(change.ending().destination_pause_us());
       raise_epoch(record, host, run);
       note_running(record, run);
       return true;
@@ -101,12 +102,21 @@ bool apply_to_attempt(VmRecord& record, const HostName& host, RunNumber run, con
   }
 }
 
+// A source that has restarted or been fenced has no figure to bring.
+void fall_back_on_destinations_pause(VmRecord& record) {
+  const Ending& ending = record.ending();
+  if (ending.destination_pause_us() == 0 || ending.tally().pause_us() != 0) return;
+  if (has_leftover(record, HostName{ending.source()})) return;
+  record.mutable_ending()->mutable_tally()->set_pause_us(ending.destination_pause_us());
+}
+
 bool release(VmRecord& record, const HostName& host, const Change& change) {
   if (!drop_leftover(record, host, change.attempt())) return false;
   const bool latest = change.attempt() == record.last_attempt() && record.has_ending();
   if (latest && host.is(record.ending().source()) && change.ending().has_tally()) {
     *record.mutable_ending()->mutable_tally() = change.ending().tally();
   }
+  fall_back_on_destinations_pause(record);
   return true;
 }
 
@@ -247,7 +257,9 @@ bool apply_fence(VmRecord& record, const HostName& host) {
     record.clear_fallback();
     changed = true;
   }
-  return drop_leftover(record, host, record.last_attempt()) || changed;
+  if (!drop_leftover(record, host, record.last_attempt())) return changed;
+  fall_back_on_destinations_pause(record);
+  return true;
 }
 
 bool reassign(VmRecord& record, const HostName& host) {

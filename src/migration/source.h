@@ -132,7 +132,7 @@ class Source {
   void pause(const Situation& situation, Actions& actions);
   Duration margin_for_a_stall(const Situation& situation) const;
   Time check_again(const Situation& situation, Actions& actions);
-  void finish(Actions& actions);
+  void finish(Time now, Actions& actions);
   Time repeat_grant(Time now, Actions& actions);
 
   void give_turn_back(Actions& actions);

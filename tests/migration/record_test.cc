@@ -29,6 +29,24 @@ TEST_F(RecordTest, AClaimMovesTheVmAndLeavesTheSourceToCleanUp) {
   EXPECT_FALSE(names_host(record, HostName{"a"}));
 }
 
+TEST_F(RecordTest, TheDestinationsPauseCountsOnlyIfTheSourceLeavesWithoutItsOwn) {
+  change("a", "kind: ARM attempt: 3");
+  change("b", "kind: CLAIM attempt: 3 ending { destination_pause_us: 700 }");
+  EXPECT_FALSE(record.ending().has_tally());
+  const cluster::VmRecord claimed = record;
+
+  EXPECT_TRUE(change("a", "kind: RELEASE attempt: 3 ending { tally { pause_us: 900 } }"));
+  EXPECT_EQ(record.ending().tally().pause_us(), 900);
+
+  record = claimed;
+  EXPECT_TRUE(change("a", "kind: RELEASE attempt: 3", /*run=*/2));
+  EXPECT_EQ(record.ending().tally().pause_us(), 700);
+
+  record = claimed;
+  EXPECT_TRUE(apply_fence(record, HostName{"a"}));
+  EXPECT_EQ(record.ending().tally().pause_us(), 700);
+}
+
 TEST_F(RecordTest, AnOversizedExplanationIsNotKeptButItsReasonIs) {
   EXPECT_TRUE(change("b", "kind: REFUSE attempt: 3 ending { retry: true failure { reason: REASON_CHECKSUM detail: '" +
                               std::string(1 << 20, 'x') + "' } }"));
