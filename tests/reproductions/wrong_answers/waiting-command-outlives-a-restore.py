@@ -5,7 +5,7 @@ With --control, there is no restore, and all three are refused."""
 
 import time
 
-from rig.cluster import finish, wait
+from rig.cluster import finish
 from rig.lost_records import CONTROL, Fleet, Wire
 from rig.site_events import SMALL
 
