@@ -14,4 +14,5 @@ directory.
 **Cost.** They wait until that agent is let in, or stopped.
 
 **What is left.** Controllers remember a refusal only while the agent goes on calling. After that it is a host that stays away,
-as in [the limits](../../docs/limits.md).
+as in [the limits](../../docs/limits.md). To wait for every removed host would have each retired machine hold up every restore.
+`rejoined-host-falls-silent-and-hides-a-vm` shows it, and is expected to fail.

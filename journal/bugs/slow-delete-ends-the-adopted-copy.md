@@ -14,4 +14,5 @@ different. To add a whole one would refuse a script's command because of that sc
 **Cost.** One more read on such links.
 
 **What is left.** Without a common clock, nobody can tell how a round trip divides. Up to 200 ms can go uncounted on any link,
-and more on one that is slower on the way out, or whose delay varies.
+and more on one that is slower on the way out, or whose delay varies. `command-misses-a-change-as-it-sets-out` shows it, and is
+expected to fail. `--etag` avoids it.

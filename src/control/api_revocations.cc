@@ -109,7 +109,9 @@ void Api::revoke_certificate(const Caller& caller, const Names& in_use, v1::Revo
 }
 
 void Api::lift_revocation(const Caller& caller, v1::ChangeRequest request, Reply<v1::Revocation> reply) {
-  if (absl::Status status = validate_revocation(request.name()); !status.ok()) return reply(status);
+  // An earlier version took some names that can match no certificate.
+  const bool exists = parts_.context.fleet.revocations().contains(request.name());
+  if (absl::Status status = validate_revocation(request.name()); !exists && !status.ok()) return reply(status);
   parts_.calls.change(
       {caller, "LiftRevocation", request}, std::move(reply),
       [this, request] { return plan_lift(parts_.context, request); },

@@ -1,4 +1,4 @@
-// Lets only as many VMs pause toward this host at once as its link carries in a moment. The rest wait in order.
+// Lets only as many VMs pause toward this host at once as its link carries in a moment. The rest wait in line.
 #pragma once
 
 #include <algorithm>
@@ -18,13 +18,16 @@ class PauseLoad {
     pauses_.push_back({transfer, paused_for, stop_time});
   }
 
+  // Whether a pause that has its turn now is over by then.
+  static bool ends_within(Duration time, Duration budget) { return kLongestWaitToBegin + budget < time; }
+
   // A long pause is mostly a wait for its devices. Another may pass it if that one will be over before they have
   // stopped, or if the long one's bytes would hardly delay it.
   bool has_room(Duration wanted, Duration budget, Duration slack) const {
     Duration brisk{};
     Duration lingering{};
     for (const Pause& pause : pauses_) {
-      if (pause.paused_for + kLongestWaitToBegin + budget < pause.stop_time) continue;
+      if (ends_within(pause.stop_time - pause.paused_for, budget)) continue;
       (pause.paused_for < kLongPause ? brisk : lingering) += pause.transfer;
     }
     const Duration taken = brisk + (lingering <= budget / 8 ? Duration{} : lingering);
@@ -83,13 +86,19 @@ class PauseTurns {
     std::erase_if(queue_, [&](const Turn& turn) { return turn.vm == vm; });
   }
 
-  // The VMs whose turn has come since the last call.
+  // The VMs whose turn has come since the last call. One may pass those that wait if it would be over before their
+  // devices had stopped. It then neither meets their bytes nor delays their turns.
   std::vector<VmName> grant(Time now) {
     std::vector<VmName> granted;
     PauseLoad load;
+    Duration shortest_stop_ahead = Duration::max();
     for (Turn& turn : queue_) {
       if (turn.granted_at == kNever) {
-        if (!load.has_room(turn.transfer, turn.budget, slack_)) break;
+        if (!PauseLoad::ends_within(shortest_stop_ahead, turn.budget) ||
+            !load.has_room(turn.transfer, turn.budget, slack_)) {
+          shortest_stop_ahead = std::min(shortest_stop_ahead, turn.stop_time);
+          continue;
+        }
         turn.granted_at = now;
         granted.push_back(turn.vm);
       }

@@ -164,6 +164,13 @@ TEST_F(LateRequestTest, ARevocationThatCouldMatchNoCertificateIsRefused) {
   EXPECT_EQ(status.code(), Code::kInvalidArgument);
 }
 
+TEST_F(LateRequestTest, SuchARevocationFromAnEarlierVersionCanBeLifted) {
+  const std::string record = parse<v1::Revocation>(named("host:x:00AB")).SerializeAsString();
+  store.write({.puts = {{keys::kRevocation + "host:x:00AB", record}}});
+  wait(1s);
+  EXPECT_TRUE(call(&Api::lift_revocation, named("host:x:00AB")).ok());
+}
+
 TEST_F(LateRequestTest, NoCordonOrRevocationIsLiftedByARequestFromBeforeItWasMade) {
   const std::string early = etag_of_cluster();
   ASSERT_TRUE(call(&Api::cordon_hosts, "selector { hosts: 'a' hosts: 'b' } reason: 'repairs'").ok());

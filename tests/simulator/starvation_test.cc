@@ -112,6 +112,22 @@ TEST(Starvation, AVmBesideATenantIsNotStarvedWhileOtherHostsHoldReservations) {
   EXPECT_LT(move_easy_vm(beside_a_tenant(scenario, 0, 3), 3s).took, 3s);
 }
 
+TEST(Starvation, AVmOnALongPathIsNotStarvedWhileAnotherHostHoldsReservations) {
+  const auto move_beside = [](size_t writers) {
+    std::vector<std::string> specs(writers + 1, kLongWriter);
+    specs[0] = "memory_bytes: 8000000";
+    Scenario scenario = with_vms(specs);
+    scenario.fleet.network.delay = 7ms;
+    scenario.fleet.hosts.assign(3, {.link = Rate{60e6}});
+    for (size_t i = 1; i < specs.size(); ++i) scenario.vms[i].first_host = host_name(2);
+    return move_easy_vm(scenario, 3s).took;
+  };
+  EXPECT_LT(move_beside(0), 1s);
+  const Duration beside_writers = move_beside(7);
+  // Expected to fail: the bug is open, and among the README's known issues.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(beside_writers, 6s), "beside_writers");
+}
+
 TEST(Starvation, APauseThatQueuesWouldSpoilWaitsForThemToEmpty) {
   Scenario scenario = beside_a_tenant(with_vms({"memory_bytes: 32000", "memory_bytes: 200000000"}), 0, 2);
   scenario.settings.set_pause_budget_ms(150);

@@ -44,6 +44,19 @@ TEST(PauseTurns, LetOthersPassAHeavyPauseOnlyIfTheyEndBeforeItsDevicesHaveStoppe
   EXPECT_THAT(turns.grant(Time{} + 8800ms), testing::IsEmpty());
 }
 
+TEST(PauseTurns, LetAShortPausePassSlowOnesThatWaitAndDelayNone) {
+  PauseTurns turns(2ms);
+  for (const char* name : {"first", "second"}) turns.wish(VmName{name}, 1, 100ms, 30s, /*stop_time=*/10s);
+  turns.wish(VmName{"easy"}, 1, 100ms, 300ms);
+  EXPECT_THAT(turns.grant(Time{}), testing::ElementsAre(VmName{"first"}, VmName{"easy"}));
+  // Nothing passes one that waits and would send at once.
+  turns.wish(VmName{"quick"}, 1, 20ms, 300ms);
+  turns.wish(VmName{"tiny"}, 1, 1us, 300ms);
+  EXPECT_THAT(turns.grant(Time{} + 1s), testing::ElementsAre(VmName{"second"}));
+  turns.drop(VmName{"easy"});
+  EXPECT_THAT(turns.grant(Time{} + 1s), testing::ElementsAre(VmName{"quick"}));
+}
+
 TEST(QuietShare, RestsOnlyAfterMuchQuietAndNeverForLong) {
   QuietShare share;
   Time now{1h};
