@@ -6,7 +6,7 @@ a sound host that had joined since the backup could register. The VM ran twice. 
 **Cause.** [That wait](name-outruns-a-host-that-is-up.md) ran on while no host could be let in.
 
 **Fix.** A controller adds up the time for which hosts could have been let in, and measures their silence by that. It leaves out
-its own pauses, the store's, and the first second after each. The wait for revocations that only hosts know of goes by the same
+its own pauses, the store's, and a moment after each. The wait for revocations that only hosts know of goes by the same
 clock.
 
 **Test.** The script of this name. It repeats the command until that is accepted, or refused with the host up, so a longer wait

@@ -22,7 +22,6 @@ absl::StatusOr<const cluster::Copy*> unrecorded_copy(const Context& context, con
   if (!copy)
     return absl::NotFoundError("that host has no unrecorded VM of that name; see `baton vm list --state unrecorded`");
   if ((*copy)->silent()) return refused("that process does not answer; if it is stopped, continue or kill it");
-  if (request.etag() != etag_of(request.host(), **copy, context)) return has_changed("that copy of", request.name());
   return *copy;
 }
 
@@ -71,6 +70,8 @@ absl::StatusOr<Calls::Write> plan_adopt(Context& context, const Reports& reports
                                         const v1::UnrecordedVmRequest& request) {
   const absl::StatusOr<const cluster::Copy*> copy = unrecorded_copy(context, request);
   if (!copy.ok()) return copy.status();
+  const absl::StatusOr<Revision> seen = revision_seen(request.etag(), request.host(), **copy, context);
+  if (!seen.ok()) return seen.status();
   if (absl::Status status = check_adoptable(context, reports, request.host(), **copy); !status.ok()) return status;
   const Vm* vm = context.fleet.vm(request.name());
   const cluster::VmRecord& before = vm ? vm->record : cluster::VmRecord::default_instance();
@@ -84,7 +85,7 @@ absl::StatusOr<Calls::Write> plan_adopt(Context& context, const Reports& reports
   const Host& host = *context.fleet.host(request.host());
   write.transaction.conditions.push_back({.key = keys::kUnrecorded + host.name, .revision = host.unrecorded_revision});
   swap_in(write.transaction, before, vm ? vm->revision : 0, record);
-  return write;
+  return unless_overtaken(std::move(write), existence_of(request.name()), seen, context.fleet);
 }
 
 // A copy stays listed until its host has heard.
@@ -92,13 +93,15 @@ bool is_adopted(const cluster::Copy& copy, const std::string& host, const cluste
                 const Context& context) {
   if (record.owner() != host || record.id() != copy.vm_id() || record.deleting()) return false;
   if (context.is_current(record)) return migration::describes(record, host, copy) && copy.epoch() == record.epoch();
-  return record.chosen_host() == host && record.timeline() == context.store.position().timeline();
+  return record.chosen_host() == host && migration::may_adopt(record, context.store.position(), host, copy);
 }
 
 // The host's controller passes the order on with each heartbeat, until the copy has left the list.
 absl::StatusOr<Calls::Write> plan_end(const Context& context, const v1::UnrecordedVmRequest& request) {
   const absl::StatusOr<const cluster::Copy*> copy = unrecorded_copy(context, request);
   if (!copy.ok()) return copy.status();
+  const absl::StatusOr<Revision> seen = revision_seen(request.etag(), request.host(), **copy, context);
+  if (!seen.ok()) return seen.status();
   const Vm* vm = context.fleet.vm(request.name());
   if (vm && !(*copy)->end() && is_adopted(**copy, request.host(), vm->record, context)) {
     return refused("that copy has been adopted; to end it, `baton vm delete {}`", vm->name);
@@ -110,7 +113,7 @@ absl::StatusOr<Calls::Write> plan_end(const Context& context, const v1::Unrecord
   Calls::Write write{.names = {request.name()}, .about = {host.name}};
   write.transaction.conditions.push_back({.key = keys::kVm + request.name(), .revision = vm ? vm->revision : 0});
   swap_in(write.transaction, keys::kUnrecorded + host.name, host.unrecorded_revision, record);
-  return write;
+  return unless_overtaken(std::move(write), existence_of(request.name()), seen, context.fleet);
 }
 
 // Baton cannot check an operator's word, but it refuses one that it knows of a reason to doubt.

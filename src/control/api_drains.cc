@@ -1,6 +1,7 @@
 // The API's calls on drains. A drain is one record, written together with the cordon on its hosts.
 #include "control/bandwidth.h"
 #include "control/cordons.h"
+#include "control/course.h"
 #include "control/etags.h"
 #include "control/keys.h"
 #include "control/paging.h"
@@ -47,6 +48,19 @@ v1::Drain describe(const v1::StartDrainRequest& request, const Names& hosts) {
   drain.set_priority(request.priority());
   drain.set_hosts(hosts.size());
   return drain;
+}
+
+// The VMs from elsewhere that a drain of these hosts would have to move on.
+Names landing_on(const Names& hosts, Parts& parts) {
+  Names vms;
+  for (const std::string& name : hosts) {
+    for (const Vm* vm : parts.context.fleet.host(name)->vms) {
+      const bool arriving = vm->record.attempt().destination() == name && !hosts.contains(vm->owner->name);
+      if (arriving && would_land_despite_a_cordon(*vm, parts.context, parts.reports, parts.placement))
+        vms.insert(vm->name);
+    }
+  }
+  return vms;
 }
 
 // The lowest cap of a host's drains holds, so a late drain could put back one that was raised.
@@ -144,7 +158,7 @@ void Api::start_drain(const Caller& caller, v1::StartDrainRequest request, Reply
     return parts_.calls.read(std::move(reply), [this, request]() -> absl::StatusOr<v1::Drain> {
       const absl::StatusOr<Names> hosts = select_hosts(request.selector(), parts_.context.fleet);
       if (!hosts.ok()) return hosts.status();
-      return parts_.views.rehearsal(describe(request, *hosts), *hosts);
+      return parts_.views.rehearsal(describe(request, *hosts), *hosts, landing_on(*hosts, parts_));
     });
   }
   parts_.calls.change(

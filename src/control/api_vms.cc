@@ -36,10 +36,6 @@ v1::Vm deleted_vm(const std::string& name) {
   return view;
 }
 
-Calls::Subjects existence_of(const std::string& name) {
-  return {"VM " + name};
-}
-
 absl::StatusOr<const Host*> first_host(const Parts& parts, const v1::CreateVmRequest& request) {
   const Need need = Need::to_boot(request.spec());
   if (!request.host().empty()) return usable_host(request.host(), need, parts.context.fleet, parts.placement);

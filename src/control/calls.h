@@ -119,6 +119,11 @@ class Calls {
   Alarm alarm_;
 };
 
+// What deleting a VM decides. Its record is soon gone, and cannot show it.
+inline Calls::Subjects existence_of(const std::string& vm) {
+  return {"VM " + vm};
+}
+
 // Refuses if a call has decided any of the subjects since `seen`, and otherwise has the store refuse if one does first.
 absl::Status yield_to_later_calls(Calls::Write& write, const Calls::Subjects& subjects,
                                   const absl::StatusOr<Revision>& seen, const Fleet& fleet);

@@ -11,7 +11,7 @@ namespace {
 
 // A controller writes a few times a second even when it is idle.
 constexpr Duration kHealthyWithin = 1500ms;
-constexpr Duration kTimeToReopen = 1s;
+constexpr Duration kTimeToReopen = 250ms;
 
 // What a transaction would change in the mirror.
 store::Transaction mirrored_writes(const store::Transaction& transaction) {

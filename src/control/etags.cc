@@ -21,6 +21,18 @@ std::string identity_part(const Vm& vm, const Context& context) {
   return fmt::format("{}{:x}-", generation_part(context), vm.record.id() ^ vm.record.adoption());
 }
 
+// To adopt or end a copy is to choose between it and the recorded VM of that name, so the etag stands for that too.
+std::string state_part(const std::string& host, const cluster::Copy& copy, const Context& context) {
+  std::string etag = fmt::format("{:x}-{:x}-{}-{:d}", context.store.position().timeline(), copy.lineage(), copy.epoch(),
+                                 copy.given_up());
+  const Vm* vm = context.fleet.vm(copy.vm());
+  if (!vm) return etag;
+  // Its guest may have confirmed writes if its host has been back since.
+  const Revision owner = vm->owner->name == host ? 0 : vm->owner->revision;
+  return fmt::format("{}-{:x}-{}-{:d}-{}", etag, vm->record.id() ^ vm->record.adoption(), vm->record.epoch(),
+                     vm->record.deleting(), owner);
+}
+
 // The cluster's clock stands still while no controller runs, so by itself it would also take in what was done before
 // an outage. That is left out only if this machine's monotonic clock has timed it.
 bool is_timed_as_older(Duration time, uint64_t steady_clock, uint64_t steady_ms, const Context& context) {
@@ -75,16 +87,9 @@ std::string etag_of(const Vm& vm, const Context& context, Duration waited) {
   return fmt::format("{}{:x}-{}", identity_part(vm, context), context.store.position().timeline(), seen);
 }
 
-// To adopt or end a copy is to choose between it and the recorded VM of that name, so the etag stands for that too.
 std::string etag_of(const std::string& host, const cluster::Copy& copy, const Context& context) {
-  std::string etag = fmt::format("{:x}-{:x}-{}-{:d}", context.store.position().timeline(), copy.lineage(), copy.epoch(),
-                                 copy.given_up());
-  const Vm* vm = context.fleet.vm(copy.vm());
-  if (!vm) return etag;
-  // Its guest may have confirmed writes if its host has been back since.
-  const Revision owner = vm->owner->name == host ? 0 : vm->owner->revision;
-  return fmt::format("{}-{:x}-{}-{:d}-{}", etag, vm->record.id() ^ vm->record.adoption(), vm->record.epoch(),
-                     vm->record.deleting(), owner);
+  return fmt::format("{}-{}", state_part(host, copy, context),
+                     std::max(context.fleet.caught_up(), context.fleet.shown()));
 }
 
 bool is_of_same_vm(const std::string& etag, const Vm& vm, const Context& context) {
@@ -113,6 +118,14 @@ absl::StatusOr<Revision> revision_seen(const std::string& etag, const Vm& vm, co
   if (is_of_same_vm(etag, vm, context) && absl::SimpleAtoi(etag.substr(etag.rfind('-') + 1), &revision))
     return revision;
   return has_changed("VM", vm.name);
+}
+
+absl::StatusOr<Revision> revision_seen(const std::string& etag, const std::string& host, const cluster::Copy& copy,
+                                       const Context& context) {
+  const std::string state = state_part(host, copy, context) + "-";
+  if (Revision revision = 0; etag.starts_with(state) && absl::SimpleAtoi(etag.substr(state.size()), &revision))
+    return revision;
+  return has_changed("that copy of", copy.vm());
 }
 
 absl::Status has_changed(std::string_view kind, const std::string& name) {

@@ -26,6 +26,9 @@ bool is_of_same_vm(const std::string& etag, const Vm& vm, const Context& context
 absl::StatusOr<Revision> revision_seen(const std::string& etag, const Context& context);
 // The same for a Vm.etag, which is refused unless it is of this VM.
 absl::StatusOr<Revision> revision_seen(const std::string& etag, const Vm& vm, const Context& context);
+// The same for the etag of an unrecorded copy, which is refused if that or the recorded VM has changed.
+absl::StatusOr<Revision> revision_seen(const std::string& etag, const std::string& host, const cluster::Copy& copy,
+                                       const Context& context);
 // The refusal of a request whose etag does not fit. `kind` is "VM", "host" and so on.
 absl::Status has_changed(std::string_view kind, const std::string& name);
 

@@ -17,14 +17,15 @@ struct Group {
   std::map<size_t*, size_t> taken;
 };
 
-std::map<Need, Group> leaving(const Names& hosts, const Fleet& fleet) {
+std::map<Need, Group> leaving(const Names& hosts, const Names& landing, const Fleet& fleet) {
   std::map<Need, Group> groups;
   for (const auto& name : hosts) {
     const Host& host = *fleet.host(name);
     for (const Vm* vm : host.vms) {
       // One that is on its way to these hosts will have to leave again.
       const std::string& bound_for = vm->record.has_attempt() ? vm->record.attempt().destination() : vm->owner->name;
-      if (bound_for == name) groups[Need::to_migrate(*vm)].vms.push_back(vm);
+      const bool counts = hosts.contains(vm->owner->name) || landing.contains(vm->name);
+      if (bound_for == name && counts) groups[Need::to_migrate(*vm)].vms.push_back(vm);
     }
   }
   return groups;
@@ -100,7 +101,7 @@ bool Placement::kept_for_others(const Kind& kind, const Need& need) const {
   return take_slots(one_more, 1, groups) == 0;
 }
 
-Unplaced Placement::rehearse(const Names& hosts) const {
+Unplaced Placement::rehearse(const Names& hosts, const Names& landing) const {
   // What would be left of each kind.
   struct Rest {
     size_t hosts;
@@ -116,7 +117,7 @@ Unplaced Placement::rehearse(const Names& hosts) const {
   }
 
   std::vector<Group> groups;
-  for (auto& [need, group] : leaving(hosts, fleet_)) {
+  for (auto& [need, group] : leaving(hosts, landing, fleet_)) {
     for (const Vm* vm : group.vms) {
       const Seat& left = seats_.at(vm->owner->name);
       if (!hosts.contains(vm->owner->name) && left.kind) ++rests[left.kind].free_slots;

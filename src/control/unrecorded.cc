@@ -22,8 +22,9 @@ constexpr size_t kBytesInOneWrite = 256 << 10;
 constexpr int kMostCopiesStored = 1000;
 // Controllers start again after a restore, and hosts that are well have reported this long afterwards.
 constexpr Duration kTimeToReport = 8s;
-// By Context::time_open(). A host that is well has called by then, even if it first tried a controller that is silent.
-constexpr Duration kTimeToCall = 6s;
+// By Context::time_open(). A host that is well has called by then, even if it first tried two controllers that are
+// silent.
+constexpr Duration kTimeToCall = 6750ms;
 constexpr size_t kMostHostsNamed = 10;
 
 // A stored list is in order of name.

@@ -22,8 +22,8 @@ class Views {
   v1::Vm::State state_of(const Vm& vm) const;
   // Of an unfinished drain, by what this controller has heard. What the API shows is from the ProgressBoard.
   double count_percent_done(const Drain& drain) const;
-  // The answer to a dry run of this drain.
-  v1::Drain rehearsal(v1::Drain drain, const Names& hosts) const;
+  // The answer to a dry run of this drain. `landing` has the VMs that are yet to reach its hosts from others.
+  v1::Drain rehearsal(v1::Drain drain, const Names& hosts, const Names& landing) const;
   // The last record of a drain that has nothing more to try: FINISHED if every VM moved, and otherwise INCOMPLETE.
   cluster::DrainRecord completed(const Drain& drain) const;
   cluster::DrainRecord cancelled(const Drain& drain) const;

@@ -292,9 +292,10 @@ cluster::DrainRecord Views::without_hosts(const Drain& drain, const Names& undra
   return record;
 }
 
-v1::Drain Views::rehearsal(v1::Drain drain, const Names& hosts) const {
+v1::Drain Views::rehearsal(v1::Drain drain, const Names& hosts, const Names& landing) const {
+  drain.set_vms_total(landing.size());
   drain.set_state(v1::Drain::DRY_RUN);
-  for (const auto& [vm, reason] : placement_.rehearse(hosts)) {
+  for (const auto& [vm, reason] : placement_.rehearse(hosts, landing)) {
     if (vm->owner->up()) add_blocker(drain, vm->name, *vm->owner, no_place(reason, Need::to_migrate(*vm)));
   }
   for (const auto& name : hosts) {
@@ -302,8 +303,6 @@ v1::Drain Views::rehearsal(v1::Drain drain, const Names& hosts) const {
     count_unrecorded_vms(drain, host, context_);
     Bytes bytes;
     for (const Vm* vm : host.vms) {
-      const bool arriving = vm->record.attempt().destination() == name && !hosts.contains(vm->owner->name);
-      if (arriving) drain.set_vms_total(drain.vms_total() + 1);
       if (vm->owner != &host) continue;
       bytes += vm->size;
       if (!host.up()) add_blocker(drain, vm->name, host, source_is_down(host));

@@ -24,7 +24,8 @@ Session::Session(const Options& options, Controllers& controllers, Controllers::
       complete_hello_(std::move(complete_hello)),
       jitter_(options.instance),
       restart_check_(machine, static_cast<uint32_t>(options.instance)),
-      in_turn_(options.controllers) {
+      in_turn_(options.controllers),
+      preferred_(options.first_controller) {
   BATON_CHECK(!in_turn_.empty());
   std::ranges::rotate(in_turn_, in_turn_.begin() + static_cast<ptrdiff_t>(jitter_.number() % in_turn_.size()));
 }
@@ -117,6 +118,7 @@ Time Session::advance(Time now) {
 void Session::call(Time now) {
   const std::string address = preferred_.empty() ? in_turn_.front() : std::exchange(preferred_, {});
   std::ranges::stable_partition(in_turn_, [&](const std::string& other) { return other != address; });
+  last_called_ = address;
   controllers_.connect(address, listener_);
   send_hello(now);
 }

@@ -1,6 +1,6 @@
 """docs/cli.md: "a try that arrives late undoes nothing that was done after the command was given". `baton host uncordon`
 is held up on its link for a moment, in which the host is cordoned over another. The first command cannot tell that from
-a cordon that was made just before it, and lifts it. With --control, it is held up for a second."""
+a cordon that was made just before it, and lifts it. With --control, the cordon comes a second later."""
 
 import threading
 import time
@@ -15,8 +15,8 @@ def lifts_a_later_cordon(c):
     wire = Wire(c.state()["controllers"][0], lambda *_: (has_set_out.set(), may_go_on.wait()))
     first = c.in_background(*c.via(wire.address), "host", "uncordon", "host-0")
     assert has_set_out.wait(30)
-    c.run("host", "cordon", "host-0", "--reason", "repairs")
     time.sleep(1 if CONTROL else 0)
+    c.run("host", "cordon", "host-0", "--reason", "repairs")
     may_go_on.set()
     first.wait(60)
     lifted = not c.json("host", "show", "host-0")["cordons"]
