@@ -34,7 +34,8 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
   reads up to 16 of them from the others.
 - Each member of the store has its etcd count its keys every 10 s, and so does each backup. That takes 0.2 s for 300,000 keys, in which that member applies no
   write. So in a large store all counts but a member's first, and a backup's, go in slices of a few milliseconds.
-- A value in Baton's own store that has no checksum, and is neither text nor a protobuf message, counts as damage. Baton never wrote one.
+- A value under one of Baton's keys that has no checksum, and is neither ASCII text nor a protobuf message, counts as damage. Baton never wrote one. If somebody
+  puts one there by hand, every member stops, and a backup must be restored.
 - A guest that needs more than 600 ms of throttling no longer moves, unless `--max-guest-loss` allows it.
 - A VM is not paused once less of its deadline is left than its devices take to stop. It fails at the deadline, as it would have.
 - A pause that needs over half its budget, or whose round trip is over a tenth of it, has both hosts' links to itself until its

@@ -15,5 +15,5 @@ foreign bytes at its end is neither. It now fails its checksum wherever it is re
 version could have written, so no rule about the value can refuse it while such values must be read. The two earlier checks still find it in a store of
 three. `well-formed-garbage-passes-for-an-old-value` shows it in a store of one, and is expected to fail.
 
-**Cost.** Other binary values, which only somebody with `etcdctl` could have put there, count as damage. Six scripts that filled the store with such
-ballast now use text or a message.
+**Cost.** Any other value that somebody puts under one of Baton's keys by hand counts as damage on every member, and a backup must then be restored.
+[Other keys are left alone](foreign-value-stops-the-store.md). Two scripts that filled journals with zeros now use text.

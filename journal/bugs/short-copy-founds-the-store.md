@@ -11,7 +11,7 @@ far a copy should reach only of members that serve. And a disk whose database la
 than entries contradicts the copy. And each disk is compared as it will be once it has taken in the committed part of its log. The store then waits, since only one
 sound disk is left, and `--accept-data-loss` starts it from that one.
 
-**Test.** The script of this name, also with `--lagging`; `MemberRules.ACopyIsShortIf…` and `ReplayTest.ADatabaseThatLagsItsLog…`.
+**Test.** The script of this name, also with `--lagging` and `--no-disk-is-lost`; `MemberRules.ACopyIsShortIf…` and `ReplayTest.ADatabaseThatLagsItsLog…`.
 
 **What is left.** A disk cannot show a write that it did not know to be committed when its power failed.
 

@@ -30,8 +30,14 @@ std::string_view bytes_of(const Hash& hash) {
   return {reinterpret_cast<const char*>(hash.data()), sizeof hash};
 }
 
-// Before there were checksums, every value was plain text or a protobuf message. With other bytes in place of its
-// checksum, a later one is neither: no field begins with a zero, and random bytes seldom read as whole fields.
+// As in control/keys.h. A value that somebody else has put under another key may be anything, and is on every disk.
+bool is_batons(std::string_view key) {
+  constexpr std::string_view kPrefixes[] = {"state/", "journal/", "length/", "epoch/", "run/", "timeline", "restoring"};
+  return std::ranges::any_of(kPrefixes, [&](std::string_view prefix) { return key.starts_with(prefix); });
+}
+
+// Before there were checksums, each of Baton's values was plain text or a protobuf message. With other bytes in place
+// of its checksum, a later one is neither: no field begins with a zero, and random bytes seldom read as whole fields.
 bool could_be_old(std::string_view stored) {
   const auto is_text = [](char each) { return absl::ascii_isprint(each) || absl::ascii_isspace(each); };
   google::protobuf::UnknownFieldSet fields;
@@ -53,7 +59,7 @@ Checksum checksum_in(std::string_view key, std::string_view stored) {
   const bool matches = stored.ends_with(bytes_of(hash_of(key, value)));
   if (marked != matches) return Checksum::kWrong;
   if (marked) return Checksum::kRight;
-  return could_be_old(stored) ? Checksum::kAbsent : Checksum::kWrong;
+  return !is_batons(key) || could_be_old(stored) ? Checksum::kAbsent : Checksum::kWrong;
 }
 
 std::string without_checksum(std::string_view key, std::string stored) {

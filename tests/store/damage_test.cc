@@ -252,17 +252,19 @@ TEST(Checksums, AnyOneBitThatChangesIsNoticed) {
 }
 
 TEST(Checksums, AValueWithNoneIsSoundOnlyIfAnEarlierVersionCouldHaveWrittenIt) {
+  EXPECT_EQ(checksum_in("note", std::string(20, '\xff')), Checksum::kAbsent);
+  const std::string key = "journal/db/0/1";
   etcdserverpb::PutRequest message;
   message.set_value(std::string(600, '\0'));
   for (const std::string& value : {message.SerializeAsString(), kValue}) {
-    EXPECT_EQ(checksum_in("key", value), Checksum::kAbsent);
-    const std::string stored = with_checksum("key", value);
+    EXPECT_EQ(checksum_in(key, value), Checksum::kAbsent);
+    const std::string stored = with_checksum(key, value);
     for (const char blank : {'\0', '\xff'}) {
       // A sector may begin or end anywhere.
       for (size_t edge = 1; edge < stored.size(); ++edge) {
         for (const std::string& wiped : {stored.substr(0, edge) + std::string(stored.size() - edge, blank),
                                          std::string(edge, blank) + stored.substr(edge)}) {
-          EXPECT_TRUE(wiped == stored || checksum_in("key", wiped) == Checksum::kWrong) << edge;
+          EXPECT_TRUE(wiped == stored || checksum_in(key, wiped) == Checksum::kWrong) << edge;
         }
       }
     }

@@ -1,7 +1,9 @@
 """As in lost-newest-page-is-copied-by-a-joiner, the leader's disk loses the write of its newest page, and a follower restarts and is sent that
 database. Before it has compared its copy, the power fails: first at the third member, and then at the other two. The leader's disk does not come back.
 The joiner's log is the longest. The third disk has the write, but is asked only whether it agrees up to the joiner's revision. So the short copy founds
-the store, and the sound copy is deleted. With --lagging the third disk has the write only in its log. With --control no write is lost. Needs python3-grpcio."""
+the store, and the sound copy is deleted. With --no-disk-is-lost the follower was down before the write, and keeps its power when the others lose
+theirs. It finds no member serving, goes by the old copies, and counts as compared. With --lagging the third disk has the write only in its log.
+With --control no write is lost. Needs python3-grpcio."""
 
 import os
 import shutil
@@ -17,6 +19,8 @@ from rig.site_events import SMALL
 from rig.store_members import MEMBERS
 
 PAGE = 4096
+LAGGING = "--lagging" in sys.argv
+NO_DISK_IS_LOST = "--no-disk-is-lost" in sys.argv
 
 
 def elements(file, page):
@@ -64,11 +68,17 @@ def main():
         c.restart("host-0")
         c.run("vm", "create", "db", *SMALL)
         leader = c.leader()
-        path = c.data(leader) + "/live/member/snap/db"
         joiner, third = (each for each in MEMBERS if each != leader)
-        os.kill(c.etcd_pid(third), signal.SIGSTOP)
-        lagging = open(c.data(third) + "/live/member/snap/db", "rb").read()
-        os.kill(c.etcd_pid(third), signal.SIGCONT)
+        if NO_DISK_IS_LOST:
+            time.sleep(1)
+            c.cut_power(joiner)
+            for value in range(20):
+                c.confirmed_write("host-0", "db", 1, value)
+        path = c.data(leader) + "/live/member/snap/db"
+        if LAGGING:
+            os.kill(c.etcd_pid(third), signal.SIGSTOP)
+            lagging = open(c.data(third) + "/live/member/snap/db", "rb").read()
+            os.kill(c.etcd_pid(third), signal.SIGCONT)
         value, page, earlier = write_until_the_newest_page_replaces_itself(c, path)
         c.cut_power("controller-0")
         confirmed = c.status(leader)["revision"]
@@ -86,14 +96,22 @@ def main():
         c.cut_power(third)
         c.await_members(joiner)
         time.sleep(0.5)
-        c.cut_power(leader, joiner)
         c.power_off("host-0")
-        shutil.rmtree(c.data(leader))
-        if "--lagging" in sys.argv:
+        if LAGGING:
             with open(c.data(third) + "/live/member/snap/db", "wb") as database:
                 database.write(lagging)
-        c.start(*MEMBERS)
-        serves = wait(lambda: all(map(c.status, MEMBERS)), 30)
+        if NO_DISK_IS_LOST:
+            c.cut_power(leader)
+            c.start(third)
+            time.sleep(1)
+            os.kill(c.program(joiner)["pid"], signal.SIGCONT)
+            time.sleep(3)
+            c.start(leader)
+        else:
+            c.cut_power(leader, joiner)
+            shutil.rmtree(c.data(leader))
+            c.start(*MEMBERS)
+        serves = wait(lambda: all(map(c.status, MEMBERS)), 45)
         for member in MEMBERS:
             print(member, sorted(os.listdir(c.data(member))), *c.log(member, '"message"')[-4:], sep="\n  ")
         if not serves:

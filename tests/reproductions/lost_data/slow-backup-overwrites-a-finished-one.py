@@ -20,7 +20,7 @@ def main():
         c.run("vm", "create", "db", *SMALL, "--on", "host-0")
         c.run("vm", "write", "db", 7, 1)
         for i in range(400):  # So that the file takes a moment to write.
-            put = pb(f1=b"/ballast/%d" % i, f2=pb(f1=os.urandom(100 << 10)))
+            put = pb(f1=b"/ballast/%d" % i, f2=os.urandom(100 << 10))
             assert wait(lambda: c.store_call(c.flag("controller-0", "--store"), "KV/Put", put, timeout=30), 60)
         backup = c.top + "/monday"
         first = c.top + "/other" if CONTROL else backup

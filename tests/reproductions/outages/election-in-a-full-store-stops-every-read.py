@@ -20,7 +20,7 @@ def set_quota(c, quota):
 
 def fill(c):
     for i in range(400):
-        put = lambda: c.store_call(c.addresses()[0], "KV/Put", pb(f1=f"filler/{i}", f2="x" * 100_000)) is not None
+        put = lambda: c.store_call(c.addresses()[0], "KV/Put", pb(f1=f"filler/{i}", f2=bytes(100_000))) is not None
         if not wait(put, 3):
             return
         time.sleep(0.02)

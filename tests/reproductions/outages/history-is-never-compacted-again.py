@@ -39,7 +39,7 @@ def main():
         print("on the right disk again, writes are confirmed")
 
         for _ in range(200):  # Old history, faster than guests make it: one key is overwritten until the store is full.
-            if c.store_call(c.addresses()[0], "KV/Put", pb(f1="history", f2="x" * 100_000)) is None:
+            if c.store_call(c.addresses()[0], "KV/Put", pb(f1="history", f2=bytes(100_000))) is None:
                 break
         began = time.monotonic()
         time.sleep(1)

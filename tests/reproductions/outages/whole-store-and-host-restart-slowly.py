@@ -14,7 +14,7 @@ def main():
         c.run("vm", "create", "db", "--count", 1, "--on", "host-0", *SMALL)
         c.await_members()
         for i in range(200):
-            put = pb(f1=b"/ballast/%d" % i, f2=pb(f1=os.urandom(1 << 20)))
+            put = pb(f1=b"/ballast/%d" % i, f2=os.urandom(1 << 20))
             assert wait(lambda: c.store_call(c.addresses()[0], "KV/Put", put, timeout=30), 60), "cannot fill the store"
         c.confirmed_write("host-0", "db-0", 1, 7, seconds=60)
         c.cut_power(*MEMBERS)
