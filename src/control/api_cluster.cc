@@ -97,7 +97,7 @@ bool is_adopted(const cluster::Copy& copy, const std::string& host, const cluste
 }
 
 // The host's controller passes the order on with each heartbeat, until the copy has left the list.
-absl::StatusOr<Calls::Write> plan_end(const Context& context, const v1::UnrecordedVmRequest& request) {
+absl::StatusOr<Calls::Write> plan_end(Context& context, const v1::UnrecordedVmRequest& request) {
   const absl::StatusOr<const cluster::Copy*> copy = unrecorded_copy(context, request);
   if (!copy.ok()) return copy.status();
   const absl::StatusOr<Revision> seen = revision_seen(request.etag(), request.host(), **copy, context);
@@ -110,8 +110,15 @@ absl::StatusOr<Calls::Write> plan_end(const Context& context, const v1::Unrecord
   cluster::UnrecordedCopies record = host.unrecorded;
   std::ranges::find(*record.mutable_copies(), request.name(), &cluster::Copy::vm)->set_end(true);
   if (!(*copy)->end()) add_order_to_end(record, **copy);
-  Calls::Write write{.names = {request.name()}, .about = {host.name}};
-  write.transaction.conditions.push_back({.key = keys::kVm + request.name(), .revision = vm ? vm->revision : 0});
+  Calls::Write write{.names = {request.name()}, .about = {host.name}, .decides = {existence_of(request.name())}};
+  if (vm) {
+    // This chooses the recorded copy, so a deletion from before must not end that too.
+    cluster::VmRecord chosen = vm->record;
+    chosen.set_adoption(context.new_id());
+    swap_in(write.transaction, vm->record, vm->revision, chosen);
+  } else {
+    write.transaction.conditions.push_back({.key = keys::kVm + request.name()});
+  }
   swap_in(write.transaction, keys::kUnrecorded + host.name, host.unrecorded_revision, record);
   return unless_overtaken(std::move(write), existence_of(request.name()), seen, context.fleet);
 }

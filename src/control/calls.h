@@ -119,7 +119,7 @@ class Calls {
   Alarm alarm_;
 };
 
-// What deleting a VM decides. Its record is soon gone, and cannot show it.
+// What deleting a VM or ending a copy decides. There may soon be no record to show it.
 inline Calls::Subjects existence_of(const std::string& vm) {
   return {"VM " + vm};
 }

@@ -568,6 +568,8 @@ class Steering {
 
   void complete() {
     migration().clear_failure();
+    if (record().attempt() == vm_.last_attempt())
+      record().set_destination_pause_us(vm_.ending().destination_pause_us());
     finish(v1::Migration::COMPLETED);
   }
 

@@ -80,7 +80,7 @@ std::string etag_of(const Vm& vm, const Context& context, Duration waited) {
   Revision seen = vm.revision;
   for (const Receipt* receipt : receipts_of_last(waited, context)) {
     const std::string& call = receipt->record.entry().call();
-    const bool renews = call == "CreateVm" || call == "AdoptVm" || call == "RecoverVms";
+    const bool renews = call == "CreateVm" || call == "AdoptVm" || call == "RecoverVms" || call == "EndUnrecordedVm";
     if (renews && std::ranges::count(receipt->record.names(), vm.name) > 0) return "none";
     seen = std::min(seen, receipt->revision - 1);
   }

@@ -340,6 +340,8 @@ void Planner::count_late_tally(const Vm& vm) {
   cluster::MigrationRecord record = migration->record;
   if (latest && vm.record.ending().has_tally()) {
     *record.mutable_migration()->mutable_tally() = combined(record.earlier(), vm.record.ending().tally());
+  } else if (const uint64_t pause = record.destination_pause_us(); pause > record.migration().tally().pause_us()) {
+    record.mutable_migration()->mutable_tally()->set_pause_us(pause);
   }
   context_.observer.on_migration_finished(record.migration());
   if (same(record, migration->record)) return;

@@ -1,5 +1,6 @@
 // baton-disk: uses a host's data disk for an agent or a VM, one call at a time. hypervisor/disk.h says why.
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/prctl.h>
 
 #include <csignal>
@@ -27,6 +28,7 @@ class Server {
       case DiskCall::kRelease:
         file_ = {};
         lock_ = {};
+        folder_ = {};
         return true;
       case DiskCall::kOpen:
         file_ = {};
@@ -60,11 +62,15 @@ class Server {
   }
 
  private:
-  bool lock(const std::string& path, off_t byte) {
+  // A full disk may have no room for the file of locks. Its whole folder is then locked, which keeps out all others.
+  bool lock(const fs::path& path, off_t byte) {
     lock_ = {};
+    folder_ = Descriptor{::open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY)};
     lock_ = Descriptor{::open(path.c_str(), O_WRONLY | O_CREAT, 0600)};
+    if (!lock_) return (errno == ENOSPC || errno == EDQUOT) && ::flock(folder_.get(), LOCK_EX) == 0;
+    ::flock(folder_.get(), LOCK_SH);
     struct flock range = {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = byte, .l_len = 1};
-    return lock_ && ::fcntl(lock_.get(), F_SETLKW, &range) == 0;
+    return ::fcntl(lock_.get(), F_SETLKW, &range) == 0;
   }
 
   bool read(off_t offset, std::string& bytes) const {
@@ -100,6 +106,7 @@ class Server {
     return !error;
   }
 
+  Descriptor folder_;
   Descriptor lock_;
   Descriptor file_;
 };

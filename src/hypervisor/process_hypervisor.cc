@@ -23,13 +23,11 @@ void wait_for_jobs(boost::asio::thread_pool& worker) {
 
 void remove_checkpoints(const CheckpointFiles& files) {
   Disk disk;
-  const auto remove = [&] {
+  disk.with_lock(files.whole, [&] {
     disk.remove(files.whole);
     disk.remove(files.partial);
     return true;
-  };
-  // A full disk may have no room for the lock's file until these are gone.
-  if (!disk.with_lock(files.whole, remove)) remove();
+  });
 }
 
 const std::filesystem::path& made_private(const std::filesystem::path& folder) {

@@ -74,6 +74,14 @@ void note_running(VmRecord& record, RunNumber run) {
   record.clear_start_failures();
 }
 
+Ending with_pause(uint64_t destination_pause_us, const Attempt& attempt) {
+  Ending ending;
+  if (destination_pause_us == 0) return ending;
+  ending.set_destination_pause_us(destination_pause_us);
+  ending.set_longest_possible_pause_us(destination_pause_us + uint64_t{1000} * attempt.settings().pause_budget_ms());
+  return ending;
+}
+
 bool apply_to_attempt(VmRecord& record, const HostName& host, RunNumber run, const Change& change) {
   if (!record.has_attempt() || record.attempt().number() != change.attempt()) return false;
   const bool source = host.is(record.owner());
@@ -90,8 +98,7 @@ bool apply_to_attempt(VmRecord& record, const HostName& host, RunNumber run, con
       return destination && fail_attempt(record, change.ending());
     case Change::CLAIM:
       if (!destination || record.attempt().state() == Attempt::OPEN) return false;
-      end_attempt(record, {});
-      record.mutable_ending()->set_destination_pause_us(change.ending().destination_pause_us());
+      end_attempt(record, with_pause(change.ending().destination_pause_us(), record.attempt()));
       raise_epoch(record, host, run);
       note_running(record, run);
       return true;
@@ -100,10 +107,11 @@ bool apply_to_attempt(VmRecord& record, const HostName& host, RunNumber run, con
   }
 }
 
-// A source that has restarted or been fenced has no figure to bring.
+// A source that has restarted or been fenced has no figure to bring. One that was stopped has a false one.
 void fall_back_on_destinations_pause(VmRecord& record) {
   const Ending& ending = record.ending();
-  if (ending.destination_pause_us() == 0 || ending.tally().pause_us() != 0) return;
+  const uint64_t of_source = ending.tally().pause_us();
+  if (ending.destination_pause_us() == 0 || (of_source != 0 && of_source <= ending.longest_possible_pause_us())) return;
   if (has_leftover(record, HostName{ending.source()})) return;
   record.mutable_ending()->mutable_tally()->set_pause_us(ending.destination_pause_us());
 }

@@ -4,6 +4,8 @@
 #include <fcntl.h>
 #include <sys/eventfd.h>
 
+#include <map>
+
 #include "base/system_error.h"
 #include "sim/hash.h"
 #include "sim/parallel.h"
@@ -20,25 +22,40 @@ constexpr Duration kLongestRead = 2s;
 constexpr Duration kSlowRead = 100ms;
 constexpr Rate kSlowDisk{16 << 20};
 
-// Once one read has hung, or many have been slow, all fail.
+// Once one read has hung, or many have been slow, all fail. Threads read side by side, each through a Disk of its own.
 class Reader {
  public:
-  explicit Reader(const std::filesystem::path& path) { disk_.open(path, O_RDONLY); }
+  explicit Reader(std::filesystem::path path) : path_(std::move(path)) {}
 
   // Less than `size`, if the file ends or cannot be read.
   std::string read(uint64_t offset, size_t size) {
-    const std::scoped_lock lock(mutex_);
-    if (excess_ > kLongestRead) return {};
+    if (hung_) return {};
     const Time began = Time::clock::now();
-    std::string bytes = disk_.read(offset, size);
-    excess_ += Time::clock::now() - began - kSlowRead - kSlowDisk.time_for(Bytes{size});
+    std::string bytes = own_disk().read(offset, size);
+    const Duration excess = Time::clock::now() - began - kSlowRead - kSlowDisk.time_for(Bytes{size});
+    if (bytes.empty() || Duration{excess_ += excess.count()} > kLongestRead) hung_ = true;
     return bytes;
   }
 
+  // Once the other threads have ended, since later ones may be given their ids.
+  void forget_other_threads() {
+    std::erase_if(disks_, [](const auto& entry) { return entry.first != std::this_thread::get_id(); });
+  }
+
  private:
+  hypervisor::Disk& own_disk() {
+    std::unique_lock lock(mutex_);
+    const auto [entry, is_new] = disks_.try_emplace(std::this_thread::get_id(), kLongestRead);
+    lock.unlock();
+    if (is_new) entry->second.open(path_, O_RDONLY);
+    return entry->second;
+  }
+
+  const std::filesystem::path path_;
   std::mutex mutex_;
-  hypervisor::Disk disk_{kLongestRead};
-  Duration excess_{};
+  std::map<std::thread::id, hypervisor::Disk> disks_;
+  std::atomic<bool> hung_ = false;
+  std::atomic<Duration::rep> excess_ = 0;
 };
 
 // Calls visit(first block, buffer of the piece's size) for pieces of a run, while it returns true.
@@ -83,6 +100,7 @@ void load_region(Reader& file, uint64_t offset, const Region& region) {
       return true;
     });
   });
+  file.forget_other_threads();
 }
 
 }  // namespace

@@ -29,7 +29,8 @@ TEST_F(RecordTest, AClaimMovesTheVmAndLeavesTheSourceToCleanUp) {
   EXPECT_FALSE(names_host(record, HostName{"a"}));
 }
 
-TEST_F(RecordTest, TheDestinationsPauseCountsOnlyIfTheSourceLeavesWithoutItsOwn) {
+TEST_F(RecordTest, TheDestinationsPauseCountsOnlyIfTheSourceLeavesWithoutATrueOne) {
+  record.mutable_attempt()->mutable_settings()->set_pause_budget_ms(300);
   change("a", "kind: ARM attempt: 3");
   change("b", "kind: CLAIM attempt: 3 ending { destination_pause_us: 700 }");
   EXPECT_FALSE(record.ending().has_tally());
@@ -37,6 +38,10 @@ TEST_F(RecordTest, TheDestinationsPauseCountsOnlyIfTheSourceLeavesWithoutItsOwn)
 
   EXPECT_TRUE(change("a", "kind: RELEASE attempt: 3 ending { tally { pause_us: 900 } }"));
   EXPECT_EQ(record.ending().tally().pause_us(), 900);
+
+  record = claimed;
+  EXPECT_TRUE(change("a", "kind: RELEASE attempt: 3 ending { tally { pause_us: 300701 } }"));
+  EXPECT_EQ(record.ending().tally().pause_us(), 700);
 
   record = claimed;
   EXPECT_TRUE(change("a", "kind: RELEASE attempt: 3", /*run=*/2));

@@ -106,9 +106,10 @@ class Faults:
         copies = self.site.find(host=host)
         pid = rng.choice([copy for copy in copies if copy.get("state") != "running"] or copies or [{}]).get("pid")
         with contextlib.suppress(OSError, IndexError):
-            return [pid], [
-                rng.choice([each for each in self.site.pids(host) if os.getpgid(each) == pid] + [pid] * bool(pid))
-            ]
+            group = [each for each in self.site.pids(host) if os.getpgid(each) == pid]
+            # A VM outlives the baton-disk that writes its checkpoint.
+            parts = [each for each in group if each == pid or open(f"/proc/{each}/comm").read() == "baton-device\n"]
+            return [pid], [rng.choice(parts + [pid] * bool(pid))]
         return [], []
 
     def kill_vm(self, rng, seconds, host):
