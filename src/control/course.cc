@@ -145,7 +145,12 @@ class Steering {
     if (const Host* host = placement_.choose(wish).host) reassign_to(*host);
   }
 
-  bool would_land_despite_a_cordon() { return !vm_.attempt().unwanted() && !can_start_again(); }
+  bool would_land_despite_a_cordon() {
+    const v1::Progress& progress = reports_.of_migration(migration().name()).progress;
+    const bool has_paused = progress.attempt() == vm_.attempt().number() && progress.phase() >= v1::PHASE_PAUSED;
+    if (has_paused || vm_.attempt().state() == cluster::Attempt::ASKED) return true;
+    return !vm_.attempt().unwanted() && !can_start_again();
+  }
 
  private:
   // A host runs one process under a name, and leaves an unrecorded one as it is.

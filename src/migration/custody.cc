@@ -235,8 +235,10 @@ cluster::Change Custody::change(Change::Kind kind, uint64_t attempt) const {
   change.set_attempt(attempt);
   if (kind == Change::REMOVE || kind == Change::STOPPED) change.set_epoch(record().epoch());
   if (kind == Change::CLAIM) *change.mutable_arrival() = standing_.arrival();
-  if (kind == Change::CLAIM && destination_)
+  if (kind == Change::CLAIM && destination_) {
     change.mutable_ending()->set_destination_pause_us(to_us(destination_->pause()));
+    change.mutable_ending()->set_longest_possible_pause_us(to_us(destination_->longest_possible_pause()));
+  }
   const bool may_fail_it = kind == Change::CLOSE || kind == Change::ASK || kind == Change::REFUSE;
   // A release brings the tally.
   if (!may_fail_it && kind != Change::RELEASE) return change;

@@ -32,6 +32,7 @@ Destination::Destination(const HostFacts& host, const cluster::VmRecord& record)
 void Destination::on_record(const cluster::Attempt& attempt, Actions& actions) {
   deadline_ = from_ms(attempt.settings().deadline_ms());
   pause_budget_ = from_ms(attempt.settings().pause_budget_ms());
+  largest_budget_ = std::max(largest_budget_, pause_budget_);
   // The source may be cut off from its controller. Once it has heard `prepared` it may have given up, and a refusal
   // would only make the pause longer.
   if (attempt.cancel() && stage_ < Stage::kPrepared) {
@@ -257,7 +258,7 @@ void Destination::tell_turn(Time now, Actions& actions) {
 
 // The source measures it too, but forgets it if its agent restarts.
 void Destination::measure_pause(Time now) {
-  if (finish_ && !paused_at_) paused_at_ = now - from_us(std::min(finish_->paused_for_us(), to_us(pause_budget_)));
+  if (finish_ && !paused_at_) paused_at_ = now - from_us(std::min(finish_->paused_for_us(), to_us(largest_budget_)));
   if (stage_ == Stage::kRunning && !pause_) pause_ = now - paused_at_.value_or(now);
 }
 

@@ -74,11 +74,10 @@ void note_running(VmRecord& record, RunNumber run) {
   record.clear_start_failures();
 }
 
-Ending with_pause(uint64_t destination_pause_us, const Attempt& attempt) {
+Ending with_pause_of(const Ending& claimed) {
   Ending ending;
-  if (destination_pause_us == 0) return ending;
-  ending.set_destination_pause_us(destination_pause_us);
-  ending.set_longest_possible_pause_us(destination_pause_us + uint64_t{1000} * attempt.settings().pause_budget_ms());
+  ending.set_destination_pause_us(claimed.destination_pause_us());
+  ending.set_longest_possible_pause_us(claimed.longest_possible_pause_us());
   return ending;
 }
 
@@ -98,7 +97,7 @@ bool apply_to_attempt(VmRecord& record, const HostName& host, RunNumber run, con
       return destination && fail_attempt(record, change.ending());
     case Change::CLAIM:
       if (!destination || record.attempt().state() == Attempt::OPEN) return false;
-      end_attempt(record, with_pause(change.ending().destination_pause_us(), record.attempt()));
+      end_attempt(record, with_pause_of(change.ending()));
       raise_epoch(record, host, run);
       note_running(record, run);
       return true;

@@ -30,9 +30,8 @@ TEST_F(RecordTest, AClaimMovesTheVmAndLeavesTheSourceToCleanUp) {
 }
 
 TEST_F(RecordTest, TheDestinationsPauseCountsOnlyIfTheSourceLeavesWithoutATrueOne) {
-  record.mutable_attempt()->mutable_settings()->set_pause_budget_ms(300);
   change("a", "kind: ARM attempt: 3");
-  change("b", "kind: CLAIM attempt: 3 ending { destination_pause_us: 700 }");
+  change("b", "kind: CLAIM attempt: 3 ending { destination_pause_us: 700 longest_possible_pause_us: 300700 }");
   EXPECT_FALSE(record.ending().has_tally());
   const cluster::VmRecord claimed = record;
 

@@ -286,6 +286,8 @@ void Disk::revive(uint64_t term) {
   // Once the loss of a log's end is accepted, the database may have entries that the log lacks. etcd would skip as many
   // new ones, and a joiner that replayed the log would lack their writes.
   if (store::limit_applied_index(kept() / "member/snap/db", last.index + 1)) mark(kept(), kUnpaddedMark);
+  // Nobody was told that such puts failed, only that their outcome is unknown. But joiners must get the same keys.
+  if (may_replay_refused_puts(kept() / "member/snap/db", read_entries(kept()))) mark(kept(), kUnpaddedMark);
   if (fs::exists(kept() / kUnpaddedMark)) {
     pad_log(kept(), term, kEntriesToForgetLog);
     fs::remove(kept() / kUnpaddedMark);

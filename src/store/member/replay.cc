@@ -308,6 +308,13 @@ uint64_t unchanged_through(const History& history, const std::deque<raftpb::Entr
 
 }  // namespace
 
+bool may_replay_refused_puts(const std::filesystem::path& database, const std::deque<raftpb::Entry>& log) try {
+  const uint64_t cleared_at = Outline{log}.alarm_cleared_at;
+  return cleared_at != 0 && cleared_at > store::read_database(database, [](auto&&...) {}).applied_index;
+} catch (const std::runtime_error&) {
+  return false;
+}
+
 Findings check_against_log(const std::filesystem::path& database, Erasures erasures,
                            const std::deque<raftpb::Entry>& log, uint64_t last_index, uint64_t committed) try {
   const Outline outline{log};

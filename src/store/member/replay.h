@@ -29,4 +29,8 @@ struct Findings {
 Findings check_against_log(const std::filesystem::path& database, Erasures erasures,
                            const std::deque<raftpb::Entry>& log, uint64_t last_index, uint64_t committed = 0);
 
+// etcd saves the end of an alarm at once, but its place in the log only with the next write. After a power cut it may
+// then make puts that it had refused, and that a joiner which replays the whole log refuses too.
+bool may_replay_refused_puts(const std::filesystem::path& database, const std::deque<raftpb::Entry>& log);
+
 }  // namespace baton::member
