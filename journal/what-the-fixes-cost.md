@@ -125,3 +125,18 @@ API's p99 has not been traced.
 | API p50, ms | 10, 10, 9 | 13, 13, 15 |
 | API p99, ms | 107, 94, 91 | **1,060, 1,081, 1,067** |
 | A controller's cores, mean | 1.34, 1.23, 1.29 | 1.47, 1.48, 1.62 |
+
+Last, `drain-2000.toml` at 2 ms again, on a4cd03a, in turn with 0e7fac4. All six runs kept every promise.
+
+| | 0e7fac4 | a4cd03a |
+| --- | --- | --- |
+| Drain over floor | 1.55, 1.45, 1.34 | 1.55, 1.49, 1.39 |
+| Pause p99, ms | 160, 147, 138 | 133, 130, 133 |
+| Longest pause, ms | 244, 250, 229 | 204, 184, 180 |
+| API p50, ms | 38, 29, 32 | 58, 128, 33 |
+| API p99, s | 4.0, 4.4, 3.1 | 9.2, 7.7, 2.6 |
+| CPU, s a GiB | 36, 31, 29 | 36, 36, 31 |
+
+In a store of three with 6.4 million keys, a member that was killed served again only after 10 minutes, in one run. The comparison of its
+keys with another member's is the likely cause. After a power cut the first write took 70 s, and writes then took about a second each
+([the review](reviews/store-counts-and-foreign-values.md)).
