@@ -17,3 +17,7 @@ three. `well-formed-garbage-passes-for-an-old-value` shows it in a store of one,
 
 **Cost.** Any other value that somebody puts under one of Baton's keys by hand counts as damage on every member, and a backup must then be restored.
 [Other keys are left alone](foreign-value-stops-the-store.md). Two scripts that filled journals with zeros now use text.
+
+**Since.** The rule called a journal's entry of nothing but zeros damaged, and `large-store-cannot-be-backed-up` fills a store with those. Such a
+value now passes for an old one, and that script is as it was. So a wiped sector that begins exactly where a value does is left to the earlier checks, as
+well-formed garbage is.

@@ -35,10 +35,10 @@ fs::path program() {
 
 }  // namespace
 
-bool Disk::with_lock(const fs::path& file, const std::function<bool()>& job) {
+bool Disk::with_lock(const fs::path& file, const std::function<bool()>& job, bool is_long) {
   const auto lock = [&] {
     lost_ = 0;
-    return call({DiskCall::kLock, byte_for(file)}, fs::path(file).replace_filename(kLockFile).native());
+    return call({DiskCall::kLock, byte_for(file), is_long}, fs::path(file).replace_filename(kLockFile).native());
   };
   // A process that died while it was idle is noticed only now.
   if (!lock() && (lost_ == 0 || !lock())) return false;

@@ -29,7 +29,8 @@ class Disk {
   ~Disk() { lose(); }
 
   // Waits until no other process holds the lock for `file`, and holds it for the job. Every change to a file needs it.
-  bool with_lock(const std::filesystem::path& file, const std::function<bool()>& job);
+  // A full disk may have only one lock for all its files. A job that `is_long` then fails instead of taking it.
+  bool with_lock(const std::filesystem::path& file, const std::function<bool()>& job, bool is_long = false);
 
   // Closes the file that was open. The next five methods use this one.
   bool open(const std::filesystem::path& path, int flags);

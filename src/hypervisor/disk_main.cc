@@ -24,7 +24,7 @@ class Server {
     const auto offset = static_cast<off_t>(call.offset);
     switch (call.kind) {
       case DiskCall::kLock:
-        return lock(given, offset);
+        return lock(given, offset, /*is_long=*/call.number != 0);
       case DiskCall::kRelease:
         file_ = {};
         lock_ = {};
@@ -63,11 +63,11 @@ class Server {
 
  private:
   // A full disk may have no room for the file of locks. Its whole folder is then locked, which keeps out all others.
-  bool lock(const fs::path& path, off_t byte) {
+  bool lock(const fs::path& path, off_t byte, bool is_long) {
     lock_ = {};
     folder_ = Descriptor{::open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY)};
     lock_ = Descriptor{::open(path.c_str(), O_WRONLY | O_CREAT, 0600)};
-    if (!lock_) return (errno == ENOSPC || errno == EDQUOT) && ::flock(folder_.get(), LOCK_EX) == 0;
+    if (!lock_) return !is_long && (errno == ENOSPC || errno == EDQUOT) && ::flock(folder_.get(), LOCK_EX) == 0;
     ::flock(folder_.get(), LOCK_SH);
     struct flock range = {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = byte, .l_len = 1};
     return ::fcntl(lock_.get(), F_SETLKW, &range) == 0;

@@ -120,7 +120,7 @@ CheckpointWriter::CheckpointWriter(const VmState& state, hypervisor::CheckpointF
       error_ = "cannot write " + files_.partial.string() + ": " + error.message() + "; check that disk";
     };
     hypervisor::Disk disk;
-    const bool locked = disk.with_lock(files_.whole, [&] {
+    const auto job = [&] {
       try {
         write(disk, stop);
       } catch (const std::system_error& error) {
@@ -128,8 +128,8 @@ CheckpointWriter::CheckpointWriter(const VmState& state, hypervisor::CheckpointF
       }
       disk.remove(files_.partial);
       return true;
-    });
-    if (!locked) fail({errno, std::generic_category()});
+    };
+    if (!disk.with_lock(files_.whole, job, /*is_long=*/true)) fail({errno, std::generic_category()});
     ::eventfd_write(finished_.get(), 1);
   });
 }

@@ -38,7 +38,9 @@ bool is_batons(std::string_view key) {
 
 // Before there were checksums, each of Baton's values was plain text or a protobuf message. With other bytes in place
 // of its checksum, a later one is neither: no field begins with a zero, and random bytes seldom read as whole fields.
+// Nothing but zeros is taken for filler: a wiped sector would have had to begin just where the value does.
 bool could_be_old(std::string_view stored) {
+  if (stored.find_first_not_of('\0') == std::string_view::npos) return true;
   const auto is_text = [](char each) { return absl::ascii_isprint(each) || absl::ascii_isspace(each); };
   google::protobuf::UnknownFieldSet fields;
   return std::ranges::all_of(stored, is_text) || fields.ParseFromArray(stored.data(), static_cast<int>(stored.size()));

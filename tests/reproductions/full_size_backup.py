@@ -15,7 +15,7 @@ KEYS = 200_000 * 32
 def main():
     with Stores("--hosts", 1) as c, concurrent.futures.ThreadPoolExecutor() as pool:
         c.run("vm", "create", "db", *SMALL)
-        put = pb(f2=pb(f2=pb(f1="journal/vm-AAAAAA/0/000000000000000000BB", f2="x" * 30)))
+        put = pb(f2=pb(f2=pb(f1="journal/vm-AAAAAA/0/000000000000000000BB", f2=bytes(30))))
         for first in range(0, KEYS, 10_000):
             puts = (
                 put.replace(b"AAAAAA", b"%06d" % (i // 32)).replace(b"BB", b"%02d" % (i % 32))

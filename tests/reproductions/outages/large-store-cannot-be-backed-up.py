@@ -18,7 +18,7 @@ def main():
     began = time.monotonic()
     with Stores("--hosts", 1, "--controller-count", 3) as c:
         c.run("vm", "create", "db", *SMALL)
-        put = pb(f2=pb(f2=pb(f1="journal/vm-AAAAAA/0/000000000000000000BB", f2="x" * 30)))
+        put = pb(f2=pb(f2=pb(f1="journal/vm-AAAAAA/0/000000000000000000BB", f2=bytes(30))))
         for first in range(0, KEYS, 10_000):
             puts = (
                 put.replace(b"AAAAAA", b"%06d" % (i // 32)).replace(b"BB", b"%02d" % (i % 32))
