@@ -320,3 +320,5 @@ Then five million from 650000001, on 6b60f93. Two failed, neither on safety.
 | --- | --- |
 | 650026934 | A drain waited for room on an absent host, and the trial allowed the 30 minutes only to a migration. With only that mended, the drain ends incomplete on time |
 | 650100896 | An easy VM whose devices had all answered was not paused within its 6 s. [Its host gave way to reservations](bugs/reservations-starve-another-host.md), which is open |
+
+Then 3.5 million migrations with faults from 901000001, and 30,000 seeds that lose records, on b231a76. None failed.

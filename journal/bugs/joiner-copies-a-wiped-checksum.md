@@ -16,7 +16,7 @@ version could have written, so no rule about the value can refuse it while such 
 three. `well-formed-garbage-passes-for-an-old-value` shows it in a store of one, and is expected to fail.
 
 **Cost.** Any other value that somebody puts under one of Baton's keys by hand counts as damage on every member, and a backup must then be restored.
-[Other keys are left alone](foreign-value-stops-the-store.md). Two scripts that filled journals with zeros now use text.
+[Other keys are left alone](foreign-value-stops-the-store.md).
 
 **Since.** The rule called a journal's entry of nothing but zeros damaged, and `large-store-cannot-be-backed-up` fills a store with those. Such a
 value now passes for an old one, and that script is as it was. So a wiped sector that begins exactly where a value does is left to the earlier checks, as

@@ -7,7 +7,7 @@ fixes found it.
 **Cause.** etcd saves the end of an alarm at once, but its place in the log only with a write. So the founder replayed the put
 with no alarm, and made it. Joiners replayed the whole log, and refused it.
 
-**Fix.** Such a founder pads its log, as after an accepted loss, so that joiners are sent its database. The put may thus take
-effect late. That is allowed: Baton takes the outcome of a write that met the quota for unknown.
+**Fix.** The founder [skips those entries](refused-put-displaces-a-confirmed-one.md). Where it cannot be sure of them, it pads
+its log, so that joiners are sent its database and all agree. The padding alone was tried first, and was not enough.
 
-**Test.** The script of this name. Its finder's also demanded that the put is not made; this one demands that all members agree.
+**Test.** The script of this name.

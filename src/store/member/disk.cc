@@ -286,8 +286,12 @@ void Disk::revive(uint64_t term) {
   // Once the loss of a log's end is accepted, the database may have entries that the log lacks. etcd would skip as many
   // new ones, and a joiner that replayed the log would lack their writes.
   if (store::limit_applied_index(kept() / "member/snap/db", last.index + 1)) mark(kept(), kUnpaddedMark);
-  // Nobody was told that such puts failed, only that their outcome is unknown. But joiners must get the same keys.
-  if (may_replay_refused_puts(kept() / "member/snap/db", read_entries(kept()))) mark(kept(), kUnpaddedMark);
+  // A refused put that was made now could fail the condition of a confirmed one. At least, joiners must get the same
+  // keys.
+  const fs::path database = kept() / "member/snap/db";
+  const std::deque<raftpb::Entry> log = read_entries(kept());
+  if (const uint64_t end = end_of_forgotten_alarm(database, log)) store::replace_applied_index(database, 0, end);
+  if (may_replay_refused_puts(database, log)) mark(kept(), kUnpaddedMark);
   if (fs::exists(kept() / kUnpaddedMark)) {
     pad_log(kept(), term, kEntriesToForgetLog);
     fs::remove(kept() / kUnpaddedMark);

@@ -308,6 +308,24 @@ uint64_t unchanged_through(const History& history, const std::deque<raftpb::Entr
 
 }  // namespace
 
+uint64_t end_of_forgotten_alarm(const std::filesystem::path& database, const std::deque<raftpb::Entry>& log) try {
+  if (Outline{log}.alarm_cleared_at == 0) return 0;
+  const store::Bookkeeping noted = store::read_database(database, [](auto&&...) {});
+  if (noted.has_alarm) return 0;
+  std::set<std::pair<uint64_t, int>> in_force;
+  for (const raftpb::Entry& entry : log) {
+    const bool is_claimed = entry.index() <= noted.applied_index;
+    if (!is_claimed && in_force.empty()) return 0;
+    const etcdserverpb::AlarmRequest alarm = request_in(entry).alarm();
+    if (alarm.action() == etcdserverpb::AlarmRequest::ACTIVATE) in_force.emplace(alarm.memberid(), alarm.alarm());
+    if (alarm.action() == etcdserverpb::AlarmRequest::DEACTIVATE) in_force.erase({alarm.memberid(), alarm.alarm()});
+    if (!is_claimed && in_force.empty()) return entry.index();
+  }
+  return 0;
+} catch (const std::runtime_error&) {
+  return 0;
+}
+
 bool may_replay_refused_puts(const std::filesystem::path& database, const std::deque<raftpb::Entry>& log) try {
   const uint64_t cleared_at = Outline{log}.alarm_cleared_at;
   return cleared_at != 0 && cleared_at > store::read_database(database, [](auto&&...) {}).applied_index;

@@ -34,11 +34,7 @@ def main():
         serves = wait(lambda: all(map(c.status, MEMBERS)), 30)
         for member in MEMBERS:
             print(member, *c.log(member, '"message"')[-4:], sep="\n  ")
-        if not serves:
-            return True
-        # Baton takes the outcome of such a put for unknown. It may have been made, but then on every member.
-        read = lambda address: wait(lambda: c.store_call(address, "KV/Range", pb(f1="refused")), 10)
-        return len({b"confirmed" in read(address) for address in c.addresses()}) != 1
+        return not serves or b"confirmed" in wait(lambda: call("KV/Range", pb(f1="refused")), 10)
 
 
 finish(main)

@@ -1,0 +1,14 @@
+# A refused put took the place of a confirmed one after a power cut
+
+**How it showed.** A conditional put was refused during a quota alarm. The alarm was cleared, a rival put was confirmed, and the
+power failed within 100 ms. The store came back with the refused value. A review of that outage's first fix found it.
+
+**Cause.** As in [the outage](refused-put-is-replayed-after-a-power-cut.md), the founder replayed the refused put with no alarm.
+The confirmed one's condition then failed.
+
+**Fix.** If the log shows an alarm in force at the entry that the database claims, and the database has none, it must have taken
+in the entry that ended the alarm. The founder has it claim that entry. This needs the alarm's beginning to be in the log. A
+clearing alone proves nothing, since it may be a second one, and to skip up to that could lose writes. So after an alarm that
+has outlasted the log, the bug is still possible.
+
+**Test.** The script of this name, and `refused-put-displaces-a-confirmed-one-in-a-store-of-one`.
