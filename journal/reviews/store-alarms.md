@@ -37,3 +37,9 @@ These were not run.
 - The same replay shifts the revisions of confirmed writes, even if the refused put has no condition. Confirmed writes that compare such a revision would then be lost too.
 - Controllers' small writes that pass the quota should move etcd's applied index as an erasure does. So the loss may need no foreign client, only a refused batch that conflicts with the first one after the alarm.
 - A disk that fills up while the log is being padded.
+
+## The second fix
+
+Another review, of 6fa5a19, found no way for the founder to skip a confirmed write. It cut the power 39 times in a store of one and 12 times in a store of three, among
+overlapping alarms, erasures, and refused and rival puts. By reading, an accepted loss could leave an alarm's beginning in the log without its end, so entries of an earlier
+branch are now left out; that has no test. It called the larger sample for a rare mutant justified, though less sensitive than before.

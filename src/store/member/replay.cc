@@ -314,6 +314,8 @@ uint64_t end_of_forgotten_alarm(const std::filesystem::path& database, const std
   if (noted.has_alarm) return 0;
   std::set<std::pair<uint64_t, int>> in_force;
   for (const raftpb::Entry& entry : log) {
+    // An accepted loss may have taken an alarm's end from the log, and left its beginning.
+    if (branch_of(entry.term()) != branch_of(log.back().term())) continue;
     const bool is_claimed = entry.index() <= noted.applied_index;
     if (!is_claimed && in_force.empty()) return 0;
     const etcdserverpb::AlarmRequest alarm = request_in(entry).alarm();

@@ -7,7 +7,7 @@ clusters. With --control, no controller is paused."""
 import contextlib
 import time
 
-from rig.cluster import finish, in_any_of
+from rig.cluster import finish
 from rig.lost_records import CONTROL, Fleet
 from rig.site_events import SMALL
 
@@ -29,4 +29,4 @@ def trial():
             return c.runs_twice("db", 3 if accepted else 0)
 
 
-finish(lambda: in_any_of(12, trial))
+finish(lambda: any(trial() for _ in range(12)))

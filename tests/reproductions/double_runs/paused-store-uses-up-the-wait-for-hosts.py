@@ -7,7 +7,7 @@ With --control, the store is left alone."""
 import sys
 import time
 
-from rig.cluster import finish, in_any_of
+from rig.cluster import finish
 from rig.lost_records import CONTROL, Fleet
 from rig.site_events import SMALL
 
@@ -36,4 +36,4 @@ def trial():
         return c.runs_twice("db", 3 if accepted else 0)
 
 
-finish(lambda: in_any_of(8, trial))
+finish(lambda: any(trial() for _ in range(8)))

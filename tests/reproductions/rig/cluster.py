@@ -194,12 +194,6 @@ def unpb(data):
     return fields
 
 
-def in_any_of(count, trial):
-    """For a race. On a slow machine it begins fewer trials, so as to end within a script's five minutes."""
-    last_start = time.monotonic() + 170
-    return any(trial() for _ in range(count) if time.monotonic() < last_start)
-
-
 def finish(main):
     """Exits 1 if the bug shows, 0 if it does not, and 2 if the script could not tell."""
     sys.stdout.reconfigure(line_buffering=True)
