@@ -11,4 +11,4 @@ still showed the bug in one cluster of five, on a busy machine. The agent can lo
 on each of the two afterwards, and probably on a redirect to the paused one. The wait is 7 s. Left to try: no redirect for a host that has no
 record, and a longer wait. Any wait has an end, and a host that comes later counts as one that stays away.
 
-**Test.** The script of this name, which is expected to fail. It tries three clusters, since its finder's six can outlast a script's five minutes.
+**Test.** The script of this name, which is expected to fail. It tries three clusters, since its finder's twenty outlast a script's five minutes.

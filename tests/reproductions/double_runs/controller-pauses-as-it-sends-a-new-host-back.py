@@ -43,4 +43,4 @@ def trial():
         return c.runs_twice("db", 3 if accepted else 0)
 
 
-finish(lambda: any(trial() for _ in range(20)))
+finish(lambda: any(trial() for _ in range(3)))
