@@ -215,6 +215,8 @@ void CheckedStore::create(const v1::AuditEntry& call, std::function<void(bool)> 
 void CheckedStore::begin_generation(const std::string& host, const cluster::StorePosition& lost, uint64_t cluster_ms) {
   if (!open_ || std::exchange(beginning_generation_, true)) return;
   cluster::ClusterRecord record = without_generation(record_, cluster_ms);
+  record.set_restored_steady_clock(options_.steady_clock);
+  record.set_restored_steady_ms(to_ms(timers_.now().time_since_epoch()));
   // The lost history's own past too, or a host that was away during it could bring about yet another generation.
   std::set<uint64_t> earlier{lost.earlier_generations().begin(), lost.earlier_generations().end()};
   earlier.insert(lost.generation());

@@ -103,6 +103,26 @@ TEST_F(LostStoreTest, AnotherTenantsRevisionsDoNotHideARollback) {
   EXPECT_NE(parse_cluster_record(store.entries().at(keys::kCluster)).restored_at(), 0);
 }
 
+TEST_F(LostStoreTest, ARollbackRefusesACommandThatWaitedThroughItButNotOneThatWasGivenAfterwards) {
+  const Disk old = store.copy_disk();
+  wait(5s);
+  asked->kill();
+  swap(old);
+  asked = &start_controller();
+  wait(8s);
+  ASSERT_TRUE(asked->dead());
+  // The cluster's clock stands still until a controller runs again.
+  wait(60s);
+  asked = &start_controller();
+  wait(5s);
+  const auto cordon_after = [&](const std::string& waited) {
+    const std::string etag = call(&Api::get_cluster, "waited_ms: " + waited)->etag();
+    return call(&Api::cordon_hosts, "selector { hosts: 'a' } reason: 'repairs' etag: '" + etag + "'");
+  };
+  EXPECT_THAT(cordon_after("80000"), Fails(absl::StatusCode::kFailedPrecondition));
+  EXPECT_TRUE(cordon_after("60000").ok());
+}
+
 TEST_F(LostStoreTest, NoNumberOfBreaksHidesARollbackFromHostsThatWereAway) {
   for (const int breaks : {300, 1100}) {
     const uint64_t generation = cluster_record().generation();
