@@ -322,3 +322,11 @@ Then five million from 650000001, on 6b60f93. Two failed, neither on safety.
 | 650100896 | An easy VM whose devices had all answered was not paused within its 6 s. [Its host gave way to reservations](bugs/reservations-starve-another-host.md), which is open |
 
 Then 3.5 million migrations with faults from 901000001, and 30,000 seeds that lose records, on b231a76. None failed.
+
+Then ten million migrations with faults, and 100,000 seeds that lose records, on b231a76. Three failed, all on progress and none on safety.
+
+| Seeds | Cause |
+| --- | --- |
+| 913001103 | An easy VM was last in line on a host that had a third of [its rack's cap](bugs/racks-cap-holds-up-an-easy-vm.md), which is open |
+| 915001375 | [Nine loads in a row](bugs/loads-in-a-row-outlast-the-simulators-bound.md), which no service could overlap. The VM moved just as the bound ran out |
+| 915012647 | [After a lost pause, no other was thought to fit](bugs/lost-pause-strands-a-busy-guest.md), which is open |

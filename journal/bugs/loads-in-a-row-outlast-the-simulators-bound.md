@@ -7,6 +7,8 @@ Each also needs a round trip of 50 ms to arrive and be answered. No service can 
 beside the loads. The real bug was that the guest was throttled in vain for 2.3 s meanwhile.
 
 **Fix.** The guest's allowance has since ended that. The checker's bound is unchanged, so a rare seed can still trip it.
+Seed 915001375 of b231a76 did. Three regrowths of two devices, three of the third and two undone pauses forced nine loads of 562 ms in a row. The VM
+had moved after 6.3 s, in the millisecond before the checker looked.
 
 **Tests.** `Allowance.HoldsThroughLoadsThatFollowOneAnotherOnALongPath` plays those nine loads. It holds the guest to its second,
 and the migration to two round trips for each load.

@@ -264,6 +264,78 @@ TEST(Starvation, LargePausesStillKeepToACap) {
   EXPECT_GE(stage.world.now() - began, 30s);
 }
 
+// The last of ten VMs that leave host-0, while each of `others` leaves another host of the rack.
+Duration move_under_a_racks_cap(const std::vector<std::string>& others) {
+  constexpr size_t kCrowd = 10;
+  std::vector<std::string> specs(kCrowd, "memory_bytes: 2000000");
+  specs.insert(specs.end(), others.begin(), others.end());
+  Scenario scenario = with_vms(specs);
+  scenario.fleet.hosts.resize(2 + others.size(), {.link = kLink});
+  for (size_t i = 0; i < others.size(); ++i) scenario.vms[kCrowd + i].first_host = host_name(2 + i);
+  Stage stage(scenario, /*seed=*/1);
+  Client client(stage.world, "tester");
+  client.change(&Api::set_rack_bandwidth,
+                parse<v1::SetRackBandwidthRequest>("racks: 'rack-0' bandwidth { cap_bytes_per_s: 6250000 }"));
+  stage.world.run_for(2s);
+  const Time began = stage.world.now();
+  for (size_t i = specs.size(); i > 0; --i) {
+    stage.people.migrate(vm_name(i - 1), host_name(1));
+    stage.world.run_for(20ms);
+  }
+  stage.world.run_until([&] { return stage.world.records.vms.at(vm_name(0).value).owner() == host_name(1); }, 30s);
+  EXPECT_EQ(stage.world.log.violation(), std::nullopt);
+  return stage.world.now() - began;
+}
+
+TEST(Starvation, AVmUnderARacksCapIsNotHeldUpByOtherHostsSmallVms) {
+  const std::string resends = R"(
+      memory_bytes: 4096
+      devices { count: 1 model: "a1" initial_bytes: 200000 can_regrow: true
+                behaviour { load_ms: 600 regrow { bytes: 200000 chance: 1 every_ms: 100 device_driven: true } } })";
+  const std::string sends_nothing =
+      "memory_bytes: 4096 devices { count: 1 model: 'a1' initial_bytes: 2000 behaviour { load_ms: 30000 } }";
+  // The simulator allows 6 s, and just over 3 s for one copy of the others' state.
+  constexpr Duration kAllowed = 10s;
+  EXPECT_LT(move_under_a_racks_cap({}), kAllowed);
+  const Duration beside_resends = move_under_a_racks_cap(std::vector(8, resends));
+  const Duration beside_idle_hosts = move_under_a_racks_cap(std::vector(4, sends_nothing));
+  // Expected to fail: the bug is open, and among the README's known issues.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(beside_resends, kAllowed), "beside_resends");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(beside_idle_hosts, kAllowed), "beside_idle_hosts");
+}
+
+// The guest rewrites a hot set that the link carries in 40 ms, and nothing else migrates.
+Duration longest_move_of_a_busy_guest(bool queue_on_the_way_back) {
+  Scenario scenario =
+      with_vms({"memory_bytes: 1160000 behaviour { zero_fraction: 0.5 hot_fraction: 0.2 dirty_bytes_per_s: 1.4e6 }"});
+  if (queue_on_the_way_back) scenario = beside_a_tenant(scenario, 2, 0);
+  scenario.fleet.hosts.assign(3, {.link = Rate{6.25e6}});
+  scenario.fleet.hosts[2].link = Rate{12.5e6};
+  scenario.fleet.racks = 3;
+  scenario.fleet.uplink = Rate{6.25e6};
+  scenario.settings.clear_max_throttle_percent();
+  scenario.settings.set_deadline_ms(15'000);
+  scenario.settings.set_pause_budget_ms(150);
+  Duration longest{};
+  for (int seed = 1; seed <= 60; ++seed) {
+    Stage stage(scenario, seed);
+    stage.world.run_for(seed * 170ms);
+    const Time began = stage.world.now();
+    stage.people.migrate(vm_name(0), host_name(1));
+    stage.world.run_until([&] { return stage.world.records.vms.at(vm_name(0).value).owner() == host_name(1); }, 16s);
+    EXPECT_EQ(stage.world.log.violation(), std::nullopt);
+    longest = std::max(longest, stage.world.now() - began);
+  }
+  return longest;
+}
+
+TEST(Starvation, ABusyGuestMovesBesideATenantsQueueThoughItHasLostAPause) {
+  EXPECT_LT(longest_move_of_a_busy_guest(/*queue_on_the_way_back=*/false), 1s);
+  const Duration beside_a_queue = longest_move_of_a_busy_guest(/*queue_on_the_way_back=*/true);
+  // Expected to fail: the bug is open, and among the README's known issues.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(beside_a_queue, 6s), "beside_a_queue");
+}
+
 // Their pauses fit only just after the tenant has backed off.
 void move_a_crowd_past_a_tenant(Duration queue, uint64_t seeds, bool all_must_move) {
   const std::string spec =

@@ -1,0 +1,13 @@
+# Open: beside a tenant's queue, one lost pause can strand a busy guest
+
+**How it shows.** In the simulator's seed 915012647, at b231a76, an easy VM that migrates alone is unfinished after 6 s with no fault. Its budget is 150 ms,
+its link carries 6 MB/s, and a tenant keeps a queue of up to 50 ms on the way back. It takes reservations and leaves them unused.
+
+**Cause.** Its first pause is undone. After that, what more rounds could remove counts double in a prediction. Its guest rewrites 156 KiB, which adds 25 ms to a
+prediction of 98 to 108, and only 120 may be used. A throttle shrinks that, but the guest has lost 729 of the 800 ms that it may before it gets a turn to pause. The reservations are of no use,
+since the queue is not theirs to empty.
+
+**No fix was tried.** To drop the caution would bring back pauses that are undone again and again. In the test, 10 moves of 60 fail, most as `stalled`.
+The VM runs on, and nothing is lost.
+
+**Test.** `Starvation.ABusyGuestMovesBesideATenantsQueueThoughItHasLostAPause`, which is expected to fail.
