@@ -48,7 +48,8 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
   that program. While a write that an earlier agent left behind still hangs, the host does not vote.
 - After a restore, a host that the store does not know is questioned before it attaches. A host with more unrecorded VMs than its list
   holds keeps recoveries and new names waiting, until those that are listed have been dealt with.
-- In a store that was ever restored, new names and recoveries wait for up to 7 s after a controller starts, and longer if it is without the store.
+- In a store that was ever restored, new names and recoveries wait for up to 8 s after a controller starts, and longer if it is without the store.
+  A host that joins is served where it calls and then sent home, which can cost a second handshake.
 - A command that was given before a restore is refused after it. So is one given before a controller has run on the restored store, unless the restore was made on that controller's machine.
 - A deletion keeps its VM's name until the destination of a failed attempt is clean or fenced.
 - A drain gives up on room that is on a host which has been away for 30 minutes.

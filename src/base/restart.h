@@ -14,8 +14,8 @@
 namespace baton {
 
 // With the same process id and arguments. Only the standard streams stay open.
-// `variable`, if given, is added to its environment, as NAME=VALUE.
-[[noreturn]] inline void start_this_program_again(std::string variable = "") {
+// Each of `variables` that is not empty is added to its environment, as NAME=VALUE.
+[[noreturn]] inline void start_this_program_again(std::vector<std::string> variables) {
   std::vector<std::string> words;
   std::ifstream command_line("/proc/self/cmdline");
   for (std::string word; std::getline(command_line, word, '\0');) words.push_back(word);
@@ -25,7 +25,9 @@ namespace baton {
   arguments.push_back(nullptr);
   std::vector<char*> environment;
   for (char** each = environ; *each != nullptr; ++each) environment.push_back(*each);
-  if (!variable.empty()) environment.push_back(variable.data());
+  for (std::string& variable : variables) {
+    if (!variable.empty()) environment.push_back(variable.data());
+  }
   environment.push_back(nullptr);
 
   ::close_range(STDERR_FILENO + 1, UINT_MAX, CLOSE_RANGE_CLOEXEC);

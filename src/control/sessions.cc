@@ -356,6 +356,10 @@ bool Sessions::redirect(Session& session, bool anywhere) {
   if (!home) return false;
   // Its handshake is paid for, and at home it would join the crowd for another.
   if (!anywhere && session.hello.run() != 0 && context_.now() < takeover_until_) return false;
+  // Names are given out if a host that the backup lacks is long in coming, and its home may be about to fall silent.
+  const Host* host = context_.fleet.host(spec.name());
+  const bool is_unknown = !host || host->record.fenced() || host->record.removed();
+  if (!anywhere && is_unknown && context_.store.record().restored_at() != 0) return false;
   const auto [last, first] = redirected_.try_emplace(spec.name(), context_.now());
   if (!first && !anywhere && context_.now() < last->second + kRedirectAgainAfter) return false;
   last->second = context_.now();

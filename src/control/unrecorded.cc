@@ -23,8 +23,10 @@ constexpr int kMostCopiesStored = 1000;
 // Controllers start again after a restore, and hosts that are well have reported this long afterwards.
 constexpr Duration kTimeToReport = 8s;
 // By Context::time_open(). A host that is well has called by then, even if it first tried two controllers that are
-// silent.
+// silent. That takes it 5 s at most.
 constexpr Duration kTimeToCall = 6750ms;
+// One that the backup lacks must also start its agent again. This is the longest wait that ends within one call.
+constexpr Duration kTimeToRegister = 7500ms;
 constexpr size_t kMostHostsNamed = 10;
 
 // A stored list is in order of name.
@@ -171,7 +173,7 @@ absl::Status check_all_reported(bool for_a_name, const Context& context, const R
     return refused("an agent that was refused the name {0} holds VMs that are not listed; see `baton host show {0}`",
                    host);
   }
-  if (context.time_open() >= kTimeToCall) return absl::OkStatus();
+  if (context.time_open() >= kTimeToRegister) return absl::OkStatus();
   return not_yet("this controller has just started, and hosts that the backup lacks may yet call; repeat the call");
 }
 

@@ -28,6 +28,7 @@ Session::Session(const Options& options, Controllers& controllers, Controllers::
       preferred_(options.first_controller) {
   BATON_CHECK(!in_turn_.empty());
   std::ranges::rotate(in_turn_, in_turn_.begin() + static_cast<ptrdiff_t>(jitter_.number() % in_turn_.size()));
+  if (std::ranges::is_permutation(options.next_controllers, in_turn_)) in_turn_ = options.next_controllers;
 }
 
 void Session::on_message(Time now, const cluster::ControllerMessage& message) {

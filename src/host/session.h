@@ -30,6 +30,7 @@ class Session {
   bool attached() const { return state_ == State::kAttached; }
   RunNumber run() const { return run_; }
   const std::string& last_called() const { return last_called_; }
+  const std::vector<std::string>& next_to_call() const { return in_turn_; }
   // Why this agent may not take over from the host's last run; empty if nothing is known to stop it.
   const std::string& obstacle() const { return restart_check_.obstacle(); }
   Duration heartbeat_every() const { return heartbeat_every_; }

@@ -79,6 +79,32 @@ TEST(Session, CallsAnotherPromptlyOnceItHasWaitedOutACall) {
   }
 }
 
+TEST(Session, AfterStartingAgainCallsLastTheControllerThatItFoundSilent) {
+  for (uint64_t instance = 0; instance < kHosts; ++instance) {
+    Calls calls;
+    simulator::Machine machine;
+    Time now{1h};
+    const auto make_calls = [&](Session& session, size_t count) {
+      calls.made.clear();
+      while (calls.made.size() < count) now = session.advance(now);
+      return calls.made;
+    };
+    const Options before{.controllers = {"a", "b", "c"}, .instance = instance};
+    Session old{before, calls, calls, machine};
+    // The first is silent, and the second sends it back.
+    const std::vector<std::string> first_calls = make_calls(old, 2);
+
+    const Options after{.controllers = before.controllers,
+                        .first_controller = old.last_called(),
+                        .next_controllers = old.next_to_call(),
+                        .instance = kHosts + instance};
+    Session session{after, calls, calls, machine};
+    const std::vector<std::string> next_calls = make_calls(session, 3);
+    ASSERT_EQ(next_calls[0], first_calls[1]);
+    ASSERT_EQ(next_calls[2], first_calls[0]);
+  }
+}
+
 TEST(Session, HoldsItsLockIfItIsWelcomedAfterAChallengeThatItCouldNotMeet) {
   const Options options{.controllers = {"a"}, .instance = 1};
   Calls calls;

@@ -9,8 +9,8 @@
 
 #include <map>
 #include <memory>
-#include <optional>
 #include <string>
+#include <tuple>
 
 #include "host/agent.h"
 #include "host/ports.h"
@@ -31,7 +31,9 @@ class Metrics final : public Observer {
   void set_expiry(const std::string& of, std::chrono::system_clock::time_point expires_at);
   void update(const Agent::Stats& stats);
 
-  bool served() const { return exposer_.has_value(); }
+  bool served() const { return exposer_ != nullptr; }
+  // For a process that is about to replace its program, which ends the server. To stop it takes up to 2 s.
+  void abandon_server() { std::ignore = exposer_.release(); }
 
  private:
   prometheus::Gauge& attempts_in(Role role, v1::Phase phase);
@@ -46,7 +48,7 @@ class Metrics final : public Observer {
   prometheus::Counter& peers_refused_;
   prometheus::Histogram& pauses_;
   std::map<std::pair<VmName, AttemptNumber>, prometheus::Gauge*> counted_in_;
-  std::optional<prometheus::Exposer> exposer_;
+  std::unique_ptr<prometheus::Exposer> exposer_;
 };
 
 }  // namespace baton::host

@@ -1,5 +1,5 @@
 """docs/limits.md: Baton does not know of the VMs on a host that joined after the backup "and stays away". This one calls throughout. After the
-restore a controller sends its agent back to start again, and is then paused. The new agent waits 2 s for it, and then 4 s more for a silent one.
+restore a controller sends its agent back to start again, and is then paused. The new agent waits 2 s for it, and then again for a silent one.
 `vm create db` is accepted meanwhile, and `db` runs twice. Another controller of the three is silent throughout, unless --one is given.
 Agents choose a controller at random, so it is tried on several clusters. With --control, the one that sent it back is not paused."""
 
