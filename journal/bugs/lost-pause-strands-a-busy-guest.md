@@ -4,8 +4,8 @@
 its link carries 6 MB/s, and a tenant keeps a queue of up to 50 ms on the way back. It takes reservations and leaves them unused.
 
 **Cause.** Its first pause is undone. After that, what more rounds could remove counts double in a prediction. Its guest rewrites 156 KiB, which adds 25 ms to a
-prediction of 98 to 108, and only 120 may be used. A throttle shrinks that, but the guest has lost 729 of the 800 ms that it may before it gets a turn to pause. The reservations are of no use,
-since the queue is not theirs to empty.
+prediction of 98 to 108, and only 120 may be used. While throttled it gets two turns to pause, and gives both back. Then it has lost all the time that it may. Its reservations are of no use,
+since the tenant's queue is not theirs to empty.
 
 **No fix was tried.** To drop the caution would bring back pauses that are undone again and again. In the test, 10 moves of 60 fail, most as `stalled`.
 The VM runs on, and nothing is lost.
