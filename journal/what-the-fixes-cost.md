@@ -138,5 +138,5 @@ Last, `drain-2000.toml` at 2 ms again, on a4cd03a, in turn with 0e7fac4. All six
 | CPU, s a GiB | 36, 31, 29 | 36, 36, 31 |
 
 In a store of three with 6.4 million keys, a member that was killed served again only after 10 minutes, in one run. The comparison of its
-keys with another member's is the likely cause. After a power cut the first write took 70 s, and writes then took about a second each
+keys with another member's was quadratic, and has been [fixed](bugs/large-store-rejoins-slowly.md). After a power cut the first write took 70 s, and writes then took about a second each
 ([the review](reviews/store-counts-and-foreign-values.md)).

@@ -478,7 +478,7 @@ bool Supervisor::compare_with_others() {
     any_serves = true;
     try {
       EtcdAdmin other{members_.others[i].for_clients(), credentials_};
-      if (admin_->has_same_keys_as(other)) return true;
+      if (admin_->has_same_keys_as(other, disk_)) return true;
       differs = true;
     } catch (const std::runtime_error& error) {
       log::warning("cannot compare copies", {{"member", members_.others[i].name}, {"error", error.what()}});
