@@ -11,4 +11,12 @@ in the entry that ended the alarm. The founder has it claim that entry. This nee
 clearing alone proves nothing, since it may be a second one, and to skip up to that could lose writes. So after an alarm that
 has outlasted the log, the bug is still possible.
 
-**Test.** The script of this name, and `refused-put-displaces-a-confirmed-one-in-a-store-of-one`.
+**Test.** The script of this name, and `refused-put-displaces-a-confirmed-one-in-a-store-of-one`. The `ForgottenAlarmTest`s use made-up logs.
+
+**What is left (open).** `APutThatItRefusedIsSkippedThoughItBeganBeforeTheLog` is expected to fail. It shows that the put is not skipped; the loss
+itself has been seen on real processes only with the alarm's beginning in the log. `APutBetweenTwoClearingsOfItIsNotSkipped` ends with the same
+database and the same entries, but there the put was confirmed. So no rule that reads only the alarm's entries and the database passes both.
+Two other ways were weighed, and not built. Each narrows the case, and neither ends it:
+
+- A member lists the alarms before it clears one, and that is an entry too. But the log can begin between the two.
+- A member could raise the alarm again and write something, just before it clears it. The log can begin between those too.

@@ -25,3 +25,5 @@ and the VM runs on. These other ways out were weighed:
 | Have the third host stop its VM when it hears no controller | Then an outage of the store stops every VM, and its agent may be dead |
 
 `vm create --name-is-new` is a fourth way to run a VM with fewer witnesses than a majority.
+These, and the [votes of older agents](old-agents-keep-a-fenced-hosts-vm-down.md) that a power cut takes back, have no scripts of their own. In each,
+the store and every host that can be reached have gone back together.

@@ -42,4 +42,4 @@ These were not run.
 
 Another review, of 6fa5a19, found no way for the founder to skip a confirmed write. It cut the power 39 times in a store of one and 12 times in a store of three, among
 overlapping alarms, erasures, and refused and rival puts. By reading, an accepted loss could leave an alarm's beginning in the log without its end, so entries of an earlier
-branch are now left out; that has no test. It called the larger sample for a rare mutant justified, though less sensitive than before.
+branch are now left out; `NothingIsSkippedForOneThatBeganBeforeAnAcceptedLoss` has tested that since. It called the larger sample for a rare mutant justified, though less sensitive than before.
