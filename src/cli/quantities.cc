@@ -25,6 +25,8 @@ std::optional<Bytes> to_size(std::string_view text) {
   const auto unit = kUnits.find(text.substr(rest - text.data()));
   if (error != std::errc{} || unit == kUnits.end()) return std::nullopt;
   const double bytes = number * unit->second;
+  // Zero often means no limit.
+  if (bytes > 0 && bytes < 1) return Bytes{1};
   if (bytes >= 0 && bytes <= kLargest) return Bytes{static_cast<uint64_t>(bytes)};
   return std::nullopt;
 }

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <ranges>
+#include <set>
 #include <thread>
 
 #include "cli/commands.h"
@@ -259,10 +260,12 @@ void delete_vms(Context& context, const DeleteArguments& arguments) {
   const std::vector<std::string> etags = context.etags(arguments.names, &Client::first_etag_of_vm);
   std::vector<v1::Vm> vms;
   std::vector<v1::ChangeRequest> requests;
-  for (const std::string& name : arguments.names) {
-    v1::ChangeRequest& request = requests.emplace_back(context.change(name));
-    request.set_etag(etags[requests.size() - 1]);
-    request.mutable_idempotency_key()->append(fmt::format("-{}", requests.size() - 1));
+  std::set<std::string> seen;
+  for (size_t i = 0; i < arguments.names.size(); ++i) {
+    if (!seen.insert(arguments.names[i]).second) continue;
+    v1::ChangeRequest& request = requests.emplace_back(context.change(arguments.names[i]));
+    request.set_etag(etags[i]);
+    request.mutable_idempotency_key()->append(fmt::format("-{}", i));
   }
   // A name that was not found goes first, so that a mistyped one stops the command before it has ended any VM.
   std::ranges::stable_partition(requests, [](const v1::ChangeRequest& request) { return request.etag() == "none"; });

@@ -19,6 +19,15 @@ absl::StatusOr<v1::Host> host_named(const Parts& parts, const std::string& name)
   return parts.views.of(*host);
 }
 
+// A fence that was held up may arrive after the host's removal, and must not take that back. But a removed host is
+// listed again if the fence is news, since fence and removal together take its vote away.
+bool stays_removed(const Host& host, const Parts& parts) {
+  if (!host.accounted_for || parts.reports.refused_agent(host.name)) return false;
+  const auto& quorum = parts.context.fleet.quorum();
+  const bool votes = std::ranges::count(quorum.voters(), host.name) + std::ranges::count(quorum.next(), host.name) > 0;
+  return host.record.fenced() || !votes;
+}
+
 // The planner draws the consequences, so they follow even if this controller dies now.
 absl::StatusOr<Calls::Write> plan_fence(Parts& parts, const v1::FenceHostRequest& request, Time arrived) {
   const Host* host = parts.context.fleet.host(request.name());
@@ -44,7 +53,7 @@ absl::StatusOr<Calls::Write> plan_fence(Parts& parts, const v1::FenceHostRequest
   record.set_fenced(true);
   record.set_fenced_in(parts.context.store.position().timeline());
   record.set_generation(parts.context.store.position().generation());
-  record.set_removed(false);
+  if (!stays_removed(*host, parts)) record.set_removed(false);
   Calls::Write write{.transaction = {.puts = {{keys::kRun + host->name, keys::kFenced}}}, .names = {host->name}};
   swap_in(write.transaction, keys::kHost + host->name, host->revision, record);
   return write;

@@ -110,9 +110,7 @@ void Planner::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision /*re
   if (vm) return review_soon(vm->name);
   revisits_.erase(before.name());
   if (const auto name = untallied_.extract(before.name())) {
-    if (const Migration* migration = context_.fleet.migration(name.mapped())) {
-      context_.observer.on_migration_finished(migration->stored());
-    }
+    if (const Migration* migration = context_.fleet.migration(name.mapped())) count_with(nullptr, *migration);
   }
 }
 
@@ -335,18 +333,22 @@ void Planner::count_late_tally(const Vm& vm) {
   const bool latest = migration && migration->record.attempt() == vm.record.last_attempt();
   if (latest && migration::has_leftover(vm.record, HostName{migration->stored().source()})) return;
   untallied_.erase(vm.name);
-  if (!migration) return;
+  if (migration)
+    count_with(latest && vm.record.ending().has_tally() ? &vm.record.ending().tally() : nullptr, *migration);
+}
 
-  cluster::MigrationRecord record = migration->record;
-  if (latest && vm.record.ending().has_tally()) {
-    *record.mutable_migration()->mutable_tally() = combined(record.earlier(), vm.record.ending().tally());
+// `tally` is the source's, or null if none will come.
+void Planner::count_with(const v1::Tally* tally, const Migration& migration) {
+  cluster::MigrationRecord record = migration.record;
+  if (tally) {
+    *record.mutable_migration()->mutable_tally() = combined(record.earlier(), *tally);
   } else if (const uint64_t pause = record.destination_pause_us(); pause > record.migration().tally().pause_us()) {
     record.mutable_migration()->mutable_tally()->set_pause_us(pause);
   }
   context_.observer.on_migration_finished(record.migration());
-  if (same(record, migration->record)) return;
+  if (same(record, migration.record)) return;
   store::Transaction transaction;
-  swap_in(transaction, keys::kMigration + migration->name, migration->revision, record);
+  swap_in(transaction, keys::kMigration + migration.name, migration.revision, record);
   context_.commit(std::move(transaction), [](const store::Outcome&) {});
 }
 

@@ -62,6 +62,7 @@ class Planner : public Fleet::Listener {
   void review(const Vm& vm, bool redirect = false);
   void count_ending(const v1::Migration& migration);
   void count_late_tally(const Vm& vm);
+  void count_with(const v1::Tally* tally, const Migration& migration);
   void write(const Vm& vm, Course course, store::Transaction transaction);
   void rule_out(const Doubt& doubt);
   void on_outcome(const std::string& vm, const Course& course, const store::Outcome& outcome);

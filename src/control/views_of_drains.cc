@@ -160,6 +160,8 @@ void Views::count_host(const Host& host, const Drain& drain, Census& census) con
     if (completed && vm) census.forecast.add_progress(vm->size, Bytes{migration.tally().sent_bytes()});
     // One that is still on any of the drain's hosts has been counted there.
     if (vm && drain.hosts.contains(vm->record.owner())) continue;
+    // One that landed on another of them is counted by its next move.
+    if (completed && drain.hosts.contains(migration.destination())) continue;
     view.set_vms_total(view.vms_total() + 1);
     completed ? view.set_vms_moved(view.vms_moved() + 1) : view.set_vms_moving(view.vms_moving() + 1);
     if (!completed) census.percent_moving += reports_.of_migration(name).percent_done;

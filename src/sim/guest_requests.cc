@@ -49,7 +49,9 @@ Answer answer_guest_request(const std::string& request, Machine* machine, const 
   uint64_t value = 0;
   const bool understood =
       verb == "audit" || (verb == "read" && words >> slot) || (verb == "write" && words >> slot >> value);
-  if (std::string extra; !understood || slot >= kSlots || words >> extra) {
+  // A stream takes a sign for the start of a number, and wraps a negative one round.
+  const bool has_sign = request.find_first_of("+-") != std::string::npos;
+  if (std::string extra; !understood || has_sign || slot >= kSlots || words >> extra) {
     return {"error expected `write SLOT VALUE`, `read SLOT`, `audit` or `stat`, with a slot from 0 to 255"};
   }
   if (!source || !machine->running()) return {"error not-running"};

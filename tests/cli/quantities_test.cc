@@ -18,6 +18,7 @@ TEST(Quantities, SizesTakeBinaryAndDecimalUnitsAndFractions) {
 TEST(Quantities, RatesAreSizesPerSecond) {
   EXPECT_EQ(parse_rate("4MiB/s").in(1s), 4_MiB);
   EXPECT_THROW(parse_rate("4MiB"), Error);
+  EXPECT_GT(parse_rate("0.5B/s").bytes_per_s, 0);
 }
 
 TEST(Quantities, RatesMayBeInBits) {

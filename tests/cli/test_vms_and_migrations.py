@@ -14,6 +14,11 @@ def test_vms_are_created_from_a_workload_file(cluster):
     assert {(vm["state"], vm["host"]) for vm in vms} == {("RUNNING", "host-2")}
 
 
+def test_a_vm_that_is_named_twice_is_deleted_once(cluster):
+    cluster.run("vm", "create", "twice", *SMALL)
+    assert cluster.run("vm", "delete", "twice", "twice").stdout == "Deleted 1 VM.\n"
+
+
 def test_a_deleted_vm_leaves_no_process_and_its_name_starts_afresh(cluster):
     cluster.run("vm", "create", "web", *SMALL, "--devices", "2")
     cluster.run("vm", "write", "web", 0, 99)
