@@ -6,10 +6,10 @@ power failed within 100 ms. The store came back with the refused value. A review
 **Cause.** As in [the outage](refused-put-is-replayed-after-a-power-cut.md), the founder replayed the refused put with no alarm.
 The confirmed one's condition then failed.
 
-**Fix.** If the log shows an alarm in force at the entry that the database claims, and the database has none, it must have taken
+**Fix.** If the log shows an alarm in force at the entry that the database claims, and the database lacks it, it must have taken
 in the entry that ended the alarm. The founder has it claim that entry. This needs the alarm's beginning to be in the log. A
 clearing alone proves nothing, since it may be a second one, and to skip up to that could lose writes. So after an alarm that
-has outlasted the log, the bug is still possible.
+has outlasted the log, or an accepted loss, the bug is still possible.
 
 **Test.** The script of this name, and `refused-put-displaces-a-confirmed-one-in-a-store-of-one`. The `ForgottenAlarmTest`s use made-up logs.
 

@@ -234,7 +234,8 @@ Bookkeeping read_bookkeeping(Database& database) {
     if (name == "finishedCompactRev") compacted_to = number_in(value);
   });
   database.require(compacted_to <= noted.compacting_to, "a compaction has ended that never began");
-  database.visit_bucket_if_any("alarm", [&](std::string_view, std::string_view) { noted.has_alarm = true; });
+  database.visit_bucket_if_any("alarm",
+                               [&](std::string_view alarm, std::string_view) { noted.alarms.emplace_back(alarm); });
   return noted;
 }
 

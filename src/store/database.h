@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <functional>
 #include <string>
+#include <vector>
 
 #include "etcd/mvcc/mvccpb/kv.pb.h"
 
@@ -16,7 +17,8 @@ struct Bookkeeping {
   uint64_t applied_index = 0;
   // History up to this revision may be missing.
   int64_t compacting_to = 0;
-  bool has_alarm = false;
+  // Each is a serialized AlarmMember.
+  std::vector<std::string> alarms;
 
   // Every write of a later one is in the file. An empty store is at revision 1.
   int64_t oldest_revision() const { return std::max<int64_t>(compacting_to, 1); }

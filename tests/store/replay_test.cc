@@ -394,6 +394,22 @@ TEST_F(ForgottenAlarmTest, APutThatItRefusedIsSkipped) {
   EXPECT_EQ(skipped_through(), clearing);
 }
 
+TEST_F(ForgottenAlarmTest, APutThatItRefusedIsSkippedThoughAnotherHasBeenRaisedSince) {
+  // Of a kind that the supervisor does not clear.
+  etcdserverpb::InternalRaftRequest other = alarm(etcdserverpb::AlarmRequest::ACTIVATE);
+  other.mutable_alarm()->set_alarm(etcdserverpb::NONE);
+  grpc::ClientContext context;
+  etcdserverpb::AlarmResponse response;
+  ASSERT_TRUE(etcdserverpb::Maintenance::Stub{channel_}.Alarm(&context, other.alarm(), &response).ok());
+  security::replace_file(copy_, claiming(database_with(commit(create("c"))), kClaimed), security::kPrivate);
+
+  add(kClaimed - 1, alarm(etcdserverpb::AlarmRequest::ACTIVATE));
+  const uint64_t clearing = add_put_and_clearing();
+  EXPECT_EQ(skipped_through(), 0) << "the database's alarm may be a damaged copy of the one in the log";
+  add(clearing + 1, other);
+  EXPECT_EQ(skipped_through(), clearing);
+}
+
 TEST_F(ForgottenAlarmTest, APutBetweenTwoClearingsOfItIsNotSkipped) {
   add(kClaimed - 2, alarm(etcdserverpb::AlarmRequest::ACTIVATE));
   add(kClaimed - 1, alarm(etcdserverpb::AlarmRequest::DEACTIVATE));

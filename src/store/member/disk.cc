@@ -68,6 +68,14 @@ Findings check_copy(const fs::path& copy) {
           .only_log_is_damaged = found.damage.empty() || found.only_log_is_damaged};
 }
 
+// Needed whenever etcd is to start on a database that it has used before. False if it may still make one.
+bool skip_refused_puts(const fs::path& copy) {
+  const fs::path database = copy / "member/snap/db";
+  const std::deque<raftpb::Entry> log = read_entries(copy);
+  if (const uint64_t end = end_of_forgotten_alarm(database, log)) store::replace_applied_index(database, 0, end);
+  return !may_replay_refused_puts(database, log);
+}
+
 }  // namespace
 
 Disk::Disk(const fs::path& directory) : directory_(fs::absolute(directory)) {
@@ -288,10 +296,7 @@ void Disk::revive(uint64_t term) {
   if (store::limit_applied_index(kept() / "member/snap/db", last.index + 1)) mark(kept(), kUnpaddedMark);
   // A refused put that was made now could fail the condition of a confirmed one. At least, joiners must get the same
   // keys.
-  const fs::path database = kept() / "member/snap/db";
-  const std::deque<raftpb::Entry> log = read_entries(kept());
-  if (const uint64_t end = end_of_forgotten_alarm(database, log)) store::replace_applied_index(database, 0, end);
-  if (may_replay_refused_puts(database, log)) mark(kept(), kUnpaddedMark);
+  if (!skip_refused_puts(kept())) mark(kept(), kUnpaddedMark);
   if (fs::exists(kept() / kUnpaddedMark)) {
     pad_log(kept(), term, kEntriesToForgetLog);
     fs::remove(kept() / kUnpaddedMark);
@@ -301,6 +306,12 @@ void Disk::revive(uint64_t term) {
   // If the log has lost its end, other writes will make the revision that was counted.
   forget_key_count(kept());
   rename(kept(), live());
+}
+
+bool Disk::prepare_to_resume() {
+  // First, so that the database never claims an entry that a power cut can take from the log.
+  sync_log(live());
+  return skip_refused_puts(live());
 }
 
 void Disk::retire_kept() {

@@ -77,6 +77,9 @@ class Disk {
   void complete_at(uint64_t index);
   // Before etcd founds the store: makes the better copy live and wholly committed, in a term no lower than `term`.
   void revive(uint64_t term);
+  // Before etcd starts again on the live copy, with the same identity. False if it must not, since it might make a put
+  // that the other members have refused.
+  [[nodiscard]] bool prepare_to_resume();
   // The live copy differs from the other members', which no check of it alone would show. damage() then reports that.
   void mark_damaged();
   // Once the live copy has caught up, and its database has been found sound.

@@ -203,6 +203,14 @@ class History {
   int64_t last_erasure_ = 0;
 };
 
+// As a database has it.
+std::string name_of(const etcdserverpb::AlarmRequest& request) {
+  etcdserverpb::AlarmMember alarm;
+  alarm.set_memberid(request.memberid());
+  alarm.set_alarm(request.alarm());
+  return alarm.SerializeAsString();
+}
+
 // What has to be known of the whole log beforehand.
 struct Outline {
   explicit Outline(const std::deque<raftpb::Entry>& log) {
@@ -210,6 +218,7 @@ struct Outline {
       const Request request = request_in(entry);
       add_keys(request.txn());
       if (request.has_compaction()) compactions[request.compaction().revision()].insert(entry.index());
+      if (request.alarm().action() == etcdserverpb::AlarmRequest::ACTIVATE) raised.insert(name_of(request.alarm()));
       if (request.alarm().action() == etcdserverpb::AlarmRequest::DEACTIVATE) alarm_cleared_at = entry.index();
     }
   }
@@ -235,6 +244,7 @@ struct Outline {
 
   Keys compared;
   absl::flat_hash_map<int64_t, std::set<uint64_t>> compactions;
+  Keys raised;
   uint64_t alarm_cleared_at = 0;
 };
 
@@ -261,7 +271,7 @@ uint64_t find_contradiction(const History& history, const std::deque<raftpb::Ent
     const Request request = request_in(log[index - first]);
     if (request.has_lease_revoke()) throw NotUnderstood{};
     const bool may_be_refused =
-        (history.noted().has_alarm || index < outline.alarm_cleared_at) && counts_against_quota(request.txn());
+        (!history.noted().alarms.empty() || index < outline.alarm_cleared_at) && counts_against_quota(request.txn());
     for (const int64_t revision : std::exchange(revisions, {})) {
       if (may_be_refused || history.writes_nothing(request.txn(), revision)) revisions.insert(revision);
       if (history.makes(request.txn(), revision)) revisions.insert(revision - 1);
@@ -309,19 +319,24 @@ uint64_t unchanged_through(const History& history, const std::deque<raftpb::Entr
 }  // namespace
 
 uint64_t end_of_forgotten_alarm(const std::filesystem::path& database, const std::deque<raftpb::Entry>& log) try {
-  if (Outline{log}.alarm_cleared_at == 0) return 0;
+  const Outline outline{log};
+  if (outline.alarm_cleared_at == 0) return 0;
   const store::Bookkeeping noted = store::read_database(database, [](auto&&...) {});
-  if (noted.has_alarm) return 0;
-  std::set<std::pair<uint64_t, int>> in_force;
+  const Keys saved{noted.alarms.begin(), noted.alarms.end()};
+  // Alarms have no checksum. One that the log never raised may be a damaged copy of one that would seem forgotten.
+  if (!std::ranges::all_of(saved, [&](const std::string& alarm) { return outline.raised.contains(alarm); })) return 0;
+  // Those in force that the database lacks.
+  Keys forgotten;
   for (const raftpb::Entry& entry : log) {
     // An accepted loss may have taken an alarm's end from the log, and left its beginning.
     if (branch_of(entry.term()) != branch_of(log.back().term())) continue;
     const bool is_claimed = entry.index() <= noted.applied_index;
-    if (!is_claimed && in_force.empty()) return 0;
+    if (!is_claimed && forgotten.empty()) return 0;
     const etcdserverpb::AlarmRequest alarm = request_in(entry).alarm();
-    if (alarm.action() == etcdserverpb::AlarmRequest::ACTIVATE) in_force.emplace(alarm.memberid(), alarm.alarm());
-    if (alarm.action() == etcdserverpb::AlarmRequest::DEACTIVATE) in_force.erase({alarm.memberid(), alarm.alarm()});
-    if (!is_claimed && in_force.empty()) return entry.index();
+    const std::string name = name_of(alarm);
+    if (alarm.action() == etcdserverpb::AlarmRequest::ACTIVATE && !saved.contains(name)) forgotten.insert(name);
+    if (alarm.action() == etcdserverpb::AlarmRequest::DEACTIVATE) forgotten.erase(name);
+    if (!is_claimed && forgotten.empty()) return entry.index();
   }
   return 0;
 } catch (const std::runtime_error&) {
@@ -353,7 +368,7 @@ Findings check_against_log(const std::filesystem::path& database, Erasures erasu
         absl::StrCat(database.string(), " claims its log up to entry ", applied, ", but contradicts entry ", entry)};
   }
   // While there is an alarm, etcd refuses some entries.
-  const bool had_alarm = history.noted().has_alarm || outline.alarm_cleared_at > applied;
+  const bool had_alarm = !history.noted().alarms.empty() || outline.alarm_cleared_at > applied;
   if (is_within_log && !had_alarm) catch_up(history, log, committed);
   KeyDigests keys = history.digests();
   keys.newest_made_by = history.noted().applied_index;

@@ -636,7 +636,7 @@ void Supervisor::restart_etcd() {
   stop_etcd();
   const LogSummary left = summarize_log(disk_.live());
   if (!may_resume || left.last.index < committed || left.is_garbled || !disk_.damage().empty()) return begin_waiting();
-  sync_log(disk_.live());
+  if (!disk_.prepare_to_resume()) return begin_waiting();
   const std::vector<std::string> all = all_peer_urls();
   start_etcd({all.begin() + 1, all.end()});
   resumed_with_ = committed;
