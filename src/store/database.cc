@@ -244,7 +244,7 @@ Bookkeeping read_bookkeeping(Database& database) {
 Bookkeeping read_database(const std::filesystem::path& file,
                           const std::function<void(mvccpb::KeyValue& pair, bool erased)>& on_write, KeyCount counted) {
   Database database{file};
-  const Bookkeeping noted = read_bookkeeping(database);
+  Bookkeeping noted = read_bookkeeping(database);
   // Hashes of the keys that exist. An erasure has no checksum, but etcd records one only for such a key.
   absl::flat_hash_set<size_t> present;
   std::string previous;

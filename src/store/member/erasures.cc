@@ -86,7 +86,7 @@ store::Bookkeeping Erasures::read(const std::filesystem::path& database,
     }
     on_write(pair, erased);
   };
-  const store::Bookkeeping noted = store::read_database(database, note, counted_);
+  store::Bookkeeping noted = store::read_database(database, note, counted_);
   // A leader's snapshot may still have erasures that this member had compacted away.
   if (changed > noted.compacting_to) {
     throw std::runtime_error(
