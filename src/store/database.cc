@@ -234,7 +234,8 @@ Bookkeeping read_bookkeeping(Database& database) {
     if (name == "finishedCompactRev") compacted_to = number_in(value);
   });
   database.require(compacted_to <= noted.compacting_to, "a compaction has ended that never began");
-  database.visit_bucket_if_any("alarm", [&](std::string_view, std::string_view) { noted.has_alarm = true; });
+  database.visit_bucket_if_any("alarm",
+                               [&](std::string_view alarm, std::string_view) { noted.alarms.emplace_back(alarm); });
   return noted;
 }
 
@@ -243,7 +244,7 @@ Bookkeeping read_bookkeeping(Database& database) {
 Bookkeeping read_database(const std::filesystem::path& file,
                           const std::function<void(mvccpb::KeyValue& pair, bool erased)>& on_write, KeyCount counted) {
   Database database{file};
-  const Bookkeeping noted = read_bookkeeping(database);
+  Bookkeeping noted = read_bookkeeping(database);
   // Hashes of the keys that exist. An erasure has no checksum, but etcd records one only for such a key.
   absl::flat_hash_set<size_t> present;
   std::string previous;
