@@ -183,6 +183,18 @@ std::string Client::first_etag() {
   return cluster.etag();
 }
 
+std::vector<v1::Vm> Client::list_with_first_etags(v1::ListVmsRequest request) {
+  return gather(*request.mutable_page(), SIZE_MAX, &v1::ListVmsResponse::mutable_vms, [&] {
+    v1::ListVmsResponse response;
+    look_back("", [&](Stub& stub, grpc::ClientContext& context, const v1::GetRequest& timed) {
+      request.set_waited_ms(timed.waited_ms());
+      response.Clear();
+      return stub.ListVms(&context, request, &response);
+    });
+    return response;
+  });
+}
+
 std::vector<v1::Host> Client::list(v1::ListHostsRequest request, size_t limit) {
   return gather(*request.mutable_page(), limit, &v1::ListHostsResponse::mutable_hosts,
                 [&] { return call(&Stub::ListHosts, request); });

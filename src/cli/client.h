@@ -49,6 +49,8 @@ class Client {
   // store, as a change would, but the etag is as of when this client was made.
   std::string first_etag();
   std::string first_etag_of_vm(const std::string& name);
+  // Every match, each with such an etag.
+  std::vector<v1::Vm> list_with_first_etags(v1::ListVmsRequest request);
 
   // Each gathers pages until it has `limit` items or there are no more.
   std::vector<v1::Host> list(v1::ListHostsRequest request, size_t limit);

@@ -37,7 +37,7 @@ v1::Drain follow(Context& context, const std::string& name) {
 }
 
 // Scripts reboot a host once `baton drain` has succeeded, so it succeeds only when that is safe.
-// A fenced host is powered off already, unless an agent asks for its name.
+// A fenced host is powered off already, unless an agent asks for its name, or the fence is from a backup.
 void require_safe_to_reboot(Context& context, const v1::Drain& drain) {
   v1::ListHostsRequest request;
   request.set_cordon(drain.name());
@@ -55,8 +55,9 @@ void require_safe_to_reboot(Context& context, const v1::Drain& drain) {
                                              "'baton audit' says by whom",
                                              drain.name()));
     }
-    std::erase_if(
-        hosts, [](const v1::Host& host) { return host.state() == v1::Host::FENCED && host.refused_agent().empty(); });
+    std::erase_if(hosts, [](const v1::Host& host) {
+      return host.state() == v1::Host::FENCED && host.refused_agent().empty() && !host.fence_is_from_backup();
+    });
     return hosts;
   };
   const std::vector<v1::Host> hosts = await_safe_to_reboot(look, context.flags.timeout);

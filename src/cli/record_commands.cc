@@ -66,12 +66,15 @@ void add_copying(CLI::App& command, Context& context, decltype(&back_up) copy, c
   arguments.store.add_to(command)->allow_extra_args(false)->description("Default: that of this machine's cluster");
 }
 
-// Empty if the host lists no such copy.
-std::string etag_of_copy(Client& client, const std::string& vm, const std::string& host) {
+v1::ListVmsRequest copies_on(const std::string& host) {
   v1::ListVmsRequest request;
   request.set_host(host);
   request.add_states(v1::Vm::UNRECORDED);
-  const std::vector<v1::Vm> copies = client.list(request, SIZE_MAX);
+  return request;
+}
+
+// Empty if there is no such copy.
+std::string etag_among(const std::vector<v1::Vm>& copies, const std::string& vm) {
   const auto found = std::ranges::find(copies, vm, &v1::Vm::name);
   return found == copies.end() ? "" : found->etag();
 }
@@ -85,7 +88,7 @@ void end(Context& context, const v1::UnrecordedVmRequest& request) {
   const v1::Vm copy = client.call(&Stub::EndUnrecordedVm, request);
   bool gone = false;
   const auto settled = [&] {
-    gone = etag_of_copy(client, request.name(), request.host()).empty();
+    gone = etag_among(client.list(copies_on(request.host()), SIZE_MAX), request.name()).empty();
     const v1::Host::State state = client.get(&Stub::GetHost, request.host()).state();
     // What an absent host last listed says nothing about now.
     gone = gone && state != v1::Host::UNREACHABLE;
@@ -99,7 +102,9 @@ void end(Context& context, const v1::UnrecordedVmRequest& request) {
 
 void add_resolution(CLI::App& command, Context& context, decltype(&adopt) resolve) {
   auto& request = on_run<v1::UnrecordedVmRequest>(command, [&context, resolve](v1::UnrecordedVmRequest given) {
-    const auto read = [&](Client& client, const std::string& vm) { return etag_of_copy(client, vm, given.host()); };
+    const auto read = [&](Client& client, const std::string& vm) {
+      return etag_among(client.list_with_first_etags(copies_on(given.host())), vm);
+    };
     given.set_etag(context.etags({given.name()}, read)[0]);
     given.set_idempotency_key(context.idempotency_key());
     resolve(context, given);
@@ -128,7 +133,7 @@ void recover(Context& context, RecoverArguments arguments) {
     v1::ListVmsRequest missing;
     missing.add_states(v1::Vm::MISSING);
     for (const v1::Vm& vm :
-         context.client().without_waiting([&] { return context.client().list(missing, SIZE_MAX); })) {
+         context.client().without_waiting([&] { return context.client().list_with_first_etags(missing); })) {
       names.push_back(vm.name());
       etags.push_back(vm.etag());
     }

@@ -55,6 +55,7 @@ std::vector<v1::CreateVmRequest> requests_for(const VmGroup& group, const std::v
     request.mutable_spec()->mutable_behaviour()->set_seed(random());
     scale(*request.mutable_spec(), std::pow(group.size_spread, exponent(random)));
     if (!hosts.empty()) request.set_host(hosts[group.host_skew > 0 ? skewed(random) : i % hosts.size()]);
+    if (!hosts.empty() && request.host() != group.on) request.set_host_group(group.on);
   }
   return requests;
 }

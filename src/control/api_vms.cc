@@ -19,11 +19,11 @@ constexpr int kMostInOneCall = 1000;
 // Sooner than the command line gives up its second try.
 constexpr Duration kSayWhyAfter = 3500ms;
 
-absl::StatusOr<v1::Vm> vm_named(const Parts& parts, const std::string& name, Duration waited = {}) {
+absl::StatusOr<v1::Vm> vm_named(const Parts& parts, const std::string& name, const Meanwhile& meanwhile = {}) {
   const Vm* vm = parts.context.fleet.vm(name);
   if (!vm) return no_such_vm(name, parts.context);
   v1::Vm view = parts.views.of(*vm);
-  view.set_etag(etag_of(*vm, parts.context, waited));
+  view.set_etag(etag_of(*vm, parts.context, meanwhile));
   const Reports::OfVm& report = parts.reports.of_vm(name);
   if (report.epoch >= vm->record.epoch()) view.set_started_from(report.started_from);
   return view;
@@ -118,20 +118,22 @@ absl::StatusOr<Calls::Write> plan_delete(const Context& context, const v1::Chang
   return write;
 }
 
-v1::Vm unrecorded_view(const std::string& host, const cluster::Copy& copy, const Context& context) {
+v1::Vm unrecorded_view(const std::string& host, const cluster::Copy& copy, const Context& context,
+                       const Meanwhile& meanwhile) {
   v1::Vm view;
   view.set_name(copy.vm());
   *view.mutable_spec() = copy.spec();
   view.set_state(v1::Vm::UNRECORDED);
   view.set_host(host);
   view.set_epoch(copy.epoch());
-  view.set_etag(etag_of(host, copy, context));
+  view.set_etag(etag_of(host, copy, context, meanwhile));
   view.set_waiting_for(advice_on(host, copy, context));
   return view;
 }
 
 // They follow the recorded VMs, on the last page. If there are too many, the rest show once these are dealt with.
-void add_unrecorded(const Context& context, const v1::ListVmsRequest& request, v1::ListVmsResponse& response) {
+void add_unrecorded(const Context& context, const v1::ListVmsRequest& request, const Meanwhile& meanwhile,
+                    v1::ListVmsResponse& response) {
   const bool wanted = request.states().empty() || std::ranges::count(request.states(), v1::Vm::UNRECORDED) > 0;
   if (!wanted || !response.next_page_token().empty()) return;
   const int most = response.vms_size() + kMostInOneCall;
@@ -140,7 +142,7 @@ void add_unrecorded(const Context& context, const v1::ListVmsRequest& request, v
     for (const auto& [host, copy] : unrecorded_copies_of(name, context)) {
       if (response.vms_size() == most || bytes.full()) return;
       if (!request.host().empty() && request.host() != host) continue;
-      bytes.count(*response.add_vms() = unrecorded_view(host, *copy, context));
+      bytes.count(*response.add_vms() = unrecorded_view(host, *copy, context, meanwhile));
     }
   }
 }
@@ -198,8 +200,11 @@ void Api::create_vm(const Caller& caller, v1::CreateVmRequest request, Reply<v1:
   absl::Status status = validate_name("VM", request.name());
   status.Update(validate(request.spec()));
   if (!status.ok()) return reply(status);
+  // A group's hosts may have changed by the time of a repeat, so the one chosen is no part of what its key stands for.
+  v1::CreateVmRequest asked = request;
+  if (!asked.host_group().empty()) asked.clear_host();
   parts_.calls.change(
-      {caller, "CreateVm", request}, std::move(reply),
+      {caller, "CreateVm", asked}, std::move(reply),
       [this, request, arrived = parts_.context.now()] { return plan_create(parts_, request, arrived); },
       // It was created, even if it has been deleted since.
       [this](const auto& names, const cluster::Receipt& receipt) {
@@ -217,8 +222,9 @@ void Api::create_vms(const Caller& caller, v1::CreateVmsRequest request, Reply<v
 }
 
 void Api::get_vm(v1::GetRequest request, Reply<v1::Vm> reply) {
-  parts_.calls.read(std::move(reply),
-                    [this, request] { return vm_named(parts_, request.name(), waited_for(request)); });
+  parts_.calls.read(std::move(reply), [this, request] {
+    return vm_named(parts_, request.name(), look_back(waited_for(request), parts_.context));
+  });
 }
 
 void Api::list_vms(v1::ListVmsRequest request, Reply<v1::ListVmsResponse> reply) {
@@ -226,20 +232,23 @@ void Api::list_vms(v1::ListVmsRequest request, Reply<v1::ListVmsResponse> reply)
     const Fleet& fleet = parts_.context.fleet;
     v1::ListVmsResponse response;
     PageBytes bytes;
+    const Meanwhile meanwhile = look_back(waited_for(request), parts_.context);
     const auto add = [&](const std::string& name) {
       const Vm& vm = *fleet.vm(name);
       if (!request.states().empty() && std::ranges::count(request.states(), parts_.views.state_of(vm)) == 0)
         return false;
-      bytes.count(*response.add_vms() = parts_.views.of(vm));
+      v1::Vm& view = *response.add_vms() = parts_.views.of(vm);
+      if (request.waited_ms() > 0) view.set_etag(etag_of(vm, parts_.context, meanwhile));
+      bytes.count(view);
       return true;
     };
     if (request.states_size() == 1 && request.states(0) == v1::Vm::UNRECORDED) {
-      add_unrecorded(parts_.context, request, response);
+      add_unrecorded(parts_.context, request, meanwhile, response);
       return response;
     }
     if (request.host().empty()) {
       response.set_next_page_token(fill_page(fleet.vms(), request.page(), add, bytes));
-      add_unrecorded(parts_.context, request, response);
+      add_unrecorded(parts_.context, request, meanwhile, response);
       return response;
     }
     const Host* host = fleet.host(request.host());
@@ -249,7 +258,7 @@ void Api::list_vms(v1::ListVmsRequest request, Reply<v1::ListVmsResponse> reply)
       if (vm->owner == host) owned.insert(vm->name);
     }
     response.set_next_page_token(fill_page(owned, request.page(), add, bytes));
-    add_unrecorded(parts_.context, request, response);
+    add_unrecorded(parts_.context, request, meanwhile, response);
     return response;
   });
 }

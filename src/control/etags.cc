@@ -62,6 +62,18 @@ std::vector<const Receipt*> receipts_of_last(Duration time, const Context& conte
 
 }  // namespace
 
+Meanwhile look_back(Duration waited, const Context& context) {
+  if (cannot_look_back(waited, context)) return {.cannot_tell = true};
+  Meanwhile meanwhile;
+  for (const Receipt* receipt : receipts_of_last(waited, context)) {
+    const std::string& call = receipt->record.entry().call();
+    const bool renews = call == "CreateVm" || call == "AdoptVm" || call == "RecoverVms" || call == "EndUnrecordedVm";
+    if (renews) meanwhile.renewed.insert(receipt->record.names().begin(), receipt->record.names().end());
+    meanwhile.before = std::min(meanwhile.before, receipt->revision - 1);
+  }
+  return meanwhile;
+}
+
 std::string etag_of_cluster(const Context& context, Duration waited) {
   if (cannot_look_back(waited, context)) return "none";
   Revision seen = std::max(context.fleet.caught_up(), context.fleet.shown());
@@ -75,21 +87,21 @@ std::string etag_of(const Host& host, const Context& context) {
 }
 
 // The timeline, since a rollback begins a generation only once a host has proved it.
-std::string etag_of(const Vm& vm, const Context& context, Duration waited) {
-  if (cannot_look_back(waited, context)) return "none";
-  Revision seen = vm.revision;
-  for (const Receipt* receipt : receipts_of_last(waited, context)) {
-    const std::string& call = receipt->record.entry().call();
-    const bool renews = call == "CreateVm" || call == "AdoptVm" || call == "RecoverVms" || call == "EndUnrecordedVm";
-    if (renews && std::ranges::count(receipt->record.names(), vm.name) > 0) return "none";
-    seen = std::min(seen, receipt->revision - 1);
-  }
-  return fmt::format("{}{:x}-{}", identity_part(vm, context), context.store.position().timeline(), seen);
+std::string etag_of(const Vm& vm, const Context& context, const Meanwhile& meanwhile) {
+  if (meanwhile.cannot_tell || meanwhile.renewed.contains(vm.name)) return "none";
+  return fmt::format("{}{:x}-{}", identity_part(vm, context), context.store.position().timeline(),
+                     std::min(vm.revision, meanwhile.before));
 }
 
-std::string etag_of(const std::string& host, const cluster::Copy& copy, const Context& context) {
+std::string etag_of(const std::string& host, const cluster::Copy& copy, const Context& context,
+                    const Meanwhile& meanwhile) {
+  if (meanwhile.cannot_tell) return "none";
+  // The first part says how these records are now, which is not how the caller could have seen them.
+  const Vm* vm = context.fleet.vm(copy.vm());
+  if (vm && (vm->revision > meanwhile.before || (vm->owner->name != host && vm->owner->revision > meanwhile.before)))
+    return "none";
   return fmt::format("{}-{}", state_part(host, copy, context),
-                     std::max(context.fleet.caught_up(), context.fleet.shown()));
+                     std::min(std::max(context.fleet.caught_up(), context.fleet.shown()), meanwhile.before));
 }
 
 bool is_of_same_vm(const std::string& etag, const Vm& vm, const Context& context) {

@@ -3,19 +3,32 @@
 
 #include <absl/status/statusor.h>
 
+#include <limits>
+
 #include "control/context.h"
 
 namespace baton::control {
 
+// What operators have done while a caller waited.
+struct Meanwhile {
+  bool cannot_tell = false;
+  // The last revision before all of their calls.
+  Revision before = std::numeric_limits<Revision>::max();
+  // The VMs that they have created or recovered, or of which they have adopted or ended a copy.
+  Names renewed;
+};
+Meanwhile look_back(Duration waited, const Context& context);
+
 // See Cluster.etag, Host.etag and Vm.etag in api.proto, and GetRequest.waited_ms for `waited`.
 std::string etag_of_cluster(const Context& context, Duration waited = {});
 std::string etag_of(const Host& host, const Context& context);
-std::string etag_of(const Vm& vm, const Context& context, Duration waited = {});
-std::string etag_of(const std::string& host, const cluster::Copy& copy, const Context& context);
+std::string etag_of(const Vm& vm, const Context& context, const Meanwhile& meanwhile = {});
+std::string etag_of(const std::string& host, const cluster::Copy& copy, const Context& context,
+                    const Meanwhile& meanwhile);
 
 // The receipts of so long are few enough to go through. A caller that has waited longer gets an etag that never fits.
 inline constexpr Duration kLongestLookBack = 1h;
-inline Duration waited_for(const v1::GetRequest& request) {
+inline Duration waited_for(const auto& request) {
   return from_ms(std::min<uint64_t>(request.waited_ms(), to_ms(kLongestLookBack)));
 }
 

@@ -47,6 +47,7 @@ std::string why_not_safe_to_reboot(const Host& host, const Context& context, con
     case RebootHazard::kNone:
       break;
     case RebootHazard::kFenced:
+      if (!host.accounted_for) return "it was fenced before the store was restored, and may have been started since";
       return "it is fenced, so no agent can say what it holds";
     case RebootHazard::kUnreachable:
       return "it is unreachable, so its agent cannot say what it holds";

@@ -26,6 +26,7 @@ v1::Host Views::of(const Host& host) const {
   *view.mutable_link() = bandwidth_of(fleet_.link_capacity(host), fleet_.host_cap(host));
   view.set_state(host.record.fenced() ? v1::Host::FENCED : host.up() ? v1::Host::UP : v1::Host::UNREACHABLE);
   if (host.retired()) view.set_state(v1::Host::REMOVED);
+  view.set_fence_is_from_backup(view.state() == v1::Host::FENCED && !host.accounted_for);
   view.set_run(host.record.run());
   view.set_etag(etag_of(host, context_));
   view.set_cordoned(host.cordoned());

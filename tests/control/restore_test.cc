@@ -839,6 +839,30 @@ TEST_F(RestoreTest, AnOperatorsWordTakesEffectOnceForEachKeyWhateverEtagItIsRepe
   }
 }
 
+TEST_F(RestoreTest, AnAdoptionYieldsToADeletionMadeWhileItWaitedForItsListButNotToAnEarlierOne) {
+  host("a").go_silent();
+  restore();
+  list_copy("b");
+  ASSERT_TRUE(call(&Api::delete_vm, named("vm")).ok());
+  wait(2s);
+  const auto adopt_after = [&](const std::string& waited) {
+    const std::string etag = call(&Api::list_vms, "states: UNRECORDED waited_ms: " + waited)->vms().at(0).etag();
+    return call(&Api::adopt_vm, "name: 'vm' host: 'b' etag: '" + etag + "'");
+  };
+  EXPECT_THAT(adopt_after("5000"), Fails(absl::StatusCode::kFailedPrecondition));
+  EXPECT_TRUE(adopt_after("1000").ok());
+}
+
+TEST_F(RestoreTest, AListThatWaitedThroughARestoreRecoversNothing) {
+  restore();
+  const auto recover_after = [&](const std::string& waited) {
+    const std::string etag = call(&Api::list_vms, "states: MISSING waited_ms: " + waited)->vms().at(0).etag();
+    return call(&Api::recover_vms, "names: 'vm' etags: '" + etag + "'");
+  };
+  EXPECT_THAT(recover_after("600000"), Fails(absl::StatusCode::kFailedPrecondition));
+  EXPECT_TRUE(recover_after("1000").ok());
+}
+
 TEST_F(RestoreTest, AnOrderToEndACopyOutlastsAListThatLeavesItOut) {
   list_copy("b");
   ASSERT_TRUE(call(&Api::end_unrecorded_vm, copy_on("b")).ok());
