@@ -67,6 +67,8 @@ void Context::commit(store::Transaction transaction, std::function<void(const st
     if (last_answer_at_ < now() - kHealthyWithin) open_from_ = now() + kTimeToReopen;
     time_open_ += std::max(now() - std::max(last_answer_at_, open_from_), Duration::zero());
     last_answer_at_ = now();
+    // No host is let in until the store has been read, which takes seconds in a large fleet.
+    if (!fleet.ready()) note_gap();
     if (sent >= newest_answer_.sent) newest_answer_ = {sent, outcome.revision};
     // A store that is full answers everything else.
     if (puts && !outcome.full && !healthy()) healthy_since_ = now();
