@@ -126,11 +126,6 @@ void Session::call(Time now) {
 
 void Session::send_hello(Time now) {
   state_ = State::kCalling;
-  // A host that has never been welcomed does not know how big a crowd it is calling with.
-  // One that was sent back tries each controller once first, since names are given out if it is long in coming.
-  const size_t quick_tries = options_.first_controller.empty() ? 0 : in_turn_.size();
-  const size_t doublings = std::min<size_t>(timeouts_ - std::min<size_t>(timeouts_, quick_tries), 3);
-  silences_left_ = run_.value == 0 ? 1 << doublings : 1;
   // Giving up on a controller that is working through a crowd would only add to the crowd.
   due_ = now + silence_ + spread_;
 
@@ -141,6 +136,13 @@ void Session::send_hello(Time now) {
   hello.set_instance(options_.instance);
   if (run_.value == 0) restart_check_.add_evidence(hello);
   if (complete_hello_) complete_hello_(hello);
+
+  // A host that has never been welcomed does not know how big a crowd it is calling with.
+  // One that was sent back tries each controller once first, since names are given out if it is long in coming.
+  const size_t quick_tries = options_.first_controller.empty() ? 0 : in_turn_.size();
+  const size_t doublings = std::min<size_t>(timeouts_ - std::min<size_t>(timeouts_, quick_tries), 3);
+  // One that holds VMs never waits longer, since it cannot tell whether the store is about to be restored.
+  silences_left_ = run_.value == 0 && hello.processes() == 0 ? 1 << doublings : 1;
   controllers_.send(std::move(message));
 }
 

@@ -105,6 +105,19 @@ TEST(Session, AfterStartingAgainCallsLastTheControllerThatItFoundSilent) {
   }
 }
 
+TEST(Session, WaitsLongerForEachSilentControllerOnlyIfItHoldsNoVms) {
+  const auto calls_in_a_minute = [](uint32_t processes) {
+    const Options options{.controllers = {"a", "b", "c"}, .instance = 1};
+    Calls calls;
+    simulator::Machine machine;
+    Session session{options, calls, calls, machine, [=](cluster::Hello& hello) { hello.set_processes(processes); }};
+    for (Time now{1h}; now < Time{1h + 1min};) now = session.advance(now);
+    return calls.made.size();
+  };
+  EXPECT_LE(calls_in_a_minute(0), 6);
+  EXPECT_GE(calls_in_a_minute(1), 24);
+}
+
 TEST(Session, HoldsItsLockIfItIsWelcomedAfterAChallengeThatItCouldNotMeet) {
   const Options options{.controllers = {"a"}, .instance = 1};
   Calls calls;
