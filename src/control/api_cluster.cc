@@ -43,6 +43,13 @@ absl::Status check_adoptable(const Context& context, const Reports& reports, con
   if (vm->record.id() != copy.vm_id()) {
     return refused("there is another VM named {}; to keep this copy instead, delete that VM first", vm->name);
   }
+  // A rollback could bring the first choice back, and a host that never heard of the second would resume its copy too.
+  const cluster::Copy* chosen = chosen_copy(vm->record, context);
+  if (chosen && copy.given_up() && vm->owner->name != host && !vm->owner->up() &&
+      still_counts(vm->owner->name, *chosen, context)) {
+    return refused("the copy on host {} has been adopted; bring that host back, or if it is powered off, fence it",
+                   vm->owner->name);
+  }
   if (!context.is_current(vm->record)) return absl::OkStatus();
   // The list is then out of date, and a journal that began from it again would lack the writes confirmed since.
   if (vm->owner->name == host && migration::describes(vm->record, host, copy) && copy.epoch() <= vm->record.epoch()) {
@@ -93,7 +100,8 @@ bool is_adopted(const cluster::Copy& copy, const std::string& host, const cluste
                 const Context& context) {
   if (record.owner() != host || record.id() != copy.vm_id() || record.deleting()) return false;
   if (context.is_current(record)) return migration::describes(record, host, copy) && copy.epoch() == record.epoch();
-  return record.chosen_host() == host && migration::may_adopt(record, context.store.position(), host, copy);
+  return record.chosen_host() == host &&
+         (chosen_copy(record, context) || migration::may_adopt(record, context.store.position(), host, copy));
 }
 
 // The host's controller passes the order on with each heartbeat, until the copy has left the list.

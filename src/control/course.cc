@@ -96,9 +96,21 @@ class Steering {
     finish(v1::Migration::OUTCOME_LOST);
   }
 
+  // The start of any controller begins a timeline, in which an operator's choice of a copy would otherwise be
+  // forgotten.
+  void renew_choice() {
+    if (!chosen_copy(vm_, context_)) return;
+    revisit_in(kLookForHostsEvery);
+    const uint64_t timeline = context_.store.position().timeline();
+    if (vm_.timeline() == timeline || !may_renew_choice(vm_, context_)) return;
+    vm_.set_timeline(timeline);
+    vm_.clear_missing_in();
+  }
+
   // A record from before a restore ends no copy, so it is deleted only once the VM is found or is missing.
   void await_vm_after_restore() {
     migration::discard_attempts(vm_);
+    renew_choice();
     const uint64_t generation = context_.store.position().generation();
     if (is_fenced(vm_.owner())) vm_.set_missing_in(generation);
     course_.erase_vm = vm_.deleting() && (vm_.owner().empty() || vm_.missing_in() == generation);

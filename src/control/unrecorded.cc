@@ -117,17 +117,33 @@ bool still_counts(const std::string& host, const cluster::Copy& copy, const Cont
 std::string sign_of_running_elsewhere(const cluster::VmRecord& record, const Context& context) {
   for (const auto& [host, copy] : unrecorded_copies_of(record.name(), context)) {
     const bool may_be_it = copy->silent() || (copy->vm_id() == record.id() && !copy->given_up());
-    if (!may_be_it || host == record.owner() || !still_counts(host, *copy, context)) continue;
+    if (!may_be_it || !still_counts(host, *copy, context)) continue;
     return fmt::format("host {0} lists a copy of it; `baton vm end {1} --on {0}` ends that", host, record.name());
   }
-  for (const std::string& host : context.fleet.unaccounted_hosts()) {
-    if (host == record.owner()) continue;
+  // The owner too, whose list is stored only after its VMs have been marked as missing.
+  if (const auto& hosts = context.fleet.unaccounted_hosts(); !hosts.empty()) {
     return fmt::format(
         "host {} has yet to say which VMs it runs; bring it back, or if it is powered off, fence it, even if the "
         "backup has it as fenced",
-        host);
+        *hosts.begin());
   }
-  return sign_of_unlisted_copies(record.owner(), context);
+  return sign_of_unlisted_copies("", context);
+}
+
+const cluster::Copy* chosen_copy(const cluster::VmRecord& record, const Context& context) {
+  const Host* host = context.fleet.host(record.chosen_host());
+  const cluster::Copy* copy = host ? find_listed(*host, record.name(), context) : nullptr;
+  if (!copy || copy->end() || (!copy->silent() && copy->vm_id() != record.id())) return nullptr;
+  // The store lists only the timelines of its present generation.
+  const auto& timelines = context.store.record().timelines();
+  return std::ranges::count(timelines, record.timeline(), &cluster::ClusterRecord::Timeline::id) > 0 ? copy : nullptr;
+}
+
+// Had the store lost the carrying out of this choice, and the VM's start or arrival on another host, a voter would have
+// shown that. No voter need have seen another copy being chosen in its place, so there must be no other.
+bool may_renew_choice(const cluster::VmRecord& record, const Context& context) {
+  return !context.awaits_majority() && unrecorded_copies_of(record.name(), context).size() == 1 &&
+         context.fleet.unaccounted_hosts().empty() && sign_of_unlisted_copies(record.chosen_host(), context).empty();
 }
 
 bool may_have_rival_copy(const std::string& vm, const Context& context) {

@@ -15,9 +15,13 @@ std::map<std::string, const cluster::Copy*> unrecorded_copies_of(const std::stri
 // Whether a listed copy must be reckoned with. If its host is away, it need not be once that is revoked, so that a liar
 // holds nothing up; nor if it is paused and an operator has ended it.
 bool still_counts(const std::string& host, const cluster::Copy& copy, const Context& context);
-// For a record from before a restore: what shows that its VM may be running on another host than its owner. Empty if
-// nothing does.
+// For a record from before a restore: what shows that its VM may be running in a copy that the record does not
+// follow, even on its owner. Empty if nothing does.
 std::string sign_of_running_elsewhere(const cluster::VmRecord& record, const Context& context);
+// The listed copy that an operator has chosen in this generation, and that the record has yet to follow. Null if none.
+const cluster::Copy* chosen_copy(const cluster::VmRecord& record, const Context& context);
+// For a record that has one. A choice holds only in its timeline: whether it may be carried over into the present one.
+bool may_renew_choice(const cluster::VmRecord& record, const Context& context);
 // Whether some host lists a copy of the VM, or has yet to report.
 bool may_have_rival_copy(const std::string& vm, const Context& context);
 // A record that followed its owner's copy rests on that host's word alone. No other host may be given what it supplies

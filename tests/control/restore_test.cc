@@ -950,12 +950,49 @@ TEST_F(RestoreTest, ACopyIsNotAdoptedAgainFromTheListThatItWasAdoptedFrom) {
   EXPECT_THAT(call(&Api::adopt_vm, "name: 'vm' host: 'b'"), Fails(absl::StatusCode::kFailedPrecondition));
 }
 
-TEST_F(RestoreTest, AnOperatorsChoiceOfAGivenUpCopyLapsesWithItsTimeline) {
+TEST_F(RestoreTest, AnOperatorsChoiceOfAGivenUpCopyLapsesWithItsGeneration) {
   restore();
   list_copy("b", "given_up: true");
-  ASSERT_TRUE(call(&Api::adopt_vm, "name: 'vm' host: 'b'").ok());
-  restart_controller();
+  ASSERT_TRUE(adopt("b").ok());
+  ASSERT_FALSE(record("vm").has_adopted());
+  restore();
+  list_copy("b", "given_up: true");
   EXPECT_EQ(vm().state(), v1::Vm::MISSING);
+}
+
+TEST_F(RestoreTest, AnOperatorsChoiceOfAGivenUpCopyHoldsInANewTimelineOnlyOnceAMajorityHasConfirmedThat) {
+  restore();
+  list_copy("b", "given_up: true");
+  ASSERT_TRUE(adopt("b").ok());
+  host("a").go_silent();
+  host("c").go_silent();
+  restart_controller();
+  list_copy("b", "given_up: true");
+  EXPECT_EQ(vm().state(), v1::Vm::MISSING);
+  EXPECT_THAT(call(&Api::end_unrecorded_vm, copy_on("b")).status().message(), HasSubstr("has been adopted"));
+
+  host("c").speak_again();
+  wait(8s);
+  list_copy("b", "given_up: true");
+  EXPECT_EQ(record("vm").adopted().host(), "b");
+}
+
+TEST_F(RestoreTest, AnOperatorsChoiceOfOneOfTwoGivenUpCopiesLapsesWithItsTimeline) {
+  restore();
+  for (const char* name : {"b", "c"}) list_copy(name, "given_up: true");
+  ASSERT_TRUE(adopt("b").ok());
+  restart_controller();
+  list_copy("b", "given_up: true");
+  EXPECT_EQ(vm().state(), v1::Vm::MISSING);
+}
+
+TEST_F(RestoreTest, AnotherGivenUpCopyIsNotChosenWhileTheHostOfTheFirstIsAway) {
+  restore();
+  for (const char* name : {"b", "c"}) list_copy(name, "given_up: true");
+  ASSERT_TRUE(adopt("b").ok());
+  host("b").go_silent();
+  wait(10s);
+  EXPECT_THAT(adopt("c").message(), HasSubstr("the copy on host b has been adopted"));
 }
 
 TEST_F(RestoreTest, AVmThatIsNotFoundCanBeDeletedAndItsMigrationEnds) {

@@ -18,8 +18,8 @@
    claim is a `fake`, of which nothing is promised, except that it never passes for the real one.
 
    Not modelled: an agent that dies without its host, and the late frames and writes of one attempt (handover.pml has
-   those); false fences, and so the test of a copy's epoch at adoption; checkpoints; deletion; names; and the bounds
-   on the lists of timelines and generations.
+   those); false fences, and so the test of a copy's epoch at adoption; checkpoints; deletion; names; the renewal
+   of an operator's choice in a later timeline; and the bounds on the lists of timelines and generations.
 
    WITNESS, a sum of rare steps, fails on purpose once one run has taken them all. The other switches are mistakes
    that test_models.py expects to be caught. */
