@@ -48,11 +48,16 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
   that program. While a write that an earlier agent left behind still hangs, the host does not vote.
 - After a restore, a host that the store does not know is questioned before it attaches. A host with more unrecorded VMs than its list
   holds keeps recoveries and new names waiting, until those that are listed have been dealt with.
-- In a store that was ever restored, new names and recoveries wait for up to 8 s after a controller starts, and longer if it is without the store.
+- In a store that was ever restored, new names and recoveries wait for up to 8 s after a controller has read the store, which takes about 10 s in the largest
+  fleet, and longer if it is without the store.
   A host that joins is served where it calls and then sent home, which can cost a second handshake.
 - A command that was given before a restore is refused after it. So is one given before a controller has run on the restored store, unless the restore was made on that controller's machine.
 - A deletion keeps its VM's name until the destination of a failed attempt is clean or fenced.
 - A drain gives up on room that is on a host which has been away for 30 minutes.
+- To change one's mind between two paused copies, the first one's host must be back, fenced or revoked. Beside another copy, an adoption that a
+  controller's start has interrupted must still be repeated.
+- After a restore, a host that the backup has as fenced must report, or be fenced again, before its VM's deletion ends or its old drain exits with 0.
+- A member's restart for a revocation becomes a rejoin if it might replay a refused put. The store then waits for any other member that is down.
 - A destination that really is gone is noticed after 3 s, not 1 s.
 
 **The API and the command line**
@@ -65,6 +70,8 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 - A local cluster's directory works only where it was created, unless every path in `cluster.json` is changed.
 - An empty name, key or directory is refused. `baton drain` exits with 1 if one of its hosts was removed with no fence.
 - An operator's adoption of a copy ends the VM's etags. A drain's start is refused if a drain of one of its hosts was halted since the look.
+- `vm end`, `vm adopt` and `vm recover --all` look back to their start, as `vm delete` does, and so can be refused on a slow link.
+- A `vm create --on PREFIX` that is repeated across the upgrade to this version is refused as another request.
 - A store of one member stays down if its database is damaged.
 - To remove most of the voters together, or the last of them, takes a fence.
 - `--max-guest-loss` and `vm create --name-is-new` are new. Each lifts one of the refusals above.
@@ -92,6 +99,8 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 - A pause with little time to spare idles its hosts' links. A drain of 40 VMs with slow devices took 2.5 s, against 0.5 s.
   It also waits for the other sources' bytes to arrive before it begins. On a path that has lost a pause, every pause does both.
 - A turn to pause that was waited for longer than a tick begins one wake-up of the arriving process later.
+- A listing that loses its connection during a page of over 1 s starts again with pages of half the size.
+- Restarted agents that hold VMs call again about every 2 s, so a whole fleet that restarts at once costs more handshakes. That was not measured.
 - A full etcd can grow up to 12 MB past its quota.
 
 **Measured**

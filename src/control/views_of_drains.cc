@@ -162,6 +162,7 @@ void Views::count_host(const Host& host, const Drain& drain, Census& census) con
     if (vm && drain.hosts.contains(vm->record.owner())) continue;
     // One that landed on another of them is counted by its next move.
     if (completed && drain.hosts.contains(migration.destination())) continue;
+    if (std::ranges::count(drain.record.undrained_arrivals(), name) > 0) continue;
     view.set_vms_total(view.vms_total() + 1);
     completed ? view.set_vms_moved(view.vms_moved() + 1) : view.set_vms_moving(view.vms_moving() + 1);
     if (!completed) census.percent_moving += reports_.of_migration(name).percent_done;
@@ -291,6 +292,16 @@ cluster::DrainRecord Views::without_hosts(const Drain& drain, const Names& undra
   record.set_undrained_vms_total(record.undrained_vms_total() + census.view.vms_total());
   record.set_undrained_vms_moved(record.undrained_vms_moved() + census.view.vms_moved());
   for (const std::string& name : running_from(undrained, drain, fleet_)) record.add_undrained_migrations(name);
+  for (const std::string& host : record.hosts()) {
+    for (const auto& name : fleet_.migrations_of_host(host)) {
+      const Migration& migration = *fleet_.migration(name);
+      const v1::Migration& stored = migration.stored();
+      if (stored.state() != v1::Migration::COMPLETED || stored.source() != host) continue;
+      const bool was_drained = undrained.contains(stored.destination()) && drain.hosts.contains(stored.destination());
+      if (was_drained && migration.record.finished().order() >= drain.record.created().order())
+        record.add_undrained_arrivals(name);
+    }
+  }
   return record;
 }
 
