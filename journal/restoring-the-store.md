@@ -72,7 +72,7 @@ committed after it. The rule as we had first put it failed.
 - **We stamped copies with the generation.** An operator can adopt a copy within one generation, and the record then still
   described the copies that it had displaced. Hence the lineage, which is drawn afresh each time.
 - **An operator's choice of a given-up copy can be in a backup**, and come back after that copy has given the VM up again. Voiding
-  the choice in a new generation was not enough; it lapses with its timeline.
+  the choice in a new generation was not enough; it lapses with its timeline, unless [it is renewed](bugs/restarted-controller-drops-an-adoption.md).
 - **A late refusal can close a new attempt of the same number.** The model has each write name its lineage. The code gets the same from
   the controllers' restart, since every write is conditional on its timeline; within one generation, attempts' numbers never fall.
 - With a strict majority attending, it is enough that half of the hosts are witnesses.

@@ -101,6 +101,7 @@ Each file in [bugs/](bugs/) has its own cost. These are the ones that an operato
 - A turn to pause that was waited for longer than a tick begins one wake-up of the arriving process later.
 - A listing that loses its connection during a page of over 1 s starts again with pages of half the size.
 - Restarted agents that hold VMs call again about every 2 s, so a whole fleet that restarts at once costs more handshakes. That was not measured.
+  They cannot attach while every call takes longer than that.
 - A full etcd can grow up to 12 MB past its quota.
 
 **Measured**

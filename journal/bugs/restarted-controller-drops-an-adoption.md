@@ -15,4 +15,5 @@ lists a copy, and a paused copy cannot be chosen instead while the first one's h
 timeline: it lapses with its generation, or beside another copy, and waits for a majority. The renewal is not in `generations.pml`.
 
 **Cost.** To change one's mind between two paused copies, the first one's host must be back, fenced or revoked. Beside another copy, an
-adoption that a controller's start has interrupted must still be repeated.
+adoption that a controller's start has interrupted must still be repeated. And a rollback
+[can bring back a false choice that had been corrected](renewal-revives-a-corrected-choice.md).

@@ -12,3 +12,4 @@ restore one controller stayed silent. The agent waited 16 s for it, and its VM's
 
 **Cost.** If the agents of a large fleet all restart at once while their VMs run, each calls again every 2 s or so, which costs the
 controllers more handshakes. They serve the newest caller first when the line is long, so hosts still get in. This was not measured.
+And such an agent [never attaches if every call takes over 2 s](restarted-agent-never-attaches-over-a-slow-path.md).

@@ -6,7 +6,8 @@
 store again, and clients are let in only once a second has copied it. With a tiny store that took 0.6 s and 0.25 s, and the VM answered
 after 1.0 s; with five members, after 1.5 s. With 200 MiB in the store it answered after 3.8 s. Why the seed's store was slow is not known.
 
-**Not fixed.** The timeline was searched for a wait that could go, and has none of note. No change was tried. The members could instead
+**Not fixed.** Seed 960004 failed likewise, with 3.4 s. There 0.7 s went to an agent that waited to ask again for a start, which had been held
+until a majority was heard (`kRequestAgain`). Asking sooner would save most of that, but not the store's time. No change was tried. The members could instead
 restart from their own disks, but the founding is what keeps an old disk from voting. The VM could start without the store, but its
 host may have been fenced meanwhile. Either would trade a right answer for time.
 

@@ -25,7 +25,8 @@ absl::StatusOr<v1::Drain> drain_named(const Parts& parts, const std::string& nam
     for (const std::string& each : cordon->hosts) {
       const Host& host = fleet.hosts().at(each);
       view.set_hosts_removed(view.hosts_removed() + host.retired());
-      view.set_hosts_removed_unfenced(view.hosts_removed_unfenced() + (host.retired() && !host.record.fenced()));
+      const bool is_fenced = host.record.fenced() && host.accounted_for;
+      view.set_hosts_removed_unfenced(view.hosts_removed_unfenced() + (host.retired() && !is_fenced));
     }
   }
   return view;

@@ -159,9 +159,10 @@ std::optional<Bottleneck> DrainForecast::operators_limit(const Slowest& slowest)
   }
 
   // The lowest cap of a host's drains holds.
+  const bool waits_for_loads = of_host.mostly_idle() && 2 * of_host.work.loading > of_host.work.moving;
   for (const Cordon* cordon : host->cordons) {
     const Drain* other = context_.fleet.drain(cordon->name);
-    if (!other || other == &drain_ || is_over(other->stored())) continue;
+    if (waits_for_loads || !other || other == &drain_ || is_over(other->stored())) continue;
     Rate sent;
     for (const std::string& name : other->hosts)
       sent.bytes_per_s += reports_.present_rates().of(name, context_.now(), began_).mean.bytes_per_s;

@@ -94,6 +94,14 @@ std::vector<std::string> running_from(const Names& hosts, const Drain& drain, co
   return names;
 }
 
+bool has_landed_on(const Names& hosts, const Migration& migration, const Fleet& fleet) {
+  const v1::Migration& stored = migration.stored();
+  if (!hosts.contains(stored.destination())) return false;
+  if (is_finished(stored)) return stored.state() == v1::Migration::COMPLETED;
+  const Vm* vm = fleet.vm(stored.vm());
+  return vm && vm->owner->name == stored.destination();
+}
+
 // The slowest host sets the time.
 void allow_for(v1::Drain& view, Bytes left, Rate rate) {
   if (!rate.known() || left.none()) return;
@@ -208,12 +216,18 @@ std::string Views::wait_of(const Drain& drain, const Census& census) const {
 const v1::Drain& Views::recount(const Drain& drain) const {
   Census census{.view = drain.stored(), .forecast = {context_, reports_, drain}};
   census.view.set_vms_total(drain.record.undrained_vms_total());
-  const auto has_completed = [&](const std::string& name) {
+  census.view.set_vms_moved(drain.record.undrained_vms_moved());
+  for (const std::string& name : drain.record.undrained_migrations()) {
     const Migration* migration = fleet_.migration(name);
-    return migration && migration->stored().state() == v1::Migration::COMPLETED;
-  };
-  census.view.set_vms_moved(drain.record.undrained_vms_moved() +
-                            std::ranges::count_if(drain.record.undrained_migrations(), has_completed));
+    if (!migration) continue;
+    // Its VM is then counted on the host that it came to.
+    if (has_landed_on(drain.hosts, *migration, fleet_) ||
+        std::ranges::count(drain.record.undrained_arrivals(), name) > 0) {
+      census.view.set_vms_total(std::max(census.view.vms_total(), 1U) - 1);
+    } else if (migration->stored().state() == v1::Migration::COMPLETED) {
+      census.view.set_vms_moved(census.view.vms_moved() + 1);
+    }
+  }
   for (const auto& host : drain.hosts) count_host(fleet_.hosts().at(host), drain, census);
   if (!shown_.contains(drain.name)) {
     std::erase_if(shown_, [this](const auto& each) { return !fleet_.drain(each.first); });
@@ -292,14 +306,18 @@ cluster::DrainRecord Views::without_hosts(const Drain& drain, const Names& undra
   record.set_undrained_vms_total(record.undrained_vms_total() + census.view.vms_total());
   record.set_undrained_vms_moved(record.undrained_vms_moved() + census.view.vms_moved());
   for (const std::string& name : running_from(undrained, drain, fleet_)) record.add_undrained_migrations(name);
+  Names leaving;
+  std::ranges::set_intersection(drain.hosts, undrained, std::inserter(leaving, leaving.end()));
+  const auto note_if_arrived = [&](const std::string& name) {
+    const Migration* migration = fleet_.migration(name);
+    if (!migration || !has_landed_on(leaving, *migration, fleet_)) return;
+    if (!is_finished(migration->stored()) || migration->record.finished().order() >= drain.record.created().order())
+      record.add_undrained_arrivals(name);
+  };
+  std::ranges::for_each(drain.record.undrained_migrations(), note_if_arrived);
   for (const std::string& host : record.hosts()) {
     for (const auto& name : fleet_.migrations_of_host(host)) {
-      const Migration& migration = *fleet_.migration(name);
-      const v1::Migration& stored = migration.stored();
-      if (stored.state() != v1::Migration::COMPLETED || stored.source() != host) continue;
-      const bool was_drained = undrained.contains(stored.destination()) && drain.hosts.contains(stored.destination());
-      if (was_drained && migration.record.finished().order() >= drain.record.created().order())
-        record.add_undrained_arrivals(name);
+      if (fleet_.migration(name)->stored().source() == host) note_if_arrived(name);
     }
   }
   return record;

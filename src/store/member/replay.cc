@@ -345,7 +345,14 @@ uint64_t end_of_forgotten_alarm(const std::filesystem::path& database, const std
 
 bool may_replay_refused_puts(const std::filesystem::path& database, const std::deque<raftpb::Entry>& log) try {
   const uint64_t cleared_at = Outline{log}.alarm_cleared_at;
-  return cleared_at != 0 && cleared_at > store::read_database(database, [](auto&&...) {}).applied_index;
+  if (cleared_at == 0) return false;
+  const uint64_t applied = store::read_database(database, [](auto&&...) {}).applied_index;
+  // A store that stays full has its alarm cleared again and again, mostly with nothing refused in between.
+  return std::ranges::any_of(log, [&](const raftpb::Entry& entry) {
+    if (entry.index() <= applied || entry.index() >= cleared_at) return false;
+    const Request request = request_in(entry);
+    return counts_against_quota(request.txn()) || request.has_lease_grant();
+  });
 } catch (const std::runtime_error&) {
   return false;
 }

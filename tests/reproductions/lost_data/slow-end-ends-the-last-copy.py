@@ -11,6 +11,8 @@ from rig.cluster import finish, wait
 from rig.lost_records import CONTROL, Fleet, Wire
 from rig.site_events import SMALL
 
+TIMED = True
+
 
 def main():
     with Fleet("--hosts", 3, "--controller-count", 2) as c:

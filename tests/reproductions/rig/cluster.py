@@ -87,10 +87,19 @@ class Cluster:
             command += [flag, value]
         json.dump(state, open(self.dir + "/cluster.json", "w"))
 
+    def owns(self, pid):
+        """The id of a process that has ended soon passes to another, which may be another test's."""
+        with contextlib.suppress(OSError):
+            if self.top.encode() in open(f"/proc/{pid}/cmdline", "rb").read():
+                return True
+            return os.readlink(f"/proc/{pid}/cwd").startswith(self.top)
+        return False
+
     def stop(self, name):
         pid = self.program(name)["pid"]
-        os.kill(pid, signal.SIGTERM)
-        wait(lambda: not alive(pid), 10)
+        if self.owns(pid):
+            os.kill(pid, signal.SIGTERM)
+            wait(lambda: has_ended(pid), 10)
 
     def small_disk(self, path, size):
         subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "adv", path], check=True)
@@ -146,6 +155,14 @@ def alive(pid):
         return open(f"/proc/{pid}/stat").read().rsplit(")", 1)[1].split()[0] != "Z"
     except OSError:
         return False
+
+
+def has_ended(pid):
+    """Its main thread can be a zombie while the others still hold its ports."""
+    try:
+        return not alive(pid) and len(os.listdir(f"/proc/{pid}/task")) <= 1
+    except OSError:
+        return True
 
 
 def wait(condition, seconds):

@@ -12,7 +12,7 @@ import sys
 import threading
 import time
 
-from rig.cluster import alive, wait
+from rig.cluster import wait
 from rig.site_events import Site
 
 LOCKER = """
@@ -79,10 +79,6 @@ class Wire:
 
 
 class Fleet(Site):
-    def stop(self, name):
-        if alive(self.program(name)["pid"]):
-            super().stop(name)
-
     def restore(self, backup, *flags):
         """Loses the store, restores it as the runbook says, and waits until a controller uses it."""
         before = self.ask(*flags, "cluster", "show").get("restore")

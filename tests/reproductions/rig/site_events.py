@@ -67,6 +67,7 @@ class Site(Cluster):
         for vm in os.listdir(f"{self.dir}/{host}/run"):
             with contextlib.suppress(OSError, ValueError):
                 pids.append(self.vm_pid(host, vm))
+        pids = list(filter(self.owns, pids))
         for pid in pids:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGKILL)

@@ -23,7 +23,7 @@ class Stores(Site):
             return int(open(f"/proc/{pid}/task/{pid}/children").read().split()[0])
 
     def cut_power(self, *names):
-        pids = [pid for name in names for pid in (self.program(name)["pid"], self.etcd_pid(name)) if pid]
+        pids = [pid for name in names for pid in (self.program(name)["pid"], self.etcd_pid(name)) if self.owns(pid)]
         for pid in pids:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGKILL)

@@ -8,6 +8,8 @@ import time
 from rig.cluster import finish, wait
 from rig.lost_records import CONTROL, Fleet, Wire
 
+TIMED = True
+
 
 def main():
     with Fleet("--hosts", 4, "--controller-count", 2) as c:
