@@ -330,3 +330,5 @@ Then ten million migrations with faults, and 100,000 seeds that lose records, on
 | 913001103 | An easy VM was last in line on a host that had a third of [its rack's cap](bugs/racks-cap-holds-up-an-easy-vm.md), which is open |
 | 915001375 | [Nine loads in a row](bugs/loads-in-a-row-outlast-the-simulators-bound.md), which no service could overlap. The VM moved just as the bound ran out |
 | 915012647 | [After a lost pause, no other was thought to fit](bugs/lost-pause-strands-a-busy-guest.md), which is open |
+
+Last, 900,000 migrations with faults and 25,000 seeds that lose records, from 970000001, on fe2d20b. None failed. The ten million were not run again on that code.
