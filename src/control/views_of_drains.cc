@@ -132,7 +132,9 @@ void Views::count_host(const Host& host, const Drain& drain, Census& census) con
   for (const Vm* vm : host.vms) {
     // One that is on its way here will have to leave again.
     const bool arriving = vm->record.attempt().destination() == host.name && !drain.hosts.contains(vm->owner->name);
-    if (arriving) view.set_vms_total(view.vms_total() + 1);
+    // If it comes from a host that was undrained meanwhile, it is in that host's count until it lands.
+    if (arriving && std::ranges::count(drain.record.undrained_migrations(), vm->record.migration()) == 0)
+      view.set_vms_total(view.vms_total() + 1);
     if (vm->owner != &host) continue;
     if (!host.up()) census.unreachable = &host;
     if (!context_.is_current(vm->record)) census.not_found = vm;
