@@ -60,11 +60,11 @@ function(baton_add_subdirectories parent)
   endforeach()
 endfunction()
 
-# baton_library(name SOURCES ... USES ...): headers are included by their path under src/.
+# baton_library(name SOURCES ... USES ...): headers are included by their path under src/, or else under the root.
 function(baton_library name)
   cmake_parse_arguments(ARG "" "" "SOURCES;USES" ${ARGN})
   add_library(${name} STATIC ${ARG_SOURCES})
-  target_include_directories(${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_include_directories(${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
   target_link_libraries(${name} PUBLIC ${ARG_USES})
 endfunction()
 

@@ -41,7 +41,7 @@
 | A host that met a garbled chunk could report only "the peer closed the connection": the peer's answer to its closing overtook the reason | `Link.GoesDownOnAChunkThatDoesNotFitTheVm`, under ASan on a loaded machine | Report the reason, then close |
 | The controller built with UBSan died at its first call: GCC 12 left `this` unset in a `.*` call inside a lambda. Its "may be used uninitialized" warning had been taken for noise | The sanitized drain of `scripts/test` | `std::invoke` |
 | The runner's cleanup crashed on a node that had never been started, hiding why the run had failed | The same run | Wait only for a program that was started |
-| A host got more VMs than slots: `CreateVm` on one controller raced the planner's attempt, or its rehoming after a fence. Only creations compared the host's booking key | The audit (`hosts_are_never_overbooked`), 2 of its first 7 seeds | The planner compares that key too, and writes it for the last slot (`control/booking.h`) |
+| A host got more VMs than slots: `CreateVm` on one controller raced the planner's attempt, or its rehoming after a fence. Only creations compared the host's booking key | The audit (`hosts_are_never_overbooked`), 2 of its first 7 seeds | The planner compares that key too, and writes it for the last slot (`control/placement/booking.h`) |
 | `percent_done` fell between controllers, though the API said that it never falls; and a cancelled drain's fell on one controller, to the figure of the one that cancelled it | The audit (`progress_never_falls`), on every seed | A controller keeps what it has shown of a drain. Progress stays out of the store, so the API now promises this only for one run of one controller |
 | A drain ran one migration more than `parallel` or `per_host`, for the few milliseconds between a claim and the record of `COMPLETED` | The audit (`drain_limits_hold`), 3 of 15 seeds | Such a migration still counts against its source; the simulator checks the limit too |
 | A store member whose etcd hung while joining waited for ever, so long as the others had a leader. Two members had joined at once (the cause has a row below) | `MemberFaultsTest.WritesGoOnWithoutTheLeader`, five members, under ASan on a busy machine | A joiner starts over after 20 s, and doubles that each time |

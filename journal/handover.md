@@ -42,7 +42,7 @@ destination, so the rival would not even have saved one.
 ## Two choices inside the direct grant
 
 - **Hosts are level-triggered.** An agent keeps no log and no to-do list. What it does next is a function of the newest
-  record that it has seen and of what the VM's process says (`src/migration/custody_rules.cc`). A restarted agent has
+  record that it has seen and of what the VM's process says (`src/migration/ownership/custody_rules.cc`). A restarted agent has
   no recovery path of its own to get wrong, and an old or empty disk cannot mislead it, since it reads nothing there.
 - **A broken link ends the attempt, not the migration.** Resuming a stream would need every device's unacknowledged
   bytes kept, and rules for a reconnection that races a grant. A new attempt costs the bytes sent so far, and needs no

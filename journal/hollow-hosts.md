@@ -16,7 +16,7 @@
   nothing, so the value of the full run stays. Hollow hosts need an idle machine.
 - **Pools.** A byte-free VM cannot land on a real host. Rather than teach placement about hollow hosts, it respects one
   label, `pool`, which operators can use for such things as CPU generations.
-- **They are checked too.** Hollow VMs record where they run, under other event names. That caught a bug in `src/model` that
+- **They are checked too.** Hollow VMs record where they run, under other event names. That caught a bug in `simulation/model` that
   the simulator, whose clock stands still within a step, could not.
 
 ## A restore of 40,000 hosts

@@ -49,7 +49,7 @@ pages, against 15 s for all of the devices' copying and hashing on both hosts.
 ## In a container
 
 Admission went by `MemAvailable`, which in a container is the whole machine's. It now also reads the limit of its cgroup
-and of each above it (`sim/available_memory.cc`). The risk was to refuse VMs that ran well before, so three simpler rules
+and of each above it (`simulation/vm/process/available_memory.cc`). The risk was to refuse VMs that ran well before, so three simpler rules
 were turned down, on paper:
 
 | Rule | Why not |

@@ -23,7 +23,7 @@ Both leave loss to the kernel, and both take shares and caps from the rack's con
 **Paced rates.** Every host but those that will finish last is paced to 1.15 times its share. Nothing limits the queue.
 It is `--paced-rates 1` in commit `505368e`, and was removed in `16e5fc5`.
 
-**A limit on the added queue** (`src/transport/window.h`). All hosts stop sending at the same moment once a second, which
+**A limit on the added queue** (`src/transport/scheduling/window.h`). All hosts stop sending at the same moment once a second, which
 shows the round trip without any migration in it. Migrations may add a few milliseconds to that, or double it where others
 keep a queue. Shares act through how much queue a host may add.
 

@@ -12,7 +12,7 @@ sent early gets dirty again, so sending to everyone at once sends more.
 
 ## What we built
 
-A source keeps a window for each destination (`src/transport/path.h`), counted end to end by `Received` frames. It is
+A source keeps a window for each destination (`src/transport/scheduling/path.h`), counted end to end by `Received` frames. It is
 FAST TCP's rule: keep a set number of bytes, the *share*, queued at the bottleneck, wherever that is. Flows that meet
 at one queue then get rates in proportion to their shares. A controller tells each draining host a weight, its bytes
 left over the most that any host has left, and the share is 96 KiB times that. So the hosts of a rack finish

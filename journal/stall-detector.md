@@ -92,7 +92,7 @@ I printed the detector's state at half time for every miss among the 4,530 livel
 | 3 | Others | |
 
 The same hope failed the other way too. It counted all devices' regrowths together, so it gave up on a slow device that
-the throttle had calmed, because a quick and harmless one went on. *Room* (`src/migration/room.h`) is the share of time
+the throttle had calmed, because a quick and harmless one went on. *Room* (`src/migration/convergence/room.h`) is the share of time
 in which the devices would be loaded but for older batches. It replaces that hope's three conditions, and also says that
 a storm which leaves room needs no throttle.
 
@@ -134,7 +134,7 @@ spare two of the five. Of the 31 misses, 14 completed.
 **A pause that only just missed its budget** ran to its deadline. So, it turned out, did one that missed it threefold:
 the cause was a destination slower than the source's link, since the refusal went by the best rate that the host had
 seen. At half time it now goes by what the right of way measured, if most holds were uncontested. The study has one
-link and cannot show this; `tests/simulator/pause_budget_test.cc` does.
+link and cannot show this; `tests/simulator/scenarios/pause_budget_test.cc` does.
 
 ## When to throttle
 

@@ -9,7 +9,7 @@ reports it as `time_left_error` ([records.md](../docs/records.md)). The target i
 **What was built.** Each host reports a running count of delivered bytes. Every controller keeps a mean of 3 s and one of
 15 s for each host, and nothing else, so a forecast is one more pass over the drain's hosts, beside the count that was
 already cached. The time is the longest of the whole drain's, each rack's and each host's
-([drain_forecast.h](../src/control/drain_forecast.h)). The drain's own migrations so far show how many bytes are sent for
+([drain_forecast.h](../src/control/status/drain_forecast.h)). The drain's own migrations so far show how many bytes are sent for
 each byte of a VM's size.
 
 Each figure is the worst error in one run of seed 1, on 32 cores that were busy with other work.

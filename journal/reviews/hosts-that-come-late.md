@@ -35,7 +35,7 @@ The downgrade was tried only with its own script, which passes. The repeated del
 | Change | Verdict |
 | --- | --- |
 | `tests/simulator/trial.cc` | Stricter, by reading. The long wait is now allowed in fewer cases, and the demands after it are unchanged |
-| `tests/simulator/runbook.cc` | As strict, by reading. The operator no longer takes a dead agent's start for a running VM, and so recovers in more cases. No checker or limit changed |
+| `tests/simulator/actors/runbook.cc` | As strict, by reading. The operator no longer takes a dead agent's start for a running VM, and so recovers in more cases. No checker or limit changed |
 | `bad-position-keeps-a-pair-down` | As strict. Byte 13 is what byte 3 was, behind the checksum. It fails on the old programs, and passes on the new |
 | The two `hung-member` scripts | Sound for their bug. Only the wait differs from the originals, 90 s for 30. On the old programs both still fail, with neither member joined, and both pass on the new. They would not notice a join that took between 30 and 90 s, though the journal says "up to 30 s" |
 | `docs/cli.md`, exit status 1 and copied directories | As strict. The second was seen to be true |

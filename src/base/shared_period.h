@@ -36,7 +36,7 @@ class SharedPeriod {
   Time moment_{};
 };
 
-// Between the fleet's round-trip probes (transport/probes.h). Each costs a busy link a few milliseconds.
+// Between the fleet's round-trip probes (transport/scheduling/probes.h). Each costs a busy link a few milliseconds.
 inline constexpr Duration kProbePeriod = 1s;
 
 }  // namespace baton

@@ -14,8 +14,8 @@
 #include "base/descriptor.h"
 #include "base/steady_clock.h"
 #include "cli/error.h"
-#include "control/keys.h"
-#include "control/timelines.h"
+#include "control/state/keys.h"
+#include "control/state/timelines.h"
 #include "store/checksum.h"
 #include "store/snapshot.h"
 

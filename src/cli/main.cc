@@ -3,8 +3,8 @@
 #include <google/protobuf/stubs/common.h>
 #include <grpc/support/log.h>
 
-#include "cli/commands.h"
-#include "cli/table.h"
+#include "cli/commands/commands.h"
+#include "cli/output/table.h"
 
 namespace baton::cli {
 namespace {

@@ -3,9 +3,9 @@
 
 #include <memory>
 
-#include "control/api.h"
-#include "control/options.h"
-#include "control/ports.h"
+#include "control/requests/api.h"
+#include "control/state/options.h"
+#include "control/state/ports.h"
 
 namespace baton::control {
 

@@ -1,5 +1,7 @@
 baton_library(baton_migration
-  SOURCES arrivals.cc calming.cc convergence.cc convergence_words.cc custody.cc custody_rules.cc destination.cc
-          device_watch.cc ending.cc generations.cc readiness.cc record.cc rounds.cc source.cc source_steps.cc stall_detector.cc
-          reserver.cc
+  SOURCES ending.cc
+          convergence/calming.cc convergence/convergence.cc convergence/convergence_words.cc convergence/device_watch.cc
+          convergence/reserver.cc convergence/rounds.cc convergence/stall_detector.cc
+          ownership/custody.cc ownership/custody_rules.cc ownership/generations.cc ownership/record.cc
+          protocol/arrivals.cc protocol/destination.cc protocol/readiness.cc protocol/source.cc protocol/source_steps.cc
   USES baton_base baton_messages baton_switchover fmt::fmt)

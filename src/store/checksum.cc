@@ -30,7 +30,8 @@ std::string_view bytes_of(const Hash& hash) {
   return {reinterpret_cast<const char*>(hash.data()), sizeof hash};
 }
 
-// As in control/keys.h. A value that somebody else has put under another key may be anything, and is on every disk.
+// As in control/state/keys.h. A value that somebody else has put under another key may be anything, and is on every
+// disk.
 bool is_batons(std::string_view key) {
   constexpr std::string_view kPrefixes[] = {"state/", "journal/", "length/", "epoch/", "run/", "timeline", "restoring"};
   return std::ranges::any_of(kPrefixes, [&](std::string_view prefix) { return key.starts_with(prefix); });

@@ -1,5 +1,5 @@
 // What `baton migration explain` says in each situation.
-#include "cli/explain.h"
+#include "cli/output/explain.h"
 
 #include <gmock/gmock.h>
 

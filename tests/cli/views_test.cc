@@ -1,9 +1,9 @@
 // How resources are laid out for people.
-#include "cli/views.h"
+#include "cli/output/views.h"
 
 #include <gmock/gmock.h>
 
-#include "cli/table.h"
+#include "cli/output/table.h"
 
 namespace baton::cli {
 namespace {

@@ -1,5 +1,5 @@
 // From a file's [[vms]] tables to the requests that create those VMs.
-#include "cli/workload_file.h"
+#include "cli/local/workload_file.h"
 
 #include <gmock/gmock.h>
 

@@ -1,7 +1,7 @@
 // Refusals, idempotency, paging and the audit trail.
 #include <fmt/core.h>
 
-#include "control/keys.h"
+#include "control/state/keys.h"
 #include "tests/control/rig.h"
 
 namespace baton::control {

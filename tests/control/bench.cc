@@ -5,10 +5,10 @@
 #include <ctime>
 
 #include "control/controller.h"
-#include "control/keys.h"
-#include "control/timelines.h"
-#include "model/event_queue.h"
-#include "tests/simulator/memory_store.h"
+#include "control/state/keys.h"
+#include "control/state/timelines.h"
+#include "simulation/model/event_queue.h"
+#include "tests/simulator/world/memory_store.h"
 
 namespace baton::control {
 namespace {

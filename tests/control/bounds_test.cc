@@ -1,5 +1,5 @@
 // Every field that a client or a host can send has a bound, and what they get stored fits one write.
-#include "control/bounds.h"
+#include "control/requests/bounds.h"
 
 #include <gmock/gmock.h>
 

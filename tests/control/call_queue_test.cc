@@ -1,5 +1,5 @@
 // One caller's flood delays neither another caller nor the rest of the controller by more than a slice.
-#include "control/call_queue.h"
+#include "control/requests/call_queue.h"
 
 #include <gtest/gtest.h>
 

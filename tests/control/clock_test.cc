@@ -1,5 +1,5 @@
 // Deadlines, retention, order and counts, while controllers' wall clocks are wrong and controllers come and go.
-#include "control/keys.h"
+#include "control/state/keys.h"
 #include "tests/control/rig.h"
 
 namespace baton::control {

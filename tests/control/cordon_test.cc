@@ -1,5 +1,5 @@
 // Cordons and their owners, and when a host is safe to reboot.
-#include "control/keys.h"
+#include "control/state/keys.h"
 #include "tests/control/drain_rig.h"
 
 namespace baton::control {

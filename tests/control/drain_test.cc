@@ -1,5 +1,5 @@
 // A drain from start to finish: what it shows, what blocks it, and what operators can do to it.
-#include "control/keys.h"
+#include "control/state/keys.h"
 #include "tests/control/drain_rig.h"
 
 namespace baton::control {

@@ -1,9 +1,9 @@
 // The mirror learns of a key from the watch, and sooner from the outcomes of its controller's own writes.
-#include "control/fleet.h"
+#include "control/state/fleet.h"
 
 #include <gtest/gtest.h>
 
-#include "control/keys.h"
+#include "control/state/keys.h"
 
 namespace baton::control {
 namespace {

@@ -1,7 +1,7 @@
 // Requests that arrive late, or twice.
 #include <fmt/core.h>
 
-#include "control/keys.h"
+#include "control/state/keys.h"
 #include "tests/control/rig.h"
 
 namespace baton::control {

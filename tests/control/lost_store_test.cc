@@ -1,6 +1,6 @@
 // A controller whose store is swapped at once, is out of its reach, or has other tenants.
-#include "control/keys.h"
-#include "control/timelines.h"
+#include "control/state/keys.h"
+#include "control/state/timelines.h"
 #include "tests/control/rig.h"
 
 namespace baton::control {

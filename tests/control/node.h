@@ -2,8 +2,8 @@
 #pragma once
 
 #include "control/controller.h"
-#include "model/event_queue.h"
-#include "tests/simulator/memory_store.h"
+#include "simulation/model/event_queue.h"
+#include "tests/simulator/world/memory_store.h"
 
 namespace baton::control {
 

@@ -1,8 +1,8 @@
 // What controllers do about a store that may have been replaced, in the cases that need exact timing.
 #include <fmt/core.h>
 
-#include "control/keys.h"
-#include "control/timelines.h"
+#include "control/state/keys.h"
+#include "control/state/timelines.h"
 #include "tests/control/rig.h"
 
 namespace baton::control {

@@ -1,7 +1,7 @@
 // The steps that the controller's tests are written in.
 #include "tests/control/rig.h"
 
-#include "control/keys.h"
+#include "control/state/keys.h"
 #include "migration/ending.h"
 
 namespace baton::control {

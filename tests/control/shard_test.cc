@@ -1,8 +1,8 @@
 // Several controllers: who serves which host, and what happens when one of them, or the store, fails.
 #include <fmt/core.h>
 
-#include "control/keys.h"
-#include "control/sessions.h"
+#include "control/hosts/sessions.h"
+#include "control/state/keys.h"
 #include "tests/control/rig.h"
 
 namespace baton::control {

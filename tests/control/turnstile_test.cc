@@ -1,5 +1,5 @@
 // The turnstile, with real sockets and a server that is as slow as a test likes.
-#include "control/server/turnstile.h"
+#include "control/server/access/turnstile.h"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,5 @@
 // However a checkpoint is damaged, the VM that recovers has the right state.
-#include "sim/checkpoint.h"
+#include "simulation/vm/state/checkpoint.h"
 
 #include <fuzzer/FuzzedDataProvider.h>
 #include <sys/mman.h>

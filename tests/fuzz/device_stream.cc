@@ -2,7 +2,7 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "base/check.h"
-#include "sim/stream_reader.h"
+#include "simulation/vm/device/stream_reader.h"
 #include "tests/fuzz/small_vm.h"
 
 namespace baton::sim::fuzzing {

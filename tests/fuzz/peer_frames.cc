@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/check.h"
-#include "transport/tcp/frame.h"
+#include "transport/tcp/wire/frame.h"
 
 namespace baton::transport {
 namespace {

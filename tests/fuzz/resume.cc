@@ -4,8 +4,8 @@
 #include <span>
 
 #include "base/check.h"
-#include "migration/arrivals.h"
-#include "transport/unconfirmed_chunks.h"
+#include "migration/protocol/arrivals.h"
+#include "transport/scheduling/unconfirmed_chunks.h"
 
 namespace baton::transport {
 namespace {

@@ -1,8 +1,8 @@
 // A journal entry or a machine state, even one with a good checksum, is either refused or can be run.
 #include "base/check.h"
-#include "sim/hash.h"
-#include "sim/journal.h"
-#include "sim/vm_state.h"
+#include "simulation/vm/base/hash.h"
+#include "simulation/vm/state/journal.h"
+#include "simulation/vm/state/vm_state.h"
 #include "tests/fuzz/small_vm.h"
 
 namespace baton::sim::fuzzing {

@@ -1,5 +1,5 @@
 // Hollow hosts' links, over real trunks. Only lower bounds on time are checked, so load cannot fail a test.
-#include "hollow/links.h"
+#include "simulation/hollow/links.h"
 
 #include <gtest/gtest.h>
 

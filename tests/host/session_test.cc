@@ -5,7 +5,7 @@
 
 #include <set>
 
-#include "tests/simulator/machine.h"
+#include "tests/simulator/world/machine.h"
 
 namespace baton::host {
 namespace {

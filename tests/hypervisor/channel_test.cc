@@ -1,5 +1,5 @@
 // Messages and descriptors cross a channel whole and in order, and a broken peer ends it.
-#include "hypervisor/channel.h"
+#include "hypervisor/ipc/channel.h"
 
 #include <gtest/gtest.h>
 #include <sys/eventfd.h>

@@ -5,8 +5,8 @@
 #include <optional>
 #include <random>
 
+#include "hypervisor/client/shared_dirty_log.h"
 #include "hypervisor/shape.h"
-#include "hypervisor/shared_dirty_log.h"
 
 namespace baton::hypervisor {
 namespace {

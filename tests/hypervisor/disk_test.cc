@@ -1,5 +1,5 @@
 // What becomes of a disk's user, and of its files, when a call hangs or the process that makes it dies.
-#include "hypervisor/disk.h"
+#include "hypervisor/disk/disk.h"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>

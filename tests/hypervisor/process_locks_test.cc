@@ -1,5 +1,5 @@
 // A VM's process must be counted whatever else goes wrong, since one that is missed is started again.
-#include "hypervisor/process_locks.h"
+#include "hypervisor/client/process_locks.h"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>

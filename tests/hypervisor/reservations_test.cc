@@ -1,5 +1,5 @@
 // What a host counts as promised to the VMs that are on their way to it.
-#include "hypervisor/reservations.h"
+#include "hypervisor/client/reservations.h"
 
 #include <gtest/gtest.h>
 

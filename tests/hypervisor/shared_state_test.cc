@@ -4,9 +4,9 @@
 #include <random>
 #include <thread>
 
-#include "hypervisor/mapped_state.h"
+#include "hypervisor/client/mapped_state.h"
+#include "hypervisor/client/shared_dirty_log.h"
 #include "hypervisor/shape.h"
-#include "hypervisor/shared_dirty_log.h"
 
 namespace baton::hypervisor {
 namespace {

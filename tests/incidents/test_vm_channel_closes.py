@@ -1,6 +1,6 @@
 """A connection to a VM's agent socket does not cut the VM off from its agent.
 
-tests/sim/hung_device_test.cc closes the channel itself, in each phase of a handover.
+tests/simulated_vm/hung_device_test.cc closes the channel itself, in each phase of a handover.
 """
 
 import socket

@@ -27,7 +27,9 @@ def test_every_relative_link_resolves():
 def test_every_source_file_that_the_architecture_names_exists():
     names = re.findall(r"`([\w/]+\.(?:cc|h))`", (REPOSITORY / "docs/architecture.md").read_text())
     assert names
-    assert not [name for name in names if not any((REPOSITORY / "src").rglob(name))]
+    assert not [
+        name for name in names if not any((REPOSITORY / "src").rglob(name)) and not (REPOSITORY / name).exists()
+    ]
 
 
 def test_the_readme_names_each_open_bug_and_no_fixed_one():

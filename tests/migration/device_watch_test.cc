@@ -1,5 +1,5 @@
 // What an operator is told of a device's loads.
-#include "migration/device_watch.h"
+#include "migration/convergence/device_watch.h"
 
 #include <gmock/gmock.h>
 

@@ -1,8 +1,8 @@
 // A guest that has a reservation, and rewrites in each round all that the round sent.
 #include <gtest/gtest.h>
 
-#include "migration/reserver.h"
-#include "migration/rounds.h"
+#include "migration/convergence/reserver.h"
+#include "migration/convergence/rounds.h"
 
 namespace baton::migration {
 namespace {

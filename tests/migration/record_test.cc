@@ -1,7 +1,7 @@
 // Who may change a VM's record, and when.
-#include "migration/record.h"
+#include "migration/ownership/record.h"
 
-#include "migration/generations.h"
+#include "migration/ownership/generations.h"
 #include "tests/migration/script.h"
 
 namespace baton::migration {

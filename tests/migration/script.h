@@ -4,7 +4,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "migration/custody.h"
+#include "migration/ownership/custody.h"
 #include "tests/support/text_format.h"
 
 namespace baton::migration {

@@ -2,8 +2,8 @@
 #include <gmock/gmock.h>
 
 #include "hypervisor/shape.h"
-#include "model/event_queue.h"
-#include "model/hypervisor.h"
+#include "simulation/model/event_queue.h"
+#include "simulation/model/hypervisor.h"
 #include "tests/support/text_format.h"
 
 namespace baton::model {

@@ -1,8 +1,8 @@
 // The smallest world in which a VM can move.
 #include "tests/simulator/alone.h"
 
-#include "tests/simulator/checkers.h"
-#include "tests/simulator/operator.h"
+#include "tests/simulator/actors/operator.h"
+#include "tests/simulator/checkers/checkers.h"
 
 namespace baton::simulator {
 namespace {

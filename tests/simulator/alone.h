@@ -1,7 +1,7 @@
 // One migration between two hosts, with no fault: for studies of convergence.
 #pragma once
 
-#include "tests/simulator/world.h"
+#include "tests/simulator/world/world.h"
 
 namespace baton::simulator {
 

@@ -1,7 +1,7 @@
 // What a seed stands for: a fleet, its VMs, and how long and how hard they are tried.
 #pragma once
 
-#include "tests/simulator/world.h"
+#include "tests/simulator/world/world.h"
 
 namespace baton::simulator {
 

@@ -3,19 +3,19 @@
 // Lost writes break what the API confirmed, and the records of migrations, so those are not checked. What must hold is
 // that no VM runs twice or is ended, that no journal is overwritten, and that afterwards every VM runs, can move, and
 // survives a crash with its inputs. Only a VM that may be on a host that is away may wait, and only until that is back.
-#include "control/keys.h"
-#include "migration/record.h"
-#include "tests/simulator/absences.h"
-#include "tests/simulator/gate_checker.h"
-#include "tests/simulator/generation_checker.h"
-#include "tests/simulator/journal_checker.h"
-#include "tests/simulator/liar.h"
-#include "tests/simulator/lost_quorum.h"
-#include "tests/simulator/runbook.h"
-#include "tests/simulator/store_mistakes.h"
-#include "tests/simulator/storm.h"
+#include "control/state/keys.h"
+#include "migration/ownership/record.h"
+#include "tests/simulator/actors/absences.h"
+#include "tests/simulator/actors/liar.h"
+#include "tests/simulator/actors/lost_quorum.h"
+#include "tests/simulator/actors/runbook.h"
+#include "tests/simulator/actors/store_mistakes.h"
+#include "tests/simulator/actors/storm.h"
+#include "tests/simulator/checkers/gate_checker.h"
+#include "tests/simulator/checkers/generation_checker.h"
+#include "tests/simulator/checkers/journal_checker.h"
 #include "tests/simulator/trial.h"
-#include "tests/simulator/voters.h"
+#include "tests/simulator/world/voters.h"
 
 namespace baton::simulator {
 namespace {

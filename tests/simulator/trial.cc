@@ -1,13 +1,13 @@
 // The stages of a trial, and what progress means in each.
 #include "tests/simulator/trial.h"
 
-#include "control/placement.h"
-#include "tests/simulator/absences.h"
-#include "tests/simulator/checkers.h"
-#include "tests/simulator/liar.h"
-#include "tests/simulator/lost_quorum.h"
-#include "tests/simulator/storm.h"
-#include "tests/simulator/voters.h"
+#include "control/placement/placement.h"
+#include "tests/simulator/actors/absences.h"
+#include "tests/simulator/actors/liar.h"
+#include "tests/simulator/actors/lost_quorum.h"
+#include "tests/simulator/actors/storm.h"
+#include "tests/simulator/checkers/checkers.h"
+#include "tests/simulator/world/voters.h"
 
 namespace baton::simulator {
 namespace {

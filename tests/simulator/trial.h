@@ -1,7 +1,7 @@
 // One seed's run: a storm of requests and faults with every promise checked, then calm, in which all must settle.
 #pragma once
 
-#include "tests/simulator/migration_checker.h"
+#include "tests/simulator/checkers/migration_checker.h"
 
 namespace baton::simulator {
 

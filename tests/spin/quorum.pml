@@ -1,4 +1,4 @@
-/* The quorum of hosts that rules out a rollback which nobody announced (src/control/quorum.h), for one VM.
+/* The quorum of hosts that rules out a rollback which nobody announced (src/control/hosts/quorum.h), for one VM.
 
    generations.pml assumes that enough hosts witness a rollback. This model has the rule that makes them do so. Hosts
    join, crash, lose their disks, are fenced and come back, and the planner chooses any voters at any time. The store's

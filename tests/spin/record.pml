@@ -1,4 +1,4 @@
-/* The store: one VM's record with every version that it ever had, and the changes of src/migration/record.cc. */
+/* The store: one VM's record with every version that it ever had, and the changes of src/migration/ownership/record.cc. */
 
 #define NO_ATTEMPT 0
 #define OPEN 1

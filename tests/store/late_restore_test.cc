@@ -7,8 +7,8 @@
 
 #include "cli/backup.h"
 #include "cli/error.h"
-#include "control/keys.h"
-#include "control/timelines.h"
+#include "control/state/keys.h"
+#include "control/state/timelines.h"
 #include "etcd/etcdserver/etcdserverpb/rpc.grpc.pb.h"
 #include "tests/store/client.h"
 #include "tests/store/cluster.h"

@@ -4,8 +4,8 @@
 #include <set>
 
 #include "hypervisor/shape.h"
-#include "model/event_queue.h"
-#include "model/schedule.h"
+#include "simulation/model/event_queue.h"
+#include "simulation/model/schedule.h"
 
 namespace baton::study {
 namespace {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "tests/support/text_format.h"
-#include "transport/tcp/frame.h"
+#include "transport/tcp/wire/frame.h"
 
 namespace baton::transport {
 namespace {

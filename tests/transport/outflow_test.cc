@@ -1,5 +1,5 @@
 // One device's stream, fed by hand.
-#include "transport/outflow.h"
+#include "transport/scheduling/outflow.h"
 
 #include <fmt/core.h>
 #include <gtest/gtest.h>

@@ -1,12 +1,12 @@
 // Runs paths into one FIFO bottleneck, in virtual time, and looks at the rates and the queue that they settle on.
-#include "transport/path.h"
+#include "transport/scheduling/path.h"
 
 #include <gtest/gtest.h>
 
 #include <functional>
 #include <map>
 
-#include "transport/probes.h"
+#include "transport/scheduling/probes.h"
 
 namespace baton::transport {
 namespace {

@@ -1,5 +1,5 @@
 // Answers stamped by a clock that is set differently, drifts, and wraps around.
-#include "transport/return_queue.h"
+#include "transport/scheduling/return_queue.h"
 
 #include <gtest/gtest.h>
 

@@ -57,7 +57,7 @@ class Baton:
             return cls(THIS_TREE, "unknown", Path(programs))
         if not (REPOSITORY / ".git").exists():
             return cls(THIS_TREE, "unknown", _built(REPOSITORY))
-        changed = _git("status", "--porcelain", "--", "src", "proto")
+        changed = _git("status", "--porcelain", "--", "src", "simulation", "proto")
         return cls(THIS_TREE, _git("rev-parse", "--short", "HEAD") + ("+" if changed else ""), _built(REPOSITORY))
 
     @classmethod

@@ -1,7 +1,7 @@
 // Admission to the API, and its one stream.
 #include "control/server/api_service.h"
 
-#include "control/calls.h"
+#include "control/requests/calls.h"
 #include "control/server/outbox.h"
 
 namespace baton::control {

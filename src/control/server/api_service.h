@@ -2,9 +2,9 @@
 #pragma once
 
 #include "baton/v1/api.grpc.pb.h"
-#include "control/api.h"
+#include "control/requests/api.h"
+#include "control/server/access/doorkeeper.h"
 #include "control/server/core_thread.h"
-#include "control/server/doorkeeper.h"
 #include "control/server/unary_call.h"
 
 namespace baton::control {

@@ -8,7 +8,7 @@
 #include <boost/asio/thread_pool.hpp>
 #include <functional>
 
-#include "control/ports.h"
+#include "control/state/ports.h"
 
 namespace baton::control {
 

@@ -5,9 +5,9 @@
 #include <fmt/format.h>
 
 #include "base/log.h"
-#include "control/bounds.h"
+#include "control/requests/bounds.h"
+#include "control/requests/validation.h"
 #include "control/server/outbox.h"
-#include "control/validation.h"
 #include "security/grpc.h"
 #include "security/grpc_clock.h"
 

@@ -8,8 +8,8 @@
 
 #include "baton/cluster_service.grpc.pb.h"
 #include "control/controller.h"
+#include "control/server/access/doorkeeper.h"
 #include "control/server/core_thread.h"
-#include "control/server/doorkeeper.h"
 #include "control/server/unary_call.h"
 #include "store/calls.h"
 

@@ -5,8 +5,8 @@
 
 #include <filesystem>
 
-#include "control/server/connections.h"
-#include "control/server/turnstile.h"
+#include "control/server/access/connections.h"
+#include "control/server/access/turnstile.h"
 
 namespace baton::control {
 

@@ -11,7 +11,7 @@
 #include <mutex>
 #include <optional>
 
-#include "control/server/accounts.h"
+#include "control/server/access/accounts.h"
 #include "control/server/core_thread.h"
 
 namespace baton::control {

@@ -7,8 +7,8 @@
 #include <mutex>
 #include <vector>
 
+#include "control/server/access/doorkeeper.h"
 #include "control/server/core_thread.h"
-#include "control/server/doorkeeper.h"
 
 namespace baton::control {
 

@@ -3,7 +3,7 @@
 
 #include <grpcpp/impl/codegen/proto_utils.h>
 
-#include "control/calls.h"
+#include "control/requests/calls.h"
 
 namespace baton::control {
 

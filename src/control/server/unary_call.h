@@ -5,8 +5,8 @@
 
 #include <functional>
 
+#include "control/server/access/doorkeeper.h"
 #include "control/server/core_thread.h"
-#include "control/server/doorkeeper.h"
 
 namespace baton::control {
 

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "host/options.h"
-#include "hypervisor/process_hypervisor.h"
+#include "hypervisor/client/process_hypervisor.h"
 #include "security/flags.h"
 #include "transport/tcp/options.h"
 

@@ -10,7 +10,7 @@
 
 #include "base/disk_wait.h"
 #include "base/log.h"
-#include "hypervisor/disk.h"
+#include "hypervisor/disk/disk.h"
 
 namespace baton::host {
 namespace {

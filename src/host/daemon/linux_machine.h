@@ -4,7 +4,7 @@
 #include <atomic>
 
 #include "host/ports.h"
-#include "hypervisor/process_hypervisor.h"
+#include "hypervisor/client/process_hypervisor.h"
 
 namespace baton::host {
 

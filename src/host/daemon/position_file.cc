@@ -9,7 +9,7 @@
 #include <cstdio>
 
 #include "base/log.h"
-#include "hypervisor/disk.h"
+#include "hypervisor/disk/disk.h"
 
 namespace baton::host {
 namespace {

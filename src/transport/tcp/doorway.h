@@ -12,7 +12,7 @@
 #include "base/lifetime.h"
 #include "transport/tcp/connection.h"
 #include "transport/tcp/options.h"
-#include "transport/tcp/tls_context.h"
+#include "transport/tcp/wire/tls_context.h"
 
 namespace baton::transport {
 

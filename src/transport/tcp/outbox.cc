@@ -3,7 +3,7 @@
 
 #include <fmt/format.h>
 
-#include "transport/tcp/frame.h"
+#include "transport/tcp/wire/frame.h"
 
 namespace baton::transport {
 namespace {

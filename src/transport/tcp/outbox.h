@@ -9,7 +9,7 @@
 
 #include "base/units.h"
 #include "hypervisor/shared_state.h"
-#include "transport/tcp/stream.h"
+#include "transport/tcp/wire/stream.h"
 
 namespace baton::transport {
 

@@ -6,7 +6,7 @@
 #include <fstream>
 #include <future>
 
-#include "hypervisor/disk.h"
+#include "hypervisor/disk/disk.h"
 #include "tests/support/scratch.h"
 
 namespace baton::host {

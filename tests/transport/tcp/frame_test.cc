@@ -1,5 +1,5 @@
 // The bytes of a frame.
-#include "transport/tcp/frame.h"
+#include "transport/tcp/wire/frame.h"
 
 #include <cstring>
 

@@ -1,5 +1,5 @@
 // When a link must end for its peer's certificate, and when it may stay a little longer.
-#include "transport/tcp/link_certificates.h"
+#include "transport/tcp/wire/link_certificates.h"
 
 #include <gmock/gmock.h>
 

@@ -1,0 +1,73 @@
+// Reads commands, sends events, and accepts the next agent.
+#include "simulation/vm/process/agent_link.h"
+
+#include <fcntl.h>
+#include <sys/socket.h>
+
+#include "hypervisor/ipc/spawn.h"
+
+namespace baton::sim {
+namespace {
+
+// An agent says `attach` at once, so the callers that linger are strays. One that is dropped by mistake dials again.
+constexpr size_t kMostCallers = 8;
+
+}  // namespace
+
+AgentLink::AgentLink() : channel_(Descriptor{hypervisor::kChannelFd}), listener_(hypervisor::kAgentListenerFd) {}
+
+void AgentLink::tell(uint64_t attempt, vm::Event event, Descriptor attached) {
+  event.set_attempt(attempt);
+  if (channel_) channel_->queue(event, std::move(attached));
+}
+
+void AgentLink::share(uint64_t attempt, vm::Event event, const hypervisor::SharedLayout& shared) {
+  *event.mutable_sharing() = shared.sharing();
+  tell(attempt, std::move(event), Descriptor{::fcntl(shared.file().fd(), F_DUPFD_CLOEXEC, 0)});
+}
+
+void AgentLink::flush() {
+  if (channel_) channel_->flush();
+}
+
+void AgentLink::watch(Poller& poller) const {
+  if (channel_) return poller.watch(*channel_);
+  poller.watch(listener_.get());
+  for (const hypervisor::Channel& caller : callers_) poller.watch(caller);
+}
+
+void AgentLink::on_wake(const Poller& poller) {
+  if (!channel_) return hear_callers(poller);
+  if (poller.ready(channel_->fd())) channel_->receive();
+}
+
+void AgentLink::hear_callers(const Poller& poller) {
+  for (auto caller = callers_.begin(); caller != callers_.end();) {
+    if (poller.ready(caller->fd())) caller->receive();
+    vm::Command first;
+    const bool spoke = caller->take(first);
+    if (spoke && first.has_attach()) {
+      successor_.emplace(std::move(*caller));
+      return callers_.clear();
+    }
+    caller = spoke || !caller->open() ? callers_.erase(caller) : std::next(caller);
+  }
+  if (!poller.ready(listener_.get())) return;
+  Descriptor socket{::accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC)};
+  if (socket) callers_.emplace_back(std::move(socket));
+  if (callers_.size() > kMostCallers) callers_.pop_front();
+}
+
+bool AgentLink::take_loss() {
+  if (!channel_ || channel_->open()) return false;
+  channel_.reset();
+  return true;
+}
+
+bool AgentLink::take_successor() {
+  if (!successor_) return false;
+  channel_ = std::exchange(successor_, std::nullopt);
+  return true;
+}
+
+}  // namespace baton::sim

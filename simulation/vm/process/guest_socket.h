@@ -1,0 +1,44 @@
+// The socket on which outside clients talk to a guest, one line each way. docs/simulation.md lists the requests.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "simulation/vm/base/poller.h"
+
+namespace baton::sim {
+
+class GuestSocket {
+ public:
+  struct Answer {
+    std::string line;
+    // It is held back until the journal has this many inputs.
+    uint64_t needs_durable = 0;
+  };
+  using Handler = std::function<Answer(const std::string& request)>;
+
+  GuestSocket(Descriptor listener, Handler handler) : listener_(std::move(listener)), handler_(std::move(handler)) {}
+
+  void watch(Poller& poller) const;
+  // Takes requests, and sends the answers that `durable` allows.
+  void on_wake(const Poller& poller, uint64_t durable);
+
+ private:
+  struct Client {
+    Descriptor socket;
+    std::string received;
+    std::optional<Answer> held;
+  };
+
+  // Each returns false if the client is to be dropped.
+  static bool receive(Client& client);
+  bool serve(Client& client, uint64_t durable);
+
+  Descriptor listener_;
+  Handler handler_;
+  std::vector<Client> clients_;
+};
+
+}  // namespace baton::sim

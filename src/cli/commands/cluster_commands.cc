@@ -1,0 +1,179 @@
+// The commands about a cluster as a whole: up, down, certs, web and audit.
+#include <absl/strings/str_join.h>
+#include <fmt/core.h>
+
+#include <iostream>
+#include <iterator>
+#include <nlohmann/json.hpp>
+
+#include "base/ids.h"
+#include "cli/commands/commands.h"
+#include "cli/output/table.h"
+#include "security/authority.h"
+#include "security/pass.h"
+
+namespace baton::cli {
+namespace {
+
+// A cluster that has never worked leaves nothing running. Its logs stay.
+std::vector<std::string> start_for_the_first_time(LocalCluster& cluster) {
+  try {
+    return cluster.start();
+  } catch (const Error&) {
+    cluster.stop();
+    throw;
+  }
+}
+
+void up(Context& context, const ClusterShape& shape, bool shape_given) {
+  const std::string& dir = context.flags.dir;
+  const Descriptor lock = LocalCluster::lock(dir);
+  const bool exists = LocalCluster::exists(dir);
+  if (exists && shape_given) {
+    throw Error(Exit::kRefused, fmt::format("{} already holds a cluster, whose shape is fixed. Run 'baton up' without "
+                                            "these flags, or 'baton down' first, or use another --dir",
+                                            dir));
+  }
+  LocalCluster cluster = exists ? LocalCluster::open(dir) : LocalCluster::create(dir, shape);
+  const std::vector<std::string> started = exists ? cluster.start() : start_for_the_first_time(cluster);
+
+  const Access access = cluster.access();
+  const std::string text = labelled({
+      {"Started", started.empty() ? "nothing: it is all running" : absl::StrJoin(started, " ")},
+      {"Directory", cluster.dir()},
+      {"Controllers", absl::StrJoin(access.controllers, ",")},
+      {"Web page", "run 'baton web' for a link"},
+  });
+  const nlohmann::ordered_json json{{"started", started},
+                                    {"dir", cluster.dir()},
+                                    {"controllers", access.controllers},
+                                    {"certs", access.certs},
+                                    {"web", cluster.web()}};
+  context.print({text, json.dump()});
+}
+
+void add_up(CLI::App& app, Context& context) {
+  CLI::App& command = add_command(app, "up", "Start a cluster on this machine, or whatever of it is not running",
+                                  {"baton up", "baton up --dir /tmp/lab --hosts 6 --racks 2 --store-members 3"});
+  auto& shape = on_run<ClusterShape>(
+      command, [&](const ClusterShape& shape) { up(context, shape, !command.parse_order().empty()); });
+  const auto add_count = [&](const std::string& name, unsigned& count, const std::string& help, unsigned most) {
+    command.add_option(name, count, help)->capture_default_str()->check(CLI::Range(1U, most).description(""));
+  };
+  add_count("--hosts", shape.hosts, "They are named host-0, host-1, ...", 200);
+  add_count("--racks", shape.racks, "The hosts are dealt over rack-0, rack-1, ...", 200);
+  add_count("--slots", shape.slots, "How many VMs a host has room for", 10'000);
+  add_count("--controller-count", shape.controllers, "How many controllers", 9);
+  add_count("--store-members", shape.store_members, "How many etcd members", 5);
+  command.add_option("--models", shape.models, "The device models that hosts have")->capture_default_str();
+  command.add_option("--legacy-hosts", shape.legacy_hosts, "The last so many hosts speak only the legacy protocol");
+}
+
+void add_down(CLI::App& app, Context& context) {
+  CLI::App& command = add_command(app, "down", "Stop the cluster on this machine, VMs included, and delete it",
+                                  {"baton down", "baton down --keep && baton up"});
+  auto& keep = on_run<bool>(command, [&](bool keep) {
+    const std::string& dir = context.flags.dir;
+    const Descriptor lock = std::filesystem::exists(dir) ? LocalCluster::lock(dir) : Descriptor{};
+    LocalCluster cluster = LocalCluster::open_to_stop(dir);
+    const size_t ended = cluster.stop();
+    if (!keep) cluster.remove();
+    context.print({fmt::format("Stopped every process ({}), and {} {}.\n", ended, keep ? "kept" : "deleted",
+                               printable(cluster.dir())),
+                   nlohmann::json{{"stopped", ended}, {"kept", keep}}.dump()});
+  });
+  command.add_flag("--keep", keep, "Keep its data and logs, so that 'baton up' resumes it");
+}
+
+struct CertsArguments {
+  std::string dir;
+  std::string role;
+  std::vector<std::string> names;
+  int64_t days = security::kDefaultLifetime.count();
+};
+
+void certs(const Context& context, const CertsArguments& arguments) {
+  std::vector<std::string> names = arguments.names;
+  if (names.empty() || names == std::vector<std::string>{"-"}) {
+    names.assign(std::istream_iterator<std::string>(std::cin), {});
+  }
+  if (names.empty()) throw Error(Exit::kBadInput, "no names were given, as arguments or on standard input");
+  for (const std::string& name : names) {
+    if (is_valid_name(name)) continue;
+    throw Error(Exit::kBadInput,
+                fmt::format("'{}' is not a name: use up to 63 letters, digits, '-', '_' and '.'", name));
+  }
+  const security::Role role = security::parse_role(arguments.role).value();
+  security::issue_certificates(arguments.dir, role, names, std::chrono::days{arguments.days});
+  std::vector<std::string> issued(names.size());
+  for (size_t i = 0; i < names.size(); ++i) issued[i] = security::directory_of(arguments.dir, {role, names[i]});
+  context.print({absl::StrJoin(issued, "\n") + "\n", nlohmann::json(issued).dump()});
+}
+
+void add_certs(CLI::App& app, Context& context) {
+  CLI::App& command = add_command(
+      app, "certs", "Issue or replace certificates, making the authorities if need be",
+      {"baton certs --dir pki --role operator alice bob", "baton certs --dir pki --role host < host-names.txt"});
+  auto& arguments = on_run<CertsArguments>(command, [&](const CertsArguments& given) { certs(context, given); });
+  command.add_option("--dir", arguments.dir, "Holds the authorities. Each certificate goes to DIR/ROLE-NAME")
+      ->type_name("DIR")
+      ->required();
+  command.add_option("--role", arguments.role, "What the holder may do")
+      ->type_name("ROLE")
+      ->required()
+      ->check(CLI::IsMember({"viewer", "operator", "host", "controller", "store", "store-client"}));
+  command.add_option("--days", arguments.days, "How long it is valid")
+      ->capture_default_str()
+      ->check(CLI::Range(1, 3650));
+  command.add_option("NAME", arguments.names, "Without any, they are read from standard input")->type_name("");
+}
+
+struct WebArguments {
+  std::string address;
+  int hours = 12;
+};
+
+void web(const Context& context, const WebArguments& arguments) {
+  const Context::Flags& flags = context.flags;
+  const auto local = [&] {
+    if (flags.controllers.empty()) return LocalCluster::open(flags.dir);
+    throw Error(Exit::kBadInput, "with --controllers, give --at with the address of the web page, and --certs");
+  };
+  std::string link =
+      (flags.insecure ? "http://" : "https://") + (arguments.address.empty() ? local().web() : arguments.address) + "/";
+  if (!flags.insecure) {
+    const auto holder = security::load_certificates(flags.certs.empty() ? local().access().certs : flags.certs);
+    link += "#pass=" + security::make_pass(holder, std::chrono::system_clock::now() + arguments.hours * 1h);
+  }
+  context.print({link + "\n", nlohmann::json{{"link", link}}.dump()});
+}
+
+void add_web(CLI::App& app, Context& context) {
+  CLI::App& command = add_command(app, "web", "Print a link to the web page. Whoever has it can look, but not act",
+                                  {"xdg-open $(baton web)", "baton web --certs pki/viewer-bob --at localhost:7443"});
+  auto& arguments = on_run<WebArguments>(command, [&](const WebArguments& given) { web(context, given); });
+  command.add_option("--at", arguments.address, "A controller's --web address. Default: this machine's cluster")
+      ->type_name("HOST:PORT");
+  command.add_option("--hours", arguments.hours, "How long the link works")
+      ->capture_default_str()
+      ->check(CLI::Range(1, static_cast<int>(security::kLongestPass / 1h)));
+}
+
+void add_audit(CLI::App& app, Context& context) {
+  CLI::App& command = add_command(app, "audit", "Show who asked for what, newest first", {"baton audit --limit 10"});
+  auto& limit = on_run<size_t>(
+      command, [&](size_t limit) { context.show([&] { return list_view(context.client().list_audit(limit)); }); });
+  add_limit(command, limit)->default_val(100);
+}
+
+}  // namespace
+
+void add_cluster_commands(CLI::App& app, Context& context) {
+  add_up(app, context);
+  add_down(app, context);
+  add_certs(app, context);
+  add_web(app, context);
+  add_audit(app, context);
+}
+
+}  // namespace baton::cli

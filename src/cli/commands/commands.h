@@ -1,0 +1,39 @@
+// Each function declares a family of commands: their flags, their help and what they do.
+#pragma once
+
+#include "cli/commands/context.h"
+#include "cli/commands/flags.h"
+
+namespace baton::cli {
+
+using Stub = Client::Stub;
+
+// Looks at a VM until `settled` says so, and throws if that takes too long.
+void wait_until(const std::string& what, const std::function<bool()>& settled);
+// The same as wait_until, after a change. A store that has lost the change can look as if it had taken effect, so
+// `repeat` then makes the call again, with its key.
+void await_effect(const std::string& what, const std::function<bool()>& settled, const std::function<void()>& repeat);
+
+// up, down, certs, web and audit.
+void add_cluster_commands(CLI::App& app, Context& context);
+// cluster create, show, backup and restore.
+void add_record_commands(CLI::App& app, Context& context);
+// vm adopt, end and recover.
+void add_unrecorded_commands(CLI::App& vm, Context& context);
+void add_host_commands(CLI::App& app, Context& context);
+// host set.
+void add_host_set_command(CLI::App& host, Context& context);
+void add_rack_commands(CLI::App& app, Context& context);
+// host cordon, uncordon, undrain and safe-to-reboot.
+void add_cordon_commands(CLI::App& host, Context& context);
+void add_vm_commands(CLI::App& app, Context& context);
+// vm write and vm read.
+void add_guest_commands(CLI::App& vm, Context& context);
+// migrate and migration.
+void add_migration_commands(CLI::App& app, Context& context);
+void add_drain_commands(CLI::App& app, Context& context);
+// revoke and revocation.
+void add_revocation_commands(CLI::App& app, Context& context);
+void add_completion_command(CLI::App& app, Context& context);
+
+}  // namespace baton::cli

@@ -1,0 +1,124 @@
+// baton host: cordon, uncordon, undrain and safe-to-reboot.
+#include <fmt/core.h>
+
+#include <set>
+
+#include "cli/commands/commands.h"
+#include "cli/commands/reboot_check.h"
+
+namespace baton::cli {
+namespace {
+
+void require_hosts(const v1::HostSelector& selector) {
+  if (is_empty(selector)) throw Error(Exit::kBadInput, "say which hosts: by name, --rack or --label");
+}
+
+void cordon(Context& context, v1::CordonHostsRequest request) {
+  require_hosts(request.selector());
+  const v1::Cordon cordon = context.client().call(&Stub::CordonHosts, context.dated(std::move(request)));
+  context.print({fmt::format("Made cordon {0}. Lift it with 'baton host uncordon --cordon {0}'.\n", cordon.name()),
+                 to_json(cordon)});
+}
+
+void add_cordon(CLI::App& host, Context& context) {
+  using Request = v1::CordonHostsRequest;
+  CLI::App& command = add_command(host, "cordon", "Keep new VMs off some hosts, without moving any",
+                                  {"baton host cordon host-0 --reason 'failing memory, ticket 4711'"});
+  auto& request = on_run<Request>(command, [&](const Request& given) { cordon(context, given); });
+  add_selector(command, *request.mutable_selector());
+  add_text(command, "--reason", request.mutable_reason(), "Why, for whoever meets the cordon")
+      ->type_name("TEXT")
+      ->required();
+}
+
+using LiftMethod = Client::Method<v1::UncordonHostsRequest, v1::UncordonHostsResponse>;
+
+void lift(Context& context, LiftMethod method, v1::UncordonHostsRequest request) {
+  if (request.cordon().empty()) require_hosts(request.selector());
+  const v1::UncordonHostsResponse response = context.client().call(method, context.dated(std::move(request)));
+  // Lifting your own cordon is a success even if others remain. Changing nothing on a cordoned host is not.
+  if (response.lifted().empty() && !response.remaining().empty()) context.exit = Exit::kFailed;
+  context.print({outcome(response), to_json(response)});
+}
+
+// `flag` is the one that names a single cordon.
+void add_lift_flags(CLI::App& command, Context& context, LiftMethod method, const std::string& flag) {
+  using Request = v1::UncordonHostsRequest;
+  auto& request = on_run<Request>(command, [&context, method](const Request& given) { lift(context, method, given); });
+  add_selector(command, *request.mutable_selector());
+  add_text(command, flag, request.mutable_cordon(), "Only this one; from all its hosts, unless some are given");
+  add_text(command, "--owner", request.mutable_owner(), "Lift this owner's instead of your own. This is audited")
+      ->type_name("ROLE:NAME");
+}
+
+void add_uncordon(CLI::App& host, Context& context) {
+  CLI::App& command = add_command(host, "uncordon", "Lift your cordons from some hosts, including those of your drains",
+                                  {"baton host uncordon host-0", "baton host uncordon host-0 --owner operator:bob"});
+  add_lift_flags(command, context, &Stub::UncordonHosts, "--cordon");
+}
+
+void add_undrain(CLI::App& host, Context& context) {
+  CLI::App& command = add_command(
+      host, "undrain", "Lift the cordons of your drains from some hosts, and stop emptying those hosts",
+      {"baton host undrain host-0", "baton host undrain --rack rack-1", "baton host undrain --drain DRAIN"});
+  add_lift_flags(command, context, &Stub::UndrainHosts, "--drain");
+}
+
+// A list leaves out what it does not know, and a mistyped name must not pass for a safe host.
+void require_all_found(const v1::HostSelector& selector, const std::vector<v1::Host>& hosts) {
+  std::set<std::string> names;
+  std::set<std::string> racks;
+  for (const v1::Host& host : hosts) {
+    names.insert(host.spec().name());
+    racks.insert(host.spec().rack());
+  }
+  const auto missing = [](const std::string& what) { return Error(Exit::kNotFound, what + "; see 'baton host list'"); };
+  for (const std::string& name : selector.hosts()) {
+    if (!names.contains(name)) throw missing("there is no host named " + name);
+  }
+  for (const std::string& rack : selector.racks()) {
+    if (!racks.contains(rack)) throw missing("no host is in rack " + rack);
+  }
+  const auto carries_labels = [&](const v1::Host& host) {
+    return std::all_of(selector.labels().begin(), selector.labels().end(), [&](const auto& label) {
+      return host.spec().labels().contains(label.first) && host.spec().labels().at(label.first) == label.second;
+    });
+  };
+  if (std::ranges::none_of(hosts, carries_labels)) throw missing("no host carries those labels");
+}
+
+struct SafetyArguments {
+  v1::ListHostsRequest request;
+  Duration wait{};
+};
+
+void safe_to_reboot(Context& context, const SafetyArguments& arguments) {
+  require_hosts(arguments.request.selector());
+  const auto look = [&] {
+    std::vector<v1::Host> hosts = context.client().list(arguments.request, SIZE_MAX);
+    require_all_found(arguments.request.selector(), hosts);
+    return hosts;
+  };
+  const std::vector<v1::Host> hosts = await_safe_to_reboot(look, arguments.wait);
+  if (!all_safe_to_reboot(hosts)) context.exit = Exit::kFailed;
+  context.print({reboot_report(hosts), list_view(hosts).json});
+}
+
+void add_safe_to_reboot(CLI::App& host, Context& context) {
+  CLI::App& command =
+      add_command(host, "safe-to-reboot", "Exit with 0 only if all of some hosts are cordoned and known to be empty",
+                  {"baton host safe-to-reboot host-0", "baton host safe-to-reboot --rack rack-1 --wait 30m"});
+  auto& arguments =
+      on_run<SafetyArguments>(command, [&](const SafetyArguments& given) { safe_to_reboot(context, given); });
+  add_selector(command, *arguments.request.mutable_selector());
+  add_duration(
+      command, "--wait", [&](Duration wait) { arguments.wait = wait; }, "Wait this long for them to become so");
+}
+
+}  // namespace
+
+void add_cordon_commands(CLI::App& host, Context& context) {
+  for (const auto add : {add_cordon, add_uncordon, add_undrain, add_safe_to_reboot}) add(host, context);
+}
+
+}  // namespace baton::cli

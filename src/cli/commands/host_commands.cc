@@ -1,0 +1,103 @@
+// baton host: list, show, fence and remove. cordon_commands.cc has the rest.
+#include <fmt/core.h>
+
+#include "cli/commands/commands.h"
+
+namespace baton::cli {
+namespace {
+
+void add_list(CLI::App& host, Context& context) {
+  using Arguments = Listing<v1::ListHostsRequest>;
+  CLI::App& command = add_command(host, "list", "List hosts", {"baton host list --rack rack-0 --watch"});
+  auto& arguments = on_run<Arguments>(command, [&](Arguments given) {
+    if (is_empty(given.request.selector())) given.request.clear_selector();
+    context.show([&] { return list_view(context.client().list(given.request, given.limit)); });
+  });
+  add_selector(command, *arguments.request.mutable_selector());
+  command.add_flag_callback(
+      "--cordoned", [&] { arguments.request.set_only_cordoned(true); }, "Only those that have a cordon");
+  add_limit(command, arguments.limit);
+}
+
+void add_show(CLI::App& host, Context& context) {
+  CLI::App& command = add_command(host, "show", "Show one host", {"baton host show host-0"});
+  auto& name = on_run<std::string>(command, [&](const std::string& name) {
+    context.show([&] { return detail_view(context.client().get(&Stub::GetHost, name)); });
+  });
+  add_text(command, "HOST", &name, "Its name")->required();
+}
+
+struct FenceArguments {
+  v1::FenceHostRequest request;
+  bool powered_off = false;
+};
+
+std::string etag_of_host(Client& client, const std::string& name) {
+  return client.get(&Stub::GetHost, name).etag();
+}
+
+// Only a fence after a restore needs it. So one that is given while no controller answers goes without.
+std::string etag_if_known(Context& context, const std::string& name) {
+  return context.etags({name}, [](Client& client, const std::string& host) -> std::string {
+    try {
+      return etag_of_host(client, host);
+    } catch (const Error&) {
+      return {};
+    }
+  })[0];
+}
+
+void fence(Context& context, FenceArguments arguments) {
+  if (!arguments.powered_off) {
+    throw Error(Exit::kBadInput, fmt::format("if {} is in fact still running, fencing it makes its VMs run twice. Cut "
+                                             "its power, then give your word with --powered-off",
+                                             arguments.request.name()));
+  }
+  if (arguments.request.run() == 0) {
+    throw Error(Exit::kBadInput, fmt::format("say which run is powered off: add --run, with the run that 'baton host "
+                                             "show {}' gave while it was",
+                                             arguments.request.name()));
+  }
+  arguments.request.set_etag(etag_if_known(context, arguments.request.name()));
+  arguments.request.set_idempotency_key(context.idempotency_key());
+  const v1::Host host = context.client().call(&Stub::FenceHost, arguments.request);
+  context.print(
+      {fmt::format("Fenced run {} of {}. Its VMs resume elsewhere.\n", arguments.request.run(), host.spec().name()),
+       to_json(host)});
+}
+
+void add_fence(CLI::App& host, Context& context) {
+  CLI::App& command = add_command(host, "fence", "Declare a host powered off, so that its VMs resume elsewhere",
+                                  {"baton host fence host-0 --powered-off --run 3"});
+  auto& arguments = on_run<FenceArguments>(command, [&](const FenceArguments& given) { fence(context, given); });
+  add_text(command, "HOST", arguments.request.mutable_name(), "Its name")->required();
+  command.add_flag("--powered-off", arguments.powered_off, "Your word that it is. Baton cannot check");
+  command.add_option_function<uint64_t>(
+      "--run", [&](uint64_t run) { arguments.request.set_run(run); },
+      "Required: the run that 'baton host show' gave; refused if the host has started again since");
+}
+
+void add_remove(CLI::App& host, Context& context) {
+  CLI::App& command =
+      add_command(host, "remove", "Retire an empty host whose agent is stopped", {"baton host remove host-0"});
+  auto& name = on_run<std::string>(command, [&](const std::string& name) {
+    const std::string etag = context.etags({name}, etag_of_host)[0];
+    v1::ChangeRequest request = context.change(name);
+    request.set_etag(etag);
+    const v1::Host removed = context.client().call(&Stub::RemoveHost, request);
+    context.print({fmt::format("Removed {}.\n", removed.spec().name()), to_json(removed)});
+  });
+  add_text(command, "HOST", &name, "Its name")->required();
+}
+
+}  // namespace
+
+void add_host_commands(CLI::App& app, Context& context) {
+  CLI::App& host = add_command(app, "host", "List, show, cordon and fence hosts; ask whether they are safe to reboot",
+                               {"baton host list"});
+  host.require_subcommand(1);
+  for (const auto add : {add_list, add_show, add_fence, add_remove, add_cordon_commands}) add(host, context);
+  add_host_set_command(host, context);
+}
+
+}  // namespace baton::cli

@@ -1,0 +1,217 @@
+// The API's calls on drains. A drain is one record, written together with the cordon on its hosts.
+#include "control/api/cordons.h"
+#include "control/api/selection.h"
+#include "control/bandwidth/bandwidth.h"
+#include "control/migrations/course.h"
+#include "control/parts.h"
+#include "control/requests/etags.h"
+#include "control/requests/paging.h"
+#include "control/requests/validation.h"
+#include "control/state/keys.h"
+
+namespace baton::control {
+namespace {
+
+constexpr size_t kMostUnfinished = 1000;
+// Every answer about a drain repeats its selector.
+constexpr size_t kLargestSelector = 1 << 20;
+
+absl::StatusOr<v1::Drain> drain_named(const Parts& parts, const std::string& name) {
+  const Drain* drain = parts.context.fleet.drain(name);
+  if (!drain) return not_found("drain", name);
+  v1::Drain view = parts.views.of(*drain);
+  const Fleet& fleet = parts.context.fleet;
+  if (const Cordon* cordon = fleet.removed_hosts() > 0 ? fleet.cordon(name) : nullptr) {
+    for (const std::string& each : cordon->hosts) {
+      const Host& host = fleet.hosts().at(each);
+      view.set_hosts_removed(view.hosts_removed() + host.retired());
+      const bool is_fenced = host.record.fenced() && host.accounted_for;
+      view.set_hosts_removed_unfenced(view.hosts_removed_unfenced() + (host.retired() && !is_fenced));
+    }
+  }
+  return view;
+}
+
+// A receipt outlives the drain that it names.
+v1::Drain drain_of_receipt(const Parts& parts, const std::string& name) {
+  if (const Drain* drain = parts.context.fleet.drain(name)) return parts.views.of(*drain);
+  v1::Drain expired;
+  expired.set_name(name);
+  expired.set_state(v1::Drain::EXPIRED);
+  return expired;
+}
+
+v1::Drain describe(const v1::StartDrainRequest& request, const Names& hosts) {
+  v1::Drain drain;
+  *drain.mutable_selector() = request.selector();
+  *drain.mutable_limits() = request.limits();
+  *drain.mutable_settings() = with_defaults(request.settings());
+  drain.set_priority(request.priority());
+  drain.set_hosts(hosts.size());
+  return drain;
+}
+
+// The VMs from elsewhere that a drain of these hosts would have to move on.
+Names landing_on(const Names& hosts, Parts& parts) {
+  Names vms;
+  for (const std::string& name : hosts) {
+    for (const Vm* vm : parts.context.fleet.host(name)->vms) {
+      const bool arriving = vm->record.attempt().destination() == name && !hosts.contains(vm->owner->name);
+      if (arriving && would_land_despite_a_cordon(*vm, parts.context, parts.reports, parts.placement))
+        vms.insert(vm->name);
+    }
+  }
+  return vms;
+}
+
+// The lowest cap of a host's drains holds, so a late drain could put back one that was raised.
+Calls::Subjects caps_on(const Names& hosts) {
+  return {"caps of drains", hosts};
+}
+
+absl::StatusOr<Calls::Write> plan_start(Context& context, const Caller& caller, const v1::StartDrainRequest& request) {
+  const absl::StatusOr<Names> hosts = select_hosts(request.selector(), context.fleet);
+  if (!hosts.ok()) return hosts.status();
+  size_t unfinished = 0;
+  for (const auto& [name, drain] : context.fleet.drains()) unfinished += !is_over(drain.stored());
+  if (unfinished >= kMostUnfinished) return overloaded("unfinished drains");
+
+  cluster::DrainRecord record;
+  v1::Drain& drain = *record.mutable_drain() = describe(request, *hosts);
+  drain.set_name(context.new_name("d"));
+  drain.set_created_at(context.wall_ms());
+  *record.mutable_created() = context.moment();
+  record.set_generation(context.store.position().generation());
+  record.mutable_hosts()->Add(hosts->begin(), hosts->end());
+  Calls::Write write{.names = {drain.name()}, .about = {hosts->begin(), hosts->end()}};
+  swap_in(write.transaction, keys::kDrain + drain.name(), 0, record);
+
+  v1::Cordon cordon = new_cordon(drain.name(), caller, request.reason().empty() ? "drain" : request.reason(), context);
+  cordon.set_drain(drain.name());
+  if (absl::Status status = add_cordon(write.transaction, cordon, *hosts, context.fleet); !status.ok()) return status;
+  const absl::StatusOr<Revision> seen = revision_seen(request.etag(), context);
+  if (absl::Status status = yield_to_later_calls(write, halt_of(*hosts), seen, context.fleet); !status.ok())
+    return status;
+  if (request.limits().cap_bytes_per_s() != 0) {
+    if (absl::Status status = yield_to_later_calls(write, caps_on(*hosts), seen, context.fleet); !status.ok())
+      return status;
+  }
+  return unless_overtaken(std::move(write), cordons_of(caller.value, *hosts), seen, context.fleet);
+}
+
+absl::StatusOr<Calls::Write> plan_state(const Parts& parts, const v1::ChangeRequest& request, v1::Drain::State state) {
+  const std::string& name = request.name();
+  const Drain* drain = parts.context.fleet.drain(name);
+  if (!drain) return not_found("drain", name);
+  const Calls::Subjects subjects{"drain " + name, {"state"}};
+  Calls::Write write{.names = {name}, .decides = {subjects}};
+  if (state != v1::Drain::RUNNING) write.decides.push_back(halt_of(drain->hosts));
+  if (drain->stored().state() == state) {
+    write.transaction.conditions.push_back({.key = keys::kDrain + name, .revision = drain->revision});
+    return write;
+  }
+  if (is_over(drain->stored())) return refused("drain {} is already over; start another", name);
+  cluster::DrainRecord record = state == v1::Drain::CANCELLED ? parts.views.cancelled(*drain) : drain->record;
+  record.mutable_drain()->set_state(state);
+  record.set_generation(parts.context.store.position().generation());
+  swap_in(write.transaction, keys::kDrain + name, drain->revision, record);
+  const absl::StatusOr<Revision> seen = revision_seen(request.etag(), parts.context);
+  if (state == v1::Drain::RUNNING) {
+    absl::Status status = yield_to_later_calls(write, halt_of(drain->hosts), seen, parts.context.fleet);
+    if (!status.ok()) return status;
+  }
+  return unless_overtaken(std::move(write), subjects, seen, parts.context.fleet);
+}
+
+absl::StatusOr<Calls::Write> plan_drain_cap(const Context& context, const v1::UpdateDrainRequest& request) {
+  const Drain* drain = context.fleet.drain(request.name());
+  if (!drain) return not_found("drain", request.name());
+  if (is_over(drain->stored())) return refused("drain {} is already over; start another", drain->name);
+  cluster::DrainRecord record = drain->record;
+  record.mutable_drain()->mutable_limits()->set_cap_bytes_per_s(request.cap_bytes_per_s());
+  const Calls::Subjects subjects{"drain " + drain->name, {"cap"}};
+  Calls::Write write{.names = {drain->name},
+                     .detail = audit_text("cap", request.cap_bytes_per_s()),
+                     .decides = {subjects, caps_on(drain->hosts)}};
+  swap_in(write.transaction, keys::kDrain + drain->name, drain->revision, record);
+  return unless_overtaken(std::move(write), subjects, revision_seen(request.etag(), context), context.fleet);
+}
+
+void set_state(Parts& parts, Calls::Request call, const v1::ChangeRequest& request, v1::Drain::State state,
+               Reply<v1::Drain> reply) {
+  parts.calls.change(
+      std::move(call), std::move(reply), [&parts, request, state] { return plan_state(parts, request, state); },
+      [&parts](const auto& names) { return drain_of_receipt(parts, names[0]); });
+}
+
+}  // namespace
+
+void Api::start_drain(const Caller& caller, v1::StartDrainRequest request, Reply<v1::Drain> reply) {
+  absl::Status status = validate(request.selector());
+  status.Update(validate(request.settings()));
+  status.Update(validate_rate("cap_bytes_per_s", request.limits().cap_bytes_per_s()));
+  status.Update(validate_reason(request.reason()));
+  if (request.selector().ByteSizeLong() > kLargestSelector) {
+    status.Update(absl::InvalidArgumentError("the selector takes more than 1 MiB; select by rack or by label"));
+  }
+  if (!status.ok()) return reply(status);
+  if (request.dry_run()) {
+    return parts_.calls.read(std::move(reply), [this, request]() -> absl::StatusOr<v1::Drain> {
+      const absl::StatusOr<Names> hosts = select_hosts(request.selector(), parts_.context.fleet);
+      if (!hosts.ok()) return hosts.status();
+      return parts_.views.rehearsal(describe(request, *hosts), *hosts, landing_on(*hosts, parts_));
+    });
+  }
+  parts_.calls.change(
+      {caller, "StartDrain", request}, std::move(reply),
+      [this, caller, request] { return plan_start(parts_.context, caller, request); },
+      [this](const auto& names) { return drain_of_receipt(parts_, names[0]); });
+}
+
+void Api::get_drain(v1::GetRequest request, Reply<v1::Drain> reply) {
+  parts_.calls.read(std::move(reply), [this, request] { return drain_named(parts_, request.name()); });
+}
+
+void Api::list_drains(v1::ListDrainsRequest request, Reply<v1::ListDrainsResponse> reply) {
+  parts_.calls.read(std::move(reply), [this, request] {
+    const Fleet& fleet = parts_.context.fleet;
+    v1::ListDrainsResponse response;
+    // One drain can take megabytes.
+    PageBytes bytes{.enough = 256 << 10};
+    const auto add = [&](const std::string& name) {
+      const Drain& drain = *fleet.drain(name);
+      if (!request.states().empty() && std::ranges::count(request.states(), drain.stored().state()) == 0) return false;
+      bytes.count(*response.add_drains() = parts_.views.of(drain));
+      return true;
+    };
+    response.set_next_page_token(fill_page(fleet.drains(), request.page(), add, bytes));
+    return response;
+  });
+}
+
+void Api::update_drain(const Caller& caller, v1::UpdateDrainRequest request, Reply<v1::Drain> reply) {
+  if (!request.has_cap_bytes_per_s()) {
+    return reply(absl::InvalidArgumentError("there is nothing to change; give cap_bytes_per_s, or 0 for no cap"));
+  }
+  if (absl::Status status = validate_rate("cap_bytes_per_s", request.cap_bytes_per_s()); !status.ok()) {
+    return reply(status);
+  }
+  parts_.calls.change(
+      {caller, "UpdateDrain", request}, std::move(reply),
+      [this, request] { return plan_drain_cap(parts_.context, request); },
+      [this](const auto& names) { return drain_of_receipt(parts_, names[0]); });
+}
+
+void Api::pause_drain(const Caller& caller, v1::ChangeRequest request, Reply<v1::Drain> reply) {
+  set_state(parts_, {caller, "PauseDrain", request}, request, v1::Drain::PAUSED, std::move(reply));
+}
+
+void Api::resume_drain(const Caller& caller, v1::ChangeRequest request, Reply<v1::Drain> reply) {
+  set_state(parts_, {caller, "ResumeDrain", request}, request, v1::Drain::RUNNING, std::move(reply));
+}
+
+void Api::cancel_drain(const Caller& caller, v1::ChangeRequest request, Reply<v1::Drain> reply) {
+  set_state(parts_, {caller, "CancelDrain", request}, request, v1::Drain::CANCELLED, std::move(reply));
+}
+
+}  // namespace baton::control

@@ -1,0 +1,205 @@
+// The API's calls on migrations. They record what is wanted, and the planner acts on it.
+#include "control/api/selection.h"
+#include "control/parts.h"
+#include "control/requests/etags.h"
+#include "control/requests/paging.h"
+#include "control/requests/validation.h"
+#include "control/state/keys.h"
+#include "migration/allowance.h"
+
+namespace baton::control {
+namespace {
+
+absl::StatusOr<v1::Migration> migration_named(const Parts& parts, const std::string& name) {
+  const Migration* migration = parts.context.fleet.migration(name);
+  if (!migration) return not_found("migration", name);
+  return parts.views.of(*migration);
+}
+
+// A receipt outlives the migration that it names.
+v1::Migration migration_of_receipt(const Parts& parts, const std::string& name) {
+  if (const Migration* migration = parts.context.fleet.migration(name)) return parts.views.of(*migration);
+  v1::Migration expired;
+  expired.set_name(name);
+  expired.set_state(v1::Migration::EXPIRED);
+  return expired;
+}
+
+absl::StatusOr<Calls::Write> plan_start(Parts& parts, const v1::StartMigrationRequest& request) {
+  const Fleet& fleet = parts.context.fleet;
+  const Vm* vm = fleet.vm(request.vm());
+  if (!vm) return no_such_vm(request.vm(), parts.context);
+  const absl::StatusOr<Revision> seen = revision_seen(request.etag(), *vm, parts.context);
+  if (!seen.ok()) return seen.status();
+  if (vm->record.deleting()) return refused("VM {} is being deleted", vm->name);
+  if (!vm->record.migration().empty()) {
+    return refused("VM {} is already migrating; wait for migration {} or cancel it", vm->name, vm->record.migration());
+  }
+  if (fleet.unfinished_migrations().size() >= size_t{10} * parts.context.options.fleet_limit + 1000) {
+    return overloaded("migrations in its queue");
+  }
+  cluster::MigrationRecord migration = new_migration(parts.context, *vm, with_defaults(request.settings()));
+  if (!request.destination().empty()) {
+    if (request.destination() == vm->record.owner()) {
+      return refused("VM {} is already on host {}; choose another", vm->name, vm->record.owner());
+    }
+    const Need need = Need::to_migrate(*vm);
+    const auto destination = usable_host(request.destination(), need, fleet, parts.placement);
+    if (!destination.ok()) return destination.status();
+    migration.set_pinned(true);
+    migration.mutable_migration()->set_destination(request.destination());
+  }
+
+  const std::string& name = migration.migration().name();
+  cluster::VmRecord record = vm->record;
+  record.set_migration(name);
+  const Calls::Subjects subjects{"place of " + vm->name};
+  Calls::Write write{.names = {name}, .about = {vm->name}, .decides = {subjects}};
+  swap_in(write.transaction, keys::kMigration + name, 0, migration);
+  swap_in(write.transaction, vm->record, vm->revision, record);
+  return unless_overtaken(std::move(write), subjects, seen, fleet);
+}
+
+// Changes an unfinished migration and, in the same write, its open attempt.
+absl::StatusOr<Calls::Write> plan_amend(
+    const Context& context, const std::string& name, const std::string& etag,
+    const std::function<absl::Status(cluster::MigrationRecord&, const Vm&)>& amend) {
+  const Fleet& fleet = context.fleet;
+  const Migration* migration = fleet.migration(name);
+  if (!migration) return not_found("migration", name);
+  if (migration->record.released_vm() && !is_finished(migration->stored())) {
+    return refused("migration {} has stopped, and only waits for its destination to clean up; its VM is free", name);
+  }
+  const Vm* vm = fleet.vm(migration->stored().vm());
+  const bool moved = vm && vm->record.owner() == migration->stored().destination();
+  if (is_finished(migration->stored()) || !vm) return refused("migration {} has already finished", name);
+  if (moved) return refused("it is too late for that: migration {} has given the VM to host {}", name, vm->owner->name);
+  cluster::MigrationRecord amended = migration->record;
+  if (absl::Status status = amend(amended, *vm); !status.ok()) return status;
+
+  cluster::VmRecord record = vm->record;
+  brief_attempt(amended, record);
+  const Calls::Subjects subjects{"migration " + name};
+  Calls::Write write{.names = {name}, .about = {vm->name}, .decides = {subjects}};
+  swap_in(write.transaction, keys::kMigration + name, migration->revision, amended);
+  swap_in(write.transaction, vm->record, vm->revision, record);
+  // A second cancel undoes nothing.
+  if (migration->record.cancel()) return write;
+  const absl::StatusOr<Revision> seen = revision_seen(etag, context);
+  // Its sender may have named the VM, and meant an earlier migration.
+  if (seen.ok() && fleet.is_after(migration->record.created(), *seen)) return has_changed("VM", vm->name);
+  return unless_overtaken(std::move(write), subjects, seen, fleet);
+}
+
+// The planner may not have recorded it yet.
+bool is_failing(const cluster::MigrationRecord& migration, const cluster::VmRecord& vm) {
+  const bool ended_for_good = migration.attempt() != 0 && vm.has_ending() && !may_try_again(migration, vm.ending());
+  return migration.migration().state() == v1::Migration::CLEANING_UP || migration.cancel() || ended_for_good;
+}
+
+bool loosens(const v1::Settings& change, const v1::Settings& before) {
+  return change.deadline_ms() > before.deadline_ms() || change.pause_budget_ms() > before.pause_budget_ms() ||
+         change.max_throttle_percent() > before.max_throttle_percent() ||
+         from_ms(change.max_guest_loss_ms()) > migration::guest_allowance(before);
+}
+
+}  // namespace
+
+void Api::start_migration(const Caller& caller, v1::StartMigrationRequest request, Reply<v1::Migration> reply) {
+  if (absl::Status status = validate(request.settings()); !status.ok()) return reply(status);
+  parts_.calls.change(
+      {caller, "StartMigration", request}, std::move(reply), [this, request] { return plan_start(parts_, request); },
+      [this](const auto& names) { return migration_of_receipt(parts_, names[0]); });
+}
+
+void Api::get_migration(v1::GetRequest request, Reply<v1::Migration> reply) {
+  parts_.calls.read(std::move(reply), [this, request] {
+    absl::StatusOr<v1::Migration> view = migration_named(parts_, request.name());
+    const Reports::OfMigration& report = parts_.reports.of_migration(request.name());
+    if (view.ok() && report.progress.attempt() != 0) {
+      *view->mutable_progress() = report.progress;
+      *view->mutable_timeline() = report.timeline;
+    }
+    return view;
+  });
+}
+
+void Api::list_migrations(v1::ListMigrationsRequest request, Reply<v1::ListMigrationsResponse> reply) {
+  parts_.calls.read(std::move(reply), [this, request] {
+    const Fleet& fleet = parts_.context.fleet;
+    v1::ListMigrationsResponse response;
+    PageBytes bytes;
+    const auto add = [&](const std::string& name) {
+      const Migration& migration = *fleet.migration(name);
+      if (!matches(request.filter(), migration.stored())) return false;
+      bytes.count(*response.add_migrations() = parts_.views.of(migration));
+      return true;
+    };
+    const Names* names = candidates(request.filter(), fleet);
+    response.set_next_page_token(names ? fill_page(*names, request.page(), add, bytes)
+                                       : fill_page(fleet.migrations(), request.page(), add, bytes));
+    return response;
+  });
+}
+
+void Api::list_last_to_end(std::string drain, size_t count, Reply<v1::ListMigrationsResponse> reply) {
+  parts_.calls.read(std::move(reply), [this, drain = std::move(drain), count] {
+    const Fleet& fleet = parts_.context.fleet;
+    Fleet::Timeline of_drain;
+    if (!drain.empty()) {
+      for (const std::string& name : fleet.migrations_of_drain(drain)) {
+        const Migration& migration = *fleet.migration(name);
+        if (is_finished(migration.stored())) of_drain.emplace(migration.record.finished().order(), name);
+        if (of_drain.size() > count) of_drain.erase(of_drain.begin());
+      }
+    }
+    v1::ListMigrationsResponse response;
+    const Fleet::Timeline& finished = drain.empty() ? fleet.finished_migrations() : of_drain;
+    for (auto next = finished.rbegin(); next != finished.rend() && std::cmp_less(response.migrations_size(), count);
+         ++next) {
+      *response.add_migrations() = parts_.views.of(*fleet.migration(next->second));
+    }
+    return response;
+  });
+}
+
+void Api::cancel_migration(const Caller& caller, v1::ChangeRequest request, Reply<v1::Migration> reply) {
+  const auto cancel = [](cluster::MigrationRecord& migration, const Vm&) {
+    migration.set_cancel(true);
+    return absl::OkStatus();
+  };
+  parts_.calls.change(
+      {caller, "CancelMigration", request}, std::move(reply),
+      [this, request, cancel] { return plan_amend(parts_.context, request.name(), request.etag(), cancel); },
+      [this](const auto& names) { return migration_of_receipt(parts_, names[0]); });
+}
+
+void Api::update_migration(const Caller& caller, v1::UpdateMigrationRequest request, Reply<v1::Migration> reply) {
+  if (absl::Status status = validate(request.settings()); !status.ok()) return reply(status);
+  const auto retune = [request](cluster::MigrationRecord& migration, const Vm& vm) {
+    if (is_failing(migration, vm.record)) {
+      return refused("migration {} is cleaning up; once it has failed, start another", request.name());
+    }
+    v1::Settings& settings = *migration.mutable_migration()->mutable_settings();
+    if (vm.record.has_attempt() && loosens(request.settings(), settings))
+      migration.set_loosened_in(migration.attempt());
+    settings.MergeFrom(request.settings());
+    settings.DiscardUnknownFields();
+    migration.set_retuned(true);
+    return absl::OkStatus();
+  };
+  parts_.calls.change(
+      {caller, "UpdateMigration", request}, std::move(reply),
+      [this, request, retune] { return plan_amend(parts_.context, request.name(), request.etag(), retune); },
+      [this](const auto& names) { return migration_of_receipt(parts_, names[0]); });
+}
+
+void Api::watch_migrations(WatchId id, v1::MigrationFilter filter, Reply<v1::Migration> each) {
+  parts_.watches.add(id, std::move(filter), std::move(each));
+}
+
+void Api::unwatch(WatchId id) {
+  parts_.watches.remove(id);
+}
+
+}  // namespace baton::control

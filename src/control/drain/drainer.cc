@@ -1,0 +1,380 @@
+// Surveys the hosts that something has happened to, then starts what their links and the limits allow.
+#include "control/drain/drainer.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <limits>
+#include <queue>
+
+#include "control/bandwidth/allocator.h"
+#include "control/drain/redirection.h"
+#include "control/hosts/unrecorded.h"
+#include "control/state/keys.h"
+#include "control/status/drain_rules.h"
+
+namespace baton::control {
+namespace {
+
+constexpr Duration kTick = 250ms;
+constexpr Duration kLookAtMirrorEvery = 2ms;
+constexpr size_t kStartsInOneTurn = 1024;
+// Planning visits every draining host, so a larger drain is planned less often.
+constexpr Duration kRestForEachHost = 5us;
+constexpr double kLeastWeight = 0.05;
+// Scales the weights of a drain while one with a higher priority runs.
+constexpr double kOutranked = 0.25;
+
+// A limit of 0 is none.
+bool below(size_t count, uint32_t limit) {
+  return limit == 0 || count < limit;
+}
+
+bool is_running(const Drain& drain) {
+  return drain.stored().state() == v1::Drain::RUNNING;
+}
+
+// A VM is no longer its source's a moment before its migration is recorded as complete. Until then it still counts.
+size_t count_landing(const Fleet& fleet, const Host& host, const Drain& drain) {
+  return std::ranges::count_if(fleet.migrations_of_host(host.name), [&](const std::string& name) {
+    const v1::Migration& migration = fleet.migration(name)->stored();
+    if (migration.state() != v1::Migration::RUNNING || migration.drain() != drain.name) return false;
+    const Vm* vm = fleet.vm(migration.vm());
+    return migration.source() == host.name && vm && vm->owner != &host;
+  });
+}
+
+// It may even have landed before the mirror has heard of its migration.
+size_t count_landed_unheard(const Fleet& fleet, const Host& host, const Planner& planner) {
+  return std::ranges::count_if(planner.starting_from(host), [&](const std::string& name) {
+    const Vm* vm = fleet.vm(name);
+    return vm && vm->owner != &host && !vm->record.migration().empty() && !fleet.migration(vm->record.migration());
+  });
+}
+
+// Toward the drain's limits. One that the mirror lacks is only just being started.
+bool counts_as_running(const Migration* migration, const Drain& drain) {
+  if (!migration) return true;
+  return migration->stored().drain() == drain.name && migration->stored().state() == v1::Migration::RUNNING;
+}
+
+constexpr Revision kNotYetWritten = std::numeric_limits<Revision>::max();
+
+struct OpenAttempt {
+  Revision revision = 0;
+  Bytes size;
+
+  auto operator<=>(const OpenAttempt&) const = default;
+};
+
+std::vector<Bytes> sizes_newest_first(std::vector<OpenAttempt> open) {
+  std::ranges::sort(open, std::greater{});
+  std::vector<Bytes> sizes(open.size());
+  std::ranges::transform(open, sizes.begin(), &OpenAttempt::size);
+  return sizes;
+}
+
+}  // namespace
+
+Drainer::Drainer(Context& context, Helpers helpers)
+    : context_(context),
+      helpers_(std::move(helpers)),
+      plan_(context.timers, [this] { plan(); }),
+      tick_(context.timers, [this] { tick(); }) {
+  context.fleet.add_listener(*this);
+}
+
+void Drainer::on_planner_changed() {
+  for (const auto& [name, drain] : context_.fleet.drains()) on_drain(drain);
+}
+
+void Drainer::on_drain(const Drain& drain) {
+  jobs_.erase(drain.name);
+  if (!helpers_.membership.planning()) return;
+  plan_soon();
+  // A paused drain's cap still has to be divided among the migrations that are under way.
+  if (is_over(drain.stored())) return;
+  Job& job = jobs_[drain.name];
+  for (const auto& host : drain.hosts) job.sources[host].host = &context_.fleet.hosts().at(host);
+  weights_due_ = true;
+  tick_.ring_within(kTick);
+}
+
+void Drainer::on_migration(const Migration& migration) {
+  if (const Host* source = context_.fleet.host(migration.stored().source())) reconsider(*source);
+}
+
+void Drainer::reconsider(const Host& host) {
+  for (auto& [name, job] : jobs_) {
+    const auto source = job.sources.find(host.name);
+    if (source == job.sources.end()) continue;
+    source->second.stale = true;
+    plan_soon();
+  }
+}
+
+void Drainer::plan_soon() {
+  plan_.ring_by(next_plan_);
+}
+
+void Drainer::tick() {
+  if (jobs_.empty()) return;
+  tick_.ring_within(kTick);
+  for (auto& [name, job] : jobs_) {
+    for (auto& [host, source] : job.sources) source.stale |= source.waiting;
+  }
+  redirect_attempts();
+  weights_due_ = true;
+  plan_soon();
+}
+
+void Drainer::redirect_attempts() {
+  std::vector<const Host*> sources;
+  for (const auto& [name, job] : jobs_) {
+    for (const auto& [host, source] : job.sources) {
+      if (source.running > 0) sources.push_back(source.host);
+    }
+  }
+  for (const Vm* vm : worth_redirecting(sources, context_.fleet, helpers_.reports, helpers_.placement)) {
+    if (helpers_.planner.may_start()) helpers_.planner.redirect(*vm);
+  }
+}
+
+void Drainer::plan() {
+  std::erase_if(jobs_, [&](const auto& job) { return !context_.fleet.drain(job.first); });
+  std::vector<const Drain*> drains;
+  next_plan_ = context_.now();
+  for (auto& [name, job] : jobs_) {
+    drains.push_back(context_.fleet.drain(name));
+    next_plan_ += kRestForEachHost * job.sources.size();
+    for (auto& [host, source] : job.sources) {
+      if (source.stale) survey(source, *drains.back());
+    }
+  }
+  publish_demand();
+
+  std::ranges::stable_sort(drains, std::greater{}, [](const Drain* drain) {
+    return std::pair{is_running(*drain), drain->stored().priority()};
+  });
+  if (std::exchange(weights_due_, false)) {
+    publish_weights(drains);
+    publish_bytes_left();
+  }
+  for (const Drain* drain : drains) {
+    if (!is_running(*drain)) continue;
+    // Until the watch has brought its cordon, every placement would be refused, and skew those that follow.
+    if (context_.fleet.caught_up() < drain->revision) {
+      plan_.ring_within(kLookAtMirrorEvery);
+      continue;
+    }
+    start_migrations(jobs_.at(drain->name), *drain);
+    finish_if_done(jobs_.at(drain->name), *drain);
+  }
+}
+
+void Drainer::survey(Source& source, const Drain& drain) {
+  const Host& host = *source.host;
+  source = {.host = &host, .stale = false};
+  source.running =
+      count_landing(context_.fleet, host, drain) + count_landed_unheard(context_.fleet, host, helpers_.planner);
+  std::vector<OpenAttempt> open;
+  std::set<Likeness> scouted;
+  for (const Vm* vm : host.vms) {
+    const cluster::VmRecord& record = vm->record;
+    // One that is on its way here will have to leave again. So will one that comes back.
+    if (record.attempt().destination() == host.name || record.fallback() == host.name) ++source.remaining;
+    // A deleted one runs on until its host has ended it, and then has no owner.
+    if (vm->owner == &host && record.deleting()) ++source.remaining;
+    if (vm->owner != &host || record.deleting()) continue;
+    const bool starting = record.migration().empty() && helpers_.planner.is_writing(vm->name);
+    if (!starting && record.migration().empty()) {
+      if (is_running(drain)) survey_idle_vm(source, *vm, drain);
+      continue;
+    }
+    ++source.remaining;
+    source.running += counts_as_running(context_.fleet.migration(record.migration()), drain);
+    scouted.insert(vm->likeness);
+    // One that is in doubt has nothing left to send, and lasts for as long as its destination is away.
+    const bool sends = record.has_attempt() && record.attempt().state() != cluster::Attempt::ASKED;
+    source.sending |= starting || sends;
+    if (starting || sends) open.push_back({starting ? kNotYetWritten : vm->revision, vm->size});
+  }
+  order_departures(source.queue, std::move(scouted), helpers_.reports);
+
+  const Reports::OfHost& report = helpers_.reports.of_host(host.name);
+  const uint64_t ended_since_report = host.attempts_ended - report.attempts_ended;
+  source.pipeline = Pipeline(report.backlog, sizes_newest_first(std::move(open)), ended_since_report);
+  helpers_.placement.set_unsent(host, source.pipeline.unsent_bytes());
+}
+
+void Drainer::survey_idle_vm(Source& source, const Vm& vm, const Drain& drain) {
+  const Standing standing = standing_of(vm, drain, context_.fleet, helpers_.placement);
+  if (standing.blocked_by) {
+    source.waiting |= is_for_lack_of_a_host(*standing.blocked_by);
+    return;
+  }
+  ++source.remaining;
+  source.queued_bytes += vm.size;
+  ++source.demand[Need::to_migrate(vm)];
+  const bool resting = standing.retry_at > context_.clock.now_ms();
+  source.waiting |= resting;
+  if (!resting) source.queue.push_back(&vm);
+}
+
+void Drainer::publish_demand() {
+  demand_.clear();
+  for (const auto& [name, job] : jobs_) {
+    for (const auto& [host, source] : job.sources) {
+      for (const auto& [need, count] : source.demand) demand_[need] += count;
+    }
+  }
+  helpers_.placement.set_demand(demand_);
+}
+
+void Drainer::publish_bytes_left() {
+  std::vector<std::pair<const Host*, Bytes>> sources;
+  for (const auto& [name, job] : jobs_) {
+    for (const auto& [host, source] : job.sources) sources.emplace_back(source.host, source.bytes_left());
+  }
+  helpers_.placement.set_bytes_left(sources);
+}
+
+// `drains` has the highest priority first. A host that is in several gets the weight of the first, and the lowest cap.
+void Drainer::publish_weights(const std::vector<const Drain*>& drains) {
+  Weights weights;
+  for (const Drain* drain : drains) {
+    add_weights(*drain, drain->stored().priority() < drains.front()->stored().priority() ? kOutranked : 1, weights);
+  }
+  for (const auto& [host, weight] : weights) helpers_.set_weight(weight);
+}
+
+void Drainer::add_weights(const Drain& drain, double scale, Weights& weights) const {
+  const Job& job = jobs_.at(drain.name);
+  Bytes most{1};
+  for (const auto& [host, source] : job.sources) most = std::max(most, source.bytes_left());
+  const auto weight_of = [&](const Source& source) {
+    return std::max(scale * source.bytes_left().real() / most.real(), kLeastWeight);
+  };
+  std::vector<RateClaim> claims;
+  for (const auto& [host, source] : job.sources) {
+    if (source.sending) claims.push_back({weight_of(source), demand_of(helpers_.reports.of_host(host).traffic)});
+  }
+  const Rate cap = payload_of(Fleet::drain_cap(drain));
+  const std::vector<Rate> caps = divide(cap, claims);
+  // A host should have its weight before its first attempt, unless most hosts will not be sending for a long time.
+  const bool ahead = job.sources.size() <= context_.options.fleet_limit || cap.known();
+  const Rate to_start_with{cap.bytes_per_s / static_cast<double>(job.sources.size())};
+  // A controller that does not hear the planner gives each of its hosts an equal part.
+  const bool may_differ = helpers_.membership.is_heard_by_all();
+  auto next_cap = caps.begin();
+  for (const auto& [host, source] : job.sources) {
+    const Rate part = source.sending && may_differ ? *next_cap++ : to_start_with;
+    if (!source.sending && (!ahead || source.remaining == 0)) continue;
+    const auto [entry, added] = weights.try_emplace(host);
+    cluster::Gossip::Weight& weight = entry->second;
+    weight.set_host(host);
+    weight.set_as_of(std::max(weight.as_of(), drain.revision));
+    if (added) weight.set_weight(static_cast<float>(weight_of(source)));
+    weight.set_cap_bytes_per_s(lower(part, Rate::of(Bytes{weight.cap_bytes_per_s()}, 1s)).in(1s).count());
+  }
+}
+
+// Next is the host with the most bytes left for each migration that it would then have.
+bool Drainer::Source::goes_after(const Source& other) const {
+  const Bytes ours = bytes_left() / (running + 1);
+  const Bytes theirs = other.bytes_left() / (other.running + 1);
+  return ours != theirs ? ours < theirs : host->name > other.host->name;
+}
+
+void Drainer::start_migrations(Job& job, const Drain& drain) {
+  const v1::DrainLimits& limits = drain.stored().limits();
+  const auto goes_later = [](const Source* left, const Source* right) { return left->goes_after(*right); };
+  std::priority_queue<Source*, std::vector<Source*>, decltype(goes_later)> turns(goes_later);
+  size_t running = 0;
+  std::map<std::string, size_t> running_in_rack;
+  for (auto& [name, source] : job.sources) {
+    running += source.running;
+    if (limits.per_rack() > 0) running_in_rack[source.host->spec().rack()] += source.running;
+    // A stale source was changed by a drain with a higher priority, just now.
+    if (source.queue.empty() || !source.host->up() || source.stale) continue;
+    if (!helpers_.reports.awaits_clock_of(*source.host)) turns.push(&source);
+  }
+
+  for (size_t tried = 0; !turns.empty() && below(running, limits.parallel()) && helpers_.planner.may_start();) {
+    if (tried == kStartsInOneTurn) return plan_soon();
+    Source& source = *turns.top();
+    turns.pop();
+    size_t& in_rack = running_in_rack[source.host->spec().rack()];
+    if (!below(source.running, limits.per_host()) || !below(in_rack, limits.per_rack())) continue;
+    const Duration deadline = from_ms(drain.stored().settings().deadline_ms());
+    if (!limits.at_once() && !source.pipeline.has_room_for(source.queue.back()->size, deadline)) continue;
+    ++tried;
+    if (start_next(source, drain)) {
+      ++running;
+      ++in_rack;
+    }
+    if (!source.queue.empty()) turns.push(&source);
+  }
+}
+
+bool Drainer::start_next(Source& source, const Drain& drain) {
+  const Vm& vm = *source.queue.back();
+  source.queue.pop_back();
+  if (!helpers_.planner.start(vm, drain)) {
+    source.waiting = true;
+    return false;
+  }
+  ++source.running;
+  source.sending = true;
+  source.queued_bytes -= vm.size;
+  source.pipeline.add(vm.size);
+  helpers_.placement.set_unsent(*source.host, source.pipeline.unsent_bytes());
+  const Need need = Need::to_migrate(vm);
+  --source.demand[need];
+  --demand_[need];
+  helpers_.placement.set_demand(demand_);
+  for (auto& [name, job] : jobs_) {
+    const auto shared = job.sources.find(source.host->name);
+    if (name != drain.name && shared != job.sources.end()) shared->second.stale = true;
+  }
+  return true;
+}
+
+void Drainer::finish_if_done(Job& job, const Drain& drain) {
+  const Fleet& fleet = context_.fleet;
+  const auto busy = [](const auto& entry) { return entry.second.remaining > 0 || entry.second.stale; };
+  if (job.finishing || std::ranges::any_of(job.sources, busy)) return;
+  // After a restore, a host may hold VMs that no record names. Its list is written before it is accounted for.
+  // So may one whose fence is about to let in an agent that was refused.
+  const Names with_refused_vms = helpers_.reports.hosts_with_refused_vms();
+  for (const auto& [host, source] : job.sources) {
+    if (fleet.unaccounted_hosts().contains(host)) return;
+    if (source.host->record.fenced() && with_refused_vms.contains(host)) return;
+    for (const cluster::Copy& copy : unrecorded_on(*source.host, context_)) {
+      if (awaits_owner(*source.host, copy, context_)) return;
+    }
+  }
+  // A VM may have been given to one of its hosts just before the drain began. That calls for no survey by itself.
+  if (fleet.caught_up() < drain.revision) return;
+  for (auto& [host, source] : job.sources) survey(source, drain);
+  if (std::ranges::any_of(job.sources, busy)) return plan_soon();
+  // A VM that has left is no longer its old host's, a moment before its migration is recorded as complete.
+  for (const auto& name : fleet.unfinished_migrations()) {
+    const Migration& migration = *fleet.migration(name);
+    if (drain.hosts.contains(migration.stored().source()) && !migration.record.released_vm()) return;
+  }
+
+  job.finishing = true;
+  store::Transaction transaction{.conditions = {helpers_.membership.term()}};
+  const cluster::DrainRecord record = helpers_.views.completed(drain);
+  swap_in(transaction, keys::kDrain + drain.name, drain.revision, record);
+  const std::string summary =
+      fmt::format("{} moved, {} blocked", record.drain().vms_moved(), record.drain().vms_blocked());
+  const char* event = record.drain().state() == v1::Drain::FINISHED ? "drain_finished" : "drain_incomplete";
+  context_.commit(std::move(transaction), [this, name = drain.name, event, summary](const store::Outcome& outcome) {
+    if (committed(outcome)) context_.observer.on_note(event, name, summary);
+    if (const auto job = jobs_.find(name); job != jobs_.end()) job->second.finishing = false;
+  });
+}
+
+}  // namespace baton::control

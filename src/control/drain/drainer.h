@@ -1,0 +1,89 @@
+// Runs the drains, at the planner: which VM leaves next and when, and each host's share of the bottlenecks.
+//
+// The busiest host sets how long a drain takes. So its VMs start first, and it gets the largest weight.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "control/drain/pacing.h"
+#include "control/migrations/planner.h"
+#include "control/status/views.h"
+
+namespace baton::control {
+
+class Drainer : public Fleet::Listener {
+ public:
+  struct Helpers {
+    const Membership& membership;
+    const Reports& reports;
+    const Views& views;
+    Placement& placement;
+    Planner& planner;
+    std::function<void(const cluster::Gossip::Weight& weight)> set_weight;
+  };
+
+  Drainer(Context& context, Helpers helpers);
+
+  void on_planner_changed();
+  // Something that bears on what this host should be sending has changed.
+  void reconsider(const Host& host);
+
+ private:
+  // One host of one drain, as it was last surveyed.
+  struct Source {
+    const Host* host = nullptr;
+    bool stale = true;
+    // It should be surveyed again at the next tick, since one of its VMs waits for time to pass or for room.
+    bool waiting = false;
+    // The VMs that may start, the next one last.
+    std::vector<const Vm*> queue;
+    Bytes queued_bytes;
+    Demand demand;
+    // The VMs that are neither gone nor blocked, and the drain's migrations that are under way.
+    size_t remaining = 0;
+    size_t running = 0;
+    // It has a migration with state to send, whoever started that.
+    bool sending = false;
+    Pipeline pipeline;
+
+    Bytes bytes_left() const { return queued_bytes + pipeline.unsent_bytes(); }
+    bool goes_after(const Source& other) const;
+  };
+  using Weights = std::map<std::string, cluster::Gossip::Weight>;
+  struct Job {
+    std::map<std::string, Source> sources;
+    bool finishing = false;
+  };
+
+  void on_host(const Host& host) override { reconsider(host); }
+  void on_host_load(const Host& host) override { reconsider(host); }
+  void on_migration(const Migration& migration) override;
+  void on_drain(const Drain& drain) override;
+
+  void plan_soon();
+  void plan();
+  void tick();
+  void redirect_attempts();
+  void survey(Source& source, const Drain& drain);
+  void survey_idle_vm(Source& source, const Vm& vm, const Drain& drain);
+  void publish_demand();
+  void publish_bytes_left();
+  void publish_weights(const std::vector<const Drain*>& drains);
+  void add_weights(const Drain& drain, double scale, Weights& weights) const;
+  void start_migrations(Job& job, const Drain& drain);
+  bool start_next(Source& source, const Drain& drain);
+  void finish_if_done(Job& job, const Drain& drain);
+
+  Context& context_;
+  Helpers helpers_;
+  // By drain, for those that are not over.
+  std::map<std::string, Job> jobs_;
+  Demand demand_;
+  bool weights_due_ = false;
+  Time next_plan_;
+  Alarm plan_;
+  Alarm tick_;
+};
+
+}  // namespace baton::control

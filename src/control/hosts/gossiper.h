@@ -1,0 +1,34 @@
+// Tells the other controllers what is too fleeting for the store, ten times a second and at once when it matters.
+#pragma once
+
+#include "control/hosts/sessions.h"
+
+namespace baton::control {
+
+class Gossiper {
+ public:
+  Gossiper(Context& context, const Membership& membership, const Sessions& sessions);
+
+  void start() { alarm_.ring_soon(); }
+  // A drain may be waiting for an `urgent` one.
+  void pass_on(const Host& host, const cluster::HostHeartbeat& heartbeat, bool urgent);
+  void pass_on(const cluster::RefusedAgent& agent);
+  // Has the others pass on the host's next heartbeat, even if that says nothing new.
+  void ask_to_listen_for(const Host& host);
+  void pass_on(const cluster::Gossip::Weight& weight);
+
+ private:
+  void hurry();
+  void send();
+
+  Context& context_;
+  const Membership& membership_;
+  const Sessions& sessions_;
+  cluster::Gossip unsent_;
+  Bytes unsent_bytes_;
+  Time sent_;
+  Time guests_due_;
+  Alarm alarm_;
+};
+
+}  // namespace baton::control

@@ -1,0 +1,281 @@
+// Turns a host's request into one compare-and-swap, and its outcome into the reply.
+#include "control/hosts/host_writes.h"
+
+#include <absl/strings/numbers.h>
+
+#include "control/hosts/unrecorded.h"
+#include "control/state/keys.h"
+#include "migration/ownership/record.h"
+
+namespace baton::control {
+namespace {
+
+constexpr int kMostTries = 8;
+constexpr int kInstancesKept = 8;
+// So that runs' numbers go on rising after a restore.
+constexpr uint64_t kRunsForEachGeneration = 1'000'000'000'000;
+constexpr uint64_t kLargestStepBetweenRuns = 1'000'000'000;
+
+// A journal is one snapshot, and the entries since. An entry that takes it past a multiple of this many inputs must
+// be a snapshot, so its size is bounded without anyone counting it.
+constexpr uint64_t kInputsBetweenSnapshots = 64;
+// At least twice what a VM's process writes: for the guest, and for each device.
+constexpr Bytes kLargestSnapshot = 8_KiB;
+constexpr Bytes kSnapshotForEachDevice = 1_KiB;
+constexpr Bytes kLargestEntry = 4_KiB;
+constexpr Bytes kEntryForEachDevice{64};
+// A host that keeps trying must not fill the log.
+constexpr Duration kNoteRefusalEvery = 1s;
+
+store::Condition is_latest_run(const HostWrites::Author& author) {
+  return {.key = keys::kRun + author.host.value, .value = std::to_string(author.run.value)};
+}
+
+// An operator may yet fence a run that the store has lost, so no other may get its number. Whatever was lost, a
+// timeline has begun since, and a host's first run in a timeline therefore takes a random step.
+uint64_t next_run(const cluster::HostRecord& record, Context& context) {
+  const cluster::StorePosition& present = context.store.position();
+  if (record.run_timeline() == present.timeline()) return record.run() + 1;
+  return std::max(record.run(), kRunsForEachGeneration * present.earlier_generations_size()) + 1 +
+         context.new_id() % kLargestStepBetweenRuns;
+}
+
+bool may_not_start(const cluster::VmRecord& record, Revision revision, const Context& context) {
+  return context.holds_start(record, revision) || !wait_to_start_adopted(record, context).empty();
+}
+
+bool must_wait(const cluster::Change& change, const cluster::VmRecord& record, Revision revision,
+               const Context& context) {
+  if (change.kind() == cluster::Change::RECOVER) return may_not_start(record, revision, context);
+  // A VM that moved to a host with no controller could confirm none of its guest's writes. The source will ask again.
+  return change.kind() == cluster::Change::ARM &&
+         context.fleet.unreachable_hosts().contains(record.attempt().destination());
+}
+
+// The transaction must have read the host's run.
+std::optional<cluster::ControllerMessage> refusal(const HostWrites::Author& author, const store::Outcome& outcome) {
+  const store::Entry* run = found(outcome, keys::kRun + author.host.value);
+  if (run && run->value == std::to_string(author.run.value)) return std::nullopt;
+  return superseded(run && run->value == keys::kFenced);
+}
+
+cluster::ControllerMessage append_reply(const std::string& vm, uint64_t epoch, bool owner, uint64_t length) {
+  cluster::ControllerMessage message;
+  message.mutable_append()->set_vm(vm);
+  auto& appended = *message.mutable_append()->mutable_appended();
+  appended.set_epoch(epoch);
+  appended.set_owner(owner);
+  appended.set_length(length);
+  return message;
+}
+
+}  // namespace
+
+bool fits_journal(const journal::Entry& entry, const v1::VmSpec& spec) {
+  uint64_t devices = 0;
+  for (const auto& group : spec.devices()) devices += group.count();
+  const Bytes size{entry.content().size()};
+  if (entry.compacts()) return size <= kLargestSnapshot + kSnapshotForEachDevice * devices;
+  return entry.from() / kInputsBetweenSnapshots == entry.to() / kInputsBetweenSnapshots &&
+         size <= kLargestEntry + kEntryForEachDevice * devices;
+}
+
+cluster::RecordView record_view(const std::string& vm, const cluster::VmRecord* record, Revision revision,
+                                const Context& context) {
+  const ClusterClock& clock = context.clock;
+  cluster::RecordView view;
+  view.set_vm(vm);
+  view.set_revision(revision);
+  view.set_predates_restore(record && !context.is_current(*record));
+  if (!record || view.predates_restore()) return view;
+  *view.mutable_record() = *record;
+  view.set_start_held(may_not_start(*record, revision, context));
+  // The planner writes this into the record, but there may be none for a while.
+  const Migration* migration = context.fleet.migration(record->attempt().migration());
+  if (migration && context.fleet.is_dropped_by_its_drain(migration->stored())) {
+    view.mutable_record()->mutable_attempt()->set_cancel(true);
+  }
+  view.set_pause_held(context.holds_pause(*record, revision));
+  // A transaction can bring a new planner's record before the watch brings that planner's clock, which may be behind.
+  if (record->has_attempt() && record->attempt().clock_generation() <= clock.generation()) {
+    view.set_migration_age_ms(to_ms(clock.since(record->attempt().started_at())));
+  }
+  return view;
+}
+
+cluster::ControllerMessage superseded(bool fenced) {
+  cluster::ControllerMessage message;
+  message.mutable_superseded()->set_fenced(fenced);
+  return message;
+}
+
+void HostWrites::register_run(const cluster::Hello& hello, std::function<void()> done) {
+  const std::string& name = hello.spec().name();
+  const Host* host = context_.fleet.host(name);
+  cluster::HostRecord record = host ? host->record : cluster::HostRecord{};
+  *record.mutable_spec() = hello.spec();
+  record.clear_machine();
+  if (hello.has_machine()) *record.mutable_machine() = hello.machine();
+  // A machine that joins may hold VMs which began under records that have been lost.
+  if (record.fenced() || record.removed()) record.clear_generation();
+  if (record.fenced()) record.set_fenced_run(record.run());
+  const cluster::StorePosition& present = context_.store.position();
+  record.set_run(next_run(record, context_));
+  record.set_run_timeline(present.timeline());
+  if (record.fenced() || hello.seen().timeline() == 0) record.set_fresh_run(record.run());
+  const bool holds_nothing = hello.has_processes() && hello.processes() == 0;
+  const bool restored = !present.earlier_generations().empty();
+  // A machine that has attached before may have VMs that its agent cannot find. So its first record stands for the run
+  // that was lost, and the agent must show that it may follow that run, like any other.
+  const bool stands_for_lost_run = !host && restored && hello.has_machine() && hello.seen().timeline() != 0;
+  if (!restored || (holds_nothing && !stands_for_lost_run)) record.set_generation(present.generation());
+  record.set_fenced(false);
+  record.set_removed(false);
+  record.set_unreachable(false);
+  if (!stands_for_lost_run) record.add_instances(hello.instance());
+  if (record.instances_size() > kInstancesKept) record.mutable_instances()->erase(record.instances().begin());
+
+  store::Transaction transaction{.conditions = {context_.store.in_this_timeline()},
+                                 .puts = {{keys::kRun + name, std::to_string(record.run())}},
+                                 .reads = {{keys::kHost + name}}};
+  swap_in(transaction, keys::kHost + name, host ? host->revision : 0, record);
+  context_.commit(std::move(transaction), [done = std::move(done)](const store::Outcome&) { done(); });
+}
+
+// A VM that the mirror lacks is taken to have no devices. If that refuses an honest entry, its host repeats it.
+bool HostWrites::may_journal(const Author& author, const std::string& vm, const journal::Entry& entry) {
+  const Vm* known = context_.fleet.vm(vm);
+  if (fits_journal(entry, known ? known->record.spec() : v1::VmSpec::default_instance())) return true;
+  if (context_.now() < next_refusal_note_) return false;
+  next_refusal_note_ = context_.now() + kNoteRefusalEvery;
+  context_.observer.on_note("host_over_limit", author.host.value,
+                            "it would make the journal of VM " + vm + " too large");
+  return false;
+}
+
+void HostWrites::change(Author author, cluster::ChangeRequest request, Done done) {
+  if (!may_journal(author, request.vm(), request.change().arrival())) return done(std::nullopt);
+  const Vm* vm = context_.fleet.vm(request.vm());
+  try_change({std::move(author), std::move(request), std::move(done)},
+             vm ? vm->record : cluster::VmRecord::default_instance(), vm ? vm->revision : 0);
+}
+
+void HostWrites::try_change(Change change, const cluster::VmRecord& record, Revision revision) {
+  const std::string& vm = change.request.vm();
+  const cluster::Change& wanted = change.request.change();
+  const Author& author = change.author;
+  store::Transaction transaction{.conditions = {is_latest_run(author)},
+                                 .reads = {{keys::kRun + author.host.value}, {keys::kVm + vm}}};
+  const bool current = context_.is_current(record);
+  if (current && wanted.kind() == cluster::Change::RECOVER && author.host.is(record.owner())) {
+    transaction.conditions.push_back(context_.store.in_this_timeline());
+    transaction.reads.push_back(keys::under(keys::kJournal + keys::journal_name(record) + "/"));
+    transaction.reads.push_back({keys::kLength + keys::journal_name(record)});
+  }
+
+  cluster::VmRecord after = record;
+  if (current && migration::asks_to_remove(record, wanted) && migration::erasable(record, author.host)) {
+    erase_vm(transaction, vm, revision);
+  } else if (current && !must_wait(wanted, record, revision, context_) &&
+             migration::apply_change(after, author.host, author.run, wanted)) {
+    if (wanted.kind() == cluster::Change::REFUSE) context_.doubt_refusal(record, after);
+    swap_in(transaction, record, revision, after);
+    // It follows every input that the source ever had, so the journal's length needs no check.
+    const bool arrives = wanted.kind() == cluster::Change::CLAIM && wanted.arrival().compacts();
+    if (arrives) add_to_journal(transaction, record, wanted.arrival());
+  } else {
+    transaction.conditions.push_back({.key = keys::kVm + vm, .revision = revision});
+  }
+  context_.commit(std::move(transaction), [this, change = std::move(change)](const store::Outcome& outcome) mutable {
+    on_change_outcome(std::move(change), outcome);
+  });
+}
+
+void HostWrites::on_change_outcome(Change change, const store::Outcome& outcome) {
+  if (unknown(outcome)) return change.done(std::nullopt);
+  if (auto refused = refusal(change.author, outcome)) return change.done(std::move(refused));
+  const std::string& vm = change.request.vm();
+  const store::Entry* entry = found(outcome, keys::kVm + vm);
+  cluster::VmRecord record;
+  if (entry) record.ParseFromString(entry->value);
+  if (!committed(outcome)) {
+    if (++change.tries == kMostTries) return change.done(std::nullopt);
+    return try_change(std::move(change), record, entry ? entry->revision : 0);
+  }
+
+  cluster::ControllerMessage message;
+  cluster::ChangeReply& reply = *message.mutable_change();
+  *reply.mutable_change() = change.request.change();
+  reply.mutable_change()->clear_ending();
+  reply.mutable_change()->clear_arrival();
+  reply.mutable_change()->clear_reason();
+  *reply.mutable_view() =
+      record_view(vm, entry ? &record : nullptr, entry ? entry->revision : outcome.revision, context_);
+  if (migration::recovered(record, change.author.host, change.author.run, reply.change())) {
+    for (const auto& read : outcome.entries) {
+      if (read.key.starts_with(keys::kJournal)) reply.add_journal()->ParseFromString(read.value);
+    }
+    // A damaged member may have left out the last entries, and the VM could not tell. The host asks again.
+    const store::Entry* length = found(outcome, keys::kLength + keys::journal_name(record));
+    const uint64_t end = reply.journal().empty() ? 0 : reply.journal().rbegin()->to();
+    if (length && length->value != std::to_string(end)) {
+      context_.observer.on_note("journal_cut_short", vm, "the store has served less of the journal than it holds");
+      return change.done(std::nullopt);
+    }
+  }
+  change.done(std::move(message));
+}
+
+store::Condition HostWrites::may_append(const Author& author, const cluster::VmRecord& record, uint64_t epoch) const {
+  const uint64_t generation = context_.store.position().generation();
+  return {keys::kEpoch + record.name(),
+          keys::epoch_value(generation, keys::journal_name(record), author.host.value, epoch)};
+}
+
+void HostWrites::append(Author author, const cluster::AppendRequest& request, Done done) {
+  const journal::Entry& entry = request.append().entry();
+  const Vm* vm = context_.fleet.vm(request.vm());
+  const bool writes = entry.to() > entry.from();
+  if (!vm) return done(append_reply(request.vm(), request.append().epoch(), false, 0));
+  if (!writes || !may_journal(author, vm->name, entry)) return done(std::nullopt);
+  // Only what names the journal. If the mirror is behind, the condition on the epoch fails.
+  cluster::VmRecord record;
+  record.set_name(vm->name);
+  record.set_journal(vm->record.journal());
+
+  store::Condition length{.key = keys::kLength + keys::journal_name(record)};
+  if (entry.from() > 0) length.value = std::to_string(entry.from());
+  store::Transaction transaction{
+      .conditions = {is_latest_run(author), may_append(author, record, request.append().epoch()), length}};
+  add_to_journal(transaction, record, entry);
+
+  context_.commit(std::move(transaction), [this, author = std::move(author), record, append = request.append(),
+                                           done = std::move(done)](const store::Outcome& outcome) {
+    if (unknown(outcome)) return done(std::nullopt);
+    if (committed(outcome)) return done(append_reply(record.name(), append.epoch(), true, append.entry().to()));
+    explain_refused_append(author, record, append, done);
+  });
+}
+
+// A second transaction, so that the usual append reads nothing.
+void HostWrites::explain_refused_append(Author author, const cluster::VmRecord& record, const journal::Append& append,
+                                        Done done) {
+  const store::Condition owner = may_append(author, record, append.epoch());
+  const std::string length_key = keys::kLength + keys::journal_name(record);
+  store::Transaction transaction{.reads = {{keys::kRun + author.host.value}, {owner.key}, {length_key}}};
+  context_.commit(std::move(transaction),
+                  [author = std::move(author), vm = record.name(), owner, length_key, epoch = append.epoch(),
+                   from = append.entry().from(), done = std::move(done)](const store::Outcome& outcome) {
+                    if (unknown(outcome)) return done(std::nullopt);
+                    if (auto refused = refusal(author, outcome)) return done(std::move(refused));
+                    const store::Entry* holder = found(outcome, owner.key);
+                    const store::Entry* stored_length = found(outcome, length_key);
+                    uint64_t length = 0;
+                    if (stored_length && !absl::SimpleAtoi(stored_length->value, &length)) return done(std::nullopt);
+                    auto reply = append_reply(vm, epoch, holder && holder->value == owner.value, length);
+                    reply.mutable_append()->mutable_appended()->set_may_have_shrunk(length < from);
+                    done(std::move(reply));
+                  });
+}
+
+}  // namespace baton::control

@@ -1,0 +1,54 @@
+// The transactions that hosts ask for. Each checks, as it commits, that the host's run is the latest and not fenced.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "control/state/context.h"
+
+namespace baton::control {
+
+class HostWrites {
+ public:
+  struct Author {
+    HostName host;
+    RunNumber run;
+  };
+  // Gets the reply or a Superseded; or nothing if the outcome is unknown.
+  using Done = std::function<void(std::optional<cluster::ControllerMessage>)>;
+
+  explicit HostWrites(Context& context) : context_(context) {}
+
+  // Registers the run after the one in the mirror. `done` learns the result from the mirror too.
+  void register_run(const cluster::Hello& hello, std::function<void()> done);
+  void change(Author author, cluster::ChangeRequest request, Done done);
+  void append(Author author, const cluster::AppendRequest& request, Done done);
+
+ private:
+  struct Change {
+    Author author;
+    cluster::ChangeRequest request;
+    Done done;
+    int tries = 0;
+  };
+
+  // `record` is what the store is believed to hold at `revision`, where 0 means no such VM.
+  void try_change(Change change, const cluster::VmRecord& record, Revision revision);
+  void on_change_outcome(Change change, const store::Outcome& outcome);
+  void explain_refused_append(Author author, const cluster::VmRecord& record, const journal::Append& append, Done done);
+  // Holds only while the author owns the VM at that epoch, in this generation.
+  store::Condition may_append(const Author& author, const cluster::VmRecord& record, uint64_t epoch) const;
+  bool may_journal(const Author& author, const std::string& vm, const journal::Entry& entry);
+
+  Context& context_;
+  Time next_refusal_note_ = Time::min();
+};
+
+// Whether a host may add that entry to the journal of such a VM.
+bool fits_journal(const journal::Entry& entry, const v1::VmSpec& spec);
+// A null `record` means that there was no such VM.
+cluster::RecordView record_view(const std::string& vm, const cluster::VmRecord* record, Revision revision,
+                                const Context& context);
+cluster::ControllerMessage superseded(bool fenced);
+
+}  // namespace baton::control

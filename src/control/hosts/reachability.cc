@@ -1,0 +1,113 @@
+// Only a rack's own controller calls a host unreachable. Whoever has its session takes that back.
+#include "control/hosts/reachability.h"
+
+#include "control/state/keys.h"
+
+namespace baton::control {
+namespace {
+
+constexpr Duration kReviewEvery = 250ms;
+// Guests are vouched for every second, and a dead controller is noticed sooner than this.
+constexpr Duration kVouchLasts = 4s;
+constexpr Duration kWaitForEachMissing = 20ms;
+constexpr size_t kMostWritesInFlight = 500;
+
+}  // namespace
+
+Reachability::Reachability(Context& context, const Membership& membership, const Sessions& sessions)
+    : context_(context), membership_(membership), sessions_(sessions), alarm_(context.timers, [this] { review(); }) {
+  context.fleet.add_listener(*this);
+}
+
+Duration Reachability::time_to_call_again() const {
+  const Pulse pulse = Pulse::for_fleet(context_.fleet.hosts().size());
+  return pulse.silence + pulse.spread;
+}
+
+void Reachability::on_session_changed(const Host& host) {
+  // While a crowd of missing hosts is still arriving, the rest of it is only late.
+  if (doubts_.erase(host.name) > 0 && sessions_.attached(host.name)) {
+    // Hosts that have never been here are not missing, so a crowd of them shows only in how fast they come.
+    const Duration earned = std::max(crowd_until_, context_.now()) - context_.now() + kWaitForEachMissing;
+    const Duration wait = std::max<Duration>(earned, kWaitForEachMissing * std::ssize(doubts_));
+    crowd_until_ = context_.now() + std::min(wait, time_to_call_again());
+  }
+  suspect(host, time_to_call_again());
+}
+
+void Reachability::on_host(const Host& host) {
+  if (context_.fleet.ready()) suspect(host, time_to_find_us());
+}
+
+void Reachability::on_shards_changed() {
+  for (const auto& [name, host] : context_.fleet.hosts()) suspect(host, time_to_find_us());
+}
+
+void Reachability::on_vouched_for(const std::string& host) {
+  missing_.erase(host);
+  const auto doubt = doubts_.find(host);
+  if (doubt == doubts_.end() || sessions_.attached(host)) return;
+  doubt->second = std::max(doubt->second, context_.now() + kVouchLasts);
+}
+
+// Each change of the controllers gives a host more time, and one that keeps restarting would give it all the time in
+// the world. So that time is counted from when the host was first missed here, even if its rack was another's in
+// between.
+Time Reachability::latest_verdict_on(const Host& host) {
+  const Time now = context_.now();
+  const Duration longest = 2 * time_to_find_us();
+  Missing& missing = missing_[host.name];
+  if (now > missing.last_missed_at + longest) missing = {.since = now};
+  missing.last_missed_at = now;
+  return std::max(missing.since + longest, now + 2 * kReviewEvery);
+}
+
+void Reachability::suspect(const Host& host, Duration grace) {
+  const bool attached = sessions_.attached(host.name);
+  if (attached || !host.up()) missing_.erase(host.name);
+  // One that is not accounted for comes up when its list has been taken in.
+  if (attached && host.record.unreachable() && host.accounted_for) {
+    doubts_[host.name] = context_.now();
+    alarm_.ring_soon();
+  } else if (!attached && host.up() && membership_.serves(host.spec().rack())) {
+    doubts_[host.name] = std::min(context_.now() + grace, latest_verdict_on(host));
+    alarm_.ring_within(kReviewEvery);
+  } else {
+    doubts_.erase(host.name);
+  }
+}
+
+void Reachability::review() {
+  if (doubts_.empty()) return;
+  alarm_.ring_within(kReviewEvery);
+  // Hosts are not welcomed while the store is out of reach.
+  const bool steady = context_.healthy_for() >= time_to_find_us();
+  const bool may_accuse = context_.healthy() && context_.now() >= crowd_until_;
+  const Duration elapsed = std::min(context_.now() - std::exchange(reviewed_at_, context_.now()), kReviewEvery);
+  for (auto& [name, due] : doubts_) {
+    if (const auto missing = missing_.find(name); missing != missing_.end())
+      missing->second.last_missed_at = context_.now();
+    if (due > context_.now() || writes_in_flight_ == kMostWritesInFlight) continue;
+    const bool attached = sessions_.attached(name);
+    if (!attached && !may_accuse) continue;
+    // A store that keeps coming and going would otherwise hide a dead host for good.
+    if (!attached && !steady && (missing_[name].overdue += elapsed) < 2 * time_to_find_us()) continue;
+    due = context_.now() + 1s;  // Success removes the doubt, by way of on_host.
+    record(*context_.fleet.host(name), !attached);
+  }
+}
+
+void Reachability::record(const Host& host, bool unreachable) {
+  cluster::HostRecord record = host.record;
+  record.set_unreachable(unreachable);
+  record.set_reachability_changed_at(context_.clock.now_ms());
+  store::Transaction transaction{.reads = {{keys::kHost + host.name}}};
+  swap_in(transaction, keys::kHost + host.name, host.revision, record);
+  ++writes_in_flight_;
+  context_.commit(std::move(transaction), [this, &host, unreachable](const store::Outcome& outcome) {
+    --writes_in_flight_;
+    if (committed(outcome)) context_.observer.on_note(unreachable ? "host_unreachable" : "host_back", host.name, "");
+  });
+}
+
+}  // namespace baton::control

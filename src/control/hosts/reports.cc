@@ -1,0 +1,155 @@
+// Keeps each host's backlog, and a bounded timeline for each migration.
+#include "control/hosts/reports.h"
+
+namespace baton::control {
+namespace {
+
+constexpr int kMostSamples = 240;
+constexpr int kMostEvents = 400;
+constexpr size_t kMostPastMigrations = 2000;
+constexpr size_t kMostLikenesses = 10'000;
+// A refused agent asks again twice a second.
+constexpr Duration kRefusalLasts = 5s;
+
+template <typename Report>
+const Report& or_empty(const std::map<std::string, Report>& reports, const std::string& name) {
+  static const Report kEmpty{};
+  const Report* report = find(reports, name);
+  return report ? *report : kEmpty;
+}
+
+// Drops every other sample, so that a long migration keeps its whole shape.
+void thin(google::protobuf::RepeatedPtrField<v1::Migration::Sample>& samples) {
+  const int kept = (samples.size() + 1) / 2;
+  for (int i = 1; i < kept; ++i) samples.SwapElements(i, 2 * i);
+  samples.DeleteSubrange(kept, samples.size() - kept);
+}
+
+}  // namespace
+
+bool may_report_on(const Host& host, const Vm& vm) {
+  return vm.owner == &host || vm.record.attempt().destination() == host.name;
+}
+
+Reports::Reports(Context& context) : context_(context) {
+  context.fleet.add_listener(*this);
+}
+
+bool Reports::on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbeat) {
+  for (const auto& report : heartbeat.vms()) {
+    const Vm* vm = context_.fleet.vm(report.vm());
+    if (!vm || !may_report_on(host, *vm)) continue;
+    if (!report.started_from().empty()) vms_[vm->name] = {report.started_from(), report.epoch()};
+    if (!report.trouble().empty()) vms_[vm->name].trouble = report.trouble();
+    const cluster::Attempt& attempt = vm->record.attempt();
+    if (report.has_progress() && vm->owner == &host && vm->record.has_attempt() &&
+        report.progress().attempt() == attempt.number()) {
+      on_progress(attempt.migration(), report.progress());
+      migrations_[attempt.migration()].path_rate = Rate::of(Bytes{report.path_bytes_per_s()}, 1s);
+      if (report.longest_load_ms() > 0) on_load_time(*vm, from_ms(report.longest_load_ms()));
+    }
+  }
+
+  for (SendRates* rates : {&present_rates_, &usual_rates_}) {
+    heartbeat.has_traffic() ? rates->on_traffic(context_.now(), host.name, heartbeat.traffic())
+                            : rates->on_rest(host.name);
+  }
+  OfHost& last = hosts_[host.name];
+  const bool changed = last.backlog.SerializeAsString() != heartbeat.backlog().SerializeAsString();
+  last = {heartbeat.backlog(), heartbeat.traffic(),   host.attempts_ended,
+          context_.now(),      heartbeat.inventory(), std::move(last.clock)};
+  if (last.backlog.bytes_per_s() > 0) last_rate_ = {static_cast<double>(last.backlog.bytes_per_s())};
+  if (heartbeat.has_clock()) last.clock.hear(heartbeat.clock(), context_.clock);
+  return changed;
+}
+
+bool Reports::awaits_clock_of(const Host& host) const {
+  return host.record.machine().echoes_clock() && !of_host(host.name).clock.read(host, context_.clock);
+}
+
+void Reports::on_agent_refused(const cluster::RefusedAgent& agent) {
+  if (!context_.fleet.host(agent.host())) return;
+  refusals_[agent.host()] = {agent, context_.time_open()};
+  if (agent.holds_vms()) refusals_with_vms_[agent.host()] = {agent, context_.time_open()};
+}
+
+Names Reports::hosts_with_refused_vms() const {
+  Names hosts;
+  for (const auto& [name, refusal] : refusals_with_vms_) {
+    const bool stands = refusal.agent.run() == context_.fleet.host(name)->record.run();
+    if (stands && context_.time_open() <= refusal.at + kRefusalLasts) hosts.insert(name);
+  }
+  return hosts;
+}
+
+const cluster::RefusedAgent* Reports::refused_agent(const std::string& host) const {
+  const Refusal* refusal = find(refusals_, host);
+  if (!refusal || context_.time_open() > refusal->at + kRefusalLasts) return nullptr;
+  return refusal->agent.run() == context_.fleet.host(host)->record.run() ? &refusal->agent : nullptr;
+}
+
+size_t Reports::count_refused_agents() const {
+  return std::ranges::count_if(refusals_, [this](const auto& entry) { return refused_agent(entry.first) != nullptr; });
+}
+
+void Reports::on_load_time(const Vm& vm, Duration time) {
+  if (load_times_.size() == kMostLikenesses) load_times_.clear();
+  Duration& longest = load_times_[vm.likeness];
+  longest = std::max(time, scaled(longest, 0.99));
+}
+
+std::optional<Duration> Reports::load_time(const Vm& vm) const {
+  const auto time = load_times_.find(vm.likeness);
+  return time == load_times_.end() ? std::nullopt : std::optional{time->second};
+}
+
+void Reports::on_progress(const std::string& migration, const v1::Progress& progress) {
+  OfMigration& report = migrations_[migration];
+  if (progress.attempt() == report.progress.attempt() && progress.at_ms() < report.progress.at_ms()) return;
+  report.progress = progress;
+  report.heard_at = context_.now();
+  if (progress.total_bytes() > 0) {
+    const double left = Bytes{progress.left_bytes()}.real() / Bytes{progress.total_bytes()}.real();
+    report.percent_done = std::clamp(100 * (1 - left), report.percent_done, 99.0);
+  }
+
+  auto& samples = *report.timeline.mutable_samples();
+  if (samples.size() >= kMostSamples) thin(samples);
+  auto& sample = *samples.Add();
+  sample.set_at_ms(progress.at_ms());
+  sample.set_left_bytes(progress.left_bytes());
+
+  auto& events = *report.timeline.mutable_events();
+  events.MergeFrom(progress.events());
+  if (events.size() > kMostEvents) events.DeleteSubrange(0, events.size() - kMostEvents);
+}
+
+void Reports::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision /*revision*/) {
+  if (!vm) return void(vms_.erase(before.name()));
+  if (before.owner() != vm->record.owner() && vms_.contains(vm->name)) vms_[vm->name].trouble.clear();
+
+  if (before.migration() == vm->record.migration() || !migrations_.contains(before.migration())) return;
+  past_.push_back(before.migration());
+  if (past_.size() <= kMostPastMigrations) return;
+  migrations_.erase(past_.front());
+  past_.pop_front();
+}
+
+const Reports::OfHost& Reports::of_host(const std::string& name) const {
+  return or_empty(hosts_, name);
+}
+
+const Reports::OfVm& Reports::of_vm(const std::string& name) const {
+  return or_empty(vms_, name);
+}
+
+const Reports::OfMigration& Reports::of_migration(const std::string& name) const {
+  return or_empty(migrations_, name);
+}
+
+Rate Reports::link_rate(const std::string& host) const {
+  const Rate own{static_cast<double>(of_host(host).backlog.bytes_per_s())};
+  return own.known() ? own : last_rate_;
+}
+
+}  // namespace baton::control

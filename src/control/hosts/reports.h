@@ -1,0 +1,95 @@
+// What hosts say in their heartbeats. It never reaches the store, so a controller that restarts begins without it.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "control/hosts/host_clock.h"
+#include "control/hosts/send_rates.h"
+#include "control/state/context.h"
+
+namespace baton::control {
+
+// A host speaks only of the VMs that it owns or is receiving.
+bool may_report_on(const Host& host, const Vm& vm);
+
+class Reports : public Fleet::Listener {
+ public:
+  struct OfHost {
+    cluster::Backlog backlog;
+    cluster::Traffic traffic;
+    // Host::attempts_ended when the backlog arrived.
+    uint64_t attempts_ended = 0;
+    Time heard_at = Time::min();
+    // Empty unless its agent knew at `heard_at` that the host is cordoned.
+    cluster::Inventory inventory;
+    HostClock clock;
+  };
+  struct OfVm {
+    std::string started_from;
+    // That of the process which began so.
+    uint64_t epoch = 0;
+    std::string trouble;
+  };
+  struct OfMigration {
+    v1::Progress progress;
+    v1::Migration::Timeline timeline;
+    Time heard_at;
+    double percent_done = 0;
+    // See HostHeartbeat.VmReport.path_bytes_per_s.
+    Rate path_rate;
+  };
+
+  explicit Reports(Context& context);
+
+  // Returns whether the host's backlog differs from its last.
+  bool on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbeat);
+  void on_agent_refused(const cluster::RefusedAgent& agent);
+
+  // Null unless an agent has lately been refused in place of the host's present run.
+  const cluster::RefusedAgent* refused_agent(const std::string& host) const;
+  size_t count_refused_agents() const;
+  // Those whose name a refused agent asks for, while it holds VMs.
+  Names hosts_with_refused_vms() const;
+
+  // Each is empty if nothing has been heard.
+  const OfHost& of_host(const std::string& name) const;
+  const OfVm& of_vm(const std::string& name) const;
+  const OfMigration& of_migration(const std::string& name) const;
+  // No migration starts from such a host, since it could not be told its deadline.
+  bool awaits_clock_of(const Host& host) const;
+  const SendRates& present_rates() const { return present_rates_; }
+  const SendRates& usual_rates() const { return usual_rates_; }
+  // The host's own rate, or else the last that any host reported.
+  Rate link_rate(const std::string& host) const;
+  // How long the devices of VMs like this one have taken to load; nothing if none has been tried.
+  std::optional<Duration> load_time(const Vm& vm) const;
+
+ private:
+  struct Refusal {
+    cluster::RefusedAgent agent;
+    // By Context::time_open().
+    Duration at{};
+  };
+
+  void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
+  void on_migration_expired(const std::string& name) override { migrations_.erase(name); }
+  void on_load_time(const Vm& vm, Duration time);
+  void on_progress(const std::string& migration, const v1::Progress& progress);
+
+  Context& context_;
+  std::map<std::string, OfHost> hosts_;
+  std::map<std::string, OfVm> vms_;
+  std::map<std::string, Refusal> refusals_;
+  std::map<std::string, Refusal> refusals_with_vms_;
+  std::map<std::string, OfMigration> migrations_;
+  // Migrations that are over and still have their whole report, oldest first.
+  std::deque<std::string> past_;
+  Rate last_rate_;
+  // The first spans several probes and handovers. The second spans the swings of a contest with tenants' TCP.
+  SendRates present_rates_{3s};
+  SendRates usual_rates_{15s};
+  std::map<Likeness, Duration> load_times_;
+};
+
+}  // namespace baton::control

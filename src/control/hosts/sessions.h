@@ -1,0 +1,175 @@
+// The controller's end of each host's stream (proto/baton/cluster.proto).
+//
+// A rack's hosts belong with one controller, but any may serve any host. One that serves a host of another's rack
+// has it as a guest, and sends it home once that controller is known to be well.
+#pragma once
+
+#include <map>
+
+#include "control/cluster/barrier.h"
+#include "control/hosts/host_writes.h"
+#include "control/hosts/revocation_list.h"
+#include "control/hosts/unrecorded.h"
+
+namespace baton::control {
+
+// Heartbeats slow down as the fleet grows, so that their cost stays bounded.
+struct Pulse {
+  Duration heartbeat;
+  Duration silence;
+  // A host that has lost its controller waits up to this long, so that the others are not stampeded.
+  Duration spread;
+  // A host with nothing new to say sends only one heartbeat in this long.
+  Duration idle;
+  // How long the controller waits for it.
+  Duration patience;
+
+  // `busy`: for a host that is part of an attempt.
+  static Pulse for_fleet(size_t hosts, bool busy = false);
+};
+
+class Sessions : public Fleet::Listener {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void on_attached(const Host& host) = 0;
+    virtual void on_detached(const Host& host) = 0;
+    virtual void on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbeat) = 0;
+    // A host has synced its position.
+    virtual void on_synced() = 0;
+    virtual void on_agent_refused(const cluster::RefusedAgent& agent) = 0;
+    // Adds what the host should know about sharing the network.
+    virtual void add_bandwidth(const Host& host, cluster::ControllerHeartbeat& heartbeat) = 0;
+  };
+
+  Sessions(Context& context, const Membership& membership, Barrier& barrier, Listener& listener);
+
+  void on_message(SessionId id, const cluster::HostMessage& message);
+  void on_lost(SessionId id);
+  void on_shards_changed();
+  // This process was not running for a while, so its hosts' silence means nothing and their Hellos may be stale.
+  void on_woken();
+  // Ahead of its time, since there is news for it. Does nothing if the host is not attached here.
+  void send_heartbeat(const std::string& host);
+
+  bool attached(const std::string& host) const { return by_host_.contains(host); }
+  // See Options::kept_revocations.
+  bool has_restored_own_list() const { return has_restored_own_list_; }
+  // It is attached, and would have shown any rollback of what it had synced.
+  bool remembers(const std::string& host) const;
+  // It is attached, and has said that the records account for all its copies.
+  bool lists_nothing(const std::string& host) const;
+  // Whether it is attached, and has synced a position of that revision. If not, it is asked to.
+  bool has_synced(const std::string& host, Revision revision);
+  // It is attached, and has long left that request unanswered.
+  bool fails_to_sync(const std::string& host) const;
+  // Those that another controller might otherwise call unreachable.
+  std::vector<std::string> hosts_to_vouch_for() const;
+  size_t size() const { return by_host_.size(); }
+
+ private:
+  struct Session {
+    Session(Sessions& sessions, SessionId id);
+    bool owes_sync() const { return synced < asked_to_sync; }
+
+    const SessionId id;
+    cluster::Hello hello;
+    // Null until it is welcomed.
+    const Host* host = nullptr;
+    // It has been sent a Challenge, and has not answered.
+    bool challenged = false;
+    // Its agent is too old to answer one, and so has no run of its own.
+    bool restricted = false;
+    // What its host has seen of the store is not of this generation.
+    bool outdated = false;
+    // Its host has lost no position since a rollback was last ruled out.
+    bool remembers = false;
+    // Its host's latest list had no copies.
+    bool lists_nothing = false;
+    // Of the positions that it was last asked to sync, and that it has.
+    Revision asked_to_sync = 0;
+    Revision synced = 0;
+    // While it owes a sync: since when it has given none.
+    Time owing_since;
+    // Of the position that it was last sent.
+    Revision shown = 0;
+    RunNumber run;
+    Pulse pulse;
+    Time heard;
+    Alarm alarm;
+    size_t writes_in_flight = 0;
+    cluster::Records unsent;
+    // One of those gives the host an attempt to send.
+    bool needs_cap = false;
+    // As the host was last told.
+    std::string cordon;
+  };
+
+  void on_host(const Host& host) override;
+  void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
+  void on_drain(const Drain& drain) override;
+  void on_quorum() override;
+  void send_soon(const std::string& host, const std::string& vm, const cluster::VmRecord* record, Revision revision);
+
+  void on_heartbeat(Session& session, const cluster::HostHeartbeat& heartbeat);
+  void on_synced(Session& session, uint64_t revision);
+  void on_hello(SessionId id, const cluster::Hello& hello);
+  // Carries on with the session once the mirror is fresh.
+  void admit_when_fresh(SessionId id, bool may_register);
+  void check_position(Session& session, bool may_register);
+  void admit(Session& session, bool may_register);
+  // Whether its agent has shown that it may replace the host's latest run. If not, the agent is told.
+  bool may_replace(Session& session, const Host& host);
+  void refuse(const Session& session, const Host& host, std::string_view why);
+  void on_message_before_welcome(Session& session, const cluster::HostMessage& message);
+  void relay_write(Session& session, const HostWrites::Author& author, const cluster::HostMessage& message);
+  // Whether the host's fence lets any machine have its name.
+  bool is_name_free(const Host& host) const;
+  void welcome(Session& session, const Host& host);
+  HostWrites::Done relay_to(Session& session);
+  void on_pulse(Session& session);
+  void announce_cordon(Session& session);
+  void send(Session& session, cluster::ControllerMessage message);
+  void send_heartbeat(Session& session);
+  void send_orders_to_end(Session& session);
+  void send_records();
+  void send_cap(Session& session);
+  void send_guests_home();
+  bool has_lost_store(Duration at_least) const;
+  // To its rack's controller, or `anywhere` but here. Returns false if it stays.
+  bool redirect(Session& session, bool anywhere);
+  void close(Session& session);
+  Session* session(SessionId id);
+  Session* session_of(const std::string& host);
+
+  Context& context_;
+  const Membership& membership_;
+  Barrier& barrier_;
+  Listener& listener_;
+  HostWrites writes_;
+  UnrecordedLists unrecorded_;
+  LostRevocations lost_revocations_{context_};
+  bool has_restored_own_list_ = false;
+  std::map<SessionId, Session> sessions_;
+  std::map<std::string, Session*> by_host_;
+  Names guests_;
+  // Those that the log has named as unable to prove a rollback.
+  Names dissenters_;
+  std::string last_looked_at_;
+  // When each host was last sent elsewhere. If it comes straight back, it cannot get there.
+  std::map<std::string, Time> redirected_;
+  std::vector<SessionId> with_unsent_;
+  // From the quorum's record, as hosts were last told of it.
+  uint64_t confirmed_ = 0;
+  Revision witnessed_ = 0;
+  Time hellos_from_ = Time::min();
+  Time last_healthy_;
+  size_t live_controllers_ = 0;
+  // The hosts of a controller that was lost, or has restarted, may still be calling until then.
+  Time takeover_until_ = Time::min();
+  Alarm flush_;
+  Alarm rebalance_;
+};
+
+}  // namespace baton::control

@@ -1,0 +1,697 @@
+// Fences, withdrawals, retries and endings. Every change to the VM's record goes through migration/ownership/record.h.
+#include "control/migrations/course.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "control/hosts/unrecorded.h"
+#include "migration/allowance.h"
+#include "migration/ending.h"
+#include "migration/interruption.h"
+#include "migration/ownership/generations.h"
+#include "migration/ownership/record.h"
+
+namespace baton::control {
+namespace {
+
+using migration::failed_ending;
+using migration::Retry;
+
+constexpr uint32_t kMostChecksumFailures = 4;
+constexpr uint32_t kFewUndonePauses = 6;
+constexpr int kMostShunned = 8;
+constexpr int kMostEarlierHosts = 32;
+// The source enforces the deadline. This is for one that is alive and does not, or that is never heard.
+constexpr Duration kWellPastDeadline = 15s;
+constexpr Duration kLookForRoomEvery = 250ms;
+constexpr Duration kLookForHostsEvery = 500ms;
+// A source reports its progress twice in this long.
+constexpr Duration kJustHeard = 1s;
+
+std::vector<std::string> hosts_that_failed_to_start(const cluster::VmRecord& vm) {
+  std::vector<std::string> hosts;
+  for (const cluster::StartFailure& failure : vm.start_failures()) hosts.push_back(failure.host());
+  return hosts;
+}
+
+class Steering {
+ public:
+  Steering(Course& course, Context& context, const Reports& reports, const Placement& placement)
+      : course_(course),
+        vm_(course.vm),
+        context_(context),
+        fleet_(context.fleet),
+        reports_(reports),
+        placement_(placement) {}
+
+  void apply_fences() {
+    const cluster::VmRecord before = vm_;
+    // Twice, since fencing one host of an attempt can end it, which leaves the other with a leftover.
+    for (int pass = 0; pass < 2; ++pass) {
+      for (const auto& name : hosts_named(vm_)) {
+        if (is_fenced(name) && migration::apply_fence(vm_, HostName{name})) course_.fenced.push_back(name);
+      }
+    }
+    context_.doubt_refusal(before, vm_);
+  }
+
+  void steer_migration(bool may_start) {
+    if (record().restarts()) return await_restart();
+    if (fleet_.is_dropped_by_its_drain(migration())) record().set_cancel(true);
+    if (vm_.has_attempt()) withdraw_if_hopeless();
+    if (vm_.has_attempt()) withdraw_if_cordoned();
+    if (vm_.has_attempt() && course_.redirect) redirect();
+    if (vm_.has_attempt()) return brief_attempt(record(), vm_);
+    if (record().attempt() != 0 && !record().judged()) judge_ending();
+    if (has_arrived()) complete();
+    if (is_finished(migration())) return;
+    if (migration().state() != v1::Migration::CLEANING_UP) try_next_attempt(may_start);
+    if (migration().state() != v1::Migration::CLEANING_UP) return;
+    count_latest_attempt();
+    const std::vector<std::string> unclean = unclean_hosts(record(), vm_);
+    if (unclean.empty()) return finish(v1::Migration::FAILED);
+    // Their copies never ran, and never will. So the VM may move, or be deleted, while the report waits for them.
+    const auto is_absent_destination = [this](const std::string& host) {
+      return host != vm_.owner() && host != migration().source() && fleet_.unreachable_hosts().contains(host);
+    };
+    if (!std::ranges::all_of(unclean, is_absent_destination)) return;
+    record().set_released_vm(true);
+    vm_.clear_migration();
+  }
+
+  void finish_released_migration() {
+    if (unclean_hosts(record(), vm_).empty()) finish(v1::Migration::FAILED);
+  }
+
+  // The migration may have ended in the records that were lost, and a client may have been told how. So it is not
+  // decided again. Only an outcome that was already certain is reported.
+  void end_migration_of_an_earlier_generation() {
+    if (!course_.migration || record().generation() == context_.store.position().generation()) return;
+    if (migration().state() == v1::Migration::CLEANING_UP) return finish(v1::Migration::FAILED);
+    // A record that has since followed a copy says where the VM is, but not what brought it there.
+    const bool as_it_was = vm_.generation() == record().generation();
+    if (as_it_was && has_arrived() && !record().restarts()) return complete();
+    migration().clear_failure();
+    finish(v1::Migration::OUTCOME_LOST);
+  }
+
+  // The start of any controller begins a timeline, in which an operator's choice of a copy would otherwise be
+  // forgotten.
+  void renew_choice() {
+    if (!chosen_copy(vm_, context_)) return;
+    revisit_in(kLookForHostsEvery);
+    const uint64_t timeline = context_.store.position().timeline();
+    if (vm_.timeline() == timeline || !may_renew_choice(vm_, context_)) return;
+    vm_.set_timeline(timeline);
+    vm_.clear_missing_in();
+  }
+
+  // A record from before a restore ends no copy, so it is deleted only once the VM is found or is missing.
+  void await_vm_after_restore() {
+    migration::discard_attempts(vm_);
+    renew_choice();
+    const uint64_t generation = context_.store.position().generation();
+    if (is_fenced(vm_.owner())) vm_.set_missing_in(generation);
+    course_.erase_vm = vm_.deleting() && (vm_.owner().empty() || vm_.missing_in() == generation);
+    // One that has no owner had been ended already.
+    if (course_.erase_vm && !vm_.owner().empty() && !sign_of_running_elsewhere(vm_, context_).empty()) {
+      course_.erase_vm = false;
+      revisit_in(kLookForHostsEvery);
+    }
+    if (!course_.migration || is_finished(migration())) return;
+    if (const auto failure = reason_to_stop()) fail_with(*failure);
+    if (migration().state() == v1::Migration::CLEANING_UP) finish(v1::Migration::FAILED);
+  }
+
+  // The record of a deleted VM outlives its owner's process only to keep the name until its former sources are clean.
+  void erase_if_no_host_is_named() { course_.erase_vm = hosts_named(vm_).empty(); }
+
+  void rehome_if_owner_is_fenced() {
+    if (!is_fenced(vm_.owner()) || vm_.has_attempt()) return;
+    course_.fenced.push_back(vm_.owner());
+    if (vm_.deleting()) {
+      course_.erase_vm = migration::erasable(vm_, HostName{vm_.owner()});
+      return;
+    }
+    if (!wait_for_rival_copies(vm_, context_).empty()) return revisit_in(kLookForHostsEvery);
+    Placement::Wish wish{.need = Need::to_recover(*fleet_.vm(vm_.name())),
+                         .excluded = hosts_that_cannot_start_it(),
+                         .shunned = hosts_that_failed_to_start(vm_)};
+    if (course_.migration && record().pinned()) wish.shunned.push_back(migration().destination());
+    const Host* host = placement_.choose(wish).host;
+    if (!host) return revisit_in(kLookForRoomEvery);
+    reassign_to(*host);
+  }
+
+  // Each host is given one turn. With none left, the VM stays with the last, whose next failure prompts another look.
+  void reassign_if_start_failed() {
+    if (!migration::is_down_after_failed_start(vm_) || vm_.deleting() || !vm_.migration().empty()) return;
+    if (vm_.start_failures_size() >= migration::kMostStartFailures) return;
+    // Only its owner's word says that this is the VM, and the real one may be on a host that has yet to report it.
+    if (vm_.adopted().host() == vm_.owner() && may_have_rival_copy(vm_.name(), context_)) {
+      return revisit_in(kLookForHostsEvery);
+    }
+    Placement::Wish wish{.need = Need::to_recover(*fleet_.vm(vm_.name())), .excluded = hosts_that_cannot_start_it()};
+    std::ranges::copy(hosts_that_failed_to_start(vm_), std::back_inserter(wish.excluded));
+    if (const Host* host = placement_.choose(wish).host) reassign_to(*host);
+  }
+
+  bool would_land_despite_a_cordon() {
+    const v1::Progress& progress = reports_.of_migration(migration().name()).progress;
+    const bool has_paused = progress.attempt() == vm_.attempt().number() && progress.phase() >= v1::PHASE_PAUSED;
+    if (has_paused || vm_.attempt().state() == cluster::Attempt::ASKED) return true;
+    return !vm_.attempt().unwanted() && !can_start_again();
+  }
+
+ private:
+  // A host runs one process under a name, and leaves an unrecorded one as it is.
+  std::vector<std::string> hosts_that_cannot_start_it() const {
+    std::vector<std::string> hosts = hosts_named(vm_);
+    for (const auto& [host, copy] : unrecorded_copies_of(vm_.name(), context_)) hosts.push_back(host);
+    return hosts;
+  }
+
+  void reassign_to(const Host& host) {
+    course_.placed = &host;
+    migration::reassign(vm_, HostName{host.name});
+    vm_.set_newly_placed(true);
+    course_.notes.emplace_back("vm_reassigned", "to " + host.name);
+  }
+
+  // `host` is the migration's source or its destination.
+  void replace_host(std::string& host, const std::string& by) {
+    const auto& earlier = migration().earlier_hosts();
+    if (!host.empty() && host != by && earlier.size() < kMostEarlierHosts && std::ranges::count(earlier, host) == 0) {
+      migration().add_earlier_hosts(host);
+    }
+    host = by;
+  }
+
+  // A VM with no process has no state to send. Its migration is a start on the destination.
+  void restart_on(const Host& destination) {
+    leave_queue();
+    migration().set_state(v1::Migration::RUNNING);
+    replace_host(*migration().mutable_destination(), destination.name);
+    record().set_restarts(true);
+    vm_.set_fallback(vm_.owner());
+    reassign_to(destination);
+  }
+
+  // The destination may start the VM at any moment, as after a grant. So no deadline or cancel applies, and the
+  // migration fails only once that host can no longer do so.
+  void await_restart() {
+    const std::string& host = migration().destination();
+    const bool owned = vm_.owner() == host && !is_fenced(host);
+    if (owned && vm_.start_failures().empty()) return complete();
+    if (!owned) {
+      fail_with(
+          failed_ending(v1::REASON_PEER_LOST, Retry::kUseless, fmt::format("host {} was fenced", host)).failure());
+    } else if (migration::is_down_after_failed_start(vm_)) {
+      fail_with(failed_ending(v1::REASON_NO_CAPACITY, Retry::kUseless,
+                              migration::describe(*migration::owners_start_failure(vm_)),
+                              "repair that host, or choose another")
+                    .failure());
+      return_to_source();
+    } else {
+      return;
+    }
+    record().set_restarts(false);
+    vm_.clear_fallback();
+  }
+
+  // So that a failed migration leaves the VM where it was. The source has kept its slot, and was never called safe to
+  // reboot, so no cordon stands in the way. Only a fence ends that.
+  void return_to_source() {
+    if (vm_.fallback().empty()) return;
+    course_.notes.emplace_back("vm_reassigned", "back to " + vm_.fallback());
+    migration::reassign(vm_, HostName{vm_.fallback()});
+    vm_.set_newly_placed(true);
+  }
+
+  cluster::MigrationRecord& record() { return *course_.migration; }
+  v1::Migration& migration() { return *record().mutable_migration(); }
+  Duration deadline() { return from_ms(migration().settings().deadline_ms()); }
+  Duration cluster_age() { return context_.clock.since(record().started().cluster_ms()); }
+  // Cluster time stands still while no controller runs, but the source has seen that time pass.
+  Duration age() {
+    const Host* source = fleet_.host(migration().source());
+    const auto now = source && is_timed_by(*source) ? read_clock_of(*source) : std::nullopt;
+    const int64_t on_source_ms = now ? now->at_least_ms - record().started_on_source_ms() : 0;
+    return std::max(cluster_age(), from_ms(std::max<int64_t>(on_source_ms, 0)));
+  }
+  std::optional<HostClock::Reading> read_clock_of(const Host& host) const {
+    return reports_.of_host(host.name).clock.read(host, context_.clock);
+  }
+  bool is_timed_by(const Host& source) {
+    return record().has_started_on_source_ms() && record().source_boot_id() == source.record.machine().boot_id();
+  }
+  bool is_fenced(const std::string& host) const { return fleet_.fenced_hosts().contains(host); }
+  void revisit_in(Duration delay) { course_.revisit = std::min(course_.revisit.value_or(delay), delay); }
+
+  // The source is heard, and has never said that the destination has accepted the VM.
+  bool is_still_offered() const {
+    const v1::Progress& progress = reports_.of_migration(vm_.attempt().migration()).progress;
+    const bool accepted = progress.attempt() == vm_.attempt().number() && progress.phase() != v1::PHASE_SETUP;
+    return !accepted && reports_.of_host(vm_.owner()).heard_at > context_.now() - kJustHeard;
+  }
+
+  // Time in which neither host was heard, or in which this controller or the store was slow, is held against nobody.
+  Duration absence_of(const Host& host, const Host* peer) const {
+    if (!peer || !peer->up()) return {};
+    const uint64_t began = std::max(host.record.reachability_changed_at(), peer->record.reachability_changed_at());
+    return std::min(context_.clock.since(began), context_.healthy_for());
+  }
+
+  // A host that is unreachable may only be waiting for a slow controller. Once two hosts are in touch, the source
+  // decides how long a lost link is worth waiting for. So their attempt is left to them for as long as it may wait.
+  std::optional<cluster::Ending> lost(const Host* host, uint64_t run, const Host* peer) {
+    if (!host || (host->up() && host->record.run() <= run)) return std::nullopt;
+    const bool offered_in_vain = host->name != vm_.owner() && is_still_offered();
+    if (!host->up() && !offered_in_vain && absence_of(*host, peer) < migration::longest_interruption(deadline())) {
+      revisit_in(kLookForHostsEvery);
+      return std::nullopt;
+    }
+    return failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp,
+                         fmt::format("host {} {}", host->name, host->up() ? "restarted" : "became unreachable"),
+                         "check that host and its network");
+  }
+
+  // How long another attempt would take, going by this one. Nothing is known while a device is at its first load.
+  std::optional<Duration> time_for_a_retry() {
+    const v1::Progress& progress = reports_.of_migration(migration().name()).progress;
+    const Rate rate = reports_.link_rate(vm_.owner());
+    const auto is_at_first_load = [](const v1::DeviceProgress& device) {
+      return device.loading_for_us() > 0 && device.load_us() == 0;
+    };
+    if (progress.attempt() != vm_.attempt().number() || progress.total_bytes() == 0 || !rate.known()) return {};
+    if (std::ranges::any_of(progress.devices(), is_at_first_load)) return {};
+    // One that has only waited for its source's link has lost nothing.
+    const Duration spent = progress.tally().sent_bytes() == 0 ? Duration{} : age();
+    return spent + rate.time_for(Bytes{progress.left_bytes()});
+  }
+
+  // If not, the VM had better land on the cordoned host. A drain moves it on from there.
+  bool can_start_again() {
+    const std::optional<Duration> needed = time_for_a_retry();
+    return needed ? deadline() - age() > 2 * *needed : age() < deadline() / 10;
+  }
+
+  void withdraw_if_cordoned() {
+    const std::string destination = vm_.attempt().destination();
+    const Host* host = fleet_.host(destination);
+    if (!host || !host->cordoned() || vm_.attempt().unwanted()) return;
+    if (!can_start_again()) return revisit_in(kJustHeard);
+    cluster::Ending ending = migration::destination_cordoned(destination);
+    course_.notes.emplace_back("attempt_withdrawn", ending.failure().detail());
+    if (!migration::withdraw_attempt(vm_, std::move(ending))) vm_.mutable_attempt()->set_unwanted(true);
+  }
+
+  void withdraw_if_hopeless() {
+    const cluster::Attempt& attempt = vm_.attempt();
+    if (attempt.state() != cluster::Attempt::OPEN) return;
+    const Host* source = fleet_.host(vm_.owner());
+    const Host* destination = fleet_.host(attempt.destination());
+    std::optional<cluster::Ending> ending = lost(source, attempt.source_run(), destination);
+    if (!ending) ending = lost(destination, attempt.destination_run(), source);
+    if (!ending && age() >= deadline() + kWellPastDeadline) ending = out_of_time();
+    if (!ending) return revisit_in(deadline() + kWellPastDeadline - age());
+    course_.notes.emplace_back("attempt_withdrawn", ending->failure().detail());
+    migration::withdraw_attempt(vm_, std::move(*ending));
+  }
+
+  void redirect() {
+    if (vm_.attempt().state() != cluster::Attempt::OPEN) return;
+    const std::string why = fmt::format("host {} receives slowly, and another has room", vm_.attempt().destination());
+    course_.notes.emplace_back("attempt_redirected", why);
+    migration::withdraw_attempt(vm_, failed_ending(v1::REASON_NO_CAPACITY, Retry::kMayHelp, why));
+  }
+
+  cluster::Ending out_of_time() {
+    return failed_ending(v1::REASON_DEADLINE, Retry::kUseless,
+                         fmt::format("it had not moved after {}", to_string(deadline())), "allow a longer deadline");
+  }
+
+  void count_latest_attempt() {
+    if (record().attempt() != vm_.last_attempt() || !vm_.ending().has_tally()) return;
+    *migration().mutable_tally() = combined(record().earlier(), vm_.ending().tally());
+  }
+
+  // Each attempt that regrowth ended in its pause has cost the guest that pause.
+  bool has_legacy_peer_spent_the_allowance() {
+    const Duration left =
+        migration::guest_allowance(migration().settings()) - from_us(record().earlier().guest_lost_us());
+    return migration().failure().reason() == v1::REASON_LEGACY_REGROWTH &&
+           left < from_ms(migration().settings().pause_budget_ms());
+  }
+
+  void judge_ending() {
+    const cluster::Ending& ending = vm_.ending();
+    record().set_judged(true);
+    count_latest_attempt();
+    if (!ending.has_failure()) return complete();
+    const v1::Reason reason = ending.failure().reason();
+    if (reason == v1::REASON_PAUSE_BUDGET && has_legacy_peer_spent_the_allowance()) {
+      migration().mutable_failure()->mutable_detail()->append("; the tries have cost the guest all that it may lose");
+    } else {
+      *migration().mutable_failure() = ending.failure();
+    }
+    course_.notes.emplace_back("attempt_failed", ending.failure().detail());
+    if (reason == v1::REASON_CHECKSUM) record().set_checksum_failures(record().checksum_failures() + 1);
+    if (is_last_word(ending)) return migration().set_state(v1::Migration::CLEANING_UP);
+    if (reason == v1::REASON_PEER_LOST || reason == v1::REASON_NO_CAPACITY || reason == v1::REASON_INCOMPATIBLE ||
+        reason == v1::REASON_DEVICE) {
+      shun(ending.destination());
+    }
+    const Duration wait = context_.jittered(backoff(/*legacy=*/reason == v1::REASON_LEGACY_REGROWTH));
+    record().set_retry_at(context_.clock.now_ms() + to_ms(wait));
+  }
+
+  // Whether no other attempt should follow this failure.
+  bool is_last_word(const cluster::Ending& ending) {
+    if (!may_try_again(record(), ending) || record().checksum_failures() >= kMostChecksumFailures) return true;
+    const v1::Reason reason = ending.failure().reason();
+    // The deadline that it missed was already the longer one. Another attempt would only hide why.
+    if (reason == v1::REASON_DEADLINE && age() >= deadline() - std::min<Duration>(deadline() / 25, 500ms)) return true;
+    if (reason == v1::REASON_LEGACY_REGROWTH) return age() >= deadline() / 2;
+    // Placement goes back to a shunned destination only when there is no other.
+    const bool only_choice = record().pinned() || std::ranges::count(record().shunned(), ending.destination()) > 0;
+    return reason == v1::REASON_INCOMPATIBLE && only_choice;
+  }
+
+  void shun(const std::string& destination) {
+    record().add_shunned(destination);
+    if (record().shunned_size() > kMostShunned) record().mutable_shunned()->DeleteSubrange(0, 1);
+  }
+
+  Duration backoff(bool legacy) {
+    const auto doubled = [](Duration first, uint32_t times) { return first * (1 << std::min(times, 12u)); };
+    const Duration usual = std::min<Duration>(doubled(50ms, migration().attempts() - 1), legacy ? 250ms : 2s);
+    // A legacy peer is tried for half the deadline. If each try costs the guest a pause, they must thin out.
+    const uint32_t undone = migration().tally().pauses_undone();
+    if (!legacy || undone < kFewUndonePauses) return usual;
+    return std::max(usual, std::min({doubled(1s, undone - kFewUndonePauses), deadline() / 10, deadline() / 2 - age()}));
+  }
+
+  void fail_with(const v1::Failure& failure) {
+    *migration().mutable_failure() = failure;
+    migration().set_state(v1::Migration::CLEANING_UP);
+  }
+
+  // Whether the migration must end before another attempt.
+  std::optional<v1::Failure> reason_to_stop() {
+    if (record().cancel())
+      return failed_ending(v1::REASON_CANCELLED, Retry::kUseless, "an operator cancelled it").failure();
+    const bool lost_destination = record().pinned() && is_fenced(migration().destination());
+    if (lost_destination || is_fenced(vm_.owner()) || vm_.owner() != migration().source()) {
+      const std::string& host = lost_destination ? migration().destination() : migration().source();
+      const std::string why = is_fenced(host) ? "host " + host + " was fenced" : "the VM is now on host " + vm_.owner();
+      return failed_ending(v1::REASON_PEER_LOST, Retry::kUseless, why).failure();
+    }
+    if (migration().state() == v1::Migration::QUEUED) return std::nullopt;
+    if (age() >= deadline()) return migration().has_failure() ? migration().failure() : out_of_time().failure();
+    revisit_in(deadline() - age());
+    return std::nullopt;
+  }
+
+  // The deadline of a queued migration is not running, so nothing else would end this wait.
+  void await_source() {
+    if (migration().state() != v1::Migration::QUEUED) return;
+    const uint64_t began = std::max(
+        {record().created().cluster_ms(), record().followed_at(), reports_.of_host(vm_.owner()).clock.heard_at_ms()});
+    const Duration waited = std::min(context_.clock.since(began), context_.healthy_for());
+    if (waited < deadline() + kWellPastDeadline) return revisit_in(deadline() + kWellPastDeadline - waited);
+    fail_with(failed_ending(v1::REASON_PEER_LOST, Retry::kUseless,
+                            fmt::format("no timely heartbeat came from host {} for {}", vm_.owner(), to_string(waited)),
+                            "check that host, its connection to a controller, and those between controllers")
+                  .failure());
+  }
+
+  // The same for the host that it names. Until it ends, the VM can go nowhere else.
+  bool has_waited_enough_for_its_destination(const Host& source) {
+    const Host* destination = record().pinned() ? fleet_.host(migration().destination()) : nullptr;
+    if (migration().state() != v1::Migration::QUEUED || !destination || destination->up()) return false;
+    const Duration queued = context_.clock.since(record().created().cluster_ms());
+    return std::min(absence_of(*destination, &source), queued) >= deadline() + kWellPastDeadline;
+  }
+
+  // The source's clock began again, and cluster time may have stood still between two planners.
+  bool has_lost_track_of_time(const Host& source) {
+    return record().has_started_on_source_ms() && !is_timed_by(source) &&
+           record().started().clock_id() != context_.clock.now().clock_id();
+  }
+
+  void try_next_attempt(bool may_start) {
+    // One that has not begun follows its VM, if a fence has that resume elsewhere.
+    const bool follows = migration().state() == v1::Migration::QUEUED && !record().cancel();
+    if (follows && is_fenced(vm_.owner())) return;
+    if (follows && vm_.owner() != migration().destination() && vm_.owner() != migration().source()) {
+      replace_host(*migration().mutable_source(), vm_.owner());
+      record().set_followed_at(context_.clock.now_ms());
+    }
+    if (const auto failure = reason_to_stop()) return fail_with(*failure);
+    const uint64_t now_ms = context_.clock.now_ms();
+    const Duration until_retry = from_ms(record().retry_at() - std::min(record().retry_at(), now_ms));
+    // No backoff is longer, but a new planner may have gone on from an old reading of the clock.
+    if (until_retry > 0s && until_retry <= std::max<Duration>(2s, deadline() / 10)) return revisit_in(until_retry);
+    const Host* source = fleet_.host(vm_.owner());
+    if (!source || !source->up()) return await_source();
+    if (has_lost_track_of_time(*source)) {
+      const std::string why = fmt::format(
+          "host {} rebooted and the planning controller changed, so the time left is unknown", source->name);
+      return fail_with(
+          failed_ending(v1::REASON_PEER_LOST, Retry::kUseless, why, "start the migration again").failure());
+    }
+    if (!is_timed_by(*source) && reports_.awaits_clock_of(*source)) return await_source();
+    const bool source_clean = !migration::has_leftover(vm_, HostName{vm_.owner()});
+    const bool down = migration::is_down_after_failed_start(vm_);
+    // An agent of an older version does not record that a VM runs.
+    const bool said_to_run = vm_.running_run() == source->record.run() || !source->record.has_machine();
+    const bool started = said_to_run && vm_.epoch_run() != 0 && vm_.start_failures().empty();
+    if (!source_clean || !(started || down)) return;
+    if (!wait_for_rival_copies(vm_, context_).empty()) return revisit_in(kLookForHostsEvery);
+    if (migration().state() == v1::Migration::QUEUED && !may_start) return revisit_in(kLookForRoomEvery);
+
+    const Need need = (down ? Need::to_recover : Need::to_migrate)(*fleet_.vm(vm_.name()));
+    const Placement::Choice choice = choose_destination(*source, need);
+    if (choice.host) return down ? restart_on(*choice.host) : open_attempt(*source, *choice.host);
+    if (has_waited_enough_for_its_destination(*source)) {
+      const std::string why =
+          fmt::format("host {} has been unreachable for longer than the deadline", migration().destination());
+      return fail_with(
+          failed_ending(v1::REASON_PEER_LOST, Retry::kUseless, why, "check that host, or choose another").failure());
+    }
+    if (choice.reason == v1::REASON_NONE || is_a_host_about_to_join()) return revisit_in(kLookForRoomEvery);
+    // If the last destination was lost and there is no other, that is the cause worth reporting.
+    const Host* last = fleet_.host(migration().destination());
+    const bool still_lost = last && !last->up() && !last->cordoned();
+    if (migration().failure().reason() == v1::REASON_PEER_LOST && still_lost) {
+      return fail_with(v1::Failure{migration().failure()});
+    }
+    fail_with(lack_of_a_place(choice.reason, need, *source));
+  }
+
+  v1::Failure lack_of_a_place(v1::Reason reason, const Need& need, const Host& source) {
+    if (record().pinned()) return no_place(reason, need, migration().destination());
+    const Host* absent = placement_.absent_host_for({.need = need, .source = &source, .excluded = hosts_named(vm_)});
+    if (!absent) return no_place(reason, need, "");
+    const std::string why = fmt::format("the only room is on host {}, which has been unreachable for over {}",
+                                        absent->name, to_string(Placement::kLongestAbsence));
+    return failed_ending(v1::REASON_NO_CAPACITY, Retry::kUseless, why, "bring that host back, or add one").failure();
+  }
+
+  // A fence lets in the agent that was waiting for the host's name, when that next asks.
+  bool is_a_host_about_to_join() const {
+    return std::ranges::any_of(fleet_.fenced_hosts(),
+                               [this](const auto& host) { return reports_.refused_agent(host); });
+  }
+
+  Placement::Choice choose_destination(const Host& source, const Need& need) {
+    const std::vector<std::string> involved = hosts_named(vm_);
+    if (!record().pinned()) {
+      const Drain* drain = fleet_.drain(migration().drain());
+      std::vector<std::string> avoided = hosts_that_failed_to_start(vm_);
+      std::ranges::copy(record().shunned(), std::back_inserter(avoided));
+      return placement_.choose({.need = need,
+                                .size = fleet_.vm(vm_.name())->size,
+                                .source = &source,
+                                .excluded = involved,
+                                .shunned = std::move(avoided),
+                                .at_once = drain && drain->stored().limits().at_once()});
+    }
+    const Host* destination = fleet_.host(migration().destination());
+    if (!destination || std::ranges::count(involved, destination->name) > 0) return {};
+    return placement_.consider(*destination, need);
+  }
+
+  bool has_other_destination(const Host& source, const Host& destination) {
+    if (record().pinned()) return false;
+    const Need need = Need::to_migrate(*fleet_.vm(vm_.name()));
+    return std::ranges::any_of(fleet_.hosts(), [&](const auto& entry) {
+      const Host& host = entry.second;
+      if (&host == &source || &host == &destination || !host.up() || host.cordoned()) return false;
+      return placement_.consider(host, need).reason == v1::REASON_NONE;
+    });
+  }
+
+  void leave_queue() {
+    if (migration().state() != v1::Migration::QUEUED) return;
+    *record().mutable_started() = context_.moment();
+    migration().set_started_at(label_after(migration().created_at(), record().created(), record().started()));
+  }
+
+  // The upper bound, so that no deadline is cut short.
+  void time_by(const Host& source) {
+    const auto now = read_clock_of(source);
+    if (!now || is_timed_by(source)) return;
+    record().set_started_on_source_ms(now->at_most_ms - static_cast<int64_t>(to_ms(cluster_age())));
+    record().set_source_boot_id(source.record.machine().boot_id());
+  }
+
+  void open_attempt(const Host& source, const Host& destination) {
+    leave_queue();
+    time_by(source);
+    count_latest_attempt();
+    *record().mutable_earlier() = migration().tally();
+
+    cluster::Attempt attempt;
+    attempt.set_migration(migration().name());
+    attempt.set_source_run(source.record.run());
+    attempt.set_destination(destination.name);
+    attempt.set_destination_run(destination.record.run());
+    attempt.set_destination_address(destination.spec().peer_address());
+    attempt.set_only_destination(!has_other_destination(source, destination));
+    *attempt.mutable_settings() = migration().settings();
+    attempt.set_started_at(record().started().cluster_ms());
+    if (is_timed_by(source)) attempt.set_started_on_source_ms(record().started_on_source_ms());
+    attempt.set_clock_generation(context_.clock.generation());
+    attempt.set_timeline(context_.store.position().timeline());
+    *attempt.mutable_earlier() = record().earlier();
+    if (!migration::open_attempt(vm_, std::move(attempt))) return;
+
+    migration().set_state(v1::Migration::RUNNING);
+    replace_host(*migration().mutable_destination(), destination.name);
+    migration().set_attempts(migration().attempts() + 1);
+    record().set_attempt(vm_.last_attempt());
+    record().set_judged(false);
+    course_.placed = &destination;
+    course_.notes.emplace_back("attempt_opened", fmt::format("from {} to {}", source.name, destination.name));
+  }
+
+  bool has_arrived() {
+    return migration().state() == v1::Migration::RUNNING && migration().attempts() > 0 &&
+           vm_.owner() == migration().destination();
+  }
+
+  void complete() {
+    migration().clear_failure();
+    if (record().attempt() == vm_.last_attempt())
+      record().set_destination_pause_us(vm_.ending().destination_pause_us());
+    finish(v1::Migration::COMPLETED);
+  }
+
+  void finish(v1::Migration::State state) {
+    migration().set_state(state);
+    *record().mutable_finished() = context_.moment();
+    migration().set_finished_at(record().has_started()
+                                    ? migration().started_at() + to_ms(age())
+                                    : label_after(migration().created_at(), record().created(), record().finished()));
+    const double percent = reports_.of_migration(migration().name()).percent_done;
+    migration().set_percent_done(
+        state == v1::Migration::COMPLETED ? 100 : std::max(percent, fleet_.percent_done(migration().name())));
+    if (!record().released_vm()) {
+      vm_.clear_migration();
+      vm_.clear_fallback();
+    }
+    const char* event = state == v1::Migration::FAILED ? "migration_failed" : "migration_outcome_lost";
+    course_.notes.emplace_back(state == v1::Migration::COMPLETED ? "migration_completed" : event,
+                               migration().failure().detail());
+  }
+
+  Course& course_;
+  cluster::VmRecord& vm_;
+  Context& context_;
+  const Fleet& fleet_;
+  const Reports& reports_;
+  const Placement& placement_;
+};
+
+}  // namespace
+
+void advance(Course& course, Context& context, const Reports& reports, const Placement& placement, bool may_start) {
+  Steering steering(course, context, reports, placement);
+  steering.end_migration_of_an_earlier_generation();
+  if (!context.is_current(course.vm)) return steering.await_vm_after_restore();
+  steering.apply_fences();
+  if (course.migration && !is_finished(course.migration->migration())) steering.steer_migration(may_start);
+  steering.erase_if_no_host_is_named();
+  steering.rehome_if_owner_is_fenced();
+  steering.reassign_if_start_failed();
+}
+
+bool would_land_despite_a_cordon(const Vm& vm, Context& context, const Reports& reports, const Placement& placement) {
+  const Migration* migration = context.fleet.migration(vm.record.migration());
+  if (!migration) return true;
+  Course course{.vm = vm.record, .migration = migration->record};
+  return Steering{course, context, reports, placement}.would_land_despite_a_cordon();
+}
+
+void finish_if_clean(Course& course, Context& context, const Reports& reports, const Placement& placement) {
+  Steering(course, context, reports, placement).finish_released_migration();
+}
+
+cluster::MigrationRecord new_migration(Context& context, const Vm& vm, const v1::Settings& settings) {
+  cluster::MigrationRecord record;
+  v1::Migration& migration = *record.mutable_migration();
+  migration.set_name(context.new_name("m"));
+  migration.set_vm(vm.name);
+  migration.set_source(vm.record.owner());
+  *migration.mutable_settings() = settings;
+  migration.set_created_at(context.wall_ms());
+  *record.mutable_created() = context.moment();
+  record.set_generation(context.store.position().generation());
+  return record;
+}
+
+void brief_attempt(const cluster::MigrationRecord& migration, cluster::VmRecord& vm) {
+  if (!vm.has_attempt()) return;
+  vm.mutable_attempt()->set_cancel(migration.cancel());
+  *vm.mutable_attempt()->mutable_settings() = migration.migration().settings();
+}
+
+bool may_try_again(const cluster::MigrationRecord& migration, const cluster::Ending& ending) {
+  const v1::Reason reason = ending.failure().reason();
+  const bool of_settings =
+      reason == v1::REASON_DEADLINE || reason == v1::REASON_STALLED || reason == v1::REASON_PAUSE_BUDGET;
+  return ending.retry() || (of_settings && migration.loosened_in() == migration.attempt());
+}
+
+std::vector<std::string> unclean_hosts(const cluster::MigrationRecord& migration, const cluster::VmRecord& vm) {
+  const uint64_t attempts = migration.migration().attempts();
+  std::vector<std::string> hosts;
+  // Its attempts are the `attempts` up to its latest. An older leftover is an earlier migration's, and a newer a later
+  // one's.
+  for (const auto& leftover : vm.leftovers()) {
+    const bool is_its_own =
+        leftover.attempt() + attempts > migration.attempt() && leftover.attempt() <= migration.attempt();
+    if (attempts > 0 && is_its_own) hosts.push_back(leftover.host());
+  }
+  return hosts;
+}
+
+v1::Tally combined(const v1::Tally& earlier, const v1::Tally& latest) {
+  v1::Tally sum = latest;
+  sum.set_sent_bytes(earlier.sent_bytes() + latest.sent_bytes());
+  sum.set_regrowths(earlier.regrowths() + latest.regrowths());
+  sum.set_stale_acks(earlier.stale_acks() + latest.stale_acks());
+  sum.set_pauses_undone(earlier.pauses_undone() + latest.pauses_undone());
+  sum.set_guest_lost_us(earlier.guest_lost_us() + latest.guest_lost_us());
+  // A handover that failed may have kept the guest stopped for far longer than the one that followed.
+  if (earlier.pause_us() > latest.pause_us()) {
+    sum.set_pause_us(earlier.pause_us());
+    sum.set_predicted_pause_us(earlier.predicted_pause_us());
+  }
+  return sum;
+}
+
+}  // namespace baton::control

@@ -1,0 +1,56 @@
+// The course of one VM: what the planner should write next, given its record, its migration and its hosts.
+// It is level-triggered, so a new planner carries on from the store alone.
+//
+//   QUEUED --> RUNNING ---------------------------> COMPLETED
+//     |         |  ^ another attempt
+//     |         v--+
+//     +------> CLEANING_UP --(no leftovers)-------> FAILED
+//
+// One that is QUEUED or RUNNING when the store loses records ends as OUTCOME_LOST.
+#pragma once
+
+#include <optional>
+
+#include "control/placement/placement.h"
+#include "control/state/context.h"
+
+namespace baton::control {
+
+struct Course {
+  cluster::VmRecord vm;
+  // Its unfinished migration.
+  std::optional<cluster::MigrationRecord> migration;
+  // Its attempt should give way to one to a faster destination.
+  bool redirect = false;
+
+  // The rest are results.
+  bool erase_vm = false;
+  // The write holds only while these hosts are still fenced.
+  std::vector<std::string> fenced;
+  // The host on which it takes a slot.
+  const Host* placed = nullptr;
+  // It should be looked at again after this long, even if nothing changes.
+  std::optional<Duration> revisit;
+  // For the log.
+  std::vector<std::pair<std::string_view, std::string>> notes;
+};
+
+// `may_start` is false while the fleet's limit keeps migrations in the queue.
+void advance(Course& course, Context& context, const Reports& reports, const Placement& placement, bool may_start);
+// For a VM that has an attempt: whether that would go on if its destination were cordoned now.
+bool would_land_despite_a_cordon(const Vm& vm, Context& context, const Reports& reports, const Placement& placement);
+// For a migration that has released its VM. It changes nothing in the VM's record, which is empty if the VM is gone.
+void finish_if_clean(Course& course, Context& context, const Reports& reports, const Placement& placement);
+
+cluster::MigrationRecord new_migration(Context& context, const Vm& vm, const v1::Settings& settings);
+// Passes a migration's cancellation and settings on to its open attempt.
+void brief_attempt(const cluster::MigrationRecord& migration, cluster::VmRecord& vm);
+// The hosts that have yet to clean up after this migration.
+std::vector<std::string> unclean_hosts(const cluster::MigrationRecord& migration, const cluster::VmRecord& vm);
+v1::Tally combined(const v1::Tally& earlier, const v1::Tally& latest);
+
+// Whether another attempt might not end as the migration's latest did. Its hosts may have judged that one by settings
+// that an operator had already loosened.
+bool may_try_again(const cluster::MigrationRecord& migration, const cluster::Ending& ending);
+
+}  // namespace baton::control

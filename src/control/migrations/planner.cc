@@ -1,0 +1,355 @@
+// Reviews each VM that something has happened to, with one write in flight for each.
+#include "control/migrations/planner.h"
+
+#include "control/drain/pacing.h"
+#include "control/placement/booking.h"
+#include "control/state/keys.h"
+#include "migration/ownership/record.h"
+
+namespace baton::control {
+namespace {
+
+constexpr size_t kReviewsInOneTurn = 200;
+constexpr size_t kMostWritesInFlight = 4096;
+constexpr Duration kLookAtReleasedEvery = 100ms;
+
+bool same(const google::protobuf::MessageLite& left, const google::protobuf::MessageLite& right) {
+  return left.SerializeAsString() == right.SerializeAsString();
+}
+
+// Its deadline is running, or it is down, and nothing moves until the planner has looked at it.
+bool is_pressing(const Vm& vm, const Fleet& fleet) {
+  if (!vm.owner->up() || !vm.record.start_failures().empty()) return true;
+  if (vm.record.has_attempt()) {
+    const Host* destination = fleet.host(vm.record.attempt().destination());
+    return !destination || !destination->up() || destination->cordoned();
+  }
+  const Migration* migration = fleet.migration(vm.record.migration());
+  return migration && migration->stored().state() != v1::Migration::QUEUED;
+}
+
+// A guest that keeps writing must not keep other migrations queued.
+Bytes unsent_in_first_round(const Vm& vm, const Reports& reports) {
+  const v1::Progress& progress = reports.of_migration(vm.record.attempt().migration()).progress;
+  if (progress.attempt() != vm.record.attempt().number() || progress.phase() == v1::PHASE_SETUP) return vm.size;
+  return std::min(Bytes{progress.left_bytes()}, vm.size - Bytes{progress.tally().sent_bytes()});
+}
+
+// It has completed, and no planner has seen its source's tally.
+bool lacks_tally(const Migration& migration, const Fleet& fleet) {
+  const v1::Migration& stored = migration.stored();
+  const Vm* vm = fleet.vm(stored.vm());
+  if (!vm || stored.state() != v1::Migration::COMPLETED || stored.attempts() == 0) return false;
+  // Attempts' numbers come round again after a restore, and for a new VM of that name.
+  if (migration.record.generation() != vm->record.generation() || stored.destination() != vm->record.owner())
+    return false;
+  if (migration.record.attempt() != vm->record.last_attempt() || vm->record.has_attempt()) return false;
+  if (*fleet.migrations_of_vm(vm->name).rbegin() != migration.name && vm->record.migration().empty()) return false;
+  const cluster::Ending& ending = vm->record.ending();
+  return migration::has_leftover(vm->record, HostName{stored.source()}) ||
+         (ending.has_tally() && !same(stored.tally(), combined(migration.record.earlier(), ending.tally())));
+}
+
+}  // namespace
+
+void Planner::Queue::push(const std::string& vm) {
+  if (members.insert(vm).second) order.push_back(vm);
+}
+
+std::string Planner::Queue::pop() {
+  std::string vm = std::move(order.front());
+  order.pop_front();
+  members.erase(vm);
+  return vm;
+}
+
+Planner::Planner(Context& context, const Membership& membership, const Reports& reports, Placement& placement,
+                 std::function<void(const Host&)> on_written)
+    : context_(context),
+      membership_(membership),
+      reports_(reports),
+      placement_(placement),
+      on_written_(std::move(on_written)),
+      alarm_(context.timers, [this] { work(); }),
+      released_alarm_(context.timers, [this] { finish_released_migrations(); }) {
+  context.fleet.add_listener(*this);
+}
+
+void Planner::on_planner_changed() {
+  const Fleet& fleet = context_.fleet;
+  const bool takes_over = !std::exchange(was_planning_, membership_.planning());
+  if (!membership_.planning()) {
+    revisits_.clear();
+    ending_.clear();
+    untallied_.clear();
+    return;
+  }
+  for (const auto& name : fleet.unfinished_migrations()) on_migration(*fleet.migration(name));
+  for (const auto& name : fleet.unstartable_vms()) review_soon(name);
+  for (const auto& name : fleet.fenced_hosts()) on_host(*fleet.host(name));
+  // No host will tidy a record that has no owner, or that is from before a restore.
+  for (const auto& [name, vm] : fleet.vms()) {
+    if (vm.record.deleting() || !vm.record.leftovers().empty()) review_soon(name);
+  }
+  if (!takes_over) return;
+  for (const auto& [order, name] : fleet.finished_migrations()) {
+    const Migration& migration = *fleet.migration(name);
+    if (!lacks_tally(migration, fleet)) continue;
+    untallied_[migration.stored().vm()] = name;
+    review_soon(migration.stored().vm());
+  }
+}
+
+void Planner::on_host(const Host& host) {
+  for (const Vm* vm : host.vms) {
+    if (host.record.fenced() || !vm->record.migration().empty()) review_soon(vm->name);
+  }
+}
+
+void Planner::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision /*revision*/) {
+  if (vm) return review_soon(vm->name);
+  revisits_.erase(before.name());
+  if (const auto name = untallied_.extract(before.name())) {
+    if (const Migration* migration = context_.fleet.migration(name.mapped())) count_with(nullptr, *migration);
+  }
+}
+
+void Planner::on_migration(const Migration& migration) {
+  if (is_finished(migration.stored()) && ending_.erase(migration.name) > 0) count_ending(migration.stored());
+  if (migration.record.released_vm() && released_.insert(migration.name).second) released_alarm_.ring_soon();
+  review_soon(migration.stored().vm());
+}
+
+void Planner::on_drain(const Drain& drain) {
+  if (!membership_.planning()) return;
+  for (const auto& name : context_.fleet.migrations_of_drain(drain.name)) {
+    const v1::Migration& migration = context_.fleet.migration(name)->stored();
+    if (!is_finished(migration)) review_soon(migration.vm());
+  }
+}
+
+void Planner::review_soon(const std::string& name) {
+  const Vm* vm = membership_.planning() ? context_.fleet.vm(name) : nullptr;
+  if (!vm) return;
+  (is_pressing(*vm, context_.fleet) ? pressing_ : routine_).push(name);
+  alarm_.ring_soon();
+}
+
+void Planner::review_after(const std::string& vm, Duration delay) {
+  revisits_.try_emplace(vm, context_.timers, [this, vm] { review_soon(vm); }).first->second.ring_within(delay);
+}
+
+void Planner::work() {
+  for (size_t done = 0; writing_.size() < kMostWritesInFlight; ++done) {
+    Queue& queue = pressing_.order.empty() ? routine_ : pressing_;
+    if (queue.order.empty()) return;
+    if (done == kReviewsInOneTurn) return alarm_.ring_soon();
+    const std::string name = queue.pop();
+    const Vm* vm = context_.fleet.vm(name);
+    if (vm && membership_.planning() && !is_writing(name)) review(*vm);
+  }
+}
+
+bool Planner::is_below_fleet_limit() const {
+  return context_.fleet.running_migrations() + starting_.size() < context_.options.fleet_limit;
+}
+
+bool Planner::may_start() const {
+  return writing_.size() < std::min(window_.size(context_.now()), kMostWritesInFlight / 2) && is_below_fleet_limit();
+}
+
+// A source serves its attempts in the order of their deadlines, so those that are due later are not in the way.
+bool Planner::source_has_time_for(const Vm& vm, const v1::Migration& migration) const {
+  // One with no process has no state to send.
+  if (migration::is_down_after_failed_start(vm.record)) return true;
+  const Host& source = *vm.owner;
+  const uint64_t due_ms = context_.clock.now_ms() + migration.settings().deadline_ms();
+  Bytes ahead;
+  for (const Vm* other : source.vms) {
+    const cluster::Attempt& attempt = other->record.attempt();
+    if (other->owner != &source || attempt.state() == cluster::Attempt::ASKED) continue;
+    if (!other->record.has_attempt()) {
+      if (starting_.contains(other->name)) ahead += other->size;
+    } else if (attempt.started_at() + attempt.settings().deadline_ms() <= due_ms) {
+      ahead += unsent_in_first_round(*other, reports_);
+    }
+  }
+  const Duration deadline = from_ms(migration.settings().deadline_ms());
+  return can_meet_deadline(vm.size, ahead, reports_.link_rate(source.name), deadline);
+}
+
+void Planner::redirect(const Vm& vm) {
+  if (membership_.planning() && !is_writing(vm.name)) review(vm, true);
+}
+
+// Such migrations are few, and their VMs may be gone, so they are looked at by the clock.
+void Planner::finish_released_migrations() {
+  const Fleet& fleet = context_.fleet;
+  std::erase_if(released_, [&](const std::string& name) {
+    return !membership_.planning() || !fleet.unfinished_migrations().contains(name);
+  });
+  if (!released_.empty()) released_alarm_.ring_within(kLookAtReleasedEvery);
+  for (const std::string& name : released_) {
+    const Migration& migration = *fleet.migration(name);
+    if (fleet.caught_up() < migration.revision) continue;
+    const Vm* vm = fleet.vm(migration.stored().vm());
+    Course course{.vm = vm ? vm->record : cluster::VmRecord{}, .migration = migration.record};
+    finish_if_clean(course, context_, reports_, placement_);
+    if (!is_finished(course.migration->migration())) continue;
+    store::Transaction transaction{.conditions = {membership_.term()}};
+    swap_in(transaction, keys::kMigration + name, migration.revision, *course.migration);
+    ending_.insert(name);
+    context_.commit(std::move(transaction), [this, failed = course.migration->migration()](const auto& outcome) {
+      if (!committed(outcome)) return;
+      context_.observer.on_note("migration_failed", failed.name() + " " + failed.vm(), failed.failure().detail());
+    });
+  }
+}
+
+void Planner::review(const Vm& vm, bool redirect) {
+  const Fleet& fleet = context_.fleet;
+  revisits_.erase(vm.name);
+  count_late_tally(vm);
+  const Migration* migration = fleet.migration(vm.record.migration());
+  const bool at_rest = vm.record.migration().empty() && vm.record.start_failures().empty() && !vm.record.deleting();
+  if (at_rest && fleet.fenced_hosts().empty() && context_.is_current(vm.record)) return;
+  // The two records are written together, and the mirror may have only one of them yet.
+  if (!vm.record.migration().empty()) {
+    if (!migration || is_finished(migration->stored())) return;
+    const uint64_t attempt = migration->record.attempt();
+    if (vm.record.has_attempt() ? attempt != vm.record.last_attempt() : attempt > vm.record.last_attempt()) return;
+  }
+
+  Course course{.vm = vm.record, .redirect = redirect};
+  if (migration) course.migration = migration->record;
+  const bool queued = migration && migration->stored().state() == v1::Migration::QUEUED;
+  const bool may_start = is_below_fleet_limit() && (!queued || source_has_time_for(vm, migration->stored()));
+  advance(course, context_, reports_, placement_, may_start);
+  if (course.revisit) review_after(vm.name, *course.revisit);
+  if (!course.erase_vm && same(course.vm, vm.record) && (!migration || same(*course.migration, migration->record))) {
+    return;
+  }
+  // Without the reads, a write that lost to a host's would lose again and again until the watch had caught up, which
+  // is slowest when the store is busiest.
+  store::Transaction transaction{.reads = {{keys::kVm + vm.name}}};
+  if (migration) {
+    swap_in(transaction, keys::kMigration + migration->name, migration->revision, *course.migration);
+    transaction.reads.push_back({keys::kMigration + migration->name});
+  }
+  write(vm, std::move(course), std::move(transaction));
+}
+
+bool Planner::start(const Vm& vm, const Drain& drain) {
+  if (is_writing(vm.name) || !vm.record.migration().empty() || !vm.owner->up()) return false;
+  if (!context_.is_current(vm.record)) return false;
+  Course course{.vm = vm.record, .migration = new_migration(context_, vm, drain.stored().settings())};
+  v1::Migration& migration = *course.migration->mutable_migration();
+  migration.set_drain(drain.name);
+  course.vm.set_migration(migration.name());
+  advance(course, context_, reports_, placement_, true);
+  if (migration.state() == v1::Migration::QUEUED) return false;
+
+  store::Transaction transaction{.conditions = {{.key = keys::kDrain + drain.name, .revision = drain.revision}}};
+  swap_in(transaction, keys::kMigration + migration.name(), 0, *course.migration);
+  write(vm, std::move(course), std::move(transaction));
+  return true;
+}
+
+void Planner::write(const Vm& vm, Course course, store::Transaction transaction) {
+  transaction.conditions.push_back(membership_.term());
+  if (course.placed) {
+    transaction.conditions.push_back(context_.fleet.no_new_cordons());
+    // A write that is held until the next timeline would use up part of a deadline that it has already dated.
+    transaction.conditions.push_back(context_.store.in_this_timeline());
+    book_to_place(transaction, *course.placed, placement_.free_slots(*course.placed) <= 1, context_);
+  }
+  for (const auto& host : course.fenced) transaction.conditions.push_back({keys::kRun + host, keys::kFenced});
+  if (course.erase_vm) {
+    erase_vm(transaction, vm.name, vm.revision);
+  } else if (same(course.vm, vm.record)) {
+    transaction.conditions.push_back({.key = keys::kVm + vm.name, .revision = vm.revision});
+  } else {
+    swap_in(transaction, vm.record, vm.revision, course.vm);
+  }
+
+  const bool opens = course.placed && course.vm.has_attempt();
+  Doubt doubt{vm.name, course.vm.migration(), vm.revision};
+  if (course.placed)
+    doubt.hold = placement_.hold(vm.name, *course.placed, opens ? vm.size : Bytes{}, opens ? vm.owner : nullptr);
+  const bool restarts = course.placed && course.migration && course.migration->restarts();
+  if (restarts || (opens && course.migration->migration().attempts() == 1)) {
+    starting_[vm.name] = vm.owner->name;
+    starting_by_source_.set(vm.owner->name, vm.name, true);
+  }
+  if (course.migration && is_finished(course.migration->migration()))
+    ending_.insert(course.migration->migration().name());
+  writing_.insert(vm.name);
+  context_.commit(std::move(transaction), [this, doubt, sent = context_.now(), in_flight = writing_.size(),
+                                           course = std::move(course)](const store::Outcome& outcome) {
+    window_.on_answer(context_.now(), context_.now() - sent, in_flight);
+    if (course.placed && unknown(outcome)) return rule_out(doubt);
+    placement_.release(doubt.hold);
+    on_outcome(doubt.vm, course, outcome);
+  });
+}
+
+// A placement of unknown outcome may yet commit, so it keeps its slot until the VM's record has moved on. Rewriting
+// the record as it is sees to that, and the reads bring the mirror whatever did commit.
+void Planner::rule_out(const Doubt& doubt) {
+  store::Transaction transaction{.reads = {{keys::kVm + doubt.vm}, {keys::kMigration + doubt.migration}}};
+  const Vm* vm = context_.fleet.vm(doubt.vm);
+  if (vm && vm->revision == doubt.revision) swap_in(transaction, vm->record, vm->revision, vm->record);
+  context_.commit(std::move(transaction), [this, doubt](const store::Outcome& outcome) {
+    if (unknown(outcome) && membership_.planning()) return rule_out(doubt);
+    placement_.release(doubt.hold);
+    on_outcome(doubt.vm, {}, {});
+  });
+}
+
+void Planner::on_outcome(const std::string& vm, const Course& course, const store::Outcome& outcome) {
+  writing_.erase(vm);
+  if (const auto start = starting_.extract(vm)) starting_by_source_.set(start.mapped(), vm, false);
+  // This very write may have given the VM another owner.
+  if (const Vm* written = context_.fleet.vm(vm)) on_written_(*written->owner);
+  alarm_.ring_soon();
+  // After a conflict the watch brings what was missed, and with it a review. This is for when it does not.
+  if (!committed(outcome)) return review_after(vm, unknown(outcome) ? 100ms : 10ms);
+  review_soon(vm);
+
+  const std::string subject = course.migration ? course.migration->migration().name() + " " + vm : vm;
+  for (const auto& [event, detail] : course.notes) context_.observer.on_note(event, subject, detail);
+}
+
+void Planner::count_ending(const v1::Migration& migration) {
+  if (migration.state() == v1::Migration::FAILED) context_.observer.on_migration_finished(migration);
+  if (migration.state() == v1::Migration::COMPLETED) untallied_[migration.vm()] = migration.name();
+}
+
+// A migration completes when its destination claims the VM. The source's tally comes later, with its release.
+void Planner::count_late_tally(const Vm& vm) {
+  const std::string* name = find(untallied_, vm.name);
+  if (!name) return;
+  const Migration* migration = context_.fleet.migration(*name);
+  const bool latest = migration && migration->record.attempt() == vm.record.last_attempt();
+  if (latest && migration::has_leftover(vm.record, HostName{migration->stored().source()})) return;
+  untallied_.erase(vm.name);
+  if (migration)
+    count_with(latest && vm.record.ending().has_tally() ? &vm.record.ending().tally() : nullptr, *migration);
+}
+
+// `tally` is the source's, or null if none will come.
+void Planner::count_with(const v1::Tally* tally, const Migration& migration) {
+  cluster::MigrationRecord record = migration.record;
+  if (tally) {
+    *record.mutable_migration()->mutable_tally() = combined(record.earlier(), *tally);
+  } else if (const uint64_t pause = record.destination_pause_us(); pause > record.migration().tally().pause_us()) {
+    record.mutable_migration()->mutable_tally()->set_pause_us(pause);
+  }
+  context_.observer.on_migration_finished(record.migration());
+  if (same(record, migration.record)) return;
+  store::Transaction transaction;
+  swap_in(transaction, keys::kMigration + migration.name, migration.revision, record);
+  context_.commit(std::move(transaction), [](const store::Outcome&) {});
+}
+
+}  // namespace baton::control

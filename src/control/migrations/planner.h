@@ -1,0 +1,94 @@
+// Keeps every VM on its course (course.h). Only the elected planner does, so slots and limits are counted in one
+// place. Each of its writes names its term, so one that wakes from a pause can change nothing.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "control/cluster/membership.h"
+#include "control/migrations/course.h"
+#include "control/migrations/start_window.h"
+
+namespace baton::control {
+
+class Planner : public Fleet::Listener {
+ public:
+  // `on_written` hears of a host when a write to one of its VMs has come to an end, in whatever way.
+  Planner(Context& context, const Membership& membership, const Reports& reports, Placement& placement,
+          std::function<void(const Host&)> on_written);
+
+  void on_planner_changed();
+  void on_host(const Host& host) override;
+
+  // Creates a migration and opens its first attempt in one write, or records that the VM fits nowhere.
+  // Returns false, having done nothing, if the VM must wait.
+  bool start(const Vm& vm, const Drain& drain);
+  // Withdraws the VM's attempt, unless it has been armed, so that the migration is placed afresh.
+  void redirect(const Vm& vm);
+  // Whether the fleet's limit, and the writes in flight, leave room for another of those.
+  bool may_start() const;
+  bool is_writing(const std::string& vm) const { return writing_.contains(vm); }
+  // The VMs whose start from that host has not been answered. It may have committed long ago.
+  const Names& starting_from(const Host& source) const { return starting_by_source_[source.name]; }
+
+ private:
+  // A write that was conditional on this revision of the VM's record.
+  struct Doubt {
+    std::string vm;
+    std::string migration;
+    Revision revision = 0;
+    HoldId hold;
+  };
+
+  // VMs that wait for a review, each once.
+  struct Queue {
+    std::deque<std::string> order;
+    Names members;
+
+    void push(const std::string& vm);
+    std::string pop();
+  };
+
+  void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
+  void on_migration(const Migration& migration) override;
+  void on_drain(const Drain& drain) override;
+
+  void review_soon(const std::string& name);
+  void review_after(const std::string& vm, Duration delay);
+  void work();
+  void finish_released_migrations();
+  bool is_below_fleet_limit() const;
+  bool source_has_time_for(const Vm& vm, const v1::Migration& migration) const;
+  void review(const Vm& vm, bool redirect = false);
+  void count_ending(const v1::Migration& migration);
+  void count_late_tally(const Vm& vm);
+  void count_with(const v1::Tally* tally, const Migration& migration);
+  void write(const Vm& vm, Course course, store::Transaction transaction);
+  void rule_out(const Doubt& doubt);
+  void on_outcome(const std::string& vm, const Course& course, const store::Outcome& outcome);
+
+  Context& context_;
+  const Membership& membership_;
+  const Reports& reports_;
+  Placement& placement_;
+  std::function<void(const Host&)> on_written_;
+  Queue pressing_;
+  Queue routine_;
+  StartWindow window_;
+  std::map<std::string, Alarm> revisits_;
+  // VMs with a write in flight, and those of them whose migration leaves the queue by it, with its source.
+  Names writing_;
+  std::map<std::string, std::string> starting_;
+  Index starting_by_source_;
+  // Migrations that a write of this planner's ends, or may have. Only the mirror is sure to learn whether it did.
+  Names ending_;
+  // By VM: the completed migration whose source has yet to send its tally.
+  std::map<std::string, std::string> untallied_;
+  bool was_planning_ = false;
+  Alarm alarm_;
+  // Migrations that have released their VMs, and may be unfinished.
+  Names released_;
+  Alarm released_alarm_;
+};
+
+}  // namespace baton::control

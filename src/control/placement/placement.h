@@ -1,0 +1,215 @@
+// Chooses a host for a VM, from an index that is kept as the fleet changes.
+//
+// The load of a rack or a host is how long the bytes that are on their way to it will take. Balancing that keeps
+// every link busy, and has them all finish together.
+#pragma once
+
+#include <map>
+#include <set>
+#include <span>
+#include <tuple>
+#include <vector>
+
+#include "control/hosts/reports.h"
+#include "control/placement/intakes.h"
+#include "control/placement/need.h"
+#include "control/state/cluster_clock.h"
+
+namespace baton::control {
+
+// Names the slot that one write has taken.
+struct HoldId {
+  std::string vm;
+  uint64_t serial = 0;
+
+  auto operator<=>(const HoldId&) const = default;
+};
+
+class Placement : public Fleet::Listener {
+ public:
+  struct Wish {
+    Need need;
+    Bytes size;
+    // Where the VM is, if it is to migrate.
+    const Host* source = nullptr;
+    // Never these.
+    std::vector<std::string> excluded;
+    // These only if nothing else will do.
+    std::vector<std::string> shunned;
+    // Its source opens all its attempts together, and most will wait.
+    bool at_once = false;
+  };
+  struct Choice {
+    const Host* host = nullptr;
+    // With no host: why. REASON_NONE means that room may yet be freed, or an unreachable host return.
+    v1::Reason reason = v1::REASON_NONE;
+  };
+
+  // Room on a host that has been unreachable for longer is not waited for. A slow reboot takes less.
+  static constexpr Duration kLongestAbsence = 30min;
+
+  Placement(Fleet& fleet, const Reports& reports);
+
+  void give_up_on_absent_hosts(const ClusterClock& clock);
+  // After `reports` has heard it.
+  void on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbeat);
+
+  Choice choose(const Wish& wish) const;
+  // The same verdict, on one host.
+  Choice consider(const Host& host, const Need& need) const;
+  // If no host can take the VM now: an unreachable one that may. Otherwise null.
+  const Host* absent_host_for(const Wish& wish) const;
+  size_t free_slots(const Host& host) const { return seats_.at(host.name).free_slots; }
+  // It is known to receive far more slowly than the best host.
+  bool is_slow(const Host& host) const { return seats_.at(host.name).slow; }
+  double width(const Host& host) const { return seats_.at(host.name).width; }
+
+  // Each of these times is zero until some link has been declared or measured.
+  // For what is on its way to the host, and `more`.
+  Duration time_to_receive(const Host& host, Bytes more) const;
+  // For what the source's open attempts have yet to send, if its destinations keep up.
+  Duration time_to_send(const Host& source) const;
+  Duration time_if_sent_alone(const Host& destination, Bytes size) const;
+  Duration time_if_sent_last(const Host& source, const Host& destination, Bytes size) const;
+  // The least that the running drains can still take.
+  Duration time_left_in_drains() const { return time_left_in_drains_; }
+
+  // The VMs of these hosts, and those `landing` on them, that would fit nowhere if the hosts were drained.
+  std::vector<std::pair<const Vm*, v1::Reason>> rehearse(const Names& hosts, const Names& landing) const;
+
+  // Takes a slot until the mirror shows the VM there, or until it is released. Each write has its own, since two calls
+  // may be creating a VM of one name.
+  [[nodiscard]] HoldId hold(const std::string& vm, const Host& host, Bytes incoming, const Host* source);
+  void release(const HoldId& id);
+  // Hosts that only these VMs can use are kept for them.
+  void set_demand(Demand demand) { demand_ = std::move(demand); }
+  // What a draining host's open attempts have yet to send.
+  void set_unsent(const Host& source, Bytes bytes) { seats_[source.name].unsent = bytes; }
+  // All that each draining host has yet to send. This also catches up with changes to declared capacities.
+  void set_bytes_left(std::span<const std::pair<const Host*, Bytes>> sources);
+
+ private:
+  // A source sends to about three attempts at a time, so the next should differ from the last two.
+  static constexpr size_t kDestinationsRemembered = 2;
+  // Twice that many links leave it a choice. Each further one costs two TLS handshakes, and pings.
+  static constexpr size_t kLinksEnough = 6;
+
+  // These three are compared member by member, and the lowest is best. `chosen` rises with each choice.
+  struct HostRank {
+    double load = 0;
+    size_t slots_taken = 0;
+    uint64_t chosen = 0;
+    std::string name;
+
+    auto operator<=>(const HostRank&) const = default;
+  };
+  struct RackRank {
+    double load = 0;
+    uint64_t chosen = 0;
+    std::string name;
+
+    auto operator<=>(const RackRank&) const = default;
+  };
+  struct Cost {
+    bool shunned = false;
+    bool kept_for_others = false;
+    bool legacy = false;
+    // With the VM added.
+    double rack_load = 0;
+    double host_load = 0;
+
+    auto operator<=>(const Cost&) const = default;
+  };
+
+  // Hosts that offer the same.
+  struct Kind {
+    v1::HostSpec offer;
+    // Those that are neither cordoned nor fenced, and those of them on which a slot may come free.
+    size_t hosts = 0;
+    size_t hopeful = 0;
+    size_t free_slots = 0;
+    // Only hosts that can take a VM now.
+    std::map<std::string, std::set<HostRank>> racks;
+    std::set<RackRank> rack_order;
+  };
+  struct Rack {
+    size_t hosts = 0;
+    Bytes incoming;
+    uint64_t chosen = 0;
+    // The sum of its hosts' widths.
+    double links = 0;
+    double width = 1;
+    RackRank rank;
+  };
+  // A host as it was last counted.
+  struct Seat {
+    Kind* kind = nullptr;
+    std::string rack;
+    size_t free_slots = 0;
+    bool hopeful = false;
+    bool long_absent = false;
+    Bytes incoming;
+    double width = 1;
+    bool slow = false;
+    HostRank rank;
+    size_t held_slots = 0;
+    Bytes held_bytes;
+    uint64_t chosen = 0;
+    // As a source: see set_unsent.
+    Bytes unsent;
+    // Where its latest VMs were sent, newest last.
+    std::vector<const Host*> sent_to;
+    // The same, further back and without repeats.
+    std::vector<const Host*> acquaintances;
+
+    bool is_awaited() const { return hopeful && !long_absent; }
+  };
+  struct Hold {
+    const Host* host;
+    Bytes incoming;
+  };
+  struct Candidate {
+    const Host* host = nullptr;
+    Cost cost;
+    // Not 0: the host is so slow that the VM would arrive after the rest of the drain, as if it had this load.
+    double late_load = 0;
+  };
+
+  void on_host(const Host& host) override { recount(host); }
+  void on_host_load(const Host& host) override { recount(host); }
+  void on_bandwidth() override { widths_are_stale_ = true; }
+  void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
+  void note_slow_paths(const Host& source, const cluster::HostHeartbeat& heartbeat);
+  void remember_destination(const Host& source, const Host& host);
+  void recount(const Host& host);
+  Bytes bytes_on_their_way(const Host& host) const;
+  void count(const Seat& seat, bool present);
+  Kind& kind_of(const v1::HostSpec& spec);
+
+  Candidate best_of_kind(const Kind& kind, const Wish& wish) const;
+  Candidate best_in_rack(const std::set<HostRank>& hosts, const Wish& wish) const;
+  double late_load(const Host& host, const Wish& wish) const;
+  Duration time_for(Bytes bytes, double width) const;
+  Duration time_to_send(const Host& source, Bytes bytes) const;
+  const Host* neighbour_as_good_as(const Candidate& best, const Wish& wish) const;
+  const Host* acquaintance_as_good_as(const Host& best, const Wish& wish) const;
+  bool kept_for_others(const Kind& kind, const Need& need) const;
+  v1::Reason why_nowhere(const Wish& wish) const;
+  const std::vector<const Host*>& recent_destinations(const Wish& wish) const;
+
+  const Fleet& fleet_;
+  const Reports& reports_;
+  Intakes intakes_;
+  std::map<std::tuple<Names, bool, std::string>, Kind> kinds_;
+  std::map<std::string, Rack> racks_;
+  std::map<std::string, Seat> seats_;
+  std::map<HoldId, Hold> holds_;
+  Demand demand_;
+  Duration time_left_in_drains_{};
+  // The most that any host has sent.
+  Rate fastest_source_;
+  bool widths_are_stale_ = false;
+  uint64_t choices_ = 0;
+};
+
+}  // namespace baton::control

@@ -1,0 +1,195 @@
+// Keeps placement's index in step with the mirror, at a cost that does not grow with the fleet.
+#include "control/bandwidth/allocator.h"
+#include "control/placement/placement.h"
+
+namespace baton::control {
+namespace {
+
+// Paths that share a bottleneck get about equal rates. One that gets less than this share of another's has its own.
+constexpr double kSlowPathShare = 0.5;
+// With each report of any source, so that one false measurement is forgotten.
+constexpr double kSourceFading = 0.0001;
+
+}  // namespace
+
+Placement::Placement(Fleet& fleet, const Reports& reports) : fleet_(fleet), reports_(reports) {
+  fleet.add_listener(*this);
+}
+
+void Placement::give_up_on_absent_hosts(const ClusterClock& clock) {
+  for (const std::string& name : fleet_.unreachable_hosts()) {
+    const cluster::HostRecord& record = fleet_.host(name)->record;
+    const bool long_absent = record.unreachable() && clock.since(record.reachability_changed_at()) > kLongestAbsence;
+    Seat& seat = seats_[name];
+    if (seat.long_absent == long_absent) continue;
+    count(seat, false);
+    seat.long_absent = long_absent;
+    count(seat, true);
+  }
+}
+
+void Placement::on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbeat) {
+  for (const auto& report : heartbeat.vms()) {
+    const Vm* vm = report.has_progress() ? fleet_.vm(report.vm()) : nullptr;
+    if (const Host* destination = vm ? fleet_.host(vm->record.attempt().destination()) : nullptr) recount(*destination);
+  }
+  note_slow_paths(host, heartbeat);
+  if (heartbeat.has_traffic()) {
+    const Rate sent = Rate::of(Bytes{heartbeat.traffic().bytes_per_s()}, 1s);
+    fastest_source_ = std::max(sent, Rate{fastest_source_.bytes_per_s * (1 - kSourceFading)});
+  }
+  if (!heartbeat.has_received_bytes_per_s()) return;
+  const std::string& rack = host.spec().rack();
+  const Rate rate = Rate::of(Bytes{heartbeat.received_bytes_per_s()}, 1s);
+  if (intakes_.on_report(host.name, rack, racks_[rack].hosts, rate)) recount(host);
+}
+
+void Placement::note_slow_paths(const Host& source, const cluster::HostHeartbeat& heartbeat) {
+  std::map<std::string, Rate> paths;
+  // Once little else is being sent, a source whose paths are all slow is compared with the fastest source.
+  Rate fastest = intakes_.fleet_is_mostly_idle() ? fastest_source_ : Rate{};
+  for (const auto& report : heartbeat.vms()) {
+    const Vm* vm = report.path_bytes_per_s() > 0 ? fleet_.vm(report.vm()) : nullptr;
+    if (!vm || vm->owner != &source || report.progress().attempt() != vm->record.attempt().number()) continue;
+    const Rate rate = Rate::of(Bytes{report.path_bytes_per_s()}, 1s);
+    paths[vm->record.attempt().destination()] = rate;
+    fastest = std::max(fastest, rate);
+  }
+  for (const auto& [destination, rate] : paths) {
+    if (rate.bytes_per_s < kSlowPathShare * fastest.bytes_per_s)
+      intakes_.on_slow_path(destination, source.name, fastest);
+  }
+}
+
+// The drains last as long as their busiest source sends, or as all destinations together take to receive.
+void Placement::set_bytes_left(std::span<const std::pair<const Host*, Bytes>> sources) {
+  if (sources.empty()) return void(time_left_in_drains_ = {});
+  if (std::exchange(widths_are_stale_, false)) {
+    for (const auto& [name, host] : fleet_.hosts()) intakes_.on_declared_link(payload_of(fleet_.link_capacity(host)));
+    for (const auto& [name, seat] : seats_) recount(fleet_.hosts().at(name));
+  }
+  Bytes all;
+  Duration longest{};
+  for (const auto& [source, bytes] : sources) {
+    all += bytes;
+    longest = std::max(longest, time_to_send(*source, bytes));
+  }
+  double racks = 0;
+  for (const auto& [name, rack] : racks_) racks += rack.hosts > 0 ? rack.width : 0;
+  const Duration as_measured = intakes_.fleet().known() ? intakes_.fleet().time_for(all) : 0s;
+  time_left_in_drains_ = std::max({longest, as_measured, time_for(all, racks)});
+}
+
+Bytes Placement::bytes_on_their_way(const Host& host) const {
+  Bytes bytes;
+  if (host.unsettled == 0) return bytes;
+  for (const Vm* vm : host.vms) {
+    const cluster::Attempt& attempt = vm->record.attempt();
+    if (attempt.destination() != host.name) continue;
+    const v1::Progress& progress = reports_.of_migration(attempt.migration()).progress;
+    bytes += progress.attempt() == attempt.number() ? std::min(Bytes{progress.left_bytes()}, vm->size) : vm->size;
+  }
+  return bytes;
+}
+
+HoldId Placement::hold(const std::string& vm, const Host& host, Bytes incoming, const Host* source) {
+  Seat& seat = seats_[host.name];
+  ++seat.held_slots;
+  seat.held_bytes += incoming;
+  seat.chosen = racks_[host.spec().rack()].chosen = ++choices_;
+  recount(host);
+  if (source) remember_destination(*source, host);
+  return holds_.emplace(HoldId{vm, choices_}, Hold{&host, incoming}).first->first;
+}
+
+void Placement::remember_destination(const Host& source, const Host& host) {
+  auto& sent_to = seats_[source.name].sent_to;
+  if (sent_to.size() == kDestinationsRemembered) sent_to.erase(sent_to.begin());
+  sent_to.push_back(&host);
+  auto& acquaintances = seats_[source.name].acquaintances;
+  std::erase(acquaintances, &host);
+  if (acquaintances.size() == kLinksEnough) acquaintances.erase(acquaintances.begin());
+  acquaintances.push_back(&host);
+}
+
+void Placement::release(const HoldId& id) {
+  const auto hold = holds_.extract(id);
+  if (!hold) return;
+  Seat& seat = seats_[hold.mapped().host->name];
+  --seat.held_slots;
+  seat.held_bytes -= hold.mapped().incoming;
+  recount(*hold.mapped().host);
+}
+
+void Placement::on_vm(const cluster::VmRecord& /*before*/, const Vm* vm, Revision /*revision*/) {
+  if (!vm) return;
+  for (auto next = holds_.lower_bound({vm->name}); next != holds_.end() && next->first.vm == vm->name;) {
+    const auto& [id, hold] = *next++;
+    if (hold.host->vms.contains(vm)) release(HoldId{id});
+  }
+}
+
+Placement::Kind& Placement::kind_of(const v1::HostSpec& spec) {
+  const Names models{spec.device_models().begin(), spec.device_models().end()};
+  const auto [kind, added] = kinds_.try_emplace({models, spec.protocol() == v1::PROTOCOL_LEGACY, pool_label(spec)});
+  if (added) kind->second.offer = spec;
+  return kind->second;
+}
+
+void Placement::recount(const Host& host) {
+  Seat& seat = seats_[host.name];
+  count(seat, false);
+  const Kind* const earlier_kind = seat.kind;
+  const std::string earlier_rack = seat.rack;
+  const size_t taken = fleet_.slots_taken(host) + seat.held_slots;
+  const size_t room = host.spec().vm_slots() - std::min<size_t>(taken, host.spec().vm_slots());
+  const bool eligible = host.registered() && !host.record.fenced() && !host.record.removed() && !host.cordoned();
+  seat.kind = eligible ? &kind_of(host.spec()) : nullptr;
+  seat.rack = host.spec().rack();
+  seat.free_slots = eligible && host.up() ? room : 0;
+  seat.hopeful = eligible && (room > 0 || host.unsettled > 0 || seat.held_slots > 0);
+  seat.long_absent &= host.record.unreachable();
+  seat.incoming = bytes_on_their_way(host) + seat.held_bytes;
+  const Intakes::Declared link{payload_of(fleet_.link_capacity(host)), payload_of(fleet_.host_cap(host))};
+  widths_are_stale_ |= intakes_.on_declared_link(link.capacity);
+  seat.width = intakes_.host_width(host.name, link);
+  seat.slow = intakes_.is_slow(host.name, link);
+  seat.rank = {seat.incoming.real() / seat.width, taken, seat.chosen, host.name};
+  count(seat, true);
+  // A host may register again and again, with another offer or rack each time.
+  if (earlier_kind && earlier_kind->hosts == 0) {
+    std::erase_if(kinds_, [&](const auto& entry) { return &entry.second == earlier_kind; });
+  }
+  if (const Rack* left = earlier_rack == seat.rack ? nullptr : find(racks_, earlier_rack); left && left->hosts == 0) {
+    racks_.erase(earlier_rack);
+    intakes_.forget_rack(earlier_rack);
+  }
+}
+
+void Placement::count(const Seat& seat, bool present) {
+  if (!seat.kind) return;
+  const auto adjust = [present](auto& total, auto amount) { total = present ? total + amount : total - amount; };
+  Kind& kind = *seat.kind;
+  adjust(kind.hosts, size_t{1});
+  adjust(kind.hopeful, size_t{seat.is_awaited()});
+  adjust(kind.free_slots, seat.free_slots);
+  if (seat.free_slots > 0) {
+    auto& hosts = kind.racks[seat.rack];
+    present ? void(hosts.insert(seat.rank)) : void(hosts.erase(seat.rank));
+    if (hosts.empty()) kind.racks.erase(seat.rack);
+  }
+
+  Rack& rack = racks_[seat.rack];
+  adjust(rack.hosts, size_t{1});
+  adjust(rack.incoming, seat.incoming);
+  rack.links = rack.hosts == 0 ? 0 : rack.links + (present ? seat.width : -seat.width);
+  const Intakes::Declared uplink{payload_of(fleet_.uplink_capacity(seat.rack)), payload_of(fleet_.rack_cap(seat.rack))};
+  rack.width = rack.hosts == 0 ? 1 : intakes_.rack_width(seat.rack, rack.hosts, rack.links, uplink);
+  const RackRank before = std::exchange(rack.rank, {rack.incoming.real() / rack.width, rack.chosen, seat.rack});
+  for (auto& [offer, each] : kinds_) {
+    each.rack_order.erase(before);
+    if (each.racks.contains(seat.rack)) each.rack_order.insert(rack.rank);
+  }
+}
+
+}  // namespace baton::control

@@ -1,0 +1,236 @@
+// Admission, idempotency and the audit trail.
+#include "control/requests/calls.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/cord.h>
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
+#include <xxhash.h>
+
+#include "control/hosts/unrecorded.h"
+#include "control/requests/etags.h"
+#include "control/requests/validation.h"
+#include "control/state/keys.h"
+
+namespace baton::control {
+namespace {
+
+constexpr size_t kMostInFlight = 20'000;
+constexpr size_t kLongestKey = 200;
+constexpr Duration kKeepTrying = 8s;
+constexpr Duration kPlanAgainAfter = 100ms;
+constexpr char kNotYet[] = "not-yet";
+// A refusal may quote its request, and every controller keeps it for a day.
+constexpr size_t kLongestRefusal = 2000;
+// Topics share this many keys, so that none need ever be erased.
+constexpr uint64_t kTopicKeys = 256;
+
+uint64_t hash_of(const std::string& text, uint64_t seed = 0) {
+  return XXH3_64bits_withSeed(text.data(), text.size(), seed);
+}
+
+std::string key_of(const Calls::Subjects& subjects) {
+  return keys::kTopic + std::to_string(hash_of(subjects.topic) % kTopicKeys);
+}
+
+std::set<uint64_t> hashes_of(const Calls::Subjects& subjects) {
+  std::set<uint64_t> hashes;
+  for (const std::string& part : subjects.parts) hashes.insert(hash_of(part, hash_of(subjects.topic)));
+  return hashes;
+}
+
+absl::Status unconfirmed() {
+  return absl::UnavailableError("the store did not confirm the change; repeat the call with the same key");
+}
+
+absl::Status too_large() {
+  return absl::InvalidArgumentError("the change is larger than the store accepts in one write; make it in parts");
+}
+
+std::string subject_of(const std::vector<std::string>& names) {
+  if (names.size() <= 1) return names.empty() ? "" : names.front();
+  return fmt::format("{} and {} more", names.front(), names.size() - 1);
+}
+
+absl::StatusOr<cluster::Receipt> outcome_of(const cluster::Receipt& receipt) {
+  if (receipt.refusal_code() == 0) return receipt;
+  return absl::Status(static_cast<absl::StatusCode>(receipt.refusal_code()), receipt.refusal());
+}
+
+}  // namespace
+
+absl::Status yield_to_later_calls(Calls::Write& write, const Calls::Subjects& subjects,
+                                  const absl::StatusOr<Revision>& seen, const Fleet& fleet) {
+  if (!seen.ok()) return seen.status();
+  const store::Condition unchanged = fleet.no_new_decisions(key_of(subjects));
+  write.transaction.conditions.push_back(unchanged);
+  if (unchanged.revision <= *seen) return absl::OkStatus();
+  const std::set<uint64_t> hashes = hashes_of(subjects);
+  const Fleet::Timeline& by_age = fleet.receipts_by_age();
+  // They are in the order in which they were planned, so any beyond one that the sender saw was under way by then.
+  for (auto next = by_age.rbegin(); next != by_age.rend(); ++next) {
+    const Receipt& receipt = fleet.receipts().at(next->second);
+    if (receipt.revision <= *seen) return absl::OkStatus();
+    if (std::ranges::none_of(receipt.record.decided(), [&](uint64_t hash) { return hashes.contains(hash); })) continue;
+    return refused("since you looked, {} has called {} ({}); look again, and ask anew if you still want to",
+                   receipt.record.entry().caller(), receipt.record.entry().call(), receipt.record.entry().subject());
+  }
+  return absl::OkStatus();
+}
+
+const Vm* vm_of(const cluster::Receipt& receipt, int index, const Fleet& fleet) {
+  const Vm* vm = fleet.vm(receipt.names(index));
+  // An older controller noted no ids.
+  return vm && (index >= receipt.vm_ids_size() || vm->record.id() == receipt.vm_ids(index)) ? vm : nullptr;
+}
+
+bool is_final(const absl::Status& status) {
+  return !absl::IsUnavailable(status) && !absl::IsCancelled(status) && !status.GetPayload(kRetryAfterMs);
+}
+
+absl::Status not_yet(std::string_view why) {
+  absl::Status status = absl::UnavailableError(std::string(why));
+  status.SetPayload(kNotYet, absl::Cord());
+  return status;
+}
+
+absl::Status ask_again(std::string_view why) {
+  absl::Status status = absl::UnavailableError(std::string(why));
+  status.SetPayload(kRetryAfterMs, absl::Cord("100"));
+  return status;
+}
+
+absl::Status overloaded(std::string_view what) {
+  absl::Status status = absl::ResourceExhaustedError(
+      fmt::format("this controller has too many {}; try again in 500 ms, or ask another", what));
+  status.SetPayload(kRetryAfterMs, absl::Cord("500"));
+  return status;
+}
+
+absl::Status not_found(std::string_view kind, const std::string& name) {
+  if (absl::Status status = validate_name(kind, name); !status.ok()) return status;
+  return absl::NotFoundError(fmt::format("there is no {} named {}; see `baton {} list`", kind, name,
+                                         absl::AsciiStrToLower(std::string(kind))));
+}
+
+uint64_t Calls::fingerprint_of(const google::protobuf::MessageLite& message) {
+  std::string bytes;
+  {
+    google::protobuf::io::StringOutputStream stream(&bytes);
+    google::protobuf::io::CodedOutputStream coded(&stream);
+    coded.SetSerializationDeterministic(true);
+    message.SerializeToCodedStream(&coded);
+  }
+  return XXH3_64bits(bytes.data(), bytes.size());
+}
+
+void Calls::when_fresh(std::function<void(const absl::Status&)> then) {
+  // Another controller may have the right store.
+  if (context_.store.state() != v1::Cluster::READY) return then(absl::UnavailableError(context_.store.advice()));
+  if (in_flight_ >= kMostInFlight) return then(overloaded("calls under way"));
+  ++in_flight_;
+  barrier_.await([this, principal = queue_.running_for(), then = std::move(then)](bool fresh) mutable {
+    queue_.add(principal, [this, fresh, check_again = principal.check_again, then = std::move(then)] {
+      --in_flight_;
+      then(fresh
+               ? check_again()
+               : absl::UnavailableError("this controller cannot reach the store; repeat the call, on any controller"));
+    });
+  });
+}
+
+void Calls::run(Request request, Plan plan, Reply<cluster::Receipt> done) {
+  if (request.key.size() > kLongestKey) {
+    return done(absl::InvalidArgumentError(fmt::format("an idempotency key may be {} bytes at most", kLongestKey)));
+  }
+  const bool repeatable = !request.key.empty();
+  if (!repeatable) {
+    request.key = context_.new_name(fmt::format("{}-{:x}", context_.options.name, context_.options.instance));
+  }
+  try_change(std::make_shared<Change>(Change{std::move(request), std::move(plan), std::move(done),
+                                             context_.now() + kKeepTrying, queue_.running_for(), repeatable}));
+}
+
+void Calls::try_change(const std::shared_ptr<Change>& change) {
+  when_fresh([this, change](absl::Status status) {
+    // Only the first try runs in its caller's turn.
+    if (status.ok()) status = change->principal.check_again();
+    if (!status.ok()) return change->done(change->outcome_unknown && is_final(status) ? unconfirmed() : status);
+    const Request& request = change->request;
+    if (const Receipt* receipt = find(context_.fleet.receipts(), request.key)) {
+      const cluster::Receipt& record = receipt->record;
+      // What a call on cordons means depends on who makes it.
+      const bool is_about_cordons = request.call.ends_with("Hosts") || request.call == "StartDrain";
+      if (is_about_cordons && record.entry().caller() != request.caller.value) {
+        return change->done(absl::InvalidArgumentError(
+            fmt::format("this idempotency key was used by {}; use a new one", record.entry().caller())));
+      }
+      if (record.entry().call() == request.call && record.fingerprint() == request.fingerprint) {
+        return change->done(outcome_of(record));
+      }
+      return change->done(absl::InvalidArgumentError(
+          fmt::format("this idempotency key was used for a different {}; use a new one", record.entry().call())));
+    }
+    absl::StatusOr<Write> write = change->plan();
+    if (write.ok() && awaits_revocations(context_)) {
+      if (write->afterwards) write->afterwards({.kind = store::Outcome::Kind::kConflict});
+      write = not_yet("this controller has just started, and too few hosts have attached yet; repeat the call");
+    }
+    write.ok() ? commit(change, *std::move(write)) : on_no_plan(change, write.status());
+  });
+}
+
+void Calls::try_waiting() {
+  for (const auto& change : std::exchange(waiting_, {})) try_change(change);
+}
+
+void Calls::on_no_plan(const std::shared_ptr<Change>& change, const absl::Status& why) {
+  if (why.GetPayload(kNotYet) && context_.now() < change->give_up) {
+    waiting_.push_back(change);
+    return alarm_.ring_within(kPlanAgainAfter);
+  }
+  // Another try may be on its way to the store, or have got there already. The receipt decides between them.
+  if (is_final(why) && (change->repeatable || change->outcome_unknown)) return commit(change, {}, why);
+  change->done(change->outcome_unknown ? unconfirmed() : why);
+}
+
+void Calls::commit(const std::shared_ptr<Change>& change, Write write, const absl::Status& refusal) {
+  cluster::Receipt receipt;
+  receipt.set_refusal_code(static_cast<uint32_t>(refusal.code()));
+  receipt.set_refusal(refusal.message().size() <= kLongestRefusal ? std::string(refusal.message())
+                                                                  : "the call was refused; look for a very long name");
+  *receipt.mutable_created() = context_.moment();
+  if (context_.options.steady_clock != 0) {
+    receipt.set_steady_clock(context_.options.steady_clock);
+    receipt.set_steady_ms(to_ms(context_.now().time_since_epoch()));
+  }
+  receipt.mutable_entry()->set_at(context_.wall_ms());
+  receipt.mutable_entry()->set_caller(change->request.caller.value);
+  receipt.mutable_entry()->set_call(change->request.call);
+  const char* link = write.names.empty() || write.about.empty() ? "" : " of ";
+  receipt.mutable_entry()->set_subject(subject_of(write.names) + link + subject_of(write.about) +
+                                       (write.detail.empty() ? "" : ": " + write.detail));
+  receipt.set_fingerprint(change->request.fingerprint);
+  receipt.mutable_names()->Add(write.names.begin(), write.names.end());
+  receipt.mutable_vm_ids()->Add(write.vm_ids.begin(), write.vm_ids.end());
+  Names topic_keys;
+  for (const Subjects& subjects : write.decides) {
+    for (const uint64_t hash : hashes_of(subjects)) receipt.add_decided(hash);
+    topic_keys.insert(key_of(subjects));
+  }
+  for (const std::string& key : topic_keys) write.transaction.puts.push_back({key, "decided"});
+  swap_in(write.transaction, keys::kReceipt + change->request.key, 0, receipt);
+
+  ++in_flight_;
+  context_.commit(std::move(write.transaction),
+                  [this, change, receipt, afterwards = std::move(write.afterwards)](const store::Outcome& outcome) {
+                    --in_flight_;
+                    if (afterwards) afterwards(outcome);
+                    if (committed(outcome)) return change->done(outcome_of(receipt));
+                    if (outcome.rejected && receipt.refusal_code() == 0) return on_no_plan(change, too_large());
+                    change->outcome_unknown |= unknown(outcome);
+                    context_.now() < change->give_up ? try_change(change) : change->done(unconfirmed());
+                  });
+}
+
+}  // namespace baton::control

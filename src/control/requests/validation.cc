@@ -1,0 +1,166 @@
+// The limits on names, specs and settings.
+#include "control/requests/validation.h"
+
+#include <fmt/core.h>
+
+#include <cmath>
+
+#include "base/bit_rate.h"
+#include "base/ids.h"
+#include "base/units.h"
+
+namespace baton::control {
+namespace {
+
+// A VM's process answers nobody while its devices resume, and its agent must not take it for dead.
+constexpr double kLongestStopOrResumeMs = 10'000;
+constexpr Bytes kMostState = 16384_GiB;
+constexpr uint32_t kMostDevices = 256;
+constexpr int kMostSchedules = 64;
+constexpr size_t kLargestHostSpec = 16 << 10;
+constexpr size_t kLargestVmSpec = 64 << 10;
+constexpr uint64_t kLongestPauseMs = 600'000;
+constexpr uint64_t kLongestDeadlineMs = 7 * 24 * 3'600'000;
+constexpr uint32_t kMostThrottlePercent = 99;
+
+// Remembers the first thing that is wrong.
+class Checks {
+ public:
+  void that(bool holds, std::string_view otherwise) {
+    if (!holds && status_.ok()) status_ = absl::InvalidArgumentError(std::string(otherwise));
+  }
+  void within(std::string_view field, double value, double least, double most) {
+    if (value >= least && value <= most) return;
+    that(false, fmt::format("{} is {}; it must be from {} to {}", field, value, least, most));
+  }
+  void amount(std::string_view field, double value) {
+    if (std::isfinite(value) && value >= 0) return;
+    that(false, fmt::format("{} is {}; it must be 0 or more", field, value));
+  }
+  void size(std::string_view field, uint64_t bytes) { within(field, Bytes{bytes}.real(), 0, kMostState.real()); }
+  void name(std::string_view what, const std::string& name) { status_.Update(validate_name(what, name)); }
+  void also(const absl::Status& status) { status_.Update(status); }
+  const absl::Status& status() const { return status_; }
+
+ private:
+  absl::Status status_;
+};
+
+void check(Checks& checks, const v1::Regrowth& regrowth) {
+  checks.size("regrow.bytes", regrowth.bytes());
+  checks.that(v1::Regrowth::Trigger_IsValid(regrowth.on()), "regrow.on is not a known trigger");
+  checks.within("regrow.chance", regrowth.chance(), 0, 1);
+  checks.amount("regrow.first_ms", regrowth.first_ms());
+  checks.amount("regrow.every_ms", regrowth.every_ms());
+  checks.amount("regrow.stagger_ms", regrowth.stagger_ms());
+  checks.amount("regrow.jitter_ms", regrowth.jitter_ms());
+}
+
+void check(Checks& checks, const v1::DeviceGroup& group) {
+  checks.within("devices.count", group.count(), 1, kMostDevices);
+  checks.name("device model", group.model());
+  checks.size("devices.initial_bytes", group.initial_bytes());
+  checks.size("devices.state_bytes", group.state_bytes());
+  checks.size("devices.final_bytes", group.final_bytes());
+  checks.within("devices.stop_ms", group.stop_ms(), 0, kLongestStopOrResumeMs);
+  checks.within("devices.resume_ms", group.resume_ms(), 0, kLongestStopOrResumeMs);
+  const v1::DeviceBehaviour& behaviour = group.behaviour();
+  checks.amount("devices.bulk_load_bytes_per_s", behaviour.bulk_load_bytes_per_s());
+  checks.amount("devices.load_ms", behaviour.load_ms());
+  checks.amount("devices.load_bytes_per_s", behaviour.load_bytes_per_s());
+  checks.amount("devices.dirty_bytes_per_s", behaviour.dirty_bytes_per_s());
+  checks.within("the number of a device's schedules", behaviour.regrow_size() + behaviour.shrink_size(), 0,
+                kMostSchedules);
+  checks.that(group.can_regrow() || behaviour.regrow().empty(), "a device that regrows must set can_regrow");
+  for (const auto& regrowth : behaviour.regrow()) check(checks, regrowth);
+  for (const auto& shrink : behaviour.shrink()) {
+    checks.size("shrink.bytes", shrink.bytes());
+    checks.amount("shrink.first_ms", shrink.first_ms());
+    checks.amount("shrink.every_ms", shrink.every_ms());
+  }
+}
+
+}  // namespace
+
+absl::Status validate_name(std::string_view what, const std::string& name) {
+  if (is_valid_name(name)) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format(
+      "a {} name must be 1 to 63 letters, digits, '-', '_' or '.', and must not start with '-' or '.'", what));
+}
+
+absl::Status validate_rate(std::string_view field, uint64_t bytes_per_s) {
+  if (is_plausible_link_rate(Rate::of(Bytes{bytes_per_s}, 1s))) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format("{} is {}; it must be 0, or come to between {} and {}", field,
+                                                bytes_per_s, format_bit_rate(kSlowestLink),
+                                                format_bit_rate(kFastestLink)));
+}
+
+absl::Status validate(const v1::Bandwidth& bandwidth) {
+  if (!bandwidth.has_capacity_bytes_per_s() && !bandwidth.has_cap_bytes_per_s()) {
+    return absl::InvalidArgumentError("there is nothing to change; give capacity_bytes_per_s or cap_bytes_per_s");
+  }
+  absl::Status status = validate_rate("capacity_bytes_per_s", bandwidth.capacity_bytes_per_s());
+  status.Update(validate_rate("cap_bytes_per_s", bandwidth.cap_bytes_per_s()));
+  return status;
+}
+
+absl::Status validate(const v1::HostSpec& spec) {
+  Checks checks;
+  checks.name("host", spec.name());
+  checks.name("rack", spec.rack());
+  checks.also(validate_rate("link_bytes_per_s", spec.link_bytes_per_s()));
+  checks.that(spec.ByteSizeLong() <= kLargestHostSpec, "the host's labels and models take more than 16 KiB");
+  checks.that(!spec.peer_address().empty(), "the host gave no address for its peers");
+  return checks.status();
+}
+
+absl::Status validate(const v1::VmSpec& spec) {
+  Checks checks;
+  checks.that(spec.ByteSizeLong() <= kLargestVmSpec, "the spec takes more than 64 KiB");
+  checks.within("memory_bytes", Bytes{spec.memory_bytes()}.real(), 1, kMostState.real());
+  double devices = 0;
+  for (const auto& group : spec.devices()) {
+    check(checks, group);
+    devices += group.count();
+  }
+  checks.within("the number of devices", devices, 0, kMostDevices);
+  const v1::GuestBehaviour& behaviour = spec.behaviour();
+  checks.within("zero_fraction", behaviour.zero_fraction(), 0, 1);
+  checks.within("hot_fraction", behaviour.hot_fraction(), 0, 1);
+  checks.amount("dirty_bytes_per_s", behaviour.dirty_bytes_per_s());
+  checks.amount("page_skew", behaviour.page_skew());
+  return checks.status();
+}
+
+absl::Status validate(const v1::Settings& settings) {
+  const v1::Settings full = with_defaults(settings);
+  Checks checks;
+  checks.within("pause_budget_ms", full.pause_budget_ms(), 1, kLongestPauseMs);
+  checks.within("deadline_ms", static_cast<double>(full.deadline_ms()), 1, kLongestDeadlineMs);
+  checks.within("max_throttle_percent", full.max_throttle_percent(), 0, kMostThrottlePercent);
+  if (full.has_max_guest_loss_ms()) {
+    checks.within("max_guest_loss_ms", static_cast<double>(full.max_guest_loss_ms()), 1, kLongestDeadlineMs);
+  }
+  return checks.status();
+}
+
+absl::Status validate(const v1::HostSelector& selector) {
+  Checks checks;
+  checks.that(selector.hosts_size() + selector.racks_size() + selector.labels_size() > 0,
+              "the selector is empty; name hosts, racks or labels");
+  for (const auto& host : selector.hosts()) checks.name("host", host);
+  for (const auto& rack : selector.racks()) checks.name("rack", rack);
+  return checks.status();
+}
+
+v1::Settings with_defaults(const v1::Settings& settings) {
+  v1::Settings full;
+  full.set_pause_budget_ms(300);
+  full.set_deadline_ms(120'000);
+  full.set_max_throttle_percent(kMostThrottlePercent);
+  full.MergeFrom(settings);
+  full.DiscardUnknownFields();
+  return full;
+}
+
+}  // namespace baton::control

@@ -1,0 +1,429 @@
+// Applies the store's changes to the mirror and its indexes.
+#include "control/state/fleet.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "control/state/keys.h"
+#include "hypervisor/shape.h"
+
+namespace baton::control {
+namespace {
+
+// How many of an order's bits are a counter. The rest leave room for a century of 5,000 revisions a second.
+constexpr int kCounterBits = 20;
+
+template <typename Set>
+void set_member(Set& set, const typename Set::value_type& member, bool present) {
+  if (present) {
+    set.insert(member);
+  } else {
+    set.erase(member);
+  }
+}
+
+template <typename Row>
+bool is_news(const std::map<std::string, Row>& table, const std::string& name, const std::string* value,
+             Revision revision) {
+  const Row* row = find(table, name);
+  return row ? row->revision < revision : value != nullptr;
+}
+
+template <typename Row>
+Row& fill(std::map<std::string, Row>& table, const std::string& name, const std::string& value, Revision revision) {
+  Row& row = table[name];
+  row.name = name;
+  row.record.ParseFromString(value);
+  row.revision = revision;
+  return row;
+}
+
+const v1::Bandwidth& bandwidth_in(const BandwidthTable& table, const std::string& name) {
+  const StoredBandwidth* stored = find(table, name);
+  return stored ? stored->record : v1::Bandwidth::default_instance();
+}
+
+Rate rate_of(uint64_t bytes_per_s) {
+  return Rate::of(Bytes{bytes_per_s}, 1s);
+}
+
+Likeness likeness_of(const v1::VmSpec& spec) {
+  const auto proportion = [&](uint64_t bytes) {
+    return bytes == 0 ? INT64_MIN : std::lround(4 * std::log2(Bytes{bytes}.real() / Bytes{spec.memory_bytes()}.real()));
+  };
+  uint64_t hash = 0;
+  for (const auto& group : spec.devices()) {
+    const int64_t traits[] = {group.count(), group.can_regrow(), proportion(group.initial_bytes()),
+                              proportion(group.state_bytes())};
+    hash = XXH3_64bits_withSeed(traits, sizeof traits, hash);
+    hash = XXH3_64bits_withSeed(group.model().data(), group.model().size(), hash);
+  }
+  return Likeness{hash};
+}
+
+}  // namespace
+
+std::vector<std::string> hosts_named(const cluster::VmRecord& record) {
+  std::vector<std::string> hosts;
+  const auto add = [&](const std::string& host) {
+    if (!host.empty() && std::ranges::count(hosts, host) == 0) hosts.push_back(host);
+  };
+  add(record.owner());
+  add(record.attempt().destination());
+  add(record.fallback());
+  for (const auto& leftover : record.leftovers()) add(leftover.host());
+  return hosts;
+}
+
+const Names& Index::operator[](const std::string& group) const {
+  static const Names kNone;
+  const Names* names = find(groups_, group);
+  return names ? *names : kNone;
+}
+
+void Index::set(const std::string& group, const std::string& name, bool member) {
+  if (group.empty()) return;
+  Names& names = groups_[group];
+  set_member(names, name, member);
+  if (names.empty()) groups_.erase(group);
+}
+
+void Fleet::on_put(const store::Entry& entry) {
+  const Revision* created = find(unwatched_, entry.key);
+  if (created && *created <= entry.revision) unwatched_.erase(entry.key);
+  put(entry);
+}
+
+void Fleet::put(const store::Entry& entry) {
+  const Revision* erased = find(erased_, entry.key);
+  if (!erased || *erased < entry.revision) apply(entry.key, &entry.value, entry.revision);
+}
+
+void Fleet::on_erase(const std::string& key, Revision revision) {
+  if (revision > caught_up_) erased_[key] = std::max(erased_[key], revision);
+  apply(key, nullptr, revision);
+}
+
+void Fleet::on_caught_up(Revision revision) {
+  ready_ = true;
+  caught_up_ = std::max(caught_up_, revision);
+  const auto passed = [&](const auto& change) { return change.second <= caught_up_; };
+  for (const auto& creation : unwatched_) {
+    if (passed(creation)) apply(creation.first, nullptr, caught_up_);
+  }
+  std::erase_if(unwatched_, passed);
+  std::erase_if(erased_, passed);
+  for (Listener* listener : listeners_) listener->on_caught_up();
+}
+
+void Fleet::absorb(const store::Entry& entry, Revision as_of) {
+  // Once the watch is past `as_of`, it may have erased the key.
+  if (as_of < caught_up_) return;
+  const auto erasable = [this] {
+    return vms_.size() + migrations_.size() + drains_.size() + cordons_.size() + receipts_.size() + revocations_.size();
+  };
+  const size_t before = erasable();
+  put(entry);
+  if (erasable() > before) unwatched_[entry.key] = entry.revision;
+}
+
+const Host* Fleet::host(const std::string& name) const {
+  const Host* host = find(hosts_, name);
+  return host && host->registered() ? host : nullptr;
+}
+
+store::Condition Fleet::no_new_cordons() const {
+  // An outcome can bring a cordon ahead of the watch, and so ahead of an earlier cordon.
+  return {.key = keys::kNewestCordon, .revision = std::min(newest_cordon_, caught_up_)};
+}
+
+store::Condition Fleet::no_new_decisions(const std::string& key) const {
+  const Revision* revision = find(topics_, key);
+  return {.key = key, .revision = revision ? std::min(*revision, caught_up_) : 0};
+}
+
+Rate Fleet::link_capacity(const Host& host) const {
+  const uint64_t declared = bandwidth_in(links_, host.name).capacity_bytes_per_s();
+  return rate_of(declared != 0 ? declared : host.spec().link_bytes_per_s());
+}
+
+Rate Fleet::host_cap(const Host& host) const {
+  return rate_of(bandwidth_in(links_, host.name).cap_bytes_per_s());
+}
+
+Rate Fleet::uplink_capacity(const std::string& rack) const {
+  return rate_of(bandwidth_in(uplinks_, rack).capacity_bytes_per_s());
+}
+
+Rate Fleet::rack_cap(const std::string& rack) const {
+  return rate_of(bandwidth_in(uplinks_, rack).cap_bytes_per_s());
+}
+
+Rate Fleet::drain_cap(const Drain& drain) {
+  return rate_of(drain.stored().limits().cap_bytes_per_s());
+}
+
+void Fleet::apply(const std::string& key, const std::string* value, Revision revision) {
+  const std::string prefix = key.substr(0, key.find('/', keys::kMirrored.size()) + 1);
+  const std::string name = key.substr(prefix.size());
+  if (prefix == keys::kMember) return apply_member(name, value, revision);
+  if (key == keys::kClock) return apply_clock(value, revision);
+  if (!key.starts_with(keys::kMirrored)) return;
+  shown_ = std::max(shown_, revision);
+  if (prefix == keys::kVm) return apply_vm(name, value, revision);
+  if (prefix == keys::kMigration) return apply_migration(name, value, revision);
+  if (prefix == keys::kHost) return apply_host(name, value, revision);
+  if (prefix == keys::kDrain) return apply_drain(name, value, revision);
+  if (prefix == keys::kRevocation) return apply_revocation(name, value, revision);
+  if (prefix == keys::kLink) return apply_bandwidth(links_, name, value, revision);
+  if (prefix == keys::kUplink) return apply_bandwidth(uplinks_, name, value, revision);
+  if (prefix == keys::kCordon) return apply_cordon(name, value, revision);
+  if (prefix == keys::kReceipt) return apply_receipt(name, value, revision);
+  if (value && prefix == keys::kLifted && lifted_.try_emplace(name, revision).second) {
+    for (Listener* listener : listeners_) listener->on_revocations();
+  }
+  if (prefix == keys::kTopic) topics_[key] = std::max(topics_[key], revision);
+  if (key == keys::kNewestCordon) newest_cordon_ = std::max(newest_cordon_, revision);
+  if (value && key == keys::kQuorum) return apply_quorum(*value, revision);
+  if (value && prefix == keys::kUnrecorded) return apply_unrecorded(host_entry(name), *value, revision);
+  if (value && key == keys::kProgress) return apply_progress(*value, revision);
+  if (value && prefix == keys::kBooking) return apply_booking(host_entry(name), {key, *value, revision});
+  if (value && key == keys::kPlanner && revision > planner_.revision) planner_ = {key, *value, revision};
+}
+
+uint64_t Fleet::next_order(uint64_t counter) const {
+  return (std::max(caught_up_, shown_) + order_offset_) << kCounterBits | counter % (uint64_t{1} << kCounterBits);
+}
+
+bool Fleet::is_after(const cluster::Moment& moment, Revision revision) const {
+  return moment.order() >> kCounterBits >= revision + order_offset_;
+}
+
+// A moment is stored at a later revision than the one in its order, unless it was restored from a backup.
+void Fleet::stay_after(const cluster::Moment& moment, Revision stored_at) {
+  const Revision next = (moment.order() >> kCounterBits) + 1;
+  if (next > stored_at) order_offset_ = std::max(order_offset_, next - stored_at);
+}
+
+void Fleet::apply_clock(const std::string* value, Revision revision) {
+  cluster::ClockReading reading;
+  if (!value || revision <= newest_reading_ || !reading.ParseFromString(*value)) return;
+  newest_reading_ = revision;
+  for (Listener* listener : listeners_) listener->on_clock(reading);
+}
+
+void Fleet::apply_quorum(const std::string& value, Revision revision) {
+  if (revision <= quorum_revision_) return;
+  quorum_revision_ = revision;
+  if (!quorum_.ParseFromString(value) || quorum_.generation() != generation_) quorum_.Clear();
+  for (Listener* listener : listeners_) listener->on_quorum();
+}
+
+void Fleet::apply_unrecorded(Host& host, const std::string& value, Revision revision) {
+  if (revision <= host.unrecorded_revision) return;
+  for (const auto& copy : host.unrecorded.copies()) hosts_by_unrecorded_vm_.set(copy.vm(), host.name, false);
+  host.unrecorded.ParseFromString(value);
+  host.unrecorded_revision = revision;
+  set_member(lists_cut_short_, host.name, host.unrecorded.cut_short());
+  for (const auto& copy : host.unrecorded.copies()) hosts_by_unrecorded_vm_.set(copy.vm(), host.name, true);
+  for (Listener* listener : listeners_) listener->on_host_load(host);
+}
+
+size_t Fleet::slots_taken(const Host& host) const {
+  if (host.unrecorded.generation() != generation_) return host.vms.size();
+  return host.vms.size() + std::ranges::count_if(host.unrecorded.copies(), [&](const cluster::Copy& copy) {
+           const Vm* recorded = vm(copy.vm());
+           return !recorded || !host.vms.contains(recorded);
+         });
+}
+
+void Fleet::apply_progress(const std::string& value, Revision revision) {
+  cluster::ProgressBoard board;
+  if (revision <= progress_revision_ || !board.ParseFromString(value)) return;
+  progress_revision_ = revision;
+  progress_.clear();
+  for (const auto& entry : board.entries()) progress_.emplace_hint(progress_.end(), entry.name(), entry.percent_done());
+}
+
+double Fleet::percent_done(const std::string& name) const {
+  const double* percent = find(progress_, name);
+  return percent ? *percent : 0;
+}
+
+void Fleet::apply_booking(Host& host, store::Entry booking) {
+  if (booking.revision <= host.booking.revision) return;
+  if (booking.value != host.booking.value) host.booked_since = booking.revision;
+  host.booking = std::move(booking);
+}
+
+Host& Fleet::host_entry(const std::string& name) {
+  const auto [entry, added] = hosts_.try_emplace(name);
+  if (added) entry->second.name = name;
+  return entry->second;
+}
+
+void Fleet::apply_host(const std::string& name, const std::string* value, Revision revision) {
+  if (!value || !is_news(hosts_, name, value, revision)) return;
+  hosts_by_rack_.set(host_entry(name).spec().rack(), name, false);
+  Host& host = fill(hosts_, name, *value, revision);
+  host.accounted_for = host.record.generation() == generation_;
+  if (!host.accounted_for) host.record.set_unreachable(true);
+  const bool removed = host.record.removed();
+  set_member(unaccounted_, name, !host.accounted_for && !removed);
+  set_member(removed_, name, removed);
+  hosts_by_rack_.set(host.spec().rack(), name, !removed);
+  set_member(fenced_, name, host.record.fenced() && !host.retired());
+  set_member(unreachable_, name, host.record.unreachable() && !host.record.fenced() && !removed);
+  for (Listener* listener : listeners_) listener->on_host(host);
+}
+
+void Fleet::apply_vm(const std::string& name, const std::string* value, Revision revision) {
+  if (!is_news(vms_, name, value, revision)) return;
+  Vm* vm = &vms_[name];
+  index(*vm, false);
+  cluster::VmRecord before;
+  before.Swap(&vm->record);
+  if (value) {
+    fill(vms_, name, *value, revision);
+    vm->size = hypervisor::state_size(vm->record.spec());
+    vm->likeness = likeness_of(vm->record.spec());
+    static const Host kNoHost{};
+    vm->owner = vm->record.owner().empty() ? &kNoHost : &host_entry(vm->record.owner());
+    index(*vm, true);
+  } else {
+    vms_.erase(name);
+    vm = nullptr;
+  }
+  if (before.has_attempt() && (!vm || vm->record.attempt().number() != before.attempt().number())) {
+    ++host_entry(before.owner()).attempts_ended;
+  }
+  for (Listener* listener : listeners_) listener->on_vm(before, vm, revision);
+
+  auto hosts = hosts_named(before);
+  if (vm) std::ranges::copy(hosts_named(vm->record), std::back_inserter(hosts));
+  for (const auto& host : hosts) {
+    for (Listener* listener : listeners_) listener->on_host_load(host_entry(host));
+  }
+}
+
+void Fleet::index(const Vm& vm, bool present) {
+  const int step = present ? 1 : -1;
+  if (vm.revision == 0) return;
+  vms_by_generation_[vm.record.generation()] += step;
+  if (!vm.record.deleting()) vms_by_missing_in_[vm.record.missing_in()] += step;
+  if (!vm.record.start_failures().empty()) set_member(unstartable_, vm.name, present);
+  if (vm.record.newly_placed() || vm.record.attempt().state() == cluster::Attempt::ARMED) {
+    set_member(to_witness_, {vm.revision, vm.name}, present && vm.record.generation() == generation_);
+  }
+  for (const auto& name : hosts_named(vm.record)) {
+    Host& host = host_entry(name);
+    const bool owner = name == vm.record.owner();
+    set_member(host.vms, &vm, present);
+    if (host.record.removed()) set_member(fenced_, name, host.record.fenced() && !host.retired());
+    if (owner) host.owned += step;
+    if (!owner || vm.record.has_attempt() || vm.record.deleting()) host.unsettled += step;
+  }
+}
+
+void Fleet::apply_migration(const std::string& name, const std::string* value, Revision revision) {
+  if (!is_news(migrations_, name, value, revision)) return;
+  if (const Migration* before = migration(name)) index(*before, false);
+  if (!value) {
+    for (Listener* listener : listeners_) listener->on_migration_expired(name);
+    return void(migrations_.erase(name));
+  }
+  Migration& migration = fill(migrations_, name, *value, revision);
+  supply_generation(migration);
+  stay_after(migration.record.has_finished() ? migration.record.finished() : migration.record.created(), revision);
+  index(migration, true);
+  for (Listener* listener : listeners_) listener->on_migration(migration);
+}
+
+void Fleet::index(const Migration& migration, bool present) {
+  const v1::Migration& stored = migration.stored();
+  migrations_by_vm_.set(stored.vm(), migration.name, present);
+  migrations_by_host_.set(stored.source(), migration.name, present);
+  migrations_by_host_.set(stored.destination(), migration.name, present);
+  for (const std::string& host : stored.earlier_hosts()) migrations_by_host_.set(host, migration.name, present);
+  migrations_by_drain_.set(stored.drain(), migration.name, present);
+  if (stored.state() == v1::Migration::RUNNING) running_ += present ? 1 : -1;
+  if (is_finished(stored)) {
+    set_member(finished_, {migration.record.finished().order(), migration.name}, present);
+  } else {
+    set_member(unfinished_, migration.name, present);
+  }
+}
+
+void Fleet::apply_drain(const std::string& name, const std::string* value, Revision revision) {
+  if (!is_news(drains_, name, value, revision)) return;
+  if (!value) return void(drains_.erase(name));
+  Drain& drain = fill(drains_, name, *value, revision);
+  supply_generation(drain);
+  // It may have been cancelled, or have ended, in the records that were lost.
+  if (drain.record.generation() != generation_ && drain.stored().state() == v1::Drain::RUNNING) {
+    drain.record.mutable_drain()->set_state(v1::Drain::PAUSED);
+  }
+  stay_after(drain.record.created(), revision);
+  drain.hosts = {drain.record.hosts().begin(), drain.record.hosts().end()};
+  for (const auto& host : drain.hosts) host_entry(host);
+  for (Listener* listener : listeners_) listener->on_drain(drain);
+}
+
+void Fleet::apply_cordon(const std::string& name, const std::string* value, Revision revision) {
+  if (!is_news(cordons_, name, value, revision)) return;
+  const Names before = std::move(cordons_[name].hosts);
+  Cordon& cordon = fill(cordons_, name, value ? *value : "", revision);
+  cordon.hosts = {cordon.record.hosts().begin(), cordon.record.hosts().end()};
+
+  std::vector<std::string> changed;
+  std::ranges::set_symmetric_difference(before, cordon.hosts, std::back_inserter(changed));
+  for (const auto& host_name : changed) {
+    Host& host = host_entry(host_name);
+    const bool gained = cordon.hosts.contains(host_name);
+    set_member(host.cordons, &cordon, gained);
+    set_member(cordoned_, &host, host.cordoned());
+    if (gained) host.cordoned_at = std::max(host.cordoned_at, revision);
+    for (Listener* listener : listeners_) listener->on_host(host);
+  }
+  if (!value) cordons_.erase(name);
+}
+
+void Fleet::apply_bandwidth(BandwidthTable& table, const std::string& name, const std::string* value,
+                            Revision revision) {
+  if (!is_news(table, name, value, revision)) return;
+  if (value) {
+    fill(table, name, *value, revision);
+  } else {
+    table.erase(name);
+  }
+  for (Listener* listener : listeners_) listener->on_bandwidth();
+}
+
+void Fleet::apply_receipt(const std::string& name, const std::string* value, Revision revision) {
+  if (!is_news(receipts_, name, value, revision)) return;
+  const auto by_age = [this](const Receipt& receipt) {
+    return receipt.record.refusal_code() == 0 ? &receipts_by_age_ : &refusals_by_age_;
+  };
+  if (const Receipt* before = find(receipts_, name)) by_age(*before)->erase({before->record.created().order(), name});
+  if (!value) return void(receipts_.erase(name));
+  const cluster::Moment& created = fill(receipts_, name, *value, revision).record.created();
+  stay_after(created, revision);
+  by_age(receipts_.at(name))->emplace(created.order(), name);
+}
+
+void Fleet::apply_revocation(const std::string& name, const std::string* value, Revision revision) {
+  if (!is_news(revocations_, name, value, revision)) return;
+  value ? void(fill(revocations_, name, *value, revision)) : void(revocations_.erase(name));
+  for (Listener* listener : listeners_) listener->on_revocations();
+}
+
+void Fleet::apply_member(const std::string& name, const std::string* value, Revision revision) {
+  if (!is_news(members_, name, value, revision)) return;
+  if (!value) return void(members_.erase(name));
+  const Member& member = fill(members_, name, *value, revision);
+  for (Listener* listener : listeners_) listener->on_member(member);
+}
+
+}  // namespace baton::control

@@ -1,0 +1,75 @@
+// Works a VM's standing out from the drain's earlier migrations of it, so that nothing more need be stored.
+#include "control/status/drain_rules.h"
+
+namespace baton::control {
+namespace {
+
+constexpr uint64_t kBackoffMs = 200;
+constexpr uint64_t kLongestBackoffMs = 5000;
+
+// How many migrations may fail for this reason before the VM is blocked.
+int tries_allowed(v1::Reason reason) {
+  switch (reason) {
+    case v1::REASON_STALLED:
+    case v1::REASON_PAUSE_BUDGET:
+    case v1::REASON_LEGACY_REGROWTH:
+    case v1::REASON_INCOMPATIBLE:
+      return 1;
+    case v1::REASON_DEADLINE:
+      return 2;
+    case v1::REASON_DEVICE:
+      // These fail at once, so it takes this many, 38 s of backoff in all, to outlast a device that is being reset.
+      return 20;
+    default:
+      return 5;
+  }
+}
+
+}  // namespace
+
+bool is_for_lack_of_a_host(const v1::Failure& failure) {
+  return failure.reason() == v1::REASON_NO_CAPACITY || failure.reason() == v1::REASON_INCOMPATIBLE;
+}
+
+Standing standing_of(const Vm& vm, const Drain& drain, const Fleet& fleet, const Placement& placement) {
+  Standing standing;
+  std::map<v1::Reason, int> failures;
+  uint64_t tries = 0;
+  const v1::Failure* latest = nullptr;
+  for (const auto& name : fleet.migrations_of_vm(vm.name)) {
+    const cluster::MigrationRecord& record = fleet.migration(name)->record;
+    const v1::Migration& migration = record.migration();
+    if (migration.drain() != drain.name || (migration.state() != v1::Migration::FAILED && !record.released_vm()))
+      continue;
+    standing.retry_at = record.finished().cluster_ms() + std::min(kBackoffMs * ++tries, kLongestBackoffMs);
+    // What an operator did to one migration says nothing about the VM.
+    latest = record.cancel() || record.retuned() ? nullptr : &migration.failure();
+    if (!latest) continue;
+    // With no attempt, it is a verdict on the hosts as they were then, and not on the VM.
+    const bool found_no_host = latest->reason() == v1::REASON_INCOMPATIBLE && migration.attempts() == 0;
+    const v1::Reason reason = found_no_host ? v1::REASON_NO_CAPACITY : latest->reason();
+    if (++failures[reason] >= tries_allowed(reason)) return {.blocked_by = latest};
+  }
+  if (latest && is_for_lack_of_a_host(*latest)) {
+    const Placement::Wish wish{
+        .need = Need::to_migrate(vm), .size = vm.size, .source = vm.owner, .excluded = hosts_named(vm.record)};
+    if (!placement.choose(wish).host) standing.blocked_by = latest;
+  }
+  return standing;
+}
+
+cluster::DrainRecord with_last_migrations(cluster::DrainRecord record, const Fleet& fleet) {
+  v1::Drain& view = *record.mutable_drain();
+  for (const std::string& name : std::exchange(*record.mutable_last_migrations(), {})) {
+    const Migration* migration = fleet.migration(name);
+    if (!migration) continue;
+    const v1::Migration& stored = migration->stored();
+    if (!is_finished(stored)) record.add_last_migrations(name);
+    if (stored.state() == v1::Migration::COMPLETED && std::ranges::count(record.hosts(), stored.destination()) == 0)
+      view.set_vms_moved(std::min(view.vms_moved() + 1, view.vms_total()));
+  }
+  view.set_vms_moving(record.last_migrations_size());
+  return record;
+}
+
+}  // namespace baton::control

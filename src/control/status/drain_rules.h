@@ -1,0 +1,25 @@
+// Where a VM stands in a drain: which failures block it, and which are tried again.
+#pragma once
+
+#include "control/placement/placement.h"
+#include "control/state/fleet.h"
+
+namespace baton::control {
+
+struct Standing {
+  // Null unless the drain has given up on it.
+  const v1::Failure* blocked_by = nullptr;
+  // Otherwise it may be tried from this cluster time on.
+  uint64_t retry_at = 0;
+};
+
+// For a VM that is on one of the drain's hosts and is not migrating.
+// Such a VM is blocked only for as long as no host can take it.
+bool is_for_lack_of_a_host(const v1::Failure& failure);
+
+Standing standing_of(const Vm& vm, const Drain& drain, const Fleet& fleet, const Placement& placement);
+
+// The record of a drain that is over, with those of its last migrations counted that have finished since.
+cluster::DrainRecord with_last_migrations(cluster::DrainRecord record, const Fleet& fleet);
+
+}  // namespace baton::control

@@ -1,0 +1,210 @@
+// Hosts, VMs and migrations as the API shows them, with what each is waiting for in plain words.
+#include "control/status/views.h"
+
+#include <fmt/ranges.h>
+
+#include "control/bandwidth/bandwidth.h"
+#include "control/hosts/unrecorded.h"
+#include "control/migrations/course.h"
+#include "control/requests/etags.h"
+#include "control/status/reboot_safety.h"
+#include "migration/ownership/record.h"
+
+namespace baton::control {
+namespace {
+
+std::string waiting_for_host(const std::string& host, std::string_view action) {
+  return fmt::format("waiting for host {0} to {1}; if it is powered off for good, `baton host fence {0}`", host,
+                     action);
+}
+
+}  // namespace
+
+v1::Host Views::of(const Host& host) const {
+  v1::Host view;
+  *view.mutable_spec() = host.spec();
+  *view.mutable_link() = bandwidth_of(fleet_.link_capacity(host), fleet_.host_cap(host));
+  view.set_state(host.record.fenced() ? v1::Host::FENCED : host.up() ? v1::Host::UP : v1::Host::UNREACHABLE);
+  if (host.retired()) view.set_state(v1::Host::REMOVED);
+  view.set_fence_is_from_backup(view.state() == v1::Host::FENCED && !host.accounted_for);
+  view.set_run(host.record.run());
+  view.set_etag(etag_of(host, context_));
+  view.set_cordoned(host.cordoned());
+  for (const Cordon* cordon : host.cordons) *view.add_cordons() = cordon->stored();
+  view.set_why_not_safe(why_not_safe_to_reboot(host, context_, reports_));
+  view.set_safe_to_reboot(view.why_not_safe().empty());
+  view.set_vms(host.owned);
+  if (const auto* agent = reports_.refused_agent(host.name)) view.set_refused_agent(agent->why());
+  view.set_reserved_slots(host.vms.size() - host.owned);
+  return view;
+}
+
+// An armed attempt whose source is gone may have been granted, whether or not the source got to ask.
+bool Views::in_doubt(const Vm& vm) const {
+  const cluster::Attempt::State state = vm.record.attempt().state();
+  return state == cluster::Attempt::ASKED || (state == cluster::Attempt::ARMED && !vm.owner->up());
+}
+
+std::string Views::doubt_of(const Vm& vm) const {
+  const bool asked = vm.record.attempt().state() == cluster::Attempt::ASKED;
+  return waiting_for_host(asked ? vm.record.attempt().destination() : vm.record.owner(), "say whether it runs the VM");
+}
+
+bool Views::is_missing(const Vm& vm) const {
+  return vm.record.missing_in() == context_.store.position().generation();
+}
+
+bool Views::is_held(const Vm& vm) const {
+  // The voters witness a new owner within moments, if enough of them are up.
+  const auto& voters = fleet_.quorum().voters();
+  const auto up =
+      std::ranges::count_if(voters, [&](const auto& name) { return fleet_.host(name) && fleet_.host(name)->up(); });
+  if (!context_.awaits_majority() && 2 * up >= voters.size()) return false;
+  return context_.holds_start(vm) && vm.owner->up() && !is_said_to_run(vm);
+}
+
+bool Views::awaits_voters(const Vm& vm) const {
+  return is_held(vm) || (context_.holds_start(vm) && vm.owner->up() && !is_said_to_run(vm) && quorum_.awaited() > 0);
+}
+
+std::string Views::wait_after_restore(const Vm& vm) const {
+  if (vm.record.deleting()) {
+    const std::string sign = sign_of_running_elsewhere(vm.record, context_);
+    if (!sign.empty()) return "the store was restored, and the VM may have moved since the backup: " + sign;
+  }
+  for (const auto& [host, copy] : unrecorded_copies_of(vm.name, context_)) {
+    if (still_counts(host, *copy, context_) && (is_missing(vm) || copy->silent()))
+      return advice_on(host, *copy, context_);
+  }
+  for (const auto& [host, copy] : unrecorded_copies_of(vm.name, context_)) {
+    if (vm.owner->up() || !awaits_owner(fleet_.hosts().at(host), *copy, context_)) continue;
+    return fmt::format("{}; or to keep the copy that host {} says it runs, `baton vm adopt {} --on {}`",
+                       waiting_for_host(vm.owner->name, "say that it lacks the VM"), host, vm.name, host);
+  }
+  if (!is_missing(vm) && vm.owner->up())
+    return fmt::format("waiting for host {} to confirm that it runs the VM", vm.owner->name);
+  if (!is_missing(vm))
+    return waiting_for_host(vm.owner->name, "say whether it runs the VM, since the store was restored");
+  if (const absl::Status status = check_all_reported(/*for_a_name=*/false, context_, reports_); !status.ok()) {
+    return fmt::format("no host has said that it runs the VM, and it may run on one that is away: {}",
+                       std::string(status.message()));
+  }
+  return fmt::format(
+      "the store was restored, and no host has said that it runs the VM. It may run on one that is away, "
+      "or that joined after the backup. If it runs nowhere, `baton vm recover {}`",
+      vm.name);
+}
+
+v1::Vm::State Views::state_of(const Vm& vm) const {
+  if (vm.record.deleting()) return v1::Vm::DELETING;
+  if (!context_.is_current(vm.record)) return is_missing(vm) ? v1::Vm::MISSING : v1::Vm::UNKNOWN;
+  if (in_doubt(vm)) return v1::Vm::IN_DOUBT;
+  if (is_held(vm)) return v1::Vm::UNKNOWN;
+  if (!vm.owner->up()) return v1::Vm::UNKNOWN;
+  if (migration::owners_start_failure(vm.record)) return v1::Vm::FAILED;
+  if (!is_said_to_run(vm)) return v1::Vm::STARTING;
+  return vm.record.migration().empty() ? v1::Vm::RUNNING : v1::Vm::MIGRATING;
+}
+
+bool Views::is_said_to_run(const Vm& vm) const {
+  if (vm.record.running_run() == vm.owner->record.run()) return true;
+  // An agent of an older version says so only in a heartbeat.
+  return !vm.owner->record.has_machine() && reports_.of_vm(vm.name).epoch >= vm.record.epoch();
+}
+
+v1::Vm Views::of(const Vm& vm) const {
+  v1::Vm view;
+  view.set_name(vm.name);
+  *view.mutable_spec() = vm.record.spec();
+  view.set_state(state_of(vm));
+  view.set_host(vm.record.owner());
+  view.set_epoch(vm.record.epoch());
+  view.set_migration(vm.record.migration());
+  view.set_earlier_journals(vm.record.earlier_journals_size());
+  view.set_etag(etag_of(vm, context_));
+  if (!context_.is_current(vm.record)) {
+    view.set_waiting_for(wait_after_restore(vm));
+  } else if (in_doubt(vm)) {
+    view.set_waiting_for(doubt_of(vm));
+  } else if (awaits_voters(vm)) {
+    view.set_waiting_for(fmt::format(
+        "waiting for a majority of hosts {}, which would show a rollback of the store. Bring back those that "
+        "are away, or fence and remove those that are gone; if none is, see \"Hosts are awaited\" in the "
+        "runbook. Or, if the VM runs nowhere, `baton vm recover {}`",
+        quorum_.describe_voters(), vm.name));
+  } else if (vm.record.deleting() && !vm.record.leftovers().empty()) {
+    view.set_waiting_for(waiting_for_host(vm.record.leftovers(0).host(), "drop its old copy"));
+  } else if (vm.owner->record.fenced()) {
+    const std::string rivals = wait_for_rival_copies(vm.record, context_);
+    view.set_waiting_for(rivals.empty() ? "waiting for room on another host, since " + vm.owner->name + " is fenced"
+                                        : rivals);
+  } else if (!vm.owner->up() && !vm.record.owner().empty()) {
+    view.set_waiting_for(waiting_for_host(vm.owner->name, "return"));
+  } else if (std::string wait = wait_to_start_adopted(vm.record, context_); !wait.empty()) {
+    view.set_waiting_for(std::move(wait));
+  } else if (!vm.record.start_failures().empty()) {
+    view.set_waiting_for(migration::describe(*vm.record.start_failures().rbegin()));
+  } else {
+    view.set_waiting_for(reports_.of_vm(vm.name).trouble);
+  }
+  return view;
+}
+
+std::string Views::wait_for_room(const Vm& vm) const {
+  const Host* absent = placement_.absent_host_for(
+      {.need = Need::to_migrate(vm), .size = vm.size, .source = vm.owner, .excluded = hosts_named(vm.record)});
+  if (!absent) return "";
+  return fmt::format("waiting for host {}, which is unreachable, since no other has room for {}", absent->name,
+                     vm.name);
+}
+
+std::string Views::wait_of(const Migration& migration, const Vm& vm) const {
+  if (!migration.record.released_vm()) {
+    if (!context_.is_current(vm.record) || awaits_voters(vm)) return of(vm).waiting_for();
+    if (in_doubt(vm)) return doubt_of(vm);
+  }
+  const auto unclean = unclean_hosts(migration.record, vm.record);
+  if (migration.stored().state() == v1::Migration::CLEANING_UP) {
+    return fmt::format("waiting for {} to clean up, or to be fenced", fmt::join(unclean, " and "));
+  }
+  if (!vm.owner->up()) return fmt::format("waiting for host {}, which is unreachable", vm.owner->name);
+  if (vm.record.has_attempt() && migration.record.cancel())
+    return "waiting for its hosts to stop, since it was cancelled";
+  const std::string& to = migration.stored().destination();
+  if ((vm.record.has_attempt() || migration.record.pinned()) && fleet_.unreachable_hosts().contains(to)) {
+    return fmt::format("waiting for host {}, which is unreachable", to);
+  }
+  if (vm.record.has_attempt()) {
+    const v1::Progress& progress = reports_.of_migration(migration.name).progress;
+    return progress.attempt() == vm.record.attempt().number() ? progress.waiting_for()
+                                                              : "waiting for its hosts to begin";
+  }
+  if (std::string wait = wait_to_start_adopted(vm.record, context_); !wait.empty()) return wait;
+  if (vm.record.epoch_run() == 0 || migration.record.restarts()) return "waiting for the VM to boot";
+  if (std::string wait = wait_for_rival_copies(vm.record, context_); !wait.empty()) return wait;
+  if (std::string wait = migration.record.pinned() ? "" : wait_for_room(vm); !wait.empty()) return wait;
+  if (migration.stored().attempts() > 0) return "waiting for its next attempt, and a destination with room";
+  if (fleet_.running_migrations() >= context_.options.fleet_limit) {
+    return fmt::format("waiting for one of the fleet's {} running migrations to end", fleet_.running_migrations());
+  }
+  return "waiting until its host has the bandwidth for it, and a destination has room";
+}
+
+v1::Migration Views::of(const Migration& migration) const {
+  v1::Migration view = migration.stored();
+  const Reports::OfMigration& report = reports_.of_migration(migration.name);
+  view.set_percent_done(std::max(view.percent_done(), fleet_.percent_done(migration.name)));
+  // A source's tally is stored when its attempt is over. Until then its last report stands in.
+  const bool reported = report.progress.has_tally() && report.progress.attempt() == migration.record.attempt();
+  if (reported && view.tally().sent_bytes() <= migration.record.earlier().sent_bytes()) {
+    *view.mutable_tally() = combined(migration.record.earlier(), report.progress.tally());
+    view.mutable_tally()->set_pause_us(std::max(view.tally().pause_us(), migration.stored().tally().pause_us()));
+  }
+  const Vm* vm = fleet_.vm(view.vm());
+  if (is_finished(view) || !vm) return view;
+  view.set_in_doubt(in_doubt(*vm) && !migration.record.released_vm());
+  view.set_waiting_for(wait_of(migration, *vm));
+  return view;
+}
+
+}  // namespace baton::control

@@ -1,0 +1,70 @@
+// Turns records and reports into what the API shows.
+#pragma once
+
+#include <map>
+
+#include "control/hosts/quorum.h"
+#include "control/hosts/reports.h"
+#include "control/placement/placement.h"
+
+namespace baton::control {
+
+class Views {
+ public:
+  Views(const Context& context, const Reports& reports, const Placement& placement, const Quorum& quorum)
+      : context_(context), fleet_(context.fleet), reports_(reports), placement_(placement), quorum_(quorum) {}
+
+  v1::Host of(const Host& host) const;
+  v1::Vm of(const Vm& vm) const;
+  v1::Migration of(const Migration& migration) const;
+  v1::Drain of(const Drain& drain) const;
+
+  v1::Vm::State state_of(const Vm& vm) const;
+  // Of an unfinished drain, by what this controller has heard. What the API shows is from the ProgressBoard.
+  double count_percent_done(const Drain& drain) const;
+  // The answer to a dry run of this drain. `landing` has the VMs that are yet to reach its hosts from others.
+  v1::Drain rehearsal(v1::Drain drain, const Names& hosts, const Names& landing) const;
+  // The last record of a drain that has nothing more to try: FINISHED if every VM moved, and otherwise INCOMPLETE.
+  cluster::DrainRecord completed(const Drain& drain) const;
+  cluster::DrainRecord cancelled(const Drain& drain) const;
+  // The record of an unfinished drain once some of its hosts are undrained. Their VMs stay in its counts.
+  cluster::DrainRecord without_hosts(const Drain& drain, const Names& undrained) const;
+
+ private:
+  struct Census;
+  struct Shown {
+    v1::Drain view;
+    Revision revision = 0;
+    Time stale_at;
+  };
+
+  bool in_doubt(const Vm& vm) const;
+  // By the present run of its owner.
+  bool is_said_to_run(const Vm& vm) const;
+  // Its record predates a restore, and its owner is known not to run it.
+  bool is_missing(const Vm& vm) const;
+  // It is down, and may not start until more hosts have attached: see quorum.h.
+  bool is_held(const Vm& vm) const;
+  // The same, or they are up and have yet to sync.
+  bool awaits_voters(const Vm& vm) const;
+  std::string wait_after_restore(const Vm& vm) const;
+  std::string doubt_of(const Vm& vm) const;
+  // Empty unless the only room for it is on a host that is away.
+  std::string wait_for_room(const Vm& vm) const;
+  std::string wait_of(const Migration& migration, const Vm& vm) const;
+  cluster::DrainRecord last_record(const Drain& drain) const;
+  const v1::Drain& recount(const Drain& drain) const;
+  const v1::Drain& recent_count(const Drain& drain) const;
+  void count_host(const Host& host, const Drain& drain, Census& census) const;
+  std::string wait_of(const Drain& drain, const Census& census) const;
+
+  const Context& context_;
+  const Fleet& fleet_;
+  const Reports& reports_;
+  const Placement& placement_;
+  const Quorum& quorum_;
+  // For each drain: so that a large one is not counted for every call.
+  mutable std::map<std::string, Shown> shown_;
+};
+
+}  // namespace baton::control

@@ -1,0 +1,350 @@
+// A drain as the API shows it: its counts, its blockers, and how long it has left.
+#include <fmt/core.h>
+
+#include "control/hosts/unrecorded.h"
+#include "control/status/drain_forecast.h"
+#include "control/status/drain_rules.h"
+#include "control/status/views.h"
+
+namespace baton::control {
+namespace {
+
+constexpr int kMostBlockers = 1000;
+// By default, etcd takes 1.5 MiB in one write.
+constexpr Bytes kLargestRecord = 1_MiB;
+constexpr Bytes kLargestView = 3_MiB;
+// So that 100 always means FINISHED.
+constexpr double kMostPercentUnfinished = 99.9;
+// Counting a host takes about a twentieth of this.
+constexpr Duration kFreshForEachHost = 200us;
+// A drain this young may not have been planned yet.
+constexpr Duration kGettingStarted = 1s;
+
+void add_blocker(v1::Drain& view, const std::string& vm, const Host& host, const v1::Failure& failure) {
+  view.set_vms_blocked(view.vms_blocked() + 1);
+  if (view.blockers_size() == kMostBlockers) return;
+  auto& blocker = *view.add_blockers();
+  blocker.set_vm(vm);
+  blocker.set_host(host.name);
+  *blocker.mutable_failure() = failure;
+}
+
+// Hosts word the failures, and a gRPC client takes 4 MiB at most. The counts stay whole.
+void shorten(v1::Drain& view) {
+  while (!view.blockers().empty() && Bytes{view.ByteSizeLong()} > kLargestView) {
+    view.mutable_blockers()->DeleteSubrange(view.blockers_size() / 2, (view.blockers_size() + 1) / 2);
+  }
+}
+
+// A VM that has no record cannot migrate, and a drain that leaves it behind has not emptied its host. A paused copy of
+// a VM that has left is not a VM, though the host is not safe to reboot until an operator has ended it.
+void count_unrecorded_vms(v1::Drain& view, const Host& host, const Context& context) {
+  for (const cluster::Copy& copy : unrecorded_on(host, context)) {
+    if (is_superseded(host.name, copy, context)) continue;
+    v1::Failure failure;
+    failure.set_reason(v1::REASON_INCOMPATIBLE);
+    failure.set_detail("the host holds it, but the records do not account for it");
+    failure.set_advice(advice_on(host.name, copy, context) + "; then drain again");
+    view.set_vms_total(view.vms_total() + 1);
+    add_blocker(view, copy.vm(), host, failure);
+  }
+}
+
+v1::Failure source_is_down(const Host& host) {
+  v1::Failure failure;
+  failure.set_reason(v1::REASON_PEER_LOST);
+  failure.set_detail(fmt::format("host {} is {}", host.name, host.record.fenced() ? "fenced" : "unreachable"));
+  failure.set_advice("a VM can migrate only from a host that is up");
+  return failure;
+}
+
+// An attempt that was lost leaves all of the VM to send.
+void count_progress(const Vm& vm, const v1::Progress& progress, DrainForecast::Work& work, DrainForecast& forecast) {
+  ++work.moving;
+  if (progress.attempt() != vm.record.attempt().number() || progress.total_bytes() == 0) {
+    work.left += vm.size;
+    return;
+  }
+  Bytes unsent{progress.left_bytes()};
+  Duration loading_for{};
+  for (const v1::DeviceProgress& device : progress.devices()) {
+    unsent -= Bytes{device.unloaded_bytes()};
+    loading_for = std::max(loading_for, from_us(device.loading_for_us()));
+    work.longest_finished_load = std::max(work.longest_finished_load, from_us(device.load_us()));
+  }
+  unsent = std::min(unsent, vm.size);
+  work.left += unsent;
+  work.loading += loading_for > Duration::zero() ? 1 : 0;
+  work.loading_for = std::max(work.loading_for, loading_for);
+  forecast.add_progress(vm.size - unsent, Bytes{progress.tally().sent_bytes()});
+}
+
+// The migrations that may yet take a VM from these hosts of the drain.
+std::vector<std::string> running_from(const Names& hosts, const Drain& drain, const Fleet& fleet) {
+  std::vector<std::string> names;
+  for (const std::string& name : fleet.unfinished_migrations()) {
+    const v1::Migration& migration = fleet.migration(name)->stored();
+    const std::string& source = migration.source();
+    if (migration.state() != v1::Migration::RUNNING || !hosts.contains(source) || !drain.hosts.contains(source))
+      continue;
+    // One that has reached another of the drain's hosts is counted there.
+    const Vm* vm = fleet.vm(migration.vm());
+    if (vm && (vm->owner->name == source || !drain.hosts.contains(vm->owner->name))) names.push_back(name);
+  }
+  return names;
+}
+
+bool has_landed_on(const Names& hosts, const Migration& migration, const Fleet& fleet) {
+  const v1::Migration& stored = migration.stored();
+  if (!hosts.contains(stored.destination())) return false;
+  if (is_finished(stored)) return stored.state() == v1::Migration::COMPLETED;
+  const Vm* vm = fleet.vm(stored.vm());
+  return vm && vm->owner->name == stored.destination();
+}
+
+// The slowest host sets the time.
+void allow_for(v1::Drain& view, Bytes left, Rate rate) {
+  if (!rate.known() || left.none()) return;
+  view.set_seconds_to_copy(std::max(view.seconds_to_copy(), to_seconds(rate.time_for(left))));
+}
+
+}  // namespace
+
+struct Views::Census {
+  v1::Drain view;
+  DrainForecast forecast;
+  const Host* unreachable = nullptr;
+  const Vm* not_found = nullptr;
+  const Vm* deleting = nullptr;
+  const Vm* queued = nullptr;
+  // The sum over the migrations that are under way.
+  double percent_moving = 0;
+};
+
+void Views::count_host(const Host& host, const Drain& drain, Census& census) const {
+  v1::Drain& view = census.view;
+  count_unrecorded_vms(view, host, context_);
+  if (fleet_.unaccounted_hosts().contains(host.name)) census.unreachable = &host;
+  for (const cluster::Copy& copy : unrecorded_on(host, context_)) {
+    if (awaits_owner(host, copy, context_)) census.not_found = fleet_.vm(copy.vm());
+  }
+  DrainForecast::Work work;
+  for (const Vm* vm : host.vms) {
+    // One that is on its way here will have to leave again.
+    const bool arriving = vm->record.attempt().destination() == host.name && !drain.hosts.contains(vm->owner->name);
+    // If it comes from a host that was undrained meanwhile, it is in that host's count until it lands.
+    if (arriving && std::ranges::count(drain.record.undrained_migrations(), vm->record.migration()) == 0)
+      view.set_vms_total(view.vms_total() + 1);
+    if (vm->owner != &host) continue;
+    if (!host.up()) census.unreachable = &host;
+    if (!context_.is_current(vm->record)) census.not_found = vm;
+    if (vm->record.deleting()) {
+      census.deleting = vm;
+      continue;
+    }
+    view.set_vms_total(view.vms_total() + 1);
+    if (!vm->record.migration().empty()) {
+      view.set_vms_moving(view.vms_moving() + 1);
+      if (const Host* to = fleet_.host(vm->record.attempt().destination())) census.forecast.add_destination(*to);
+      const Reports::OfMigration& report = reports_.of_migration(vm->record.migration());
+      count_progress(*vm, report.progress, work, census.forecast);
+      work.reported_at = std::max(work.reported_at, report.heard_at);
+      census.percent_moving += report.percent_done;
+    } else if (const v1::Failure* failure = standing_of(*vm, drain, fleet_, placement_).blocked_by) {
+      add_blocker(view, vm->name, host, *failure);
+    } else {
+      census.queued = vm;
+      ++work.queued;
+      work.left += vm->size;
+    }
+  }
+  census.forecast.add_host(host, work);
+
+  for (const auto& name : fleet_.migrations_of_host(host.name)) {
+    const v1::Migration& migration = fleet_.migration(name)->stored();
+    const Vm* vm = fleet_.vm(migration.vm());
+    const bool completed = migration.state() == v1::Migration::COMPLETED;
+    if (migration.source() != host.name || (is_finished(migration) && !completed)) continue;
+    if (fleet_.migration(name)->record.released_vm()) continue;
+    if (completed && fleet_.migration(name)->record.finished().order() < drain.record.created().order()) continue;
+    if (completed && vm) census.forecast.add_progress(vm->size, Bytes{migration.tally().sent_bytes()});
+    // One that is still on any of the drain's hosts has been counted there.
+    if (vm && drain.hosts.contains(vm->record.owner())) continue;
+    // One that landed on another of them is counted by its next move.
+    if (completed && drain.hosts.contains(migration.destination())) continue;
+    if (std::ranges::count(drain.record.undrained_arrivals(), name) > 0) continue;
+    view.set_vms_total(view.vms_total() + 1);
+    completed ? view.set_vms_moved(view.vms_moved() + 1) : view.set_vms_moving(view.vms_moving() + 1);
+    if (!completed) census.percent_moving += reports_.of_migration(name).percent_done;
+  }
+}
+
+std::string Views::wait_of(const Drain& drain, const Census& census) const {
+  const v1::Drain& view = census.view;
+  if (view.state() == v1::Drain::PAUSED) {
+    const bool restored = drain.record.generation() != context_.store.position().generation();
+    return fmt::format("waiting for an operator{}: `baton drain resume {}`",
+                       restored ? ", since the store lost records, in which the drain may have ended" : "", drain.name);
+  }
+  if (const Host* host = census.unreachable; host && host->record.fenced() && host->accounted_for) {
+    const Vm& vm = **std::ranges::find(host->vms, host, &Vm::owner);
+    return fmt::format("VM {}: {}", vm.name, of(vm).waiting_for());
+  }
+  if (census.unreachable) {
+    return fmt::format("waiting for host {} to return, or to be fenced", census.unreachable->name);
+  }
+  if (census.not_found) return fmt::format("VM {}: {}", census.not_found->name, wait_after_restore(*census.not_found));
+  if (census.deleting && view.vms_moving() == 0 && !census.queued) {
+    return fmt::format("waiting for host {} to end VM {}", census.deleting->owner->name, census.deleting->name);
+  }
+  if (view.vms_moving() > 0 || view.vms_moved() + view.vms_blocked() == view.vms_total()) return "";
+  if (fleet_.running_migrations() >= context_.options.fleet_limit) {
+    return "waiting for other migrations: the fleet is at its limit";
+  }
+  if (context_.clock.since(drain.record.created().cluster_ms()) < kGettingStarted) return "";
+  for (const std::string& name : drain.hosts) {
+    const Host& host = fleet_.hosts().at(name);
+    if (host.owned > 0 && host.up() && reports_.awaits_clock_of(host)) {
+      return fmt::format("waiting for a heartbeat of host {} that takes under a second to reach the planner", name);
+    }
+  }
+  if (census.queued) {
+    if (std::string wait = wait_for_rival_copies(census.queued->record, context_); !wait.empty()) return wait;
+    if (std::string wait = wait_for_room(*census.queued); !wait.empty()) return wait;
+  }
+  return "waiting for a destination with room, or to try a failed VM again";
+}
+
+const v1::Drain& Views::recount(const Drain& drain) const {
+  Census census{.view = drain.stored(), .forecast = {context_, reports_, drain}};
+  census.view.set_vms_total(drain.record.undrained_vms_total());
+  census.view.set_vms_moved(drain.record.undrained_vms_moved());
+  for (const std::string& name : drain.record.undrained_migrations()) {
+    const Migration* migration = fleet_.migration(name);
+    if (!migration) continue;
+    // Its VM is then counted on the host that it came to.
+    if (has_landed_on(drain.hosts, *migration, fleet_) ||
+        std::ranges::count(drain.record.undrained_arrivals(), name) > 0) {
+      census.view.set_vms_total(std::max(census.view.vms_total(), 1U) - 1);
+    } else if (migration->stored().state() == v1::Migration::COMPLETED) {
+      census.view.set_vms_moved(census.view.vms_moved() + 1);
+    }
+  }
+  for (const auto& host : drain.hosts) count_host(fleet_.hosts().at(host), drain, census);
+  if (!shown_.contains(drain.name)) {
+    std::erase_if(shown_, [this](const auto& each) { return !fleet_.drain(each.first); });
+  }
+  Shown& shown = shown_[drain.name];
+  const double percent =
+      (100.0 * census.view.vms_moved() + census.percent_moving) / std::max(census.view.vms_total(), 1U);
+  census.view.set_percent_done(std::clamp(percent, fleet_.percent_done(drain.name), kMostPercentUnfinished));
+  census.forecast.write_to(census.view);
+  shorten(census.view);
+  census.view.set_waiting_for(wait_of(drain, census));
+  shown = {std::move(census.view), drain.revision, context_.now() + kFreshForEachHost * std::ssize(drain.hosts)};
+  return shown.view;
+}
+
+const v1::Drain& Views::recent_count(const Drain& drain) const {
+  const Shown* shown = find(shown_, drain.name);
+  return shown && shown->revision == drain.revision && context_.now() < shown->stale_at ? shown->view : recount(drain);
+}
+
+double Views::count_percent_done(const Drain& drain) const {
+  return recent_count(drain).percent_done();
+}
+
+v1::Drain Views::of(const Drain& drain) const {
+  v1::Drain view = is_over(drain.stored()) ? with_last_migrations(drain.record, fleet_).drain() : recent_count(drain);
+  view.set_percent_done(std::max(drain.stored().percent_done(), fleet_.percent_done(drain.name)));
+  return view;
+}
+
+cluster::DrainRecord Views::last_record(const Drain& drain) const {
+  cluster::DrainRecord record = drain.record;
+  v1::Drain& view = *record.mutable_drain() = recount(drain);
+  *record.mutable_finished() = context_.moment();
+  view.set_finished_at(label_after(view.created_at(), record.created(), record.finished()));
+  for (const std::string& name : running_from(drain.hosts, drain, fleet_)) record.add_last_migrations(name);
+  for (const std::string& name : drain.record.undrained_migrations()) {
+    if (fleet_.unfinished_migrations().contains(name)) record.add_last_migrations(name);
+  }
+  view.set_vms_moving(0);
+  view.clear_seconds_left();
+  view.clear_bottleneck();
+  view.clear_waiting_for();
+  // Hosts word the failures, and a drain whose record the store refuses could never end. The counts stay whole.
+  while (!view.blockers().empty() && Bytes{record.ByteSizeLong()} > kLargestRecord) {
+    view.mutable_blockers()->DeleteSubrange(view.blockers_size() / 2, (view.blockers_size() + 1) / 2);
+  }
+  return record;
+}
+
+cluster::DrainRecord Views::completed(const Drain& drain) const {
+  cluster::DrainRecord record = last_record(drain);
+  v1::Drain& view = *record.mutable_drain();
+  const bool all_moved = view.vms_moved() == view.vms_total();
+  view.set_state(all_moved ? v1::Drain::FINISHED : v1::Drain::INCOMPLETE);
+  if (all_moved) view.set_percent_done(100);
+  return record;
+}
+
+cluster::DrainRecord Views::cancelled(const Drain& drain) const {
+  cluster::DrainRecord record = last_record(drain);
+  record.mutable_drain()->set_state(v1::Drain::CANCELLED);
+  return record;
+}
+
+cluster::DrainRecord Views::without_hosts(const Drain& drain, const Names& undrained) const {
+  Census census{.view = drain.stored(), .forecast = {context_, reports_, drain}};
+  cluster::DrainRecord record = drain.record;
+  record.clear_hosts();
+  for (const auto& host : drain.hosts) {
+    undrained.contains(host) ? count_host(fleet_.hosts().at(host), drain, census) : record.add_hosts(host);
+  }
+  record.mutable_drain()->set_hosts(record.hosts_size());
+  record.mutable_drain()->set_hosts_undrained(record.drain().hosts_undrained() + drain.hosts.size() -
+                                              record.hosts_size());
+  record.set_undrained_vms_total(record.undrained_vms_total() + census.view.vms_total());
+  record.set_undrained_vms_moved(record.undrained_vms_moved() + census.view.vms_moved());
+  for (const std::string& name : running_from(undrained, drain, fleet_)) record.add_undrained_migrations(name);
+  Names leaving;
+  std::ranges::set_intersection(drain.hosts, undrained, std::inserter(leaving, leaving.end()));
+  const auto note_if_arrived = [&](const std::string& name) {
+    const Migration* migration = fleet_.migration(name);
+    if (!migration || !has_landed_on(leaving, *migration, fleet_)) return;
+    if (!is_finished(migration->stored()) || migration->record.finished().order() >= drain.record.created().order())
+      record.add_undrained_arrivals(name);
+  };
+  std::ranges::for_each(drain.record.undrained_migrations(), note_if_arrived);
+  for (const std::string& host : record.hosts()) {
+    for (const auto& name : fleet_.migrations_of_host(host)) {
+      if (fleet_.migration(name)->stored().source() == host) note_if_arrived(name);
+    }
+  }
+  return record;
+}
+
+v1::Drain Views::rehearsal(v1::Drain drain, const Names& hosts, const Names& landing) const {
+  drain.set_vms_total(landing.size());
+  drain.set_state(v1::Drain::DRY_RUN);
+  for (const auto& [vm, reason] : placement_.rehearse(hosts, landing)) {
+    if (vm->owner->up()) add_blocker(drain, vm->name, *vm->owner, no_place(reason, Need::to_migrate(*vm)));
+  }
+  for (const auto& name : hosts) {
+    const Host& host = *fleet_.host(name);
+    count_unrecorded_vms(drain, host, context_);
+    Bytes bytes;
+    for (const Vm* vm : host.vms) {
+      if (vm->owner != &host) continue;
+      bytes += vm->size;
+      if (!host.up()) add_blocker(drain, vm->name, host, source_is_down(host));
+    }
+    drain.set_vms_total(drain.vms_total() + host.owned);
+    allow_for(drain, bytes, reports_.link_rate(name));
+  }
+  shorten(drain);
+  return drain;
+}
+
+}  // namespace baton::control

@@ -1,0 +1,58 @@
+// Works out where each part of the shared memory file lies.
+#include "hypervisor/ipc/shared_layout.h"
+
+#include "hypervisor/shape.h"
+
+namespace baton::hypervisor {
+namespace {
+
+constexpr uint64_t kBitmaps = 3;
+
+uint64_t count_offset(const vm::Sharing& sharing) {
+  return sharing.pages() * kPage.count();
+}
+
+uint64_t bitmap_offset(const vm::Sharing& sharing, uint64_t index) {
+  return count_offset(sharing) + (1 + index * SharedBitmap::storage_for(sharing.pages())) * sizeof(uint64_t);
+}
+
+std::vector<uint64_t> window_offsets(const vm::Sharing& sharing) {
+  std::vector<uint64_t> offsets{(bitmap_offset(sharing, kBitmaps) / kPage.count() + 1) * kPage.count()};
+  for (const uint64_t size : sharing.window_sizes()) offsets.push_back(offsets.back() + size);
+  return offsets;
+}
+
+}  // namespace
+
+vm::Sharing sharing_of(const v1::VmSpec& spec) {
+  vm::Sharing sharing;
+  sharing.set_pages(page_count(spec));
+  for (const v1::DeviceGroup* device : devices_of(spec)) sharing.add_window_sizes(window_size(*device).count());
+  return sharing;
+}
+
+SharedLayout::SharedLayout(const vm::Sharing& sharing)
+    : sharing_(sharing), window_offsets_(window_offsets(sharing)), file_("baton-vm", Bytes{window_offsets_.back()}) {}
+
+SharedLayout::SharedLayout(const vm::Sharing& sharing, Descriptor file)
+    : sharing_(sharing),
+      window_offsets_(window_offsets(sharing)),
+      file_(std::move(file), Bytes{window_offsets_.back()}) {}
+
+std::atomic_ref<int64_t> SharedLayout::dirty_count() const {
+  return std::atomic_ref(reinterpret_cast<int64_t&>(file_.words(count_offset(sharing_), 1)[0]));
+}
+
+SharedBitmap SharedLayout::bitmap(uint64_t index) const {
+  return {file_.words(bitmap_offset(sharing_, index), SharedBitmap::storage_for(sharing_.pages())), sharing_.pages()};
+}
+
+std::span<std::byte> SharedLayout::window(size_t device) const {
+  return file_.bytes(window_offsets_.at(device), window_offsets_.at(device + 1) - window_offsets_[device]);
+}
+
+void SharedLayout::release_windows() const {
+  file_.release(window_offsets_.front(), window_offsets_.back() - window_offsets_.front());
+}
+
+}  // namespace baton::hypervisor

@@ -1,0 +1,126 @@
+// The throttle goes straight to the operator's ceiling: the gap must last one load however slow the guest is, and
+// the slowest guest gets there soonest.
+#include "migration/convergence/calming.h"
+
+namespace baton::migration {
+namespace {
+
+// Of the second that a guest may lose. The rest is for its pauses.
+constexpr Duration kAllowance = 600ms;
+// Fewer than this are not yet a pattern.
+constexpr uint32_t kRegrowthsInAStorm = 3;
+constexpr double kNearlyStopped = 0.1;
+
+double slowest_speed(const Situation& situation) {
+  return 1 - situation.limits.max_throttle_percent / 100.0;
+}
+
+bool is_affordable(const Situation& situation, Duration guest_lost) {
+  const std::optional<Duration> wait = situation.devices.expected_wait(situation.now);
+  return wait && guest_lost + scaled(*wait, 1 - slowest_speed(situation)) < kAllowance;
+}
+
+}  // namespace
+
+Calming::Census Calming::Census::of(const Situation& situation) {
+  Census census{situation.now};
+  for (const DeviceWatch::Device& device : situation.devices.all()) census.regrowths.push_back(device.regrowths);
+  return census;
+}
+
+uint32_t Calming::advance(const Situation& situation, bool in_gap, bool rest_is_sent, Duration guest_lost,
+                          Actions& actions) {
+  room_.observe(situation);
+  if (stage_ == Stage::kWatching) {
+    watch(situation, in_gap, rest_is_sent, guest_lost, actions);
+  } else if (stage_ == Stage::kTrying && !is_affordable(situation, guest_lost)) {
+    stage_ = Stage::kWatching;
+  } else if (stage_ == Stage::kThrottling && has_no_effect(situation)) {
+    stage_ = Stage::kUseless;
+    actions.note("calming_failed");
+  }
+  return stage_ == Stage::kTrying || stage_ == Stage::kThrottling ? situation.limits.max_throttle_percent : 0;
+}
+
+void Calming::watch(const Situation& situation, bool in_gap, bool rest_is_sent, Duration guest_lost, Actions& actions) {
+  const DeviceWatch& devices = situation.devices;
+  if (first_.at == Time{} || in_gap) {
+    // Most VMs never regrow, and a census of them is not worth taking.
+    if (first_.at == Time{} || regrowths_at_first_ != devices.regrowths()) first_ = Census::of(situation);
+    first_.at = situation.now;
+    longest_lull_ = {};
+    regrowths_at_first_ = devices.regrowths();
+  }
+  regrowths_in_storm_ = devices.regrowths() - regrowths_at_first_;
+  // A device that waits for the link is not read, so its regrowths go unseen.
+  if (regrowths_in_storm_ == 0 || !rest_is_sent) room_ = Room(situation.now);
+  if (regrowths_in_storm_ > 0) longest_lull_ = std::max(longest_lull_, situation.now - devices.last_regrowth_at());
+  if (regrowths_in_storm_ < kRegrowthsInAStorm) return;
+  last_ = Census::of(situation);
+
+  const std::optional<Duration> wait = devices.expected_wait(situation.now);
+  const bool goes_on = situation.now - devices.last_regrowth_at() <= interval() / 2;
+  if (!wait || !goes_on || !rest_is_sent || promising() || !could_help(situation)) return;
+  const bool lasting = last_.at - first_.at >= std::max(2 * cycle(), situation.limits.deadline / 16);
+  if (time_is_short(situation, *wait)) {
+    stage_ = Stage::kThrottling;
+    room_ = Room(situation.now);
+    actions.note("calming_began");
+  } else if (!tried_ && lasting && situation.fits() && is_affordable(situation, guest_lost + kAllowance / 10)) {
+    tried_ = true;
+    stage_ = Stage::kTrying;
+    actions.note("calming_tried");
+  }
+}
+
+Duration Calming::interval() const {
+  return regrowths_in_storm_ < kRegrowthsInAStorm ? Duration{} : (last_.at - first_.at) / regrowths_in_storm_;
+}
+
+Duration Calming::cycle() const {
+  std::optional<uint32_t> fewest;
+  for (size_t device = 0; device < last_.regrowths.size(); ++device) {
+    const uint32_t count = last_.regrowths[device] - first_.regrowths[device];
+    if (count >= 2) fewest = std::min(count, fewest.value_or(count));
+  }
+  return (last_.at - first_.at) / fewest.value_or(1);
+}
+
+// A mild throttle that cannot stretch any lull to the length of a load would only put off the storm's end.
+bool Calming::could_help(const Situation& situation) const {
+  const double speed = slowest_speed(situation);
+  if (speed < kNearlyStopped) return true;
+  const Duration stretched = scaled(std::max(longest_lull_, interval()), 1.25 / speed);
+  return speed < 1 && std::ranges::any_of(situation.devices.all(), [&](const DeviceWatch::Device& device) {
+           return device.regrowths > 0 && device.whole_load_time <= stretched;
+         });
+}
+
+// A gap that the throttle opens comes once in a cycle, which the throttle may stretch.
+Duration Calming::time_to_judge(const Situation& situation) const {
+  const double speed = slowest_speed(situation);
+  const Duration cycles = scaled(cycle(), speed < kNearlyStopped ? 1.5 : 1.5 / speed);
+  return std::min(std::max(cycles, 4 * interval()), situation.limits.deadline / (speed < kNearlyStopped ? 8 : 5));
+}
+
+// Batches that have piled up are worked off more slowly while the guest still adds to them.
+bool Calming::time_is_short(const Situation& situation, Duration wait) const {
+  const Duration to_work_off = scaled(wait, 1 + slowest_speed(situation));
+  return situation.age + std::max(to_work_off, time_to_judge(situation)) >= situation.half_time();
+}
+
+// The milder the throttle, the longer it takes to tell its effect from chance.
+bool Calming::has_no_effect(const Situation& situation) const {
+  const double speed = slowest_speed(situation);
+  const Duration elapsed = situation.now - last_.at;
+  if (scaled(elapsed, (1 - speed) * (1 - speed)) < std::max(cycle(), 4 * interval())) return false;
+  const double share_of_storm = to_seconds(elapsed) / to_seconds(last_.at - first_.at);
+  for (size_t device = 0; device < last_.regrowths.size(); ++device) {
+    const double expected = (last_.regrowths[device] - first_.regrowths[device]) * share_of_storm;
+    const uint32_t seen = situation.devices.all()[device].regrowths - last_.regrowths[device];
+    if (seen < expected * (1 + speed) / 2) return false;
+  }
+  return true;
+}
+
+}  // namespace baton::migration

@@ -1,0 +1,171 @@
+// Joins the rounds, a reservation and the throttle, and decides when to abort. convergence_words.cc says why.
+#include "migration/convergence/convergence.h"
+
+#include <fmt/core.h>
+
+namespace baton::migration {
+namespace {
+
+// Even on a link of unlimited speed, with no queue, the pause would overrun.
+bool too_far_for_any_pause(const Situation& situation) {
+  const Duration least =
+      scaled(situation.flow.distance, 1.5) + situation.stop_and_resume() + situation.devices.time_to_load_final();
+  return !situation.fits(least);
+}
+
+// A pause has been lost or would not fit, and the round trips are a large part of it. Migrations may be making as much
+// of that queue as other traffic is, and a reservation stops them.
+bool queues_are_in_the_way(const Situation& situation) {
+  // An empty queue is of no use while the destination's devices alone would take too long, and others wait for it.
+  if (!situation.fits(situation.stop_and_resume() + situation.devices.time_to_load_rest())) return false;
+  // It does nothing for late hosts, each of which may have delayed both round trips.
+  const Duration on_the_network = situation.messaging_time() - 4 * situation.lateness;
+  return (situation.limits.wary || !situation.fits()) && on_the_network > situation.limits.pause_budget / 3 &&
+         !too_far_for_any_pause(situation);
+}
+
+Hold how_to_hold(const Situation& situation, bool for_rounds) {
+  if (for_rounds) return Hold::kMeasure;
+  // A transfer that looks long may rest on a poor rate, so that is measured first.
+  const Duration transfer = situation.time_to_send(situation.left());
+  const Duration brief =
+      situation.flow.reservation_measured ? situation.messaging_time() : situation.limits.pause_budget / 8;
+  if (queues_are_in_the_way(situation) && transfer < brief) return Hold::kIdle;
+  return situation.sure_to_fit() ? Hold::kShare : Hold::kMeasure;
+}
+
+// A long load is about to end, within half the deadline. If another regrowth comes first, that too is in time.
+bool may_just_make_it(const Situation& situation) {
+  const Duration half = situation.limits.deadline / 2;
+  const std::optional<Duration> wait = situation.devices.expected_wait(situation.now);
+  return wait && situation.age + *wait <= half &&
+         situation.devices.longest_regrowth_load() >= half - situation.half_time();
+}
+
+}  // namespace
+
+bool Convergence::advance(const Situation& situation, bool armed, bool may_pause, Demand& demand, Actions& actions) {
+  if (armed) awaits_arming_since_.reset();
+  if (awaits_arming()) {
+    stand_by(*awaits_arming_since_, situation, demand, actions);
+    return false;
+  }
+  // A throttle is of no use while nothing may be sent.
+  kept_quiet_since_ = situation.flow.kept_quiet ? kept_quiet_since_.value_or(situation.now) : std::optional<Time>{};
+  if (kept_quiet_since_) {
+    stand_by(*kept_quiet_since_, situation, demand, actions);
+    return false;
+  }
+  gaps_.observe(situation, may_pause);
+  if (gaps_.missed_one()) rounds_.on_gap_missed();
+  const bool converged = rounds_.advance(situation, demand, actions);
+  const bool heavy = situation.flow.round_sent &&
+                     (situation.is_heavy(rounds_.irreducible(situation)) || queues_are_in_the_way(situation));
+  // What is left is lightest just after a round. Giving its reservation up then could lose it for good.
+  const bool for_pause = may_pause && (heavy || situation.flow.has_reservation);
+  const Reserver::Need need{.for_rounds = rounds_.wants_reservation(situation),
+                            .for_pause = for_pause,
+                            .sending = rounds_.sending(),
+                            .round_failed = rounds_.take_failure(),
+                            .gaps_are_short = gaps_.missed_one()};
+  reserver_.advance(situation, need, demand, actions);
+  // Unless more rounds are needed, a hold never goes back to an earlier way of holding.
+  const Hold least = situation.flow.has_reservation && !need.for_rounds ? demand.hold : Hold::kShare;
+  demand.hold = std::max(least, how_to_hold(situation, need.for_rounds));
+  demand.watches_queue = situation.flow.round_sent && may_pause && queues_are_in_the_way(situation);
+  if (demand.hold != Hold::kIdle || !situation.flow.has_reservation) link_idle_since_ = situation.now;
+  // An idle hold only makes the queue short. If it is short between two holds, that moment may not come again.
+  const bool short_anyway = demand.hold == Hold::kIdle && may_pause && demand.reservation_ticket == 0 &&
+                            situation.flow.own_queue == Duration::zero();
+  const bool ready = converged && (!heavy || short_anyway || reservation_is_ready(situation, demand.hold));
+
+  watch_for_stall(situation, converged);
+  if (!too_far_for_any_pause(situation)) {
+    too_far_since_.reset();
+  } else if (!too_far_since_) {
+    too_far_since_ = situation.now;
+  }
+  const uint32_t calming =
+      calming_.advance(situation, gaps_.open(), first_round_out_, situation.limits.lost_earlier + guest_lost_, actions);
+  const uint32_t throttle = std::max(rounds_.throttle(), calming);
+  if (throttle > 0 && !armed) awaits_arming_since_ = situation.now;
+  set_throttle(situation, armed ? throttle : 0, actions);
+  demand.lead = situation.devices.lead(situation.now);
+  return ready;
+}
+
+// If that takes long, other VMs may need the link, and what was seen of the regrowths goes out of date.
+void Convergence::stand_by(Time since, const Situation& situation, Demand& demand, Actions& actions) {
+  constexpr Duration kUsualWait = 250ms;
+  idle(situation, actions);
+  if (situation.now - since < kUsualWait) return;
+  reserver_.advance(situation, {}, demand, actions);
+  calming_ = {};
+  detector_ = {};
+}
+
+bool Convergence::reservation_is_ready(const Situation& situation, Hold hold) const {
+  if (hold == Hold::kIdle) return situation.now - link_idle_since_ > 2 * situation.flow.round_trip;
+  return hold == Hold::kMeasure ? situation.flow.reservation_measured : situation.flow.has_reservation;
+}
+
+// Throttling cannot help while nothing is sent, and the time is no evidence of a stall.
+void Convergence::idle(const Situation& situation, Actions& actions) {
+  detector_.observe(situation, /*excused=*/true);
+  set_throttle(situation, 0, actions);
+}
+
+void Convergence::watch_for_stall(const Situation& situation, bool converged) {
+  const Flow& flow = situation.flow;
+  // A device whose batches pile up can keep the first round from ever ending, though the link is idle.
+  first_round_out_ |= flow.round > 1 || flow.round_sent || !(flow.has_work || flow.read_is_overdue);
+  // With nothing left to do, it is waiting for the store or for its turn.
+  if (converged && gaps_.open()) detector_ = {};
+  const bool needs_the_link = !first_round_out_ || (flow.held_back && !rounds_.link_is_no_remedy());
+  detector_.observe(situation, needs_the_link || !situation.could_fit());
+}
+
+// Work that has stopped falling is a stall only if something keeps bringing it back, and nothing is left to try.
+bool Convergence::stalled(const Situation& situation) const {
+  // A throttle may bring a new low even when it is of no use. That is no reason to wait for another.
+  const bool stuck = detector_.stuck(situation) || (calming_.useless() && situation.past_half_time());
+  if (!stuck || awaits_arming()) return false;
+  const bool hope = calming_.promising() || may_just_make_it(situation);
+  return (gaps_.have_ceased(situation) && detector_.churning() && !hope) || rounds_.out_of_remedies(situation);
+}
+
+// The VM's process is told when the allowance or the deadline runs out, so neither depends on this agent running then.
+void Convergence::set_throttle(const Situation& situation, uint32_t percent, Actions& actions) {
+  const Time now = situation.now;
+  const Limits& limits = situation.limits;
+  const Time counted_to = std::exchange(throttle_counted_to_, now);
+  guest_lost_ += scaled(std::clamp(throttle_ends_, counted_to, now) - counted_to, throttle_ / 100.0);
+
+  const Duration until_deadline = limits.deadline - situation.age;
+  const Duration left = std::min(limits.allowance_for_throttling() - limits.lost_earlier - guest_lost_, until_deadline);
+  if (left < Limits::kLeastThrottling) percent = 0;
+  const Duration lasts = percent == 0 ? Duration{} : std::min(scaled(left, 100.0 / percent), until_deadline);
+  const bool changed = std::exchange(throttle_, percent) != percent;
+  const bool end_moved = percent > 0 && std::chrono::abs(now + lasts - throttle_ends_) >= Limits::kLeastThrottling;
+  if (!changed && !end_moved) return;
+  throttle_ends_ = now + lasts;
+  vm::Command& command = actions.to_vm(attempt_);
+  command.set_throttle(percent);
+  command.set_throttle_for_us(to_us(lasts));
+  if (changed) actions.note("throttled", fmt::format("{}%", percent));
+}
+
+std::optional<cluster::Ending> Convergence::verdict(const Situation& situation) const {
+  if (auto refusal = refuse_slow_devices(situation)) return refusal;
+  // A new link's first round trips may have met a queue, so the distance must have stood for a while.
+  const bool too_far = too_far_since_ && situation.now - *too_far_since_ >= situation.limits.deadline / 8;
+  if ((too_far && situation.past_half_time()) || reserver_.nothing_could_fit(situation))
+    return explain_pause_budget(situation);
+  if (stalled(situation)) return explain_stall(situation);
+  if (situation.age < last_moment(situation.limits)) return std::nullopt;
+  if (reserver_.has_misfit() && !situation.could_fit(reserver_.pause_rate(situation)))
+    return explain_pause_budget(situation);
+  return explain_deadline(situation);
+}
+
+}  // namespace baton::migration

@@ -1,0 +1,72 @@
+// Brings an attempt to the point where it can pause, or says why it never will.
+#pragma once
+
+#include "migration/convergence/calming.h"
+#include "migration/convergence/gaps.h"
+#include "migration/convergence/reserver.h"
+#include "migration/convergence/rounds.h"
+#include "migration/convergence/stall_detector.h"
+
+namespace baton::migration {
+
+// Why to abort at once, if some devices need more than the budget whatever the link does: by the times that they
+// declare, and by their load rates once those have been measured.
+std::optional<cluster::Ending> refuse_slow_devices(const Situation& situation);
+
+class Convergence {
+ public:
+  Convergence(AttemptNumber attempt, uint64_t seed) : attempt_(attempt), rounds_(attempt), reserver_(seed) {}
+
+  // True when, answers aside, it is time to pause. `may_pause`: the source has nothing else to wait for.
+  bool advance(const Situation& situation, bool armed, bool may_pause, Demand& demand, Actions& actions);
+  // It would throttle the guest, but that is of no use until the VM may pause. It does nothing more until then.
+  bool awaits_arming() const { return awaits_arming_since_.has_value(); }
+  void on_pause_undone(Duration length) { guest_lost_ += length; }
+  // Call instead of `advance` while the attempt has no link.
+  void idle(const Situation& situation, Actions& actions);
+  void on_measured(Time now) { rounds_.on_measured(now); }
+  void on_pause(Time now) { gaps_.on_pause(now); }
+
+  // The age at which an attempt gives up. Cleaning up takes a moment, and belongs inside the deadline.
+  static Duration last_moment(const Limits& limits) {
+    return limits.deadline - std::min<Duration>(limits.deadline / 50, 250ms);
+  }
+  // Why to abort now, if it is time to.
+  std::optional<cluster::Ending> verdict(const Situation& situation) const;
+  // In plain words, what precopy has yet to achieve. Empty if nothing.
+  std::string obstacle(const Situation& situation) const;
+
+  uint32_t throttle() const { return throttle_; }
+  // In this attempt, to throttling and to undone pauses.
+  Duration guest_lost() const { return guest_lost_; }
+
+ private:
+  void stand_by(Time since, const Situation& situation, Demand& demand, Actions& actions);
+  bool reservation_is_ready(const Situation& situation, Hold hold) const;
+  void watch_for_stall(const Situation& situation, bool converged);
+  bool stalled(const Situation& situation) const;
+  void set_throttle(const Situation& situation, uint32_t percent, Actions& actions);
+  cluster::Ending explain_pause_budget(const Situation& situation) const;
+  cluster::Ending explain_deadline(const Situation& situation) const;
+  cluster::Ending explain_stall(const Situation& situation) const;
+
+  AttemptNumber attempt_;
+  Rounds rounds_;
+  Reserver reserver_;
+  Calming calming_;
+  Gaps gaps_;
+  StallDetector detector_;
+  bool first_round_out_ = false;
+  Time link_idle_since_{};
+  std::optional<Time> too_far_since_;
+  std::optional<Time> awaits_arming_since_;
+  std::optional<Time> kept_quiet_since_;
+
+  uint32_t throttle_ = 0;
+  Time throttle_counted_to_{};
+  // When the VM's process will lift it by itself.
+  Time throttle_ends_{};
+  Duration guest_lost_{};
+};
+
+}  // namespace baton::migration

@@ -1,0 +1,92 @@
+// Decides, between rounds of precopy, whether to send another, to wait, or to pause; and what to do about a guest
+// that writes faster than its share of the link carries.
+#pragma once
+
+#include "migration/actions.h"
+#include "migration/convergence/situation.h"
+
+namespace baton::migration {
+
+class Rounds {
+ public:
+  explicit Rounds(AttemptNumber attempt) : attempt_(attempt) {}
+
+  // Raises `demand.round`, or queries the devices, as needed. True when more precopy would not pay, and the rest
+  // fits the budget by fresh figures.
+  bool advance(const Situation& situation, Demand& demand, Actions& actions);
+  // Every device has answered a query.
+  void on_measured(Time now);
+  // The devices were all loaded, and regrew before the pause. The next such gap is not to be spent on a shorter pause.
+  void on_gap_missed() { gaps_are_short_ = true; }
+
+  // The guest outwrites an ordinary share, so there are no more rounds without a reservation.
+  bool wants_reservation(const Situation& situation) const;
+  // True once, after a round has failed even so: somebody else may have had a reservation too.
+  bool take_failure() { return std::exchange(just_failed_, false); }
+  // How long the VM's process has kept a query waiting.
+  Duration query_wait(Time now) const { return measuring_ ? now - queried_at_ : Duration{}; }
+  bool sending() const { return round_.has_value(); }
+  // What is left that more rounds will not remove.
+  Bytes irreducible(const Situation& situation) const;
+
+  // The share of its time, in percent, that the guest must lose for the rounds to shrink.
+  uint32_t throttle() const { return throttle_; }
+  bool throttling_failed() const { return throttling_failed_; }
+  // Rounds have failed to shrink with the link to themselves; and also with all the throttling that is allowed.
+  bool link_is_no_remedy() const;
+  bool out_of_remedies(const Situation& situation) const;
+  // What the guest was writing in the last round.
+  Rate dirty_rate() const { return dirty_rate_; }
+
+ private:
+  struct Round {
+    Time began{};
+    Bytes size;
+    Bytes sent_before;
+    bool had_reservation = false;
+    // How long the destination's devices were expected to take over it.
+    Duration load{};
+    bool landed = false;
+  };
+
+  void watch_round(const Situation& situation, Actions& actions);
+  bool needs_fresh_figures(const Situation& situation) const;
+  void judge_round(const Situation& situation, Actions& actions);
+  void escalate(const Situation& situation, Actions& actions);
+  bool needs_whole_link(const Situation& situation) const;
+  bool small_enough(const Situation& situation) const;
+  bool wants_round(const Situation& situation) const;
+  void begin_round(const Situation& situation, Demand& demand, Actions& actions);
+
+  AttemptNumber attempt_;
+
+  // The one being sent, until it has been judged.
+  std::optional<Round> round_ = Round{};
+  Time landed_at_{};
+  Duration last_round_took_{};
+  Bytes left_after_round_;
+  bool shrinking_ = true;
+  // How often the rest has fitted, and then stopped fitting before the pause.
+  bool fitted_ = false;
+  uint32_t near_misses_ = 0;
+  Rate dirty_rate_;
+
+  bool gaps_are_short_ = false;
+  bool measuring_ = false;
+  Time queried_at_{};
+  Time measured_at_{};
+
+  bool outwritten_ = false;
+  bool just_failed_ = false;
+  // Flow::reservations_granted when a round last failed with a reservation, until the next round.
+  std::optional<uint32_t> grants_at_failure_;
+  uint32_t failures_alone_ = 0;
+  // When it last had no bandwidth reservation.
+  Time unreserved_at_{};
+  Time rest_until_{};
+  uint32_t throttle_ = 0;
+  uint32_t rounds_at_ceiling_ = 0;
+  bool throttling_failed_ = false;
+};
+
+}  // namespace baton::migration

@@ -1,0 +1,313 @@
+// How custody takes in events and talks to the store. custody_rules.cc decides what follows from them.
+#include "migration/ownership/custody.h"
+
+#include "migration/ending.h"
+#include "migration/ownership/generations.h"
+#include "migration/ownership/record.h"
+
+namespace baton::migration {
+namespace {
+
+// A request that has had no effect is repeated this often: its outcome was unknown, or a view of it was lost.
+constexpr Duration kRequestAgain = 700ms;
+
+// After a failed start is recorded, a controller has this long to give the VM to another host before this one retries.
+constexpr Duration kTimeToReassign = 2s;
+
+bool same_request(const cluster::Change& one, const cluster::Change& other) {
+  return one.kind() == other.kind() && one.attempt() == other.attempt() && one.epoch() == other.epoch();
+}
+
+}  // namespace
+
+Custody::Custody(const HostFacts& host, bool adopted)
+    : host_(host), process_(adopted ? Process::kSilent : Process::kNone) {}
+
+void Custody::on_view(Time now, const cluster::RecordView& view) {
+  if (view.revision() == view_.revision()) {
+    view_.set_start_held(view.start_held());
+    if (view.record().attempt().cancel() && record().has_attempt())
+      view_.mutable_record()->mutable_attempt()->set_cancel(true);
+  }
+  view_.set_pause_held(view.pause_held());
+  if (view.revision() <= view_.revision()) return;
+  const bool new_epoch = view.record().epoch() != record().epoch();
+  // A new VM of the same name may count its epochs and attempts from lower down.
+  if (view.record().id() != record().id() && !has_process()) {
+    newest_epoch_started_ = joined_ = reinstated_ = 0;
+    checkpoints_deleted_ = false;
+  }
+  view_ = view;
+  if (new_epoch && is_down_after_failed_start(record())) no_start_before_ = now + kTimeToReassign;
+  confirmed_ = false;
+  const cluster::Attempt& attempt = record().attempt();
+  queue_left_at_ = attempt.has_started_on_source_ms() ? Time{std::chrono::milliseconds{attempt.started_on_source_ms()}}
+                                                      : now - from_ms(view.migration_age_ms());
+}
+
+void Custody::on_reply(Time now, const cluster::ChangeReply& reply, Actions& actions) {
+  on_view(now, reply.view());
+  if (reply.view().revision() >= view_.revision()) confirmed_ = true;
+  if (reply.change().kind() == Change::LOOK) wants_look_ = false;
+  if (reply.change().kind() != Change::RECOVER || recovering_ != reply.change().epoch()) return;
+  recovering_.reset();
+  requested_.reset();
+  const cluster::VmRecord& answered = reply.view().record();
+  const bool current = record().epoch() == answered.epoch() && answered.epoch() > newest_epoch_started_;
+  if (!has_process() && current && recovered(answered, host_.name, host_.run, reply.change())) start(reply, actions);
+}
+
+void Custody::start(const cluster::ChangeReply& reply, Actions& actions) {
+  process_ = Process::kSilent;
+  newest_epoch_started_ = record().epoch();
+  actions.add(action::Launch{});
+  vm::Start& start = *actions.to_vm({}).mutable_start();
+  *start.mutable_spec() = record().spec();
+  *start.mutable_journal() = reply.journal();
+  *start.mutable_identity() = identity();
+  start.set_epoch(record().epoch());
+  start.set_first_boot(record().epoch() == record().first_epoch() + 1);
+  if (!start.first_boot()) actions.note("recovering");
+}
+
+void Custody::on_attached(bool listed) {
+  requested_.reset();
+  wants_look_ |= !listed;
+}
+
+void Custody::forget_record() {
+  view_.Clear();
+  confirmed_ = false;
+  recovering_.reset();
+  found_pause_ = {};
+  // A restored store gives out epochs and attempts' numbers again.
+  newest_epoch_started_ = failed_epoch_ = joined_ = reinstated_ = 0;
+  take_off_list();
+}
+
+void Custody::take_off_list() {
+  unrecorded_ = asked_to_describe_ = false;
+  description_.reset();
+}
+
+void Custody::on_vm_event(Time now, const vm::Event& event, Actions& actions) {
+  if (process_ == Process::kDying) return;
+  if (event.has_found() || event.has_running()) {
+    if (event.has_found()) on_found(now, event.found(), actions);
+    renounced_ = std::max(renounced_, standing_.gave_up_to());
+    standing_ = event.has_found() ? event.found() : event.running();
+    process_ = Process::kHeld;
+    failed_starts_ = 0;
+    trouble_.clear();
+    asked_to_describe_ = false;
+  }
+  if (event.has_described() && unrecorded_) description_ = event.described();
+  if (event.has_gave_up()) standing_.set_gave_up_to(event.attempt());
+  if (event.has_renounced()) renounced_ = std::max(renounced_, event.attempt());
+  if (event.has_append()) held_append_ = event.append();
+  if (event.has_hung()) {
+    actions.note("device_hung", name_devices({event.faulty_devices().begin(), event.faulty_devices().end()}));
+  }
+  if (event.has_failed()) {
+    trouble_ = event.failed();
+    actions.note("process_failed", trouble_);
+  }
+  if (source_ && source_->attempt().is(event.attempt())) source_->on_vm_event(now, event, actions);
+  if (destination_) destination_->on_vm_event(event, actions);
+}
+
+void Custody::on_found(Time now, const vm::Standing& standing, Actions& actions) {
+  if (process_ == Process::kSilent && standing.paused_for_us() != 0)
+    found_pause_ = {.attempt = standing.gave_up_to(), .began = now - from_us(standing.paused_for_us())};
+  if (process_ == Process::kSilent) return actions.note(standing.gave_up_to() ? "adopted_given_up" : "adopted");
+  // Its channel closed, so whatever it was told and has not answered must be said again.
+  actions.note(standing.gave_up_to() ? "redialled_given_up" : "redialled");
+  renouncing_ = reinstated_ = 0;
+  if (source_) source_->on_redialled(now, standing, actions);
+}
+
+void Custody::on_vm_exit(Time now, Actions& actions) {
+  if (process_ == Process::kSilent && !trouble_.empty()) {
+    no_start_before_ = now + 250ms * (1 << std::min(failed_starts_++, 3U));
+    failed_epoch_ = newest_epoch_started_;
+  }
+  if (process_ != Process::kDying) actions.note("process_lost", trouble_);
+  if (source_) source_->on_process_lost(actions);
+  if (destination_) destination_->on_process_lost(trouble_, actions);
+  end_attempt(actions);
+  // One death without a word may be chance, so only the next is backed off from.
+  if (process_ == Process::kSilent && newest_epoch_started_ != 0 && trouble_.empty()) {
+    trouble_ = "its process died as it started; check the host's memory";
+  }
+  process_ = Process::kNone;
+  standing_.Clear();
+  take_off_list();
+  renouncing_ = renounced_ = 0;
+  held_append_.reset();
+}
+
+void Custody::end_attempt(Actions& actions) {
+  if (source_) ending_ = source_->ending();
+  if (destination_) ending_ = destination_->ending();
+  // One that failed before the grant has said so itself.
+  if (destination_ || (source_ && source_->granted())) actions.add(action::Entered{v1::PHASE_CLEANUP});
+  source_.reset();
+  destination_.reset();
+}
+
+Time Custody::advance(Time now, const Flow& flow, Actions& actions) {
+  const Time attempt_due = advance_attempt(now, flow, actions);
+  const bool had_attempt = source_ || destination_;
+  Wish wish = reconcile(now, actions);
+  if (!wish) wish = release(actions);
+  if (!wish) wish = report_start();
+  if (!wish && wants_look_) wish = change(Change::LOOK, 0);
+
+  // A destination runs before the record says so, and the journal would refuse it until then.
+  if (owns()) keep_journal(actions);
+
+  const bool attempt_began = !had_attempt && (source_ || destination_);
+  const Time start_due = !has_process() && now < no_start_before_ ? no_start_before_ : kNever;
+  return std::min({attempt_began ? now : attempt_due, request(now, wish, actions), start_due});
+}
+
+void Custody::keep_journal(Actions& actions) {
+  if (standing_.has_arrival()) {
+    // The claim wrote it, so an append that starts any earlier could only be refused.
+    const uint64_t length = standing_.arrival().to();
+    standing_.clear_arrival();
+    if (held_append_ && held_append_->entry().from() < length) held_append_.reset();
+    journal::Appended& appended = *actions.to_vm({}).mutable_appended();
+    appended.set_epoch(standing_.epoch());
+    appended.set_owner(true);
+    appended.set_length(length);
+  }
+  if (held_append_ && host_.attached) actions.add(action::ToJournal{*std::exchange(held_append_, {})});
+}
+
+Time Custody::advance_attempt(Time now, const Flow& flow, Actions& actions) {
+  Time due = kNever;
+  if (source_) {
+    const bool open = record_holds(source_->attempt());
+    open ? source_->on_record(record().attempt(), view_.pause_held(), actions)
+         : source_->on_record_closed(now, actions);
+    due = source_->advance(now, flow, actions);
+    if (source_->granted() && !open && owns()) source_->on_refused(now);
+    if (source_->over() || (source_->granted() && !open)) end_attempt(actions);
+  }
+  if (destination_) {
+    const bool open = record_holds(destination_->attempt());
+    if (!open || record().attempt().state() == cluster::Attempt::ASKED) {
+      // Rule 5: a destination that is asked and holds no grant refuses.
+      destination_->drop(failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp, "no grant arrived from the source"),
+                         actions);
+    }
+    if (open) destination_->on_record(record().attempt(), actions);
+    due = destination_->advance(now, actions);
+    if (destination_->ending()) kill({}, actions);
+    if (destination_->ending() || (!open && process_ == Process::kHeld)) end_attempt(actions);
+  }
+
+  const bool settled = !has_process() || (process_ == Process::kHeld && standing_.gave_up_to() == 0);
+  if (owes_over_ && !source_ && !destination_ && settled) {
+    owes_over_ = false;
+    actions.add(action::Over{ending_ ? ending_->tally() : v1::Tally{}});
+  }
+  return due;
+}
+
+Time Custody::request(Time now, const Wish& wish, Actions& actions) {
+  if (!wish || !host_.attached) {
+    requested_.reset();
+    return kNever;
+  }
+  if (!requested_ || !same_request(*requested_, *wish) || now >= request_again_at_) {
+    requested_ = wish;
+    request_again_at_ = now + std::max<Duration>(kRequestAgain, 4 * host_.tick);
+    actions.add(action::ToStore{*wish});
+  }
+  return request_again_at_;
+}
+
+cluster::Change Custody::change(Change::Kind kind, uint64_t attempt) const {
+  Change change;
+  change.set_kind(kind);
+  change.set_attempt(attempt);
+  if (kind == Change::REMOVE || kind == Change::STOPPED) change.set_epoch(record().epoch());
+  if (kind == Change::CLAIM) *change.mutable_arrival() = standing_.arrival();
+  if (kind == Change::CLAIM && destination_) {
+    change.mutable_ending()->set_destination_pause_us(to_us(destination_->pause()));
+    change.mutable_ending()->set_longest_possible_pause_us(to_us(destination_->longest_possible_pause()));
+  }
+  const bool may_fail_it = kind == Change::CLOSE || kind == Change::ASK || kind == Change::REFUSE;
+  // A release brings the tally.
+  if (!may_fail_it && kind != Change::RELEASE) return change;
+  if (ending_ && attempt == joined_) {
+    *change.mutable_ending() = *ending_;
+  } else if (kind == Change::RELEASE && attempt == found_pause_.attempt && found_pause_.length > 0s) {
+    v1::Tally& tally = *change.mutable_ending()->mutable_tally() = record().ending().tally();
+    tally.set_pause_us(to_us(found_pause_.length));
+  }
+  if (may_fail_it && !change.ending().has_failure()) {
+    change.mutable_ending()->MergeFrom(failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp,
+                                                     "host " + host_.name.value + " restarted during the attempt"));
+  }
+  return change;
+}
+
+bool Custody::owns() const {
+  return process_ == Process::kHeld && record_describes_process() && host_.name.is(record().owner()) &&
+         record().epoch() == standing_.epoch();
+}
+
+bool Custody::record_describes_process() const {
+  return view_.has_record() && host_.cluster.is(standing_.identity().cluster_id()) &&
+         describes(record(), host_.name.value, bare_copy());
+}
+
+vm::Identity Custody::identity() const {
+  vm::Identity identity;
+  identity.set_cluster_id(host_.cluster.value);
+  identity.set_vm_id(record().id());
+  identity.set_lineage(record().lineage());
+  *identity.mutable_forebears() = record().forebears();
+  return identity;
+}
+
+cluster::Copy Custody::bare_copy() const {
+  cluster::Copy copy;
+  copy.set_vm_id(standing_.identity().vm_id());
+  copy.set_lineage(standing_.identity().lineage());
+  copy.set_epoch(standing_.epoch());
+  return copy;
+}
+
+bool Custody::is_listed() const {
+  if (description_ || (has_process() && view_.predates_restore())) return true;
+  // One that has yet to answer may be any copy of the VM.
+  if (process_ == Process::kSilent) return newest_epoch_started_ == 0 && !names_host(record(), host_.name);
+  return process_ == Process::kHeld && (unrecorded_ || !view_.has_record());
+}
+
+cluster::Copy Custody::copy() const {
+  cluster::Copy copy = bare_copy();
+  copy.set_silent(!description_);
+  if (!description_) return copy;
+  copy.set_cluster_id(standing_.identity().cluster_id());
+  copy.set_given_up(given_up());
+  *copy.mutable_forebears() = standing_.identity().forebears();
+  copy.set_newest_attempt(description_->newest_attempt());
+  *copy.mutable_spec() = description_->spec();
+  if (view_.predates_restore()) *copy.mutable_snapshot() = description_->snapshot();
+  return copy;
+}
+
+bool Custody::at_rest() const {
+  return owns() && standing_.gave_up_to() == 0 && !record().has_attempt();
+}
+
+bool Custody::finished() const {
+  return !has_process() && !owes_over_ && !names_host(record(), host_.name);
+}
+
+}  // namespace baton::migration

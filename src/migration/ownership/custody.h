@@ -1,0 +1,152 @@
+// One host's duties toward one VM: keeps the VM's process here in line with the VM's record in the store.
+//
+// It remembers nothing that it cannot lose. What to do next follows from the newest view of the record and from
+// what the process says of itself, so a restarted agent takes the same path as any other. A view may be old.
+// Everything done on its strength is either checked by the store, or rests on a fact that stays true: that an
+// epoch was passed, or that an attempt ended as it did.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "baton/cluster.pb.h"
+#include "migration/protocol/destination.h"
+#include "migration/protocol/source.h"
+
+namespace baton::migration {
+
+class Custody {
+ public:
+  // `adopted`: an earlier agent left a process, which has yet to say where it stands.
+  Custody(const HostFacts& host, bool adopted);
+
+  void on_view(Time now, const cluster::RecordView& view);
+  void on_reply(Time now, const cluster::ChangeReply& reply, Actions& actions);
+  // A new stream to a controller has begun. `listed`: its list of this host's records had this one.
+  void on_attached(bool listed);
+  // The store has lost writes, so every view so far may be wrong. This ends the attempt, if there is one.
+  void forget_record();
+  void on_vm_event(Time now, const vm::Event& event, Actions& actions);
+  void on_vm_exit(Time now, Actions& actions);
+  // An operator's order. It does nothing unless that is this copy, and the records still do not account for it.
+  void end_unrecorded(const cluster::Copy& copy, Actions& actions);
+  // Call after any event, to this or to its source or destination, and at the time that it returns.
+  Time advance(Time now, const Flow& flow, Actions& actions);
+
+  // Null unless the host has that part in an attempt.
+  Source* source() { return source_.get(); }
+  Destination* destination() { return destination_.get(); }
+  const Source* source() const { return source_.get(); }
+  const Destination* destination() const { return destination_.get(); }
+  const cluster::VmRecord& record() const { return view_.record(); }
+
+  bool has_process() const { return process_ != Process::kNone; }
+  bool given_up() const { return process_ == Process::kHeld && standing_.gave_up_to() != 0; }
+  // It runs here, under an epoch that the record confirms, and no attempt is under way.
+  bool at_rest() const;
+  // Nothing of the VM is left here, and the record asks nothing of this host.
+  bool finished() const;
+  bool has_record() const { return view_.has_record(); }
+  // The records do not account for the process, so it is left as it is.
+  bool unrecorded() const { return unrecorded_; }
+  // Whether there is a process that controllers should know of, since no record accounts for it.
+  bool is_listed() const;
+  // For one that is listed. The caller adds the VM's name.
+  cluster::Copy copy() const;
+  // How the process began, and why the last one failed.
+  const std::string& started_from() const { return standing_.from(); }
+  uint64_t process_epoch() const { return standing_.epoch(); }
+  const std::string& trouble() const { return trouble_; }
+
+ private:
+  enum class Process {
+    kNone,
+    // Adopted or launched, and yet to say where it stands.
+    kSilent,
+    // A destination's copy that has not run.
+    kIncoming,
+    // It has run. `standing_` says the rest.
+    kHeld,
+    kDying,
+  };
+  using Change = cluster::Change;
+  using Wish = std::optional<Change>;
+
+  void on_found(Time now, const vm::Standing& standing, Actions& actions);
+  Time advance_attempt(Time now, const Flow& flow, Actions& actions);
+  void keep_journal(Actions& actions);
+  void end_attempt(Actions& actions);
+  Wish reconcile(Time now, Actions& actions);
+  Wish without_process(Time now, Actions& actions);
+  Wish receive(Actions& actions);
+  Wish with_process(Time now, Actions& actions);
+  Wish leave_unrecorded(Actions& actions);
+  void take_off_list();
+  Wish as_owner(Time now, Actions& actions);
+  Wish release(Actions& actions);
+  Wish report_start() const;
+  Wish report_failed_start() const;
+  Time request(Time now, const Wish& wish, Actions& actions);
+
+  void start(const cluster::ChangeReply& reply, Actions& actions);
+  void kill(std::string_view why, Actions& actions);
+  bool renounce(uint64_t attempt, Actions& actions);
+  Change change(Change::Kind kind, uint64_t attempt) const;
+  bool record_holds(AttemptNumber attempt) const { return attempt.is(record().attempt().number()); }
+  bool owns() const;
+  // See describes() in generations.h.
+  bool record_describes_process() const;
+  vm::Identity identity() const;
+  // Only what tells the process from other copies.
+  cluster::Copy bare_copy() const;
+
+  const HostFacts& host_;
+  cluster::RecordView view_;
+  // When the migration of the record's attempt left the queue. It means something only on the source.
+  Time queue_left_at_ = kNever;
+  // The view came from a write transaction. Otherwise, that it holds no record proves nothing.
+  bool confirmed_ = false;
+  bool wants_look_ = false;
+
+  Process process_ = Process::kNone;
+  vm::Standing standing_;
+  bool unrecorded_ = false;
+  // What an unrecorded process says of itself, once it has ended its attempt.
+  bool asked_to_describe_ = false;
+  std::optional<vm::Description> description_;
+  bool checkpoints_deleted_ = false;
+  // The newest attempt that the process has been told to renounce; that it has; that it was reinstated after.
+  uint64_t renouncing_ = 0;
+  uint64_t renounced_ = 0;
+  uint64_t reinstated_ = 0;
+  std::optional<journal::Append> held_append_;
+
+  // The epoch that a RECOVER is out for. Its reply brings the journal, so seeing its effect is not enough.
+  std::optional<uint64_t> recovering_;
+  uint64_t newest_epoch_started_ = 0;
+  Time no_start_before_{};
+  uint32_t failed_starts_ = 0;
+  // The epoch of the last process that this agent started in vain.
+  uint64_t failed_epoch_ = 0;
+  std::string trouble_;
+
+  // The newest attempt that this agent has taken part in. It takes part in each only once.
+  uint64_t joined_ = 0;
+  std::unique_ptr<Source> source_;
+  std::unique_ptr<Destination> destination_;
+  // How that attempt ended here.
+  std::optional<cluster::Ending> ending_;
+  bool owes_over_ = false;
+  // A handover that an earlier agent left in doubt. Unless the VM resumes here, its destination measures it.
+  struct FoundPause {
+    uint64_t attempt = 0;
+    Time began{};
+    Duration length{};
+  };
+  FoundPause found_pause_;
+
+  Wish requested_;
+  Time request_again_at_{};
+};
+
+}  // namespace baton::migration

@@ -1,0 +1,216 @@
+// A host's side of the handover rules, numbered as in docs/design.md. Each function acts on the process where
+// that is safe, and returns the change to the record that it wishes for, if any.
+#include <fmt/core.h>
+
+#include "migration/ending.h"
+#include "migration/ownership/custody.h"
+#include "migration/ownership/generations.h"
+#include "migration/ownership/record.h"
+
+namespace baton::migration {
+namespace {
+
+// They take under a second together, so a passing shortage does not move a VM, and a broken host does not keep it long.
+constexpr uint32_t kStartsBeforeReport = 3;
+
+std::optional<cluster::Ending> reason_to_refuse(const HostFacts& host, const v1::VmSpec& spec) {
+  for (const v1::DeviceGroup& group : spec.devices()) {
+    if (group.count() == 0 || std::ranges::count(host.spec.device_models(), group.model()) > 0) continue;
+    return failed_ending(v1::REASON_INCOMPATIBLE, Retry::kMayHelp,
+                         fmt::format("{} has no devices of model {}", host.name.value, group.model()),
+                         "add a host that has them");
+  }
+  if (host.processes < host.spec.vm_slots()) return std::nullopt;
+  return failed_ending(v1::REASON_NO_CAPACITY, Retry::kMayHelp,
+                       fmt::format("all {} slots of {} are taken", host.spec.vm_slots(), host.name.value),
+                       "add a host, or free a slot");
+}
+
+}  // namespace
+
+Custody::Wish Custody::reconcile(Time now, Actions& actions) {
+  if (process_ == Process::kNone) return without_process(now, actions);
+  if (process_ == Process::kHeld) return with_process(now, actions);
+  // A process that was adopted may turn out to be another VM of the same name.
+  const bool started_here = newest_epoch_started_ != 0;
+  if (process_ == Process::kSilent && started_here && record().deleting()) kill("the VM is being deleted", actions);
+  return std::nullopt;
+}
+
+Custody::Wish Custody::without_process(Time now, Actions& actions) {
+  const cluster::Attempt& attempt = record().attempt();
+  if (!recovering_) {
+    if (host_.name.is(attempt.destination())) return receive(actions);
+    if (!host_.name.is(record().owner())) return std::nullopt;
+    // Rules 3 and 6: the lost process may have given up, so this host may neither close the record nor trust it.
+    if (record().has_attempt()) return change(Change::ASK, attempt.number());
+    if (record().deleting() && !std::exchange(checkpoints_deleted_, true)) actions.add(action::Forget{});
+    if (record().deleting()) return may_remove(record(), host_.name) ? Wish{change(Change::REMOVE, 0)} : std::nullopt;
+    if (Wish report = report_failed_start()) return report;
+    if (now < no_start_before_) return std::nullopt;
+    if (view_.start_held()) return change(Change::STOPPED, 0);
+    recovering_ = record().epoch();
+  }
+  Change recover = change(Change::RECOVER, 0);
+  recover.set_epoch(*recovering_);
+  return recover;
+}
+
+// The hypervisor has said that the process is gone, and this agent starts only one for each epoch.
+Custody::Wish Custody::report_failed_start() const {
+  const bool first_failure = record().start_failures().empty();
+  if (failed_epoch_ != record().epoch() || (first_failure && failed_starts_ < kStartsBeforeReport)) return std::nullopt;
+  Change report = change(Change::START_FAILED, 0);
+  report.set_epoch(failed_epoch_);
+  report.set_reason(trouble_);
+  return report;
+}
+
+Custody::Wish Custody::report_start() const {
+  if (!owns() || standing_.gave_up_to() != 0 || host_.run.is(record().running_run())) return std::nullopt;
+  Change report = change(Change::STARTED, 0);
+  report.set_epoch(standing_.epoch());
+  return report;
+}
+
+Custody::Wish Custody::receive(Actions& actions) {
+  const cluster::Attempt& attempt = record().attempt();
+  // Rule 6: an attempt outlives neither its destination's agent nor its copy there.
+  const bool fresh = host_.run.is(attempt.destination_run()) && attempt.number() > joined_ &&
+                     attempt.state() == cluster::Attempt::OPEN;
+  if (!fresh) return change(Change::REFUSE, attempt.number());
+
+  joined_ = attempt.number();
+  ending_ = reason_to_refuse(host_, record().spec());
+  if (ending_) {
+    actions.note("turned_away", ending_->failure().detail());
+    return change(Change::REFUSE, attempt.number());
+  }
+  process_ = Process::kIncoming;
+  trouble_.clear();
+  destination_ = std::make_unique<Destination>(host_, record());
+  owes_over_ = true;
+  actions.add(action::Began{destination_->attempt(), attempt.migration(), false, HostName{record().owner()}});
+  actions.add(action::Entered{v1::PHASE_SETUP});
+  actions.add(action::Launch{});
+  vm::Receive& receive = *actions.to_vm(destination_->attempt()).mutable_receive();
+  *receive.mutable_spec() = record().spec();
+  *receive.mutable_identity() = identity();
+  receive.set_epoch(record().epoch() + 1);
+  return std::nullopt;
+}
+
+// Promise 7: a copy is ended only if the record of that very VM says that it has moved on, or is being deleted.
+Custody::Wish Custody::with_process(Time now, Actions& actions) {
+  if (!record_describes_process()) return leave_unrecorded(actions);
+  if (record().epoch() > standing_.epoch()) {
+    kill(given_up() ? "" : "another process has the right to run the VM", actions);
+    return std::nullopt;
+  }
+  const uint64_t arrived_by = standing_.arrived_by();
+  const bool view_has_caught_up = record().last_attempt() >= std::max(arrived_by, standing_.gave_up_to());
+  if (!view_has_caught_up) return leave_unrecorded(actions);
+  // Rule 5: the destination runs the VM at once, and then records itself as owner.
+  if (arrived_by != 0 && record_holds(AttemptNumber{arrived_by}) && !unrecorded_)
+    return change(Change::CLAIM, arrived_by);
+  if (!owns()) return leave_unrecorded(actions);
+  take_off_list();
+  return as_owner(now, actions);
+}
+
+Custody::Wish Custody::leave_unrecorded(Actions& actions) {
+  if (!confirmed_ && !view_.predates_restore()) return change(Change::LOOK, 0);
+  if (!std::exchange(unrecorded_, true)) {
+    actions.note("unrecorded", "the records do not account for this VM, so it is left as it is; see `baton vm list`");
+  }
+  // With no attempt under way, a process that runs now can no longer give up.
+  if (!source_ && !std::exchange(asked_to_describe_, true)) actions.to_vm({}).mutable_describe();
+  // The process is not the one that the record describes, so the record can go, and the copy be adopted in its place.
+  if (may_remove(record(), host_.name)) return change(Change::REMOVE, 0);
+  if (!host_.name.is(record().attempt().destination())) return std::nullopt;
+  // A source that names no lineage in its offer may have given this very copy its grant, before a restore was heard of.
+  const cluster::Attempt& attempt = record().attempt();
+  if (attempt.state() != cluster::Attempt::OPEN && attempt.number() == standing_.arrived_by()) return std::nullopt;
+  Change refusal = change(Change::REFUSE, attempt.number());
+  *refusal.mutable_ending() = failed_ending(v1::REASON_INCOMPATIBLE, Retry::kMayHelp,
+                                            host_.name.value + " holds an unrecorded VM of the same name",
+                                            "end that one, or choose another destination");
+  return refusal;
+}
+
+void Custody::end_unrecorded(const cluster::Copy& copy, Actions& actions) {
+  if (unrecorded_ && is_same_copy(copy, bare_copy())) kill("an operator ended this unrecorded copy", actions);
+}
+
+Custody::Wish Custody::as_owner(Time now, Actions& actions) {
+  const cluster::Attempt& attempt = record().attempt();
+  if (const uint64_t gave_up_to = standing_.gave_up_to(); gave_up_to != 0) {
+    // Rule 5: no timeout resumes it. Only the record's word that the destination refused does.
+    if (record_holds(AttemptNumber{gave_up_to})) {
+      return !source_ || source_->wants_to_ask(now) ? Wish{change(Change::ASK, gave_up_to)} : std::nullopt;
+    }
+    if (view_.start_held()) return change(Change::STOPPED, 0);
+    if (std::exchange(reinstated_, gave_up_to) != gave_up_to) {
+      if (found_pause_.attempt == gave_up_to) found_pause_.length = now - found_pause_.began;
+      actions.note("reinstated");
+      actions.to_vm(AttemptNumber{gave_up_to}).mutable_reinstate();
+    }
+    return std::nullopt;
+  }
+  if (source_) return source_->wants_arm() ? Wish{change(Change::ARM, source_->attempt().value)} : std::nullopt;
+  if (!record().has_attempt()) {
+    if (record().deleting()) kill("the VM is being deleted", actions);
+    return std::nullopt;
+  }
+
+  const bool fresh =
+      host_.run.is(attempt.source_run()) && attempt.number() > joined_ && attempt.state() == cluster::Attempt::OPEN;
+  if (!fresh) {
+    // Rule 3: the live process never gave up to this attempt. Once it promises never to, the source may close it.
+    return renounce(attempt.number(), actions) ? Wish{change(Change::CLOSE, attempt.number())} : std::nullopt;
+  }
+  joined_ = attempt.number();
+  ending_.reset();
+  source_ = std::make_unique<Source>(host_, record(), queue_left_at_);
+  owes_over_ = true;
+  actions.add(action::Began{source_->attempt(), attempt.migration(), true, HostName{attempt.destination()}});
+  actions.add(action::Entered{v1::PHASE_SETUP});
+  return std::nullopt;
+}
+
+// Promise 4: a host says that it is clean only once the process is gone, or has put the attempt behind it.
+Custody::Wish Custody::release(Actions& actions) {
+  const auto leftover = std::ranges::find(record().leftovers(), host_.name.value, &cluster::Leftover::host);
+  if (leftover == record().leftovers().end()) return std::nullopt;
+  const uint64_t attempt = leftover->attempt();
+  bool clean = !has_process() || unrecorded_;
+  if (source_ || destination_) {
+    clean = joined_ > attempt;
+  } else if (owns() && standing_.gave_up_to() == 0) {
+    clean = renounce(attempt, actions);
+  }
+  return clean ? Wish{change(Change::RELEASE, attempt)} : std::nullopt;
+}
+
+// True once the process has promised.
+bool Custody::renounce(uint64_t attempt, Actions& actions) {
+  if (renounced_ >= attempt) return true;
+  if (renouncing_ < attempt) {
+    renouncing_ = attempt;
+    actions.to_vm(AttemptNumber{attempt}).mutable_renounce();
+  }
+  return false;
+}
+
+// With no `why`, it is the ordinary end of an attempt.
+void Custody::kill(std::string_view why, Actions& actions) {
+  if (process_ == Process::kNone || process_ == Process::kDying) return;
+  if (!why.empty()) actions.note("process_ended", std::string(why));
+  process_ = Process::kDying;
+  // It would otherwise be listed as a running copy until it has exited, even if it had given the VM up.
+  description_.reset();
+  actions.add(action::Kill{});
+  actions.add(action::Forget{});
+}
+
+}  // namespace baton::migration

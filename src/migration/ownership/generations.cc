@@ -1,0 +1,114 @@
+// Pure functions of a record, and of what a host or an operator says.
+#include "migration/ownership/generations.h"
+
+#include <algorithm>
+
+#include "migration/ending.h"
+
+namespace baton::migration {
+namespace {
+
+constexpr int kForebearsKept = 8;
+
+}  // namespace
+
+bool is_current(const cluster::VmRecord& record, const cluster::StorePosition& present) {
+  return record.generation() == present.generation();
+}
+
+void make_current(cluster::VmRecord& record, const cluster::StorePosition& present, uint64_t lineage) {
+  discard_attempts(record);
+  record.set_generation(present.generation());
+  record.set_timeline(present.timeline());
+  record.set_lineage(lineage);
+  record.clear_adopted();
+  record.clear_forebears();
+  record.clear_newly_placed();
+  record.clear_doubted_after();
+  record.clear_missing_in();
+  record.clear_chosen_host();
+  record.clear_epoch_run();
+  record.clear_running_run();
+}
+
+void discard_attempts(cluster::VmRecord& record) {
+  if (record.has_attempt()) {
+    *record.mutable_ending() = failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp, "the store was restored");
+  }
+  record.clear_attempt();
+  record.clear_leftovers();
+  record.clear_fallback();
+}
+
+bool describes(const cluster::VmRecord& record, const std::string& host, const cluster::Copy& copy) {
+  const cluster::AdoptedCopy& adopted = record.adopted();
+  const bool is_adopted =
+      adopted.host() == host && adopted.lineage() == copy.lineage() && adopted.epoch() == copy.epoch();
+  return copy.vm_id() == record.id() && (copy.lineage() == record.lineage() || is_adopted);
+}
+
+bool is_same_copy(const cluster::Copy& one, const cluster::Copy& other) {
+  return one.lineage() == other.lineage() && one.epoch() == other.epoch();
+}
+
+bool descends_from(const cluster::Copy& copy, const cluster::Copy& other) {
+  if (copy.lineage() == other.lineage()) return copy.epoch() > other.epoch();
+  return std::ranges::any_of(copy.forebears(), [&](const journal::Forebear& forebear) {
+    return forebear.lineage() == other.lineage() && forebear.epoch() >= other.epoch();
+  });
+}
+
+bool may_adopt(const cluster::VmRecord& record, const cluster::StorePosition& present, const std::string& host,
+               const cluster::Copy& copy) {
+  if (is_current(record, present) || copy.silent() || copy.vm_id() != record.id()) return false;
+  // A choice that has come back with an old store may have been carried out, and the VM given up since.
+  if (!record.chosen_host().empty() && record.timeline() == present.timeline()) return record.chosen_host() == host;
+  // A record keeps these numbers for good, and later copies count on from them. Those must still be fit to be listed.
+  if (std::max(copy.epoch(), copy.newest_attempt()) >= UINT64_MAX / 4) return false;
+  // Adopting a copy would end it, and the operator may have deleted this record in order to keep that copy.
+  if (record.deleting() && !(host == record.owner() && describes(record, host, copy))) return false;
+  // A copy that was given up may have a successor that runs. So may one whose host was fenced wrongly.
+  return !copy.given_up() && !(describes(record, host, copy) && copy.epoch() < record.epoch());
+}
+
+void adopt(cluster::VmRecord& record, const std::string& host, uint64_t run, const cluster::Copy& copy) {
+  record.mutable_adopted()->set_host(host);
+  record.mutable_adopted()->set_lineage(copy.lineage());
+  record.mutable_adopted()->set_epoch(copy.epoch());
+  record.mutable_adopted()->set_run(run);
+  *record.mutable_forebears() = copy.forebears();
+  if (record.forebears_size() >= kForebearsKept) record.mutable_forebears()->DeleteSubrange(0, 1);
+  journal::Forebear& forebear = *record.add_forebears();
+  forebear.set_lineage(copy.lineage());
+  forebear.set_epoch(copy.epoch());
+  record.set_owner(host);
+  record.set_epoch(copy.epoch());
+  record.set_epoch_run(run);
+  record.set_running_run(copy.given_up() ? 0 : run);
+  record.set_first_epoch(std::min(record.first_epoch(), copy.epoch() - 1));
+  record.set_last_attempt(std::max(record.last_attempt(), copy.newest_attempt()));
+  record.clear_start_failures();
+  record.add_earlier_journals(record.journal());
+  record.set_journal(std::ranges::max(record.earlier_journals()) + 1);
+}
+
+void choose_copy(cluster::VmRecord& record, const cluster::StorePosition& present, const std::string& host) {
+  record.clear_generation();
+  record.clear_missing_in();
+  record.set_timeline(present.timeline());
+  record.set_chosen_host(host);
+  record.set_deleting(false);
+  record.set_owner(host);
+}
+
+void return_to_earlier_journal(cluster::VmRecord& record) {
+  auto& earlier = *record.mutable_earlier_journals();
+  std::rotate(earlier.begin(), earlier.end() - 1, earlier.end());
+  record.set_journal(std::exchange(earlier[0], record.journal()));
+  record.set_epoch(record.epoch() + 1);
+  record.clear_forebears();
+  record.clear_epoch_run();
+  record.clear_running_run();
+}
+
+}  // namespace baton::migration

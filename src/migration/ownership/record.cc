@@ -1,0 +1,271 @@
+// The handover rules. The numbers in comments are those of docs/design.md.
+#include "migration/ownership/record.h"
+
+#include <algorithm>
+
+#include "migration/ending.h"
+
+namespace baton::migration {
+namespace {
+
+using cluster::Attempt;
+using cluster::Change;
+using cluster::Ending;
+using cluster::VmRecord;
+
+void add_leftover(VmRecord& record, const std::string& host) {
+  auto& leftovers = *record.mutable_leftovers();
+  const auto earlier = std::ranges::find(leftovers, host, &cluster::Leftover::host);
+  auto& leftover = earlier == leftovers.end() ? *leftovers.Add() : *earlier;
+  leftover.set_host(host);
+  leftover.set_attempt(record.last_attempt());
+}
+
+bool drop_leftover(VmRecord& record, const HostName& host, uint64_t up_to_attempt) {
+  auto& leftovers = *record.mutable_leftovers();
+  const auto leftover = std::ranges::find(leftovers, host.value, &cluster::Leftover::host);
+  if (leftover == leftovers.end() || leftover->attempt() > up_to_attempt) return false;
+  leftovers.erase(leftover);
+  return true;
+}
+
+void end_attempt(VmRecord& record, Ending ending) {
+  ending.set_source(record.owner());
+  ending.set_destination(record.attempt().destination());
+  add_leftover(record, ending.source());
+  if (ending.has_failure()) add_leftover(record, ending.destination());
+  *record.mutable_ending() = std::move(ending);
+  record.clear_attempt();
+}
+
+// A peer's words are copied to the migration and to its drain's blockers, and each of those must fit in one write.
+constexpr size_t kLargestEnding = 4096;
+
+bool fail_attempt(VmRecord& record, Ending ending) {
+  if (ending.ByteSizeLong() > kLargestEnding) {
+    ending = failed_ending(ending.failure().reason(), ending.retry() ? Retry::kMayHelp : Retry::kUseless,
+                           "the explanation was too long to keep", "see the logs of both hosts");
+  }
+  if (ending.failure().reason() == v1::REASON_NONE) ending.mutable_failure()->set_reason(v1::REASON_PEER_LOST);
+  end_attempt(record, std::move(ending));
+  return true;
+}
+
+bool advance(VmRecord& record, Attempt::State from, Attempt::State to) {
+  if (record.attempt().state() != from) return false;
+  record.mutable_attempt()->set_state(to);
+  return true;
+}
+
+// An attempt that was never armed has no grant to ask about.
+bool ask(VmRecord& record, Ending if_unarmed) {
+  return withdraw_attempt(record, std::move(if_unarmed)) || advance(record, Attempt::ARMED, Attempt::ASKED);
+}
+
+void raise_epoch(VmRecord& record, const HostName& owner, RunNumber run) {
+  record.set_owner(owner.value);
+  record.set_epoch(record.epoch() + 1);
+  record.set_epoch_run(run.value);
+  record.clear_running_run();
+}
+
+void note_running(VmRecord& record, RunNumber run) {
+  record.set_running_run(run.value);
+  record.clear_start_failures();
+}
+
+Ending with_pause_of(const Ending& claimed) {
+  Ending ending;
+  ending.set_destination_pause_us(claimed.destination_pause_us());
+  ending.set_longest_possible_pause_us(claimed.longest_possible_pause_us());
+  return ending;
+}
+
+bool apply_to_attempt(VmRecord& record, const HostName& host, RunNumber run, const Change& change) {
+  if (!record.has_attempt() || record.attempt().number() != change.attempt()) return false;
+  const bool source = host.is(record.owner());
+  const bool destination = host.is(record.attempt().destination());
+  switch (change.kind()) {
+    case Change::ARM:
+      return source && run.is(record.attempt().source_run()) && advance(record, Attempt::OPEN, Attempt::ARMED);
+    case Change::ASK:
+      return source && ask(record, change.ending());
+    case Change::CLOSE:
+      // Rule 3. A source that asked has given up or lost its process, so it can no longer promise anything.
+      return source && record.attempt().state() != Attempt::ASKED && fail_attempt(record, change.ending());
+    case Change::REFUSE:
+      return destination && fail_attempt(record, change.ending());
+    case Change::CLAIM:
+      if (!destination || record.attempt().state() == Attempt::OPEN) return false;
+      end_attempt(record, with_pause_of(change.ending()));
+      raise_epoch(record, host, run);
+      note_running(record, run);
+      return true;
+    default:
+      return false;
+  }
+}
+
+// A source that has restarted or been fenced has no figure to bring. One that was stopped has a false one.
+void fall_back_on_destinations_pause(VmRecord& record) {
+  const Ending& ending = record.ending();
+  const uint64_t of_source = ending.tally().pause_us();
+  if (ending.destination_pause_us() == 0 || (of_source != 0 && of_source <= ending.longest_possible_pause_us())) return;
+  if (has_leftover(record, HostName{ending.source()})) return;
+  record.mutable_ending()->mutable_tally()->set_pause_us(ending.destination_pause_us());
+}
+
+bool release(VmRecord& record, const HostName& host, const Change& change) {
+  if (!drop_leftover(record, host, change.attempt())) return false;
+  const bool latest = change.attempt() == record.last_attempt() && record.has_ending();
+  if (latest && host.is(record.ending().source()) && change.ending().has_tally()) {
+    *record.mutable_ending()->mutable_tally() = change.ending().tally();
+  }
+  fall_back_on_destinations_pause(record);
+  return true;
+}
+
+bool recover(VmRecord& record, const HostName& host, RunNumber run, const Change& change) {
+  // Rule 6: an open attempt is settled first, since its destination may be running the VM.
+  if (!host.is(record.owner()) || record.has_attempt() || record.deleting()) return false;
+  if (record.epoch() != change.epoch()) return false;
+  raise_epoch(record, host, run);
+  record.clear_newly_placed();
+  record.clear_doubted_after();
+  return true;
+}
+
+bool started(VmRecord& record, const HostName& host, RunNumber run, const Change& change) {
+  if (!host.is(record.owner()) || record.epoch() != change.epoch() || record.epoch_run() == 0) return false;
+  if (run.is(record.running_run())) return false;
+  note_running(record, run);
+  // This outlasts a report that the VM has stopped.
+  if (host.is(record.adopted().host())) record.mutable_adopted()->set_run(record.running_run());
+  return true;
+}
+
+bool stopped(VmRecord& record, const HostName& host, const Change& change) {
+  const bool is_late = change.epoch() != 0 && change.epoch() != record.epoch();
+  if (!host.is(record.owner()) || is_late || record.running_run() == 0) return false;
+  record.clear_running_run();
+  return true;
+}
+
+bool start_failed(VmRecord& record, const HostName& host, RunNumber run, const Change& change) {
+  if (!host.is(record.owner()) || !run.is(record.epoch_run()) || record.epoch() != change.epoch()) return false;
+  if (record.has_attempt() || record.running_run() != 0) return false;
+  const bool never_booted = record.epoch() == record.first_epoch() + 1;
+  raise_epoch(record, host, RunNumber{});
+  if (never_booted) record.set_first_epoch(record.epoch());
+
+  auto& failures = *record.mutable_start_failures();
+  const auto earlier = std::ranges::find(failures, host.value, &cluster::StartFailure::host);
+  if (earlier != failures.end()) failures.erase(earlier);
+  if (failures.size() == kMostStartFailures) failures.erase(failures.begin());
+  cluster::StartFailure& failure = *failures.Add();
+  failure.set_host(host.value);
+  failure.set_reason(change.reason());
+  failure.set_epoch(record.epoch());
+  return true;
+}
+
+// The record then takes no slot on a host that holds nothing, and does not keep it from being rebooted.
+bool disown(VmRecord& record, const HostName& host) {
+  return may_remove(record, host) && reassign(record, HostName{});
+}
+
+}  // namespace
+
+bool apply_change(VmRecord& record, const HostName& host, RunNumber run, const Change& change) {
+  if (change.kind() == Change::RELEASE) return release(record, host, change);
+  if (change.kind() == Change::RECOVER) return recover(record, host, run, change);
+  if (change.kind() == Change::STARTED) return started(record, host, run, change);
+  if (change.kind() == Change::STOPPED) return stopped(record, host, change);
+  if (change.kind() == Change::START_FAILED) return start_failed(record, host, run, change);
+  if (change.kind() == Change::REMOVE) return asks_to_remove(record, change) && disown(record, host);
+  return apply_to_attempt(record, host, run, change);
+}
+
+bool recovered(const VmRecord& record, const HostName& host, RunNumber run, const Change& change) {
+  // An attempt may have been opened since. It cannot be armed, because that takes a process.
+  return change.kind() == Change::RECOVER && host.is(record.owner()) && record.epoch() == change.epoch() + 1 &&
+         run.is(record.epoch_run()) && record.attempt().state() == Attempt::OPEN;
+}
+
+// An agent of an older version names no epoch.
+bool asks_to_remove(const VmRecord& record, const Change& change) {
+  return change.kind() == Change::REMOVE && (change.epoch() == 0 || change.epoch() == record.epoch());
+}
+
+bool may_remove(const VmRecord& record, const HostName& host) {
+  return record.deleting() && host.is(record.owner()) && !record.has_attempt() && !has_leftover(record, host);
+}
+
+// A copy that outlived its record could still answer a client, under a name that a new VM had taken.
+bool erasable(const VmRecord& record, const HostName& host) {
+  return may_remove(record, host) && record.leftovers().empty();
+}
+
+bool has_leftover(const VmRecord& record, const HostName& host) {
+  return std::ranges::count(record.leftovers(), host.value, &cluster::Leftover::host) > 0;
+}
+
+bool names_host(const VmRecord& record, const HostName& host) {
+  return host.is(record.owner()) || host.is(record.attempt().destination()) || has_leftover(record, host);
+}
+
+const cluster::StartFailure* owners_start_failure(const VmRecord& record) {
+  const auto& failures = record.start_failures();
+  return !failures.empty() && failures.rbegin()->host() == record.owner() ? &*failures.rbegin() : nullptr;
+}
+
+bool is_down_after_failed_start(const VmRecord& record) {
+  const cluster::StartFailure* failure = owners_start_failure(record);
+  return failure && failure->epoch() == record.epoch();
+}
+
+std::string describe(const cluster::StartFailure& failure) {
+  return "host " + failure.host() + " could not start it: " + failure.reason();
+}
+
+bool open_attempt(VmRecord& record, Attempt attempt) {
+  if (record.has_attempt() || record.deleting() || attempt.destination() == record.owner()) return false;
+  record.set_last_attempt(record.last_attempt() + 1);
+  attempt.set_number(record.last_attempt());
+  attempt.set_state(Attempt::OPEN);
+  *record.mutable_attempt() = std::move(attempt);
+  record.clear_ending();
+  return true;
+}
+
+bool withdraw_attempt(VmRecord& record, Ending ending) {
+  // Rule 7: nobody but its two hosts closes an armed record.
+  if (!record.has_attempt() || record.attempt().state() != Attempt::OPEN) return false;
+  return fail_attempt(record, std::move(ending));
+}
+
+bool apply_fence(VmRecord& record, const HostName& host) {
+  const Ending fenced = failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp, "host " + host.value + " was fenced");
+  bool changed = false;
+  if (record.has_attempt() && host.is(record.attempt().destination())) {
+    changed = fail_attempt(record, fenced);
+  } else if (record.has_attempt() && host.is(record.owner())) {
+    changed = ask(record, fenced);
+  } else if (host.is(record.fallback())) {
+    record.clear_fallback();
+    changed = true;
+  }
+  if (!drop_leftover(record, host, record.last_attempt())) return changed;
+  fall_back_on_destinations_pause(record);
+  return true;
+}
+
+bool reassign(VmRecord& record, const HostName& host) {
+  if (record.has_attempt() || host.is(record.owner())) return false;
+  const bool never_booted = record.epoch() == record.first_epoch();
+  raise_epoch(record, host, RunNumber{});
+  if (never_booted) record.set_first_epoch(record.epoch());
+  return true;
+}
+
+}  // namespace baton::migration

@@ -1,0 +1,144 @@
+// The destination's part in one attempt. proto/baton/peer.proto has the sequence; Custody deals with the store.
+//
+//   launching -> ready -> receiving -> verifying -> prepared -> starting -> running
+//                                                            |
+//                                                 the point of no return
+//
+// While it is receiving, it keeps its copy through the loss of the link if the source can resume.
+// Up to the grant, the destination may drop its copy at any time.
+#pragma once
+
+#include <optional>
+
+#include "migration/actions.h"
+#include "migration/host_facts.h"
+#include "migration/interruption.h"
+#include "migration/protocol/arrivals.h"
+#include "migration/protocol/readiness.h"
+#include "switchover/responder.h"
+
+namespace baton::migration {
+
+class Destination {
+ public:
+  // For which a turn is kept from its source; see `on_turn`.
+  static constexpr Duration kLongestHold = 400ms;
+
+  // The source wants to pause, and would need this host's link for about `transfer`.
+  struct TurnWish {
+    uint64_t number = 0;
+    Duration transfer{};
+    Duration budget{};
+    Duration stop_time{};
+  };
+
+  Destination(const HostFacts& host, const cluster::VmRecord& record);
+
+  // The link that the source's first offer came on.
+  void on_link_up(uint32_t version);
+  void on_link_down(Time now, const std::string& why, LinkFailure failure, Actions& actions);
+  // Whether the attempt should use the link that this came on. If so, pass it to on_frame from there.
+  bool accepts(const peer::Offer& offer) const { return offer.lineage() == lineage_ || offer.lineage() == 0; }
+  bool accepts(const peer::Resume& resume) const { return can_resume() && resume.number() > resumes_; }
+  // `channel`: the number of the connection that it came on.
+  void on_frame(const peer::Frame& frame, uint32_t channel, Actions& actions);
+  // The record, while it holds this attempt.
+  void on_record(const cluster::Attempt& attempt, Actions& actions);
+  void on_vm_event(const vm::Event& event, Actions& actions);
+  // `queue`: see peer::Turn. If there can be one, a turn that needs quiet is held back until `on_quiet`.
+  void on_turn(Time now, Duration queue, Actions& actions);
+  // Nothing that the host's other sources have sent is still on its way.
+  void on_quiet(Time now, Actions& actions);
+  // Gives the copy up for good, unless it has been granted.
+  void drop(cluster::Ending ending, Actions& actions);
+  void on_process_lost(const std::string& trouble, Actions& actions);
+  // Call after any of the above, and at the time that it returns.
+  Time advance(Time now, Actions& actions);
+
+  AttemptNumber attempt() const { return attempt_; }
+  // Set from when the turn could be used until it is over.
+  std::optional<TurnWish> turn_wish() const;
+  // The VM is paused, or about to be. This ends with the turn, since a source that has undone the pause may be cut off.
+  bool in_pause() const;
+  // Until when the host's other sources should be quiet for the sake of its grant, if at all.
+  std::optional<Time> quiet_until() const;
+  bool awaits_quiet() const { return turn_ && turn_->held_until != kNever; }
+  // Once the VM runs: how long it was paused, but for the trip of the source's `Finish`.
+  Duration pause() const { return pause_.value_or(Duration{}); }
+  Duration longest_possible_pause() const { return pause() + largest_budget_; }
+  // Set once the copy has been dropped.
+  const std::optional<cluster::Ending>& ending() const { return ending_; }
+
+ private:
+  enum class Stage { kLaunching, kReady, kReceiving, kVerifying, kPrepared, kStarting, kRunning, kDropped };
+
+  struct Turn {
+    peer::TurnRequest request;
+    Time expires = kNever;
+    Duration queue{};
+    // When the source is told of it at the latest, unless it has been.
+    Time held_until = kNever;
+    // While it waits in line: when the VM's process is told that no pause is near, and whether it has been.
+    Time stand_down_at = kNever;
+    bool stood_down = false;
+    // Its turn has come, and is kept this long for that process to catch up again.
+    Time kept_until = kNever;
+  };
+
+  struct Interruption {
+    Time since{};
+    std::string why;
+  };
+
+  bool can_resume() const { return resumable_ && stage_ == Stage::kReceiving && !finish_; }
+  void resume(const peer::Resume& resume, Actions& actions);
+  void drop_for_lost_link(const std::string& why, Actions& actions);
+  bool take_frame(const peer::Frame& frame, uint32_t channel, Actions& actions);
+  void on_loading(const vm::Loading& loading, Actions& actions);
+  void on_verified(const peer::Seal& seal, Actions& actions);
+  void on_grant(const peer::Seal& seal, Actions& actions);
+  void measure_pause(Time now);
+  Duration length_of_turn() const;
+  Time wait_in_line(Time now, Actions& actions);
+  void tell_turn(Time now, Actions& actions);
+  void answer(Actions& actions);
+  Time watch_process(Time now, Actions& actions);
+
+  const HostFacts& host_;
+  AttemptNumber attempt_;
+  uint64_t lineage_;
+  HostName source_;
+  Duration stop_time_;
+  Stage stage_ = Stage::kLaunching;
+  // From the first offer.
+  std::optional<Dialect> dialect_;
+  bool resumable_ = false;
+  uint64_t resumes_ = 0;
+  std::optional<Interruption> interruption_;
+  Duration deadline_{};
+  Duration pause_budget_{};
+  // A pause keeps the budget with which it began.
+  Duration largest_budget_{};
+  // No earlier than the migration began.
+  Time began_ = kNever;
+
+  // How many looks in a row have found that the VM's process said nothing since the one before.
+  uint32_t silent_looks_ = 0;
+  Time next_look_{};
+
+  Arrivals arrivals_;
+  switchover::Responder responder_;
+  switchover::LegacyResponder legacy_;
+  std::optional<Turn> turn_;
+  // How long other sources have been quiet for it, as of the last `advance`; and that moment, if they then were.
+  Duration quiet_for_{};
+  std::optional<Time> quiet_at_;
+  // The catch-up commands that the VM's process has yet to answer.
+  uint32_t catching_up_ = 0;
+  std::optional<peer::Finish> finish_;
+  std::optional<Time> paused_at_;
+  std::optional<Duration> pause_;
+  std::optional<cluster::Ending> ending_;
+};
+
+}  // namespace baton::migration

@@ -1,0 +1,445 @@
+// How a source takes in events. source_steps.cc has what it does of its own accord.
+#include "migration/protocol/source.h"
+
+#include <fmt/core.h>
+
+#include <numeric>
+
+#include "hypervisor/peer_messages.h"
+#include "hypervisor/shape.h"
+#include "migration/allowance.h"
+#include "migration/ending.h"
+
+namespace baton::migration {
+namespace {
+
+// A tenant notices each undone pause, so a migration gets this many, ever further apart.
+constexpr uint32_t kMaxUndonePauses = 8;
+// A path that lets small frames through and no chunks would otherwise be redialled until the deadline.
+constexpr uint32_t kMaxFruitlessLinks = 4;
+
+// No pause may outlast the allowance, so the rounds must aim at that if it is less than the budget.
+Limits limits_of(const v1::Settings& settings) {
+  return {.pause_budget = std::min(from_ms(settings.pause_budget_ms()), guest_allowance(settings)),
+          .deadline = from_ms(settings.deadline_ms()),
+          .max_throttle_percent = settings.max_throttle_percent(),
+          .allowance = guest_allowance(settings)};
+}
+
+}  // namespace
+
+Source::Source(const HostFacts& host, const cluster::VmRecord& record, Time queue_left_at)
+    : host_(host),
+      attempt_(record.attempt().number()),
+      lineage_(record.lineage()),
+      migration_(record.attempt().migration()),
+      destination_(record.attempt().destination()),
+      state_size_(hypervisor::state_size(record.spec())),
+      usual_time_to_reach_(hypervisor::time_to_reach_devices(record.spec())),
+      queue_left_at_(queue_left_at),
+      undone_earlier_(record.attempt().earlier().pauses_undone()),
+      only_destination_(record.attempt().only_destination()),
+      limits_(limits_of(record.attempt().settings())),
+      devices_(record.spec()),
+      convergence_(attempt_, host.seed + std::hash<std::string>{}(migration_)) {}
+
+Situation Source::situation(Time now) const {
+  // A legacy peer is asked only when all else is ready, so until then what it has loaded stands in for its answer.
+  const bool asked_last = readiness_ && readiness_->dialect() == Dialect::kWithLegacyPeer;
+  const bool answered = readiness_ && (asked_last ? devices_.waiting().empty() : readiness_->open());
+  return {now, now - queue_left_at_, limits_, flow_, devices_, answered, lateness()};
+}
+
+void Source::on_link_up(uint32_t version) {
+  if (readiness_) return;
+  readiness_.emplace(attempt_, static_cast<uint32_t>(devices_.all().size()), dialect_of(host_.spec.protocol(), version),
+                     host_.provoke_acks);
+}
+
+void Source::on_link_down(Time now, const std::string& why, LinkFailure failure, Actions& actions) {
+  if (failure == LinkFailure::kIncompatible) {
+    abandoned_ = true;
+    return end(failed_ending(v1::REASON_INCOMPATIBLE, Retry::kMayHelp,
+                             fmt::format("the link to {} went down: {}", destination_.value, why),
+                             "upgrade the older of the two hosts"),
+               actions);
+  }
+  if (failure == LinkFailure::kRefused || !can_resume()) return end_for_lost_link(why, actions);
+  if (!interruption_) return interrupt(now, why, actions);
+  // The choice is made only when a dial has just failed. With no controller, no other attempt could be opened.
+  const bool has_alternative = !only_destination_ && host_.attached;
+  if (has_alternative && now >= interruption_->worth_waiting_until) {
+    end_for_lost_link(fmt::format("{}; then {}", interruption_->why, why), actions);
+  }
+}
+
+void Source::interrupt(Time now, const std::string& why, Actions& actions) {
+  const TransferCosts costs{.held = flow_.ordinary_rate.time_for(std::min(flow_.sent, state_size_)),
+                            .whole = flow_.ordinary_rate.time_for(state_size_),
+                            .until_deadline = due() - now};
+  interruption_ = Interruption{now, now + time_worth_waiting(costs), why};
+  // The destination forgets the turn too.
+  turn_.reset();
+  actions.note("transfer_interrupted", why);
+}
+
+void Source::on_new_link(Actions& actions) {
+  actions.to_peer(attempt_).mutable_resume()->set_number(++resumes_);
+  readiness_->repeat_unanswered(actions);
+}
+
+void Source::on_transfer_resumed(Time now, const peer::Resumed& resumed, Actions& actions) {
+  if (!interrupted() || resumed.number() != resumes_) {
+    return protocol_error("an answer to a resume that was never sent", actions);
+  }
+  const uint64_t landed = std::reduce(resumed.chunks().begin(), resumed.chunks().end());
+  const bool sent_more = std::exchange(sent_at_resume_, flow_.sent) < flow_.sent;
+  const bool landed_more = std::exchange(landed_at_resume_, landed) < landed;
+  fruitless_links_ = sent_more && !landed_more ? fruitless_links_ + 1 : 0;
+  if (fruitless_links_ == kMaxFruitlessLinks) {
+    return end_for_lost_link(
+        fmt::format("{}; {} links in a row carried no state", interruption_->why, fruitless_links_), actions);
+  }
+  actions.note("transfer_resumed", "after " + to_string(now - interruption_->since));
+  interruption_.reset();
+}
+
+void Source::end_for_lost_link(const std::string& why, Actions& actions) {
+  abandoned_ = true;
+  end(failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp,
+                    fmt::format("the link to {} went down: {}", destination_.value, why),
+                    "check that host and the network to it"),
+      actions);
+}
+
+void Source::on_frame(Time now, const peer::Frame& frame, Actions& actions) {
+  switch (frame.kind_case()) {
+    case peer::Frame::kAccept:
+      return on_accept(frame.accept(), actions);
+    case peer::Frame::kResumed:
+      if (streaming()) on_transfer_resumed(now, frame.resumed(), actions);
+      return;
+    case peer::Frame::kLoading:
+      if (streaming() && !devices_.on_loading(now, frame.loading())) {
+        protocol_error("progress beyond what was sent", actions);
+      }
+      return;
+    case peer::Frame::kAck:
+    case peer::Frame::kLegacyAck:
+      if (streaming() && !readiness_->on_answer(now - queue_left_at_, frame, actions)) {
+        protocol_error("an answer to a request that was never made", actions);
+      }
+      return;
+    case peer::Frame::kTurn:
+      if (turn_ && turn_->number == frame.turn().number())
+        turn_ = {turn_->number, now, from_us(frame.turn().queue_us()), from_us(frame.turn().lateness_us())};
+      return;
+    case peer::Frame::kPrepared:
+      return on_prepared(now, frame.prepared(), actions);
+    case peer::Frame::kRunning:
+      destination_runs_ = granted();
+      return measure_pause(now);
+    case peer::Frame::kAbort:
+      abandoned_ = true;
+      return end(ending_of(frame.abort()), actions);
+    default:
+      return protocol_error("a frame that only a source may send", actions);
+  }
+}
+
+void Source::on_accept(const peer::Accept& accept, Actions& actions) {
+  if (stage_ != Stage::kOffering || !readiness_) return;
+  resumable_ = accept.resumable() && readiness_->dialect() == Dialect::kReusable;
+  stage_ = Stage::kStarting;
+  vm::BeginPrecopy& begin = *actions.to_vm(attempt_).mutable_begin_precopy();
+  begin.set_migration(migration_);
+  begin.set_destination(destination_.value);
+  begin.set_protocol(readiness_->dialect() == Dialect::kLegacy ? "legacy" : "reusable");
+}
+
+void Source::on_prepared(Time now, const peer::Seal& seal, Actions& actions) {
+  if (stage_ != Stage::kFinishing) return;
+  if (now >= due()) return end(out_of_time(now), actions);
+  if (seal != stopped_->seal()) {
+    return end(failed_ending(v1::REASON_CHECKSUM, Retry::kMayHelp, "the destination prepared a different state"),
+               actions);
+  }
+  stage_ = Stage::kGivingUp;
+  vm::GiveUp& give_up = *actions.to_vm(attempt_).mutable_give_up();
+  *give_up.mutable_seal() = seal;
+  // Other attempts took the link back when this one's last bytes left, so the grant may meet a queue that no ping has.
+  // One round trip may be mostly the two hosts' lateness, which is allowed for below.
+  const Duration met = std::max(flow_.round_trip, flow_.latest_trip - 2 * lateness());
+  // What the destination's other sources may add comes on top of that.
+  const Duration known = std::max(met + turn_.value().queue, flow_.own_queue);
+  // A queue that TCP flows keep grows by nearly half between one backing off and the next.
+  const Duration growth = (met - flow_.distance) / 2;
+  const Duration trip = known + growth + Situation::kWakeUps;
+  // No watchdog covers what follows, and on a starved host each wake on the grant's way may be late.
+  const Duration starved = std::min(3 * lateness(), limits_.pause_budget / 2);
+  give_up.set_reserve_us(to_us(std::max(limits_.pause_budget / 5, trip + starved) + devices_.resume_time()));
+}
+
+void Source::on_vm_event(Time now, const vm::Event& event, Actions& actions) {
+  switch (event.kind_case()) {
+    case vm::Event::kPrecopying:
+      if (stage_ != Stage::kStarting) return;
+      stage_ = Stage::kPrecopy;
+      demand_.round = 1;
+      lost_by_process_ = from_us(event.guest_lost_us());
+      devices_.set_time_to_reach(event.has_time_to_reach_us() ? from_us(event.time_to_reach_us())
+                                                              : usual_time_to_reach_);
+      actions.add(action::Entered{v1::PHASE_PRECOPY});
+      return on_devices(now, event.precopying(), actions);
+    case vm::Event::kDevices:
+      return on_devices(now, event.devices(), actions);
+    case vm::Event::kProvoked:
+      if (streaming() && !readiness_->on_provoked(now - queue_left_at_, actions)) {
+        protocol_error("an answer to a request that was never made", actions);
+      }
+      return;
+    case vm::Event::kPaused:
+      if (stage_ != Stage::kPausing) return;
+      stage_ = Stage::kChecking;
+      actions.add(action::Entered{v1::PHASE_PAUSED});
+      on_devices(now, event.paused(), actions);
+      regrew_in_pause_ = devices_.regrown_since(paused_at_);
+      return;
+    case vm::Event::kStopped:
+      if (stage_ == Stage::kStopping) stopped_ = event.stopped();
+      return;
+    case vm::Event::kResumed:
+      return on_resumed(now, event.resumed(), actions);
+    case vm::Event::kGaveUp:
+      return on_gave_up(now, actions);
+    case vm::Event::kFailed:
+    case vm::Event::kHung:
+      return on_trouble(event, actions);
+    case vm::Event::kRenounced:
+      if (stage_ != Stage::kRenouncing) return;
+      stage_ = Stage::kOver;
+      return count_undone_pause(now);
+    default:
+      return;
+  }
+}
+
+void Source::on_devices(Time now, const vm::Devices& devices, Actions& actions) {
+  if (!streaming()) return;
+  for (const vm::DeviceStatus& status : devices.devices()) {
+    devices_.on_status(now, status);
+    readiness_->on_status(now - queue_left_at_, status, actions);
+  }
+  // Only a query, of the answers that are not to a read, covers every device.
+  const bool everyone = static_cast<size_t>(devices.devices_size()) == devices_.all().size();
+  if (everyone && std::ranges::none_of(devices.devices(), &vm::DeviceStatus::read)) convergence_.on_measured(now);
+}
+
+void Source::on_resumed(Time now, const vm::Resumed& resumed, Actions& actions) {
+  if (stage_ < Stage::kPausing || stage_ > Stage::kGivingUp) return;
+  const bool by_watchdog = stage_ != Stage::kResuming;
+  const cluster::Ending too_late = out_of_time(now);
+  stage_ = Stage::kPrecopy;
+  demand_ = Demand{.urgency = Urgency::kLaterRound, .round = demand_.round, .lead = demand_.lead};
+  tally_.set_pauses_undone(tally_.pauses_undone() + 1);
+  count_undone_pause(now);
+  const Duration budget = std::exchange(limits_.pause_budget, operators_budget_);
+  const uint32_t undone = pauses_undone();
+  no_pause_before_ = now + std::min<Duration>(25ms * (1 << std::min(undone, 6U)), limits_.deadline / 40);
+  give_turn_back(actions);
+
+  const std::string cause = by_watchdog || regrew_in_pause_.empty()
+                                ? fmt::format("the switchover would not fit the budget of {}", to_string(budget))
+                                : fmt::format("{} regrew as the pause began; {}", name_devices(regrew_in_pause_),
+                                              devices_.describe_loads(now));
+  actions.note(by_watchdog ? "pause_overran" : "pause_undone", cause);
+  if (now >= due()) return end(too_late, actions);
+  if (const auto voided = legacy_verdict()) return end(*voided, actions);
+
+  // A device with no bulk state shows its load rate only in a pause. The next attempt would have to find it out again.
+  if (auto refusal = refuse_slow_devices(situation(now))) return end(std::move(*refusal), actions);
+
+  const bool time_is_short =
+      undone >= 3 && !by_watchdog && situation(now + devices_.longest_load(now)).past_half_time();
+  const bool too_many = undone >= kMaxUndonePauses || time_is_short;
+  if (!too_many && !resumed.attempt_over() && !abandoned_) return;
+  cluster::Ending ending =
+      failed_ending(v1::REASON_PAUSE_BUDGET, too_many ? Retry::kUseless : Retry::kMayHelp,
+                    fmt::format("{} pauses had to be undone: {}", undone, cause), "allow a longer pause");
+  end(blaming(std::move(ending), regrew_in_pause_), actions);
+}
+
+// What a pause lasts beyond its budget is the doing of a host that stood still, and this agent may only have heard
+// late.
+void Source::count_undone_pause(Time now) {
+  if (!std::exchange(pause_uncounted_, false)) return;
+  convergence_.on_pause_undone(std::min(now - paused_at_, limits_.pause_budget));
+}
+
+// A hung device would hold up any other attempt too. A VM whose device died is started again, with new devices.
+void Source::on_trouble(const vm::Event& event, Actions& actions) {
+  const std::vector<uint32_t> devices(event.faulty_devices().begin(), event.faulty_devices().end());
+  const std::string what = event.has_hung() ? name_devices(devices) + " hung" : event.failed();
+  cluster::Ending ending = failed_ending(
+      devices.empty() ? v1::REASON_PEER_LOST : v1::REASON_DEVICE, event.has_hung() ? Retry::kUseless : Retry::kMayHelp,
+      "on the source, " + what,
+      devices.empty() ? "" : fmt::format("check that device on {}, and migrate once it answers", host_.name.value));
+  end(blaming(std::move(ending), devices), actions);
+}
+
+// A process that loses its channel either has given up already, or renounces the attempt that it knows of.
+void Source::on_redialled(Time now, const vm::Standing& standing, Actions& actions) {
+  if (attempt_.is(standing.gave_up_to())) return on_gave_up(now, actions);
+  if (stage_ == Stage::kRenouncing) actions.to_vm(attempt_).mutable_renounce();
+  if (stage_ == Stage::kOffering) return;
+  // That it has not given up is the answer to `give_up`.
+  if (stage_ == Stage::kGivingUp) stage_ = Stage::kFinishing;
+  end(failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp, "on the source, the channel to the VM's process closed"),
+      actions);
+}
+
+// The point of no return: from here on, only the destination decides.
+void Source::on_gave_up(Time now, Actions& actions) {
+  if (stage_ != Stage::kGivingUp) return;
+  stage_ = Stage::kGranted;
+  demand_ = {};
+  granted_at_ = repeat_at_ = now;
+  repeat_after_ = std::max<Duration>(flow_.round_trip, 2ms);
+  actions.add(action::Entered{v1::PHASE_HANDOVER});
+}
+
+void Source::on_record(const cluster::Attempt& attempt, bool pause_held, Actions& actions) {
+  const Duration budget_in_hand = std::exchange(limits_, limits_of(attempt.settings())).pause_budget;
+  operators_budget_ = limits_.pause_budget;
+  shortest_deadline_ = std::min(shortest_deadline_, limits_.deadline);
+  if (stage_ >= Stage::kPausing) limits_.pause_budget = budget_in_hand;
+  limits_.wary = undone_earlier_ > 0;
+  lost_by_record_ = from_us(attempt.earlier().guest_lost_us());
+  limits_.lost_earlier = std::max(lost_by_record_, lost_by_process_);
+  if (limits_.max_throttle_percent > 0 &&
+      limits_.allowance_for_throttling() - guest_lost() < Limits::kLeastThrottling) {
+    limits_.max_throttle_percent = 0;
+    limits_.throttle_is_spent = true;
+  }
+  // A later write to the record, such as of new settings, takes nothing back.
+  awaits_voters_ = attempt.state() == cluster::Attempt::ARMED && pause_held && !armed_;
+  armed_ = attempt.state() == cluster::Attempt::ARMED && !awaits_voters_;
+  if (attempt.cancel()) end(failed_ending(v1::REASON_CANCELLED, Retry::kUseless, "an operator cancelled it"), actions);
+  if (attempt.unwanted() && stage_ < Stage::kPausing) end(destination_cordoned(attempt.destination()), actions);
+}
+
+// The destination's word or the record's, whichever comes first, ends the pause as the source sees it.
+void Source::measure_pause(Time now) {
+  if (granted() && tally_.pause_us() == 0) tally_.set_pause_us(to_us(now - paused_at_));
+}
+
+void Source::on_record_closed(Time now, Actions& actions) {
+  measure_pause(now);
+  abandoned_ = true;
+  end(failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp, "the attempt was withdrawn"), actions);
+}
+
+void Source::on_refused(Time now) {
+  count_undone_pause(now);
+}
+
+void Source::on_process_lost(Actions& actions) {
+  end(failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp, "the VM's process on the source died"), actions);
+}
+
+void Source::protocol_error(std::string_view what, Actions& actions) {
+  actions.note("protocol_error", std::string(what));
+  end(failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp, fmt::format("{} sent {}", destination_.value, what)),
+      actions);
+}
+
+void Source::end(cluster::Ending ending, Actions& actions) {
+  // Once the VM has been told to give up, its answer decides.
+  if (stage_ >= Stage::kGivingUp) return;
+  if (stage_ >= Stage::kPausing) tally_.set_pauses_undone(tally_.pauses_undone() + 1);
+  stage_ = Stage::kRenouncing;
+  demand_ = {};
+  v1::Failure& failure = *ending.mutable_failure();
+  if (limits_.allowance <= operators_budget_ && failure.advice().starts_with("allow a ") &&
+      failure.reason() != v1::REASON_DEADLINE) {
+    *failure.mutable_detail() +=
+        fmt::format("; no pause may outlast the --max-guest-loss of {}", to_string(limits_.allowance));
+  }
+  actions.to_vm(attempt_).mutable_renounce();
+  if (readiness_) *actions.to_peer(attempt_).mutable_abort() = abort_of(ending);
+  actions.note("attempt_failed", ending.failure().detail());
+  actions.add(action::Entered{v1::PHASE_CLEANUP});
+  ending_ = std::move(ending);
+}
+
+cluster::Ending Source::ending() const {
+  cluster::Ending ending = ending_.value_or(cluster::Ending{});
+  *ending.mutable_tally() = tally();
+  return ending;
+}
+
+v1::Tally Source::tally() const {
+  v1::Tally tally = tally_;
+  tally.set_regrowths(devices_.regrowths());
+  tally.set_stale_acks(readiness_ ? readiness_->stale_acks() : 0);
+  // With what the record lacks, so that the migration's sum is right again.
+  tally.set_guest_lost_us(to_us(std::max(guest_lost() - lost_by_record_, convergence_.guest_lost())));
+  return tally;
+}
+
+Bytes Source::unsent() const {
+  if (stage_ < Stage::kPrecopy || (stage_ == Stage::kPrecopy && flow_.round == 0)) return state_size_;
+  if (stage_ > Stage::kPrecopy || flow_.round > 1 || flow_.round_sent) return {};
+  return flow_.memory_left + devices_.copyable();
+}
+
+v1::Progress Source::report(Time now) {
+  const Situation situation = this->situation(now);
+  v1::Progress progress;
+  progress.set_attempt(attempt_.value);
+  progress.set_at_ms(to_ms(situation.age));
+  progress.set_phase(stage_ < Stage::kPrecopy    ? v1::PHASE_SETUP
+                     : stage_ < Stage::kPausing  ? v1::PHASE_PRECOPY
+                     : stage_ < Stage::kGranted  ? v1::PHASE_PAUSED
+                     : stage_ == Stage::kGranted ? v1::PHASE_HANDOVER
+                                                 : v1::PHASE_CLEANUP);
+  progress.set_waiting_for(waiting_for(situation));
+  progress.set_total_bytes(state_size_.count());
+  progress.set_left_bytes((stage_ < Stage::kPrecopy ? state_size_ : situation.left()).count());
+  progress.set_memory_bytes_left(flow_.memory_left.count());
+  progress.set_bytes_per_s(flow_.pause_rate.in(1s).count());
+  progress.set_predicted_pause_us(streaming() ? to_us(situation.predicted_pause()) : 0);
+  progress.set_throttle_percent(streaming() ? convergence_.throttle() : 0);
+  *progress.mutable_tally() = tally();
+  for (const DeviceWatch::Device& device : devices_.all()) {
+    v1::DeviceProgress& entry = *progress.add_devices();
+    entry.set_initial_bytes_left(device.initial.count());
+    entry.set_dirty_bytes_left(device.dirty.count());
+    entry.set_stop_copy_bytes(device.stop_copy.count());
+    entry.set_unloaded_bytes(device.unloaded().count());
+    entry.set_load_us(to_us(device.last_load));
+    entry.set_loading_for_us(to_us(device.loading_for(now)));
+  }
+  if (readiness_) readiness_->report(progress);
+  return progress;
+}
+
+std::string Source::waiting_for(const Situation& situation) const {
+  if (stage_ < Stage::kPrecopy) return fmt::format("waiting for {} to make room for the VM", destination_.value);
+  if (stage_ > Stage::kGranted) return "cleaning up on the source";
+  if (granted()) return fmt::format("waiting for {} to record whether it runs the VM", destination_.value);
+  if (stage_ > Stage::kPrecopy) return "the VM is paused, and its last state is on its way";
+  if (interrupted()) {
+    return fmt::format("waiting for a new link to {}, to resume the transfer: {}", destination_.value,
+                       interruption_->why);
+  }
+  if (convergence_.awaits_arming()) return "waiting for the store to record the attempt before the guest is throttled";
+  if (std::string obstacle = convergence_.obstacle(situation); !obstacle.empty()) return obstacle;
+  if (awaits_voters_) return "waiting for most of the store's voters to hear of the attempt; see `baton cluster show`";
+  if (!armed_) return "waiting for the store to record the attempt before the first pause";
+  if (!situation.has_time_to_stop()) return "too little of its deadline is left for its devices to stop";
+  if (postponed_at_ && situation.now < no_pause_before_) return "a host is short of CPU, so the pause is postponed";
+  return "waiting for its turn to pause";
+}
+
+}  // namespace baton::migration

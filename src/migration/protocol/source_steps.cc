@@ -1,0 +1,345 @@
+// What a source does of its own accord in each stage. The gate is here: it is checked in precopy(), before the
+// guest is paused, and in check_again(), once no device can regrow.
+#include <fmt/core.h>
+
+#include "migration/ending.h"
+#include "migration/protocol/source.h"
+
+namespace baton::migration {
+namespace {
+
+// Undoing a pause costs about a millisecond and waiting in it costs a load. So wait only once undoing has failed.
+constexpr uint32_t kUndoneBeforeWaiting = 2;
+// If that many pauses have had to be undone, the hosts may be slow for good, and need the whole budget.
+constexpr uint32_t kUndoneBeforeNoMargin = 2;
+// A pause is postponed while a host has lately been late by this fraction of the budget. An ordinary busy host is not.
+constexpr int kLatenessesInABudget = 5;
+// Long enough for the worst lateness to fade. A host that is still late then is always late, and must be drained too.
+constexpr Duration kLongestPostponement = 3s;
+
+// Late hosts answer pings late, which lengthens the prediction. That part of it is no work that the pause has to do,
+// and must not use up the margin that is kept for those very stalls.
+Duration pause_without_stalls(const Situation& situation, Duration lateness) {
+  return situation.predicted_pause() - 2 * std::min(situation.flow.round_trip - situation.flow.distance, lateness);
+}
+
+}  // namespace
+
+Time Source::advance(Time now, const Flow& flow, Actions& actions) {
+  if (interrupted()) return await_link(situation(now), actions);
+  if (streaming()) {
+    flow_ = flow;
+    tally_.set_sent_bytes(flow.sent.count());
+  }
+  keep_time(now, actions);
+  const Time next_step = take_step(now, actions);
+  return std::min(next_step, next_limit(now));
+}
+
+// While the source waits for the VM's process, in setup and in a pause. Offers and precopy look at the time themselves.
+void Source::keep_time(Time now, Actions& actions) {
+  if (!waits_for_process()) return;
+  const bool pause_is_over = stage_ >= Stage::kPausing && now >= pause_is_over_at();
+  if (pause_is_over) {
+    // Nothing more can come of this pause, so it must not keep the link or the host's turn from other VMs.
+    demand_.urgency = Urgency::kLaterRound;
+    demand_.pause_transfer = {};
+    demand_.reservation_ticket = 0;
+    demand_.keeps_link = false;
+  }
+  if (now < due()) return;
+  if (stage_ < Stage::kGivingUp) return end(out_of_time(now), actions);
+  // The process may have given up, but no grant has gone, and none will. The destination's refusal settles it.
+  if (pause_is_over && !std::exchange(abandoned_, true))
+    *actions.to_peer(attempt_).mutable_abort() = abort_of(out_of_time(now));
+}
+
+Time Source::next_limit(Time now) const {
+  if (!waits_for_process()) return kNever;
+  const Time pause_ends = stage_ >= Stage::kPausing && now < pause_is_over_at() ? pause_is_over_at() : kNever;
+  return std::min(pause_ends, now < due() ? due() : kNever);
+}
+
+cluster::Ending Source::out_of_time(Time now) const {
+  const bool silent = stage_ == Stage::kStarting || now >= pause_is_over_at();
+  return failed_ending(
+      v1::REASON_DEADLINE, Retry::kUseless,
+      fmt::format("time ran out after {}: {}", to_string(now - queue_left_at_),
+                  silent ? "the VM's process on the source had yet to answer"
+                         : fmt::format("the VM had been paused for {}, and was resumed", to_string(now - paused_at_))),
+      silent ? fmt::format("check that VM's process on {}", host_.name.value) : "allow a longer deadline");
+}
+
+cluster::Ending Source::out_of_allowance(const Situation& situation) const {
+  return failed_ending(
+      v1::REASON_PAUSE_BUDGET, Retry::kUseless,
+      fmt::format("the guest has lost {} of the {} that it may, and the pause would take {}", to_string(guest_lost()),
+                  to_string(limits_.allowance), to_string(situation.predicted_pause())),
+      "allow a larger --max-guest-loss");
+}
+
+Time Source::take_step(Time now, Actions& actions) {
+  switch (stage_) {
+    case Stage::kOffering:
+      return offer(situation(now), actions);
+    case Stage::kPrecopy:
+      return precopy(situation(now), actions);
+    case Stage::kChecking:
+      return check_again(situation(now), actions);
+    case Stage::kStopping:
+      finish(now, actions);
+      return kNever;
+    case Stage::kGranted:
+      return repeat_grant(now, actions);
+    default:
+      // The VM's process answers, or its watchdog does.
+      return kNever;
+  }
+}
+
+// The destination hears of the attempt from its own controller, so an offer may come too early.
+Time Source::offer(const Situation& situation, Actions& actions) {
+  if (situation.age >= situation.limits.deadline) {
+    end(failed_ending(v1::REASON_DEADLINE, Retry::kUseless,
+                      fmt::format("time ran out before {} accepted the VM", destination_.value),
+                      "check that host, and its connection to a controller"),
+        actions);
+    return kNever;
+  }
+  if (auto refusal = refuse_slow_devices(situation)) {
+    end(std::move(*refusal), actions);
+    return kNever;
+  }
+  if (!readiness_) return host_.next_tick(situation.now);
+  if (situation.now >= repeat_at_) {
+    peer::Offer& offer = *actions.to_peer(attempt_).mutable_offer();
+    offer.set_resumable(readiness_->dialect() == Dialect::kReusable);
+    offer.set_lineage(lineage_);
+    repeat_after_ = std::clamp<Duration>(2 * repeat_after_, host_.tick / 16, 2 * host_.tick);
+    repeat_at_ = situation.now + repeat_after_;
+  }
+  return repeat_at_;
+}
+
+Time Source::await_link(const Situation& situation, Actions& actions) {
+  convergence_.idle(situation, actions);
+  const Duration waited = situation.now - interruption_->since;
+  if (waited < longest_interruption(limits_.deadline) && situation.now < due()) return host_.next_tick(situation.now);
+  end_for_lost_link(fmt::format("{}; no new link came up in {}", interruption_->why, to_string(waited)), actions);
+  return kNever;
+}
+
+Time Source::precopy(const Situation& situation, Actions& actions) {
+  const Time next_tick = host_.next_tick(situation.now);
+  if (flow_.round == 0 && situation.now < due()) return next_tick;
+  const bool may_pause =
+      armed_ && situation.now >= no_pause_before_ && !situation.waits_for_cap() && situation.has_time_to_stop();
+  const bool converged = convergence_.advance(situation, armed_, may_pause, demand_, actions);
+  std::optional<cluster::Ending> verdict = legacy_verdict();
+  if (!verdict) verdict = convergence_.verdict(situation);
+  const bool is_late = verdict && verdict->failure().reason() == v1::REASON_DEADLINE;
+  if (is_late && awaits_voters_ && convergence_.obstacle(situation).empty()) {
+    verdict =
+        failed_ending(v1::REASON_DEADLINE, Retry::kUseless,
+                      fmt::format("time ran out after {}: most of the store's voters had yet to hear of the attempt",
+                                  to_string(situation.age)),
+                      "see \"Hosts are awaited\" in the runbook");
+  }
+  if (verdict) {
+    end(std::move(*verdict), actions);
+    return kNever;
+  }
+
+  // An armed record can be closed only by its two hosts, so arm late; but not so late that the pause waits for it.
+  const Duration on_its_path = flow_.path_rate.known() ? flow_.path_rate.time_for(situation.copyable()) : 0s;
+  const Duration to_send = std::max(situation.time_to_send(situation.copyable()), on_its_path);
+  const bool nearly_sent = flow_.round_sent || (!flow_.held_back && to_send < 10 * host_.tick);
+  wants_arm_ |=
+      converged || convergence_.awaits_arming() || (nearly_sent && devices_.expected_wait(situation.now).has_value());
+
+  const bool all_else_ready = converged && may_pause;
+  if (all_else_ready && devices_.waiting().empty()) readiness_->on_all_else_ready(actions);
+  const bool gate_open = all_else_ready && readiness_->open();
+  return std::min(next_tick, take_turn(situation, gate_open, actions));
+}
+
+Time Source::take_turn(const Situation& situation, bool gate_open, Actions& actions) {
+  const Duration transfer = situation.time_to_send(situation.left());
+  if (const bool first = !postponed_at_; gate_open && postpone_for_late_hosts(situation)) {
+    if (first) actions.note("pause_postponed", "a host has lately been late by " + to_string(lateness()));
+    give_turn_back(actions);
+    return no_pause_before_;
+  }
+  if (!turn_) {
+    if (!gate_open) return situation.now < no_pause_before_ ? no_pause_before_ : kNever;
+    turn_ = Turn{.number = ++turns_, .asked_at = situation.now};
+    demand_.pause_transfer = transfer;
+    demand_.pause_budget = limits_.pause_budget;
+    peer::TurnRequest& request = *actions.to_peer(attempt_).mutable_turn_request();
+    request.set_number(turn_->number);
+    request.set_needs_quiet(grant_needs_quiet(situation));
+    request.set_transfer_us(to_us(transfer));
+    request.set_budget_us(to_us(limits_.pause_budget + host_.tick));
+    return kNever;
+  }
+  if (!turn_->granted_at) {
+    // A destination that has not heard of a longer deadline forgets the request. To ask again loses its place, so
+    // that is done less and less often.
+    if (situation.age < shortest_deadline_ || situation.now < turn_->asked_at + wait_for_turn_) return kNever;
+    wait_for_turn_ *= 2;
+    give_turn_back(actions);
+    return situation.now;
+  }
+  if (situation.now - *turn_->granted_at >= host_.tick) {
+    give_turn_back(actions);
+    return situation.now;
+  }
+  if (!gate_open || !flow_.room_to_pause) return situation.now + host_.tick / 16;
+  if (situation.predicted_pause() > scaled(limits_.allowance - guest_lost(), 0.8)) {
+    end(out_of_allowance(situation), actions);
+    return kNever;
+  }
+  pause(situation, actions);
+  return kNever;
+}
+
+// An attempt that begins to send fills a window at once, perhaps after the last ping has measured the grant's way.
+// Windows are large where round trips are long, and a long pause has little time to wait behind even a small one.
+// Other migrations stand still meanwhile, so a pause with much time to spare does not ask for that.
+// Once a pause has overrun, their bursts are suspect too: in a short queue they cost it packets, and each a timeout.
+bool Source::grant_needs_quiet(const Situation& situation) const {
+  constexpr Duration kAmpleSpare = 500ms;
+  constexpr Duration kShortPause = 500ms;
+  const Duration length = pause_without_stalls(situation, lateness());
+  const Duration spare = limits_.pause_budget - length;
+  const bool suspect = flow_.path_failed_a_pause || undone_earlier_ > 0;
+  if (suspect && (length < kShortPause || spare < kAmpleSpare)) return true;
+  return flow_.round_trip - 2 * lateness() > limits_.pause_budget / 10 ||
+         spare < std::min(limits_.pause_budget / 2, kAmpleSpare);
+}
+
+// Starvation comes in bursts, so a host that has just been late is likely to be late again.
+bool Source::postpone_for_late_hosts(const Situation& situation) {
+  // A legacy peer has spent its only acknowledgment by now, and any regrowth during a wait would end the attempt.
+  const bool may_wait = readiness_->dialect() == Dialect::kReusable && !situation.past_half_time();
+  if (!may_wait || lateness() < limits_.pause_budget / kLatenessesInABudget) return false;
+  postponed_at_ = postponed_at_.value_or(situation.now);
+  const Duration patience = std::min(kLongestPostponement, limits_.deadline / 20);
+  if (situation.now >= *postponed_at_ + patience) return false;
+  // Each request for a turn raises the destination's priority for a while, so the next waits until it can succeed.
+  const Duration excess = turn_ ? turn_->lateness - limits_.pause_budget / kLatenessesInABudget : Duration{};
+  const Duration wait = std::max(HostFacts::kFadingTime * excess, patience / 10);
+  no_pause_before_ = std::min(situation.now + wait, *postponed_at_ + patience);
+  return true;
+}
+
+void Source::pause(const Situation& situation, Actions& actions) {
+  stage_ = Stage::kPausing;
+  paused_at_ = situation.now;
+  pause_uncounted_ = true;
+  limits_.pause_budget = std::min(limits_.pause_budget, limits_.allowance - guest_lost());
+  convergence_.on_pause(situation.now);
+  regrew_in_pause_.clear();
+  tally_.set_predicted_pause_us(to_us(situation.predicted_pause()));
+  demand_.urgency = Urgency::kPaused;
+  demand_.pause_transfer = situation.time_to_send(situation.left());
+  demand_.pause_size = situation.left();
+  demand_.stop_time = devices_.stop_time();
+  demand_.keeps_link = grant_needs_quiet(situation);
+  margin_ = margin_for_a_stall(situation);
+  vm::Pause& command = *actions.to_vm(attempt_).mutable_pause();
+  command.set_budget_us(to_us(limits_.pause_budget));
+  command.set_until_deadline_us(to_us(std::max<Duration>(due() - situation.now, 1us)));
+  // A host that is late to run the agent will be late to run the watchdog. A long pause has no time to give it.
+  const Duration spare = scaled(limits_.pause_budget, 0.8) - 2 * pause_without_stalls(situation, lateness());
+  command.set_early_us(to_us(std::max(std::min({lateness(), limits_.pause_budget / 3, spare}), margin_)));
+}
+
+// A light pause that has taken half its budget has met a stalled host, and one more stall would break the promise.
+// It is undone then, provided that there is time for another attempt.
+Duration Source::margin_for_a_stall(const Situation& situation) const {
+  const bool can_repeat = situation.age + 2 * flow_.ordinary_rate.time_for(state_size_) < situation.half_time();
+  if (!can_repeat || pauses_undone() >= kUndoneBeforeNoMargin) return {};
+  const Duration spare = scaled(limits_.pause_budget, 0.8) - 4 * pause_without_stalls(situation, lateness());
+  // Hosts that are known to be late may well stall twice more.
+  const Duration most = limits_.pause_budget / 3 + std::min(lateness(), limits_.pause_budget / kLatenessesInABudget);
+  return std::clamp(spare, Duration::zero(), most);
+}
+
+void Source::give_turn_back(Actions& actions) {
+  if (std::exchange(turn_, std::nullopt)) actions.to_peer(attempt_).mutable_turn_over();
+}
+
+Time Source::check_again(const Situation& situation, Actions& actions) {
+  const Duration pause =
+      situation.now - paused_at_ + pause_without_stalls(situation, lateness()) - devices_.stop_time();
+  // The first check left a fifth of the budget spare. Some of that may go now, rather than the whole pause.
+  const bool fits = situation.fits(scaled(pause, 0.96) + margin_) && devices_.unbelievable().empty();
+  if (fits && readiness_->open()) {
+    stage_ = Stage::kStopping;
+    stopped_.reset();
+    ++demand_.round;
+    demand_.to_the_end = true;
+    actions.to_vm(attempt_).mutable_stop_copy();
+    return kNever;
+  }
+
+  const std::optional<Duration> wait = devices_.expected_wait(situation.now);
+  const bool may_wait = readiness_->dialect() == Dialect::kReusable && pauses_undone() >= kUndoneBeforeWaiting;
+  // A wait is chosen, so it leaves more of the budget to a host that is slow to run.
+  if (fits && may_wait && wait && situation.fits(scaled(pause + *wait + flow_.round_trip, 1.25))) {
+    if (!std::exchange(waited_in_pause_, true)) actions.note("waited_in_pause");
+    return situation.now + host_.tick / 8;
+  }
+  stage_ = Stage::kResuming;
+  actions.to_vm(attempt_).mutable_resume();
+  return kNever;
+}
+
+void Source::finish(Time now, Actions& actions) {
+  if (!stopped_ || flow_.round != demand_.round || !flow_.round_sent) return;
+  if (!flow_.memory_left.none()) {
+    ++demand_.round;
+    return;
+  }
+  stage_ = Stage::kFinishing;
+  if (!demand_.keeps_link) demand_.pause_transfer = {};
+  // The queues must stay empty for the grant too.
+  if (demand_.hold != Hold::kIdle) demand_.reservation_ticket = 0;
+  peer::Finish& finish = *actions.to_peer(attempt_).mutable_finish();
+  *finish.mutable_seal() = stopped_->seal();
+  finish.set_machine_state(stopped_->machine_state());
+  finish.set_paused_for_us(to_us(now - paused_at_));
+  finish.set_memory_chunks(flow_.memory_chunks);
+  for (const DeviceWatch::Device& device : devices_.all()) finish.add_stream_ends(device.offset);
+}
+
+// One lost packet costs TCP 200 ms unless another follows it.
+Time Source::repeat_grant(Time now, Actions& actions) {
+  if (abandoned_ || destination_runs_) return now + host_.tick;
+  if (now >= repeat_at_) {
+    *actions.to_peer(attempt_, /*twice=*/true).mutable_grant() = stopped_->seal();
+    repeat_at_ = now + repeat_after_;
+    repeat_after_ = std::min(scaled(repeat_after_, 1.5), host_.tick);
+  }
+  return repeat_at_;
+}
+
+bool Source::in_pause(Time now) const {
+  if (!granted()) return stage_ >= Stage::kPausing && stage_ <= Stage::kGivingUp && now < pause_is_over_at();
+  return !destination_runs_ && now < paused_at_ + limits_.pause_budget;
+}
+
+bool Source::wants_to_ask(Time now) const {
+  // A destination that runs the VM will say so unasked. Asking then only shows operators who is waited for.
+  const Duration patience = destination_runs_ ? 2s : std::max(limits_.pause_budget / 2, 4 * flow_.round_trip);
+  return granted() && (abandoned_ || now - granted_at_ >= patience);
+}
+
+std::optional<cluster::Ending> Source::legacy_verdict() const {
+  const std::vector<uint32_t> regrown = readiness_->voided_by();
+  if (regrown.empty()) return std::nullopt;
+  return legacy_regrowth_ending(regrown, destination_);
+}
+
+}  // namespace baton::migration

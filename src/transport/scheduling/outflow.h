@@ -1,0 +1,119 @@
+// The bytes of one attempt on their way out: what to read from which device, and what goes into the next chunk.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "hypervisor/hypervisor.h"
+#include "migration/flow.h"
+#include "transport/scheduling/unconfirmed_chunks.h"
+
+namespace baton::transport {
+
+class Outflow {
+ public:
+  // How much of an attempt's state the scheduler is willing to send just now.
+  enum class Scope {
+    // The first initial state of the devices that cannot regrow, and of one device in each group that can. That
+    // one shows how long the group takes to load, and so how late the others' can be sent.
+    kScouts,
+    kInitial,
+    kEverything,
+  };
+
+  Outflow(const v1::VmSpec& spec, Bytes largest_device_window, hypervisor::DirtyLog& memory);
+
+  void on_demand(const migration::Demand& demand);
+  void on_devices(const vm::Devices& devices);
+  void on_loading(const peer::Loading& loading);
+  // What `next_chunk` gave has gone on that channel; and the oldest chunk on that channel has arrived.
+  void on_sent(Channel channel, const peer::Chunk& chunk) { unconfirmed_.on_sent(channel, chunk); }
+  void on_landed(Channel channel) { count_as_landed(unconfirmed_.on_landed(channel)); }
+  // The chunks that were lost with the last link will go before all others. False on a protocol error.
+  [[nodiscard]] bool on_resumed(const peer::Resumed& resumed);
+
+  // Whether it has bytes to send, or could read some. A device that has no room at the destination has neither.
+  bool has_work(Scope scope) const { return work_[static_cast<size_t>(scope)]; }
+  // A read that has been out for `patience` stops counting as work, so that the link goes to other attempts.
+  void watch_reads(Time now, Duration patience);
+  // Asks devices for whatever fits their windows. False if there is nothing to ask.
+  bool plan_read(Scope scope, vm::Read& read);
+  // False if nothing is ready.
+  bool next_chunk(Scope scope, Bytes most, peer::Chunk& chunk);
+
+  const migration::Demand& demand() const { return demand_; }
+  // Until this is called, only the scouts of its devices are sent, whatever the scope.
+  void release_devices();
+  Bytes memory_left() const { return memory_.round_left(); }
+  // Whether any of its bulk state has gone, and roughly how much of the round has not.
+  bool begun() const { return begun_; }
+  Bytes round_left() const;
+  Bytes sent() const { return sent_; }
+  bool has_bytes_in_flight() const;
+  // It has sent its initial state several times over without once catching up with it, or many times over in all.
+  bool flooding() const { return flooding_; }
+  // Fills in the fields that are about the attempt rather than its path.
+  void describe(Time now, Duration tick, migration::Flow& flow);
+
+ private:
+  // taken <= sent <= read <= taken + window. So a byte stays in the source's ring until the destination is done
+  // with its own, and a slow device holds up only its own stream.
+  struct Stream {
+    Bytes window;
+    Bytes first_initial;
+    bool scout = false;
+    uint64_t taken = 0;
+    uint64_t landed = 0;
+    uint64_t sent = 0;
+    uint64_t read = 0;
+    // What has been read up to here is initial state, or stands in front of some.
+    uint64_t initial_end = 0;
+    std::optional<uint64_t> first_batch_end;
+    // This round reads it up to about here. Empty until the round's first read says how much is dirty.
+    std::optional<uint64_t> round_end;
+    Bytes unread;
+    // As estimated when it last regrew. An earlier estimate may have been wild.
+    Bytes latest_initial;
+    bool in_round = false;
+    bool initial_pending = false;
+    bool ended = false;
+    // The kind of read that is out, if any.
+    std::optional<Scope> reading;
+  };
+
+  void on_status(const vm::DeviceStatus& status);
+  void count_as_landed(const peer::Chunk& chunk);
+  Scope for_devices(Scope scope) const { return devices_held_ ? Scope::kScouts : scope; }
+  void refresh();
+  void watch_for_flood();
+  bool wants_read(const Stream& stream, Scope scope) const;
+  uint64_t sendable(const Stream& stream, Scope scope) const;
+  bool round_sent() const;
+
+  hypervisor::DirtyLog& memory_;
+  std::vector<Stream> streams_;
+  UnconfirmedChunks unconfirmed_;
+  migration::Demand demand_;
+  uint64_t round_ = 0;
+  std::array<bool, 3> work_{};
+  bool devices_held_ = true;
+  bool begun_ = false;
+  uint32_t reads_out_ = 0;
+  // Since when reads have been out with none answered.
+  std::optional<Time> unanswered_since_;
+  bool read_is_overdue_ = false;
+  size_t next_stream_ = 0;
+
+  Bytes sent_;
+  Bytes initial_sent_;
+  // What that was when it last had no initial state to send.
+  Bytes initial_when_caught_up_;
+  bool flooding_ = false;
+  uint64_t memory_chunks_ = 0;
+  uint64_t memory_in_flight_ = 0;
+  Bytes dirtied_;
+  Time dirtied_at_{};
+};
+
+}  // namespace baton::transport

@@ -1,0 +1,183 @@
+// The system calls of a connection, and its borrowed buffers.
+#include "transport/tcp/wire/socket.h"
+
+#include <linux/sockios.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <cstring>
+#include <system_error>
+
+#include "transport/tcp/wire/frame.h"
+
+namespace baton::transport {
+namespace {
+
+constexpr size_t kSpareBlocks = 4;
+// The acknowledgment of a lone packet must come well within the shortest retransmission timeout.
+constexpr Duration kLongestDelayedAck = 8ms;
+// Linux has had these two options since 6.15, and Debian 12's headers lack their names.
+constexpr int kTcpRtoMinUs = 45;
+constexpr int kTcpDelackMaxUs = 46;
+// The slow start threshold of a connection that has yet to meet congestion.
+constexpr uint32_t kNoThreshold = 0x7fffffff;
+
+// The connection works without any of the options that are set this way.
+void set_option(int descriptor, int level, int option, auto value) {
+  ::setsockopt(descriptor, level, option, &value, sizeof value);
+}
+
+[[noreturn]] void throw_errno() {
+  throw ConnectionError(std::generic_category().message(errno));
+}
+
+bool would_block() {
+  return errno == EAGAIN || errno == EINTR;
+}
+
+}  // namespace
+
+std::span<const std::byte> BorrowedBuffer::data() const {
+  if (!block_) return {};
+  return std::span{*block_}.subspan(begin_, end_ - begin_);
+}
+
+std::span<std::byte> BorrowedBuffer::space() {
+  if (!block_ && spares().empty()) {
+    block_ = std::make_unique_for_overwrite<Block>();
+  } else if (!block_) {
+    block_ = std::move(spares().back());
+    spares().pop_back();
+  }
+  return std::span{*block_}.subspan(end_);
+}
+
+void BorrowedBuffer::filled(size_t count) {
+  end_ += count;
+  give_back_if_empty();
+}
+
+void BorrowedBuffer::consume(size_t count) {
+  begin_ += count;
+  give_back_if_empty();
+}
+
+std::vector<std::unique_ptr<BorrowedBuffer::Block>>& BorrowedBuffer::spares() {
+  thread_local std::vector<std::unique_ptr<Block>> blocks;
+  return blocks;
+}
+
+void BorrowedBuffer::give_back_if_empty() {
+  if (begin_ != end_ || !block_) return;
+  begin_ = end_ = 0;
+  if (spares().size() < kSpareBlocks) spares().push_back(std::move(block_));
+  block_.reset();
+}
+
+std::optional<TcpInfo> SocketHandle::tcp_info() const {
+  // The C library's structure ends before these fields, which Linux has had since 4.6.
+  struct : ::tcp_info {
+    uint64_t pacing_rate, max_pacing_rate, bytes_acked, bytes_received;
+    uint32_t segs_out, segs_in, notsent_bytes;
+  } info{};
+  socklen_t size = sizeof info;
+  if (::getsockopt(descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0 || info.tcpi_rtt == 0) return std::nullopt;
+  const Duration round_trip = from_us(info.tcpi_rtt);
+  const bool slow_start = info.tcpi_snd_ssthresh >= kNoThreshold;
+  const Rate by_window = Rate::of(Bytes{info.tcpi_snd_mss} * info.tcpi_snd_cwnd * (slow_start ? 2 : 1), round_trip);
+  return TcpInfo{.round_trip = round_trip,
+                 .rate = std::min(by_window, Rate{static_cast<double>(info.pacing_rate)}),
+                 .slow_start = slow_start,
+                 .unsent = Bytes{info.notsent_bytes}};
+}
+
+// Whichever option does not suit the socket's address family is refused, or has no effect.
+void SocketHandle::set_dscp(int mark) const {
+  constexpr int kEcnBits = 2;
+  set_option(descriptor(), IPPROTO_IP, IP_TOS, mark << kEcnBits);
+  set_option(descriptor(), IPPROTO_IPV6, IPV6_TCLASS, mark << kEcnBits);
+}
+
+void SocketHandle::set_longest_stall(Duration stall) const {
+  set_option(descriptor(), IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<unsigned>(to_ms(stall)));
+}
+
+// Setting this option pushes, even if it was set already.
+bool SocketHandle::push() const {
+  int unsent = 0;
+  if (::ioctl(descriptor(), SIOCOUTQNSD, &unsent) != 0 || unsent == 0) return false;
+  set_option(descriptor(), IPPROTO_TCP, TCP_NODELAY, 1);
+  return true;
+}
+
+void SocketHandle::set_shortest_timeout(Duration timeout) const {
+  set_option(descriptor(), IPPROTO_TCP, kTcpRtoMinUs, static_cast<int>(to_us(timeout)));
+}
+
+Socket::Socket(Descriptor descriptor, const std::string& congestion_control) : handle_(std::move(descriptor)) {
+  const int fd = handle_.descriptor();
+  set_option(fd, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(fd, IPPROTO_TCP, kTcpDelackMaxUs, static_cast<int>(to_us(kLongestDelayedAck)));
+  // Any limit makes the kernel spread a window over its round trip, so that a burst does not overflow a short queue.
+  set_option(fd, SOL_SOCKET, SO_MAX_PACING_RATE, UINT64_MAX / 2);
+  if (congestion_control.empty()) return;
+  ::setsockopt(fd, IPPROTO_TCP, TCP_CONGESTION, congestion_control.data(),
+               static_cast<socklen_t>(congestion_control.size()));
+}
+
+Socket Socket::connect(const Endpoint& endpoint, const std::string& congestion_control) {
+  Descriptor descriptor{::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
+  if (!descriptor) throw_errno();
+  Socket socket{std::move(descriptor), congestion_control};
+  const int result = ::connect(socket.descriptor(), endpoint.data(), static_cast<socklen_t>(endpoint.size()));
+  if (result != 0 && errno != EINPROGRESS) throw_errno();
+  return socket;
+}
+
+size_t Socket::read(std::span<std::byte> into) {
+  const size_t count = std::min(into.size(), in_.data().size());
+  if (count == 0) return 0;
+  std::memcpy(into.data(), in_.data().data(), count);
+  in_.consume(count);
+  return count;
+}
+
+size_t Socket::write(std::span<const std::byte> from) {
+  const size_t count = std::min(from.size(), out_.room());
+  if (count == 0) return 0;
+  std::memcpy(out_.space().data(), from.data(), count);
+  out_.filled(count);
+  return count;
+}
+
+bool Socket::receive() {
+  if (!in_.data().empty()) return true;
+  const std::span<std::byte> space = in_.space();
+  const ssize_t count = ::recv(descriptor(), space.data(), space.size(), 0);
+  if (count == 0) throw ConnectionError("the peer closed the connection");
+  if (count < 0 && !would_block()) throw_errno();
+  drained_ = std::cmp_less(count, space.size());
+  in_.filled(static_cast<size_t>(std::max<ssize_t>(count, 0)));
+  return count > 0;
+}
+
+bool Socket::flush() {
+  if (out_.data().empty()) return true;
+  const ssize_t count = ::send(descriptor(), out_.data().data(), out_.data().size(), MSG_NOSIGNAL);
+  if (count < 0 && !would_block()) throw_errno();
+  if (count > 0) out_.consume(static_cast<size_t>(count));
+  return out_.data().empty();
+}
+
+HostAndPort split_address(const std::string& address) {
+  const size_t colon = address.rfind(':');
+  if (colon == std::string::npos) return {address, ""};
+  std::string host = address.substr(0, colon);
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  return {host, address.substr(colon + 1)};
+}
+
+}  // namespace baton::transport

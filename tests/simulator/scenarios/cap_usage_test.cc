@@ -1,0 +1,39 @@
+// The bound on an easy VM's migration grows under a cap only by what other VMs had to send.
+#include <gmock/gmock.h>
+
+#include "tests/simulator/scenarios/stage.h"
+#include "tests/support/text_format.h"
+
+namespace baton::simulator {
+namespace {
+
+// Two VMs leave host-0 under its cap of 1 MiB a second, and the second is easy. Returns the promise that was broken.
+std::string migrate_under_a_cap(Bytes first, Bytes second) {
+  Scenario scenario{.fleet = {.hosts = {2, {.link = Rate::of(100_MiB, 1s)}}}};
+  scenario.settings.set_deadline_ms(60'000);
+  scenario.add_vm(host_name(0), first);
+  scenario.add_vm(host_name(0), second);
+  Stage stage(scenario, /*seed=*/1);
+  Client client(stage.world, "capper");
+  client.change(
+      &control::Api::set_host_bandwidth,
+      parse<v1::SetHostBandwidthRequest>("selector { hosts: 'host-0' } bandwidth { cap_bytes_per_s: 1048576 }"));
+  stage.world.run_for(1s);
+  stage.checkers.migrations.expect_to_complete(vm_name(1));
+  stage.people.migrate(vm_name(0));
+  stage.world.run_for(200ms);
+  stage.people.migrate(vm_name(1));
+  stage.world.run_for(30s);
+  return stage.world.log.violation().value_or("");
+}
+
+TEST(BoundOnProgress, AllowsForOtherVmsStateUnderACap) {
+  EXPECT_EQ(migrate_under_a_cap(8_MiB, 5_MiB), "");
+}
+
+TEST(BoundOnProgress, AllowsForNothingElseUnderACap) {
+  EXPECT_THAT(migrate_under_a_cap(2_MiB, 7_MiB), testing::ContainsRegex("unfinished after 7[.0-9]* s"));
+}
+
+}  // namespace
+}  // namespace baton::simulator

@@ -1,0 +1,81 @@
+// Drains that start everything at once, before anybody knows how fast the destinations are.
+#include <gtest/gtest.h>
+
+#include "tests/simulator/scenarios/stage.h"
+
+namespace baton::simulator {
+namespace {
+
+constexpr size_t kSources = 6;
+constexpr size_t kVms = 48;
+constexpr Bytes kVmSize = 4_MiB;
+constexpr Rate kWide = Rate::of(8_MiB, 1s);
+constexpr Rate kThin = Rate::of(1_MiB, 1s);
+
+// The sources share a rack, and so do the two wide destinations, and the two others.
+Scenario two_wide_destinations_and_two_of(Rate link) {
+  Scenario scenario{.fleet = {.racks = 3}};
+  scenario.fleet.hosts.resize(kSources, {.link = kWide, .rack = 0});
+  scenario.fleet.hosts.resize(kSources + 2, {.link = kWide, .rack = 1});
+  scenario.fleet.hosts.resize(kSources + 4, {.link = link, .rack = 2});
+  for (size_t i = 0; i < kVms; ++i) {
+    v1::DeviceGroup& device = *scenario.add_vm(host_name(i % kSources), kVmSize).spec.add_devices();
+    device.set_count(1);
+    device.set_model("a1");
+    device.set_initial_bytes((4_KiB).count());
+  }
+  return scenario;
+}
+
+void declare_every_link(Stage& stage, Client& client, Rate capacity) {
+  v1::SetHostBandwidthRequest request;
+  for (const Host& host : stage.world.hosts) request.mutable_selector()->add_hosts(host.name().value);
+  request.mutable_bandwidth()->set_capacity_bytes_per_s(capacity.in(1s).count());
+  client.change(&control::Api::set_host_bandwidth, request);
+  stage.world.run_for(1s);
+}
+
+// Returns how long it took.
+Duration drain(Stage& stage, Client& client) {
+  v1::StartDrainRequest request;
+  request.mutable_selector()->add_racks("rack-0");
+  request.mutable_limits()->set_at_once(true);
+  request.mutable_settings()->set_deadline_ms(to_ms(120s));
+  const Time start = stage.world.now();
+  client.change(&control::Api::start_drain, request);
+  stage.world.run_for(1s);
+  stage.run_until_migrations_finish(120s);
+  stage.expect_completed(kVms);
+  return stage.world.now() - start;
+}
+
+// Left where they were first placed, the VMs would take over four times the least.
+Duration limit_with_thin_links() {
+  const Duration least = Rate{2 * (kWide.bytes_per_s + kThin.bytes_per_s)}.time_for(kVmSize * kVms);
+  return scaled(least, 1.25);
+}
+
+TEST(UnevenDestinations, ThinLinksDoNotHoldTheDrainUp) {
+  Stage stage(two_wide_destinations_and_two_of(kThin), /*seed=*/1);
+  Client client(stage.world, "drainer");
+  EXPECT_LT(drain(stage, client), limit_with_thin_links());
+}
+
+TEST(UnevenDestinations, NorDoTheyIfTheyAreDeclaredToBeWide) {
+  Stage stage(two_wide_destinations_and_two_of(kThin), /*seed=*/1);
+  Client client(stage.world, "drainer");
+  declare_every_link(stage, client, kWide);
+  EXPECT_LT(drain(stage, client), limit_with_thin_links());
+}
+
+TEST(UnevenDestinations, NoAttemptIsLostBetweenEqualHostsBehindFullUplinks) {
+  Scenario scenario = two_wide_destinations_and_two_of(kWide);
+  scenario.fleet.uplink = kWide;
+  Stage stage(scenario, /*seed=*/1);
+  Client client(stage.world, "drainer");
+  drain(stage, client);
+  for (const auto& [name, migration] : stage.world.records.migrations) EXPECT_EQ(migration.attempts(), 1) << name;
+}
+
+}  // namespace
+}  // namespace baton::simulator

@@ -1,0 +1,53 @@
+// What the store holds at this instant, decoded: the truth that checkers compare with, and that no controller sees.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "tests/simulator/world/log.h"
+#include "tests/simulator/world/memory_store.h"
+#include "tests/simulator/world/witness.h"
+
+namespace baton::simulator {
+
+inline bool is_finished(const v1::Migration& migration) {
+  return migration.state() == v1::Migration::COMPLETED || migration.state() == v1::Migration::FAILED;
+}
+
+// The name of the journal that holds the entry with that key.
+std::string journal_of(std::string_view key);
+
+class Records {
+ public:
+  Records(MemoryStore& store, const Witnesses& witnesses, Log& log);
+
+  bool is_cordoned(const std::string& host) const;
+  bool has_cordon(const std::string& host, const std::string& cordon) const;
+  // The store has another disk.
+  void read_again(const MemoryStore& store);
+
+  uint64_t generation = 0;
+  // Each by name.
+  std::map<std::string, cluster::VmRecord> vms;
+  std::map<std::string, cluster::HostRecord> hosts;
+  std::map<std::string, v1::Migration> migrations;
+  std::map<std::string, cluster::DrainRecord> drains;
+  std::map<std::string, cluster::CordonRecord> cordons;
+  // The migrations whose destination an operator chose.
+  std::set<std::string> pinned;
+  // By idempotency key.
+  std::map<std::string, cluster::Receipt> receipts;
+
+ private:
+  void on_write(std::string_view key, const store::Entry* entry);
+  void on_cluster(const cluster::ClusterRecord& record);
+  void on_vm(const cluster::VmRecord& before, const cluster::VmRecord& after);
+  void on_migration(const v1::Migration& before, const v1::Migration& after);
+  void on_cordon(const std::string& name, const store::Entry* entry);
+  void on_drain(const cluster::DrainRecord& before, const cluster::DrainRecord& after);
+
+  const Witnesses& witnesses_;
+  Log& log_;
+};
+
+}  // namespace baton::simulator
