@@ -6,7 +6,7 @@
 #include <functional>
 #include <map>
 
-#include "control/drain/pacing.h"
+#include "control/migrations/pacing.h"
 #include "control/migrations/planner.h"
 #include "control/status/views.h"
 

@@ -22,9 +22,6 @@ constexpr size_t kBytesInOneWrite = 256 << 10;
 constexpr int kMostCopiesStored = 1000;
 // Controllers start again after a restore, and hosts that are well have reported this long afterwards.
 constexpr Duration kTimeToReport = 8s;
-// By Context::time_open(). A host that is well has called by then, even if it first tried two controllers that are
-// silent. That takes it 5 s at most.
-constexpr Duration kTimeToCall = 6750ms;
 // One that the backup lacks must also start its agent again. This is the longest wait that ends within one call.
 constexpr Duration kTimeToRegister = 7500ms;
 constexpr size_t kMostHostsNamed = 10;
@@ -191,14 +188,6 @@ absl::Status check_all_reported(bool for_a_name, const Context& context, const R
   }
   if (context.time_open() >= kTimeToRegister) return absl::OkStatus();
   return not_yet("this controller has just started, and hosts that the backup lacks may yet call; repeat the call");
-}
-
-bool awaits_revocations(const Context& context) {
-  const Fleet& fleet = context.fleet;
-  const bool has_certificates = !context.network.own_revocation_names().empty();
-  if (!has_certificates || context.time_open() >= kTimeToCall) return false;
-  if (context.awaits_majority() && !fleet.quorum().voters().empty()) return true;
-  return 2 * fleet.unaccounted_hosts().size() + fleet.removed_hosts() > fleet.hosts().size();
 }
 
 absl::Status check_unlisted(const std::string& vm, absl::StatusCode code, const Context& context) {

@@ -35,9 +35,6 @@ std::string wait_to_start_adopted(const cluster::VmRecord& record, const Context
 // trusted only `for_a_name`. The `holder` of a copy of the VM can have no other.
 absl::Status check_all_reported(bool for_a_name, const Context& context, const Reports& reports,
                                 const std::string& holder = "");
-// Only hosts know of the revocations that a backup or an old disk lacks, and a controller starts again on either. So
-// for its first few seconds it makes no change until enough of them have been heard.
-bool awaits_revocations(const Context& context);
 // Refuses while a copy of that name still counts.
 absl::Status check_unlisted(const std::string& vm, absl::StatusCode code, const Context& context);
 // For a name that has no record. It says so if a host lists that name.

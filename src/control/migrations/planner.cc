@@ -1,7 +1,7 @@
 // Reviews each VM that something has happened to, with one write in flight for each.
 #include "control/migrations/planner.h"
 
-#include "control/drain/pacing.h"
+#include "control/migrations/pacing.h"
 #include "control/placement/booking.h"
 #include "control/state/keys.h"
 #include "migration/ownership/record.h"

@@ -7,7 +7,6 @@
 #include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 #include <xxhash.h>
 
-#include "control/hosts/unrecorded.h"
 #include "control/requests/etags.h"
 #include "control/requests/validation.h"
 #include "control/state/keys.h"
@@ -24,6 +23,19 @@ constexpr char kNotYet[] = "not-yet";
 constexpr size_t kLongestRefusal = 2000;
 // Topics share this many keys, so that none need ever be erased.
 constexpr uint64_t kTopicKeys = 256;
+// By Context::time_open(). A host that is well has called by then, even if it first tried two controllers that are
+// silent. That takes it 5 s at most.
+constexpr Duration kTimeToCall = 6750ms;
+
+// Only hosts know of the revocations that a backup or an old disk lacks, and a controller starts again on either. So
+// for its first few seconds it makes no change until enough of them have been heard.
+bool awaits_revocations(const Context& context) {
+  const Fleet& fleet = context.fleet;
+  const bool has_certificates = !context.network.own_revocation_names().empty();
+  if (!has_certificates || context.time_open() >= kTimeToCall) return false;
+  if (context.awaits_majority() && !fleet.quorum().voters().empty()) return true;
+  return 2 * fleet.unaccounted_hosts().size() + fleet.removed_hosts() > fleet.hosts().size();
+}
 
 uint64_t hash_of(const std::string& text, uint64_t seed = 0) {
   return XXH3_64bits_withSeed(text.data(), text.size(), seed);

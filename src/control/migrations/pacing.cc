@@ -1,5 +1,5 @@
 // The order of a host's queue, and the rule for opening one more attempt.
-#include "control/drain/pacing.h"
+#include "control/migrations/pacing.h"
 
 #include <algorithm>
 #include <bit>
