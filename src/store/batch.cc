@@ -1,8 +1,6 @@
 // Finds conflicts between transactions, and converts them to and from etcd's messages.
 #include "store/batch.h"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 
 #include "base/log.h"
@@ -32,15 +30,7 @@ void encode(const Condition& condition, etcdserverpb::TxnRequest& request) {
   const auto revision = static_cast<int64_t>(condition.revision);
   if (!condition.end.empty()) return add(Compare::MOD, Compare::LESS).set_mod_revision(revision + 1);
   if (!condition.value) return add(Compare::MOD, Compare::EQUAL).set_mod_revision(revision);
-
-  std::string text = without_checksum(condition.key, *condition.value);
-  if (text.empty() || text == *condition.value || !std::ranges::all_of(text, absl::ascii_isprint)) {
-    return add(Compare::VALUE, Compare::EQUAL).set_value(*condition.value);
-  }
-  // An earlier version may have stored it without a checksum. Both forms lie between these bounds, and no other text.
-  --text.back();
-  add(Compare::VALUE, Compare::GREATER).set_value(text + '\xff');
-  add(Compare::VALUE, Compare::LESS).set_value(*condition.value + '\0');
+  add(Compare::VALUE, Compare::EQUAL).set_value(*condition.value);
 }
 
 void encode(const Range& range, auto& request) {
@@ -110,10 +100,16 @@ size_t operations_in(const Transaction& transaction) {
 }
 
 void finish_batch(const Keyspace& keyspace, etcdserverpb::TxnRequest& batch, bool subject_to_quota) {
-  // etcd checks its quota only for a request with a put that is not nested. A batch has no conditions of its own, so
-  // this one is never carried out.
+  // etcd checks its quota only for a request with a put that is not nested.
   if (subject_to_quota) batch.add_failure()->mutable_request_put()->set_key(keyspace.whole().key);
-  if (!keyspace.shared()) return;
+  if (!keyspace.shared()) {
+    // A value that has yet to get its checksum would fail a condition that it meets.
+    etcdserverpb::Compare& exists = *batch.add_compare();
+    exists.set_key(kChecksumsKey);
+    exists.set_target(etcdserverpb::Compare::MOD);
+    exists.set_result(etcdserverpb::Compare::GREATER);
+    return exists.set_mod_revision(0);
+  }
   std::vector<etcdserverpb::TxnRequest*> writers;
   for (etcdserverpb::RequestOp& nested : *batch.mutable_success()) {
     if (!std::ranges::all_of(nested.request_txn().success(), &etcdserverpb::RequestOp::has_request_range)) {
@@ -142,7 +138,7 @@ Outcome take_outcome(const Keyspace& keyspace, etcdserverpb::TxnResponse& respon
     if (!part.has_response_range()) continue;
     for (mvccpb::KeyValue& pair : *part.mutable_response_range()->mutable_kvs()) {
       if (is_damaged(keyspace, pair)) return {};
-      outcome.entries.push_back(keyspace.from_etcd(take_entry(pair)));
+      if (!keyspace.is_internal(pair.key())) outcome.entries.push_back(keyspace.from_etcd(take_entry(pair)));
     }
   }
   return outcome;
@@ -150,7 +146,7 @@ Outcome take_outcome(const Keyspace& keyspace, etcdserverpb::TxnResponse& respon
 
 bool is_damaged(const Keyspace& keyspace, const mvccpb::KeyValue& pair) {
   // A record that etcd cannot read comes as a pair with no key.
-  const bool sound = keyspace.shared() || checksum_in(pair.key(), pair.value()) != Checksum::kWrong;
+  const bool sound = keyspace.shared() || is_sound(pair.key(), pair.value());
   if (sound && !pair.key().empty()) return false;
   log::error("a store member has served a damaged value, which is not used", {{"key", pair.key()}});
   return true;

@@ -51,7 +51,8 @@ size_t operations_in(const Transaction& transaction);
 
 // How many operations `finish_batch` may add.
 inline constexpr size_t kFinishingOperations = 2;
-// Call it last. In a shared etcd it raises and reads the counter.
+// Call it last. In a shared etcd it raises and reads the counter. In Baton's own, the whole batch fails unless the
+// store has kChecksumsKey.
 void finish_batch(const Keyspace& keyspace, etcdserverpb::TxnRequest& batch, bool subject_to_quota);
 
 // In a shared etcd, that of the counter.
@@ -60,7 +61,7 @@ Revision revision_after(const Keyspace& keyspace, const etcdserverpb::TxnRespons
 // Moves the entries out of `response`.
 Outcome take_outcome(const Keyspace& keyspace, etcdserverpb::TxnResponse& response, int position);
 
-// Whether its checksum is wrong. That is logged. Values in a shared etcd have none, whatever they end with.
+// Whether its checksum is wrong or missing. That is logged. Values in a shared etcd have none, whatever they end with.
 bool is_damaged(const Keyspace& keyspace, const mvccpb::KeyValue& pair);
 Entry take_entry(mvccpb::KeyValue& pair);
 

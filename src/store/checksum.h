@@ -2,46 +2,28 @@
 // went bad on one disk would be served, and copied to every member that joins.
 #pragma once
 
-#include <grpcpp/channel.h>
-
-#include <deque>
 #include <string>
 #include <string_view>
 
-#include "etcd/mvcc/mvccpb/kv.pb.h"
-
 namespace baton::store {
+
+// A member puts this key once every value has a checksum. Clients use no store that lacks it.
+inline constexpr char kChecksumsKey[] = "checksums";
 
 std::string with_checksum(std::string_view key, std::string value);
 
-enum class Checksum {
-  // An earlier version wrote the value, or it is in an etcd that someone else operates.
-  kAbsent,
-  kRight,
-  kWrong,
-};
+enum class Checksum { kAbsent, kRight, kWrong };
 Checksum checksum_in(std::string_view key, std::string_view stored);
+
+// False for a key that is not Baton's. What somebody else has put there may be anything, and is on every disk.
+bool needs_checksum(std::string_view key);
+// Whether a value may be used: its checksum is right, or it neither has nor needs one.
+bool is_sound(std::string_view key, std::string_view stored);
+// Only for a store that lacks kChecksumsKey. Each old value is text or a protobuf message. Most damage leaves neither,
+// and must not be given a checksum.
+bool is_from_before_checksums(std::string_view key, const std::string& stored);
 
 // Leaves a value as it is unless its checksum is right.
 std::string without_checksum(std::string_view key, std::string stored);
-
-// Damage to the whole of a checksum can leave a value that seems to be from an earlier version. This keeps the newest
-// few such writes of a database: those that really are old come before all that have a checksum.
-class UncheckedValues {
- public:
-  // For each write, oldest first. True if it is long enough to have had a checksum, and has none.
-  bool note(const mvccpb::KeyValue& pair);
-  // 0 if there are none.
-  int64_t newest() const { return writes_.empty() ? 0 : writes_.back().revision; }
-  // Whether that member has one of these very writes with a right checksum. Blocks. False if it does not answer.
-  bool have_checksums_at(const std::shared_ptr<grpc::Channel>& member) const;
-
- private:
-  struct Write {
-    std::string key;
-    int64_t revision = 0;
-  };
-  std::deque<Write> writes_;
-};
 
 }  // namespace baton::store

@@ -224,6 +224,25 @@ bool follows_without_a_gap(std::string_view revision, std::string_view previous,
   return number == before ? place(revision) - 1 == place(previous) : number - 1 == before && place(revision) == 0;
 }
 
+// Sees a database's writes, oldest first. Every value needs a checksum, but for one that was written before there were
+// any, and that was replaced or erased before kChecksumsKey was put.
+class ChecksumRule {
+ public:
+  bool allows(const mvccpb::KeyValue& pair, bool erased) {
+    if (!erased && !is_sound(pair.key(), pair.value())) {
+      lacking_.insert(pair.key());
+      return !marked_ && is_from_before_checksums(pair.key(), pair.value());
+    }
+    if (!lacking_.empty()) lacking_.erase(pair.key());
+    marked_ = marked_ || pair.key() == kChecksumsKey;
+    return !marked_ || lacking_.empty();
+  }
+
+ private:
+  absl::flat_hash_set<std::string> lacking_;
+  bool marked_ = false;
+};
+
 Bookkeeping read_bookkeeping(Database& database) {
   Bookkeeping noted;
   int64_t compacted_to = 0;
@@ -247,6 +266,7 @@ Bookkeeping read_database(const std::filesystem::path& file,
   Bookkeeping noted = read_bookkeeping(database);
   // Hashes of the keys that exist. An erasure has no checksum, but etcd records one only for such a key.
   absl::flat_hash_set<size_t> present;
+  ChecksumRule checksums;
   std::string previous;
   mvccpb::KeyValue pair;
   int64_t newest = noted.oldest_revision();
@@ -261,7 +281,7 @@ Bookkeeping read_database(const std::filesystem::path& file,
                      "a record cannot be parsed");
     const int64_t filed_under = number_in(revision);
     database.require(erased || pair.mod_revision() == filed_under, "a record has the wrong revision");
-    database.require(checksum_in(pair.key(), pair.value()) != Checksum::kWrong, "a value fails its checksum");
+    database.require(checksums.allows(pair, erased), "a value fails its checksum");
     const size_t hash = std::hash<std::string>{}(pair.key());
     if (erased) {
       database.require(present.erase(hash) == 1 || filed_under <= noted.compacting_to, "an erasure names no key");

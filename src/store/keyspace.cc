@@ -23,6 +23,10 @@ Transaction with_checksums(Transaction transaction) {
 
 }  // namespace
 
+bool Keyspace::is_internal(const std::string& key) const {
+  return shared() ? key == counter() : key == kChecksumsKey;
+}
+
 Transaction Keyspace::to_etcd(Transaction transaction) const {
   if (!shared()) return with_checksums(std::move(transaction));
   for (Condition& condition : transaction.conditions) {

@@ -22,6 +22,9 @@ class Keyspace {
   // It takes the place of the empty key, which etcd does not allow anyone else.
   const std::string& counter() const { return prefix_; }
 
+  // Whether a key of etcd's is for the store's own use, and hidden from callers.
+  bool is_internal(const std::string& key) const;
+
   Transaction to_etcd(Transaction transaction) const;
   // The keys that start with `prefix`, without the counter.
   Range to_etcd_range(const std::string& prefix) const;

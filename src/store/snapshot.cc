@@ -82,7 +82,6 @@ struct Replayed {
   int64_t revision = 0;
   // The revision of each key's last erasure.
   std::map<std::string, int64_t> erasures;
-  UncheckedValues unchecked;
 };
 
 // A disk that loses a write can leave an older version of the newest page, which is well formed. So the file must reach
@@ -99,7 +98,6 @@ Replayed replay(const Descriptor& file, KeyCount confirmed) {
       if (erasure != replayed.erasures.end() && pair.create_revision() < erasure->second) {
         throw std::runtime_error("a key has outlived its erasure");
       }
-      replayed.unchecked.note(pair);
       replayed.values[pair.key()] = without_checksum(pair.key(), std::move(*pair.mutable_value()));
     }
   };
@@ -160,12 +158,7 @@ std::map<std::string, std::string> read_snapshot(const EtcdStore::Options& optio
             !check_erasures(replayed, member, 0, silence)) {
           continue;
         }
-        for (const std::string& other : options.members) {
-          if (other == address || replayed.unchecked.newest() == 0) continue;
-          if (replayed.unchecked.have_checksums_at(security::connect(other, security::kStoreName, credentials))) {
-            throw std::runtime_error("a value lacks the checksum that it has at " + other);
-          }
-        }
+        replayed.values.erase(kChecksumsKey);
         return std::move(replayed.values);
       } catch (const std::runtime_error& error) {
         damage = "the store's member " + address + " has sent a damaged database: " + error.what();

@@ -5,6 +5,7 @@ straight into the store. Needs python3-grpcio, 6 GiB of memory and some minutes,
 import concurrent.futures
 import time
 
+from rig.checksums import filler
 from rig.cluster import finish, pb, unpb, wait
 from rig.site_events import SMALL
 from rig.store_members import Stores
@@ -15,13 +16,8 @@ KEYS = 200_000 * 32
 def main():
     with Stores("--hosts", 1) as c, concurrent.futures.ThreadPoolExecutor() as pool:
         c.run("vm", "create", "db", *SMALL)
-        put = pb(f2=pb(f2=pb(f1="journal/vm-AAAAAA/0/000000000000000000BB", f2=bytes(30))))
         for first in range(0, KEYS, 10_000):
-            puts = (
-                put.replace(b"AAAAAA", b"%06d" % (i // 32)).replace(b"BB", b"%02d" % (i % 32))
-                for i in range(first, first + 10_000)
-            )
-            assert c.store_call(c.addresses()[0], "KV/Txn", b"".join(puts), timeout=30), "cannot fill the store"
+            assert c.store_call(c.addresses()[0], "KV/Txn", filler(first, 10_000), timeout=30), "cannot fill the store"
         c.confirmed_write("host-0", "db", 1, 111)
 
         start, writes = time.monotonic(), 0

@@ -79,6 +79,12 @@ void Cluster::signal(size_t member, int signal) const {
   if (pids_[member] != 0) ::kill(-pids_[member], signal);
 }
 
+void Cluster::signal_supervisors(int signal) const {
+  for (const pid_t pid : pids_) {
+    if (pid != 0) ::kill(pid, signal);
+  }
+}
+
 void Cluster::kill(size_t member) {
   if (pids_[member] == 0) return;
   signal(member, SIGKILL);

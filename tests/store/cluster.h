@@ -35,6 +35,8 @@ class Cluster {
   void kill(size_t member);
   void kill_all();
   void kill_supervisor_only(size_t member);
+  // Their etcds get no signal.
+  void signal_supervisors(int signal) const;
   // Puts a stopped member with a new name, ports and disk in the list that members are given from now on.
   void replace(size_t member);
 

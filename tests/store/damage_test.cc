@@ -21,6 +21,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
+const std::string kKey = "state/key";
 const std::string kValue = "a value that is easy to find";
 
 fs::path database_of(const Cluster& cluster, size_t member) {
@@ -69,7 +70,7 @@ class DamageTest : public ::testing::Test {
  protected:
   void SetUp() override {
     await_all();
-    client_.commit({.puts = {{"key", kValue}}});
+    client_.commit({.puts = {{kKey, kValue}}});
     // Later writes then leave its page alone.
     client_.fill(1000);
     for (size_t member = 0; member < cluster_.size(); ++member) {
@@ -85,7 +86,7 @@ class DamageTest : public ::testing::Test {
   }
 
   void await_repair(size_t member) {
-    ASSERT_TRUE(client_.run_until([&] { return holds(database_of(cluster_, member), "key"); }, 100ms));
+    ASSERT_TRUE(client_.run_until([&] { return holds(database_of(cluster_, member), kKey); }, 100ms));
     EXPECT_EQ(read(), kValue);
   }
 
@@ -97,7 +98,7 @@ class DamageTest : public ::testing::Test {
     return best;
   }
 
-  std::string read() { return client_.commit({.reads = {{"key"}}}).entries.at(0).value; }
+  std::string read() { return client_.commit({.reads = {{kKey}}}).entries.at(0).value; }
 
   Cluster cluster_{3};
   Client client_{cluster_.options()};
@@ -116,38 +117,29 @@ TEST_F(DamageTest, ALeaderThatGoesBadServesNoWrongValueAndIsRebuilt) {
   std::optional<size_t> leader;
   ASSERT_TRUE(client_.run_until([&] { return (leader = cluster_.leader()).has_value(); }));
   spoil(database_of(cluster_, leader.value_or(0)));
-  EXPECT_EQ(read_snapshot(cluster_.options(), cluster_.certificates(), 2min).at("key"), kValue);
+  EXPECT_EQ(read_snapshot(cluster_.options(), cluster_.certificates(), 2min).at(kKey), kValue);
   EXPECT_EQ(read(), kValue);
   await_repair(leader.value_or(0));
 }
 
 TEST_F(DamageTest, AValueThatLosesItsWholeChecksumIsNeitherBackedUpNorKept) {
   const fs::path database = database_of(cluster_, 0);
-  wipe_checksum(database, "key");
-  EXPECT_EQ(read_snapshot(cluster_.options(), cluster_.certificates(), 2min).at("key"), kValue);
+  wipe_checksum(database, kKey);
+  EXPECT_EQ(read_snapshot(cluster_.options(), cluster_.certificates(), 2min).at(kKey), kValue);
   const auto is_repaired = [&] {
     std::ostringstream contents;
     contents << std::ifstream{database}.rdbuf();
-    return contents.view().find(with_checksum("key", kValue)) != std::string_view::npos;
+    return contents.view().find(with_checksum(kKey, kValue)) != std::string_view::npos;
   };
   EXPECT_TRUE(client_.run_until(is_repaired, 100ms));
 }
 
-TEST_F(DamageTest, AValueThatHadAChecksumAtTheLastCheckMustStillHaveOne) {
+TEST_F(DamageTest, AValueThatLosesItsWholeChecksumIsDamageThoughNoCheckHadSeenIt) {
   cluster_.kill_all();
   const fs::path database = database_of(cluster_, 0);
-  const auto check = [&] {
-    member::Erasures erasures{cluster_.certificates()};
-    erasures.read(database, [](auto&&...) {});
-    erasures.save();
-  };
-  check();
-  wipe_checksum(database, "key");
-  EXPECT_THROW(check(), std::runtime_error);
-  // An earlier version may have written a value that has had none from the first.
-  fs::remove(cluster_.certificates() / "erasures");
-  check();
-  EXPECT_NO_THROW(check());
+  EXPECT_EQ(find_damage(database), "");
+  wipe_checksum(database, kKey);
+  EXPECT_NE(find_damage(database).find("fails its checksum"), std::string::npos);
 }
 
 TEST_F(DamageTest, ABackupHasEveryKeyThatWasPutBackAndNoneThatADamagedErasureBringsBack) {
@@ -251,41 +243,28 @@ TEST(Checksums, AnyOneBitThatChangesIsNoticed) {
   }
 }
 
-TEST(Checksums, AValueWithNoneIsSoundOnlyIfAnEarlierVersionCouldHaveWrittenIt) {
-  EXPECT_EQ(checksum_in("note", std::string(20, '\xff')), Checksum::kAbsent);
-  const std::string key = "journal/db/0/1";
-  etcdserverpb::PutRequest message;
-  message.set_value(std::string(600, '\0'));
-  for (const std::string& value : {message.SerializeAsString(), kValue}) {
-    EXPECT_EQ(checksum_in(key, value), Checksum::kAbsent);
-    const std::string stored = with_checksum(key, value);
-    for (const char blank : {'\0', '\xff'}) {
-      // A sector may begin or end anywhere.
-      for (size_t edge = 1; edge < stored.size(); ++edge) {
-        for (const std::string& wiped : {stored.substr(0, edge) + std::string(stored.size() - edge, blank),
-                                         std::string(edge, blank) + stored.substr(edge)}) {
-          EXPECT_TRUE(wiped == stored || checksum_in(key, wiped) == Checksum::kWrong) << edge;
-        }
-      }
-    }
+TEST(Checksums, AValueWithNoneIsSoundOnlyUnderSomebodyElsesKey) {
+  for (const std::string& value : {std::string{}, std::string(20, '\0'), std::string(20, '\xff'), kValue}) {
+    EXPECT_TRUE(is_sound("note", value));
+    EXPECT_FALSE(is_sound(kKey, value));
   }
 }
 
-TEST(Checksums, AValueThatAnEarlierVersionWroteCanBeReadAndCompared) {
-  Cluster cluster{1};
-  Client client{cluster.options()};
-  client.commit({.puts = {{"new", "12"}}});
-  etcdserverpb::PutRequest put;
-  put.set_key("old");
-  put.set_value("12");
-  etcdserverpb::PutResponse response;
-  grpc::ClientContext context;
-  ASSERT_TRUE(etcdserverpb::KV::Stub{cluster.connect(0)}.Put(&context, put, &response).ok());
-  for (const std::string key : {"old", "new"}) {
-    for (const std::string value : {"", "1", "11", "119", "12", "120", "12 ", "13", "2"}) {
-      const Outcome outcome = client.commit({.conditions = {{key, value}}, .reads = {{key}}});
-      EXPECT_EQ(outcome.kind == Outcome::Kind::kCommitted, value == "12") << key << " " << value;
-      EXPECT_EQ(outcome.entries.at(0).value, "12");
+TEST(Checksums, AWipedSectorNeverPassesForAValueThatIsToBeGivenOne) {
+  etcdserverpb::PutRequest message;
+  message.set_value(std::string(600, '\0'));
+  for (const std::string& value : {message.SerializeAsString(), kValue}) {
+    EXPECT_TRUE(is_from_before_checksums(kKey, value));
+    const std::string stored = with_checksum(kKey, value);
+    for (const char blank : {'\0', '\xff'}) {
+      // A sector may begin or end anywhere.
+      for (size_t edge = 0; edge < stored.size(); ++edge) {
+        for (const std::string& wiped : {stored.substr(0, edge) + std::string(stored.size() - edge, blank),
+                                         std::string(edge, blank) + stored.substr(edge)}) {
+          EXPECT_EQ(is_sound(kKey, wiped), wiped == stored) << edge;
+          EXPECT_FALSE(is_from_before_checksums(kKey, wiped)) << edge;
+        }
+      }
     }
   }
 }

@@ -262,7 +262,8 @@ TEST_F(ReplayTest, ACountOfKeysMustHoldAtAnyRevisionThatCanStillBeRead) {
     member::save_key_count(copy_.parent_path(), count);
     return member::check_against_log(copy_, member::Erasures{copy_.parent_path()}, {}, UINT64_MAX);
   };
-  for (const KeyCount right : {KeyCount{compacted, 2}, KeyCount{compacted + 1, 3}}) {
+  // One is kChecksumsKey.
+  for (const KeyCount right : {KeyCount{compacted, 3}, KeyCount{compacted + 1, 4}}) {
     EXPECT_EQ(check(right).damage, "");
     EXPECT_FALSE(check(right).keys.outran_count);
     EXPECT_NE(check({right.revision, right.keys + 1}).damage, "");

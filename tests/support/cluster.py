@@ -154,6 +154,11 @@ class Cluster:
         command[command.index(flag) + 1] = value
         (self.dir / "cluster.json").write_text(json.dumps(state))
 
+    def rename(self, cluster_id):
+        """Gives a stopped cluster another id."""
+        state = self.dir / "cluster.json"
+        state.write_text(state.read_text().replace(self._state()["id"], cluster_id))
+
     def restart(self, name, *more_flags, environment=None):
         """Stops one program as systemd would, and starts it again. It keeps `environment` from then on."""
         self.kill(name, signal.SIGTERM)

@@ -1,5 +1,5 @@
-// The file has a revision, an index after an '@', the revision of the last value with no checksum after a '!', and then
-// the hashes, on lines of their own. It ends in a checksum.
+// The file has a revision, an index after an '@', and then the hashes, on lines of their own. Any other line is
+// ignored. It ends in a checksum.
 #include "store/member/erasures.h"
 
 #include <absl/strings/match.h>
@@ -65,9 +65,6 @@ Erasures::Erasures(const std::filesystem::path& copy) : file_(copy / kFileName),
   if (!absl::SimpleAtoi(lines[0], &saved_through_)) return;
   for (size_t i = 1; i < lines.size(); ++i) {
     if (absl::StartsWith(lines[i], "@") && !absl::SimpleAtoi(lines[i].substr(1), &committed_)) committed_ = 0;
-    if (int64_t revision = 0; absl::StartsWith(lines[i], "!") && absl::SimpleAtoi(lines[i].substr(1), &revision)) {
-      last_unchecked_ = revision;
-    }
     if (uint64_t hash = 0; absl::SimpleAtoi(lines[i], &hash)) saved_.insert(hash);
   }
 }
@@ -80,9 +77,6 @@ store::Bookkeeping Erasures::read(const std::filesystem::path& database,
     if (erased) {
       found_.push_back(XXH3_64bits_withSeed(pair.key().data(), pair.key().size(), newest_));
       if (newest_ <= saved_through_ && !saved_.contains(found_.back())) changed = newest_;
-    } else if (unchecked_.note(pair) && last_unchecked_ && newest_ > *last_unchecked_ && newest_ <= saved_through_) {
-      throw std::runtime_error(
-          absl::StrCat(database.string(), " is damaged: a checksum has gone at revision ", newest_));
     }
     on_write(pair, erased);
   };
@@ -96,10 +90,9 @@ store::Bookkeeping Erasures::read(const std::filesystem::path& database,
 }
 
 void Erasures::save(uint64_t committed) const {
-  if (newest_ == saved_through_ && committed_ != 0 && last_unchecked_) return;
+  if (newest_ == saved_through_ && committed_ != 0) return;
   const std::filesystem::path draft = file_.string() + ".draft";
-  const std::string text =
-      absl::StrCat(newest_, "\n@", committed, "\n!", unchecked_.newest(), "\n", absl::StrJoin(found_, "\n"));
+  const std::string text = absl::StrCat(newest_, "\n@", committed, "\n", absl::StrJoin(found_, "\n"));
   security::replace_file(draft, store::with_checksum(kFileName, text), security::kPublic);
   sync(draft);
   rename(draft, file_);

@@ -1,16 +1,13 @@
 // etcd's record of an erasure has no checksum, and the log may lack it: a member that was sent a snapshot has no log
-// from before. So a file beside the database has a hash of each erasure that the last check found. It also says from
-// which revision on every value had a checksum. A second file has etcd's own count of its keys, which is cheap enough
-// to take more often than the history is compacted.
+// from before. So a file beside the database has a hash of each erasure that the last check found. A second file has
+// etcd's own count of its keys, which is cheap enough to take more often than the history is compacted.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
 
 #include <filesystem>
-#include <optional>
 #include <vector>
 
-#include "store/checksum.h"
 #include "store/database.h"
 
 namespace baton::member {
@@ -25,16 +22,14 @@ class Erasures {
   // `copy` is etcd's directory. A file that is missing or damaged vouches for nothing.
   explicit Erasures(const std::filesystem::path& copy);
 
-  // As store::read_database, but also throws if an erasure has changed, or a checksum has gone, since the file was
-  // saved, or if the last count of its keys does not hold.
+  // As store::read_database, but also throws if an erasure has changed since the file was saved,
+  // or if the last count of its keys does not hold.
   store::Bookkeeping read(const std::filesystem::path& database,
                           const std::function<void(mvccpb::KeyValue& pair, bool erased)>& on_write);
 
   // Replaces the file with what was read. `committed` is an entry that etcd had committed after that, or 0. Throws
   // std::runtime_error.
   void save(uint64_t committed = 0) const;
-
-  const store::UncheckedValues& unchecked() const { return unchecked_; }
 
   // That of the last count of keys. 0: there is none.
   int64_t counted_revision() const { return counted_.revision; }
@@ -52,10 +47,7 @@ class Erasures {
   int64_t saved_through_ = 0;
   // An entry by which the store had reached that revision. 0: not known.
   uint64_t committed_ = 0;
-  // The newest value that had no checksum. Nothing if an earlier version saved the file.
-  std::optional<int64_t> last_unchecked_;
   std::vector<uint64_t> found_;
-  store::UncheckedValues unchecked_;
   int64_t newest_ = 0;
 };
 

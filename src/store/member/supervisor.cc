@@ -35,6 +35,7 @@ constexpr Duration kCheckDatabaseEvery = 10s;
 constexpr int kRestPerCheck = 50;
 // Clients keep 30 s of history, so the database can still be read at the revision of the last count.
 constexpr Duration kCountKeysEvery = 10s;
+constexpr Duration kLookForChecksumsKeyEvery = 1s;
 constexpr Duration kRetryCertificateAfter = 1s;
 constexpr Duration kReadRevokedEvery = 1s;
 // How long a revocation waits for a moment at which etcd can restart with its identity.
@@ -85,10 +86,11 @@ Revoked revoked_by_any(const Survey& survey) {
 }  // namespace
 
 Supervisor::Supervisor(Members members, const std::filesystem::path& data_directory, EtcdSettings settings,
-                       store::Transaction first_write)
+                       store::Transaction first_write, Rewriter rewriter)
     : members_(std::move(members)),
       settings_(std::move(settings)),
       first_write_(std::move(first_write)),
+      rewriter_(std::move(rewriter)),
       disk_(data_directory),
       credentials_(security::client_credentials(settings_.certificates)),
       revoked_(security::read_revoked(settings_.certificates)),
@@ -126,7 +128,7 @@ void Supervisor::stop_etcd() {
   // This waits for a check that is under way.
   damage_ = {};
   counting_ = {};
-  count_keys_at_ = {};
+  adding_checksums_ = {};
   open_to_clients_ = false;
   settled_ = false;
   restart_by_.reset();
@@ -313,9 +315,11 @@ void Supervisor::found(const Survey& survey) {
   start_etcd({});
 }
 
-void Supervisor::finish_founding(uint64_t member_id) {
-  admin_->set_peer_url(member_id, settings_.url(members_.self.for_peers()));
-  if (disk_.is_for_new_cluster()) admin_->commit(first_write_);
+void Supervisor::finish_founding(const etcdserverpb::ResponseHeader& header) {
+  admin_->set_peer_url(header.member_id(), settings_.url(members_.self.for_peers()));
+  // An empty store has nothing to rewrite, so its first clients need not wait.
+  if (header.revision() == 1) add_missing_checksums(*admin_, disk_, rewriter_);
+  if (disk_.is_for_new_cluster()) admin_->commit({first_write_});
 }
 
 void Supervisor::join(const Address& through, const Report& its_report) {
@@ -386,7 +390,7 @@ void Supervisor::watch_etcd() {
     throw std::runtime_error("etcd has started, but does not serve");
   }
   follow_certificates();
-  if (report_->state() == Report::SERVING) count_keys();
+  if (report_->state() == Report::SERVING) do_upkeep();
   if (report_->state() == Report::SERVING && members_.size() > 1) check_database();
   // In a smaller store, the others are no majority without this member and a joiner.
   if (report_->state() == Report::SERVING && members_.size() >= 5) stop_if_hung();
@@ -412,7 +416,7 @@ void Supervisor::on_status(const etcdserverpb::StatusResponse& status) {
   report_->set_database_bytes(status.dbsize());
   report_->set_applied_index(status.raftappliedindex());
   const bool was_serving = settled_ && open_to_clients_;
-  if (report_->state() == Report::FOUNDING) finish_founding(status.header().member_id());
+  if (report_->state() == Report::FOUNDING) finish_founding(status.header());
   if (report_->state() != Report::SERVING && !finish_joining()) return;
   if (members_.size() > 1) compare_if_replaced();
   if (now() - started_at_ > kStableAfter) failures_ = 0;
@@ -446,7 +450,7 @@ void Supervisor::on_status(const etcdserverpb::StatusResponse& status) {
 bool Supervisor::finish_joining() {
   database_inode_ = disk_.database_inode();
   if (report_->state() == Report::JOINING) {
-    const std::string damage = damage_in(admin_->find_damage(disk_));
+    const std::string damage = admin_->find_damage(disk_);
     if (!damage.empty()) throw std::runtime_error("the copy that this member was sent is not sound: " + damage);
     if (!compare_with_others()) return false;
   }
@@ -509,11 +513,13 @@ void Supervisor::keep_quorum_large(const etcdserverpb::StatusResponse& status) t
   log::warning("the store lists too few members", {{"error", error.what()}});
 }
 
-// The count is kept on disk, since etcd dies when it reads a key that its file has lost.
-void Supervisor::count_keys() {
-  if (now() < count_keys_at_ || (counting_.valid() && counting_.wait_for(0s) != std::future_status::ready)) return;
-  count_keys_at_ = now() + kCountKeysEvery;
-  counting_ = std::async(std::launch::async, [this] { admin_->note_key_count(disk_); });
+void Supervisor::do_upkeep() {
+  // The count is kept on disk, since etcd dies when it reads a key that its file has lost.
+  counting_.run_if_due(kCountKeysEvery, "cannot note how many keys the database has",
+                       [this] { admin_->note_key_count(disk_); });
+  if (!open_to_clients_ || !report_->has_leader()) return;
+  adding_checksums_.run_if_due(kLookForChecksumsKeyEvery, "cannot give every value a checksum yet",
+                               [this] { add_missing_checksums(*admin_, disk_, rewriter_); });
 }
 
 // A member whose database goes bad while it serves starts over, before others copy the damage.
@@ -523,7 +529,7 @@ void Supervisor::check_database() {
     check_database_at_ = now();
     damage_ = std::async(std::launch::async, [this] { return admin_->find_damage(disk_); });
   } else if (damage_.wait_for(0s) == std::future_status::ready) {
-    if (const std::string damage = damage_in(damage_.get()); !damage.empty()) throw std::runtime_error(damage);
+    if (const std::string damage = damage_.get(); !damage.empty()) throw std::runtime_error(damage);
     check_database_at_ = now() + std::max<Duration>(kCheckDatabaseEvery, kRestPerCheck * (now() - check_database_at_));
   }
 }
@@ -535,19 +541,6 @@ void Supervisor::stop_if_hung() {
   look_for_hang_at_ = now() + kLookForHangEvery;
   if (looks_at_hang_ >= kLooksAtHang)
     throw std::runtime_error("etcd has hung, and keeps others from joining. Check its disk");
-}
-
-// Only another member can tell a value that has lost its checksum, before any check saw it, from one that had none.
-std::string Supervisor::damage_in(const EtcdAdmin::Check& check) {
-  if (check.unchecked.newest() == 0) return check.damage;
-  const Survey survey = reports_.survey();
-  for (size_t i = 0; i < survey.size(); ++i) {
-    if (!survey[i] || survey[i]->state() != Report::SERVING) continue;
-    if (!EtcdAdmin{members_.others[i].for_clients(), credentials_}.has_checksums_of(check.unchecked)) continue;
-    disk_.mark_damaged();
-    return "the database is damaged: a value lacks the checksum that it has at " + members_.others[i].name;
-  }
-  return "";
 }
 
 // True if the list has changed.

@@ -15,6 +15,8 @@
 #include "security/certificates.h"
 #include "store/member/etcd_admin.h"
 #include "store/member/etcd_process.h"
+#include "store/member/old_values.h"
+#include "store/member/periodic_task.h"
 #include "store/member/reports.h"
 
 namespace baton::member {
@@ -23,7 +25,7 @@ class Supervisor {
  public:
   // If this member founds the store of a new cluster, it commits `first_write` there.
   Supervisor(Members members, const std::filesystem::path& data_directory, EtcdSettings settings,
-             store::Transaction first_write);
+             store::Transaction first_write, Rewriter rewriter);
 
   void run(const std::function<bool()>& stop_requested);
 
@@ -37,7 +39,7 @@ class Supervisor {
   void store_term(uint64_t term);
   void check_fitness(const Survey& survey);
   void complain(const Survey& survey);
-  void finish_founding(uint64_t member_id);
+  void finish_founding(const etcdserverpb::ResponseHeader& header);
   void found(const Survey& survey);
   void join(const Address& through, const Report& its_report);
   void on_failure(const std::string& error);
@@ -50,10 +52,9 @@ class Supervisor {
   bool compare_with_others();
   bool compare_with_old_copies();
   void keep_quorum_large(const etcdserverpb::StatusResponse& status);
-  void count_keys();
+  void do_upkeep();
   void check_database();
   void stop_if_hung();
-  std::string damage_in(const EtcdAdmin::Check& check);
   std::vector<std::string> all_peer_urls() const;
   void stop_etcd();
   bool follow_revocations();
@@ -69,6 +70,7 @@ class Supervisor {
   const Members members_;
   const EtcdSettings settings_;
   const store::Transaction first_write_;
+  const Rewriter rewriter_;
   Disk disk_;
   std::shared_ptr<grpc::ChannelCredentials> credentials_;
   Revoked revoked_;
@@ -102,7 +104,6 @@ class Supervisor {
   bool unreadable_ = false;
   // A majority has served since its etcd started.
   bool settled_ = false;
-  Time count_keys_at_;
   Time check_database_at_;
   Time reclaim_at_;
   Time look_for_hang_at_;
@@ -112,9 +113,10 @@ class Supervisor {
   std::optional<EtcdProcess> etcd_;
   std::optional<EtcdAdmin> admin_;
   // A check of the live database, while one is under way. It uses `admin_`.
-  std::future<EtcdAdmin::Check> damage_;
-  // So does a count of its keys.
-  std::future<void> counting_;
+  std::future<std::string> damage_;
+  // So do these.
+  PeriodicTask counting_;
+  PeriodicTask adding_checksums_;
   bool open_to_clients_ = false;
   security::Edition certificates_edition_;
   Time certify_at_;

@@ -5,7 +5,8 @@ began. With --control no write is lost. Needs python3-grpcio."""
 import struct
 import time
 
-from rig.cluster import finish, pb, wait
+from rig.checksums import put_request
+from rig.cluster import finish, wait
 from rig.lost_records import CONTROL
 from rig.store_members import MEMBERS, Stores
 
@@ -40,7 +41,7 @@ def main():
         first_key = lambda file, page: next(elements(file, page), [None])[0]
         for attempt in range(60):
             before, key = open(path, "rb").read(), f"state/key-{attempt:02}".encode()
-            assert wait(lambda: c.store_call(c.addresses()[0], "KV/Put", pb(f1=key, f2="confirmed")), 20)
+            assert wait(lambda: c.store_call(c.addresses()[0], "KV/Put", put_request(key, b"confirmed")), 20)
             time.sleep(0.5)
             after = open(path, "rb").read()
             page = newest_page(after)

@@ -2,20 +2,13 @@
 the checksum at the end of each value; this script puts those into a backup as it would. `baton cluster restore` takes that file and
 exits with 0 too, but no controller can use what it wrote. With --control the backup is left as it is."""
 
-import ctypes
 import struct
 from pathlib import Path
 
+from rig.checksums import hash_of, with_checksum
 from rig.cluster import finish, pb, unpb, varint, wait
 from rig.lost_records import CONTROL, Fleet
 from rig.site_events import SMALL
-
-XXH3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
-XXH3.argtypes, XXH3.restype = [ctypes.c_char_p, ctypes.c_size_t, ctypes.c_uint64], ctypes.c_uint64
-
-
-def hash_of(key, value, seed=0):
-    return XXH3(value, len(value), XXH3(key, len(key), seed))
 
 
 def items_in(data):
@@ -30,7 +23,7 @@ def keep_checksums(file):
     items, whole = [], 0
     for item in list(items_in(file.read_bytes()))[:-1]:
         key, value = item[1], item.get(2, b"")
-        value += b"\0\0\xba\x70" + struct.pack("<Q", hash_of(key, value))
+        value = with_checksum(key, value)
         items.append(pb(f1=key, f2=value))
         whole = hash_of(key, value, whole)
     items.append(varint(3 << 3 | 1) + struct.pack("<Q", whole))

@@ -7,7 +7,8 @@ Needs python3-grpcio, and 2 GiB of memory."""
 import sys
 import time
 
-from rig.cluster import finish, pb
+from rig.checksums import filler
+from rig.cluster import finish
 from rig.site_events import SMALL
 from rig.store_members import Stores
 
@@ -18,13 +19,8 @@ def main():
     began = time.monotonic()
     with Stores("--hosts", 1, "--controller-count", 3) as c:
         c.run("vm", "create", "db", *SMALL)
-        put = pb(f2=pb(f2=pb(f1="journal/vm-AAAAAA/0/000000000000000000BB", f2=bytes(30))))
         for first in range(0, KEYS, 10_000):
-            puts = (
-                put.replace(b"AAAAAA", b"%06d" % (i // 32)).replace(b"BB", b"%02d" % (i % 32))
-                for i in range(first, first + 10_000)
-            )
-            assert c.store_call(c.addresses()[0], "KV/Txn", b"".join(puts), timeout=30), "cannot fill the store"
+            assert c.store_call(c.addresses()[0], "KV/Txn", filler(first, 10_000), timeout=30), "cannot fill the store"
         c.restart("controller-1")  # Controllers do not all start, and so compact, at the same moment.
         c.confirmed_write("host-0", "db", 1, 1)
         start = time.monotonic()

@@ -5,6 +5,7 @@ import struct
 import time
 
 from rig.bad_erasure import BadErasure
+from rig.checksums import put_request
 from rig.cluster import pb, unpb
 from rig.lost_records import CONTROL
 
@@ -47,7 +48,7 @@ class LostWrite(BadErasure):
     def lose_a_compacted_write(self, member):
         """Returns the key that it held. No controller may be running."""
         for number in range(400):
-            answer = self.ask(member, "KV/Put", pb(f1=f"state/key-{number:03}", f2="confirmed"))
+            answer = self.ask(member, "KV/Put", put_request(b"state/key-%03d" % number, b"confirmed"))
         time.sleep(15)  # A controller would wait for 30 s or more.
         assert self.ask(member, "KV/Compact", pb(f1=unpb(unpb(answer)[1])[3], f2=1))
         time.sleep(1)

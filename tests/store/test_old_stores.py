@@ -1,0 +1,90 @@
+"""Disks and backups that earlier versions wrote open whole. old_stores/README.md says how they were made."""
+
+import json
+import shutil
+import signal
+import subprocess
+import tarfile
+from pathlib import Path
+
+import pytest
+
+from reproductions.rig.cluster import unpb
+from support.cluster import baton, eventually
+
+ARCHIVES = sorted((Path(__file__).parent / "old_stores").glob("*.tar.xz"))
+MEMBERS = ("store-0", "store-1", "store-2")
+HOSTS = ("host-0", "host-1", "host-2", "host-3")
+# What the hosts' absence does not change.
+LASTING = {
+    "vm": ("name", "host"),
+    "host": ("cordons",),
+    "drain": ("name", "hosts"),
+    "migration": ("name", "vm", "source"),
+    "revocation": ("name", "reason", "revoked_by", "revoked_at"),
+}
+# These are about one store and the programs that run on it, and are in no restored store.
+OF_ONE_STORE = (b"state/cluster", b"timeline", b"state/member/", b"state/unrecorded/")
+
+
+def records_in(backup):
+    data, records = backup.read_bytes(), {}
+    while data:
+        width = next(i for i, byte in enumerate(data, 1) if byte < 128)
+        end = width + unpb(b"\x08" + data[:width])[1]
+        item, data = unpb(data[width:end]), data[end:]
+        if 1 in item and not item[1].startswith(OF_ONE_STORE):
+            records[item[1]] = item.get(2, b"")
+    return records
+
+
+def mount_disks(cluster, old, _):
+    for member in MEMBERS:
+        shutil.move(old / member / "data", cluster.dir / member / "data")
+    cluster.start_only(*MEMBERS)
+
+
+def restore_backup(cluster, old, cluster_id):
+    subprocess.run([*cluster.program("store-0")["command"], "--create", "--store-only", "--cluster-id", cluster_id], check=True)
+    cluster.start_only(*MEMBERS)
+    cluster.run("cluster", "restore", old / "backup", "--timeout", "2m")
+
+
+@pytest.mark.parametrize("put_in_place", [mount_disks, restore_backup])
+@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name.partition(".")[0])
+def test_every_record_and_every_confirmed_write_is_there(start_cluster, tmp_path, archive, put_in_place):
+    with tarfile.open(archive) as files:
+        files.extractall(tmp_path)
+    notes = json.loads((tmp_path / "notes.json").read_text())
+    cluster = start_cluster("--hosts", len(HOSTS), "--store-members", len(MEMBERS))
+    for name in (*HOSTS, "controller-0", *MEMBERS):
+        cluster.crash(name)
+        for folder in ("data", "run"):
+            shutil.rmtree(cluster.dir / name / folder, ignore_errors=True)
+    cluster.rename(notes["id"])
+    put_in_place(cluster, tmp_path, notes["id"])
+
+    if put_in_place is mount_disks:
+        logs = lambda: "".join((cluster.dir / member / "log").read_text() for member in MEMBERS)
+        eventually(lambda: logs().count("every value has a checksum") > 1, "the rewrite")
+    cluster.run("cluster", "backup", tmp_path / "again", "--timeout", "2m")
+    assert records_in(tmp_path / "again") == records_in(tmp_path / "backup")
+
+    # Each member checks its whole database as it starts.
+    for member in MEMBERS:
+        cluster.kill(member, signal.SIGTERM)
+    cluster.start_only(*MEMBERS, "controller-0")
+    for kind, fields in LASTING.items():
+        lasting = lambda items: [[item[field] for field in fields] for item in items]
+        assert lasting(cluster.json(kind, "list", "--timeout", "2m")) == lasting(notes["shown"][kind]) != []
+    baton("certs", "--dir", cluster.dir / "certs", "--role", "operator", "thief")
+    cluster.run("host", "list", "--certs", cluster.dir / "certs/operator-thief", status=6)
+
+    # The hosts have empty disks, so each guest is rebuilt from its journal alone.
+    cluster.start_only(*HOSTS)
+    for vm, slots in notes["writes"].items():
+        if cluster.await_state("vm", vm, "RUNNING", "MISSING")["state"] == "MISSING":
+            cluster.run("vm", "recover", vm, "--timeout", "2m")
+        assert {slot: cluster.read(vm, slot) for slot in slots} == slots
+        cluster.run("vm", "write", vm, 5, 55, "--timeout", "2m")
+    assert not any("damaged" in (cluster.dir / member / "log").read_text() for member in MEMBERS)
