@@ -100,8 +100,6 @@ size_t operations_in(const Transaction& transaction) {
 }
 
 void finish_batch(const Keyspace& keyspace, etcdserverpb::TxnRequest& batch, bool subject_to_quota) {
-  // etcd checks its quota only for a request with a put that is not nested.
-  if (subject_to_quota) batch.add_failure()->mutable_request_put()->set_key(keyspace.whole().key);
   if (!keyspace.shared()) {
     // A value that has yet to get its checksum would fail a condition that it meets.
     etcdserverpb::Compare& exists = *batch.add_compare();
@@ -110,6 +108,9 @@ void finish_batch(const Keyspace& keyspace, etcdserverpb::TxnRequest& batch, boo
     exists.set_result(etcdserverpb::Compare::GREATER);
     return exists.set_mod_revision(0);
   }
+  // etcd checks its quota only for a request with a put that is not nested. This batch has no conditions of its own, so
+  // this one is never carried out. Baton's own etcd must refuse nothing: see member/upkeep.h.
+  if (subject_to_quota) batch.add_failure()->mutable_request_put()->set_key(keyspace.counter());
   std::vector<etcdserverpb::TxnRequest*> writers;
   for (etcdserverpb::RequestOp& nested : *batch.mutable_success()) {
     if (!std::ranges::all_of(nested.request_txn().success(), &etcdserverpb::RequestOp::has_request_range)) {

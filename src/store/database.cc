@@ -302,13 +302,13 @@ Bookkeeping read_database(const std::filesystem::path& file,
   return noted;
 }
 
-bool replace_applied_index(const std::filesystem::path& file, uint64_t least, uint64_t index) {
+bool limit_applied_index(const std::filesystem::path& file, uint64_t index) {
   std::optional<off_t> offset;
   try {
     Database database{file};
     database.visit_bucket("meta", [&](std::string_view name, std::string_view value) {
       if (name != "consistent_index" || value.size() != sizeof index) return;
-      if (static_cast<uint64_t>(number_in(value)) >= least) offset = static_cast<off_t>(database.offset_of(value));
+      if (static_cast<uint64_t>(number_in(value)) >= index) offset = static_cast<off_t>(database.offset_of(value));
     });
   } catch (const std::runtime_error&) {
     return false;

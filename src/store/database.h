@@ -38,13 +38,9 @@ Bookkeeping read_database(const std::filesystem::path& file,
                           const std::function<void(mvccpb::KeyValue& pair, bool erased)>& on_write,
                           KeyCount counted = {});
 
-// Has a file that no etcd is using claim the entries up to `index`, if it now claims at least those up to `least`.
-bool replace_applied_index(const std::filesystem::path& file, uint64_t least, uint64_t index);
-// Has such a file claim no entry after `index`. False if it claims an earlier one, or cannot be read.
+// Has a file that no etcd is using claim no entry after `index`. False if it claims an earlier one, or cannot be read.
 // Throws std::system_error if it cannot be written.
-inline bool limit_applied_index(const std::filesystem::path& file, uint64_t index) {
-  return replace_applied_index(file, index, index);
-}
+bool limit_applied_index(const std::filesystem::path& file, uint64_t index);
 
 // Empty if there is none.
 std::string find_damage(const std::filesystem::path& file);

@@ -17,7 +17,6 @@ namespace baton::store {
 namespace {
 
 constexpr Duration kTick = 100ms;
-constexpr Duration kCompactionTimeout = 10s;
 // In a shared etcd, only a transaction tells which revision the watch should have reached.
 constexpr Duration kAskRevisionEvery = 1s;
 constexpr Duration kReadRevokedEvery = 1s;
@@ -44,8 +43,7 @@ std::shared_ptr<grpc::ChannelCredentials> credentials_from(const EtcdStore::Tls&
 class EtcdStore::Client : public std::enable_shared_from_this<Client> {
  public:
   Client(boost::asio::io_context& io, const Options& options)
-      : history_(options.history),
-        keyspace_(options.prefix),
+      : keyspace_(options.prefix),
         revoked_file_(options.certificates),
         timer_(io),
         calls_(io),
@@ -83,7 +81,7 @@ class EtcdStore::Client : public std::enable_shared_from_this<Client> {
     router_.probe();
     committer_.on_tick(now);
     mirror_.on_tick(now, keyspace_.shared() ? committer_.revision() : router_.revision());
-    if (now >= upkeep_at_ && router_.route()) keyspace_.shared() ? ask_revision(now) : compact(now);
+    if (keyspace_.shared() && now >= ask_revision_at_ && router_.route()) ask_revision(now);
     timer_.expires_after(kTick);
     timer_.async_wait([weak = weak_from_this()](boost::system::error_code) {
       if (const auto self = weak.lock()) self->on_tick();
@@ -110,20 +108,10 @@ class EtcdStore::Client : public std::enable_shared_from_this<Client> {
   }
 
   void ask_revision(Time now) {
-    upkeep_at_ = now + kAskRevisionEvery;
+    ask_revision_at_ = now + kAskRevisionEvery;
     commit({}, [](const Outcome&) {});
   }
 
-  // Drops what was already history last time. Every client does this, so "already compacted" is no error.
-  void compact(Time now) {
-    upkeep_at_ = now + history_;
-    etcdserverpb::CompactionRequest request;
-    request.set_revision(static_cast<int64_t>(std::exchange(compact_to_, router_.revision())));
-    if (request.revision() == 0) return;
-    calls_.unary(router_.kv(), &etcdserverpb::KV::Stub::AsyncCompact, request, kCompactionTimeout, [](auto&&...) {});
-  }
-
-  const Duration history_;
   const Keyspace keyspace_;
   security::RevokedSerials revoked_file_;
   security::Serials revoked_ = revoked_file_.read();
@@ -134,8 +122,7 @@ class EtcdStore::Client : public std::enable_shared_from_this<Client> {
   Committer committer_;
   Mirror mirror_{calls_, router_, keyspace_};
   bool flush_posted_ = false;
-  Time upkeep_at_;
-  Revision compact_to_ = 0;
+  Time ask_revision_at_;
 };
 
 EtcdStore::EtcdStore(boost::asio::io_context& io, const Options& options)

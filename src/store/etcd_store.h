@@ -1,5 +1,5 @@
-// The store, on a cluster of etcd. That is either Baton's own, whose history this keeps compacted, or a stock
-// one that someone else operates and that may have other tenants.
+// The store, on a cluster of etcd. That is either Baton's own, or a stock one that someone else operates and that may
+// have other tenants.
 #pragma once
 
 #include <boost/asio/io_context.hpp>
@@ -29,8 +29,6 @@ class EtcdStore final : public Store {
     std::vector<std::string> members;
     // A store-client's directory. Empty: no TLS.
     std::filesystem::path certificates;
-    // A follower that falls further behind than this may need a new listing.
-    Duration history = 30s;
     // Set only for an etcd that someone else operates. All keys go under it, and `tls` replaces `certificates`.
     std::string prefix;
     Tls tls;

@@ -7,7 +7,7 @@
 
 namespace baton::store {
 
-// While this alarm is raised, etcd refuses every put.
+// While this alarm is raised, clients hold their puts back.
 inline bool has_quota_alarm(const etcdserverpb::StatusResponse& status) {
   return std::ranges::any_of(status.errors(),
                              [](const std::string& error) { return error.find("NOSPACE") != std::string::npos; });

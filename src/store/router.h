@@ -54,7 +54,7 @@ class Router {
 
   // What the member in use showed last; 0 without one. An earlier answer may have come from another store.
   Revision revision() const { return route_ ? members_[route_->member].revision : 0; }
-  // Whether etcd refuses puts, because its database has reached its quota.
+  // Whether the database has reached its quota.
   bool at_quota() const { return at_quota_; }
 
  private:

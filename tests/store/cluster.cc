@@ -19,7 +19,7 @@ namespace baton::store {
 namespace fs = std::filesystem;
 using security::Role;
 
-Cluster::Cluster(size_t size) : pids_(size), probes_(size) {
+Cluster::Cluster(size_t size, Duration history) : history_(history), pids_(size), probes_(size) {
   // A loopback address of this process's own, so that tests can run side by side.
   const pid_t pid = ::getpid();
   const std::string ip = absl::StrCat("127.", 128 + (pid >> 16), ".", pid >> 8 & 255, ".", pid & 255);
@@ -58,6 +58,7 @@ void Cluster::start(size_t member, const std::vector<member::Address>& members, 
   const std::string& name = members_[member].name;
   const fs::path directory = disk(member);
   const fs::path certs = security::directory_of(certificates(), {Role::kStore, name});
+  const std::string history = absl::StrCat("--history-ms=", to_ms(history_));
   const pid_t pid = ::fork();
   BATON_CHECK(pid >= 0);
   ::setpgid(pid, 0);
@@ -65,7 +66,7 @@ void Cluster::start(size_t member, const std::vector<member::Address>& members, 
   if (pid != 0) return;
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   ::execl(BATON_STORE_PROGRAM, "baton-store", "--name", name.c_str(), "--members", all.c_str(), "--data-dir",
-          directory.c_str(), "--certs", certs.c_str(), flag, nullptr);
+          directory.c_str(), "--certs", certs.c_str(), history.c_str(), flag, nullptr);
   ::_exit(127);
 }
 

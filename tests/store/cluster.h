@@ -15,7 +15,7 @@ namespace baton::store {
 class Cluster {
  public:
   // Starts them all.
-  explicit Cluster(size_t size);
+  explicit Cluster(size_t size, Duration history = 30s);
   ~Cluster();
 
   size_t size() const { return members_.size(); }
@@ -23,6 +23,8 @@ class Cluster {
   std::filesystem::path certificates() const { return scratch_.path() / "certs"; }
   std::filesystem::path disk(size_t member) const { return scratch_.path() / members_[member].name; }
   EtcdStore::Options options() const;
+  // For members that start from now on.
+  void set_history(Duration history) { history_ = history; }
 
   void start(size_t member, const char* flag = nullptr) { start(member, members_, flag); }
   // With a `--members` of its own.
@@ -55,6 +57,7 @@ class Cluster {
   std::shared_ptr<grpc::Channel> connect(size_t member) const;
 
  private:
+  Duration history_;
   testing::Scratch scratch_;
   std::vector<member::Address> members_;
   // Each is also a process group. 0: stopped.

@@ -65,10 +65,8 @@ class CountingProxy : etcd::KV::Service, etcd::Maintenance::Service {
 
 TEST(Comparison, ItCoversEveryKeyWithoutWalkingTheRestForEachPage) {
   constexpr int64_t kKeys = 50'000;
-  Cluster cluster{1};
-  EtcdStore::Options options = cluster.options();
-  options.history = 1h;
-  Client client{options};
+  Cluster cluster{1, /*history=*/1h};
+  Client client{cluster.options()};
   client.await_store();
   client.fill(kKeys);
   const member::Disk disk{cluster.certificates() / "disk"};

@@ -135,10 +135,9 @@ TEST_F(EtcdStoreTest, AFollowerWhoseHistoryWasCompactedGetsOnlyTheDifference) {
 
   // The follower's client does not run meanwhile, so it cannot renew the watch that the restart breaks.
   cluster_.kill_all();
+  cluster_.set_history(100ms);
   cluster_.start_all();
-  EtcdStore::Options forgetful = cluster_.options();
-  forgetful.history = 0s;
-  Client other{forgetful};
+  Client other{cluster_.options()};
   other.commit({.puts = {{"changed", "2"}}, .erases = {{"erased"}}});
   const Revision last = other.commit(put("changed", "3")).revision;
   ASSERT_TRUE(other.run_until([&] { return cluster_.has_compacted(last - 1); }));

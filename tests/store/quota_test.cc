@@ -1,6 +1,12 @@
 // A store that reaches its quota refuses puts and nothing else, and can be brought back.
 #include <gtest/gtest.h>
 
+#include <csignal>
+#include <thread>
+
+#include "security/grpc.h"
+#include "store/batch.h"
+#include "store/member/etcd_admin.h"
 #include "tests/store/client.h"
 #include "tests/store/cluster.h"
 
@@ -40,14 +46,8 @@ class QuotaTest : public ::testing::Test {
     client_.await_store();
   }
 
-  EtcdStore::Options with_short_history() const {
-    EtcdStore::Options options = cluster_.options();
-    options.history = 1s;
-    return options;
-  }
-
-  Cluster cluster_{3};
-  Client client_{with_short_history()};
+  Cluster cluster_{3, /*history=*/1s};
+  Client client_{cluster_.options()};
   size_t stored_ = 0;
 };
 
@@ -79,6 +79,56 @@ TEST_F(QuotaTest, RaisingItOnOneMemberAtATimeLetsWritesThroughAndLosesNothing) {
     await_all();
   }
   EXPECT_GE(client_.commit({.puts = {{"small", "v"}}, .reads = {{"big/", "big0"}}}).entries.size(), stored_);
+}
+
+// etcd saves the end of an alarm at once, but its place in the log only with the next write. After a power cut it
+// applies the entries since its last write again, and by then nothing may show that there was an alarm.
+TEST(ForgottenAlarm, NoConfirmedPutIsLostThoughTheAlarmBeganBeforeTheLog) {
+  Cluster cluster{1};
+  Client client{cluster.options()};
+  client.commit({.puts = {{"key", "v"}}});
+  cluster.signal_supervisors(SIGSTOP);
+  member::EtcdAdmin admin{cluster.address(0).for_clients(),
+                          security::client_credentials(cluster.options().certificates)};
+  admin.raise_quota_alarm(admin.progress().header().member_id());
+  const uint64_t raised_at = admin.progress().raftindex();
+
+  // Enough for a second segment of the log, and then for a snapshot, after which etcd does not need the first.
+  const Transaction large{.conditions = {{"key", std::string((4_MiB).count(), 'x')}}};
+  for (int entry = 0; entry < 17; ++entry) admin.commit({large});
+  std::vector<std::jthread> senders(16);
+  for (std::jthread& sender : senders) {
+    sender = std::jthread{[&] {
+      for (int entry = 0; entry < 320; ++entry) admin.commit({Transaction{}});
+    }};
+  }
+  senders.clear();
+
+  // As from a client that has yet to hear of the alarm.
+  const auto create = [&, etcd = etcdserverpb::KV::NewStub(cluster.connect(0))](const std::string& value) {
+    const Keyspace own{""};
+    etcdserverpb::TxnRequest batch;
+    add_to_batch(own.to_etcd({.conditions = {{.key = "name"}}, .puts = {{"name", value}}}), batch);
+    finish_batch(own, batch, /*subject_to_quota=*/true);
+    grpc::ClientContext context;
+    etcdserverpb::TxnResponse response;
+    return etcd->Txn(&context, batch, &response).ok() &&
+           take_outcome(own, response, 0).kind == Outcome::Kind::kCommitted;
+  };
+  client.commit({.erases = {{"key"}}});
+  const bool first = create("first");
+  admin.clear_quota_alarms();
+  // The end of the alarm reaches the database.
+  client.run_for(300ms);
+  const bool second = create("second");
+  cluster.kill_all();
+  ASSERT_NE(first, second);
+
+  const std::filesystem::path live = cluster.disk(0) / "live";
+  ASSERT_TRUE(remove(live / "member/wal/0000000000000000-0000000000000000.wal"));
+  ASSERT_GT(member::read_entries(live).at(0).index(), raised_at);
+  cluster.start_all();
+  EXPECT_EQ(client.commit({.reads = {{"name"}}}).entries.at(0).value, first ? "first" : "second");
 }
 
 }  // namespace

@@ -2,19 +2,16 @@
 #include "store/member/replay.h"
 
 #include <absl/strings/str_cat.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <boost/endian/conversion.hpp>
 #include <random>
 
-#include "etcd/etcdserver/etcdserverpb/raft_internal.pb.h"
 #include "etcd/etcdserver/etcdserverpb/rpc.grpc.pb.h"
 #include "security/files.h"
 #include "store/batch.h"
 #include "store/database.h"
 #include "store/member/disk.h"
-#include "store/member/rules.h"
 #include "tests/store/client.h"
 #include "tests/store/cluster.h"
 
@@ -89,12 +86,8 @@ class ReplayTest : public ::testing::Test {
 
   static Transaction create(const std::string& key) { return {.conditions = {{.key = key}}, .puts = {{key, "v"}}}; }
 
-  Cluster cluster_{1};
-  Client client_{[&] {
-    EtcdStore::Options options = cluster_.options();
-    options.history = 1h;
-    return options;
-  }()};
+  Cluster cluster_{1, /*history=*/1h};
+  Client client_{cluster_.options()};
   const std::shared_ptr<grpc::Channel> channel_ = (client_.await_store(), cluster_.connect(0));
   const std::filesystem::path database_ = cluster_.disk(0) / "live/member/snap/db";
   const std::filesystem::path copy_ = cluster_.certificates() / "db";
@@ -350,96 +343,10 @@ TEST_F(ReplayTest, ALastRecordThatIsBadMayHaveBeenTornOnlyIfItFillsASector) {
   }
 }
 
-// The database is a real one, with no alarm. The logs are made up.
-class ForgottenAlarmTest : public ReplayTest {
- protected:
-  static constexpr uint64_t kClaimed = 100;
-
-  static etcdserverpb::InternalRaftRequest alarm(etcdserverpb::AlarmRequest::AlarmAction action) {
-    etcdserverpb::InternalRaftRequest request;
-    request.mutable_alarm()->set_action(action);
-    request.mutable_alarm()->set_memberid(1);
-    request.mutable_alarm()->set_alarm(etcdserverpb::NOSPACE);
-    return request;
-  }
-
-  void SetUp() override {
-    security::replace_file(copy_, claiming(database_with(commit(create("a"))), kClaimed), security::kPrivate);
-  }
-
-  void add(uint64_t index, const etcdserverpb::InternalRaftRequest& request, uint64_t term = 1) {
-    raftpb::Entry& entry = log_.emplace_back();
-    entry.set_index(index);
-    entry.set_term(term);
-    entry.set_data(request.SerializeAsString());
-  }
-
-  // What the database has taken in, then a put, and then the clearing of an alarm, whose index this returns.
-  uint64_t add_put_and_clearing(uint64_t term = 1) {
-    etcdserverpb::InternalRaftRequest put;
-    put.mutable_put()->set_key("b");
-    add(kClaimed, {}, term);
-    add(kClaimed + 1, put, term);
-    add(kClaimed + 2, alarm(etcdserverpb::AlarmRequest::DEACTIVATE), term);
-    return kClaimed + 2;
-  }
-
-  uint64_t skipped_through() const { return member::end_of_forgotten_alarm(copy_, log_); }
-
-  std::deque<raftpb::Entry> log_;
-};
-
-TEST_F(ForgottenAlarmTest, APutThatItRefusedIsSkipped) {
-  add(kClaimed - 1, alarm(etcdserverpb::AlarmRequest::ACTIVATE));
-  const uint64_t clearing = add_put_and_clearing();
-  EXPECT_EQ(skipped_through(), clearing);
-}
-
-TEST_F(ForgottenAlarmTest, APutThatItRefusedIsSkippedThoughAnotherHasBeenRaisedSince) {
-  // Of a kind that the supervisor does not clear.
-  etcdserverpb::InternalRaftRequest other = alarm(etcdserverpb::AlarmRequest::ACTIVATE);
-  other.mutable_alarm()->set_alarm(etcdserverpb::NONE);
-  grpc::ClientContext context;
-  etcdserverpb::AlarmResponse response;
-  ASSERT_TRUE(etcdserverpb::Maintenance::Stub{channel_}.Alarm(&context, other.alarm(), &response).ok());
-  security::replace_file(copy_, claiming(database_with(commit(create("c"))), kClaimed), security::kPrivate);
-
-  add(kClaimed - 1, alarm(etcdserverpb::AlarmRequest::ACTIVATE));
-  const uint64_t clearing = add_put_and_clearing();
-  EXPECT_EQ(skipped_through(), 0) << "the database's alarm may be a damaged copy of the one in the log";
-  add(clearing + 1, other);
-  EXPECT_EQ(skipped_through(), clearing);
-}
-
-TEST_F(ForgottenAlarmTest, APutBetweenTwoClearingsOfItIsNotSkipped) {
-  add(kClaimed - 2, alarm(etcdserverpb::AlarmRequest::ACTIVATE));
-  add(kClaimed - 1, alarm(etcdserverpb::AlarmRequest::DEACTIVATE));
-  add_put_and_clearing();
-  EXPECT_EQ(skipped_through(), 0);
-  log_.erase(log_.begin(), log_.begin() + 2);
-  EXPECT_EQ(skipped_through(), 0);
-}
-
-TEST_F(ForgottenAlarmTest, NothingIsSkippedForOneThatBeganBeforeAnAcceptedLoss) {
-  add(kClaimed - 1, alarm(etcdserverpb::AlarmRequest::ACTIVATE));
-  add_put_and_clearing(member::kTermsPerLoss + 1);
-  EXPECT_EQ(skipped_through(), 0);
-}
-
-TEST_F(ForgottenAlarmTest, APutThatItRefusedIsSkippedThoughItBeganBeforeTheLog) {
-  add(kClaimed - 1, alarm(etcdserverpb::AlarmRequest::ACTIVATE));
-  const uint64_t clearing = add_put_and_clearing();
-  log_.pop_front();
-  // Expected to fail: the bug is open, and among the README's known issues.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skipped_through(), clearing), "skipped_through");
-}
-
 // Few keys and values, so that entries conflict and repeat each other.
 TEST(Replay, NoDatabaseContradictsItsLogWheneverItsMemberIsKilled) {
-  Cluster cluster{3};
-  EtcdStore::Options options = cluster.options();
-  options.history = 100ms;
-  Client client{options};
+  Cluster cluster{3, /*history=*/100ms};
+  Client client{cluster.options()};
   std::mt19937 random{std::random_device{}()};
   const auto any = [&] { return std::to_string(random() % 4); };
   size_t committed = 0;

@@ -19,7 +19,6 @@ class SharedEtcdTest : public ::testing::Test {
   EtcdStore::Options under_prefix() const {
     const std::filesystem::path files = cluster_.options().certificates;
     return {.members = cluster_.options().members,
-            .history = 0s,
             .prefix = "b/",
             .tls = {files / security::kAuthorityFile, files / security::kCertificateFile, files / security::kKeyFile}};
   }

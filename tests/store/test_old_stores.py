@@ -45,7 +45,9 @@ def mount_disks(cluster, old, _):
 
 
 def restore_backup(cluster, old, cluster_id):
-    subprocess.run([*cluster.program("store-0")["command"], "--create", "--store-only", "--cluster-id", cluster_id], check=True)
+    subprocess.run(
+        [*cluster.program("store-0")["command"], "--create", "--store-only", "--cluster-id", cluster_id], check=True
+    )
     cluster.start_only(*MEMBERS)
     cluster.run("cluster", "restore", old / "backup", "--timeout", "2m")
 

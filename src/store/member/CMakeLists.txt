@@ -5,7 +5,7 @@ baton_proto(baton_member_service
 
 baton_library(baton_store_member
   SOURCES disk.cc erasures.cc etcd_admin.cc etcd_process.cc members.cc old_values.cc replay.cc reports.cc revoked.cc
-          rules.cc supervisor.cc write_ahead_log.cc
+          rules.cc supervisor.cc upkeep.cc write_ahead_log.cc
   USES baton_store baton_etcd_api baton_member_service baton_base baton_log baton_security_grpc absl::strings
        absl::random_random Boost::headers xxhash)
 

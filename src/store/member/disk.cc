@@ -68,12 +68,8 @@ Findings check_copy(const fs::path& copy) {
           .only_log_is_damaged = found.damage.empty() || found.only_log_is_damaged};
 }
 
-// Needed whenever etcd is to start on a database that it has used before. False if it may still make one.
-bool skip_refused_puts(const fs::path& copy) {
-  const fs::path database = copy / "member/snap/db";
-  const std::deque<raftpb::Entry> log = read_entries(copy);
-  if (const uint64_t end = end_of_forgotten_alarm(database, log)) store::replace_applied_index(database, 0, end);
-  return !may_replay_refused_puts(database, log);
+bool has_refused_puts(const fs::path& copy) {
+  return may_replay_refused_puts(copy / "member/snap/db", read_entries(copy));
 }
 
 }  // namespace
@@ -294,9 +290,8 @@ void Disk::revive(uint64_t term) {
   // Once the loss of a log's end is accepted, the database may have entries that the log lacks. etcd would skip as many
   // new ones, and a joiner that replayed the log would lack their writes.
   if (store::limit_applied_index(kept() / "member/snap/db", last.index + 1)) mark(kept(), kUnpaddedMark);
-  // A refused put that was made now could fail the condition of a confirmed one. At least, joiners must get the same
-  // keys.
-  if (!skip_refused_puts(kept())) mark(kept(), kUnpaddedMark);
+  // If the founder makes a put that was refused, joiners must get the same keys.
+  if (has_refused_puts(kept())) mark(kept(), kUnpaddedMark);
   if (fs::exists(kept() / kUnpaddedMark)) {
     pad_log(kept(), term, kEntriesToForgetLog);
     fs::remove(kept() / kUnpaddedMark);
@@ -311,7 +306,7 @@ void Disk::revive(uint64_t term) {
 bool Disk::prepare_to_resume() {
   // First, so that the database never claims an entry that a power cut can take from the log.
   sync_log(live());
-  return skip_refused_puts(live());
+  return !has_refused_puts(live());
 }
 
 void Disk::retire_kept() {

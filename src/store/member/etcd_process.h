@@ -19,8 +19,10 @@ struct EtcdSettings {
   std::filesystem::path certificates;
   // A leader is replaced after one to two times this.
   uint32_t election_timeout_ms = 500;
-  // etcd refuses writes once its database is this large. It advises no more than the default.
+  // Clients stop writing once the database is this large. etcd advises no more than the default.
   uint64_t quota_bytes = (8_GiB).count();
+  // At least this much is kept. A client that falls further behind may need a new listing.
+  uint32_t history_ms = 30'000;
   // IP:PORT for etcd's Prometheus metrics, without TLS. Empty: none.
   std::string metrics;
   bool verbose = false;

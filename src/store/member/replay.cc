@@ -203,14 +203,6 @@ class History {
   int64_t last_erasure_ = 0;
 };
 
-// As a database has it.
-std::string name_of(const etcdserverpb::AlarmRequest& request) {
-  etcdserverpb::AlarmMember alarm;
-  alarm.set_memberid(request.memberid());
-  alarm.set_alarm(request.alarm());
-  return alarm.SerializeAsString();
-}
-
 // What has to be known of the whole log beforehand.
 struct Outline {
   explicit Outline(const std::deque<raftpb::Entry>& log) {
@@ -218,7 +210,6 @@ struct Outline {
       const Request request = request_in(entry);
       add_keys(request.txn());
       if (request.has_compaction()) compactions[request.compaction().revision()].insert(entry.index());
-      if (request.alarm().action() == etcdserverpb::AlarmRequest::ACTIVATE) raised.insert(name_of(request.alarm()));
       if (request.alarm().action() == etcdserverpb::AlarmRequest::DEACTIVATE) alarm_cleared_at = entry.index();
     }
   }
@@ -244,7 +235,6 @@ struct Outline {
 
   Keys compared;
   absl::flat_hash_map<int64_t, std::set<uint64_t>> compactions;
-  Keys raised;
   uint64_t alarm_cleared_at = 0;
 };
 
@@ -318,36 +308,10 @@ uint64_t unchanged_through(const History& history, const std::deque<raftpb::Entr
 
 }  // namespace
 
-uint64_t end_of_forgotten_alarm(const std::filesystem::path& database, const std::deque<raftpb::Entry>& log) try {
-  const Outline outline{log};
-  if (outline.alarm_cleared_at == 0) return 0;
-  const store::Bookkeeping noted = store::read_database(database, [](auto&&...) {});
-  const Keys saved{noted.alarms.begin(), noted.alarms.end()};
-  // Alarms have no checksum. One that the log never raised may be a damaged copy of one that would seem forgotten.
-  if (!std::ranges::all_of(saved, [&](const std::string& alarm) { return outline.raised.contains(alarm); })) return 0;
-  // Those in force that the database lacks.
-  Keys forgotten;
-  for (const raftpb::Entry& entry : log) {
-    // An accepted loss may have taken an alarm's end from the log, and left its beginning.
-    if (branch_of(entry.term()) != branch_of(log.back().term())) continue;
-    const bool is_claimed = entry.index() <= noted.applied_index;
-    if (!is_claimed && forgotten.empty()) return 0;
-    const etcdserverpb::AlarmRequest alarm = request_in(entry).alarm();
-    const std::string name = name_of(alarm);
-    if (alarm.action() == etcdserverpb::AlarmRequest::ACTIVATE && !saved.contains(name)) forgotten.insert(name);
-    if (alarm.action() == etcdserverpb::AlarmRequest::DEACTIVATE) forgotten.erase(name);
-    if (!is_claimed && forgotten.empty()) return entry.index();
-  }
-  return 0;
-} catch (const std::runtime_error&) {
-  return 0;
-}
-
 bool may_replay_refused_puts(const std::filesystem::path& database, const std::deque<raftpb::Entry>& log) try {
   const uint64_t cleared_at = Outline{log}.alarm_cleared_at;
   if (cleared_at == 0) return false;
   const uint64_t applied = store::read_database(database, [](auto&&...) {}).applied_index;
-  // A store that stays full has its alarm cleared again and again, mostly with nothing refused in between.
   return std::ranges::any_of(log, [&](const raftpb::Entry& entry) {
     if (entry.index() <= applied || entry.index() >= cleared_at) return false;
     const Request request = request_in(entry);

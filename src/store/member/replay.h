@@ -31,10 +31,7 @@ Findings check_against_log(const std::filesystem::path& database, Erasures erasu
 
 // etcd saves the end of an alarm at once, but its place in the log only with the next write. After a restart it may
 // then make puts that it had refused, and that a joiner which replays the whole log refuses too.
-// If the log shows an alarm in force at the entry that the database claims, and the database lacks it, it has taken in
-// the entry that ended the last such alarm, and none between wrote anything. This is that entry, or else 0.
-uint64_t end_of_forgotten_alarm(const std::filesystem::path& database, const std::deque<raftpb::Entry>& log);
-// Whether that may still be so, since the log need not go back to the alarm's beginning.
+// Baton sends no put that etcd can refuse, but a log that 0.1.0 wrote may have some.
 bool may_replay_refused_puts(const std::filesystem::path& database, const std::deque<raftpb::Entry>& log);
 
 }  // namespace baton::member

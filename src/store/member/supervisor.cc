@@ -9,7 +9,6 @@
 #include "security/authority.h"
 #include "security/files.h"
 #include "security/grpc.h"
-#include "store/quota.h"
 
 namespace baton::member {
 namespace {
@@ -25,17 +24,12 @@ constexpr Duration kBackoff = 2s;
 constexpr Duration kLongestBackoff = 10s;
 // An etcd that had run for this long was working, so its failure is the first in a row.
 constexpr Duration kStableAfter = 1min;
-// Compaction frees pages only every 30 s, so there is no point in looking much more often.
-constexpr Duration kReclaimEvery = 10s;
 // A founder waits this long for the others to store its term, and then chooses another.
 constexpr Duration kTermPatience = 10s;
 constexpr Duration kAskAboutTermEvery = 5ms;
 // Between two checks of the live database: at least this long, and at least so many times what the last one took.
 constexpr Duration kCheckDatabaseEvery = 10s;
 constexpr int kRestPerCheck = 50;
-// Clients keep 30 s of history, so the database can still be read at the revision of the last count.
-constexpr Duration kCountKeysEvery = 10s;
-constexpr Duration kLookForChecksumsKeyEvery = 1s;
 constexpr Duration kRetryCertificateAfter = 1s;
 constexpr Duration kReadRevokedEvery = 1s;
 // How long a revocation waits for a moment at which etcd can restart with its identity.
@@ -127,8 +121,7 @@ void Supervisor::stop_etcd() {
   etcd_.reset();
   // This waits for a check that is under way.
   damage_ = {};
-  counting_ = {};
-  adding_checksums_ = {};
+  upkeep_.reset();
   open_to_clients_ = false;
   settled_ = false;
   restart_by_.reset();
@@ -373,6 +366,7 @@ void Supervisor::start_etcd(const std::vector<std::string>& peer_urls) {
   }
   etcd_.emplace(std::move(command), disk_.lock());
   admin_.emplace(members_.self.for_clients(), credentials_);
+  upkeep_.emplace(*admin_, disk_, settings_, rewriter_);
   started_at_ = now();
 }
 
@@ -390,7 +384,6 @@ void Supervisor::watch_etcd() {
     throw std::runtime_error("etcd has started, but does not serve");
   }
   follow_certificates();
-  if (report_->state() == Report::SERVING) do_upkeep();
   if (report_->state() == Report::SERVING && members_.size() > 1) check_database();
   // In a smaller store, the others are no majority without this member and a joiner.
   if (report_->state() == Report::SERVING && members_.size() >= 5) stop_if_hung();
@@ -438,12 +431,7 @@ void Supervisor::on_status(const etcdserverpb::StatusResponse& status) {
     stop_if_revoked_are_needed(status);
     remove_revoked_at_ = now() + kRemoveRevokedEvery;
   }
-  if (now() >= reclaim_at_ && store::has_quota_alarm(status)) {
-    log::error("the store has reached its quota, and refuses writes. If that lasts, raise --quota on every member",
-               {{"bytes", status.dbsize()}, {"bytes_in_use", status.dbsizeinuse()}});
-    admin_->reclaim_space(status);
-    reclaim_at_ = now() + kReclaimEvery;
-  }
+  upkeep_->on_status(status, open_to_clients_ && status.leader() != 0);
 }
 
 // A founder has only itself to catch up with, and checked its database while it waited. False: try again.
@@ -511,15 +499,6 @@ void Supervisor::keep_quorum_large(const etcdserverpb::StatusResponse& status) t
   if (open_to_clients_ || should_list_absent(*report_, reports_.survey())) admin_->list_absent_member(all_peer_urls());
 } catch (const std::runtime_error& error) {
   log::warning("the store lists too few members", {{"error", error.what()}});
-}
-
-void Supervisor::do_upkeep() {
-  // The count is kept on disk, since etcd dies when it reads a key that its file has lost.
-  counting_.run_if_due(kCountKeysEvery, "cannot note how many keys the database has",
-                       [this] { admin_->note_key_count(disk_); });
-  if (!open_to_clients_ || !report_->has_leader()) return;
-  adding_checksums_.run_if_due(kLookForChecksumsKeyEvery, "cannot give every value a checksum yet",
-                               [this] { add_missing_checksums(*admin_, disk_, rewriter_); });
 }
 
 // A member whose database goes bad while it serves starts over, before others copy the damage.

@@ -15,9 +15,8 @@
 #include "security/certificates.h"
 #include "store/member/etcd_admin.h"
 #include "store/member/etcd_process.h"
-#include "store/member/old_values.h"
-#include "store/member/periodic_task.h"
 #include "store/member/reports.h"
+#include "store/member/upkeep.h"
 
 namespace baton::member {
 
@@ -52,7 +51,6 @@ class Supervisor {
   bool compare_with_others();
   bool compare_with_old_copies();
   void keep_quorum_large(const etcdserverpb::StatusResponse& status);
-  void do_upkeep();
   void check_database();
   void stop_if_hung();
   std::vector<std::string> all_peer_urls() const;
@@ -105,7 +103,6 @@ class Supervisor {
   // A majority has served since its etcd started.
   bool settled_ = false;
   Time check_database_at_;
-  Time reclaim_at_;
   Time look_for_hang_at_;
   uint64_t applied_at_last_look_ = 0;
   int looks_at_hang_ = 0;
@@ -114,9 +111,8 @@ class Supervisor {
   std::optional<EtcdAdmin> admin_;
   // A check of the live database, while one is under way. It uses `admin_`.
   std::future<std::string> damage_;
-  // So do these.
-  PeriodicTask counting_;
-  PeriodicTask adding_checksums_;
+  // So does this.
+  std::optional<Upkeep> upkeep_;
   bool open_to_clients_ = false;
   security::Edition certificates_edition_;
   Time certify_at_;

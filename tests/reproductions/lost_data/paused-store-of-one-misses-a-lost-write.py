@@ -1,20 +1,23 @@
-"""The supervisor of a store of one is paused, so it counts no keys, while its etcd takes writes and compacts them. The disk loses one of those, and the
-power fails before the supervisor goes on. Nothing remembers the key, so the member serves without it. With --control no write is lost. Needs python3-grpcio."""
+"""The supervisor of a store of one is paused, so it counts no keys, while its etcd takes writes. A controller runs for as long as Baton takes to
+compact those. The disk loses one, and the power fails before the supervisor goes on. If they were compacted, nothing remembers the key, so the
+member serves without it. With --control no write is lost. Needs python3-grpcio."""
 
 import os
 import signal
 
-from rig.cluster import finish, wait
+from rig.cluster import finish, pb, wait
 from rig.lost_records import CONTROL
 from rig.lost_write import LostWrite
 
 
 def main():
     with LostWrite("--hosts", 1, "--store-members", 1) as c:
-        c.cut_power("controller-0")
         os.kill(c.program("store-0")["pid"], signal.SIGSTOP)
         try:
-            key = c.lose_a_compacted_write("store-0")
+            revision = c.put_many_keys("store-0")
+            wait(lambda: c.store_call(c.addresses()[0], "KV/Range", pb(f1="any", f4=revision)) is None, 70)
+            c.cut_power("controller-0")
+            key = c.lose_one_of_them("store-0")
         finally:
             c.cut_power("store-0")
         c.start("store-0")

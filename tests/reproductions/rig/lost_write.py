@@ -45,19 +45,27 @@ def without_its_last_record(file, page):
 
 
 class LostWrite(BadErasure):
-    def lose_a_compacted_write(self, member):
-        """Returns the key that it held. No controller may be running."""
+    def put_many_keys(self, member):
+        """Returns the revision of the last."""
         for number in range(400):
             answer = self.ask(member, "KV/Put", put_request(b"state/key-%03d" % number, b"confirmed"))
-        time.sleep(15)  # A controller would wait for 30 s or more.
-        assert self.ask(member, "KV/Compact", pb(f1=unpb(unpb(answer)[1])[3], f2=1))
+        return unpb(unpb(answer)[1])[3]
+
+    def lose_one_of_them(self, member):
+        """Returns its key."""
         time.sleep(1)
         with open(self.data(member) + "/live/member/snap/db", "r+b") as database:
             file = database.read()
-            page = leaves(file)[-3]
-            key = unpb(list(elements(file, page))[-1][1])[1]
-            assert key.startswith(b"state/key-")
+            last_key = lambda page: unpb(list(elements(file, page))[-1][1])[1]
+            page = [page for page in leaves(file) if last_key(page).startswith(b"state/key-")][-3]
             if not CONTROL:
                 database.seek(page * PAGE)
                 database.write(without_its_last_record(file, page))
-        return key
+        return last_key(page)
+
+    def lose_a_compacted_write(self, member):
+        """Returns the key that it held. No controller may be running."""
+        revision = self.put_many_keys(member)
+        time.sleep(15)  # Baton would wait for 30 s or more.
+        assert self.ask(member, "KV/Compact", pb(f1=revision, f2=1))
+        return self.lose_one_of_them(member)
