@@ -1,10 +1,12 @@
 """Disks and backups that earlier versions wrote open whole. old_stores/README.md says how they were made."""
 
+import fcntl
 import json
 import shutil
 import signal
 import subprocess
 import tarfile
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -12,7 +14,7 @@ import pytest
 from reproductions.rig.cluster import unpb
 from support.cluster import baton, eventually
 
-ARCHIVES = sorted((Path(__file__).parent / "old_stores").glob("*.tar.xz"))
+ARCHIVES = [Path(__file__).parent / f"old_stores/{commit}.tar.xz" for commit in ("0e7fac4", "dec5fe2")]
 MEMBERS = ("store-0", "store-1", "store-2")
 HOSTS = ("host-0", "host-1", "host-2", "host-3")
 # What the hosts' absence does not change.
@@ -52,9 +54,20 @@ def restore_backup(cluster, old, cluster_id):
     cluster.run("cluster", "restore", old / "backup", "--timeout", "2m")
 
 
+def runs_or_is_recovered(cluster, vm):
+    return cluster.listing()[vm][0] == "RUNNING" or cluster.run("vm", "recover", vm, status=None).returncode == 0
+
+
+@pytest.fixture(params=ARCHIVES, ids=lambda path: path.name.partition(".")[0])
+def archive(request):
+    """One test at a time has it, since a machine runs only one agent for each host of a cluster."""
+    with open(Path(tempfile.gettempdir(), f"baton-{request.param.name}.lock"), "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        yield request.param
+
+
 @pytest.mark.parametrize("put_in_place", [mount_disks, restore_backup])
-@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name.partition(".")[0])
-def test_every_record_and_every_confirmed_write_is_there(start_cluster, tmp_path, archive, put_in_place):
+def test_every_record_and_every_confirmed_write_is_there(archive, start_cluster, tmp_path, put_in_place):
     with tarfile.open(archive) as files:
         files.extractall(tmp_path)
     notes = json.loads((tmp_path / "notes.json").read_text())
@@ -85,8 +98,7 @@ def test_every_record_and_every_confirmed_write_is_there(start_cluster, tmp_path
     # The hosts have empty disks, so each guest is rebuilt from its journal alone.
     cluster.start_only(*HOSTS)
     for vm, slots in notes["writes"].items():
-        if cluster.await_state("vm", vm, "RUNNING", "MISSING")["state"] == "MISSING":
-            cluster.run("vm", "recover", vm, "--timeout", "2m")
+        eventually(lambda: runs_or_is_recovered(cluster, vm), f"{vm} to run")
         assert {slot: cluster.read(vm, slot) for slot in slots} == slots
         cluster.run("vm", "write", vm, 5, 55, "--timeout", "2m")
     assert not any("damaged" in (cluster.dir / member / "log").read_text() for member in MEMBERS)
