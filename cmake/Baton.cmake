@@ -79,10 +79,14 @@ function(baton_program name)
 endfunction()
 add_custom_target(programs)
 
-# baton_test(name SOURCES ... USES ... [CORES n]): a GoogleTest program, whose cases CTest runs one by one.
-# Each counts as CORES of CTest's parallel jobs, or as one.
+# baton_test(name SOURCES ... USES ... [CORES n] [SLOW]): a GoogleTest program, whose cases CTest runs one by one.
+# Each counts as CORES of CTest's parallel jobs, or as one. `scripts/test quick` leaves out a SLOW program.
 function(baton_test name)
-  cmake_parse_arguments(ARG "" "CORES" "SOURCES;USES" ${ARGN})
+  cmake_parse_arguments(ARG "SLOW" "CORES" "SOURCES;USES" ${ARGN})
+  set(speed quick)
+  if(ARG_SLOW)
+    set(speed slow)
+  endif()
   if(NOT ARG_CORES)
     set(ARG_CORES 1)
   endif()
@@ -90,7 +94,7 @@ function(baton_test name)
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR})
   target_link_libraries(${name} PRIVATE ${ARG_USES} GTest::gmock GTest::gtest_main)
   gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-                       PROPERTIES TIMEOUT 600 PROCESSORS ${ARG_CORES})
+                       PROPERTIES TIMEOUT 600 PROCESSORS ${ARG_CORES} LABELS ${speed})
 endfunction()
 
 # baton_fuzzer(name SOURCES ... USES ...): a libFuzzer target, in bin/fuzz. Other builds only compile it.

@@ -6,7 +6,12 @@ import pytest
 
 pytest.register_assert_rewrite("support")
 
+from support import scheduling
 from support.cluster import Cluster
+
+
+def pytest_configure(config):
+    config.pluginmanager.register(scheduling)
 
 
 @pytest.fixture

@@ -7,14 +7,11 @@ from types import SimpleNamespace
 
 import pytest
 
-from bench import cases, draws, schedule, verdicts
+from bench import cases, draws, report, schedule, verdicts
 from bench.results import Results
 from workload.checker.floor import predicted_floor_s
 from workload.load import from_document
 from workload.plan import Plan
-
-pytest.importorskip("matplotlib", reason="the report needs it: run `scripts/install bench`")
-from bench import report  # noqa: E402
 
 EVERY_CASE = cases.named("*")
 BATON = SimpleNamespace(name="Baton", version="1")

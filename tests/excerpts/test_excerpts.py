@@ -1,6 +1,6 @@
 """What scripts/test repeats of a failure at its end."""
 
-from excerpts import MOST_LINES, WIDTH, excerpt, failures
+from test_run.excerpts import MOST_LINES, WIDTH, excerpt, failures
 
 NOISE = ['{"level":"warning","error":"last error: Connection refused"}'] * 100
 

@@ -47,6 +47,8 @@ def case(script):
         marks.append(pytest.mark.xfail(reason="open bug", raises=BugShows, strict="race" not in OPEN[script.stem]))
     if "\nTIMED = True" in script.read_text():
         marks.append(pytest.mark.timed)
+    if "\nALONE = True" in script.read_text():
+        marks.append(pytest.mark.alone)
     return pytest.param(script, id=script.stem, marks=marks)
 
 

@@ -4,7 +4,7 @@ target_compile_definitions(store_test_support PRIVATE BATON_STORE_PROGRAM="$<TAR
 add_dependencies(store_test_support baton-store)
 
 # A case runs up to five members, each of them two processes, and keeps them busy.
-baton_test(store_test CORES 4
+baton_test(store_test CORES 4 SLOW
   SOURCES accepted_loss_test.cc comparison_test.cc damage_test.cc disk_test.cc etcd_store_test.cc footprint_test.cc
           founding_model_test.cc late_restore_test.cc lost_events_test.cc member_faults_test.cc member_rules_test.cc
           member_security_test.cc power_loss_test.cc quota_test.cc replay_test.cc shared_etcd_test.cc

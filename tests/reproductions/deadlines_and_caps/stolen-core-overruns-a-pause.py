@@ -13,6 +13,7 @@ from rig.data_path import keep_history
 from rig.migration_probe import Lab
 
 TIMED = True
+ALONE = True
 BUDGET_MS = 100
 SPEC = "memory_mib = 1\npacked = true\n[[vms.devices]]\ninitial_mib = 0.01\nstop_ms = 20"
 THIEF = """

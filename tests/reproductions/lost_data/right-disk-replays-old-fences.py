@@ -9,6 +9,7 @@ its own, and the right one is only frozen while the wrong one serves. It is a ra
 With --control, the store is away for 3 s.
 """
 
+import contextlib
 import json
 import os
 import signal
@@ -68,7 +69,8 @@ def trial():
                 assert wait(lambda: site.guest(host + "/run", vm, "write 1 7") == "ok", 30), "no write on the old disk"
             time.sleep(2)
             for pid in {site.program("wrong")["pid"], *site.pids("etcd")} - set(right):
-                os.kill(pid, signal.SIGKILL)
+                with contextlib.suppress(ProcessLookupError):  # An etcd dies with its supervisor.
+                    os.kill(pid, signal.SIGKILL)
             time.sleep(3 if "--control" in sys.argv else 0)
         finally:
             signal_right(signal.SIGCONT)

@@ -8,6 +8,7 @@ of its own, and the right one is only frozen while the wrong one serves. It is a
 With --control, the store is away for 3 s.
 """
 
+import contextlib
 import json
 import os
 import signal
@@ -55,7 +56,8 @@ def trial():
             assert wait(lambda: site.serves("db", 1, 7), 30), "db does not serve from the old disk"
             time.sleep(1)
             for pid in {site.program("wrong")["pid"], *site.pids("etcd")} - set(right):
-                os.kill(pid, signal.SIGKILL)
+                with contextlib.suppress(ProcessLookupError):  # An etcd dies with its supervisor.
+                    os.kill(pid, signal.SIGKILL)
             time.sleep(3 if "--control" in sys.argv else 0)
         finally:
             signal_right(signal.SIGCONT)

@@ -11,6 +11,7 @@ from rig.cluster import finish, pb
 from rig.site_events import SMALL
 from rig.store_members import Stores
 
+TIMED = True
 KEYS = 560_000 if "--control" in sys.argv else 2_240_000
 
 
