@@ -67,8 +67,6 @@ class Controller {
   bool ready() const;
   // The store has confirmed its mirror within the last few seconds.
   bool in_touch() const;
-  // For Options::kept_revocations of the controller that replaces it.
-  std::string revocations_to_keep() const;
   // Takes time in proportion to the unfinished migrations and the cordoned hosts.
   Stats stats() const;
 

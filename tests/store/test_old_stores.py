@@ -54,8 +54,12 @@ def restore_backup(cluster, old, cluster_id):
     cluster.run("cluster", "restore", old / "backup", "--timeout", "2m")
 
 
-def runs_or_is_recovered(cluster, vm):
-    return cluster.listing()[vm][0] == "RUNNING" or cluster.run("vm", "recover", vm, status=None).returncode == 0
+def runs(cluster, vm):
+    """If not, it is recovered. Hosts with empty disks cannot show that it runs nowhere else, so that takes an operator."""
+    if any(cluster.ask_guest(host, vm, "read 1") for host in HOSTS):
+        return True
+    cluster.run("vm", "recover", vm, status=None)
+    return False
 
 
 @pytest.fixture(params=ARCHIVES, ids=lambda path: path.name.partition(".")[0])
@@ -98,7 +102,7 @@ def test_every_record_and_every_confirmed_write_is_there(archive, start_cluster,
     # The hosts have empty disks, so each guest is rebuilt from its journal alone.
     cluster.start_only(*HOSTS)
     for vm, slots in notes["writes"].items():
-        eventually(lambda: runs_or_is_recovered(cluster, vm), f"{vm} to run")
+        eventually(lambda: runs(cluster, vm), f"{vm} to run")
         assert {slot: cluster.read(vm, slot) for slot in slots} == slots
         cluster.run("vm", "write", vm, 5, 55, "--timeout", "2m")
     assert not any("damaged" in (cluster.dir / member / "log").read_text() for member in MEMBERS)

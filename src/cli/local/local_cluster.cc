@@ -130,7 +130,7 @@ void LocalCluster::plan_controllers(const ClusterShape& shape, const std::vector
     add("baton-controller", name,
         {"--cluster-id", id_, "--listen", controllers_.back(), "--web", web, "--metrics", ports.address(), "--store",
          absl::StrJoin(store, ","), "--certs", certify(security::Role::kController, name), "--store-certs",
-         certify(security::Role::kStoreClient, name)});
+         certify(security::Role::kStoreClient, name), "--state-dir", dir_ / name / "state"});
   }
 }
 

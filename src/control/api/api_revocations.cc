@@ -97,13 +97,20 @@ v1::Revocation revocation_named(const Fleet& fleet, const std::string& name) {
   return lifted;
 }
 
+Reply<v1::Revocation> once_saved(KeptRevocations& kept, Reply<v1::Revocation> reply) {
+  return [&kept, reply = std::move(reply)](const absl::StatusOr<v1::Revocation>& result) {
+    if (!result.ok()) return reply(result);
+    kept.when_saved([reply, result](const absl::Status& saved) { saved.ok() ? reply(result) : reply(saved); });
+  };
+}
+
 }  // namespace
 
 void Api::revoke_certificate(const Caller& caller, const Names& in_use, v1::RevokeCertificateRequest request,
                              Reply<v1::Revocation> reply) {
   if (absl::Status status = validate_revocation(request.name()); !status.ok()) return reply(status);
   parts_.calls.change(
-      {caller, "RevokeCertificate", request}, std::move(reply),
+      {caller, "RevokeCertificate", request}, once_saved(parts_.revocations, std::move(reply)),
       [this, caller, request, in_use] { return plan_revoke(parts_.context, caller, request, in_use); },
       [this](const auto& names) { return revocation_named(parts_.context.fleet, names[0]); });
 }
@@ -113,7 +120,7 @@ void Api::lift_revocation(const Caller& caller, v1::ChangeRequest request, Reply
   const bool exists = parts_.context.fleet.revocations().contains(request.name());
   if (absl::Status status = validate_revocation(request.name()); !exists && !status.ok()) return reply(status);
   parts_.calls.change(
-      {caller, "LiftRevocation", request}, std::move(reply),
+      {caller, "LiftRevocation", request}, once_saved(parts_.revocations, std::move(reply)),
       [this, request] { return plan_lift(parts_.context, request); },
       [this](const auto& names) { return revocation_named(parts_.context.fleet, names[0]); });
 }

@@ -62,6 +62,14 @@ bool LostRevocations::restore_from(const std::string& list, const std::string& k
   return true;
 }
 
+Names LostRevocations::names_lost_from(const std::string& list) const {
+  Names names;
+  for (const std::string& line : std::vector<std::string>(absl::StrSplit(list, '\n', absl::SkipEmpty()))) {
+    if (line.front() != '-' && is_lost(line, {})) names.insert(name_and_time(line).first);
+  }
+  return names;
+}
+
 bool LostRevocations::is_lost(const std::string& line, const Names& lifted) const {
   const std::string name = name_and_time(line).first;
   // As with an operator's call, a controller never revokes itself, so one always remains.

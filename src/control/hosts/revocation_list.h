@@ -28,10 +28,12 @@ class LostRevocations {
   // For a position that this generation of the store has not passed through. Returns true if it has begun to write:
   // the host must then keep that position, and call again.
   bool restore_from(const cluster::StorePosition& seen, const std::string& host);
-  // The same for Options::kept_revocations. Call it until it returns false.
-  bool restore_kept() {
-    return restore_from(context_.options.kept_revocations, "a controller", [] { return true; });
+  // The same for the list that this controller has kept. Call it until it returns false.
+  bool restore_kept(const std::string& list) {
+    return restore_from(list, "a controller", [] { return true; });
   }
+  // The names that restoring the list would revoke.
+  Names names_lost_from(const std::string& list) const;
 
  private:
   bool restore_from(const std::string& list, const std::string& keeper, const std::function<bool()>& is_believed);

@@ -414,7 +414,6 @@ void Sessions::on_shards_changed() {
 
 void Sessions::send_guests_home() {
   rebalance_.ring_within(kRebalanceEvery);
-  if (!has_restored_own_list_ && context_.fleet.ready()) has_restored_own_list_ = !lost_revocations_.restore_kept();
   if (context_.healthy()) last_healthy_ = context_.now();
   const bool leaving = has_lost_store(kGiveUpHostsAfter);
   if (!leaving && (!context_.healthy() || guests_.empty())) return;

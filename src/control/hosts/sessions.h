@@ -54,8 +54,6 @@ class Sessions : public Fleet::Listener {
   void send_heartbeat(const std::string& host);
 
   bool attached(const std::string& host) const { return by_host_.contains(host); }
-  // See Options::kept_revocations.
-  bool has_restored_own_list() const { return has_restored_own_list_; }
   // It is attached, and would have shown any rollback of what it had synced.
   bool remembers(const std::string& host) const;
   // It is attached, and has said that the records account for all its copies.
@@ -150,7 +148,6 @@ class Sessions : public Fleet::Listener {
   HostWrites writes_;
   UnrecordedLists unrecorded_;
   LostRevocations lost_revocations_{context_};
-  bool has_restored_own_list_ = false;
   std::map<SessionId, Session> sessions_;
   std::map<std::string, Session*> by_host_;
   Names guests_;

@@ -18,7 +18,7 @@ struct Options {
   uint64_t instance = 0;
   // Except this secret, which it gives to a store that has none yet.
   std::string seal_key;
-  // What this controller knew before it last started again by itself: see revocation_list.h.
+  // What its last run saved: see hosts/kept_revocations.h.
   std::string kept_revocations;
   // The same for controllers whose monotonic clock is the same, as on one machine until it reboots. 0 if unknown.
   uint64_t steady_clock = 0;

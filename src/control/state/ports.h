@@ -65,11 +65,21 @@ class Observer {
   virtual void on_name_taken(std::string_view /*address*/) {}
 };
 
+// Where a controller keeps its revocations, for Options::kept_revocations of its next run.
+class RevocationFile {
+ public:
+  virtual ~RevocationFile() = default;
+  // Replaces the list. `done` is called once that would outlast a power cut, or with what went wrong.
+  virtual void save(std::string list, std::function<void(const std::string& error)> done) = 0;
+};
+
 struct Ports {
   Clock& clock;
   store::Store& store;
   Network& network;
   Observer& observer;
+  // Null without TLS.
+  RevocationFile* revocation_file = nullptr;
 };
 
 }  // namespace baton::control

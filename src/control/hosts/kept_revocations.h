@@ -1,0 +1,51 @@
+// Enforces the revocations, and keeps them on this controller's own disk, where a restore of the store does not reach.
+// Those from its last run are in force from its start, and it makes them again if the store has lost them.
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <deque>
+
+#include "control/hosts/revocation_list.h"
+
+namespace baton::control {
+
+class KeptRevocations : public Fleet::Listener {
+ public:
+  KeptRevocations(Context& context, RevocationFile* file);
+
+  // Calls `then` once the disk has all that the mirror has now, or with the reason why it does not.
+  void when_saved(std::function<void(const absl::Status&)> then);
+
+ private:
+  struct Waiter {
+    uint64_t version = 0;
+    Time give_up_at;
+    std::function<void(const absl::Status&)> then;
+  };
+
+  void on_revocations() override;
+  void on_caught_up() override;
+  void on_alarm();
+  void enforce();
+  void save();
+  void answer_waiters();
+
+  Context& context_;
+  RevocationFile* const file_;
+  Alarm alarm_;
+  LostRevocations lost_{context_};
+  // The last run's list, until the store has all of it.
+  std::string inherited_;
+  bool has_read_store_ = false;
+  // What the file should hold. The version rises with each change.
+  std::string list_;
+  uint64_t version_ = 0;
+  uint64_t saved_version_ = 0;
+  bool saving_ = false;
+  // Of the last try to save.
+  std::string error_;
+  std::deque<Waiter> waiters_;
+};
+
+}  // namespace baton::control
