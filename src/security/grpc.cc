@@ -2,9 +2,8 @@
 #include "security/grpc.h"
 
 #include <absl/strings/match.h>
-#include <absl/strings/str_split.h>
-#include <absl/strings/strip.h>
 #include <absl/synchronization/mutex.h>
+#include <dlfcn.h>
 #include <google/protobuf/stubs/logging.h>
 #include <grpc/support/log.h>
 #include <grpcpp/create_channel.h>
@@ -41,15 +40,12 @@ namespace tls = grpc::experimental;
 [[maybe_unused]] const bool kOpenSslOutlivesExit = ::OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr) == 1;
 
 // gRPC has no setting for these. They halve what a handshake costs a controller, and every check is still made.
-void on_new_tls_session(void* parent, void* /*data*/, CRYPTO_EX_DATA* /*all*/, int /*index*/, long /*number*/,
-                        void* /*pointer*/) {
-  SSL* session = static_cast<SSL*>(parent);
+void on_new_tls_session(SSL* session) {
   // Nobody resumes a session, and for each ticket OpenSSL 3.0 parses the caller's certificate again.
   SSL_set_num_tickets(session, 0);
   // An idle connection holds no buffers, and the peer has the authority's certificate already.
   SSL_set_mode(session, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
 }
-[[maybe_unused]] const int kSessionHook = SSL_get_ex_new_index(0, nullptr, on_new_tls_session, nullptr, nullptr);
 
 std::shared_ptr<tls::CertificateProviderInterface> watch(const std::filesystem::path& directory) {
   constexpr unsigned kRefreshSeconds = 1;
@@ -173,15 +169,8 @@ std::string_view chain_of(const grpc::AuthContext* context) {
 
 std::optional<Identity> identity_of(const grpc::AuthContext* context) {
   if (context == nullptr || !context->IsPeerAuthenticated()) return std::nullopt;
-  // gRPC has already printed the subject, as "CN=NAME,OU=ROLE". Parsing the certificate again costs more than a call.
-  const std::vector<grpc::string_ref> subjects = context->FindPropertyValues(GRPC_X509_SUBJECT_PROPERTY_NAME);
-  if (subjects.size() != 1) return std::nullopt;
-  std::vector<absl::string_view> fields =
-      absl::StrSplit(absl::string_view{subjects[0].data(), subjects[0].size()}, ',');
-  if (fields.size() != 2 || !absl::ConsumePrefix(&fields[0], "CN=") || !absl::ConsumePrefix(&fields[1], "OU=")) {
-    return std::nullopt;
-  }
-  return make_identity(std::string{fields[1]}, std::string{fields[0]});
+  const std::optional<CertificateSummary> certificate = summarize(std::string{certificate_of(context)});
+  return certificate ? std::optional{certificate->identity} : std::nullopt;
 }
 
 // Both abort straight after reporting a broken assertion, so that line is waited for.
@@ -197,3 +186,11 @@ void log_for_libraries() {
 }
 
 }  // namespace baton::security
+
+// gRPC's calls come here first. An ex_data hook will not do: OpenSSL 3.6 calls that on a session that is half built.
+extern "C" SSL* SSL_new(SSL_CTX* ctx) {
+  static const auto openssls = reinterpret_cast<SSL* (*)(SSL_CTX*)>(::dlsym(RTLD_NEXT, "SSL_new"));
+  SSL* const session = openssls(ctx);
+  if (session != nullptr) baton::security::on_new_tls_session(session);
+  return session;
+}
