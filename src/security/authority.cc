@@ -71,8 +71,11 @@ bool add_field(X509_NAME* subject, int nid, const std::string& text) {
 }
 
 bool set_expiry(X509* certificate, X509* issuer, const Profile& profile) {
-  if (profile.ends_with_issuer) return X509_set1_notAfter(certificate, X509_get0_notAfter(issuer));
-  return X509_gmtime_adj(X509_getm_notAfter(certificate), std::chrono::seconds{profile.lifetime}.count());
+  ASN1_TIME* const end = X509_getm_notAfter(certificate);
+  if (X509_gmtime_adj(end, std::chrono::seconds{profile.lifetime}.count()) == nullptr) return false;
+  // It is no good once its issuer has expired, so its date must not say that it is.
+  const bool is_cut_short = profile.ends_with_issuer || ASN1_TIME_compare(end, X509_get0_notAfter(issuer)) > 0;
+  return !is_cut_short || X509_set1_notAfter(certificate, X509_get0_notAfter(issuer));
 }
 
 // With no `issuer`, the certificate is its own.

@@ -18,7 +18,7 @@ class Authority {
   // The one that issues `role`. It is kept in `directory`, and made if it is missing.
   static Authority open(const std::filesystem::path& directory, Role role);
 
-  // May be called from several threads at once.
+  // It ends with this authority, if that is sooner. May be called from several threads at once.
   Certificates issue(const Identity& identity, std::chrono::days lifetime = kDefaultLifetime) const;
 
  private:

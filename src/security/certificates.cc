@@ -4,12 +4,26 @@
 #include <absl/strings/str_cat.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+#include <ranges>
 #include <stdexcept>
 
 #include "security/files.h"
 #include "security/pem.h"
 
 namespace baton::security {
+namespace {
+
+void require_no_intermediate(const Certificates& files) {
+  const std::vector<Certificate> chain = parse_certificates(files.certificate);
+  for (const Certificate& issuer : chain | std::views::drop(1)) {
+    const auto is_it = [&](const Certificate& trusted) { return X509_cmp(trusted.get(), issuer.get()) == 0; };
+    if (std::ranges::any_of(parse_certificates(files.authority), is_it)) continue;
+    throw std::runtime_error("tls.crt has an intermediate authority, but must be signed directly by one in ca.crt");
+  }
+}
+
+}  // namespace
 
 Certificates load_certificates(const std::filesystem::path& directory) try {
   Certificates loaded{.authority = read_file(directory / kAuthorityFile),
@@ -19,6 +33,7 @@ Certificates load_certificates(const std::filesystem::path& directory) try {
   require(X509_check_private_key(certificate.get(), parse_key(loaded.key).get()), "match the key to the certificate");
   const std::optional<Identity> identity = identity_of(certificate.get());
   if (!identity) throw std::runtime_error("the certificate names no role of Baton's");
+  require_no_intermediate(loaded);
   loaded.identity = *identity;
   return loaded;
 } catch (const std::runtime_error& error) {

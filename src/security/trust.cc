@@ -44,6 +44,12 @@ std::string serial_of(const X509* certificate) {
   return absl::AsciiStrToUpper(absl::BytesToHexString({bytes, static_cast<size_t>(ASN1_STRING_length(serial))}));
 }
 
+std::string encoded(const X509_NAME* name) {
+  const unsigned char* bytes = nullptr;
+  size_t size = 0;
+  return X509_NAME_get0_der(name, &bytes, &size) == 1 ? std::string{bytes, bytes + size} : "";
+}
+
 bool is_signed_by(X509_STORE* authorities, const std::string& pem, unsigned long flags = 0) {
   const Certificate certificate{PEM_read_bio_X509(reading(pem).get(), nullptr, nullptr, nullptr)};
   const std::unique_ptr<X509_STORE_CTX, Freer<X509_STORE_CTX_free>> check{X509_STORE_CTX_new()};
@@ -62,7 +68,8 @@ std::optional<CertificateSummary> summarize(const std::string& pem) {
   const Certificate certificate = parse_without_key(pem);
   const std::optional<Identity> identity = identity_of(certificate.get());
   if (!identity) return std::nullopt;
-  return CertificateSummary{*identity, serial_of(certificate.get()), expiry_of(certificate.get())};
+  return CertificateSummary{*identity, serial_of(certificate.get()), expiry_of(certificate.get()),
+                            encoded(X509_get_issuer_name(certificate.get()))};
 }
 
 std::optional<WallTime> chain_expiry(const std::string& pem) try {
@@ -90,6 +97,7 @@ struct Trust::State : Own {
   std::set<std::string> authorities;
   std::unique_ptr<X509_STORE, Freer<X509_STORE_free>> store{X509_STORE_new()};
   WallTime reload_at = WallTime::max();
+  std::set<std::string> authority_names;
   // The latest expiry among the others. If the clock is set back before it, that authority is good again.
   WallTime reload_before = WallTime::min();
   // Rises whenever an authority goes.
@@ -119,6 +127,7 @@ std::shared_ptr<const Trust::State> Trust::load(const State* previous) const {
     }
     state->reload_at = std::min(state->reload_at, expires_at);
     state->authorities.insert(to_pem(authority));
+    state->authority_names.insert(encoded(X509_get_subject_name(authority.get())));
     require(X509_STORE_add_cert(state->store.get(), authority.get()) == 1, "trust the authority");
   }
   if (previous == nullptr) return state;
@@ -165,7 +174,10 @@ std::shared_ptr<const PeerCertificate> Trust::track(std::string pem) const {
   static_cast<CertificateSummary&>(*peer) = *summary;
   peer->pem = std::move(pem);
   const std::shared_ptr<const State> current = state();
-  if (std::chrono::steady_clock::now() > current->verify_all_until) peer->verified_under = current->version;
+  // A handshake also accepts one from an intermediate authority, which no later check could verify.
+  const bool is_direct = current->authority_names.contains(peer->issuer);
+  if (is_direct && std::chrono::steady_clock::now() > current->verify_all_until)
+    peer->verified_under = current->version;
   return peer;
 }
 
@@ -191,7 +203,7 @@ std::string Trust::objection_to(const PeerCertificate& peer) const {
   const std::shared_ptr<const State> current = state();
   if (peer.verified_under == current->version) return "";
   if (!is_signed_by(current->store.get(), peer.pem)) {
-    return objection(" is from an authority that is no longer trusted; issue a new one");
+    return objection(" is from an authority that is no longer trusted, or from an intermediate one; issue a new one");
   }
   peer.verified_under = current->version;
   return "";

@@ -22,6 +22,8 @@ struct CertificateSummary {
   // In upper-case hexadecimal, as `openssl x509 -serial` prints it.
   std::string serial;
   WallTime expires_at;
+  // Its issuer's name, as encoded.
+  std::string issuer;
 };
 
 // Nothing unless it is a certificate with a role. It verifies nothing.

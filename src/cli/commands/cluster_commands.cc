@@ -1,5 +1,6 @@
 // The commands about a cluster as a whole: up, down, certs, web and audit.
 #include <absl/strings/str_join.h>
+#include <fmt/chrono.h>
 #include <fmt/core.h>
 
 #include <iostream>
@@ -11,6 +12,7 @@
 #include "cli/output/table.h"
 #include "security/authority.h"
 #include "security/pass.h"
+#include "security/trust.h"
 
 namespace baton::cli {
 namespace {
@@ -92,6 +94,15 @@ struct CertsArguments {
   int64_t days = security::kDefaultLifetime.count();
 };
 
+void warn_if_cut_short(const std::filesystem::path& issued, std::chrono::days asked_for) {
+  const auto end = security::file_expiry(issued / security::kCertificateFile);
+  if (!end || end != security::file_expiry(issued / security::kAuthorityFile)) return;
+  fmt::print(stderr,
+             "baton: the authority expires on {:%F %T} UTC, within the {} days that were asked for, so these "
+             "certificates end then too. See \"Replacing an authority\" in the runbook\n",
+             fmt::gmtime(std::chrono::system_clock::to_time_t(*end)), asked_for.count());
+}
+
 void certs(const Context& context, const CertsArguments& arguments) {
   std::vector<std::string> names = arguments.names;
   if (names.empty() || names == std::vector<std::string>{"-"}) {
@@ -107,6 +118,7 @@ void certs(const Context& context, const CertsArguments& arguments) {
   security::issue_certificates(arguments.dir, role, names, std::chrono::days{arguments.days});
   std::vector<std::string> issued(names.size());
   for (size_t i = 0; i < names.size(); ++i) issued[i] = security::directory_of(arguments.dir, {role, names[i]});
+  warn_if_cut_short(issued[0], std::chrono::days{arguments.days});
   context.print({absl::StrJoin(issued, "\n") + "\n", nlohmann::json(issued).dump()});
 }
 
