@@ -23,8 +23,9 @@ set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION admin)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "systemd | systemd-standalone-sysusers")
-# Only the store's machines need etcd.
-set(CPACK_DEBIAN_PACKAGE_SUGGESTS etcd-server)
+# Only the store's machines need etcd. baton-store reads its files, and so takes no other version.
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server (>= 3.4)")
+set(CPACK_DEBIAN_PACKAGE_BREAKS "etcd-server (<< 3.4), etcd-server (>= 3.5)")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA conffiles postinst prerm)
 list(TRANSFORM CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA PREPEND ${CMAKE_CURRENT_SOURCE_DIR}/)

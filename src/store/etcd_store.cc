@@ -47,7 +47,7 @@ class EtcdStore::Client : public std::enable_shared_from_this<Client> {
         revoked_file_(options.certificates),
         timer_(io),
         calls_(io),
-        router_(calls_, options.members, keyspace_.shared() ? "" : security::kStoreName,
+        router_(calls_, keyspace_, options.members, keyspace_.shared() ? "" : security::kStoreName,
                 keyspace_.shared() ? credentials_from(options.tls) : security::client_credentials(options.certificates),
                 [this] { on_new_route(); }),
         committer_(io, calls_, router_, keyspace_) {}

@@ -1,6 +1,8 @@
 // Probes each member, and replaces a connection that has gone silent.
 #include "store/router.h"
 
+#include <absl/strings/str_cat.h>
+
 #include <algorithm>
 
 #include "base/log.h"
@@ -14,6 +16,10 @@ namespace {
 constexpr Duration kProbeTimeout = 1500ms;
 // Longer than an election. Followers that still name a leader after this can reach it, though we cannot.
 constexpr Duration kDetourAfter = 1s;
+// Stands for a leader that a member is known to have, but has not named.
+constexpr uint64_t kUnnamedLeader = UINT64_MAX;
+constexpr Duration kComplainAfter = 2s;
+constexpr Duration kComplainEvery = 10s;
 
 // Each costs a handshake.
 constexpr Duration kCheckCertificateEvery = 1min;
@@ -23,11 +29,19 @@ bool timed_out(const grpc::Status& status) {
   return status.error_code() == grpc::StatusCode::DEADLINE_EXCEEDED;
 }
 
+// Some of etcd's maintenance calls pass the error on with no code.
+bool is_denial(const grpc::Status& status) {
+  return status.error_code() == grpc::StatusCode::PERMISSION_DENIED ||
+         status.error_message().ends_with("permission denied");
+}
+
 }  // namespace
 
-Router::Router(Calls& calls, const std::vector<std::string>& addresses, std::string server_name,
-               std::shared_ptr<grpc::ChannelCredentials> credentials, std::function<void()> on_new_route)
+Router::Router(Calls& calls, const Keyspace& keyspace, const std::vector<std::string>& addresses,
+               std::string server_name, std::shared_ptr<grpc::ChannelCredentials> credentials,
+               std::function<void()> on_new_route)
     : calls_(calls),
+      keyspace_(keyspace),
       server_name_(std::move(server_name)),
       credentials_(std::move(credentials)),
       on_new_route_(std::move(on_new_route)) {
@@ -65,16 +79,63 @@ void Router::probe() {
     probe(member, member.connection);
     if (member.spare) probe(member, member.spare);
   }
+  log_if_unreachable(Time::clock::now());
+}
+
+void Router::log_if_unreachable(Time now) {
+  if (route_) return complain_at_.reset();
+  if (!complain_at_) complain_at_ = now + kComplainAfter;
+  if (now < *complain_at_) return;
+  complain_at_ = now + kComplainEvery;
+  std::string errors;
+  for (const Member& member : members_) {
+    absl::StrAppend(&errors, errors.empty() ? "" : "; ", member.address, ": ",
+                    member.error.empty() ? "it knows no leader" : member.error);
+  }
+  log::error("cannot reach the store. Check that its members run, and that --store and its certificates are right",
+             {{"members", errors}});
 }
 
 void Router::probe(Member& member, const std::shared_ptr<Connection>& connection) {
   if (std::exchange(connection->probing, true)) return;
+  if (member.denies_status) return probe_by_reading(member, connection);
   calls_.unary(*connection->maintenance, &etcdserverpb::Maintenance::Stub::AsyncStatus, {}, kProbeTimeout,
                [this, &member, connection](const grpc::Status& status, const etcdserverpb::StatusResponse& response) {
-                 connection->probing = false;
-                 if (connection == member.spare) on_spare_status(member, status);
-                 if (connection == member.connection) on_status(member, status, response);
+                 if (!keyspace_.shared() || !is_denial(status)) return on_probed(member, connection, status, response);
+                 member.denies_status = true;
+                 probe_by_reading(member, connection);
                });
+}
+
+// A member answers this only with a leader. While the store is full, it has a put that is never made, and that etcd
+// refuses until there is room.
+void Router::probe_by_reading(Member& member, const std::shared_ptr<Connection>& connection) {
+  const bool tries_put = at_quota_ && route_ && connection == members_[route_->member].connection;
+  etcdserverpb::TxnRequest request;
+  request.add_success()->mutable_request_range()->set_key(keyspace_.counter());
+  if (tries_put) request.add_failure()->mutable_request_put()->set_key(keyspace_.counter());
+  calls_.unary(*connection->kv, &etcdserverpb::KV::Stub::AsyncTxn, request, kProbeTimeout,
+               [=, this, &member](const grpc::Status& status, const etcdserverpb::TxnResponse& read) {
+                 connection->probing = false;
+                 if (is_refusal_for_space(status)) return;
+                 if (tries_put && status.ok()) set_at_quota(false);
+                 etcdserverpb::StatusResponse response;
+                 *response.mutable_header() = read.header();
+                 response.set_raftterm(read.header().raft_term());
+                 if (status.ok()) response.set_leader(kUnnamedLeader);
+                 on_probed(member, connection, status, response);
+               });
+}
+
+void Router::on_probed(Member& member, const std::shared_ptr<Connection>& connection, const grpc::Status& status,
+                       const etcdserverpb::StatusResponse& response) {
+  connection->probing = false;
+  if (connection == member.spare) on_spare_status(member, status);
+  if (connection == member.connection) on_status(member, status, response);
+}
+
+void Router::set_at_quota(bool at_quota) {
+  if (!std::exchange(at_quota_, at_quota) && at_quota) log::error("the store has reached its quota");
 }
 
 std::optional<std::chrono::system_clock::time_point> Router::certificate_expiry() {
@@ -116,9 +177,9 @@ void Router::on_status(Member& member, const grpc::Status& status, const etcdser
   member.leader = response.leader();
   member.term = response.raftterm();
   member.revision = response.header().revision();
-  if (status.ok() && route_ && &member == &members_[route_->member]) {
-    const bool was_at_quota = std::exchange(at_quota_, has_quota_alarm(response));
-    if (at_quota_ && !was_at_quota) log::error("the store has reached its quota", {{"bytes", response.dbsize()}});
+  member.error = status.error_message();
+  if (status.ok() && !member.denies_status && route_ && &member == &members_[route_->member]) {
+    set_at_quota(has_quota_alarm(response));
   }
   if (!timed_out(status)) {
     member.spare = nullptr;

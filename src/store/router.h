@@ -10,7 +10,7 @@
 
 #include "etcd/etcdserver/etcdserverpb/rpc.grpc.pb.h"
 #include "store/calls.h"
-#include "store/store.h"
+#include "store/keyspace.h"
 
 namespace baton::store {
 
@@ -25,7 +25,7 @@ struct Route {
 class Router {
  public:
   // With no `server_name`, each member's certificate must name its address.
-  Router(Calls& calls, const std::vector<std::string>& addresses, std::string server_name,
+  Router(Calls& calls, const Keyspace& keyspace, const std::vector<std::string>& addresses, std::string server_name,
          std::shared_ptr<grpc::ChannelCredentials> credentials, std::function<void()> on_new_route);
 
   // Call often: this sets how soon a new leader is found.
@@ -33,6 +33,9 @@ class Router {
 
   // Sends nothing more to the present member until it answers a probe.
   void on_unavailable(const std::string& error);
+
+  // A shared etcd has refused a put for lack of space.
+  void on_refused_put() { set_at_quota(true); }
 
   // Gives up every connection, and all that was heard over it.
   void reconnect(const std::string& why);
@@ -75,6 +78,9 @@ class Router {
     uint64_t leader = 0;
     uint64_t term = 0;
     Revision revision = 0;
+    std::string error = "no answer yet";
+    // Some releases of etcd answer Maintenance.Status only to their root user.
+    bool denies_status = false;
     std::optional<std::chrono::system_clock::time_point> certificate_expiry;
     Time check_certificate_at;
   };
@@ -82,18 +88,26 @@ class Router {
   void check_certificate(Member& member);
   std::shared_ptr<Connection> connect(const std::string& address) const;
   void probe(Member& member, const std::shared_ptr<Connection>& connection);
+  void probe_by_reading(Member& member, const std::shared_ptr<Connection>& connection);
+  void on_probed(Member& member, const std::shared_ptr<Connection>& connection, const grpc::Status& status,
+                 const etcdserverpb::StatusResponse& response);
+  void set_at_quota(bool at_quota);
+  void log_if_unreachable(Time now);
   void on_spare_status(Member& member, const grpc::Status& status);
   void on_status(Member& member, const grpc::Status& status, const etcdserverpb::StatusResponse& response);
   void reroute(const std::string& error);
   std::optional<Route> choose(Time now);
 
   Calls& calls_;
+  const Keyspace& keyspace_;
   std::string server_name_;
   std::shared_ptr<grpc::ChannelCredentials> credentials_;
   std::function<void()> on_new_route_;
   std::vector<Member> members_;
   std::optional<Route> route_;
   Time leader_seen_at_ = std::chrono::steady_clock::now();
+  // Unset while there is a route.
+  std::optional<Time> complain_at_;
   bool at_quota_ = false;
 };
 

@@ -1,72 +1,15 @@
 // etcd 3.4 can lose watch events, but not on demand. So a proxy in front of a real one loses them.
 #include <gmock/gmock.h>
-#include <grpcpp/server_builder.h>
 
-#include <atomic>
-
-#include "etcd/etcdserver/etcdserverpb/rpc.grpc.pb.h"
 #include "tests/store/client.h"
 #include "tests/store/cluster.h"
+#include "tests/store/etcd_proxy.h"
 
 namespace baton::store {
 namespace {
 
-namespace etcd = etcdserverpb;
 using ::testing::ElementsAre;
 using ::testing::Key;
-
-class LossyProxy : etcd::KV::Service, etcd::Maintenance::Service, etcd::Watch::Service {
- public:
-  explicit LossyProxy(std::shared_ptr<grpc::Channel> etcd) : etcd_(std::move(etcd)) {
-    grpc::ServerBuilder builder;
-    builder.AddListeningPort("127.0.0.1:0", grpc::InsecureServerCredentials(), &port_);
-    builder.RegisterService(static_cast<etcd::KV::Service*>(this));
-    builder.RegisterService(static_cast<etcd::Maintenance::Service*>(this));
-    builder.RegisterService(static_cast<etcd::Watch::Service*>(this));
-    server_ = builder.BuildAndStart();
-  }
-
-  std::string address() const { return "127.0.0.1:" + std::to_string(port_); }
-
-  // How many of the next responses that hold events are dropped.
-  std::atomic<int> to_lose = 0;
-
- private:
-  using Context = grpc::ServerContext;
-
-  static auto onward(const Context* context) { return grpc::ClientContext::FromServerContext(*context); }
-
-  grpc::Status Range(Context* context, const etcd::RangeRequest* request, etcd::RangeResponse* response) override {
-    return etcd::KV::Stub{etcd_}.Range(onward(context).get(), *request, response);
-  }
-
-  grpc::Status Txn(Context* context, const etcd::TxnRequest* request, etcd::TxnResponse* response) override {
-    return etcd::KV::Stub{etcd_}.Txn(onward(context).get(), *request, response);
-  }
-
-  grpc::Status Status(Context* context, const etcd::StatusRequest* request, etcd::StatusResponse* response) override {
-    return etcd::Maintenance::Stub{etcd_}.Status(onward(context).get(), *request, response);
-  }
-
-  grpc::Status Watch(Context* context,
-                     grpc::ServerReaderWriter<etcd::WatchResponse, etcd::WatchRequest>* client) override {
-    const auto call = onward(context);
-    const auto watch = etcd::Watch::Stub{etcd_}.Watch(call.get());
-    if (etcd::WatchRequest request; client->Read(&request)) watch->Write(request);
-    for (etcd::WatchResponse response; watch->Read(&response);) {
-      if (response.events().empty() || to_lose == 0) {
-        client->Write(response);
-      } else {
-        --to_lose;
-      }
-    }
-    return watch->Finish();
-  }
-
-  std::shared_ptr<grpc::Channel> etcd_;
-  int port_ = 0;
-  std::unique_ptr<grpc::Server> server_;
-};
 
 // The parameter is the prefix: empty for an etcd of Baton's own.
 class LostEventsTest : public ::testing::TestWithParam<const char*> {
@@ -90,7 +33,7 @@ class LostEventsTest : public ::testing::TestWithParam<const char*> {
   }
 
   Cluster cluster_{1};
-  LossyProxy proxy_{once_serving(cluster_)};
+  EtcdProxy proxy_{once_serving(cluster_)};
   Client client_{{.members = {proxy_.address()}, .prefix = GetParam()}};
   Replica replica_;
   Revision lost_ = 0;

@@ -1,10 +1,15 @@
 // The client, under a prefix in an etcd that has other tenants. tests/store/test_stock_etcd.py runs whole clusters so.
 #include <gmock/gmock.h>
 
+#include <csignal>
+
 #include "security/certificates.h"
+#include "security/grpc.h"
 #include "store/checksum.h"
+#include "store/member/etcd_admin.h"
 #include "tests/store/client.h"
 #include "tests/store/cluster.h"
+#include "tests/store/etcd_proxy.h"
 
 namespace baton::store {
 namespace {
@@ -97,6 +102,29 @@ TEST_F(SharedEtcdTest, OtherTenantsHistoryIsNotCompacted) {
   client_.commit({.puts = {{"a", "2"}}});
   client_.run_for(2500ms);
   EXPECT_FALSE(cluster_.has_compacted(first));
+}
+
+TEST_F(SharedEtcdTest, AUserWhoMayNotAskForTheStatusIsServedAndFollowsTheQuota) {
+  tenant_.await_store();
+  cluster_.signal_supervisors(SIGSTOP);
+  EtcdProxy proxy{cluster_.connect(0)};
+  proxy.denies_status = true;
+  Client client{{.members = {proxy.address()}, .prefix = "b/"}};
+  client.store.follow("", replica_);
+  const Transaction put{.puts = {{"a", "1"}}};
+  client.commit(put);
+  ASSERT_TRUE(client.run_until([&] { return replica_.values.contains("a"); }));
+
+  member::EtcdAdmin admin{cluster_.address(0).for_clients(),
+                          security::client_credentials(cluster_.options().certificates)};
+  admin.raise_quota_alarm(admin.progress().header().member_id());
+  EXPECT_TRUE(client.commit_all({put})[0].full);
+  client.run_for(500ms);
+  EXPECT_THAT(
+      client.commit_all({put, {.reads = {{"b"}}}}),
+      ElementsAre(Field(&Outcome::kind, Outcome::Kind::kUnknown), Field(&Outcome::kind, Outcome::Kind::kCommitted)));
+  admin.clear_quota_alarms();
+  EXPECT_FALSE(client.commit(put).full);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 """Controllers on three members of Debian's etcd, set up as another team might: with default limits, certificates from
 its own authority, and another tenant that writes and compacts."""
 
+import base64
 import contextlib
 import json
 import shutil
@@ -182,3 +183,26 @@ def test_a_backup_restores_batons_keys_and_no_others(etcd, start_cluster, tmp_pa
     )
     cluster.run("vm", "write", "db", 1, 1)
     assert "theirs" in etcd.ctl("get", "/teams/other/kept")
+
+
+@pytest.mark.parametrize("etcd", ["plaintext"], indirect=True)
+def test_a_change_with_too_many_operations_is_refused_with_the_limit(etcd, start_cluster):
+    cluster = start_cluster("--controller-count", "2")
+    move_to(etcd, cluster)
+    # Records of hosts that never attach.
+    record = base64.b64decode(
+        json.loads(etcd.ctl("get", PREFIX + "state/host/host-0", "-w", "json"))["kvs"][0]["value"]
+    )
+    names = [f"h-{number:04}" for number in range(125)]
+    for name in names:
+        put = ["etcdctl", "--endpoints", etcd.urls[0], "put", PREFIX + "state/host/" + name]
+        subprocess.run(
+            put,
+            input=record.replace(b"host-0", name.encode()),
+            env={"PATH": "/usr/bin"},
+            check=True,
+            capture_output=True,
+        )
+    cluster.run("host", "set-bandwidth", *names[:124], "--cap", "1Gbit")
+    refusal = cluster.run("host", "set-bandwidth", *names, "--cap", "2Gbit", status=2).stderr
+    assert "128 operations" in refusal and "124 hosts" in refusal

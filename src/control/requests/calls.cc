@@ -56,7 +56,10 @@ absl::Status unconfirmed() {
 }
 
 absl::Status too_large() {
-  return absl::InvalidArgumentError("the change is larger than the store accepts in one write; make it in parts");
+  return absl::InvalidArgumentError(
+      "the change is larger than the store accepts in one write; make it in parts. A stock etcd allows 128 "
+      "operations and 1.5 MiB, unless its operator raises --max-txn-ops and --max-request-bytes. That is enough to set "
+      "the bandwidth of 124 hosts");
 }
 
 std::string subject_of(const std::vector<std::string>& names) {
@@ -144,9 +147,9 @@ void Calls::when_fresh(std::function<void(const absl::Status&)> then) {
   barrier_.await([this, principal = queue_.running_for(), then = std::move(then)](bool fresh) mutable {
     queue_.add(principal, [this, fresh, check_again = principal.check_again, then = std::move(then)] {
       --in_flight_;
-      then(fresh
-               ? check_again()
-               : absl::UnavailableError("this controller cannot reach the store; repeat the call, on any controller"));
+      then(fresh ? check_again()
+                 : ask_again("this controller cannot reach the store; repeat the call, on any controller. If that "
+                             "lasts, its log says why"));
     });
   });
 }

@@ -2,7 +2,9 @@
 #include "store/member/etcd_process.h"
 
 #include <absl/strings/str_cat.h>
+#include <absl/strings/strip.h>
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
@@ -16,6 +18,7 @@ namespace baton::member {
 namespace {
 
 constexpr unsigned kMostThreads = 4;
+constexpr int kVersionPatienceMs = 5000;
 
 using Flags = std::vector<std::string>;
 
@@ -92,7 +95,19 @@ Flags etcd_command(const EtcdSettings& settings, const Address& self, const Disk
   return command;
 }
 
-EtcdProcess::EtcdProcess(std::vector<std::string> command, int inherited_descriptor) {
+std::string etcd_version(const std::filesystem::path& program) {
+  int ends[2] = {};
+  if (::pipe2(ends, O_CLOEXEC) != 0) throw_system_error("cannot ask etcd for its version");
+  const Descriptor reading{ends[0]};
+  const EtcdProcess etcd{{program, "--version"}, /*inherited_descriptor=*/-1, Descriptor{ends[1]}.get()};
+  pollfd readable{.fd = reading.get(), .events = POLLIN};
+  char text[256] = {};
+  if (::poll(&readable, 1, kVersionPatienceMs) != 1 || ::read(reading.get(), text, sizeof text - 1) <= 0) return "";
+  absl::string_view line = text;
+  return absl::ConsumePrefix(&line, "etcd Version: ") ? std::string{line.substr(0, line.find('\n'))} : "";
+}
+
+EtcdProcess::EtcdProcess(std::vector<std::string> command, int inherited_descriptor, int output) {
   std::vector<char*> arguments;
   for (std::string& word : command) arguments.push_back(word.data());
   arguments.push_back(nullptr);
@@ -106,6 +121,7 @@ EtcdProcess::EtcdProcess(std::vector<std::string> command, int inherited_descrip
   if (pid_ > 0) return;
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   ::fcntl(inherited_descriptor, F_SETFD, 0);
+  ::dup2(output, STDOUT_FILENO);
   if (::getppid() == parent) ::execve(arguments[0], arguments.data(), environment);
   ::_exit(127);
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <sys/types.h>
+#include <unistd.h>
 
 #include <filesystem>
 #include <string>
@@ -32,6 +33,9 @@ struct EtcdSettings {
   }
 };
 
+// Such as "3.4.23". Empty if the program does not say within a few seconds.
+std::string etcd_version(const std::filesystem::path& program);
+
 // With no `peer_urls`, etcd makes a cluster of itself alone, from whatever data is live.
 std::vector<std::string> etcd_command(const EtcdSettings& settings, const Address& self, const Disk& disk,
                                       const std::vector<std::string>& peer_urls);
@@ -39,7 +43,7 @@ std::vector<std::string> etcd_command(const EtcdSettings& settings, const Addres
 class EtcdProcess {
  public:
   // Call on the main thread: the child is killed when the thread that started it ends. Throws std::system_error.
-  EtcdProcess(std::vector<std::string> command, int inherited_descriptor);
+  EtcdProcess(std::vector<std::string> command, int inherited_descriptor, int output = STDOUT_FILENO);
   EtcdProcess(const EtcdProcess&) = delete;
   EtcdProcess& operator=(const EtcdProcess&) = delete;
   ~EtcdProcess();
