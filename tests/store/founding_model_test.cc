@@ -50,7 +50,6 @@ struct World {
     report.set_last_index(disk.index);
     report.set_commit_index(disk.commit);
     report.set_founding_term(disk.founding_term);
-    report.set_stores_terms(true);
     report.set_incomplete(disk.incomplete);
     report.set_damaged(disk.damaged);
     report.set_unfit(health[member] == Health::kReadOnly);

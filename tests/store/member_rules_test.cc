@@ -12,7 +12,6 @@ Report report(const std::string& name, Report::State state, bool has_leader = fa
   report.set_name(name);
   report.set_state(state);
   report.set_has_leader(has_leader);
-  report.set_stores_terms(true);
   return report;
 }
 
@@ -202,21 +201,6 @@ TEST(MemberRules, AFounderOfFiveWaitsUntilThreeWholeDisksHaveItsTerm) {
   EXPECT_TRUE(term_is_stored(with_term(whole), {with_term(whole), empty, with_term(whole), whole}));
 }
 
-TEST(MemberRules, AFounderWaitsForNoMemberThatIsTooOldToStoreItsTerm) {
-  Report founder = of("x", waiting("a", 4, 9));
-  const Report upgraded = of("x", waiting("b", 4, 9));
-  Report old = of("x", waiting("c", 4, 9));
-  old.clear_stores_terms();
-  // It takes no term that would outrank a store which the old members found later.
-  founder.set_founding_term(founding_term(founder, {old, old}));
-  EXPECT_EQ(founder.founding_term(), 4);
-  EXPECT_TRUE(term_is_stored(founder, {old, old}));
-
-  founder.set_founding_term(founding_term(founder, {upgraded, old}));
-  EXPECT_EQ(founder.founding_term(), kTermsPerFounding);
-  EXPECT_FALSE(term_is_stored(founder, {upgraded, old}));
-}
-
 TEST(MemberRules, ACopyThatMayHaveComeFromADamagedMemberDoesNotFoundTheStore) {
   Report joiner = of("x", waiting("a", 4, 9));
   joiner.set_uncompared(true);
@@ -310,7 +294,6 @@ TEST(MemberRules, AMemberStaysOutOfAStoreThatDoesNotListIt) {
   with.add_listed("a");
   EXPECT_TRUE(is_taken_out("a", {without, std::nullopt}));
   EXPECT_FALSE(is_taken_out("a", {without, with}));
-  EXPECT_FALSE(is_taken_out("a", {kLed, std::nullopt}));
   without.set_has_leader(false);
   EXPECT_FALSE(is_taken_out("a", {without, without}));
 }

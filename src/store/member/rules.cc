@@ -79,10 +79,6 @@ size_t count_vouching(const Report& self, const Survey& others) {
   return count_all(self, others, [&](const Report& each) { return vouches_for(self, each); });
 }
 
-size_t count_able_to_store(const Report& self, const Survey& others) {
-  return count_all(self, others, [&](const Report& each) { return vouches_for(self, each) && each.stores_terms(); });
-}
-
 bool knows_more(const Report& member, const Report& founder) {
   return member.cluster_id() == founder.cluster_id() && outranks(member, founder) &&
          member.commit_index() > founder.last_index();
@@ -296,12 +292,6 @@ bool names_another_cluster(const std::string& disk_id, const std::string& config
 uint64_t founding_term(const Report& self, const Survey& others) {
   const auto counted = as_counted(self, others);
   const uint64_t highest = *std::apply(highest_terms, counted).rbegin();
-  // A store that is half upgraded goes on counting as its older members do. They cannot store a new range of terms, so
-  // what this founder wrote alone in one would outrank a store that they founded later.
-  if (highest < kTermsPerFounding && std::apply(count_able_to_store, counted) < majority_of(self, others) &&
-      has_log(self) && !std::apply(accepts_loss, counted)) {
-    return highest > self.last_term() ? highest + 1 : highest;
-  }
   // By a random number, so that two stores that were founded apart do not take each other's copies for their own past.
   const uint64_t losses = std::apply(accepts_loss, counted) ? 1 + self.stint() % kMostLossesSkipped : 0;
   return (highest / kTermsPerFounding + 1) * kTermsPerFounding + losses * kTermsPerLoss;
@@ -311,7 +301,7 @@ std::set<uint64_t> terms_to_replace(const Report& self, const Survey& others) {
   const auto counted = as_counted(self, others);
   if (!std::apply(accepts_loss, counted)) return {};
   const Report& founder = counted.first;
-  const bool waits_for_all_able = std::apply(count_able_to_store, counted) <= majority_of(self, others);
+  const bool waits_for_all = std::apply(count_vouching, counted) <= majority_of(self, others);
   // The two differ if an earlier try at this founding has stored a term of another branch.
   std::set<uint64_t> terms = {founder.last_term(), used_term(founder)};
   bool one_may_lag = false;
@@ -320,7 +310,7 @@ std::set<uint64_t> terms_to_replace(const Report& self, const Survey& others) {
     one_may_lag |= other && !has_log(*other) && (other->unfit() || other->cluster_id() == self.cluster_id());
     if (!other || !has_log(*other) || is_foreign(*other, self.cluster_id())) continue;
     terms.insert({other->last_term(), used_term(*other)});
-    one_may_lag |= !(waits_for_all_able && vouches_for(founder, *other) && other->stores_terms());
+    one_may_lag |= !(waits_for_all && vouches_for(founder, *other));
   }
   // Otherwise every disk that is later found on the old branch is either old, or of a store that went on.
   return one_may_lag ? terms : std::set<uint64_t>{};
@@ -340,8 +330,8 @@ bool term_is_stored(const Report& founder, const Survey& others) {
   const size_t stored = count_all(founder, counted, [&](const Report& each) {
     return vouches_for(founder, each) && each.founding_term() >= founder.founding_term();
   });
-  // Fewer than a majority are able to only if an operator has accepted a loss, or has yet to upgrade them.
-  return stored >= std::min(majority_of(founder, counted), count_able_to_store(founder, counted));
+  // Fewer than a majority vouch only if an operator has accepted a loss.
+  return stored >= std::min(majority_of(founder, counted), count_vouching(founder, counted));
 }
 
 bool majority_serves(const Report& self, const Survey& others) {
@@ -396,7 +386,7 @@ bool holds_up_a_joiner(const Report& self, const Survey& others) {
 
 bool is_taken_out(const std::string& address, const Survey& others) {
   const auto lists_it = [&](const auto& other) {
-    return has_leader(other) && (other->listed().empty() || std::ranges::count(other->listed(), address) > 0);
+    return has_leader(other) && std::ranges::count(other->listed(), address) > 0;
   };
   return any_has_leader(others) && std::ranges::none_of(others, lists_it);
 }
