@@ -203,6 +203,6 @@ def test_a_change_with_too_many_operations_is_refused_with_the_limit(etcd, start
             check=True,
             capture_output=True,
         )
-    cluster.run("host", "set-bandwidth", *names[:124], "--cap", "1Gbit")
-    refusal = cluster.run("host", "set-bandwidth", *names, "--cap", "2Gbit", status=2).stderr
+    cluster.run("host", "set", *names[:124], "--cap", "1Gbit/s")
+    refusal = cluster.run("host", "set", *names, "--cap", "2Gbit/s", status=2).stderr
     assert "128 operations" in refusal and "124 hosts" in refusal
