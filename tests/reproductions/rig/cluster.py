@@ -101,6 +101,11 @@ class Cluster:
             os.kill(pid, signal.SIGTERM)
             wait(lambda: has_ended(pid), 10)
 
+    def lose_controller(self, name):
+        """It is stopped, and will start with an empty state directory."""
+        self.stop(name)
+        shutil.rmtree(f"{self.dir}/{name}/state", ignore_errors=True)
+
     def small_disk(self, path, size):
         subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "adv", path], check=True)
         self.undo.append(lambda: subprocess.run(["umount", path]))

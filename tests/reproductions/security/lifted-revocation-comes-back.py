@@ -16,7 +16,7 @@ def main():
         c.run("revoke", "operator:last")
         assert wait(lambda: all(b"operator:last" in c.kept_by(f"host-{n}") for n in range(3)), 30)
         c.stop("host-2")
-        c.stop("controller-0")  # So that only hosts have kept any list.
+        c.lose_controller("controller-0")  # So that only hosts have kept any list.
         c.lose_store_and_restore(c.top + "/backup")
         c.start("controller-0")
         for host in ("host-0", "host-1"):

@@ -13,8 +13,8 @@ HOSTS = "host-0", "host-1", "host-2"
 
 
 def restore(c):
-    """With the controller stopped, so that only hosts have kept any list."""
-    c.stop("controller-0")
+    """With a new controller, so that only hosts have kept any list."""
+    c.lose_controller("controller-0")
     c.lose_store_and_restore(c.top + "/backup")
     c.start("controller-0")
 

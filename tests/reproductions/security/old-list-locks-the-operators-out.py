@@ -30,7 +30,7 @@ def goes_wrong(order):
         time.sleep(1)
 
         c.stop("host-0")
-        c.stop("controller-0")
+        c.lose_controller("controller-0")
         c.lose_store_and_restore(backup)
         c.start("controller-0")
         for host in order:

@@ -24,7 +24,7 @@ def main():
         c.run("revoke", "operator:thief")
         assert wait(lambda: all(b"operator:thief" in c.kept_by(host) for host in ("host-0", "host-1")), 30)
 
-        c.stop("controller-0")
+        c.lose_controller("controller-0")
         c.lose_store_and_restore(backup)
         earlier = len(c.log("host-0", '"attached"'))
         c.start("controller-0")

@@ -22,7 +22,7 @@ def main():
         c.run("vm", "write", "db", 1, 42)
         assert wait(lambda: b"operator:thief" in c.kept_by("host-0"), 30)
         run = c.run_of("host-0")
-        c.stop("controller-0")
+        c.lose_controller("controller-0")
         c.lose_store_and_restore(c.top + "/backup")
         with c.frozen(c.program("host-0")["pid"]):
             c.start("controller-0")

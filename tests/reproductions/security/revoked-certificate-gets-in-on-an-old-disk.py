@@ -16,7 +16,7 @@ def main():
         c.copy_store_disk("old")
         c.run("revoke", "operator:thief")
         assert wait(lambda: b"operator:thief" in c.kept_by("host-0"), 30)
-        c.stop("controller-0")
+        c.lose_controller("controller-0")
         c.stop("store-0")
         c.mount_store_disk("old")
         c.start("store-0")

@@ -13,7 +13,7 @@ def main():
         c.backup("backup")
         c.power_off("host-0")
         if not CONTROL:
-            c.stop("controller-0")
+            c.lose_controller("controller-0")
             c.lose_store_and_restore(c.top + "/backup")
         wire = c.wire_to_store("controller-0")
         assert wait(lambda: c.ask("host", "show", "host-0"), 60)

@@ -18,7 +18,7 @@ def main():
         know = ("host-0", "host-1", "host-2") if CONTROL else ("host-0", "host-1")
         assert wait(lambda: all(b"operator:thief" in c.kept_by(host) for host in know), 30)
         c.stop("host-2")
-        c.stop("controller-0")
+        c.lose_controller("controller-0")
         c.lose_store_and_restore(c.top + "/backup")
         with c.frozen(c.program("host-0")["pid"]), c.frozen(c.program("host-1")["pid"]):
             c.start("controller-0", "host-2")
