@@ -38,6 +38,8 @@ Commit 00dfcc2 keeps an unfinished third transport, in history only; its bug fix
 - [legacy-acknowledgment](legacy-acknowledgment.md): spent first, or last
 - [state-as-a-function](state-as-a-function.md): why a journal compacts to one entry
 - [store-client](store-client.md) and [rebuilding-store-members](rebuilding-store-members.md): living with etcd 3.4
+- [a-checksum-on-every-value](a-checksum-on-every-value.md), [the-supervisor-does-all-upkeep](the-supervisor-does-all-upkeep.md) and
+  [revocations-on-the-controllers-disk](revocations-on-the-controllers-disk.md): three rules in place of guesses about the store
 - [restoring-the-store](restoring-the-store.md): generations and a majority of the hosts, against a census of them all
 
 **Finding out**

@@ -21,3 +21,5 @@ and is expected to fail. And a count, like any checksum, misses damage that take
 
 **Cost.** A new file, `key-count`, which an older version ignores. A count of 300,000 keys takes 0.2 s, in which that member applies no write, so a large
 store is counted in slices of a few milliseconds. A member's first count is not, and nor is a backup's.
+
+**Later.** What was left open here was ended by [a rule](../the-supervisor-does-all-upkeep.md).

@@ -22,3 +22,5 @@ three. `well-formed-garbage-passes-for-an-old-value` shows it in a store of one,
 value now passes for an old one, and that script is as it was. So a wiped sector that begins exactly where a value does is left to the earlier checks, as
 well-formed garbage is. A review showed that with `store-of-one-backs-up-a-value-of-zeros`, which is expected to fail. To drop that exception would mend it, but a
 value of zeros that was put there by hand would then stop every member.
+
+**Later.** What was left open here was ended by [a rule](../a-checksum-on-every-value.md).

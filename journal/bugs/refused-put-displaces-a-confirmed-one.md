@@ -20,3 +20,5 @@ Two other ways were weighed, and not built. Each narrows the case, and neither e
 
 - A member lists the alarms before it clears one, and that is an entry too. But the log can begin between the two.
 - A member could raise the alarm again and write something, just before it clears it. The log can begin between those too.
+
+**Later.** What was left open here was ended by [a rule](../the-supervisor-does-all-upkeep.md).

@@ -12,3 +12,5 @@ ask for that knowledge, with a new option that names certificates to revoke. Tha
 port closed to others until you have revoked it again.
 
 `tests/reproductions/security/revoked-certificate-works-until-a-host-attaches.py` shows it, and is expected to fail.
+
+**Later.** What was left open here was ended by [a rule](../revocations-on-the-controllers-disk.md).
