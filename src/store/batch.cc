@@ -109,7 +109,7 @@ void finish_batch(const Keyspace& keyspace, etcdserverpb::TxnRequest& batch, boo
     return exists.set_mod_revision(0);
   }
   // etcd checks its quota only for a request with a put that is not nested. This batch has no conditions of its own, so
-  // this one is never carried out. Baton's own etcd must refuse nothing: see member/upkeep.h.
+  // this one is never carried out. Baton's own etcd must refuse nothing: see member/supervisor/upkeep.h.
   if (subject_to_quota) batch.add_failure()->mutable_request_put()->set_key(keyspace.counter());
   std::vector<etcdserverpb::TxnRequest*> writers;
   for (etcdserverpb::RequestOp& nested : *batch.mutable_success()) {

@@ -1,5 +1,5 @@
 // Surveys the other members, and starts or stops etcd as the rules say.
-#include "store/member/supervisor.h"
+#include "store/member/supervisor/supervisor.h"
 
 #include <absl/strings/str_join.h>
 

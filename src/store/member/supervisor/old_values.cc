@@ -1,5 +1,5 @@
 // Goes through the keys a page at a time, until a whole pass finds nothing to rewrite.
-#include "store/member/old_values.h"
+#include "store/member/supervisor/old_values.h"
 
 #include "base/log.h"
 #include "store/batch.h"

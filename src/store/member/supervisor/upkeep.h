@@ -7,8 +7,8 @@
 
 #include "store/member/etcd_admin.h"
 #include "store/member/etcd_process.h"
-#include "store/member/old_values.h"
-#include "store/member/periodic_task.h"
+#include "store/member/supervisor/old_values.h"
+#include "store/member/supervisor/periodic_task.h"
 
 namespace baton::member {
 

@@ -16,7 +16,7 @@
 #include "store/member/etcd_admin.h"
 #include "store/member/etcd_process.h"
 #include "store/member/reports.h"
-#include "store/member/upkeep.h"
+#include "store/member/supervisor/upkeep.h"
 
 namespace baton::member {
 

@@ -1,5 +1,5 @@
 // When each kind of upkeep is due.
-#include "store/member/upkeep.h"
+#include "store/member/supervisor/upkeep.h"
 
 #include <utility>
 
