@@ -16,7 +16,7 @@ baton_library(baton_simulator
 add_executable(baton-simulate main.cc)
 target_link_libraries(baton-simulate PRIVATE baton_simulator baton_allocator CLI11::CLI11)
 
-baton_test(simulator_test
+baton_test(simulator_test SLOW
   SOURCES scenarios/allowance_test.cc scenarios/alone_test.cc scenarios/cap_usage_test.cc scenarios/crowded_link_test.cc
           scenarios/deadline_test.cc scenarios/journal_checker_test.cc scenarios/late_attempt_test.cc
           scenarios/migration_checker_test.cc scenarios/pause_budget_test.cc scenarios/restore_test.cc

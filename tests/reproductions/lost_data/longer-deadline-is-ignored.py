@@ -12,6 +12,8 @@ import time
 from rig.cluster import finish, wait
 from rig.migration_probe import Lab, OVER, outcome
 
+TIMED = True
+
 
 def relay(address, flowing):
     """Passes connections on to the address while `flowing` is set. Returns its own address."""

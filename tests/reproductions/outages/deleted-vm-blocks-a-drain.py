@@ -8,6 +8,8 @@ import sys
 from rig.cluster import finish, wait
 from rig.site_events import SMALL, Site
 
+TIMED = True
+
 
 def main():
     with Site("--hosts", 3, "--slots", 1) as c:
