@@ -5,6 +5,7 @@ foreach(service host controller store)
   install(FILES ${service}.toml DESTINATION ../etc/baton COMPONENT package EXCLUDE_FROM_ALL)
 endforeach()
 install(FILES sysusers.conf RENAME baton.conf DESTINATION lib/sysusers.d COMPONENT package EXCLUDE_FROM_ALL)
+install(FILES polkit.rules RENAME 60-baton.rules DESTINATION share/polkit-1/rules.d COMPONENT package EXCLUDE_FROM_ALL)
 install(FILES completion.bash RENAME baton
         DESTINATION share/bash-completion/completions COMPONENT package EXCLUDE_FROM_ALL)
 install(FILES alerts.yml DESTINATION share/baton COMPONENT package EXCLUDE_FROM_ALL)
@@ -23,6 +24,8 @@ set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION admin)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "systemd | systemd-standalone-sysusers")
+# For the agent to hold up a shutdown.
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "dbus, polkitd")
 # Only the store's machines need etcd.
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS etcd-server)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)

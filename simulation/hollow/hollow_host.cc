@@ -1,6 +1,7 @@
 // Builds each run of a hollow host's agent, and carries out the faults that it is ordered to have.
 #include "simulation/hollow/hollow_host.h"
 
+#include "base/version.h"
 #include "host/agent.h"
 #include "simulation/hollow/controller_line.h"
 
@@ -123,6 +124,8 @@ HollowHost::HollowHost(Commons& commons, const Share::Host& plan, Cable& uplink,
                 .controller_address = [this] { return run_->line().address(); }}),
       hypervisor_(lane_, witness_, prompt_vms()),
       machine_(std::make_unique<Machine>(spec_.name(), commons.random())) {
+  spec_.set_version(version());
+  spec_.set_commit(commit());
   spec_.set_peer_address(commons.trunks.address());
   // Placement never moves a VM out of its pool, so no real VM is sent here, and no byte-free one to a real host.
   (*spec_.mutable_labels())["pool"] = "hollow";

@@ -10,6 +10,7 @@
 #include "security/authority.h"
 #include "security/flags.h"
 #include "security/grpc.h"
+#include "settings/flags.h"
 #include "simulation/hollow/hollow_host.h"
 #include "simulation/hollow/orders.h"
 
@@ -28,10 +29,10 @@ struct Settings {
   security::Flags security;
 
   void add_to(CLI::App& app) {
-    app.set_config("--config", "", "A TOML file that holds any of these flags");
     app.add_option("--name", name, "This process's name, for logs")->required();
-    app.add_option("--listen", listen, "IP:PORT, where other baton-hollow processes reach it")->required();
-    app.add_option("--controllers", controllers, "HOST:PORT,...")->delimiter(',')->required();
+    settings::add_listen_address(app, "--listen", listen, "IP:PORT, where other baton-hollow processes reach it")
+        ->required();
+    settings::add_addresses(app, "--controllers", controllers, "Any of the controllers")->required();
     app.add_option("--hosts", hosts, "A Share of baton/hollow.proto, as JSON")->check(CLI::ExistingFile)->required();
     security.add_to(app);
     app.add_option("--orders", orders, "Take faults on this Unix socket");
@@ -39,6 +40,7 @@ struct Settings {
     app.add_option("--test-points", test_points, "Stop in the phases for which this directory holds a token");
     app.add_option("--log-level", log_level)->check(CLI::IsMember({"debug", "info", "warning", "error"}));
     app.footer("--certs names a host's directory. Each hollow host is issued its own by the authority beside it.");
+    settings::add_standard_flags(app);
   }
 };
 

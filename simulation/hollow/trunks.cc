@@ -12,6 +12,7 @@
 #include <boost/asio/write.hpp>
 #include <boost/endian/conversion.hpp>
 
+#include "base/address.h"
 #include "base/log.h"
 #include "base/units.h"
 
@@ -28,10 +29,9 @@ constexpr int kMostWaiting = 100'000;
 constexpr Bytes kLargestBatch = 256_MiB;
 
 tcp::endpoint parse_endpoint(const std::string& address) {
-  const size_t colon = address.rfind(':');
-  if (colon == std::string::npos) throw std::runtime_error("'" + address + "' is not an address; write IP:PORT");
-  return {asio::ip::make_address(address.substr(0, colon)),
-          static_cast<uint16_t>(std::stoi(address.substr(colon + 1)))};
+  const auto [host, port] = split_address(address);
+  if (port.empty()) throw std::runtime_error("'" + address + "' is not an address; write IP:PORT");
+  return {asio::ip::make_address(host), static_cast<uint16_t>(std::stoi(port))};
 }
 
 }  // namespace

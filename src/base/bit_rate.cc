@@ -3,8 +3,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <array>
-#include <charconv>
 #include <cmath>
 
 namespace baton {
@@ -17,21 +17,8 @@ struct Unit {
 
 // Largest first.
 constexpr std::array<Unit, 4> kUnits{{{"Tbit", 1e12 / 8}, {"Gbit", 1e9 / 8}, {"Mbit", 1e6 / 8}, {"kbit", 1e3 / 8}}};
-// So that every result fits a 64-bit field.
-constexpr double kMostBytesPerS = 0x1p62;
 
 }  // namespace
-
-std::optional<Rate> parse_bit_rate(std::string_view text) {
-  if (text.ends_with("/s")) text.remove_suffix(2);
-  double number = 0;
-  const auto [rest, error] = std::from_chars(text.data(), text.data() + text.size(), number);
-  const auto* unit = std::ranges::find(kUnits, text.substr(rest - text.data()), &Unit::name);
-  if (error != std::errc{} || unit == kUnits.end()) return std::nullopt;
-  const Rate rate{number * unit->bytes};
-  if (rate.bytes_per_s >= 0 && rate.bytes_per_s <= kMostBytesPerS) return rate;
-  return std::nullopt;
-}
 
 std::string format_bit_rate(Rate rate) {
   const auto* unit =

@@ -1,9 +1,7 @@
-// Reads and writes the rates of links as network engineers do, in bits a second.
+// Writes the rates of links as network engineers do, in bits a second.
 #pragma once
 
-#include <optional>
 #include <string>
-#include <string_view>
 
 #include "base/units.h"
 
@@ -18,8 +16,6 @@ constexpr bool is_plausible_link_rate(Rate rate) {
   return !rate.known() || (rate >= kSlowestLink && rate <= kFastestLink);
 }
 
-// "25Gbit/s", "1.5Mbit/s", "800kbit/s", or the same without "/s". Empty for anything else.
-std::optional<Rate> parse_bit_rate(std::string_view text);
 // "25 Gbit/s".
 std::string format_bit_rate(Rate rate);
 // For a rate that was measured: the same, to three digits.

@@ -1,7 +1,7 @@
 find_package(tomlplusplus REQUIRED)
 
 baton_library(baton_cli
-  SOURCES backup.cc client.cc quantities.cc
+  SOURCES backup.cc client.cc
           local/free_ports.cc local/guest.cc local/local_cluster.cc local/processes.cc local/vm_group.cc
           local/workload_file.cc
           output/explain.cc output/screen.cc output/table.cc output/views.cc
@@ -14,5 +14,4 @@ baton_program(baton
           commands/cordon_commands.cc commands/drain_commands.cc commands/flags.cc commands/guest_commands.cc
           commands/host_commands.cc commands/migration_commands.cc commands/reboot_check.cc commands/record_commands.cc
           commands/revocation_commands.cc commands/vm_commands.cc
-  USES baton_cli CLI11::CLI11)
-target_compile_definitions(baton PRIVATE BATON_VERSION="${PROJECT_VERSION}")
+  USES baton_cli baton_settings)

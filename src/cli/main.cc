@@ -43,18 +43,14 @@ class PlainHelp : public CLI::Formatter {
 };
 
 void add_global_flags(CLI::App& app, Context::Flags& flags) {
-  app.set_version_flag("--version", "baton " BATON_VERSION);
-  app.set_config("--config", "", "A TOML file of these flags")->type_name("FILE");
-  app.allow_config_extras(false);
   app.add_flag("--json", flags.json, "Print JSON, one value a line");
   app.add_flag("-w,--watch", flags.watch, "Print a list or a resource again whenever it changes");
   app.add_option("--dir", flags.dir, "The directory of a local cluster (default ~/.local/state/baton)")
       ->type_name("DIR")
       ->check(not_empty())
       ->envname("BATON_DIR");
-  app.add_option("--controllers", flags.controllers, "Use these controllers, in turn, instead of a local cluster")
-      ->type_name("HOST:PORT")
-      ->delimiter(',')
+  settings::add_addresses(app, "--controllers", flags.controllers,
+                          "Use these controllers, in turn, instead of a local cluster")
       ->allow_extra_args(false)
       ->envname("BATON_CONTROLLERS");
   CLI::Option* certs = app.add_option("--certs", flags.certs, "The directory of your certificate")
@@ -108,7 +104,7 @@ Exit run(int argc, char** argv) {
   add_migration_commands(app, context);
   add_revocation_commands(app, context);
   add_completion_command(app, context);
-  read_numbers_as_decimal(app);
+  settings::add_standard_flags(app);
 
   try {
     app.parse(argc, argv);

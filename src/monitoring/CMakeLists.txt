@@ -1,5 +1,3 @@
-find_package(prometheus-cpp REQUIRED)
-
 # The page's files become string literals, so that the controller is one file to install.
 file(GLOB page_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/web/*)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${page_files})
@@ -11,10 +9,6 @@ foreach(file ${page_files})
 endforeach()
 file(CONFIGURE OUTPUT ${PROJECT_BINARY_DIR}/generated/page_files.inc CONTENT "@literals@" @ONLY)
 
-baton_library(baton_http
-  SOURCES http_server.cc
-  USES baton_log baton_security OpenSSL::SSL Boost::headers Threads::Threads)
-
 baton_library(baton_monitoring
   SOURCES metrics.cc web_page.cc
-  USES baton_control baton_http prometheus-cpp::pull absl::strings nlohmann_json::nlohmann_json)
+  USES baton_control baton_http absl::strings nlohmann_json::nlohmann_json)

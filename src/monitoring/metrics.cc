@@ -36,14 +36,7 @@ Metrics::Metrics(const std::string& address)
   for (const char* outcome : {"committed", "conflict", "unknown"}) {
     transactions_.push_back(&transactions.Add({{"outcome", outcome}}));
   }
-  if (address.empty()) return;
-  try {
-    const std::vector<std::string> options = {"listening_ports",    address, "num_threads", "2",
-                                              "request_timeout_ms", "2000"};
-    exposer_.emplace(options).RegisterCollectable(registry_);
-  } catch (const std::exception&) {
-    throw std::runtime_error("cannot serve metrics on " + address + "; give --metrics a free IP:PORT");
-  }
+  server_ = http::serve_metrics(address, registry_);
 }
 
 void Metrics::update(const control::Stats& stats) {

@@ -2,16 +2,15 @@
 #pragma once
 
 #include <prometheus/counter.h>
-#include <prometheus/exposer.h>
 #include <prometheus/gauge.h>
 #include <prometheus/histogram.h>
 #include <prometheus/registry.h>
 
 #include <memory>
-#include <optional>
 #include <string>
 
 #include "control/controller.h"
+#include "http/metrics_server.h"
 
 namespace baton::monitoring {
 
@@ -55,7 +54,7 @@ class Metrics : public control::Observer {
   std::vector<prometheus::Counter*> transactions_;
   std::map<std::string, prometheus::Gauge*> expiries_;
   std::map<prometheus::Gauge*, prometheus::Family<prometheus::Gauge>*> of_fleet_;
-  std::optional<prometheus::Exposer> exposer_;
+  std::unique_ptr<http::HttpServer> server_;
 };
 
 }  // namespace baton::monitoring

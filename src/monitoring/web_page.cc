@@ -11,6 +11,10 @@
 namespace baton::monitoring {
 namespace {
 
+using http::Request;
+using http::Respond;
+using http::Response;
+
 // No answer grows with the fleet.
 constexpr uint32_t kRows = 50;
 constexpr uint32_t kPauses = 1000;
@@ -166,22 +170,24 @@ Query parse_query(const std::string& text) {
 
 WebPage::WebPage(const std::string& address, security::Trust* trust, boost::asio::io_context& io,
                  control::Controller& controller)
-    : server_(address, trust, [&io, &controller](const Request& request, const Respond& respond) {
-        const std::pair<std::string, std::string> target = absl::StrSplit(request.target, '?');
-        if (!target.first.starts_with("/api/")) return respond([target] { return file_at(target.first); });
-        if (request.caller.empty()) {
-          return respond([] {
-            return refusal(401,
-                           "this needs a viewer's or an operator's pass that is current by this controller's clock: "
-                           "run `baton web`");
-          });
-        }
-        const auto call = [&controller, path = target.first, query = parse_query(target.second), respond] {
-          answer(controller, path, query, respond);
-        };
-        boost::asio::post(io, [&controller, caller = control::Caller{request.caller}, call] {
-          controller.api().run_for({caller}, call);
-        });
-      }) {}
+    : server_({address, "the web page", "--web"}, trust,
+              [&io, &controller](const Request& request, const Respond& respond) {
+                const std::pair<std::string, std::string> target = absl::StrSplit(request.target, '?');
+                if (!target.first.starts_with("/api/")) return respond([target] { return file_at(target.first); });
+                if (request.caller.empty()) {
+                  return respond([] {
+                    return refusal(
+                        401,
+                        "this needs a viewer's or an operator's pass that is current by this controller's clock: "
+                        "run `baton web`");
+                  });
+                }
+                const auto call = [&controller, path = target.first, query = parse_query(target.second), respond] {
+                  answer(controller, path, query, respond);
+                };
+                boost::asio::post(io, [&controller, caller = control::Caller{request.caller}, call] {
+                  controller.api().run_for({caller}, call);
+                });
+              }) {}
 
 }  // namespace baton::monitoring

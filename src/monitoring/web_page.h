@@ -11,7 +11,7 @@
 #include <boost/asio/io_context.hpp>
 
 #include "control/controller.h"
-#include "monitoring/http_server.h"
+#include "http/http_server.h"
 
 namespace baton::monitoring {
 
@@ -23,7 +23,7 @@ class WebPage {
           control::Controller& controller);
 
  private:
-  HttpServer server_;
+  http::HttpServer server_;
 };
 
 }  // namespace baton::monitoring

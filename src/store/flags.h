@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "settings/flags.h"
 #include "store/etcd_store.h"
 
 namespace baton::store {
@@ -13,7 +14,7 @@ struct Flags {
 
   // Returns --store.
   CLI::Option* add_to(CLI::App& app) {
-    auto* members = app.add_option("--store", options.members, "The store's members")->delimiter(',');
+    auto* members = settings::add_addresses(app, "--store", options.members, "The store's members");
     auto* own = app.add_option("--store-certs", options.certificates, "A store-client's certificate directory");
     own->type_name("DIR");
     // Saves running baton-store; no difference in speed was measured. Off by default, since a stock etcd lets a member
@@ -29,7 +30,7 @@ struct Flags {
     // Off by default, since anyone on the path could change the records. Turn it on only for an etcd that offers no
     // TLS, on a network that you trust. Any gain in speed was not measured, and it has no journal entry.
     app.add_flag("--etcd-insecure", etcd_insecure, "That etcd has no TLS")->needs(prefix)->excludes(authority);
-    return members->type_name("HOST:PORT");
+    return members;
   }
 
   // Throws std::runtime_error. `insecure`: the user has asked for no TLS anywhere.

@@ -3,6 +3,7 @@
 
 #include <csignal>
 
+#include "base/version.h"
 #include "hypervisor/ipc/shared_layout.h"
 #include "hypervisor/ipc/spawn.h"
 #include "simulation/vm/base/poller.h"
@@ -39,6 +40,7 @@ void serve(const Identity& identity) {
 }  // namespace baton::sim
 
 int main(int argc, char** argv) {
+  baton::answer_version_flag("baton-device", argc, argv);
   using namespace baton::sim;
   // Closing the channel is not enough, since a device that is stopped or busy would not notice.
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);

@@ -7,6 +7,7 @@
 #include <iostream>
 #include <nlohmann/json.hpp>
 
+#include "base/version.h"
 #include "simulation/vm/base/hash.h"
 #include "simulation/vm/state/vm_state.h"
 
@@ -31,7 +32,8 @@ uint64_t digest_for(const nlohmann::json& question) {
 }  // namespace
 }  // namespace baton::sim
 
-int main() {
+int main(int argc, char** argv) {
+  baton::answer_version_flag("baton-reference", argc, argv);
   int status = 0;
   for (std::string line; std::getline(std::cin, line);) {
     try {

@@ -1,11 +1,13 @@
 // baton-vm: one simulated VM. Its agent starts it empty, and proto/baton/vm.proto says what it can be told.
 #include <cstdlib>
 
+#include "base/version.h"
 #include "hypervisor/ipc/run_folder.h"
 #include "hypervisor/ipc/spawn.h"
 #include "simulation/vm/process/vm_loop.h"
 
 int main(int argc, char** argv) {
+  baton::answer_version_flag("baton-vm", argc, argv);
   using namespace baton::sim;
   Arguments arguments = parse_arguments(argc, argv);
   ignore_harmless_signals();

@@ -93,15 +93,14 @@ struct CertsArguments {
 };
 
 void certs(const Context& context, const CertsArguments& arguments) {
-  std::vector<std::string> names = arguments.names;
-  if (names.empty() || names == std::vector<std::string>{"-"}) {
-    names.assign(std::istream_iterator<std::string>(std::cin), {});
-  }
+  std::string list = absl::StrJoin(arguments.names, "\n");
+  if (arguments.names.empty() || list == "-") list.assign(std::istreambuf_iterator<char>(std::cin), {});
+  const std::vector<std::string> names = settings::split_list(list);
   if (names.empty()) throw Error(Exit::kBadInput, "no names were given, as arguments or on standard input");
   for (const std::string& name : names) {
-    if (is_valid_name(name)) continue;
-    throw Error(Exit::kBadInput,
-                fmt::format("'{}' is not a name: use up to 63 letters, digits, '-', '_' and '.'", name));
+    if (const std::string problem = settings::problem_with_name(name); !problem.empty()) {
+      throw Error(Exit::kBadInput, problem);
+    }
   }
   const security::Role role = security::parse_role(arguments.role).value();
   security::issue_certificates(arguments.dir, role, names, std::chrono::days{arguments.days});

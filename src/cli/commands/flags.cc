@@ -3,59 +3,19 @@
 
 #include <absl/strings/ascii.h>
 
-#include <charconv>
 #include <cmath>
-
-#include "cli/error.h"
-#include "cli/quantities.h"
 
 namespace baton::cli {
 namespace {
 
-template <typename Quantity>
-CLI::Option* add_quantity(CLI::App& command, const std::string& name, Quantity (*parse)(std::string_view),
-                          const std::function<void(Quantity)>& set, const std::string& help) {
-  const auto take = [name, parse, set](const std::string& text) {
-    try {
-      set(parse(text));
-    } catch (const Error& error) {
-      throw CLI::ValidationError(name, error.what());
-    }
-  };
-  return command.add_option_function<std::string>(name, take, help);
-}
-
-// A flag that may be repeated, or given a list with commas.
 CLI::Option* add_each(CLI::App& command, const std::string& name, const std::function<void(const std::string&)>& take,
-                      const std::string& help) {
-  const auto take_all = [take](const std::vector<std::string>& values) { std::ranges::for_each(values, take); };
-  CLI::Option* option = command.add_option_function<std::vector<std::string>>(name, take_all, help)->delimiter(',');
+                      const std::string& help, const settings::Check& problem_with = settings::problem_with_name) {
+  CLI::Option* option = settings::add_each(command, name, take, help, problem_with);
   // Or a flag would swallow the arguments that follow it.
   return option->allow_extra_args(option->get_positional());
 }
 
-// CLI11 would read 010 as 8, and make what it can of a number that does not fit.
-template <typename Number>
-CLI::Validator decimal() {
-  const auto rewrite = [](std::string& text) -> std::string {
-    Number number = 0;
-    const auto [rest, error] = std::from_chars(text.data(), text.data() + text.size(), number);
-    if (error != std::errc{} || rest != text.data() + text.size()) return "'" + text + "' is not a number that fits";
-    text = std::to_string(number);
-    return "";
-  };
-  return {rewrite, ""};
-}
-
 }  // namespace
-
-void read_numbers_as_decimal(CLI::App& app) {
-  for (CLI::Option* option : app.get_options()) {
-    if (option->get_type_name().starts_with("UINT")) option->transform(decimal<uint64_t>());
-    if (option->get_type_name().starts_with("INT")) option->transform(decimal<int64_t>());
-  }
-  for (CLI::App* command : app.get_subcommands({})) read_numbers_as_decimal(*command);
-}
 
 CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& description,
                       const std::vector<std::string>& examples) {
@@ -63,21 +23,6 @@ CLI::App& add_command(CLI::App& parent, const std::string& name, const std::stri
   for (const std::string& example : examples) footer += "  " + example + "\n";
   footer += "\n'baton --help' lists the flags that every command takes, such as --json and --watch.";
   return *parent.add_subcommand(name, description)->footer(footer);
-}
-
-CLI::Option* add_duration(CLI::App& command, const std::string& name, const std::function<void(Duration)>& set,
-                          const std::string& help) {
-  return add_quantity(command, name, parse_duration, set, help)->type_name("TIME");
-}
-
-CLI::Option* add_size(CLI::App& command, const std::string& name, const std::function<void(Bytes)>& set,
-                      const std::string& help) {
-  return add_quantity(command, name, parse_size, set, help)->type_name("SIZE");
-}
-
-CLI::Option* add_rate(CLI::App& command, const std::string& name, const std::function<void(Rate)>& set,
-                      const std::string& help) {
-  return add_quantity(command, name, parse_rate, set, help)->type_name("SIZE/s");
 }
 
 CLI::Option* add_link_rate(CLI::App& command, const std::string& name, const std::function<void(uint64_t)>& set,
@@ -93,7 +38,7 @@ CLI::Validator not_empty() {
 
 CLI::Option* add_text(CLI::App& command, const std::string& name, std::string* field, const std::string& help) {
   CLI::Option* option = command.add_option(name, *field, help)->type_name(name.starts_with('-') ? "NAME" : "");
-  return name == "--reason" ? option : option->check(not_empty());
+  return name == "--reason" ? option : option->transform(settings::trimmed())->check(not_empty());
 }
 
 void add_settings(CLI::App& command, v1::Settings& settings) {
@@ -107,8 +52,7 @@ void add_settings(CLI::App& command, v1::Settings& settings) {
       .add_option_function<uint32_t>(
           "--max-throttle", [&](uint32_t percent) { settings.set_max_throttle_percent(percent); },
           "The most that a guest may be slowed; 0 forbids it (default 99)")
-      ->type_name("PERCENT")
-      ->transform(decimal<uint32_t>());
+      ->type_name("PERCENT");
   add_duration(
       command, "--max-guest-loss", [&](Duration loss) { settings.set_max_guest_loss_ms(to_ms(loss)); },
       "All that a guest may lose to pauses and throttling (default 1s, or three pause budgets)");
@@ -129,7 +73,14 @@ void add_selector(CLI::App& command, v1::HostSelector& selector) {
   add_each(command, "HOST", add_host, "These hosts")->type_name("");
   add_each(command, "--host", add_host, "The same, for a host whose name is also a command")->type_name("NAME");
   add_each(command, "--rack", add_rack, "The hosts of these racks")->type_name("NAME");
-  add_each(command, "--label", add_label, "The hosts that have all of these labels")->type_name("KEY=VALUE");
+  // A label's value may hold spaces.
+  const auto add_labels = [add_label](const std::vector<std::string>& all) { std::ranges::for_each(all, add_label); };
+  command
+      .add_option_function<std::vector<std::string>>("--label", add_labels, "The hosts that have all of these labels")
+      ->type_name("KEY=VALUE")
+      ->delimiter(',')
+      ->transform(settings::trimmed())
+      ->allow_extra_args(false);
 }
 
 bool is_empty(const v1::HostSelector& selector) {
@@ -143,7 +94,7 @@ void add_states(CLI::App& command, const google::protobuf::EnumDescriptor& kind,
   const auto add = [&](const std::string& word) {
     states.Add(kind.FindValueByName(absl::AsciiStrToUpper(word))->number());
   };
-  add_each(command, "--state", add, "Only those in these states")->type_name("STATE")->check(CLI::IsMember(words));
+  add_each(command, "--state", add, "Only those in these states", CLI::IsMember(words))->type_name("STATE");
 }
 
 CLI::Option* add_limit(CLI::App& command, size_t& limit) {

@@ -9,11 +9,13 @@
 
 #include "base/units.h"
 #include "baton/v1/api.pb.h"
+#include "settings/flags.h"
 
 namespace baton::cli {
 
-// For every flag and argument that takes a whole number, once all the commands have been added.
-void read_numbers_as_decimal(CLI::App& app);
+using settings::add_duration;
+using settings::add_rate;
+using settings::add_size;
 
 // A command whose help ends with the examples.
 CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& description,
@@ -27,12 +29,6 @@ Arguments& on_run(CLI::App& command, Run run) {
   return *arguments;
 }
 
-CLI::Option* add_duration(CLI::App& command, const std::string& name, const std::function<void(Duration)>& set,
-                          const std::string& help);
-CLI::Option* add_size(CLI::App& command, const std::string& name, const std::function<void(Bytes)>& set,
-                      const std::string& help);
-CLI::Option* add_rate(CLI::App& command, const std::string& name, const std::function<void(Rate)>& set,
-                      const std::string& help);
 // A capacity or a cap, in bytes a second.
 CLI::Option* add_link_rate(CLI::App& command, const std::string& name, const std::function<void(uint64_t)>& set,
                            const std::string& help);

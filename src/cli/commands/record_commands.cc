@@ -10,7 +10,6 @@
 #include "cli/backup.h"
 #include "cli/commands/commands.h"
 #include "cli/output/table.h"
-#include "cli/quantities.h"
 #include "store/flags.h"
 
 namespace baton::cli {
@@ -176,7 +175,9 @@ void add_recover(CLI::App& vm, Context& context) {
       add_command(vm, "recover", "Give your word that VMs run nowhere, and start them from their journals",
                   {"baton vm recover web-0 web-1", "baton vm recover --all"});
   auto& arguments = on_run<RecoverArguments>(command, [&](const RecoverArguments& given) { recover(context, given); });
-  command.add_option("VM", arguments.names, "Their names. One that does run somewhere then runs twice")->type_name("");
+  settings::add_list(command, "VM", arguments.names, "Their names. One that does run somewhere then runs twice",
+                     settings::problem_with_name)
+      ->type_name("");
   auto* all = command.add_flag("--all", arguments.all, "Every VM that is missing since a restore");
   command
       .add_flag("--earlier-journal", arguments.earlier_journal,

@@ -294,7 +294,9 @@ void delete_vms(Context& context, const DeleteArguments& arguments) {
 void add_delete(CLI::App& vm, Context& context) {
   CLI::App& command = add_command(vm, "delete", "Stop VMs and forget them", {"baton vm delete web-0 web-1"});
   auto& arguments = on_run<DeleteArguments>(command, [&](const DeleteArguments& given) { delete_vms(context, given); });
-  command.add_option("VM", arguments.names, "Their names")->type_name("")->required();
+  settings::add_list(command, "VM", arguments.names, "Their names", settings::problem_with_name)
+      ->type_name("")
+      ->required();
   command.add_flag("--no-wait", arguments.no_wait, "Return before their hosts have stopped them");
 }
 

@@ -194,6 +194,10 @@ std::string blockers_of(const v1::Drain& drain) {
   return "\n" + blockers.text();
 }
 
+std::string version_of(const v1::HostSpec& spec) {
+  return spec.version().empty() ? "0.1.0" : spec.version() + "+" + spec.commit();
+}
+
 }  // namespace
 
 std::string word(v1::Host::State state) {
@@ -231,12 +235,13 @@ bool is_over(const v1::Drain& drain) {
 }
 
 std::string table(std::span<const v1::Host> hosts) {
-  Table table({"NAME", "STATE", "RACK", "VMS", "SLOTS", "REBOOT", "PROTOCOL", "MODELS", "LABELS", "CORDONS"});
+  Table table(
+      {"NAME", "STATE", "RACK", "VMS", "SLOTS", "REBOOT", "PROTOCOL", "MODELS", "LABELS", "CORDONS", "VERSION"});
   for (const v1::Host& host : hosts) {
     const v1::HostSpec& spec = host.spec();
     table.add({spec.name(), state_of(host), spec.rack(), to_string(host.vms()), to_string(spec.vm_slots()),
                host.safe_to_reboot() ? "safe" : "unsafe", word(spec.protocol()), joined(spec.device_models()),
-               joined(pairs(spec.labels())), cordons_in_brief(host)});
+               joined(pairs(spec.labels())), cordons_in_brief(host), version_of(spec)});
   }
   return table.text();
 }

@@ -1,5 +1,3 @@
-find_package(prometheus-cpp REQUIRED)
-
 # Hollow hosts use these two ports as well.
 baton_library(baton_host_io
   SOURCES asio_clock.cc grpc_controllers.cc
@@ -7,6 +5,6 @@ baton_library(baton_host_io
 
 baton_library(baton_host_daemon
   SOURCES certificate_guard.cc flags.cc metrics.cc position_file.cc recorder.cc test_points.cc
-  USES baton_agent baton_host_io baton_tcp_peers baton_vm_link prometheus-cpp::pull xxhash)
+  USES baton_agent baton_host_io baton_tcp_peers baton_vm_link baton_http baton_settings xxhash)
 
-baton_program(baton-host SOURCES grpc_threads.cc linux_machine.cc main.cc USES baton_host_daemon baton_process_hypervisor)
+baton_program(baton-host SOURCES grpc_threads.cc linux_machine.cc main.cc USES baton_host_daemon baton_process_hypervisor baton_service)

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <prometheus/counter.h>
-#include <prometheus/exposer.h>
 #include <prometheus/gauge.h>
 #include <prometheus/histogram.h>
 #include <prometheus/registry.h>
@@ -10,10 +9,10 @@
 #include <map>
 #include <memory>
 #include <string>
-#include <tuple>
 
 #include "host/agent.h"
 #include "host/ports.h"
+#include "http/metrics_server.h"
 
 namespace baton::host {
 
@@ -31,9 +30,7 @@ class Metrics final : public Observer {
   void set_expiry(const std::string& of, std::chrono::system_clock::time_point expires_at);
   void update(const Agent::Stats& stats);
 
-  bool served() const { return exposer_ != nullptr; }
-  // For a process that is about to replace its program, which ends the server. To stop it takes up to 2 s.
-  void abandon_server() { std::ignore = exposer_.release(); }
+  bool served() const { return server_ != nullptr; }
 
  private:
   prometheus::Gauge& attempts_in(Role role, v1::Phase phase);
@@ -48,7 +45,7 @@ class Metrics final : public Observer {
   prometheus::Counter& peers_refused_;
   prometheus::Histogram& pauses_;
   std::map<std::pair<VmName, AttemptNumber>, prometheus::Gauge*> counted_in_;
-  std::unique_ptr<prometheus::Exposer> exposer_;
+  std::unique_ptr<http::HttpServer> server_;
 };
 
 }  // namespace baton::host

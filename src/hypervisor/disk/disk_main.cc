@@ -9,6 +9,7 @@
 #include <string>
 
 #include "base/descriptor.h"
+#include "base/version.h"
 #include "hypervisor/disk/disk_calls.h"
 #include "hypervisor/ipc/spawn.h"
 
@@ -130,7 +131,8 @@ void serve() {
 }  // namespace
 }  // namespace baton::hypervisor
 
-int main() {
+int main(int argc, char** argv) {
+  baton::answer_version_flag("baton-disk", argc, argv);
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   // An agent that is asked to stop, along with all its processes, still has its last position to write.
   for (const int signal : {SIGHUP, SIGINT, SIGTERM, SIGXFSZ}) std::signal(signal, SIG_IGN);

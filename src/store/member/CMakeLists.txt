@@ -7,6 +7,6 @@ baton_library(baton_store_member
   SOURCES disk.cc erasures.cc etcd_admin.cc etcd_process.cc members.cc replay.cc reports.cc revoked.cc rules.cc
           supervisor.cc write_ahead_log.cc
   USES baton_store baton_etcd_api baton_member_service baton_base baton_log baton_security_grpc absl::strings
-       absl::random_random Boost::headers xxhash)
+       absl::random_random Boost::headers xxhash baton_service)
 
-baton_program(baton-store SOURCES main.cc USES baton_store_member baton_control fmt::fmt)
+baton_program(baton-store SOURCES main.cc USES baton_store_member baton_control baton_settings fmt::fmt)

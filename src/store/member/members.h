@@ -13,9 +13,12 @@ struct Address {
   uint16_t client_port = 0;
   uint16_t peer_port = 0;
 
-  std::string for_clients() const { return ip + ":" + std::to_string(client_port); }
-  std::string for_peers() const { return ip + ":" + std::to_string(peer_port); }
-  std::string for_reports() const { return ip + ":" + std::to_string(peer_port + 1); }
+  std::string at(int port) const {
+    return (ip.find(':') == std::string::npos ? ip : "[" + ip + "]") + ":" + std::to_string(port);
+  }
+  std::string for_clients() const { return at(client_port); }
+  std::string for_peers() const { return at(peer_port); }
+  std::string for_reports() const { return at(peer_port + 1); }
 };
 
 struct Members {
@@ -27,7 +30,9 @@ struct Members {
   size_t size() const { return others.size() + 1; }
 };
 
-// Each of `all` is NAME=IP:CLIENTPORT:PEERPORT. Throws std::invalid_argument.
+// Empty if it is NAME=IP:CLIENTPORT:PEERPORT, with an IPv6 address in brackets.
+std::string problem_with_member(const std::string& text);
+// Each of `all` is written so. Throws std::invalid_argument.
 Members parse_members(const std::string& self, const std::vector<std::string>& all);
 
 }  // namespace baton::member

@@ -9,6 +9,7 @@
 #include "security/authority.h"
 #include "security/files.h"
 #include "security/grpc.h"
+#include "service/service.h"
 #include "store/quota.h"
 
 namespace baton::member {
@@ -98,6 +99,7 @@ void Supervisor::run(const std::function<bool()>& stop_requested) {
   while (!stop_requested()) {
     try {
       step();
+      if (open_to_clients_ && report_->has_leader()) service::announce_ready();
       std::this_thread::sleep_for(open_to_clients_ && report_->has_leader() ? kIdleStep : kBusyStep);
     } catch (const std::runtime_error& error) {
       on_failure(error.what());
@@ -224,6 +226,8 @@ void Supervisor::wait() {
     joins_beside_silence_ = std::ranges::any_of(survey, [](const auto& other) { return !other; });
     return join(members_.others[*through], *survey[*through]);
   }
+  // With no store to rejoin, it may be waiting for members that are started only once its own start has returned.
+  if (!any_has_leader(survey)) service::announce_ready();
   complain(survey);
 }
 

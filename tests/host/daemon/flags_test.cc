@@ -39,7 +39,7 @@ TEST(HostFlags, DescribeTheHost) {
 TEST(HostFlags, TakeUnitsAndAConfigurationFile) {
   const testing::Scratch scratch;
   std::ofstream{scratch.path() / "host.toml"}
-      << "insecure = true\nlargest-chunk = \"64KiB\"\nqueued = \"48KiB\"\nmodels = [\"a1\", \"b2\"]\n";
+      << "insecure = true\nlargest-chunk = \"64KiB\"\nmodels = [\"a1\", \"b2\"]\n";
   const Settings settings = parse("--silence 1500ms --config " + (scratch.path() / "host.toml").string());
   EXPECT_EQ(settings.agent.tuning.largest_chunk, 64_KiB);
   EXPECT_EQ(settings.agent.tuning.silence, 1500ms);
@@ -50,7 +50,7 @@ TEST(HostFlags, DescribeTheNetwork) {
   const Settings settings = parse("--insecure --link-rate 25Gbit/s --dscp-control 48 --dscp-pause 46 --dscp-bulk 8");
   EXPECT_EQ(settings.agent.spec.link_bytes_per_s(), 3'125'000'000u);
   EXPECT_THAT(settings.peers.dscp, ::testing::FieldsAre(48, 46, 8));
-  expect_refusal("--insecure --link-rate 25", "such as 25Gbit/s");
+  expect_refusal("--insecure --link-rate 25", "25Gbit/s");
   expect_refusal("--insecure --link-rate 1kbit/s", "such as 25Gbit/s");
   expect_refusal("--insecure --dscp-bulk 64", "--dscp-bulk");
 }

@@ -4,6 +4,8 @@
 #include <fmt/core.h>
 #include <poll.h>
 
+#include "base/address.h"
+
 namespace baton::control {
 namespace {
 
@@ -31,10 +33,8 @@ int highest_descriptor() {
 }  // namespace
 
 Turnstile::Turnstile(const std::string& address) try {
-  const size_t colon = address.rfind(':');
-  std::string host = address.substr(0, colon);
-  std::erase_if(host, [](char letter) { return letter == '[' || letter == ']'; });
-  const tcp::endpoint endpoint = *tcp::resolver{io_}.resolve(host, address.substr(colon + 1)).begin();
+  const auto [host, port] = split_address(address);
+  const tcp::endpoint endpoint = *tcp::resolver{io_}.resolve(host, port, tcp::resolver::passive).begin();
   acceptor_ = tcp::acceptor{io_, endpoint};
   acceptor_.non_blocking(true);
   // Accepted sockets inherit it.

@@ -4,6 +4,7 @@
 #include <boost/asio/post.hpp>
 #include <thread>
 
+#include "base/address.h"
 #include "transport/tcp/wire/socket.h"
 
 namespace baton::transport {

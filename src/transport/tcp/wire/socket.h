@@ -94,12 +94,4 @@ class Socket {
   bool drained_ = false;
 };
 
-struct HostAndPort {
-  std::string host;
-  std::string port;
-};
-
-// Of "HOST:PORT" or "[IPV6]:PORT". Without a colon the port is empty.
-HostAndPort split_address(const std::string& address);
-
 }  // namespace baton::transport

@@ -1,5 +1,5 @@
 // A listener that bounds its connections, each of which reads one request at a time with Beast.
-#include "monitoring/http_server.h"
+#include "http/http_server.h"
 
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl.hpp>
@@ -10,11 +10,12 @@
 #include <map>
 #include <thread>
 
+#include "base/address.h"
 #include "base/log.h"
 #include "base/units.h"
 #include "security/pass.h"
 
-namespace baton::monitoring {
+namespace baton::http {
 namespace {
 
 namespace asio = boost::asio;
@@ -146,20 +147,20 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::string caller_;
 };
 
-tcp::acceptor listen_on(asio::io_context& io, const std::string& address) try {
-  const size_t colon = address.rfind(':');
-  return {io, *tcp::resolver{io}.resolve(address.substr(0, colon), address.substr(colon + 1)).begin()};
+tcp::acceptor listen_on(asio::io_context& io, const HttpServer::Place& place) try {
+  const auto [host, port] = split_address(place.address);
+  return {io, *tcp::resolver{io}.resolve(host, port, tcp::resolver::passive).begin()};
 } catch (const boost::system::system_error& error) {
-  throw std::runtime_error("cannot serve the web page on " + address + " (" + error.code().message() +
-                           "); give --web a free IP:PORT");
+  throw std::runtime_error("cannot serve " + place.what + " on " + place.address + " (" + error.code().message() +
+                           "); give " + place.flag + " a free IP:PORT");
 }
 
 }  // namespace
 
 class HttpServer::Listener {
  public:
-  Listener(const std::string& address, security::Trust* trust, Handler handler)
-      : trust_(trust), handler_(std::move(handler)), acceptor_(listen_on(io_, address)) {
+  Listener(const HttpServer::Place& place, security::Trust* trust, Handler handler)
+      : trust_(trust), handler_(std::move(handler)), acceptor_(listen_on(io_, place)) {
     follow_certificates();
     accept();
     thread_ = std::thread{[this] { io_.run(); }};
@@ -226,9 +227,9 @@ class HttpServer::Listener {
   std::thread thread_;
 };
 
-HttpServer::HttpServer(const std::string& address, security::Trust* trust, Handler handler)
-    : listener_(std::make_unique<Listener>(address, trust, std::move(handler))) {}
+HttpServer::HttpServer(const HttpServer::Place& place, security::Trust* trust, Handler handler)
+    : listener_(std::make_unique<Listener>(place, trust, std::move(handler))) {}
 
 HttpServer::~HttpServer() = default;
 
-}  // namespace baton::monitoring
+}  // namespace baton::http

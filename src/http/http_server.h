@@ -8,7 +8,7 @@
 
 #include "security/trust.h"
 
-namespace baton::monitoring {
+namespace baton::http {
 
 struct Request {
   // The path, and any query.
@@ -30,8 +30,15 @@ class HttpServer {
  public:
   using Handler = std::function<void(const Request&, Respond)>;
 
-  // With no `trust`, there is no TLS. Throws std::runtime_error if it cannot listen on IP:PORT.
-  HttpServer(const std::string& address, security::Trust* trust, Handler handler);
+  struct Place {
+    std::string address;
+    // For an error: what is served, and the flag that gave the address.
+    std::string what;
+    std::string flag;
+  };
+
+  // With no `trust`, there is no TLS. Throws std::runtime_error if it cannot listen.
+  HttpServer(const Place& place, security::Trust* trust, Handler handler);
   ~HttpServer();
 
  private:
@@ -39,4 +46,4 @@ class HttpServer {
   std::unique_ptr<Listener> listener_;
 };
 
-}  // namespace baton::monitoring
+}  // namespace baton::http

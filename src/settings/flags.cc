@@ -1,0 +1,155 @@
+// Declares each kind of flag to CLI11.
+#include "settings/flags.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+
+#include <charconv>
+
+#include "base/address.h"
+#include "base/ids.h"
+#include "base/version.h"
+#include "settings/config_file.h"
+#include "settings/quantities.h"
+
+namespace baton::settings {
+namespace {
+
+absl::string_view without_byte_order_mark(absl::string_view text) {
+  return absl::StripPrefix(text, "\xEF\xBB\xBF");
+}
+
+// CLI11 would read 010 as 8, and make what it can of a number that does not fit.
+template <typename Number>
+CLI::Validator decimal() {
+  const auto rewrite = [](std::string& text) -> std::string {
+    Number number = 0;
+    const auto [rest, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+    if (error != std::errc{} || rest != text.data() + text.size()) return "'" + text + "' is not a number that fits";
+    text = std::to_string(number);
+    return "";
+  };
+  return {rewrite, ""};
+}
+
+void read_numbers_as_decimal(CLI::App& app) {
+  for (CLI::Option* option : app.get_options()) {
+    const std::string type = option->get_type_name();
+    if (type.starts_with("UINT") || type == "PERCENT") option->transform(decimal<uint64_t>());
+    if (type.starts_with("INT")) option->transform(decimal<int64_t>());
+  }
+  for (CLI::App* command : app.get_subcommands({})) read_numbers_as_decimal(*command);
+}
+
+template <typename Quantity>
+CLI::Option* add_quantity(CLI::App& command, const std::string& name, Quantity (*parse)(std::string_view),
+                          const std::function<void(Quantity)>& set, const std::string& help) {
+  const auto take = [name, parse, set](const std::string& text) {
+    try {
+      set(parse(text));
+    } catch (const std::invalid_argument& error) {
+      throw CLI::ValidationError(name, error.what());
+    }
+  };
+  return command.add_option_function<std::string>(name, take, help);
+}
+
+}  // namespace
+
+void add_standard_flags(CLI::App& app) {
+  app.set_version_flag("--version", version_line(app.get_name()));
+  add_config_file(app);
+  read_numbers_as_decimal(app);
+}
+
+CLI::Option* add_duration(CLI::App& command, const std::string& name, const std::function<void(Duration)>& set,
+                          const std::string& help) {
+  return add_quantity(command, name, parse_duration, set, help)->type_name("TIME");
+}
+
+CLI::Option* add_size(CLI::App& command, const std::string& name, const std::function<void(Bytes)>& set,
+                      const std::string& help) {
+  return add_quantity(command, name, parse_size, set, help)->type_name("SIZE");
+}
+
+CLI::Option* add_rate(CLI::App& command, const std::string& name, const std::function<void(Rate)>& set,
+                      const std::string& help) {
+  return add_quantity(command, name, parse_rate, set, help)->type_name("SIZE/s");
+}
+
+CLI::Validator default_unit(const std::string& unit) {
+  const auto complete = [unit](std::string& text) {
+    if (!text.empty() && absl::ascii_isdigit(text.back())) text += unit;
+    return std::string();
+  };
+  return {complete, ""};
+}
+
+std::vector<std::string> split_list(std::string_view text) {
+  std::vector<std::string> items;
+  for (const absl::string_view line : absl::StrSplit(without_byte_order_mark({text.data(), text.size()}), '\n')) {
+    for (const absl::string_view item : absl::StrSplit(line, absl::ByAnyChar(", \t\r"), absl::SkipEmpty())) {
+      if (item.front() == '#') break;
+      items.emplace_back(item);
+    }
+  }
+  return items;
+}
+
+CLI::Option* add_each(CLI::App& command, const std::string& name, const std::function<void(const std::string&)>& take,
+                      const std::string& help, const Check& problem_with) {
+  const auto take_all = [=](const std::vector<std::string>& lists) {
+    for (const std::string& list : lists) {
+      const std::vector<std::string> items = split_list(list);
+      // A script's variable may be empty by mistake, and to leave a flag out often means "any" or "all".
+      if (items.empty()) throw CLI::ValidationError(name, "it may not be empty");
+      for (const std::string& item : items) {
+        if (const std::string problem = problem_with(item); !problem.empty()) throw CLI::ValidationError(name, problem);
+        take(item);
+      }
+    }
+  };
+  return command.add_option_function<std::vector<std::string>>(name, take_all, help);
+}
+
+CLI::Option* add_list(CLI::App& command, const std::string& name, std::vector<std::string>& items,
+                      const std::string& help, const Check& problem_with) {
+  const auto append = [&items](const std::string& item) { items.push_back(item); };
+  return add_each(command, name, append, help, problem_with);
+}
+
+std::string problem_with_name(const std::string& text) {
+  if (is_valid_name(text)) return "";
+  return "'" + absl::CHexEscape(text) + "' is not a name: use up to 63 letters, digits, '-', '_' and '.'";
+}
+
+CLI::Option* add_listen_address(CLI::App& app, const std::string& name, std::string& address, const std::string& help) {
+  return app.add_option(name, address, help)
+      ->type_name("HOST:PORT")
+      ->transform(trimmed())
+      ->check(problem_with_listening_at);
+}
+
+CLI::Option* add_address(CLI::App& app, const std::string& name, std::string& address, const std::string& help) {
+  return app.add_option(name, address, help)
+      ->type_name("HOST:PORT")
+      ->transform(trimmed())
+      ->check(problem_with_dialling);
+}
+
+CLI::Option* add_addresses(CLI::App& app, const std::string& name, std::vector<std::string>& addresses,
+                           const std::string& help) {
+  return add_list(app, name, addresses, help, problem_with_dialling)->type_name("HOST:PORT");
+}
+
+CLI::Validator trimmed() {
+  const auto trim = [](std::string& text) {
+    text = std::string(absl::StripAsciiWhitespace(without_byte_order_mark(text)));
+    return std::string();
+  };
+  return {trim, ""};
+}
+
+}  // namespace baton::settings

@@ -1,0 +1,1 @@
+baton_test(settings_test SOURCES flags_test.cc quantities_test.cc USES baton_settings)
