@@ -58,7 +58,7 @@ void Cluster::start(size_t member, const std::vector<member::Address>& members, 
   const std::string& name = members_[member].name;
   const fs::path directory = disk(member);
   const fs::path certs = security::directory_of(certificates(), {Role::kStore, name});
-  const std::string history = absl::StrCat("--history-ms=", to_ms(history_));
+  const std::string history = absl::StrCat("--history=", to_ms(history_), "ms");
   const pid_t pid = ::fork();
   BATON_CHECK(pid >= 0);
   ::setpgid(pid, 0);

@@ -23,7 +23,7 @@ struct EtcdSettings {
   // Clients stop writing once the database is this large. etcd advises no more than the default.
   uint64_t quota_bytes = (8_GiB).count();
   // At least this much is kept. A client that falls further behind may need a new listing.
-  uint32_t history_ms = 30'000;
+  Duration history = 30s;
   // IP:PORT for etcd's Prometheus metrics, without TLS. Empty: none.
   std::string metrics;
   bool verbose = false;

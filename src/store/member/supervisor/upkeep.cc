@@ -30,7 +30,7 @@ bool is_due(Time& at, Duration interval) {
 }  // namespace
 
 void Upkeep::on_status(const etcdserverpb::StatusResponse& status, bool may_write) {
-  counting_.run_if_due(std::min<Duration>(kCountKeysEvery, from_ms(settings_.history_ms) / kLeastCountsInHistory),
+  counting_.run_if_due(std::min<Duration>(kCountKeysEvery, settings_.history / kLeastCountsInHistory),
                        "cannot note how many keys the database has", [=, this] { count_and_compact(may_write); });
   if (!may_write) return;
   adding_checksums_.run_if_due(kLookForChecksumsKeyEvery, "cannot give every value a checksum yet",
@@ -41,7 +41,7 @@ void Upkeep::on_status(const etcdserverpb::StatusResponse& status, bool may_writ
 // The count is kept on disk, since etcd dies when it reads a key that its file has lost.
 void Upkeep::count_and_compact(bool may_write) {
   const int64_t counted = etcd_.note_key_count(disk_);
-  if (!may_write || !is_due(compact_at_, from_ms(settings_.history_ms))) return;
+  if (!may_write || !is_due(compact_at_, settings_.history)) return;
   if (const int64_t revision = std::exchange(compact_to_, counted)) etcd_.compact(revision);
 }
 
