@@ -127,6 +127,18 @@ TEST_F(EtcdStoreTest, AListingOfManyPagesIsWholeWhileWritesGoOn) {
   EXPECT_EQ(replica.values.size(), kKeys + 10);
 }
 
+TEST_F(EtcdStoreTest, AnErasureIsNotTakenForAValueThatLacksItsChecksum) {
+  Replica replica;
+  size_t breaks = 0;
+  client_.store.on_break([&] { ++breaks; });
+  client_.store.follow("", replica);
+  catch_up(replica, client_.commit(put("state/vm/db", "1")).revision);
+  breaks = 0;
+  catch_up(replica, client_.commit({.erases = {{"state/vm/db"}}}).revision);
+  EXPECT_TRUE(replica.values.empty());
+  EXPECT_EQ(breaks, 0);
+}
+
 TEST_F(EtcdStoreTest, AFollowerWhoseHistoryWasCompactedGetsOnlyTheDifference) {
   Replica replica;
   client_.store.follow("", replica);

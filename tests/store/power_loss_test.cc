@@ -115,7 +115,7 @@ TEST_P(PowerLossWhileJoiningTest, TheJoinersKeptCopyMakesUpForAnotherThatIsLost)
   };
   // The joiner's etcd freezes at once, so it is still joining whenever the power fails.
   const std::string script = cluster_->certificates() / "etcd";
-  std::ofstream{script} << "#!/bin/sh\n: >$0.froze; kill -STOP $$\n";
+  std::ofstream{script} << "#!/bin/sh\n[ $1 = --version ] && exec etcd $1\n: >$0.froze; kill -STOP $$\n";
   std::filesystem::permissions(script, std::filesystem::perms::owner_all);
   cluster_->start_all();
   for (const size_t unlucky : {0, 1}) {
