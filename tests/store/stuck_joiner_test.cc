@@ -61,7 +61,8 @@ TEST(Joiner, StartsOverIfItsEtcdHangs) {
   cluster.kill(2);
   // The first etcd that it starts freezes at once.
   const std::string script = cluster.certificates() / "etcd";
-  std::ofstream{script} << "#!/bin/sh\n[ -e $0.froze ] || { : >$0.froze; kill -STOP $$; }\nexec /usr/bin/etcd \"$@\"\n";
+  std::ofstream{script} << "#!/bin/sh\n[ $1 = --version ] && exec etcd $1\n[ -e $0.froze ] || { : >$0.froze; kill "
+                           "-STOP $$; }\nexec /usr/bin/etcd \"$@\"\n";
   std::filesystem::permissions(script, std::filesystem::perms::owner_all);
   cluster.start(2, ("--etcd=" + script).c_str());
   ASSERT_TRUE(client.run_until([&] { return std::filesystem::exists(script + ".froze"); }));

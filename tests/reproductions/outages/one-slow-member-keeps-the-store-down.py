@@ -22,7 +22,9 @@ def main():
         c.run("vm", "create", "db", *SMALL)
         c.cut_power(SICK)
         with open(c.top + "/etcd-that-hangs", "w") as script:
-            script.write(f"#!{shutil.which('sh')}\nexec {shutil.which('sleep')} 300\n")
+            script.write(
+                f"#!{shutil.which('sh')}\n[ $1 = --version ] && exec etcd $1\nexec {shutil.which('sleep')} 300\n"
+            )
         os.chmod(script.name, 0o755)
         c.set_flag(SICK, "--etcd", script.name)
         c.confirmed_write("host-0", "db", 1, 1)
