@@ -3,7 +3,7 @@ baton_proto(baton_vm_messages
   FILES baton/v1/spec.proto baton/v1/progress.proto baton/journal.proto baton/peer.proto baton/vm.proto)
 
 baton_proto(baton_messages
-  FILES baton/v1/api.proto baton/record.proto baton/cluster.proto baton/control.proto
+  FILES baton/v1/api.proto baton/record.proto baton/cluster.proto baton/control.proto baton/claims.proto
   USES baton_vm_messages protobuf::libprotobuf)
 
 baton_proto(baton_services

@@ -69,7 +69,7 @@ class HollowHost::Run final : private host::Clock {
                 .tuning = coarse_tuning(host.link_rate_),
                 .checkpoint_rate = {},
                 .provoke_acks = true},
-               host::Ports{*this, line_, host.hypervisor_, links_, host.witness_, *host.machine_}) {
+               host::Ports{*this, line_, host.hypervisor_, links_, host.witness_, *host.machine_, host.storage_}) {
     agent_.start();
   }
 

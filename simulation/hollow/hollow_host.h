@@ -6,6 +6,7 @@
 
 #include "host/daemon/grpc_controllers.h"
 #include "simulation/hollow/links.h"
+#include "simulation/hollow/private_storage.h"
 #include "simulation/hollow/switchboard.h"
 #include "simulation/hollow/witness.h"
 
@@ -58,6 +59,8 @@ class HollowHost {
   Witness witness_;
   model::Hypervisor hypervisor_;
   std::unique_ptr<Machine> machine_;
+  PrivateStorage::Files files_;
+  PrivateStorage storage_{files_, lane_, witness_.cluster()};
   std::unique_ptr<Run> run_;
 };
 

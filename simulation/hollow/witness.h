@@ -28,6 +28,8 @@ class Witness final : public host::Observer, public model::Observer {
   void on_note(const Subject& subject, std::string_view event, std::string_view detail) override;
   void on_superseded() override { handlers_.on_superseded(); }
   void on_outdated() override { handlers_.on_outdated(); }
+  void on_joined(const ClusterId& cluster) override { cluster_ = cluster; }
+  const ClusterId& cluster() const { return cluster_; }
   void on_position(const cluster::StorePosition& position) override { position_ = position; }
   // A real host keeps it on its disk, for its next agent.
   const cluster::StorePosition& position() const { return position_; }
@@ -42,6 +44,7 @@ class Witness final : public host::Observer, public model::Observer {
   const History& history_;
   const host::TestPoints test_points_;
   const Handlers handlers_;
+  ClusterId cluster_;
   cluster::StorePosition position_;
 };
 

@@ -13,10 +13,6 @@ namespace baton::host {
 struct Options {
   v1::HostSpec spec;
   std::vector<std::string> controllers;
-  // One that has just answered, if this agent has started again. It is called first, since the others may be silent.
-  std::string first_controller;
-  // Then `controllers` in this order, so that those which the last agent found silent come last. Empty: at random.
-  std::vector<std::string> next_controllers;
   // The only cluster that it will attach to. Empty: that of its VMs, or else the first that it reaches.
   ClusterId cluster;
   // The latest that the host has been given, by this agent's controllers or an earlier one's.

@@ -8,6 +8,7 @@
 #include "base/units.h"
 #include "baton/cluster.pb.h"
 #include "hypervisor/hypervisor.h"
+#include "storage/storage.h"
 #include "transport/peers.h"
 
 namespace baton::host {
@@ -107,6 +108,7 @@ struct Ports {
   transport::Peers& peers;
   Observer& observer;
   Machine& machine;
+  storage::Storage& storage;
 };
 
 }  // namespace baton::host

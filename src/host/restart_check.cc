@@ -56,6 +56,23 @@ void RestartCheck::examine(const cluster::Challenge& challenge) {
   here_.set_lock_id(lock_id);
   answer_.set_revision(challenge.revision());
   answer_.set_obstacle(find_obstacle(challenge));
+  const bool proven = obstacle().empty() && challenge.has_machine() && !challenge.fenced();
+  proven_run_ = RunNumber{proven ? challenge.run() : 0};
+}
+
+bool RestartCheck::has_taken_over(RunNumber run, const cluster::Machine& earlier) const {
+  if (run == proven_run_) return true;
+  const Hardware hardware = compare_hardware(here_, earlier);
+  if (hardware == Hardware::kDifferent) return false;
+  if (here_.boot_id() != earlier.boot_id()) return hardware == Hardware::kSame;
+  if (in_both(here_.lock_files(), earlier.lock_files()).empty()) return false;
+  const bool same_scope =
+      !earlier.process_scope().empty() && machine_.describe().process_scope() == earlier.process_scope();
+  return count_others(earlier.lock_id(), same_scope) == 0;
+}
+
+size_t RestartCheck::count_others(uint32_t lock_id, bool same_scope) const {
+  return same_scope ? machine_.count_other_processes_in_scope(lock_id) : machine_.count_other_processes(lock_id);
 }
 
 void RestartCheck::on_welcome() {
@@ -136,14 +153,10 @@ std::string RestartCheck::take_locks(bool same_scope) {
   }
   // The first look keeps an agent that is bound to fail from getting in another's way. The second catches one that
   // took its lock at the same time.
-  const auto count_others = [&] {
-    return same_scope ? machine_.count_other_processes_in_scope(here_.lock_id())
-                      : machine_.count_other_processes(here_.lock_id());
-  };
-  size_t others = count_others() + (other_id != here_.lock_id() ? machine_.count_other_processes(other_id) : 0);
+  size_t others = count_others(here_.lock_id(), same_scope) + (other_id != here_.lock_id() ? machine_.count_other_processes(other_id) : 0);
   if (others == 0) {
     machine_.lock(here_.lock_id());
-    others = count_others();
+    others = count_others(here_.lock_id(), same_scope);
   }
   if (others == 0) return {};
   machine_.unlock();

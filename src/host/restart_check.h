@@ -21,6 +21,9 @@ class RestartCheck {
   // A store that has lost the host's record lets in even an agent that was refused, and so had given up its lock.
   void on_welcome();
   void add_evidence(cluster::Hello& hello) const;
+  // Whether each process of that run has ended or is adopted, even if the store has lost the run. No fence counts.
+  bool has_taken_over(RunNumber run, const cluster::Machine& earlier) const;
+  const cluster::Machine& machine() const { return here_; }
   const std::string& boot_id() const { return here_.boot_id(); }
   // Empty unless the latest challenge could not be met.
   const std::string& obstacle() const { return answer_.obstacle(); }
@@ -29,11 +32,14 @@ class RestartCheck {
   std::string find_obstacle(const cluster::Challenge& challenge);
   uint32_t kept_or_recorded() const;
   std::string take_locks(bool same_scope);
+  size_t count_others(uint32_t lock_id, bool same_scope) const;
 
   Machine& machine_;
   // As the host's record is to hold it.
   cluster::Machine here_;
   cluster::ChallengeAnswer answer_;
+  // The run of the latest challenge, if that was met without a fence.
+  RunNumber proven_run_;
 };
 
 }  // namespace baton::host

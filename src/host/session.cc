@@ -24,11 +24,9 @@ Session::Session(const Options& options, Controllers& controllers, Controllers::
       complete_hello_(std::move(complete_hello)),
       jitter_(options.instance),
       restart_check_(machine, static_cast<uint32_t>(options.instance)),
-      in_turn_(options.controllers),
-      preferred_(options.first_controller) {
+      in_turn_(options.controllers) {
   BATON_CHECK(!in_turn_.empty());
   std::ranges::rotate(in_turn_, in_turn_.begin() + static_cast<ptrdiff_t>(jitter_.number() % in_turn_.size()));
-  if (std::ranges::is_permutation(options.next_controllers, in_turn_)) in_turn_ = options.next_controllers;
 }
 
 void Session::on_message(Time now, const cluster::ControllerMessage& message) {
@@ -119,7 +117,6 @@ Time Session::advance(Time now) {
 void Session::call(Time now) {
   const std::string address = preferred_.empty() ? in_turn_.front() : std::exchange(preferred_, {});
   std::ranges::stable_partition(in_turn_, [&](const std::string& other) { return other != address; });
-  last_called_ = address;
   controllers_.connect(address, listener_);
   send_hello(now);
 }
@@ -137,12 +134,8 @@ void Session::send_hello(Time now) {
   if (run_.value == 0) restart_check_.add_evidence(hello);
   if (complete_hello_) complete_hello_(hello);
 
-  // A host that has never been welcomed does not know how big a crowd it is calling with.
-  // One that was sent back tries each controller once first, since names are given out if it is long in coming.
-  const size_t quick_tries = options_.first_controller.empty() ? 0 : in_turn_.size();
-  const size_t doublings = std::min<size_t>(timeouts_ - std::min<size_t>(timeouts_, quick_tries), 3);
-  // One that holds VMs never waits longer, since it cannot tell whether the store is about to be restored.
-  silences_left_ = run_.value == 0 && hello.processes() == 0 ? 1 << doublings : 1;
+  // If every controller has been too slow, the cause may be the path, or the crowd that is calling.
+  silences_left_ = 1 << std::min<size_t>(timeouts_ / in_turn_.size(), 3);
   controllers_.send(std::move(message));
 }
 

@@ -29,8 +29,7 @@ class Session {
 
   bool attached() const { return state_ == State::kAttached; }
   RunNumber run() const { return run_; }
-  const std::string& last_called() const { return last_called_; }
-  const std::vector<std::string>& next_to_call() const { return in_turn_; }
+  const RestartCheck& restart_check() const { return restart_check_; }
   // Why this agent may not take over from the host's last run; empty if nothing is known to stop it.
   const std::string& obstacle() const { return restart_check_.obstacle(); }
   Duration heartbeat_every() const { return heartbeat_every_; }
@@ -62,7 +61,6 @@ class Session {
   std::vector<std::string> in_turn_;
   // The next to call: where it was redirected, or else the fallback that its controller named.
   std::string preferred_;
-  std::string last_called_;
   uint32_t failures_ = 0;
   uint32_t timeouts_ = 0;
   // How many more times `silence_` the present call may take.

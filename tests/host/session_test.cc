@@ -79,43 +79,22 @@ TEST(Session, CallsAnotherPromptlyOnceItHasWaitedOutACall) {
   }
 }
 
-TEST(Session, AfterStartingAgainCallsLastTheControllerThatItFoundSilent) {
-  for (uint64_t instance = 0; instance < kHosts; ++instance) {
-    Calls calls;
-    simulator::Machine machine;
-    Time now{1h};
-    const auto make_calls = [&](Session& session, size_t count) {
-      calls.made.clear();
-      while (calls.made.size() < count) now = session.advance(now);
-      return calls.made;
-    };
-    const Options before{.controllers = {"a", "b", "c"}, .instance = instance};
-    Session old{before, calls, calls, machine};
-    // The first is silent, and the second sends it back.
-    const std::vector<std::string> first_calls = make_calls(old, 2);
-
-    const Options after{.controllers = before.controllers,
-                        .first_controller = old.last_called(),
-                        .next_controllers = old.next_to_call(),
-                        .instance = kHosts + instance};
-    Session session{after, calls, calls, machine};
-    const std::vector<std::string> next_calls = make_calls(session, 3);
-    ASSERT_EQ(next_calls[0], first_calls[1]);
-    ASSERT_EQ(next_calls[2], first_calls[0]);
-  }
-}
-
-TEST(Session, WaitsLongerForEachSilentControllerOnlyIfItHoldsNoVms) {
-  const auto calls_in_a_minute = [](uint32_t processes) {
+TEST(Session, DoublesItsPatienceAfterEachRoundOfSilentControllers) {
+  for (const uint32_t processes : {0, 1}) {
     const Options options{.controllers = {"a", "b", "c"}, .instance = 1};
     Calls calls;
     simulator::Machine machine;
     Session session{options, calls, calls, machine, [=](cluster::Hello& hello) { hello.set_processes(processes); }};
-    for (Time now{1h}; now < Time{1h + 1min};) now = session.advance(now);
-    return calls.made.size();
-  };
-  EXPECT_LE(calls_in_a_minute(0), 6);
-  EXPECT_GE(calls_in_a_minute(1), 24);
+    std::vector<int64_t> whole_seconds;
+    Time called_at{1h};
+    for (Time now = session.advance(called_at); whole_seconds.size() < 14;) {
+      const size_t before = calls.made.size();
+      const Time next = session.advance(now);
+      if (calls.made.size() > before) whole_seconds.push_back((now - std::exchange(called_at, now)) / 1s);
+      now = next;
+    }
+    EXPECT_EQ(whole_seconds, (std::vector<int64_t>{2, 2, 2, 4, 4, 4, 8, 8, 8, 16, 16, 16, 16, 16}));
+  }
 }
 
 TEST(Session, HoldsItsLockIfItIsWelcomedAfterAChallengeThatItCouldNotMeet) {
@@ -135,6 +114,26 @@ TEST(Session, HoldsItsLockIfItIsWelcomedAfterAChallengeThatItCouldNotMeet) {
   message.mutable_welcome()->set_run(1);
   session.on_message(now, message);
   EXPECT_TRUE(machine.agents_lock);
+}
+
+TEST(RestartCheck, TakesOverARunThatTheStoreLacksOnlyOnProof) {
+  simulator::Machine machine;
+  machine.install("serial");
+  cluster::Machine earlier = machine.describe();
+  earlier.set_lock_id(7);
+  size_t hidden = 1;
+  machine.count_others = [&](uint32_t lock_id) { return lock_id == 7 ? hidden : 0; };
+  const auto takes_over = [&] { return RestartCheck(machine, /*lock_id=*/1).has_taken_over(RunNumber{5}, earlier); };
+
+  EXPECT_FALSE(takes_over());
+  hidden = 0;
+  EXPECT_TRUE(takes_over());
+  machine.description.set_lock_files(0, "container");
+  EXPECT_FALSE(takes_over());
+  machine.reboot();
+  EXPECT_TRUE(takes_over());
+  machine.install("another serial");
+  EXPECT_FALSE(takes_over());
 }
 
 TEST(RestartCheck, ARebootIsNoProofWhereAContainerCouldHideARunThatTheStoreHasLost) {

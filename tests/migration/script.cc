@@ -28,7 +28,8 @@ Script::Script(const std::string& host, bool adopted, uint64_t run)
              .attached = true,
              .tick = 50ms,
              .largest_device_window = 1_MiB},
-      custody_(facts_, adopted) {}
+      storage_(files_, {.name = host, .run = run, .adopted = {"vm"}}),
+      custody_(facts_, storage_.registry(), VmName{"vm"}, adopted) {}
 
 Transcript Script::attempt_is(const std::string& state, const std::string& more) {
   return record_is("owner: 'a' epoch: 5 attempt { number: 3 state: " + state +
@@ -108,7 +109,9 @@ Transcript Script::round_lands() {
 
 Transcript Script::advance() {
   now_ += 100us;
-  custody_.advance(now_, flow_, actions_);
+  do {
+    custody_.advance(now_, flow_, actions_);
+  } while (storage_.answer_one());
   Transcript transcript;
   for (const Action& action : actions_.take()) {
     if (std::string line = describe(action); !line.empty()) transcript.push_back(std::move(line));

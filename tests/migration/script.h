@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "migration/ownership/custody.h"
+#include "tests/storage/scripted_host.h"
 #include "tests/support/text_format.h"
 
 namespace baton::migration {
@@ -35,6 +36,9 @@ class Script {
   Transcript round_lands();
 
   Custody& custody() { return custody_; }
+  // It answers each call at once, unless it is hung.
+  storage::ScriptedHost& storage() { return storage_; }
+  storage::MemoryStorage::Files& files() { return files_; }
   Flow& flow() { return flow_; }
   HostFacts& facts() { return facts_; }
   // The ending in the latest change that had one.
@@ -50,6 +54,8 @@ class Script {
   Transcript advance();
 
   HostFacts facts_;
+  storage::MemoryStorage::Files files_{{storage::kClusterIdFile, ""}};
+  storage::ScriptedHost storage_;
   Custody custody_;
   Actions actions_;
   Flow flow_{.ordinary_rate = {1e8}, .pause_rate = {1e8}, .best_rate = {1e8}, .round_trip = 1ms};

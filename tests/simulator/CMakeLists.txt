@@ -6,11 +6,11 @@ baton_library(baton_simulator
   SOURCES alone.cc campaign.cc scenario.cc store_mistake_trial.cc trial.cc
           actors/absences.cc actors/faults.cc actors/liar.cc actors/lost_quorum.cc actors/operator.cc actors/runbook.cc
           actors/store_mistakes.cc actors/storm.cc
-          checkers/cap_usage.cc checkers/clock_checker.cc checkers/copy_checker.cc checkers/drain_checker.cc
-          checkers/gate_checker.cc checkers/generation_checker.cc checkers/journal_checker.cc
+          checkers/cap_usage.cc checkers/claim_checker.cc checkers/clock_checker.cc checkers/copy_checker.cc
+          checkers/drain_checker.cc checkers/gate_checker.cc checkers/generation_checker.cc checkers/journal_checker.cc
           checkers/migration_checker.cc checkers/reboot_checker.cc checkers/survival_checker.cc
           world/controller.cc world/controller_stream.cc world/host.cc world/network.cc world/peer_links.cc
-          world/records.cc world/voters.cc world/world.cc
+          world/records.cc world/shared_storage.cc world/voters.cc world/world.cc
   USES baton_agent baton_control baton_memory_store)
 
 add_executable(baton-simulate main.cc)

@@ -11,6 +11,7 @@
 #include "tests/simulator/actors/runbook.h"
 #include "tests/simulator/actors/store_mistakes.h"
 #include "tests/simulator/actors/storm.h"
+#include "tests/simulator/checkers/claim_checker.h"
 #include "tests/simulator/checkers/gate_checker.h"
 #include "tests/simulator/checkers/generation_checker.h"
 #include "tests/simulator/checkers/journal_checker.h"
@@ -135,6 +136,7 @@ class StoreMistakeTrial {
       if (!complaint) return;
       if (world_.now() > limit) world_.log.violate("progress", "after a mistake with the store, {}", *complaint);
       runbook_.fence_replaced_machines();
+      runbook_.fence_lost_runs();
       lost_quorum_.mend();
       runbook_.undo_liars_claims();
       runbook_.resolve_vms();
@@ -310,6 +312,7 @@ class StoreMistakeTrial {
   SurvivalChecker survival_{world_};
   GenerationChecker generations_{world_};
   JournalChecker journals_{world_};
+  ClaimChecker claims_{world_};
   Operator people_{world_, scenario_};
   Runbook runbook_{world_, scenario_, survival_};
   Client client_{world_, "latecomer"};

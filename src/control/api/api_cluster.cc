@@ -25,7 +25,7 @@ absl::StatusOr<const cluster::Copy*> unrecorded_copy(const Context& context, con
   return *copy;
 }
 
-absl::Status check_adoptable(const Context& context, const Reports& reports, const std::string& host,
+absl::Status check_adoptable(const Context& context, const std::string& host,
                              const cluster::Copy& copy) {
   if (!context.options.cluster.is(copy.cluster_id())) {
     return refused("that copy belongs to cluster '{}', and cannot join this one", copy.cluster_id());
@@ -35,7 +35,7 @@ absl::Status check_adoptable(const Context& context, const Reports& reports, con
     if (const std::string other = holder_of_newer_copy(host, copy, context); !other.empty()) {
       return refused("that copy gave the VM up, and host {} may hold a newer one; see to that one first", other);
     }
-    if (absl::Status status = check_all_reported(/*for_a_name=*/false, context, reports, host); !status.ok())
+    if (absl::Status status = check_all_reported(/*for_a_name=*/false, context, host); !status.ok())
       return status;
   }
   const Vm* vm = context.fleet.vm(copy.vm());
@@ -73,13 +73,13 @@ absl::Status check_adoptable(const Context& context, const Reports& reports, con
 }
 
 // The record then follows the copy as after a restore, once its host has confirmed that it still holds it.
-absl::StatusOr<Calls::Write> plan_adopt(Context& context, const Reports& reports,
+absl::StatusOr<Calls::Write> plan_adopt(Context& context,
                                         const v1::UnrecordedVmRequest& request) {
   const absl::StatusOr<const cluster::Copy*> copy = unrecorded_copy(context, request);
   if (!copy.ok()) return copy.status();
   const absl::StatusOr<Revision> seen = revision_seen(request.etag(), request.host(), **copy, context);
   if (!seen.ok()) return seen.status();
-  if (absl::Status status = check_adoptable(context, reports, request.host(), **copy); !status.ok()) return status;
+  if (absl::Status status = check_adoptable(context, request.host(), **copy); !status.ok()) return status;
   const Vm* vm = context.fleet.vm(request.name());
   const cluster::VmRecord& before = vm ? vm->record : cluster::VmRecord::default_instance();
   cluster::VmRecord record = before;
@@ -141,7 +141,7 @@ absl::Status check_recoverable(const Parts& parts, const Vm& vm, bool earlier_jo
     return refused("{} may be running: {}", vm.name, parts.views.of(vm).waiting_for());
   }
   if (!current) {
-    absl::Status status = check_all_reported(/*for_a_name=*/false, parts.context, parts.reports);
+    absl::Status status = check_all_reported(/*for_a_name=*/false, parts.context);
     if (!status.ok()) return status;
   }
   if (!earlier_journal) {
@@ -245,7 +245,7 @@ void Api::get_cluster(v1::GetRequest request, Reply<v1::Cluster> reply) {
 void Api::adopt_vm(const Caller& caller, v1::UnrecordedVmRequest request, Reply<v1::Vm> reply) {
   parts_.calls.change(
       {caller, "AdoptVm", request}, std::move(reply),
-      [this, request] { return plan_adopt(parts_.context, parts_.reports, request); },
+      [this, request] { return plan_adopt(parts_.context, request); },
       [this, request](const auto&, const cluster::Receipt& receipt) {
         const Vm* vm = vm_of(receipt, 0, parts_.context.fleet);
         return vm ? parts_.views.of(*vm) : bare_view(request, v1::Vm::DELETING);

@@ -2,6 +2,7 @@
 #include <absl/strings/numbers.h>
 
 #include "control/api/selection.h"
+#include "control/hosts/fenced_runs.h"
 #include "control/parts.h"
 #include "control/requests/etags.h"
 #include "control/requests/paging.h"
@@ -30,6 +31,10 @@ bool stays_removed(const Host& host, const Parts& parts) {
 
 // The planner draws the consequences, so they follow even if this controller dies now.
 absl::StatusOr<Calls::Write> plan_fence(Parts& parts, const v1::FenceHostRequest& request, Time arrived) {
+  if (is_named_only_by_a_claim(request.name(), request.run(), parts.context, parts.reports)) {
+    return Calls::Write{.transaction = fence_lost_run(request.name(), request.run(), parts.context),
+                        .names = {request.name()}};
+  }
   const Host* host = parts.context.fleet.host(request.name());
   if (!host) return not_found("host", request.name());
   if (request.run() == 0) return absl::InvalidArgumentError("name the run that is powered off, as GetHost gave it");

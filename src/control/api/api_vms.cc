@@ -62,7 +62,7 @@ absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest
       !status.ok())
     return status;
   if (!request.name_is_new()) {
-    absl::Status status = check_all_reported(/*for_a_name=*/true, parts.context, parts.reports);
+    absl::Status status = check_all_reported(/*for_a_name=*/true, parts.context);
     if (!status.ok()) return status;
     if (parts.context.awaits_majority()) {
       constexpr std::string_view kWhy =

@@ -12,6 +12,8 @@ namespace {
 
 constexpr int kMostTries = 8;
 constexpr int kInstancesKept = 8;
+// A run takes its forerunner off the shared storage's list within moments, unless that storage is down.
+constexpr int kEarlierRunsKept = 16;
 // So that runs' numbers go on rising after a restore.
 constexpr uint64_t kRunsForEachGeneration = 1'000'000'000'000;
 constexpr uint64_t kLargestStepBetweenRuns = 1'000'000'000;
@@ -120,6 +122,8 @@ void HostWrites::register_run(const cluster::Hello& hello, std::function<void()>
   if (record.fenced() || record.removed()) record.clear_generation();
   if (record.fenced()) record.set_fenced_run(record.run());
   const cluster::StorePosition& present = context_.store.position();
+  if (record.run() != 0) record.add_earlier_runs(record.run());
+  if (record.earlier_runs_size() > kEarlierRunsKept) record.mutable_earlier_runs()->erase(record.earlier_runs().begin());
   record.set_run(next_run(record, context_));
   record.set_run_timeline(present.timeline());
   if (record.fenced() || hello.seen().timeline() == 0) record.set_fresh_run(record.run());

@@ -41,6 +41,7 @@ bool Reports::on_heartbeat(const Host& host, const cluster::HostHeartbeat& heart
     if (!vm || !may_report_on(host, *vm)) continue;
     if (!report.started_from().empty()) vms_[vm->name] = {report.started_from(), report.epoch()};
     if (!report.trouble().empty()) vms_[vm->name].trouble = report.trouble();
+    on_claim_report(host, report);
     const cluster::Attempt& attempt = vm->record.attempt();
     if (report.has_progress() && vm->owner == &host && vm->record.has_attempt() &&
         report.progress().attempt() == attempt.number()) {
@@ -61,6 +62,27 @@ bool Reports::on_heartbeat(const Host& host, const cluster::HostHeartbeat& heart
   if (last.backlog.bytes_per_s() > 0) last_rate_ = {static_cast<double>(last.backlog.bytes_per_s())};
   if (heartbeat.has_clock()) last.clock.hear(heartbeat.clock(), context_.clock);
   return changed;
+}
+
+void Reports::on_claim_report(const Host& host, const cluster::HostHeartbeat::VmReport& report) {
+  if (report.has_claim_obstacle()) {
+    claims_[report.vm()] = {&host, host.record.run(), report.claim_obstacle()};
+  } else if (const ClaimReport* last = find(claims_, report.vm()); last && last->host == &host) {
+    claims_.erase(report.vm());
+  }
+}
+
+const cluster::ClaimObstacle* Reports::claim_obstacle(const Vm& vm) const {
+  const ClaimReport* report = find(claims_, vm.name);
+  const bool stands = report && report->host->up() && report->host->record.run() == report->run;
+  return stands && may_report_on(*report->host, vm) ? &report->obstacle : nullptr;
+}
+
+bool Reports::blocks_a_claim(const std::string& host, uint64_t run) const {
+  return std::ranges::any_of(claims_, [&](const auto& entry) {
+    const cluster::HostRun& claimed_by = entry.second.obstacle.claimed_by();
+    return claimed_by.host() == host && claimed_by.run() == run;
+  });
 }
 
 bool Reports::awaits_clock_of(const Host& host) const {
@@ -125,6 +147,7 @@ void Reports::on_progress(const std::string& migration, const v1::Progress& prog
 }
 
 void Reports::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision /*revision*/) {
+  if (!vm || before.owner() != vm->record.owner()) claims_.erase(before.name());
   if (!vm) return void(vms_.erase(before.name()));
   if (before.owner() != vm->record.owner() && vms_.contains(vm->name)) vms_[vm->name].trouble.clear();
 

@@ -52,6 +52,11 @@ class Reports : public Fleet::Listener {
   // Those whose name a refused agent asks for, while it holds VMs.
   Names hosts_with_refused_vms() const;
 
+  // Null unless the VM's owner or destination is up, and says that it cannot claim the VM.
+  const cluster::ClaimObstacle* claim_obstacle(const Vm& vm) const;
+  // Whether some VM's claim is refused because of that run.
+  bool blocks_a_claim(const std::string& host, uint64_t run) const;
+
   // Each is empty if nothing has been heard.
   const OfHost& of_host(const std::string& name) const;
   const OfVm& of_vm(const std::string& name) const;
@@ -72,6 +77,13 @@ class Reports : public Fleet::Listener {
     Duration at{};
   };
 
+  struct ClaimReport {
+    const Host* host = nullptr;
+    uint64_t run = 0;
+    cluster::ClaimObstacle obstacle;
+  };
+
+  void on_claim_report(const Host& host, const cluster::HostHeartbeat::VmReport& report);
   void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
   void on_migration_expired(const std::string& name) override { migrations_.erase(name); }
   void on_load_time(const Vm& vm, Duration time);
@@ -80,6 +92,8 @@ class Reports : public Fleet::Listener {
   Context& context_;
   std::map<std::string, OfHost> hosts_;
   std::map<std::string, OfVm> vms_;
+  // By VM.
+  std::map<std::string, ClaimReport> claims_;
   std::map<std::string, Refusal> refusals_;
   std::map<std::string, Refusal> refusals_with_vms_;
   std::map<std::string, OfMigration> migrations_;

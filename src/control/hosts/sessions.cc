@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "control/hosts/fenced_runs.h"
 #include "control/requests/validation.h"
 
 namespace baton::control {
@@ -35,9 +36,8 @@ constexpr size_t kLargestEvidence = 1024;
 // once repeats the name of a new cordon. So the revision is added to that name, after this, which no name has.
 constexpr char kRevisionMark = '@';
 
-// A run that was fenced while it lived must stop its VMs, even if another machine has taken its name since.
-bool was_fenced(const Host& host, uint64_t run) {
-  return host.record.fenced() || (run != 0 && run <= host.record.fenced_run());
+size_t most_writes(const Host& host) {
+  return kOtherWrites + kWritesForEachVm * host.vms.size();
 }
 
 size_t evidence_bytes(const cluster::Hello& hello) {
@@ -103,6 +103,7 @@ void Sessions::on_message(SessionId id, const cluster::HostMessage& message) {
     return unrecorded_.on_list(*from->host, message.unrecorded());
   }
   if (message.has_synced_revision()) return on_synced(*from, message.synced_revision());
+  if (message.has_fence_question()) return answer_fence_question(*from, message.fence_question());
   relay_write(*from, {HostName{from->host->name}, from->run}, message);
 }
 
@@ -142,9 +143,21 @@ void Sessions::on_message_before_welcome(Session& session, const cluster::HostMe
   relay_write(session, {HostName{host.name}, session.run}, harmless);
 }
 
+// The host may have heard of the fence's effect from a controller that was ahead of this one.
+void Sessions::answer_fence_question(Session& session, const cluster::HostRun& run) {
+  if (session.writes_in_flight >= most_writes(*session.host)) return;
+  barrier_.await([this, run, reply = relay_to(session)](bool fresh) {
+    if (!fresh) return reply(std::nullopt);
+    const Host* host = context_.fleet.host(run.host());
+    cluster::ControllerMessage message;
+    *message.mutable_fence_answer()->mutable_run() = run;
+    message.mutable_fence_answer()->set_fenced(host && is_covered_by_a_fence(*host, run.run()));
+    reply(std::move(message));
+  });
+}
+
 void Sessions::relay_write(Session& session, const HostWrites::Author& author, const cluster::HostMessage& message) {
-  const size_t vms = context_.fleet.host(author.host.value)->vms.size();
-  if (session.writes_in_flight >= kOtherWrites + kWritesForEachVm * vms) return;
+  if (session.writes_in_flight >= most_writes(*context_.fleet.host(author.host.value))) return;
   if (message.has_change() && is_valid_name(message.change().vm())) {
     writes_.change(author, message.change(), relay_to(session));
   } else if (message.has_append() && is_valid_name(message.append().vm())) {
@@ -356,10 +369,6 @@ bool Sessions::redirect(Session& session, bool anywhere) {
   if (!home) return false;
   // Its handshake is paid for, and at home it would join the crowd for another.
   if (!anywhere && session.hello.run() != 0 && context_.now() < takeover_until_) return false;
-  // Names are given out if a host that the backup lacks is long in coming, and its home may be about to fall silent.
-  const Host* host = context_.fleet.host(spec.name());
-  const bool is_unknown = !host || host->record.fenced() || host->record.removed();
-  if (!anywhere && is_unknown && context_.store.record().restored_at() != 0) return false;
   const auto [last, first] = redirected_.try_emplace(spec.name(), context_.now());
   if (!first && !anywhere && context_.now() < last->second + kRedirectAgainAfter) return false;
   last->second = context_.now();

@@ -123,6 +123,7 @@ class Sessions : public Fleet::Listener {
   bool may_replace(Session& session, const Host& host);
   void refuse(const Session& session, const Host& host, std::string_view why);
   void on_message_before_welcome(Session& session, const cluster::HostMessage& message);
+  void answer_fence_question(Session& session, const cluster::HostRun& run);
   void relay_write(Session& session, const HostWrites::Author& author, const cluster::HostMessage& message);
   // Whether the host's fence lets any machine have its name.
   bool is_name_free(const Host& host) const;

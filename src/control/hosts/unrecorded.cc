@@ -22,8 +22,6 @@ constexpr size_t kBytesInOneWrite = 256 << 10;
 constexpr int kMostCopiesStored = 1000;
 // Controllers start again after a restore, and hosts that are well have reported this long afterwards.
 constexpr Duration kTimeToReport = 8s;
-// One that the backup lacks must also start its agent again. This is the longest wait that ends within one call.
-constexpr Duration kTimeToRegister = 7500ms;
 constexpr size_t kMostHostsNamed = 10;
 
 // A stored list is in order of name.
@@ -161,8 +159,7 @@ std::string wait_to_start_adopted(const cluster::VmRecord& record, const Context
   return wait_for_rivals(record, owner->record.fresh_run() > last_held_by, context);
 }
 
-absl::Status check_all_reported(bool for_a_name, const Context& context, const Reports& reports,
-                                const std::string& holder) {
+absl::Status check_all_reported(bool for_a_name, const Context& context, const std::string& holder) {
   const Fleet& fleet = context.fleet;
   if (context.store.record().restored_at() == 0) return absl::OkStatus();
   std::vector<std::string> hosts;
@@ -180,14 +177,7 @@ absl::Status check_all_reported(bool for_a_name, const Context& context, const R
     return context.healthy_for() < kTimeToReport ? not_yet(why) : absl::FailedPreconditionError(why);
   }
   if (const std::string why = sign_of_unlisted_copies(holder, context); !why.empty()) return refused("{}", why);
-  for (const std::string& host : reports.hosts_with_refused_vms()) {
-    const cluster::HostRecord& record = fleet.host(host)->record;
-    if (for_a_name && !record.fenced() && !record.removed()) continue;
-    return refused("an agent that was refused the name {0} holds VMs that are not listed; see `baton host show {0}`",
-                   host);
-  }
-  if (context.time_open() >= kTimeToRegister) return absl::OkStatus();
-  return not_yet("this controller has just started, and hosts that the backup lacks may yet call; repeat the call");
+  return absl::OkStatus();
 }
 
 absl::Status check_unlisted(const std::string& vm, absl::StatusCode code, const Context& context) {

@@ -33,8 +33,7 @@ std::string wait_for_rival_copies(const cluster::VmRecord& record, const Context
 std::string wait_to_start_adopted(const cluster::VmRecord& record, const Context& context);
 // Refuses, naming them, while there are hosts that may hold VMs which no list has. A fence from before the restore is
 // trusted only `for_a_name`. The `holder` of a copy of the VM can have no other.
-absl::Status check_all_reported(bool for_a_name, const Context& context, const Reports& reports,
-                                const std::string& holder = "");
+absl::Status check_all_reported(bool for_a_name, const Context& context, const std::string& holder = "");
 // Refuses while a copy of that name still counts.
 absl::Status check_unlisted(const std::string& vm, absl::StatusCode code, const Context& context);
 // For a name that has no record. It says so if a host lists that name.

@@ -85,7 +85,7 @@ std::string Views::wait_after_restore(const Vm& vm) const {
     return fmt::format("waiting for host {} to confirm that it runs the VM", vm.owner->name);
   if (!is_missing(vm))
     return waiting_for_host(vm.owner->name, "say whether it runs the VM, since the store was restored");
-  if (const absl::Status status = check_all_reported(/*for_a_name=*/false, context_, reports_); !status.ok()) {
+  if (const absl::Status status = check_all_reported(/*for_a_name=*/false, context_); !status.ok()) {
     return fmt::format("no host has said that it runs the VM, and it may run on one that is away: {}",
                        std::string(status.message()));
   }
@@ -124,6 +124,8 @@ v1::Vm Views::of(const Vm& vm) const {
   view.set_etag(etag_of(vm, context_));
   if (!context_.is_current(vm.record)) {
     view.set_waiting_for(wait_after_restore(vm));
+  } else if (const cluster::ClaimObstacle* obstacle = reports_.claim_obstacle(vm)) {
+    view.set_waiting_for(obstacle->why());
   } else if (in_doubt(vm)) {
     view.set_waiting_for(doubt_of(vm));
   } else if (awaits_voters(vm)) {
@@ -161,6 +163,7 @@ std::string Views::wait_for_room(const Vm& vm) const {
 std::string Views::wait_of(const Migration& migration, const Vm& vm) const {
   if (!migration.record.released_vm()) {
     if (!context_.is_current(vm.record) || awaits_voters(vm)) return of(vm).waiting_for();
+    if (const cluster::ClaimObstacle* obstacle = reports_.claim_obstacle(vm)) return obstacle->why();
     if (in_doubt(vm)) return doubt_of(vm);
   }
   const auto unclean = unclean_hosts(migration.record, vm.record);

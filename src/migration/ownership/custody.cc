@@ -20,8 +20,8 @@ bool same_request(const cluster::Change& one, const cluster::Change& other) {
 
 }  // namespace
 
-Custody::Custody(const HostFacts& host, bool adopted)
-    : host_(host), process_(adopted ? Process::kSilent : Process::kNone) {}
+Custody::Custody(const HostFacts& host, storage::Registry& registry, const VmName& vm, bool adopted)
+    : host_(host), claim_(registry, vm), process_(adopted ? Process::kSilent : Process::kNone) {}
 
 void Custody::on_view(Time now, const cluster::RecordView& view) {
   if (view.revision() == view_.revision()) {
@@ -54,20 +54,14 @@ void Custody::on_reply(Time now, const cluster::ChangeReply& reply, Actions& act
   requested_.reset();
   const cluster::VmRecord& answered = reply.view().record();
   const bool current = record().epoch() == answered.epoch() && answered.epoch() > newest_epoch_started_;
-  if (!has_process() && current && recovered(answered, host_.name, host_.run, reply.change())) start(reply, actions);
-}
-
-void Custody::start(const cluster::ChangeReply& reply, Actions& actions) {
-  process_ = Process::kSilent;
-  newest_epoch_started_ = record().epoch();
-  actions.add(action::Launch{});
-  vm::Start& start = *actions.to_vm({}).mutable_start();
+  if (has_process() || !current || !recovered(answered, host_.name, host_.run, reply.change())) return;
+  vm::Start& start = next_start_.emplace();
   *start.mutable_spec() = record().spec();
   *start.mutable_journal() = reply.journal();
   *start.mutable_identity() = identity();
   start.set_epoch(record().epoch());
   start.set_first_boot(record().epoch() == record().first_epoch() + 1);
-  if (!start.first_boot()) actions.note("recovering");
+  claim_.on_process(holder(record().epoch(), 0));
 }
 
 void Custody::on_attached(bool listed) {
@@ -79,6 +73,7 @@ void Custody::forget_record() {
   view_.Clear();
   confirmed_ = false;
   recovering_.reset();
+  abandon_start();
   found_pause_ = {};
   // A restored store gives out epochs and attempts' numbers again.
   newest_epoch_started_ = failed_epoch_ = joined_ = reinstated_ = 0;
@@ -119,6 +114,13 @@ void Custody::on_vm_event(Time now, const vm::Event& event, Actions& actions) {
 void Custody::on_found(Time now, const vm::Standing& standing, Actions& actions) {
   if (process_ == Process::kSilent && standing.paused_for_us() != 0)
     found_pause_ = {.attempt = standing.gave_up_to(), .began = now - from_us(standing.paused_for_us())};
+  // The storage is not that of another cluster's VM.
+  if (!claim_.knows_process() && host_.cluster.is(standing.identity().cluster_id())) {
+    claims::Holder adopted = holder(standing.epoch(), standing.arrived_by());
+    adopted.set_vm_id(standing.identity().vm_id());
+    adopted.set_lineage(standing.identity().lineage());
+    claim_.on_process(std::move(adopted));
+  }
   if (process_ == Process::kSilent) return actions.note(standing.gave_up_to() ? "adopted_given_up" : "adopted");
   // Its channel closed, so whatever it was told and has not answered must be said again.
   actions.note(standing.gave_up_to() ? "redialled_given_up" : "redialled");
@@ -140,6 +142,7 @@ void Custody::on_vm_exit(Time now, Actions& actions) {
     trouble_ = "its process died as it started; check the host's memory";
   }
   process_ = Process::kNone;
+  claim_.on_process_ended();
   standing_.Clear();
   take_off_list();
   renouncing_ = renounced_ = 0;
@@ -158,17 +161,20 @@ void Custody::end_attempt(Actions& actions) {
 Time Custody::advance(Time now, const Flow& flow, Actions& actions) {
   const Time attempt_due = advance_attempt(now, flow, actions);
   const bool had_attempt = source_ || destination_;
+  wants_to_resume_ = false;
   Wish wish = reconcile(now, actions);
   if (!wish) wish = release(actions);
+  const Time claim_due = advance_claim(now, actions);
+  if (wish && awaits_claim(*wish)) wish.reset();
   if (!wish) wish = report_start();
   if (!wish && wants_look_) wish = change(Change::LOOK, 0);
 
   // A destination runs before the record says so, and the journal would refuse it until then.
-  if (owns()) keep_journal(actions);
+  if (owns() && claim_.holds()) keep_journal(actions);
 
   const bool attempt_began = !had_attempt && (source_ || destination_);
   const Time start_due = !has_process() && now < no_start_before_ ? no_start_before_ : kNever;
-  return std::min({attempt_began ? now : attempt_due, request(now, wish, actions), start_due});
+  return std::min({attempt_began ? now : attempt_due, request(now, wish, actions), start_due, claim_due});
 }
 
 void Custody::keep_journal(Actions& actions) {
@@ -191,6 +197,7 @@ Time Custody::advance_attempt(Time now, const Flow& flow, Actions& actions) {
     const bool open = record_holds(source_->attempt());
     open ? source_->on_record(record().attempt(), view_.pause_held(), actions)
          : source_->on_record_closed(now, actions);
+    source_->on_claim(source_->wants_claim() && claim_.shares_with(successor()), claim_.obstacle().why());
     due = source_->advance(now, flow, actions);
     if (source_->granted() && !open && owns()) source_->on_refused(now);
     if (source_->over() || (source_->granted() && !open)) end_attempt(actions);
@@ -203,6 +210,7 @@ Time Custody::advance_attempt(Time now, const Flow& flow, Actions& actions) {
                          actions);
     }
     if (open) destination_->on_record(record().attempt(), actions);
+    destination_->on_claim(claim_.receiver(), claim_.obstacle().why(), actions);
     due = destination_->advance(now, actions);
     if (destination_->ending()) kill({}, actions);
     if (destination_->ending() || (!open && process_ == Process::kHeld)) end_attempt(actions);

@@ -3,7 +3,8 @@
 // It remembers nothing that it cannot lose. What to do next follows from the newest view of the record and from
 // what the process says of itself, so a restarted agent takes the same path as any other. A view may be old.
 // Everything done on its strength is either checked by the store, or rests on a fact that stays true: that an
-// epoch was passed, or that an attempt ended as it did.
+// epoch was passed, or that an attempt ended as it did. Since the store may lose records, no copy runs on their word
+// alone: it also needs the VM's claim (storage/claimant.h).
 #pragma once
 
 #include <memory>
@@ -12,13 +13,14 @@
 #include "baton/cluster.pb.h"
 #include "migration/protocol/destination.h"
 #include "migration/protocol/source.h"
+#include "storage/claimant.h"
 
 namespace baton::migration {
 
 class Custody {
  public:
   // `adopted`: an earlier agent left a process, which has yet to say where it stands.
-  Custody(const HostFacts& host, bool adopted);
+  Custody(const HostFacts& host, storage::Registry& registry, const VmName& vm, bool adopted);
 
   void on_view(Time now, const cluster::RecordView& view);
   void on_reply(Time now, const cluster::ChangeReply& reply, Actions& actions);
@@ -57,6 +59,7 @@ class Custody {
   const std::string& started_from() const { return standing_.from(); }
   uint64_t process_epoch() const { return standing_.epoch(); }
   const std::string& trouble() const { return trouble_; }
+  const cluster::ClaimObstacle& claim_obstacle() const { return claim_.obstacle(); }
 
  private:
   enum class Process {
@@ -88,7 +91,15 @@ class Custody {
   Wish report_failed_start() const;
   Time request(Time now, const Wish& wish, Actions& actions);
 
-  void start(const cluster::ChangeReply& reply, Actions& actions);
+  Time advance_claim(Time now, Actions& actions);
+  storage::Claimant::Need claim_needed() const;
+  claims::Holder holder(uint64_t epoch, uint64_t arrived_by) const;
+  claims::Holder successor() const;
+  bool awaits_claim(const Change& change) const;
+
+  Wish start_once_claimed(Actions& actions);
+  void abandon_start();
+  void resume_once_claimed(Time now, Actions& actions);
   void kill(std::string_view why, Actions& actions);
   bool renounce(uint64_t attempt, Actions& actions);
   Change change(Change::Kind kind, uint64_t attempt) const;
@@ -101,6 +112,11 @@ class Custody {
   cluster::Copy bare_copy() const;
 
   const HostFacts& host_;
+  storage::Claimant claim_;
+  std::string noted_obstacle_;
+  // The record lets the copy that gave up resume, as of the last `advance`.
+  bool wants_to_resume_ = false;
+
   cluster::RecordView view_;
   // When the migration of the record's attempt left the queue. It means something only on the source.
   Time queue_left_at_ = kNever;
@@ -123,6 +139,8 @@ class Custody {
 
   // The epoch that a RECOVER is out for. Its reply brings the journal, so seeing its effect is not enough.
   std::optional<uint64_t> recovering_;
+  // The store has given that epoch, and the process waits for its claim.
+  std::optional<vm::Start> next_start_;
   uint64_t newest_epoch_started_ = 0;
   Time no_start_before_{};
   uint32_t failed_starts_ = 0;

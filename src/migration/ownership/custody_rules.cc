@@ -39,6 +39,12 @@ Custody::Wish Custody::reconcile(Time now, Actions& actions) {
 
 Custody::Wish Custody::without_process(Time now, Actions& actions) {
   const cluster::Attempt& attempt = record().attempt();
+  if (next_start_) {
+    const bool stands = record().epoch() == next_start_->epoch() && host_.name.is(record().owner()) &&
+                        record().lineage() == next_start_->identity().lineage() && !record().deleting();
+    if (stands) return start_once_claimed(actions);
+    abandon_start();
+  }
   if (!recovering_) {
     if (host_.name.is(attempt.destination())) return receive(actions);
     if (!host_.name.is(record().owner())) return std::nullopt;
@@ -88,6 +94,7 @@ Custody::Wish Custody::receive(Actions& actions) {
   }
   process_ = Process::kIncoming;
   trouble_.clear();
+  claim_.on_process(holder(record().epoch() + 1, attempt.number()));
   destination_ = std::make_unique<Destination>(host_, record());
   owes_over_ = true;
   actions.add(action::Began{destination_->attempt(), attempt.migration(), false, HostName{record().owner()}});
@@ -150,11 +157,7 @@ Custody::Wish Custody::as_owner(Time now, Actions& actions) {
       return !source_ || source_->wants_to_ask(now) ? Wish{change(Change::ASK, gave_up_to)} : std::nullopt;
     }
     if (view_.start_held()) return change(Change::STOPPED, 0);
-    if (std::exchange(reinstated_, gave_up_to) != gave_up_to) {
-      if (found_pause_.attempt == gave_up_to) found_pause_.length = now - found_pause_.began;
-      actions.note("reinstated");
-      actions.to_vm(AttemptNumber{gave_up_to}).mutable_reinstate();
-    }
+    resume_once_claimed(now, actions);
     return std::nullopt;
   }
   if (source_) return source_->wants_arm() ? Wish{change(Change::ARM, source_->attempt().value)} : std::nullopt;

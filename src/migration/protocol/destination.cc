@@ -40,6 +40,19 @@ void Destination::on_record(const cluster::Attempt& attempt, Actions& actions) {
   }
 }
 
+// A VM that arrived on a host which cannot use the storage could confirm none of its guest's writes.
+void Destination::on_claim(const claims::Holder* receiver, const std::string& obstacle, Actions& actions) {
+  if (accept_) return;
+  if (receiver) {
+    accept_.emplace().set_claim_token(receiver->token());
+    accept_->set_registration(receiver->registration());
+  } else if (!obstacle.empty()) {
+    drop(failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp, fmt::format("{} was {}", host_.name.value, obstacle),
+                       "check that host's --storage-dir"),
+         actions);
+  }
+}
+
 void Destination::on_link_up(uint32_t version) {
   dialect_ = dialect_of(host_.spec.protocol(), version);
 }
@@ -265,10 +278,11 @@ void Destination::measure_pause(Time now) {
 Time Destination::advance(Time now, Actions& actions) {
   began_ = std::min(began_, now);
   measure_pause(now);
-  if (stage_ == Stage::kReady && dialect_) {
+  if (stage_ == Stage::kReady && dialect_ && accept_) {
     stage_ = Stage::kReceiving;
     actions.add(action::Admit{});
-    actions.to_peer(attempt_).mutable_accept()->set_resumable(resumable_);
+    accept_->set_resumable(resumable_);
+    *actions.to_peer(attempt_).mutable_accept() = *accept_;
     actions.add(action::Entered{v1::PHASE_PRECOPY});
   }
   // A source that is alive has ended the attempt by then. This is for one that is not.

@@ -10,6 +10,7 @@
 
 #include <optional>
 
+#include "baton/claims.pb.h"
 #include "migration/actions.h"
 #include "migration/host_facts.h"
 #include "migration/interruption.h"
@@ -44,6 +45,8 @@ class Destination {
   void on_frame(const peer::Frame& frame, uint32_t channel, Actions& actions);
   // The record, while it holds this attempt.
   void on_record(const cluster::Attempt& attempt, Actions& actions);
+  // `receiver`: how the source's claim is to name this copy; null until the storage has answered.
+  void on_claim(const claims::Holder* receiver, const std::string& obstacle, Actions& actions);
   void on_vm_event(const vm::Event& event, Actions& actions);
   // `queue`: see peer::Turn. If there can be one, a turn that needs quiet is held back until `on_quiet`.
   void on_turn(Time now, Duration queue, Actions& actions);
@@ -113,6 +116,8 @@ class Destination {
   // From the first offer.
   std::optional<Dialect> dialect_;
   bool resumable_ = false;
+  // Absent until the storage has answered.
+  std::optional<peer::Accept> accept_;
   uint64_t resumes_ = 0;
   std::optional<Interruption> interruption_;
   Duration deadline_{};

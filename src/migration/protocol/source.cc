@@ -41,7 +41,14 @@ Source::Source(const HostFacts& host, const cluster::VmRecord& record, Time queu
       only_destination_(record.attempt().only_destination()),
       limits_(limits_of(record.attempt().settings())),
       devices_(record.spec()),
-      convergence_(attempt_, host.seed + std::hash<std::string>{}(migration_)) {}
+      convergence_(attempt_, host.seed + std::hash<std::string>{}(migration_)) {
+  receiver_.set_host(destination_.value);
+  receiver_.set_run(record.attempt().destination_run());
+  receiver_.set_vm_id(record.id());
+  receiver_.set_lineage(lineage_);
+  receiver_.set_epoch(record.epoch() + 1);
+  receiver_.set_arrived_by(attempt_.value);
+}
 
 Situation Source::situation(Time now) const {
   // A legacy peer is asked only when all else is ready, so until then what it has loaded stands in for its answer.
@@ -150,6 +157,8 @@ void Source::on_frame(Time now, const peer::Frame& frame, Actions& actions) {
 void Source::on_accept(const peer::Accept& accept, Actions& actions) {
   if (stage_ != Stage::kOffering || !readiness_) return;
   resumable_ = accept.resumable() && readiness_->dialect() == Dialect::kReusable;
+  receiver_.set_token(accept.claim_token());
+  receiver_.set_registration(accept.registration());
   stage_ = Stage::kStarting;
   vm::BeginPrecopy& begin = *actions.to_vm(attempt_).mutable_begin_precopy();
   begin.set_migration(migration_);
@@ -324,8 +333,14 @@ void Source::on_record(const cluster::Attempt& attempt, bool pause_held, Actions
   // A later write to the record, such as of new settings, takes nothing back.
   awaits_voters_ = attempt.state() == cluster::Attempt::ARMED && pause_held && !armed_;
   armed_ = attempt.state() == cluster::Attempt::ARMED && !awaits_voters_;
+  wants_claim_ |= attempt.state() == cluster::Attempt::ARMED && stage_ == Stage::kPrecopy;
   if (attempt.cancel()) end(failed_ending(v1::REASON_CANCELLED, Retry::kUseless, "an operator cancelled it"), actions);
   if (attempt.unwanted() && stage_ < Stage::kPausing) end(destination_cordoned(attempt.destination()), actions);
+}
+
+void Source::on_claim(bool shared, const std::string& obstacle) {
+  claimed_ = shared;
+  claim_obstacle_ = obstacle;
 }
 
 // The destination's word or the record's, whichever comes first, ends the pause as the source sees it.
@@ -433,10 +448,12 @@ std::string Source::waiting_for(const Situation& situation) const {
     return fmt::format("waiting for a new link to {}, to resume the transfer: {}", destination_.value,
                        interruption_->why);
   }
+  if (!claim_obstacle_.empty()) return claim_obstacle_;
   if (convergence_.awaits_arming()) return "waiting for the store to record the attempt before the guest is throttled";
   if (std::string obstacle = convergence_.obstacle(situation); !obstacle.empty()) return obstacle;
   if (awaits_voters_) return "waiting for most of the store's voters to hear of the attempt; see `baton cluster show`";
   if (!armed_) return "waiting for the store to record the attempt before the first pause";
+  if (!claimed_) return "waiting for the shared storage to record the claim before the first pause";
   if (!situation.has_time_to_stop()) return "too little of its deadline is left for its devices to stop";
   if (postponed_at_ && situation.now < no_pause_before_) return "a host is short of CPU, so the pause is postponed";
   return "waiting for its turn to pause";

@@ -10,6 +10,7 @@
 
 #include <optional>
 
+#include "baton/claims.pb.h"
 #include "migration/convergence/convergence.h"
 #include "migration/host_facts.h"
 #include "migration/interruption.h"
@@ -32,6 +33,8 @@ class Source {
   // The record, while it holds this attempt; and once it no longer does.
   void on_record(const cluster::Attempt& attempt, bool pause_held, Actions& actions);
   void on_record_closed(Time now, Actions& actions);
+  // Whether the VM's newest claim names both ends, without which it does not pause; and any obstacle to that.
+  void on_claim(bool shared, const std::string& obstacle);
   // It has given up, and the record says that the VM stays here.
   void on_refused(Time now);
   void on_process_lost(Actions& actions);
@@ -48,6 +51,9 @@ class Source {
   // From the loss of a link until the destination has answered on a new one.
   bool interrupted() const { return interruption_ && stage_ == Stage::kPrecopy; }
   bool wants_arm() const { return wants_arm_ && !armed_ && !ending_; }
+  // From when it has seen the record armed, after which a recovery has to wait for the destination anyway.
+  bool wants_claim() const { return wants_claim_; }
+  const claims::Holder& receiver() const { return receiver_; }
   // It has given up, and cannot count on the destination having heard.
   bool wants_to_ask(Time now) const;
   // What it does next decides how long the VM stays paused.
@@ -174,6 +180,11 @@ class Source {
   // The record is armed, and the store's voters have witnessed that; or they have yet to.
   bool armed_ = false;
   bool awaits_voters_ = false;
+  bool wants_claim_ = false;
+  bool claimed_ = false;
+  std::string claim_obstacle_;
+  // The destination's process, as a claim names it.
+  claims::Holder receiver_;
   // The link is down, or the destination or the record has said that the attempt is off.
   bool abandoned_ = false;
   std::optional<cluster::Ending> ending_;

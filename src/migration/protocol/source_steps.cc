@@ -133,7 +133,7 @@ Time Source::precopy(const Situation& situation, Actions& actions) {
   const Time next_tick = host_.next_tick(situation.now);
   if (flow_.round == 0 && situation.now < due()) return next_tick;
   const bool may_pause =
-      armed_ && situation.now >= no_pause_before_ && !situation.waits_for_cap() && situation.has_time_to_stop();
+      armed_ && claimed_ && situation.now >= no_pause_before_ && !situation.waits_for_cap() && situation.has_time_to_stop();
   const bool converged = convergence_.advance(situation, armed_, may_pause, demand_, actions);
   std::optional<cluster::Ending> verdict = legacy_verdict();
   if (!verdict) verdict = convergence_.verdict(situation);
@@ -144,6 +144,11 @@ Time Source::precopy(const Situation& situation, Actions& actions) {
                       fmt::format("time ran out after {}: most of the store's voters had yet to hear of the attempt",
                                   to_string(situation.age)),
                       "see \"Hosts are awaited\" in the runbook");
+  }
+  if (is_late && !claim_obstacle_.empty()) {
+    verdict = failed_ending(v1::REASON_DEADLINE, Retry::kUseless,
+                            fmt::format("time ran out after {}: {}", to_string(situation.age), claim_obstacle_),
+                            "see \"A VM waits for its claim\" in the runbook");
   }
   if (verdict) {
     end(std::move(*verdict), actions);

@@ -219,6 +219,21 @@ Undo fail_starts(const Target& at) {
   return counted(at.host.broken);
 }
 
+Undo hang_mount(const Target& at) {
+  return held({&at.host.storage().server()});
+}
+
+// For both ends of a migration.
+Undo hang_storage(const Target& at) {
+  return held({&at.host.storage().server(), &at.peer.storage().server()});
+}
+
+Undo storage_weather(const Target& at) {
+  SharedStorage::Weather& weather = at.host.storage().weather;
+  weather = {.latency = at.world.random.spread(1ms, 500ms), .unknown = at.world.random.one_of({0.0, 0.3, 0.7, 1.0})};
+  return undone_by([&weather] { weather = {}; });
+}
+
 Undo clone_host(const Target& at) {
   if (at.world.reserves_name_of(at.host)) at.host.start_clone();
   return undone_by([at] { at.host.stop_clone(); });
@@ -311,6 +326,9 @@ constexpr std::array kKinds = std::to_array<FaultKind>({
     {"garble_estimates", Hits::kHost, garble_estimates},
     {"run_out_of_memory", Hits::kHost, run_out_of_memory},
     {"fail_starts", Hits::kHost, fail_starts},
+    {"hang_mount", Hits::kHost, hang_mount},
+    {"hang_storage", Hits::kHostAndPeer, hang_storage},
+    {"storage_weather", Hits::kHost, storage_weather},
     {"clone_host", Hits::kNothing, clone_host},
     {"orphan_writes", Hits::kHostAndControlPlane, orphan_writes},
     {"crash_controller", Hits::kControlPlane, crash_controller},

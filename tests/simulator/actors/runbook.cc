@@ -1,6 +1,8 @@
 // What is true of each VM, and the call that says so.
 #include "tests/simulator/actors/runbook.h"
 
+#include <regex>
+
 #include "tests/simulator/actors/liar.h"
 #include "tests/simulator/actors/operator.h"
 
@@ -118,6 +120,24 @@ void Runbook::fence_replaced_machines() {
       if (found.ok() && !found->refused_agent().empty()) {
         client_.change(&Api::fence_host, fence_as_shown(*found));
       }
+    });
+  }
+}
+
+// A VM that waits for its claim shows the command.
+void Runbook::fence_lost_runs() {
+  for (const auto& [name, record] : world_.records.vms) {
+    client_.get(&Api::get_vm, name, [this](const absl::StatusOr<v1::Vm>& found) {
+      static const std::regex kCommand{R"(baton host fence (\S+) --run (\d+))"};
+      std::smatch words;
+      if (!found.ok() || !std::regex_search(found->waiting_for(), words, kCommand)) return;
+      v1::FenceHostRequest request;
+      request.set_name(words.str(1));
+      request.set_run(std::stoull(words.str(2)));
+      if (world_.host(HostName{request.name()}).has_machine_of(RunNumber{request.run()})) return;
+      client_.change(&Api::fence_host, request, [this](const auto& fenced) {
+        if (fenced.ok()) world_.log.reach("operator", "fenced a run that only a claim names");
+      });
     });
   }
 }

@@ -18,6 +18,7 @@ class Runbook final : public Witness {
   void resolve_vms();
   // These two only once every fault has healed, and the liar is silenced.
   void fence_replaced_machines();
+  void fence_lost_runs();
   void undo_liars_claims();
 
   bool runs_as_recorded(Host& host, const VmName& vm) const;

@@ -1,6 +1,7 @@
 // Every checker, watching one world. What they find wrong is in the world's log.
 #pragma once
 
+#include "tests/simulator/checkers/claim_checker.h"
 #include "tests/simulator/checkers/clock_checker.h"
 #include "tests/simulator/checkers/copy_checker.h"
 #include "tests/simulator/checkers/drain_checker.h"
@@ -23,7 +24,8 @@ struct Checkers {
         clocks(world),
         reboots(world),
         generations(world),
-        journals(world) {}
+        journals(world),
+        claims(world) {}
 
   GateChecker gates;
   CopyChecker copies;
@@ -34,6 +36,7 @@ struct Checkers {
   RebootChecker reboots;
   GenerationChecker generations;
   JournalChecker journals;
+  ClaimChecker claims;
 };
 
 }  // namespace baton::simulator

@@ -15,7 +15,7 @@ struct Host::Run final : host::Clock {
         peers(std::make_shared<PeerLinks>(PeerLinks::Surroundings{host.around_.network, host.around_.hosts,
                                                                   host.around_.log, host.around_.witnesses, host.node_,
                                                                   host.vms_, host.options_.spec.protocol()})),
-        agent(host.options_, {*this, controllers, host.vms_, *peers, observer, host.machine_}) {}
+        agent(host.options_, {*this, controllers, host.vms_, *peers, observer, host.machine_, host.storage_}) {}
 
   Time now() const override { return executor.now(); }
   void wake_at(Time time) override { alarm.set(time); }
@@ -35,7 +35,8 @@ Host::Host(Surroundings around, host::Options agent, model::Options vms, Rate li
       agent_executor_(around.queue),
       vm_executor_(around.queue),
       node_{.name = name_.value, .executor = agent_executor_, .rate = link},
-      vms_(vm_executor_, *this, with_faults(std::move(vms))) {
+      vms_(vm_executor_, *this, with_faults(std::move(vms))),
+      storage_(around.files, around.queue, agent_executor_, ~seed) {
   around_.hosts[node_.name].node = &node_;
   machine_.install(name_.value);
 }
@@ -69,6 +70,7 @@ void Host::crash(bool power_lost) {
 void Host::replace_machine() {
   stop_clone();
   machine_.install(std::to_string(random_.bits()));
+  runs_on_machine_.clear();
 }
 
 void Host::start_clone() {
@@ -271,11 +273,13 @@ void Host::on_attempt_over(const Subject& subject, const v1::Tally& /*tally*/) {
 
 void Host::on_note(const Subject& subject, std::string_view event, std::string_view detail) {
   if (event == "attached") end_absence();
+  if (event == "attached") runs_on_machine_.insert(run_->agent.run());
   if (event == "attached" && is_clone_) around_.log.violate("promise 2", "{} has replaced its original", name_.value);
   if (event == "protocol_error") around_.log.violate("misuse", "{} met a protocol error: {}", name_.value, detail);
   around_.log.reach("host", event);
   around_.log.trace(name_.value, "{} {} {}", attempt_label(subject.vm, subject.attempt), event, detail);
   around_.witnesses.tell(&Witness::on_note, name_, event);
+  if (event == "claim_refused") around_.witnesses.tell(&Witness::on_claim_refused, Place{name_, subject.vm});
 }
 
 // The agent exits, and is started again a second later, as by systemd.

@@ -8,6 +8,7 @@
 #include "tests/simulator/world/fault_history.h"
 #include "tests/simulator/world/machine.h"
 #include "tests/simulator/world/peer_links.h"
+#include "tests/simulator/world/shared_storage.h"
 #include "tests/simulator/world/witness.h"
 
 namespace baton::simulator {
@@ -22,6 +23,7 @@ class Host final : private model::Observer, private host::Observer {
     Witnesses& witnesses;
     FaultHistory& faults;
     Log& log;
+    SharedStorage::Files& files;
   };
 
   Host(Surroundings around, host::Options agent, model::Options vms, Rate link, uint64_t seed);
@@ -34,6 +36,9 @@ class Host final : private model::Observer, private host::Observer {
   Executor& agent_executor() { return agent_executor_; }
   Executor& vm_executor() { return vm_executor_; }
   model::Hypervisor& vms() { return vms_; }
+  SharedStorage& storage() { return storage_; }
+  // False for a run whose machine has been destroyed.
+  bool has_machine_of(RunNumber run) const { return runs_on_machine_.contains(run); }
   // Whether its agent has begun this attempt, and has not said that it is over.
   bool holds(const VmName& vm, AttemptNumber attempt) const { return attempts_.contains({vm, attempt}); }
   bool holds_any_attempt() const { return !attempts_.empty(); }
@@ -107,6 +112,7 @@ class Host final : private model::Observer, private host::Observer {
   Executor vm_executor_;
   Node node_;
   model::Hypervisor vms_;
+  SharedStorage storage_;
   int stops_ = 1;
   bool wiped_ = false;
   // The loss of an agent counts as a fault until a controller has welcomed the next.
@@ -116,6 +122,7 @@ class Host final : private model::Observer, private host::Observer {
   bool striking_ = false;
   std::set<std::pair<VmName, AttemptNumber>> attempts_;
   Machine machine_;
+  std::set<RunNumber> runs_on_machine_;
   std::set<VmName> running_vms_;
   bool is_clone_ = false;
   std::unique_ptr<Host> clone_;

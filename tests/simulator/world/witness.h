@@ -37,6 +37,7 @@ class Witness {
   // See host::Observer.
   virtual void on_phase(const HostName& /*host*/, const Subject& /*subject*/, v1::Phase /*phase*/) {}
   virtual void on_note(const HostName& /*host*/, std::string_view /*event*/) {}
+  virtual void on_claim_refused(const Place& /*place*/) {}
   virtual void on_request(const Subject& /*subject*/, uint32_t /*device*/, uint64_t /*request*/) {}
   virtual void on_ack(const Subject& /*subject*/, uint32_t /*device*/, uint64_t /*request*/, bool /*accepted*/) {}
   // A source has handed a chunk that is not padding to the network.

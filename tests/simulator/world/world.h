@@ -68,6 +68,7 @@ class World {
   Network network;
   MemoryStore store;
   Records records;
+  SharedStorage::Files files;
   // What each of the tenants' flows has delivered.
   std::vector<const Bytes*> tenant_bytes;
   // A rollback has yet to be noticed, and these voters could show it.

@@ -1,0 +1,98 @@
+// Where the handover meets the VM's claim: which claim the process needs, and what must wait for it.
+#include "migration/ending.h"
+#include "migration/ownership/custody.h"
+
+namespace baton::migration {
+
+using Need = storage::Claimant::Need;
+
+Time Custody::advance_claim(Time now, Actions& actions) {
+  const Need need = claim_needed();
+  const bool has_successor = need == Need::kShare || need == Need::kResume;
+  const Time due = claim_.advance(now, need, has_successor ? successor() : claims::Holder{});
+  const cluster::ClaimObstacle& obstacle = claim_.obstacle();
+  if (obstacle.why() == noted_obstacle_) return due;
+  noted_obstacle_ = obstacle.why();
+  if (!obstacle.why().empty()) {
+    actions.note(obstacle.has_claimed_by() ? "claim_refused" : "claim_delayed", obstacle.why());
+  }
+  // The attempt has yet to hear of it.
+  return now;
+}
+
+Need Custody::claim_needed() const {
+  if (next_start_) return Need::kStart;
+  if (process_ == Process::kIncoming) return Need::kReceive;
+  if (process_ != Process::kHeld || !claim_.knows_process()) return Need::kNothing;
+  if (given_up()) return wants_to_resume_ ? Need::kResume : Need::kNothing;
+  // Until the source is over, the process may have given up without the agent having heard.
+  return source_ && source_->wants_claim() ? Need::kShare : Need::kRun;
+}
+
+claims::Holder Custody::holder(uint64_t epoch, uint64_t arrived_by) const {
+  claims::Holder holder;
+  holder.set_vm_id(record().id());
+  holder.set_lineage(record().lineage());
+  holder.set_epoch(epoch);
+  holder.set_arrived_by(arrived_by);
+  return holder;
+}
+
+claims::Holder Custody::successor() const {
+  return source_ ? source_->receiver() : holder(standing_.epoch() + 1, standing_.gave_up_to());
+}
+
+// The storage hears of each step before the store does. So a host that acts on a right record is never refused.
+bool Custody::awaits_claim(const Change& change) const {
+  switch (change.kind()) {
+    case Change::ARM:
+    case Change::CLAIM:
+      return !claim_.holds_alone();
+    case Change::CLOSE:
+    case Change::RELEASE:
+    case Change::START_FAILED:
+      return !claim_.settled();
+    // Its registration is what shows that the processes of the host's earlier runs have ended.
+    case Change::REFUSE:
+      return !claim_.settled() || !(claim_.registered() || host_.run.is(record().attempt().destination_run()));
+    case Change::REMOVE:
+      return !claim_.settled() || !claim_.registered();
+    default:
+      return false;
+  }
+}
+
+Custody::Wish Custody::start_once_claimed(Actions& actions) {
+  if (!claim_.holds_alone()) {
+    if (!record().has_attempt() || claim_.obstacle().why().empty()) return std::nullopt;
+    Change withdrawal = change(Change::ASK, record().attempt().number());
+    *withdrawal.mutable_ending() =
+        failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp, "the VM has yet to start: " + claim_.obstacle().why());
+    return withdrawal;
+  }
+  process_ = Process::kSilent;
+  newest_epoch_started_ = next_start_->epoch();
+  if (!next_start_->first_boot()) actions.note("recovering");
+  actions.add(action::Launch{});
+  *actions.to_vm({}).mutable_start() = *std::exchange(next_start_, std::nullopt);
+  return std::nullopt;
+}
+
+void Custody::abandon_start() {
+  if (std::exchange(next_start_, std::nullopt)) claim_.on_process_ended();
+}
+
+void Custody::resume_once_claimed(Time now, Actions& actions) {
+  wants_to_resume_ = true;
+  if (claim_.is_stale()) {
+    actions.note("stale_copy_dropped", "the destination ran the VM before it died, so the VM recovers instead");
+    return kill({}, actions);
+  }
+  const uint64_t gave_up_to = standing_.gave_up_to();
+  if (!claim_.holds_alone() || std::exchange(reinstated_, gave_up_to) == gave_up_to) return;
+  if (found_pause_.attempt == gave_up_to) found_pause_.length = now - found_pause_.began;
+  actions.note("reinstated");
+  actions.to_vm(AttemptNumber{gave_up_to}).mutable_reinstate();
+}
+
+}  // namespace baton::migration

@@ -1,0 +1,3 @@
+baton_library(baton_claims
+  SOURCES claimant.cc memory_storage.cc registry.cc
+  USES baton_base baton_messages fmt::fmt)

@@ -1,0 +1,53 @@
+// Where the files of proto/baton/claims.proto are, and how they are written and read.
+#pragma once
+
+#include <fmt/core.h>
+#include <google/protobuf/text_format.h>
+
+#include <algorithm>
+
+#include "base/ids.h"
+#include "baton/claims.pb.h"
+
+namespace baton::storage {
+
+inline std::string claims_folder(const VmName& vm) {
+  return "vms/" + vm.value;
+}
+
+inline std::string runs_folder(const std::string& host) {
+  return "hosts/" + host;
+}
+
+// An empty file, by which the holder's host says that the process has ended.
+inline std::string end_file(const VmName& vm, const claims::Holder& holder) {
+  return fmt::format("{}/ended-{}-{}", claims_folder(vm), holder.host(), holder.token());
+}
+
+inline std::string numbered(const std::string& folder, uint64_t number) {
+  return fmt::format("{}/{}", folder, number);
+}
+
+inline std::string to_text(const google::protobuf::Message& message) {
+  std::string text;
+  google::protobuf::TextFormat::PrintToString(message, &text);
+  return text;
+}
+
+inline bool is_whole(const claims::Claim& claim) {
+  return !claim.holders().empty() && std::ranges::all_of(claim.holders(), is_valid_name, &claims::Holder::host);
+}
+
+inline bool is_whole(const claims::Runs& runs) {
+  return !runs.written_by().empty();
+}
+
+// False if the file is damaged.
+template <typename Message>
+bool from_text(const std::string& text, Message& message) {
+  google::protobuf::TextFormat::Parser parser;
+  parser.AllowUnknownField(true);
+  return parser.ParseFromString(text, &message) && is_whole(message);
+}
+
+}  // namespace baton::storage

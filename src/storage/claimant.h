@@ -1,0 +1,104 @@
+// One host's claims on one VM. A copy runs only while the newest claim in the VM's folder names it.
+//
+// Claims are numbered files, and the storage creates each number once. A claim may leave out a process that the last
+// one named only if there is proof that it has ended, or if the claim is by the copy that runs and was named too. So
+// the rule rests on no record, no clock and no lock, and a stale read can only delay it. tests/spin/claims.pml checks it.
+//
+//   start     [source]
+//   share     [source, destination]   before the pause, in which the grant decides between them
+//   run       [destination]           or [source], if it never gave up
+//   resume    [source]                if it did, with proof that the destination has ended
+#pragma once
+
+#include "storage/registry.h"
+
+namespace baton::storage {
+
+class Claimant {
+ public:
+  enum class Need {
+    kNothing,
+    // To have seen that the storage answers, before it tells a source to name this process.
+    kReceive,
+    // To be named alone: before the process starts; while it runs and can give the VM to nobody; before it resumes.
+    kStart,
+    kRun,
+    kResume,
+    // To be named together with the destination.
+    kShare,
+  };
+
+  Claimant(Registry& registry, VmName vm);
+
+  // The host has a process of the VM, or is about to. `process` has the fields that the process remembers.
+  void on_process(claims::Holder process);
+  // The process has exited, or will never be launched. That may be an adopted one that never said what it was.
+  void on_process_ended();
+  // Works toward `need`. Call after any event, and at the time that it returns. `successor` is the process that the VM
+  // is about to be given to, for kShare, or was given to, for kResume.
+  Time advance(Time now, Need need, const claims::Holder& successor);
+
+  bool registered() const { return registry_.registered(); }
+  bool knows_process() const { return process_.has_value(); }
+  // The newest claim names the process, as far as this host knows: with or without another; alone; with that one.
+  bool holds() const;
+  bool holds_alone() const { return holds() && newest_.holders_size() == 1 && !unconfirmed_; }
+  bool shares_with(const claims::Holder& destination) const;
+  // Null until kReceive is met.
+  const claims::Holder* receiver() const { return announced_ ? &*process_ : nullptr; }
+  // kResume cannot be met: the successor has run the VM and ended, so this copy's state is out of date.
+  bool is_stale() const { return stale_; }
+  // No later start will have to wait for this host because of a process or an attempt that is over.
+  bool settled() const;
+  // Its `why` is empty unless the need has been refused, or the storage has failed or is slow.
+  const cluster::ClaimObstacle& obstacle() const { return obstacle_; }
+
+ private:
+  bool is_met() const;
+  bool is_process(const claims::Holder& holder) const;
+  bool has_ended(const claims::Holder& holder) const;
+  void start_over();
+  void take_step();
+  void read_newest();
+  void on_newest(const Result& result);
+  void list_own_ends();
+  void write_end();
+  void try_to_claim();
+  void prove_ended(const claims::Holder& holder);
+  void write_claim();
+  void on_obstacle(cluster::ClaimObstacle obstacle);
+  // Marks a call as under way, and returns its callback.
+  template <typename Handler>
+  auto then(Handler handler);
+
+  Registry& registry_;
+  VmName vm_;
+  std::optional<claims::Holder> process_;
+  Need need_ = Need::kNothing;
+  claims::Holder successor_;
+  // Rises with each change of those three, so that the answer to an earlier question is not taken for the present one.
+  uint64_t question_ = 0;
+  // A source has been told to name the process, and its claim may yet appear.
+  bool announced_ = false;
+  bool stale_ = false;
+
+  uint64_t number_ = 0;
+  claims::Claim newest_;
+  // That claim is recent enough to act on.
+  bool current_ = false;
+  // The next claim, while it is unknown whether that was created. It is never abandoned, since it could appear later.
+  std::optional<claims::Claim> unconfirmed_;
+  // The tokens in `newest_` for which there is proof.
+  std::vector<uint64_t> ended_;
+  // Processes that have ended here and that the newest claim may name; and those whose end is yet to be written.
+  std::vector<claims::Holder> exited_;
+  std::vector<claims::Holder> ends_to_write_;
+
+  bool calling_ = false;
+  Time slow_at_ = kNever;
+  Retry retry_;
+  cluster::ClaimObstacle obstacle_;
+  Lifetime lifetime_;
+};
+
+}  // namespace baton::storage

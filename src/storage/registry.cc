@@ -1,0 +1,182 @@
+// Each list of runs is written as the successor of the one that was read, so a stale read changes nothing.
+#include "storage/registry.h"
+
+#include <absl/strings/ascii.h>
+
+#include "storage/claim_files.h"
+
+namespace baton::storage {
+namespace {
+
+using Status = Result::Status;
+using Run = claims::Runs::Run;
+
+bool may_have(const Run& run, const VmName& vm, const claims::Holder& holder) {
+  return run.registration() == holder.registration() ||
+         (run.registration() > holder.registration() && std::ranges::count(run.adopted(), vm.value) > 0);
+}
+
+cluster::HostRun host_run(const std::string& host, uint64_t run) {
+  cluster::HostRun message;
+  message.set_host(host);
+  message.set_run(run);
+  return message;
+}
+
+cluster::ClaimObstacle refusal(const VmName& vm, const std::string& host, uint64_t run) {
+  cluster::ClaimObstacle obstacle;
+  *obstacle.mutable_claimed_by() = host_run(host, run);
+  obstacle.set_why(fmt::format(
+      "host {1} holds the claim on {0}, and may be running it. Start that host's agent, and see `baton vm list --state "
+      "unrecorded`; or if that machine is powered off, `baton host fence {1} --run {2} --powered-off`",
+      vm.value, host, run));
+  return obstacle;
+}
+
+}  // namespace
+
+cluster::ClaimObstacle storage_obstacle(std::string_view error) {
+  cluster::ClaimObstacle obstacle;
+  obstacle.set_why(fmt::format("waiting for the shared storage: {}", error));
+  return obstacle;
+}
+
+Registry::Registry(Storage& storage, Listener& listener, HostName host, uint64_t seed)
+    : storage_(storage), listener_(listener), host_(std::move(host)), last_token_(seed) {}
+
+void Registry::begin(const ClusterId& cluster, Run run) {
+  cluster_ = cluster;
+  run_ = std::move(run);
+}
+
+Time Registry::advance(Time now) {
+  if (registered_ || registering_ || run_.run() == 0) return kNever;
+  if (const Time due = retry_.due(now); now < due) return due;
+  registering_ = true;
+  storage_.read(kClusterIdFile, lifetime_.guard([this](const Result& result) { on_cluster_id(result); }));
+  return kNever;
+}
+
+void Registry::on_cluster_id(const Result& result) {
+  if (result.status == Status::kFailed) return finish_registering(result.error);
+  if (result.status == Status::kAbsent) {
+    return finish_registering(fmt::format("--storage-dir has no file {}; check that it is mounted", kClusterIdFile));
+  }
+  if (!cluster_.is(std::string(absl::StripAsciiWhitespace(result.content)))) {
+    return finish_registering(fmt::format("--storage-dir is not that of cluster '{}', by its file {}; correct the flag",
+                                          cluster_.value, kClusterIdFile));
+  }
+  read_own_runs();
+}
+
+void Registry::read_own_runs() {
+  storage_.read_newest(runs_folder(host_.value), 0,
+                       lifetime_.guard([this](const Result& result) { on_own_runs(result); }));
+}
+
+void Registry::on_own_runs(const Result& result) {
+  if (result.status == Status::kFailed) return finish_registering(result.error);
+  const std::string folder = runs_folder(host_.value);
+  claims::Runs found;
+  if (result.status == Status::kOk && !from_text(result.content, found)) {
+    return finish_registering(numbered(folder, result.number) + " is damaged");
+  }
+  own_runs_.Clear();
+  own_runs_.set_written_by(host_.value);
+  for (const Run& earlier : found.open()) {
+    // An entry of this very run is from a try whose outcome was unknown. No claim names it.
+    if (earlier.run() != run_.run() && !listener_.has_taken_over(earlier)) *own_runs_.add_open() = earlier;
+  }
+  run_.set_registration(result.number + 1);
+  *own_runs_.add_open() = run_;
+  storage_.create(numbered(folder, run_.registration()), to_text(own_runs_),
+                  lifetime_.guard([this](const Result& created) {
+                    if (created.status == Status::kExists) return read_own_runs();
+                    registered_ = created.status == Status::kOk;
+                    finish_registering(created.error);
+                  }));
+}
+
+void Registry::finish_registering(std::string error) {
+  registering_ = false;
+  error_ = std::move(error);
+  if (!registered_) retry_.on_failure();
+  listener_.on_registry_news();
+}
+
+uint64_t Registry::new_token() {
+  if (++last_token_ == 0) ++last_token_;
+  return last_token_;
+}
+
+void Registry::sign(claims::Holder& holder) const {
+  holder.set_host(host_.value);
+  holder.set_run(run_.run());
+  holder.set_registration(run_.registration());
+}
+
+bool Registry::answers_for(const VmName& vm, const claims::Holder& holder) const {
+  if (!host_.is(holder.host()) || holder.registration() > run_.registration()) return false;
+  return std::ranges::none_of(own_runs_.open(), [&](const Run& run) {
+    return run.registration() != run_.registration() && may_have(run, vm, holder);
+  });
+}
+
+void Registry::prove_ended(const VmName& vm, const claims::Holder& holder, Verdict verdict) {
+  storage_.read(end_file(vm, holder),
+                lifetime_.guard([this, inquiry = Inquiry{vm, holder, std::move(verdict)}](const Result& result) {
+                  if (result.status == Status::kFailed) return inquiry.verdict(storage_obstacle(result.error));
+                  result.status == Status::kOk ? inquiry.verdict(std::nullopt) : read_runs(inquiry);
+                }));
+}
+
+void Registry::read_runs(const Inquiry& inquiry) {
+  storage_.read_newest(runs_folder(inquiry.holder.host()), 0,
+                       lifetime_.guard([this, inquiry](const Result& result) { on_runs(inquiry, result); }));
+}
+
+void Registry::on_runs(const Inquiry& inquiry, const Result& result) {
+  if (result.status == Status::kFailed) return inquiry.verdict(storage_obstacle(result.error));
+  const std::string& host = inquiry.holder.host();
+  claims::Runs runs;
+  // A list from before the holder's run began says nothing of it.
+  if (result.number < inquiry.holder.registration() || !from_text(result.content, runs)) {
+    return inquiry.verdict(storage_obstacle("the newest file in " + runs_folder(host) + " is missing or damaged"));
+  }
+  const auto keeper =
+      std::ranges::find_if(runs.open(), [&](const Run& run) { return may_have(run, inquiry.vm, inquiry.holder); });
+  if (keeper == runs.open().end()) return inquiry.verdict(std::nullopt);
+
+  const uint64_t run = keeper->run();
+  // This run has not adopted that process, and the earlier one that could have had it has been fenced.
+  const bool is_this_run = host_.is(host) && keeper->registration() == run_.registration();
+  if (is_this_run && keeper + 1 == runs.open().end()) return inquiry.verdict(std::nullopt);
+  runs.mutable_open()->erase(keeper);
+  runs.set_written_by(host_.value);
+  auto& waiting = questions_[{host, run}];
+  waiting.emplace_back([this, inquiry, run, runs, number = result.number](bool fenced) {
+    fenced ? record_fence(inquiry, number + 1, runs) : inquiry.verdict(refusal(inquiry.vm, inquiry.holder.host(), run));
+  });
+  if (waiting.size() == 1) listener_.ask_if_fenced(host_run(host, run));
+}
+
+// The fence then outlasts a restore of the store.
+void Registry::record_fence(const Inquiry& inquiry, uint64_t number, const claims::Runs& without) {
+  storage_.create(numbered(runs_folder(inquiry.holder.host()), number), to_text(without),
+                  lifetime_.guard([this, inquiry](const Result& result) {
+                    result.status == Status::kFailed ? inquiry.verdict(storage_obstacle(result.error))
+                                                     : read_runs(inquiry);
+                  }));
+}
+
+void Registry::on_fence_answer(const cluster::FenceAnswer& answer) {
+  const auto question = questions_.extract({answer.run().host(), answer.run().run()});
+  if (!question) return;
+  for (const auto& waiting : question.mapped()) waiting(answer.fenced());
+}
+
+void Registry::repeat_questions() {
+  for (const auto& [run, waiting] : questions_) listener_.ask_if_fenced(host_run(run.first, run.second));
+}
+
+}  // namespace baton::storage

@@ -1,0 +1,100 @@
+// The hosts' runs, as the shared storage lists them: registers this one, and finds proof that a process has ended.
+//
+// A run is listed before any claim names it. It stays listed until a later run of its host has shown that each of its
+// processes has ended or is adopted, or until it is fenced. No record of the store is needed to read that list.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/lifetime.h"
+#include "baton/claims.pb.h"
+#include "storage/retry.h"
+#include "storage/storage.h"
+
+namespace baton::storage {
+
+class Registry {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    // Whether every process of that run of this host has ended, or has been adopted by this agent.
+    virtual bool has_taken_over(const claims::Runs::Run& earlier) = 0;
+    // The answer goes to on_fence_answer.
+    virtual void ask_if_fenced(const cluster::HostRun& run) = 0;
+    // A call has finished, so advance() is due: the registry's and every claimant's, or that of one VM's claimant.
+    virtual void on_registry_news() = 0;
+    virtual void on_claim_news(const VmName& vm) = 0;
+  };
+
+  // Called with nothing if there is proof.
+  using Verdict = std::function<void(std::optional<cluster::ClaimObstacle>)>;
+
+  // `seed` must differ for each run.
+  Registry(Storage& storage, Listener& listener, HostName host, uint64_t seed);
+
+  // Call once, when the agent has been given its run.
+  void begin(const ClusterId& cluster, claims::Runs::Run run);
+  // Call at the time that it returns.
+  Time advance(Time now);
+  bool registered() const { return registered_; }
+  // Why the last try to register failed; empty if it did not.
+  const std::string& error() const { return error_; }
+
+  uint64_t new_token();
+  // Fills in this host and run. It must be registered.
+  void sign(claims::Holder& holder) const;
+  // Whether only this run could have that process. If it does not have it, the process has ended.
+  bool answers_for(const VmName& vm, const claims::Holder& holder) const;
+  // Never calls `verdict` before it returns.
+  void prove_ended(const VmName& vm, const claims::Holder& holder, Verdict verdict);
+
+  void on_fence_answer(const cluster::FenceAnswer& answer);
+  // A question or its answer may be lost.
+  void repeat_questions();
+
+  Storage& storage() const { return storage_; }
+  Listener& listener() const { return listener_; }
+  const HostName& host() const { return host_; }
+
+ private:
+  using RunKey = std::pair<std::string, uint64_t>;
+
+  struct Inquiry {
+    VmName vm;
+    claims::Holder holder;
+    Verdict verdict;
+  };
+
+  void on_cluster_id(const Result& result);
+  void read_own_runs();
+  void on_own_runs(const Result& result);
+  void finish_registering(std::string error);
+
+  void read_runs(const Inquiry& inquiry);
+  void on_runs(const Inquiry& inquiry, const Result& result);
+  void record_fence(const Inquiry& inquiry, uint64_t number, const claims::Runs& without);
+
+  Storage& storage_;
+  Listener& listener_;
+  HostName host_;
+  uint64_t last_token_;
+  ClusterId cluster_;
+  claims::Runs::Run run_;
+  // As of this run's registration.
+  claims::Runs own_runs_;
+  bool registering_ = false;
+  bool registered_ = false;
+  std::string error_;
+  Retry retry_;
+  std::map<RunKey, std::vector<std::function<void(bool fenced)>>> questions_;
+  Lifetime lifetime_;
+};
+
+// In the words that operators see.
+cluster::ClaimObstacle storage_obstacle(std::string_view error);
+
+}  // namespace baton::storage

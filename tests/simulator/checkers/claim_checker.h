@@ -1,0 +1,20 @@
+// Claims must not hide a bug in the handover: while the records are right, they alone must keep promise 2.
+#pragma once
+
+#include "tests/simulator/world/world.h"
+
+namespace baton::simulator {
+
+class ClaimChecker : public Witness {
+ public:
+  explicit ClaimChecker(World& world) : world_(world) { world.witnesses.add(*this); }
+
+ private:
+  void on_claim_refused(const Place& place) override;
+  void on_disks_swapped() override { records_lost_ = true; }
+
+  World& world_;
+  bool records_lost_ = false;
+};
+
+}  // namespace baton::simulator

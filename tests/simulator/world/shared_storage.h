@@ -1,0 +1,35 @@
+// One host's mount of the storage that all share. It can be slow, hang, and leave outcomes unknown.
+#pragma once
+
+#include "storage/memory_storage.h"
+#include "tests/simulator/world/executor.h"
+#include "tests/simulator/world/random.h"
+
+namespace baton::simulator {
+
+class SharedStorage final : public storage::MemoryStorage {
+ public:
+  struct Weather {
+    // The longest that a call takes, each way.
+    Duration latency = 500us;
+    // The chance that a call fails. It has then taken effect, will do so up to seconds later, or never will.
+    double unknown = 0;
+  };
+
+  SharedStorage(Files& files, model::EventQueue& queue, Executor& agent, uint64_t seed)
+      : MemoryStorage(files), server_(queue), agent_(agent), random_(seed) {}
+
+  // While it is held, calls hang. They take effect afterwards, even if their host has lost power meanwhile.
+  Executor& server() { return server_; }
+
+  Weather weather;
+
+ private:
+  void schedule(Operation operation, Done done) override;
+
+  Executor server_;
+  Executor& agent_;
+  Random random_;
+};
+
+}  // namespace baton::simulator

@@ -1,0 +1,82 @@
+// One run of a host on a storage in memory, whose calls are answered only when a test says so.
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "storage/memory_storage.h"
+#include "storage/registry.h"
+
+namespace baton::storage {
+
+class ScriptedHost final : private MemoryStorage, private Registry::Listener {
+ public:
+  struct Setup {
+    std::string name;
+    uint64_t run = 1;
+    std::vector<std::string> adopted{};
+    // Whether it can show that the processes of the host's earlier runs have ended or are adopted.
+    bool takes_over = true;
+    ClusterId cluster{};
+  };
+
+  // It tries to register at once.
+  ScriptedHost(Files& files, Setup setup)
+      : MemoryStorage(files),
+        setup_(std::move(setup)),
+        registry_(*this, *this, HostName{setup_.name}, std::hash<std::string>{}(setup_.name) + (setup_.run << 32)) {
+    claims::Runs::Run run;
+    run.set_run(setup_.run);
+    run.mutable_adopted()->Assign(setup_.adopted.begin(), setup_.adopted.end());
+    registry_.begin(setup_.cluster, std::move(run));
+    registry_.advance(Time{});
+    while (answer_one()) continue;
+  }
+
+  Registry& registry() { return registry_; }
+  // False if no call is waiting, or the storage is hung.
+  bool answer_one() {
+    if (hung || calls_.empty()) return false;
+    const std::function<void()> call = std::move(calls_.front());
+    calls_.pop_front();
+    call();
+    return true;
+  }
+  void land_failed_calls() {
+    for (const Operation& operation : std::exchange(failed_, {})) operation();
+  }
+
+  bool hung = false;
+  // Calls fail, and have no effect until they are landed.
+  bool failing = false;
+  // The runs that its controller calls fenced.
+  std::set<std::pair<std::string, uint64_t>> fenced;
+
+ private:
+  void schedule(Operation operation, Done done) override {
+    calls_.emplace_back([this, operation = std::move(operation), done = std::move(done)] {
+      if (!failing) return done(operation());
+      failed_.push_back(operation);
+      done({.error = "timed out"});
+    });
+  }
+
+  bool has_taken_over(const claims::Runs::Run& /*earlier*/) override { return setup_.takes_over; }
+  void ask_if_fenced(const cluster::HostRun& run) override {
+    calls_.emplace_back([this, run] {
+      cluster::FenceAnswer answer;
+      *answer.mutable_run() = run;
+      answer.set_fenced(fenced.contains({run.host(), run.run()}));
+      registry_.on_fence_answer(answer);
+    });
+  }
+  void on_registry_news() override {}
+  void on_claim_news(const VmName& /*vm*/) override {}
+
+  const Setup setup_;
+  std::deque<std::function<void()>> calls_;
+  std::vector<Operation> failed_;
+  Registry registry_;
+};
+
+}  // namespace baton::storage
