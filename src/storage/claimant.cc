@@ -51,7 +51,8 @@ void Claimant::on_process_ended() {
   if (announced_) {
     ends_to_write_.push_back(*process_);
   } else if (!process_ || need_ != Need::kReceive) {
-    exited_.push_back(process_.value_or(Holder{}));
+    // A start that was refused must not pass for the process that the claim names, even with the same epoch.
+    exited_.push_back(process_ && need_ != Need::kStart ? *process_ : Holder{});
   }
   process_.reset();
   announced_ = false;

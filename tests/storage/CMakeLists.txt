@@ -1,0 +1,1 @@
+baton_test(claimant_test SOURCES claimant_test.cc USES baton_claims)

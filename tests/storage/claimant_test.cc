@@ -1,0 +1,236 @@
+// The rule of claims, on hosts that are told whatever a wrong record might say.
+#include "storage/claimant.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "tests/storage/scripted_host.h"
+
+namespace baton::storage {
+namespace {
+
+using Need = Claimant::Need;
+using testing::HasSubstr;
+
+claims::Holder copy_of(uint64_t epoch, uint64_t lineage = 1) {
+  claims::Holder holder;
+  holder.set_lineage(lineage);
+  holder.set_epoch(epoch);
+  return holder;
+}
+
+// One run of a host, with a process of the VM "db".
+struct Host {
+  Host(MemoryStorage::Files& files, ScriptedHost::Setup setup, uint64_t epoch) : storage(files, std::move(setup)) {
+    claimant.on_process(copy_of(epoch));
+  }
+
+  // Lets a few seconds pass. Returns whether the process is then named alone.
+  bool try_to(Need need, const claims::Holder& successor = {}) {
+    for (int second = 0; second < 3; ++second, now += 1s) {
+      claimant.advance(now, need, successor);
+      while (storage.answer_one()) claimant.advance(now, need, successor);
+    }
+    return claimant.holds_alone();
+  }
+  void lose_process() {
+    claimant.on_process_ended();
+    try_to(Need::kNothing);
+  }
+  uint64_t refused_by_run() const { return claimant.obstacle().claimed_by().run(); }
+
+  ScriptedHost storage;
+  Claimant claimant{storage.registry(), VmName{"db"}};
+  Time now{};
+};
+
+class ClaimantTest : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_TRUE(a.try_to(Need::kStart)); }
+
+  claims::Holder accept() {
+    b.try_to(Need::kReceive);
+    return *b.claimant.receiver();
+  }
+  claims::Holder share() {
+    claims::Holder receiver = accept();
+    a.try_to(Need::kShare, receiver);
+    EXPECT_TRUE(a.claimant.shares_with(receiver));
+    return receiver;
+  }
+
+  MemoryStorage::Files files{{kClusterIdFile, "\n"}};
+  Host a{files, {.name = "a", .run = 10}, 1};
+  Host b{files, {.name = "b", .run = 20}, 2};
+  Host c{files, {.name = "c", .run = 30}, 3};
+};
+
+TEST_F(ClaimantTest, ASecondCopyStartsOnlyOnceTheFirstHasEnded) {
+  EXPECT_FALSE(b.try_to(Need::kStart));
+  EXPECT_THAT(b.claimant.obstacle().why(), HasSubstr("baton host fence a --run 10"));
+  a.lose_process();
+  EXPECT_TRUE(b.try_to(Need::kStart));
+  EXPECT_EQ(b.claimant.obstacle().why(), "");
+}
+
+TEST_F(ClaimantTest, OfTwoThatRaceForAFreeClaimOneIsRefused) {
+  a.lose_process();
+  for (int step = 0; step < 10; ++step) {
+    for (Host* host : {&b, &c}) {
+      host->claimant.advance(host->now, Need::kStart, {});
+      host->storage.answer_one();
+    }
+  }
+  EXPECT_TRUE(b.claimant.holds_alone());
+  EXPECT_FALSE(c.claimant.holds());
+  EXPECT_EQ(c.refused_by_run(), 20);
+}
+
+TEST_F(ClaimantTest, ALaterRunProvesTheEndOfAVmThatItKnowsNothingOf) {
+  const ScriptedHost rebooted{files, {.name = "a", .run = 11}};
+  EXPECT_TRUE(b.try_to(Need::kStart));
+}
+
+TEST_F(ClaimantTest, ALaterRunThatCannotAccountForTheEarlierOneProvesNothingEvenToItself) {
+  Host blind{files, {.name = "a", .run = 11, .takes_over = false}, 1};
+  EXPECT_FALSE(blind.try_to(Need::kStart));
+  EXPECT_EQ(blind.refused_by_run(), 10);
+  blind.lose_process();
+  EXPECT_FALSE(b.try_to(Need::kStart));
+}
+
+TEST_F(ClaimantTest, ARunThatAdoptsTheProcessAnswersForItFromThenOn) {
+  Host next{files, {.name = "a", .run = 11, .adopted = {"db"}}, 1};
+  b.storage.fenced = {{"a", 10}};
+  EXPECT_FALSE(b.try_to(Need::kStart));
+  EXPECT_EQ(b.refused_by_run(), 11);
+  next.lose_process();
+  EXPECT_TRUE(b.try_to(Need::kStart));
+}
+
+TEST_F(ClaimantTest, AFenceOutlivesTheRecordOfIt) {
+  Claimant other{a.storage.registry(), VmName{"web"}};
+  Claimant successor{c.storage.registry(), VmName{"web"}};
+  const auto start = [](Claimant& claimant, ScriptedHost& storage) {
+    claimant.on_process(copy_of(1));
+    claimant.advance({}, Need::kStart, {});
+    while (storage.answer_one()) claimant.advance({}, Need::kStart, {});
+    return claimant.holds_alone();
+  };
+  ASSERT_TRUE(start(other, a.storage));
+  b.storage.fenced = {{"a", 10}};
+  EXPECT_TRUE(b.try_to(Need::kStart));
+  EXPECT_TRUE(start(successor, c.storage));
+}
+
+TEST_F(ClaimantTest, AMigrationWritesTwoFilesAndNeedsNoWordFromTheSourceAfterTheGrant) {
+  const size_t before = files.size();
+  share();
+  EXPECT_TRUE(b.try_to(Need::kRun));
+  a.lose_process();
+  EXPECT_TRUE(a.claimant.settled());
+  EXPECT_EQ(files.size(), before + 2);
+}
+
+TEST_F(ClaimantTest, AStartWaitsForBothEndsOfASharedClaim) {
+  share();
+  a.lose_process();
+  EXPECT_FALSE(c.try_to(Need::kStart));
+  b.lose_process();
+  EXPECT_TRUE(c.try_to(Need::kStart));
+}
+
+TEST_F(ClaimantTest, ASourceThatNeverGaveUpIsSettledOnceItHasClaimedAlone) {
+  share();
+  a.storage.hung = true;
+  a.try_to(Need::kRun);
+  EXPECT_FALSE(a.claimant.settled());
+  a.storage.hung = false;
+  EXPECT_TRUE(a.try_to(Need::kRun));
+  EXPECT_TRUE(a.claimant.settled());
+}
+
+TEST_F(ClaimantTest, ASourceThatGaveUpResumesOnlyOnceTheDestinationHasEnded) {
+  const claims::Holder receiver = share();
+  EXPECT_FALSE(a.try_to(Need::kResume, receiver));
+  b.lose_process();
+  EXPECT_TRUE(a.try_to(Need::kResume, receiver));
+}
+
+TEST_F(ClaimantTest, ARefusalCountsEvenIfItComesBeforeTheSharedClaim) {
+  const claims::Holder receiver = accept();
+  b.lose_process();
+  a.try_to(Need::kShare, receiver);
+  a.lose_process();
+  EXPECT_TRUE(c.try_to(Need::kStart));
+}
+
+TEST_F(ClaimantTest, ACopyIsStaleOnceItsDestinationHasClaimedAloneAndEnded) {
+  const claims::Holder receiver = share();
+  b.try_to(Need::kRun);
+  EXPECT_FALSE(a.try_to(Need::kResume, receiver));
+  EXPECT_FALSE(a.claimant.is_stale());
+  b.lose_process();
+  EXPECT_FALSE(a.try_to(Need::kResume, receiver));
+  EXPECT_TRUE(a.claimant.is_stale());
+  // An operator who adopts it gives the record a new lineage.
+  EXPECT_TRUE(a.try_to(Need::kResume, copy_of(2, /*lineage=*/9)));
+}
+
+TEST_F(ClaimantTest, AVmThatWentToAHostWithoutClaimsIsClaimedOnThatHostsGrant) {
+  claims::Holder legacy = copy_of(2);
+  legacy.set_host("old");
+  a.try_to(Need::kShare, legacy);
+  EXPECT_FALSE(b.try_to(Need::kStart));
+  EXPECT_TRUE(c.try_to(Need::kRun));
+}
+
+TEST_F(ClaimantTest, ARunningCopyThatIsNotNamedTakesNothing) {
+  EXPECT_FALSE(b.try_to(Need::kRun));
+  EXPECT_EQ(b.refused_by_run(), 10);
+}
+
+TEST_F(ClaimantTest, AClaimWhoseOutcomeIsUnknownIsSeenThroughEvenIfItIsNoLongerWanted) {
+  const claims::Holder receiver = accept();
+  a.storage.failing = true;
+  a.try_to(Need::kShare, receiver);
+  EXPECT_FALSE(a.claimant.shares_with(receiver));
+  EXPECT_THAT(a.claimant.obstacle().why(), HasSubstr("timed out"));
+  a.storage.failing = false;
+  EXPECT_TRUE(a.try_to(Need::kRun));
+  a.storage.land_failed_calls();
+  a.lose_process();
+  EXPECT_TRUE(c.try_to(Need::kStart));
+}
+
+TEST_F(ClaimantTest, AHungStorageIsReportedButIsNoRefusal) {
+  b.storage.hung = true;
+  b.try_to(Need::kStart);
+  EXPECT_EQ(b.claimant.obstacle().why(), "");
+  b.try_to(Need::kStart);
+  EXPECT_THAT(b.claimant.obstacle().why(), HasSubstr("does not answer"));
+  EXPECT_FALSE(b.claimant.obstacle().has_claimed_by());
+}
+
+TEST_F(ClaimantTest, AFileThatIsDamagedOrMissingIsNoProof) {
+  files["hosts/a/1"] = "";
+  EXPECT_FALSE(b.try_to(Need::kStart));
+  files.erase("hosts/a/1");
+  EXPECT_FALSE(b.try_to(Need::kStart));
+  files["vms/db/1"] = "";
+  EXPECT_FALSE(b.try_to(Need::kStart));
+  EXPECT_THAT(b.claimant.obstacle().why(), HasSubstr("vms/db/1 is damaged"));
+}
+
+TEST(Claimant, AFolderWithoutTheClustersIdStartsNothing) {
+  for (MemoryStorage::Files files : {MemoryStorage::Files{}, MemoryStorage::Files{{kClusterIdFile, "another"}}}) {
+    const size_t before = files.size();
+    Host host{files, {.name = "a", .cluster = ClusterId{"ours"}}, 1};
+    EXPECT_FALSE(host.try_to(Need::kStart));
+    EXPECT_THAT(host.claimant.obstacle().why(), HasSubstr("--storage-dir"));
+    EXPECT_EQ(files.size(), before);
+  }
+}
+
+}  // namespace
+}  // namespace baton::storage
