@@ -6,13 +6,13 @@ baton_library(baton_cli
           local/workload_file.cc
           output/explain.cc output/screen.cc output/table.cc output/views.cc
   USES baton_store baton_timelines xxhash baton_base baton_security_grpc baton_services absl::strings absl::time
-       fmt::fmt tomlplusplus::tomlplusplus)
+       baton_mount_check fmt::fmt tomlplusplus::tomlplusplus)
 
 baton_program(baton
   SOURCES main.cc
           commands/bandwidth_commands.cc commands/cluster_commands.cc commands/completion_command.cc commands/context.cc
           commands/cordon_commands.cc commands/drain_commands.cc commands/flags.cc commands/guest_commands.cc
           commands/host_commands.cc commands/migration_commands.cc commands/reboot_check.cc commands/record_commands.cc
-          commands/revocation_commands.cc commands/vm_commands.cc
+          commands/revocation_commands.cc commands/storage_commands.cc commands/vm_commands.cc
   USES baton_cli CLI11::CLI11)
 target_compile_definitions(baton PRIVATE BATON_VERSION="${PROJECT_VERSION}")

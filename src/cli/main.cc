@@ -107,6 +107,7 @@ Exit run(int argc, char** argv) {
   add_drain_commands(app, context);
   add_migration_commands(app, context);
   add_revocation_commands(app, context);
+  add_storage_commands(app, context);
   add_completion_command(app, context);
   read_numbers_as_decimal(app);
 

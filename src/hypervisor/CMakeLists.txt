@@ -4,7 +4,7 @@ baton_library(baton_vm_link
           ipc/channel.cc ipc/memory_file.cc ipc/run_folder.cc ipc/shared_layout.cc ipc/spawn.cc
   USES baton_base baton_vm_messages Threads::Threads)
 
-baton_program(baton-disk SOURCES disk/disk_main.cc USES baton_base)
+baton_program(baton-disk SOURCES disk/main.cc USES baton_base baton_storage_folder)
 add_dependencies(baton_vm_link baton-disk)
 # Every checkpoint starts one. Sanitizers need their shared libraries.
 if(NOT BATON_SANITIZE)

@@ -32,7 +32,7 @@ def run(document, seconds, programs, out, isolated):
     plan = Plan(from_document(document))
 
     def work(scratch):
-        paths = Paths.under(scratch.memory, programs, logs=out / "logs", disks=scratch.disk)
+        paths = Paths.under(scratch.memory, programs, logs=out / "logs", disks=scratch.disk, storage=scratch.storage)
         fleet = Fleet(plan, paths, Fabric(plan) if isolated else Loopback())
         fleet.make_certificates()
         linux.run_tool(programs / "baton", "certs", "--dir", paths.certificates, "--role", "operator", "colleague")

@@ -19,6 +19,7 @@ STORES = [f"store-{i}" for i in range(3)]
 IP = {node: f"10.7.{i}.2" for i, node in enumerate(STORES + CONTROLLERS + HOSTS)}
 VM_SLOTS = 7
 TOP = "/run/site"  # A tmpfs that only this run sees.
+STORAGE = f"{TOP}/storage"  # The guests'. No fault touches it.
 STORE = ["--store", ",".join(f"{IP[s]}:7420" for s in STORES), "--store-certs", f"{TOP}/pki/store-client-all"]
 API = ",".join(f"{IP[c]}:7400" for c in CONTROLLERS)
 
@@ -43,6 +44,8 @@ def command(node, cluster="site"):
             f"{home}/data",
             "--run-dir",
             f"{home}/run",
+            "--storage-dir",
+            STORAGE,
             "--machine-root",
             home,
             "--slots",
@@ -89,6 +92,7 @@ class Site:
                 f"echo {uuid.uuid4()} > {TOP}/{node}/sys/class/dmi/id/product_uuid; : > {out}/{node}.log"
             )
         sh(f"for role in store-client operator viewer; do baton certs --dir {TOP}/pki --role $role all; done")
+        sh(f"mkdir {STORAGE}; baton storage create {STORAGE} --cluster-id site")
         self.node_of_net = {os.stat(f"/run/netns/{node}").st_ino: node for node in IP}
         subprocess.run([*command(STORES[0]), "--create"], check=True, capture_output=True)
         self.off.update(IP)

@@ -38,6 +38,7 @@ def _arguments():
     split.add_argument("--machines", type=lambda text: text.split(","), default=[], metavar="ADDRESS,...")
     split.add_argument("--certs", type=Path, metavar="DIR", help="what --make-certs wrote")
     split.add_argument("--data", type=Path, metavar="DIR", help="this share's disks, if it is to survive a restart")
+    split.add_argument("--storage", type=Path, metavar="DIR", help="a folder that every share with hosts has mounted")
     split.add_argument("--site", help="of this share's hosts")
     split.add_argument("--faults", type=Path, metavar="FILE", help="for --merge: what was done to the machines")
     split.add_argument("--clock-error-ms", type=float, default=50, help="for --merge: how far clocks may differ")

@@ -27,7 +27,7 @@ def launch(plan, programs, out, alongside=None):
     isolated = _needs_namespaces(plan)
 
     def work(scratch):
-        paths = Paths.under(scratch.memory, programs, logs=out / "logs", disks=scratch.disk)
+        paths = Paths.under(scratch.memory, programs, logs=out / "logs", disks=scratch.disk, storage=scratch.storage)
         return _run(plan, paths, isolated, out, alongside)
 
     return sandbox.run(work, isolated)

@@ -34,6 +34,8 @@ void add_migration_commands(CLI::App& app, Context& context);
 void add_drain_commands(CLI::App& app, Context& context);
 // revoke and revocation.
 void add_revocation_commands(CLI::App& app, Context& context);
+// storage create and check.
+void add_storage_commands(CLI::App& app, Context& context);
 void add_completion_command(CLI::App& app, Context& context);
 
 }  // namespace baton::cli

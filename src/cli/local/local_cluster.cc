@@ -16,6 +16,7 @@
 #include "base/system_error.h"
 #include "cli/error.h"
 #include "security/authority.h"
+#include "storage/folder/folder.h"
 
 namespace baton::cli {
 namespace {
@@ -23,6 +24,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr auto kStateFile = "cluster.json";
+constexpr auto kStorage = "storage";
 constexpr Duration kStartsWithin = 90s;
 
 std::vector<std::string> numbered(std::string_view stem, unsigned count) {
@@ -234,8 +236,22 @@ void LocalCluster::create_store_if_empty() const {
   throw Error(Exit::kFailed, fmt::format("cannot create the store: {}", last_line(dir_ / creator.name / "log")));
 }
 
+void LocalCluster::provide_storage() {
+  const auto lacks_storage = [](const Program& program) {
+    return std::ranges::count(program.command, "--run-dir") > std::ranges::count(program.command, "--storage-dir");
+  };
+  if (std::ranges::none_of(programs_, lacks_storage)) return;
+  fs::create_directory(dir_ / kStorage);
+  storage::Folder(dir_ / kStorage).assign_to(ClusterId{id_});
+  for (Program& program : programs_) {
+    if (lacks_storage(program)) program.command.insert(program.command.end(), {"--storage-dir", dir_ / kStorage});
+  }
+  save();
+}
+
 std::vector<std::string> LocalCluster::start() {
   create_store_if_empty();
+  provide_storage();
   std::vector<std::string> started;
   for (Program& program : programs_) {
     if (Session{program.pid, dir_ / program.name}.leader_runs()) continue;
@@ -317,6 +333,7 @@ size_t LocalCluster::stop() {
 void LocalCluster::remove() {
   for (const Program& program : programs_) fs::remove_all(dir_ / program.name);
   fs::remove_all(dir_ / "certs");
+  fs::remove_all(dir_ / kStorage);
   fs::remove(dir_ / kStateFile);
   FreePorts::release_all_of(dir_);
   if (fs::is_empty(dir_)) fs::remove(dir_);

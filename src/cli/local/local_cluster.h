@@ -2,6 +2,7 @@
 //
 //   cluster.json     its addresses, and each program's command line and process
 //   certs/           its authorities and certificates
+//   storage/         the guests' storage, which all its hosts share
 //   NAME/            a program's log, data and sockets
 #pragma once
 
@@ -79,6 +80,8 @@ class LocalCluster {
   void find_program_that_was_starting();
   // Only if no member runs, and none has anything on its disk.
   void create_store_if_empty() const;
+  // Only for hosts that have no --storage-dir yet: those of a new cluster, or of one that 0.1.0 made.
+  void provide_storage();
   void wait_for_hosts(const std::vector<std::string>& started);
   void create_cluster_if_absent(Client& client);
   void check_running(const Program& program) const;

@@ -17,6 +17,7 @@ struct Settings {
   Options agent;
   transport::TcpOptions peers;
   hypervisor::ProcessOptions hypervisor;
+  std::filesystem::path storage_dir;
   std::filesystem::path test_points;
   // Where proc/ and sys/ describe the machine.
   std::filesystem::path machine_root = "/";

@@ -80,6 +80,15 @@ std::vector<fs::path> Disk::list_files(const fs::path& folder) {
   return files;
 }
 
+std::optional<std::string> Disk::use_storage(DiskCall storage_call, std::string_view given) {
+  // A process that died while it was idle is noticed only now.
+  for (int tries = 0; tries < 2; ++tries) {
+    lost_ = 0;
+    if (call(storage_call, given)) return std::move(result_);
+  }
+  return std::nullopt;
+}
+
 bool Disk::call(DiskCall call, std::string_view given) {
   call.size = given.size();
   DiskAnswer answer;

@@ -11,6 +11,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -52,6 +53,9 @@ class Disk {
   // std::system_error.
   std::string read_small_file(const std::filesystem::path& path);
   std::vector<std::filesystem::path> list_files(const std::filesystem::path& folder);
+
+  // One of the calls on the guests' storage, which need no lock. Empty, with errno set, if the process is lost.
+  std::optional<std::string> use_storage(DiskCall storage_call, std::string_view given);
 
  private:
   bool call(DiskCall call, std::string_view given = {});

@@ -25,11 +25,16 @@ struct DiskCall {
     kRemove,
     kMakeFolder,
     kList,
+    // The calls of storage/storage.h. Each is given the folder, the cluster's id, a path and the content, with a zero
+    // after all but the last. Its result begins with a StorageAnswer.
+    kStorageCreate,
+    kStorageRead,
+    kStorageReadNewest,
   };
 
   Kind kind = kRelease;
   uint64_t offset = 0;
-  // Flags, or how much to read.
+  // Flags, how much to read, or the newest file that is known.
   uint64_t number = 0;
   uint64_t size = 0;
 };
@@ -38,6 +43,12 @@ struct DiskCall {
 struct DiskAnswer {
   int64_t error = 0;
   uint64_t size = 0;
+};
+
+// A storage::Result. Its content or its error follows.
+struct StorageAnswer {
+  uint64_t status = 0;
+  uint64_t number = 0;
 };
 
 // Both block, and fail once the other end has closed.

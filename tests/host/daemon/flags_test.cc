@@ -15,11 +15,11 @@ using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::ThrowsMessage;
 
-Settings parse(const std::string& more) {
+Settings parse(const std::string& more, const std::string& storage = "--storage-dir s ") {
   CLI::App app;
   Flags flags{app};
   app.parse("--name a --rack r --listen 10.0.0.1:7000 --controllers x:1,y:2 --data-dir d --run-dir r --slots 4 " +
-            more);
+            storage + more);
   return flags.settings();
 }
 
@@ -53,6 +53,10 @@ TEST(HostFlags, DescribeTheNetwork) {
   expect_refusal("--insecure --link-rate 25", "such as 25Gbit/s");
   expect_refusal("--insecure --link-rate 1kbit/s", "such as 25Gbit/s");
   expect_refusal("--insecure --dscp-bulk 64", "--dscp-bulk");
+}
+
+TEST(HostFlags, SayWhatToSetIfThereIsNoStorage) {
+  EXPECT_THAT([] { parse("--insecure", ""); }, ThrowsMessage<std::runtime_error>(HasSubstr("set --storage-dir")));
 }
 
 TEST(HostFlags, SayWhatIsWrong) {

@@ -33,6 +33,11 @@ class Scratch:
     # For what would be in /run, and for the history: a write inside a pause must never wait for a disk.
     memory: Path
 
+    @property
+    def storage(self) -> Path:
+        """Beside the nodes' disks. No node's name starts with a dot."""
+        return self.disk / ".storage"
+
 
 def run(work, isolated):
     """Returns the exit status that `work(scratch)` returns."""

@@ -30,6 +30,8 @@ def make_certificates(plan, programs, directory):
 def launch(plan, programs, arguments):
     _check(plan, arguments)
     layout = Layout(plan, arguments.machines)
+    if not arguments.storage and plan.hosts.keys() & layout.nodes_of(arguments.share):
+        raise CannotRun("a share with hosts needs --storage: a folder that all their machines have mounted")
     out = arguments.out.resolve()
     (out / "logs").mkdir(parents=True, exist_ok=True)
 
@@ -40,6 +42,7 @@ def launch(plan, programs, arguments):
             logs=out / "logs",
             history=out / EVENTS,
             disks=arguments.data or scratch.disk,
+            storage=arguments.storage and arguments.storage.resolve(),
             certificates=arguments.certs,
         )
         history = _begin_history(paths.history, arguments.share, layout.nodes_of(arguments.share))

@@ -1,4 +1,5 @@
-// baton-disk: uses a host's data disk for an agent or a VM, one call at a time. hypervisor/disk/disk.h says why.
+// baton-disk: uses a host's data disk, or the guests' storage, for an agent or a VM, one call at a time.
+// hypervisor/disk/disk.h says why.
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/prctl.h>
@@ -11,11 +12,44 @@
 #include "base/descriptor.h"
 #include "hypervisor/disk/disk_calls.h"
 #include "hypervisor/ipc/spawn.h"
+#include "storage/folder/folder.h"
+#include "storage/storage.h"
 
 namespace baton::hypervisor {
 namespace {
 
 namespace fs = std::filesystem;
+
+storage::Result use_storage(const DiskCall& call, std::string_view given) try {
+  using enum storage::Result::Status;
+  const auto take = [&] {
+    std::string word(given.substr(0, given.find('\0')));
+    given = given.substr(word.size() + 1);
+    return word;
+  };
+  const storage::Folder folder(take());
+  const ClusterId cluster{take()};
+  fs::path path = take();
+  if (call.kind != DiskCall::kStorageRead || path != storage::kClusterIdFile) folder.require(cluster);
+  if (call.kind == DiskCall::kStorageCreate) return {folder.create(path, given) ? kOk : kExists};
+
+  uint64_t number = 0;
+  if (call.kind == DiskCall::kStorageReadNewest) {
+    number = folder.newest(path, call.number);
+    if (number == 0) return {kAbsent};
+    path /= std::to_string(number);
+  }
+  if (std::optional<std::string> content = folder.read(path)) return {kOk, number, std::move(*content)};
+  if (number == 0) return {kAbsent};
+  return {.error = path.string() + " has gone from the storage, or its mount answers from a cache"};
+} catch (const std::exception& error) {
+  return {.error = error.what()};
+}
+
+std::string to_bytes(const storage::Result& result) {
+  const StorageAnswer head{static_cast<uint64_t>(result.status), result.number};
+  return std::string(reinterpret_cast<const char*>(&head), sizeof head) + result.content + result.error;
+}
 
 // Each method returns false, with errno set, if it fails.
 class Server {
@@ -56,6 +90,11 @@ class Server {
         return make_folder(given);
       case DiskCall::kList:
         return list(given, result);
+      case DiskCall::kStorageCreate:
+      case DiskCall::kStorageRead:
+      case DiskCall::kStorageReadNewest:
+        result = to_bytes(use_storage(call, given));
+        return true;
     }
     errno = ENOSYS;
     return false;

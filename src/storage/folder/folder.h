@@ -1,0 +1,52 @@
+// The guests' storage as a folder that every host has mounted. Its files are created whole, once, and never change.
+//
+// Every call blocks, and on a hung mount no signal ends it. So an agent has baton-disk make them (folder_storage.h).
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "base/descriptor.h"
+#include "base/ids.h"
+
+namespace baton::storage {
+
+// From the text of kClusterIdFile. Empty if that is no id.
+ClusterId cluster_id_in(const std::string& text);
+
+// Names are relative, such as "vms/db/3". They are looked up through one descriptor, because by path a folder that has
+// just been unmounted would show no files. Everything throws std::runtime_error, which says what failed.
+class Folder {
+ public:
+  explicit Folder(std::filesystem::path path);
+
+  // Gives the folder to this cluster, unless it belongs to another.
+  void assign_to(const ClusterId& cluster) const;
+  // An empty mount point looks like storage on which no VM was ever claimed, so call this first.
+  void require(const ClusterId& cluster) const;
+
+  // Empty only if the storage says that there is no such file.
+  std::optional<std::string> read(const std::filesystem::path& name) const;
+  // The last of the files 1, 2, 3 and so on in that folder, or 0. File `known` exists, unless that is 0.
+  uint64_t newest(const std::filesystem::path& folder, uint64_t known) const;
+  // Returns false if the name is taken, perhaps by an earlier try. Either way the file is synced. After a failure the
+  // outcome is unknown. It changes the umask for a moment, so no other thread may be creating files.
+  bool create(const std::filesystem::path& name, std::string_view bytes) const;
+
+ private:
+  // The folder that holds `name`. Without `make`, it is empty if there is none.
+  Descriptor open_parent(const std::filesystem::path& name, bool make) const;
+  std::string contents(const Descriptor& file, const std::filesystem::path& name) const;
+  void sync(const Descriptor& file, const std::filesystem::path& name) const;
+  [[noreturn]] void fail(std::string_view verb, const std::filesystem::path& name, int error = errno) const;
+
+  const std::filesystem::path path_;
+  const Descriptor root_;
+  // The folder's own permissions, which all that is made in it gets too: agents' user ids may differ between hosts.
+  mode_t mode_ = 0;
+};
+
+}  // namespace baton::storage

@@ -1,0 +1,134 @@
+// A queue of calls, and the threads that pass them to baton-disk.
+#include "storage/folder/folder_storage.h"
+
+#include <condition_variable>
+#include <cstring>
+#include <deque>
+#include <mutex>
+#include <thread>
+
+#include "hypervisor/disk/disk.h"
+#include "storage/folder/folder.h"
+
+namespace baton::storage {
+namespace {
+
+using hypervisor::Disk;
+using hypervisor::DiskCall;
+
+// Calls mostly wait for syncs, which a filesystem does together if they come together.
+constexpr size_t kMostWorkers = 8;
+// A host that moves no VM keeps no thread or process for its storage.
+constexpr Duration kLongestIdle = 5s;
+
+Result failure(const std::string& why) {
+  return {.error = "cannot reach the storage through baton-disk: " + why};
+}
+
+Result carry_out(Disk& disk, DiskCall call, const std::string& given) {
+  const std::optional<std::string> answer = disk.use_storage(call, given);
+  hypervisor::StorageAnswer head;
+  if (!answer || answer->size() < sizeof head) return failure(std::generic_category().message(errno));
+  std::memcpy(&head, answer->data(), sizeof head);
+  Result result{.status = static_cast<Result::Status>(head.status), .number = head.number};
+  (result.status == Result::Status::kFailed ? result.error : result.content) = answer->substr(sizeof head);
+  return result;
+}
+
+}  // namespace
+
+// Its threads are never joined, and keep it alive.
+class FolderStorage::Workers : public std::enable_shared_from_this<Workers> {
+ public:
+  struct Job {
+    uint64_t number = 0;
+    DiskCall call;
+    std::string given;
+  };
+
+  Workers(FolderStorage& owner, Post post) : owner_(&owner), post_(std::move(post)) {}
+
+  void add(Job job) {
+    const std::scoped_lock lock(mutex_);
+    jobs_.push_back(std::move(job));
+    changed_.notify_one();
+    if (jobs_.size() <= threads_ - busy_ || threads_ == kMostWorkers) return;
+    try {
+      std::thread(&Workers::work, shared_from_this()).detach();
+      ++threads_;
+    } catch (const std::system_error& error) {
+      if (threads_ > 0) return;
+      answer(jobs_.back().number, failure(error.what()));
+      jobs_.pop_back();
+    }
+  }
+
+  void abandon() {
+    const std::scoped_lock lock(mutex_);
+    owner_ = nullptr;
+    changed_.notify_all();
+  }
+
+ private:
+  void work() {
+    Disk disk;
+    std::unique_lock lock(mutex_);
+    const auto has_news = [this] { return !jobs_.empty() || owner_ == nullptr; };
+    while (changed_.wait_for(lock, kLongestIdle, has_news) && owner_ != nullptr) {
+      const Job job = std::move(jobs_.front());
+      jobs_.pop_front();
+      ++busy_;
+      lock.unlock();
+      Result result = carry_out(disk, job.call, job.given);
+      lock.lock();
+      --busy_;
+      if (owner_ != nullptr) answer(job.number, std::move(result));
+    }
+    --threads_;
+  }
+
+  void answer(uint64_t number, Result result) {
+    post_([self = shared_from_this(), number, result = std::move(result)] {
+      if (self->owner_ != nullptr) self->owner_->waiting_.extract(number).mapped()(result);
+    });
+  }
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  // Only the agent's thread changes it.
+  FolderStorage* owner_;
+  const Post post_;
+  std::deque<Job> jobs_;
+  size_t threads_ = 0;
+  size_t busy_ = 0;
+};
+
+FolderStorage::FolderStorage(std::filesystem::path folder, Post post)
+    : folder_(std::move(folder)), workers_(std::make_shared<Workers>(*this, std::move(post))) {}
+
+FolderStorage::~FolderStorage() {
+  workers_->abandon();
+}
+
+void FolderStorage::create(std::string path, std::string content, Done done) {
+  call({DiskCall::kStorageCreate}, path, content, std::move(done));
+}
+
+void FolderStorage::read(std::string path, Done done) {
+  if (path != kClusterIdFile) return call({DiskCall::kStorageRead}, path, "", std::move(done));
+  call({DiskCall::kStorageRead}, path, "", [this, done = std::move(done)](Result result) {
+    if (result.status == Result::Status::kOk) cluster_id_ = cluster_id_in(result.content).value;
+    done(std::move(result));
+  });
+}
+
+void FolderStorage::read_newest(std::string folder, uint64_t known, Done done) {
+  call({.kind = DiskCall::kStorageReadNewest, .number = known}, folder, "", std::move(done));
+}
+
+void FolderStorage::call(DiskCall call, const std::string& path, const std::string& content, Done done) {
+  waiting_[++calls_] = std::move(done);
+  workers_->add({calls_, call, folder_.native() + '\0' + cluster_id_ + '\0' + path + '\0' + content});
+}
+
+}  // namespace baton::storage

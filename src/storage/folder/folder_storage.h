@@ -1,0 +1,45 @@
+// A real agent's storage: a folder that every host has mounted.
+//
+// The agent's process never touches the mount. Each call is made by a baton-disk, for which a thread waits on a socket,
+// so the agent can pause VMs, end and start again while the mount hangs. Each opens the folder afresh, so the storage
+// can be mounted again under a running agent.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "hypervisor/disk/disk_calls.h"
+#include "storage/storage.h"
+
+namespace baton::storage {
+
+// Read kClusterIdFile first. Any other call fails unless the folder still holds the id that was last read.
+class FolderStorage final : public Storage {
+ public:
+  // Runs a function later, on the agent's thread. Other threads call it, until this object is destroyed.
+  using Post = std::function<void(std::function<void()>)>;
+
+  FolderStorage(std::filesystem::path folder, Post post);
+  // Does not wait for the calls that are under way, and answers none of them.
+  ~FolderStorage() override;
+
+  void create(std::string path, std::string content, Done done) override;
+  void read(std::string path, Done done) override;
+  void read_newest(std::string folder, uint64_t known, Done done) override;
+
+ private:
+  class Workers;
+
+  void call(hypervisor::DiskCall call, const std::string& path, const std::string& content, Done done);
+
+  const std::filesystem::path folder_;
+  std::string cluster_id_;
+  uint64_t calls_ = 0;
+  // By the call's number. They stay on the agent's thread.
+  std::map<uint64_t, Done> waiting_;
+  const std::shared_ptr<Workers> workers_;
+};
+
+}  // namespace baton::storage

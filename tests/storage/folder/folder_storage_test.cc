@@ -1,0 +1,147 @@
+// The storage in a real folder, through real baton-disk processes.
+#include "storage/folder/folder_storage.h"
+
+#include <gmock/gmock.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+#include <future>
+
+#include "storage/folder/folder.h"
+#include "tests/support/scratch.h"
+
+namespace baton::storage {
+namespace {
+
+namespace fs = std::filesystem;
+using ::testing::FieldsAre;
+using ::testing::HasSubstr;
+using enum Result::Status;
+
+class FolderStorageTest : public ::testing::Test {
+ protected:
+  FolderStorageTest() {
+    mount("ours");
+    read(kClusterIdFile);
+  }
+
+  void mount(const std::string& cluster) {
+    fs::create_directory(root_);
+    Folder(root_).assign_to(ClusterId{cluster});
+  }
+
+  FolderStorage::Post post() {
+    return [this](std::function<void()> task) { boost::asio::post(io_, std::move(task)); };
+  }
+
+  Result await(const std::function<void(Storage::Done)>& call) {
+    std::vector<Result> answers;
+    call([&](Result result) { answers.push_back(std::move(result)); });
+    EXPECT_TRUE(answers.empty());
+    while (answers.empty()) io_.run_one();
+    return answers.front();
+  }
+  Result create(const std::string& path, const std::string& content = "") {
+    return await(std::bind_front(&Storage::create, &storage_, path, content));
+  }
+  Result read(const std::string& path) { return await(std::bind_front(&Storage::read, &storage_, path)); }
+  Result read_newest(const std::string& folder, uint64_t known = 0) {
+    return await(std::bind_front(&Storage::read_newest, &storage_, folder, known));
+  }
+
+  const testing::Scratch scratch_;
+  const fs::path root_ = scratch_.path() / "storage";
+  boost::asio::io_context io_;
+  const boost::asio::io_context::work work_{io_};
+  FolderStorage storage_{root_, post()};
+};
+
+TEST_F(FolderStorageTest, CreatesAFileOnceAndLeavesNoDraft) {
+  const std::string content("a\0b", 3);
+  EXPECT_EQ(read("vms/db/1").status, kAbsent);
+  EXPECT_EQ(create("vms/db/1", content).status, kOk);
+  EXPECT_EQ(create("vms/db/1", "other").status, kExists);
+  EXPECT_THAT(read("vms/db/1"), FieldsAre(kOk, 0, content, ""));
+  EXPECT_EQ(std::distance(fs::directory_iterator(root_ / "vms/db"), {}), 1);
+}
+
+TEST_F(FolderStorageTest, EachRaceHasOneWinner) {
+  constexpr int kFiles = 40;
+  constexpr int kRivals = 5;
+  std::multimap<std::string, std::string> winners;
+  int answers = 0;
+  for (int i = 0; i < kFiles * kRivals; ++i) {
+    const std::string path = "vms/" + std::to_string(i / kRivals) + "/1";
+    storage_.create(path, std::to_string(i), [&, i, path](const Result& result) {
+      EXPECT_NE(result.status, kFailed) << result.error;
+      if (result.status == kOk) winners.emplace(path, std::to_string(i));
+      ++answers;
+    });
+  }
+  while (answers < kFiles * kRivals) io_.run_one();
+  EXPECT_EQ(std::ssize(winners), kFiles);
+  for (const auto& [path, content] : winners) EXPECT_EQ(read(path).content, content);
+}
+
+TEST_F(FolderStorageTest, FindsTheNewestFromAnyThatIsKnown) {
+  EXPECT_EQ(read_newest("vms/db").status, kAbsent);
+  create("vms/db/ended-a-1");
+  EXPECT_EQ(read_newest("vms/db").status, kAbsent);
+  for (uint64_t last = 1; last < 20; ++last) {
+    create("vms/db/" + std::to_string(last), std::to_string(last));
+    for (uint64_t known = 0; known <= last; ++known) {
+      EXPECT_THAT(read_newest("vms/db", known), FieldsAre(kOk, last, std::to_string(last), ""));
+    }
+  }
+  EXPECT_THAT(read_newest("vms/db", 20).error, HasSubstr("has gone"));
+}
+
+TEST_F(FolderStorageTest, AFolderThatIsMissingOrEmptyOrAnothersSaysNothingOfClaims) {
+  const auto expect_failure = [&](const std::string& why) {
+    for (const Result& result : {read("vms/db/1"), read_newest("vms/db"), create("vms/db/1")}) {
+      EXPECT_THAT(result, FieldsAre(kFailed, 0, "", HasSubstr(why)));
+    }
+    EXPECT_FALSE(fs::exists(root_ / "vms"));
+  };
+  create("vms/db/1");
+  fs::rename(root_, scratch_.path() / "away");
+  expect_failure("cannot open " + root_.string());
+  fs::create_directory(root_);
+  expect_failure("holds no cluster's id");
+  mount("theirs");
+  expect_failure("is the storage of cluster 'theirs'");
+
+  fs::remove_all(root_);
+  fs::rename(scratch_.path() / "away", root_);
+  EXPECT_EQ(read_newest("vms/db").status, kOk);
+}
+
+TEST_F(FolderStorageTest, OnlyAMissingFileIsAbsent) {
+  create("vms/file");
+  fs::create_directory_symlink(scratch_.path(), root_ / "vms/link");
+  for (const std::string folder : {"vms/file", "vms/link", "vms/../.."}) {
+    EXPECT_EQ(read(folder + "/1").status, kFailed);
+    EXPECT_EQ(read_newest(folder).status, kFailed);
+    EXPECT_EQ(create(folder + "/1").status, kFailed);
+  }
+  EXPECT_FALSE(fs::exists(scratch_.path() / "1"));
+}
+
+TEST_F(FolderStorageTest, WhatItMakesHasTheFoldersPermissions) {
+  fs::permissions(root_, fs::perms{0770});
+  create("vms/db/1");
+  EXPECT_EQ(fs::status(root_ / "vms/db").permissions(), fs::perms{0770});
+  EXPECT_EQ(fs::status(root_ / "vms/db/1").permissions(), fs::perms{0640});
+}
+
+TEST_F(FolderStorageTest, AnswersNothingOnceDestroyed) {
+  std::promise<std::function<void()>> answer;
+  auto storage = std::make_unique<FolderStorage>(root_, [&](auto task) { answer.set_value(std::move(task)); });
+  storage->read(kClusterIdFile, [](const Result&) { ADD_FAILURE(); });
+  const std::function<void()> task = answer.get_future().get();
+  storage.reset();
+  task();
+}
+
+}  // namespace
+}  // namespace baton::storage

@@ -1,0 +1,100 @@
+// The check of two mounts, on a storage in memory that breaks one assumption at a time.
+#include "storage/folder/mount_check.h"
+
+#include <gtest/gtest.h>
+
+#include <future>
+#include <map>
+#include <mutex>
+#include <thread>
+
+namespace baton::storage {
+namespace {
+
+enum class Flaw { kNone, kReplacesSomeFiles, kCachesAbsence, kCachesContents };
+
+struct Server {
+  std::mutex mutex;
+  std::map<std::string, std::string> files;
+};
+
+// A cached answer is used a few more times, and then expires.
+class FakeMount final : public CheckedMount {
+ public:
+  FakeMount(Server& server, std::string identity, Flaw flaw)
+      : server_(server), identity_(std::move(identity)), flaw_(flaw) {}
+
+  std::string identity() const override { return identity_; }
+
+  std::optional<std::string> read(const std::string& name) override {
+    if (cache_.contains(name) && ++hits_[name] % 5 != 0) return cache_[name];
+    cache_.erase(name);
+    const std::scoped_lock lock(server_.mutex);
+    const auto file = server_.files.find(name);
+    auto answer = file == server_.files.end() ? std::nullopt : std::optional(file->second);
+    if (flaw_ == (answer ? Flaw::kCachesContents : Flaw::kCachesAbsence)) cache_[name] = answer;
+    return answer;
+  }
+
+  bool create(const std::string& name, const std::string& bytes) override {
+    std::this_thread::sleep_for(200us);
+    const std::scoped_lock lock(server_.mutex);
+    if (flaw_ == Flaw::kReplacesSomeFiles && server_.files.contains(name) && ++hits_[""] % 5 == 0)
+      server_.files.erase(name);
+    return server_.files.emplace(name, bytes).second;
+  }
+
+  void append(const std::string& name) override {
+    const std::scoped_lock lock(server_.mutex);
+    server_.files[name] += '+';
+  }
+
+ private:
+  Server& server_;
+  const std::string identity_;
+  const Flaw flaw_;
+  std::map<std::string, std::optional<std::string>> cache_;
+  std::map<std::string, int> hits_;
+};
+
+// Only the second mount has the flaw. Returns what the first host is told.
+MountFindings check(Flaw flaw, const std::string& second_identity = "second") {
+  Server server;
+  FakeMount first(server, "first", Flaw::kNone);
+  FakeMount second(server, second_identity, flaw);
+  auto theirs = std::async(std::launch::async, [&] { return check_mount(second, CheckSide::kSecond, 1min).value(); });
+  const MountFindings ours = check_mount(first, CheckSide::kFirst, 1min).value();
+  EXPECT_EQ(theirs.get().is_sound(), ours.is_sound());
+  return ours;
+}
+
+TEST(MountCheck, PassesSoundMounts) {
+  const MountFindings found = check(Flaw::kNone);
+  EXPECT_TRUE(found.is_sound());
+  EXPECT_GT(found.races, 100u);
+}
+
+TEST(MountCheck, FindsANameThatIsCreatedTwice) {
+  EXPECT_GT(check(Flaw::kReplacesSomeFiles).created_twice, 0u);
+}
+
+TEST(MountCheck, FindsACacheOfAbsentNames) {
+  EXPECT_GT(check(Flaw::kCachesAbsence).stale_names, 0u);
+}
+
+TEST(MountCheck, FindsACacheOfContents) {
+  EXPECT_GT(check(Flaw::kCachesContents).stale_contents, 0u);
+}
+
+TEST(MountCheck, DoesNotPassOneMountForTwo) {
+  EXPECT_FALSE(check(Flaw::kNone, "first").is_sound());
+}
+
+TEST(MountCheck, SaysNothingWithoutTheOtherHost) {
+  Server server;
+  FakeMount alone(server, "first", Flaw::kNone);
+  EXPECT_FALSE(check_mount(alone, CheckSide::kFirst, 50ms));
+}
+
+}  // namespace
+}  // namespace baton::storage
