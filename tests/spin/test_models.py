@@ -253,3 +253,54 @@ def test_the_quorum_notices_a_rollback_before_a_vm_runs_twice(search, bounds):
 def test_each_weakening_of_the_quorum_is_caught(search, mistake, bounds, failure):
     result = search("quorum", *mistake.split(), *QUORUM_BOUNDS[bounds].split(), cycles=False)
     assert result.failure == failure, result.output
+
+
+CLAIM_BOUNDS = {
+    "two faults": "",
+    "three faults": "FAULTS=3 COPIES=1",
+    "three hosts": "HOSTS=3 FAULTS=1",
+    "three more copies": "COPIES=3 FAULTS=1",
+    "stale reads": "STALE_READS",
+    "hidden processes": "SWAPS=2 ROLLBACKS=0",
+    "processes that look alike": "SWAPS=2 EPOCHS_REPEAT ONLY_COUNT_COPIES",
+}
+
+
+@pytest.mark.parametrize("bounds", CLAIM_BOUNDS)
+def test_claims_keep_one_copy_running_whatever_the_records_say(search, bounds):
+    result = search("claims", *CLAIM_BOUNDS[bounds].split(), cycles=bounds == "two faults")
+    assert result.exhaustive_and_clean, result.output
+
+
+@pytest.mark.parametrize(
+    "mistake, bounds, failure",
+    [
+        ("START_WITHOUT_PROOF ONLY_COUNT_COPIES", "two faults", "ran_twice"),
+        ("TRUSTS_RECORDED_REFUSAL ONLY_COUNT_COPIES", "two faults", "ran_twice"),
+        ("PAUSE_BEFORE_SHARING ONLY_COUNT_COPIES", "two faults", "ran_twice"),
+        ("RESUMES_BEFORE_CLAIMING ONLY_COUNT_COPIES", "two faults", "ran_twice"),
+        ("ADOPTIONS_UNLISTED ONLY_COUNT_COPIES", "two faults", "ran_twice"),
+        ("FENCE_COVERS_LATER_RUNS ONLY_COUNT_COPIES", "two faults", "ran_twice"),
+        ("ANY_LIST_PROVES ONLY_COUNT_COPIES", "stale reads", "ran_twice"),
+        ("EMPTY_HOST_PROVES ONLY_COUNT_COPIES", "hidden processes", "ran_twice"),
+        ("NEW_RUN_CLOSES_ALL ONLY_COUNT_COPIES", "hidden processes", "ran_twice"),
+        ("LIKENESS_IS_ENOUGH", "processes that look alike", "ran_twice"),
+        ("RESUMES_UNNAMED", "two faults", "lost_write"),
+        ("CONFIRMS_BEFORE_CLAIMING", "two faults", "lost_write"),
+        ("NO_END_FILES", "two faults", "stuck"),
+        ("SHARED_CLAIM_LINGERS", "two faults", "stuck"),
+        ("LISTS_ONCE", "hidden processes", "stuck"),
+        ("LISTS_ONCE", "three faults", "stuck"),
+        ("WITNESS=ORPHAN_LANDED+MOVED+DROPPED_STALE", "two faults", "witnessed"),
+        ("WITNESS=FENCE_WRITTEN+RESUMED+RECOGNIZED", "two faults", "witnessed"),
+        # These drop an assumption, and so show what the rule gives up.
+        ("NEVER_FENCE", "two faults", "stuck"),
+        ("FALSE_FENCE ONLY_COUNT_COPIES", "two faults", "ran_twice"),
+        ("CREATES_TWICE ONLY_COUNT_COPIES", "two faults", "ran_twice"),
+        ("STORAGE_GOES_BACK ONLY_COUNT_COPIES", "two faults", "ran_twice"),
+        ("ADOPTED_LACKS_NEW_LOCK ONLY_COUNT_COPIES", "hidden processes", "ran_twice"),
+    ],
+)
+def test_each_weakening_of_claims_is_caught_and_the_rare_steps_are_taken(search, mistake, bounds, failure):
+    result = search("claims", *mistake.split(), *CLAIM_BOUNDS[bounds].split(), cycles=False)
+    assert result.failure == failure, result.output
