@@ -58,13 +58,13 @@ void Agent::on_welcome(const cluster::Welcome& welcome) {
 void Agent::register_on_storage() {
   claims::Runs::Run run;
   run.set_run(facts_.run.value);
-  *run.mutable_machine() = session_.restart_check().machine();
+  *run.add_machines() = session_.restart_check().machine();
   for (const VmName& name : std::exchange(adopted_, {})) run.add_adopted(name.value);
   registry_.begin(facts_.cluster, std::move(run));
 }
 
-bool Agent::has_taken_over(const claims::Runs::Run& earlier) {
-  return !superseded_ && session_.restart_check().has_taken_over(RunNumber{earlier.run()}, earlier.machine());
+bool Agent::has_taken_over(RunNumber run, const cluster::Machine& machine) {
+  return !superseded_ && session_.restart_check().has_taken_over(run, machine);
 }
 
 void Agent::ask_if_fenced(const cluster::HostRun& run) {

@@ -61,7 +61,7 @@ void RestartCheck::examine(const cluster::Challenge& challenge) {
 }
 
 bool RestartCheck::has_taken_over(RunNumber run, const cluster::Machine& earlier) const {
-  if (run == proven_run_) return true;
+  if (run == proven_run_ && earlier.lock_id() == here_.lock_id()) return true;
   const Hardware hardware = compare_hardware(here_, earlier);
   if (hardware == Hardware::kDifferent) return false;
   if (here_.boot_id() != earlier.boot_id()) return hardware == Hardware::kSame;
@@ -153,7 +153,8 @@ std::string RestartCheck::take_locks(bool same_scope) {
   }
   // The first look keeps an agent that is bound to fail from getting in another's way. The second catches one that
   // took its lock at the same time.
-  size_t others = count_others(here_.lock_id(), same_scope) + (other_id != here_.lock_id() ? machine_.count_other_processes(other_id) : 0);
+  size_t others = count_others(here_.lock_id(), same_scope) +
+                  (other_id != here_.lock_id() ? machine_.count_other_processes(other_id) : 0);
   if (others == 0) {
     machine_.lock(here_.lock_id());
     others = count_others(here_.lock_id(), same_scope);

@@ -39,7 +39,7 @@ inline bool is_whole(const claims::Claim& claim) {
 }
 
 inline bool is_whole(const claims::Runs& runs) {
-  return !runs.written_by().empty();
+  return !runs.written_by().empty() && std::ranges::count(runs.open(), 0, &claims::Runs::Run::machines_size) == 0;
 }
 
 // False if the file is damaged.

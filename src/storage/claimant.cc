@@ -27,7 +27,8 @@ bool writes_no_claims(const Holder& holder) {
 
 }  // namespace
 
-Claimant::Claimant(Registry& registry, VmName vm) : registry_(registry), vm_(std::move(vm)) {}
+Claimant::Claimant(Registry& registry, VmName vm, bool adopted)
+    : registry_(registry), vm_(std::move(vm)), adopted_(adopted) {}
 
 template <typename Handler>
 auto Claimant::then(Handler handler) {
@@ -50,9 +51,12 @@ void Claimant::on_process(Holder process) {
 void Claimant::on_process_ended() {
   if (announced_) {
     ends_to_write_.push_back(*process_);
-  } else if (!process_ || need_ != Need::kReceive) {
-    // A start that was refused must not pass for the process that the claim names, even with the same epoch.
-    exited_.push_back(process_ && need_ != Need::kStart ? *process_ : Holder{});
+  } else if (process_ && need_ != Need::kReceive) {
+    exited_.push_back(*process_);
+  }
+  if (std::exchange(adopted_, false)) {
+    registry_.drop_adopted(vm_);
+    dropped_ = true;
   }
   process_.reset();
   announced_ = false;
@@ -68,9 +72,8 @@ void Claimant::start_over() {
   obstacle_.Clear();
 }
 
-bool Claimant::holds() const {
-  return process_ &&
-         std::ranges::any_of(newest_.holders(), [&](const Holder& each) { return is_same_holder(each, *process_); });
+bool Claimant::names(const Holder& holder) const {
+  return std::ranges::any_of(newest_.holders(), [&](const Holder& each) { return is_same_holder(each, holder); });
 }
 
 bool Claimant::shares_with(const Holder& destination) const {
@@ -78,7 +81,7 @@ bool Claimant::shares_with(const Holder& destination) const {
 }
 
 bool Claimant::settled() const {
-  if (unconfirmed_ || !exited_.empty() || !ends_to_write_.empty()) return false;
+  if (has_calls_left() || awaits_registry()) return false;
   return need_ == Need::kNothing || holds_alone() || obstacle_.has_claimed_by();
 }
 
@@ -88,9 +91,11 @@ bool Claimant::is_met() const {
   return need_ == Need::kShare ? shares_with(successor_) : holds_alone() || stale_;
 }
 
-// An earlier run of the host named the same process by another token. One that has yet to start has had no other.
+// An earlier run named an adopted process by another token. But a store that went back gives an epoch out again, so
+// nothing tells that process from a twin which that run may still have.
 bool Claimant::is_process(const Holder& holder) const {
-  return need_ == Need::kStart ? is_same_holder(holder, *process_) : is_same_copy(holder, *process_);
+  return is_same_holder(holder, *process_) ||
+         (adopted_ && is_same_copy(holder, *process_) && registry_.answers_for(vm_, holder));
 }
 
 // For a holder other than the present process.
@@ -110,7 +115,8 @@ Time Claimant::advance(Time now, Need need, const Holder& successor) {
     registry_.sign(*process_);
     announced_ = true;
   }
-  if (is_met() && !unconfirmed_ && exited_.empty() && ends_to_write_.empty()) {
+  const bool idle = is_met() && !has_calls_left();
+  if (idle && !awaits_registry()) {
     slow_at_ = kNever;
     obstacle_.Clear();
     return kNever;
@@ -122,7 +128,7 @@ Time Claimant::advance(Time now, Need need, const Holder& successor) {
     obstacle_ = storage_obstacle(fmt::format("it does not answer host {}", registry_.host().value));
   }
   const Time look_again = obstacle_.why().empty() ? slow_at_ : kNever;
-  if (calling_ || !registry_.registered()) return look_again;
+  if (idle || calling_ || !registry_.registered()) return look_again;
   if (const Time due = retry_.due(now); now < due) return std::min(due, look_again);
   take_step();
   return calling_ ? look_again : now;
@@ -154,10 +160,7 @@ void Claimant::on_newest(const Result& result) {
 // A source whose destination has claimed alone finds nothing to write.
 void Claimant::list_own_ends() {
   for (const Holder& exited : std::exchange(exited_, {})) {
-    for (const Holder& holder : newest_.holders()) {
-      if (writes_no_claims(holder) || (process_ && is_same_holder(holder, *process_))) continue;
-      if (is_same_copy(holder, exited) || registry_.answers_for(vm_, holder)) ends_to_write_.push_back(holder);
-    }
+    if (names(exited)) ends_to_write_.push_back(exited);
   }
 }
 
@@ -174,9 +177,13 @@ void Claimant::try_to_claim() {
   // Of two that are named, only one can have the grant. A host that writes no claims may have passed it on.
   const bool runs = need_ == Need::kRun || need_ == Need::kShare;
   const bool has_grant = runs && (named || std::ranges::any_of(holders, writes_no_claims));
+  const Holder* unproven = nullptr;
   for (const Holder& holder : holders) {
-    if (!has_grant && !is_process(holder) && !has_ended(holder)) return prove_ended(holder);
+    if (has_grant || is_process(holder) || has_ended(holder)) continue;
+    // One of this host goes first, since a fence of its run may show that it is this very process.
+    if (!unproven || holder.host() == process_->host()) unproven = &holder;
   }
+  if (unproven) return prove_ended(*unproven);
   const auto succeeded = [&](const Holder& each) {
     return each.lineage() == successor_.lineage() && each.epoch() >= successor_.epoch();
   };
@@ -190,13 +197,13 @@ void Claimant::try_to_claim() {
 }
 
 void Claimant::prove_ended(const Holder& holder) {
-  registry_.prove_ended(vm_, holder,
-                        then([this, asked = question_, token = holder.token()](
-                                 std::optional<cluster::ClaimObstacle> obstacle) {
-                          if (!obstacle) return ended_.push_back(token);
-                          current_ = false;
-                          if (asked == question_) on_obstacle(std::move(*obstacle));
-                        }));
+  registry_.prove_ended(
+      vm_, holder,
+      then([this, asked = question_, token = holder.token()](std::optional<cluster::ClaimObstacle> obstacle) {
+        if (!obstacle) return ended_.push_back(token);
+        current_ = false;
+        if (asked == question_) on_obstacle(std::move(*obstacle));
+      }));
 }
 
 void Claimant::write_claim() {
@@ -209,7 +216,7 @@ void Claimant::write_claim() {
                                ++number_;
                                unconfirmed_.reset();
                                ended_.clear();
-                               announced_ = announced_ && !current_;
+                               if (current_) announced_ = adopted_ = false;
                              }));
 }
 

@@ -2,7 +2,8 @@
 //
 // Claims are numbered files, and the storage creates each number once. A claim may leave out a process that the last
 // one named only if there is proof that it has ended, or if the claim is by the copy that runs and was named too. So
-// the rule rests on no record, no clock and no lock, and a stale read can only delay it. tests/spin/claims.pml checks it.
+// the rule rests on no record, no clock and no lock, and a stale read can only delay it. tests/spin/claims.pml checks
+// it.
 //
 //   start     [source]
 //   share     [source, destination]   before the pause, in which the grant decides between them
@@ -28,7 +29,8 @@ class Claimant {
     kShare,
   };
 
-  Claimant(Registry& registry, VmName vm);
+  // `adopted`: an earlier run left a process.
+  Claimant(Registry& registry, VmName vm, bool adopted);
 
   // The host has a process of the VM, or is about to. `process` has the fields that the process remembers.
   void on_process(claims::Holder process);
@@ -41,7 +43,7 @@ class Claimant {
   bool registered() const { return registry_.registered(); }
   bool knows_process() const { return process_.has_value(); }
   // The newest claim names the process, as far as this host knows: with or without another; alone; with that one.
-  bool holds() const;
+  bool holds() const { return process_ && names(*process_); }
   bool holds_alone() const { return holds() && newest_.holders_size() == 1 && !unconfirmed_; }
   bool shares_with(const claims::Holder& destination) const;
   // Null until kReceive is met.
@@ -55,6 +57,9 @@ class Claimant {
 
  private:
   bool is_met() const;
+  bool has_calls_left() const { return unconfirmed_ || !exited_.empty() || !ends_to_write_.empty(); }
+  bool awaits_registry() const { return dropped_ && !registry_.is_up_to_date(); }
+  bool names(const claims::Holder& holder) const;
   bool is_process(const claims::Holder& holder) const;
   bool has_ended(const claims::Holder& holder) const;
   void start_over();
@@ -81,6 +86,9 @@ class Claimant {
   // A source has been told to name the process, and its claim may yet appear.
   bool announced_ = false;
   bool stale_ = false;
+  // The process may be named by an earlier run's token; and one that was has ended, which the registry has to say.
+  bool adopted_;
+  bool dropped_ = false;
 
   uint64_t number_ = 0;
   claims::Claim newest_;

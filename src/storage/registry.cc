@@ -11,6 +11,8 @@ namespace {
 using Status = Result::Status;
 using Run = claims::Runs::Run;
 
+constexpr Duration kLookForProcessesEvery = 2s;
+
 bool may_have(const Run& run, const VmName& vm, const claims::Holder& holder) {
   return run.registration() == holder.registration() ||
          (run.registration() > holder.registration() && std::ranges::count(run.adopted(), vm.value) > 0);
@@ -49,22 +51,41 @@ void Registry::begin(const ClusterId& cluster, Run run) {
   run_ = std::move(run);
 }
 
+void Registry::drop_adopted(const VmName& vm) {
+  dropped_.insert(vm.value);
+  out_of_date_ = true;
+}
+
 Time Registry::advance(Time now) {
-  if (registered_ || registering_ || run_.run() == 0) return kNever;
+  if (updating_ || run_.run() == 0) return kNever;
+  const Time next_look = watch_earlier_runs(now);
+  if (is_up_to_date()) return next_look;
   if (const Time due = retry_.due(now); now < due) return due;
-  registering_ = true;
+  updating_ = true;
   storage_.read(kClusterIdFile, lifetime_.guard([this](const Result& result) { on_cluster_id(result); }));
   return kNever;
 }
 
+// An operator may end the processes that kept an earlier run of this boot on the list.
+Time Registry::watch_earlier_runs(Time now) {
+  const auto is_of_this_boot = [this](const Run& other) {
+    return other.run() != run_.run() && other.machines(0).boot_id() == run_.machines(0).boot_id();
+  };
+  if (std::ranges::none_of(own_runs_.open(), is_of_this_boot)) return kNever;
+  if (now < next_look_) return next_look_;
+  out_of_date_ |= std::ranges::any_of(own_runs_.open(), [this](const Run& other) { return has_taken_over(other); });
+  return next_look_ = now + kLookForProcessesEvery;
+}
+
 void Registry::on_cluster_id(const Result& result) {
-  if (result.status == Status::kFailed) return finish_registering(result.error);
+  if (result.status == Status::kFailed) return finish_update(result.error);
   if (result.status == Status::kAbsent) {
-    return finish_registering(fmt::format("--storage-dir has no file {}; check that it is mounted", kClusterIdFile));
+    return finish_update(fmt::format(
+        "--storage-dir has no file {}; mount it, or only if it is new, run `baton storage create`", kClusterIdFile));
   }
   if (!cluster_.is(std::string(absl::StripAsciiWhitespace(result.content)))) {
-    return finish_registering(fmt::format("--storage-dir is not that of cluster '{}', by its file {}; correct the flag",
-                                          cluster_.value, kClusterIdFile));
+    return finish_update(fmt::format("--storage-dir is not that of cluster '{}', by its file {}; correct the flag",
+                                     cluster_.value, kClusterIdFile));
   }
   read_own_runs();
 }
@@ -75,32 +96,64 @@ void Registry::read_own_runs() {
 }
 
 void Registry::on_own_runs(const Result& result) {
-  if (result.status == Status::kFailed) return finish_registering(result.error);
+  if (result.status == Status::kFailed) return finish_update(result.error);
   const std::string folder = runs_folder(host_.value);
   claims::Runs found;
   if (result.status == Status::kOk && !from_text(result.content, found)) {
-    return finish_registering(numbered(folder, result.number) + " is damaged");
+    return finish_update(numbered(folder, result.number) + " is damaged");
   }
-  own_runs_.Clear();
-  own_runs_.set_written_by(host_.value);
-  for (const Run& earlier : found.open()) {
-    // An entry of this very run is from a try whose outcome was unknown. No claim names it.
-    if (earlier.run() != run_.run() && !listener_.has_taken_over(earlier)) *own_runs_.add_open() = earlier;
+  if (!registered_) run_.set_registration(result.number + 1);
+  auto& adopted = *run_.mutable_adopted();
+  const auto is_dropped = [this](const std::string& vm) { return dropped_.contains(vm); };
+  adopted.erase(std::remove_if(adopted.begin(), adopted.end(), is_dropped), adopted.end());
+  out_of_date_ = false;
+
+  claims::Runs runs;
+  runs.set_written_by(host_.value);
+  for (const Run& other : found.open()) {
+    if (other.run() == run_.run()) {
+      // Before it is registered, that entry is from a try whose outcome was unknown, and no claim names it.
+      if (registered_) *runs.add_open() = run_;
+    } else if (has_taken_over(other)) {
+      inherit_locks(other);
+    } else {
+      *runs.add_open() = other;
+    }
   }
-  run_.set_registration(result.number + 1);
-  *own_runs_.add_open() = run_;
-  storage_.create(numbered(folder, run_.registration()), to_text(own_runs_),
-                  lifetime_.guard([this](const Result& created) {
+  if (!registered_) *runs.add_open() = run_;
+  storage_.create(numbered(folder, result.number + 1), to_text(runs),
+                  lifetime_.guard([this, runs](const Result& created) {
                     if (created.status == Status::kExists) return read_own_runs();
-                    registered_ = created.status == Status::kOk;
-                    finish_registering(created.error);
+                    if (created.status != Status::kOk) return finish_update(created.error);
+                    registered_ = true;
+                    own_runs_ = runs;
+                    finish_update({});
                   }));
 }
 
-void Registry::finish_registering(std::string error) {
-  registering_ = false;
+bool Registry::has_taken_over(const Run& earlier) const {
+  return earlier.registration() < run_.registration() &&
+         std::ranges::all_of(earlier.machines(), [&](const cluster::Machine& machine) {
+           return listener_.has_taken_over(RunNumber{earlier.run()}, machine);
+         });
+}
+
+// A process keeps the locks that it started with, and the next run must look for it by those.
+void Registry::inherit_locks(const Run& earlier) {
+  if (run_.adopted().empty()) return;
+  for (const cluster::Machine& machine : earlier.machines()) {
+    if (std::ranges::count(run_.machines(), machine.lock_id(), &cluster::Machine::lock_id) > 0) continue;
+    *run_.add_machines() = machine;
+  }
+}
+
+void Registry::finish_update(std::string error) {
+  updating_ = false;
   error_ = std::move(error);
-  if (!registered_) retry_.on_failure();
+  if (!error_.empty()) {
+    out_of_date_ = true;
+    retry_.on_failure();
+  }
   listener_.on_registry_news();
 }
 
@@ -143,6 +196,7 @@ void Registry::on_runs(const Inquiry& inquiry, const Result& result) {
   if (result.number < inquiry.holder.registration() || !from_text(result.content, runs)) {
     return inquiry.verdict(storage_obstacle("the newest file in " + runs_folder(host) + " is missing or damaged"));
   }
+  if (host_.is(host) && result.number >= run_.registration()) own_runs_ = runs;
   const auto keeper =
       std::ranges::find_if(runs.open(), [&](const Run& run) { return may_have(run, inquiry.vm, inquiry.holder); });
   if (keeper == runs.open().end()) return inquiry.verdict(std::nullopt);

@@ -6,6 +6,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/ids.h"
@@ -22,7 +23,7 @@ class Registry {
    public:
     virtual ~Listener() = default;
     // Whether every process of that run of this host has ended, or has been adopted by this agent.
-    virtual bool has_taken_over(const claims::Runs::Run& earlier) = 0;
+    virtual bool has_taken_over(RunNumber run, const cluster::Machine& machine) = 0;
     // The answer goes to on_fence_answer.
     virtual void ask_if_fenced(const cluster::HostRun& run) = 0;
     // A call has finished, so advance() is due: the registry's and every claimant's, or that of one VM's claimant.
@@ -41,7 +42,11 @@ class Registry {
   // Call at the time that it returns.
   Time advance(Time now);
   bool registered() const { return registered_; }
-  // Why the last try to register failed; empty if it did not.
+  // An adopted process has ended that a claim may name by an earlier run's token.
+  void drop_adopted(const VmName& vm);
+  // The storage has all that this run has to say of the host's runs.
+  bool is_up_to_date() const { return registered_ && !out_of_date_ && !updating_; }
+  // Why the last try to write that failed; empty if it did not.
   const std::string& error() const { return error_; }
 
   uint64_t new_token();
@@ -72,7 +77,10 @@ class Registry {
   void on_cluster_id(const Result& result);
   void read_own_runs();
   void on_own_runs(const Result& result);
-  void finish_registering(std::string error);
+  bool has_taken_over(const claims::Runs::Run& earlier) const;
+  void inherit_locks(const claims::Runs::Run& earlier);
+  void finish_update(std::string error);
+  Time watch_earlier_runs(Time now);
 
   void read_runs(const Inquiry& inquiry);
   void on_runs(const Inquiry& inquiry, const Result& result);
@@ -84,12 +92,15 @@ class Registry {
   uint64_t last_token_;
   ClusterId cluster_;
   claims::Runs::Run run_;
-  // As of this run's registration.
+  std::set<std::string> dropped_;
+  // Any list of the host's since this run was registered.
   claims::Runs own_runs_;
-  bool registering_ = false;
+  bool out_of_date_ = false;
+  bool updating_ = false;
   bool registered_ = false;
   std::string error_;
   Retry retry_;
+  Time next_look_ = Time::min();
   std::map<RunKey, std::vector<std::function<void(bool fenced)>>> questions_;
   Lifetime lifetime_;
 };

@@ -53,7 +53,7 @@ Transcript Script::recovered(uint64_t epoch) {
   reply.mutable_view()->set_revision(++revision_);
   reply.mutable_view()->mutable_record()->set_epoch(epoch + 1);
   reply.mutable_view()->mutable_record()->set_epoch_run(facts_.run.value);
-  custody_.on_reply(now_, reply, actions_);
+  custody_.on_reply(now_, reply);
   return advance();
 }
 
@@ -110,6 +110,7 @@ Transcript Script::round_lands() {
 Transcript Script::advance() {
   now_ += 100us;
   do {
+    storage_.registry().advance(now_);
     custody_.advance(now_, flow_, actions_);
   } while (storage_.answer_one());
   Transcript transcript;

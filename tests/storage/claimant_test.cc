@@ -21,15 +21,18 @@ claims::Holder copy_of(uint64_t epoch, uint64_t lineage = 1) {
 
 // One run of a host, with a process of the VM "db".
 struct Host {
-  Host(MemoryStorage::Files& files, ScriptedHost::Setup setup, uint64_t epoch) : storage(files, std::move(setup)) {
+  Host(MemoryStorage::Files& files, const ScriptedHost::Setup& setup, uint64_t epoch)
+      : storage(files, setup), claimant(storage.registry(), VmName{"db"}, !setup.adopted.empty()) {
     claimant.on_process(copy_of(epoch));
   }
 
   // Lets a few seconds pass. Returns whether the process is then named alone.
   bool try_to(Need need, const claims::Holder& successor = {}) {
     for (int second = 0; second < 3; ++second, now += 1s) {
-      claimant.advance(now, need, successor);
-      while (storage.answer_one()) claimant.advance(now, need, successor);
+      do {
+        storage.registry().advance(now);
+        claimant.advance(now, need, successor);
+      } while (storage.answer_one());
     }
     return claimant.holds_alone();
   }
@@ -40,7 +43,7 @@ struct Host {
   uint64_t refused_by_run() const { return claimant.obstacle().claimed_by().run(); }
 
   ScriptedHost storage;
-  Claimant claimant{storage.registry(), VmName{"db"}};
+  Claimant claimant;
   Time now{};
 };
 
@@ -92,10 +95,28 @@ TEST_F(ClaimantTest, ALaterRunProvesTheEndOfAVmThatItKnowsNothingOf) {
 }
 
 TEST_F(ClaimantTest, ALaterRunThatCannotAccountForTheEarlierOneProvesNothingEvenToItself) {
-  Host blind{files, {.name = "a", .run = 11, .takes_over = false}, 1};
+  Host blind{files, {.name = "a", .run = 11, .hidden_lock_id = 1}, 1};
   EXPECT_FALSE(blind.try_to(Need::kStart));
   EXPECT_EQ(blind.refused_by_run(), 10);
   blind.lose_process();
+  EXPECT_FALSE(b.try_to(Need::kStart));
+
+  blind.storage.hidden_lock_id = 0;
+  blind.try_to(Need::kNothing);
+  EXPECT_TRUE(b.try_to(Need::kStart));
+}
+
+TEST_F(ClaimantTest, AnAdoptedProcessIsNotTakenForAHiddenOneOfTheSameEpoch) {
+  Host twin{files, {.name = "a", .run = 11, .adopted = {"db"}, .hidden_lock_id = 1}, 1};
+  EXPECT_FALSE(twin.try_to(Need::kRun));
+  twin.storage.fenced = {{"a", 10}};
+  EXPECT_TRUE(twin.try_to(Need::kRun));
+}
+
+TEST_F(ClaimantTest, AnAdoptedProcessIsStillSoughtByTheLockThatItStartedWith) {
+  Host next{files, {.name = "a", .run = 11, .adopted = {"db"}, .lock_id = 2}, 1};
+  ASSERT_TRUE(next.try_to(Need::kRun));
+  const ScriptedHost blind{files, {.name = "a", .run = 12, .lock_id = 2, .hidden_lock_id = 1}};
   EXPECT_FALSE(b.try_to(Need::kStart));
 }
 
@@ -109,8 +130,8 @@ TEST_F(ClaimantTest, ARunThatAdoptsTheProcessAnswersForItFromThenOn) {
 }
 
 TEST_F(ClaimantTest, AFenceOutlivesTheRecordOfIt) {
-  Claimant other{a.storage.registry(), VmName{"web"}};
-  Claimant successor{c.storage.registry(), VmName{"web"}};
+  Claimant other{a.storage.registry(), VmName{"web"}, /*adopted=*/false};
+  Claimant successor{c.storage.registry(), VmName{"web"}, /*adopted=*/false};
   const auto start = [](Claimant& claimant, ScriptedHost& storage) {
     claimant.on_process(copy_of(1));
     claimant.advance({}, Need::kStart, {});

@@ -15,18 +15,20 @@ class ScriptedHost final : private MemoryStorage, private Registry::Listener {
     std::string name;
     uint64_t run = 1;
     std::vector<std::string> adopted{};
-    // Whether it can show that the processes of the host's earlier runs have ended or are adopted.
-    bool takes_over = true;
+    uint32_t lock_id = 1;
+    uint32_t hidden_lock_id = 0;
     ClusterId cluster{};
   };
 
   // It tries to register at once.
   ScriptedHost(Files& files, Setup setup)
       : MemoryStorage(files),
+        hidden_lock_id(setup.hidden_lock_id),
         setup_(std::move(setup)),
         registry_(*this, *this, HostName{setup_.name}, std::hash<std::string>{}(setup_.name) + (setup_.run << 32)) {
     claims::Runs::Run run;
     run.set_run(setup_.run);
+    run.add_machines()->set_lock_id(setup_.lock_id);
     run.mutable_adopted()->Assign(setup_.adopted.begin(), setup_.adopted.end());
     registry_.begin(setup_.cluster, std::move(run));
     registry_.advance(Time{});
@@ -46,6 +48,8 @@ class ScriptedHost final : private MemoryStorage, private Registry::Listener {
     for (const Operation& operation : std::exchange(failed_, {})) operation();
   }
 
+  // A process that it has not adopted holds a lock under this id.
+  uint32_t hidden_lock_id;
   bool hung = false;
   // Calls fail, and have no effect until they are landed.
   bool failing = false;
@@ -61,7 +65,9 @@ class ScriptedHost final : private MemoryStorage, private Registry::Listener {
     });
   }
 
-  bool has_taken_over(const claims::Runs::Run& /*earlier*/) override { return setup_.takes_over; }
+  bool has_taken_over(RunNumber /*run*/, const cluster::Machine& machine) override {
+    return machine.lock_id() != hidden_lock_id;
+  }
   void ask_if_fenced(const cluster::HostRun& run) override {
     calls_.emplace_back([this, run] {
       cluster::FenceAnswer answer;

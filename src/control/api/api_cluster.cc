@@ -25,8 +25,7 @@ absl::StatusOr<const cluster::Copy*> unrecorded_copy(const Context& context, con
   return *copy;
 }
 
-absl::Status check_adoptable(const Context& context, const std::string& host,
-                             const cluster::Copy& copy) {
+absl::Status check_adoptable(const Context& context, const std::string& host, const cluster::Copy& copy) {
   if (!context.options.cluster.is(copy.cluster_id())) {
     return refused("that copy belongs to cluster '{}', and cannot join this one", copy.cluster_id());
   }
@@ -35,8 +34,7 @@ absl::Status check_adoptable(const Context& context, const std::string& host,
     if (const std::string other = holder_of_newer_copy(host, copy, context); !other.empty()) {
       return refused("that copy gave the VM up, and host {} may hold a newer one; see to that one first", other);
     }
-    if (absl::Status status = check_all_reported(/*for_a_name=*/false, context, host); !status.ok())
-      return status;
+    if (absl::Status status = check_all_reported(/*for_a_name=*/false, context, host); !status.ok()) return status;
   }
   const Vm* vm = context.fleet.vm(copy.vm());
   if (!vm) return absl::OkStatus();
@@ -73,8 +71,7 @@ absl::Status check_adoptable(const Context& context, const std::string& host,
 }
 
 // The record then follows the copy as after a restore, once its host has confirmed that it still holds it.
-absl::StatusOr<Calls::Write> plan_adopt(Context& context,
-                                        const v1::UnrecordedVmRequest& request) {
+absl::StatusOr<Calls::Write> plan_adopt(Context& context, const v1::UnrecordedVmRequest& request) {
   const absl::StatusOr<const cluster::Copy*> copy = unrecorded_copy(context, request);
   if (!copy.ok()) return copy.status();
   const absl::StatusOr<Revision> seen = revision_seen(request.etag(), request.host(), **copy, context);
@@ -244,8 +241,7 @@ void Api::get_cluster(v1::GetRequest request, Reply<v1::Cluster> reply) {
 
 void Api::adopt_vm(const Caller& caller, v1::UnrecordedVmRequest request, Reply<v1::Vm> reply) {
   parts_.calls.change(
-      {caller, "AdoptVm", request}, std::move(reply),
-      [this, request] { return plan_adopt(parts_.context, request); },
+      {caller, "AdoptVm", request}, std::move(reply), [this, request] { return plan_adopt(parts_.context, request); },
       [this, request](const auto&, const cluster::Receipt& receipt) {
         const Vm* vm = vm_of(receipt, 0, parts_.context.fleet);
         return vm ? parts_.views.of(*vm) : bare_view(request, v1::Vm::DELETING);

@@ -1,4 +1,5 @@
-// Which of a host's runs an operator has declared powered off. Hosts take that as proof that a claim's holder has ended.
+// Which of a host's runs an operator has declared powered off. Hosts take that as proof that a claim's holder has
+// ended.
 #pragma once
 
 #include "control/hosts/reports.h"

@@ -123,7 +123,8 @@ void HostWrites::register_run(const cluster::Hello& hello, std::function<void()>
   if (record.fenced()) record.set_fenced_run(record.run());
   const cluster::StorePosition& present = context_.store.position();
   if (record.run() != 0) record.add_earlier_runs(record.run());
-  if (record.earlier_runs_size() > kEarlierRunsKept) record.mutable_earlier_runs()->erase(record.earlier_runs().begin());
+  if (record.earlier_runs_size() > kEarlierRunsKept)
+    record.mutable_earlier_runs()->erase(record.earlier_runs().begin());
   record.set_run(next_run(record, context_));
   record.set_run_timeline(present.timeline());
   if (record.fenced() || hello.seen().timeline() == 0) record.set_fresh_run(record.run());

@@ -21,7 +21,7 @@ bool same_request(const cluster::Change& one, const cluster::Change& other) {
 }  // namespace
 
 Custody::Custody(const HostFacts& host, storage::Registry& registry, const VmName& vm, bool adopted)
-    : host_(host), claim_(registry, vm), process_(adopted ? Process::kSilent : Process::kNone) {}
+    : host_(host), claim_(registry, vm, adopted), process_(adopted ? Process::kSilent : Process::kNone) {}
 
 void Custody::on_view(Time now, const cluster::RecordView& view) {
   if (view.revision() == view_.revision()) {
@@ -45,7 +45,7 @@ void Custody::on_view(Time now, const cluster::RecordView& view) {
                                                       : now - from_ms(view.migration_age_ms());
 }
 
-void Custody::on_reply(Time now, const cluster::ChangeReply& reply, Actions& actions) {
+void Custody::on_reply(Time now, const cluster::ChangeReply& reply) {
   on_view(now, reply.view());
   if (reply.view().revision() >= view_.revision()) confirmed_ = true;
   if (reply.change().kind() == Change::LOOK) wants_look_ = false;
@@ -315,7 +315,7 @@ bool Custody::at_rest() const {
 }
 
 bool Custody::finished() const {
-  return !has_process() && !owes_over_ && !names_host(record(), host_.name);
+  return !has_process() && !owes_over_ && claim_.settled() && !names_host(record(), host_.name);
 }
 
 }  // namespace baton::migration

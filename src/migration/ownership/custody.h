@@ -23,7 +23,7 @@ class Custody {
   Custody(const HostFacts& host, storage::Registry& registry, const VmName& vm, bool adopted);
 
   void on_view(Time now, const cluster::RecordView& view);
-  void on_reply(Time now, const cluster::ChangeReply& reply, Actions& actions);
+  void on_reply(Time now, const cluster::ChangeReply& reply);
   // A new stream to a controller has begun. `listed`: its list of this host's records had this one.
   void on_attached(bool listed);
   // The store has lost writes, so every view so far may be wrong. This ends the attempt, if there is one.

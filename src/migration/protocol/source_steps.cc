@@ -132,8 +132,8 @@ Time Source::await_link(const Situation& situation, Actions& actions) {
 Time Source::precopy(const Situation& situation, Actions& actions) {
   const Time next_tick = host_.next_tick(situation.now);
   if (flow_.round == 0 && situation.now < due()) return next_tick;
-  const bool may_pause =
-      armed_ && claimed_ && situation.now >= no_pause_before_ && !situation.waits_for_cap() && situation.has_time_to_stop();
+  const bool may_pause = armed_ && claimed_ && situation.now >= no_pause_before_ && !situation.waits_for_cap() &&
+                         situation.has_time_to_stop();
   const bool converged = convergence_.advance(situation, armed_, may_pause, demand_, actions);
   std::optional<cluster::Ending> verdict = legacy_verdict();
   if (!verdict) verdict = convergence_.verdict(situation);

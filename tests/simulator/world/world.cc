@@ -46,7 +46,8 @@ World::World(const Fleet& fleet, uint64_t seed, Tracing tracing)
     controllers.emplace_back(around, fmt::format("ctl-{}", i), random.bits()).start();
   }
   for (size_t i = 0; i < fleet.hosts.size(); ++i) {
-    const Host::Surroundings around{queue, network, host_directory_, controller_directory, witnesses, faults, log, files};
+    const Host::Surroundings around{queue, network, host_directory_, controller_directory, witnesses, faults,
+                                    log,   files};
     hosts.emplace_back(around, agent_options(fleet, i), fleet.vms, fleet.hosts[i].link, random.bits()).start_agent();
   }
   if (fleet.uplink.known()) uplinks_.resize(fleet.racks, Uplink{fleet.uplink});
