@@ -51,7 +51,8 @@ void Claimant::on_process(Holder process) {
 void Claimant::on_process_ended() {
   if (announced_) {
     ends_to_write_.push_back(*process_);
-  } else if (process_ && need_ != Need::kReceive) {
+  } else if (process_ && process_->registration() != 0) {
+    // It has been signed, and so a claim may name it.
     exited_.push_back(*process_);
   }
   if (std::exchange(adopted_, false)) {

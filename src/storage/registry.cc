@@ -202,9 +202,15 @@ void Registry::on_runs(const Inquiry& inquiry, const Result& result) {
   if (keeper == runs.open().end()) return inquiry.verdict(std::nullopt);
 
   const uint64_t run = keeper->run();
-  // This run has not adopted that process, and the earlier one that could have had it has been fenced.
-  const bool is_this_run = host_.is(host) && keeper->registration() == run_.registration();
-  if (is_this_run && keeper + 1 == runs.open().end()) return inquiry.verdict(std::nullopt);
+  // A process that only this agent could have is the one that it asks for, or else has ended.
+  const bool is_this_run = keeper->registration() == run_.registration();
+  // A host that is renamed keeps its lock id. Its old list stays, since other claims may still name that run.
+  const auto is_under_old_name = [&](const cluster::Machine& machine) {
+    return machine.boot_id() == run_.machines(0).boot_id() && machine.lock_id() == run_.machines(0).lock_id() &&
+           listener_.has_taken_over(RunNumber{run}, machine);
+  };
+  const bool is_ours = host_.is(host) ? is_this_run : std::ranges::all_of(keeper->machines(), is_under_old_name);
+  if (is_ours && keeper + 1 == runs.open().end()) return inquiry.verdict(std::nullopt);
   runs.mutable_open()->erase(keeper);
   runs.set_written_by(host_.value);
   auto& waiting = questions_[{host, run}];

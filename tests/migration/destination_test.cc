@@ -269,8 +269,7 @@ TEST(RestartedDestination, NeverRefusesAnArmedAttemptWithTheNumberThatAnUnrecord
   cluster::ChangeReply reply;
   *reply.mutable_view()->mutable_record() = host.custody().record();
   reply.mutable_view()->set_revision(100);
-  Actions actions;
-  host.custody().on_reply({}, reply, actions);
+  host.custody().on_reply({}, reply);
   EXPECT_THAT(host.wait(1s), ElementsAre("vm describe"));
 }
 

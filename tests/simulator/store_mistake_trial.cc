@@ -136,7 +136,7 @@ class StoreMistakeTrial {
       if (!complaint) return;
       if (world_.now() > limit) world_.log.violate("progress", "after a mistake with the store, {}", *complaint);
       runbook_.fence_replaced_machines();
-      runbook_.fence_lost_runs();
+      runbook_.clear_refused_claims([this](Host& host) { absences_.come_back(host); });
       lost_quorum_.mend();
       runbook_.undo_liars_claims();
       runbook_.resolve_vms();

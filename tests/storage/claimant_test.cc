@@ -129,6 +129,14 @@ TEST_F(ClaimantTest, ARunThatAdoptsTheProcessAnswersForItFromThenOn) {
   EXPECT_TRUE(b.try_to(Need::kStart));
 }
 
+TEST_F(ClaimantTest, AHostThatIsRenamedKeepsItsVm) {
+  Host renamed{files, {.name = "new", .adopted = {"db"}, .boot = "a", .hidden_lock_id = 1}, 1};
+  EXPECT_FALSE(renamed.try_to(Need::kRun));
+  renamed.storage.hidden_lock_id = 0;
+  EXPECT_FALSE(b.try_to(Need::kStart));
+  EXPECT_TRUE(renamed.try_to(Need::kRun));
+}
+
 TEST_F(ClaimantTest, AFenceOutlivesTheRecordOfIt) {
   Claimant other{a.storage.registry(), VmName{"web"}, /*adopted=*/false};
   Claimant successor{c.storage.registry(), VmName{"web"}, /*adopted=*/false};

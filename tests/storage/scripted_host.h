@@ -15,6 +15,7 @@ class ScriptedHost final : private MemoryStorage, private Registry::Listener {
     std::string name;
     uint64_t run = 1;
     std::vector<std::string> adopted{};
+    std::string boot = name;
     uint32_t lock_id = 1;
     uint32_t hidden_lock_id = 0;
     ClusterId cluster{};
@@ -29,6 +30,7 @@ class ScriptedHost final : private MemoryStorage, private Registry::Listener {
     claims::Runs::Run run;
     run.set_run(setup_.run);
     run.add_machines()->set_lock_id(setup_.lock_id);
+    run.mutable_machines(0)->set_boot_id(setup_.boot);
     run.mutable_adopted()->Assign(setup_.adopted.begin(), setup_.adopted.end());
     registry_.begin(setup_.cluster, std::move(run));
     registry_.advance(Time{});

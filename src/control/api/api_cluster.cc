@@ -25,7 +25,8 @@ absl::StatusOr<const cluster::Copy*> unrecorded_copy(const Context& context, con
   return *copy;
 }
 
-absl::Status check_adoptable(const Context& context, const std::string& host, const cluster::Copy& copy) {
+absl::Status check_adoptable(const Context& context, const Reports& reports, const std::string& host,
+                             const cluster::Copy& copy) {
   if (!context.options.cluster.is(copy.cluster_id())) {
     return refused("that copy belongs to cluster '{}', and cannot join this one", copy.cluster_id());
   }
@@ -53,6 +54,9 @@ absl::Status check_adoptable(const Context& context, const std::string& host, co
   if (vm->owner->name == host && migration::describes(vm->record, host, copy) && copy.epoch() <= vm->record.epoch()) {
     return refused("that copy has been adopted already");
   }
+  // The recorded owner cannot run the VM, since this copy holds its claim.
+  const cluster::ClaimObstacle* obstacle = reports.claim_obstacle(*vm);
+  if (obstacle && obstacle->claimed_by().host() == host && !vm->record.has_attempt()) return absl::OkStatus();
   if (vm->owner->name != host && copy.given_up()) {
     return refused("that copy gave the VM up, which is now on host {}; `baton vm end` it", vm->owner->name);
   }
@@ -71,12 +75,13 @@ absl::Status check_adoptable(const Context& context, const std::string& host, co
 }
 
 // The record then follows the copy as after a restore, once its host has confirmed that it still holds it.
-absl::StatusOr<Calls::Write> plan_adopt(Context& context, const v1::UnrecordedVmRequest& request) {
+absl::StatusOr<Calls::Write> plan_adopt(Context& context, const Reports& reports,
+                                        const v1::UnrecordedVmRequest& request) {
   const absl::StatusOr<const cluster::Copy*> copy = unrecorded_copy(context, request);
   if (!copy.ok()) return copy.status();
   const absl::StatusOr<Revision> seen = revision_seen(request.etag(), request.host(), **copy, context);
   if (!seen.ok()) return seen.status();
-  if (absl::Status status = check_adoptable(context, request.host(), **copy); !status.ok()) return status;
+  if (absl::Status status = check_adoptable(context, reports, request.host(), **copy); !status.ok()) return status;
   const Vm* vm = context.fleet.vm(request.name());
   const cluster::VmRecord& before = vm ? vm->record : cluster::VmRecord::default_instance();
   cluster::VmRecord record = before;
@@ -241,7 +246,8 @@ void Api::get_cluster(v1::GetRequest request, Reply<v1::Cluster> reply) {
 
 void Api::adopt_vm(const Caller& caller, v1::UnrecordedVmRequest request, Reply<v1::Vm> reply) {
   parts_.calls.change(
-      {caller, "AdoptVm", request}, std::move(reply), [this, request] { return plan_adopt(parts_.context, request); },
+      {caller, "AdoptVm", request}, std::move(reply),
+      [this, request] { return plan_adopt(parts_.context, parts_.reports, request); },
       [this, request](const auto&, const cluster::Receipt& receipt) {
         const Vm* vm = vm_of(receipt, 0, parts_.context.fleet);
         return vm ? parts_.views.of(*vm) : bare_view(request, v1::Vm::DELETING);

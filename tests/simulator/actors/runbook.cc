@@ -125,16 +125,17 @@ void Runbook::fence_replaced_machines() {
 }
 
 // A VM that waits for its claim shows the command.
-void Runbook::fence_lost_runs() {
+void Runbook::clear_refused_claims(const std::function<void(Host&)>& bring_back) {
   for (const auto& [name, record] : world_.records.vms) {
-    client_.get(&Api::get_vm, name, [this](const absl::StatusOr<v1::Vm>& found) {
+    client_.get(&Api::get_vm, name, [this, bring_back](const absl::StatusOr<v1::Vm>& found) {
       static const std::regex kCommand{R"(baton host fence (\S+) --run (\d+))"};
       std::smatch words;
       if (!found.ok() || !std::regex_search(found->waiting_for(), words, kCommand)) return;
       v1::FenceHostRequest request;
       request.set_name(words.str(1));
       request.set_run(std::stoull(words.str(2)));
-      if (world_.host(HostName{request.name()}).has_machine_of(RunNumber{request.run()})) return;
+      Host& holder = world_.host(HostName{request.name()});
+      if (holder.has_machine_of(RunNumber{request.run()})) return holder.away() ? bring_back(holder) : void();
       client_.change(&Api::fence_host, request, [this](const auto& fenced) {
         if (fenced.ok()) world_.log.reach("operator", "fenced a run that only a claim names");
       });

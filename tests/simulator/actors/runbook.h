@@ -18,7 +18,8 @@ class Runbook final : public Witness {
   void resolve_vms();
   // These two only once every fault has healed, and the liar is silenced.
   void fence_replaced_machines();
-  void fence_lost_runs();
+  // Fences the run that holds a claim, if its machine is gone, or else brings its host back.
+  void clear_refused_claims(const std::function<void(Host&)>& bring_back);
   void undo_liars_claims();
 
   bool runs_as_recorded(Host& host, const VmName& vm) const;

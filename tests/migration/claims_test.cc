@@ -1,0 +1,96 @@
+// What a host does, and tells the store, while the shared storage hangs or another host holds the claim.
+#include "tests/migration/script.h"
+
+namespace baton::migration {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+Transcript storage_returns(Script& host) {
+  host.storage().hung = false;
+  return host.wait(1ms);
+}
+
+// Host "b" has run the VM, at epoch 6, and claimed alone.
+void claim_on_b(Script& host) {
+  const storage::ScriptedHost b{host.files(), {.name = "b"}};
+  host.files()["vms/vm/1"] = "holders { host: 'b' run: 1 registration: 1 token: 7 epoch: 6 arrived_by: 3 }";
+}
+
+Transcript process_ends_on_b(Script& host) {
+  host.files()["vms/vm/ended-b-7"] = "";
+  return host.wait(1s);
+}
+
+void reach_prepared(Script& host) {
+  host.attempt_is("OPEN");
+  host.link_up();
+  host.vm("receiving {}");
+  host.attempt_is("ARMED");
+  host.storage().hung = true;
+  host.peer("finish { seal { step: 9 digest: 42 } stream_ends: 100 }");
+  host.peer("chunk { device: 0 bytes: 100 }");
+  ASSERT_THAT(host.vm("verified { step: 9 digest: 42 }"), ElementsAre("peer prepared"));
+}
+
+TEST(ClaimedHandover, AVmStartsOnlyOnceItsClaimIsFree) {
+  Script host{"a"};
+  claim_on_b(host);
+  ASSERT_THAT(host.record_is("owner: 'a' epoch: 5"), ElementsAre("store RECOVER"));
+  EXPECT_THAT(host.recovered(5), IsEmpty());
+  EXPECT_THAT(host.custody().claim_obstacle().why(), HasSubstr("host b holds the claim"));
+  EXPECT_THAT(process_ends_on_b(host), ElementsAre("launch", "vm start"));
+}
+
+TEST(ClaimedHandover, AnAdoptedVmWithNoClaimGetsOneBeforeItConfirmsAWrite) {
+  Script host{"a", /*adopted=*/true};
+  host.storage().hung = true;
+  host.vm("found { epoch: 5 }");
+  host.record_is("owner: 'a' epoch: 5");
+  EXPECT_THAT(host.vm("append { epoch: 5 }"), IsEmpty());
+  EXPECT_THAT(storage_returns(host), ElementsAre("journal"));
+  EXPECT_TRUE(host.files().contains("vms/vm/1"));
+}
+
+TEST(ClaimedHandover, ADestinationWhoseStorageHangsAcceptsNothing) {
+  Script host{"b"};
+  host.storage().hung = true;
+  host.attempt_is("OPEN");
+  host.link_up();
+  EXPECT_THAT(host.vm("receiving {}"), IsEmpty());
+  host.wait(5s);
+  EXPECT_THAT(host.wait(0s), ElementsAre("peer abort", "kill"));
+  EXPECT_THAT(host.vm_exits(), ElementsAre("store REFUSE"));
+}
+
+TEST(ClaimedHandover, ADestinationRunsWithoutTheStorageButIsRecordedOnlyOnceItHasClaimed) {
+  Script host{"b"};
+  reach_prepared(host);
+  EXPECT_THAT(host.peer("grant { step: 9 digest: 42 }"), ElementsAre("vm run"));
+  EXPECT_THAT(host.vm("running { epoch: 6 arrived_by: 3 }"), ElementsAre("peer running"));
+  EXPECT_THAT(storage_returns(host), ElementsAre("store CLAIM"));
+}
+
+TEST(ClaimedHandover, ARefusalReachesTheStorageBeforeTheStore) {
+  Script host{"b"};
+  reach_prepared(host);
+  host.attempt_is("ASKED");
+  EXPECT_THAT(host.vm_exits(), IsEmpty());
+  EXPECT_THAT(storage_returns(host), ElementsAre("store REFUSE"));
+}
+
+TEST(ClaimedHandover, ACopyWhoseDestinationClaimedAloneAndDiedIsDroppedAndTheVmRecovers) {
+  Script host{"a", /*adopted=*/true};
+  claim_on_b(host);
+  host.vm("found { epoch: 5 gave_up_to: 3 }");
+  EXPECT_THAT(host.record_is("owner: 'a' epoch: 5"), IsEmpty());
+  EXPECT_THAT(process_ends_on_b(host), IsEmpty());
+  EXPECT_THAT(host.wait(0s), ElementsAre("kill"));
+  EXPECT_THAT(host.vm_exits(), ElementsAre("store RECOVER"));
+  EXPECT_THAT(host.recovered(5), ElementsAre("launch", "vm start"));
+}
+
+}  // namespace
+}  // namespace baton::migration
