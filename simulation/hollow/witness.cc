@@ -21,6 +21,9 @@ void Witness::on_attempt_over(const Subject& subject, const v1::Tally& tally) {
 
 void Witness::on_note(const Subject& subject, std::string_view event, std::string_view detail) {
   log::debug(event, {{"host", host_.value}, {"vm", subject.vm.value}, {"detail", detail}});
+  if (event == "claim_refused") {
+    history_.record(Time::clock::now(), event, {{"vm", subject.vm.value}, {"host", host_.value}, {"detail", detail}});
+  }
   if (event != "attached") return;
   const std::string controller = handlers_.controller_address();
   history_.record(Time::clock::now(), "attached", {{"host", host_.value}, {"controller", controller}});

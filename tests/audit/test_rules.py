@@ -23,6 +23,7 @@ DOCTORED = [
     ("declared_state_loaded", "a legacy source is let through", {"switchover.protocol": "legacy", "loaded": None}),
     ("one_copy_runs", "the source stops late", {"stop.t_all": 4.2}),
     ("one_copy_runs", "a restart when only the agent died", {"crash.kind": "kill"}),
+    ("no_claim_is_refused", "with no records lost", {"x": event(4, "claim_refused", host="b")}),
     ("moves_keep_the_state", "another digest", {"arrival.digest": "other"}),
     ("state_matches_the_reference", "a wrong recovery", {"recovery.digest": "other"}),
     ("state_matches_the_reference", "a wrong hash at the end", {"hash.digest": "other"}),
@@ -215,3 +216,10 @@ def test_a_lost_peer_that_only_a_watch_reported_needs_a_recent_fault(crashed_at,
         "heal.t": crashed_at + 1,
     }
     assert bool(judge(changes)["reasons_are_true"]["violations"]) != is_true
+
+
+@pytest.mark.parametrize("restored_at, is_excused", [(3, True), (5, False)])
+def test_only_an_earlier_loss_of_records_excuses_a_refused_claim(restored_at, is_excused):
+    restore = {"t": restored_at, "ev": "fault", "kind": "store_restored", "hosts": ["store0"], "id": 2}
+    changes = {"x": event(4, "claim_refused", host="b"), "y": restore}
+    assert bool(judge(changes)["no_claim_is_refused"]["violations"]) != is_excused

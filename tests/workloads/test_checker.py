@@ -144,6 +144,7 @@ BROKEN = {
     "had not stopped on new-0": Story().fault("pause", ["new-0"], 3, 9).run("again", 5, "new-1", "replay", epoch=3),
     "before all of it had stopped": Story().change("stop", t_all=2.495),
     "where it was not running": Story().change("stop", host="new-1"),
+    "new-0 was refused vm-0": Story().add("claim_refused", 2.5, **VM, host="new-0", detail="old-0 holds it"),
     "in epoch 1": Story().change("run", epoch=1),
     "it had stopped with digest a": Story().change("run", digest="x"),
     "with digest a at step 8": Story().change("run", step=8),

@@ -156,6 +156,7 @@ def test_a_split_workload_survives_a_share_being_killed(start, tmp_path):
 
     def share(number):
         flags = ["--machines", machines, "--certs", tmp_path / "certs", "--data", tmp_path / f"disk{number}"]
+        flags += ["--storage", tmp_path / "storage"]
         return start(SMOKE, *changes, *flags, "--share", str(number), out=f"share{number}")
 
     finish(start(SMOKE, "--make-certs", out="certs"))

@@ -17,6 +17,7 @@ _DESPITE_LOST_RECORDS = (
     "latest_request_answered",
     "declared_state_loaded",
     "one_copy_runs",
+    "no_claim_is_refused",
     "moves_keep_the_state",
     "state_matches_the_reference",
     "live_copies_are_preferred",

@@ -2,9 +2,10 @@
 
 import itertools
 import math
+from collections.abc import Iterator
 from dataclasses import dataclass
 
-from ..record import CRASHES
+from ..record import CRASHES, LOSSES_OF_RECORDS, Record
 
 # Our reading of "within seconds", for a machine that may be busy.
 _RESUMES_WITHIN_S = 10
@@ -39,6 +40,14 @@ def one_copy_runs(record):
     for vm, spans in _spans(record):
         for old, new in itertools.pairwise(spans):
             yield old.ended <= new.began, f"{vm} ran on {new.host} at {new.began} while it ran on {old.host}"
+
+
+def no_claim_is_refused(record: Record) -> Iterator[tuple[bool, str]]:
+    """Until records are lost, a refusal hides a bug which would have run the VM twice. The audit's fences are true."""
+    lost = min((fault.t for fault in record.faults if fault.kind in LOSSES_OF_RECORDS), default=math.inf)
+    for event in record.events("run") + record.events("claim_refused"):
+        if event["t"] < lost:
+            yield event["ev"] == "run", f"{event['host']} was refused {event['vm']} at {event['t']}"
 
 
 def moves_keep_the_state(record):

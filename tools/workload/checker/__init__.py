@@ -15,6 +15,7 @@ _RULES = (
     ("promise 1", gate.only_latest_answers_accepted),
     ("promise 2", ownership.one_runner_at_a_time),
     ("promise 2", ownership.runs_have_a_cause),
+    ("promise 2", ownership.no_claim_refused),
     ("promise 2", ownership.epochs_rise),
     ("promise 2", ownership.runs_go_on_from_identical_state),
     ("promise 2", ownership.audits_match_the_reference),

@@ -1,6 +1,9 @@
 """Promise 2: at most one host runs a VM, and it goes on from exactly the state that it had."""
 
 import itertools
+from collections.abc import Iterator
+
+from .timeline import Timeline
 
 
 def one_runner_at_a_time(timeline):
@@ -33,6 +36,12 @@ def runs_have_a_cause(timeline):
             elif run["from"] == "resume" and stop:
                 if stop["host"] != run["host"] or timeline.crashed_after(stop) < run["t"] - timeline.clock_error_s:
                     yield f"{what}, but that host had no paused copy"
+
+
+def no_claim_refused(timeline: Timeline) -> Iterator[str]:
+    """A run loses no records and makes no false fence. So a refusal hides a bug, which would have run the VM twice."""
+    for refusal in timeline.events["claim_refused"]:
+        yield f"{refusal['host']} was refused {refusal['vm']} {timeline.at(refusal['t'])}: {refusal['detail']}"
 
 
 def epochs_rise(timeline):
