@@ -31,6 +31,7 @@ class Runbook final : public Witness {
  private:
   void on_vm_record(const cluster::VmRecord& before, const cluster::VmRecord& after) override;
   void on_run(const Place& place, const model::Snapshot& state, std::string_view from) override;
+  void on_claim_refused(const Place& place) override { starts_.erase(place); }
   void on_note(const HostName& host, std::string_view event) override;
 
   void recover(const VmName& vm);
