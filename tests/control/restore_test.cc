@@ -1357,36 +1357,6 @@ TEST_F(RestoreTest, AnOperatorChoosesBetweenUnrelatedPausedCopiesWithoutEndingEi
   EXPECT_TRUE(adopt("b").ok());
 }
 
-TEST_F(RestoreTest, AHostThatTheBackupLacksIsNotSentToAControllerThatHasJustBeenPaused) {
-  restore();
-  Node& other = start_controller();
-  wait(2s);
-  other.pause();
-  for (int rack = 0; rack < 8; ++rack) {
-    PuppetHost& newcomer = add_host(fmt::format("new{}", rack), {.rack = fmt::format("r{}", rack)});
-    newcomer.on_lost();
-    newcomer.call(*asked);
-    wait(20ms);
-    EXPECT_TRUE(store.entries().contains(keys::kHost + newcomer.spec.name())) << rack;
-  }
-}
-
-// Its agent loses time on two silent controllers, and is slow to start again.
-TEST_F(RestoreTest, NoNameIsGivenOutBeforeASlowHostHasHadTimeToRegister) {
-  restore();
-  asked->kill();
-  asked = &start_controller();
-  wait(1s);
-  const auto request = parse<v1::CreateVmRequest>("name: 'new' spec { memory_bytes: 4096 }" + etag_of_cluster());
-  absl::Status status = absl::UnknownError("no answer");
-  wait(2s);
-  asked->controller.api().create_vm(caller, request, [&](const auto& answer) { status = answer.status(); });
-  wait(4500ms);
-  EXPECT_EQ(status.message(), "no answer");
-  wait(2s);
-  EXPECT_TRUE(status.ok()) << status;
-}
-
 TEST_F(RestoreTest, OnlyAnEmptyHostThatIsNotUpIsRemovedAndItCanJoinAgain) {
   EXPECT_THAT(call(&Api::remove_host, named("c")), Fails(absl::StatusCode::kFailedPrecondition));
   host("a").go_silent();

@@ -1,4 +1,5 @@
-// Claims must not hide a bug in the handover: while the records are right, they alone must keep promise 2.
+// A copy begins to run only if the newest claim names its host. And claims must not hide a bug in the handover:
+// while the records are right, they alone must keep promise 2.
 #pragma once
 
 #include "tests/simulator/world/world.h"
@@ -10,11 +11,13 @@ class ClaimChecker : public Witness {
   explicit ClaimChecker(World& world) : world_(world) { world.witnesses.add(*this); }
 
  private:
+  void on_run(const Place& place, const model::Snapshot& state, std::string_view from) override;
   void on_claim_refused(const Place& place) override;
   void on_disks_swapped() override { records_lost_ = true; }
 
   World& world_;
   bool records_lost_ = false;
+  std::map<Place, uint64_t> newest_at_last_run_;
 };
 
 }  // namespace baton::simulator
