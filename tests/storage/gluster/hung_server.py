@@ -50,6 +50,7 @@ def a_pause_ends_on_the_destination(c):
 def a_pause_is_undone(c):
     with hung_from(c, "source-paused", victim="host-1"):
         await_runner(c, "host-0")
+    c.start("host-1")
 
 
 def a_failed_handover_waits(c):
