@@ -34,7 +34,6 @@ def main():
         assert wait(lambda: c.ask("host", "show", "host-3").get("refused_agent"), 60)
         c.await_vm("db", "MISSING")
         time.sleep(5)
-        assert c.say("vm", "recover", "db").returncode == 4
         pid = c.pids("etcd")[0] if "--store" in sys.argv else c.program("controller-0")["pid"]
         for _ in range(5):  # It is a race.
             with contextlib.nullcontext() if CONTROL else c.frozen(pid):

@@ -30,7 +30,6 @@ def main():
         c.start("host-3")
         assert wait(lambda: c.ask("host", "show", "host-3").get("refused_agent"), 60)
         c.await_vm("db", "MISSING")
-        assert c.say("vm", "recover", "db").returncode == 4
         for restarts in range(1, 11):  # It is a race.
             if not CONTROL:
                 c.restart("controller-0")

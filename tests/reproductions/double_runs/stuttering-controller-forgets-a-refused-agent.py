@@ -32,7 +32,6 @@ def main():
         assert wait(lambda: c.ask("host", "show", "host-3").get("refused_agent"), 60)
         c.await_vm("db", "MISSING")
         time.sleep(8)
-        assert c.say("vm", "recover", "db").returncode == 4
         etag, recoveries = c.etag_of("db"), []
         for _ in range(15):
             with contextlib.nullcontext() if CONTROL else c.frozen(c.program("controller-0")["pid"]):

@@ -128,6 +128,8 @@ class Fleet(Site):
 
     def accepts_before_up(self, host, command, *flags):
         """Repeats the command until it is accepted, or has been refused with that host up."""
+        if command[:2] == ("vm", "create"):
+            command = (*command, "--no-wait")  # A VM whose claim is refused never runs.
         end = time.monotonic() + 60
         while time.monotonic() < end:
             was_up = self.hosts(*flags).get(host) == "UP"
