@@ -98,7 +98,7 @@ typedef Agent {
   unsigned down : 1;
   unsigned registered : 1;
   unsigned adopted : 1;
-  unsigned exited : 1;      /* The adopted process has ended, and an earlier run's token may name it. */
+  unsigned has_claimed : 1; /* Until then, a claim may name the adopted process by an earlier run's token. */
   unsigned asked : 2;       /* What its last claim was for, or 0 if that no longer matters. */
   unsigned won : 1;         /* Its claim has landed, and it has yet to hear. */
   unsigned alone : 1;       /* As far as it knows, the newest claim names only its process. */
@@ -207,7 +207,7 @@ inline end_attempt() { me.destination = 0; me.shared = 0; me.asked = me.asked & 
 inline erase(p) { p.state = ABSENT; p.epoch = 0; p.outdated = 0; p.locks = 0 }
 
 inline end_process() {
-  me.exited = me.exited | me.adopted; me.adopted = me.adopted && !me.registered;
+  me.adopted = me.adopted && me.has_claimed;
   erase(vm); me.asked = 0; me.won = 0; me.alone = 0; me.granted = 0; end_attempt();
   everywhere(note_end)
 }
@@ -252,11 +252,6 @@ end:
 #endif
 #ifndef NO_END_FILES
   :: d_step { me.registered && newest(h).end_unwritten -> everywhere(write_end) }
-#define write_adopted_end(a) a.end_written = a.end_written || (i && a.by_run == i && a.epoch == newest(h).epoch)
-  :: d_step { ready && me.exited ->
-              me.exited = 0; me.adopted = 0;
-              i = (!newest(h).token_in_use && answers_for(h)) * newest(h).by_run & ~me.this_run;
-              everywhere(write_adopted_end) }
 #endif
   :: write_fence(0)
   :: write_fence(1)
@@ -332,9 +327,9 @@ end:
   /* The storage. */
   :: d_step { sent[h] -> me.won = claim[h].on[h].token_in_use; land(h); skip }
   :: d_step { h == 0 && sent[ORPHAN] -> land(ORPHAN); took(ORPHAN_LANDED) }
-  :: d_step { me.won && me.asked == TO_SHARE -> me.won = 0; me.asked = 0; me.shared = 1 }
+  :: d_step { me.won && me.asked == TO_SHARE -> me.won = 0; me.asked = 0; me.shared = 1; me.has_claimed = me.adopted }
   :: d_step { me.won && me.asked == TO_BE_ALONE ->
-              me.won = 0; me.asked = 0; me.alone = 1;
+              me.won = 0; me.asked = 0; me.alone = 1; me.has_claimed = me.adopted;
               took((vm.state == GAVE_UP) * RESUMED); begin_to_run(); confirm_a_write() }
   :: d_step { me.won && !me.asked -> me.won = 0 }
   /* Records that are right call a start off once another copy has the VM. */
@@ -353,7 +348,7 @@ inline lose_agent() {
   :: sent[h] -> copy_claim(ORPHAN, h); sent[ORPHAN] = 1; drop(h)
   :: else
   fi;
-  me.down = 1; me.registered = 0; me.adopted = 0; me.exited = 0; me.asked = 0; me.won = 0; me.alone = 0;
+  me.down = 1; me.registered = 0; me.adopted = 0; me.has_claimed = 0; me.asked = 0; me.won = 0; me.alone = 0;
   me.granted = 0; end_attempt();
   everywhere(forget)
 }

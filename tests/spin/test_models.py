@@ -262,6 +262,7 @@ CLAIM_BOUNDS = {
     "three more copies": "COPIES=3 FAULTS=1",
     "stale reads": "STALE_READS",
     "hidden processes": "SWAPS=2 ROLLBACKS=0",
+    "an operator adopts any paused copy": "RESUMES_UNNAMED ONLY_COUNT_COPIES",
     "processes that look alike": "SWAPS=2 EPOCHS_REPEAT ONLY_COUNT_COPIES",
 }
 

@@ -64,12 +64,13 @@ class Draft {
   Descriptor file_;
 };
 
-}  // namespace
-
+// Empty if the text is no id.
 ClusterId cluster_id_in(const std::string& text) {
   const std::string id = text.substr(0, text.find_last_not_of(" \t\r\n") + 1);
   return ClusterId{is_valid_name(id) ? id : ""};
 }
+
+}  // namespace
 
 Folder::Folder(fs::path path)
     : path_(std::move(path)), root_(::open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)) {

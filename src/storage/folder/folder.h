@@ -14,9 +14,6 @@
 
 namespace baton::storage {
 
-// From the text of kClusterIdFile. Empty if that is no id.
-ClusterId cluster_id_in(const std::string& text);
-
 // Names are relative, such as "vms/db/3". They are looked up through one descriptor, because by path a folder that has
 // just been unmounted would show no files. Everything throws std::runtime_error, which says what failed.
 class Folder {

@@ -8,7 +8,6 @@
 #include <thread>
 
 #include "hypervisor/disk/disk.h"
-#include "storage/folder/folder.h"
 
 namespace baton::storage {
 namespace {
@@ -115,11 +114,7 @@ void FolderStorage::create(std::string path, std::string content, Done done) {
 }
 
 void FolderStorage::read(std::string path, Done done) {
-  if (path != kClusterIdFile) return call({DiskCall::kStorageRead}, path, "", std::move(done));
-  call({DiskCall::kStorageRead}, path, "", [this, done = std::move(done)](Result result) {
-    if (result.status == Result::Status::kOk) cluster_id_ = cluster_id_in(result.content).value;
-    done(std::move(result));
-  });
+  call({DiskCall::kStorageRead}, path, "", std::move(done));
 }
 
 void FolderStorage::read_newest(std::string folder, uint64_t known, Done done) {
@@ -128,7 +123,7 @@ void FolderStorage::read_newest(std::string folder, uint64_t known, Done done) {
 
 void FolderStorage::call(DiskCall call, const std::string& path, const std::string& content, Done done) {
   waiting_[++calls_] = std::move(done);
-  workers_->add({calls_, call, folder_.native() + '\0' + cluster_id_ + '\0' + path + '\0' + content});
+  workers_->add({calls_, call, folder_.native() + '\0' + cluster_.value + '\0' + path + '\0' + content});
 }
 
 }  // namespace baton::storage

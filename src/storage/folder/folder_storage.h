@@ -10,12 +10,12 @@
 #include <map>
 #include <memory>
 
+#include "base/ids.h"
 #include "hypervisor/disk/disk_calls.h"
 #include "storage/storage.h"
 
 namespace baton::storage {
 
-// Read kClusterIdFile first. Any other call fails unless the folder still holds the id that was last read.
 class FolderStorage final : public Storage {
  public:
   // Runs a function later, on the agent's thread. Other threads call it, until this object is destroyed.
@@ -24,6 +24,9 @@ class FolderStorage final : public Storage {
   FolderStorage(std::filesystem::path folder, Post post);
   // Does not wait for the calls that are under way, and answers none of them.
   ~FolderStorage() override;
+
+  // Every call but a read of kClusterIdFile fails, unless the folder holds this id at that moment.
+  void set_cluster(ClusterId cluster) { cluster_ = std::move(cluster); }
 
   void create(std::string path, std::string content, Done done) override;
   void read(std::string path, Done done) override;
@@ -35,7 +38,7 @@ class FolderStorage final : public Storage {
   void call(hypervisor::DiskCall call, const std::string& path, const std::string& content, Done done);
 
   const std::filesystem::path folder_;
-  std::string cluster_id_;
+  ClusterId cluster_;
   uint64_t calls_ = 0;
   // By the call's number. They stay on the agent's thread.
   std::map<uint64_t, Done> waiting_;

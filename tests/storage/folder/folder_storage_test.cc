@@ -22,7 +22,7 @@ class FolderStorageTest : public ::testing::Test {
  protected:
   FolderStorageTest() {
     mount("ours");
-    read(kClusterIdFile);
+    storage_.set_cluster(ClusterId{"ours"});
   }
 
   void mount(const std::string& cluster) {
@@ -109,6 +109,7 @@ TEST_F(FolderStorageTest, AFolderThatIsMissingOrEmptyOrAnothersSaysNothingOfClai
   fs::create_directory(root_);
   expect_failure("holds no cluster's id");
   mount("theirs");
+  EXPECT_EQ(read(kClusterIdFile).content, "theirs\n");
   expect_failure("is the storage of cluster 'theirs'");
 
   fs::remove_all(root_);
