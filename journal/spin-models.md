@@ -112,3 +112,42 @@ the model assumes. With true fences, adoption needs no test of the copy's epoch,
 
 **Not covered.** A fourth host; progress beside a liar, which can hold a record until an operator steps in; and a liar
 that was given the VM, which it is trusted with.
+
+## Claims
+
+**The problem.** Claims must hold whatever the records say. A first sketch checked only safety, with claims that landed at once and
+proofs that came from nowhere. `claims.pml` follows the code: lists of runs, end files, fences that are copied to the storage, and
+claims that land after their agent has died.
+
+The records are left out. Any host may be told at any time to start, send or resume the VM, which covers every restore and rollback
+at no cost in states. Only the newest claim is kept, since only its successor can be created, so the number of claims has no bound.
+
+**What is checked.** Unless a row says otherwise: two hosts, two more copies, two faults and one rollback. Fences, refusals and lost
+grants are free. Every search is exhaustive, takes under 20 s, and finds no error.
+
+| Bounds | States | Checks |
+| --- | --- | --- |
+| As above | 197,489 | One copy runs; no outdated copy resumes; the VM ends up running, claimed alone; no cycles |
+| Three faults | 1,400,659 | The same, but for cycles |
+| Three hosts | 1,478,362 | The same |
+| Three more copies | 756,888 | The same |
+| A cache may give the previous list of runs | 260,896 | The same |
+| Agents twice get another run directory; no rollback | 262,128 | The same |
+| The same, with a rollback that repeats epochs | 632,677 | One copy runs |
+
+**Found,** in the rule as first built. Each is now a switch that must fail.
+
+- *A run must list itself more than once* (`LISTS_ONCE`). An agent's claim is on its way when the agent dies. The next agent adopts the
+  VM, sees it die, and writes the end of the token that the newest claim has. Then the late claim lands, with another token, and every
+  other host is refused for good. Likewise a run that stayed listed for a hidden process stayed so after that had ended. The search found both.
+- *Likeness does not identify a process* (`LIKENESS_IS_ENOUGH`). After a rollback, two processes of one host can have the same epoch.
+- *An adopted process may hold no lock of the run that adopted it* (`ADOPTED_LACKS_NEW_LOCK`). These two came from reading the code
+  for the model, which then showed a double run for each.
+
+**Claim files stay.** If old numbers were deleted, a slow host could create one again and take that for a win. That is `CREATES_TWICE`,
+which runs a VM twice. The same goes for a deleted VM's folder. A rule that looks again after each win would put safety on fresh reads;
+we did not try one.
+
+**Not covered.** Peers that write no claims; a renamed host; stale reads of a VM's newest claim, beyond losing the race for the next;
+and whether right records ever lead to a refusal, which the simulator checks. With repeated epochs, an agent can take an old paused
+copy, which an operator hid and brought back, for a newer one that has ended. No two copies run then, but it may resume with old state.

@@ -257,9 +257,9 @@ def test_each_weakening_of_the_quorum_is_caught(search, mistake, bounds, failure
 
 CLAIM_BOUNDS = {
     "two faults": "",
-    "three faults": "FAULTS=3 COPIES=1",
-    "three hosts": "HOSTS=3 FAULTS=1",
-    "three more copies": "COPIES=3 FAULTS=1",
+    "three faults": "FAULTS=3",
+    "three hosts": "HOSTS=3",
+    "three more copies": "COPIES=3",
     "stale reads": "STALE_READS",
     "hidden processes": "SWAPS=2 ROLLBACKS=0",
     "an operator adopts any paused copy": "RESUMES_UNNAMED ONLY_COUNT_COPIES",

@@ -64,7 +64,7 @@ fs::path join_check(const CheckArguments& arguments) {
 std::string verdict(const storage::MountFindings& found) {
   if (found.created_twice > 0) return "Not safe: both hosts can create one name, so a VM could run twice.";
   if (found.is_sound()) return "These two mounts do what Baton needs.";
-  return "Not safe: a mount answers from a cache. Turn the caches off, as install.md says.";
+  return "A mount answers from a cache, which can keep a VM from starting. Turn the caches off, as install.md says.";
 }
 
 void check(Context& context, const CheckArguments& arguments) {
