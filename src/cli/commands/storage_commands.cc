@@ -104,7 +104,8 @@ void add_folder(CLI::App& command, std::string& folder) {
 }  // namespace
 
 void add_storage_commands(CLI::App& app, Context& context) {
-  CLI::App& storage = add_command(app, "storage", "Set up and check the folder that all hosts share");
+  CLI::App& storage = add_command(app, "storage", "Set up and check the folder that all hosts share",
+                                  {"baton storage check /mnt/guests"});
   storage.require_subcommand(1);
 
   CLI::App& creator = add_command(storage, "create", "Give a new shared folder to a cluster. Do it once, on one host",
