@@ -35,8 +35,7 @@ absl::Status check_adoptable(const Context& context, const Reports& reports, con
     if (const std::string other = holder_of_newer_copy(host, copy, context); !other.empty()) {
       return refused("that copy gave the VM up, and host {} may hold a newer one; see to that one first", other);
     }
-    if (absl::Status status = check_all_reported(/*for_a_name=*/false, context, reports, host); !status.ok())
-      return status;
+    if (absl::Status status = check_all_reported(/*for_a_name=*/false, context, host); !status.ok()) return status;
   }
   const Vm* vm = context.fleet.vm(copy.vm());
   if (!vm) return absl::OkStatus();
@@ -55,6 +54,9 @@ absl::Status check_adoptable(const Context& context, const Reports& reports, con
   if (vm->owner->name == host && migration::describes(vm->record, host, copy) && copy.epoch() <= vm->record.epoch()) {
     return refused("that copy has been adopted already");
   }
+  // The recorded owner cannot run the VM, since this copy holds its claim.
+  const cluster::ClaimObstacle* obstacle = reports.claim_obstacle(*vm);
+  if (obstacle && obstacle->claimed_by().host() == host && !vm->record.has_attempt()) return absl::OkStatus();
   if (vm->owner->name != host && copy.given_up()) {
     return refused("that copy gave the VM up, which is now on host {}; `baton vm end` it", vm->owner->name);
   }
@@ -141,7 +143,7 @@ absl::Status check_recoverable(const Parts& parts, const Vm& vm, bool earlier_jo
     return refused("{} may be running: {}", vm.name, parts.views.of(vm).waiting_for());
   }
   if (!current) {
-    absl::Status status = check_all_reported(/*for_a_name=*/false, parts.context, parts.reports);
+    absl::Status status = check_all_reported(/*for_a_name=*/false, parts.context);
     if (!status.ok()) return status;
   }
   if (!earlier_journal) {

@@ -18,6 +18,8 @@ class Runbook final : public Witness {
   void resolve_vms();
   // These two only once every fault has healed, and the liar is silenced.
   void fence_replaced_machines();
+  // Fences the run that holds a claim, if its machine is gone, or else brings its host back.
+  void clear_refused_claims(const std::function<void(Host&)>& bring_back);
   void undo_liars_claims();
 
   bool runs_as_recorded(Host& host, const VmName& vm) const;
@@ -29,6 +31,7 @@ class Runbook final : public Witness {
  private:
   void on_vm_record(const cluster::VmRecord& before, const cluster::VmRecord& after) override;
   void on_run(const Place& place, const model::Snapshot& state, std::string_view from) override;
+  void on_claim_refused(const Place& place) override { starts_.erase(place); }
   void on_note(const HostName& host, std::string_view event) override;
 
   void recover(const VmName& vm);
