@@ -16,6 +16,7 @@ def main():
         c.run("vm", "create", "db", "--on", "host-0", *SMALL)
         c.run("vm", "write", "db", 1, 7)
         c.stop("host-0")
+        c.unclaim("db")
         c.restore("backup")
         assert wait(lambda: c.ask("vm", "create", "db", "--on", "host-1", "--name-is-new", *SMALL), 30)
         c.restore("backup")

@@ -142,6 +142,10 @@ class Fleet(Site):
         for folder in folders:
             shutil.rmtree(f"{self.dir}/{host}/{folder}")
 
+    def unclaim(self, vm):
+        """Leaves a VM whose agent is down with no claim, as an agent of 0.1.0 does. A second copy can then start."""
+        shutil.rmtree(f"{self.dir}/storage/vms/{vm}")
+
     def runs_twice(self, vm, seconds):
         twice = wait(lambda: len(hosts := self.runners(vm)) > 1 and hosts, seconds)
         print(f"{vm} runs on", twice or self.runners(vm))
