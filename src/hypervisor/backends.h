@@ -1,0 +1,32 @@
+// A backend is a kind of VM process. A spec names one, and a host says which it has.
+#pragma once
+
+#include <algorithm>
+#include <set>
+#include <string>
+
+#include "baton/v1/api.pb.h"
+
+namespace baton::hypervisor {
+
+inline constexpr const char* kSimulatedBackend = "simulated";
+
+inline std::string backend_of(const v1::VmSpec& spec) {
+  return spec.backend().empty() ? kSimulatedBackend : spec.backend();
+}
+
+inline std::set<std::string> backends_of(const v1::HostSpec& host) {
+  if (host.backends().empty()) return {kSimulatedBackend};
+  return {host.backends().begin(), host.backends().end()};
+}
+
+inline bool has_backend(const v1::HostSpec& host, const std::string& backend) {
+  return host.backends().empty() ? backend == kSimulatedBackend : std::ranges::count(host.backends(), backend) > 0;
+}
+
+// Whether the store keeps the guest's inputs, in place of a disk (proto/baton/journal.proto).
+inline bool has_journal(const v1::VmSpec& spec) {
+  return backend_of(spec) == kSimulatedBackend;
+}
+
+}  // namespace baton::hypervisor
