@@ -20,6 +20,14 @@ Snapshot Machine::snapshot() const {
   return {.step = step, .digest = digest, .sequence = contents_.sequence(), .history = contents_.history()};
 }
 
+peer::Seal Machine::seal() const {
+  const Snapshot state = snapshot();
+  peer::Seal seal;
+  seal.set_step(state.step);
+  seal.set_digest(state.digest);
+  return seal;
+}
+
 Duration Machine::guest_time() const {
   return guest_base_ + scaled(clock_.now() - base_, speed_);
 }
@@ -58,13 +66,6 @@ void Machine::shrink(uint32_t device, Bytes bytes) {
   Contents::Device& changed = changed_device(device);
   changed.set_initial_bytes((Bytes{changed.initial_bytes()} - bytes).count());
   apply(mix(device, changed.initial_bytes()));
-}
-
-journal::Entry Machine::arrive() {
-  apply(0);
-  journal::Entry entry = unappended();
-  entry.set_compacts(true);
-  return entry;
 }
 
 journal::Entry Machine::unappended() const {

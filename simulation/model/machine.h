@@ -16,6 +16,7 @@ class Machine {
 
   const v1::VmSpec& spec() const { return spec_; }
   Snapshot snapshot() const;
+  peer::Seal seal() const;
 
   // The guest's clock. It runs at the share of real time that the guest gets: 0 while it is stopped.
   Duration guest_time() const;
@@ -29,8 +30,8 @@ class Machine {
   void write(uint64_t value);
   void regrow(uint32_t device, Bytes bytes);
   void shrink(uint32_t device, Bytes bytes);
-  // One more, that marks the step at which a migration brought it here. Returns vm.Standing.arrival.
-  journal::Entry arrive();
+  // One more, that marks the step at which a migration brought it here.
+  void arrive() { apply(0); }
 
   // Inputs are durable once the journal has them.
   uint64_t durable() const { return durable_; }

@@ -7,11 +7,23 @@
 
 #include "base/units.h"
 #include "baton/v1/spec.pb.h"
+#include "hypervisor/shape.h"
 
 namespace baton::model {
 
 // A device with a limited load rate works through bulk and final state in slices of this length, and reports each.
 inline constexpr Duration kBulkSlice = 25ms;
+
+inline Duration time_to_reach(const v1::VmSpec& spec) {
+  constexpr Duration kTimeToCallADevice = 10us;
+  return hypervisor::time_to_reach_devices(
+      spec, spec.behaviour().packed() ? kTimeToCallADevice : hypervisor::kTimeToReachAProcess);
+}
+
+// Beside the time that the devices declare, each one's process has to be scheduled.
+inline Duration time_to_resume(const v1::VmSpec& spec) {
+  return hypervisor::resume_time(spec) + (spec.behaviour().packed() ? Duration{} : time_to_reach(spec));
+}
 
 struct Firing {
   enum class Kind { kRegrow, kShrinkInitial, kShrinkBulk };

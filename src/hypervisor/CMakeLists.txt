@@ -1,8 +1,13 @@
 # What the agent and a VM's processes both use. Like baton_vm_messages, it names no Protobuf runtime.
 baton_library(baton_vm_link
   SOURCES disk/disk.cc
-          ipc/channel.cc ipc/memory_file.cc ipc/run_folder.cc ipc/shared_layout.cc ipc/spawn.cc
+          ipc/agent_link.cc ipc/channel.cc ipc/memory_file.cc ipc/run_folder.cc ipc/shared_layout.cc ipc/spawn.cc
   USES baton_base baton_vm_messages Threads::Threads)
+
+# It has no I/O, so the simulator links it too.
+baton_library(baton_handover
+  SOURCES handover/destination.cc handover/failure.cc handover/handover.cc handover/source.cc
+  USES baton_base baton_vm_messages)
 
 baton_program(baton-disk SOURCES disk/disk_main.cc USES baton_base)
 add_dependencies(baton_vm_link baton-disk)

@@ -1,4 +1,4 @@
-// A VM's process keeps the handover rules by itself, however late or dead its agent is.
+// What tests/hypervisor/contract cannot see of baton-vm's handover: its history, its priority, signals and files.
 #include <csignal>
 #include <fstream>
 #include <thread>
@@ -42,48 +42,6 @@ TEST_F(Handover, APauseThatIsUndoneBeforeItsDevicesQuiesceRecordsTheTrueDigest) 
   for (const auto& run : events("run")) {
     EXPECT_EQ(run["digest"], expected_digest(world.history, spec, run["step"], run["sequence"])) << run;
   }
-}
-
-TEST_F(Handover, TheWatchdogResumesAVmWhoseAgentSaysNothing) {
-  begin().pause(30ms);
-  EXPECT_FALSE(source.await(Event::kResumed).resumed().attempt_over());
-  source.send(1, "stop_copy {}");
-  source.send(1, "query {}");
-  source.await(Event::kDevices);
-  EXPECT_TRUE(events("switchover").empty());
-  EXPECT_EQ(source.stat()["state"], "running");
-}
-
-TEST_F(Handover, TheWatchdogResumesAVmAtTheDeadlineHoweverLongItsBudget) {
-  begin().load_initial_state();
-  source.send(1, "pause { budget_us: 600000000 until_deadline_us: 30000 }");
-  source.await(Event::kResumed);
-  EXPECT_EQ(source.stat()["state"], "running");
-}
-
-TEST_F(Handover, TheProcessTellsTheNextAgentWhatItsGuestHasLostInTheMigration) {
-  source.start(spec);
-  const auto lost_before = [&](uint64_t attempt, const std::string& migration) {
-    source.send(attempt, "begin_precopy { migration: '" + migration + "' }");
-    return from_us(source.await(Event::kPrecopying).guest_lost_us());
-  };
-  EXPECT_EQ(lost_before(1, "first"), 0ms);
-  source.send(1, "throttle: 50");
-  source.send(1, "query {}");
-  source.await(Event::kDevices);
-  std::this_thread::sleep_for(200ms);
-  source.lose_agent();
-  source.start_agent();
-  source.await(Event::kFound);
-  const Duration throttled = lost_before(2, "first");
-  EXPECT_GE(throttled, 90ms);
-
-  source.send(2, "pause { budget_us: 100000 }");
-  source.await(Event::kResumed);
-  const Duration paused = lost_before(3, "first") - throttled;
-  EXPECT_GE(paused, 40ms);
-  EXPECT_LE(paused, 101ms);
-  EXPECT_EQ(lost_before(4, "second"), 0ms);
 }
 
 bool is_real_time(pid_t pid) {
@@ -149,67 +107,6 @@ TEST_F(Handover, AProcessThatWakesAfterTheBudgetDoesNotGiveUp) {
   source.send(1, "renounce {}");
   source.await(Event::kRenounced);
   EXPECT_FALSE(source.take(Event::kGaveUp));
-}
-
-TEST_F(Handover, ItResumesRatherThanGiveUpWithTooLittleBudgetLeft) {
-  Mover mover = begin();
-  mover.give_up(mover.prepare(), kAmpleBudget);
-  EXPECT_TRUE(source.await(Event::kResumed).resumed().attempt_over());
-  EXPECT_EQ(source.stat()["tracking"], false);
-  EXPECT_TRUE(source.matches_reference(spec));
-}
-
-TEST_F(Handover, ItResumesRatherThanGiveUpToAnotherSeal) {
-  Mover mover = begin();
-  peer::Seal seal = mover.prepare();
-  seal.set_digest(seal.digest() + 1);
-  mover.give_up(seal);
-  EXPECT_TRUE(source.await(Event::kResumed).resumed().attempt_over());
-}
-
-TEST_F(Handover, ARenouncedAttemptCannotBeGivenUpToOrBegunAgain) {
-  Mover mover = begin();
-  const peer::Seal seal = mover.prepare();
-  source.send(1, "renounce {}");
-  mover.give_up(seal);
-  source.send(2, "renounce {}");
-  source.send(2, "begin_precopy {}");
-  source.send(1, "renounce {}");
-  for (const uint64_t attempt : {1, 2, 1}) EXPECT_EQ(source.await(Event::kRenounced).attempt(), attempt);
-  EXPECT_FALSE(source.take(Event::kGaveUp));
-  EXPECT_FALSE(source.take(Event::kPrecopying));
-  EXPECT_EQ(source.stat()["state"], "running");
-}
-
-TEST_F(Handover, OnceItHasGivenUpOnlyReinstatingResumesIt) {
-  Mover mover = begin();
-  mover.give_up(mover.prepare());
-  source.await(Event::kGaveUp);
-  source.send(1, "resume {}");
-  source.send(2, "begin_precopy {}");
-  source.send(1, "renounce {}");
-  EXPECT_EQ(source.await(Event::kGaveUp).attempt(), 1);
-
-  source.lose_agent();
-  EXPECT_THAT(source.start_agent(), ElementsAre(kVm));
-  EXPECT_EQ(source.await(Event::kFound).found().gave_up_to(), 1);
-  EXPECT_EQ(source.stat()["state"], "paused");
-
-  source.send(1, "reinstate {}");
-  EXPECT_EQ(source.await(Event::kRunning).running().gave_up_to(), 0);
-  EXPECT_TRUE(source.matches_reference(spec));
-  destination.crash();
-  Mover(world, source, destination, spec, 2).complete();
-  EXPECT_TRUE(destination.matches_reference(spec));
-}
-
-TEST_F(Handover, ADestinationExitsRatherThanRunAnotherSeal) {
-  Mover mover = begin();
-  peer::Seal seal = mover.prepare();
-  seal.set_step(seal.step() + 1);
-  mover.grant(seal);
-  destination.await_exit();
-  EXPECT_EQ(events("run").size(), 1);
 }
 
 using LostAgent = TwoHosts;

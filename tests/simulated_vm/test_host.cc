@@ -6,34 +6,20 @@
 #include <boost/asio/executor_work_guard.hpp>
 #include <sstream>
 
+#include "base/check.h"
 #include "hypervisor/ipc/run_folder.h"
-#include "tests/support/text_format.h"
 
 namespace baton::sim::testing {
 
-void World::run_until(const std::function<bool()>& done) {
+void World::run_one() {
   const auto keep_running = boost::asio::make_work_guard(io);
   io.restart();
-  const Time deadline = std::chrono::steady_clock::now() + 1min;
-  while (!done()) {
-    if (std::chrono::steady_clock::now() > deadline) throw std::runtime_error("waited a minute in vain");
-    io.run_one_for(1ms);
-  }
-}
-
-void World::run_for(Duration duration) {
-  const Time end = std::chrono::steady_clock::now() + duration;
-  run_until([end] { return std::chrono::steady_clock::now() >= end; });
-}
-
-vm::Command command(uint64_t attempt, const std::string& text) {
-  auto command = parse<vm::Command>(text);
-  command.set_attempt(attempt);
-  return command;
+  io.run_one_for(1ms);
 }
 
 TestHost::TestHost(World& world, const std::string& name)
-    : world_(world),
+    : DrivenHost(world),
+      world_(world),
       options_{.vm_program = BATON_VM_PROGRAM,
                .host = HostName{name},
                .run_dir = world.folder / name / "run",
@@ -47,83 +33,33 @@ TestHost::~TestHost() {
   crash();
 }
 
-std::vector<VmName> TestHost::start_agent() {
-  std::vector<VmName> found = hypervisor_.emplace(world_.io, options_).adopt(*this);
-  has_vm_ = !found.empty();
-  return found;
-}
-
-void TestHost::lose_agent() {
+void TestHost::on_agent_lost() {
   world_.io.restart();
   world_.io.poll();
   hypervisor_.reset();
-  events_.clear();
 }
 
-void TestHost::launch() {
-  events_.clear();
-  hypervisor_->launch(kVm);
-  has_vm_ = true;
+TestHost::Facts TestHost::facts() {
+  const nlohmann::json answer = stat();
+  return {answer["state"] == "running", answer["tracking"], answer["throttle_percent"]};
 }
 
-vm::Standing TestHost::start(const v1::VmSpec& spec, bool first_boot) {
-  launch();
-  vm::Command command;
-  *command.mutable_start()->mutable_spec() = spec;
-  command.mutable_start()->set_epoch(first_boot ? world_.epoch : ++world_.epoch);
-  command.mutable_start()->set_first_boot(first_boot);
-  command.mutable_start()->mutable_journal()->Add(world_.journal.begin(), world_.journal.end());
-  send(command);
-  return await(vm::Event::kRunning).running();
+size_t TestHost::count_events(const std::string& kind) const {
+  return std::ranges::count_if(read_events(world_.history, kind),
+                               [this](const nlohmann::json& event) { return event["host"] == options_.host.value; });
 }
 
-void TestHost::crash() {
-  hypervisor_->kill(kVm);
-  await_exit();
-}
-
-void TestHost::await_exit() {
-  world_.run_until([this] { return !has_vm_; });
-}
-
-std::optional<vm::Event> TestHost::take(vm::Event::KindCase kind) {
-  const auto found = std::find_if(events_.begin(), events_.end(),
-                                  [kind](const vm::Event& event) { return event.kind_case() == kind; });
-  if (found == events_.end()) return std::nullopt;
-  vm::Event event = std::move(*found);
-  events_.erase(found);
-  return event;
-}
-
-vm::Event TestHost::await(vm::Event::KindCase kind) {
-  std::optional<vm::Event> event;
-  world_.run_until([&] { return (event = take(kind)) || !has_vm_; });
-  if (!event) throw std::runtime_error("the VM exited: " + take(vm::Event::kFailed).value_or(vm::Event{}).failed());
-  return *event;
-}
-
-void TestHost::on_vm_event(const VmName&, const vm::Event& event) {
-  if (event.has_append()) return on_append(event.append());
-  events_.push_back(event);
-}
-
-void TestHost::on_vm_exit(const VmName&) {
-  has_vm_ = false;
-}
-
-void TestHost::on_append(const journal::Append& append) {
-  if (!world_.store_is_up) return;
-  const auto length = [this] { return world_.journal.empty() ? 0 : world_.journal.back().to(); };
-  const bool owner = append.epoch() == world_.epoch;
-  if (owner && append.entry().from() == length()) {
-    if (append.entry().compacts()) world_.journal.clear();
-    world_.journal.push_back(append.entry());
-  }
-  vm::Command answer;
-  answer.mutable_appended()->set_epoch(append.epoch());
-  answer.mutable_appended()->set_owner(owner);
-  answer.mutable_appended()->set_length(length());
-  send(answer);
+void TestHost::land(DrivenHost& from, const peer::Chunk& chunk, std::optional<size_t> corrupt_at) {
+  const auto source = dynamic_cast<TestHost&>(from).hypervisor().shared_state(kVm);
+  const auto destination = hypervisor_->shared_state(kVm);
+  if (!source || !destination) throw std::runtime_error("the attempt is over");
+  const auto payload = source->locate(chunk);
+  const auto places = destination->locate(chunk);
+  BATON_CHECK(!payload.empty() && payload.size() == places.size());
+  destination->before_landing(chunk);
+  for (size_t part = 0; part < payload.size(); ++part) std::ranges::copy(payload[part], places[part].begin());
+  if (corrupt_at) places[0][*corrupt_at] ^= std::byte{1};
+  destination->after_landing(chunk);
 }
 
 Descriptor TestHost::tell_guest(const std::string& request) {

@@ -3,10 +3,13 @@
 
 #include <gmock/gmock.h>
 
-#include "tests/simulated_vm/mover.h"
+#include "tests/hypervisor/contract/mover.h"
 #include "tests/simulated_vm/specs.h"
+#include "tests/simulated_vm/test_host.h"
 
 namespace baton::sim::testing {
+
+using contract::Mover;
 
 class TwoHosts : public ::testing::Test {
  protected:

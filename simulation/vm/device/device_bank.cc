@@ -1,6 +1,7 @@
 // Starts devices, and gathers their replies.
 #include "simulation/vm/device/device_bank.h"
 
+#include "hypervisor/handover/failure.h"
 #include "hypervisor/ipc/spawn.h"
 #include "hypervisor/shape.h"
 
@@ -11,12 +12,6 @@ namespace {
 // in a row that finds none at work, which is well inside the time that the watchdog keeps for resuming.
 constexpr Duration kLookEvery = 5ms;
 constexpr int kLooksInVain = 2;
-
-std::string describe(const std::vector<uint32_t>& devices, std::string_view what_happened) {
-  std::string text;
-  for (const uint32_t device : devices) text += (text.empty() ? "device " : " and device ") + std::to_string(device);
-  return text.append(" ").append(what_happened);
-}
 
 std::pair<pid_t, hypervisor::Channel> start_process(const Arguments& arguments, const VmState& state,
                                                     const DeviceState& device) {
@@ -39,9 +34,6 @@ bool is_news(const vm::Loading::Device& latest, const vm::Loading::Device& befor
 }
 
 }  // namespace
-
-DeviceFailure::DeviceFailure(std::vector<uint32_t> numbers, std::string_view what_happened)
-    : std::runtime_error(describe(numbers, what_happened)), devices(std::move(numbers)) {}
 
 DeviceBank::DeviceBank(const Identity& identity, const v1::VmSpec& spec, VmState& state)
     : ports_(state.devices().size()) {
@@ -100,7 +92,7 @@ bool DeviceBank::await_replies(Duration longest, bool paused) {
   };
   const Time give_up_at = now() + longest;
   Time look_at = now() + kLookEvery;
-  Poller poller;
+  hypervisor::Poller poller;
   for (int looks_in_vain = 0; !idle();) {
     if (now() >= look_at) {
       looks_in_vain = std::ranges::any_of(ports_, at_work) ? 0 : looks_in_vain + 1;
@@ -117,7 +109,7 @@ bool DeviceBank::await_replies(Duration longest, bool paused) {
 }
 
 // An idle device is watched too, so that its death is noticed.
-void DeviceBank::watch(Poller& poller) const {
+void DeviceBank::watch(hypervisor::Poller& poller) const {
   for (const Port& port : ports_) {
     if (port.channel) poller.watch(*port.channel);
     if (port.detector) poller.wake_by(port.detector->next_sample());
@@ -125,14 +117,15 @@ void DeviceBank::watch(Poller& poller) const {
   }
 }
 
-void DeviceBank::on_wake(const Poller& poller) {
+void DeviceBank::on_wake(const hypervisor::Poller& poller) {
   const Time woke = now();
   for (uint32_t device = 0; device < size(); ++device) {
     Port& port = ports_[device];
     if (port.channel && poller.ready(port.channel->fd())) {
       port.channel->receive();
       for (wire::DeviceReply reply; port.channel->take(reply);) on_reply(port, std::move(reply));
-      if (!port.channel->open()) throw DeviceFailure({device}, "died; see whether the host ran out of memory");
+      if (!port.channel->open())
+        throw handover::DeviceFailure({device}, "died; see whether the host ran out of memory");
     }
     accept_due_replies(port);
     if (port.detector && woke >= port.detector->next_sample()) {

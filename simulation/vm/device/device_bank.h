@@ -4,23 +4,15 @@
 #include <deque>
 #include <memory>
 #include <optional>
-#include <stdexcept>
 #include <vector>
 
 #include "base/scheduling.h"
-#include "simulation/vm/base/poller.h"
+#include "hypervisor/ipc/poller.h"
 #include "simulation/vm/device/device.h"
 #include "simulation/vm/device/hang_detector.h"
 #include "simulation/vm/state/vm_state.h"
 
 namespace baton::sim {
-
-// A VM's process cannot go on without these devices.
-struct DeviceFailure : std::runtime_error {
-  DeviceFailure(std::vector<uint32_t> numbers, std::string_view what_happened);
-
-  std::vector<uint32_t> devices;
-};
 
 // Requests to different devices are worked on at once, and each device answers its own in order. So a device that
 // hangs and wakes again goes through every mode and step that it missed. Any method throws if a device has died.
@@ -37,8 +29,8 @@ class DeviceBank {
   // Blocks until every request has been answered, and then returns true. It returns false after `longest`, or as
   // soon as no device that owes an answer is at work. A guest that is `paused` does not wait for a stuck one either.
   bool await_replies(Duration longest, bool paused = false);
-  void watch(Poller& poller) const;
-  void on_wake(const Poller& poller);
+  void watch(hypervisor::Poller& poller) const;
+  void on_wake(const hypervisor::Poller& poller);
 
   bool busy(uint32_t device) const { return ports_[device].busy(); }
   // It has yet to answer a request that changed its fold.

@@ -3,16 +3,16 @@
 
 #include <csignal>
 
+#include "hypervisor/ipc/poller.h"
 #include "hypervisor/ipc/shared_layout.h"
 #include "hypervisor/ipc/spawn.h"
-#include "simulation/vm/base/poller.h"
 #include "simulation/vm/device/device.h"
 
 namespace baton::sim {
 namespace {
 
 // False once the VM's process is gone.
-bool await(hypervisor::Channel& channel, Poller& poller, google::protobuf::MessageLite& message) {
+bool await(hypervisor::Channel& channel, hypervisor::Poller& poller, google::protobuf::MessageLite& message) {
   while (!channel.take(message)) {
     if (!channel.open()) return false;
     channel.flush();
@@ -25,7 +25,7 @@ bool await(hypervisor::Channel& channel, Poller& poller, google::protobuf::Messa
 
 void serve(const Identity& identity) {
   hypervisor::Channel channel{Descriptor{hypervisor::kChannelFd}};
-  Poller poller;
+  hypervisor::Poller poller;
   wire::DeviceSetup setup;
   if (!await(channel, poller, setup)) return;
 

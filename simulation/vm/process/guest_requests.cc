@@ -12,7 +12,7 @@ namespace {
 
 using Answer = GuestSocket::Answer;
 
-Answer stat(Machine* machine, const Source* source) {
+Answer stat(Machine* machine, const handover::Source* source) {
   const nlohmann::json facts{
       {"state", !source ? "incoming" : (machine->running() ? "running" : "paused")},
       {"nonzero_bytes", machine ? machine->state().nonzero_bytes().count() : 0},
@@ -39,7 +39,7 @@ Answer once_durable(Machine& machine, std::string line) {
 
 }  // namespace
 
-Answer answer_guest_request(const std::string& request, Machine* machine, const Source* source) {
+Answer answer_guest_request(const std::string& request, Machine* machine, const handover::Source* source) {
   std::istringstream words(request);
   std::string verb;
   words >> verb;

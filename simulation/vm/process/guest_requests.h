@@ -1,13 +1,13 @@
 // What a guest does with each request from an outside client.
 #pragma once
 
+#include "hypervisor/handover/source.h"
 #include "simulation/vm/process/guest_socket.h"
 #include "simulation/vm/process/machine.h"
-#include "simulation/vm/process/source.h"
 
 namespace baton::sim {
 
 // `machine` is null until the process knows its VM, and `source` until it has run it.
-GuestSocket::Answer answer_guest_request(const std::string& request, Machine* machine, const Source* source);
+GuestSocket::Answer answer_guest_request(const std::string& request, Machine* machine, const handover::Source* source);
 
 }  // namespace baton::sim

@@ -13,13 +13,13 @@ constexpr size_t kLongestRequest = 256;
 
 }  // namespace
 
-void GuestSocket::watch(Poller& poller) const {
+void GuestSocket::watch(hypervisor::Poller& poller) const {
   if (clients_.size() < kMostClients) poller.watch(listener_.get());
   // A client that is owed an answer is watched only for hanging up.
   for (const Client& client : clients_) poller.watch(client.socket.get(), client.held ? 0 : POLLIN);
 }
 
-void GuestSocket::on_wake(const Poller& poller, uint64_t durable) {
+void GuestSocket::on_wake(const hypervisor::Poller& poller, uint64_t durable) {
   for (Client& client : clients_) {
     const bool alive = !poller.ready(client.socket.get()) || (!client.held && receive(client));
     if (!alive || !serve(client, durable)) client.socket = {};

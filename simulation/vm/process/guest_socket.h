@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "simulation/vm/base/poller.h"
+#include "hypervisor/ipc/poller.h"
 
 namespace baton::sim {
 
@@ -21,9 +21,9 @@ class GuestSocket {
 
   GuestSocket(Descriptor listener, Handler handler) : listener_(std::move(listener)), handler_(std::move(handler)) {}
 
-  void watch(Poller& poller) const;
+  void watch(hypervisor::Poller& poller) const;
   // Takes requests, and sends the answers that `durable` allows.
-  void on_wake(const Poller& poller, uint64_t durable);
+  void on_wake(const hypervisor::Poller& poller, uint64_t durable);
 
  private:
   struct Client {

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/check.h"
+#include "hypervisor/handover/failure.h"
 #include "hypervisor/shape.h"
 #include "simulation/vm/base/hash.h"
 
@@ -95,7 +96,8 @@ void Machine::run(std::string_view from, wire::Mode mode) {
 // Nobody is waiting on a guest that has yet to start, and its state is not known until every device has answered.
 void Machine::await_start() {
   while (!devices_.await_replies(HangDetector::kLongestWork)) {
-    if (!devices_.hung().empty()) throw DeviceFailure(devices_.hung(), "hung as the VM started; check that device");
+    if (!devices_.hung().empty())
+      throw handover::DeviceFailure(devices_.hung(), "hung as the VM started; check that device");
   }
 }
 

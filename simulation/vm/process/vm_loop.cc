@@ -1,4 +1,4 @@
-// The one thread of a VM's process: it sleeps until something is due, and hands each thing to the part that owns it.
+// Hands each thing that falls due to the part that owns it; boots the machine; and writes its journal and checkpoints.
 #include "simulation/vm/process/vm_loop.h"
 
 #include <csignal>
@@ -21,75 +21,73 @@ Descriptor listen_for_clients(const Arguments& arguments) {
 
 }  // namespace
 
-VmLoop::VmLoop(const Identity& identity, AgentLink& agent)
+VmLoop::VmLoop(const Identity& identity, hypervisor::AgentLink& agent)
     : identity_(identity),
       agent_(agent),
       checkpoint_files_(identity.arguments.data_dir, identity.arguments.vm),
       guest_(listen_for_clients(identity.arguments), [this](const std::string& request) {
-        return answer_guest_request(request, machine_ ? &*machine_ : nullptr, source_ ? &*source_ : nullptr);
+        return answer_guest_request(request, machine_ ? &*machine_ : nullptr, handover_.source());
       }) {}
 
 void VmLoop::run() {
   for (;;) {
     sleep();
     if (machine_) machine_->devices().on_wake(poller_);
-    if (source_) source_->on_time();
+    if (sender_) {
+      handover_.on_time();
+      sender_->on_time(*handover_.source());
+    }
 
     agent_.on_wake(poller_);
     if (agent_.take_successor()) on_new_agent();
     for (vm::Command command; agent_.take(command);) on_command(command);
-    if (agent_.take_loss()) {
-      if (!source_) return;
-      source_->on_agent_lost();
-    }
+    if (agent_.take_loss() && !handover_.on_agent_lost()) return;
 
-    if (destination_) destination_->on_time();
+    if (receiver_) {
+      receiver_->on_time();
+      handover_.on_time();
+    }
     // What a pause waits for goes out before any client is served.
     agent_.flush();
-    guest_.on_wake(poller_, source_ ? machine_->journal().durable() : 0);
+    guest_.on_wake(poller_, sender_ ? machine_->journal().durable() : 0);
     if (checkpoint_ && machine_->running() && poller_.ready(checkpoint_->finished_fd())) finish_checkpoint();
     if (may_append()) append_to_journal();
   }
 }
 
 void VmLoop::sleep() {
-  if (source_) source_->report_devices();
+  handover_.report_devices();
   if (machine_) machine_->devices().flush();
   agent_.flush();
-  if (source_ && !source_->pause_can_be_undone()) machine_->hurry(Haste::kShortTurns);
-  if (destination_) machine_->hurry(destination_->in_pause() ? Haste::kInPause : Haste::kShortTurns);
+  if (sender_ && !handover_.source()->pause_can_be_undone()) machine_->hurry(Haste::kShortTurns);
+  if (receiver_) machine_->hurry(handover_.destination()->in_pause() ? Haste::kInPause : Haste::kShortTurns);
 
   agent_.watch(poller_);
   guest_.watch(poller_);
   if (machine_) machine_->devices().watch(poller_);
   if (checkpoint_ && machine_->running()) poller_.watch(checkpoint_->finished_fd());
-  if (destination_) poller_.wake_by(destination_->next_wake());
-  if (source_) poller_.wake_by(source_->next_wake());
+  poller_.wake_by(handover_.next_wake());
+  if (receiver_) poller_.wake_by(receiver_->next_wake());
+  if (sender_) poller_.wake_by(sender_->next_wake(*handover_.source()));
   if (may_append()) poller_.wake_by(machine_->journal().next_append());
   poller_.wait();
 }
 
 void VmLoop::on_command(const vm::Command& command) {
   if (command.has_die()) std::raise(SIGKILL);
-  if (!machine_) {
-    if (command.has_start()) on_start(command.start(), Bytes{command.promised_bytes()});
-    if (command.has_receive()) on_receive(command.attempt(), command.receive(), Bytes{command.promised_bytes()});
-  } else if (destination_) {
-    destination_->on_command(command);
-    if (machine_->running()) on_first_run("migration", std::exchange(arriving_by_, 0));
-  } else if (command.has_appended()) {
-    machine_->journal().on_appended(command.appended(), now());
-  } else if (command.has_describe()) {
-    describe();
-  } else if (command.has_checkpoint()) {
-    on_checkpoint(Bytes{command.checkpoint().bytes()});
-  } else {
-    source_->on_command(command);
-  }
+  handover_.on_command(command);
+  if (!receiver_ || !sender_) return;
+  // The VM has arrived. Its agent hears so before the receiver's threads are joined.
+  agent_.flush();
+  receiver_.reset();
 }
 
-void VmLoop::on_start(const vm::Start& start, Bytes promised) {
-  given_ = start.identity();
+void VmLoop::tell_agent(vm::Event event) {
+  const bool shares = event.has_precopying() || event.has_receiving();
+  shares ? agent_.share(std::move(event), machine_->state().shared()) : agent_.tell(event);
+}
+
+std::string VmLoop::boot(const vm::Start& start, Bytes promised) {
   check_room_for(start.spec(), promised, available_memory());
   VmState& state = machine_.emplace(identity_, start.spec(), start.epoch()).state();
   wire::Handover point;
@@ -102,58 +100,32 @@ void VmLoop::on_start(const vm::Start& start, Bytes promised) {
   state.become(point.step(), point.fold());
   machine_->place(point);
 
-  const std::string_view from = loaded ? "checkpoint" : (start.first_boot() ? "boot" : "replay");
+  const char* from = loaded ? "checkpoint" : (start.first_boot() ? "boot" : "replay");
   machine_->run(from, wire::RUNNING);
-  on_first_run(from, 0);
+  sender_.emplace(*machine_, agent_, /*arrived=*/false);
+  return from;
 }
 
-void VmLoop::on_receive(uint64_t attempt, const vm::Receive& receive, Bytes promised) {
-  arriving_by_ = attempt;
-  given_ = receive.identity();
+Receiver& VmLoop::receive(uint64_t attempt, const vm::Receive& receive, Bytes promised) {
   check_room_for(receive.spec(), promised, available_memory());
   machine_.emplace(identity_, receive.spec(), receive.epoch());
-  destination_.emplace(*machine_, agent_, attempt);
+  return receiver_.emplace(*machine_, agent_, attempt);
 }
 
-void VmLoop::on_first_run(std::string_view from, uint64_t arrived_by) {
-  vm::Standing standing;
-  *standing.mutable_identity() = given_;
-  standing.set_epoch(machine_->epoch());
-  standing.set_arrived_by(arrived_by);
-  standing.set_from(std::string(from));
-  if (arrived_by != 0) {
-    machine_->apply(make_input(wire::Input::ARRIVAL, 0, arrived_by));
-    *standing.mutable_arrival() = machine_->journal().compacting_entry();
-  }
-  source_.emplace(*machine_, agent_, standing);
-
-  vm::Event event;
-  *event.mutable_running() = standing;
-  agent_.tell(arrived_by, std::move(event));
-  agent_.flush();
-  destination_.reset();
+void VmLoop::arrive(uint64_t attempt) {
+  machine_->run("migration", wire::RUNNING);
+  machine_->apply(make_input(wire::Input::ARRIVAL, 0, attempt));
+  sender_.emplace(*machine_, agent_, /*arrived=*/true);
 }
 
 void VmLoop::on_new_agent() {
-  vm::Event event;
-  *event.mutable_found() = source_->standing();
-  if (event.found().gave_up_to() != 0) event.mutable_found()->set_paused_for_us(to_us(now() - source_->paused_at()));
-  agent_.tell(0, std::move(event));
+  handover_.on_new_agent();
   machine_->journal().on_new_agent(now());
-}
-
-void VmLoop::describe() {
-  vm::Event event;
-  vm::Description& description = *event.mutable_described();
-  *description.mutable_spec() = machine_->spec();
-  description.set_newest_attempt(source_->newest_attempt());
-  *description.mutable_snapshot() = machine_->journal().compacting_entry();
-  agent_.tell(0, std::move(event));
 }
 
 // Once it has given up, its inputs are the destination's to append.
 bool VmLoop::may_append() const {
-  return source_ && !source_->given_up() && agent_.connected();
+  return sender_ && !handover_.source()->given_up() && agent_.connected();
 }
 
 void VmLoop::append_to_journal() {
@@ -161,7 +133,7 @@ void VmLoop::append_to_journal() {
   if (!append) return;
   vm::Event event;
   *event.mutable_append() = std::move(*append);
-  agent_.tell(0, std::move(event));
+  agent_.tell(event);
 }
 
 void VmLoop::on_checkpoint(Bytes allowance) {
@@ -194,7 +166,7 @@ void VmLoop::finish_checkpoint() {
 void VmLoop::tell_checkpointed(const std::string& error) {
   vm::Event event;
   event.set_checkpointed(error);
-  agent_.tell(0, std::move(event));
+  agent_.tell(event);
 }
 
 }  // namespace baton::sim

@@ -1,53 +1,57 @@
-// The life of a VM's process: empty, then started or receiving, then running, until it is killed.
+// baton-vm's one thread: the handover's backend, and the loop that sleeps until something is due.
 #pragma once
 
 #include <optional>
 
-#include "simulation/vm/process/agent_link.h"
-#include "simulation/vm/process/destination.h"
+#include "hypervisor/handover/handover.h"
+#include "hypervisor/ipc/agent_link.h"
 #include "simulation/vm/process/guest_socket.h"
-#include "simulation/vm/process/source.h"
+#include "simulation/vm/process/receiver.h"
+#include "simulation/vm/process/sender.h"
 #include "simulation/vm/state/checkpoint.h"
 
 namespace baton::sim {
 
-class VmLoop {
+class VmLoop final : private handover::Backend {
  public:
-  VmLoop(const Identity& identity, AgentLink& agent);
+  VmLoop(const Identity& identity, hypervisor::AgentLink& agent);
 
   // Returns if the process loses its agent before it has run its VM. Throws if it cannot go on.
   void run();
-  // The attempt that it is sending or receiving; otherwise 0.
-  uint64_t attempt() const { return source_ ? source_->open_attempt() : arriving_by_; }
+  uint64_t attempt() const { return handover_.attempt(); }
 
  private:
+  Time now() const override { return sim::now(); }
+  void tell_agent(vm::Event event) override;
+  std::string boot(const vm::Start& start, Bytes promised) override;
+  Receiver& receive(uint64_t attempt, const vm::Receive& receive, Bytes promised) override;
+  void arrive(uint64_t attempt) override;
+  // The machine starts and resumes before it returns.
+  bool starting() const override { return false; }
+  Sender& sender() override { return *sender_; }
+  const v1::VmSpec& spec() const override { return machine_->spec(); }
+  std::optional<journal::Entry> journal_snapshot() override { return machine_->journal().compacting_entry(); }
+  void on_appended(const journal::Appended& appended) override { machine_->journal().on_appended(appended, now()); }
+  void on_checkpoint(Bytes allowance) override;
+
   void sleep();
   void on_command(const vm::Command& command);
-  void on_start(const vm::Start& start, Bytes promised);
-  void on_receive(uint64_t attempt, const vm::Receive& receive, Bytes promised);
-  void on_first_run(std::string_view from, uint64_t arrived_by);
   void on_new_agent();
-  void describe();
   bool may_append() const;
   void append_to_journal();
-
-  void on_checkpoint(Bytes allowance);
   void finish_checkpoint();
   void tell_checkpointed(const std::string& error);
 
   const Identity& identity_;
-  AgentLink& agent_;
+  hypervisor::AgentLink& agent_;
   const hypervisor::CheckpointFiles checkpoint_files_;
-  Poller poller_;
+  hypervisor::Poller poller_;
   GuestSocket guest_;
 
-  // The parts of its Standing that the agent gave it.
-  vm::Identity given_;
-  uint64_t arriving_by_ = 0;
   std::optional<Machine> machine_;
-  // At most one of these.
-  std::optional<Destination> destination_;
-  std::optional<Source> source_;
+  std::optional<Receiver> receiver_;
+  std::optional<Sender> sender_;
+  handover::Handover handover_{*this};
 
   std::optional<CheckpointWriter> checkpoint_;
   std::optional<Time> last_checkpoint_;

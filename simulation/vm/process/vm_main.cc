@@ -1,6 +1,7 @@
 // baton-vm: one simulated VM. Its agent starts it empty, and proto/baton/vm.proto says what it can be told.
 #include <cstdlib>
 
+#include "hypervisor/handover/failure.h"
 #include "hypervisor/ipc/run_folder.h"
 #include "hypervisor/ipc/spawn.h"
 #include "simulation/vm/process/vm_loop.h"
@@ -9,7 +10,7 @@ int main(int argc, char** argv) {
   using namespace baton::sim;
   Arguments arguments = parse_arguments(argc, argv);
   ignore_harmless_signals();
-  AgentLink agent;
+  baton::hypervisor::AgentLink agent;
   std::optional<Identity> identity;
   std::optional<VmLoop> loop;
   try {
@@ -17,13 +18,7 @@ int main(int argc, char** argv) {
     loop.emplace(identity.emplace(std::move(arguments)), agent).run();
     return 0;
   } catch (const std::exception& error) {
-    baton::vm::Event event;
-    event.set_failed(error.what());
-    event.set_corrupt(dynamic_cast<const CorruptState*>(&error) != nullptr);
-    if (const auto* failure = dynamic_cast<const DeviceFailure*>(&error)) {
-      event.mutable_faulty_devices()->Assign(failure->devices.begin(), failure->devices.end());
-    }
-    agent.tell(loop ? loop->attempt() : 0, std::move(event));
+    agent.tell(baton::handover::failed_event(loop ? loop->attempt() : 0, error));
     agent.flush();
     // A checkpoint's thread may be waiting for a disk that hangs, so it is not joined.
     std::_Exit(1);

@@ -1,14 +1,14 @@
-// Moves the VM between two TestHosts one step at a time, copying the bytes itself.
+// Moves the VM between two DrivenHosts one step at a time, copying the bytes itself.
 #pragma once
 
-#include "tests/simulated_vm/test_host.h"
+#include "tests/hypervisor/contract/driven_host.h"
 
-namespace baton::sim::testing {
+namespace baton::contract {
 
 class Mover {
  public:
   // Returns once the source is in precopy and the destination is receiving.
-  Mover(World& world, TestHost& from, TestHost& to, const v1::VmSpec& spec, uint64_t attempt = 1,
+  Mover(World& world, DrivenHost& from, DrivenHost& to, const v1::VmSpec& spec, uint64_t attempt = 1,
         const std::string& migration = "m-1");
 
   // What the source's devices and the destination's last said.
@@ -44,8 +44,8 @@ class Mover {
   bool all_devices(const std::function<bool(uint32_t)>& condition);
 
   World& world_;
-  TestHost& from_;
-  TestHost& to_;
+  DrivenHost& from_;
+  DrivenHost& to_;
   const uint64_t attempt_;
   std::vector<uint64_t> window_sizes_;
   std::vector<vm::DeviceStatus> statuses_;
@@ -56,4 +56,4 @@ class Mover {
   std::optional<size_t> corrupt_at_;
 };
 
-}  // namespace baton::sim::testing
+}  // namespace baton::contract

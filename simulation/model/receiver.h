@@ -5,8 +5,8 @@
 #include <optional>
 #include <vector>
 
-#include "baton/v1/spec.pb.h"
-#include "simulation/model/environment.h"
+#include "hypervisor/handover/backend.h"
+#include "simulation/model/guest.h"
 #include "simulation/model/payload.h"
 
 namespace baton::model {
@@ -49,23 +49,31 @@ class Loader {
   bool news_ = false;
 };
 
-class Incoming {
+class Receiver final : public handover::Receiver {
  public:
-  Incoming(const v1::VmSpec& spec, Bytes largest_device_window);
+  Receiver(Guest& guest, AttemptNumber attempt);
 
-  std::vector<Loader>& loaders() { return loaders_; }
-  // Returns false if real bytes would have been garbled. The token sum then shows it too.
-  bool land(const peer::Chunk& chunk, const Payload& payload);
-  uint64_t token_sum() const { return token_sum_; }
+  void land(const peer::Chunk& chunk, const Payload& payload);
+  // Has the devices load what they can, and returns their news.
+  vm::Loading work();
+  Time next_wake() const { return next_wake_; }
 
-  // Set from `verify` until it is answered.
-  std::optional<peer::Finish> finish;
-  std::optional<peer::Seal> verified;
+  void load(const vm::Load& load) override;
+  void finish(const peer::Finish& finish) override;
+  std::optional<peer::Seal> digest() override;
 
  private:
+  // Returns false if real bytes would have been garbled. The token sum then shows it too.
+  bool place(const peer::Chunk& chunk, const Payload& payload);
+  void offer(uint32_t device, uint64_t offset);
+
+  Guest& guest_;
+  AttemptNumber attempt_;
   std::vector<Loader> loaders_;
+  Time next_wake_ = kNever;
   uint64_t newest_round_ = 0;
   uint64_t token_sum_ = 0;
+  bool finished_ = false;
 };
 
 }  // namespace baton::model

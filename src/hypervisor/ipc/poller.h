@@ -6,24 +6,22 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/units.h"
 #include "hypervisor/ipc/channel.h"
-#include "simulation/vm/base/process.h"
 
-namespace baton::sim {
+namespace baton::hypervisor {
 
 // Say afresh what to watch before each wait.
 class Poller {
  public:
   void watch(int fd, short events = POLLIN) { watched_.push_back({fd, events, 0}); }
-  void watch(const hypervisor::Channel& channel) {
-    watch(channel.fd(), channel.backed_up() ? POLLIN | POLLOUT : POLLIN);
-  }
+  void watch(const Channel& channel) { watch(channel.fd(), channel.backed_up() ? POLLIN | POLLOUT : POLLIN); }
   void wake_by(Time time) { wake_ = std::min(wake_, time); }
 
   void wait() {
     timespec timeout{};
     if (wake_ != kNever) {
-      const Duration left = std::max(wake_ - now(), Duration::zero());
+      const Duration left = std::max(wake_ - Time::clock::now(), Duration::zero());
       timeout = {left / 1s, (left % 1s).count()};
     }
     ::ppoll(watched_.data(), watched_.size(), wake_ == kNever ? nullptr : &timeout, nullptr);
@@ -44,4 +42,4 @@ class Poller {
   Time wake_ = kNever;
 };
 
-}  // namespace baton::sim
+}  // namespace baton::hypervisor

@@ -1,8 +1,9 @@
 // Landing and loading by arithmetic.
-#include "simulation/model/incoming.h"
+#include "simulation/model/receiver.h"
 
 #include <utility>
 
+#include "hypervisor/handover/failure.h"
 #include "hypervisor/shape.h"
 #include "simulation/model/rules.h"
 
@@ -83,14 +84,25 @@ std::optional<vm::Loading::Device> Loader::news() {
   return device;
 }
 
-Incoming::Incoming(const v1::VmSpec& spec, Bytes largest_device_window) {
-  for (const v1::DeviceGroup* group : hypervisor::devices_of(spec)) {
-    loaders_.emplace_back(loaders_.size(), *group, hypervisor::window_size(*group, largest_device_window));
+Receiver::Receiver(Guest& guest, AttemptNumber attempt) : guest_(guest), attempt_(attempt) {
+  const Bytes largest_window = guest.environment().options.largest_device_window;
+  for (const v1::DeviceGroup* group : hypervisor::devices_of(guest.machine().spec())) {
+    loaders_.emplace_back(loaders_.size(), *group, hypervisor::window_size(*group, largest_window));
   }
 }
 
-bool Incoming::land(const peer::Chunk& chunk, const Payload& payload) {
-  bool sound = !finish && !verified;
+void Receiver::land(const peer::Chunk& chunk, const Payload& payload) {
+  if (!place(chunk, payload)) guest_.misuse("a chunk landed on state that was newer, or was still needed");
+  // A device notices at once when the mark of a batch is garbled. Any other damage shows only in the digest.
+  const bool marks_a_batch = !payload.batches.empty() && payload.batches.back().begin >= chunk.offset();
+  if (marks_a_batch &&
+      payload.token != token_of(attempt_, chunk.device(), chunk.offset(), chunk.offset() + chunk.bytes())) {
+    throw handover::CorruptState("the stream of a device is garbled");
+  }
+}
+
+bool Receiver::place(const peer::Chunk& chunk, const Payload& payload) {
+  bool sound = !finished_;
   if (chunk.has_device()) {
     sound = sound && chunk.device() < loaders_.size() &&
             loaders_[chunk.device()].land(chunk.offset(), chunk.offset() + chunk.bytes(), payload.batches);
@@ -101,6 +113,46 @@ bool Incoming::land(const peer::Chunk& chunk, const Payload& payload) {
   }
   token_sum_ += payload.token + (sound ? 0 : 1);
   return sound;
+}
+
+void Receiver::load(const vm::Load& load) {
+  for (const vm::Load::Device& device : load.devices()) offer(device.device(), device.offset());
+}
+
+void Receiver::finish(const peer::Finish& finish) {
+  MachineState saved;
+  if (!saved.ParseFromString(finish.machine_state())) throw handover::CorruptState("its machine state is garbled");
+  guest_.machine().restore(saved, token_sum_ - saved.token_sum());
+  for (uint32_t device = 0; const uint64_t end : finish.stream_ends()) offer(device++, end);
+  finished_ = true;
+}
+
+void Receiver::offer(uint32_t device, uint64_t offset) {
+  if (device >= loaders_.size() || !loaders_[device].offer(offset)) {
+    guest_.misuse("a device was told to load what has not landed");
+  }
+}
+
+vm::Loading Receiver::work() {
+  if (std::vector<uint32_t> hung = guest_.hung(); !hung.empty()) {
+    throw handover::DeviceFailure(std::move(hung), "hung while loading");
+  }
+  vm::Loading loading;
+  next_wake_ = kNever;
+  if (std::ranges::all_of(loaders_, &Loader::idle) || !guest_.ask_devices()) return loading;
+  for (uint32_t device = 0; Loader & loader : loaders_) {
+    while (const auto generation = loader.advance(guest_.now())) {
+      guest_.observer().on_loaded(guest_.name(), attempt_, device, *generation);
+    }
+    if (auto news = loader.news()) *loading.add_devices() = std::move(*news);
+    next_wake_ = std::min(next_wake_, loader.busy_until());
+    ++device;
+  }
+  return loading;
+}
+
+std::optional<peer::Seal> Receiver::digest() {
+  return std::ranges::all_of(loaders_, &Loader::idle) ? std::optional{guest_.machine().seal()} : std::nullopt;
 }
 
 }  // namespace baton::model

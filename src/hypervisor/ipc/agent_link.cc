@@ -1,12 +1,12 @@
 // Reads commands, sends events, and accepts the next agent.
-#include "simulation/vm/process/agent_link.h"
+#include "hypervisor/ipc/agent_link.h"
 
 #include <fcntl.h>
 #include <sys/socket.h>
 
 #include "hypervisor/ipc/spawn.h"
 
-namespace baton::sim {
+namespace baton::hypervisor {
 namespace {
 
 // An agent says `attach` at once, so the callers that linger are strays. One that is dropped by mistake dials again.
@@ -14,16 +14,15 @@ constexpr size_t kMostCallers = 8;
 
 }  // namespace
 
-AgentLink::AgentLink() : channel_(Descriptor{hypervisor::kChannelFd}), listener_(hypervisor::kAgentListenerFd) {}
+AgentLink::AgentLink() : channel_(Descriptor{kChannelFd}), listener_(kAgentListenerFd) {}
 
-void AgentLink::tell(uint64_t attempt, vm::Event event, Descriptor attached) {
-  event.set_attempt(attempt);
+void AgentLink::tell(const vm::Event& event, Descriptor attached) {
   if (channel_) channel_->queue(event, std::move(attached));
 }
 
-void AgentLink::share(uint64_t attempt, vm::Event event, const hypervisor::SharedLayout& shared) {
+void AgentLink::share(vm::Event event, const SharedLayout& shared) {
   *event.mutable_sharing() = shared.sharing();
-  tell(attempt, std::move(event), Descriptor{::fcntl(shared.file().fd(), F_DUPFD_CLOEXEC, 0)});
+  tell(event, Descriptor{::fcntl(shared.file().fd(), F_DUPFD_CLOEXEC, 0)});
 }
 
 void AgentLink::flush() {
@@ -33,7 +32,7 @@ void AgentLink::flush() {
 void AgentLink::watch(Poller& poller) const {
   if (channel_) return poller.watch(*channel_);
   poller.watch(listener_.get());
-  for (const hypervisor::Channel& caller : callers_) poller.watch(caller);
+  for (const Channel& caller : callers_) poller.watch(caller);
 }
 
 void AgentLink::on_wake(const Poller& poller) {
@@ -70,4 +69,4 @@ bool AgentLink::take_successor() {
   return true;
 }
 
-}  // namespace baton::sim
+}  // namespace baton::hypervisor

@@ -5,10 +5,10 @@
 #include <optional>
 
 #include "baton/vm.pb.h"
+#include "hypervisor/ipc/poller.h"
 #include "hypervisor/ipc/shared_layout.h"
-#include "simulation/vm/base/poller.h"
 
-namespace baton::sim {
+namespace baton::hypervisor {
 
 // No caller is heard while an agent is connected. So nothing can displace a live agent, and the next one learns the
 // effect of all that the last one said, such as a grant.
@@ -20,9 +20,9 @@ class AgentLink {
   bool connected() const { return channel_.has_value(); }
 
   // An event is lost if there is no agent to tell.
-  void tell(uint64_t attempt, vm::Event event, Descriptor attached = {});
+  void tell(const vm::Event& event, Descriptor attached = {});
   // The same, with a copy of the descriptor of the shared memory.
-  void share(uint64_t attempt, vm::Event event, const hypervisor::SharedLayout& shared);
+  void share(vm::Event event, const SharedLayout& shared);
   void flush();
 
   void watch(Poller& poller) const;
@@ -36,11 +36,11 @@ class AgentLink {
  private:
   void hear_callers(const Poller& poller);
 
-  std::optional<hypervisor::Channel> channel_;
+  std::optional<Channel> channel_;
   Descriptor listener_;
   // Connections that have yet to say `attach`, oldest first; and the one that has.
-  std::list<hypervisor::Channel> callers_;
-  std::optional<hypervisor::Channel> successor_;
+  std::list<Channel> callers_;
+  std::optional<Channel> successor_;
 };
 
-}  // namespace baton::sim
+}  // namespace baton::hypervisor

@@ -1,13 +1,13 @@
 // Plays both agents of a migration.
-#include "tests/simulated_vm/mover.h"
+#include "tests/hypervisor/contract/mover.h"
 
-#include "base/check.h"
+#include "hypervisor/shape.h"
 
-namespace baton::sim::testing {
+namespace baton::contract {
 
 using vm::Event;
 
-Mover::Mover(World& world, TestHost& from, TestHost& to, const v1::VmSpec& spec, uint64_t attempt,
+Mover::Mover(World& world, DrivenHost& from, DrivenHost& to, const v1::VmSpec& spec, uint64_t attempt,
              const std::string& migration)
     : world_(world), from_(from), to_(to), attempt_(attempt) {
   vm::Command receive = command(attempt, "receive { epoch: " + std::to_string(world.epoch + 1) + " }");
@@ -18,7 +18,9 @@ Mover::Mover(World& world, TestHost& from, TestHost& to, const v1::VmSpec& spec,
 
   from_.send(attempt, "begin_precopy { migration: '" + migration + "' destination: 'new' protocol: 'reusable' }");
   const Event precopying = from_.await(Event::kPrecopying);
-  window_sizes_.assign(precopying.sharing().window_sizes().begin(), precopying.sharing().window_sizes().end());
+  for (const v1::DeviceGroup* device : hypervisor::devices_of(spec)) {
+    window_sizes_.push_back(hypervisor::window_size(*device).count());
+  }
   statuses_.resize(window_sizes_.size());
   loading_.resize(window_sizes_.size());
   note(precopying.precopying());
@@ -50,16 +52,7 @@ bool Mover::all_devices(const std::function<bool(uint32_t)>& condition) {
 }
 
 void Mover::land(const peer::Chunk& chunk) {
-  const auto source = from_.hypervisor().shared_state(kVm);
-  const auto destination = to_.hypervisor().shared_state(kVm);
-  if (!source || !destination) throw std::runtime_error("the attempt is over");
-  const auto payload = source->locate(chunk);
-  const auto places = destination->locate(chunk);
-  BATON_CHECK(!payload.empty() && payload.size() == places.size());
-  destination->before_landing(chunk);
-  for (size_t part = 0; part < payload.size(); ++part) std::ranges::copy(payload[part], places[part].begin());
-  if (const auto at = std::exchange(corrupt_at_, std::nullopt)) places[0][*at] ^= std::byte{1};
-  destination->after_landing(chunk);
+  to_.land(from_, chunk, std::exchange(corrupt_at_, std::nullopt));
 }
 
 void Mover::copy_memory() {
@@ -161,4 +154,4 @@ void Mover::complete() {
   from_.crash();
 }
 
-}  // namespace baton::sim::testing
+}  // namespace baton::contract
