@@ -205,6 +205,27 @@ TEST_F(ModelTest, TheWatchdogResumesWithinTheBudgetAndEndsTheAttempt) {
   EXPECT_EQ(source.state(), State::kRunning);
 }
 
+TEST_F(ModelTest, AHungDeviceEndsTheAttemptAndEachAgentHearsOfItUntilItWakes) {
+  begin();
+  const auto wake = source.vms.hang_device(kVm, 0);
+  source.send("pause { budget_us: 300000 }");
+  wait(300ms);
+  EXPECT_EQ(source.state(), State::kRunning);
+  EXPECT_FALSE(source.last.contains(vm::Event::kPaused));
+  wait(2s);
+  EXPECT_EQ(source.last[vm::Event::kHung].attempt(), 1);
+  EXPECT_EQ(source.vms.find(kVm)->attempt().value, 0);
+
+  source.last.clear();
+  source.vms.lose_agent();
+  source.vms.adopt(source);
+  wait(1ms);
+  EXPECT_THAT(source.last[vm::Event::kHung].faulty_devices(), ElementsAre(0));
+  wake();
+  wait(1ms);
+  EXPECT_THAT(source.last[vm::Event::kHung].faulty_devices(), IsEmpty());
+}
+
 TEST_F(ModelTest, WithoutAnAgentOneThatGaveUpStaysPausedAndOneThatNeverRanExits) {
   begin();
   stop();

@@ -41,8 +41,6 @@ class Machine {
   // have answered.
   Time begin_stop();
   void finish_stop();
-  // From begin_stop() until finish_stop() or run().
-  bool stopping() const { return stopping_since_.has_value(); }
   // Applies to this process and to those of its devices.
   void hurry(Haste haste);
 

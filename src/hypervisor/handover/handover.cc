@@ -60,6 +60,7 @@ void Handover::on_new_agent() {
   if (source_->given_up()) event.mutable_found()->set_paused_for_us(to_us(backend_.now() - source_->paused_at()));
   outbox_.clear();
   outbox_.tell(0, std::move(event));
+  source_->on_new_agent();
 }
 
 void Handover::describe() {

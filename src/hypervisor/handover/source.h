@@ -31,6 +31,7 @@ class Source {
   // See Handover.
   void on_command(const vm::Command& command);
   void on_agent_lost();
+  void on_new_agent();
   void on_time();
   Time next_wake() const;
   void report_devices();
