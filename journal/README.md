@@ -28,6 +28,7 @@ Commit 00dfcc2 keeps an unfinished third transport, in history only; its bug fix
 **Being right**
 
 - [bounds-and-revocation](bounds-and-revocation.md): one walk over the schema, an account for each caller, and closing gRPC's sockets
+- [one-handover](one-handover.md): real and byte-free VMs run one state machine, and how their two copies differed
 - [handover](handover.md): the direct grant, against a commit in etcd
 - [hung-devices](hung-devices.md): a hung device against a slow one, and redialling a VM
 - [clocks](clocks.md): the planner's monotonic clock and the store's revision, in place of wall clocks
