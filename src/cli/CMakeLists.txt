@@ -1,12 +1,9 @@
-find_package(tomlplusplus REQUIRED)
-
 baton_library(baton_cli
   SOURCES backup.cc client.cc
           local/free_ports.cc local/guest.cc local/local_cluster.cc local/processes.cc local/vm_group.cc
-          local/workload_file.cc
           output/explain.cc output/screen.cc output/table.cc output/views.cc
   USES baton_store baton_timelines xxhash baton_base baton_security_grpc baton_services absl::strings absl::time
-       fmt::fmt tomlplusplus::tomlplusplus)
+       fmt::fmt)
 
 baton_program(baton
   SOURCES main.cc
@@ -14,4 +11,4 @@ baton_program(baton
           commands/cordon_commands.cc commands/drain_commands.cc commands/flags.cc commands/guest_commands.cc
           commands/host_commands.cc commands/migration_commands.cc commands/reboot_check.cc commands/record_commands.cc
           commands/revocation_commands.cc commands/vm_commands.cc
-  USES baton_cli baton_settings)
+  USES baton_behaviour_flags baton_cli baton_settings)

@@ -5,6 +5,7 @@
 
 #include "cli/commands/commands.h"
 #include "cli/output/table.h"
+#include "simulation/settings/behaviour_flags.h"
 
 namespace baton::cli {
 namespace {
@@ -91,6 +92,7 @@ Exit run(int argc, char** argv) {
   const auto is_text = [](const char* word) { return google::protobuf::internal::IsStructurallyValidUTF8(word); };
   if (!std::all_of(argv + 1, argv + argc, is_text)) return complain(Exit::kBadInput, "every argument must be UTF-8");
   Context context;
+  sim::BehaviourFlags behaviours;
   CLI::App app("Baton moves running VMs, and their devices, from host to host.", "baton");
   app.footer(kFooter)->fallthrough()->require_subcommand(1);
   app.formatter(std::make_shared<PlainHelp>())->group("Commands");
@@ -99,7 +101,7 @@ Exit run(int argc, char** argv) {
   add_record_commands(app, context);
   add_host_commands(app, context);
   add_rack_commands(app, context);
-  add_vm_commands(app, context);
+  add_vm_commands(app, context, behaviours);
   add_drain_commands(app, context);
   add_migration_commands(app, context);
   add_revocation_commands(app, context);

@@ -1,5 +1,5 @@
 // From a file's [[vms]] tables to the requests that create those VMs.
-#include "cli/local/workload_file.h"
+#include "simulation/settings/workload_file.h"
 
 #include <gmock/gmock.h>
 
@@ -19,7 +19,7 @@ using ::testing::ThrowsMessage;
 VmGroup group_with(const std::string& keys) {
   const testing::Scratch scratch;
   std::ofstream(scratch.path() / "vms.toml") << "[[vms]]\ngroup = 'web'\n" << keys;
-  return read_vm_groups(scratch.path() / "vms.toml").at(0);
+  return sim::read_vm_groups(scratch.path() / "vms.toml").at(0);
 }
 
 TEST(WorkloadFile, KeysThatAreLeftOutTakeTheirDefaults) {

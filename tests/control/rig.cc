@@ -3,6 +3,7 @@
 
 #include "control/state/keys.h"
 #include "migration/ending.h"
+#include "simulation/settings/validation.h"
 
 namespace baton::control {
 namespace {
@@ -26,6 +27,7 @@ Node& Rig::start_controller(Options options) {
   if (nodes.empty()) store.create_cluster();
   options.cluster = simulator::MemoryStore::kCluster;
   options.address = options.name;
+  options.check_backend_settings = sim::validate_behaviours;
   options.instance = nodes.size() + 1;
   if (options.steady_clock == 0) options.steady_clock = 1;
   Node& node = nodes.emplace_back(*this, std::move(options));

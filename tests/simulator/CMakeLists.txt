@@ -11,7 +11,7 @@ baton_library(baton_simulator
           checkers/migration_checker.cc checkers/reboot_checker.cc checkers/survival_checker.cc
           world/controller.cc world/controller_stream.cc world/host.cc world/network.cc world/peer_links.cc
           world/records.cc world/voters.cc world/world.cc
-  USES baton_agent baton_control baton_memory_store)
+  USES baton_agent baton_behaviour_checks baton_control baton_memory_store)
 
 add_executable(baton-simulate main.cc)
 target_link_libraries(baton-simulate PRIVATE baton_simulator baton_allocator CLI11::CLI11)

@@ -133,8 +133,8 @@ class VmGroup:
     hot_fraction: float = key(0.1, most=1)
     page_skew: float = 0.0
     client_writes_s: float = 0.0
-    # This and `needs_throttle` are off by default. `packed` in spec.proto and `max_guest_loss_ms` in progress.proto say
-    # why.
+    # This and `needs_throttle` are off by default. `packed` in simulated.proto and `max_guest_loss_ms` in
+    # progress.proto say why.
     packed: bool = False
     expect: str = key("complete", one_of=("complete", "abort", "either"))
     reasons: tuple[str, ...] = key((), one_of=REASONS)

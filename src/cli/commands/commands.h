@@ -6,6 +6,8 @@
 
 namespace baton::cli {
 
+class BackendFlags;
+
 using Stub = Client::Stub;
 
 // Looks at a VM until `settled` says so, and throws if that takes too long.
@@ -26,7 +28,7 @@ void add_host_set_command(CLI::App& host, Context& context);
 void add_rack_commands(CLI::App& app, Context& context);
 // host cordon, uncordon, undrain and safe-to-reboot.
 void add_cordon_commands(CLI::App& host, Context& context);
-void add_vm_commands(CLI::App& app, Context& context);
+void add_vm_commands(CLI::App& app, Context& context, BackendFlags& backend);
 // vm write and vm read.
 void add_guest_commands(CLI::App& vm, Context& context);
 // migrate and migration.

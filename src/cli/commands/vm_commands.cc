@@ -5,8 +5,8 @@
 #include <set>
 #include <thread>
 
+#include "cli/commands/backend_flags.h"
 #include "cli/commands/commands.h"
-#include "cli/local/workload_file.h"
 
 namespace baton::cli {
 namespace {
@@ -15,36 +15,29 @@ struct CreateArguments {
   std::string file;
   VmGroup group;
   v1::DeviceGroup devices;
-  v1::Regrowth regrowth;
   bool no_wait = false;
   bool name_is_new = false;
 
   // The defaults of docs/workloads.md.
   CreateArguments() {
     group.spec.set_memory_bytes((64_MiB).count());
-    group.spec.mutable_behaviour()->set_hot_fraction(0.1);
     devices.set_model("a1");
     devices.set_initial_bytes((1_MiB).count());
     devices.set_final_bytes((4_KiB).count());
-    regrowth.set_chance(1);
-    regrowth.set_every_ms(1000);
   }
 };
 
-std::vector<VmGroup> groups_of(CreateArguments arguments) {
+std::vector<VmGroup> groups_of(CreateArguments arguments, const BackendFlags& backend) {
   if (!arguments.file.empty()) {
-    std::vector<VmGroup> groups = read_vm_groups(arguments.file);
+    std::vector<VmGroup> groups = backend.read_file(arguments.file);
     for (VmGroup& group : groups) {
       if (!arguments.group.on.empty()) group.on = arguments.group.on;
     }
     return groups;
   }
   if (arguments.group.name.empty()) throw Error(Exit::kBadInput, "give the VM a name, or describe VMs with --file");
-  if (arguments.regrowth.bytes() != 0) {
-    *arguments.devices.mutable_behaviour()->add_regrow() = arguments.regrowth;
-    arguments.devices.set_can_regrow(true);
-  }
   if (arguments.devices.count() != 0) *arguments.group.spec.add_devices() = arguments.devices;
+  backend.complete(arguments.group);
   return {arguments.group};
 }
 
@@ -119,9 +112,9 @@ size_t count_created(Client& client, const v1::CreateVmsRequest& request) {
   }));
 }
 
-void create(Context& context, const CreateArguments& arguments) {
+void create(Context& context, const CreateArguments& arguments, const BackendFlags& backend) {
   constexpr size_t kBatch = 100;
-  std::vector<v1::CreateVmRequest> requests = requests_of(context, groups_of(arguments));
+  std::vector<v1::CreateVmRequest> requests = requests_of(context, groups_of(arguments, backend));
   for (v1::CreateVmRequest& vm : requests) {
     vm.set_etag(context.etag());
     vm.set_name_is_new(arguments.name_is_new);
@@ -154,55 +147,39 @@ double to_fractional_ms(Duration duration) {
 }
 
 void add_guest_flags(CLI::App& command, v1::VmSpec& spec) {
-  v1::GuestBehaviour& guest = *spec.mutable_behaviour();
+  add_text(command, "--backend", spec.mutable_backend(), "What runs it (default simulated)");
   add_size(
       command, "--memory", [&](Bytes size) { spec.set_memory_bytes(size.count()); }, "Default 64MiB");
-  add_rate(
-      command, "--dirty", [&](Rate rate) { guest.set_dirty_bytes_per_s(rate.bytes_per_s); },
-      "How fast the guest writes to its memory");
-  command.add_flag_callback(
-      "--packed", [&] { guest.set_packed(true); }, "Devices share the VM's process");
 }
 
-void add_device_flags(CLI::App& command, v1::DeviceGroup& devices, v1::Regrowth& regrowth) {
+// Returns --devices, which the others need.
+CLI::Option& add_device_flags(CLI::App& command, v1::DeviceGroup& devices) {
   CLI::Option* count = command.add_option_function<uint32_t>(
       "--devices", [&](uint32_t number) { devices.set_count(number); }, "How many devices, all alike");
   add_text(command, "--model", devices.mutable_model(), "Their model (default a1)")->needs(count);
   const auto set_initial = [&](Bytes size) { devices.set_initial_bytes(size.count()); };
   const auto set_bulk = [&](Bytes size) { devices.set_state_bytes(size.count()); };
-  const auto set_load = [&](Duration time) { devices.mutable_behaviour()->set_load_ms(to_fractional_ms(time)); };
   add_size(command, "--initial", set_initial, "Initial state of each (default 1MiB)")->needs(count);
   add_size(command, "--bulk", set_bulk, "Bulk state of each")->needs(count);
-  add_duration(command, "--load", set_load, "How long a destination takes to load initial state")->needs(count);
-  const auto set_bulk_load = [&](Rate rate) {
-    devices.mutable_behaviour()->set_bulk_load_bytes_per_s(rate.bytes_per_s);
-  };
   const auto set_stop = [&](Duration time) { devices.set_stop_ms(to_fractional_ms(time)); };
   const auto set_resume = [&](Duration time) { devices.set_resume_ms(to_fractional_ms(time)); };
-  add_rate(command, "--bulk-load", set_bulk_load, "How fast a destination loads bulk and final state")->needs(count);
   add_duration(command, "--stop", set_stop, "How long each takes to stop")->needs(count);
   add_duration(command, "--resume", set_resume, "How long each takes to run again")->needs(count);
-
-  const auto set_size = [&](Bytes size) { regrowth.set_bytes(size.count()); };
-  const auto set_every = [&](Duration time) { regrowth.set_every_ms(to_fractional_ms(time)); };
-  const auto set_times = [&](uint32_t times) { regrowth.set_times(times); };
-  CLI::Option* regrow =
-      add_size(command, "--regrow", set_size, "Initial state that becomes pending again")->needs(count);
-  add_duration(command, "--regrow-every", set_every, "How often (default 1s)")->needs(regrow);
-  command.add_option_function<uint32_t>("--regrow-times", set_times, "At most, in one migration")->needs(regrow);
+  return *count;
 }
 
-void add_create(CLI::App& vm, Context& context) {
+void add_create(CLI::App& vm, Context& context, BackendFlags& backend) {
   CLI::App& command = add_command(vm, "create", "Create VMs, and wait until they run",
                                   {"baton vm create web --count 4 --on host-0 --memory 256MiB --dirty 4MiB/s",
                                    "baton vm create trainer --devices 8 --load 80ms --regrow 512KiB --regrow-times 2",
                                    "baton vm create --file workloads/smoke.toml --on host-0"});
-  auto& arguments = on_run<CreateArguments>(command, [&](const CreateArguments& given) { create(context, given); });
+  auto& arguments =
+      on_run<CreateArguments>(command, [&](const CreateArguments& given) { create(context, given, backend); });
   add_text(command, "NAME", &arguments.group.name, "Its name");
   command.add_option("--count", arguments.group.count, "Create NAME-0, NAME-1, ...")
       ->check(CLI::Range(1U, kMostVmsInGroup).description(""));
   add_guest_flags(command, arguments.group.spec);
-  add_device_flags(command, arguments.devices, arguments.regrowth);
+  backend.add_to(command, add_device_flags(command, arguments.devices));
   CLI::Option* file =
       command.add_option("-f,--file", arguments.file, "Instead of all those: a workload's [[vms]] tables")
           ->type_name("FILE");
@@ -325,12 +302,12 @@ void await_effect(const std::string& what, const std::function<bool()>& settled,
   wait_until(what, settled);
 }
 
-void add_vm_commands(CLI::App& app, Context& context) {
+void add_vm_commands(CLI::App& app, Context& context, BackendFlags& backend) {
   CLI::App& vm = add_command(app, "vm", "Create, list, show and delete VMs; write to and read from a guest",
                              {"baton vm create web --count 4", "baton vm list"});
   vm.require_subcommand(1);
-  for (const auto add : {add_create, add_list, add_show, add_delete, add_unrecorded_commands, add_guest_commands})
-    add(vm, context);
+  add_create(vm, context, backend);
+  for (const auto add : {add_list, add_show, add_delete, add_unrecorded_commands, add_guest_commands}) add(vm, context);
 }
 
 }  // namespace baton::cli

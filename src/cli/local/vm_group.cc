@@ -7,23 +7,6 @@
 namespace baton::cli {
 namespace {
 
-uint64_t times(uint64_t bytes, double factor) {
-  return static_cast<uint64_t>(static_cast<double>(bytes) * factor);
-}
-
-void scale(v1::VmSpec& spec, double factor) {
-  spec.set_memory_bytes(times(spec.memory_bytes(), factor));
-  spec.mutable_behaviour()->set_dirty_bytes_per_s(spec.behaviour().dirty_bytes_per_s() * factor);
-  for (v1::DeviceGroup& devices : *spec.mutable_devices()) {
-    devices.set_initial_bytes(times(devices.initial_bytes(), factor));
-    devices.set_state_bytes(times(devices.state_bytes(), factor));
-    v1::DeviceBehaviour& behaviour = *devices.mutable_behaviour();
-    behaviour.set_dirty_bytes_per_s(behaviour.dirty_bytes_per_s() * factor);
-    for (v1::Regrowth& regrowth : *behaviour.mutable_regrow()) regrowth.set_bytes(times(regrowth.bytes(), factor));
-    for (v1::Shrink& shrink : *behaviour.mutable_shrink()) shrink.set_bytes(times(shrink.bytes(), factor));
-  }
-}
-
 std::discrete_distribution<size_t> zipf(size_t size, double exponent) {
   std::vector<double> weights;
   for (size_t rank = 1; rank <= size; ++rank) weights.push_back(std::pow(static_cast<double>(rank), -exponent));
@@ -44,7 +27,6 @@ std::vector<std::string> hosts_meant_by(const std::string& on, const std::vector
 
 std::vector<v1::CreateVmRequest> requests_for(const VmGroup& group, const std::vector<std::string>& hosts) {
   std::mt19937_64 random(group.seed ^ std::hash<std::string>{}(group.name));
-  std::uniform_real_distribution<double> exponent(-1, 1);
   auto skewed = zipf(hosts.size(), group.host_skew);
 
   std::vector<v1::CreateVmRequest> requests(group.count.value_or(1));
@@ -52,8 +34,7 @@ std::vector<v1::CreateVmRequest> requests_for(const VmGroup& group, const std::v
     v1::CreateVmRequest& request = requests[i];
     request.set_name(group.count ? group.name + "-" + std::to_string(i) : group.name);
     *request.mutable_spec() = group.spec;
-    request.mutable_spec()->mutable_behaviour()->set_seed(random());
-    scale(*request.mutable_spec(), std::pow(group.size_spread, exponent(random)));
+    if (group.vary) group.vary(*request.mutable_spec(), random);
     if (!hosts.empty()) request.set_host(hosts[group.host_skew > 0 ? skewed(random) : i % hosts.size()]);
     if (!hosts.empty() && request.host() != group.on) request.set_host_group(group.on);
   }

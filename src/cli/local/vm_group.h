@@ -1,7 +1,9 @@
 // Like VMs to create, as flags or a file describe them.
 #pragma once
 
+#include <functional>
 #include <optional>
+#include <random>
 #include <string>
 #include <vector>
 
@@ -12,16 +14,19 @@ namespace baton::cli {
 inline constexpr uint32_t kMostVmsInGroup = 1'000'000;
 
 struct VmGroup {
+  using Variety = std::function<void(v1::VmSpec&, std::mt19937_64&)>;
+
   std::string name;
   // Absent: one VM called `name`. Otherwise they are NAME-0, NAME-1, ...
   std::optional<uint32_t> count;
   // A host, or the hosts ON-0, ON-1, ... Empty: the service chooses.
   std::string on;
-  // docs/workloads.md explains these three.
+  // docs/workloads.md explains these two.
   uint64_t seed = 1;
   double host_skew = 0;
-  double size_spread = 1;
   v1::VmSpec spec;
+  // If set, it changes each VM's copy of the spec.
+  Variety vary;
 };
 
 // Those of `hosts` that `on` means.

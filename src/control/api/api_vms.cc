@@ -198,7 +198,7 @@ class Batch : public std::enable_shared_from_this<Batch> {
 
 void Api::create_vm(const Caller& caller, v1::CreateVmRequest request, Reply<v1::Vm> reply) {
   absl::Status status = validate_name("VM", request.name());
-  status.Update(validate(request.spec()));
+  status.Update(validate(request.spec(), parts_.context.options));
   if (!status.ok()) return reply(status);
   // A group's hosts may have changed by the time of a repeat, so the one chosen is no part of what its key stands for.
   v1::CreateVmRequest asked = request;

@@ -48,11 +48,11 @@ bool is_outdated(const cluster::CopyList& list, const Host& host) {
          (list.run() == host.unrecorded.run() && list.sequence() < host.unrecorded.sequence());
 }
 
-bool is_well_formed(const cluster::Copy& copy) {
+bool is_well_formed(const cluster::Copy& copy, const Options& options) {
   // An honest host's numbers leave room to count on from them.
   const bool numbers_fit = copy.epoch() > 0 && std::max(copy.epoch(), copy.newest_attempt()) < UINT64_MAX / 2;
   return is_valid_name(copy.vm()) &&
-         (copy.silent() || (numbers_fit && is_valid_name(copy.cluster_id()) && validate(copy.spec()).ok() &&
+         (copy.silent() || (numbers_fit && is_valid_name(copy.cluster_id()) && validate(copy.spec(), options).ok() &&
                             fits_journal(copy.snapshot(), copy.spec())));
 }
 
@@ -286,7 +286,7 @@ void UnrecordedLists::on_list(const Host& host, const cluster::CopyList& list) {
   kept.set_sequence(list.sequence());
   for (const cluster::Copy& copy : list.copies()) {
     const bool in_order = kept.copies().empty() || kept.copies().rbegin()->vm() < copy.vm();
-    if (in_order && is_well_formed(copy)) *kept.add_copies() = copy;
+    if (in_order && is_well_formed(copy, context_.options)) *kept.add_copies() = copy;
   }
   // Another controller's write may be about to empty the stored list.
   if (!host.unrecorded.copies().empty()) in_doubt_.insert(&host);

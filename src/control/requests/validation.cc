@@ -3,58 +3,22 @@
 
 #include <fmt/core.h>
 
-#include <cmath>
-
 #include "base/bit_rate.h"
 #include "base/ids.h"
 #include "base/units.h"
+#include "control/requests/checks.h"
 
 namespace baton::control {
 namespace {
 
 // A VM's process answers nobody while its devices resume, and its agent must not take it for dead.
 constexpr double kLongestStopOrResumeMs = 10'000;
-constexpr Bytes kMostState = 16384_GiB;
 constexpr uint32_t kMostDevices = 256;
-constexpr int kMostSchedules = 64;
 constexpr size_t kLargestHostSpec = 16 << 10;
 constexpr size_t kLargestVmSpec = 64 << 10;
 constexpr uint64_t kLongestPauseMs = 600'000;
 constexpr uint64_t kLongestDeadlineMs = 7 * 24 * 3'600'000;
 constexpr uint32_t kMostThrottlePercent = 99;
-
-// Remembers the first thing that is wrong.
-class Checks {
- public:
-  void that(bool holds, std::string_view otherwise) {
-    if (!holds && status_.ok()) status_ = absl::InvalidArgumentError(std::string(otherwise));
-  }
-  void within(std::string_view field, double value, double least, double most) {
-    if (value >= least && value <= most) return;
-    that(false, fmt::format("{} is {}; it must be from {} to {}", field, value, least, most));
-  }
-  void amount(std::string_view field, double value) {
-    if (std::isfinite(value) && value >= 0) return;
-    that(false, fmt::format("{} is {}; it must be 0 or more", field, value));
-  }
-  void size(std::string_view field, uint64_t bytes) { within(field, Bytes{bytes}.real(), 0, kMostState.real()); }
-  void name(std::string_view what, const std::string& name) { status_.Update(validate_name(what, name)); }
-  void also(const absl::Status& status) { status_.Update(status); }
-  const absl::Status& status() const { return status_; }
-
- private:
-  absl::Status status_;
-};
-
-void check(Checks& checks, const v1::Regrowth& regrowth) {
-  checks.size("regrow.bytes", regrowth.bytes());
-  checks.that(v1::Regrowth::Trigger_IsValid(regrowth.on()), "regrow.on is not a known trigger");
-  checks.within("regrow.chance", regrowth.chance(), 0, 1);
-  checks.amount("regrow.first_ms", regrowth.first_ms());
-  checks.amount("regrow.every_ms", regrowth.every_ms());
-  checks.amount("regrow.stagger_ms", regrowth.stagger_ms());
-  checks.amount("regrow.jitter_ms", regrowth.jitter_ms());
-}
 
 void check(Checks& checks, const v1::DeviceGroup& group) {
   checks.within("devices.count", group.count(), 1, kMostDevices);
@@ -64,20 +28,6 @@ void check(Checks& checks, const v1::DeviceGroup& group) {
   checks.size("devices.final_bytes", group.final_bytes());
   checks.within("devices.stop_ms", group.stop_ms(), 0, kLongestStopOrResumeMs);
   checks.within("devices.resume_ms", group.resume_ms(), 0, kLongestStopOrResumeMs);
-  const v1::DeviceBehaviour& behaviour = group.behaviour();
-  checks.amount("devices.bulk_load_bytes_per_s", behaviour.bulk_load_bytes_per_s());
-  checks.amount("devices.load_ms", behaviour.load_ms());
-  checks.amount("devices.load_bytes_per_s", behaviour.load_bytes_per_s());
-  checks.amount("devices.dirty_bytes_per_s", behaviour.dirty_bytes_per_s());
-  checks.within("the number of a device's schedules", behaviour.regrow_size() + behaviour.shrink_size(), 0,
-                kMostSchedules);
-  checks.that(group.can_regrow() || behaviour.regrow().empty(), "a device that regrows must set can_regrow");
-  for (const auto& regrowth : behaviour.regrow()) check(checks, regrowth);
-  for (const auto& shrink : behaviour.shrink()) {
-    checks.size("shrink.bytes", shrink.bytes());
-    checks.amount("shrink.first_ms", shrink.first_ms());
-    checks.amount("shrink.every_ms", shrink.every_ms());
-  }
 }
 
 }  // namespace
@@ -108,13 +58,14 @@ absl::Status validate(const v1::HostSpec& spec) {
   Checks checks;
   checks.name("host", spec.name());
   checks.name("rack", spec.rack());
+  for (const std::string& backend : spec.backends()) checks.name("backend", backend);
   checks.also(validate_rate("link_bytes_per_s", spec.link_bytes_per_s()));
   checks.that(spec.ByteSizeLong() <= kLargestHostSpec, "the host's labels and models take more than 16 KiB");
   checks.that(!spec.peer_address().empty(), "the host gave no address for its peers");
   return checks.status();
 }
 
-absl::Status validate(const v1::VmSpec& spec) {
+absl::Status validate(const v1::VmSpec& spec, const Options& options) {
   Checks checks;
   checks.that(spec.ByteSizeLong() <= kLargestVmSpec, "the spec takes more than 64 KiB");
   checks.within("memory_bytes", Bytes{spec.memory_bytes()}.real(), 1, kMostState.real());
@@ -124,11 +75,8 @@ absl::Status validate(const v1::VmSpec& spec) {
     devices += group.count();
   }
   checks.within("the number of devices", devices, 0, kMostDevices);
-  const v1::GuestBehaviour& behaviour = spec.behaviour();
-  checks.within("zero_fraction", behaviour.zero_fraction(), 0, 1);
-  checks.within("hot_fraction", behaviour.hot_fraction(), 0, 1);
-  checks.amount("dirty_bytes_per_s", behaviour.dirty_bytes_per_s());
-  checks.amount("page_skew", behaviour.page_skew());
+  if (!spec.backend().empty()) checks.name("backend", spec.backend());
+  checks.also(options.check_backend_settings(spec));
   return checks.status();
 }
 

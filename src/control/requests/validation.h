@@ -4,6 +4,7 @@
 #include <absl/status/status.h>
 
 #include "baton/v1/api.pb.h"
+#include "control/state/options.h"
 
 namespace baton::control {
 
@@ -13,7 +14,7 @@ absl::Status validate_name(std::string_view what, const std::string& name);
 absl::Status validate_rate(std::string_view field, uint64_t bytes_per_s);
 absl::Status validate(const v1::Bandwidth& bandwidth);
 absl::Status validate(const v1::HostSpec& spec);
-absl::Status validate(const v1::VmSpec& spec);
+absl::Status validate(const v1::VmSpec& spec, const Options& options);
 absl::Status validate(const v1::Settings& settings);
 absl::Status validate(const v1::HostSelector& selector);
 

@@ -1,10 +1,14 @@
 // How a controller is set up.
 #pragma once
 
+#include <absl/status/status.h>
+
+#include <functional>
 #include <string>
 
 #include "base/ids.h"
 #include "base/units.h"
+#include "baton/v1/spec.pb.h"
 
 namespace baton::control {
 
@@ -30,6 +34,8 @@ struct Options {
   Duration keep_finished = 1h;
   // How long idempotency keys and the audit trail are kept.
   Duration keep_receipts = 24h;
+  // Required. Checks the parts of a spec that belong to backends, which the controller itself never reads.
+  std::function<absl::Status(const v1::VmSpec&)> check_backend_settings;
 };
 
 }  // namespace baton::control

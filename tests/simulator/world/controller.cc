@@ -1,6 +1,8 @@
 // A controller's ports, and its machine's faults.
 #include "tests/simulator/world/controller.h"
 
+#include "simulation/settings/validation.h"
+
 namespace baton::simulator {
 namespace {
 
@@ -28,7 +30,11 @@ ControllerRun::ControllerRun(const ControllerSurroundings& around, Node& node, u
       wall_error_(wall_error),
       alarm_(node.executor, [this] { core_.on_wake(); }),
       store_(around.store.connect(node.executor)),
-      core_({.name = node.name, .cluster = MemoryStore::kCluster, .address = node.name, .instance = instance},
+      core_({.name = node.name,
+             .cluster = MemoryStore::kCluster,
+             .address = node.name,
+             .instance = instance,
+             .check_backend_settings = sim::validate_behaviours},
             {*this, *store_, *this, *this}) {}
 
 void ControllerRun::abandon() {

@@ -1,5 +1,5 @@
 // Maps the keys of [[vms]] onto a VmSpec, with the defaults of docs/workloads.md.
-#include "cli/local/workload_file.h"
+#include "simulation/settings/workload_file.h"
 
 #include <fmt/format.h>
 #include <toml++/toml.h>
@@ -7,9 +7,15 @@
 #include <set>
 
 #include "cli/error.h"
+#include "simulation/settings/variety.h"
 
-namespace baton::cli {
+namespace baton::sim {
 namespace {
+
+using cli::Error;
+using cli::Exit;
+using cli::kMostVmsInGroup;
+using cli::VmGroup;
 
 constexpr double kKiB = 0x1p10;
 constexpr double kMiB = 0x1p20;
@@ -125,7 +131,7 @@ VmGroup read_group(Keys& keys, uint64_t seed) {
                 .on = keys.text("on", ""),
                 .seed = seed,
                 .host_skew = keys.number("host_skew", 0),
-                .size_spread = keys.number("size_spread", 1, 1)};
+                .vary = variety(keys.number("size_spread", 1, 1))};
   if (group.name.empty()) keys.refuse("group", "is missing");
   if (group.count > kMostVmsInGroup) keys.refuse("count", fmt::format("must be at most {}", kMostVmsInGroup));
   group.spec.set_memory_bytes(keys.bytes("memory_mib", 64, kMiB));
@@ -161,4 +167,4 @@ std::vector<VmGroup> read_vm_groups(const std::string& path) {
   return groups;
 }
 
-}  // namespace baton::cli
+}  // namespace baton::sim

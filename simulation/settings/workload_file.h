@@ -6,9 +6,9 @@
 
 #include "cli/local/vm_group.h"
 
-namespace baton::cli {
+namespace baton::sim {
 
 // Throws an Error that names the line and the key at fault.
-std::vector<VmGroup> read_vm_groups(const std::string& path);
+std::vector<cli::VmGroup> read_vm_groups(const std::string& path);
 
-}  // namespace baton::cli
+}  // namespace baton::sim
