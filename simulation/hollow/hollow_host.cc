@@ -2,6 +2,7 @@
 #include "simulation/hollow/hollow_host.h"
 
 #include "base/version.h"
+#include "host/ack_provoker.h"
 #include "host/agent.h"
 #include "simulation/hollow/controller_line.h"
 
@@ -63,14 +64,14 @@ class HollowHost::Run final : private host::Clock {
         line_(std::make_unique<host::GrpcControllers>(host.commons_.io, host.commons_.poller,
                                                       [&host] { return host.credentials_; }),
               host.commons_.switchboard, lane_, host.wiring_.cut_off),
+        provoker_(host.hypervisor_, links_),
         agent_({.spec = host.spec_,
                 .controllers = host.commons_.controllers,
                 .position = host.witness_.position(),
                 .instance = host.commons_.random(),
                 .tuning = coarse_tuning(host.link_rate_),
-                .checkpoint_rate = {},
-                .provoke_acks = true},
-               host::Ports{*this, line_, host.hypervisor_, links_, host.witness_, *host.machine_}) {
+                .checkpoint_rate = {}},
+               host::Ports{*this, line_, provoker_, provoker_, host.witness_, *host.machine_}) {
     agent_.start();
   }
 
@@ -104,6 +105,7 @@ class HollowHost::Run final : private host::Clock {
   Lifetime lifetime_;
   Links links_;
   ControllerLine line_;
+  host::AckProvoker provoker_;
   host::Agent agent_;
 };
 

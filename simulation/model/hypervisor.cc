@@ -2,6 +2,7 @@
 #include "simulation/model/hypervisor.h"
 
 #include "base/check.h"
+#include "hypervisor/backends.h"
 
 namespace baton::model {
 
@@ -57,7 +58,8 @@ std::function<void()> Hypervisor::close_channel(const VmName& vm) {
   };
 }
 
-void Hypervisor::launch(const VmName& vm) {
+void Hypervisor::launch(const VmName& vm, const std::string& backend) {
+  if (backend != hypervisor::kSimulatedBackend) environment_.observer.on_misuse(vm, "its backend is not this one");
   if (slots_.contains(vm)) return environment_.observer.on_misuse(vm, "a second process was launched for it");
   unconnected_.erase(vm);
   Process::Host& host = *this;

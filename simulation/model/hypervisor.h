@@ -19,7 +19,7 @@ class Hypervisor final : public hypervisor::Hypervisor, private Process::Host {
   Hypervisor(Scheduler& scheduler, Observer& observer, Options options = {});
 
   std::vector<VmName> adopt(Listener& listener) override;
-  void launch(const VmName& vm) override;
+  void launch(const VmName& vm, const std::string& backend) override;
   void send(const VmName& vm, vm::Command command) override;
   void kill(const VmName& vm) override;
   void forget(const VmName& vm) override { checkpoints_.erase(vm); }

@@ -26,10 +26,6 @@ struct Options {
   transport::Tuning tuning;
   // For the whole host, and only while it has no attempt under way. 0 writes no checkpoints.
   Rate checkpoint_rate = Rate::of(4_MiB, 1s);
-  // A test point: tell the VM of each acknowledgment before acting on it, so that it can regrow just then.
-  // Off unless --test-points is given, since it only serves to provoke that race (journal/fault-workloads.md). It has
-  // no gain to measure.
-  bool provoke_acks = false;
 };
 
 }  // namespace baton::host

@@ -44,8 +44,9 @@ class Hypervisor {
 
   // Called once, first. Returns the VMs whose processes an earlier agent left; each then says `found`, or exits.
   virtual std::vector<VmName> adopt(Listener& listener) = 0;
-  // Starts an empty process, which takes commands at once. If it cannot, the VM says `failed` and exits.
-  virtual void launch(const VmName& vm) = 0;
+  // Starts an empty process of that backend (backends.h), which takes commands at once. If it cannot, the VM says
+  // `failed` and exits.
+  virtual void launch(const VmName& vm, const std::string& backend) = 0;
   // Does nothing if the process is gone. If its channel closes, commands and events are lost until it says `found`.
   virtual void send(const VmName& vm, vm::Command command) = 0;
   // Ends the VM's processes, whatever they are doing. It still waits for on_vm_exit.

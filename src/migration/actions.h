@@ -18,7 +18,9 @@ namespace baton::migration {
 // Each concerns the one VM whose state machine returned it.
 namespace action {
 
-struct Launch {};
+struct Launch {
+  std::string backend;
+};
 struct Kill {};
 // Delete its checkpoints.
 struct Forget {};

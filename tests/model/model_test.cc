@@ -31,7 +31,7 @@ struct Host : hypervisor::Hypervisor::Listener, Observer {
     queue.run_until(queue.now() + 1ms);
   }
   void launch(const std::string& command) {
-    vms.launch(kVm);
+    vms.launch(kVm, "simulated");
     queue.run_until(queue.now() + 10ms);
     send(command);
   }

@@ -29,7 +29,7 @@ class Admission : public ::testing::Test, hypervisor::Hypervisor::Listener {
     vm::Command receive = command(1, "receive { spec { behaviour { zero_fraction: 1 } } }");
     receive.mutable_receive()->mutable_spec()->set_memory_bytes(memory.count());
     alive_.insert(vm);
-    host_.launch(vm);
+    host_.launch(vm, "simulated");
     host_.send(vm, std::move(receive));
   }
   vm::Event answer_of(const VmName& vm) {
@@ -47,7 +47,7 @@ class Admission : public ::testing::Test, hypervisor::Hypervisor::Listener {
 
   World world_;
   hypervisor::ProcessHypervisor host_{world_.io,
-                                      {.vm_program = BATON_VM_PROGRAM,
+                                      {.programs = {{"simulated", BATON_VM_PROGRAM}},
                                        .host = HostName{"host"},
                                        .run_dir = world_.folder / "run",
                                        .data_dir = world_.folder / "data"}};

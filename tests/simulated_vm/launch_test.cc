@@ -25,6 +25,13 @@ void churn(boost::asio::io_context& io, const std::weak_ptr<void>& while_alive) 
 
 using Launch = TwoHosts;
 
+TEST_F(Launch, OfABackendThatTheHostLacksFailsAndLeavesTheNameFree) {
+  source.launch("other");
+  EXPECT_THAT(source.await(vm::Event::kFailed).failed(), ::testing::HasSubstr("no backend other"));
+  source.await_exit();
+  EXPECT_EQ(source.start(spec).from(), "boot");
+}
+
 TEST_F(Launch, DoesNotTakeAnEventOfAClosedDescriptorForTheProcessExiting) {
   const auto alive = std::make_shared<bool>();
   churn(world.io, alive);

@@ -20,7 +20,7 @@ void World::run_one() {
 TestHost::TestHost(World& world, const std::string& name)
     : DrivenHost(world),
       world_(world),
-      options_{.vm_program = BATON_VM_PROGRAM,
+      options_{.programs = {{"simulated", BATON_VM_PROGRAM}},
                .host = HostName{name},
                .run_dir = world.folder / name / "run",
                .data_dir = world.folder / name / "data",

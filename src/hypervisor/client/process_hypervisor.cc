@@ -72,8 +72,12 @@ std::vector<VmName> ProcessHypervisor::adopt(Listener& listener) {
   return found;
 }
 
-void ProcessHypervisor::launch(const VmName& vm) {
-  track(vm)->launch({.path = options_.vm_program,
+void ProcessHypervisor::launch(const VmName& vm, const std::string& backend) {
+  const auto program = options_.programs.find(backend);
+  if (program == options_.programs.end()) {
+    return track(vm)->refuse("this host has no backend " + backend + "; use a host that has it");
+  }
+  track(vm)->launch({.path = program->second,
                      .arguments = {"--vm", vm.value, "--host", options_.host.value, "--run-dir", options_.run_dir,
                                    "--data-dir", options_.data_dir, "--history", options_.history},
                      .own_process_group = true},

@@ -1,9 +1,10 @@
-// The Hypervisor of a real host: each VM is a baton-vm process, reached over a Unix socket and shared memory.
+// The Hypervisor of a real host: each VM is a process, reached over a Unix socket and shared memory.
 #pragma once
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <unordered_map>
 
@@ -18,8 +19,8 @@ struct Workers;
 class VmProcess;
 
 struct ProcessOptions {
-  // The baton-vm to run. It finds baton-device beside itself.
-  std::filesystem::path vm_program;
+  // Each backend's program, such as baton-vm.
+  std::map<std::string, std::filesystem::path> programs;
   HostName host;
   // Locks and sockets, in a folder for each VM.
   std::filesystem::path run_dir;
@@ -37,7 +38,7 @@ class ProcessHypervisor final : public Hypervisor {
   ~ProcessHypervisor() override;
 
   std::vector<VmName> adopt(Listener& listener) override;
-  void launch(const VmName& vm) override;
+  void launch(const VmName& vm, const std::string& backend) override;
   void send(const VmName& vm, vm::Command command) override;
   void kill(const VmName& vm) override;
   void forget(const VmName& vm) override;

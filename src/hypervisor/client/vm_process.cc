@@ -130,9 +130,7 @@ void VmProcess::launch(Program program, std::function<std::vector<Descriptor>()>
     theirs = std::move(ends.second);
     connect(std::move(ends.first));
   } catch (const std::exception& error) {
-    Launched failure{.error = error.what()};
-    return delegate(
-        workers_->launcher, [failure = std::move(failure)] { return failure; }, &VmProcess::on_launched);
+    return refuse(error.what());
   }
   auto job = [folder = folder_, program = std::move(program), theirs = std::move(theirs),
               take_locks = std::move(take_locks)]() -> Launched {
@@ -143,6 +141,11 @@ void VmProcess::launch(Program program, std::function<std::vector<Descriptor>()>
     }
   };
   delegate(workers_->launcher, std::move(job), &VmProcess::on_launched);
+}
+
+void VmProcess::refuse(std::string why) {
+  delegate(
+      workers_->launcher, [why = std::move(why)] { return Launched{.error = why}; }, &VmProcess::on_launched);
 }
 
 void VmProcess::on_launched(Launched launched) {

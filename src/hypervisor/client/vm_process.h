@@ -32,6 +32,8 @@ class VmProcess : public std::enable_shared_from_this<VmProcess> {
   // The process inherits what `take_locks` returns. A worker calls that.
   void launch(Program program, std::function<std::vector<Descriptor>()> take_locks);
   void adopt();
+  // Starts nothing: the VM says `failed`, and exits.
+  void refuse(std::string why);
 
   void send(const vm::Command& command);
   void kill();

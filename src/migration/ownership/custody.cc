@@ -1,6 +1,7 @@
 // How custody takes in events and talks to the store. custody_rules.cc decides what follows from them.
 #include "migration/ownership/custody.h"
 
+#include "hypervisor/backends.h"
 #include "migration/ending.h"
 #include "migration/ownership/generations.h"
 #include "migration/ownership/record.h"
@@ -60,7 +61,7 @@ void Custody::on_reply(Time now, const cluster::ChangeReply& reply, Actions& act
 void Custody::start(const cluster::ChangeReply& reply, Actions& actions) {
   process_ = Process::kSilent;
   newest_epoch_started_ = record().epoch();
-  actions.add(action::Launch{});
+  actions.add(action::Launch{hypervisor::backend_of(record().spec())});
   vm::Start& start = *actions.to_vm({}).mutable_start();
   *start.mutable_spec() = record().spec();
   *start.mutable_journal() = reply.journal();

@@ -2,6 +2,7 @@
 // that is safe, and returns the change to the record that it wishes for, if any.
 #include <fmt/core.h>
 
+#include "hypervisor/backends.h"
 #include "migration/ending.h"
 #include "migration/ownership/custody.h"
 #include "migration/ownership/generations.h"
@@ -14,6 +15,10 @@ namespace {
 constexpr uint32_t kStartsBeforeReport = 3;
 
 std::optional<cluster::Ending> reason_to_refuse(const HostFacts& host, const v1::VmSpec& spec) {
+  if (const std::string backend = hypervisor::backend_of(spec); !hypervisor::has_backend(host.spec, backend)) {
+    return failed_ending(v1::REASON_INCOMPATIBLE, Retry::kMayHelp,
+                         fmt::format("{} has no backend {}", host.name.value, backend), "add a host that has it");
+  }
   for (const v1::DeviceGroup& group : spec.devices()) {
     if (group.count() == 0 || std::ranges::count(host.spec.device_models(), group.model()) > 0) continue;
     return failed_ending(v1::REASON_INCOMPATIBLE, Retry::kMayHelp,
@@ -92,7 +97,7 @@ Custody::Wish Custody::receive(Actions& actions) {
   owes_over_ = true;
   actions.add(action::Began{destination_->attempt(), attempt.migration(), false, HostName{record().owner()}});
   actions.add(action::Entered{v1::PHASE_SETUP});
-  actions.add(action::Launch{});
+  actions.add(action::Launch{hypervisor::backend_of(record().spec())});
   vm::Receive& receive = *actions.to_vm(destination_->attempt()).mutable_receive();
   *receive.mutable_spec() = record().spec();
   *receive.mutable_identity() = identity();

@@ -13,7 +13,6 @@ namespace baton::migration {
 namespace {
 
 constexpr size_t kMaxEvents = 256;
-constexpr size_t kMaxProvoking = 4096;
 
 void send_request(const switchover::Request& request, Actions& actions) {
   peer::Request& message = *actions.to_peer(AttemptNumber{request.attempt}).mutable_request();
@@ -32,8 +31,8 @@ cluster::Ending legacy_regrowth_ending(const std::vector<uint32_t>& devices, con
   return blaming(std::move(ending), devices);
 }
 
-Readiness::Readiness(AttemptNumber attempt, uint32_t devices, Dialect dialect, bool provoke)
-    : attempt_(attempt), dialect_(dialect), provoke_(provoke), ledger_(attempt.value, devices), stale_acks_(devices) {}
+Readiness::Readiness(AttemptNumber attempt, uint32_t devices, Dialect dialect)
+    : attempt_(attempt), dialect_(dialect), ledger_(attempt.value, devices), stale_acks_(devices) {}
 
 void Readiness::on_status(Duration age, const vm::DeviceStatus& status, Actions& actions) {
   const uint32_t device = status.device();
@@ -80,19 +79,7 @@ bool Readiness::on_answer(Duration age, const peer::Frame& frame, Actions& actio
                      ? std::vector<switchover::Request>{{frame.attempt(), ack.device(), ack.number(), ack.offset()}}
                      : markers_.on_acknowledgment();
   if (!answers || answers->front().device >= ledger_.devices()) return false;
-  if (!provoke_) return judge(age, *answers, actions);
-
-  vm::Provoke& provoke = *actions.to_vm(attempt_).mutable_provoke();
-  for (const auto& answer : *answers) provoke.add_devices(answer.device);
-  provoking_.push_back(std::move(*answers));
-  return provoking_.size() <= kMaxProvoking;
-}
-
-bool Readiness::on_provoked(Duration age, Actions& actions) {
-  if (provoking_.empty()) return true;
-  const auto answers = std::move(provoking_.front());
-  provoking_.pop_front();
-  return judge(age, answers, actions);
+  return judge(age, *answers, actions);
 }
 
 bool Readiness::judge(Duration age, const std::vector<switchover::Request>& answers, Actions& actions) {

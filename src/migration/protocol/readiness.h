@@ -1,8 +1,6 @@
 // Speaks the acknowledgment protocol for a source, in whichever version the link has.
 #pragma once
 
-#include <deque>
-
 #include "base/units.h"
 #include "baton/v1/api.pb.h"
 #include "migration/actions.h"
@@ -29,14 +27,12 @@ cluster::Ending legacy_regrowth_ending(const std::vector<uint32_t>& devices, con
 
 class Readiness {
  public:
-  // `provoke`: see host::Options::provoke_acks.
-  Readiness(AttemptNumber attempt, uint32_t devices, Dialect dialect, bool provoke);
+  Readiness(AttemptNumber attempt, uint32_t devices, Dialect dialect);
 
   // `age` is the migration's, for the events that are shown to operators.
   void on_status(Duration age, const vm::DeviceStatus& status, Actions& actions);
-  // These two return false on a protocol error.
+  // Returns false on a protocol error.
   [[nodiscard]] bool on_answer(Duration age, const peer::Frame& frame, Actions& actions);
-  [[nodiscard]] bool on_provoked(Duration age, Actions& actions);
   // Nothing else stands in the way of the pause, so now is the time to spend a legacy peer's acknowledgment.
   void on_all_else_ready(Actions& actions);
   // A request or its answer may have been lost with a link. Numbers and offsets stay as they were.
@@ -58,11 +54,8 @@ class Readiness {
 
   AttemptNumber attempt_;
   Dialect dialect_;
-  bool provoke_;
   switchover::Ledger ledger_;
   switchover::LegacyMarkers markers_;
-  // Answers that are, for the VM's purposes, still in flight.
-  std::deque<std::vector<switchover::Request>> provoking_;
   std::vector<uint32_t> stale_acks_;
   std::vector<v1::DeviceEvent> events_;
 };

@@ -52,8 +52,8 @@ Situation Source::situation(Time now) const {
 
 void Source::on_link_up(uint32_t version) {
   if (readiness_) return;
-  readiness_.emplace(attempt_, static_cast<uint32_t>(devices_.all().size()), dialect_of(host_.spec.protocol(), version),
-                     host_.provoke_acks);
+  readiness_.emplace(attempt_, static_cast<uint32_t>(devices_.all().size()),
+                     dialect_of(host_.spec.protocol(), version));
 }
 
 void Source::on_link_down(Time now, const std::string& why, LinkFailure failure, Actions& actions) {
@@ -193,11 +193,6 @@ void Source::on_vm_event(Time now, const vm::Event& event, Actions& actions) {
       return on_devices(now, event.precopying(), actions);
     case vm::Event::kDevices:
       return on_devices(now, event.devices(), actions);
-    case vm::Event::kProvoked:
-      if (streaming() && !readiness_->on_provoked(now - queue_left_at_, actions)) {
-        protocol_error("an answer to a request that was never made", actions);
-      }
-      return;
     case vm::Event::kPaused:
       if (stage_ != Stage::kPausing) return;
       stage_ = Stage::kChecking;

@@ -34,9 +34,9 @@ void DrivenHost::lose_agent() {
   events_.clear();
 }
 
-void DrivenHost::launch() {
+void DrivenHost::launch(const std::string& backend) {
   events_.clear();
-  hypervisor().launch(kVm);
+  hypervisor().launch(kVm, backend);
   has_vm_ = true;
 }
 

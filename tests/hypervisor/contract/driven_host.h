@@ -59,7 +59,7 @@ class DrivenHost : hypervisor::Hypervisor::Listener {
   // Lands a chunk from a host of the same kind, perhaps with a bit flipped that many bytes in.
   virtual void land(DrivenHost& from, const peer::Chunk& chunk, std::optional<size_t> corrupt_at) = 0;
 
-  void launch();
+  void launch(const std::string& backend = "simulated");
   // Boots the VM, or else raises its epoch and recovers it. Returns once it runs.
   vm::Standing start(const v1::VmSpec& spec, bool first_boot = true);
   void crash();

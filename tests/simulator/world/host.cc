@@ -1,6 +1,7 @@
 // A host's ports, its faults, and the telling of what happens on it.
 #include "tests/simulator/world/host.h"
 
+#include "host/ack_provoker.h"
 #include "host/agent.h"
 #include "tests/simulator/world/controller_stream.h"
 
@@ -15,7 +16,8 @@ struct Host::Run final : host::Clock {
         peers(std::make_shared<PeerLinks>(PeerLinks::Surroundings{host.around_.network, host.around_.hosts,
                                                                   host.around_.log, host.around_.witnesses, host.node_,
                                                                   host.vms_, host.options_.spec.protocol()})),
-        agent(host.options_, {*this, controllers, host.vms_, *peers, observer, host.machine_}) {}
+        provoker(host.vms_, *peers),
+        agent(host.options_, {*this, controllers, provoker, provoker, observer, host.machine_}) {}
 
   Time now() const override { return executor.now(); }
   void wake_at(Time time) override { alarm.set(time); }
@@ -24,6 +26,7 @@ struct Host::Run final : host::Clock {
   Alarm alarm;
   ControllerStream controllers;
   std::shared_ptr<PeerLinks> peers;
+  host::AckProvoker provoker;
   host::Agent agent;
 };
 

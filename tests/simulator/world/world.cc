@@ -15,7 +15,7 @@ size_t rack_of(const Fleet& fleet, size_t host) {
 }
 
 host::Options agent_options(const Fleet& fleet, size_t number) {
-  host::Options options{.tuning = fleet.tuning, .provoke_acks = true};
+  host::Options options{.tuning = fleet.tuning};
   options.spec.set_name(host_name(number));
   options.spec.set_rack(fmt::format("rack-{}", rack_of(fleet, number)));
   options.spec.set_peer_address(options.spec.name());
