@@ -31,7 +31,7 @@ struct Host : hypervisor::Hypervisor::Listener, Observer {
     queue.run_until(queue.now() + 1ms);
   }
   void launch(const std::string& command) {
-    vms.launch(kVm);
+    vms.launch(kVm, "simulated");
     queue.run_until(queue.now() + 10ms);
     send(command);
   }
@@ -203,6 +203,27 @@ TEST_F(ModelTest, TheWatchdogResumesWithinTheBudgetAndEndsTheAttempt) {
   EXPECT_TRUE(source.last[vm::Event::kResumed].resumed().attempt_over());
   source.send("give_up { seal { " + seal() + " } }");
   EXPECT_EQ(source.state(), State::kRunning);
+}
+
+TEST_F(ModelTest, AHungDeviceEndsTheAttemptAndEachAgentHearsOfItUntilItWakes) {
+  begin();
+  const auto wake = source.vms.hang_device(kVm, 0);
+  source.send("pause { budget_us: 300000 }");
+  wait(300ms);
+  EXPECT_EQ(source.state(), State::kRunning);
+  EXPECT_FALSE(source.last.contains(vm::Event::kPaused));
+  wait(2s);
+  EXPECT_EQ(source.last[vm::Event::kHung].attempt(), 1);
+  EXPECT_EQ(source.vms.find(kVm)->attempt().value, 0);
+
+  source.last.clear();
+  source.vms.lose_agent();
+  source.vms.adopt(source);
+  wait(1ms);
+  EXPECT_THAT(source.last[vm::Event::kHung].faulty_devices(), ElementsAre(0));
+  wake();
+  wait(1ms);
+  EXPECT_THAT(source.last[vm::Event::kHung].faulty_devices(), IsEmpty());
 }
 
 TEST_F(ModelTest, WithoutAnAgentOneThatGaveUpStaysPausedAndOneThatNeverRanExits) {

@@ -1,6 +1,7 @@
 // Where the handover meets the VM's claim: which claim the process needs, and what must wait for it.
 #include "migration/ending.h"
 #include "migration/ownership/custody.h"
+#include "hypervisor/backends.h"
 
 namespace baton::migration {
 
@@ -73,7 +74,7 @@ Custody::Wish Custody::start_once_claimed(Actions& actions) {
   process_ = Process::kSilent;
   newest_epoch_started_ = next_start_->epoch();
   if (!next_start_->first_boot()) actions.note("recovering");
-  actions.add(action::Launch{});
+  actions.add(action::Launch{hypervisor::backend_of(record().spec())});
   *actions.to_vm({}).mutable_start() = *std::exchange(next_start_, std::nullopt);
   return std::nullopt;
 }
