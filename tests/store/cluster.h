@@ -15,7 +15,7 @@ namespace baton::store {
 class Cluster {
  public:
   // Starts them all.
-  explicit Cluster(size_t size);
+  explicit Cluster(size_t size, Duration history = 30s);
   ~Cluster();
 
   size_t size() const { return members_.size(); }
@@ -23,6 +23,8 @@ class Cluster {
   std::filesystem::path certificates() const { return scratch_.path() / "certs"; }
   std::filesystem::path disk(size_t member) const { return scratch_.path() / members_[member].name; }
   EtcdStore::Options options() const;
+  // For members that start from now on.
+  void set_history(Duration history) { history_ = history; }
 
   void start(size_t member, const char* flag = nullptr) { start(member, members_, flag); }
   // With a `--members` of its own.
@@ -35,6 +37,8 @@ class Cluster {
   void kill(size_t member);
   void kill_all();
   void kill_supervisor_only(size_t member);
+  // Their etcds get no signal.
+  void signal_supervisors(int signal) const;
   // Puts a stopped member with a new name, ports and disk in the list that members are given from now on.
   void replace(size_t member);
 
@@ -53,6 +57,7 @@ class Cluster {
   std::shared_ptr<grpc::Channel> connect(size_t member) const;
 
  private:
+  Duration history_;
   testing::Scratch scratch_;
   std::vector<member::Address> members_;
   // Each is also a process group. 0: stopped.
