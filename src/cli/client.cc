@@ -234,11 +234,13 @@ std::vector<v1::Revocation> Client::list_revocations(size_t limit) {
 void Client::watch(const v1::MigrationFilter& filter, const std::function<void(const v1::Migration&)>& on_change) {
   v1::ListMigrationsRequest probe;
   *probe.mutable_filter() = filter;
+  probe.set_strict(true);
   // Since a controller last sent anything, or ended the stream for another reason.
   size_t refusals = 0;
   for (Time give_up;; std::this_thread::sleep_for(kBetweenRounds)) {
     // A stream has no deadline, so an ordinary call first finds a controller that answers, or gives up.
     list(probe, 1);
+    probe.set_strict(false);
     grpc::ClientContext context;
     const auto stream = stub_->WatchMigrations(&context, filter);
     for (v1::Migration migration; stream->Read(&migration); refusals = 0) on_change(migration);

@@ -61,3 +61,30 @@ def test_a_drain_of_a_host_whose_agent_is_silent_does_not_succeed(cluster):
     with cluster.paused("host-0"):
         told = cluster.run("drain", "host-0", "--timeout", "3s", status=1)
     assert "host-0 is NOT safe to reboot" in told.stdout
+
+
+def test_a_list_of_what_does_not_exist_says_so(cluster):
+    for command in (
+        "host list nosuch",
+        "host list host-0 nosuch",
+        "host list --rack nosuch",
+        "host safe-to-reboot host-0 nosuch",
+        "vm list --host nosuch",
+        "migration list --host nosuch",
+        "migration list --vm nosuch",
+        "migration list --drain nosuch",
+        "migration watch --vm nosuch",
+    ):
+        assert "nosuch" in cluster.run(*command.split(), status=3).stderr
+    assert "labels" in cluster.run("host", "list", "--label", "kernel=nosuch", status=3).stderr
+    assert cluster.json("migration", "list", "--host", "host-0") == []
+
+
+def test_every_host_is_cordoned_only_by_force(cluster):
+    every = [host["spec"]["name"] for host in cluster.json("host", "list")]
+    for command in (("drain", *every), ("host", "cordon", *every, "--reason", "power")):
+        assert "--force" in cluster.run(*command, status=4).stderr
+        assert not cluster.json("host", "list", "--cordoned")
+        cluster.run(*command, "--force")
+        assert len(cluster.json("host", "list", "--cordoned")) == len(every)
+        cluster.run("host", "uncordon", *every)

@@ -77,7 +77,7 @@ TEST_F(CordonTest, LiftingAnothersCordonTakesTheOwnersNameAndIsAudited) {
 
 TEST_F(CordonTest, OneOperatorsCordonsCanBeLiftedOneAtATime) {
   const std::string by_hand = cordon(kHostA);
-  const std::string first = start_drain(kOld);
+  const std::string first = start_drain(kOld + "force: true");
   const std::string second = start_drain(kHostA);
   EXPECT_THAT(call(&Api::undrain_hosts, "cordon: '" + first + "'")->hosts(), ElementsAre("b"));
   EXPECT_THAT(cordons_on("a"), ElementsAre(by_hand, second));
@@ -98,10 +98,10 @@ TEST_F(CordonTest, ARepeatedCallDoesNotLiftANewerCordon) {
 
 TEST_F(CordonTest, ADrainThatIsTriedAgainLeavesTheCordonOfTheTryThatFailed) {
   add_vms(1, "a");
-  const std::string first = start_drain(kOld);
+  const std::string first = start_drain(kOld + "force: true");
   wait(1s);
   ASSERT_EQ(drain(first).state(), v1::Drain::INCOMPLETE);
-  const std::string second = start_drain(kOld);
+  const std::string second = start_drain(kOld + "force: true");
   EXPECT_THAT(cordons_on("a"), ElementsAre(first, second));
 }
 

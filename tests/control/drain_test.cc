@@ -60,7 +60,7 @@ TEST_F(DrainTest, ItEmptiesItsHostsAndCordonsThemUntilTheyAreUndrained) {
 TEST_F(Rig, AnOldDrainIsForgottenOnceItsCordonIsLifted) {
   start_controller({.keep_finished = 10s});
   for (const char* name : {"a", "b"}) add_host(name);
-  const std::string both = start_drain("selector { hosts: ['a', 'b'] }");
+  const std::string both = start_drain("selector { hosts: ['a', 'b'] } force: true");
   for (int i = 0; i < 5; ++i) start_drain("selector { hosts: 'a' }");
   call(&Api::undrain_hosts, "selector { hosts: 'a' }").value();
   wait(5s);

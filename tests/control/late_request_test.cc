@@ -173,7 +173,7 @@ TEST_F(LateRequestTest, SuchARevocationFromAnEarlierVersionCanBeLifted) {
 
 TEST_F(LateRequestTest, NoCordonOrRevocationIsLiftedByARequestFromBeforeItWasMade) {
   const std::string early = etag_of_cluster();
-  ASSERT_TRUE(call(&Api::cordon_hosts, "selector { hosts: 'a' hosts: 'b' } reason: 'repairs'").ok());
+  ASSERT_TRUE(call(&Api::cordon_hosts, "selector { hosts: 'a' hosts: 'b' } reason: 'repairs' force: true").ok());
   asked->controller.api().revoke_certificate(kCaller, {}, parse<v1::RevokeCertificateRequest>(named("host:x") + early),
                                              [](const auto&) {});
   wait(1s);

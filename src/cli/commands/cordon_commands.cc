@@ -1,8 +1,6 @@
 // baton host: cordon, uncordon, undrain and safe-to-reboot.
 #include <fmt/core.h>
 
-#include <set>
-
 #include "cli/commands/commands.h"
 #include "cli/commands/reboot_check.h"
 
@@ -26,6 +24,7 @@ void add_cordon(CLI::App& host, Context& context) {
                                   {"baton host cordon host-0 --reason 'failing memory, ticket 4711'"});
   auto& request = on_run<Request>(command, [&](const Request& given) { cordon(context, given); });
   add_selector(command, *request.mutable_selector());
+  add_force(command, [&] { request.set_force(true); });
   add_text(command, "--reason", request.mutable_reason(), "Why, for whoever meets the cordon")
       ->type_name("TEXT")
       ->required();
@@ -64,29 +63,6 @@ void add_undrain(CLI::App& host, Context& context) {
   add_lift_flags(command, context, &Stub::UndrainHosts, "--drain");
 }
 
-// A list leaves out what it does not know, and a mistyped name must not pass for a safe host.
-void require_all_found(const v1::HostSelector& selector, const std::vector<v1::Host>& hosts) {
-  std::set<std::string> names;
-  std::set<std::string> racks;
-  for (const v1::Host& host : hosts) {
-    names.insert(host.spec().name());
-    racks.insert(host.spec().rack());
-  }
-  const auto missing = [](const std::string& what) { return Error(Exit::kNotFound, what + "; see 'baton host list'"); };
-  for (const std::string& name : selector.hosts()) {
-    if (!names.contains(name)) throw missing("there is no host named " + name);
-  }
-  for (const std::string& rack : selector.racks()) {
-    if (!racks.contains(rack)) throw missing("no host is in rack " + rack);
-  }
-  const auto carries_labels = [&](const v1::Host& host) {
-    return std::all_of(selector.labels().begin(), selector.labels().end(), [&](const auto& label) {
-      return host.spec().labels().contains(label.first) && host.spec().labels().at(label.first) == label.second;
-    });
-  };
-  if (std::ranges::none_of(hosts, carries_labels)) throw missing("no host carries those labels");
-}
-
 struct SafetyArguments {
   v1::ListHostsRequest request;
   Duration wait{};
@@ -94,13 +70,9 @@ struct SafetyArguments {
 
 void safe_to_reboot(Context& context, const SafetyArguments& arguments) {
   require_hosts(arguments.request.selector());
-  const auto look = [&] {
-    std::vector<v1::Host> hosts = context.client().list(arguments.request, SIZE_MAX);
-    require_all_found(arguments.request.selector(), hosts);
-    return hosts;
-  };
+  const auto look = [&] { return context.client().list(arguments.request, SIZE_MAX); };
   const std::vector<v1::Host> hosts = await_safe_to_reboot(look, arguments.wait);
-  if (!all_safe_to_reboot(hosts)) context.exit = Exit::kFailed;
+  if (hosts.empty() || !all_safe_to_reboot(hosts)) context.exit = Exit::kFailed;
   context.print({reboot_report(hosts), list_view(hosts).json});
 }
 
@@ -110,6 +82,8 @@ void add_safe_to_reboot(CLI::App& host, Context& context) {
                   {"baton host safe-to-reboot host-0", "baton host safe-to-reboot --rack rack-1 --wait 30m"});
   auto& arguments =
       on_run<SafetyArguments>(command, [&](const SafetyArguments& given) { safe_to_reboot(context, given); });
+  // A mistyped name must not pass for a safe host.
+  arguments.request.set_strict(true);
   add_selector(command, *arguments.request.mutable_selector());
   add_duration(
       command, "--wait", [&](Duration wait) { arguments.wait = wait; }, "Wait this long for them to become so");

@@ -41,10 +41,15 @@ v1::Drain follow(Context& context, const std::string& name) {
 void require_safe_to_reboot(Context& context, const v1::Drain& drain) {
   v1::ListHostsRequest request;
   request.set_cordon(drain.name());
+  v1::Drain now = drain;
   const auto look = [&] {
-    std::vector<v1::Host> hosts = context.client().list(request, SIZE_MAX);
-    const size_t missing = std::max<size_t>(drain.hosts() + drain.hosts_undrained(), hosts.size()) - hosts.size();
-    const v1::Drain now = missing > 0 ? context.client().get(&Stub::GetDrain, drain.name()) : v1::Drain{};
+    std::vector<v1::Host> hosts;
+    // A host that has joined must not make up for one that was undrained.
+    for (uint32_t counted = 0; counted != now.hosts(); now = context.client().get(&Stub::GetDrain, drain.name())) {
+      counted = now.hosts();
+      hosts = context.client().list(request, SIZE_MAX);
+    }
+    const size_t missing = std::max<size_t>(now.hosts() + now.hosts_undrained(), hosts.size()) - hosts.size();
     if (now.hosts_removed_unfenced() > 0) {
       throw Error(Exit::kFailed, fmt::format("hosts of drain {} have been removed with no fence, so nothing shows that "
                                              "their machines run no VM; check the names in 'baton host list'",
@@ -117,6 +122,7 @@ void add_limits(CLI::App& command, v1::DrainLimits& limits) {
 void add_start_flags(CLI::App& command, StartArguments& arguments) {
   v1::StartDrainRequest& request = arguments.request;
   add_selector(command, *request.mutable_selector());
+  add_force(command, [&] { request.set_force(true); });
   command.add_flag_callback(
       "--dry-run", [&] { request.set_dry_run(true); }, "Only say whether the VMs fit, and how long copying them takes");
   command.add_flag("--no-wait", arguments.no_wait, "Return as soon as it is accepted");

@@ -129,7 +129,13 @@ void add_selector(CLI::App& command, v1::HostSelector& selector) {
   add_each(command, "HOST", add_host, "These hosts")->type_name("");
   add_each(command, "--host", add_host, "The same, for a host whose name is also a command")->type_name("NAME");
   add_each(command, "--rack", add_rack, "The hosts of these racks")->type_name("NAME");
-  add_each(command, "--label", add_label, "The hosts that have all of these labels")->type_name("KEY=VALUE");
+  add_each(command, "--label", add_label,
+           "Only hosts that have all of these labels: among those given, or else in the whole fleet")
+      ->type_name("KEY=VALUE");
+}
+
+void add_force(CLI::App& command, const std::function<void()>& set) {
+  command.add_flag_callback("--force", set, "Go ahead even if that is every host in service");
 }
 
 bool is_empty(const v1::HostSelector& selector) {

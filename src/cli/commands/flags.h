@@ -46,6 +46,7 @@ CLI::Option* add_text(CLI::App& command, const std::string& name, std::string* f
 void add_settings(CLI::App& command, v1::Settings& settings);
 // HOST..., --host, --rack and --label.
 void add_selector(CLI::App& command, v1::HostSelector& selector);
+void add_force(CLI::App& command, const std::function<void()>& set);
 bool is_empty(const v1::HostSelector& selector);
 // --state, with the values of the enum in lower case.
 void add_states(CLI::App& command, const google::protobuf::EnumDescriptor& kind,

@@ -13,6 +13,7 @@ void add_list(CLI::App& host, Context& context) {
     if (is_empty(given.request.selector())) given.request.clear_selector();
     context.show([&] { return list_view(context.client().list(given.request, given.limit)); });
   });
+  arguments.request.set_strict(true);
   add_selector(command, *arguments.request.mutable_selector());
   command.add_flag_callback(
       "--cordoned", [&] { arguments.request.set_only_cordoned(true); }, "Only those that have a cordon");

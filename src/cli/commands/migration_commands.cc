@@ -69,6 +69,7 @@ void add_list(CLI::App& migration, Context& context) {
     context.show([&] { return list_view(context.client().list(given.request, given.limit)); });
   });
   arguments.request.mutable_page()->set_reverse(true);
+  arguments.request.set_strict(true);
   add_filter(command, *arguments.request.mutable_filter());
   add_limit(command, arguments.limit);
 }

@@ -1,9 +1,9 @@
 // The API's calls on the capacities and caps of links and uplinks.
-#include "control/api/selection.h"
 #include "control/bandwidth/bandwidth.h"
 #include "control/parts.h"
 #include "control/requests/etags.h"
 #include "control/requests/paging.h"
+#include "control/requests/selectors.h"
 #include "control/requests/validation.h"
 #include "control/state/keys.h"
 

@@ -1,8 +1,8 @@
 // The API's calls that cordon hosts and lift cordons. A call lifts the cordons of one owner, and says which remain.
-#include "control/api/cordons.h"
-#include "control/api/selection.h"
+#include "control/drain/cordons.h"
 #include "control/parts.h"
 #include "control/requests/etags.h"
+#include "control/requests/selectors.h"
 #include "control/requests/validation.h"
 #include "control/state/keys.h"
 
@@ -25,7 +25,7 @@ struct Lift {
   bool has_selector() const { return request.selector().ByteSizeLong() > 0; }
   bool applies_to(const v1::Cordon& cordon) const {
     return cordon.owner() == owner() && (request.cordon().empty() || request.cordon() == cordon.name()) &&
-           (!only_of_drains || !cordon.drain().empty());
+           (!only_of_drains || !cordon.drain().empty() || cordon.merged());
   }
 };
 
@@ -57,6 +57,7 @@ absl::StatusOr<Names> hosts_to_lift(const Lift& lift, const Fleet& fleet) {
 }
 
 // A drain must not go on emptying a host that may take VMs again, so it loses the same hosts as its cordon.
+// The cordon no longer stands for all that its selector matches, and so loses that.
 void lift_from(store::Transaction& transaction, const Cordon& cordon, const Names& hosts, const Parts& parts) {
   cluster::CordonRecord record;
   *record.mutable_cordon() = cordon.stored();
@@ -71,10 +72,12 @@ void lift_from(store::Transaction& transaction, const Cordon& cordon, const Name
     swap_in(transaction, key, cordon.revision, record);
   }
 
-  const Drain* drain = parts.context.fleet.drain(cordon.stored().drain());
-  if (!drain || is_over(drain->stored())) return;
-  swap_in(transaction, keys::kDrain + drain->name, drain->revision,
-          record.hosts().empty() ? parts.views.cancelled(*drain) : parts.views.without_hosts(*drain, hosts));
+  const Drain* stored = parts.context.fleet.drain(cordon.stored().drain());
+  if (!stored || (is_over(stored->stored()) && cordon.joined.empty())) return;
+  Drain drain = with_joined_hosts(*stored, cordon);
+  if (!is_over(drain.stored()))
+    drain.record = record.hosts().empty() ? parts.views.cancelled(drain) : parts.views.without_hosts(drain, hosts);
+  swap_in(transaction, keys::kDrain + drain.name, drain.revision, drain.record);
 }
 
 absl::StatusOr<Calls::Write> plan_lift(const Parts& parts, const Lift& lift, const Names& hosts) {
@@ -155,11 +158,13 @@ void lift_cordons(Parts& parts, const std::string& call, const Lift& lift, Reply
 
 absl::StatusOr<Calls::Write> plan_cordon(Context& context, const Caller& caller,
                                          const v1::CordonHostsRequest& request) {
-  const absl::StatusOr<Names> hosts = select_hosts(request.selector(), context.fleet);
+  const absl::StatusOr<Names> hosts = select_hosts_to_cordon(request.selector(), request.force(), context.fleet);
   if (!hosts.ok()) return hosts.status();
   const v1::Cordon cordon = new_cordon(context.new_name("c"), caller, request.reason(), context);
   Calls::Write write{.names = {cordon.name()}, .about = {hosts->begin(), hosts->end()}, .detail = request.reason()};
-  if (absl::Status status = add_cordon(write.transaction, cordon, *hosts, context.fleet); !status.ok()) return status;
+  if (absl::Status status = add_cordon(write.transaction, cordon, request.selector(), *hosts, context.fleet);
+      !status.ok())
+    return status;
   return unless_overtaken(std::move(write), cordons_of(caller.value, *hosts), revision_seen(request.etag(), context),
                           context.fleet);
 }

@@ -1,18 +1,18 @@
-// The API's calls on drains. A drain is one record, written together with the cordon on its hosts.
-#include "control/api/cordons.h"
-#include "control/api/selection.h"
+// The API's calls on drains.
 #include "control/bandwidth/bandwidth.h"
+#include "control/drain/cordons.h"
+#include "control/drain/start.h"
 #include "control/migrations/course.h"
 #include "control/parts.h"
 #include "control/requests/etags.h"
 #include "control/requests/paging.h"
+#include "control/requests/selectors.h"
 #include "control/requests/validation.h"
 #include "control/state/keys.h"
 
 namespace baton::control {
 namespace {
 
-constexpr size_t kMostUnfinished = 1000;
 // Every answer about a drain repeats its selector.
 constexpr size_t kLargestSelector = 1 << 20;
 
@@ -21,7 +21,9 @@ absl::StatusOr<v1::Drain> drain_named(const Parts& parts, const std::string& nam
   if (!drain) return not_found("drain", name);
   v1::Drain view = parts.views.of(*drain);
   const Fleet& fleet = parts.context.fleet;
-  if (const Cordon* cordon = fleet.removed_hosts() > 0 ? fleet.cordon(name) : nullptr) {
+  const Cordon* cordon = fleet.cordon(name);
+  if (cordon && !cordon->joined.empty()) view.set_hosts(with_joined_hosts(*drain, *cordon).hosts.size());
+  if (cordon && fleet.removed_hosts() > 0) {
     for (const std::string& each : cordon->hosts) {
       const Host& host = fleet.hosts().at(each);
       view.set_hosts_removed(view.hosts_removed() + host.retired());
@@ -39,16 +41,6 @@ v1::Drain drain_of_receipt(const Parts& parts, const std::string& name) {
   expired.set_name(name);
   expired.set_state(v1::Drain::EXPIRED);
   return expired;
-}
-
-v1::Drain describe(const v1::StartDrainRequest& request, const Names& hosts) {
-  v1::Drain drain;
-  *drain.mutable_selector() = request.selector();
-  *drain.mutable_limits() = request.limits();
-  *drain.mutable_settings() = with_defaults(request.settings());
-  drain.set_priority(request.priority());
-  drain.set_hosts(hosts.size());
-  return drain;
 }
 
 // The VMs from elsewhere that a drain of these hosts would have to move on.
@@ -70,33 +62,19 @@ Calls::Subjects caps_on(const Names& hosts) {
 }
 
 absl::StatusOr<Calls::Write> plan_start(Context& context, const Caller& caller, const v1::StartDrainRequest& request) {
-  const absl::StatusOr<Names> hosts = select_hosts(request.selector(), context.fleet);
-  if (!hosts.ok()) return hosts.status();
-  size_t unfinished = 0;
-  for (const auto& [name, drain] : context.fleet.drains()) unfinished += !is_over(drain.stored());
-  if (unfinished >= kMostUnfinished) return overloaded("unfinished drains");
-
-  cluster::DrainRecord record;
-  v1::Drain& drain = *record.mutable_drain() = describe(request, *hosts);
-  drain.set_name(context.new_name("d"));
-  drain.set_created_at(context.wall_ms());
-  *record.mutable_created() = context.moment();
-  record.set_generation(context.store.position().generation());
-  record.mutable_hosts()->Add(hosts->begin(), hosts->end());
-  Calls::Write write{.names = {drain.name()}, .about = {hosts->begin(), hosts->end()}};
-  swap_in(write.transaction, keys::kDrain + drain.name(), 0, record);
-
-  v1::Cordon cordon = new_cordon(drain.name(), caller, request.reason().empty() ? "drain" : request.reason(), context);
-  cordon.set_drain(drain.name());
-  if (absl::Status status = add_cordon(write.transaction, cordon, *hosts, context.fleet); !status.ok()) return status;
+  absl::StatusOr<NewDrain> drain = plan_drain(request, caller, context);
+  if (!drain.ok()) return drain.status();
+  const Names& hosts = drain->hosts;
+  Calls::Write write{
+      .transaction = std::move(drain->transaction), .names = {drain->name}, .about = {hosts.begin(), hosts.end()}};
   const absl::StatusOr<Revision> seen = revision_seen(request.etag(), context);
-  if (absl::Status status = yield_to_later_calls(write, halt_of(*hosts), seen, context.fleet); !status.ok())
+  if (absl::Status status = yield_to_later_calls(write, halt_of(hosts), seen, context.fleet); !status.ok())
     return status;
   if (request.limits().cap_bytes_per_s() != 0) {
-    if (absl::Status status = yield_to_later_calls(write, caps_on(*hosts), seen, context.fleet); !status.ok())
+    if (absl::Status status = yield_to_later_calls(write, caps_on(hosts), seen, context.fleet); !status.ok())
       return status;
   }
-  return unless_overtaken(std::move(write), cordons_of(caller.value, *hosts), seen, context.fleet);
+  return unless_overtaken(std::move(write), cordons_of(caller.value, hosts), seen, context.fleet);
 }
 
 absl::StatusOr<Calls::Write> plan_state(const Parts& parts, const v1::ChangeRequest& request, v1::Drain::State state) {
@@ -157,9 +135,10 @@ void Api::start_drain(const Caller& caller, v1::StartDrainRequest request, Reply
   if (!status.ok()) return reply(status);
   if (request.dry_run()) {
     return parts_.calls.read(std::move(reply), [this, request]() -> absl::StatusOr<v1::Drain> {
-      const absl::StatusOr<Names> hosts = select_hosts(request.selector(), parts_.context.fleet);
+      const absl::StatusOr<Names> hosts =
+          select_hosts_to_cordon(request.selector(), request.force(), parts_.context.fleet);
       if (!hosts.ok()) return hosts.status();
-      return parts_.views.rehearsal(describe(request, *hosts), *hosts, landing_on(*hosts, parts_));
+      return parts_.views.rehearsal(describe_drain(request, *hosts), *hosts, landing_on(*hosts, parts_));
     });
   }
   parts_.calls.change(

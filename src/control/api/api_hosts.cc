@@ -1,17 +1,15 @@
 // The API's calls on hosts, and the audit trail.
 #include <absl/strings/numbers.h>
 
-#include "control/api/selection.h"
+#include "control/fencing/fence.h"
 #include "control/parts.h"
 #include "control/requests/etags.h"
 #include "control/requests/paging.h"
+#include "control/requests/selectors.h"
 #include "control/state/keys.h"
 
 namespace baton::control {
 namespace {
-
-// A heartbeat from just before the power was cut may be on its way through the controllers for this long.
-constexpr Duration kHeartbeatsLinger = 1s;
 
 absl::StatusOr<v1::Host> host_named(const Parts& parts, const std::string& name) {
   const Host* host = parts.context.fleet.host(name);
@@ -19,44 +17,19 @@ absl::StatusOr<v1::Host> host_named(const Parts& parts, const std::string& name)
   return parts.views.of(*host);
 }
 
-// A fence that was held up may arrive after the host's removal, and must not take that back. But a removed host is
-// listed again if the fence is news, since fence and removal together take its vote away.
-bool stays_removed(const Host& host, const Parts& parts) {
-  if (!host.accounted_for || parts.reports.refused_agent(host.name)) return false;
-  const auto& quorum = parts.context.fleet.quorum();
-  const bool votes = std::ranges::count(quorum.voters(), host.name) + std::ranges::count(quorum.next(), host.name) > 0;
-  return host.record.fenced() || !votes;
+// Nothing else in a list would show why a machine cannot join under the name of a removed host.
+bool is_listed(const Host& host, const Reports& reports) {
+  return !host.retired() || reports.refused_agent(host.name);
 }
 
-// The planner draws the consequences, so they follow even if this controller dies now.
-absl::StatusOr<Calls::Write> plan_fence(Parts& parts, const v1::FenceHostRequest& request, Time arrived) {
-  const Host* host = parts.context.fleet.host(request.name());
-  if (!host) return not_found("host", request.name());
-  if (request.run() == 0) return absl::InvalidArgumentError("name the run that is powered off, as GetHost gave it");
-  if (request.run() != host->record.run()) {
-    return refused("host {} is on run {}, not {}; check that it is really powered off", host->name, host->record.run(),
-                   request.run());
+absl::StatusOr<Names> hosts_to_list(const v1::ListHostsRequest& request, const Parts& parts) {
+  const Fleet& fleet = parts.context.fleet;
+  if (!request.strict()) return matching_hosts(request.selector(), fleet);
+  for (const std::string& name : request.selector().hosts()) {
+    const Host* host = fleet.host(name);
+    if (host && !is_listed(*host, parts.reports)) return not_found("host", name);
   }
-  // A restore brings back the number of a run that has ended, and forgets the one that followed it.
-  if (!host->accounted_for && request.etag() != etag_of(*host, parts.context)) return has_changed("host", host->name);
-  if (host->up() || parts.sessions.attached(host->name)) {
-    if (parts.reports.of_host(host->name).heard_at > arrived + kHeartbeatsLinger) {
-      return refused(
-          "run {1} of host {0} is still heard, so it is not powered off. If it was taken over, first `baton revoke "
-          "host:{0}`",
-          host->name, request.run());
-    }
-    parts.gossiper.ask_to_listen_for(*host);
-    return not_yet(fmt::format("host {} is not yet known to be silent; repeat the call", host->name));
-  }
-  cluster::HostRecord record = host->record;
-  record.set_fenced(true);
-  record.set_fenced_in(parts.context.store.position().timeline());
-  record.set_generation(parts.context.store.position().generation());
-  if (!stays_removed(*host, parts)) record.set_removed(false);
-  Calls::Write write{.transaction = {.puts = {{keys::kRun + host->name, keys::kFenced}}}, .names = {host->name}};
-  swap_in(write.transaction, keys::kHost + host->name, host->revision, record);
-  return write;
+  return select_hosts(request.selector(), fleet);
 }
 
 // It is no word that the host is powered off. Should its agent call after all, that starts again and joins anew.
@@ -135,29 +108,36 @@ void Api::get_host(v1::GetRequest request, Reply<v1::Host> reply) {
 }
 
 void Api::list_hosts(v1::ListHostsRequest request, Reply<v1::ListHostsResponse> reply) {
-  parts_.calls.read(std::move(reply), [this, request] {
+  parts_.calls.read(std::move(reply), [this, request]() -> absl::StatusOr<v1::ListHostsResponse> {
     const Fleet& fleet = parts_.context.fleet;
     v1::ListHostsResponse response;
     PageBytes bytes;
     const auto add = [&](const std::string& name) {
       const Host* host = fleet.host(name);
-      // Nothing else in the list would show why a machine cannot join under that name.
-      const bool wanted = parts_.reports.refused_agent(name) && request.cordon().empty() && !request.only_cordoned();
-      if (!host || (host->retired() && !wanted) || (request.only_cordoned() && !host->cordoned())) return false;
+      if (!host || !is_listed(*host, parts_.reports)) return false;
+      const bool by_cordon = request.only_cordoned() || !request.cordon().empty();
+      if (by_cordon && (host->retired() || !host->cordoned())) return false;
       if (!request.cordon().empty() && !has_cordon(*host, request.cordon())) return false;
       bytes.count(*response.add_hosts() = parts_.views.of(*host));
       return true;
     };
-    response.set_next_page_token(
-        request.selector().ByteSizeLong() == 0
-            ? fill_page(fleet.hosts(), request.page(), add, bytes)
-            : fill_page(matching_hosts(request.selector(), fleet), request.page(), add, bytes));
+    if (request.selector().ByteSizeLong() == 0) {
+      response.set_next_page_token(fill_page(fleet.hosts(), request.page(), add, bytes));
+      return response;
+    }
+    const absl::StatusOr<Names> hosts = hosts_to_list(request, parts_);
+    if (!hosts.ok()) return hosts.status();
+    response.set_next_page_token(fill_page(*hosts, request.page(), add, bytes));
     return response;
   });
 }
 
 void Api::fence_host(const Caller& caller, v1::FenceHostRequest request, Reply<v1::Host> reply) {
-  auto plan = [this, request, arrived = parts_.context.now()] { return plan_fence(parts_, request, arrived); };
+  auto plan = [this, request, arrived = parts_.context.now()]() -> absl::StatusOr<Calls::Write> {
+    auto fence = plan_fence(request, arrived, parts_.context, {parts_.sessions, parts_.reports, parts_.gossiper});
+    if (!fence.ok()) return fence.status();
+    return Calls::Write{.transaction = *std::move(fence), .names = {request.name()}};
+  };
   parts_.calls.change({caller, "FenceHost", request}, std::move(reply), std::move(plan),
                       [this](const auto& names) { return host_named(parts_, names[0]); });
 }

@@ -91,6 +91,16 @@ absl::StatusOr<Calls::Write> plan_amend(
   return unless_overtaken(std::move(write), subjects, seen, fleet);
 }
 
+// Migrations outlive their VMs and their drains.
+absl::Status check_names(const v1::MigrationFilter& filter, const Fleet& fleet) {
+  const auto& [vm, host, drain] = std::tie(filter.vm(), filter.host(), filter.drain());
+  if (!vm.empty() && !fleet.vm(vm) && fleet.migrations_of_vm(vm).empty()) return not_found("VM", vm);
+  if (!host.empty() && !fleet.host(host)) return not_found("host", host);
+  if (!drain.empty() && !fleet.drain(drain) && fleet.migrations_of_drain(drain).empty())
+    return not_found("drain", drain);
+  return absl::OkStatus();
+}
+
 // The planner may not have recorded it yet.
 bool is_failing(const cluster::MigrationRecord& migration, const cluster::VmRecord& vm) {
   const bool ended_for_good = migration.attempt() != 0 && vm.has_ending() && !may_try_again(migration, vm.ending());
@@ -125,8 +135,9 @@ void Api::get_migration(v1::GetRequest request, Reply<v1::Migration> reply) {
 }
 
 void Api::list_migrations(v1::ListMigrationsRequest request, Reply<v1::ListMigrationsResponse> reply) {
-  parts_.calls.read(std::move(reply), [this, request] {
+  parts_.calls.read(std::move(reply), [this, request]() -> absl::StatusOr<v1::ListMigrationsResponse> {
     const Fleet& fleet = parts_.context.fleet;
+    if (absl::Status status = check_names(request.filter(), fleet); request.strict() && !status.ok()) return status;
     v1::ListMigrationsResponse response;
     PageBytes bytes;
     const auto add = [&](const std::string& name) {

@@ -107,13 +107,25 @@ absl::StatusOr<Calls::Write> plan_delete(const Context& context, const v1::Chang
   const std::string& name = request.name();
   const Vm* vm = context.fleet.vm(name);
   if (!vm) return no_such_vm(name, context);
-  if (!vm->record.migration().empty()) {
-    return refused("VM {} is migrating; wait for migration {} or cancel it", name, vm->record.migration());
+  // To cancel a drain's migration first would be no use, since the drain would start another.
+  const Migration* migration = context.fleet.migration(vm->record.migration());
+  if (!vm->record.migration().empty() && !migration)
+    return not_yet("its migration has only just begun; repeat the call");
+  if (migration && migration->stored().drain().empty()) {
+    return refused("VM {} is migrating; wait for migration {} or cancel it", name, migration->name);
   }
   if (!is_of_same_vm(request.etag(), *vm, context)) return has_changed("VM", name);
   cluster::VmRecord record = vm->record;
-  record.set_deleting(true);
   Calls::Write write{.names = {name}, .vm_ids = {record.id()}, .decides = {existence_of(name)}};
+  if (migration) {
+    cluster::MigrationRecord cancelled = migration->record;
+    cancelled.set_cancel(true);
+    cancelled.set_deletes_vm(true);
+    brief_attempt(cancelled, record);
+    swap_in(write.transaction, keys::kMigration + migration->name, migration->revision, cancelled);
+  } else {
+    record.set_deleting(true);
+  }
   swap_in(write.transaction, vm->record, vm->revision, record);
   return write;
 }

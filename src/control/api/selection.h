@@ -1,4 +1,4 @@
-// Finds the hosts that a call means, or says why they will not do.
+// Finds the host that a call names for a VM, or says why it will not do.
 #pragma once
 
 #include <absl/status/statusor.h>
@@ -6,11 +6,6 @@
 #include "control/placement/placement.h"
 
 namespace baton::control {
-
-// Every host that matches. Only a selector with labels costs a look at the whole fleet.
-Names matching_hosts(const v1::HostSelector& selector, const Fleet& fleet);
-// The same for a change, where a name that matches nothing is more likely a mistake: NOT_FOUND.
-absl::StatusOr<Names> select_hosts(const v1::HostSelector& selector, const Fleet& fleet);
 
 // The named host, if it can take a VM with this need now.
 absl::StatusOr<const Host*> usable_host(const std::string& name, const Need& need, const Fleet& fleet,

@@ -344,6 +344,7 @@ void Drainer::finish_if_done(Job& job, const Drain& drain) {
   const Fleet& fleet = context_.fleet;
   const auto busy = [](const auto& entry) { return entry.second.remaining > 0 || entry.second.stale; };
   if (job.finishing || std::ranges::any_of(job.sources, busy)) return;
+  if (fleet.cordons_with_joined_hosts().contains(drain.name)) return;
   // After a restore, a host may hold VMs that no record names. Its list is written before it is accounted for.
   // So may one whose fence is about to let in an agent that was refused.
   const Names with_refused_vms = helpers_.reports.hosts_with_refused_vms();

@@ -26,10 +26,6 @@ bool has(const auto& names, const std::string& name) {
   return std::ranges::find(names, name) != names.end();
 }
 
-bool is_in_service(const Host& host) {
-  return host.registered() && !host.record.fenced() && !host.record.removed();
-}
-
 bool is_small(const Fleet& fleet) {
   return fleet.hosts().size() <= kSmallFleet + fleet.fenced_hosts().size() + fleet.removed_hosts();
 }
@@ -46,7 +42,7 @@ std::vector<std::string> best_voters(const Fleet& fleet) {
     size_t cordoned_turn = 0;
     for (const std::string& name : names) {
       const Host& host = fleet.hosts().at(name);
-      if (!is_in_service(host)) continue;
+      if (!host.in_service()) continue;
       const bool answers = host.up() && !has(fleet.quorum().failing(), name);
       up += answers;
       staying += answers && !host.cordoned();
@@ -203,7 +199,7 @@ bool Quorum::has_heard_every_host(const Record& record) const {
   if (!is_small(fleet)) return false;
   bool all_fenced = true;
   for (const auto& [name, host] : fleet.hosts()) {
-    if (!is_in_service(host) || host.record.fenced_in() == record.attended_timeline()) continue;
+    if (!host.in_service() || host.record.fenced_in() == record.attended_timeline()) continue;
     all_fenced &= !has(record.voters(), name);
     if (!has(record.attended(), name) && !has(record.attended_blank(), name)) return false;
   }
@@ -264,7 +260,7 @@ void Quorum::test_disks(Record& record) {
   for (const std::string& name : hosts) {
     const Host* host = context_.fleet.host(name);
     const Revision revision = failing.contains(name) ? std::max<Revision>(tested_, 1) : tested_;
-    if (!host || !is_in_service(*host) || sessions_.has_synced(name, revision)) failing.erase(name);
+    if (!host || !host->in_service() || sessions_.has_synced(name, revision)) failing.erase(name);
     if (sessions_.fails_to_sync(name)) failing.insert(name);
   }
   record.mutable_failing()->Assign(failing.begin(), failing.end());

@@ -77,7 +77,7 @@ class Steering {
     };
     if (!std::ranges::all_of(unclean, is_absent_destination)) return;
     record().set_released_vm(true);
-    vm_.clear_migration();
+    let_go_of_vm();
   }
 
   void finish_released_migration() {
@@ -400,6 +400,8 @@ class Steering {
 
   // Whether the migration must end before another attempt.
   std::optional<v1::Failure> reason_to_stop() {
+    if (record().deletes_vm())
+      return failed_ending(v1::REASON_CANCELLED, Retry::kUseless, "an operator deleted its VM").failure();
     if (record().cancel())
       return failed_ending(v1::REASON_CANCELLED, Retry::kUseless, "an operator cancelled it").failure();
     const bool lost_destination = record().pinned() && is_fenced(migration().destination());
@@ -590,6 +592,11 @@ class Steering {
     finish(v1::Migration::COMPLETED);
   }
 
+  void let_go_of_vm() {
+    vm_.clear_migration();
+    if (record().deletes_vm()) vm_.set_deleting(true);
+  }
+
   void finish(v1::Migration::State state) {
     migration().set_state(state);
     *record().mutable_finished() = context_.moment();
@@ -600,7 +607,7 @@ class Steering {
     migration().set_percent_done(
         state == v1::Migration::COMPLETED ? 100 : std::max(percent, fleet_.percent_done(migration().name())));
     if (!record().released_vm()) {
-      vm_.clear_migration();
+      let_go_of_vm();
       vm_.clear_fallback();
     }
     const char* event = state == v1::Migration::FAILED ? "migration_failed" : "migration_outcome_lost";

@@ -14,6 +14,8 @@ namespace {
 
 // How many of an order's bits are a counter. The rest leave room for a century of 5,000 revisions a second.
 constexpr int kCounterBits = 20;
+// For a selector that names no rack. No rack can have this name.
+constexpr char kAnyRack[] = "*";
 
 template <typename Set>
 void set_member(Set& set, const typename Set::value_type& member, bool present) {
@@ -74,6 +76,30 @@ std::vector<std::string> hosts_named(const cluster::VmRecord& record) {
   add(record.attempt().destination());
   add(record.fallback());
   for (const auto& leftover : record.leftovers()) add(leftover.host());
+  return hosts;
+}
+
+bool carries_labels(const Host& host, const v1::HostSelector& selector) {
+  const auto carries = [&labels = host.spec().labels()](const auto& wanted) {
+    const auto label = labels.find(wanted.first);
+    return label != labels.end() && label->second == wanted.second;
+  };
+  return std::all_of(selector.labels().begin(), selector.labels().end(), carries);
+}
+
+Names matching_hosts(const v1::HostSelector& selector, const Fleet& fleet) {
+  Names hosts;
+  const auto consider = [&](const Host* host) {
+    if (host && carries_labels(*host, selector)) hosts.insert(hosts.end(), host->name);
+  };
+  for (const auto& name : selector.hosts()) consider(fleet.host(name));
+  for (const auto& rack : Names{selector.racks().begin(), selector.racks().end()}) {
+    for (const auto& name : fleet.hosts_in_rack(rack)) consider(fleet.host(name));
+  }
+  if (!selector.hosts().empty() || !selector.racks().empty() || selector.labels().empty()) return hosts;
+  for (const auto& [name, host] : fleet.hosts()) {
+    if (!host.retired()) consider(&host);
+  }
   return hosts;
 }
 
@@ -276,6 +302,7 @@ void Fleet::apply_host(const std::string& name, const std::string* value, Revisi
   hosts_by_rack_.set(host.spec().rack(), name, !removed);
   set_member(fenced_, name, host.record.fenced() && !host.retired());
   set_member(unreachable_, name, host.record.unreachable() && !host.record.fenced() && !removed);
+  match_cordons(host);
   for (Listener* listener : listeners_) listener->on_host(host);
 }
 
@@ -373,21 +400,57 @@ void Fleet::apply_drain(const std::string& name, const std::string* value, Revis
 
 void Fleet::apply_cordon(const std::string& name, const std::string* value, Revision revision) {
   if (!is_news(cordons_, name, value, revision)) return;
+  index(cordons_[name], false);
   const Names before = std::move(cordons_[name].hosts);
+  const Names joined_before = std::exchange(cordons_[name].joined, {});
   Cordon& cordon = fill(cordons_, name, value ? *value : "", revision);
   cordon.hosts = {cordon.record.hosts().begin(), cordon.record.hosts().end()};
+  for (const auto& host : matching_hosts(cordon.record.selector(), *this)) {
+    if (cordon.hosts.insert(host).second) cordon.joined.insert(host);
+  }
+  index(cordon, true);
 
-  std::vector<std::string> changed;
+  std::vector<std::string> changed(joined_before.begin(), joined_before.end());
   std::ranges::set_symmetric_difference(before, cordon.hosts, std::back_inserter(changed));
   for (const auto& host_name : changed) {
     Host& host = host_entry(host_name);
-    const bool gained = cordon.hosts.contains(host_name);
-    set_member(host.cordons, &cordon, gained);
-    set_member(cordoned_, &host, host.cordoned());
-    if (gained) host.cordoned_at = std::max(host.cordoned_at, revision);
+    set_cordon(host, cordon, revision);
     for (Listener* listener : listeners_) listener->on_host(host);
   }
   if (!value) cordons_.erase(name);
+}
+
+void Fleet::index(const Cordon& cordon, bool present) {
+  const v1::HostSelector& selector = cordon.record.selector();
+  for (const auto& rack : selector.racks()) cordons_by_rack_.set(rack, cordon.name, present);
+  if (selector.racks().empty() && !selector.labels().empty()) cordons_by_rack_.set(kAnyRack, cordon.name, present);
+  set_member(with_joined_hosts_, cordon.name, present && !cordon.joined.empty());
+}
+
+// No write is needed for this, so no controller ever sees a host that has joined a cordoned rack as open to VMs.
+void Fleet::match_cordons(Host& host) {
+  Names candidates = with_joined_hosts_;
+  const Names& of_rack = cordons_by_rack_[host.spec().rack()];
+  const Names& of_any_rack = cordons_by_rack_[kAnyRack];
+  candidates.insert(of_rack.begin(), of_rack.end());
+  candidates.insert(of_any_rack.begin(), of_any_rack.end());
+  for (const auto& name : candidates) {
+    Cordon& cordon = cordons_.at(name);
+    if (cordon.hosts.contains(host.name) && !cordon.joined.contains(host.name)) continue;
+    const bool matches = (of_rack.contains(name) || of_any_rack.contains(name)) && !host.record.removed() &&
+                         carries_labels(host, cordon.record.selector());
+    set_member(cordon.hosts, host.name, matches);
+    set_member(cordon.joined, host.name, matches);
+    set_member(with_joined_hosts_, name, !cordon.joined.empty());
+    set_cordon(host, cordon, host.revision);
+  }
+}
+
+void Fleet::set_cordon(Host& host, const Cordon& cordon, Revision revision) {
+  const bool has_it = cordon.hosts.contains(host.name);
+  set_member(host.cordons, &cordon, has_it);
+  set_member(cordoned_, &host, host.cordoned());
+  if (has_it) host.cordoned_at = std::max(host.cordoned_at, revision);
 }
 
 void Fleet::apply_bandwidth(BandwidthTable& table, const std::string& name, const std::string* value,

@@ -42,6 +42,8 @@ struct Cordon {
   cluster::CordonRecord record;
   Revision revision = 0;
   Names hosts;
+  // Those of them that match its selector, and that its record does not name yet.
+  Names joined;
 
   const v1::Cordon& stored() const { return record.cordon(); }
 };
@@ -73,6 +75,7 @@ struct Host {
   // A placement that was under way may still have given it a VM, and a fenced voter is removed with those that have no
   // room.
   bool retired() const { return record.removed() && vms.empty(); }
+  bool in_service() const { return registered() && !record.fenced() && !record.removed(); }
   bool cordoned() const { return !cordons.empty(); }
   bool up() const { return registered() && !record.fenced() && !record.unreachable(); }
 };
@@ -243,6 +246,7 @@ class Fleet : public store::Store::Follower {
   const Names& hosts_in_rack(const std::string& rack) const { return hosts_by_rack_[rack]; }
   const Names& unreachable_hosts() const { return unreachable_; }
   const std::set<const Host*, ByName>& cordoned_hosts() const { return cordoned_; }
+  const Names& cordons_with_joined_hosts() const { return with_joined_hosts_; }
   const Names& fenced_hosts() const { return fenced_; }
   // Those that have failed to start, and have not run since.
   const Names& unstartable_vms() const { return unstartable_; }
@@ -294,6 +298,9 @@ class Fleet : public store::Store::Follower {
   void apply_migration(const std::string& name, const std::string* value, Revision revision);
   void apply_drain(const std::string& name, const std::string* value, Revision revision);
   void apply_cordon(const std::string& name, const std::string* value, Revision revision);
+  void index(const Cordon& cordon, bool present);
+  void match_cordons(Host& host);
+  void set_cordon(Host& host, const Cordon& cordon, Revision revision);
   void apply_receipt(const std::string& name, const std::string* value, Revision revision);
   void apply_revocation(const std::string& name, const std::string* value, Revision revision);
   void apply_member(const std::string& name, const std::string* value, Revision revision);
@@ -346,6 +353,9 @@ class Fleet : public store::Store::Follower {
   Names unreachable_;
   Names fenced_;
   std::set<const Host*, ByName> cordoned_;
+  // Those that have a selector, by each of its racks.
+  Index cordons_by_rack_;
+  Names with_joined_hosts_;
   Names removed_;
   Names lists_cut_short_;
   Names unaccounted_;
@@ -363,5 +373,9 @@ class Fleet : public store::Store::Follower {
   Timeline receipts_by_age_;
   Timeline refusals_by_age_;
 };
+
+bool carries_labels(const Host& host, const v1::HostSelector& selector);
+// Only a selector with nothing but labels costs a look at the whole fleet. An empty one matches no host.
+Names matching_hosts(const v1::HostSelector& selector, const Fleet& fleet);
 
 }  // namespace baton::control

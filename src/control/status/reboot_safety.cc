@@ -35,7 +35,10 @@ RebootHazard reboot_hazard(const Host& host, const Context& context, const Repor
   if (!host.up()) return RebootHazard::kUnreachable;
   if (host.owned > 0) return RebootHazard::kOwnsVms;
   if (!host.cordoned()) return RebootHazard::kNotCordoned;
-  if (context.fleet.caught_up() < host.cordoned_at) return RebootHazard::kMirrorBehind;
+  // Only the write of a cordon's record stops the placements that are under way.
+  const auto has_just_joined = [&](const Cordon* cordon) { return cordon->joined.contains(host.name); };
+  if (context.fleet.caught_up() < host.cordoned_at || std::ranges::all_of(host.cordons, has_just_joined))
+    return RebootHazard::kMirrorBehind;
   if (!host.vms.empty()) return RebootHazard::kNamedByAttempt;
   const Reports::OfHost& report = reports.of_host(host.name);
   if (!is_fresh(report, host, context)) return RebootHazard::kAgentSilent;

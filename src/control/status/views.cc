@@ -96,7 +96,8 @@ std::string Views::wait_after_restore(const Vm& vm) const {
 }
 
 v1::Vm::State Views::state_of(const Vm& vm) const {
-  if (vm.record.deleting()) return v1::Vm::DELETING;
+  const Migration* moving = fleet_.migration(vm.record.migration());
+  if (vm.record.deleting() || (moving && moving->record.deletes_vm())) return v1::Vm::DELETING;
   if (!context_.is_current(vm.record)) return is_missing(vm) ? v1::Vm::MISSING : v1::Vm::UNKNOWN;
   if (in_doubt(vm)) return v1::Vm::IN_DOUBT;
   if (is_held(vm)) return v1::Vm::UNKNOWN;
