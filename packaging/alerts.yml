@@ -3,6 +3,13 @@
 groups:
   - name: baton
     rules:
+      - alert: BatonVmsDown
+        expr: max(sum without (cause) (baton_vms_down)) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "VMs that are down, or not known to run: {{ $value }}. `baton vm list --down` says why."
+
       - alert: BatonHandoverInDoubt
         expr: max(baton_handovers_in_doubt) > 0
         for: 30s
@@ -137,6 +144,13 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "Unreachable hosts: {{ $value }}. Fence one only once it is certainly powered off."
+
+      - alert: BatonControllerUnreached
+        expr: baton_controllers_unreached > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach another controller. Check `baton cluster show` and each --advertise."
 
       - alert: BatonCertificateExpiring
         expr: min by (of) (baton_certificate_remaining_seconds{of!~"viewer|operator"}) < 14 * 86400

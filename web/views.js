@@ -87,6 +87,14 @@ async function unrecordedSection(get) {
   return section("VMs that the records do not account for", table(vms, columns));
 }
 
+async function downSection(get, total) {
+  const { vms, next_page_token: more } = await get("down");
+  const columns = { VM: (vm) => vm.name, Host: (vm) => vm.host, State: (vm) => badge(vm.state), Why: (vm) => vm.waiting_for };
+  const title = `${count(total)} ${total === 1 ? "VM is" : "VMs are"} down, or not known to run`;
+  const rest = more && note("There are more: see baton vm list --down.");
+  return html("section", { class: "alarm", role: "alert" }, html("h2", {}, title), table(vms, columns), rest);
+}
+
 // Of one drain or, with no name, of the fleet.
 function activity(get, drain = "") {
   return Promise.all([
@@ -108,6 +116,7 @@ export async function fleetView(get) {
     ["Cordoned", count(summary.cordoned_hosts)],
     ["Safe to reboot", count(summary.hosts_safe_to_reboot)],
     ["VMs", count(summary.vms)],
+    ["Down", count(summary.vms_down), alarming(summary.vms_down)],
     ["Migrating", count(summary.running_migrations)],
     ["Queued", count(summary.queued_migrations)],
     ["Work left", bytes(summary.work_left_bytes)],
@@ -115,9 +124,10 @@ export async function fleetView(get) {
     ["Store", ...(summary.store_healthy ? ["healthy", "good"] : ["out of reach", "bad"])],
   ]);
   const recent = over.flat().sort(newestFirst).slice(0, 10);
+  const down = summary.vms_down > 0 && (await downSection(get, summary.vms_down));
   const unrecorded = summary.unrecorded_vms > 0 && (await unrecordedSection(get));
   const more = pages.slice(0, 2).some((page) => page.next_page_token);
-  return [section("", counts), unrecorded, drainsSection([...running, ...paused, ...recent], more), ...sections];
+  return [down, section("", counts), unrecorded, drainsSection([...running, ...paused, ...recent], more), ...sections];
 }
 
 function leftBehind({ state, vms_total: total, vms_moved: moved, vms_moving: moving }) {

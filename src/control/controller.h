@@ -1,6 +1,7 @@
 // A whole controller, with no I/O, no clock and no thread of its own. docs/control.md explains its parts.
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "control/requests/api.h"
@@ -20,6 +21,8 @@ struct Stats {
   bool wrong_store = false;
   bool planner = false;
   size_t live_controllers = 0;
+  // Those of them that its gossip does not reach.
+  size_t unreached_controllers = 0;
   size_t sessions = 0;
   // How far its wall clock is ahead of the planner's.
   Duration wall_skew{};
@@ -33,6 +36,8 @@ struct Stats {
   size_t vms = 0;
   // They have failed to start, and have not run since.
   size_t unstartable_vms = 0;
+  // By cause: see down_vms.h.
+  std::map<std::string, size_t> down_vms;
   // Whether the records agree with the hosts.
   v1::Cluster cluster;
   uint64_t restored_at_revision = 0;

@@ -59,9 +59,14 @@ void Metrics::update(const control::Stats& stats) {
     return;
   }
   set_of_fleet("baton_controllers", "Live controllers.", stats.live_controllers);
+  set_of_fleet("baton_controllers_unreached",
+               "Live controllers that this one cannot reach at the address they advertise.",
+               stats.unreached_controllers);
   set_of_fleet("baton_controller_clock_skew_seconds", "How far its wall clock is ahead of the planner's.",
                to_seconds(stats.wall_skew));
   set_of_fleet("baton_vms", "VMs in the fleet.", stats.vms);
+  for (const auto& [cause, count] : stats.down_vms)
+    set_of_fleet("baton_vms_down", "VMs that should run, and are not known to.", count, {{"cause", cause}});
   set_of_fleet("baton_vms_unstartable", "VMs that failed to start, and have not run since.", stats.unstartable_vms);
   set_of_fleet("baton_agents_refused", "Hosts whose name another agent asks for, without proof.", stats.refused_agents);
   set_of_fleet("baton_store_restored_at_revision", "When the store was last found to have lost writes; 0 if never.",

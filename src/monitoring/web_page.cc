@@ -13,6 +13,8 @@ namespace {
 
 // No answer grows with the fleet.
 constexpr uint32_t kRows = 50;
+// These come first, and must not push the rest off the screen.
+constexpr uint32_t kRowsOfDownVms = 10;
 constexpr uint32_t kPauses = 1000;
 
 // Names are plain, so nothing needs unescaping.
@@ -62,6 +64,7 @@ std::string summary_json(const control::Stats& stats) {
                         {"cordoned_hosts", stats.cordoned_hosts},
                         {"hosts_safe_to_reboot", stats.hosts_safe_to_reboot},
                         {"vms", stats.vms},
+                        {"vms_down", stats.cluster.vms_down()},
                         {"unrecorded_vms", stats.cluster.unrecorded_vms()},
                         {"queued_migrations", stats.queued_migrations},
                         {"running_migrations", stats.running_migrations},
@@ -138,6 +141,11 @@ void answer(control::Controller& controller, const std::string& path, Query quer
   } else if (path == "/api/unrecorded") {
     v1::ListVmsRequest request;
     request.add_states(v1::Vm::UNRECORDED);
+    api.list_vms(request, reply_with<v1::ListVmsResponse>(respond));
+  } else if (path == "/api/down") {
+    v1::ListVmsRequest request;
+    request.mutable_page()->set_size(kRowsOfDownVms);
+    request.set_only_down(true);
     api.list_vms(request, reply_with<v1::ListVmsResponse>(respond));
   } else if (path == "/api/drains") {
     api.list_drains(drains_request(query), reply_with<v1::ListDrainsResponse>(respond));

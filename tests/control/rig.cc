@@ -25,7 +25,7 @@ Node& Rig::start_controller(Options options) {
   if (options.name.empty()) options.name = fmt::format("c{}", nodes.size());
   if (nodes.empty()) store.create_cluster();
   options.cluster = simulator::MemoryStore::kCluster;
-  options.address = options.name;
+  if (options.address.empty()) options.address = options.name;
   options.instance = nodes.size() + 1;
   if (options.steady_clock == 0) options.steady_clock = 1;
   Node& node = nodes.emplace_back(*this, std::move(options));

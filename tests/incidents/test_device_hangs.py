@@ -67,3 +67,31 @@ def test_a_vm_with_a_hung_device_can_be_deleted():
         eventually(lambda: failure_of(cluster, name), "the migration to fail", within_s=60)
         cluster.run("vm", "delete", "db")
         eventually(lambda: not cluster.vm_processes(), "its processes to exit")
+
+
+def note_on(cluster, vm):
+    return next(each["waiting_for"] for each in cluster.json("vm", "list") if each["name"] == vm)
+
+
+def test_a_vm_carries_a_note_for_as_long_as_its_device_hangs():
+    with Cluster("--hosts", "1") as cluster:
+        cluster.run("vm", "create", "db", *SMALL, "--devices", "1")
+        (device,) = devices_on(cluster, "host-0")
+        os.kill(device, signal.SIGSTOP)
+        eventually(lambda: "device 0 hung" in cluster.run("vm", "list").stdout, "the note", within_s=60)
+        cluster.restart("controller-0")
+        eventually(lambda: "device 0 hung" in note_on(cluster, "db"), "the note to come back", within_s=60)
+        os.kill(device, signal.SIGCONT)
+        eventually(lambda: not note_on(cluster, "db"), "the note to go", within_s=60)
+
+
+def test_a_vm_that_keeps_crashing_carries_a_note():
+    with Cluster("--hosts", "1") as cluster:
+        cluster.run("vm", "create", "db", *SMALL)
+        for crashes in range(3):
+            assert bool(note_on(cluster, "db")) <= (crashes > 1)
+            epoch = cluster.json("vm", "show", "db")["epoch"]
+            os.kill(int((cluster.dir / "host-0/run/db/lock").read_text()), signal.SIGKILL)
+            eventually(lambda: cluster.json("vm", "show", "db")["epoch"] != epoch, "its recovery")
+            cluster.await_state("vm", "db", "RUNNING")
+        eventually(lambda: "crashed 3 times" in note_on(cluster, "db"), "the note", within_s=30)

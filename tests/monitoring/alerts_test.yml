@@ -17,6 +17,8 @@ tests:
       - { series: baton_drains_standstill_seconds, values: "30x60" }
       - { series: baton_drains_incomplete, values: "0x56 1x4" }
       - { series: baton_handovers_in_doubt, values: "0x60" }
+      - { series: 'baton_vms_down{cause="host_fenced"}', values: "0x59 3" }
+      - { series: baton_controllers_unreached, values: "0x57 1x2" }
       - { series: baton_pauses_over_budget_total, values: "3x60" }
       - { series: baton_migrations_completed_total, values: "0+100x60" }
       - { series: 'baton_migrations_failed_total{reason="stalled"}', values: "0+1x60" }
@@ -40,6 +42,10 @@ tests:
       - { series: baton_drains_incomplete, values: "1x60" }
       - { series: baton_handovers_in_doubt, values: "1x60" }
       - { series: baton_agents_refused, values: "1x60" }
+      # The same VMs, before and after a fence.
+      - { series: 'baton_vms_down{cause="host_unreachable"}', values: "0x57 2 2 0" }
+      - { series: 'baton_vms_down{cause="host_fenced"}', values: "0x59 2" }
+      - { series: baton_controllers_unreached, values: "1x60" }
       - { series: baton_vms_unstartable, values: "1x60" }
       - { series: baton_pauses_over_budget_total, values: "0x55 1x5" }
       - { series: baton_migrations_completed_total, values: "7x60" }
@@ -63,6 +69,8 @@ tests:
           - { labels: '{alertname="BatonClocksDisagree"}', value: 1 }
           - { labels: '{alertname="BatonDrainIncomplete"}', value: 1 }
           - { labels: '{alertname="BatonAgentRefused"}', value: 1 }
+          - { labels: '{alertname="BatonVmsDown"}', value: 1 }
+          - { labels: '{alertname="BatonControllerUnreached"}', value: 1 }
           - { labels: '{alertname="BatonVmsCannotStart"}', value: 1 }
           - { labels: '{alertname="BatonHostsUnreachable"}', value: 1 }
 

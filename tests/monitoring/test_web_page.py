@@ -178,3 +178,24 @@ def test_an_unrecorded_vm_is_shown_with_what_to_do(cluster):
     cluster.run("up")
     with page_of(cluster) as page:
         page.open(cluster.json("web")["link"], "baton vm adopt web --on host-0")
+
+
+def test_vms_that_are_down_come_first_here_and_show_everywhere_else(start_cluster):
+    cluster = start_cluster("--hosts", "3", "--slots", "2")
+    cluster.run("vm", "create", "db", "--count", 2, "--on", "host-0", *SMALL)
+    cluster.run("vm", "create", "web", "--count", 3, *SMALL)
+    run = cluster.json("host", "show", "host-0")["run"]
+    cluster.crash("host-0")
+    cluster.await_state("host", "host-0", "UNREACHABLE")
+    report = cluster.run("host", "fence", "host-0", "--powered-off", "--run", run, "--wait", "10s", status=1).stdout
+    (down,) = [vm["name"] for vm in cluster.json("vm", "list", "--down")]
+    assert "Still down: 1 of its 2 VMs" in report and down in report and "waiting for room" in report
+    assert cluster.json("cluster", "show")["vms_down"] == 1
+    cluster.await_metric('baton_vms_down{cause="host_fenced"} 1')
+    with page_of(cluster) as page:
+        page.open(cluster.json("web")["link"], "1 VM is down")
+        assert down in page.each("main > :first-child", "innerText")[0]
+        page.screenshot("down")
+        cluster.run("vm", "delete", "web-0")
+        eventually(lambda: not page.each(".alarm"), "the VM to run again")
+    assert cluster.json("vm", "list", "--down") == []

@@ -68,8 +68,8 @@ void Source::make_progress() {
 void Source::check_devices() {
   const std::vector<uint32_t> hung = machine_.devices().hung();
   const bool is_news = std::exchange(reported_hung_, hung) != hung;
-  const bool ends_attempt = tracking() && !given_up();
-  if (hung.empty() || !(is_news || ends_attempt)) return;
+  const bool ends_attempt = !hung.empty() && tracking() && !given_up();
+  if (!is_news && !ends_attempt) return;
   vm::Event event;
   event.mutable_hung();
   event.mutable_faulty_devices()->Assign(hung.begin(), hung.end());
@@ -262,6 +262,11 @@ void Source::on_reinstate() {
   vm::Event event;
   *event.mutable_running() = standing_;
   tell(std::move(event));
+}
+
+void Source::on_new_agent() {
+  reported_hung_.clear();
+  check_devices();
 }
 
 void Source::on_agent_lost() {

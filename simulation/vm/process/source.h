@@ -28,6 +28,7 @@ class Source {
 
   void on_command(const vm::Command& command);
   void on_agent_lost();
+  void on_new_agent();
   // Call it after each wake.
   void on_time();
   Time next_wake() const;

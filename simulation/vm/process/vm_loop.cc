@@ -139,6 +139,7 @@ void VmLoop::on_new_agent() {
   *event.mutable_found() = source_->standing();
   if (event.found().gave_up_to() != 0) event.mutable_found()->set_paused_for_us(to_us(now() - source_->paused_at()));
   agent_.tell(0, std::move(event));
+  source_->on_new_agent();
   machine_->journal().on_new_agent(now());
 }
 

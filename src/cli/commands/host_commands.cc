@@ -1,6 +1,9 @@
 // baton host: list, show, fence and remove. cordon_commands.cc has the rest.
 #include <fmt/core.h>
 
+#include <set>
+#include <thread>
+
 #include "cli/commands/commands.h"
 
 namespace baton::cli {
@@ -31,6 +34,7 @@ void add_show(CLI::App& host, Context& context) {
 struct FenceArguments {
   v1::FenceHostRequest request;
   bool powered_off = false;
+  std::optional<Duration> wait;
 };
 
 std::string etag_of_host(Client& client, const std::string& name) {
@@ -48,6 +52,36 @@ std::string etag_if_known(Context& context, const std::string& name) {
   })[0];
 }
 
+std::set<std::string> vms_of(Client& client, const std::string& host) {
+  v1::ListVmsRequest request;
+  request.set_host(host);
+  std::set<std::string> names;
+  for (const v1::Vm& vm : client.list(request, SIZE_MAX)) {
+    if (vm.state() != v1::Vm::UNRECORDED) names.insert(vm.name());
+  }
+  return names;
+}
+
+// Returns those that are still down.
+std::vector<v1::Vm> await_recovery(Client& client, std::set<std::string> names, Duration patience) {
+  constexpr Duration kLookEvery = 200ms;
+  for (const Time give_up = Time::clock::now() + patience;; std::this_thread::sleep_for(kLookEvery)) {
+    std::vector<v1::Vm> down;
+    for (const std::string& name : std::exchange(names, {})) {
+      try {
+        v1::Vm vm = client.get(&Stub::GetVm, name);
+        if (vm.state() == v1::Vm::RUNNING || vm.state() == v1::Vm::MIGRATING || vm.state() == v1::Vm::DELETING)
+          continue;
+        names.insert(name);
+        down.push_back(std::move(vm));
+      } catch (const Error& error) {
+        if (error.exit() != Exit::kNotFound) throw;
+      }
+    }
+    if (down.empty() || Time::clock::now() >= give_up) return down;
+  }
+}
+
 void fence(Context& context, FenceArguments arguments) {
   if (!arguments.powered_off) {
     throw Error(Exit::kBadInput, fmt::format("if {} is in fact still running, fencing it makes its VMs run twice. Cut "
@@ -61,14 +95,26 @@ void fence(Context& context, FenceArguments arguments) {
   }
   arguments.request.set_etag(etag_if_known(context, arguments.request.name()));
   arguments.request.set_idempotency_key(context.idempotency_key());
+  const auto vms = arguments.wait ? vms_of(context.client(), arguments.request.name()) : std::set<std::string>{};
   const v1::Host host = context.client().call(&Stub::FenceHost, arguments.request);
+  std::string report = "It holds no VM.\n";
+  if (arguments.wait && !vms.empty()) {
+    const std::vector<v1::Vm> down = await_recovery(context.client(), vms, *arguments.wait);
+    report = fmt::format("Still down: {} of its {}.\n{}", down.size(), counted(vms.size(), "VM"),
+                         down.empty() ? "" : table(down));
+    if (!down.empty()) context.exit = Exit::kFailed;
+  } else if (host.vms() > 0) {
+    report = fmt::format(
+        "Its {} will be down until started elsewhere, which takes room; 'baton vm list --down' says which still "
+        "are, and why.\n",
+        counted(host.vms(), "VM"));
+  }
   context.print(
-      {fmt::format("Fenced run {} of {}. Its VMs resume elsewhere.\n", arguments.request.run(), host.spec().name()),
-       to_json(host)});
+      {fmt::format("Fenced run {} of {}. {}", arguments.request.run(), host.spec().name(), report), to_json(host)});
 }
 
 void add_fence(CLI::App& host, Context& context) {
-  CLI::App& command = add_command(host, "fence", "Declare a host powered off, so that its VMs resume elsewhere",
+  CLI::App& command = add_command(host, "fence", "Declare a host powered off, so that its VMs may resume elsewhere",
                                   {"baton host fence host-0 --powered-off --run 3"});
   auto& arguments = on_run<FenceArguments>(command, [&](const FenceArguments& given) { fence(context, given); });
   add_text(command, "HOST", arguments.request.mutable_name(), "Its name")->required();
@@ -76,6 +122,9 @@ void add_fence(CLI::App& host, Context& context) {
   command.add_option_function<uint64_t>(
       "--run", [&](uint64_t run) { arguments.request.set_run(run); },
       "Required: the run that 'baton host show' gave; refused if the host has started again since");
+  add_duration(
+      command, "--wait", [&](Duration wait) { arguments.wait = wait; },
+      "Wait this long for its VMs to run elsewhere, and exit with 1 if some do not");
 }
 
 void add_remove(CLI::App& host, Context& context) {

@@ -19,6 +19,7 @@ namespace {
 View cluster_view(const v1::Cluster& cluster) {
   return {labelled({{"Cluster", cluster.id()},
                     {"State", absl::AsciiStrToLower(v1::Cluster::State_Name(cluster.state()))},
+                    {"VMs down", std::to_string(cluster.vms_down())},
                     {"Hosts awaited", std::to_string(cluster.hosts_awaited())},
                     {"VMs not found", std::to_string(cluster.vms_not_found())},
                     {"Missing VMs", std::to_string(cluster.missing_vms())},
@@ -37,7 +38,8 @@ void add_create(CLI::App& cluster, Context& context) {
 }
 
 void add_show(CLI::App& cluster, Context& context) {
-  add_command(cluster, "show", "Show the cluster's id, and whether its records can be trusted", {"baton cluster show"})
+  add_command(cluster, "show", "Show the cluster's id, how many VMs are down, and whether its records can be trusted",
+              {"baton cluster show"})
       .callback([&] { context.show([&] { return cluster_view(context.client().get(&Stub::GetCluster, "")); }); });
 }
 

@@ -223,6 +223,8 @@ void add_list(CLI::App& vm, Context& context) {
     context.show([&] { return list_view(context.client().list(given.request, given.limit)); });
   });
   add_text(command, "--host", arguments.request.mutable_host(), "Only those of this host");
+  command.add_flag_callback(
+      "--down", [&] { arguments.request.set_only_down(true); }, "Only those that should run, and are not known to");
   add_states(command, *v1::Vm::State_descriptor(), *arguments.request.mutable_states());
   add_limit(command, arguments.limit);
 }

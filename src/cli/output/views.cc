@@ -419,7 +419,7 @@ std::string outcome(const v1::Drain& drain) {
   if (drain.state() == v1::Drain::DRY_RUN) {
     const std::string estimate =
         drain.has_seconds_to_copy()
-            ? ". At the rate last measured on a link, copying the fullest host's VMs in full takes " +
+            ? ". At the rates declared or last measured, copying the fullest host's VMs in full takes " +
                   baton::to_string(from_seconds(drain.seconds_to_copy())) +
                   "; shared links and device loads add to that"
             : "; nothing has moved yet to base an estimate of the time on";

@@ -203,6 +203,10 @@ v1::Cluster Parts::cluster_view() const {
     view.set_unrecorded_vms(view.unrecorded_vms() + (unrecorded_copies_of(name, context).empty() ? 0 : 1));
   }
   if (view.vms_not_found() > 0) view.set_state(v1::Cluster::RESTORING);
+  // The most pressing advice comes last.
+  if (std::string clash = membership.describe_shared_address(); !clash.empty()) view.set_advice(std::move(clash));
+  view.set_vms_down(down_vms.all().size());
+  if (view.vms_down() > 0) view.set_advice("some VMs are down, or not known to run; see `baton vm list --down`");
   if (view.hosts_awaited() > 0)
     view.set_advice(
         fmt::format("VMs that are down or migrating wait for a majority of these hosts: {}; see \"Hosts are awaited\" "

@@ -147,7 +147,7 @@ v1::Vm unrecorded_view(const std::string& host, const cluster::Copy& copy, const
 void add_unrecorded(const Context& context, const v1::ListVmsRequest& request, const Meanwhile& meanwhile,
                     v1::ListVmsResponse& response) {
   const bool wanted = request.states().empty() || std::ranges::count(request.states(), v1::Vm::UNRECORDED) > 0;
-  if (!wanted || !response.next_page_token().empty()) return;
+  if (!wanted || request.only_down() || !response.next_page_token().empty()) return;
   const int most = response.vms_size() + kMostInOneCall;
   PageBytes bytes{.enough = 1 << 20};
   for (const auto& [name, holders] : context.fleet.hosts_by_unrecorded_vm().groups()) {
@@ -247,6 +247,7 @@ void Api::list_vms(v1::ListVmsRequest request, Reply<v1::ListVmsResponse> reply)
     const Meanwhile meanwhile = look_back(waited_for(request), parts_.context);
     const auto add = [&](const std::string& name) {
       const Vm& vm = *fleet.vm(name);
+      if (request.only_down() && !parts_.down_vms.all().contains(name)) return false;
       if (!request.states().empty() && std::ranges::count(request.states(), parts_.views.state_of(vm)) == 0)
         return false;
       v1::Vm& view = *response.add_vms() = parts_.views.of(vm);
@@ -259,7 +260,8 @@ void Api::list_vms(v1::ListVmsRequest request, Reply<v1::ListVmsResponse> reply)
       return response;
     }
     if (request.host().empty()) {
-      response.set_next_page_token(fill_page(fleet.vms(), request.page(), add, bytes));
+      response.set_next_page_token(request.only_down() ? fill_page(parts_.down_vms.all(), request.page(), add, bytes)
+                                                       : fill_page(fleet.vms(), request.page(), add, bytes));
       add_unrecorded(parts_.context, request, meanwhile, response);
       return response;
     }

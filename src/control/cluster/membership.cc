@@ -59,8 +59,13 @@ bool Membership::serves(const std::string& rack) const {
   return std::ranges::none_of(live_, [&](const auto& name) { return rank(name, rack) > ours; });
 }
 
+bool Membership::hears_us(const Colleague& colleague) const {
+  return colleague.heard_us >= context_.now() - kGossipLostAfter;
+}
+
+// Only an echo shows that its address leads to it, and so that a host could be sent there.
 bool Membership::is_well(const Colleague& colleague) const {
-  return colleague.live && colleague.healthy && colleague.heard > context_.now() - kJustHeard;
+  return colleague.live && colleague.healthy && colleague.heard > context_.now() - kJustHeard && hears_us(colleague);
 }
 
 const Membership::Colleague* Membership::better_home(const std::string& rack) const {
@@ -82,10 +87,25 @@ bool Membership::hears(const std::string& name) const {
   return colleague && colleague->heard > context_.now() - kGossipLostAfter;
 }
 
-bool Membership::is_heard_by_all() const {
-  return std::ranges::none_of(colleagues_, [&](const auto& entry) {
-    return entry.second.live && entry.second.heard_us < context_.now() - kGossipLostAfter;
-  });
+size_t Membership::count_unreached() const {
+  return std::ranges::count_if(colleagues_,
+                               [&](const auto& entry) { return entry.second.live && !hears_us(entry.second); });
+}
+
+std::string Membership::describe_shared_address() const {
+  std::map<std::string_view, std::string_view> advertisers{{context_.options.address, context_.options.name}};
+  for (const auto& [name, colleague] : colleagues_) {
+    if (!colleague.live || !colleague.has_beaten) continue;
+    const auto [first, is_new] = advertisers.try_emplace(colleague.address, name);
+    if (is_new) continue;
+    return fmt::format("controllers {} and {} both advertise {}; give each an --advertise of its own", first->second,
+                       name, colleague.address);
+  }
+  return "";
+}
+
+void Membership::vouch_for(std::vector<std::string> guests) {
+  if (!is_heard_by_all() && unsent_guests_.empty()) unsent_guests_ = std::move(guests);
 }
 
 void Membership::pass_on(const Host& host, const cluster::HostHeartbeat& heartbeat) {
@@ -104,6 +124,7 @@ void Membership::on_member(const Member& member) {
     Colleague& colleague = colleagues_[member.name];
     colleague.address = member.record.address();
     colleague.beats_missed = 0;
+    colleague.has_beaten = context_.fleet.ready();
   }
   review_.ring_soon();
 }
@@ -140,6 +161,10 @@ void Membership::beat() {
     cluster::Gossip::Report& report = *record.add_reports();
     report.set_host(host);
     *report.mutable_heartbeat() = std::move(heartbeat);
+  }
+  for (bytes = 0; !unsent_guests_.empty() && bytes < kMostReportBytes; unsent_guests_.pop_back()) {
+    bytes += unsent_guests_.back().size();
+    record.add_guests(std::move(unsent_guests_.back()));
   }
   // No read is answered until the clock is set. In a store that is full, that takes a few beats and a claim.
   context_.commit({.puts = {{keys::kMember + context_.options.name, record.SerializeAsString()}},
@@ -179,6 +204,10 @@ void Membership::review() {
       context_.commit({.conditions = {{.key = key, .revision = member.revision}}, .erases = {{key}}}, [](auto&) {});
     }
   }
+
+  const std::string clash = describe_shared_address();
+  if (std::exchange(shared_address_logged_, clash) != clash && !clash.empty())
+    context_.observer.on_note("address_shared", context_.options.name, clash);
 
   // A planner starts once its mirror holds all that its predecessor wrote.
   const bool elected = term_ != 0 && fleet.planner().revision == term_;

@@ -18,6 +18,8 @@ class Membership : public Fleet::Listener {
     std::string address;
     bool live = false;
     uint32_t beats_missed = 0;
+    // It has written its record since we read the store, which may hold that of one that is long dead.
+    bool has_beaten = false;
     // From its latest gossip.
     Time heard = Time::min();
     bool healthy = false;
@@ -32,10 +34,15 @@ class Membership : public Fleet::Listener {
   void on_gossip(const cluster::Gossip& gossip);
   // Puts the heartbeat in our next member record, if some live colleague does not hear our gossip.
   void pass_on(const Host& host, const cluster::HostHeartbeat& heartbeat);
+  // The same for the hosts of Gossip.guests, so that nobody takes them for unreachable. They may take several records.
+  void vouch_for(std::vector<std::string> guests);
   // Whether that controller's gossip is arriving.
   bool hears(const std::string& name) const;
   // Whether our gossip is known to reach every live colleague.
-  bool is_heard_by_all() const;
+  bool is_heard_by_all() const { return count_unreached() == 0; }
+  size_t count_unreached() const;
+  // Empty unless two live controllers advertise one address.
+  std::string describe_shared_address() const;
 
   const std::map<std::string, Colleague>& colleagues() const { return colleagues_; }
   size_t live() const { return live_.size(); }
@@ -59,6 +66,7 @@ class Membership : public Fleet::Listener {
   void write_clock_reading();
   void review();
   void claim_planner();
+  bool hears_us(const Colleague& colleague) const;
   bool is_well(const Colleague& colleague) const;
   const Colleague* ranking_above(uint64_t best_rank, const std::string& rack) const;
 
@@ -74,6 +82,8 @@ class Membership : public Fleet::Listener {
   bool announced_ = false;
   // By host, for the next beat.
   std::map<std::string, cluster::HostHeartbeat> unsent_;
+  std::vector<std::string> unsent_guests_;
+  std::string shared_address_logged_;
   // See MemberRecord.started.
   Revision started_ = 0;
   // How often an older controller has written our member record since we started.

@@ -14,7 +14,7 @@ constexpr Bytes kLargestBatch = 1_MiB;
 
 }  // namespace
 
-Gossiper::Gossiper(Context& context, const Membership& membership, const Sessions& sessions)
+Gossiper::Gossiper(Context& context, Membership& membership, const Sessions& sessions)
     : context_(context), membership_(membership), sessions_(sessions), alarm_(context.timers, [this] { send(); }) {}
 
 void Gossiper::pass_on(const Host& host, const cluster::HostHeartbeat& heartbeat, bool urgent) {
@@ -61,7 +61,9 @@ void Gossiper::send() {
   if (membership_.planning()) gossip.set_next_probe_us(to_us(context_.probes.next(sent_) - sent_));
   if (sent_ >= guests_due_) {
     guests_due_ = sent_ + kGuestsEvery;
-    for (const auto& guest : sessions_.hosts_to_vouch_for()) gossip.add_guests(guest);
+    std::vector<std::string> guests = sessions_.hosts_to_vouch_for();
+    gossip.mutable_guests()->Add(guests.begin(), guests.end());
+    if (context_.healthy()) membership_.vouch_for(std::move(guests));
   }
   // One that looks dead may only have lost the store, and needs to hear where to send its hosts.
   for (const auto& [name, colleague] : membership_.colleagues()) {

@@ -7,7 +7,7 @@ namespace baton::control {
 
 class Gossiper {
  public:
-  Gossiper(Context& context, const Membership& membership, const Sessions& sessions);
+  Gossiper(Context& context, Membership& membership, const Sessions& sessions);
 
   void start() { alarm_.ring_soon(); }
   // A drain may be waiting for an `urgent` one.
@@ -22,7 +22,7 @@ class Gossiper {
   void send();
 
   Context& context_;
-  const Membership& membership_;
+  Membership& membership_;
   const Sessions& sessions_;
   cluster::Gossip unsent_;
   Bytes unsent_bytes_;

@@ -10,6 +10,8 @@ constexpr size_t kMostPastMigrations = 2000;
 constexpr size_t kMostLikenesses = 10'000;
 // A refused agent asks again twice a second.
 constexpr Duration kRefusalLasts = 5s;
+// Several heartbeats, in the largest fleet.
+constexpr Duration kWarningLasts = 15s;
 
 template <typename Report>
 const Report& or_empty(const std::map<std::string, Report>& reports, const std::string& name) {
@@ -41,6 +43,10 @@ bool Reports::on_heartbeat(const Host& host, const cluster::HostHeartbeat& heart
     if (!vm || !may_report_on(host, *vm)) continue;
     if (!report.started_from().empty()) vms_[vm->name] = {report.started_from(), report.epoch()};
     if (!report.trouble().empty()) vms_[vm->name].trouble = report.trouble();
+    if (vm->owner == &host) {
+      warnings_.erase(vm->name);
+      if (!report.warning().empty()) warnings_[vm->name] = {report.warning(), context_.now()};
+    }
     const cluster::Attempt& attempt = vm->record.attempt();
     if (report.has_progress() && vm->owner == &host && vm->record.has_attempt() &&
         report.progress().attempt() == attempt.number()) {
@@ -125,6 +131,7 @@ void Reports::on_progress(const std::string& migration, const v1::Progress& prog
 }
 
 void Reports::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision /*revision*/) {
+  if (!vm || before.owner() != vm->record.owner()) warnings_.erase(before.name());
   if (!vm) return void(vms_.erase(before.name()));
   if (before.owner() != vm->record.owner() && vms_.contains(vm->name)) vms_[vm->name].trouble.clear();
 
@@ -145,6 +152,11 @@ const Reports::OfVm& Reports::of_vm(const std::string& name) const {
 
 const Reports::OfMigration& Reports::of_migration(const std::string& name) const {
   return or_empty(migrations_, name);
+}
+
+std::string Reports::warning_on(const Vm& vm) const {
+  const Warning* warning = find(warnings_, vm.name);
+  return warning && context_.now() < warning->heard_at + kWarningLasts ? warning->text : "";
 }
 
 Rate Reports::link_rate(const std::string& host) const {

@@ -56,6 +56,8 @@ class Reports : public Fleet::Listener {
   const OfHost& of_host(const std::string& name) const;
   const OfVm& of_vm(const std::string& name) const;
   const OfMigration& of_migration(const std::string& name) const;
+  // What its owner has lately said is wrong with it.
+  std::string warning_on(const Vm& vm) const;
   // No migration starts from such a host, since it could not be told its deadline.
   bool awaits_clock_of(const Host& host) const;
   const SendRates& present_rates() const { return present_rates_; }
@@ -72,6 +74,11 @@ class Reports : public Fleet::Listener {
     Duration at{};
   };
 
+  struct Warning {
+    std::string text;
+    Time heard_at;
+  };
+
   void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
   void on_migration_expired(const std::string& name) override { migrations_.erase(name); }
   void on_load_time(const Vm& vm, Duration time);
@@ -80,6 +87,7 @@ class Reports : public Fleet::Listener {
   Context& context_;
   std::map<std::string, OfHost> hosts_;
   std::map<std::string, OfVm> vms_;
+  std::map<std::string, Warning> warnings_;
   std::map<std::string, Refusal> refusals_;
   std::map<std::string, Refusal> refusals_with_vms_;
   std::map<std::string, OfMigration> migrations_;

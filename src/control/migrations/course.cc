@@ -353,7 +353,8 @@ class Steering {
     const v1::Reason reason = ending.failure().reason();
     if (reason == v1::REASON_PAUSE_BUDGET && has_legacy_peer_spent_the_allowance()) {
       migration().mutable_failure()->mutable_detail()->append("; the tries have cost the guest all that it may lose");
-    } else {
+    } else if (!ending.never_connected() || migration().failure().reason() != v1::REASON_PEER_LOST) {
+      // A dial that the deadline cut short says less than an earlier one that failed.
       *migration().mutable_failure() = ending.failure();
     }
     course_.notes.emplace_back("attempt_failed", ending.failure().detail());

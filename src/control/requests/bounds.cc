@@ -36,6 +36,7 @@ const std::unordered_map<const FieldDescriptor*, Bound>& declared_bounds() {
         // As many as a migration's timeline keeps.
         {"baton.v1.Progress.events", {.elements = 400, .truncate = true}},
         {"baton.cluster.HostHeartbeat.VmReport.trouble", kExplanation},
+        {"baton.cluster.HostHeartbeat.VmReport.warning", kExplanation},
         // A VM's record keeps one for each of up to 16 hosts.
         {"baton.cluster.Change.reason", {.bytes = 400, .truncate = true}},
         // The largest snapshot of a VM with 256 devices. host_writes.cc allows a smaller VM less.

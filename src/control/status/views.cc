@@ -147,6 +147,7 @@ v1::Vm Views::of(const Vm& vm) const {
     view.set_waiting_for(migration::describe(*vm.record.start_failures().rbegin()));
   } else {
     view.set_waiting_for(reports_.of_vm(vm.name).trouble);
+    if (view.waiting_for().empty()) view.set_waiting_for(reports_.warning_on(vm));
   }
   return view;
 }

@@ -1,9 +1,11 @@
 // A drain as the API shows it: its counts, its blockers, and how long it has left.
 #include <fmt/core.h>
 
+#include "control/bandwidth/allocator.h"
 #include "control/hosts/unrecorded.h"
 #include "control/status/drain_forecast.h"
 #include "control/status/drain_rules.h"
+#include "control/status/feasibility.h"
 #include "control/status/views.h"
 
 namespace baton::control {
@@ -328,7 +330,10 @@ cluster::DrainRecord Views::without_hosts(const Drain& drain, const Names& undra
 v1::Drain Views::rehearsal(v1::Drain drain, const Names& hosts, const Names& landing) const {
   drain.set_vms_total(landing.size());
   drain.set_state(v1::Drain::DRY_RUN);
+  const Feasibility feasibility(drain, hosts, fleet_, reports_);
+  std::set<const Vm*> judged;
   for (const auto& [vm, reason] : placement_.rehearse(hosts, landing)) {
+    judged.insert(vm);
     if (vm->owner->up()) add_blocker(drain, vm->name, *vm->owner, no_place(reason, Need::to_migrate(*vm)));
   }
   for (const auto& name : hosts) {
@@ -336,12 +341,16 @@ v1::Drain Views::rehearsal(v1::Drain drain, const Names& hosts, const Names& lan
     count_unrecorded_vms(drain, host, context_);
     Bytes bytes;
     for (const Vm* vm : host.vms) {
+      const bool would_start = host.up() && (vm->owner == &host || landing.contains(vm->name));
+      if (would_start && judged.insert(vm).second) {
+        if (const auto obstacle = feasibility.obstacle_to(*vm, host)) add_blocker(drain, vm->name, host, *obstacle);
+      }
       if (vm->owner != &host) continue;
       bytes += vm->size;
       if (!host.up()) add_blocker(drain, vm->name, host, source_is_down(host));
     }
     drain.set_vms_total(drain.vms_total() + host.owned);
-    allow_for(drain, bytes, reports_.link_rate(name));
+    allow_for(drain, bytes, lower(reports_.link_rate(name), feasibility.rate_of(host)));
   }
   shorten(drain);
   return drain;

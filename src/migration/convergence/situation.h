@@ -7,6 +7,11 @@
 
 namespace baton::migration {
 
+// With a fifth to spare.
+inline bool fits_budget(Duration pause, Duration budget) {
+  return pause <= scaled(budget, 0.8);
+}
+
 struct Limits {
   Duration pause_budget{};
   Duration deadline{};
@@ -63,7 +68,7 @@ struct Situation {
   // Once a prediction has been wrong, what more rounds could remove counts double.
   Duration cautious_pause() const { return predicted_pause() + (limits.wary ? time_to_copy() : Duration{}); }
   // A pause that overruns is undone, and after stop-copy that costs the whole attempt. So leave slack.
-  bool fits(Duration pause) const { return pause <= scaled(limits.pause_budget, 0.8); }
+  bool fits(Duration pause) const { return fits_budget(pause, limits.pause_budget); }
   bool fits() const { return fits(cautious_pause()); }
   // With a reservation, whatever that turns out to be worth.
   bool sure_to_fit() const {

@@ -105,7 +105,7 @@ void Custody::on_vm_event(Time now, const vm::Event& event, Actions& actions) {
   if (event.has_gave_up()) standing_.set_gave_up_to(event.attempt());
   if (event.has_renounced()) renounced_ = std::max(renounced_, event.attempt());
   if (event.has_append()) held_append_ = event.append();
-  if (event.has_hung()) {
+  if (event.has_hung() && !event.faulty_devices().empty()) {
     actions.note("device_hung", name_devices({event.faulty_devices().begin(), event.faulty_devices().end()}));
   }
   if (event.has_failed()) {

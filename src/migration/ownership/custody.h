@@ -41,6 +41,7 @@ class Custody {
   const cluster::VmRecord& record() const { return view_.record(); }
 
   bool has_process() const { return process_ != Process::kNone; }
+  bool runs() const { return process_ == Process::kHeld && standing_.gave_up_to() == 0; }
   bool given_up() const { return process_ == Process::kHeld && standing_.gave_up_to() != 0; }
   // It runs here, under an epoch that the record confirms, and no attempt is under way.
   bool at_rest() const;

@@ -405,7 +405,8 @@ v1::Progress Source::report(Time now) {
                                                  : v1::PHASE_CLEANUP);
   progress.set_waiting_for(waiting_for(situation));
   progress.set_total_bytes(state_size_.count());
-  progress.set_left_bytes((stage_ < Stage::kPrecopy ? state_size_ : situation.left()).count());
+  // Nothing has been counted until the first round, and an attempt may end without one.
+  progress.set_left_bytes((flow_.round == 0 ? state_size_ : situation.left()).count());
   progress.set_memory_bytes_left(flow_.memory_left.count());
   progress.set_bytes_per_s(flow_.pause_rate.in(1s).count());
   progress.set_predicted_pause_us(streaming() ? to_us(situation.predicted_pause()) : 0);
@@ -425,6 +426,8 @@ v1::Progress Source::report(Time now) {
 }
 
 std::string Source::waiting_for(const Situation& situation) const {
+  if (stage_ == Stage::kOffering && !readiness_)
+    return fmt::format("waiting for {} to answer on its migration port", destination_.value);
   if (stage_ < Stage::kPrecopy) return fmt::format("waiting for {} to make room for the VM", destination_.value);
   if (stage_ > Stage::kGranted) return "cleaning up on the source";
   if (granted()) return fmt::format("waiting for {} to record whether it runs the VM", destination_.value);

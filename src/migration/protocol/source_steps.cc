@@ -23,6 +23,21 @@ Duration pause_without_stalls(const Situation& situation, Duration lateness) {
   return situation.predicted_pause() - 2 * std::min(situation.flow.round_trip - situation.flow.distance, lateness);
 }
 
+cluster::Ending never_accepted(const HostName& destination) {
+  return failed_ending(v1::REASON_DEADLINE, Retry::kUseless,
+                       fmt::format("time ran out before {} accepted the VM", destination.value),
+                       "check that host, and its connection to a controller");
+}
+
+cluster::Ending never_connected(const HostName& destination) {
+  cluster::Ending ending =
+      failed_ending(v1::REASON_DEADLINE, Retry::kUseless,
+                    fmt::format("time ran out with no answer from the migration port of {}", destination.value),
+                    "check the address that it advertises, and any firewall on the way; or allow a longer deadline");
+  ending.set_never_connected(true);
+  return ending;
+}
+
 }  // namespace
 
 Time Source::advance(Time now, const Flow& flow, Actions& actions) {
@@ -100,10 +115,7 @@ Time Source::take_step(Time now, Actions& actions) {
 // The destination hears of the attempt from its own controller, so an offer may come too early.
 Time Source::offer(const Situation& situation, Actions& actions) {
   if (situation.age >= situation.limits.deadline) {
-    end(failed_ending(v1::REASON_DEADLINE, Retry::kUseless,
-                      fmt::format("time ran out before {} accepted the VM", destination_.value),
-                      "check that host, and its connection to a controller"),
-        actions);
+    end(readiness_ ? never_accepted(destination_) : never_connected(destination_), actions);
     return kNever;
   }
   if (auto refusal = refuse_slow_devices(situation)) {

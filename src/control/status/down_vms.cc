@@ -1,0 +1,61 @@
+// Judges a VM again whenever its record or its owner's changes.
+#include "control/status/down_vms.h"
+
+namespace baton::control {
+namespace {
+
+// In a large fleet some VM is always starting. If those counted at once, the alert would never stop.
+constexpr Duration kTimeToStart = 10s;
+
+}  // namespace
+
+DownVms::DownVms(Context& context) : context_(context), alarm_(context.timers, [this] { count_overdue(); }) {
+  context.fleet.add_listener(*this);
+}
+
+void DownVms::on_host(const Host& host) {
+  for (const Vm* vm : host.vms) {
+    if (vm->owner == &host) update(vm->name, cause_for(*vm));
+  }
+}
+
+void DownVms::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision /*revision*/) {
+  vm ? update(vm->name, cause_for(*vm)) : update(before.name(), std::nullopt);
+}
+
+std::optional<DownVms::Cause> DownVms::cause_for(const Vm& vm) const {
+  if (vm.record.deleting()) return std::nullopt;
+  if (!context_.is_current(vm.record)) return kNotFound;
+  if (vm.owner->record.fenced()) return kHostFenced;
+  if (!vm.owner->up()) return kHostUnreachable;
+  if (!vm.record.start_failures().empty()) return kStartFailed;
+  if (vm.record.attempt().state() == cluster::Attempt::ASKED) return kInDoubt;
+  if (vm.record.running_run() != vm.owner->record.run()) return kNotStarted;
+  return std::nullopt;
+}
+
+void DownVms::update(const std::string& name, std::optional<Cause> cause) {
+  const auto was_down = down_.extract(name);
+  if (was_down) --counts_[was_down.mapped()];
+  if (!was_down && (cause == kInDoubt || cause == kNotStarted)) {
+    const Time due = due_.try_emplace(name, context_.now() + kTimeToStart).first->second;
+    if (context_.now() < due) {
+      by_due_.emplace(due, name);
+      return alarm_.ring_by(due);
+    }
+  }
+  if (const auto waiting = due_.extract(name)) by_due_.erase({waiting.mapped(), name});
+  if (!cause) return;
+  down_.emplace(name, *cause);
+  ++counts_[*cause];
+}
+
+void DownVms::count_overdue() {
+  while (!by_due_.empty()) {
+    const auto [due, name] = *by_due_.begin();
+    if (context_.now() < due) return alarm_.ring_by(due);
+    update(name, cause_for(*context_.fleet.vm(name)));
+  }
+}
+
+}  // namespace baton::control

@@ -1,0 +1,77 @@
+// Compares a VM's size and its devices' declared times with the deadline and the pause budget.
+#include "control/status/feasibility.h"
+
+#include <fmt/core.h>
+
+#include "base/bit_rate.h"
+#include "control/bandwidth/allocator.h"
+#include "hypervisor/shape.h"
+#include "migration/allowance.h"
+#include "migration/convergence/situation.h"
+#include "migration/ending.h"
+
+namespace baton::control {
+
+Feasibility::Feasibility(const v1::Drain& drain, const Names& hosts, const Fleet& fleet, const Reports& reports)
+    : fleet_(fleet),
+      reports_(reports),
+      settings_(drain.settings()),
+      drain_cap_(Rate::of(Bytes{drain.limits().cap_bytes_per_s()}, 1s)) {
+  bool all_declared = true;
+  for (const auto& [name, host] : fleet.hosts()) {
+    if (!host.up() || host.cordoned() || hosts.contains(name)) continue;
+    racks_with_destinations_.insert(host.spec().rack());
+    all_declared &= fleet.link_capacity(host).known();
+    fastest_destination_ = std::max(fastest_destination_, fleet.link_capacity(host));
+  }
+  if (!all_declared) fastest_destination_ = {};
+}
+
+Feasibility::Limit Feasibility::slowest_limit(const Host& source) const {
+  Limit slowest;
+  const auto consider = [&](Rate rate, const char* what) {
+    if (rate.known() && (!slowest.rate.known() || rate < slowest.rate)) slowest = {rate, what};
+  };
+  const std::string& rack = source.spec().rack();
+  consider(payload_of(drain_cap_), "the drain's cap");
+  consider(payload_of(fleet_.host_cap(source)), "its host's cap");
+  consider(payload_of(fleet_.rack_cap(rack)), "its rack's cap");
+  for (const Cordon* cordon : source.cordons) {
+    const Drain* other = fleet_.drain(cordon->name);
+    if (other && !is_over(other->stored())) consider(payload_of(Fleet::drain_cap(*other)), "another drain's cap");
+  }
+  consider(payload_of(fleet_.link_capacity(source)), "its host's link");
+  if (!racks_with_destinations_.contains(rack)) consider(payload_of(fleet_.uplink_capacity(rack)), "its rack's uplink");
+  consider(payload_of(fastest_destination_), "the fastest destination's link");
+  if (!fleet_.link_capacity(source).known()) {
+    consider(Rate::of(Bytes{reports_.of_host(source.name).backlog.bytes_per_s()}, 1s),
+             "its host's link, as last measured,");
+  }
+  return slowest;
+}
+
+// Pages of zeros are not sent, but only the source knows how many there are. So the whole VM counts.
+std::optional<v1::Failure> Feasibility::obstacle_to(const Vm& vm, const Host& source) const {
+  using migration::failed_ending;
+  const Duration budget = std::min(from_ms(settings_.pause_budget_ms()), migration::guest_allowance(settings_));
+  const Duration pause = hypervisor::stop_time(vm.record.spec()) + hypervisor::resume_time(vm.record.spec());
+  if (!migration::fits_budget(pause, budget)) {
+    return failed_ending(
+               v1::REASON_PAUSE_BUDGET, migration::Retry::kUseless,
+               fmt::format("its devices take {} to stop and resume, and the budget is {}, less a fifth to spare",
+                           to_string(pause), to_string(budget)),
+               "allow a longer pause")
+        .failure();
+  }
+  const Limit limit = slowest_limit(source);
+  const Duration deadline = from_ms(settings_.deadline_ms());
+  if (!limit.rate.known() || limit.rate.time_for(vm.size) < deadline) return std::nullopt;
+  return failed_ending(v1::REASON_DEADLINE, migration::Retry::kUseless,
+                       fmt::format("its {} take {} at the {} that {} allows, and the deadline is {}",
+                                   to_string(vm.size), to_string(limit.rate.time_for(vm.size)),
+                                   format_bit_rate(limit.rate), limit.what, to_string(deadline)),
+                       "allow a longer deadline")
+      .failure();
+}
+
+}  // namespace baton::control
