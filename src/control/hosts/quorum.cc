@@ -5,13 +5,12 @@
 
 #include <ranges>
 
+#include "control/hosts/voters.h"
 #include "control/state/keys.h"
 
 namespace baton::control {
 namespace {
 
-// Enough that a majority outlasts the loss of any one rack of several, and few enough that a vote is one small write.
-constexpr size_t kMostVoters = 15;
 // In a fleet of at most this many, every host's attendance is recorded.
 constexpr size_t kSmallFleet = 2 * kMostVoters;
 constexpr Duration kLookAgainAfter = 100ms;
@@ -28,38 +27,6 @@ bool has(const auto& names, const std::string& name) {
 
 bool is_small(const Fleet& fleet) {
   return fleet.hosts().size() <= kSmallFleet + fleet.fenced_hosts().size() + fleet.removed_hosts();
-}
-
-// An odd number, since half of the voters could be two sets that share no host; or both hosts of a pair. Hosts that are
-// up and can sync come first, then those that no cordon marks as about to go down, with each rack in turn. None if most
-// are down.
-std::vector<std::string> best_voters(const Fleet& fleet) {
-  std::vector<std::tuple<bool, bool, size_t, std::string_view>> ranks;
-  size_t up = 0;
-  size_t staying = 0;
-  for (const auto& [rack, names] : fleet.racks()) {
-    size_t turn = 0;
-    size_t cordoned_turn = 0;
-    for (const std::string& name : names) {
-      const Host& host = fleet.hosts().at(name);
-      if (!host.in_service()) continue;
-      const bool answers = host.up() && !has(fleet.quorum().failing(), name);
-      up += answers;
-      staying += answers && !host.cordoned();
-      ranks.emplace_back(!answers, host.cordoned(), answers ? (host.cordoned() ? cordoned_turn : turn)++ : 0, name);
-    }
-  }
-  // Cordoned hosts may be switched off together, and for good. The others must then be a majority, to replace them.
-  // A single one cannot be, and then fewer voters would only mean less slack.
-  const size_t wanted = staying >= 2 ? std::min(up, 2 * staying) : up;
-  size_t count = std::min(ranks.size(), std::clamp<size_t>(wanted, 3, kMostVoters));
-  if (count > 2 && count % 2 == 0) --count;
-  if (2 * up < count) return {};
-  std::ranges::partial_sort(ranks, ranks.begin() + static_cast<ptrdiff_t>(count));
-  std::vector<std::string> voters;
-  for (size_t i = 0; i < count; ++i) voters.emplace_back(std::get<std::string_view>(ranks[i]));
-  std::ranges::sort(voters);
-  return voters;
 }
 
 Names voters_and_next(const cluster::QuorumRecord& record) {
