@@ -14,6 +14,7 @@ import grpc
 from baton.v1 import api_pb2, api_pb2_grpc
 
 OUTCOME_UNKNOWN = ("UNAVAILABLE", "DEADLINE_EXCEEDED", "UNKNOWN", "INTERNAL")
+ANOTHER_CONTROLLER = "ABORTED"
 
 
 def connect(address, certificates):
@@ -30,28 +31,20 @@ def call(method, request, tries=10):
         try:
             return method(request, timeout=5)
         except grpc.RpcError as error:
-            if error.code().name not in OUTCOME_UNKNOWN or not tries_left:
+            if error.code().name not in (*OUTCOME_UNKNOWN, ANOTHER_CONTROLLER) or not tries_left:
                 sys.exit(f"{error.code().name}: {error.details()}")
             time.sleep(1)
 
 
 def read_etag(baton):
-    """Each try says how long it has waited, so that the etag is from when the drain was decided on."""
+    """The etag is from no later than this call, however long the answers take."""
     began = time.monotonic()
 
     def get_cluster(request, timeout):
-        # The controller counts back from when it answers, so a read that was itself held up is made again.
-        # On a slow link, a read also counts its own way there. The first has to connect, so it says nothing of that.
-        prompt, one_way = 0.1, 0
-        while True:
-            sent = time.monotonic()
-            request.waited_ms = int(1000 * (sent - began + one_way))
-            cluster = baton.GetCluster(request, timeout=timeout)
-            took = time.monotonic() - sent
-            if one_way <= took <= 2 * one_way + prompt:
-                return cluster
-            one_way = took / 2 if prompt > 0.1 else 0
-            prompt *= 2
+        # The controller read its clock before its answer arrived, so the drain was decided on no earlier than this.
+        decided_at = baton.GetCluster(request, timeout=timeout).now
+        decided_at.ms -= int(1000 * (time.monotonic() - began)) + 1
+        return baton.GetCluster(api_pb2.GetRequest(decided_at=decided_at), timeout=timeout)
 
     return call(get_cluster, api_pb2.GetRequest()).etag
 

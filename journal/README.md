@@ -52,6 +52,7 @@ Commit 00dfcc2 keeps an unfinished third transport, in history only; its bug fix
 - [selections](selections.md): labels narrow, a cordon follows its rack, and repeated drains
 - [true-reports](true-reports.md): VMs that are down, dry runs, and controllers that cannot hear each other
 - [spreading-the-voters](spreading-the-voters.md): equal sections of the racks, against a hash
+- [saying-no](saying-no.md): a bound on when a command was given, and what a dry run counts
 - [one-planner](one-planner.md): racks are sharded, and planning is not
 - [a-slow-control-plane](a-slow-control-plane.md): retries before starts, and attempts that outlast a controller's doubts
 - [hollow-hosts](hollow-hosts.md) and [reconnection-storms](reconnection-storms.md): 40,000 hosts on one machine

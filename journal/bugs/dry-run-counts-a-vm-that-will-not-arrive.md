@@ -7,4 +7,4 @@ the attempt. A review of that fix found it.
 
 **Fix.** The dry run asks the rule that the cordon would apply.
 
-**Test.** The script of this name.
+That fix has since been deleted, and this is [a stated limit](../saying-no.md).

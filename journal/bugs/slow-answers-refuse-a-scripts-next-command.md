@@ -1,4 +1,4 @@
-# Open: slow answers have a script's next command refused
+# Slow answers have a script's next command refused
 
 **How it shows.** On a link that is slow only on the way back, a command is refused because of the one before it. Nothing is
 lost, and a repeat works. A review of the fix found it.
@@ -8,4 +8,4 @@ far.
 
 **Not fixed.** No client can tell how a round trip divides. The fix stays, since the bug that it ended lost data.
 
-**Test.** The script of this name, which is expected to fail.
+It has since become [a stated limit](../saying-no.md).

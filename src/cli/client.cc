@@ -16,10 +16,14 @@ namespace {
 
 constexpr Duration kFirstTry = 2s;
 constexpr Duration kBetweenRounds = 200ms;
-constexpr Duration kPromptAnswer = 100ms;
+// One slow answer would otherwise have a command look back to before the last command of its script.
+constexpr int kClockReadings = 3;
 constexpr size_t kLargestPage = 1000;
 constexpr int kPingEveryMs = 5000;
 constexpr int kPingTimeoutMs = 5000;
+
+// As the program starts, and so before it has read its flags or its certificate.
+const Time kCommandGivenAt = Time::clock::now();
 
 Exit exit_for(grpc::StatusCode code) {
   switch (code) {
@@ -139,27 +143,41 @@ void Client::retry(const std::function<grpc::Status(Stub&, grpc::ClientContext&)
   }
 }
 
-// A controller counts the wait back from when it answers, so a read that was itself held up is made again. If the
-// link is slow, the next read also counts its own way there, as half of the last round trip. The first has to connect,
-// and so says nothing of the link.
+// Nothing shows how a round trip divides. But the controller read its clock before its answer arrived, so the command
+// was given no earlier than that reading, less all the time until then.
+v1::Instant Client::earliest_time_given() {
+  v1::Instant earliest;
+  for (int reading = 0; reading < kClockReadings; ++reading) {
+    v1::Instant bound = get(&Stub::GetCluster, "").now();
+    const int64_t elapsed_ms =
+        std::chrono::ceil<std::chrono::milliseconds>(Time::clock::now() - kCommandGivenAt).count();
+    // Two clocks differ in pace by a thousandth at most.
+    bound.set_ms(bound.ms() - elapsed_ms - elapsed_ms / 1000);
+    if (reading == 0 || bound.clock() != earliest.clock() || bound.ms() > earliest.ms()) earliest = bound;
+  }
+  return earliest;
+}
+
 void Client::look_back(const std::string& name,
                        const std::function<grpc::Status(Stub&, grpc::ClientContext&, const v1::GetRequest&)>& look) {
   v1::GetRequest request;
   request.set_name(name);
-  Duration one_way = 0s;
-  for (Duration prompt = kPromptAnswer;; prompt *= 2) {
-    Time sent;
+  const Time give_up = Time::clock::now() + patience_;
+  for (size_t tries = 0; tries <= controllers_.size() || Time::clock::now() < give_up; ++tries) {
+    if (!given_at_) given_at_ = earliest_time_given();
+    *request.mutable_decided_at() = *given_at_;
     retry([&](Stub& stub, grpc::ClientContext& context) {
-      sent = Time::clock::now();
-      request.set_waited_ms(to_ms(sent - made_at_ + one_way));
-      return look(stub, context, request);
+      grpc::Status status = look(stub, context, request);
+      // It has reached another controller than the one whose clock was read.
+      if (status.error_code() != grpc::ABORTED) return status;
+      given_at_.reset();
+      return grpc::Status::OK;
     });
-    const Duration took = Time::clock::now() - sent;
-    // One that was much quicker than the last has looked too far back, and could have the caller's own last change
-    // refused.
-    if (took >= one_way && took <= 2 * one_way + prompt) return;
-    if (prompt > kPromptAnswer) one_way = took / 2;
+    if (given_at_) return;
   }
+  throw Error(Exit::kUnreachable,
+              "no controller answered two calls in a row; check that they stay up, and that no proxy spreads the calls "
+              "of one connection");
 }
 
 std::string Client::first_etag_of_vm(const std::string& name) {
@@ -187,7 +205,7 @@ std::vector<v1::Vm> Client::list_with_first_etags(v1::ListVmsRequest request) {
   return gather(*request.mutable_page(), SIZE_MAX, &v1::ListVmsResponse::mutable_vms, [&] {
     v1::ListVmsResponse response;
     look_back("", [&](Stub& stub, grpc::ClientContext& context, const v1::GetRequest& timed) {
-      request.set_waited_ms(timed.waited_ms());
+      *request.mutable_decided_at() = timed.decided_at();
       response.Clear();
       return stub.ListVms(&context, request, &response);
     });

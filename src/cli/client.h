@@ -5,6 +5,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -46,7 +47,7 @@ class Client {
   }
 
   // A Cluster.etag, or a Vm.etag, which is empty if there is no such VM. They wait for a controller that has the right
-  // store, as a change would, but the etag is as of when this client was made.
+  // store, as a change would, but the etag is from no later than when the command was given.
   std::string first_etag();
   std::string first_etag_of_vm(const std::string& name);
   // Every match, each with such an etag.
@@ -74,6 +75,7 @@ class Client {
 
  private:
   void dial(size_t controller);
+  v1::Instant earliest_time_given();
   void look_back(const std::string& name,
                  const std::function<grpc::Status(Stub&, grpc::ClientContext&, const v1::GetRequest&)>& look);
   void retry(const std::function<grpc::Status(Stub&, grpc::ClientContext&)>& attempt);
@@ -83,7 +85,7 @@ class Client {
   // Empty unless the certificate is not valid now, in which case no retry can help.
   std::string certificate_problem_;
   Duration patience_;
-  const Time made_at_ = Time::clock::now();
+  std::optional<v1::Instant> given_at_;
   size_t current_ = 0;
   std::unique_ptr<Stub> stub_;
 };

@@ -120,6 +120,28 @@ TEST_F(LateRequestTest, AControllerOnAnotherMachineCannotTellHowLongAnOutageWas)
               Fails(Code::kFailedPrecondition));
 }
 
+TEST_F(LateRequestTest, AnEtagIsFromWhenItsCallerDecidedHoweverLateTheReadArrives) {
+  const auto decide = [&] { return "decided_at { " + call(&Api::get_cluster, "")->now().DebugString() + "} "; };
+  const auto uncordon = [&](const std::string& decision) {
+    return call(&Api::uncordon_hosts,
+                "selector { hosts: 'a' } etag: '" + call(&Api::get_cluster, decision)->etag() + "'");
+  };
+  const std::string before = decide();
+  wait(5ms);
+  call(&Api::cordon_hosts, "selector { hosts: 'a' } reason: 'repairs'").value();
+  wait(5ms);
+  const std::string after = decide();
+  wait(10s);
+  EXPECT_THAT(uncordon(before), Fails(Code::kFailedPrecondition));
+  EXPECT_TRUE(uncordon(after).ok());
+
+  asked = &start_controller();
+  wait(2s);
+  EXPECT_THAT(call(&Api::get_cluster, after), Fails(Code::kAborted));
+  EXPECT_THAT(call(&Api::get_vm, named("vm") + after), Fails(Code::kAborted));
+  EXPECT_THAT(call(&Api::list_vms, after), Fails(Code::kAborted));
+}
+
 TEST_F(LateRequestTest, ACancelFromBeforeAnOperatorStartedTheMigrationIsRefused) {
   const std::string early = etag_of_cluster();
   EXPECT_THAT(call(&Api::cancel_migration, named(migrate("vm")) + early), Fails(Code::kFailedPrecondition));

@@ -191,6 +191,7 @@ v1::Cluster Parts::cluster_view() const {
   const uint64_t generation = context.store.position().generation();
   v1::Cluster view;
   view.set_id(context.options.cluster.value);
+  *view.mutable_now() = instant_now(context);
   view.set_state(context.store.state());
   view.set_advice(context.store.advice());
   if (view.state() != v1::Cluster::READY) return view;
@@ -239,9 +240,11 @@ void Api::create_cluster(const Caller& caller, v1::ChangeRequest request, Reply<
 
 void Api::get_cluster(v1::GetRequest request, Reply<v1::Cluster> reply) {
   if (parts_.context.store.state() != v1::Cluster::READY) return reply(parts_.cluster_view());
-  parts_.calls.read(std::move(reply), [this, waited = waited_for(request)] {
+  parts_.calls.read(std::move(reply), [this, request]() -> absl::StatusOr<v1::Cluster> {
+    const absl::StatusOr<Duration> waited = waited_for(request, parts_.context);
+    if (!waited.ok()) return waited.status();
     v1::Cluster view = parts_.cluster_view();
-    if (!view.etag().empty()) view.set_etag(etag_of_cluster(parts_.context, waited));
+    if (!view.etag().empty()) view.set_etag(etag_of_cluster(parts_.context, *waited));
     return view;
   });
 }

@@ -2,7 +2,6 @@
 #include "control/bandwidth/bandwidth.h"
 #include "control/drain/cordons.h"
 #include "control/drain/start.h"
-#include "control/migrations/course.h"
 #include "control/parts.h"
 #include "control/requests/etags.h"
 #include "control/requests/paging.h"
@@ -43,14 +42,13 @@ v1::Drain drain_of_receipt(const Parts& parts, const std::string& name) {
   return expired;
 }
 
-// The VMs from elsewhere that a drain of these hosts would have to move on.
-Names landing_on(const Names& hosts, Parts& parts) {
+// The VMs from elsewhere that a drain of these hosts may have to move on. Its cordon would turn some of them back, but
+// any can pause before that.
+Names landing_on(const Names& hosts, const Fleet& fleet) {
   Names vms;
   for (const std::string& name : hosts) {
-    for (const Vm* vm : parts.context.fleet.host(name)->vms) {
-      const bool arriving = vm->record.attempt().destination() == name && !hosts.contains(vm->owner->name);
-      if (arriving && would_land_despite_a_cordon(*vm, parts.context, parts.reports, parts.placement))
-        vms.insert(vm->name);
+    for (const Vm* vm : fleet.host(name)->vms) {
+      if (vm->record.attempt().destination() == name && !hosts.contains(vm->owner->name)) vms.insert(vm->name);
     }
   }
   return vms;
@@ -138,7 +136,7 @@ void Api::start_drain(const Caller& caller, v1::StartDrainRequest request, Reply
       const absl::StatusOr<Names> hosts =
           select_hosts_to_cordon(request.selector(), request.force(), parts_.context.fleet);
       if (!hosts.ok()) return hosts.status();
-      return parts_.views.rehearsal(describe_drain(request, *hosts), *hosts, landing_on(*hosts, parts_));
+      return parts_.views.rehearsal(describe_drain(request, *hosts), *hosts, landing_on(*hosts, parts_.context.fleet));
     });
   }
   parts_.calls.change(

@@ -234,8 +234,10 @@ void Api::create_vms(const Caller& caller, v1::CreateVmsRequest request, Reply<v
 }
 
 void Api::get_vm(v1::GetRequest request, Reply<v1::Vm> reply) {
-  parts_.calls.read(std::move(reply), [this, request] {
-    return vm_named(parts_, request.name(), look_back(waited_for(request), parts_.context));
+  parts_.calls.read(std::move(reply), [this, request]() -> absl::StatusOr<v1::Vm> {
+    const absl::StatusOr<Duration> waited = waited_for(request, parts_.context);
+    if (!waited.ok()) return waited.status();
+    return vm_named(parts_, request.name(), look_back(*waited, parts_.context));
   });
 }
 
@@ -244,14 +246,16 @@ void Api::list_vms(v1::ListVmsRequest request, Reply<v1::ListVmsResponse> reply)
     const Fleet& fleet = parts_.context.fleet;
     v1::ListVmsResponse response;
     PageBytes bytes;
-    const Meanwhile meanwhile = look_back(waited_for(request), parts_.context);
+    const absl::StatusOr<Duration> waited = waited_for(request, parts_.context);
+    if (!waited.ok()) return waited.status();
+    const Meanwhile meanwhile = look_back(*waited, parts_.context);
     const auto add = [&](const std::string& name) {
       const Vm& vm = *fleet.vm(name);
       if (request.only_down() && !parts_.down_vms.all().contains(name)) return false;
       if (!request.states().empty() && std::ranges::count(request.states(), parts_.views.state_of(vm)) == 0)
         return false;
       v1::Vm& view = *response.add_vms() = parts_.views.of(vm);
-      if (request.waited_ms() > 0) view.set_etag(etag_of(vm, parts_.context, meanwhile));
+      if (*waited > 0s) view.set_etag(etag_of(vm, parts_.context, meanwhile));
       bytes.count(view);
       return true;
     };

@@ -157,13 +157,6 @@ class Steering {
     if (const Host* host = placement_.choose(wish).host) reassign_to(*host);
   }
 
-  bool would_land_despite_a_cordon() {
-    const v1::Progress& progress = reports_.of_migration(migration().name()).progress;
-    const bool has_paused = progress.attempt() == vm_.attempt().number() && progress.phase() >= v1::PHASE_PAUSED;
-    if (has_paused || vm_.attempt().state() == cluster::Attempt::ASKED) return true;
-    return !vm_.attempt().unwanted() && !can_start_again();
-  }
-
  private:
   // A host runs one process under a name, and leaves an unrecorded one as it is.
   std::vector<std::string> hosts_that_cannot_start_it() const {
@@ -635,13 +628,6 @@ void advance(Course& course, Context& context, const Reports& reports, const Pla
   steering.erase_if_no_host_is_named();
   steering.rehome_if_owner_is_fenced();
   steering.reassign_if_start_failed();
-}
-
-bool would_land_despite_a_cordon(const Vm& vm, Context& context, const Reports& reports, const Placement& placement) {
-  const Migration* migration = context.fleet.migration(vm.record.migration());
-  if (!migration) return true;
-  Course course{.vm = vm.record, .migration = migration->record};
-  return Steering{course, context, reports, placement}.would_land_despite_a_cordon();
 }
 
 void finish_if_clean(Course& course, Context& context, const Reports& reports, const Placement& placement) {

@@ -37,8 +37,6 @@ struct Course {
 
 // `may_start` is false while the fleet's limit keeps migrations in the queue.
 void advance(Course& course, Context& context, const Reports& reports, const Placement& placement, bool may_start);
-// For a VM that has an attempt: whether that would go on if its destination were cordoned now.
-bool would_land_despite_a_cordon(const Vm& vm, Context& context, const Reports& reports, const Placement& placement);
 // For a migration that has released its VM. It changes nothing in the VM's record, which is empty if the VM is gone.
 void finish_if_clean(Course& course, Context& context, const Reports& reports, const Placement& placement);
 

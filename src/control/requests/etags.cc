@@ -62,6 +62,23 @@ std::vector<const Receipt*> receipts_of_last(Duration time, const Context& conte
 
 }  // namespace
 
+v1::Instant instant_now(const Context& context) {
+  v1::Instant instant;
+  instant.set_clock(context.options.instance);
+  instant.set_ms(std::chrono::floor<std::chrono::milliseconds>(context.now().time_since_epoch()).count());
+  return instant;
+}
+
+absl::StatusOr<Duration> time_since(const v1::Instant& instant, const Context& context) {
+  const v1::Instant now = instant_now(context);
+  if (instant.clock() != now.clock()) {
+    return absl::AbortedError(
+        "decided_at is by another controller's clock; work it out again from this one's Cluster.now");
+  }
+  const int64_t earliest = now.ms() - static_cast<int64_t>(to_ms(kLongestLookBack));
+  return from_ms(now.ms() - std::clamp<int64_t>(instant.ms(), earliest, now.ms()));
+}
+
 Meanwhile look_back(Duration waited, const Context& context) {
   if (cannot_look_back(waited, context)) return {.cannot_tell = true};
   Meanwhile meanwhile;

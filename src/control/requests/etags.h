@@ -19,7 +19,7 @@ struct Meanwhile {
 };
 Meanwhile look_back(Duration waited, const Context& context);
 
-// See Cluster.etag, Host.etag and Vm.etag in api.proto, and GetRequest.waited_ms for `waited`.
+// See Cluster.etag, Host.etag and Vm.etag in api.proto, and GetRequest.decided_at for `waited`.
 std::string etag_of_cluster(const Context& context, Duration waited = {});
 std::string etag_of(const Host& host, const Context& context);
 std::string etag_of(const Vm& vm, const Context& context, const Meanwhile& meanwhile = {});
@@ -28,7 +28,13 @@ std::string etag_of(const std::string& host, const cluster::Copy& copy, const Co
 
 // The receipts of so long are few enough to go through. A caller that has waited longer gets an etag that never fits.
 inline constexpr Duration kLongestLookBack = 1h;
-inline Duration waited_for(const auto& request) {
+// See Cluster.now.
+v1::Instant instant_now(const Context& context);
+// ABORTED if the instant is another controller's.
+absl::StatusOr<Duration> time_since(const v1::Instant& instant, const Context& context);
+// How long ago, at most, the request's sender decided on its change.
+absl::StatusOr<Duration> waited_for(const auto& request, const Context& context) {
+  if (request.has_decided_at()) return time_since(request.decided_at(), context);
   return from_ms(std::min<uint64_t>(request.waited_ms(), to_ms(kLongestLookBack)));
 }
 

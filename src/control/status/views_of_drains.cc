@@ -1,7 +1,6 @@
 // A drain as the API shows it: its counts, its blockers, and how long it has left.
 #include <fmt/core.h>
 
-#include "control/bandwidth/allocator.h"
 #include "control/hosts/unrecorded.h"
 #include "control/status/drain_forecast.h"
 #include "control/status/drain_rules.h"

@@ -1,7 +1,6 @@
 """A script uncordons a host, and then drains it. Between the two, its link grows slow on the way back, as when a download
-fills it. The drain counts half of each round trip as its way out, and so looks back to before the script's own last
-command. It is refused "since you looked", though nothing has happened since it was given. With --control, the link
-stays quick."""
+fills it. docs/limits.md allows the drain to be refused because of the script's own last command. But then it must have
+changed nothing, and a repeat over the same link must work. With --control, the link stays quick, and the first try must work."""
 
 from rig.cluster import finish
 from rig.lost_records import CONTROL, Fleet, Wire
@@ -20,7 +19,11 @@ def main():
         c.run(*c.via(wire.address), "host", "cordon", "host-0", "--reason", "repair")
         c.run(*c.via(wire.address), "host", "uncordon", "host-0")
         wire.back.delay = 0 if CONTROL else 0.5
-        return c.say(*c.via(wire.address), "drain", "host-0", "--no-wait").returncode != 0
+        drain = lambda: c.say(*c.via(wire.address), "drain", "host-0", "--no-wait").returncode
+        first = drain()
+        if CONTROL or first != 4:
+            return first != 0
+        return c.json("host", "show", "host-0")["cordons"] or drain() != 0
 
 
 finish(main)
