@@ -87,6 +87,8 @@ def test_a_dead_host(cluster):
     look, fence = steps(cluster, "A dead host", HOST="host-0", RUN=run)
     cluster.crash("host-0")
     eventually(lambda: "unreachable" in look(), "the host to be missed")
+    [find_down_vms] = steps(cluster, "VMs are down")
+    assert re.search(r"VMs down:? +1\n.*\nweb .*baton host fence host-0", find_down_vms(), re.S)
 
     fence()
     assert remembers(cluster) and cluster.host_of("web") != "host-0"

@@ -75,6 +75,16 @@ size_t Quorum::awaited() const {
   return overdue && revision_to_witness() > record.witnessed() ? shortfall(record.voters(), record.synced()) : 0;
 }
 
+bool Quorum::is_lost() const {
+  const Record& record = context_.fleet.quorum();
+  List able;
+  for (const std::string& name : record.voters()) {
+    const Host* host = context_.fleet.host(name);
+    if (host && host->up() && !has(record.failing(), name)) *able.Add() = name;
+  }
+  return record.voters_size() == 2 ? able.empty() : !have_witnessed(record.voters(), able);
+}
+
 // A majority that was removed could come back with an old store, and would know nothing of what the rest had done. One
 // of a pair is no majority, but must leave a voter that can take over.
 bool Quorum::needs_fence_to_remove(const std::string& voter) const {

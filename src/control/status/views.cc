@@ -148,6 +148,8 @@ v1::Vm Views::of(const Vm& vm) const {
   } else {
     view.set_waiting_for(reports_.of_vm(vm.name).trouble);
     if (view.waiting_for().empty()) view.set_waiting_for(reports_.warning_on(vm));
+    if (view.waiting_for().empty() && view.state() == v1::Vm::STARTING)
+      view.set_waiting_for(fmt::format("waiting for host {} to say that it runs the VM", vm.owner->name));
   }
   return view;
 }

@@ -59,6 +59,14 @@ v1::Failure source_is_down(const Host& host) {
   return failure;
 }
 
+v1::Failure voters_are_away(const Quorum& quorum) {
+  v1::Failure failure;
+  failure.set_reason(v1::REASON_DEADLINE);
+  failure.set_detail("no VM moves without a majority of hosts " + quorum.describe_voters());
+  failure.set_advice("see \"Hosts are awaited\" in the runbook");
+  return failure;
+}
+
 // An attempt that was lost leaves all of the VM to send.
 void count_progress(const Vm& vm, const v1::Progress& progress, DrainForecast::Work& work, DrainForecast& forecast) {
   ++work.moving;
@@ -330,6 +338,7 @@ v1::Drain Views::rehearsal(v1::Drain drain, const Names& hosts, const Names& lan
   drain.set_vms_total(landing.size());
   drain.set_state(v1::Drain::DRY_RUN);
   const Feasibility feasibility(drain, hosts, fleet_, reports_);
+  const auto for_all = quorum_.is_lost() ? std::optional{voters_are_away(quorum_)} : std::nullopt;
   std::set<const Vm*> judged;
   for (const auto& [vm, reason] : placement_.rehearse(hosts, landing)) {
     judged.insert(vm);
@@ -342,7 +351,8 @@ v1::Drain Views::rehearsal(v1::Drain drain, const Names& hosts, const Names& lan
     for (const Vm* vm : host.vms) {
       const bool would_start = host.up() && (vm->owner == &host || landing.contains(vm->name));
       if (would_start && judged.insert(vm).second) {
-        if (const auto obstacle = feasibility.obstacle_to(*vm, host)) add_blocker(drain, vm->name, host, *obstacle);
+        const auto obstacle = for_all ? for_all : feasibility.obstacle_to(*vm, host);
+        if (obstacle) add_blocker(drain, vm->name, host, *obstacle);
       }
       if (vm->owner != &host) continue;
       bytes += vm->size;
