@@ -96,7 +96,8 @@ std::string Views::wait_after_restore(const Vm& vm) const {
 }
 
 v1::Vm::State Views::state_of(const Vm& vm) const {
-  if (vm.record.deleting()) return v1::Vm::DELETING;
+  const Migration* moving = fleet_.migration(vm.record.migration());
+  if (vm.record.deleting() || (moving && moving->record.deletes_vm())) return v1::Vm::DELETING;
   if (!context_.is_current(vm.record)) return is_missing(vm) ? v1::Vm::MISSING : v1::Vm::UNKNOWN;
   if (in_doubt(vm)) return v1::Vm::IN_DOUBT;
   if (is_held(vm)) return v1::Vm::UNKNOWN;
@@ -148,6 +149,9 @@ v1::Vm Views::of(const Vm& vm) const {
     view.set_waiting_for(migration::describe(*vm.record.start_failures().rbegin()));
   } else {
     view.set_waiting_for(reports_.of_vm(vm.name).trouble);
+    if (view.waiting_for().empty()) view.set_waiting_for(reports_.warning_on(vm));
+    if (view.waiting_for().empty() && view.state() == v1::Vm::STARTING)
+      view.set_waiting_for(fmt::format("waiting for host {} to say that it runs the VM", vm.owner->name));
   }
   return view;
 }
