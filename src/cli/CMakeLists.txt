@@ -13,6 +13,6 @@ baton_program(baton
           commands/bandwidth_commands.cc commands/cluster_commands.cc commands/completion_command.cc commands/context.cc
           commands/cordon_commands.cc commands/drain_commands.cc commands/flags.cc commands/guest_commands.cc
           commands/host_commands.cc commands/migration_commands.cc commands/reboot_check.cc commands/record_commands.cc
-          commands/revocation_commands.cc commands/vm_commands.cc
+          commands/label_command.cc commands/revocation_commands.cc commands/vm_commands.cc
   USES baton_cli CLI11::CLI11)
 target_compile_definitions(baton PRIVATE BATON_VERSION="${PROJECT_VERSION}")

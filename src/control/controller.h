@@ -28,6 +28,7 @@ struct Stats {
   size_t unreachable_hosts = 0;
   size_t fenced_hosts = 0;
   size_t cordoned_hosts = 0;
+  size_t avoided_hosts = 0;
   size_t hosts_safe_to_reboot = 0;
   size_t refused_agents = 0;
   size_t vms = 0;

@@ -32,7 +32,9 @@ cluster::Ending ending_of(const peer::Abort& abort) {
 }
 
 cluster::Ending destination_cordoned(const std::string& host) {
-  return failed_ending(v1::REASON_NO_CAPACITY, Retry::kMayHelp, "host " + host + " was cordoned");
+  cluster::Ending ending = failed_ending(v1::REASON_NO_CAPACITY, Retry::kMayHelp, "host " + host + " was cordoned");
+  ending.set_blameless(true);
+  return ending;
 }
 
 }  // namespace baton::migration

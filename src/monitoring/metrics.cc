@@ -83,6 +83,7 @@ void Metrics::update(const control::Stats& stats) {
   set_of_fleet("baton_drains_incomplete", "Drains that ended with VMs still on hosts that they cordon.",
                stats.incomplete_drains);
   set_of_fleet("baton_hosts_cordoned", "Hosts that take no new VMs.", stats.cordoned_hosts);
+  set_of_fleet("baton_hosts_avoided", "Hosts that have lately failed to take a VM.", stats.avoided_hosts);
   set_of_fleet("baton_hosts_safe_to_reboot", "Cordoned hosts that are known to be empty.", stats.hosts_safe_to_reboot);
   set_of_fleet("baton_handovers_in_doubt", "VMs given up, with no word from their destination.",
                stats.handovers_in_doubt);

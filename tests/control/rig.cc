@@ -58,6 +58,10 @@ PuppetHost& Rig::add_host(const std::string& name, const HostPlan& plan) {
   spec.mutable_device_models()->Add(plan.models.begin(), plan.models.end());
   spec.set_protocol(plan.protocol);
   spec.mutable_labels()->insert(plan.labels.begin(), plan.labels.end());
+  spec.mutable_backends()->Add(plan.backends.begin(), plan.backends.end());
+  spec.set_memory_bytes(plan.memory.count());
+  spec.mutable_device_counts()->insert(plan.device_counts.begin(), plan.device_counts.end());
+  spec.set_device_slots(plan.device_slots);
   PuppetHost& host = hosts.try_emplace(name, *this, std::move(spec)).first->second;
   wait(kSettle);
   return host;

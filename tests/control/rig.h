@@ -18,6 +18,10 @@ struct HostPlan {
   std::vector<std::string> models = {"a1"};
   v1::Protocol protocol = v1::PROTOCOL_REUSABLE;
   std::map<std::string, std::string> labels;
+  std::vector<std::string> backends;
+  Bytes memory;
+  std::map<std::string, uint32_t> device_counts;
+  uint32_t device_slots = 0;
 };
 
 v1::VmSpec vm_spec(Bytes memory = 1_MiB, const std::string& model = "a1", bool can_regrow = false);

@@ -172,10 +172,10 @@ class Trial {
   }
 
   bool could_go_to_a_present_host() {
-    const auto has_room = [this](const Host& host) {
-      const auto is_its_own = [&](const auto& vm) { return host.name().is(vm.second.owner()); };
+    const auto has_room = [this](const Host& host, const std::string& newcomer) {
+      const auto counts = [&](const auto& vm) { return vm.name() == newcomer || host.name().is(vm.owner()); };
       return !host.away() && !host.retired() && !world_.records.is_cordoned(host.name().value) &&
-             std::ranges::count_if(world_.records.vms, is_its_own) < host.slots();
+             world_.records.excess_on(host.name().value, counts).empty();
     };
     return std::ranges::any_of(world_.records.vms, [&](const auto& entry) {
       const cluster::VmRecord& vm = entry.second;
@@ -188,7 +188,7 @@ class Trial {
       const bool needs_reusable =
           source.is_legacy() && std::ranges::any_of(vm.spec().devices(), &v1::DeviceGroup::can_regrow);
       return std::ranges::any_of(world_.hosts, [&](const Host& host) {
-        return &host != &source && has_room(host) && !(needs_reusable && host.is_legacy());
+        return &host != &source && has_room(host, vm.name()) && !(needs_reusable && host.is_legacy());
       });
     });
   }

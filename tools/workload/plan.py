@@ -4,9 +4,9 @@ import collections
 import heapq
 import itertools
 import random
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
-from . import schema
+from . import packing, schema
 from .hollow.processes import deal
 
 MIB = 1 << 20
@@ -44,6 +44,10 @@ class Vm:
         return max(1, round(self.scaled(self.group.memory_mib) / PAGE)) * PAGE
 
     @property
+    def amounts(self) -> packing.Amounts:
+        return packing.Amounts(self.device_count, self.memory_bytes, vms=1)
+
+    @property
     def nonzero_bytes(self):
         """As it boots. A running VM is asked instead."""
         return round(self.memory_bytes * (1 - self.group.zero_fraction)) + sum(
@@ -64,6 +68,7 @@ class Plan:
         self.store_members = [f"store{i}" for i in range(workload.store_members)]
         self.hosts = {host.name: host for host in self._expand_hosts()}
         self.vms = {vm.name: vm for vm in self._expand_vms()}
+        self._keep_to_limits()
         self.real_hosts = [host for host in self.hosts.values() if not host.group.hollow]
         self.real_vms = [vm for vm in self.vms.values() if not vm.hollow]
         # The hosts of each, by its name.
@@ -114,6 +119,19 @@ class Plan:
             draws.shuffle(homes)
             for i, host in enumerate(homes):
                 yield Vm(f"{group.group}-{i}", group, host, group.size_spread ** draws.uniform(-1, 1))
+
+    def _keep_to_limits(self) -> None:
+        for i, group in enumerate(self.workload.hosts):
+            vms = [vm for vm in self.vms.values() if vm.host.group is group]
+            if not vms or not (group.memory_gib or group.device_slots):
+                continue
+            hosts = self.hosts_of(group.group)
+            numbers = {host.name: number for number, host in enumerate(hosts)}
+            homes = packing.pack([vm.amounts for vm in vms], [numbers[vm.host.name] for vm in vms], group)
+            if homes is None:
+                keys = [key for key in ("memory_gib", "device_slots") if getattr(group, key)]
+                raise schema.Invalid(f"hosts.{i}.{keys[0]}", f"their VMs do not fit in their {' and '.join(keys)}")
+            self.vms |= {vm.name: replace(vm, host=hosts[home]) for vm, home in zip(vms, homes)}
 
 
 def zipf_weights(count, exponent):

@@ -70,8 +70,8 @@ class HostGroup:
     racks: int = key(1, least=1)
     link_mbit: float = 0
     vm_slots: int = 64
-    memory_gib: float = not_supported(0)
-    device_slots: int = not_supported(0)
+    memory_gib: float = 0
+    device_slots: int = 0
     protocol: str = key("reusable", one_of=("reusable", "legacy"))
     device_models: tuple[str, ...] = key(("a1",), pattern=NAME)
     # Fits 40,000 hosts on one machine (journal/hollow-hosts.md). Off by default, since their VMs have no bytes to

@@ -65,7 +65,12 @@ void add_up(CLI::App& app, Context& context) {
   add_count("--slots", shape.slots, "How many VMs a host has room for", 10'000);
   add_count("--controller-count", shape.controllers, "How many controllers", 9);
   add_count("--store-members", shape.store_members, "How many etcd members", 5);
-  command.add_option("--models", shape.models, "The device models that hosts have")->capture_default_str();
+  add_size(
+      command, "--memory", [&shape](Bytes memory) { shape.memory = memory; },
+      "The memory that each host has for VMs; 0 is no limit. Default: this machine's");
+  command.add_option("--models", shape.models, "The device models that each host has, and how many: a1=8,b2")
+      ->capture_default_str();
+  command.add_option("--device-slots", shape.device_slots, "How many devices a host has room for, of all models");
   command.add_option("--legacy-hosts", shape.legacy_hosts, "The last so many hosts speak only the legacy protocol");
 }
 

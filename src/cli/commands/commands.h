@@ -23,6 +23,7 @@ void add_unrecorded_commands(CLI::App& vm, Context& context);
 void add_host_commands(CLI::App& app, Context& context);
 // host set.
 void add_host_set_command(CLI::App& host, Context& context);
+void add_host_label_command(CLI::App& host, Context& context);
 void add_rack_commands(CLI::App& app, Context& context);
 // host cordon, uncordon, undrain and safe-to-reboot.
 void add_cordon_commands(CLI::App& host, Context& context);

@@ -98,6 +98,7 @@ void add_host_commands(CLI::App& app, Context& context) {
   host.require_subcommand(1);
   for (const auto add : {add_list, add_show, add_fence, add_remove, add_cordon_commands}) add(host, context);
   add_host_set_command(host, context);
+  add_host_label_command(host, context);
 }
 
 }  // namespace baton::cli

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/descriptor.h"
+#include "base/units.h"
 #include "cli/client.h"
 #include "cli/local/free_ports.h"
 #include "cli/local/processes.h"
@@ -25,7 +26,10 @@ struct ClusterShape {
   unsigned legacy_hosts = 0;
   unsigned racks = 1;
   unsigned slots = 64;
+  // Absent: the agent's default.
+  std::optional<Bytes> memory;
   std::string models = "a1";
+  unsigned device_slots = 0;
   unsigned controllers = 1;
   unsigned store_members = 1;
 };

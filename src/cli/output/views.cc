@@ -98,8 +98,53 @@ std::string cordons_of(const v1::Host& host) {
 }
 
 std::string state_of(const v1::Host& host) {
-  return word(host.state()) + (host.cordoned() ? ",cordoned" : "") +
+  return word(host.state()) + (host.cordoned() ? ",cordoned" : "") + (host.avoided() ? ",avoided" : "") +
          (host.refused_agent().empty() ? "" : ",agent_refused");
+}
+
+// Such as "3 in use and 5 free, of 8".
+std::string usage(uint64_t used, std::optional<uint64_t> limit, std::string (*text)(uint64_t)) {
+  if (!limit) return text(used) + " in use, with no limit";
+  return fmt::format("{} in use and {} free, of {}", text(used), text(*limit - std::min(used, *limit)), text(*limit));
+}
+
+std::optional<uint64_t> limit_of(uint64_t declared) {
+  return declared == 0 ? std::nullopt : std::optional{declared};
+}
+
+// Describes each model, and then all together if they have a limit.
+std::vector<std::string> devices_of(const v1::Host& host, auto describe) {
+  const v1::HostSpec& spec = host.spec();
+  const auto count_in = [](const auto& counts, const std::string& model) {
+    return counts.contains(model) ? std::optional<uint64_t>{counts.at(model)} : std::nullopt;
+  };
+  std::vector<std::string> parts;
+  for (const std::string& model : spec.device_models()) {
+    parts.push_back(
+        describe(model, count_in(host.used_devices(), model).value_or(0), count_in(spec.device_counts(), model)));
+  }
+  uint64_t all = 0;
+  for (const auto& [model, used] : host.used_devices()) all += used;
+  if (spec.device_slots() != 0) parts.push_back(describe("all", all, limit_of(spec.device_slots())));
+  return parts;
+}
+
+std::string devices_in_brief(const v1::Host& host) {
+  return joined(devices_of(host, [](const std::string& model, uint64_t used, std::optional<uint64_t> limit) {
+    return fmt::format("{}:{}{}", model, used, limit ? "/" + to_string(*limit) : "");
+  }));
+}
+
+std::string devices_in_full(const v1::Host& host) {
+  const auto describe = [](const std::string& model, uint64_t used, std::optional<uint64_t> limit) {
+    return model + ": " + usage(used, limit, [](uint64_t count) { return to_string(count); });
+  };
+  return fmt::format("{}", fmt::join(devices_of(host, describe), "; "));
+}
+
+std::string memory_in_brief(const v1::Host& host) {
+  const uint64_t limit = host.spec().memory_bytes();
+  return size(host.used_memory_bytes()) + (limit == 0 ? "" : "/" + size(limit));
 }
 
 std::string state_of(const v1::Migration& migration) {
@@ -231,12 +276,13 @@ bool is_over(const v1::Drain& drain) {
 }
 
 std::string table(std::span<const v1::Host> hosts) {
-  Table table({"NAME", "STATE", "RACK", "VMS", "SLOTS", "REBOOT", "PROTOCOL", "MODELS", "LABELS", "CORDONS"});
+  Table table(
+      {"NAME", "STATE", "RACK", "VMS", "SLOTS", "REBOOT", "PROTOCOL", "MEMORY", "DEVICES", "LABELS", "CORDONS"});
   for (const v1::Host& host : hosts) {
     const v1::HostSpec& spec = host.spec();
     table.add({spec.name(), state_of(host), spec.rack(), to_string(host.vms()), to_string(spec.vm_slots()),
-               host.safe_to_reboot() ? "safe" : "unsafe", word(spec.protocol()), joined(spec.device_models()),
-               joined(pairs(spec.labels())), cordons_in_brief(host)});
+               host.safe_to_reboot() ? "safe" : "unsafe", word(spec.protocol()), memory_in_brief(host),
+               devices_in_brief(host), joined(pairs(spec.labels())), cordons_in_brief(host)});
   }
   return table.text();
 }
@@ -312,6 +358,7 @@ std::string details(const v1::Host& host) {
       {"State", state_of(host)},
       {"Safe to reboot", host.safe_to_reboot() ? "yes" : "no: " + host.why_not_safe()},
       {"Run", to_string(host.run())},
+      {"Last failure", host.last_failure()},
       {"Refused agent", host.refused_agent()},
       {"Rack", spec.rack()},
       {"Site", spec.site()},
@@ -320,8 +367,9 @@ std::string details(const v1::Host& host) {
       {"Link", link_rate(host.link().capacity_bytes_per_s())},
       {"Cap", link_rate(host.link().cap_bytes_per_s())},
       {"Protocol", word(spec.protocol())},
-      {"Device models", joined(spec.device_models())},
       {"Slots", fmt::format("{} in use and {} reserved, of {}", host.vms(), host.reserved_slots(), spec.vm_slots())},
+      {"Memory", usage(host.used_memory_bytes(), limit_of(spec.memory_bytes()), size)},
+      {"Devices", devices_in_full(host)},
   });
   return text + cordons_of(host);
 }

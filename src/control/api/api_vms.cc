@@ -50,7 +50,7 @@ absl::StatusOr<const Host*> first_host(const Parts& parts, const v1::CreateVmReq
     return absl::UnavailableError(
         "no host that has reported since the restore has room; repeat the call once more have");
   }
-  return refusal_of(choice.reason, need);
+  return refusal_of(parts.placement.explain({.need = need}));
 }
 
 absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest& request, Time arrived) {
@@ -94,7 +94,7 @@ absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest
     return status;
   book(write.transaction, host, parts.context);
   swap_in(write.transaction, keys::kVm + request.name(), 0, record);
-  const HoldId hold = parts.placement.hold(request.name(), host, Bytes{}, nullptr);
+  const HoldId hold = parts.placement.hold(request.name(), host, Resources::of(request.spec()), Bytes{}, nullptr);
   write.afterwards = [&parts, hold](const store::Outcome& outcome) {
     after_creation(outcome, parts.context);
     parts.placement.release(hold);

@@ -55,14 +55,12 @@ absl::StatusOr<const Host*> usable_host(const std::string& name, const Need& nee
   if (!host->up()) {
     return refused("host {} is {}; choose another", name, host->record.fenced() ? "fenced" : "unreachable");
   }
-  const Placement::Choice choice = placement.consider(*host, need);
-  if (!choice.host) return refusal_of(choice.reason, need, name);
+  if (!placement.consider(*host, need).host) return refusal_of(placement.explain(*host, need));
   return host;
 }
 
-absl::Status refusal_of(v1::Reason reason, const Need& need, const std::string& host) {
-  const bool incompatible = reason == v1::REASON_INCOMPATIBLE;
-  const v1::Failure failure = no_place(incompatible ? reason : v1::REASON_NO_CAPACITY, need, host);
+absl::Status refusal_of(const v1::Failure& failure) {
+  const bool incompatible = failure.reason() == v1::REASON_INCOMPATIBLE;
   return {incompatible ? absl::StatusCode::kFailedPrecondition : absl::StatusCode::kResourceExhausted,
           fmt::format("{}; {}", failure.detail(), failure.advice())};
 }

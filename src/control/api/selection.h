@@ -16,6 +16,6 @@ absl::StatusOr<Names> select_hosts(const v1::HostSelector& selector, const Fleet
 absl::StatusOr<const Host*> usable_host(const std::string& name, const Need& need, const Fleet& fleet,
                                         const Placement& placement);
 // RESOURCE_EXHAUSTED for lack of room, and FAILED_PRECONDITION for lack of a device model or protocol.
-absl::Status refusal_of(v1::Reason reason, const Need& need, const std::string& host = {});
+absl::Status refusal_of(const v1::Failure& failure);
 
 }  // namespace baton::control

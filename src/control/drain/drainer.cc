@@ -215,7 +215,7 @@ void Drainer::survey_idle_vm(Source& source, const Vm& vm, const Drain& drain) {
   }
   ++source.remaining;
   source.queued_bytes += vm.size;
-  ++source.demand[Need::to_migrate(vm)];
+  ++source.demand[Need::to_migrate(vm).requirements];
   const bool resting = standing.retry_at > context_.clock.now_ms();
   source.waiting |= resting;
   if (!resting) source.queue.push_back(&vm);
@@ -329,7 +329,7 @@ bool Drainer::start_next(Source& source, const Drain& drain) {
   source.queued_bytes -= vm.size;
   source.pipeline.add(vm.size);
   helpers_.placement.set_unsent(*source.host, source.pipeline.unsent_bytes());
-  const Need need = Need::to_migrate(vm);
+  const Requirements need = Need::to_migrate(vm).requirements;
   --source.demand[need];
   --demand_[need];
   helpers_.placement.set_demand(demand_);

@@ -42,14 +42,15 @@ std::optional<Laggard> assess(const Vm& vm, const Fleet& fleet, const Reports& r
   return Laggard{&vm, destination, served, time_left};
 }
 
-bool is_better_off_elsewhere(const Laggard& laggard, const Reports& reports, const Placement& placement) {
+bool is_better_off_elsewhere(const Laggard& laggard, const Fleet& fleet, const Reports& reports,
+                             const Placement& placement) {
   const Vm& vm = *laggard.vm;
   const cluster::Attempt& attempt = vm.record.attempt();
   const Host& slow = *laggard.destination;
-  const Placement::Wish wish{
-      .need = Need::to_migrate(vm), .size = vm.size, .source = vm.owner, .excluded = {vm.owner->name, slow.name}};
-  const Host* other = placement.choose(wish).host;
-  if (!other || placement.width(*other) < Intakes::kSlowerBy * placement.width(slow)) return false;
+  const Placement::Choice choice = placement.choose(Wish::to_migrate(vm, fleet));
+  const Host* other = choice.host;
+  if (!other || choice.doubts.any() || placement.width(*other) < Intakes::kSlowerBy * placement.width(slow))
+    return false;
   if (other->spec().protocol() == v1::PROTOCOL_LEGACY) return false;
 
   const Duration anew = std::max({placement.time_to_receive(*other, vm.size), placement.time_to_send(*vm.owner),
@@ -80,7 +81,7 @@ std::vector<const Vm*> worth_redirecting(std::span<const Host* const> sources, c
   std::set<const Host*> relieved;
   for (const Laggard& laggard : laggards) {
     if (relieved.contains(laggard.vm->owner) || relieved.contains(laggard.destination)) continue;
-    if (!is_better_off_elsewhere(laggard, reports, placement)) continue;
+    if (!is_better_off_elsewhere(laggard, fleet, reports, placement)) continue;
     relieved.insert({laggard.vm->owner, laggard.destination});
     chosen.push_back(laggard.vm);
   }

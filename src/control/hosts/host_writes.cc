@@ -3,6 +3,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include "control/hosts/labels.h"
 #include "control/hosts/unrecorded.h"
 #include "control/state/keys.h"
 #include "migration/ownership/record.h"
@@ -114,6 +115,7 @@ void HostWrites::register_run(const cluster::Hello& hello, std::function<void()>
   const Host* host = context_.fleet.host(name);
   cluster::HostRecord record = host ? host->record : cluster::HostRecord{};
   *record.mutable_spec() = hello.spec();
+  apply_label_changes(record);
   record.clear_machine();
   if (hello.has_machine()) *record.mutable_machine() = hello.machine();
   // A machine that joins may hold VMs which began under records that have been lost.
@@ -176,8 +178,7 @@ void HostWrites::try_change(Change change, const cluster::VmRecord& record, Revi
   cluster::VmRecord after = record;
   if (current && migration::asks_to_remove(record, wanted) && migration::erasable(record, author.host)) {
     erase_vm(transaction, vm, revision);
-  } else if (current && !must_wait(wanted, record, revision, context_) &&
-             migration::apply_change(after, author.host, author.run, wanted)) {
+  } else if (current && !must_wait(wanted, record, revision, context_) && apply(after, author, wanted)) {
     if (wanted.kind() == cluster::Change::REFUSE) context_.doubt_refusal(record, after);
     swap_in(transaction, record, revision, after);
     // It follows every input that the source ever had, so the journal's length needs no check.
@@ -189,6 +190,15 @@ void HostWrites::try_change(Change change, const cluster::VmRecord& record, Revi
   context_.commit(std::move(transaction), [this, change = std::move(change)](const store::Outcome& outcome) mutable {
     on_change_outcome(std::move(change), outcome);
   });
+}
+
+// A VM that has died on a cordoned host had better start elsewhere, than start there and have to move.
+bool HostWrites::apply(cluster::VmRecord& record, const Author& author, const cluster::Change& change) const {
+  const Vm* vm = change.kind() == cluster::Change::RECOVER ? context_.fleet.vm(record.name()) : nullptr;
+  const bool should_leave = vm && vm->owner->cordoned() && can_start_elsewhere_(*vm);
+  constexpr const char* kWhy = "its process ended while the host was cordoned";
+  return (should_leave && migration::decline_restart(record, author.host, author.run, change, kWhy)) ||
+         migration::apply_change(record, author.host, author.run, change);
 }
 
 void HostWrites::on_change_outcome(Change change, const store::Outcome& outcome) {

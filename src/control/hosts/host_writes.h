@@ -17,7 +17,8 @@ class HostWrites {
   // Gets the reply or a Superseded; or nothing if the outcome is unknown.
   using Done = std::function<void(std::optional<cluster::ControllerMessage>)>;
 
-  explicit HostWrites(Context& context) : context_(context) {}
+  HostWrites(Context& context, std::function<bool(const Vm&)> can_start_elsewhere)
+      : context_(context), can_start_elsewhere_(std::move(can_start_elsewhere)) {}
 
   // Registers the run after the one in the mirror. `done` learns the result from the mirror too.
   void register_run(const cluster::Hello& hello, std::function<void()> done);
@@ -34,6 +35,7 @@ class HostWrites {
 
   // `record` is what the store is believed to hold at `revision`, where 0 means no such VM.
   void try_change(Change change, const cluster::VmRecord& record, Revision revision);
+  bool apply(cluster::VmRecord& record, const Author& author, const cluster::Change& change) const;
   void on_change_outcome(Change change, const store::Outcome& outcome);
   void explain_refused_append(Author author, const cluster::VmRecord& record, const journal::Append& append, Done done);
   // Holds only while the author owns the VM at that epoch, in this generation.
@@ -41,6 +43,7 @@ class HostWrites {
   bool may_journal(const Author& author, const std::string& vm, const journal::Entry& entry);
 
   Context& context_;
+  std::function<bool(const Vm&)> can_start_elsewhere_;
   Time next_refusal_note_ = Time::min();
 };
 

@@ -74,7 +74,7 @@ Sessions::Sessions(Context& context, const Membership& membership, Barrier& barr
       membership_(membership),
       barrier_(barrier),
       listener_(listener),
-      writes_(context),
+      writes_(context, [&listener](const Vm& vm) { return listener.can_start_elsewhere(vm); }),
       unrecorded_(context),
       flush_(context.timers, [this] { send_records(); }),
       rebalance_(context.timers, [this] { send_guests_home(); }) {

@@ -39,6 +39,7 @@ class Sessions : public Fleet::Listener {
     // A host has synced its position.
     virtual void on_synced() = 0;
     virtual void on_agent_refused(const cluster::RefusedAgent& agent) = 0;
+    virtual bool can_start_elsewhere(const Vm& vm) const = 0;
     // Adds what the host should know about sharing the network.
     virtual void add_bandwidth(const Host& host, cluster::ControllerHeartbeat& heartbeat) = 0;
   };

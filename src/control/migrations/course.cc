@@ -20,20 +20,14 @@ using migration::Retry;
 
 constexpr uint32_t kMostChecksumFailures = 4;
 constexpr uint32_t kFewUndonePauses = 6;
-constexpr int kMostShunned = 8;
 constexpr int kMostEarlierHosts = 32;
 // The source enforces the deadline. This is for one that is alive and does not, or that is never heard.
 constexpr Duration kWellPastDeadline = 15s;
+constexpr Duration kFirstBackoff = 50ms;
 constexpr Duration kLookForRoomEvery = 250ms;
 constexpr Duration kLookForHostsEvery = 500ms;
 // A source reports its progress twice in this long.
 constexpr Duration kJustHeard = 1s;
-
-std::vector<std::string> hosts_that_failed_to_start(const cluster::VmRecord& vm) {
-  std::vector<std::string> hosts;
-  for (const cluster::StartFailure& failure : vm.start_failures()) hosts.push_back(failure.host());
-  return hosts;
-}
 
 class Steering {
  public:
@@ -135,26 +129,22 @@ class Steering {
       return;
     }
     if (!wait_for_rival_copies(vm_, context_).empty()) return revisit_in(kLookForHostsEvery);
-    Placement::Wish wish{.need = Need::to_recover(*fleet_.vm(vm_.name())),
-                         .excluded = hosts_that_cannot_start_it(),
-                         .shunned = hosts_that_failed_to_start(vm_)};
-    if (course_.migration && record().pinned()) wish.shunned.push_back(migration().destination());
+    Wish wish = wish_to_recover();
+    if (course_.migration && record().pinned()) wish.last_resort = migration().destination();
     const Host* host = placement_.choose(wish).host;
     if (!host) return revisit_in(kLookForRoomEvery);
     reassign_to(*host);
   }
 
-  // Each host is given one turn. With none left, the VM stays with the last, whose next failure prompts another look.
+  // While every other host is avoided, the VM stays with its owner, whose next failure prompts another look.
   void reassign_if_start_failed() {
     if (!migration::is_down_after_failed_start(vm_) || vm_.deleting() || !vm_.migration().empty()) return;
-    if (vm_.start_failures_size() >= migration::kMostStartFailures) return;
     // Only its owner's word says that this is the VM, and the real one may be on a host that has yet to report it.
     if (vm_.adopted().host() == vm_.owner() && may_have_rival_copy(vm_.name(), context_)) {
       return revisit_in(kLookForHostsEvery);
     }
-    Placement::Wish wish{.need = Need::to_recover(*fleet_.vm(vm_.name())), .excluded = hosts_that_cannot_start_it()};
-    std::ranges::copy(hosts_that_failed_to_start(vm_), std::back_inserter(wish.excluded));
-    if (const Host* host = placement_.choose(wish).host) reassign_to(*host);
+    const Placement::Choice choice = placement_.choose(wish_to_recover());
+    if (choice.is_sound()) reassign_to(*choice.host);
   }
 
   bool would_land_despite_a_cordon() {
@@ -166,11 +156,25 @@ class Steering {
 
  private:
   // A host runs one process under a name, and leaves an unrecorded one as it is.
-  std::vector<std::string> hosts_that_cannot_start_it() const {
-    std::vector<std::string> hosts = hosts_named(vm_);
-    for (const auto& [host, copy] : unrecorded_copies_of(vm_.name(), context_)) hosts.push_back(host);
-    return hosts;
+  Wish wish_to_recover() const {
+    Wish wish = Wish::to_recover(*fleet_.vm(vm_.name()));
+    wish.excluded = hosts_named(vm_);
+    for (const auto& [host, copy] : unrecorded_copies_of(vm_.name(), context_)) wish.excluded.push_back(host);
+    return wish;
   }
+
+  Wish wish_to_migrate() {
+    const Vm& vm = *fleet_.vm(vm_.name());
+    const Drain* drain = fleet_.drain(migration().drain());
+    Wish wish = Wish::to_migrate(vm, fleet_);
+    if (migration::is_down_after_failed_start(vm_)) wish.need = Need::to_recover(vm);
+    wish.excluded = hosts_named(vm_);
+    wish.last_resort = migration().destination();
+    wish.at_once = drain && drain->stored().limits().at_once();
+    return wish;
+  }
+
+  bool has_untried_destination() { return !record().pinned() && placement_.choose(wish_to_migrate()).is_untried(); }
 
   void reassign_to(const Host& host) {
     course_.placed = &host;
@@ -324,7 +328,9 @@ class Steering {
     if (vm_.attempt().state() != cluster::Attempt::OPEN) return;
     const std::string why = fmt::format("host {} receives slowly, and another has room", vm_.attempt().destination());
     course_.notes.emplace_back("attempt_redirected", why);
-    migration::withdraw_attempt(vm_, failed_ending(v1::REASON_NO_CAPACITY, Retry::kMayHelp, why));
+    cluster::Ending ending = failed_ending(v1::REASON_NO_CAPACITY, Retry::kMayHelp, why);
+    ending.set_blameless(true);
+    migration::withdraw_attempt(vm_, std::move(ending));
   }
 
   cluster::Ending out_of_time() {
@@ -359,11 +365,7 @@ class Steering {
     course_.notes.emplace_back("attempt_failed", ending.failure().detail());
     if (reason == v1::REASON_CHECKSUM) record().set_checksum_failures(record().checksum_failures() + 1);
     if (is_last_word(ending)) return migration().set_state(v1::Migration::CLEANING_UP);
-    if (reason == v1::REASON_PEER_LOST || reason == v1::REASON_NO_CAPACITY || reason == v1::REASON_INCOMPATIBLE ||
-        reason == v1::REASON_DEVICE) {
-      shun(ending.destination());
-    }
-    const Duration wait = context_.jittered(backoff(/*legacy=*/reason == v1::REASON_LEGACY_REGROWTH));
+    const Duration wait = context_.jittered(backoff(reason));
     record().set_retry_at(context_.clock.now_ms() + to_ms(wait));
   }
 
@@ -374,19 +376,16 @@ class Steering {
     // The deadline that it missed was already the longer one. Another attempt would only hide why.
     if (reason == v1::REASON_DEADLINE && age() >= deadline() - std::min<Duration>(deadline() / 25, 500ms)) return true;
     if (reason == v1::REASON_LEGACY_REGROWTH) return age() >= deadline() / 2;
-    // Placement goes back to a shunned destination only when there is no other.
-    const bool only_choice = record().pinned() || std::ranges::count(record().shunned(), ending.destination()) > 0;
-    return reason == v1::REASON_INCOMPATIBLE && only_choice;
+    return reason == v1::REASON_INCOMPATIBLE && !has_untried_destination();
   }
 
-  void shun(const std::string& destination) {
-    record().add_shunned(destination);
-    if (record().shunned_size() > kMostShunned) record().mutable_shunned()->DeleteSubrange(0, 1);
-  }
-
-  Duration backoff(bool legacy) {
+  Duration backoff(v1::Reason reason) {
+    // One host's refusal is no reason to keep the next one waiting.
+    const bool refused = reason == v1::REASON_NO_CAPACITY || reason == v1::REASON_INCOMPATIBLE;
+    if (refused && has_untried_destination()) return kFirstBackoff;
+    const bool legacy = reason == v1::REASON_LEGACY_REGROWTH;
     const auto doubled = [](Duration first, uint32_t times) { return first * (1 << std::min(times, 12u)); };
-    const Duration usual = std::min<Duration>(doubled(50ms, migration().attempts() - 1), legacy ? 250ms : 2s);
+    const Duration usual = std::min<Duration>(doubled(kFirstBackoff, migration().attempts() - 1), legacy ? 250ms : 2s);
     // A legacy peer is tried for half the deadline. If each try costs the guest a pause, they must thin out.
     const uint32_t undone = migration().tally().pauses_undone();
     if (!legacy || undone < kFewUndonePauses) return usual;
@@ -472,8 +471,8 @@ class Steering {
     if (!wait_for_rival_copies(vm_, context_).empty()) return revisit_in(kLookForHostsEvery);
     if (migration().state() == v1::Migration::QUEUED && !may_start) return revisit_in(kLookForRoomEvery);
 
-    const Need need = (down ? Need::to_recover : Need::to_migrate)(*fleet_.vm(vm_.name()));
-    const Placement::Choice choice = choose_destination(*source, need);
+    const Wish wish = wish_to_migrate();
+    const Placement::Choice choice = choose_destination(wish);
     if (choice.host) return down ? restart_on(*choice.host) : open_attempt(*source, *choice.host);
     if (has_waited_enough_for_its_destination(*source)) {
       const std::string why =
@@ -488,16 +487,7 @@ class Steering {
     if (migration().failure().reason() == v1::REASON_PEER_LOST && still_lost) {
       return fail_with(v1::Failure{migration().failure()});
     }
-    fail_with(lack_of_a_place(choice.reason, need, *source));
-  }
-
-  v1::Failure lack_of_a_place(v1::Reason reason, const Need& need, const Host& source) {
-    if (record().pinned()) return no_place(reason, need, migration().destination());
-    const Host* absent = placement_.absent_host_for({.need = need, .source = &source, .excluded = hosts_named(vm_)});
-    if (!absent) return no_place(reason, need, "");
-    const std::string why = fmt::format("the only room is on host {}, which has been unreachable for over {}",
-                                        absent->name, to_string(Placement::kLongestAbsence));
-    return failed_ending(v1::REASON_NO_CAPACITY, Retry::kUseless, why, "bring that host back, or add one").failure();
+    fail_with(record().pinned() && last ? placement_.explain(*last, wish.need) : placement_.explain(wish));
   }
 
   // A fence lets in the agent that was waiting for the host's name, when that next asks.
@@ -506,32 +496,16 @@ class Steering {
                                [this](const auto& host) { return reports_.refused_agent(host); });
   }
 
-  Placement::Choice choose_destination(const Host& source, const Need& need) {
-    const std::vector<std::string> involved = hosts_named(vm_);
-    if (!record().pinned()) {
-      const Drain* drain = fleet_.drain(migration().drain());
-      std::vector<std::string> avoided = hosts_that_failed_to_start(vm_);
-      std::ranges::copy(record().shunned(), std::back_inserter(avoided));
-      return placement_.choose({.need = need,
-                                .size = fleet_.vm(vm_.name())->size,
-                                .source = &source,
-                                .excluded = involved,
-                                .shunned = std::move(avoided),
-                                .at_once = drain && drain->stored().limits().at_once()});
-    }
+  Placement::Choice choose_destination(const Wish& wish) {
+    if (!record().pinned()) return placement_.choose(wish);
     const Host* destination = fleet_.host(migration().destination());
-    if (!destination || std::ranges::count(involved, destination->name) > 0) return {};
-    return placement_.consider(*destination, need);
+    if (!destination || wish.excludes(*destination)) return {};
+    return placement_.consider(*destination, wish.need);
   }
 
   bool has_other_destination(const Host& source, const Host& destination) {
-    if (record().pinned()) return false;
     const Need need = Need::to_migrate(*fleet_.vm(vm_.name()));
-    return std::ranges::any_of(fleet_.hosts(), [&](const auto& entry) {
-      const Host& host = entry.second;
-      if (&host == &source || &host == &destination || !host.up() || host.cordoned()) return false;
-      return placement_.consider(host, need).reason == v1::REASON_NONE;
-    });
+    return !record().pinned() && placement_.may_have_room({.need = need, .excluded = {source.name, destination.name}});
   }
 
   void leave_queue() {

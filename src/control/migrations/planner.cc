@@ -261,7 +261,7 @@ void Planner::write(const Vm& vm, Course course, store::Transaction transaction)
     transaction.conditions.push_back(context_.fleet.no_new_cordons());
     // A write that is held until the next timeline would use up part of a deadline that it has already dated.
     transaction.conditions.push_back(context_.store.in_this_timeline());
-    book_to_place(transaction, *course.placed, placement_.free_slots(*course.placed) <= 1, context_);
+    book_to_place(transaction, *course.placed, placement_.has_room_for_two_vms(*course.placed), context_);
   }
   for (const auto& host : course.fenced) transaction.conditions.push_back({keys::kRun + host, keys::kFenced});
   if (course.erase_vm) {
@@ -275,7 +275,8 @@ void Planner::write(const Vm& vm, Course course, store::Transaction transaction)
   const bool opens = course.placed && course.vm.has_attempt();
   Doubt doubt{vm.name, course.vm.migration(), vm.revision};
   if (course.placed)
-    doubt.hold = placement_.hold(vm.name, *course.placed, opens ? vm.size : Bytes{}, opens ? vm.owner : nullptr);
+    doubt.hold =
+        placement_.hold(vm.name, *course.placed, vm.resources, opens ? vm.size : Bytes{}, opens ? vm.owner : nullptr);
   const bool restarts = course.placed && course.migration && course.migration->restarts();
   if (restarts || (opens && course.migration->migration().attempts() == 1)) {
     starting_[vm.name] = vm.owner->name;

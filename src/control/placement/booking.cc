@@ -37,9 +37,9 @@ void after_creation(const store::Outcome& outcome, Context& context) {
   if (unknown(outcome)) ++context.creations_in_doubt;
 }
 
-void book_to_place(store::Transaction& transaction, const Host& host, bool last_slot, const Context& context) {
+void book_to_place(store::Transaction& transaction, const Host& host, bool leaves_room, const Context& context) {
   const bool anothers = !host.booking.value.empty() && host.booking.value != our_booking(host, context).value;
-  if (last_slot || anothers) return book(transaction, host, context);
+  if (!leaves_room || anothers) return book(transaction, host, context);
   // Not even by us. Whoever has seen the booking of the last slot must have seen every placement before it.
   transaction.conditions.push_back(unwritten_since_seen(host, context));
 }

@@ -1,59 +1,72 @@
-// Works a need out from a VM, and says why it is not met.
+// Works out an offer from a host, and a need and a wish from a VM.
 #include "control/placement/need.h"
 
-#include <fmt/ranges.h>
-
 #include <algorithm>
+#include <ranges>
+
+#include "hypervisor/backends.h"
 
 namespace baton::control {
+namespace {
 
 std::string pool_label(const v1::HostSpec& host) {
   const auto label = host.labels().find("pool");
   return label == host.labels().end() ? "" : label->second;
 }
 
+}  // namespace
+
+Offer Offer::of(const v1::HostSpec& host) {
+  return {.models = {host.device_models().begin(), host.device_models().end()},
+          .backends = hypervisor::backends_of(host),
+          .legacy = host.protocol() == v1::PROTOCOL_LEGACY,
+          .pool = pool_label(host)};
+}
+
+bool Requirements::met_by(const Offer& offer) const {
+  if ((pool && *pool != offer.pool) || (reusable && offer.legacy)) return false;
+  return offer.backends.contains(backend) && std::ranges::includes(offer.models, models);
+}
+
 Need Need::to_boot(const v1::VmSpec& spec) {
-  Need need;
-  for (const auto& group : spec.devices()) need.models.insert(group.model());
+  Need need{{.backend = hypervisor::backend_of(spec)}, Resources::of(spec)};
+  for (const auto& [model, count] : need.resources.of_model) need.requirements.models.insert(model);
   return need;
 }
 
 Need Need::to_recover(const Vm& vm) {
   Need need = to_boot(vm.record.spec());
-  need.pool = pool_label(vm.owner->spec());
+  need.requirements.pool = pool_label(vm.owner->spec());
   return need;
 }
 
 Need Need::to_migrate(const Vm& vm) {
   Need need = to_recover(vm);
-  need.reusable = vm.owner->spec().protocol() == v1::PROTOCOL_LEGACY &&
-                  std::ranges::any_of(vm.record.spec().devices(), &v1::DeviceGroup::can_regrow);
+  need.requirements.reusable = vm.owner->spec().protocol() == v1::PROTOCOL_LEGACY &&
+                               std::ranges::any_of(vm.record.spec().devices(), &v1::DeviceGroup::can_regrow);
   return need;
 }
 
-bool Need::met_by(const v1::HostSpec& host) const {
-  if (pool && *pool != pool_label(host)) return false;
-  if (reusable && host.protocol() == v1::PROTOCOL_LEGACY) return false;
-  const auto offered = [&](const std::string& model) { return std::ranges::count(host.device_models(), model) > 0; };
-  return std::ranges::all_of(models, offered);
+Wish Wish::to_recover(const Vm& vm) {
+  Wish wish{.need = Need::to_recover(vm), .vm = vm.name, .excluded = hosts_named(vm.record)};
+  // Its record does not say since when.
+  if (!vm.record.start_failures().empty()) wish.failing_since_ms = 0;
+  return wish;
 }
 
-v1::Failure no_place(v1::Reason reason, const Need& need, const std::string& host) {
-  v1::Failure failure;
-  failure.set_reason(reason);
-  if (reason == v1::REASON_NO_CAPACITY) {
-    failure.set_detail(host.empty() ? "no host that could take it has a free slot"
-                                    : fmt::format("host {} has no slot to offer", host));
-    failure.set_advice("add or uncordon a host, or delete a VM");
-    return failure;
+Wish Wish::to_migrate(const Vm& vm, const Fleet& fleet) {
+  Wish wish{.need = Need::to_migrate(vm),
+            .vm = vm.name,
+            .size = vm.size,
+            .source = vm.owner,
+            .excluded = hosts_named(vm.record)};
+  for (const std::string& name : fleet.migrations_of_vm(vm.name) | std::views::reverse) {
+    const Migration& migration = *fleet.migration(name);
+    if (migration.stored().state() == v1::Migration::COMPLETED) break;
+    if (migration.stored().attempts() > 0) wish.failing_since_ms = migration.record.created().cluster_ms();
   }
-  const std::string wanted = fmt::format("device models [{}]{}{}", fmt::join(need.models, ", "),
-                                         need.reusable ? " with the reusable protocol" : "",
-                                         need.pool.value_or("").empty() ? "" : " in pool " + *need.pool);
-  failure.set_detail(host.empty() ? fmt::format("no host that could take it offers {}", wanted)
-                                  : fmt::format("host {} does not offer {}", host, wanted));
-  failure.set_advice("add or uncordon a host that does");
-  return failure;
+  if (!vm.record.start_failures().empty()) wish.failing_since_ms = 0;
+  return wish;
 }
 
 }  // namespace baton::control

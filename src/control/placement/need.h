@@ -1,4 +1,4 @@
-// What a VM requires of a host.
+// What a VM requires, what a host has to give, and the one rule that says whether the VM fits.
 #pragma once
 
 #include <map>
@@ -8,26 +8,81 @@
 
 namespace baton::control {
 
-std::string pool_label(const v1::HostSpec& host);
-
-struct Need {
+// What a host offers however full it is.
+struct Offer {
   Names models;
+  Names backends;
+  bool legacy = false;
+  // The value of its label "pool".
+  std::string pool;
+
+  static Offer of(const v1::HostSpec& host);
+  auto operator<=>(const Offer&) const = default;
+};
+
+// What a VM requires of that.
+struct Requirements {
+  Names models;
+  std::string backend;
   // Two legacy hosts cannot move a device that can regrow.
   bool reusable = false;
-  // A VM stays among hosts with the same value of the label "pool". A new one may go anywhere.
+  // A VM stays in its pool. A new one may go anywhere.
   std::optional<std::string> pool;
+
+  bool met_by(const Offer& offer) const;
+  auto operator<=>(const Requirements&) const = default;
+};
+
+struct Need {
+  Requirements requirements;
+  Resources resources;
 
   static Need to_boot(const v1::VmSpec& spec);
   static Need to_recover(const Vm& vm);
   static Need to_migrate(const Vm& vm);
-  bool met_by(const v1::HostSpec& host) const;
   auto operator<=>(const Need&) const = default;
 };
 
-// How many VMs with each need are waiting for a destination.
-using Demand = std::map<Need, size_t>;
+// What is left on one host.
+struct Room {
+  const Host* host = nullptr;
+  const Offer* offer = nullptr;
+  Resources free;
+  // How long the bytes that are on their way to it will take.
+  double load = 0;
 
-// Says in words why a VM with this need fits nowhere, or not on `host`.
-v1::Failure no_place(v1::Reason reason, const Need& need, const std::string& host = {});
+  bool operator==(const Room&) const = default;
+};
+
+// Creation, migration, recovery and dry runs all go by this.
+inline bool fits(const Room& room, const Need& need) {
+  return room.free.covers(need.resources) && need.requirements.met_by(*room.offer);
+}
+
+// One VM's request for a host.
+struct Wish {
+  Need need;
+  // Empty for a new one.
+  std::string vm;
+  // If it is to migrate: its state, and where that is.
+  Bytes size;
+  const Host* source = nullptr;
+  // Never these.
+  std::vector<std::string> excluded;
+  // This one only if nothing else will do.
+  std::string last_resort;
+  // The cluster time since which it has been trying in vain to move or to start.
+  std::optional<uint64_t> failing_since_ms;
+  // Its source opens all its attempts together, and most will wait.
+  bool at_once = false;
+
+  static Wish to_recover(const Vm& vm);
+  static Wish to_migrate(const Vm& vm, const Fleet& fleet);
+  // Whatever room the host has. Every search for a host asks this.
+  bool excludes(const Host& host) const { return std::ranges::count(excluded, host.name) > 0; }
+};
+
+// How many VMs with these requirements are waiting for a destination.
+using Demand = std::map<Requirements, size_t>;
 
 }  // namespace baton::control

@@ -1,10 +1,13 @@
 // Picks from placement's index: the least loaded rack that will do, then its least loaded host.
 #include "control/placement/placement.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <span>
 
 #include "control/bandwidth/allocator.h"
+#include "control/placement/reasons.h"
 
 namespace baton::control {
 namespace {
@@ -13,25 +16,23 @@ namespace {
 constexpr int kLookAt = 4;
 // Those on which the VM would arrive late do not count toward that, up to this many.
 constexpr int kMostPassedOver = 16;
+// After passing over this many hosts that are too full or in doubt, the search goes by room instead of by load.
+constexpr int kPatience = 128;
 // A host with that many more VMs on their way to it is about as busy as one source keeps it.
 constexpr uint64_t kVmsOfLeewayInARack = 2;
 // How far ahead of the best host one may get for already having a link from the source.
 constexpr size_t kMostVmsAhead = 3;
-
-bool contains(const auto& range, const auto& value) {
-  return std::ranges::find(range, value) != range.end();
-}
 
 }  // namespace
 
 Placement::Choice Placement::choose(const Wish& wish) const {
   Candidate best;
   for (const auto& [offer, kind] : kinds_) {
-    if (kind.free_slots == 0 || !wish.need.met_by(kind.offer)) continue;
-    const Candidate candidate = best_of_kind(kind, wish);
-    if (candidate.host && (!best.host || candidate.cost < best.cost)) best = candidate;
+    if (kind.free_slots == 0 || !wish.need.requirements.met_by(offer)) continue;
+    best.keep_better(best_of_kind(kind, wish));
   }
   if (!best.host) return {.reason = why_nowhere(wish)};
+  if (best.cost.doubts.any()) return {.host = best.host, .doubts = best.cost.doubts};
   if (const Host* neighbour = neighbour_as_good_as(best, wish)) return {.host = neighbour};
   const Host* acquaintance = wish.at_once ? acquaintance_as_good_as(*best.host, wish) : nullptr;
   return {.host = acquaintance ? acquaintance : best.host};
@@ -41,8 +42,9 @@ Placement::Choice Placement::choose(const Wish& wish) const {
 const Host* Placement::neighbour_as_good_as(const Candidate& best, const Wish& wish) const {
   const Seat& rival = seats_.at(best.host->name);
   const auto* hosts = wish.source ? find(rival.kind->racks, wish.source->spec().rack()) : nullptr;
-  const Candidate neighbour = hosts ? best_in_rack(*hosts, wish) : Candidate{};
-  if (!neighbour.host || neighbour.cost.shunned) return nullptr;
+  int patience = kPatience;
+  const Candidate neighbour = hosts ? best_in_rack(*hosts, wish, patience) : Candidate{};
+  if (!neighbour.host || neighbour.cost.doubts.any()) return nullptr;
   const double leeway = (wish.size * kVmsOfLeewayInARack).real();
   return neighbour.cost.host_load <= best.cost.host_load + leeway ? neighbour.host : nullptr;
 }
@@ -51,7 +53,7 @@ const Host* Placement::neighbour_as_good_as(const Candidate& best, const Wish& w
 // evenly, so it is done only while there are enough VMs left to even them out again.
 const Host* Placement::acquaintance_as_good_as(const Host& best, const Wish& wish) const {
   const Seat* source = wish.source ? find(seats_, wish.source->name) : nullptr;
-  const auto waiting = demand_.find(wish.need);
+  const auto waiting = demand_.find(wish.need.requirements);
   if (!source || waiting == demand_.end() || source->acquaintances.size() < kLinksEnough) return nullptr;
   const Seat& rival = seats_.at(best.name);
   const size_t vms_ahead = std::min(waiting->second / (2 * rival.kind->hosts), kMostVmsAhead);
@@ -61,7 +63,7 @@ const Host* Placement::acquaintance_as_good_as(const Host& best, const Wish& wis
   for (const Host* host : std::span(source->acquaintances).first(kLinksEnough - kDestinationsRemembered)) {
     const Seat& seat = seats_.at(host->name);
     if (seat.kind != rival.kind || seat.free_slots == 0 || seat.incoming.none() || seat.slow) continue;
-    if (contains(wish.excluded, host->name) || contains(wish.shunned, host->name)) continue;
+    if (const Candidate candidate = assess(seat, wish); !candidate.host || candidate.cost.doubts.any()) continue;
     const Rack& rack = racks_.at(seat.rack);
     if (seat.rank.load > rival.rank.load + leeway / seat.width) continue;
     if (rack.rank.load > racks_.at(rival.rack).rank.load + 2 * leeway / rack.width) continue;
@@ -71,48 +73,70 @@ const Host* Placement::acquaintance_as_good_as(const Host& best, const Wish& wis
 }
 
 Placement::Candidate Placement::best_of_kind(const Kind& kind, const Wish& wish) const {
-  const bool kept = kept_for_others(kind, wish.need);
-  const bool legacy = wish.source && kind.offer.protocol() == v1::PROTOCOL_LEGACY;
   Candidate best;
   int compared = 0;
   int passed_over = 0;
-  for (const RackRank& rack : kind.rack_order) {
-    Candidate candidate = best_in_rack(kind.racks.at(rack.name), wish);
+  int patience = kPatience;
+  for (auto rack = kind.rack_order.begin(); rack != kind.rack_order.end() && patience > 0; ++rack) {
+    const Candidate candidate = best_in_rack(kind.racks.at(rack->name), wish, patience);
     if (!candidate.host) continue;
-    const auto repeats =
-        std::ranges::count(recent_destinations(wish), rack.name, [](const Host* host) { return host->spec().rack(); });
-    candidate.cost.kept_for_others = kept;
-    candidate.cost.legacy = legacy;
-    const double load = rack.load + (wish.size * (1 + repeats)).real() / racks_.at(rack.name).width;
-    candidate.cost.rack_load = std::max(load, candidate.late_load);
-    if (!best.host || candidate.cost < best.cost) best = candidate;
+    best.keep_better(with_rack_load(candidate, wish));
     if (candidate.late_load > 0 && ++passed_over <= kMostPassedOver) continue;
-    if (!candidate.cost.shunned && ++compared == kLookAt) break;
+    if (!candidate.cost.doubts.any() && ++compared == kLookAt) break;
   }
+  if (patience == 0) {
+    open_.sample(*kind.offer, wish.need, kLookAt, [&](const Room& room) {
+      const Candidate candidate = assess(seats_.at(room.host->name), wish);
+      if (!candidate.host) return false;
+      best.keep_better(with_rack_load(candidate, wish));
+      return !candidate.cost.doubts.any();
+    });
+  }
+  best.cost.kept_for_others = best.host && kept_for_others(kind, wish.need);
+  best.cost.legacy = wish.source && kind.offer->legacy;
   return best;
 }
 
-Placement::Candidate Placement::best_in_rack(const std::set<HostRank>& hosts, const Wish& wish) const {
+Placement::Candidate Placement::best_in_rack(const std::set<HostRank>& hosts, const Wish& wish, int& patience) const {
   Candidate best;
   int compared = 0;
   int passed_over = 0;
   for (const HostRank& rank : hosts) {
-    if (contains(wish.excluded, rank.name)) continue;
-    const Host* host = fleet_.host(rank.name);
-    const auto repeats = std::ranges::count(recent_destinations(wish), host);
-    const double load = rank.load + (wish.size * (1 + repeats)).real() / seats_.at(rank.name).width;
-    const double late = late_load(*host, wish);
-    const Cost cost{.shunned = contains(wish.shunned, rank.name), .host_load = std::max(load, late)};
-    if (!best.host || cost < best.cost) best = {host, cost, late};
-    if (late > 0 && ++passed_over <= kMostPassedOver) continue;
-    if (!cost.shunned && ++compared == kLookAt) break;
+    const Candidate candidate = assess(*rank.seat, wish);
+    best.keep_better(candidate);
+    if (!candidate.host || candidate.cost.doubts.any()) {
+      if (--patience == 0) break;
+      continue;
+    }
+    if (candidate.late_load > 0 && ++passed_over <= kMostPassedOver) continue;
+    if (++compared == kLookAt) break;
   }
   return best;
 }
 
+// It has no host if the VM cannot go there.
+Placement::Candidate Placement::assess(const Seat& seat, const Wish& wish) const {
+  const Host* host = seat.room.host;
+  if (!fits(seat.room, wish.need) || wish.excludes(*host)) return {};
+  const auto repeats = std::ranges::count(recent_destinations(wish), host);
+  const double load = seat.rank.load + (wish.size * (1 + repeats)).real() / seat.width;
+  const double late = late_load(seat, wish);
+  return {host, {.doubts = failures_.doubts_about(*host, wish), .host_load = std::max(load, late)}, late};
+}
+
+Placement::Candidate Placement::with_rack_load(Candidate candidate, const Wish& wish) const {
+  const auto rack_of = [](const Host* host) -> const std::string& { return host->spec().rack(); };
+  const Rack& rack = racks_.at(rack_of(candidate.host));
+  const auto repeats = std::ranges::count(recent_destinations(wish), rack_of(candidate.host), rack_of);
+  const double load = rack.rank.load + (wish.size * (1 + repeats)).real() / rack.width;
+  candidate.cost.rack_load = std::max(load, candidate.late_load);
+  return candidate;
+}
+
 // However idle a slow host is, the VM must wait for its turn at its source, and then crawl.
-double Placement::late_load(const Host& host, const Wish& wish) const {
-  if (!wish.source || !intakes_.looks_slow(width(host))) return 0;
+double Placement::late_load(const Seat& seat, const Wish& wish) const {
+  if (!wish.source || !intakes_.looks_slow(seat.width)) return 0;
+  const Host& host = *seat.room.host;
   const Duration time = std::max(time_if_sent_last(*wish.source, host, wish.size), time_to_receive(host, wish.size));
   return time > time_left_in_drains_ ? intakes_.unit().in(time).real() : 0;
 }
@@ -124,23 +148,54 @@ const std::vector<const Host*>& Placement::recent_destinations(const Wish& wish)
 }
 
 v1::Reason Placement::why_nowhere(const Wish& wish) const {
+  if (awaited_.find(wish.need, [&](const Host& host) { return &host == wish.source; })) return v1::REASON_NONE;
   const Seat* own = wish.source ? find(seats_, wish.source->name) : nullptr;
   size_t eligible = 0;
-  size_t compatible = 0;
   for (const auto& [offer, kind] : kinds_) {
     const bool has_source = own && own->kind == &kind;
-    eligible += kind.hosts - has_source;
-    if (!wish.need.met_by(kind.offer)) continue;
-    compatible += kind.hosts - has_source;
-    if (kind.hopeful > size_t{has_source && own->is_awaited()}) return v1::REASON_NONE;
+    eligible += kind.hosts - (has_source && !own->cordoned);
+    // A cordon is lifted sooner or later, so a host that has one only lacks room.
+    const size_t others = kind.hosts + kind.cordoned - has_source;
+    if (others > 0 && wish.need.requirements.met_by(offer)) return v1::REASON_NO_CAPACITY;
   }
-  if (eligible == 0 || compatible > 0) return v1::REASON_NO_CAPACITY;
-  // A cordon is lifted sooner or later, so a host that has one only lacks room.
-  const bool fits_a_cordoned_host = std::ranges::any_of(fleet_.cordoned_hosts(), [&](const Host* host) {
-    if (host == wish.source || !host->registered() || host->record.fenced() || host->record.removed()) return false;
-    return wish.need.met_by(host->spec());
-  });
-  return fits_a_cordoned_host ? v1::REASON_NO_CAPACITY : v1::REASON_INCOMPATIBLE;
+  return eligible == 0 ? v1::REASON_NO_CAPACITY : v1::REASON_INCOMPATIBLE;
+}
+
+v1::Failure Placement::explain(const Wish& wish) const {
+  const auto excluded = [&](const Host& host) { return wish.excludes(host); };
+  v1::Failure failure;
+  failure.set_reason(v1::REASON_NO_CAPACITY);
+  if (const Host* absent = absent_host_for(wish)) {
+    const bool for_long = seats_.at(absent->name).long_absent;
+    failure.set_detail(
+        fmt::format("the only room is on host {}, which {}", absent->name,
+                    for_long ? "has been unreachable for over " + to_string(kLongestAbsence) : "is unreachable"));
+    failure.set_advice("bring that host back, or add one");
+    return failure;
+  }
+  if (why_nowhere(wish) == v1::REASON_INCOMPATIBLE) failure.set_reason(v1::REASON_INCOMPATIBLE);
+  failure = fits_nowhere(failure.reason(), wish.need, [&](const Need& need) { return open_.find(need, excluded); });
+  if (const Room* room = cordoned_.find(wish.need, excluded)) {
+    failure.mutable_detail()->append(fmt::format(" (host {} would do, but is cordoned)", room->host->name));
+  }
+  return failure;
+}
+
+v1::Failure Placement::explain(const Host& host, const Need& need) const {
+  const Offer offer = Offer::of(host.spec());
+  const Room room{&host, &offer, seats_.at(host.name).room.free};
+  if (!fits(room, need)) return does_not_fit(room, need);
+  v1::Failure failure;
+  failure.set_reason(v1::REASON_NO_CAPACITY);
+  failure.set_detail(fmt::format("host {} is {}", host.name, host.cordoned() ? "cordoned" : "not up"));
+  failure.set_advice("choose another");
+  return failure;
+}
+
+bool Placement::has_room_for_two_vms(const Host& host) const {
+  const v1::HostSpec& spec = host.spec();
+  const bool counts_only_slots = spec.memory_bytes() == 0 && spec.device_slots() == 0 && spec.device_counts().empty();
+  return counts_only_slots && seats_.at(host.name).free_slots >= 2;
 }
 
 Duration Placement::time_for(Bytes bytes, double width) const {
@@ -185,10 +240,19 @@ const Host* Placement::absent_host_for(const Wish& wish) const {
 }
 
 Placement::Choice Placement::consider(const Host& host, const Need& need) const {
-  if (!need.met_by(host.spec())) return {.reason = v1::REASON_INCOMPATIBLE};
   const Seat& seat = seats_.at(host.name);
-  if (seat.free_slots > 0) return {.host = &host};
-  return {.reason = seat.hopeful ? v1::REASON_NONE : v1::REASON_NO_CAPACITY};
+  const bool compatible =
+      seat.kind ? need.requirements.met_by(*seat.room.offer) : need.requirements.met_by(Offer::of(host.spec()));
+  if (!compatible) return {.reason = v1::REASON_INCOMPATIBLE};
+  if (!seat.kind || seat.cordoned) return {.reason = v1::REASON_NO_CAPACITY};
+  if (host.up() && fits(seat.room, need)) return {.host = &host};
+  return {.reason = fits(seat.at_best(), need) ? v1::REASON_NONE : v1::REASON_NO_CAPACITY};
+}
+
+bool Placement::may_have_room(const Wish& wish) const {
+  const auto excluded = [&](const Host& host) { return wish.excludes(host); };
+  const auto unusable = [&](const Host& host) { return wish.excludes(host) || !host.up(); };
+  return open_.find(wish.need, excluded) || awaited_.find(wish.need, unusable);
 }
 
 }  // namespace baton::control

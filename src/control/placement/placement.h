@@ -7,17 +7,16 @@
 #include <map>
 #include <set>
 #include <span>
-#include <tuple>
 #include <vector>
 
 #include "control/hosts/reports.h"
+#include "control/placement/host_failures.h"
 #include "control/placement/intakes.h"
-#include "control/placement/need.h"
-#include "control/state/cluster_clock.h"
+#include "control/placement/room_index.h"
 
 namespace baton::control {
 
-// Names the slot that one write has taken.
+// Names the room that one write has taken.
 struct HoldId {
   std::string vm;
   uint64_t serial = 0;
@@ -27,28 +26,22 @@ struct HoldId {
 
 class Placement : public Fleet::Listener {
  public:
-  struct Wish {
-    Need need;
-    Bytes size;
-    // Where the VM is, if it is to migrate.
-    const Host* source = nullptr;
-    // Never these.
-    std::vector<std::string> excluded;
-    // These only if nothing else will do.
-    std::vector<std::string> shunned;
-    // Its source opens all its attempts together, and most will wait.
-    bool at_once = false;
-  };
   struct Choice {
     const Host* host = nullptr;
     // With no host: why. REASON_NONE means that room may yet be freed, or an unreachable host return.
     v1::Reason reason = v1::REASON_NONE;
+    // No host that the VM fits is in less doubt.
+    HostFailures::Doubts doubts;
+
+    bool is_sound() const { return host && !doubts.avoided; }
+    bool is_untried() const { return host && !doubts.tried; }
   };
+  using Unplaced = std::vector<std::pair<const Vm*, v1::Failure>>;
 
   // Room on a host that has been unreachable for longer is not waited for. A slow reboot takes less.
   static constexpr Duration kLongestAbsence = 30min;
 
-  Placement(Fleet& fleet, const Reports& reports);
+  Placement(Fleet& fleet, const ClusterClock& clock, const Reports& reports);
 
   void give_up_on_absent_hosts(const ClusterClock& clock);
   // After `reports` has heard it.
@@ -57,9 +50,16 @@ class Placement : public Fleet::Listener {
   Choice choose(const Wish& wish) const;
   // The same verdict, on one host.
   Choice consider(const Host& host, const Need& need) const;
+  // On a host that is up: now, or once the migrations that are under way have ended.
+  bool may_have_room(const Wish& wish) const;
+  // Why choose() or consider() gave no host.
+  v1::Failure explain(const Wish& wish) const;
+  v1::Failure explain(const Host& host, const Need& need) const;
   // If no host can take the VM now: an unreachable one that may. Otherwise null.
   const Host* absent_host_for(const Wish& wish) const;
-  size_t free_slots(const Host& host) const { return seats_.at(host.name).free_slots; }
+  // Whatever their sizes.
+  bool has_room_for_two_vms(const Host& host) const;
+  const HostFailures& failures() const { return failures_; }
   // It is known to receive far more slowly than the best host.
   bool is_slow(const Host& host) const { return seats_.at(host.name).slow; }
   double width(const Host& host) const { return seats_.at(host.name).width; }
@@ -75,11 +75,12 @@ class Placement : public Fleet::Listener {
   Duration time_left_in_drains() const { return time_left_in_drains_; }
 
   // The VMs of these hosts, and those `landing` on them, that would fit nowhere if the hosts were drained.
-  std::vector<std::pair<const Vm*, v1::Reason>> rehearse(const Names& hosts, const Names& landing) const;
+  Unplaced rehearse(const Names& hosts, const Names& landing) const;
 
-  // Takes a slot until the mirror shows the VM there, or until it is released. Each write has its own, since two calls
+  // Takes room until the mirror shows the VM there, or until it is released. Each write has its own, since two calls
   // may be creating a VM of one name.
-  [[nodiscard]] HoldId hold(const std::string& vm, const Host& host, Bytes incoming, const Host* source);
+  [[nodiscard]] HoldId hold(const std::string& vm, const Host& host, const Resources& resources, Bytes incoming,
+                            const Host* source);
   void release(const HoldId& id);
   // Hosts that only these VMs can use are kept for them.
   void set_demand(Demand demand) { demand_ = std::move(demand); }
@@ -94,12 +95,15 @@ class Placement : public Fleet::Listener {
   // Twice that many links leave it a choice. Each further one costs two TLS handshakes, and pings.
   static constexpr size_t kLinksEnough = 6;
 
+  struct Seat;
+
   // These three are compared member by member, and the lowest is best. `chosen` rises with each choice.
   struct HostRank {
     double load = 0;
-    size_t slots_taken = 0;
+    int64_t slots_taken = 0;
     uint64_t chosen = 0;
     std::string name;
+    const Seat* seat = nullptr;
 
     auto operator<=>(const HostRank&) const = default;
   };
@@ -111,7 +115,7 @@ class Placement : public Fleet::Listener {
     auto operator<=>(const RackRank&) const = default;
   };
   struct Cost {
-    bool shunned = false;
+    HostFailures::Doubts doubts;
     bool kept_for_others = false;
     bool legacy = false;
     // With the VM added.
@@ -123,12 +127,12 @@ class Placement : public Fleet::Listener {
 
   // Hosts that offer the same.
   struct Kind {
-    v1::HostSpec offer;
-    // Those that are neither cordoned nor fenced, and those of them on which a slot may come free.
+    const Offer* offer = nullptr;
+    // Those that are not cordoned, and those that are. Neither counts fenced ones.
     size_t hosts = 0;
-    size_t hopeful = 0;
+    size_t cordoned = 0;
     size_t free_slots = 0;
-    // Only hosts that can take a VM now.
+    // Only hosts that have a slot to give now.
     std::map<std::string, std::set<HostRank>> racks;
     std::set<RackRank> rack_order;
   };
@@ -145,14 +149,16 @@ class Placement : public Fleet::Listener {
   struct Seat {
     Kind* kind = nullptr;
     std::string rack;
+    Room room;
+    bool cordoned = false;
+    // 0 unless it takes VMs now.
     size_t free_slots = 0;
-    bool hopeful = false;
     bool long_absent = false;
     Bytes incoming;
     double width = 1;
     bool slow = false;
     HostRank rank;
-    size_t held_slots = 0;
+    Resources held;
     Bytes held_bytes;
     uint64_t chosen = 0;
     // As a source: see set_unsent.
@@ -162,10 +168,12 @@ class Placement : public Fleet::Listener {
     // The same, further back and without repeats.
     std::vector<const Host*> acquaintances;
 
-    bool is_awaited() const { return hopeful && !long_absent; }
+    // If every VM that may give its room up does so.
+    Room at_best() const { return {room.host, room.offer, room.free + room.host->unsettled + held}; }
   };
   struct Hold {
     const Host* host;
+    Resources resources;
     Bytes incoming;
   };
   struct Candidate {
@@ -173,6 +181,10 @@ class Placement : public Fleet::Listener {
     Cost cost;
     // Not 0: the host is so slow that the VM would arrive after the rest of the drain, as if it had this load.
     double late_load = 0;
+
+    void keep_better(const Candidate& other) {
+      if (other.host && (!host || other.cost < cost)) *this = other;
+    }
   };
 
   void on_host(const Host& host) override { recount(host); }
@@ -184,11 +196,14 @@ class Placement : public Fleet::Listener {
   void recount(const Host& host);
   Bytes bytes_on_their_way(const Host& host) const;
   void count(const Seat& seat, bool present);
+  void index_room(const Seat& seat);
   Kind& kind_of(const v1::HostSpec& spec);
 
   Candidate best_of_kind(const Kind& kind, const Wish& wish) const;
-  Candidate best_in_rack(const std::set<HostRank>& hosts, const Wish& wish) const;
-  double late_load(const Host& host, const Wish& wish) const;
+  Candidate best_in_rack(const std::set<HostRank>& hosts, const Wish& wish, int& patience) const;
+  Candidate assess(const Seat& seat, const Wish& wish) const;
+  Candidate with_rack_load(Candidate candidate, const Wish& wish) const;
+  double late_load(const Seat& seat, const Wish& wish) const;
   Duration time_for(Bytes bytes, double width) const;
   Duration time_to_send(const Host& source, Bytes bytes) const;
   const Host* neighbour_as_good_as(const Candidate& best, const Wish& wish) const;
@@ -200,9 +215,15 @@ class Placement : public Fleet::Listener {
   const Fleet& fleet_;
   const Reports& reports_;
   Intakes intakes_;
-  std::map<std::tuple<Names, bool, std::string>, Kind> kinds_;
+  HostFailures failures_;
+  std::map<Offer, Kind> kinds_;
   std::map<std::string, Rack> racks_;
   std::map<std::string, Seat> seats_;
+  // The hosts that take VMs now; those that would, but for a cordon; and those that may have more room by themselves,
+  // with all that they may have.
+  RoomIndex open_;
+  RoomIndex cordoned_;
+  RoomIndex awaited_;
   std::map<HoldId, Hold> holds_;
   Demand demand_;
   Duration time_left_in_drains_{};

@@ -12,7 +12,8 @@ constexpr double kSourceFading = 0.0001;
 
 }  // namespace
 
-Placement::Placement(Fleet& fleet, const Reports& reports) : fleet_(fleet), reports_(reports) {
+Placement::Placement(Fleet& fleet, const ClusterClock& clock, const Reports& reports)
+    : fleet_(fleet), reports_(reports), failures_(fleet, clock) {
   fleet.add_listener(*this);
 }
 
@@ -20,11 +21,8 @@ void Placement::give_up_on_absent_hosts(const ClusterClock& clock) {
   for (const std::string& name : fleet_.unreachable_hosts()) {
     const cluster::HostRecord& record = fleet_.host(name)->record;
     const bool long_absent = record.unreachable() && clock.since(record.reachability_changed_at()) > kLongestAbsence;
-    Seat& seat = seats_[name];
-    if (seat.long_absent == long_absent) continue;
-    count(seat, false);
-    seat.long_absent = long_absent;
-    count(seat, true);
+    Seat& seat = seats_.at(name);
+    if (std::exchange(seat.long_absent, long_absent) != long_absent) index_room(seat);
   }
 }
 
@@ -82,7 +80,7 @@ void Placement::set_bytes_left(std::span<const std::pair<const Host*, Bytes>> so
 
 Bytes Placement::bytes_on_their_way(const Host& host) const {
   Bytes bytes;
-  if (host.unsettled == 0) return bytes;
+  if (host.unsettled.slots == 0) return bytes;
   for (const Vm* vm : host.vms) {
     const cluster::Attempt& attempt = vm->record.attempt();
     if (attempt.destination() != host.name) continue;
@@ -92,14 +90,15 @@ Bytes Placement::bytes_on_their_way(const Host& host) const {
   return bytes;
 }
 
-HoldId Placement::hold(const std::string& vm, const Host& host, Bytes incoming, const Host* source) {
+HoldId Placement::hold(const std::string& vm, const Host& host, const Resources& resources, Bytes incoming,
+                       const Host* source) {
   Seat& seat = seats_[host.name];
-  ++seat.held_slots;
+  seat.held += resources;
   seat.held_bytes += incoming;
   seat.chosen = racks_[host.spec().rack()].chosen = ++choices_;
   recount(host);
   if (source) remember_destination(*source, host);
-  return holds_.emplace(HoldId{vm, choices_}, Hold{&host, incoming}).first->first;
+  return holds_.emplace(HoldId{vm, choices_}, Hold{&host, resources, incoming}).first->first;
 }
 
 void Placement::remember_destination(const Host& source, const Host& host) {
@@ -116,7 +115,7 @@ void Placement::release(const HoldId& id) {
   const auto hold = holds_.extract(id);
   if (!hold) return;
   Seat& seat = seats_[hold.mapped().host->name];
-  --seat.held_slots;
+  seat.held -= hold.mapped().resources;
   seat.held_bytes -= hold.mapped().incoming;
   recount(*hold.mapped().host);
 }
@@ -130,9 +129,8 @@ void Placement::on_vm(const cluster::VmRecord& /*before*/, const Vm* vm, Revisio
 }
 
 Placement::Kind& Placement::kind_of(const v1::HostSpec& spec) {
-  const Names models{spec.device_models().begin(), spec.device_models().end()};
-  const auto [kind, added] = kinds_.try_emplace({models, spec.protocol() == v1::PROTOCOL_LEGACY, pool_label(spec)});
-  if (added) kind->second.offer = spec;
+  const auto [kind, added] = kinds_.try_emplace(Offer::of(spec));
+  if (added) kind->second.offer = &kind->first;
   return kind->second;
 }
 
@@ -141,23 +139,25 @@ void Placement::recount(const Host& host) {
   count(seat, false);
   const Kind* const earlier_kind = seat.kind;
   const std::string earlier_rack = seat.rack;
-  const size_t taken = fleet_.slots_taken(host) + seat.held_slots;
-  const size_t room = host.spec().vm_slots() - std::min<size_t>(taken, host.spec().vm_slots());
-  const bool eligible = host.registered() && !host.record.fenced() && !host.record.removed() && !host.cordoned();
-  seat.kind = eligible ? &kind_of(host.spec()) : nullptr;
+  const Resources used = fleet_.used_on(host) + seat.held;
+  Resources free = Resources::of(host.spec()) - used;
+  const bool in_service = host.registered() && !host.record.fenced() && !host.record.removed();
+  seat.kind = in_service ? &kind_of(host.spec()) : nullptr;
   seat.rack = host.spec().rack();
-  seat.free_slots = eligible && host.up() ? room : 0;
-  seat.hopeful = eligible && (room > 0 || host.unsettled > 0 || seat.held_slots > 0);
+  seat.cordoned = host.cordoned();
+  seat.free_slots = in_service && host.up() && !seat.cordoned ? std::max<int64_t>(free.slots, 0) : 0;
   seat.long_absent &= host.record.unreachable();
   seat.incoming = bytes_on_their_way(host) + seat.held_bytes;
   const Intakes::Declared link{payload_of(fleet_.link_capacity(host)), payload_of(fleet_.host_cap(host))};
   widths_are_stale_ |= intakes_.on_declared_link(link.capacity);
   seat.width = intakes_.host_width(host.name, link);
   seat.slow = intakes_.is_slow(host.name, link);
-  seat.rank = {seat.incoming.real() / seat.width, taken, seat.chosen, host.name};
+  seat.rank = {seat.incoming.real() / seat.width, used.slots, seat.chosen, host.name, &seat};
   count(seat, true);
+  seat.room = {&host, seat.kind ? seat.kind->offer : nullptr, std::move(free), seat.rank.load};
+  index_room(seat);
   // A host may register again and again, with another offer or rack each time.
-  if (earlier_kind && earlier_kind->hosts == 0) {
+  if (earlier_kind && earlier_kind->hosts + earlier_kind->cordoned == 0) {
     std::erase_if(kinds_, [&](const auto& entry) { return &entry.second == earlier_kind; });
   }
   if (const Rack* left = earlier_rack == seat.rack ? nullptr : find(racks_, earlier_rack); left && left->hosts == 0) {
@@ -166,12 +166,22 @@ void Placement::recount(const Host& host) {
   }
 }
 
+void Placement::index_room(const Seat& seat) {
+  const Host& host = *seat.room.host;
+  const bool up = seat.kind && host.up();
+  up && !seat.cordoned ? open_.set(seat.room) : open_.erase(host);
+  up&& seat.cordoned ? cordoned_.set(seat.room) : cordoned_.erase(host);
+  const bool may_change = !up || host.unsettled.slots > 0 || seat.held.slots > 0;
+  if (!seat.kind || seat.cordoned || seat.long_absent || !may_change) return awaited_.erase(host);
+  awaited_.set(seat.at_best());
+}
+
 void Placement::count(const Seat& seat, bool present) {
   if (!seat.kind) return;
   const auto adjust = [present](auto& total, auto amount) { total = present ? total + amount : total - amount; };
   Kind& kind = *seat.kind;
+  if (seat.cordoned) return adjust(kind.cordoned, size_t{1});
   adjust(kind.hosts, size_t{1});
-  adjust(kind.hopeful, size_t{seat.is_awaited()});
   adjust(kind.free_slots, seat.free_slots);
   if (seat.free_slots > 0) {
     auto& hosts = kind.racks[seat.rack];

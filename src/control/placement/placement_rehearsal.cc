@@ -1,15 +1,15 @@
-// Deals VMs out to the free slots of each kind of host, and takes none of them. That is a drain's dry run, and also
-// shows which slots a real drain must keep.
+// Deals VMs out to the free slots of each kind of host, and takes none of them. That shows which slots a drain must
+// keep. A dry run goes on to find each VM a host, in a draft.
 #include <algorithm>
 
+#include "control/placement/draft.h"
 #include "control/placement/placement.h"
+#include "control/placement/reasons.h"
 
 namespace baton::control {
 namespace {
 
-using Unplaced = std::vector<std::pair<const Vm*, v1::Reason>>;
-
-// VMs with the same need, and the free slots of each kind of host that meets it. Groups share those.
+// VMs with the same requirements, and the free slots of each kind of host that meets them. Groups share those.
 struct Group {
   std::vector<const Vm*> vms;
   std::vector<size_t*> free_slots;
@@ -17,15 +17,15 @@ struct Group {
   std::map<size_t*, size_t> taken;
 };
 
-std::map<Need, Group> leaving(const Names& hosts, const Names& landing, const Fleet& fleet) {
-  std::map<Need, Group> groups;
+std::map<Requirements, Group> leaving(const Names& hosts, const Names& landing, const Fleet& fleet) {
+  std::map<Requirements, Group> groups;
   for (const auto& name : hosts) {
     const Host& host = *fleet.host(name);
     for (const Vm* vm : host.vms) {
       // One that is on its way to these hosts will have to leave again.
       const std::string& bound_for = vm->record.has_attempt() ? vm->record.attempt().destination() : vm->owner->name;
       const bool counts = hosts.contains(vm->owner->name) || landing.contains(vm->name);
-      if (bound_for == name && counts) groups[Need::to_migrate(*vm)].vms.push_back(vm);
+      if (bound_for == name && counts) groups[Need::to_migrate(*vm).requirements].vms.push_back(vm);
     }
   }
   return groups;
@@ -67,15 +67,44 @@ size_t take_slots(Group& group, size_t wanted, std::vector<Group>& groups) {
   return count;
 }
 
-// The VMs with the fewest kinds of host to choose from go first.
-Unplaced deal_out(std::vector<Group> groups, bool any_host_is_left) {
+// What would be left of each kind of host.
+struct Rest {
+  size_t hosts = 0;
+  size_t free_slots = 0;
+};
+using Rests = std::map<const Offer*, Rest, RoomIndex::ByOffer>;
+
+// On a kind of host of which its group was dealt a slot, if it fits one.
+const Room* find_dealt_room(const Wish& wish, Group& group, Rests& rests, Draft& draft) {
+  const auto dealt = [&](const Offer& offer) -> size_t& { return group.taken[&rests.at(&offer).free_slots]; };
+  const Room* room = draft.find(wish, [&](const Offer& offer) { return dealt(offer) > 0; });
+  if (!room) return draft.find(wish);
+  --dealt(*room->offer);
+  return room;
+}
+
+// Returns the VMs that found no host. Those with the fewest kinds of host to choose from go first, and of those the
+// largest. Those that were dealt no slot go last.
+std::vector<const Vm*> deal_out(std::vector<Group> groups, Rests& rests, Draft& draft) {
+  struct Turn {
+    bool has_no_slot;
+    Group* group;
+    const Vm* vm;
+  };
   std::ranges::stable_sort(groups, {}, [](const Group& group) { return group.free_slots.size(); });
-  Unplaced unplaced;
+  std::vector<Turn> turns;
   for (Group& group : groups) {
-    const bool incompatible = any_host_is_left && group.free_slots.empty();
-    for (const Vm* vm : std::span(group.vms).subspan(take_slots(group, group.vms.size(), groups))) {
-      unplaced.emplace_back(vm, incompatible ? v1::REASON_INCOMPATIBLE : v1::REASON_NO_CAPACITY);
-    }
+    const size_t slots = take_slots(group, group.vms.size(), groups);
+    for (size_t i = 0; i < group.vms.size(); ++i) turns.push_back({i >= slots, &group, group.vms[i]});
+  }
+  std::ranges::stable_sort(turns, [](const Turn& left, const Turn& right) {
+    const auto ease = [](const Turn& turn) { return std::pair{turn.has_no_slot, turn.group->free_slots.size()}; };
+    return ease(left) != ease(right) ? ease(left) < ease(right) : left.vm->resources > right.vm->resources;
+  });
+  std::vector<const Vm*> unplaced;
+  for (const Turn& turn : turns) {
+    const Room* room = find_dealt_room({.need = Need::to_migrate(*turn.vm)}, *turn.group, rests, draft);
+    room ? draft.take(*room->host, turn.vm->resources) : unplaced.push_back(turn.vm);
   }
   return unplaced;
 }
@@ -84,16 +113,18 @@ Unplaced deal_out(std::vector<Group> groups, bool any_host_is_left) {
 
 // Whether fewer of the waiting VMs with other needs would fit, if this kind of host had a slot less.
 bool Placement::kept_for_others(const Kind& kind, const Need& need) const {
-  const auto is_rival = [&](const auto& entry) { return entry.first != need && entry.first.met_by(kind.offer); };
+  const auto is_rival = [&](const auto& entry) {
+    return entry.first != need.requirements && entry.first.met_by(*kind.offer);
+  };
   if (std::ranges::none_of(demand_, is_rival)) return false;
   std::map<const Kind*, size_t> free_slots;
   for (const auto& [offer, each] : kinds_) free_slots[&each] = each.free_slots;
   std::vector<Group> groups;
   for (const auto& [other, waiting] : demand_) {
-    if (other == need) continue;
+    if (other == need.requirements) continue;
     Group& group = groups.emplace_back();
     for (auto& [each, count] : free_slots) {
-      if (other.met_by(each->offer)) group.free_slots.push_back(&count);
+      if (other.met_by(*each->offer)) group.free_slots.push_back(&count);
     }
     take_slots(group, waiting, groups);
   }
@@ -101,34 +132,42 @@ bool Placement::kept_for_others(const Kind& kind, const Need& need) const {
   return take_slots(one_more, 1, groups) == 0;
 }
 
-Unplaced Placement::rehearse(const Names& hosts, const Names& landing) const {
-  // What would be left of each kind.
-  struct Rest {
-    size_t hosts;
-    size_t free_slots;
-  };
-  std::map<const Kind*, Rest> rests;
-  for (const auto& [offer, kind] : kinds_) rests[&kind] = {kind.hosts, kind.free_slots};
+Placement::Unplaced Placement::rehearse(const Names& hosts, const Names& landing) const {
+  Draft draft(open_);
+  Rests rests;
+  for (const auto& [offer, kind] : kinds_) rests[&offer] = {kind.hosts, kind.free_slots};
   for (const auto& name : hosts) {
     const Seat& seat = seats_.at(name);
-    if (!seat.kind) continue;
-    rests[seat.kind].hosts -= 1;
-    rests[seat.kind].free_slots -= seat.free_slots;
+    if (!seat.kind || seat.cordoned) continue;
+    rests[seat.room.offer].hosts -= 1;
+    rests[seat.room.offer].free_slots -= seat.free_slots;
+    draft.cordon(*seat.room.host);
   }
 
   std::vector<Group> groups;
-  for (auto& [need, group] : leaving(hosts, landing, fleet_)) {
+  for (auto& [requirements, group] : leaving(hosts, landing, fleet_)) {
     for (const Vm* vm : group.vms) {
-      const Seat& left = seats_.at(vm->owner->name);
-      if (!hosts.contains(vm->owner->name) && left.kind) ++rests[left.kind].free_slots;
+      const Room* left = draft.room_on(*vm->owner);
+      if (!left) continue;
+      ++rests[left->offer].free_slots;
+      draft.give(*vm->owner, vm->resources);
     }
-    for (const auto& [offer, kind] : kinds_) {
-      if (rests[&kind].hosts > 0 && need.met_by(kind.offer)) group.free_slots.push_back(&rests[&kind].free_slots);
+    for (auto& [offer, rest] : rests) {
+      if (rest.hosts > 0 && requirements.met_by(*offer)) group.free_slots.push_back(&rest.free_slots);
     }
     groups.push_back(std::move(group));
   }
-  const bool any_host_is_left = std::ranges::any_of(rests, [](const auto& rest) { return rest.second.hosts > 0; });
-  return deal_out(std::move(groups), any_host_is_left);
+
+  const auto is_left = [](const auto& rest) { return rest.second.hosts > 0; };
+  Unplaced unplaced;
+  for (const Vm* vm : deal_out(std::move(groups), rests, draft)) {
+    const Need need = Need::to_migrate(*vm);
+    const auto would_do = [&](const auto& rest) { return is_left(rest) && need.requirements.met_by(*rest.first); };
+    const bool incompatible = std::ranges::any_of(rests, is_left) && std::ranges::none_of(rests, would_do);
+    unplaced.emplace_back(vm, fits_nowhere(incompatible ? v1::REASON_INCOMPATIBLE : v1::REASON_NO_CAPACITY, need,
+                                           [&](const Need& less) { return draft.find({.need = less}); }));
+  }
+  return unplaced;
 }
 
 }  // namespace baton::control

@@ -51,6 +51,7 @@ class Api {
   void uncordon_hosts(const Caller& caller, v1::UncordonHostsRequest request, Reply<v1::UncordonHostsResponse> reply);
   void undrain_hosts(const Caller& caller, v1::UncordonHostsRequest request, Reply<v1::UncordonHostsResponse> reply);
 
+  void set_host_labels(const Caller& caller, v1::SetHostLabelsRequest request, Reply<v1::SetHostLabelsResponse> reply);
   void set_host_bandwidth(const Caller& caller, v1::SetHostBandwidthRequest request,
                           Reply<v1::SetBandwidthResponse> reply);
   void set_rack_bandwidth(const Caller& caller, v1::SetRackBandwidthRequest request,

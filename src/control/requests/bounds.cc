@@ -36,7 +36,7 @@ const std::unordered_map<const FieldDescriptor*, Bound>& declared_bounds() {
         // As many as a migration's timeline keeps.
         {"baton.v1.Progress.events", {.elements = 400, .truncate = true}},
         {"baton.cluster.HostHeartbeat.VmReport.trouble", kExplanation},
-        // A VM's record keeps one for each of up to 16 hosts.
+        // A VM's record keeps the latest.
         {"baton.cluster.Change.reason", {.bytes = 400, .truncate = true}},
         // The largest snapshot of a VM with 256 devices. host_writes.cc allows a smaller VM less.
         {"baton.journal.Entry.content", {.bytes = 272 << 10}},
@@ -50,6 +50,7 @@ const std::unordered_map<const FieldDescriptor*, Bound>& declared_bounds() {
         {"baton.v1.GetRequest.name", {.bytes = kDefaultBytes, .truncate = true}},
         {"baton.v1.HostSpec.labels", {.elements = 256}},
         {"baton.v1.HostSpec.device_models", {.bytes = kDefaultBytes, .elements = 256}},
+        {"baton.v1.HostSpec.device_counts", {.elements = 256}},
         // A drain may name every host of the largest fleet.
         {"baton.v1.HostSelector.hosts", {.bytes = kDefaultBytes, .elements = 50'000}},
         // Each is looked up for every host.

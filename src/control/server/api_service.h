@@ -70,6 +70,7 @@ class ApiService final : public v1::Baton::Service {
     BATON_SERVE(CordonHosts, cordon_hosts, CordonHostsRequest, Cordon)
     BATON_SERVE(UncordonHosts, uncordon_hosts, UncordonHostsRequest, UncordonHostsResponse)
     BATON_SERVE(UndrainHosts, undrain_hosts, UncordonHostsRequest, UncordonHostsResponse)
+    BATON_SERVE(SetHostLabels, set_host_labels, SetHostLabelsRequest, SetHostLabelsResponse)
     BATON_SERVE(SetHostBandwidth, set_host_bandwidth, SetHostBandwidthRequest, SetBandwidthResponse)
     BATON_SERVE(SetRackBandwidth, set_rack_bandwidth, SetRackBandwidthRequest, SetBandwidthResponse)
     BATON_SERVE(ListRacks, list_racks, ListRacksRequest, ListRacksResponse)

@@ -231,12 +231,14 @@ void Fleet::apply_unrecorded(Host& host, const std::string& value, Revision revi
   for (Listener* listener : listeners_) listener->on_host_load(host);
 }
 
-size_t Fleet::slots_taken(const Host& host) const {
-  if (host.unrecorded.generation() != generation_) return host.vms.size();
-  return host.vms.size() + std::ranges::count_if(host.unrecorded.copies(), [&](const cluster::Copy& copy) {
-           const Vm* recorded = vm(copy.vm());
-           return !recorded || !host.vms.contains(recorded);
-         });
+Resources Fleet::used_on(const Host& host) const {
+  Resources used = host.taken;
+  if (host.unrecorded.generation() != generation_) return used;
+  for (const cluster::Copy& copy : host.unrecorded.copies()) {
+    const Vm* recorded = vm(copy.vm());
+    if (!recorded || !host.vms.contains(recorded)) used += Resources::of(copy.spec());
+  }
+  return used;
 }
 
 void Fleet::apply_progress(const std::string& value, Revision revision) {
@@ -288,6 +290,7 @@ void Fleet::apply_vm(const std::string& name, const std::string* value, Revision
   if (value) {
     fill(vms_, name, *value, revision);
     vm->size = hypervisor::state_size(vm->record.spec());
+    vm->resources = Resources::of(vm->record.spec());
     vm->likeness = likeness_of(vm->record.spec());
     static const Host kNoHost{};
     vm->owner = vm->record.owner().empty() ? &kNoHost : &host_entry(vm->record.owner());
@@ -323,7 +326,9 @@ void Fleet::index(const Vm& vm, bool present) {
     set_member(host.vms, &vm, present);
     if (host.record.removed()) set_member(fenced_, name, host.record.fenced() && !host.retired());
     if (owner) host.owned += step;
-    if (!owner || vm.record.has_attempt() || vm.record.deleting()) host.unsettled += step;
+    const auto count = [&](Resources& total) { present ? total += vm.resources : total -= vm.resources; };
+    count(host.taken);
+    if (!owner || vm.record.has_attempt() || vm.record.deleting()) count(host.unsettled);
   }
 }
 

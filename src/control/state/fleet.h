@@ -11,6 +11,7 @@
 #include "base/ids.h"
 #include "base/units.h"
 #include "baton/control.pb.h"
+#include "control/state/resources.h"
 #include "store/store.h"
 
 namespace baton::control {
@@ -32,6 +33,7 @@ struct Vm {
   cluster::VmRecord record;
   Revision revision = 0;
   Bytes size;
+  Resources resources;
   Likeness likeness;
   // For a deleted VM that no host owns any more, a nameless host that is not in the fleet and is never up.
   const Host* owner = nullptr;
@@ -59,10 +61,11 @@ struct Host {
   std::set<const Cordon*, ByName> cordons;
   // The newest revision at which the mirror saw it gain a cordon.
   Revision cordoned_at = 0;
-  // Each VM whose record names it takes a slot. `unsettled` counts those that may give theirs up.
+  // Each VM whose record names it takes resources. `unsettled` is the part that may be given up.
   std::set<const Vm*, ByName> vms;
   uint32_t owned = 0;
-  uint32_t unsettled = 0;
+  Resources taken;
+  Resources unsettled;
   // How many attempts it has stopped being the source of, since this controller started.
   uint64_t attempts_ended = 0;
   // It has reported its copies in this generation, or was fenced in it. Otherwise it may hold any VM, and is not up.
@@ -247,7 +250,7 @@ class Fleet : public store::Store::Follower {
   // Those that have failed to start, and have not run since.
   const Names& unstartable_vms() const { return unstartable_; }
   // By the VMs whose records name the host, and by the other copies that it lists.
-  size_t slots_taken(const Host& host) const;
+  Resources used_on(const Host& host) const;
   size_t removed_hosts() const { return removed_.size(); }
   // Those that are neither accounted for nor removed.
   const Names& unaccounted_hosts() const { return unaccounted_; }

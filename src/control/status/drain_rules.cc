@@ -1,6 +1,8 @@
 // Works a VM's standing out from the drain's earlier migrations of it, so that nothing more need be stored.
 #include "control/status/drain_rules.h"
 
+#include <limits>
+
 namespace baton::control {
 namespace {
 
@@ -25,6 +27,13 @@ int tries_allowed(v1::Reason reason) {
   }
 }
 
+// The same while a host that has not been tried has room. A lost attempt may be the source's fault, and a large fleet
+// would never run out of hosts for that.
+int tries_allowed_beside_room(v1::Reason reason) {
+  if (reason == v1::REASON_NO_CAPACITY) return std::numeric_limits<int>::max();
+  return reason == v1::REASON_PEER_LOST ? 20 : tries_allowed(reason);
+}
+
 }  // namespace
 
 bool is_for_lack_of_a_host(const v1::Failure& failure) {
@@ -36,6 +45,7 @@ Standing standing_of(const Vm& vm, const Drain& drain, const Fleet& fleet, const
   std::map<v1::Reason, int> failures;
   uint64_t tries = 0;
   const v1::Failure* latest = nullptr;
+  const v1::Failure* tried_enough = nullptr;
   for (const auto& name : fleet.migrations_of_vm(vm.name)) {
     const cluster::MigrationRecord& record = fleet.migration(name)->record;
     const v1::Migration& migration = record.migration();
@@ -48,13 +58,15 @@ Standing standing_of(const Vm& vm, const Drain& drain, const Fleet& fleet, const
     // With no attempt, it is a verdict on the hosts as they were then, and not on the VM.
     const bool found_no_host = latest->reason() == v1::REASON_INCOMPATIBLE && migration.attempts() == 0;
     const v1::Reason reason = found_no_host ? v1::REASON_NO_CAPACITY : latest->reason();
-    if (++failures[reason] >= tries_allowed(reason)) return {.blocked_by = latest};
+    const int count = ++failures[reason];
+    if (count >= tries_allowed_beside_room(reason)) return {.blocked_by = latest};
+    if (count >= tries_allowed(reason)) tried_enough = latest;
   }
-  if (latest && is_for_lack_of_a_host(*latest)) {
-    const Placement::Wish wish{
-        .need = Need::to_migrate(vm), .size = vm.size, .source = vm.owner, .excluded = hosts_named(vm.record)};
-    if (!placement.choose(wish).host) standing.blocked_by = latest;
-  }
+  const bool lacked_a_host = latest && is_for_lack_of_a_host(*latest);
+  if (!lacked_a_host && !tried_enough) return standing;
+  const Placement::Choice choice = placement.choose(Wish::to_migrate(vm, fleet));
+  if (tried_enough && !choice.is_untried()) return {.blocked_by = tried_enough};
+  if (lacked_a_host && !choice.host) standing.blocked_by = latest;
   return standing;
 }
 

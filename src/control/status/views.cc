@@ -18,6 +18,12 @@ std::string waiting_for_host(const std::string& host, std::string_view action) {
                      action);
 }
 
+std::string wait_to_recover(const Vm& vm, const Placement& placement) {
+  const Wish wish = Wish::to_recover(vm);
+  return fmt::format("waiting for room on another host, since {} is fenced{}", vm.owner->name,
+                     placement.choose(wish).host ? "" : ": " + placement.explain(wish).detail());
+}
+
 }  // namespace
 
 v1::Host Views::of(const Host& host) const {
@@ -36,6 +42,11 @@ v1::Host Views::of(const Host& host) const {
   view.set_vms(host.owned);
   if (const auto* agent = reports_.refused_agent(host.name)) view.set_refused_agent(agent->why());
   view.set_reserved_slots(host.vms.size() - host.owned);
+  const Resources used = fleet_.used_on(host);
+  view.set_used_memory_bytes(used.memory_bytes);
+  for (const auto& [model, count] : used.of_model) (*view.mutable_used_devices())[model] = count;
+  view.set_avoided(placement_.failures().is_avoided(host));
+  view.set_last_failure(placement_.failures().describe_last(host));
   return view;
 }
 
@@ -136,8 +147,7 @@ v1::Vm Views::of(const Vm& vm) const {
     view.set_waiting_for(waiting_for_host(vm.record.leftovers(0).host(), "drop its old copy"));
   } else if (vm.owner->record.fenced()) {
     const std::string rivals = wait_for_rival_copies(vm.record, context_);
-    view.set_waiting_for(rivals.empty() ? "waiting for room on another host, since " + vm.owner->name + " is fenced"
-                                        : rivals);
+    view.set_waiting_for(rivals.empty() ? wait_to_recover(vm, placement_) : rivals);
   } else if (!vm.owner->up() && !vm.record.owner().empty()) {
     view.set_waiting_for(waiting_for_host(vm.owner->name, "return"));
   } else if (std::string wait = wait_to_start_adopted(vm.record, context_); !wait.empty()) {
@@ -151,8 +161,7 @@ v1::Vm Views::of(const Vm& vm) const {
 }
 
 std::string Views::wait_for_room(const Vm& vm) const {
-  const Host* absent = placement_.absent_host_for(
-      {.need = Need::to_migrate(vm), .size = vm.size, .source = vm.owner, .excluded = hosts_named(vm.record)});
+  const Host* absent = placement_.absent_host_for(Wish::to_migrate(vm, fleet_));
   if (!absent) return "";
   return fmt::format("waiting for host {}, which is unreachable, since no other has room for {}", absent->name,
                      vm.name);

@@ -328,8 +328,8 @@ cluster::DrainRecord Views::without_hosts(const Drain& drain, const Names& undra
 v1::Drain Views::rehearsal(v1::Drain drain, const Names& hosts, const Names& landing) const {
   drain.set_vms_total(landing.size());
   drain.set_state(v1::Drain::DRY_RUN);
-  for (const auto& [vm, reason] : placement_.rehearse(hosts, landing)) {
-    if (vm->owner->up()) add_blocker(drain, vm->name, *vm->owner, no_place(reason, Need::to_migrate(*vm)));
+  for (const auto& [vm, failure] : placement_.rehearse(hosts, landing)) {
+    if (vm->owner->up()) add_blocker(drain, vm->name, *vm->owner, failure);
   }
   for (const auto& name : hosts) {
     const Host& host = *fleet_.host(name);

@@ -46,8 +46,7 @@ class Flags {
   std::vector<std::string> labels_;
   std::string advertise_;
   Rate link_rate_;
-  uint32_t slots_ = 0;
-  std::vector<std::string> models_;
+  v1::HostSpec resources_;
   std::string protocol_ = "reusable";
 };
 

@@ -151,21 +151,21 @@ bool stopped(VmRecord& record, const HostName& host, const Change& change) {
   return true;
 }
 
+void note_start_failure(VmRecord& record, const std::string& reason) {
+  record.clear_start_failures();
+  cluster::StartFailure& failure = *record.add_start_failures();
+  failure.set_host(record.owner());
+  failure.set_reason(reason);
+  failure.set_epoch(record.epoch());
+}
+
 bool start_failed(VmRecord& record, const HostName& host, RunNumber run, const Change& change) {
   if (!host.is(record.owner()) || !run.is(record.epoch_run()) || record.epoch() != change.epoch()) return false;
   if (record.has_attempt() || record.running_run() != 0) return false;
   const bool never_booted = record.epoch() == record.first_epoch() + 1;
   raise_epoch(record, host, RunNumber{});
   if (never_booted) record.set_first_epoch(record.epoch());
-
-  auto& failures = *record.mutable_start_failures();
-  const auto earlier = std::ranges::find(failures, host.value, &cluster::StartFailure::host);
-  if (earlier != failures.end()) failures.erase(earlier);
-  if (failures.size() == kMostStartFailures) failures.erase(failures.begin());
-  cluster::StartFailure& failure = *failures.Add();
-  failure.set_host(host.value);
-  failure.set_reason(change.reason());
-  failure.set_epoch(record.epoch());
+  note_start_failure(record, change.reason());
   return true;
 }
 
@@ -257,6 +257,15 @@ bool apply_fence(VmRecord& record, const HostName& host) {
   }
   if (!drop_leftover(record, host, record.last_attempt())) return changed;
   fall_back_on_destinations_pause(record);
+  return true;
+}
+
+// A host asks to recover only while it has no process, and this answer lets it start none.
+bool decline_restart(VmRecord& record, const HostName& host, RunNumber run, const Change& change,
+                     const std::string& reason) {
+  if (change.kind() != Change::RECOVER || record.running_run() == 0 || !run.is(record.running_run())) return false;
+  if (!recover(record, host, RunNumber{}, change)) return false;
+  note_start_failure(record, reason);
   return true;
 }
 

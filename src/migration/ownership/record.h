@@ -33,9 +33,6 @@ bool has_leftover(const cluster::VmRecord& record, const HostName& host);
 // Whether the host is the owner, the destination, or has a leftover.
 bool names_host(const cluster::VmRecord& record, const HostName& host);
 
-// A VM that this many hosts could not start is probably at fault itself, and is placed no further unless an operator
-// asks.
-inline constexpr int kMostStartFailures = 16;
 // Null unless the VM's present owner is the last host that failed to start it, and it has not run since.
 const cluster::StartFailure* owners_start_failure(const cluster::VmRecord& record);
 // Whether, moreover, the owner is not trying again. No process of the VM can then run until the record changes.
@@ -50,6 +47,10 @@ bool open_attempt(cluster::VmRecord& record, cluster::Attempt attempt);
 bool withdraw_attempt(cluster::VmRecord& record, cluster::Ending ending);
 // Draws what follows from the host being powered off. The same transaction must check that it is still fenced.
 bool apply_fence(cluster::VmRecord& record, const HostName& host);
+// Answers a RECOVER as if the start had failed, so that another host can be given the VM. It does so only for a VM
+// that was running under this very run. If no other host gets it, the owner asks again, and is not declined twice.
+bool decline_restart(cluster::VmRecord& record, const HostName& host, RunNumber run, const cluster::Change& change,
+                     const std::string& reason);
 // Hands a VM with no open attempt to another host, which recovers it from the journal. The same transaction
 // must check that its owner is still fenced, unless is_down_after_failed_start().
 bool reassign(cluster::VmRecord& record, const HostName& host);

@@ -3,6 +3,8 @@
 
 #include <ranges>
 
+#include "migration/ownership/record.h"
+
 namespace baton::simulator {
 namespace {
 
@@ -46,13 +48,17 @@ void DrainChecker::on_migration(const v1::Migration& before, const v1::Migration
 }
 
 void DrainChecker::on_vm_record(const cluster::VmRecord& before, const cluster::VmRecord& after) {
-  if (before.owner() == after.owner() || (after.deleting() && after.owner().empty())) return;
-  const auto owned =
-      std::ranges::count(world_.records.vms | std::views::values, after.owner(), &cluster::VmRecord::owner);
-  if (const uint32_t slots = world_.records.hosts.at(after.owner()).spec().vm_slots(); owned > slots) {
-    world_.log.violate("placement", "{} has come to {}, which now has {} VMs in {} slots", after.name(), after.owner(),
-                       owned, slots);
+  for (const auto& entry : world_.records.hosts) {
+    const std::string& host = entry.first;
+    const auto takes_room = [&](const cluster::VmRecord& vm) {
+      return migration::names_host(vm, HostName{host}) || vm.fallback() == host;
+    };
+    if (takes_room(before) || !takes_room(after)) continue;
+    if (const std::string excess = world_.records.excess_on(host, takes_room); !excess.empty()) {
+      world_.log.violate("placement", "{} has come to {}, which now has {}", after.name(), host, excess);
+    }
   }
+  if (before.owner() == after.owner() || (after.deleting() && after.owner().empty())) return;
   for (const auto& [name, drain] : world_.records.drains) {
     if (!ran_its_course(drain) || !world_.records.has_cordon(after.owner(), name)) continue;
     // A failed migration leaves its VM where it was, and the drain has said that it could not move that one.

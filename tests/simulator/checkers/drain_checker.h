@@ -1,5 +1,5 @@
 // A FINISHED drain has moved each VM, and an INCOMPLETE one lists those that it left. No VM then comes to its hosts
-// while its cordon is on them. It keeps to its limit. No host is given more VMs than it has slots.
+// while its cordon is on them. It keeps to its limit. No host is given more than its slots, memory and devices hold.
 #pragma once
 
 #include "tests/simulator/world/world.h"

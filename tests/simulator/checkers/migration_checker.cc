@@ -30,10 +30,10 @@ bool may_follow_from_delay(v1::Reason reason) {
 }
 
 bool is_full(const Records& records, const std::string& host, const VmName& newcomer) {
-  const auto taken = std::ranges::count_if(records.vms, [&](const auto& vm) {
-    return !newcomer.is(vm.first) && (vm.second.owner() == host || vm.second.attempt().destination() == host);
-  });
-  return taken >= records.hosts.at(host).spec().vm_slots();
+  const auto counts = [&](const cluster::VmRecord& vm) {
+    return newcomer.is(vm.name()) || vm.owner() == host || vm.attempt().destination() == host;
+  };
+  return !records.excess_on(host, counts).empty();
 }
 
 // The hosts that a VM could be sent to, if they have a slot.

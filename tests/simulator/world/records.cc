@@ -3,6 +3,7 @@
 
 #include "base/check.h"
 #include "control/state/keys.h"
+#include "hypervisor/shape.h"
 #include "migration/ownership/record.h"
 #include "tests/simulator/actors/liar.h"
 
@@ -47,6 +48,35 @@ Records::Records(MemoryStore& store, const Witnesses& witnesses, Log& log) : wit
 
 bool Records::is_cordoned(const std::string& host) const {
   return std::ranges::any_of(cordons, [&](const auto& cordon) { return has_cordon(host, cordon.first); });
+}
+
+std::string Records::excess_on(const std::string& host,
+                               const std::function<bool(const cluster::VmRecord&)>& counts) const {
+  uint64_t slots = 0;
+  Bytes memory;
+  uint64_t devices = 0;
+  std::map<std::string, uint64_t> of_model;
+  for (const auto& [name, vm] : vms) {
+    if (!counts(vm)) continue;
+    ++slots;
+    memory += hypervisor::kPage * hypervisor::page_count(vm.spec());
+    for (const v1::DeviceGroup& group : vm.spec().devices()) {
+      devices += group.count();
+      of_model[group.model()] += group.count();
+    }
+  }
+  const v1::HostSpec& spec = hosts.at(host).spec();
+  const auto excess = [](uint64_t used, const std::string& what, uint64_t limit) {
+    return fmt::format("{} {} against a limit of {}", used, what, limit);
+  };
+  if (slots > spec.vm_slots()) return excess(slots, "VMs", spec.vm_slots());
+  if (spec.memory_bytes() > 0 && memory.count() > spec.memory_bytes())
+    return excess(memory.count(), "bytes of memory", spec.memory_bytes());
+  if (spec.device_slots() > 0 && devices > spec.device_slots()) return excess(devices, "devices", spec.device_slots());
+  for (const auto& [model, count] : spec.device_counts()) {
+    if (of_model[model] > count) return excess(of_model[model], "devices of model " + model, count);
+  }
+  return "";
 }
 
 bool Records::has_cordon(const std::string& host, const std::string& cordon) const {

@@ -1,6 +1,7 @@
 // What the store holds at this instant, decoded: the truth that checkers compare with, and that no controller sees.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -23,6 +24,9 @@ class Records {
 
   bool is_cordoned(const std::string& host) const;
   bool has_cordon(const std::string& host, const std::string& cordon) const;
+  // The limit that the host is over, with the VMs whose records `counts`; empty if none. It shares no code with
+  // placement.
+  std::string excess_on(const std::string& host, const std::function<bool(const cluster::VmRecord&)>& counts) const;
   // The store has another disk.
   void read_again(const MemoryStore& store);
 

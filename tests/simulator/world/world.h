@@ -18,6 +18,10 @@ struct Fleet {
     uint32_t slots = 64;
     // Below `racks`. Hosts that name none are dealt out to the racks in turn.
     std::optional<uint32_t> rack;
+    // 0 is no limit.
+    Bytes memory;
+    uint32_t devices_of_each_model = 0;
+    uint32_t device_slots = 0;
   };
 
   // They host devices of every model in `device_models`.

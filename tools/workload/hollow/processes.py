@@ -3,6 +3,8 @@
 import collections
 import math
 
+from .. import packing
+
 # One thread runs them all. With more, redialling after a controller's death holds up their migrations.
 HOSTS_PER_PROCESS = 2000
 
@@ -43,6 +45,8 @@ def _spec(host):
         "name": host.name,
         "rack": host.rack,
         "vm_slots": host.group.vm_slots,
+        "memory_bytes": packing.memory_bytes_of(host.group),
+        "device_slots": host.group.device_slots,
         "device_models": list(host.group.device_models),
         "protocol": f"PROTOCOL_{host.group.protocol.upper()}",
     }

@@ -1,0 +1,98 @@
+// The API's call on hosts' labels.
+#include <fmt/ranges.h>
+
+#include <deque>
+
+#include "control/api/selection.h"
+#include "control/hosts/labels.h"
+#include "control/parts.h"
+#include "control/requests/etags.h"
+#include "control/requests/validation.h"
+#include "control/state/keys.h"
+
+namespace baton::control {
+namespace {
+
+// A call is one transaction, which rewrites each host's record.
+constexpr size_t kMostHostsInACall = 1000;
+constexpr size_t kMostChangesOfAHost = 64;
+constexpr size_t kLongestText = 253;
+
+absl::Status validate_change(const v1::SetHostLabelsRequest& request) {
+  const auto invalid = [](const std::string& why) { return absl::InvalidArgumentError(why); };
+  Names keys{request.remove().begin(), request.remove().end()};
+  for (const auto& [key, value] : request.set()) {
+    if (!keys.insert(key).second) return invalid(fmt::format("label '{}' is both set and removed", key));
+    if (value.size() > kLongestText) return invalid(fmt::format("a label's value has {} bytes at most", kLongestText));
+  }
+  if (keys.empty()) return invalid("nothing to change: set or remove a label");
+  if (keys.size() > kMostChangesOfAHost)
+    return invalid(fmt::format("one call may change {} labels at most", kMostChangesOfAHost));
+  for (const std::string& key : keys) {
+    if (!key.empty() && key.size() <= kLongestText && key.find('=') == std::string::npos) continue;
+    return invalid(fmt::format("'{}' is not a label's key, which has 1 to {} bytes and no '='", key, kLongestText));
+  }
+  return validate(request.selector());
+}
+
+std::string audit_text(const v1::SetHostLabelsRequest& request) {
+  Names changes;
+  for (const auto& [key, value] : request.set()) changes.insert(fmt::format("{}={}", key, value));
+  for (const std::string& key : request.remove()) changes.insert(key + " removed");
+  return fmt::format("{}", fmt::join(changes, ", "));
+}
+
+// A removal is kept in case the agent declares that label, but only the latest are, so that the record stays small.
+cluster::HostRecord relabelled(cluster::HostRecord record, const v1::SetHostLabelsRequest& request) {
+  std::deque<std::string> removed{record.labels_removed().begin(), record.labels_removed().end()};
+  for (const std::string& key : request.remove()) {
+    if (record.mutable_spec()->mutable_labels()->erase(key) > 0) removed.push_back(key);
+    record.mutable_labels_set()->erase(key);
+  }
+  for (const auto& [key, value] : request.set()) {
+    std::erase(removed, key);
+    (*record.mutable_labels_set())[key] = value;
+  }
+  while (removed.size() > kMostChangesOfAHost) removed.pop_front();
+  record.mutable_labels_removed()->Assign(removed.begin(), removed.end());
+  apply_label_changes(record);
+  return record;
+}
+
+absl::StatusOr<Calls::Write> plan_labels(const Context& context, const v1::SetHostLabelsRequest& request) {
+  const absl::StatusOr<Names> hosts = select_hosts(request.selector(), context.fleet);
+  if (!hosts.ok()) return hosts.status();
+  if (hosts->size() > kMostHostsInACall) {
+    return absl::InvalidArgumentError(fmt::format("one call may label at most {} hosts, not {}; select fewer at a time",
+                                                  kMostHostsInACall, hosts->size()));
+  }
+  Calls::Write write{.names = {hosts->begin(), hosts->end()}, .detail = audit_text(request)};
+  for (const std::string& name : *hosts) {
+    const Host& host = *context.fleet.host(name);
+    const cluster::HostRecord record = relabelled(host.record, request);
+    if (record.labels_set().size() > kMostChangesOfAHost) {
+      return refused("operators may set {} labels of a host at most; remove some from {}", kMostChangesOfAHost, name);
+    }
+    swap_in(write.transaction, keys::kHost + name, host.revision, record);
+  }
+  const Calls::Subjects subjects{"labels", *hosts};
+  write.decides = {subjects};
+  return unless_overtaken(std::move(write), subjects, revision_seen(request.etag(), context), context.fleet);
+}
+
+}  // namespace
+
+void Api::set_host_labels(const Caller& caller, v1::SetHostLabelsRequest request,
+                          Reply<v1::SetHostLabelsResponse> reply) {
+  if (absl::Status status = validate_change(request); !status.ok()) return reply(status);
+  const auto answer = [](const auto& names) {
+    v1::SetHostLabelsResponse response;
+    *response.mutable_hosts() = names;
+    return response;
+  };
+  parts_.calls.change(
+      {caller, "SetHostLabels", request}, std::move(reply),
+      [this, request] { return plan_labels(parts_.context, request); }, answer);
+}
+
+}  // namespace baton::control

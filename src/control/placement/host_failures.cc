@@ -1,0 +1,142 @@
+// Reads failures and successes out of the changes to VMs' records. See journal/avoiding-hosts.md.
+#include "control/placement/host_failures.h"
+
+#include <fmt/core.h>
+
+namespace baton::control {
+namespace {
+
+// Most such faults pass in a moment, and a drain should soon use the host's link again.
+constexpr Duration kAfterALostAttempt = 2s;
+// The host itself has said that it cannot run the VM, which seldom passes by itself.
+constexpr Duration kAfterARefusal = 30s;
+constexpr Duration kLongestAvoidance = 10min;
+constexpr Duration kRememberedFor = 1h;
+
+uint64_t epoch_of_start_failure(const cluster::VmRecord& record) {
+  return record.start_failures().empty() ? 0 : record.start_failures().rbegin()->epoch();
+}
+
+}  // namespace
+
+void HostFailures::Scope::widen(const Scope& other) {
+  if (source != other.source) source.clear();
+  if (unstarted_vm != other.unstarted_vm) unstarted_vm.clear();
+  least_memory_bytes = std::min(least_memory_bytes, other.least_memory_bytes);
+}
+
+HostFailures::HostFailures(Fleet& fleet, const ClusterClock& clock) : fleet_(fleet), clock_(clock) {
+  fleet.add_listener(*this);
+}
+
+void HostFailures::on_host(const Host& host) {
+  const auto failure = failures_.find(&host);
+  if (failure != failures_.end() && failure->second.run != host.record.run()) failure->second.scope.reset();
+}
+
+void HostFailures::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision /*revision*/) {
+  // What is there when the mirror is first read may be of any age.
+  if (!fleet_.ready()) return;
+  if (!vm) {
+    if (before.start_failures().empty()) return;
+    for (auto& [host, failure] : failures_) {
+      if (failure.scope && failure.scope->unstarted_vm == before.name()) failure.scope.reset();
+    }
+    return;
+  }
+  const cluster::VmRecord& record = vm->record;
+  if (record.ending().has_failure() && (!before.has_ending() || before.last_attempt() != record.last_attempt())) {
+    on_ending(*vm);
+  }
+  if (epoch_of_start_failure(record) > epoch_of_start_failure(before)) {
+    const cluster::StartFailure& failure = *record.start_failures().rbegin();
+    note(failure.host(), {.unstarted_vm = vm->name, .least_memory_bytes = vm->resources.memory_bytes}, kAfterARefusal,
+         fmt::format("could not start VM {}: {}", vm->name, failure.reason()));
+  }
+  if (record.running_run() != 0 && (before.running_run() == 0 || before.epoch() != record.epoch())) {
+    on_running(*vm, before.owner());
+  }
+}
+
+void HostFailures::on_ending(const Vm& vm) {
+  const cluster::Ending& ending = vm.record.ending();
+  if (ending.blameless()) return;
+  std::string what = fmt::format("did not get VM {} from {}: {}", vm.name, ending.source(), ending.failure().detail());
+  switch (ending.failure().reason()) {
+    case v1::REASON_NO_CAPACITY:
+      return note(ending.destination(), {.least_memory_bytes = vm.resources.memory_bytes}, kAfterARefusal,
+                  std::move(what));
+    case v1::REASON_PEER_LOST:
+    case v1::REASON_INCOMPATIBLE:
+    case v1::REASON_DEVICE:
+    case v1::REASON_CHECKSUM:
+      return note(ending.destination(), {.source = ending.source()}, kAfterALostAttempt, std::move(what));
+    default:
+      return;
+  }
+}
+
+void HostFailures::on_running(const Vm& vm, const std::string& came_from) {
+  const auto failure = failures_.find(vm.owner);
+  if (failure == failures_.end()) return;
+  std::optional<Scope>& scope = failure->second.scope;
+  if (!scope || vm.resources.memory_bytes < scope->least_memory_bytes) return;
+  if (scope->source.empty() || scope->source == came_from) scope.reset();
+}
+
+void HostFailures::note(const std::string& host_name, const Scope& scope, Duration at_least, std::string what) {
+  const Host* host = fleet_.host(host_name);
+  // A cordon turns VMs away from a sound host.
+  if (!host || host->cordoned()) return;
+  const Failure* last = last_of(*host);
+  Scope all = scope;
+  Duration time = at_least;
+  if (last && last->scope) {
+    all.widen(*last->scope);
+    // Attempts that fail together count once.
+    time = std::clamp(last->avoided_for * (is_avoided(*host) ? 1 : 2), at_least, kLongestAvoidance);
+  }
+  failures_[host] = {std::move(what), clock_.now_ms(), host->record.run(), std::move(all), time};
+
+  auto& [earlier, latest] = racks_[host->spec().rack()];
+  if (latest.host != host) earlier = latest;
+  latest = {host, clock_.now_ms()};
+}
+
+const HostFailures::Failure* HostFailures::last_of(const Host& host) const {
+  const auto found = failures_.find(&host);
+  return found != failures_.end() && clock_.since(found->second.at_ms) < kRememberedFor ? &found->second : nullptr;
+}
+
+HostFailures::Doubts HostFailures::doubts_about(const Host& host, const Wish& wish) const {
+  const auto is_since = [&](uint64_t at_ms) { return wish.failing_since_ms && at_ms >= *wish.failing_since_ms; };
+  Doubts doubts{.tried = host.name == wish.last_resort};
+  if (const auto* rack = wish.failing_since_ms ? find(racks_, host.spec().rack()) : nullptr) {
+    doubts.rack_tried = rack->front().host && is_since(rack->front().at_ms);
+  }
+  const Failure* last = last_of(host);
+  if (!last || !last->scope) return doubts;
+  const Scope& scope = *last->scope;
+  if (wish.need.resources.memory_bytes < scope.least_memory_bytes) return doubts;
+  if (!scope.source.empty() && (!wish.source || wish.source->name != scope.source)) return doubts;
+  if (scope.unstarted_vm != wish.vm && fleet_.unstartable_vms().contains(scope.unstarted_vm)) return doubts;
+  doubts.tried |= is_since(last->at_ms);
+  doubts.avoided = is_avoided(host);
+  return doubts;
+}
+
+bool HostFailures::is_avoided(const Host& host) const {
+  const Failure* last = last_of(host);
+  return last && last->scope && clock_.since(last->at_ms) < last->avoided_for;
+}
+
+size_t HostFailures::avoided_hosts() const {
+  return std::ranges::count_if(failures_, [this](const auto& entry) { return is_avoided(*entry.first); });
+}
+
+std::string HostFailures::describe_last(const Host& host) const {
+  const Failure* last = last_of(host);
+  return last ? fmt::format("{} ago it {}", to_string(clock_.since(last->at_ms)), last->what) : "";
+}
+
+}  // namespace baton::control

@@ -1,0 +1,19 @@
+// Says in words why a VM has no place, and what to do about it.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "control/placement/need.h"
+
+namespace baton::control {
+
+// Any host that a VM with this need would fit, or null.
+using FindRoom = absl::FunctionRef<const Room*(const Need&)>;
+
+// `reason` is INCOMPATIBLE if no host meets the VM's requirements, and otherwise NO_CAPACITY. It finds what is lacking
+// by asking for less.
+v1::Failure fits_nowhere(v1::Reason reason, const Need& need, FindRoom find_room);
+// For a host that would take VMs, but not this one.
+v1::Failure does_not_fit(const Room& room, const Need& need);
+
+}  // namespace baton::control
