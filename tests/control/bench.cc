@@ -1,5 +1,6 @@
-// Measures what a full-size fleet costs the controller's one thread: 40,000 hosts and 200,000 VMs, on a store in
-// memory and a virtual clock. The longest single turn is what an API call or a host might wait behind.
+// Measures what a full-size fleet costs the controller's one thread: 40,000 hosts, or as many as its argument says,
+// with five VMs each that take 85% of their devices and memory. It runs on a store in memory and a virtual clock. The
+// longest single turn is what an API call or a host might wait behind.
 #include <fmt/core.h>
 
 #include <ctime>
@@ -13,9 +14,11 @@
 namespace baton::control {
 namespace {
 
-constexpr int kHosts = 40'000;
 constexpr int kHostsInRack = 40;
 constexpr int kVmsOnHost = 5;
+constexpr Bytes kMemoryForEachDevice = 4_GiB;
+// The VMs of most hosts, and of every tenth. Only the latter have room for the largest.
+constexpr int kDevices[2][kVmsOnHost] = {{8, 6, 4, 2, 1}, {8, 4, 1, 1, 1}};
 
 Duration cpu_time() {
   timespec time{};
@@ -25,10 +28,10 @@ Duration cpu_time() {
 
 class Bench : model::Scheduler, Clock, Network, Observer {
  public:
-  void fill_store() {
+  void fill_store(int hosts) {
     store_.create_cluster();
     const uint64_t generation = parse_cluster_record(store_.entries().at(keys::kCluster)).generation();
-    for (int i = 0; i < kHosts; ++i) {
+    for (int i = 0; i < hosts; ++i) {
       cluster::HostRecord host;
       host.set_run(1);
       host.set_generation(generation);
@@ -37,6 +40,8 @@ class Bench : model::Scheduler, Clock, Network, Observer {
       spec.set_rack(fmt::format("rack-{}", i / kHostsInRack));
       spec.set_vm_slots(7);
       spec.add_device_models("a1");
+      (*spec.mutable_device_counts())["a1"] = 24;
+      spec.set_memory_bytes((kMemoryForEachDevice * 24).count());
       store::Transaction transaction{.puts = {{keys::kHost + spec.name(), host.SerializeAsString()}}};
       for (int j = 0; j < kVmsOnHost; ++j) {
         cluster::VmRecord vm = vm_on(spec.name(), i * kVmsOnHost + j);
@@ -70,9 +75,10 @@ class Bench : model::Scheduler, Clock, Network, Observer {
     vm.set_name(fmt::format("vm-{}", number));
     vm.set_owner(host);
     vm.set_epoch_run(1);
-    vm.mutable_spec()->set_memory_bytes((1_GiB * (8 + number % 37)).count());
+    const int count = kDevices[number / kVmsOnHost % 10 == 0][number % kVmsOnHost];
+    vm.mutable_spec()->set_memory_bytes(((kMemoryForEachDevice - 180_MiB + 10_MiB * (number % 37)) * count).count());
     v1::DeviceGroup& devices = *vm.mutable_spec()->add_devices();
-    devices.set_count(8);
+    devices.set_count(count);
     devices.set_model("a1");
     return vm;
   }
@@ -130,8 +136,8 @@ class Bench : model::Scheduler, Clock, Network, Observer {
 }  // namespace
 }  // namespace baton::control
 
-int main() {
+int main(int argc, char** argv) {
   baton::control::Bench bench;
-  bench.fill_store();
+  bench.fill_store(argc > 1 ? std::stoi(argv[1]) : 40'000);
   bench.run();
 }

@@ -404,6 +404,7 @@ std::string details(const v1::Migration& migration) {
       {"From", migration.source()},
       {"To", migration.destination()},
       {"Drain", migration.drain()},
+      {"Makes room for", migration.makes_room_for()},
       {"State", state_of(migration)},
       {"Done", done_of(migration)},
       {"Now", migration.waiting_for()},

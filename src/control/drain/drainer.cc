@@ -151,7 +151,7 @@ void Drainer::plan() {
       if (source.stale) survey(source, *drains.back());
     }
   }
-  publish_demand();
+  if (weights_due_ || jobs_.empty()) publish_demand();
 
   std::ranges::stable_sort(drains, std::greater{}, [](const Drain* drain) {
     return std::pair{is_running(*drain), drain->stored().priority()};
@@ -215,20 +215,20 @@ void Drainer::survey_idle_vm(Source& source, const Vm& vm, const Drain& drain) {
   }
   ++source.remaining;
   source.queued_bytes += vm.size;
-  ++source.demand[Need::to_migrate(vm).requirements];
-  const bool resting = standing.retry_at > context_.clock.now_ms();
+  source.demand.add(Need::to_migrate(vm));
+  // The moves that make room for it count as one migration toward the drain's limits.
+  const bool making_room = helpers_.planner.is_making_room_for(vm.name);
+  source.running += making_room;
+  const bool resting = making_room || standing.retry_at > context_.clock.now_ms();
   source.waiting |= resting;
   if (!resting) source.queue.push_back(&vm);
 }
 
 void Drainer::publish_demand() {
-  demand_.clear();
+  Demand& waiting = helpers_.placement.waiting() = {};
   for (const auto& [name, job] : jobs_) {
-    for (const auto& [host, source] : job.sources) {
-      for (const auto& [need, count] : source.demand) demand_[need] += count;
-    }
+    for (const auto& [host, source] : job.sources) waiting.add(source.demand);
   }
-  helpers_.placement.set_demand(demand_);
 }
 
 void Drainer::publish_bytes_left() {
@@ -321,18 +321,19 @@ bool Drainer::start_next(Source& source, const Drain& drain) {
   const Vm& vm = *source.queue.back();
   source.queue.pop_back();
   if (!helpers_.planner.start(vm, drain)) {
+    const bool making_room = helpers_.planner.is_making_room_for(vm.name);
     source.waiting = true;
-    return false;
+    source.running += making_room;
+    return making_room;
   }
   ++source.running;
   source.sending = true;
   source.queued_bytes -= vm.size;
   source.pipeline.add(vm.size);
   helpers_.placement.set_unsent(*source.host, source.pipeline.unsent_bytes());
-  const Requirements need = Need::to_migrate(vm).requirements;
-  --source.demand[need];
-  --demand_[need];
-  helpers_.placement.set_demand(demand_);
+  const Need need = Need::to_migrate(vm);
+  source.demand.remove(need);
+  helpers_.placement.waiting().remove(need);
   for (auto& [name, job] : jobs_) {
     const auto shared = job.sources.find(source.host->name);
     if (name != drain.name && shared != job.sources.end()) shared->second.stale = true;

@@ -79,7 +79,6 @@ class Drainer : public Fleet::Listener {
   Helpers helpers_;
   // By drain, for those that are not over.
   std::map<std::string, Job> jobs_;
-  Demand demand_;
   bool weights_due_ = false;
   Time next_plan_;
   Alarm plan_;

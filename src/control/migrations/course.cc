@@ -132,8 +132,9 @@ class Steering {
     Wish wish = wish_to_recover();
     if (course_.migration && record().pinned()) wish.last_resort = migration().destination();
     const Host* host = placement_.choose(wish).host;
-    if (!host) return revisit_in(kLookForRoomEvery);
-    reassign_to(*host);
+    if (host) return reassign_to(*host);
+    course_.clearing = placement_.clearing_for(wish);
+    revisit_in(kLookForRoomEvery);
   }
 
   // While every other host is avoided, the VM stays with its owner, whose next failure prompts another look.
@@ -474,6 +475,8 @@ class Steering {
     const Wish wish = wish_to_migrate();
     const Placement::Choice choice = choose_destination(wish);
     if (choice.host) return down ? restart_on(*choice.host) : open_attempt(*source, *choice.host);
+    if (!record().pinned() && migration().makes_room_for().empty()) course_.clearing = placement_.clearing_for(wish);
+    if (course_.clearing) return revisit_in(kLookForRoomEvery);
     if (has_waited_enough_for_its_destination(*source)) {
       const std::string why =
           fmt::format("host {} has been unreachable for longer than the deadline", migration().destination());

@@ -29,6 +29,8 @@ struct Course {
   std::vector<std::string> fenced;
   // The host on which it takes a slot.
   const Host* placed = nullptr;
+  // It fits nowhere, and these moves would make room.
+  std::optional<Clearing> clearing;
   // It should be looked at again after this long, even if nothing changes.
   std::optional<Duration> revisit;
   // For the log.

@@ -7,6 +7,7 @@
 
 #include "control/cluster/membership.h"
 #include "control/migrations/course.h"
+#include "control/migrations/room_maker.h"
 #include "control/migrations/start_window.h"
 
 namespace baton::control {
@@ -28,6 +29,7 @@ class Planner : public Fleet::Listener {
   // Whether the fleet's limit, and the writes in flight, leave room for another of those.
   bool may_start() const;
   bool is_writing(const std::string& vm) const { return writing_.contains(vm); }
+  bool is_making_room_for(const std::string& vm) const { return room_maker_.is_at_work_for(vm); }
   // The VMs whose start from that host has not been answered. It may have committed long ago.
   const Names& starting_from(const Host& source) const { return starting_by_source_[source.name]; }
 
@@ -71,6 +73,7 @@ class Planner : public Fleet::Listener {
   const Membership& membership_;
   const Reports& reports_;
   Placement& placement_;
+  RoomMaker room_maker_;
   std::function<void(const Host&)> on_written_;
   Queue pressing_;
   Queue routine_;

@@ -47,6 +47,11 @@ Need Need::to_migrate(const Vm& vm) {
   return need;
 }
 
+bool Room::counts_only_slots() const {
+  const v1::HostSpec& spec = host->spec();
+  return spec.memory_bytes() == 0 && spec.device_slots() == 0 && spec.device_counts().empty();
+}
+
 Wish Wish::to_recover(const Vm& vm) {
   Wish wish{.need = Need::to_recover(vm), .vm = vm.name, .excluded = hosts_named(vm.record)};
   // Its record does not say since when.

@@ -50,7 +50,10 @@ struct Room {
   Resources free;
   // How long the bytes that are on their way to it will take.
   double load = 0;
+  // Equal for hosts whose limits are alike.
+  int size_class = 0;
 
+  bool counts_only_slots() const;
   bool operator==(const Room&) const = default;
 };
 
@@ -81,8 +84,5 @@ struct Wish {
   // Whatever room the host has. Every search for a host asks this.
   bool excludes(const Host& host) const { return std::ranges::count(excluded, host.name) > 0; }
 };
-
-// How many VMs with these requirements are waiting for a destination.
-using Demand = std::map<Requirements, size_t>;
 
 }  // namespace baton::control

@@ -23,47 +23,81 @@ constexpr uint64_t kVmsOfLeewayInARack = 2;
 // How far ahead of the best host one may get for already having a link from the source.
 constexpr size_t kMostVmsAhead = 3;
 
+// What will be free if every migration that is under way succeeds.
+Resources leaving(const Host& host) {
+  Resources sum;
+  for (const Vm* vm : host.vms) {
+    const bool stays = vm->record.has_attempt() ? vm->record.attempt().destination() == host.name : vm->owner == &host;
+    if (!stays || vm->record.deleting()) sum += vm->resources;
+  }
+  return sum;
+}
+
+// A migration may take a spare place of VMs that are not moving, rather than wait behind more VMs than this.
+uint64_t charge_in_vms(double loss_to_others) {
+  return loss_to_others > 0 ? 1 : 0;
+}
+
+// For the comparison in journal/packing-devices.md: "spread", "best-fit" or "strict". Otherwise, reserves.
+bool packs_by(std::string_view way) {
+  static const char* const chosen = std::getenv("BATON_PACKING");
+  return chosen && way == chosen;
+}
+
+Reserves::Loss loss_of(std::span<const Reserves::Shortage> shortages, const Room& room, const Need& need) {
+  if (packs_by("spread")) return {};
+  if (packs_by("best-fit")) return {.to_waiting = static_cast<double>(room.free.devices)};
+  const Reserves::Loss loss = Reserves::loss(shortages, room, need);
+  return packs_by("strict") ? Reserves::Loss{.to_waiting = 1000 * loss.to_waiting + loss.to_others} : loss;
+}
+
 }  // namespace
 
 Placement::Choice Placement::choose(const Wish& wish) const {
+  if (const Hold* kept = kept_for(wish)) {
+    const Room* room = open_.room_on(*kept->host);
+    if (room && fits({kept->host, room->offer, room->free + kept->resources}, wish.need)) return {.host = kept->host};
+  }
+  if (!open_.find(wish.need, [&](const Host& host) { return wish.excludes(host); }))
+    return {.reason = why_nowhere(wish)};
+  const Search search{wish, reserves_.shortages(wish.need, open_)};
   Candidate best;
   for (const auto& [offer, kind] : kinds_) {
     if (kind.free_slots == 0 || !wish.need.requirements.met_by(offer)) continue;
-    best.keep_better(best_of_kind(kind, wish));
+    best.keep_better(best_of_kind(kind, search));
   }
-  if (!best.host) return {.reason = why_nowhere(wish)};
   if (best.cost.doubts.any()) return {.host = best.host, .doubts = best.cost.doubts};
-  if (const Host* neighbour = neighbour_as_good_as(best, wish)) return {.host = neighbour};
-  const Host* acquaintance = wish.at_once ? acquaintance_as_good_as(*best.host, wish) : nullptr;
+  if (const Host* neighbour = neighbour_as_good_as(best, search)) return {.host = neighbour};
+  const Host* acquaintance = wish.at_once ? acquaintance_as_good_as(best, search) : nullptr;
   return {.host = acquaintance ? acquaintance : best.host};
 }
 
 // What stays in its rack crosses no uplink. That is worth a slightly busier host.
-const Host* Placement::neighbour_as_good_as(const Candidate& best, const Wish& wish) const {
+const Host* Placement::neighbour_as_good_as(const Candidate& best, const Search& wish) const {
   const Seat& rival = seats_.at(best.host->name);
   const auto* hosts = wish.source ? find(rival.kind->racks, wish.source->spec().rack()) : nullptr;
   int patience = kPatience;
   const Candidate neighbour = hosts ? best_in_rack(*hosts, wish, patience) : Candidate{};
-  if (!neighbour.host || neighbour.cost.doubts.any()) return nullptr;
+  if (!neighbour.is_as_harmless_as(best)) return nullptr;
   const double leeway = (wish.size * kVmsOfLeewayInARack).real();
   return neighbour.cost.host_load <= best.cost.host_load + leeway ? neighbour.host : nullptr;
 }
 
 // A source with many attempts under way does better to use the links that it has. That loads the destinations less
 // evenly, so it is done only while there are enough VMs left to even them out again.
-const Host* Placement::acquaintance_as_good_as(const Host& best, const Wish& wish) const {
+const Host* Placement::acquaintance_as_good_as(const Candidate& best, const Search& wish) const {
   const Seat* source = wish.source ? find(seats_, wish.source->name) : nullptr;
-  const auto waiting = demand_.find(wish.need.requirements);
-  if (!source || waiting == demand_.end() || source->acquaintances.size() < kLinksEnough) return nullptr;
-  const Seat& rival = seats_.at(best.name);
-  const size_t vms_ahead = std::min(waiting->second / (2 * rival.kind->hosts), kMostVmsAhead);
+  if (!source || source->acquaintances.size() < kLinksEnough) return nullptr;
+  const Seat& rival = seats_.at(best.host->name);
+  const size_t waiting = reserves_.waiting.by_requirements()[wish.need.requirements];
+  const size_t vms_ahead = std::min(waiting / (2 * rival.kind->hosts), kMostVmsAhead);
   if (vms_ahead == 0) return nullptr;
   const double leeway = (wish.size * vms_ahead).real();
 
   for (const Host* host : std::span(source->acquaintances).first(kLinksEnough - kDestinationsRemembered)) {
     const Seat& seat = seats_.at(host->name);
     if (seat.kind != rival.kind || seat.free_slots == 0 || seat.incoming.none() || seat.slow) continue;
-    if (const Candidate candidate = assess(seat, wish); !candidate.host || candidate.cost.doubts.any()) continue;
+    if (!assess(seat, wish).is_as_harmless_as(best)) continue;
     const Rack& rack = racks_.at(seat.rack);
     if (seat.rank.load > rival.rank.load + leeway / seat.width) continue;
     if (rack.rank.load > racks_.at(rival.rack).rank.load + 2 * leeway / rack.width) continue;
@@ -72,7 +106,7 @@ const Host* Placement::acquaintance_as_good_as(const Host& best, const Wish& wis
   return nullptr;
 }
 
-Placement::Candidate Placement::best_of_kind(const Kind& kind, const Wish& wish) const {
+Placement::Candidate Placement::best_of_kind(const Kind& kind, const Search& wish) const {
   Candidate best;
   int compared = 0;
   int passed_over = 0;
@@ -82,7 +116,7 @@ Placement::Candidate Placement::best_of_kind(const Kind& kind, const Wish& wish)
     if (!candidate.host) continue;
     best.keep_better(with_rack_load(candidate, wish));
     if (candidate.late_load > 0 && ++passed_over <= kMostPassedOver) continue;
-    if (!candidate.cost.doubts.any() && ++compared == kLookAt) break;
+    if (!candidate.is_poor() && ++compared == kLookAt) break;
   }
   if (patience == 0) {
     open_.sample(*kind.offer, wish.need, kLookAt, [&](const Room& room) {
@@ -94,17 +128,47 @@ Placement::Candidate Placement::best_of_kind(const Kind& kind, const Wish& wish)
   }
   best.cost.kept_for_others = best.host && kept_for_others(kind, wish.need);
   best.cost.legacy = wish.source && kind.offer->legacy;
+  best.cost.wastes_a_rare_host = !wish.source && has_a_rare_model(kind, wish.need.requirements.models);
   return best;
 }
 
-Placement::Candidate Placement::best_in_rack(const std::set<HostRank>& hosts, const Wish& wish, int& patience) const {
+// One that fewer than half of the pool's hosts have.
+bool Placement::has_a_rare_model(const Kind& kind, const Names& besides) const {
+  return std::ranges::any_of(kind.offer->models, [&](const std::string& model) {
+    size_t with = 0;
+    size_t without = 0;
+    for (const auto& [offer, each] : kinds_) {
+      if (offer.pool == kind.offer->pool) (offer.models.contains(model) ? with : without) += each.hosts;
+    }
+    return with < without && !besides.contains(model);
+  });
+}
+
+const Placement::Hold* Placement::kept_for(const Wish& wish) const {
+  const HoldId* id = find(kept_, wish.vm);
+  const auto hold = id ? holds_.find(*id) : holds_.end();
+  return hold == holds_.end() || wish.excludes(*hold->second.host) ? nullptr : &hold->second;
+}
+
+std::optional<Clearing> Placement::clearing_for(const Wish& wish) const {
+  const Hold* kept = kept_for(wish);
+  if (kept && consider(*kept->host, wish.need).reason == v1::REASON_NONE) return std::nullopt;
+  Draft draft(open_);
+  std::optional<Clearing> clearing = clearings_.run(wish, draft, fleet_);
+  const auto stays_full = [&](const Host& host) {
+    return &host == wish.source || !(seats_.at(host.name).room.free + leaving(host)).covers(wish.need.resources);
+  };
+  return clearing && !awaited_.find(wish.need, stays_full) ? clearing : std::nullopt;
+}
+
+Placement::Candidate Placement::best_in_rack(const std::set<HostRank>& hosts, const Search& wish, int& patience) const {
   Candidate best;
   int compared = 0;
   int passed_over = 0;
   for (const HostRank& rank : hosts) {
     const Candidate candidate = assess(*rank.seat, wish);
     best.keep_better(candidate);
-    if (!candidate.host || candidate.cost.doubts.any()) {
+    if (candidate.is_poor()) {
       if (--patience == 0) break;
       continue;
     }
@@ -115,20 +179,26 @@ Placement::Candidate Placement::best_in_rack(const std::set<HostRank>& hosts, co
 }
 
 // It has no host if the VM cannot go there.
-Placement::Candidate Placement::assess(const Seat& seat, const Wish& wish) const {
+Placement::Candidate Placement::assess(const Seat& seat, const Search& wish) const {
   const Host* host = seat.room.host;
   if (!fits(seat.room, wish.need) || wish.excludes(*host)) return {};
   const auto repeats = std::ranges::count(recent_destinations(wish), host);
-  const double load = seat.rank.load + (wish.size * (1 + repeats)).real() / seat.width;
+  const Reserves::Loss loss = loss_of(wish.shortages, seat.room, wish.need);
+  const double load = seat.rank.load + (wish.size * (1 + repeats + charge_in_vms(loss.to_others))).real() / seat.width;
   const double late = late_load(seat, wish);
-  return {host, {.doubts = failures_.doubts_about(*host, wish), .host_load = std::max(load, late)}, late};
+  const Cost cost{.doubts = failures_.doubts_about(*host, wish),
+                  .loss_to_waiting = loss.to_waiting,
+                  .loss_to_others = wish.source ? 0 : loss.to_others,
+                  .host_load = std::max(load, late)};
+  return {host, cost, late, loss.to_others};
 }
 
-Placement::Candidate Placement::with_rack_load(Candidate candidate, const Wish& wish) const {
+Placement::Candidate Placement::with_rack_load(Candidate candidate, const Search& wish) const {
   const auto rack_of = [](const Host* host) -> const std::string& { return host->spec().rack(); };
   const Rack& rack = racks_.at(rack_of(candidate.host));
   const auto repeats = std::ranges::count(recent_destinations(wish), rack_of(candidate.host), rack_of);
-  const double load = rack.rank.load + (wish.size * (1 + repeats)).real() / rack.width;
+  const double load =
+      rack.rank.load + (wish.size * (1 + repeats + charge_in_vms(candidate.loss_to_others))).real() / rack.width;
   candidate.cost.rack_load = std::max(load, candidate.late_load);
   return candidate;
 }
@@ -193,9 +263,8 @@ v1::Failure Placement::explain(const Host& host, const Need& need) const {
 }
 
 bool Placement::has_room_for_two_vms(const Host& host) const {
-  const v1::HostSpec& spec = host.spec();
-  const bool counts_only_slots = spec.memory_bytes() == 0 && spec.device_slots() == 0 && spec.device_counts().empty();
-  return counts_only_slots && seats_.at(host.name).free_slots >= 2;
+  const Seat& seat = seats_.at(host.name);
+  return seat.room.counts_only_slots() && seat.free_slots >= 2;
 }
 
 Duration Placement::time_for(Bytes bytes, double width) const {

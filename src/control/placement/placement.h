@@ -10,9 +10,10 @@
 #include <vector>
 
 #include "control/hosts/reports.h"
+#include "control/placement/clearing.h"
 #include "control/placement/host_failures.h"
 #include "control/placement/intakes.h"
-#include "control/placement/room_index.h"
+#include "control/placement/reserves.h"
 
 namespace baton::control {
 
@@ -52,6 +53,8 @@ class Placement : public Fleet::Listener {
   Choice consider(const Host& host, const Need& need) const;
   // On a host that is up: now, or once the migrations that are under way have ended.
   bool may_have_room(const Wish& wish) const;
+  // For a VM that choose() gave no host: the moves that would make room, unless room is on its way already.
+  std::optional<Clearing> clearing_for(const Wish& wish) const;
   // Why choose() or consider() gave no host.
   v1::Failure explain(const Wish& wish) const;
   v1::Failure explain(const Host& host, const Need& need) const;
@@ -82,8 +85,12 @@ class Placement : public Fleet::Listener {
   [[nodiscard]] HoldId hold(const std::string& vm, const Host& host, const Resources& resources, Bytes incoming,
                             const Host* source);
   void release(const HoldId& id);
-  // Hosts that only these VMs can use are kept for them.
-  void set_demand(Demand demand) { demand_ = std::move(demand); }
+  // Takes room that may not be free yet. Once it is, choose() gives it to that VM.
+  void keep_room(const Vm& vm, const Host& host);
+  void stop_keeping_room(const std::string& vm);
+  bool is_room_kept_for(const Wish& wish) const { return kept_for(wish) != nullptr; }
+  // The VMs that drains have yet to place. Room that they cannot do without is kept for them.
+  Demand& waiting() { return reserves_.waiting; }
   // What a draining host's open attempts have yet to send.
   void set_unsent(const Host& source, Bytes bytes) { seats_[source.name].unsent = bytes; }
   // All that each draining host has yet to send. This also catches up with changes to declared capacities.
@@ -117,7 +124,11 @@ class Placement : public Fleet::Listener {
   struct Cost {
     HostFailures::Doubts doubts;
     bool kept_for_others = false;
+    double loss_to_waiting = 0;
     bool legacy = false;
+    // These two only for a VM that has no bytes to send.
+    bool wastes_a_rare_host = false;
+    double loss_to_others = 0;
     // With the VM added.
     double rack_load = 0;
     double host_load = 0;
@@ -181,14 +192,27 @@ class Placement : public Fleet::Listener {
     Cost cost;
     // Not 0: the host is so slow that the VM would arrive after the rest of the drain, as if it had this load.
     double late_load = 0;
+    double loss_to_others = 0;
 
+    // The search should look further.
+    bool is_poor() const { return !host || cost.doubts.any() || cost.loss_to_waiting > 0 || loss_to_others > 0; }
+    bool is_as_harmless_as(const Candidate& other) const {
+      return host && !cost.doubts.any() && cost.loss_to_waiting <= other.cost.loss_to_waiting &&
+             loss_to_others <= other.loss_to_others;
+    }
     void keep_better(const Candidate& other) {
       if (other.host && (!host || other.cost < cost)) *this = other;
     }
   };
 
-  void on_host(const Host& host) override { recount(host); }
-  void on_host_load(const Host& host) override { recount(host); }
+  struct Search : Wish {
+    std::vector<Reserves::Shortage> shortages;
+  };
+
+  void on_host(const Host& host) override { on_host_load(host); }
+  void on_host_load(const Host& host) override;
+  void on_migration(const Migration& /*migration*/) override { clearings_ = {}; }
+  void on_migration_expired(const std::string& /*name*/) override { clearings_ = {}; }
   void on_bandwidth() override { widths_are_stale_ = true; }
   void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
   void note_slow_paths(const Host& source, const cluster::HostHeartbeat& heartbeat);
@@ -199,15 +223,17 @@ class Placement : public Fleet::Listener {
   void index_room(const Seat& seat);
   Kind& kind_of(const v1::HostSpec& spec);
 
-  Candidate best_of_kind(const Kind& kind, const Wish& wish) const;
-  Candidate best_in_rack(const std::set<HostRank>& hosts, const Wish& wish, int& patience) const;
-  Candidate assess(const Seat& seat, const Wish& wish) const;
-  Candidate with_rack_load(Candidate candidate, const Wish& wish) const;
+  Candidate best_of_kind(const Kind& kind, const Search& wish) const;
+  Candidate best_in_rack(const std::set<HostRank>& hosts, const Search& wish, int& patience) const;
+  Candidate assess(const Seat& seat, const Search& wish) const;
+  Candidate with_rack_load(Candidate candidate, const Search& wish) const;
   double late_load(const Seat& seat, const Wish& wish) const;
   Duration time_for(Bytes bytes, double width) const;
   Duration time_to_send(const Host& source, Bytes bytes) const;
-  const Host* neighbour_as_good_as(const Candidate& best, const Wish& wish) const;
-  const Host* acquaintance_as_good_as(const Host& best, const Wish& wish) const;
+  const Host* neighbour_as_good_as(const Candidate& best, const Search& wish) const;
+  const Host* acquaintance_as_good_as(const Candidate& best, const Search& wish) const;
+  const Hold* kept_for(const Wish& wish) const;
+  bool has_a_rare_model(const Kind& kind, const Names& besides) const;
   bool kept_for_others(const Kind& kind, const Need& need) const;
   v1::Reason why_nowhere(const Wish& wish) const;
   const std::vector<const Host*>& recent_destinations(const Wish& wish) const;
@@ -225,7 +251,10 @@ class Placement : public Fleet::Listener {
   RoomIndex cordoned_;
   RoomIndex awaited_;
   std::map<HoldId, Hold> holds_;
-  Demand demand_;
+  // By VM. The hold may have been released.
+  std::map<std::string, HoldId> kept_;
+  Reserves reserves_;
+  mutable ClearingSearch clearings_;
   Duration time_left_in_drains_{};
   // The most that any host has sent.
   Rate fastest_source_;

@@ -1,4 +1,6 @@
 // Keeps placement's index in step with the mirror, at a cost that does not grow with the fleet.
+#include <bit>
+
 #include "control/bandwidth/allocator.h"
 #include "control/placement/placement.h"
 
@@ -9,6 +11,12 @@ namespace {
 constexpr double kSlowPathShare = 0.5;
 // With each report of any source, so that one false measurement is forgotten.
 constexpr double kSourceFading = 0.0001;
+
+int size_class(const Resources& limits) {
+  constexpr int kWidths = 64;
+  const auto width = [](int64_t amount) { return static_cast<int>(std::bit_width<uint64_t>(amount)); };
+  return kWidths * width(limits.memory_bytes) + width(limits.devices);
+}
 
 }  // namespace
 
@@ -117,10 +125,29 @@ void Placement::release(const HoldId& id) {
   Seat& seat = seats_[hold.mapped().host->name];
   seat.held -= hold.mapped().resources;
   seat.held_bytes -= hold.mapped().incoming;
-  recount(*hold.mapped().host);
+  on_host_load(*hold.mapped().host);
 }
 
-void Placement::on_vm(const cluster::VmRecord& /*before*/, const Vm* vm, Revision /*revision*/) {
+void Placement::keep_room(const Vm& vm, const Host& host) {
+  stop_keeping_room(vm.name);
+  kept_[vm.name] = hold(vm.name, host, vm.resources, Bytes{}, nullptr);
+}
+
+void Placement::stop_keeping_room(const std::string& vm) {
+  if (const auto kept = kept_.extract(vm)) release(kept.mapped());
+}
+
+void Placement::on_host_load(const Host& host) {
+  clearings_ = {};
+  recount(host);
+}
+
+void Placement::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision /*revision*/) {
+  const bool existed = !before.name().empty();
+  if (!existed || !vm || before.id() != vm->record.id()) {
+    if (existed) reserves_.running.remove(Need::to_boot(before.spec()));
+    if (vm) reserves_.running.add(Need::to_boot(vm->record.spec()));
+  }
   if (!vm) return;
   for (auto next = holds_.lower_bound({vm->name}); next != holds_.end() && next->first.vm == vm->name;) {
     const auto& [id, hold] = *next++;
@@ -140,7 +167,8 @@ void Placement::recount(const Host& host) {
   const Kind* const earlier_kind = seat.kind;
   const std::string earlier_rack = seat.rack;
   const Resources used = fleet_.used_on(host) + seat.held;
-  Resources free = Resources::of(host.spec()) - used;
+  const Resources limits = Resources::of(host.spec());
+  Resources free = limits - used;
   const bool in_service = host.registered() && !host.record.fenced() && !host.record.removed();
   seat.kind = in_service ? &kind_of(host.spec()) : nullptr;
   seat.rack = host.spec().rack();
@@ -154,7 +182,7 @@ void Placement::recount(const Host& host) {
   seat.slow = intakes_.is_slow(host.name, link);
   seat.rank = {seat.incoming.real() / seat.width, used.slots, seat.chosen, host.name, &seat};
   count(seat, true);
-  seat.room = {&host, seat.kind ? seat.kind->offer : nullptr, std::move(free), seat.rank.load};
+  seat.room = {&host, seat.kind ? seat.kind->offer : nullptr, std::move(free), seat.rank.load, size_class(limits)};
   index_room(seat);
   // A host may register again and again, with another offer or rack each time.
   if (earlier_kind && earlier_kind->hosts + earlier_kind->cordoned == 0) {

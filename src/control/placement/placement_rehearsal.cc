@@ -85,7 +85,7 @@ const Room* find_dealt_room(const Wish& wish, Group& group, Rests& rests, Draft&
 
 // Returns the VMs that found no host. Those with the fewest kinds of host to choose from go first, and of those the
 // largest. Those that were dealt no slot go last.
-std::vector<const Vm*> deal_out(std::vector<Group> groups, Rests& rests, Draft& draft) {
+std::vector<const Vm*> deal_out(std::vector<Group> groups, Rests& rests, Draft& draft, const Fleet& fleet) {
   struct Turn {
     bool has_no_slot;
     Group* group;
@@ -102,9 +102,12 @@ std::vector<const Vm*> deal_out(std::vector<Group> groups, Rests& rests, Draft& 
     return ease(left) != ease(right) ? ease(left) < ease(right) : left.vm->resources > right.vm->resources;
   });
   std::vector<const Vm*> unplaced;
+  ClearingSearch clearings;
   for (const Turn& turn : turns) {
-    const Room* room = find_dealt_room({.need = Need::to_migrate(*turn.vm)}, *turn.group, rests, draft);
-    room ? draft.take(*room->host, turn.vm->resources) : unplaced.push_back(turn.vm);
+    const Wish wish{.need = Need::to_migrate(*turn.vm), .vm = turn.vm->name};
+    const Room* room = find_dealt_room(wish, *turn.group, rests, draft);
+    const Host* host = room ? room->host : clearings.run(wish, draft, fleet).value_or(Clearing{}).host;
+    host ? draft.take(*host, turn.vm->resources) : unplaced.push_back(turn.vm);
   }
   return unplaced;
 }
@@ -116,11 +119,12 @@ bool Placement::kept_for_others(const Kind& kind, const Need& need) const {
   const auto is_rival = [&](const auto& entry) {
     return entry.first != need.requirements && entry.first.met_by(*kind.offer);
   };
-  if (std::ranges::none_of(demand_, is_rival)) return false;
+  const auto demand = reserves_.waiting.by_requirements();
+  if (std::ranges::none_of(demand, is_rival)) return false;
   std::map<const Kind*, size_t> free_slots;
   for (const auto& [offer, each] : kinds_) free_slots[&each] = each.free_slots;
   std::vector<Group> groups;
-  for (const auto& [other, waiting] : demand_) {
+  for (const auto& [other, waiting] : demand) {
     if (other == need.requirements) continue;
     Group& group = groups.emplace_back();
     for (auto& [each, count] : free_slots) {
@@ -160,7 +164,7 @@ Placement::Unplaced Placement::rehearse(const Names& hosts, const Names& landing
 
   const auto is_left = [](const auto& rest) { return rest.second.hosts > 0; };
   Unplaced unplaced;
-  for (const Vm* vm : deal_out(std::move(groups), rests, draft)) {
+  for (const Vm* vm : deal_out(std::move(groups), rests, draft, fleet_)) {
     const Need need = Need::to_migrate(*vm);
     const auto would_do = [&](const auto& rest) { return is_left(rest) && need.requirements.met_by(*rest.first); };
     const bool incompatible = std::ranges::any_of(rests, is_left) && std::ranges::none_of(rests, would_do);

@@ -8,10 +8,11 @@
 namespace baton::control {
 namespace {
 
-Resources group_of(Resources free) {
+std::pair<Resources, int> group_of(const Room& room) {
+  Resources free = room.free;
   free.slots = free.slots > 0 ? 1 : 0;
   free.memory_bytes = static_cast<int64_t>(std::bit_floor<uint64_t>(std::max<int64_t>(free.memory_bytes, 0)));
-  return free;
+  return {std::move(free), room.size_class};
 }
 
 }  // namespace
@@ -31,7 +32,7 @@ void RoomIndex::set(const Room& room) {
   erase(*room.host);
   const std::string& name = room.host->name;
   const Entry& entry = entries_[room.host] = {room, XXH3_64bits(name.data(), name.size())};
-  Group& group = offers_[room.offer][group_of(room.free)];
+  Group& group = offers_[room.offer][group_of(room)];
   group.by_load.insert(&entry);
   group.by_memory.insert(&entry);
 }
@@ -41,7 +42,7 @@ void RoomIndex::erase(const Host& host) {
   if (found == entries_.end()) return;
   const Entry& entry = found->second;
   Groups& groups = offers_.at(entry.offer);
-  const auto group = groups.find(group_of(entry.free));
+  const auto group = groups.find(group_of(entry));
   group->second.by_load.erase(&entry);
   group->second.by_memory.erase(&entry);
   if (group->second.by_load.empty()) groups.erase(group);

@@ -1,7 +1,7 @@
 // Finds the hosts that have room for a VM, without a look at those that have none.
 //
-// Hosts are grouped by their offer, their free devices, and their free memory to within a factor of two. A search
-// visits groups, whose number depends on how large hosts are and not on how many there are.
+// Hosts are grouped by their offer, their size, their free devices, and their free memory to within a factor of two. A
+// search visits groups, whose number depends on how large hosts are and not on how many there are.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -35,8 +35,8 @@ class RoomIndex {
     std::set<const Entry*, LeastLoadedFirst> by_load;
     ByMemory by_memory;
   };
-  // The fullest first.
-  using Groups = std::map<Resources, Group>;
+  // By what is free, the fullest first, and by size class.
+  using Groups = std::map<std::pair<Resources, int>, Group>;
 
   RoomIndex() = default;
   RoomIndex(const RoomIndex&) = delete;

@@ -64,9 +64,11 @@ Standing standing_of(const Vm& vm, const Drain& drain, const Fleet& fleet, const
   }
   const bool lacked_a_host = latest && is_for_lack_of_a_host(*latest);
   if (!lacked_a_host && !tried_enough) return standing;
-  const Placement::Choice choice = placement.choose(Wish::to_migrate(vm, fleet));
+  const Wish wish = Wish::to_migrate(vm, fleet);
+  const Placement::Choice choice = placement.choose(wish);
   if (tried_enough && !choice.is_untried()) return {.blocked_by = tried_enough};
-  if (lacked_a_host && !choice.host) standing.blocked_by = latest;
+  if (lacked_a_host && !choice.host && !placement.is_room_kept_for(wish) && !placement.clearing_for(wish))
+    standing.blocked_by = latest;
   return standing;
 }
 
