@@ -483,7 +483,10 @@ class Steering {
       return fail_with(
           failed_ending(v1::REASON_PEER_LOST, Retry::kUseless, why, "check that host, or choose another").failure());
     }
-    if (choice.reason == v1::REASON_NONE || is_a_host_about_to_join()) return revisit_in(kLookForRoomEvery);
+    // Others count on the room of one that is moving aside, so two of those could wait for each other for ever.
+    const bool may_wait = migration().makes_room_for().empty() || migration().state() != v1::Migration::QUEUED;
+    if (may_wait && (choice.reason == v1::REASON_NONE || is_a_host_about_to_join()))
+      return revisit_in(kLookForRoomEvery);
     // If the last destination was lost and there is no other, that is the cause worth reporting.
     const Host* last = fleet_.host(migration().destination());
     const bool still_lost = last && !last->up() && !last->cordoned();

@@ -27,7 +27,10 @@ bool may_be_moved_aside(const Vm& vm, const Vm& newcomer, const Fleet& fleet) {
   const bool runs = record.epoch_run() != 0 && record.start_failures().empty();
   if (!at_rest || !runs || record.generation() != newcomer.record.generation()) return false;
   const Names& earlier = fleet.migrations_of_vm(vm.name);
-  return earlier.empty() || fleet.migration(*earlier.rbegin())->stored().state() == v1::Migration::COMPLETED;
+  if (earlier.empty()) return true;
+  const v1::Migration& last = fleet.migration(*earlier.rbegin())->stored();
+  const bool only_lacked_room = last.attempts() == 0 && last.failure().reason() == v1::REASON_NO_CAPACITY;
+  return last.state() == v1::Migration::COMPLETED || only_lacked_room;
 }
 
 // It leaves the draft as it was if the host cannot be cleared.

@@ -23,32 +23,19 @@ constexpr uint64_t kVmsOfLeewayInARack = 2;
 // How far ahead of the best host one may get for already having a link from the source.
 constexpr size_t kMostVmsAhead = 3;
 
-// What will be free if every migration that is under way succeeds.
-Resources leaving(const Host& host) {
-  Resources sum;
-  for (const Vm* vm : host.vms) {
-    const bool stays = vm->record.has_attempt() ? vm->record.attempt().destination() == host.name : vm->owner == &host;
-    if (!stays || vm->record.deleting()) sum += vm->resources;
-  }
-  return sum;
-}
-
 // A migration may take a spare place of VMs that are not moving, rather than wait behind more VMs than this.
 uint64_t charge_in_vms(double loss_to_others) {
   return loss_to_others > 0 ? 1 : 0;
 }
 
-// For the comparison in journal/packing-devices.md: "spread", "best-fit" or "strict". Otherwise, reserves.
-bool packs_by(std::string_view way) {
-  static const char* const chosen = std::getenv("BATON_PACKING");
-  return chosen && way == chosen;
-}
-
-Reserves::Loss loss_of(std::span<const Reserves::Shortage> shortages, const Room& room, const Need& need) {
-  if (packs_by("spread")) return {};
-  if (packs_by("best-fit")) return {.to_waiting = static_cast<double>(room.free.devices)};
-  const Reserves::Loss loss = Reserves::loss(shortages, room, need);
-  return packs_by("strict") ? Reserves::Loss{.to_waiting = 1000 * loss.to_waiting + loss.to_others} : loss;
+// Of those that the VM uses and the host counts.
+int64_t devices_left(const Room& room, const Need& need) {
+  int64_t left = 0;
+  for (const auto& [model, count] : need.resources.of_model) {
+    const int64_t free = std::min(room.free.devices, room.free.devices_of(model));
+    if (free != Resources::kUnlimited) left += free - count;
+  }
+  return left;
 }
 
 }  // namespace
@@ -153,12 +140,9 @@ const Placement::Hold* Placement::kept_for(const Wish& wish) const {
 std::optional<Clearing> Placement::clearing_for(const Wish& wish) const {
   const Hold* kept = kept_for(wish);
   if (kept && consider(*kept->host, wish.need).reason == v1::REASON_NONE) return std::nullopt;
+  if (expected_.find(wish.need, [&](const Host& host) { return &host == wish.source; })) return std::nullopt;
   Draft draft(open_);
-  std::optional<Clearing> clearing = clearings_.run(wish, draft, fleet_);
-  const auto stays_full = [&](const Host& host) {
-    return &host == wish.source || !(seats_.at(host.name).room.free + leaving(host)).covers(wish.need.resources);
-  };
-  return clearing && !awaited_.find(wish.need, stays_full) ? clearing : std::nullopt;
+  return clearings_.run(wish, draft, fleet_);
 }
 
 Placement::Candidate Placement::best_in_rack(const std::set<HostRank>& hosts, const Search& wish, int& patience) const {
@@ -183,12 +167,13 @@ Placement::Candidate Placement::assess(const Seat& seat, const Search& wish) con
   const Host* host = seat.room.host;
   if (!fits(seat.room, wish.need) || wish.excludes(*host)) return {};
   const auto repeats = std::ranges::count(recent_destinations(wish), host);
-  const Reserves::Loss loss = loss_of(wish.shortages, seat.room, wish.need);
+  const Reserves::Loss loss = Reserves::loss(wish.shortages, seat.room, wish.need);
   const double load = seat.rank.load + (wish.size * (1 + repeats + charge_in_vms(loss.to_others))).real() / seat.width;
   const double late = late_load(seat, wish);
   const Cost cost{.doubts = failures_.doubts_about(*host, wish),
                   .loss_to_waiting = loss.to_waiting,
                   .loss_to_others = wish.source ? 0 : loss.to_others,
+                  .devices_left = wish.source ? 0 : devices_left(seat.room, wish.need),
                   .host_load = std::max(load, late)};
   return {host, cost, late, loss.to_others};
 }

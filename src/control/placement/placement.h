@@ -126,9 +126,10 @@ class Placement : public Fleet::Listener {
     bool kept_for_others = false;
     double loss_to_waiting = 0;
     bool legacy = false;
-    // These two only for a VM that has no bytes to send.
+    // These three only for a VM that has no bytes to send. It takes the host whose free devices it fits best.
     bool wastes_a_rare_host = false;
     double loss_to_others = 0;
+    int64_t devices_left = 0;
     // With the VM added.
     double rack_load = 0;
     double host_load = 0;
@@ -160,6 +161,9 @@ class Placement : public Fleet::Listener {
   struct Seat {
     Kind* kind = nullptr;
     std::string rack;
+    // Of the host's record, from which `kind` and `limits` come.
+    Revision revision = 0;
+    Resources limits;
     Room room;
     bool cordoned = false;
     // 0 unless it takes VMs now.
@@ -169,6 +173,8 @@ class Placement : public Fleet::Listener {
     double width = 1;
     bool slow = false;
     HostRank rank;
+    // Of its VMs that are to make room for another, and have no attempt yet.
+    Resources queued_aside;
     Resources held;
     Bytes held_bytes;
     uint64_t chosen = 0;
@@ -180,7 +186,7 @@ class Placement : public Fleet::Listener {
     std::vector<const Host*> acquaintances;
 
     // If every VM that may give its room up does so.
-    Room at_best() const { return {room.host, room.offer, room.free + room.host->unsettled + held}; }
+    Room at_best() const { return {room.host, room.offer, room.free + room.host->unsettled + held + queued_aside}; }
   };
   struct Hold {
     const Host* host;
@@ -195,7 +201,9 @@ class Placement : public Fleet::Listener {
     double loss_to_others = 0;
 
     // The search should look further.
-    bool is_poor() const { return !host || cost.doubts.any() || cost.loss_to_waiting > 0 || loss_to_others > 0; }
+    bool is_poor() const {
+      return !host || cost.doubts.any() || cost.loss_to_waiting > 0 || loss_to_others > 0 || cost.devices_left > 0;
+    }
     bool is_as_harmless_as(const Candidate& other) const {
       return host && !cost.doubts.any() && cost.loss_to_waiting <= other.cost.loss_to_waiting &&
              loss_to_others <= other.loss_to_others;
@@ -211,7 +219,7 @@ class Placement : public Fleet::Listener {
 
   void on_host(const Host& host) override { on_host_load(host); }
   void on_host_load(const Host& host) override;
-  void on_migration(const Migration& /*migration*/) override { clearings_ = {}; }
+  void on_migration(const Migration& migration) override;
   void on_migration_expired(const std::string& /*name*/) override { clearings_ = {}; }
   void on_bandwidth() override { widths_are_stale_ = true; }
   void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
@@ -246,10 +254,11 @@ class Placement : public Fleet::Listener {
   std::map<std::string, Rack> racks_;
   std::map<std::string, Seat> seats_;
   // The hosts that take VMs now; those that would, but for a cordon; and those that may have more room by themselves,
-  // with all that they may have.
+  // with all that they may have, and with what they will have if all goes well.
   RoomIndex open_;
   RoomIndex cordoned_;
   RoomIndex awaited_;
+  RoomIndex expected_;
   std::map<HoldId, Hold> holds_;
   // By VM. The hold may have been released.
   std::map<std::string, HoldId> kept_;

@@ -18,6 +18,26 @@ int size_class(const Resources& limits) {
   return kWidths * width(limits.memory_bytes) + width(limits.devices);
 }
 
+// What will be free if every migration that is under way succeeds.
+Resources leaving(const Host& host) {
+  Resources sum;
+  for (const Vm* vm : host.vms) {
+    const bool stays = vm->record.has_attempt() ? vm->record.attempt().destination() == host.name : vm->owner == &host;
+    if (!stays || vm->record.deleting()) sum += vm->resources;
+  }
+  return sum;
+}
+
+Resources queued_aside(const Host& host, const Fleet& fleet) {
+  Resources sum;
+  for (const Vm* vm : host.vms) {
+    if (vm->record.migration().empty() || vm->owner != &host || vm->record.has_attempt()) continue;
+    const Migration* migration = fleet.migration(vm->record.migration());
+    if (migration && !migration->stored().makes_room_for().empty()) sum += vm->resources;
+  }
+  return sum;
+}
+
 }  // namespace
 
 Placement::Placement(Fleet& fleet, const ClusterClock& clock, const Reports& reports)
@@ -137,6 +157,12 @@ void Placement::stop_keeping_room(const std::string& vm) {
   if (const auto kept = kept_.extract(vm)) release(kept.mapped());
 }
 
+void Placement::on_migration(const Migration& migration) {
+  clearings_ = {};
+  if (migration.stored().makes_room_for().empty()) return;
+  if (const Host* source = fleet_.host(migration.stored().source())) recount(*source);
+}
+
 void Placement::on_host_load(const Host& host) {
   clearings_ = {};
   recount(host);
@@ -167,13 +193,16 @@ void Placement::recount(const Host& host) {
   const Kind* const earlier_kind = seat.kind;
   const std::string earlier_rack = seat.rack;
   const Resources used = fleet_.used_on(host) + seat.held;
-  const Resources limits = Resources::of(host.spec());
-  Resources free = limits - used;
   const bool in_service = host.registered() && !host.record.fenced() && !host.record.removed();
-  seat.kind = in_service ? &kind_of(host.spec()) : nullptr;
+  if (std::exchange(seat.revision, host.revision) != host.revision) {
+    seat.kind = in_service ? &kind_of(host.spec()) : nullptr;
+    seat.limits = Resources::of(host.spec());
+  }
+  Resources free = seat.limits - used;
   seat.rack = host.spec().rack();
   seat.cordoned = host.cordoned();
   seat.free_slots = in_service && host.up() && !seat.cordoned ? std::max<int64_t>(free.slots, 0) : 0;
+  seat.queued_aside = queued_aside(host, fleet_);
   seat.long_absent &= host.record.unreachable();
   seat.incoming = bytes_on_their_way(host) + seat.held_bytes;
   const Intakes::Declared link{payload_of(fleet_.link_capacity(host)), payload_of(fleet_.host_cap(host))};
@@ -182,7 +211,7 @@ void Placement::recount(const Host& host) {
   seat.slow = intakes_.is_slow(host.name, link);
   seat.rank = {seat.incoming.real() / seat.width, used.slots, seat.chosen, host.name, &seat};
   count(seat, true);
-  seat.room = {&host, seat.kind ? seat.kind->offer : nullptr, std::move(free), seat.rank.load, size_class(limits)};
+  seat.room = {&host, seat.kind ? seat.kind->offer : nullptr, std::move(free), seat.rank.load, size_class(seat.limits)};
   index_room(seat);
   // A host may register again and again, with another offer or rack each time.
   if (earlier_kind && earlier_kind->hosts + earlier_kind->cordoned == 0) {
@@ -199,9 +228,13 @@ void Placement::index_room(const Seat& seat) {
   const bool up = seat.kind && host.up();
   up && !seat.cordoned ? open_.set(seat.room) : open_.erase(host);
   up&& seat.cordoned ? cordoned_.set(seat.room) : cordoned_.erase(host);
-  const bool may_change = !up || host.unsettled.slots > 0 || seat.held.slots > 0;
-  if (!seat.kind || seat.cordoned || seat.long_absent || !may_change) return awaited_.erase(host);
+  const bool may_change = !up || host.unsettled.slots > 0 || seat.held.slots > 0 || seat.queued_aside.slots > 0;
+  if (!seat.kind || seat.cordoned || seat.long_absent || !may_change) {
+    awaited_.erase(host);
+    return expected_.erase(host);
+  }
   awaited_.set(seat.at_best());
+  expected_.set({&host, seat.room.offer, seat.room.free + leaving(host) + seat.queued_aside});
 }
 
 void Placement::count(const Seat& seat, bool present) {

@@ -139,28 +139,33 @@ TEST_F(PackingTest, NothingIsMovedIfThatCouldNotMakeEnoughRoom) {
   EXPECT_THAT(moves_for("from-vm0"), testing::IsEmpty());
 }
 
-// By the percentage of devices in use, and a seed. Its properties are the figures of journal/packing-devices.md.
-class DrawnFleetTest : public PackingTest, public testing::WithParamInterface<std::tuple<int, int>> {
+// By the percentage of devices in use, whether operators chose the VMs' hosts at random, and a seed. Its properties are
+// the figures of journal/packing-devices.md.
+class DrawnFleetTest : public PackingTest, public testing::WithParamInterface<std::tuple<int, bool, int>> {
  protected:
   static constexpr int kHosts = 48;
   static constexpr int kOutAtOnce = 3;
 
-  // Placement chooses each VM's host. A VM that is refused is left out.
+  // A VM that is refused is left out.
   void fill() {
+    const auto [percent, scattered, seed] = GetParam();
     for (int i = 0; i < kHosts; ++i) add_host_with(fmt::format("h{}", i), {}, fmt::format("r{}", i / 12));
-    std::mt19937 random(std::get<1>(GetParam()));
+    std::mt19937 random(seed);
     int refused = 0;
-    for (uint32_t left = kHosts * 8 * std::get<0>(GetParam()) / 100; left > 0;) {
-      constexpr uint32_t kSizes[] = {1, 1, 1, 1, 2, 2, 2, 4, 4, 8};
-      const uint32_t devices = std::min(left, kSizes[random() % std::size(kSizes)]);
-      const std::string spec = with_devices(devices).DebugString();
-      if (call(&Api::create_vm, fmt::format("name: 'vm{}' spec {{ {} }}", left, spec)).ok()) {
-        left -= devices;
-      } else {
-        ++refused;
+    int vms = 0;
+    for (uint32_t left = kHosts * 8 * percent / 100; left > 0;) {
+      constexpr std::array<uint32_t, 10> kSizes{1, 1, 1, 1, 2, 2, 2, 4, 4, 8};
+      const uint32_t devices = std::min(left, kSizes.at(random() % kSizes.size()));
+      const std::string request = fmt::format("name: 'vm{}' spec {{ {} }} ", vms, with_devices(devices).DebugString());
+      bool created = !scattered && call(&Api::create_vm, request).ok();
+      for (int tries = 0; scattered && !created && tries < kHosts; ++tries) {
+        created = call(&Api::create_vm, request + fmt::format("host: 'h{}'", random() % kHosts)).ok();
       }
+      ++(created ? vms : refused);
+      if (created) left -= devices;
     }
     wait(1s);
+    RecordProperty("vms", vms);
     RecordProperty("creations_refused", refused);
   }
 
@@ -203,7 +208,8 @@ TEST_P(DrawnFleetTest, EveryHostCanBeEmptiedInTurnAndEachDryRunSaysSo) {
   RecordProperty("busiest_destinations", static_cast<int>(busiest_destinations));
 }
 
-INSTANTIATE_TEST_SUITE_P(, DrawnFleetTest, testing::Combine(testing::Values(50, 85, 90), testing::Range(1, 6)));
+INSTANTIATE_TEST_SUITE_P(, DrawnFleetTest,
+                         testing::Combine(testing::Values(85, 90), testing::Bool(), testing::Range(1, 6)));
 
 }  // namespace
 }  // namespace baton::control

@@ -116,7 +116,7 @@ void Operator::check_requests() {
     if (receipt.entry().call() == "StartMigration" && took_effect(key)) asked_for.insert(receipt.names(0));
   }
   for (const auto& [name, migration] : world_.records.migrations) {
-    if (migration.drain().empty() && !asked_for.contains(name)) {
+    if (migration.drain().empty() && migration.makes_room_for().empty() && !asked_for.contains(name)) {
       world_.log.violate("promise 6", "{} comes of a call that took effect twice", name);
     }
   }
