@@ -6,7 +6,7 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
-#include <CLI/CLI.hpp>
+#include "settings/flags.h"
 
 namespace baton::host {
 namespace {
@@ -39,11 +39,9 @@ void add_resource_flags(CLI::App& app, v1::HostSpec& spec) {
   app.add_option_function<uint32_t>("--slots", set_slots, "How many VMs it can hold")->required();
 
   spec.set_memory_bytes(machine_memory_bytes());
-  const auto set_memory = [&spec](uint64_t bytes) { spec.set_memory_bytes(bytes); };
-  app.add_option_function<uint64_t>("--memory", set_memory,
-                                    "The memory of all its VMs together; 0 is no limit. Default: the machine's")
-      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true).description(""))
-      ->type_name("SIZE");
+  const auto set_memory = [&spec](Bytes memory) { spec.set_memory_bytes(memory.count()); };
+  settings::add_size(app, "--memory", set_memory,
+                     "The memory of all its VMs together; 0 is no limit. Default: the machine's");
 
   const auto set_models = [&spec](const std::vector<std::string>& models) {
     for (const std::string& model : models) add_model(spec, model);
