@@ -4,6 +4,7 @@ import collections
 import heapq
 import itertools
 import random
+from collections.abc import Iterable
 from dataclasses import dataclass, replace
 
 from . import packing, schema
@@ -22,6 +23,9 @@ class Host:
     name: str
     rack: str
     group: schema.HostGroup
+
+    def excess(self, vms: Iterable["Vm"]) -> str | None:
+        return packing.excess((vm.amounts for vm in vms), packing.limits_of(self.group))
 
 
 @dataclass(frozen=True, slots=True)

@@ -149,11 +149,11 @@ void LocalCluster::plan_hosts(const ClusterShape& shape, FreePorts& ports) {
                              "--models",      shape.models,
                              "--protocol",    protocol,
                              "--certs",       certify(security::Role::kHost, name)});
-    const auto add_limit = [&command = programs_.back().command](const std::string& flag, uint64_t limit) {
-      command.insert(command.end(), {flag, std::to_string(limit)});
+    const auto add_limit = [&command = programs_.back().command](const std::string& flag, const std::string& limit) {
+      command.insert(command.end(), {flag, limit});
     };
-    if (shape.memory) add_limit("--memory", shape.memory->count());
-    if (shape.device_slots != 0) add_limit("--device-slots", shape.device_slots);
+    if (shape.memory) add_limit("--memory", fmt::format("{}B", shape.memory->count()));
+    if (shape.device_slots != 0) add_limit("--device-slots", std::to_string(shape.device_slots));
   }
 }
 

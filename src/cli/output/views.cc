@@ -8,6 +8,7 @@
 
 #include <cmath>
 #include <map>
+#include <optional>
 
 #include "base/bit_rate.h"
 #include "base/units.h"

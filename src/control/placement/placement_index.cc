@@ -120,6 +120,7 @@ Bytes Placement::bytes_on_their_way(const Host& host) const {
 
 HoldId Placement::hold(const std::string& vm, const Host& host, const Resources& resources, Bytes incoming,
                        const Host* source) {
+  if (const Hold* kept = kept_for({.vm = vm}); kept && kept->host == &host) stop_keeping_room(vm);
   Seat& seat = seats_[host.name];
   seat.held += resources;
   seat.held_bytes += incoming;

@@ -5,7 +5,7 @@ import heapq
 from collections.abc import Iterator
 from typing import Any
 
-from .. import packing, schema
+from .. import schema
 from .timeline import Timeline
 
 _RUNS = ("run", "hollow_run")
@@ -20,8 +20,8 @@ def hosts_keep_to_their_limits(timeline: Timeline) -> Iterator[str]:
     for event in heapq.merge(*kinds, key=lambda event: float(event["t"])):
         if _adds_a_vm(event, running, arriving) and event["host"] in plan.hosts:
             host = event["host"]
-            held = (plan.vms[vm].amounts for vm in running.on[host] | arriving.on[host] if vm in plan.vms)
-            if excess := packing.excess(held, packing.limits_of(plan.hosts[host].group)):
+            held = (plan.vms[vm] for vm in running.on[host] | arriving.on[host] if vm in plan.vms)
+            if excess := plan.hosts[host].excess(held):
                 yield f"with {event['vm']}, {host} had {excess} at t={event['t']:.3f}"
 
 
