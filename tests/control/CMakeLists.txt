@@ -4,6 +4,7 @@ baton_test(control_test
           late_request_test.cc lost_store_test.cc migration_test.cc node.cc pacing_test.cc placement_test.cc puppet_host.cc
           redirection_test.cc restore_test.cc rig.cc shard_test.cc
           selection_test.cc status_test.cc voters_test.cc
+          placement/host_failures_test.cc placement/packing_test.cc placement/resources_test.cc
   USES baton_behaviour_checks baton_control baton_memory_store)
 
 add_executable(control_bench EXCLUDE_FROM_ALL bench.cc)

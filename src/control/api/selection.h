@@ -11,6 +11,6 @@ namespace baton::control {
 absl::StatusOr<const Host*> usable_host(const std::string& name, const Need& need, const Fleet& fleet,
                                         const Placement& placement);
 // RESOURCE_EXHAUSTED for lack of room, and FAILED_PRECONDITION for lack of a device model or protocol.
-absl::Status refusal_of(v1::Reason reason, const Need& need, const std::string& host = {});
+absl::Status refusal_of(const v1::Failure& failure);
 
 }  // namespace baton::control

@@ -1,10 +1,10 @@
 // Checks that the run is the host's latest and is silent, and marks its record.
 #include "control/fencing/fence.h"
 
+#include "control/hosts/fenced_runs.h"
 #include "control/requests/calls.h"
 #include "control/requests/etags.h"
 #include "control/state/keys.h"
-#include "control/hosts/fenced_runs.h"
 
 namespace baton::control {
 namespace {

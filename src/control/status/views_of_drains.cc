@@ -340,9 +340,9 @@ v1::Drain Views::rehearsal(v1::Drain drain, const Names& hosts, const Names& lan
   const Feasibility feasibility(drain, hosts, fleet_, reports_);
   const auto for_all = quorum_.is_lost() ? std::optional{voters_are_away(quorum_)} : std::nullopt;
   std::set<const Vm*> judged;
-  for (const auto& [vm, reason] : placement_.rehearse(hosts, landing)) {
+  for (const auto& [vm, failure] : placement_.rehearse(hosts, landing)) {
     judged.insert(vm);
-    if (vm->owner->up()) add_blocker(drain, vm->name, *vm->owner, no_place(reason, Need::to_migrate(*vm)));
+    if (vm->owner->up()) add_blocker(drain, vm->name, *vm->owner, failure);
   }
   for (const auto& name : hosts) {
     const Host& host = *fleet_.host(name);

@@ -1,7 +1,7 @@
 // Where the handover meets the VM's claim: which claim the process needs, and what must wait for it.
+#include "hypervisor/backends.h"
 #include "migration/ending.h"
 #include "migration/ownership/custody.h"
-#include "hypervisor/backends.h"
 
 namespace baton::migration {
 
