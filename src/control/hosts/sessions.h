@@ -8,8 +8,8 @@
 
 #include "control/cluster/barrier.h"
 #include "control/hosts/host_writes.h"
-#include "control/hosts/revocation_list.h"
 #include "control/hosts/unrecorded.h"
+#include "control/revocations/revocation_list.h"
 
 namespace baton::control {
 

@@ -22,8 +22,8 @@ inline const std::string kReceipt = kMirrored + "receipt/";      // Receipt, by 
 inline const std::string kMember = kMirrored + "member/";        // MemberRecord
 // v1.Revocation, by its name.
 inline const std::string kRevocation = kMirrored + "revocation/";
-// By a revocation's line in control/hosts/revocation_list.h: an operator has lifted it, so no host's list brings it
-// back.
+// By a revocation's line in control/revocations/revocation_list.h: an operator has lifted it, so no host's list brings
+// it back.
 inline const std::string kLifted = kMirrored + "lifted/";
 // v1::Bandwidth: what operators have set for a host's link, and for a rack's uplink.
 inline const std::string kLink = kMirrored + "link/";

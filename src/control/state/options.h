@@ -22,7 +22,7 @@ struct Options {
   uint64_t instance = 0;
   // Except this secret, which it gives to a store that has none yet.
   std::string seal_key;
-  // What its last run saved: see hosts/kept_revocations.h.
+  // What its last run saved: see revocations/kept_revocations.h.
   std::string kept_revocations;
   // The same for controllers whose monotonic clock is the same, as on one machine until it reboots. 0 if unknown.
   uint64_t steady_clock = 0;

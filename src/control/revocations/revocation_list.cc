@@ -1,5 +1,5 @@
 // Each lost revocation is a write of its own, which fails if an operator has lifted it.
-#include "control/hosts/revocation_list.h"
+#include "control/revocations/revocation_list.h"
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>

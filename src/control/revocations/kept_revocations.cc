@@ -1,5 +1,5 @@
 // One save is under way at a time, and one that fails is repeated.
-#include "control/hosts/kept_revocations.h"
+#include "control/revocations/kept_revocations.h"
 
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>

@@ -6,7 +6,7 @@
 
 #include <deque>
 
-#include "control/hosts/revocation_list.h"
+#include "control/revocations/revocation_list.h"
 
 namespace baton::control {
 
