@@ -70,8 +70,8 @@ class HostGroup:
     racks: int = key(1, least=1)
     link_mbit: float = 0
     vm_slots: int = 64
-    memory_gib: float = not_supported(0)
-    device_slots: int = not_supported(0)
+    memory_gib: float = 0
+    device_slots: int = 0
     protocol: str = key("reusable", one_of=("reusable", "legacy"))
     device_models: tuple[str, ...] = key(("a1",), pattern=NAME)
     # Fits 40,000 hosts on one machine (journal/hollow-hosts.md). Off by default, since their VMs have no bytes to
@@ -133,8 +133,8 @@ class VmGroup:
     hot_fraction: float = key(0.1, most=1)
     page_skew: float = 0.0
     client_writes_s: float = 0.0
-    # This and `needs_throttle` are off by default. `packed` in spec.proto and `max_guest_loss_ms` in progress.proto say
-    # why.
+    # This and `needs_throttle` are off by default. `packed` in simulated.proto and `max_guest_loss_ms` in
+    # progress.proto say why.
     packed: bool = False
     expect: str = key("complete", one_of=("complete", "abort", "either"))
     reasons: tuple[str, ...] = key((), one_of=REASONS)

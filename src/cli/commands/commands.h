@@ -6,6 +6,8 @@
 
 namespace baton::cli {
 
+class BackendFlags;
+
 using Stub = Client::Stub;
 
 // Looks at a VM until `settled` says so, and throws if that takes too long.
@@ -23,10 +25,11 @@ void add_unrecorded_commands(CLI::App& vm, Context& context);
 void add_host_commands(CLI::App& app, Context& context);
 // host set.
 void add_host_set_command(CLI::App& host, Context& context);
+void add_host_label_command(CLI::App& host, Context& context);
 void add_rack_commands(CLI::App& app, Context& context);
 // host cordon, uncordon, undrain and safe-to-reboot.
 void add_cordon_commands(CLI::App& host, Context& context);
-void add_vm_commands(CLI::App& app, Context& context);
+void add_vm_commands(CLI::App& app, Context& context, BackendFlags& backend);
 // vm write and vm read.
 void add_guest_commands(CLI::App& vm, Context& context);
 // migrate and migration.
@@ -34,6 +37,8 @@ void add_migration_commands(CLI::App& app, Context& context);
 void add_drain_commands(CLI::App& app, Context& context);
 // revoke and revocation.
 void add_revocation_commands(CLI::App& app, Context& context);
+// storage create and check.
+void add_storage_commands(CLI::App& app, Context& context);
 void add_completion_command(CLI::App& app, Context& context);
 
 }  // namespace baton::cli

@@ -2,15 +2,18 @@
 //
 //   cluster.json     its addresses, and each program's command line and process
 //   certs/           its authorities and certificates
+//   storage/         the guests' storage, which all its hosts share
 //   NAME/            a program's log, data and sockets
 #pragma once
 
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/descriptor.h"
+#include "base/units.h"
 #include "cli/client.h"
 #include "cli/local/free_ports.h"
 #include "cli/local/processes.h"
@@ -25,7 +28,10 @@ struct ClusterShape {
   unsigned legacy_hosts = 0;
   unsigned racks = 1;
   unsigned slots = 64;
+  // Absent: the agent's default.
+  std::optional<Bytes> memory;
   std::string models = "a1";
+  unsigned device_slots = 0;
   unsigned controllers = 1;
   unsigned store_members = 1;
 };
@@ -79,6 +85,8 @@ class LocalCluster {
   void find_program_that_was_starting();
   // Only if no member runs, and none has anything on its disk.
   void create_store_if_empty() const;
+  // Only for hosts that have no --storage-dir yet: those of a new cluster, or of one that 0.1.0 made.
+  void provide_storage();
   void wait_for_hosts(const std::vector<std::string>& started);
   void create_cluster_if_absent(Client& client);
   void check_running(const Program& program) const;

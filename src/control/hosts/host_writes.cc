@@ -3,6 +3,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include "control/hosts/labels.h"
 #include "control/hosts/unrecorded.h"
 #include "control/state/keys.h"
 #include "migration/ownership/record.h"
@@ -12,6 +13,8 @@ namespace {
 
 constexpr int kMostTries = 8;
 constexpr int kInstancesKept = 8;
+// A run takes its forerunner off the shared storage's list within moments, unless that storage is down.
+constexpr int kEarlierRunsKept = 16;
 // So that runs' numbers go on rising after a restore.
 constexpr uint64_t kRunsForEachGeneration = 1'000'000'000'000;
 constexpr uint64_t kLargestStepBetweenRuns = 1'000'000'000;
@@ -114,12 +117,16 @@ void HostWrites::register_run(const cluster::Hello& hello, std::function<void()>
   const Host* host = context_.fleet.host(name);
   cluster::HostRecord record = host ? host->record : cluster::HostRecord{};
   *record.mutable_spec() = hello.spec();
+  apply_label_changes(record);
   record.clear_machine();
   if (hello.has_machine()) *record.mutable_machine() = hello.machine();
   // A machine that joins may hold VMs which began under records that have been lost.
   if (record.fenced() || record.removed()) record.clear_generation();
   if (record.fenced()) record.set_fenced_run(record.run());
   const cluster::StorePosition& present = context_.store.position();
+  if (record.run() != 0) record.add_earlier_runs(record.run());
+  if (record.earlier_runs_size() > kEarlierRunsKept)
+    record.mutable_earlier_runs()->erase(record.earlier_runs().begin());
   record.set_run(next_run(record, context_));
   record.set_run_timeline(present.timeline());
   if (record.fenced() || hello.seen().timeline() == 0) record.set_fresh_run(record.run());
@@ -176,8 +183,7 @@ void HostWrites::try_change(Change change, const cluster::VmRecord& record, Revi
   cluster::VmRecord after = record;
   if (current && migration::asks_to_remove(record, wanted) && migration::erasable(record, author.host)) {
     erase_vm(transaction, vm, revision);
-  } else if (current && !must_wait(wanted, record, revision, context_) &&
-             migration::apply_change(after, author.host, author.run, wanted)) {
+  } else if (current && !must_wait(wanted, record, revision, context_) && apply(after, author, wanted)) {
     if (wanted.kind() == cluster::Change::REFUSE) context_.doubt_refusal(record, after);
     swap_in(transaction, record, revision, after);
     // It follows every input that the source ever had, so the journal's length needs no check.
@@ -189,6 +195,15 @@ void HostWrites::try_change(Change change, const cluster::VmRecord& record, Revi
   context_.commit(std::move(transaction), [this, change = std::move(change)](const store::Outcome& outcome) mutable {
     on_change_outcome(std::move(change), outcome);
   });
+}
+
+// A VM that has died on a cordoned host had better start elsewhere, than start there and have to move.
+bool HostWrites::apply(cluster::VmRecord& record, const Author& author, const cluster::Change& change) const {
+  const Vm* vm = change.kind() == cluster::Change::RECOVER ? context_.fleet.vm(record.name()) : nullptr;
+  const bool should_leave = vm && vm->owner->cordoned() && can_start_elsewhere_(*vm);
+  constexpr const char* kWhy = "its process ended while the host was cordoned";
+  return (should_leave && migration::decline_restart(record, author.host, author.run, change, kWhy)) ||
+         migration::apply_change(record, author.host, author.run, change);
 }
 
 void HostWrites::on_change_outcome(Change change, const store::Outcome& outcome) {

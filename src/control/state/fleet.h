@@ -11,6 +11,7 @@
 #include "base/ids.h"
 #include "base/units.h"
 #include "baton/control.pb.h"
+#include "control/state/resources.h"
 #include "store/store.h"
 
 namespace baton::control {
@@ -32,6 +33,7 @@ struct Vm {
   cluster::VmRecord record;
   Revision revision = 0;
   Bytes size;
+  Resources resources;
   Likeness likeness;
   // For a deleted VM that no host owns any more, a nameless host that is not in the fleet and is never up.
   const Host* owner = nullptr;
@@ -42,6 +44,8 @@ struct Cordon {
   cluster::CordonRecord record;
   Revision revision = 0;
   Names hosts;
+  // Those of them that match its selector, and that its record does not name yet.
+  Names joined;
 
   const v1::Cordon& stored() const { return record.cordon(); }
 };
@@ -59,10 +63,11 @@ struct Host {
   std::set<const Cordon*, ByName> cordons;
   // The newest revision at which the mirror saw it gain a cordon.
   Revision cordoned_at = 0;
-  // Each VM whose record names it takes a slot. `unsettled` counts those that may give theirs up.
+  // Each VM whose record names it takes resources. `unsettled` is the part that may be given up.
   std::set<const Vm*, ByName> vms;
   uint32_t owned = 0;
-  uint32_t unsettled = 0;
+  Resources taken;
+  Resources unsettled;
   // How many attempts it has stopped being the source of, since this controller started.
   uint64_t attempts_ended = 0;
   // It has reported its copies in this generation, or was fenced in it. Otherwise it may hold any VM, and is not up.
@@ -73,6 +78,7 @@ struct Host {
   // A placement that was under way may still have given it a VM, and a fenced voter is removed with those that have no
   // room.
   bool retired() const { return record.removed() && vms.empty(); }
+  bool in_service() const { return registered() && !record.fenced() && !record.removed(); }
   bool cordoned() const { return !cordons.empty(); }
   bool up() const { return registered() && !record.fenced() && !record.unreachable(); }
 };
@@ -243,11 +249,12 @@ class Fleet : public store::Store::Follower {
   const Names& hosts_in_rack(const std::string& rack) const { return hosts_by_rack_[rack]; }
   const Names& unreachable_hosts() const { return unreachable_; }
   const std::set<const Host*, ByName>& cordoned_hosts() const { return cordoned_; }
+  const Names& cordons_with_joined_hosts() const { return with_joined_hosts_; }
   const Names& fenced_hosts() const { return fenced_; }
   // Those that have failed to start, and have not run since.
   const Names& unstartable_vms() const { return unstartable_; }
   // By the VMs whose records name the host, and by the other copies that it lists.
-  size_t slots_taken(const Host& host) const;
+  Resources used_on(const Host& host) const;
   size_t removed_hosts() const { return removed_.size(); }
   // Those that are neither accounted for nor removed.
   const Names& unaccounted_hosts() const { return unaccounted_; }
@@ -294,6 +301,9 @@ class Fleet : public store::Store::Follower {
   void apply_migration(const std::string& name, const std::string* value, Revision revision);
   void apply_drain(const std::string& name, const std::string* value, Revision revision);
   void apply_cordon(const std::string& name, const std::string* value, Revision revision);
+  void index(const Cordon& cordon, bool present);
+  void match_cordons(Host& host);
+  void set_cordon(Host& host, const Cordon& cordon, Revision revision);
   void apply_receipt(const std::string& name, const std::string* value, Revision revision);
   void apply_revocation(const std::string& name, const std::string* value, Revision revision);
   void apply_member(const std::string& name, const std::string* value, Revision revision);
@@ -346,6 +356,9 @@ class Fleet : public store::Store::Follower {
   Names unreachable_;
   Names fenced_;
   std::set<const Host*, ByName> cordoned_;
+  // Those that have a selector, by each of its racks.
+  Index cordons_by_rack_;
+  Names with_joined_hosts_;
   Names removed_;
   Names lists_cut_short_;
   Names unaccounted_;
@@ -363,5 +376,9 @@ class Fleet : public store::Store::Follower {
   Timeline receipts_by_age_;
   Timeline refusals_by_age_;
 };
+
+bool carries_labels(const Host& host, const v1::HostSelector& selector);
+// Only a selector with nothing but labels costs a look at the whole fleet. An empty one matches no host.
+Names matching_hosts(const v1::HostSelector& selector, const Fleet& fleet);
 
 }  // namespace baton::control

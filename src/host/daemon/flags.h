@@ -17,6 +17,7 @@ struct Settings {
   Options agent;
   transport::TcpOptions peers;
   hypervisor::ProcessOptions hypervisor;
+  std::filesystem::path storage_dir;
   std::filesystem::path test_points;
   // Where proc/ and sys/ describe the machine.
   std::filesystem::path machine_root = "/";
@@ -46,8 +47,7 @@ class Flags {
   std::vector<std::string> labels_;
   std::string advertise_;
   Rate link_rate_;
-  uint32_t slots_ = 0;
-  std::vector<std::string> models_;
+  v1::HostSpec resources_;
   std::string protocol_ = "reusable";
 };
 

@@ -128,6 +128,8 @@ class Fleet(Site):
 
     def accepts_before_up(self, host, command, *flags):
         """Repeats the command until it is accepted, or has been refused with that host up."""
+        if command[:2] == ("vm", "create"):
+            command = (*command, "--no-wait")  # A VM whose claim is refused never runs.
         end = time.monotonic() + 60
         while time.monotonic() < end:
             was_up = self.hosts(*flags).get(host) == "UP"
@@ -139,6 +141,10 @@ class Fleet(Site):
     def wipe(self, host, *folders):
         for folder in folders:
             shutil.rmtree(f"{self.dir}/{host}/{folder}")
+
+    def unclaim(self, vm):
+        """Leaves a VM whose agent is down with no claim, as an agent of 0.1.0 does. A second copy can then start."""
+        shutil.rmtree(f"{self.dir}/storage/vms/{vm}")
 
     def runs_twice(self, vm, seconds):
         twice = wait(lambda: len(hosts := self.runners(vm)) > 1 and hosts, seconds)
