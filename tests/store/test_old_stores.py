@@ -105,4 +105,4 @@ def test_every_record_and_every_confirmed_write_is_there(archive, start_cluster,
         eventually(lambda: runs(cluster, vm), f"{vm} to run")
         assert {slot: cluster.read(vm, slot) for slot in slots} == slots
         cluster.run("vm", "write", vm, 5, 55, "--timeout", "2m")
-    assert not any("damaged" in (cluster.dir / member / "log").read_text() for member in MEMBERS)
+    assert not any("damaged" in log.read_text() for log in cluster.dir.glob("*/log"))

@@ -156,8 +156,9 @@ class Cluster:
 
     def rename(self, cluster_id):
         """Gives a stopped cluster another id."""
-        state = self.dir / "cluster.json"
-        state.write_text(state.read_text().replace(self._state()["id"], cluster_id))
+        before = self._state()["id"]
+        for file in (self.dir / "cluster.json", self.dir / "storage/cluster-id"):
+            file.write_text(file.read_text().replace(before, cluster_id))
 
     def restart(self, name, *more_flags, environment=None):
         """Stops one program as systemd would, and starts it again. It keeps `environment` from then on."""
