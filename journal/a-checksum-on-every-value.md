@@ -20,6 +20,9 @@ newest timeline began, so a plain rewrite lengthens the timeline before it, and 
 generation counts as restored if its revision is before the restore's. So the store asks the control plane how to rewrite each record
 (`control/state/rewrite.cc`): the first begins a timeline, and the others store their generation.
 
+**A bug of ours.** A watch delivers an erasure with an empty value, which the strict rule took for damage. The client then listed the store again, so answers stayed
+right and 78 scripts on the store passed. It showed only where a test's host did not repeat a write. The client's own tests had used keys that need no checksum.
+
 **Not built: the key alone, as a boundary, with no rewrite.** It needs none of that, but leaves every old value unprotected for good.
 
 **Tests.** `OldValuesTest` rewrites 40,000 values beside a writer and through a power cut. `test_old_stores.py` opens disks and backups that 0e7fac4 and

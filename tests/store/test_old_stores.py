@@ -40,6 +40,14 @@ def records_in(backup):
     return records
 
 
+def without_new_fields(shown, then):
+    if isinstance(then, list):
+        return [without_new_fields(*pair) for pair in zip(shown, then, strict=True)]
+    if isinstance(then, dict):
+        return {field: without_new_fields(shown[field], value) for field, value in then.items()}
+    return shown
+
+
 def mount_disks(cluster, old, _):
     for member in MEMBERS:
         shutil.move(old / member / "data", cluster.dir / member / "data")
@@ -94,8 +102,8 @@ def test_every_record_and_every_confirmed_write_is_there(archive, start_cluster,
         cluster.kill(member, signal.SIGTERM)
     cluster.start_only(*MEMBERS, "controller-0")
     for kind, fields in LASTING.items():
-        lasting = lambda items: [[item[field] for field in fields] for item in items]
-        assert lasting(cluster.json(kind, "list", "--timeout", "2m")) == lasting(notes["shown"][kind]) != []
+        then = [{field: item[field] for field in fields} for item in notes["shown"][kind]]
+        assert without_new_fields(cluster.json(kind, "list", "--timeout", "2m"), then) == then != []
     baton("certs", "--dir", cluster.dir / "certs", "--role", "operator", "thief")
     cluster.run("host", "list", "--certs", cluster.dir / "certs/operator-thief", status=6)
 
