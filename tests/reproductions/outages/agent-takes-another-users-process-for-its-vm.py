@@ -25,7 +25,7 @@ def main():
         for name in ("baton-host", "baton-vm", "baton-device", "baton-disk"):
             shutil.copy(os.path.join(os.path.dirname(program), name), c.top)
         sh("chmod", "a+x", c.top, c.dir, c.dir + "/certs")
-        sh("chown", "-R", "65533", c.dir + "/host-0", c.dir + "/certs/host-host-0")
+        sh("chown", "-R", "65533", c.dir + "/host-0", c.dir + "/certs/host-host-0", c.dir + "/storage")
         agent = [*AS_A_USER, c.top + "/baton-host", *flags]
 
         container = subprocess.Popen(["unshare", "--pid", "--kill-child", "--mount-proc", "sleep", "300"])
