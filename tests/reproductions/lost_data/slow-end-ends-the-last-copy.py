@@ -22,6 +22,7 @@ def main():
         c.run("migrate", "db", "--to", "host-3")
         c.run("vm", "write", "db", 1, 7)
         c.stop("host-3")
+        c.unclaim("db")
         c.restore("backup")
         c.await_vm("db", "MISSING")
         assert wait(lambda: c.ask("vm", "recover", "db"), 30)
