@@ -50,7 +50,7 @@ absl::StatusOr<const Host*> first_host(const Parts& parts, const v1::CreateVmReq
     return absl::UnavailableError(
         "no host that has reported since the restore has room; repeat the call once more have");
   }
-  return refusal_of(choice.reason, need);
+  return refusal_of(parts.placement.explain({.need = need}));
 }
 
 absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest& request, Time arrived) {
@@ -94,7 +94,7 @@ absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest
     return status;
   book(write.transaction, host, parts.context);
   swap_in(write.transaction, keys::kVm + request.name(), 0, record);
-  const HoldId hold = parts.placement.hold(request.name(), host, Bytes{}, nullptr);
+  const HoldId hold = parts.placement.hold(request.name(), host, Resources::of(request.spec()), Bytes{}, nullptr);
   write.afterwards = [&parts, hold](const store::Outcome& outcome) {
     after_creation(outcome, parts.context);
     parts.placement.release(hold);
@@ -107,13 +107,25 @@ absl::StatusOr<Calls::Write> plan_delete(const Context& context, const v1::Chang
   const std::string& name = request.name();
   const Vm* vm = context.fleet.vm(name);
   if (!vm) return no_such_vm(name, context);
-  if (!vm->record.migration().empty()) {
-    return refused("VM {} is migrating; wait for migration {} or cancel it", name, vm->record.migration());
+  // To cancel a drain's migration first would be no use, since the drain would start another.
+  const Migration* migration = context.fleet.migration(vm->record.migration());
+  if (!vm->record.migration().empty() && !migration)
+    return not_yet("its migration has only just begun; repeat the call");
+  if (migration && migration->stored().drain().empty()) {
+    return refused("VM {} is migrating; wait for migration {} or cancel it", name, migration->name);
   }
   if (!is_of_same_vm(request.etag(), *vm, context)) return has_changed("VM", name);
   cluster::VmRecord record = vm->record;
-  record.set_deleting(true);
   Calls::Write write{.names = {name}, .vm_ids = {record.id()}, .decides = {existence_of(name)}};
+  if (migration) {
+    cluster::MigrationRecord cancelled = migration->record;
+    cancelled.set_cancel(true);
+    cancelled.set_deletes_vm(true);
+    brief_attempt(cancelled, record);
+    swap_in(write.transaction, keys::kMigration + migration->name, migration->revision, cancelled);
+  } else {
+    record.set_deleting(true);
+  }
   swap_in(write.transaction, vm->record, vm->revision, record);
   return write;
 }
@@ -135,7 +147,7 @@ v1::Vm unrecorded_view(const std::string& host, const cluster::Copy& copy, const
 void add_unrecorded(const Context& context, const v1::ListVmsRequest& request, const Meanwhile& meanwhile,
                     v1::ListVmsResponse& response) {
   const bool wanted = request.states().empty() || std::ranges::count(request.states(), v1::Vm::UNRECORDED) > 0;
-  if (!wanted || !response.next_page_token().empty()) return;
+  if (!wanted || request.only_down() || !response.next_page_token().empty()) return;
   const int most = response.vms_size() + kMostInOneCall;
   PageBytes bytes{.enough = 1 << 20};
   for (const auto& [name, holders] : context.fleet.hosts_by_unrecorded_vm().groups()) {
@@ -198,7 +210,7 @@ class Batch : public std::enable_shared_from_this<Batch> {
 
 void Api::create_vm(const Caller& caller, v1::CreateVmRequest request, Reply<v1::Vm> reply) {
   absl::Status status = validate_name("VM", request.name());
-  status.Update(validate(request.spec()));
+  status.Update(validate(request.spec(), parts_.context.options));
   if (!status.ok()) return reply(status);
   // A group's hosts may have changed by the time of a repeat, so the one chosen is no part of what its key stands for.
   v1::CreateVmRequest asked = request;
@@ -222,8 +234,10 @@ void Api::create_vms(const Caller& caller, v1::CreateVmsRequest request, Reply<v
 }
 
 void Api::get_vm(v1::GetRequest request, Reply<v1::Vm> reply) {
-  parts_.calls.read(std::move(reply), [this, request] {
-    return vm_named(parts_, request.name(), look_back(waited_for(request), parts_.context));
+  parts_.calls.read(std::move(reply), [this, request]() -> absl::StatusOr<v1::Vm> {
+    const absl::StatusOr<Duration> waited = waited_for(request, parts_.context);
+    if (!waited.ok()) return waited.status();
+    return vm_named(parts_, request.name(), look_back(*waited, parts_.context));
   });
 }
 
@@ -232,13 +246,16 @@ void Api::list_vms(v1::ListVmsRequest request, Reply<v1::ListVmsResponse> reply)
     const Fleet& fleet = parts_.context.fleet;
     v1::ListVmsResponse response;
     PageBytes bytes;
-    const Meanwhile meanwhile = look_back(waited_for(request), parts_.context);
+    const absl::StatusOr<Duration> waited = waited_for(request, parts_.context);
+    if (!waited.ok()) return waited.status();
+    const Meanwhile meanwhile = look_back(*waited, parts_.context);
     const auto add = [&](const std::string& name) {
       const Vm& vm = *fleet.vm(name);
+      if (request.only_down() && !parts_.down_vms.all().contains(name)) return false;
       if (!request.states().empty() && std::ranges::count(request.states(), parts_.views.state_of(vm)) == 0)
         return false;
       v1::Vm& view = *response.add_vms() = parts_.views.of(vm);
-      if (request.waited_ms() > 0) view.set_etag(etag_of(vm, parts_.context, meanwhile));
+      if (*waited > 0s) view.set_etag(etag_of(vm, parts_.context, meanwhile));
       bytes.count(view);
       return true;
     };
@@ -247,7 +264,8 @@ void Api::list_vms(v1::ListVmsRequest request, Reply<v1::ListVmsResponse> reply)
       return response;
     }
     if (request.host().empty()) {
-      response.set_next_page_token(fill_page(fleet.vms(), request.page(), add, bytes));
+      response.set_next_page_token(request.only_down() ? fill_page(parts_.down_vms.all(), request.page(), add, bytes)
+                                                       : fill_page(fleet.vms(), request.page(), add, bytes));
       add_unrecorded(parts_.context, request, meanwhile, response);
       return response;
     }

@@ -5,13 +5,12 @@
 
 #include <ranges>
 
+#include "control/hosts/voters.h"
 #include "control/state/keys.h"
 
 namespace baton::control {
 namespace {
 
-// Enough that a majority outlasts the loss of any one rack of several, and few enough that a vote is one small write.
-constexpr size_t kMostVoters = 15;
 // In a fleet of at most this many, every host's attendance is recorded.
 constexpr size_t kSmallFleet = 2 * kMostVoters;
 constexpr Duration kLookAgainAfter = 100ms;
@@ -26,44 +25,8 @@ bool has(const auto& names, const std::string& name) {
   return std::ranges::find(names, name) != names.end();
 }
 
-bool is_in_service(const Host& host) {
-  return host.registered() && !host.record.fenced() && !host.record.removed();
-}
-
 bool is_small(const Fleet& fleet) {
   return fleet.hosts().size() <= kSmallFleet + fleet.fenced_hosts().size() + fleet.removed_hosts();
-}
-
-// An odd number, since half of the voters could be two sets that share no host; or both hosts of a pair. Hosts that are
-// up and can sync come first, then those that no cordon marks as about to go down, with each rack in turn. None if most
-// are down.
-std::vector<std::string> best_voters(const Fleet& fleet) {
-  std::vector<std::tuple<bool, bool, size_t, std::string_view>> ranks;
-  size_t up = 0;
-  size_t staying = 0;
-  for (const auto& [rack, names] : fleet.racks()) {
-    size_t turn = 0;
-    size_t cordoned_turn = 0;
-    for (const std::string& name : names) {
-      const Host& host = fleet.hosts().at(name);
-      if (!is_in_service(host)) continue;
-      const bool answers = host.up() && !has(fleet.quorum().failing(), name);
-      up += answers;
-      staying += answers && !host.cordoned();
-      ranks.emplace_back(!answers, host.cordoned(), answers ? (host.cordoned() ? cordoned_turn : turn)++ : 0, name);
-    }
-  }
-  // Cordoned hosts may be switched off together, and for good. The others must then be a majority, to replace them.
-  // A single one cannot be, and then fewer voters would only mean less slack.
-  const size_t wanted = staying >= 2 ? std::min(up, 2 * staying) : up;
-  size_t count = std::min(ranks.size(), std::clamp<size_t>(wanted, 3, kMostVoters));
-  if (count > 2 && count % 2 == 0) --count;
-  if (2 * up < count) return {};
-  std::ranges::partial_sort(ranks, ranks.begin() + static_cast<ptrdiff_t>(count));
-  std::vector<std::string> voters;
-  for (size_t i = 0; i < count; ++i) voters.emplace_back(std::get<std::string_view>(ranks[i]));
-  std::ranges::sort(voters);
-  return voters;
 }
 
 Names voters_and_next(const cluster::QuorumRecord& record) {
@@ -110,6 +73,16 @@ size_t Quorum::awaited() const {
   }
   const bool overdue = record.asked() != 0 && context_.now() > asked_at_ + kUsualRound;
   return overdue && revision_to_witness() > record.witnessed() ? shortfall(record.voters(), record.synced()) : 0;
+}
+
+bool Quorum::is_lost() const {
+  const Record& record = context_.fleet.quorum();
+  List able;
+  for (const std::string& name : record.voters()) {
+    const Host* host = context_.fleet.host(name);
+    if (host && host->up() && !has(record.failing(), name)) *able.Add() = name;
+  }
+  return record.voters_size() == 2 ? able.empty() : !have_witnessed(record.voters(), able);
 }
 
 // A majority that was removed could come back with an old store, and would know nothing of what the rest had done. One
@@ -203,7 +176,7 @@ bool Quorum::has_heard_every_host(const Record& record) const {
   if (!is_small(fleet)) return false;
   bool all_fenced = true;
   for (const auto& [name, host] : fleet.hosts()) {
-    if (!is_in_service(host) || host.record.fenced_in() == record.attended_timeline()) continue;
+    if (!host.in_service() || host.record.fenced_in() == record.attended_timeline()) continue;
     all_fenced &= !has(record.voters(), name);
     if (!has(record.attended(), name) && !has(record.attended_blank(), name)) return false;
   }
@@ -264,7 +237,7 @@ void Quorum::test_disks(Record& record) {
   for (const std::string& name : hosts) {
     const Host* host = context_.fleet.host(name);
     const Revision revision = failing.contains(name) ? std::max<Revision>(tested_, 1) : tested_;
-    if (!host || !is_in_service(*host) || sessions_.has_synced(name, revision)) failing.erase(name);
+    if (!host || !host->in_service() || sessions_.has_synced(name, revision)) failing.erase(name);
     if (sessions_.fails_to_sync(name)) failing.insert(name);
   }
   record.mutable_failing()->Assign(failing.begin(), failing.end());

@@ -61,6 +61,8 @@ class Reports : public Fleet::Listener {
   const OfHost& of_host(const std::string& name) const;
   const OfVm& of_vm(const std::string& name) const;
   const OfMigration& of_migration(const std::string& name) const;
+  // What its owner has lately said is wrong with it.
+  std::string warning_on(const Vm& vm) const;
   // No migration starts from such a host, since it could not be told its deadline.
   bool awaits_clock_of(const Host& host) const;
   const SendRates& present_rates() const { return present_rates_; }
@@ -75,6 +77,11 @@ class Reports : public Fleet::Listener {
     cluster::RefusedAgent agent;
     // By Context::time_open().
     Duration at{};
+  };
+
+  struct Warning {
+    std::string text;
+    Time heard_at;
   };
 
   struct ClaimReport {
@@ -94,6 +101,7 @@ class Reports : public Fleet::Listener {
   std::map<std::string, OfVm> vms_;
   // By VM.
   std::map<std::string, ClaimReport> claims_;
+  std::map<std::string, Warning> warnings_;
   std::map<std::string, Refusal> refusals_;
   std::map<std::string, Refusal> refusals_with_vms_;
   std::map<std::string, OfMigration> migrations_;

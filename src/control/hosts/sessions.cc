@@ -74,7 +74,7 @@ Sessions::Sessions(Context& context, const Membership& membership, Barrier& barr
       membership_(membership),
       barrier_(barrier),
       listener_(listener),
-      writes_(context),
+      writes_(context, [&listener](const Vm& vm) { return listener.can_start_elsewhere(vm); }),
       unrecorded_(context),
       flush_(context.timers, [this] { send_records(); }),
       rebalance_(context.timers, [this] { send_guests_home(); }) {
@@ -423,7 +423,6 @@ void Sessions::on_shards_changed() {
 
 void Sessions::send_guests_home() {
   rebalance_.ring_within(kRebalanceEvery);
-  if (!has_restored_own_list_ && context_.fleet.ready()) has_restored_own_list_ = !lost_revocations_.restore_kept();
   if (context_.healthy()) last_healthy_ = context_.now();
   const bool leaving = has_lost_store(kGiveUpHostsAfter);
   if (!leaving && (!context_.healthy() || guests_.empty())) return;

@@ -8,8 +8,8 @@
 
 #include "control/cluster/barrier.h"
 #include "control/hosts/host_writes.h"
-#include "control/hosts/revocation_list.h"
 #include "control/hosts/unrecorded.h"
+#include "control/revocations/revocation_list.h"
 
 namespace baton::control {
 
@@ -39,6 +39,7 @@ class Sessions : public Fleet::Listener {
     // A host has synced its position.
     virtual void on_synced() = 0;
     virtual void on_agent_refused(const cluster::RefusedAgent& agent) = 0;
+    virtual bool can_start_elsewhere(const Vm& vm) const = 0;
     // Adds what the host should know about sharing the network.
     virtual void add_bandwidth(const Host& host, cluster::ControllerHeartbeat& heartbeat) = 0;
   };
@@ -54,8 +55,6 @@ class Sessions : public Fleet::Listener {
   void send_heartbeat(const std::string& host);
 
   bool attached(const std::string& host) const { return by_host_.contains(host); }
-  // See Options::kept_revocations.
-  bool has_restored_own_list() const { return has_restored_own_list_; }
   // It is attached, and would have shown any rollback of what it had synced.
   bool remembers(const std::string& host) const;
   // It is attached, and has said that the records account for all its copies.
@@ -151,7 +150,6 @@ class Sessions : public Fleet::Listener {
   HostWrites writes_;
   UnrecordedLists unrecorded_;
   LostRevocations lost_revocations_{context_};
-  bool has_restored_own_list_ = false;
   std::map<SessionId, Session> sessions_;
   std::map<std::string, Session*> by_host_;
   Names guests_;

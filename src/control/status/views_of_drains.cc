@@ -4,6 +4,7 @@
 #include "control/hosts/unrecorded.h"
 #include "control/status/drain_forecast.h"
 #include "control/status/drain_rules.h"
+#include "control/status/feasibility.h"
 #include "control/status/views.h"
 
 namespace baton::control {
@@ -55,6 +56,14 @@ v1::Failure source_is_down(const Host& host) {
   failure.set_reason(v1::REASON_PEER_LOST);
   failure.set_detail(fmt::format("host {} is {}", host.name, host.record.fenced() ? "fenced" : "unreachable"));
   failure.set_advice("a VM can migrate only from a host that is up");
+  return failure;
+}
+
+v1::Failure voters_are_away(const Quorum& quorum) {
+  v1::Failure failure;
+  failure.set_reason(v1::REASON_DEADLINE);
+  failure.set_detail("no VM moves without a majority of hosts " + quorum.describe_voters());
+  failure.set_advice("see \"Hosts are awaited\" in the runbook");
   return failure;
 }
 
@@ -328,20 +337,29 @@ cluster::DrainRecord Views::without_hosts(const Drain& drain, const Names& undra
 v1::Drain Views::rehearsal(v1::Drain drain, const Names& hosts, const Names& landing) const {
   drain.set_vms_total(landing.size());
   drain.set_state(v1::Drain::DRY_RUN);
-  for (const auto& [vm, reason] : placement_.rehearse(hosts, landing)) {
-    if (vm->owner->up()) add_blocker(drain, vm->name, *vm->owner, no_place(reason, Need::to_migrate(*vm)));
+  const Feasibility feasibility(drain, hosts, fleet_, reports_);
+  const auto for_all = quorum_.is_lost() ? std::optional{voters_are_away(quorum_)} : std::nullopt;
+  std::set<const Vm*> judged;
+  for (const auto& [vm, failure] : placement_.rehearse(hosts, landing)) {
+    judged.insert(vm);
+    if (vm->owner->up()) add_blocker(drain, vm->name, *vm->owner, failure);
   }
   for (const auto& name : hosts) {
     const Host& host = *fleet_.host(name);
     count_unrecorded_vms(drain, host, context_);
     Bytes bytes;
     for (const Vm* vm : host.vms) {
+      const bool would_start = host.up() && (vm->owner == &host || landing.contains(vm->name));
+      if (would_start && judged.insert(vm).second) {
+        const auto obstacle = for_all ? for_all : feasibility.obstacle_to(*vm, host);
+        if (obstacle) add_blocker(drain, vm->name, host, *obstacle);
+      }
       if (vm->owner != &host) continue;
       bytes += vm->size;
       if (!host.up()) add_blocker(drain, vm->name, host, source_is_down(host));
     }
     drain.set_vms_total(drain.vms_total() + host.owned);
-    allow_for(drain, bytes, reports_.link_rate(name));
+    allow_for(drain, bytes, lower(reports_.link_rate(name), feasibility.rate_of(host)));
   }
   shorten(drain);
   return drain;

@@ -59,8 +59,8 @@ Situation Source::situation(Time now) const {
 
 void Source::on_link_up(uint32_t version) {
   if (readiness_) return;
-  readiness_.emplace(attempt_, static_cast<uint32_t>(devices_.all().size()), dialect_of(host_.spec.protocol(), version),
-                     host_.provoke_acks);
+  readiness_.emplace(attempt_, static_cast<uint32_t>(devices_.all().size()),
+                     dialect_of(host_.spec.protocol(), version));
 }
 
 void Source::on_link_down(Time now, const std::string& why, LinkFailure failure, Actions& actions) {
@@ -202,11 +202,6 @@ void Source::on_vm_event(Time now, const vm::Event& event, Actions& actions) {
       return on_devices(now, event.precopying(), actions);
     case vm::Event::kDevices:
       return on_devices(now, event.devices(), actions);
-    case vm::Event::kProvoked:
-      if (streaming() && !readiness_->on_provoked(now - queue_left_at_, actions)) {
-        protocol_error("an answer to a request that was never made", actions);
-      }
-      return;
     case vm::Event::kPaused:
       if (stage_ != Stage::kPausing) return;
       stage_ = Stage::kChecking;
@@ -420,7 +415,8 @@ v1::Progress Source::report(Time now) {
                                                  : v1::PHASE_CLEANUP);
   progress.set_waiting_for(waiting_for(situation));
   progress.set_total_bytes(state_size_.count());
-  progress.set_left_bytes((stage_ < Stage::kPrecopy ? state_size_ : situation.left()).count());
+  // Nothing has been counted until the first round, and an attempt may end without one.
+  progress.set_left_bytes((flow_.round == 0 ? state_size_ : situation.left()).count());
   progress.set_memory_bytes_left(flow_.memory_left.count());
   progress.set_bytes_per_s(flow_.pause_rate.in(1s).count());
   progress.set_predicted_pause_us(streaming() ? to_us(situation.predicted_pause()) : 0);
@@ -440,6 +436,8 @@ v1::Progress Source::report(Time now) {
 }
 
 std::string Source::waiting_for(const Situation& situation) const {
+  if (stage_ == Stage::kOffering && !readiness_)
+    return fmt::format("waiting for {} to answer on its migration port", destination_.value);
   if (stage_ < Stage::kPrecopy) return fmt::format("waiting for {} to make room for the VM", destination_.value);
   if (stage_ > Stage::kGranted) return "cleaning up on the source";
   if (granted()) return fmt::format("waiting for {} to record whether it runs the VM", destination_.value);
