@@ -14,6 +14,7 @@ def main():
         c.add_host("host-3")
         c.run("migrate", "db", "--to", "host-3")
         c.stop("host-3")
+        c.unclaim("db")
         c.restore("backup")
         c.await_vm("db", "MISSING")
         assert wait(lambda: c.ask("vm", "recover", "db"), 30)
