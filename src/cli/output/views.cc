@@ -12,6 +12,7 @@
 #include "base/bit_rate.h"
 #include "base/units.h"
 #include "cli/output/table.h"
+#include "hypervisor/backends.h"
 
 namespace baton::cli {
 namespace {
@@ -325,6 +326,7 @@ std::string details(const v1::Host& host) {
       {"Link", link_rate(host.link().capacity_bytes_per_s())},
       {"Cap", link_rate(host.link().cap_bytes_per_s())},
       {"Protocol", word(spec.protocol())},
+      {"Backends", joined(hypervisor::backends_of(spec))},
       {"Device models", joined(spec.device_models())},
       {"Slots", fmt::format("{} in use and {} reserved, of {}", host.vms(), host.reserved_slots(), spec.vm_slots())},
   });
@@ -337,6 +339,7 @@ std::string details(const v1::Vm& vm) {
       {"State", word(vm.state())},
       {"Now", vm.waiting_for()},
       {"Host", vm.host()},
+      {"Backend", hypervisor::backend_of(vm.spec())},
       {"Epoch", to_string(vm.epoch())},
       {"Started from", vm.started_from()},
       {"Earlier journals", vm.earlier_journals() == 0 ? "" : to_string(vm.earlier_journals())},
