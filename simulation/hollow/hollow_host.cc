@@ -71,7 +71,7 @@ class HollowHost::Run final : private host::Clock {
                 .instance = host.commons_.random(),
                 .tuning = coarse_tuning(host.link_rate_),
                 .checkpoint_rate = {}},
-               host::Ports{*this, line_, provoker_, provoker_, host.witness_, *host.machine_}) {
+               host::Ports{*this, line_, provoker_, provoker_, host.witness_, *host.machine_, host.storage_}) {
     agent_.start();
   }
 

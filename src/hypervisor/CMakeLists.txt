@@ -9,7 +9,7 @@ baton_library(baton_handover
   SOURCES handover/destination.cc handover/failure.cc handover/handover.cc handover/source.cc
   USES baton_base baton_vm_messages)
 
-baton_program(baton-disk SOURCES disk/disk_main.cc USES baton_base)
+baton_program(baton-disk SOURCES disk/main.cc USES baton_base baton_storage_folder)
 add_dependencies(baton_vm_link baton-disk)
 # Every checkpoint starts one. Sanitizers need their shared libraries.
 if(NOT BATON_SANITIZE)

@@ -1,5 +1,6 @@
 // The commands about a cluster as a whole: up, down, certs, web and audit.
 #include <absl/strings/str_join.h>
+#include <fmt/chrono.h>
 #include <fmt/core.h>
 
 #include <iostream>
@@ -11,6 +12,7 @@
 #include "cli/output/table.h"
 #include "security/authority.h"
 #include "security/pass.h"
+#include "security/trust.h"
 
 namespace baton::cli {
 namespace {
@@ -65,7 +67,12 @@ void add_up(CLI::App& app, Context& context) {
   add_count("--slots", shape.slots, "How many VMs a host has room for", 10'000);
   add_count("--controller-count", shape.controllers, "How many controllers", 9);
   add_count("--store-members", shape.store_members, "How many etcd members", 5);
-  command.add_option("--models", shape.models, "The device models that hosts have")->capture_default_str();
+  add_size(
+      command, "--memory", [&shape](Bytes memory) { shape.memory = memory; },
+      "The memory that each host has for VMs; 0 is no limit. Default: this machine's");
+  command.add_option("--models", shape.models, "The device models that each host has, and how many: a1=8,b2")
+      ->capture_default_str();
+  command.add_option("--device-slots", shape.device_slots, "How many devices a host has room for, of all models");
   command.add_option("--legacy-hosts", shape.legacy_hosts, "The last so many hosts speak only the legacy protocol");
 }
 
@@ -92,6 +99,15 @@ struct CertsArguments {
   int64_t days = security::kDefaultLifetime.count();
 };
 
+void warn_if_cut_short(const std::filesystem::path& issued, std::chrono::days asked_for) {
+  const auto end = security::file_expiry(issued / security::kCertificateFile);
+  if (!end || end != security::file_expiry(issued / security::kAuthorityFile)) return;
+  fmt::print(stderr,
+             "baton: the authority expires on {:%F %T} UTC, within the {} days that were asked for, so these "
+             "certificates end then too. See \"Replacing an authority\" in the runbook\n",
+             fmt::gmtime(std::chrono::system_clock::to_time_t(*end)), asked_for.count());
+}
+
 void certs(const Context& context, const CertsArguments& arguments) {
   std::string list = absl::StrJoin(arguments.names, "\n");
   if (arguments.names.empty() || list == "-") list.assign(std::istreambuf_iterator<char>(std::cin), {});
@@ -106,6 +122,7 @@ void certs(const Context& context, const CertsArguments& arguments) {
   security::issue_certificates(arguments.dir, role, names, std::chrono::days{arguments.days});
   std::vector<std::string> issued(names.size());
   for (size_t i = 0; i < names.size(); ++i) issued[i] = security::directory_of(arguments.dir, {role, names[i]});
+  warn_if_cut_short(issued[0], std::chrono::days{arguments.days});
   context.print({absl::StrJoin(issued, "\n") + "\n", nlohmann::json(issued).dump()});
 }
 

@@ -25,6 +25,7 @@ void add_unrecorded_commands(CLI::App& vm, Context& context);
 void add_host_commands(CLI::App& app, Context& context);
 // host set.
 void add_host_set_command(CLI::App& host, Context& context);
+void add_host_label_command(CLI::App& host, Context& context);
 void add_rack_commands(CLI::App& app, Context& context);
 // host cordon, uncordon, undrain and safe-to-reboot.
 void add_cordon_commands(CLI::App& host, Context& context);
@@ -36,6 +37,8 @@ void add_migration_commands(CLI::App& app, Context& context);
 void add_drain_commands(CLI::App& app, Context& context);
 // revoke and revocation.
 void add_revocation_commands(CLI::App& app, Context& context);
+// storage create and check.
+void add_storage_commands(CLI::App& app, Context& context);
 void add_completion_command(CLI::App& app, Context& context);
 
 }  // namespace baton::cli

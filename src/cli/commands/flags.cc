@@ -76,11 +76,17 @@ void add_selector(CLI::App& command, v1::HostSelector& selector) {
   // A label's value may hold spaces.
   const auto add_labels = [add_label](const std::vector<std::string>& all) { std::ranges::for_each(all, add_label); };
   command
-      .add_option_function<std::vector<std::string>>("--label", add_labels, "The hosts that have all of these labels")
+      .add_option_function<std::vector<std::string>>(
+          "--label", add_labels,
+          "Only hosts that have all of these labels: among those given, or else in the whole fleet")
       ->type_name("KEY=VALUE")
       ->delimiter(',')
       ->transform(settings::trimmed())
       ->allow_extra_args(false);
+}
+
+void add_force(CLI::App& command, const std::function<void()>& set) {
+  command.add_flag_callback("--force", set, "Go ahead even if that is every host in service");
 }
 
 bool is_empty(const v1::HostSelector& selector) {

@@ -69,6 +69,7 @@ Planner::Planner(Context& context, const Membership& membership, const Reports& 
       membership_(membership),
       reports_(reports),
       placement_(placement),
+      room_maker_(context, membership, placement),
       on_written_(std::move(on_written)),
       alarm_(context.timers, [this] { work(); }),
       released_alarm_(context.timers, [this] { finish_released_migrations(); }) {
@@ -225,6 +226,8 @@ void Planner::review(const Vm& vm, bool redirect) {
   const bool queued = migration && migration->stored().state() == v1::Migration::QUEUED;
   const bool may_start = is_below_fleet_limit() && (!queued || source_has_time_for(vm, migration->stored()));
   advance(course, context_, reports_, placement_, may_start);
+  if (course.clearing)
+    room_maker_.begin(vm, *course.clearing, migration ? migration->stored().settings() : v1::Settings{});
   if (course.revisit) review_after(vm.name, *course.revisit);
   if (!course.erase_vm && same(course.vm, vm.record) && (!migration || same(*course.migration, migration->record))) {
     return;
@@ -247,6 +250,7 @@ bool Planner::start(const Vm& vm, const Drain& drain) {
   migration.set_drain(drain.name);
   course.vm.set_migration(migration.name());
   advance(course, context_, reports_, placement_, true);
+  if (course.clearing) room_maker_.begin(vm, *course.clearing, migration.settings());
   if (migration.state() == v1::Migration::QUEUED) return false;
 
   store::Transaction transaction{.conditions = {{.key = keys::kDrain + drain.name, .revision = drain.revision}}};
@@ -261,7 +265,7 @@ void Planner::write(const Vm& vm, Course course, store::Transaction transaction)
     transaction.conditions.push_back(context_.fleet.no_new_cordons());
     // A write that is held until the next timeline would use up part of a deadline that it has already dated.
     transaction.conditions.push_back(context_.store.in_this_timeline());
-    book_to_place(transaction, *course.placed, placement_.free_slots(*course.placed) <= 1, context_);
+    book_to_place(transaction, *course.placed, placement_.has_room_for_two_vms(*course.placed), context_);
   }
   for (const auto& host : course.fenced) transaction.conditions.push_back({keys::kRun + host, keys::kFenced});
   if (course.erase_vm) {
@@ -275,7 +279,8 @@ void Planner::write(const Vm& vm, Course course, store::Transaction transaction)
   const bool opens = course.placed && course.vm.has_attempt();
   Doubt doubt{vm.name, course.vm.migration(), vm.revision};
   if (course.placed)
-    doubt.hold = placement_.hold(vm.name, *course.placed, opens ? vm.size : Bytes{}, opens ? vm.owner : nullptr);
+    doubt.hold =
+        placement_.hold(vm.name, *course.placed, vm.resources, opens ? vm.size : Bytes{}, opens ? vm.owner : nullptr);
   const bool restarts = course.placed && course.migration && course.migration->restarts();
   if (restarts || (opens && course.migration->migration().attempts() == 1)) {
     starting_[vm.name] = vm.owner->name;

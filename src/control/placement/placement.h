@@ -7,17 +7,17 @@
 #include <map>
 #include <set>
 #include <span>
-#include <tuple>
 #include <vector>
 
 #include "control/hosts/reports.h"
+#include "control/placement/clearing.h"
+#include "control/placement/host_failures.h"
 #include "control/placement/intakes.h"
-#include "control/placement/need.h"
-#include "control/state/cluster_clock.h"
+#include "control/placement/reserves.h"
 
 namespace baton::control {
 
-// Names the slot that one write has taken.
+// Names the room that one write has taken.
 struct HoldId {
   std::string vm;
   uint64_t serial = 0;
@@ -27,28 +27,22 @@ struct HoldId {
 
 class Placement : public Fleet::Listener {
  public:
-  struct Wish {
-    Need need;
-    Bytes size;
-    // Where the VM is, if it is to migrate.
-    const Host* source = nullptr;
-    // Never these.
-    std::vector<std::string> excluded;
-    // These only if nothing else will do.
-    std::vector<std::string> shunned;
-    // Its source opens all its attempts together, and most will wait.
-    bool at_once = false;
-  };
   struct Choice {
     const Host* host = nullptr;
     // With no host: why. REASON_NONE means that room may yet be freed, or an unreachable host return.
     v1::Reason reason = v1::REASON_NONE;
+    // No host that the VM fits is in less doubt.
+    HostFailures::Doubts doubts;
+
+    bool is_sound() const { return host && !doubts.avoided; }
+    bool is_untried() const { return host && !doubts.tried; }
   };
+  using Unplaced = std::vector<std::pair<const Vm*, v1::Failure>>;
 
   // Room on a host that has been unreachable for longer is not waited for. A slow reboot takes less.
   static constexpr Duration kLongestAbsence = 30min;
 
-  Placement(Fleet& fleet, const Reports& reports);
+  Placement(Fleet& fleet, const ClusterClock& clock, const Reports& reports);
 
   void give_up_on_absent_hosts(const ClusterClock& clock);
   // After `reports` has heard it.
@@ -57,9 +51,18 @@ class Placement : public Fleet::Listener {
   Choice choose(const Wish& wish) const;
   // The same verdict, on one host.
   Choice consider(const Host& host, const Need& need) const;
+  // On a host that is up: now, or once the migrations that are under way have ended.
+  bool may_have_room(const Wish& wish) const;
+  // For a VM that choose() gave no host: the moves that would make room, unless room is on its way already.
+  std::optional<Clearing> clearing_for(const Wish& wish) const;
+  // Why choose() or consider() gave no host.
+  v1::Failure explain(const Wish& wish) const;
+  v1::Failure explain(const Host& host, const Need& need) const;
   // If no host can take the VM now: an unreachable one that may. Otherwise null.
   const Host* absent_host_for(const Wish& wish) const;
-  size_t free_slots(const Host& host) const { return seats_.at(host.name).free_slots; }
+  // Whatever their sizes.
+  bool has_room_for_two_vms(const Host& host) const;
+  const HostFailures& failures() const { return failures_; }
   // It is known to receive far more slowly than the best host.
   bool is_slow(const Host& host) const { return seats_.at(host.name).slow; }
   double width(const Host& host) const { return seats_.at(host.name).width; }
@@ -75,14 +78,19 @@ class Placement : public Fleet::Listener {
   Duration time_left_in_drains() const { return time_left_in_drains_; }
 
   // The VMs of these hosts, and those `landing` on them, that would fit nowhere if the hosts were drained.
-  std::vector<std::pair<const Vm*, v1::Reason>> rehearse(const Names& hosts, const Names& landing) const;
+  Unplaced rehearse(const Names& hosts, const Names& landing) const;
 
-  // Takes a slot until the mirror shows the VM there, or until it is released. Each write has its own, since two calls
+  // Takes room until the mirror shows the VM there, or until it is released. Each write has its own, since two calls
   // may be creating a VM of one name.
-  [[nodiscard]] HoldId hold(const std::string& vm, const Host& host, Bytes incoming, const Host* source);
+  [[nodiscard]] HoldId hold(const std::string& vm, const Host& host, const Resources& resources, Bytes incoming,
+                            const Host* source);
   void release(const HoldId& id);
-  // Hosts that only these VMs can use are kept for them.
-  void set_demand(Demand demand) { demand_ = std::move(demand); }
+  // Takes room that may not be free yet. Once it is, choose() gives it to that VM.
+  void keep_room(const Vm& vm, const Host& host);
+  void stop_keeping_room(const std::string& vm);
+  bool is_room_kept_for(const Wish& wish) const { return kept_for(wish) != nullptr; }
+  // The VMs that drains have yet to place. Room that they cannot do without is kept for them.
+  Demand& waiting() { return reserves_.waiting; }
   // What a draining host's open attempts have yet to send.
   void set_unsent(const Host& source, Bytes bytes) { seats_[source.name].unsent = bytes; }
   // All that each draining host has yet to send. This also catches up with changes to declared capacities.
@@ -94,12 +102,15 @@ class Placement : public Fleet::Listener {
   // Twice that many links leave it a choice. Each further one costs two TLS handshakes, and pings.
   static constexpr size_t kLinksEnough = 6;
 
+  struct Seat;
+
   // These three are compared member by member, and the lowest is best. `chosen` rises with each choice.
   struct HostRank {
     double load = 0;
-    size_t slots_taken = 0;
+    int64_t slots_taken = 0;
     uint64_t chosen = 0;
     std::string name;
+    const Seat* seat = nullptr;
 
     auto operator<=>(const HostRank&) const = default;
   };
@@ -111,9 +122,14 @@ class Placement : public Fleet::Listener {
     auto operator<=>(const RackRank&) const = default;
   };
   struct Cost {
-    bool shunned = false;
+    HostFailures::Doubts doubts;
     bool kept_for_others = false;
+    double loss_to_waiting = 0;
     bool legacy = false;
+    // These three only for a VM that has no bytes to send. It takes the host whose free devices it fits best.
+    bool wastes_a_rare_host = false;
+    double loss_to_others = 0;
+    int64_t devices_left = 0;
     // With the VM added.
     double rack_load = 0;
     double host_load = 0;
@@ -123,12 +139,12 @@ class Placement : public Fleet::Listener {
 
   // Hosts that offer the same.
   struct Kind {
-    v1::HostSpec offer;
-    // Those that are neither cordoned nor fenced, and those of them on which a slot may come free.
+    const Offer* offer = nullptr;
+    // Those that are not cordoned, and those that are. Neither counts fenced ones.
     size_t hosts = 0;
-    size_t hopeful = 0;
+    size_t cordoned = 0;
     size_t free_slots = 0;
-    // Only hosts that can take a VM now.
+    // Only hosts that have a slot to give now.
     std::map<std::string, std::set<HostRank>> racks;
     std::set<RackRank> rack_order;
   };
@@ -145,14 +161,21 @@ class Placement : public Fleet::Listener {
   struct Seat {
     Kind* kind = nullptr;
     std::string rack;
+    // Of the host's record, from which `kind` and `limits` come.
+    Revision revision = 0;
+    Resources limits;
+    Room room;
+    bool cordoned = false;
+    // 0 unless it takes VMs now.
     size_t free_slots = 0;
-    bool hopeful = false;
     bool long_absent = false;
     Bytes incoming;
     double width = 1;
     bool slow = false;
     HostRank rank;
-    size_t held_slots = 0;
+    // Of its VMs that are to make room for another, and have no attempt yet.
+    Resources queued_aside;
+    Resources held;
     Bytes held_bytes;
     uint64_t chosen = 0;
     // As a source: see set_unsent.
@@ -162,10 +185,12 @@ class Placement : public Fleet::Listener {
     // The same, further back and without repeats.
     std::vector<const Host*> acquaintances;
 
-    bool is_awaited() const { return hopeful && !long_absent; }
+    // If every VM that may give its room up does so.
+    Room at_best() const { return {room.host, room.offer, room.free + room.host->unsettled + held + queued_aside}; }
   };
   struct Hold {
     const Host* host;
+    Resources resources;
     Bytes incoming;
   };
   struct Candidate {
@@ -173,10 +198,29 @@ class Placement : public Fleet::Listener {
     Cost cost;
     // Not 0: the host is so slow that the VM would arrive after the rest of the drain, as if it had this load.
     double late_load = 0;
+    double loss_to_others = 0;
+
+    // The search should look further.
+    bool is_poor() const {
+      return !host || cost.doubts.any() || cost.loss_to_waiting > 0 || loss_to_others > 0 || cost.devices_left > 0;
+    }
+    bool is_as_harmless_as(const Candidate& other) const {
+      return host && !cost.doubts.any() && cost.loss_to_waiting <= other.cost.loss_to_waiting &&
+             loss_to_others <= other.loss_to_others;
+    }
+    void keep_better(const Candidate& other) {
+      if (other.host && (!host || other.cost < cost)) *this = other;
+    }
   };
 
-  void on_host(const Host& host) override { recount(host); }
-  void on_host_load(const Host& host) override { recount(host); }
+  struct Search : Wish {
+    std::vector<Reserves::Shortage> shortages;
+  };
+
+  void on_host(const Host& host) override { on_host_load(host); }
+  void on_host_load(const Host& host) override;
+  void on_migration(const Migration& migration) override;
+  void on_migration_expired(const std::string& /*name*/) override { clearings_ = {}; }
   void on_bandwidth() override { widths_are_stale_ = true; }
   void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
   void note_slow_paths(const Host& source, const cluster::HostHeartbeat& heartbeat);
@@ -184,15 +228,20 @@ class Placement : public Fleet::Listener {
   void recount(const Host& host);
   Bytes bytes_on_their_way(const Host& host) const;
   void count(const Seat& seat, bool present);
+  void index_room(const Seat& seat);
   Kind& kind_of(const v1::HostSpec& spec);
 
-  Candidate best_of_kind(const Kind& kind, const Wish& wish) const;
-  Candidate best_in_rack(const std::set<HostRank>& hosts, const Wish& wish) const;
-  double late_load(const Host& host, const Wish& wish) const;
+  Candidate best_of_kind(const Kind& kind, const Search& wish) const;
+  Candidate best_in_rack(const std::set<HostRank>& hosts, const Search& wish, int& patience) const;
+  Candidate assess(const Seat& seat, const Search& wish) const;
+  Candidate with_rack_load(Candidate candidate, const Search& wish) const;
+  double late_load(const Seat& seat, const Wish& wish) const;
   Duration time_for(Bytes bytes, double width) const;
   Duration time_to_send(const Host& source, Bytes bytes) const;
-  const Host* neighbour_as_good_as(const Candidate& best, const Wish& wish) const;
-  const Host* acquaintance_as_good_as(const Host& best, const Wish& wish) const;
+  const Host* neighbour_as_good_as(const Candidate& best, const Search& wish) const;
+  const Host* acquaintance_as_good_as(const Candidate& best, const Search& wish) const;
+  const Hold* kept_for(const Wish& wish) const;
+  bool has_a_rare_model(const Kind& kind, const Names& besides) const;
   bool kept_for_others(const Kind& kind, const Need& need) const;
   v1::Reason why_nowhere(const Wish& wish) const;
   const std::vector<const Host*>& recent_destinations(const Wish& wish) const;
@@ -200,11 +249,21 @@ class Placement : public Fleet::Listener {
   const Fleet& fleet_;
   const Reports& reports_;
   Intakes intakes_;
-  std::map<std::tuple<Names, bool, std::string>, Kind> kinds_;
+  HostFailures failures_;
+  std::map<Offer, Kind> kinds_;
   std::map<std::string, Rack> racks_;
   std::map<std::string, Seat> seats_;
+  // The hosts that take VMs now; those that would, but for a cordon; and those that may have more room by themselves,
+  // with all that they may have, and with what they will have if all goes well.
+  RoomIndex open_;
+  RoomIndex cordoned_;
+  RoomIndex awaited_;
+  RoomIndex expected_;
   std::map<HoldId, Hold> holds_;
-  Demand demand_;
+  // By VM. The hold may have been released.
+  std::map<std::string, HoldId> kept_;
+  Reserves reserves_;
+  mutable ClearingSearch clearings_;
   Duration time_left_in_drains_{};
   // The most that any host has sent.
   Rate fastest_source_;

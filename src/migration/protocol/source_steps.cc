@@ -23,6 +23,21 @@ Duration pause_without_stalls(const Situation& situation, Duration lateness) {
   return situation.predicted_pause() - 2 * std::min(situation.flow.round_trip - situation.flow.distance, lateness);
 }
 
+cluster::Ending never_accepted(const HostName& destination) {
+  return failed_ending(v1::REASON_DEADLINE, Retry::kUseless,
+                       fmt::format("time ran out before {} accepted the VM", destination.value),
+                       "check that host, and its connection to a controller");
+}
+
+cluster::Ending never_connected(const HostName& destination) {
+  cluster::Ending ending =
+      failed_ending(v1::REASON_DEADLINE, Retry::kUseless,
+                    fmt::format("time ran out with no answer from the migration port of {}", destination.value),
+                    "check the address that it advertises, and any firewall on the way; or allow a longer deadline");
+  ending.set_never_connected(true);
+  return ending;
+}
+
 }  // namespace
 
 Time Source::advance(Time now, const Flow& flow, Actions& actions) {
@@ -100,10 +115,7 @@ Time Source::take_step(Time now, Actions& actions) {
 // The destination hears of the attempt from its own controller, so an offer may come too early.
 Time Source::offer(const Situation& situation, Actions& actions) {
   if (situation.age >= situation.limits.deadline) {
-    end(failed_ending(v1::REASON_DEADLINE, Retry::kUseless,
-                      fmt::format("time ran out before {} accepted the VM", destination_.value),
-                      "check that host, and its connection to a controller"),
-        actions);
+    end(readiness_ ? never_accepted(destination_) : never_connected(destination_), actions);
     return kNever;
   }
   if (auto refusal = refuse_slow_devices(situation)) {
@@ -132,8 +144,8 @@ Time Source::await_link(const Situation& situation, Actions& actions) {
 Time Source::precopy(const Situation& situation, Actions& actions) {
   const Time next_tick = host_.next_tick(situation.now);
   if (flow_.round == 0 && situation.now < due()) return next_tick;
-  const bool may_pause =
-      armed_ && situation.now >= no_pause_before_ && !situation.waits_for_cap() && situation.has_time_to_stop();
+  const bool may_pause = armed_ && claimed_ && situation.now >= no_pause_before_ && !situation.waits_for_cap() &&
+                         situation.has_time_to_stop();
   const bool converged = convergence_.advance(situation, armed_, may_pause, demand_, actions);
   std::optional<cluster::Ending> verdict = legacy_verdict();
   if (!verdict) verdict = convergence_.verdict(situation);
@@ -144,6 +156,11 @@ Time Source::precopy(const Situation& situation, Actions& actions) {
                       fmt::format("time ran out after {}: most of the store's voters had yet to hear of the attempt",
                                   to_string(situation.age)),
                       "see \"Hosts are awaited\" in the runbook");
+  }
+  if (is_late && !claim_obstacle_.empty()) {
+    verdict = failed_ending(v1::REASON_DEADLINE, Retry::kUseless,
+                            fmt::format("time ran out after {}: {}", to_string(situation.age), claim_obstacle_),
+                            "see \"A VM waits for its claim\" in the runbook");
   }
   if (verdict) {
     end(std::move(*verdict), actions);
