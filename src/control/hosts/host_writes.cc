@@ -1,8 +1,6 @@
 // Turns a host's request into one compare-and-swap, and its outcome into the reply.
 #include "control/hosts/host_writes.h"
 
-#include <absl/strings/numbers.h>
-
 #include "control/hosts/labels.h"
 #include "control/hosts/unrecorded.h"
 #include "control/state/keys.h"
@@ -19,14 +17,6 @@ constexpr int kEarlierRunsKept = 16;
 constexpr uint64_t kRunsForEachGeneration = 1'000'000'000'000;
 constexpr uint64_t kLargestStepBetweenRuns = 1'000'000'000;
 
-// A journal is one snapshot, and the entries since. An entry that takes it past a multiple of this many inputs must
-// be a snapshot, so its size is bounded without anyone counting it.
-constexpr uint64_t kInputsBetweenSnapshots = 64;
-// At least twice what a VM's process writes: for the guest, and for each device.
-constexpr Bytes kLargestSnapshot = 8_KiB;
-constexpr Bytes kSnapshotForEachDevice = 1_KiB;
-constexpr Bytes kLargestEntry = 4_KiB;
-constexpr Bytes kEntryForEachDevice{64};
 // A host that keeps trying must not fill the log.
 constexpr Duration kNoteRefusalEvery = 1s;
 
@@ -73,15 +63,6 @@ cluster::ControllerMessage append_reply(const std::string& vm, uint64_t epoch, b
 }
 
 }  // namespace
-
-bool fits_journal(const journal::Entry& entry, const v1::VmSpec& spec) {
-  uint64_t devices = 0;
-  for (const auto& group : spec.devices()) devices += group.count();
-  const Bytes size{entry.content().size()};
-  if (entry.compacts()) return size <= kLargestSnapshot + kSnapshotForEachDevice * devices;
-  return entry.from() / kInputsBetweenSnapshots == entry.to() / kInputsBetweenSnapshots &&
-         size <= kLargestEntry + kEntryForEachDevice * devices;
-}
 
 cluster::RecordView record_view(const std::string& vm, const cluster::VmRecord* record, Revision revision,
                                 const Context& context) {
@@ -152,7 +133,7 @@ void HostWrites::register_run(const cluster::Hello& hello, std::function<void()>
 // A VM that the mirror lacks is taken to have no devices. If that refuses an honest entry, its host repeats it.
 bool HostWrites::may_journal(const Author& author, const std::string& vm, const journal::Entry& entry) {
   const Vm* known = context_.fleet.vm(vm);
-  if (fits_journal(entry, known ? known->record.spec() : v1::VmSpec::default_instance())) return true;
+  if (Journal::fits(entry, known ? known->record.spec() : v1::VmSpec::default_instance())) return true;
   if (context_.now() < next_refusal_note_) return false;
   next_refusal_note_ = context_.now() + kNoteRefusalEvery;
   context_.observer.on_note("host_over_limit", author.host.value,
@@ -176,19 +157,16 @@ void HostWrites::try_change(Change change, const cluster::VmRecord& record, Revi
   const bool current = context_.is_current(record);
   if (current && wanted.kind() == cluster::Change::RECOVER && author.host.is(record.owner())) {
     transaction.conditions.push_back(context_.store.in_this_timeline());
-    transaction.reads.push_back(keys::under(keys::kJournal + keys::journal_name(record) + "/"));
-    transaction.reads.push_back({keys::kLength + keys::journal_name(record)});
+    Journal(record).on_recovery(transaction);
   }
 
   cluster::VmRecord after = record;
   if (current && migration::asks_to_remove(record, wanted) && migration::erasable(record, author.host)) {
-    erase_vm(transaction, vm, revision);
+    erase_vm(transaction, record, revision);
   } else if (current && !must_wait(wanted, record, revision, context_) && apply(after, author, wanted)) {
     if (wanted.kind() == cluster::Change::REFUSE) context_.doubt_refusal(record, after);
     swap_in(transaction, record, revision, after);
-    // It follows every input that the source ever had, so the journal's length needs no check.
-    const bool arrives = wanted.kind() == cluster::Change::CLAIM && wanted.arrival().compacts();
-    if (arrives) add_to_journal(transaction, record, wanted.arrival());
+    if (wanted.kind() == cluster::Change::CLAIM) Journal(record).on_claim(transaction, wanted.arrival());
   } else {
     transaction.conditions.push_back({.key = keys::kVm + vm, .revision = revision});
   }
@@ -226,25 +204,13 @@ void HostWrites::on_change_outcome(Change change, const store::Outcome& outcome)
   reply.mutable_change()->clear_reason();
   *reply.mutable_view() =
       record_view(vm, entry ? &record : nullptr, entry ? entry->revision : outcome.revision, context_);
-  if (migration::recovered(record, change.author.host, change.author.run, reply.change())) {
-    for (const auto& read : outcome.entries) {
-      if (read.key.starts_with(keys::kJournal)) reply.add_journal()->ParseFromString(read.value);
-    }
+  const bool recovered = migration::recovered(record, change.author.host, change.author.run, reply.change());
+  if (recovered && !Journal(record).add_recovered(outcome, reply)) {
     // A damaged member may have left out the last entries, and the VM could not tell. The host asks again.
-    const store::Entry* length = found(outcome, keys::kLength + keys::journal_name(record));
-    const uint64_t end = reply.journal().empty() ? 0 : reply.journal().rbegin()->to();
-    if (length && length->value != std::to_string(end)) {
-      context_.observer.on_note("journal_cut_short", vm, "the store has served less of the journal than it holds");
-      return change.done(std::nullopt);
-    }
+    context_.observer.on_note("journal_cut_short", vm, "the store has served less of the journal than it holds");
+    return change.done(std::nullopt);
   }
   change.done(std::move(message));
-}
-
-store::Condition HostWrites::may_append(const Author& author, const cluster::VmRecord& record, uint64_t epoch) const {
-  const uint64_t generation = context_.store.position().generation();
-  return {keys::kEpoch + record.name(),
-          keys::epoch_value(generation, keys::journal_name(record), author.host.value, epoch)};
 }
 
 void HostWrites::append(Author author, const cluster::AppendRequest& request, Done done) {
@@ -253,44 +219,37 @@ void HostWrites::append(Author author, const cluster::AppendRequest& request, Do
   const bool writes = entry.to() > entry.from();
   if (!vm) return done(append_reply(request.vm(), request.append().epoch(), false, 0));
   if (!writes || !may_journal(author, vm->name, entry)) return done(std::nullopt);
-  // Only what names the journal. If the mirror is behind, the condition on the epoch fails.
-  cluster::VmRecord record;
-  record.set_name(vm->name);
-  record.set_journal(vm->record.journal());
-
-  store::Condition length{.key = keys::kLength + keys::journal_name(record)};
-  if (entry.from() > 0) length.value = std::to_string(entry.from());
-  store::Transaction transaction{
-      .conditions = {is_latest_run(author), may_append(author, record, request.append().epoch()), length}};
-  add_to_journal(transaction, record, entry);
-
-  context_.commit(std::move(transaction), [this, author = std::move(author), record, append = request.append(),
-                                           done = std::move(done)](const store::Outcome& outcome) {
-    if (unknown(outcome)) return done(std::nullopt);
-    if (committed(outcome)) return done(append_reply(record.name(), append.epoch(), true, append.entry().to()));
-    explain_refused_append(author, record, append, done);
-  });
+  // If the mirror is behind, the condition on the writer fails.
+  Append append{.author = author,
+                .vm = vm->name,
+                .journal = Journal(vm->record),
+                .writer = {context_.store.position().generation(), std::move(author.host), request.append().epoch()},
+                .expected_length = entry.from(),
+                .done = std::move(done)};
+  store::Transaction transaction{.conditions = {is_latest_run(append.author)}};
+  append.journal.append(transaction, append.writer, entry);
+  auto on_outcome = [this, append = std::move(append), length = entry.to()](const store::Outcome& outcome) {
+    if (unknown(outcome)) return append.done(std::nullopt);
+    if (committed(outcome)) return append.done(append_reply(append.vm, append.writer.epoch, true, length));
+    explain_refused_append(append);
+  };
+  context_.commit(std::move(transaction), std::move(on_outcome));
 }
 
 // A second transaction, so that the usual append reads nothing.
-void HostWrites::explain_refused_append(Author author, const cluster::VmRecord& record, const journal::Append& append,
-                                        Done done) {
-  const store::Condition owner = may_append(author, record, append.epoch());
-  const std::string length_key = keys::kLength + keys::journal_name(record);
-  store::Transaction transaction{.reads = {{keys::kRun + author.host.value}, {owner.key}, {length_key}}};
-  context_.commit(std::move(transaction),
-                  [author = std::move(author), vm = record.name(), owner, length_key, epoch = append.epoch(),
-                   from = append.entry().from(), done = std::move(done)](const store::Outcome& outcome) {
-                    if (unknown(outcome)) return done(std::nullopt);
-                    if (auto refused = refusal(author, outcome)) return done(std::move(refused));
-                    const store::Entry* holder = found(outcome, owner.key);
-                    const store::Entry* stored_length = found(outcome, length_key);
-                    uint64_t length = 0;
-                    if (stored_length && !absl::SimpleAtoi(stored_length->value, &length)) return done(std::nullopt);
-                    auto reply = append_reply(vm, epoch, holder && holder->value == owner.value, length);
-                    reply.mutable_append()->mutable_appended()->set_may_have_shrunk(length < from);
-                    done(std::move(reply));
-                  });
+void HostWrites::explain_refused_append(Append append) {
+  store::Transaction transaction{.reads = {{keys::kRun + append.author.host.value}}};
+  append.journal.on_refusal(transaction);
+  context_.commit(std::move(transaction), [append = std::move(append)](const store::Outcome& outcome) {
+    if (unknown(outcome)) return append.done(std::nullopt);
+    if (auto refused = refusal(append.author, outcome)) return append.done(std::move(refused));
+    const auto answer = append.journal.explain_refusal(outcome, append.writer, append.expected_length);
+    if (!answer) return append.done(std::nullopt);
+    cluster::ControllerMessage reply;
+    reply.mutable_append()->set_vm(append.vm);
+    *reply.mutable_append()->mutable_appended() = *answer;
+    append.done(std::move(reply));
+  });
 }
 
 }  // namespace baton::control

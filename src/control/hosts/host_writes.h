@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "control/state/context.h"
+#include "control/state/journal.h"
 
 namespace baton::control {
 
@@ -32,14 +33,20 @@ class HostWrites {
     Done done;
     int tries = 0;
   };
+  struct Append {
+    Author author;
+    std::string vm;
+    Journal journal;
+    Journal::Writer writer;
+    uint64_t expected_length = 0;
+    Done done;
+  };
 
   // `record` is what the store is believed to hold at `revision`, where 0 means no such VM.
   void try_change(Change change, const cluster::VmRecord& record, Revision revision);
   bool apply(cluster::VmRecord& record, const Author& author, const cluster::Change& change) const;
   void on_change_outcome(Change change, const store::Outcome& outcome);
-  void explain_refused_append(Author author, const cluster::VmRecord& record, const journal::Append& append, Done done);
-  // Holds only while the author owns the VM at that epoch, in this generation.
-  store::Condition may_append(const Author& author, const cluster::VmRecord& record, uint64_t epoch) const;
+  void explain_refused_append(Append append);
   bool may_journal(const Author& author, const std::string& vm, const journal::Entry& entry);
 
   Context& context_;
@@ -47,8 +54,6 @@ class HostWrites {
   Time next_refusal_note_ = Time::min();
 };
 
-// Whether a host may add that entry to the journal of such a VM.
-bool fits_journal(const journal::Entry& entry, const v1::VmSpec& spec);
 // A null `record` means that there was no such VM.
 cluster::RecordView record_view(const std::string& vm, const cluster::VmRecord* record, Revision revision,
                                 const Context& context);

@@ -3,9 +3,9 @@
 
 #include <fmt/ranges.h>
 
-#include "control/hosts/host_writes.h"
 #include "control/requests/calls.h"
 #include "control/requests/validation.h"
+#include "control/state/journal.h"
 #include "control/state/keys.h"
 #include "migration/ownership/generations.h"
 
@@ -51,7 +51,7 @@ bool is_well_formed(const cluster::Copy& copy, const Options& options) {
   const bool numbers_fit = copy.epoch() > 0 && std::max(copy.epoch(), copy.newest_attempt()) < UINT64_MAX / 2;
   return is_valid_name(copy.vm()) &&
          (copy.silent() || (numbers_fit && is_valid_name(copy.cluster_id()) && validate(copy.spec(), options).ok() &&
-                            fits_journal(copy.snapshot(), copy.spec())));
+                            Journal::fits(copy.snapshot(), copy.spec())));
 }
 
 // Why a host other than `except` may hold a copy that no stored list has, although it has reported. Empty if none may.
@@ -369,7 +369,7 @@ void UnrecordedLists::update_records(const Host& host, const cluster::CopyList& 
     migration::make_current(record, present, context_.new_id());
     migration::adopt(record, host.name, host.record.run(), copy);
     swap_in(transaction, vm->record, vm->revision, record);
-    if (copy.snapshot().to() > 0) add_to_journal(transaction, record, copy.snapshot());
+    Journal(record).on_adoption(transaction, copy.snapshot());
     bytes += copy.snapshot().ByteSizeLong() + record.ByteSizeLong();
   }
   for (const Vm* vm : host.vms) {

@@ -269,7 +269,7 @@ void Planner::write(const Vm& vm, Course course, store::Transaction transaction)
   }
   for (const auto& host : course.fenced) transaction.conditions.push_back({keys::kRun + host, keys::kFenced});
   if (course.erase_vm) {
-    erase_vm(transaction, vm.name, vm.revision);
+    erase_vm(transaction, vm.record, vm.revision);
   } else if (same(course.vm, vm.record)) {
     transaction.conditions.push_back({.key = keys::kVm + vm.name, .revision = vm.revision});
   } else {

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "control/state/journal.h"
 #include "control/state/keys.h"
 #include "migration/ownership/generations.h"
 
@@ -142,26 +143,13 @@ void swap_in(store::Transaction& transaction, const std::string& key, Revision r
 void swap_in(store::Transaction& transaction, const cluster::VmRecord& before, Revision revision,
              const cluster::VmRecord& after) {
   swap_in(transaction, keys::kVm + after.name(), revision, after);
-  const auto guard = [](const cluster::VmRecord& record) {
-    return keys::epoch_value(record.generation(), keys::journal_name(record), record.owner(), record.epoch());
-  };
-  if (guard(after) != guard(before)) transaction.puts.push_back({keys::kEpoch + after.name(), guard(after)});
+  Journal::on_record_change(transaction, before, after);
 }
 
-void add_to_journal(store::Transaction& transaction, const cluster::VmRecord& record, const journal::Entry& entry) {
-  const std::string name = keys::journal_name(record);
-  const store::Range journal = keys::under(keys::kJournal + name + "/");
-  const std::string key = fmt::format("{}{:020}", journal.key, entry.to());
-  transaction.puts.push_back({keys::kLength + name, std::to_string(entry.to())});
-  transaction.puts.push_back({key, entry.SerializeAsString()});
-  if (entry.compacts()) transaction.erases.push_back({journal.key, key});
-}
-
-void erase_vm(store::Transaction& transaction, const std::string& vm, Revision revision) {
-  transaction.conditions.push_back({.key = keys::kVm + vm, .revision = revision});
-  for (const auto& prefix : {keys::kVm, keys::kEpoch}) transaction.erases.push_back({prefix + vm});
-  for (const auto& prefix : {keys::kLength, keys::kJournal})
-    transaction.erases.push_back(keys::under(prefix + vm + "/"));
+void erase_vm(store::Transaction& transaction, const cluster::VmRecord& record, Revision revision) {
+  transaction.conditions.push_back({.key = keys::kVm + record.name(), .revision = revision});
+  transaction.erases.push_back({keys::kVm + record.name()});
+  Journal(record).on_deletion(transaction);
 }
 
 }  // namespace baton::control

@@ -111,9 +111,7 @@ void swap_in(store::Transaction& transaction, const std::string& key, Revision r
 // Adds a compare-and-swap of a VM's record, and keeps the key that guards its journal in step.
 void swap_in(store::Transaction& transaction, const cluster::VmRecord& before, Revision revision,
              const cluster::VmRecord& after);
-// Adds an entry to the VM's journal.
-void add_to_journal(store::Transaction& transaction, const cluster::VmRecord& record, const journal::Entry& entry);
 // Adds the erasure of all that the store holds of a VM.
-void erase_vm(store::Transaction& transaction, const std::string& vm, Revision revision);
+void erase_vm(store::Transaction& transaction, const cluster::VmRecord& record, Revision revision);
 
 }  // namespace baton::control

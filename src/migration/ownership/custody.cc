@@ -57,7 +57,7 @@ void Custody::on_reply(Time now, const cluster::ChangeReply& reply) {
   if (has_process() || !current || !recovered(answered, host_.name, host_.run, reply.change())) return;
   vm::Start& start = next_start_.emplace();
   *start.mutable_spec() = record().spec();
-  *start.mutable_journal() = reply.journal();
+  JournalRelay::on_recovery(reply, start);
   *start.mutable_identity() = identity();
   start.set_epoch(record().epoch());
   start.set_first_boot(record().epoch() == record().first_epoch() + 1);
@@ -99,7 +99,7 @@ void Custody::on_vm_event(Time now, const vm::Event& event, Actions& actions) {
   if (event.has_described() && unrecorded_) description_ = event.described();
   if (event.has_gave_up()) standing_.set_gave_up_to(event.attempt());
   if (event.has_renounced()) renounced_ = std::max(renounced_, event.attempt());
-  if (event.has_append()) held_append_ = event.append();
+  journal_.on_vm_event(event);
   if (event.has_hung() && !event.faulty_devices().empty()) {
     actions.note("device_hung", name_devices({event.faulty_devices().begin(), event.faulty_devices().end()}));
   }
@@ -146,7 +146,7 @@ void Custody::on_vm_exit(Time now, Actions& actions) {
   standing_.Clear();
   take_off_list();
   renouncing_ = renounced_ = 0;
-  held_append_.reset();
+  journal_.on_vm_exit();
 }
 
 void Custody::end_attempt(Actions& actions) {
@@ -170,25 +170,11 @@ Time Custody::advance(Time now, const Flow& flow, Actions& actions) {
   if (!wish && wants_look_) wish = change(Change::LOOK, 0);
 
   // A destination runs before the record says so, and the journal would refuse it until then.
-  if (owns() && claim_.holds()) keep_journal(actions);
+  if (owns() && claim_.holds()) journal_.advance(host_.attached, actions);
 
   const bool attempt_began = !had_attempt && (source_ || destination_);
   const Time start_due = !has_process() && now < no_start_before_ ? no_start_before_ : kNever;
   return std::min({attempt_began ? now : attempt_due, request(now, wish, actions), start_due, claim_due});
-}
-
-void Custody::keep_journal(Actions& actions) {
-  if (standing_.has_arrival()) {
-    // The claim wrote it, so an append that starts any earlier could only be refused.
-    const uint64_t length = standing_.arrival().to();
-    standing_.clear_arrival();
-    if (held_append_ && held_append_->entry().from() < length) held_append_.reset();
-    journal::Appended& appended = *actions.to_vm({}).mutable_appended();
-    appended.set_epoch(standing_.epoch());
-    appended.set_owner(true);
-    appended.set_length(length);
-  }
-  if (held_append_ && host_.attached) actions.add(action::ToJournal{*std::exchange(held_append_, {})});
 }
 
 Time Custody::advance_attempt(Time now, const Flow& flow, Actions& actions) {
@@ -242,7 +228,7 @@ cluster::Change Custody::change(Change::Kind kind, uint64_t attempt) const {
   change.set_kind(kind);
   change.set_attempt(attempt);
   if (kind == Change::REMOVE || kind == Change::STOPPED) change.set_epoch(record().epoch());
-  if (kind == Change::CLAIM) *change.mutable_arrival() = standing_.arrival();
+  if (kind == Change::CLAIM) journal_.on_claim(change);
   if (kind == Change::CLAIM && destination_) {
     change.mutable_ending()->set_destination_pause_us(to_us(destination_->pause()));
     change.mutable_ending()->set_longest_possible_pause_us(to_us(destination_->longest_possible_pause()));

@@ -11,6 +11,7 @@
 #include <optional>
 
 #include "baton/cluster.pb.h"
+#include "migration/ownership/journal_relay.h"
 #include "migration/protocol/destination.h"
 #include "migration/protocol/source.h"
 #include "storage/claimant.h"
@@ -78,7 +79,6 @@ class Custody {
 
   void on_found(Time now, const vm::Standing& standing, Actions& actions);
   Time advance_attempt(Time now, const Flow& flow, Actions& actions);
-  void keep_journal(Actions& actions);
   void end_attempt(Actions& actions);
   Wish reconcile(Time now, Actions& actions);
   Wish without_process(Time now, Actions& actions);
@@ -136,7 +136,7 @@ class Custody {
   uint64_t renouncing_ = 0;
   uint64_t renounced_ = 0;
   uint64_t reinstated_ = 0;
-  std::optional<journal::Append> held_append_;
+  JournalRelay journal_;
 
   // The epoch that a RECOVER is out for. Its reply brings the journal, so seeing its effect is not enough.
   std::optional<uint64_t> recovering_;
