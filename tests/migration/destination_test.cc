@@ -32,6 +32,11 @@ class DestinationTest : public testing::Test {
   Script host{"b"};
 };
 
+TEST_F(DestinationTest, TurnsAwayAVmWhoseBackendItLacks) {
+  host.facts().spec.add_backends("other");
+  EXPECT_THAT(host.attempt_is("OPEN"), ElementsAre("store REFUSE"));
+}
+
 TEST_F(DestinationTest, AnswersWhenTheDeviceHasLoadedAndNotWhenBytesArrive) {
   reach_receiving();
   host.peer("chunk { device: 0 bytes: 100 }");
