@@ -46,7 +46,7 @@ def failures(path):
         return
     for case in ElementTree.parse(path).iter("testcase"):
         if problems := [*case.iter("failure"), *case.iter("error")]:
-            parts = [*problems, *case.iter("system-out")]
+            parts = [*problems, *case.iter("system-out"), *case.iter("system-err")]
             yield f"{path.stem}: {case.get('name')}", "\n".join(part.text or "" for part in parts)
 
 
