@@ -144,6 +144,7 @@ class Steering {
     if (vm_.adopted().host() == vm_.owner() && may_have_rival_copy(vm_.name(), context_)) {
       return revisit_in(kLookForHostsEvery);
     }
+    if (const Duration rest = placement_.failures().rest_of(*fleet_.vm(vm_.name())); rest > 0s) return revisit_in(rest);
     const Placement::Choice choice = placement_.choose(wish_to_recover());
     if (choice.is_sound()) reassign_to(*choice.host);
   }

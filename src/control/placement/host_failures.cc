@@ -12,6 +12,11 @@ constexpr Duration kAfterALostAttempt = 2s;
 constexpr Duration kAfterARefusal = 30s;
 constexpr Duration kLongestAvoidance = 10min;
 constexpr Duration kRememberedFor = 1h;
+// A host that has failed to start more than this many is at fault, whatever they do elsewhere.
+constexpr size_t kMostVmsAtFault = 16;
+constexpr Duration kRestForEachFailedStart = 50ms;
+// Less than the time after which the VM's owner tries again.
+constexpr Duration kLongestRest = 1s;
 
 uint64_t epoch_of_start_failure(const cluster::VmRecord& record) {
   return record.start_failures().empty() ? 0 : record.start_failures().rbegin()->epoch();
@@ -21,7 +26,8 @@ uint64_t epoch_of_start_failure(const cluster::VmRecord& record) {
 
 void HostFailures::Scope::widen(const Scope& other) {
   if (source != other.source) source.clear();
-  if (unstarted_vm != other.unstarted_vm) unstarted_vm.clear();
+  if (!unstarted_vms.empty()) unstarted_vms.insert(other.unstarted_vms.begin(), other.unstarted_vms.end());
+  if (other.unstarted_vms.empty() || unstarted_vms.size() > kMostVmsAtFault) unstarted_vms.clear();
   least_memory_bytes = std::min(least_memory_bytes, other.least_memory_bytes);
 }
 
@@ -38,9 +44,10 @@ void HostFailures::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision
   // What is there when the mirror is first read may be of any age.
   if (!fleet_.ready()) return;
   if (!vm) {
-    if (before.start_failures().empty()) return;
+    if (failed_starts_.erase(before.name()) == 0) return;
     for (auto& [host, failure] : failures_) {
-      if (failure.scope && failure.scope->unstarted_vm == before.name()) failure.scope.reset();
+      std::optional<Scope>& scope = failure.scope;
+      if (scope && scope->unstarted_vms.erase(before.name()) > 0 && scope->unstarted_vms.empty()) scope.reset();
     }
     return;
   }
@@ -50,9 +57,11 @@ void HostFailures::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision
   }
   if (epoch_of_start_failure(record) > epoch_of_start_failure(before)) {
     const cluster::StartFailure& failure = *record.start_failures().rbegin();
-    note(failure.host(), {.unstarted_vm = vm->name, .least_memory_bytes = vm->resources.memory_bytes}, kAfterARefusal,
-         fmt::format("could not start VM {}: {}", vm->name, failure.reason()));
+    ++failed_starts_[vm->name];
+    note(failure.host(), {.unstarted_vms = {vm->name}, .least_memory_bytes = vm->resources.memory_bytes},
+         kAfterARefusal, fmt::format("could not start VM {}: {}", vm->name, failure.reason()));
   }
+  if (record.start_failures().empty()) failed_starts_.erase(vm->name);
   if (record.running_run() != 0 && (before.running_run() == 0 || before.epoch() != record.epoch())) {
     on_running(*vm, before.owner());
   }
@@ -94,7 +103,8 @@ void HostFailures::note(const std::string& host_name, const Scope& scope, Durati
   if (last && last->scope) {
     all.widen(*last->scope);
     // Attempts that fail together count once.
-    time = std::clamp(last->avoided_for * (is_avoided(*host) ? 1 : 2), at_least, kLongestAvoidance);
+    time = std::clamp(last->avoided_for * (clock_.since(last->at_ms) < last->avoided_for ? 1 : 2), at_least,
+                      kLongestAvoidance);
   }
   failures_[host] = {std::move(what), clock_.now_ms(), host->record.run(), std::move(all), time};
 
@@ -119,15 +129,27 @@ HostFailures::Doubts HostFailures::doubts_about(const Host& host, const Wish& wi
   const Scope& scope = *last->scope;
   if (wish.need.resources.memory_bytes < scope.least_memory_bytes) return doubts;
   if (!scope.source.empty() && (!wish.source || wish.source->name != scope.source)) return doubts;
-  if (scope.unstarted_vm != wish.vm && fleet_.unstartable_vms().contains(scope.unstarted_vm)) return doubts;
+  if (!scope.unstarted_vms.contains(wish.vm) && may_be_the_vms_fault(scope)) return doubts;
   doubts.tried |= is_since(last->at_ms);
-  doubts.avoided = is_avoided(host);
+  doubts.avoided = clock_.since(last->at_ms) < last->avoided_for;
   return doubts;
 }
 
 bool HostFailures::is_avoided(const Host& host) const {
   const Failure* last = last_of(host);
-  return last && last->scope && clock_.since(last->at_ms) < last->avoided_for;
+  return last && last->scope && clock_.since(last->at_ms) < last->avoided_for && !may_be_the_vms_fault(*last->scope);
+}
+
+bool HostFailures::may_be_the_vms_fault(const Scope& scope) const {
+  const auto is_down = [this](const std::string& vm) { return fleet_.unstartable_vms().contains(vm); };
+  return !scope.unstarted_vms.empty() && std::ranges::all_of(scope.unstarted_vms, is_down);
+}
+
+Duration HostFailures::rest_of(const Vm& vm) const {
+  const int64_t* count = find(failed_starts_, vm.name);
+  const Failure* last = last_of(*vm.owner);
+  if (!count || !last) return {};
+  return std::min(kRestForEachFailedStart * (*count - 1), kLongestRest) - clock_.since(last->at_ms);
 }
 
 size_t HostFailures::avoided_hosts() const {

@@ -30,7 +30,10 @@ class HostFailures : public Fleet::Listener {
   HostFailures(Fleet& fleet, const ClusterClock& clock);
 
   Doubts doubts_about(const Host& host, const Wish& wish) const;
-  // For any VM.
+  // How long a VM that has failed to start should yet stay with its owner. The more hosts have failed at it, the
+  // likelier it is at fault itself.
+  Duration rest_of(const Vm& vm) const;
+  // Leaves out one that has failed only at VMs which no host has been able to start.
   bool is_avoided(const Host& host) const;
   size_t avoided_hosts() const;
   // Empty if none is remembered.
@@ -41,8 +44,8 @@ class HostFailures : public Fleet::Listener {
   struct Scope {
     // If set, only those from this source, which may be at fault itself.
     std::string source;
-    // If set, this VM; and the others once it has run somewhere, which shows that it was not at fault.
-    std::string unstarted_vm;
+    // If any, these VMs; and the others once one of these has run somewhere, which shows that it was not at fault.
+    Names unstarted_vms;
     int64_t least_memory_bytes = 0;
 
     void widen(const Scope& other);
@@ -66,10 +69,13 @@ class HostFailures : public Fleet::Listener {
   void on_running(const Vm& vm, const std::string& came_from);
   void note(const std::string& host_name, const Scope& scope, Duration at_least, std::string what);
   const Failure* last_of(const Host& host) const;
+  bool may_be_the_vms_fault(const Scope& scope) const;
 
   const Fleet& fleet_;
   const ClusterClock& clock_;
   std::unordered_map<const Host*, Failure> failures_;
+  // By VM, since it last ran.
+  std::map<std::string, int64_t> failed_starts_;
   // The last two hosts of each rack to fail, the earlier first.
   std::map<std::string, std::array<InRack, 2>> racks_;
 };

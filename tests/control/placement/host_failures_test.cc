@@ -1,4 +1,5 @@
 // Placement goes on while a sound host has room, and what one VM has learned of a host serves the others.
+#include "migration/ownership/record.h"
 #include "tests/control/drain_rig.h"
 
 namespace baton::control {
@@ -100,6 +101,54 @@ TEST_F(HostFailuresTest, ALostLinkCountsForOtherSourcesOnlyOnceTwoHaveLostIt) {
   EXPECT_EQ(first_choice_for("s1-vm1"), "far");
   fail_on_b("s2-vm0", v1::REASON_PEER_LOST);
   EXPECT_EQ(first_choice_for("s3-vm1"), "far");
+}
+
+class FailedStartsTest : public HostFailuresTest {
+ protected:
+  void SetUp() override {
+    HostFailuresTest::SetUp();
+    add_neighbours(58);
+    for (auto& [name, each] : hosts) each.boots = false;
+  }
+  // Each host that is given one of the VMs fails to start it. Returns how often that happened.
+  int fail_starts_for(Duration time, const std::vector<std::string>& vms) {
+    int failures = 0;
+    for (const Time limit = queue.now() + time; queue.now() < limit; wait(10ms)) {
+      for (const std::string& vm : vms) {
+        if (migration::owners_start_failure(record(vm))) continue;
+        const bool has_epoch = record(vm).epoch_run() != 0;
+        host(record(vm).owner()).change(vm, has_epoch ? cluster::Change::START_FAILED : cluster::Change::RECOVER);
+        failures += has_epoch && failed_.emplace(vm, record(vm).epoch()).second;
+      }
+    }
+    return failures;
+  }
+
+  std::set<std::pair<std::string, uint64_t>> failed_;
+};
+
+TEST_F(FailedStartsTest, AVmThatStartsNowhereComesToEveryHostAtOneASecond) {
+  add_vm("db", "a");
+  const int at_first = fail_starts_for(20s, {"db"});
+  const int later = fail_starts_for(10s, {"db"});
+  EXPECT_LE(later, 10);
+  fail_starts_for(40s, {"db"});
+  EXPECT_GT(at_first, 20);
+  for (const auto& [name, each] : hosts) {
+    EXPECT_THAT(call(&Api::get_host, named(name))->last_failure(), HasSubstr("could not start VM db")) << name;
+  }
+}
+
+TEST_F(FailedStartsTest, TheirHostsAreAvoidedForOthersOnlyOnceOneOfTheVmsHasRunElsewhere) {
+  add_vms(2, "a");
+  fail_starts_for(5s, {"a-vm0", "a-vm1"});
+  EXPECT_EQ(planner().controller.stats().avoided_hosts, 0);
+  for (const auto kind : {cluster::Change::RECOVER, cluster::Change::STARTED}) {
+    wait(2s);
+    host(record("a-vm0").owner()).change("a-vm0", kind);
+  }
+  wait(1s);
+  EXPECT_GT(planner().controller.stats().avoided_hosts, 5);
 }
 
 class DeathOnACordonedHostTest : public DrainTest {
