@@ -23,6 +23,10 @@ mark all destinations, and a VM with a spoilt disk all hosts; the first to be cl
 scope (one source, one VM, VMs of at least that size), which a second, different failure widens. For the same reason a lost link
 costs a host only 2 s at first: a destination that was killed for a moment should not sit out a drain.
 
+The first version widened the scope to all VMs as soon as a second VM had failed to start on a host. Two VMs with spoilt disks then
+made the whole fleet avoided. The scope now lists the VMs, and counts for others only once one of them has run somewhere. Such a VM
+also rests 50 ms longer at each host, up to a second, so that its tour of a large fleet costs the store little.
+
 **What is still bounded.** A drain blocks a VM after twenty migrations that ended with `peer_lost`, even beside untried hosts. The
 source may be at fault, and 40,000 hosts never run out. Each of those migrations tries hosts for its whole deadline.
 

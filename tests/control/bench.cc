@@ -113,7 +113,9 @@ class Bench : model::Scheduler, Clock, Network, Observer {
     });
   }
   void wake_at(Time time) override {
-    at(time, [this] { controller_.on_wake(); });
+    at(time, [this, call = ++wake_calls_] {
+      if (call == wake_calls_) controller_.on_wake();
+    });
   }
   Time now() const override { return queue_.now(); }
   uint64_t wall_ms() const override { return to_ms(now().time_since_epoch()); }
@@ -122,6 +124,7 @@ class Bench : model::Scheduler, Clock, Network, Observer {
   void hang_up(SessionId) override {}
   void gossip(const std::string&, const cluster::Gossip&) override {}
 
+  uint64_t wake_calls_ = 0;
   model::EventQueue queue_;
   simulator::MemoryStore store_{queue_, 1};
   const std::unique_ptr<store::Store> filler_ = store_.connect();

@@ -221,6 +221,7 @@ class Placement : public Fleet::Listener {
   void on_host_load(const Host& host) override;
   void on_migration(const Migration& migration) override;
   void on_migration_expired(const std::string& /*name*/) override { clearings_ = {}; }
+  void on_caught_up() override;
   void on_bandwidth() override { widths_are_stale_ = true; }
   void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
   void note_slow_paths(const Host& source, const cluster::HostHeartbeat& heartbeat);
@@ -267,6 +268,7 @@ class Placement : public Fleet::Listener {
   Duration time_left_in_drains_{};
   // The most that any host has sent.
   Rate fastest_source_;
+  bool has_counted_all_ = false;
   bool widths_are_stale_ = false;
   uint64_t choices_ = 0;
 };

@@ -166,7 +166,13 @@ void Placement::on_migration(const Migration& migration) {
 
 void Placement::on_host_load(const Host& host) {
   clearings_ = {};
-  recount(host);
+  if (has_counted_all_) recount(host);
+}
+
+// While the mirror is first read, a host would be counted again for each of its VMs.
+void Placement::on_caught_up() {
+  if (std::exchange(has_counted_all_, true)) return;
+  for (const auto& [name, host] : fleet_.hosts()) recount(host);
 }
 
 void Placement::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision /*revision*/) {
