@@ -18,7 +18,8 @@ v1::Settings for_a_bystander(const v1::Settings& given) {
   const v1::Settings asked = with_defaults(given);
   const v1::Settings usual = with_defaults({});
   v1::Settings settings;
-  settings.set_deadline_ms(std::max(asked.deadline_ms(), usual.deadline_ms()));
+  // A source serves the earliest deadline first, and this move is as urgent as the one that waits for it.
+  settings.set_deadline_ms(asked.deadline_ms());
   settings.set_pause_budget_ms(std::min(asked.pause_budget_ms(), usual.pause_budget_ms()));
   settings.set_max_throttle_percent(std::min(asked.max_throttle_percent(), usual.max_throttle_percent()));
   return with_defaults(settings);
