@@ -28,6 +28,9 @@ Commit 00dfcc2 keeps an unfinished third transport, in history only; its bug fix
 **Being right**
 
 - [bounds-and-revocation](bounds-and-revocation.md): one walk over the schema, an account for each caller, and closing gRPC's sockets
+- [claims](claims.md): numbered files on shared storage, against a lock and against waiting for hosts
+- [storage-folder](storage-folder.md): who calls a mount that may hang, what a claim costs, and how two hosts check their mounts
+- [one-handover](one-handover.md): real and byte-free VMs run one state machine, and how their two copies differed
 - [handover](handover.md): the direct grant, against a commit in etcd
 - [hung-devices](hung-devices.md): a hung device against a slow one, and redialling a VM
 - [clocks](clocks.md): the planner's monotonic clock and the store's revision, in place of wall clocks
@@ -38,6 +41,8 @@ Commit 00dfcc2 keeps an unfinished third transport, in history only; its bug fix
 - [legacy-acknowledgment](legacy-acknowledgment.md): spent first, or last
 - [state-as-a-function](state-as-a-function.md): why a journal compacts to one entry
 - [store-client](store-client.md) and [rebuilding-store-members](rebuilding-store-members.md): living with etcd 3.4
+- [a-checksum-on-every-value](a-checksum-on-every-value.md), [the-supervisor-does-all-upkeep](the-supervisor-does-all-upkeep.md) and
+  [revocations-on-the-controllers-disk](revocations-on-the-controllers-disk.md): three rules in place of guesses about the store
 - [restoring-the-store](restoring-the-store.md): generations and a majority of the hosts, against a census of them all
 
 **Finding out**
@@ -49,6 +54,10 @@ Commit 00dfcc2 keeps an unfinished third transport, in history only; its bug fix
 
 **The fleet, and its operators**
 
+- [selections](selections.md): labels narrow, a cordon follows its rack, and repeated drains
+- [true-reports](true-reports.md): VMs that are down, dry runs, and controllers that cannot hear each other
+- [spreading-the-voters](spreading-the-voters.md): equal sections of the racks, against a hash
+- [saying-no](saying-no.md): a bound on when a command was given, and what a dry run counts
 - [one-planner](one-planner.md): racks are sharded, and planning is not
 - [a-slow-control-plane](a-slow-control-plane.md): retries before starts, and attempts that outlast a controller's doubts
 - [hollow-hosts](hollow-hosts.md) and [reconnection-storms](reconnection-storms.md): 40,000 hosts on one machine

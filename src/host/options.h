@@ -13,10 +13,6 @@ namespace baton::host {
 struct Options {
   v1::HostSpec spec;
   std::vector<std::string> controllers;
-  // One that has just answered, if this agent has started again. It is called first, since the others may be silent.
-  std::string first_controller;
-  // Then `controllers` in this order, so that those which the last agent found silent come last. Empty: at random.
-  std::vector<std::string> next_controllers;
   // The only cluster that it will attach to. Empty: that of its VMs, or else the first that it reaches.
   ClusterId cluster;
   // The latest that the host has been given, by this agent's controllers or an earlier one's.
@@ -26,10 +22,6 @@ struct Options {
   transport::Tuning tuning;
   // For the whole host, and only while it has no attempt under way. 0 writes no checkpoints.
   Rate checkpoint_rate = Rate::of(4_MiB, 1s);
-  // A test point: tell the VM of each acknowledgment before acting on it, so that it can regrow just then.
-  // Off unless --test-points is given, since it only serves to provoke that race (journal/fault-workloads.md). It has
-  // no gain to measure.
-  bool provoke_acks = false;
 };
 
 }  // namespace baton::host

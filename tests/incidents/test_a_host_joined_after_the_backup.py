@@ -1,5 +1,7 @@
 """A VM has moved to a host that the old store has never heard of, and that host's agent is the last to attach."""
 
+import re
+
 import pytest
 from support.cluster import SMALL, eventually
 from support.store import copy_store, latest_restore, logged, position_file, restore, roll_store_back, stop
@@ -38,6 +40,48 @@ def assert_db_waits_for_its_host(cluster, processes):
     cluster.await_metric("baton_vms_missing 0")
 
 
+def await_refusal(cluster):
+    """Returns the words of the fence that the VM asks for."""
+
+    def advice():
+        return re.search(r"`baton (host fence host-2 .*)`", cluster.json("vm", "show", "db").get("waiting_for", ""))
+
+    fence = eventually(advice, "the claim to be refused")[1].split()
+    assert not cluster.vm_processes("host-0")
+    return fence
+
+
+def recover_db_from_before_its_move(cluster, backup):
+    cluster.run("cluster", "backup", backup)
+    move_db_to_a_new_host_and_stop_its_agent(cluster)
+    restore(cluster, backup)
+    eventually(lambda: cluster.run("vm", "recover", "db", status=None).returncode == 0, "the recovery")
+    return await_refusal(cluster)
+
+
+def test_a_vm_that_was_recovered_by_mistake_waits_and_its_real_copy_can_be_adopted(cluster, tmp_path):
+    recover_db_from_before_its_move(cluster, tmp_path / "backup")
+    processes = cluster.vm_processes()
+    assert "host-2 holds the claim" in cluster.run("vm", "list").stdout
+    cluster.start_only("host-2")
+    eventually(lambda: cluster.run("vm", "adopt", "db", "--on", "host-2", status=None).returncode == 0, "the adoption")
+    eventually(lambda: cluster.listing() == {"db": ("RUNNING", "host-2")}, "the record to follow the host")
+    cluster.run("vm", "write", "db", 2, 333)
+    assert cluster.vm_processes() == processes and cluster.read("db", 1) == 222
+
+
+@pytest.mark.parametrize("proof", ["fence", "restart"])
+def test_a_vm_recovers_once_the_host_that_only_its_claim_names_is_accounted_for(cluster, tmp_path, proof):
+    fence = recover_db_from_before_its_move(cluster, tmp_path / "backup")
+    cluster.crash("host-2")
+    if proof == "fence":
+        cluster.run(*fence)
+    else:
+        cluster.start_only("host-2")
+    eventually(lambda: cluster.listing() == {"db": ("RUNNING", "host-0")}, "the VM to start")
+    assert cluster.read("db", 1) == 111
+
+
 def test_a_restore_does_not_start_the_vm_again_on_its_old_host(cluster, tmp_path):
     cluster.run("cluster", "backup", tmp_path / "backup")
     processes = move_db_to_a_new_host_and_stop_its_agent(cluster)
@@ -57,7 +101,8 @@ def test_a_rollback_while_every_program_is_stopped_is_shown_by_the_old_hosts_dis
 
 
 def test_two_copies_with_one_epoch_are_both_kept_and_begin_one_generation(cluster):
-    """The old hosts' disks go back with the store's, so the rollback is noticed only once the VM runs twice."""
+    """The old hosts' disks go back with the store's, so nothing shows the rollback. The VM runs twice once its
+    claim has been forged too."""
     cluster.run("vm", "create", "other", "--on", "host-1", *SMALL)
     for host in OLD_HOSTS:
         eventually(position_file(cluster, host).exists, f"{host} to keep a position")
@@ -71,6 +116,9 @@ def test_two_copies_with_one_epoch_are_both_kept_and_begin_one_generation(cluste
             copy.unlink()
         position_file(cluster, host).write_bytes(positions[host])
     cluster.start_only("store-0", "controller-0", *OLD_HOSTS)
+    await_refusal(cluster)
+    claims = cluster.dir / "storage/vms/db"
+    (claims / str(max(int(claim.name) for claim in claims.glob("[0-9]*")) + 1)).write_text('holders { host: "none" }')
     eventually(lambda: cluster.ask_guest("host-0", "db", "write 2 333") == "ok", "the second copy")
     assert cluster.json("vm", "show", "db")["epoch"] == epoch
     processes, run = cluster.vm_processes(), cluster.json("host", "show", "host-1")["run"]

@@ -16,6 +16,7 @@
 #include "base/system_error.h"
 #include "cli/error.h"
 #include "security/authority.h"
+#include "storage/folder/folder.h"
 
 namespace baton::cli {
 namespace {
@@ -23,6 +24,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr auto kStateFile = "cluster.json";
+constexpr auto kStorage = "storage";
 constexpr Duration kStartsWithin = 90s;
 
 std::vector<std::string> numbered(std::string_view stem, unsigned count) {
@@ -130,7 +132,7 @@ void LocalCluster::plan_controllers(const ClusterShape& shape, const std::vector
     add("baton-controller", name,
         {"--cluster-id", id_, "--listen", controllers_.back(), "--web", web, "--metrics", ports.address(), "--store",
          absl::StrJoin(store, ","), "--certs", certify(security::Role::kController, name), "--store-certs",
-         certify(security::Role::kStoreClient, name)});
+         certify(security::Role::kStoreClient, name), "--state-dir", dir_ / name / "state"});
   }
 }
 
@@ -239,8 +241,22 @@ void LocalCluster::create_store_if_empty() const {
   throw Error(Exit::kFailed, fmt::format("cannot create the store: {}", last_line(dir_ / creator.name / "log")));
 }
 
+void LocalCluster::provide_storage() {
+  const auto lacks_storage = [](const Program& program) {
+    return std::ranges::count(program.command, "--run-dir") > std::ranges::count(program.command, "--storage-dir");
+  };
+  if (std::ranges::none_of(programs_, lacks_storage)) return;
+  fs::create_directory(dir_ / kStorage);
+  storage::Folder(dir_ / kStorage).assign_to(ClusterId{id_});
+  for (Program& program : programs_) {
+    if (lacks_storage(program)) program.command.insert(program.command.end(), {"--storage-dir", dir_ / kStorage});
+  }
+  save();
+}
+
 std::vector<std::string> LocalCluster::start() {
   create_store_if_empty();
+  provide_storage();
   std::vector<std::string> started;
   for (Program& program : programs_) {
     if (Session{program.pid, dir_ / program.name}.leader_runs()) continue;
@@ -322,6 +338,7 @@ size_t LocalCluster::stop() {
 void LocalCluster::remove() {
   for (const Program& program : programs_) fs::remove_all(dir_ / program.name);
   fs::remove_all(dir_ / "certs");
+  fs::remove_all(dir_ / kStorage);
   fs::remove(dir_ / kStateFile);
   FreePorts::release_all_of(dir_);
   if (fs::is_empty(dir_)) fs::remove(dir_);

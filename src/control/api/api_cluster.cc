@@ -35,8 +35,7 @@ absl::Status check_adoptable(const Context& context, const Reports& reports, con
     if (const std::string other = holder_of_newer_copy(host, copy, context); !other.empty()) {
       return refused("that copy gave the VM up, and host {} may hold a newer one; see to that one first", other);
     }
-    if (absl::Status status = check_all_reported(/*for_a_name=*/false, context, reports, host); !status.ok())
-      return status;
+    if (absl::Status status = check_all_reported(/*for_a_name=*/false, context, host); !status.ok()) return status;
   }
   const Vm* vm = context.fleet.vm(copy.vm());
   if (!vm) return absl::OkStatus();
@@ -55,6 +54,9 @@ absl::Status check_adoptable(const Context& context, const Reports& reports, con
   if (vm->owner->name == host && migration::describes(vm->record, host, copy) && copy.epoch() <= vm->record.epoch()) {
     return refused("that copy has been adopted already");
   }
+  // The recorded owner cannot run the VM, since this copy holds its claim.
+  const cluster::ClaimObstacle* obstacle = reports.claim_obstacle(*vm);
+  if (obstacle && obstacle->claimed_by().host() == host && !vm->record.has_attempt()) return absl::OkStatus();
   if (vm->owner->name != host && copy.given_up()) {
     return refused("that copy gave the VM up, which is now on host {}; `baton vm end` it", vm->owner->name);
   }
@@ -141,7 +143,7 @@ absl::Status check_recoverable(const Parts& parts, const Vm& vm, bool earlier_jo
     return refused("{} may be running: {}", vm.name, parts.views.of(vm).waiting_for());
   }
   if (!current) {
-    absl::Status status = check_all_reported(/*for_a_name=*/false, parts.context, parts.reports);
+    absl::Status status = check_all_reported(/*for_a_name=*/false, parts.context);
     if (!status.ok()) return status;
   }
   if (!earlier_journal) {
@@ -191,6 +193,7 @@ v1::Cluster Parts::cluster_view() const {
   const uint64_t generation = context.store.position().generation();
   v1::Cluster view;
   view.set_id(context.options.cluster.value);
+  *view.mutable_now() = instant_now(context);
   view.set_state(context.store.state());
   view.set_advice(context.store.advice());
   if (view.state() != v1::Cluster::READY) return view;
@@ -203,6 +206,10 @@ v1::Cluster Parts::cluster_view() const {
     view.set_unrecorded_vms(view.unrecorded_vms() + (unrecorded_copies_of(name, context).empty() ? 0 : 1));
   }
   if (view.vms_not_found() > 0) view.set_state(v1::Cluster::RESTORING);
+  // The most pressing advice comes last.
+  if (std::string clash = membership.describe_shared_address(); !clash.empty()) view.set_advice(std::move(clash));
+  view.set_vms_down(down_vms.all().size());
+  if (view.vms_down() > 0) view.set_advice("some VMs are down, or not known to run; see `baton vm list --down`");
   if (view.hosts_awaited() > 0)
     view.set_advice(
         fmt::format("VMs that are down or migrating wait for a majority of these hosts: {}; see \"Hosts are awaited\" "
@@ -235,9 +242,11 @@ void Api::create_cluster(const Caller& caller, v1::ChangeRequest request, Reply<
 
 void Api::get_cluster(v1::GetRequest request, Reply<v1::Cluster> reply) {
   if (parts_.context.store.state() != v1::Cluster::READY) return reply(parts_.cluster_view());
-  parts_.calls.read(std::move(reply), [this, waited = waited_for(request)] {
+  parts_.calls.read(std::move(reply), [this, request]() -> absl::StatusOr<v1::Cluster> {
+    const absl::StatusOr<Duration> waited = waited_for(request, parts_.context);
+    if (!waited.ok()) return waited.status();
     v1::Cluster view = parts_.cluster_view();
-    if (!view.etag().empty()) view.set_etag(etag_of_cluster(parts_.context, waited));
+    if (!view.etag().empty()) view.set_etag(etag_of_cluster(parts_.context, *waited));
     return view;
   });
 }

@@ -3,10 +3,10 @@
 
 #include <deque>
 
-#include "control/api/selection.h"
 #include "control/hosts/labels.h"
 #include "control/parts.h"
 #include "control/requests/etags.h"
+#include "control/requests/selectors.h"
 #include "control/requests/validation.h"
 #include "control/state/keys.h"
 

@@ -8,8 +8,8 @@
 
 #include "control/cluster/barrier.h"
 #include "control/hosts/host_writes.h"
-#include "control/hosts/revocation_list.h"
 #include "control/hosts/unrecorded.h"
+#include "control/revocations/revocation_list.h"
 
 namespace baton::control {
 
@@ -55,8 +55,6 @@ class Sessions : public Fleet::Listener {
   void send_heartbeat(const std::string& host);
 
   bool attached(const std::string& host) const { return by_host_.contains(host); }
-  // See Options::kept_revocations.
-  bool has_restored_own_list() const { return has_restored_own_list_; }
   // It is attached, and would have shown any rollback of what it had synced.
   bool remembers(const std::string& host) const;
   // It is attached, and has said that the records account for all its copies.
@@ -124,6 +122,7 @@ class Sessions : public Fleet::Listener {
   bool may_replace(Session& session, const Host& host);
   void refuse(const Session& session, const Host& host, std::string_view why);
   void on_message_before_welcome(Session& session, const cluster::HostMessage& message);
+  void answer_fence_question(Session& session, const cluster::HostRun& run);
   void relay_write(Session& session, const HostWrites::Author& author, const cluster::HostMessage& message);
   // Whether the host's fence lets any machine have its name.
   bool is_name_free(const Host& host) const;
@@ -151,7 +150,6 @@ class Sessions : public Fleet::Listener {
   HostWrites writes_;
   UnrecordedLists unrecorded_;
   LostRevocations lost_revocations_{context_};
-  bool has_restored_own_list_ = false;
   std::map<SessionId, Session> sessions_;
   std::map<std::string, Session*> by_host_;
   Names guests_;

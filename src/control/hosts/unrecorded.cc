@@ -22,8 +22,6 @@ constexpr size_t kBytesInOneWrite = 256 << 10;
 constexpr int kMostCopiesStored = 1000;
 // Controllers start again after a restore, and hosts that are well have reported this long afterwards.
 constexpr Duration kTimeToReport = 8s;
-// One that the backup lacks must also start its agent again. This is the longest wait that ends within one call.
-constexpr Duration kTimeToRegister = 7500ms;
 constexpr size_t kMostHostsNamed = 10;
 
 // A stored list is in order of name.
@@ -48,11 +46,11 @@ bool is_outdated(const cluster::CopyList& list, const Host& host) {
          (list.run() == host.unrecorded.run() && list.sequence() < host.unrecorded.sequence());
 }
 
-bool is_well_formed(const cluster::Copy& copy) {
+bool is_well_formed(const cluster::Copy& copy, const Options& options) {
   // An honest host's numbers leave room to count on from them.
   const bool numbers_fit = copy.epoch() > 0 && std::max(copy.epoch(), copy.newest_attempt()) < UINT64_MAX / 2;
   return is_valid_name(copy.vm()) &&
-         (copy.silent() || (numbers_fit && is_valid_name(copy.cluster_id()) && validate(copy.spec()).ok() &&
+         (copy.silent() || (numbers_fit && is_valid_name(copy.cluster_id()) && validate(copy.spec(), options).ok() &&
                             fits_journal(copy.snapshot(), copy.spec())));
 }
 
@@ -161,8 +159,7 @@ std::string wait_to_start_adopted(const cluster::VmRecord& record, const Context
   return wait_for_rivals(record, owner->record.fresh_run() > last_held_by, context);
 }
 
-absl::Status check_all_reported(bool for_a_name, const Context& context, const Reports& reports,
-                                const std::string& holder) {
+absl::Status check_all_reported(bool for_a_name, const Context& context, const std::string& holder) {
   const Fleet& fleet = context.fleet;
   if (context.store.record().restored_at() == 0) return absl::OkStatus();
   std::vector<std::string> hosts;
@@ -180,14 +177,7 @@ absl::Status check_all_reported(bool for_a_name, const Context& context, const R
     return context.healthy_for() < kTimeToReport ? not_yet(why) : absl::FailedPreconditionError(why);
   }
   if (const std::string why = sign_of_unlisted_copies(holder, context); !why.empty()) return refused("{}", why);
-  for (const std::string& host : reports.hosts_with_refused_vms()) {
-    const cluster::HostRecord& record = fleet.host(host)->record;
-    if (for_a_name && !record.fenced() && !record.removed()) continue;
-    return refused("an agent that was refused the name {0} holds VMs that are not listed; see `baton host show {0}`",
-                   host);
-  }
-  if (context.time_open() >= kTimeToRegister) return absl::OkStatus();
-  return not_yet("this controller has just started, and hosts that the backup lacks may yet call; repeat the call");
+  return absl::OkStatus();
 }
 
 absl::Status check_unlisted(const std::string& vm, absl::StatusCode code, const Context& context) {
@@ -286,7 +276,7 @@ void UnrecordedLists::on_list(const Host& host, const cluster::CopyList& list) {
   kept.set_sequence(list.sequence());
   for (const cluster::Copy& copy : list.copies()) {
     const bool in_order = kept.copies().empty() || kept.copies().rbegin()->vm() < copy.vm();
-    if (in_order && is_well_formed(copy)) *kept.add_copies() = copy;
+    if (in_order && is_well_formed(copy, context_.options)) *kept.add_copies() = copy;
   }
   // Another controller's write may be about to empty the stored list.
   if (!host.unrecorded.copies().empty()) in_doubt_.insert(&host);

@@ -71,7 +71,7 @@ class Steering {
     };
     if (!std::ranges::all_of(unclean, is_absent_destination)) return;
     record().set_released_vm(true);
-    vm_.clear_migration();
+    let_go_of_vm();
   }
 
   void finish_released_migration() {
@@ -147,13 +147,6 @@ class Steering {
     if (const Duration rest = placement_.failures().rest_of(*fleet_.vm(vm_.name())); rest > 0s) return revisit_in(rest);
     const Placement::Choice choice = placement_.choose(wish_to_recover());
     if (choice.is_sound()) reassign_to(*choice.host);
-  }
-
-  bool would_land_despite_a_cordon() {
-    const v1::Progress& progress = reports_.of_migration(migration().name()).progress;
-    const bool has_paused = progress.attempt() == vm_.attempt().number() && progress.phase() >= v1::PHASE_PAUSED;
-    if (has_paused || vm_.attempt().state() == cluster::Attempt::ASKED) return true;
-    return !vm_.attempt().unwanted() && !can_start_again();
   }
 
  private:
@@ -361,7 +354,8 @@ class Steering {
     const v1::Reason reason = ending.failure().reason();
     if (reason == v1::REASON_PAUSE_BUDGET && has_legacy_peer_spent_the_allowance()) {
       migration().mutable_failure()->mutable_detail()->append("; the tries have cost the guest all that it may lose");
-    } else {
+    } else if (!ending.never_connected() || migration().failure().reason() != v1::REASON_PEER_LOST) {
+      // A dial that the deadline cut short says less than an earlier one that failed.
       *migration().mutable_failure() = ending.failure();
     }
     course_.notes.emplace_back("attempt_failed", ending.failure().detail());
@@ -401,6 +395,8 @@ class Steering {
 
   // Whether the migration must end before another attempt.
   std::optional<v1::Failure> reason_to_stop() {
+    if (record().deletes_vm())
+      return failed_ending(v1::REASON_CANCELLED, Retry::kUseless, "an operator deleted its VM").failure();
     if (record().cancel())
       return failed_ending(v1::REASON_CANCELLED, Retry::kUseless, "an operator cancelled it").failure();
     const bool lost_destination = record().pinned() && is_fenced(migration().destination());
@@ -571,6 +567,11 @@ class Steering {
     finish(v1::Migration::COMPLETED);
   }
 
+  void let_go_of_vm() {
+    vm_.clear_migration();
+    if (record().deletes_vm()) vm_.set_deleting(true);
+  }
+
   void finish(v1::Migration::State state) {
     migration().set_state(state);
     *record().mutable_finished() = context_.moment();
@@ -581,7 +582,7 @@ class Steering {
     migration().set_percent_done(
         state == v1::Migration::COMPLETED ? 100 : std::max(percent, fleet_.percent_done(migration().name())));
     if (!record().released_vm()) {
-      vm_.clear_migration();
+      let_go_of_vm();
       vm_.clear_fallback();
     }
     const char* event = state == v1::Migration::FAILED ? "migration_failed" : "migration_outcome_lost";
@@ -608,13 +609,6 @@ void advance(Course& course, Context& context, const Reports& reports, const Pla
   steering.erase_if_no_host_is_named();
   steering.rehome_if_owner_is_fenced();
   steering.reassign_if_start_failed();
-}
-
-bool would_land_despite_a_cordon(const Vm& vm, Context& context, const Reports& reports, const Placement& placement) {
-  const Migration* migration = context.fleet.migration(vm.record.migration());
-  if (!migration) return true;
-  Course course{.vm = vm.record, .migration = migration->record};
-  return Steering{course, context, reports, placement}.would_land_despite_a_cordon();
 }
 
 void finish_if_clean(Course& course, Context& context, const Reports& reports, const Placement& placement) {

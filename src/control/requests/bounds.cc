@@ -36,6 +36,8 @@ const std::unordered_map<const FieldDescriptor*, Bound>& declared_bounds() {
         // As many as a migration's timeline keeps.
         {"baton.v1.Progress.events", {.elements = 400, .truncate = true}},
         {"baton.cluster.HostHeartbeat.VmReport.trouble", kExplanation},
+        {"baton.cluster.ClaimObstacle.why", kExplanation},
+        {"baton.cluster.HostHeartbeat.VmReport.warning", kExplanation},
         // A VM's record keeps the latest.
         {"baton.cluster.Change.reason", {.bytes = 400, .truncate = true}},
         // The largest snapshot of a VM with 256 devices. host_writes.cc allows a smaller VM less.

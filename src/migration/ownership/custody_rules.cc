@@ -2,6 +2,7 @@
 // that is safe, and returns the change to the record that it wishes for, if any.
 #include <fmt/core.h>
 
+#include "hypervisor/backends.h"
 #include "migration/ending.h"
 #include "migration/ownership/custody.h"
 #include "migration/ownership/generations.h"
@@ -14,6 +15,10 @@ namespace {
 constexpr uint32_t kStartsBeforeReport = 3;
 
 std::optional<cluster::Ending> reason_to_refuse(const HostFacts& host, const v1::VmSpec& spec) {
+  if (const std::string backend = hypervisor::backend_of(spec); !hypervisor::has_backend(host.spec, backend)) {
+    return failed_ending(v1::REASON_INCOMPATIBLE, Retry::kMayHelp,
+                         fmt::format("{} has no backend {}", host.name.value, backend), "add a host that has it");
+  }
   for (const v1::DeviceGroup& group : spec.devices()) {
     if (group.count() == 0 || std::ranges::count(host.spec.device_models(), group.model()) > 0) continue;
     return failed_ending(v1::REASON_INCOMPATIBLE, Retry::kMayHelp,
@@ -39,6 +44,12 @@ Custody::Wish Custody::reconcile(Time now, Actions& actions) {
 
 Custody::Wish Custody::without_process(Time now, Actions& actions) {
   const cluster::Attempt& attempt = record().attempt();
+  if (next_start_) {
+    const bool stands = record().epoch() == next_start_->epoch() && host_.name.is(record().owner()) &&
+                        record().lineage() == next_start_->identity().lineage() && !record().deleting();
+    if (stands) return start_once_claimed(actions);
+    abandon_start();
+  }
   if (!recovering_) {
     if (host_.name.is(attempt.destination())) return receive(actions);
     if (!host_.name.is(record().owner())) return std::nullopt;
@@ -88,11 +99,12 @@ Custody::Wish Custody::receive(Actions& actions) {
   }
   process_ = Process::kIncoming;
   trouble_.clear();
+  claim_.on_process(holder(record().epoch() + 1, attempt.number()));
   destination_ = std::make_unique<Destination>(host_, record());
   owes_over_ = true;
   actions.add(action::Began{destination_->attempt(), attempt.migration(), false, HostName{record().owner()}});
   actions.add(action::Entered{v1::PHASE_SETUP});
-  actions.add(action::Launch{});
+  actions.add(action::Launch{hypervisor::backend_of(record().spec())});
   vm::Receive& receive = *actions.to_vm(destination_->attempt()).mutable_receive();
   *receive.mutable_spec() = record().spec();
   *receive.mutable_identity() = identity();
@@ -150,11 +162,7 @@ Custody::Wish Custody::as_owner(Time now, Actions& actions) {
       return !source_ || source_->wants_to_ask(now) ? Wish{change(Change::ASK, gave_up_to)} : std::nullopt;
     }
     if (view_.start_held()) return change(Change::STOPPED, 0);
-    if (std::exchange(reinstated_, gave_up_to) != gave_up_to) {
-      if (found_pause_.attempt == gave_up_to) found_pause_.length = now - found_pause_.began;
-      actions.note("reinstated");
-      actions.to_vm(AttemptNumber{gave_up_to}).mutable_reinstate();
-    }
+    resume_once_claimed(now, actions);
     return std::nullopt;
   }
   if (source_) return source_->wants_arm() ? Wish{change(Change::ARM, source_->attempt().value)} : std::nullopt;

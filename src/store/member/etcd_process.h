@@ -2,6 +2,7 @@
 #pragma once
 
 #include <sys/types.h>
+#include <unistd.h>
 
 #include <filesystem>
 #include <string>
@@ -19,8 +20,10 @@ struct EtcdSettings {
   std::filesystem::path certificates;
   // A leader is replaced after one to two times this.
   uint32_t election_timeout_ms = 500;
-  // etcd refuses writes once its database is this large. It advises no more than the default.
+  // Clients stop writing once the database is this large. etcd advises no more than the default.
   uint64_t quota_bytes = (8_GiB).count();
+  // At least this much is kept. A client that falls further behind may need a new listing.
+  Duration history = 30s;
   // IP:PORT for etcd's Prometheus metrics, without TLS. Empty: none.
   std::string metrics;
   bool verbose = false;
@@ -30,6 +33,9 @@ struct EtcdSettings {
   }
 };
 
+// Such as "3.4.23". Empty if the program does not say within a few seconds.
+std::string etcd_version(const std::filesystem::path& program);
+
 // With no `peer_urls`, etcd makes a cluster of itself alone, from whatever data is live.
 std::vector<std::string> etcd_command(const EtcdSettings& settings, const Address& self, const Disk& disk,
                                       const std::vector<std::string>& peer_urls);
@@ -37,7 +43,7 @@ std::vector<std::string> etcd_command(const EtcdSettings& settings, const Addres
 class EtcdProcess {
  public:
   // Call on the main thread: the child is killed when the thread that started it ends. Throws std::system_error.
-  EtcdProcess(std::vector<std::string> command, int inherited_descriptor);
+  EtcdProcess(std::vector<std::string> command, int inherited_descriptor, int output = STDOUT_FILENO);
   EtcdProcess(const EtcdProcess&) = delete;
   EtcdProcess& operator=(const EtcdProcess&) = delete;
   ~EtcdProcess();

@@ -15,7 +15,7 @@ size_t rack_of(const Fleet& fleet, size_t host) {
 }
 
 host::Options agent_options(const Fleet& fleet, size_t number) {
-  host::Options options{.tuning = fleet.tuning, .provoke_acks = true};
+  host::Options options{.tuning = fleet.tuning};
   options.spec.set_name(host_name(number));
   options.spec.set_rack(fmt::format("rack-{}", rack_of(fleet, number)));
   options.spec.set_peer_address(options.spec.name());
@@ -44,13 +44,15 @@ World::World(const Fleet& fleet, uint64_t seed, Tracing tracing)
       store(queue, random.bits()),
       records(store, witnesses, log) {
   store.create_cluster();
+  files[storage::kClusterIdFile] = MemoryStore::kCluster.value;
   store.weather.latency = fleet.store_latency;
   for (uint32_t i = 0; i < fleet.controllers; ++i) {
     const ControllerSurroundings around{queue, network, controller_directory, store, log};
     controllers.emplace_back(around, fmt::format("ctl-{}", i), random.bits()).start();
   }
   for (size_t i = 0; i < fleet.hosts.size(); ++i) {
-    const Host::Surroundings around{queue, network, host_directory_, controller_directory, witnesses, faults, log};
+    const Host::Surroundings around{queue, network, host_directory_, controller_directory, witnesses, faults,
+                                    log,   files};
     hosts.emplace_back(around, agent_options(fleet, i), fleet.vms, fleet.hosts[i].link, random.bits()).start_agent();
   }
   if (fleet.uplink.known()) uplinks_.resize(fleet.racks, Uplink{fleet.uplink});
