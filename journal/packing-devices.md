@@ -33,6 +33,7 @@ fills one destination after another, which leaves no slack if a link is slower o
   fleet half full they still refused 10 creations (spreading: 22).
 - They were expected to save many moves aside. On the same fleets they saved none, since each drained host comes back whole and serves
   the next drain. They matter when one drain has both small and large VMs and few whole hosts (`ADrainKeepsAWholeHostForTheVmThatLeavesLast`).
-- A VM that was moved aside first got the default deadline if that was longer, to be gentle. The simulator showed it waiting behind
-  others in 6 of 3,900 seeds, since a source serves the earliest deadline first. It now has the deadline of the VM that waits for it.
+- In 6 of 3,900 simulated seeds a VM that was moved aside made no progress. The first guess was its longer deadline, since a source
+  serves the earliest first; it now has the deadline of the VM that waits for it. The real cause was that it inherited a pause budget
+  which an operator had cut to 1 or 10 ms for the other VM. It now inherits only from the settings that the other began with.
 - Room counted as on its way only once an attempt was open. If the second of two VMs to move aside was still queued, the large VM failed.

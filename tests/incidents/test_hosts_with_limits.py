@@ -59,3 +59,13 @@ def test_a_vm_that_dies_on_a_cordoned_host_starts_on_another_with_its_writes(clu
     eventually(lambda: host_of(cluster, "db") != "host-0", "another host to get the VM")
     assert cluster.run("vm", "read", "db", 1, "--timeout", "1m").stdout == "111\n"
     assert not cluster.json("host", "show", "host-0")["avoided"]
+
+
+def test_a_drain_moves_a_small_vm_aside_for_one_that_needs_a_whole_host(start_cluster):
+    cluster = start_cluster("--models", "a1=4")
+    for name, host, devices in [("large", "host-0", 4), ("one", "host-1", 1), ("two", "host-2", 2)]:
+        cluster.run("vm", "create", name, "--on", host, "--memory", "4MiB", "--devices", devices)
+    cluster.run("drain", "host-0", "--dry-run")
+    cluster.run("drain", "host-0")
+    assert [host_of(cluster, vm) for vm in ("large", "one", "two")] == ["host-1", "host-2", "host-2"]
+    assert cluster.json("migration", "show", "one")["makes_room_for"] == "large"

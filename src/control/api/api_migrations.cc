@@ -194,6 +194,7 @@ void Api::update_migration(const Caller& caller, v1::UpdateMigrationRequest requ
     v1::Settings& settings = *migration.mutable_migration()->mutable_settings();
     if (vm.record.has_attempt() && loosens(request.settings(), settings))
       migration.set_loosened_in(migration.attempt());
+    if (!migration.retuned()) *migration.mutable_first_settings() = settings;
     settings.MergeFrom(request.settings());
     settings.DiscardUnknownFields();
     migration.set_retuned(true);

@@ -226,8 +226,7 @@ void Planner::review(const Vm& vm, bool redirect) {
   const bool queued = migration && migration->stored().state() == v1::Migration::QUEUED;
   const bool may_start = is_below_fleet_limit() && (!queued || source_has_time_for(vm, migration->stored()));
   advance(course, context_, reports_, placement_, may_start);
-  if (course.clearing)
-    room_maker_.begin(vm, *course.clearing, migration ? migration->stored().settings() : v1::Settings{});
+  if (course.clearing) room_maker_.begin(vm, course);
   if (course.revisit) review_after(vm.name, *course.revisit);
   if (!course.erase_vm && same(course.vm, vm.record) && (!migration || same(*course.migration, migration->record))) {
     return;
@@ -250,7 +249,7 @@ bool Planner::start(const Vm& vm, const Drain& drain) {
   migration.set_drain(drain.name);
   course.vm.set_migration(migration.name());
   advance(course, context_, reports_, placement_, true);
-  if (course.clearing) room_maker_.begin(vm, *course.clearing, migration.settings());
+  if (course.clearing) room_maker_.begin(vm, course);
   if (migration.state() == v1::Migration::QUEUED) return false;
 
   store::Transaction transaction{.conditions = {{.key = keys::kDrain + drain.name, .revision = drain.revision}}};

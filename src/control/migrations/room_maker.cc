@@ -3,7 +3,6 @@
 
 #include <fmt/ranges.h>
 
-#include "control/migrations/course.h"
 #include "control/requests/validation.h"
 #include "control/state/keys.h"
 
@@ -13,9 +12,10 @@ namespace {
 constexpr size_t kMostJobs = 256;
 constexpr Duration kReviewEvery = 100ms;
 
-// What an operator has allowed for one VM costs no other guest more than the defaults do.
-v1::Settings for_a_bystander(const v1::Settings& given) {
-  const v1::Settings asked = with_defaults(given);
+// What an operator has allowed for one VM costs no other guest more than the defaults do. Retuning a migration says
+// nothing about any other VM.
+v1::Settings for_a_bystander(const cluster::MigrationRecord& cause) {
+  const v1::Settings asked = with_defaults(cause.retuned() ? cause.first_settings() : cause.migration().settings());
   const v1::Settings usual = with_defaults({});
   v1::Settings settings;
   // A source serves the earliest deadline first, and this move is as urgent as the one that waits for it.
@@ -30,11 +30,12 @@ v1::Settings for_a_bystander(const v1::Settings& given) {
 RoomMaker::RoomMaker(Context& context, const Membership& membership, Placement& placement)
     : context_(context), membership_(membership), placement_(placement), alarm_(context.timers, [this] { review(); }) {}
 
-void RoomMaker::begin(const Vm& vm, const Clearing& clearing, const v1::Settings& settings) {
+void RoomMaker::begin(const Vm& vm, const Course& course) {
   if (writing_.contains(vm.name)) return;
   end(vm.name);
   if (jobs_.size() >= kMostJobs) return;
-  const v1::Settings gentle = for_a_bystander(settings);
+  const Clearing& clearing = course.clearing.value();
+  const v1::Settings gentle = for_a_bystander(course.migration.value_or(cluster::MigrationRecord{}));
   Job& job = jobs_[vm.name] = {vm.owner, clearing.host, {}, context_.now() + 2 * from_ms(gentle.deadline_ms())};
   placement_.keep_room(vm, *clearing.host);
 

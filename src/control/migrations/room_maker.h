@@ -4,7 +4,7 @@
 #pragma once
 
 #include "control/cluster/membership.h"
-#include "control/placement/placement.h"
+#include "control/migrations/course.h"
 
 namespace baton::control {
 
@@ -12,8 +12,8 @@ class RoomMaker {
  public:
   RoomMaker(Context& context, const Membership& membership, Placement& placement);
 
-  // `settings` are those of the VM's own migration, if it has one. It does nothing while too many are under way.
-  void begin(const Vm& vm, const Clearing& clearing, const v1::Settings& settings);
+  // For a course that has a clearing. It does nothing while too many are under way.
+  void begin(const Vm& vm, const Course& course);
   // Others are still moving for that VM.
   bool is_at_work_for(const std::string& vm) const;
 
