@@ -105,7 +105,7 @@ void add_folder(CLI::App& command, std::string& folder) {
 
 void add_storage_commands(CLI::App& app, Context& context) {
   CLI::App& storage = add_command(app, "storage", "Set up and check the folder that all hosts share",
-                                  {"baton storage check /mnt/guests"});
+                                  {"baton storage check /mnt/baton"});
   storage.require_subcommand(1);
 
   CLI::App& creator = add_command(storage, "create", "Give a new shared folder to a cluster. Do it once, on one host",

@@ -5,22 +5,37 @@
 
 namespace baton::simulator {
 
+uint64_t ClaimChecker::newest_number(const VmName& vm) const {
+  const std::string folder = storage::claims_folder(vm);
+  uint64_t number = 0;
+  while (world_.files.contains(storage::numbered(folder, number + 1))) ++number;
+  return number;
+}
+
+claims::Claim ClaimChecker::claim(const VmName& vm, uint64_t number) const {
+  claims::Claim claim;
+  if (number > 0) storage::from_text(world_.files.at(storage::numbered(storage::claims_folder(vm), number)), claim);
+  return claim;
+}
+
 void ClaimChecker::on_run(const Place& place, const model::Snapshot& /*state*/, std::string_view from) {
-  const std::string folder = storage::claims_folder(place.vm);
-  const auto names_host = [&](uint64_t number) {
-    claims::Claim claim;
-    return number > 0 && storage::from_text(world_.files.at(storage::numbered(folder, number)), claim) &&
-           std::ranges::count(claim.holders(), place.host.value, &claims::Holder::host) > 0;
-  };
-  uint64_t& seen = newest_at_last_run_[place];
-  bool always_named = true;
-  while (world_.files.contains(storage::numbered(folder, seen + 1))) {
-    ++seen;
-    always_named &= from != "resume" || names_host(seen);
+  const uint64_t newest = newest_number(place.vm);
+  const uint64_t at_last_run = std::exchange(newest_at_last_run_[place], newest);
+  for (uint64_t number = from == "resume" ? at_last_run : newest; number <= newest; ++number) {
+    if (std::ranges::count(claim(place.vm, number).holders(), place.host.value, &claims::Holder::host) > 0) continue;
+    world_.log.violate("claims", "{} runs {} from {}, though claim {} leaves it out", place.host.value, place.vm.value,
+                       from, number);
   }
-  if (always_named && names_host(seen)) return;
-  world_.log.violate("claims", "{} runs {} from {}, though a claim has left it out", place.host.value, place.vm.value,
-                     from);
+}
+
+// A recovery would have to wait for the former source.
+void ClaimChecker::on_vm_record(const cluster::VmRecord& before, const cluster::VmRecord& after) {
+  const bool moved = before.has_attempt() && after.has_ending() && !after.ending().has_failure();
+  if (!moved || records_lost_) return;
+  const VmName vm{after.name()};
+  const claims::Claim newest = claim(vm, newest_number(vm));
+  if (newest.holders_size() < 2 || newest.holders(1).token() == 0) return;
+  world_.log.violate("claims", "{} is recorded as moved, and its claim still names both hosts", vm.value);
 }
 
 void ClaimChecker::on_claim_refused(const Place& place) {

@@ -2,6 +2,7 @@
 // while the records are right, they alone must keep promise 2.
 #pragma once
 
+#include "baton/claims.pb.h"
 #include "tests/simulator/world/world.h"
 
 namespace baton::simulator {
@@ -12,8 +13,12 @@ class ClaimChecker : public Witness {
 
  private:
   void on_run(const Place& place, const model::Snapshot& state, std::string_view from) override;
+  void on_vm_record(const cluster::VmRecord& before, const cluster::VmRecord& after) override;
   void on_claim_refused(const Place& place) override;
   void on_disks_swapped() override { records_lost_ = true; }
+
+  uint64_t newest_number(const VmName& vm) const;
+  claims::Claim claim(const VmName& vm, uint64_t number) const;
 
   World& world_;
   bool records_lost_ = false;
