@@ -22,7 +22,6 @@ void Agent::complete_hello(cluster::Hello& hello) {
   hello.set_cluster_id(facts_.cluster.value);
   *hello.mutable_seen() = options_.position;
   hello.set_processes(facts_.processes);
-  hello.set_syncs_position(true);
 }
 
 // Returns false, having hung up, if the controller is another cluster's.

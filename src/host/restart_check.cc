@@ -93,7 +93,7 @@ std::string RestartCheck::find_obstacle(const cluster::Challenge& challenge) {
   const bool had_agents = same_kernel || machine_.describe().lock_id() != 0;
   if (had_agents && !same_scope) here_.clear_process_scope();
 
-  // A run of an older version left nothing to check.
+  // A run that described no machine left nothing to check.
   if (challenge.fenced() || !challenge.has_machine()) {
     // The next agent must be able to find the adopted VMs by the locks that they hold.
     if (machine_.has_vms_of_another_host(here_.lock_id())) {

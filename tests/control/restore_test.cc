@@ -422,22 +422,9 @@ TEST_F(RestoreTest, AnOddNumberOfHostsVoteAndACordonedOneIsTheFirstToBeLeftOut) 
   EXPECT_THAT(quorum().voters(), testing::ElementsAre("a", "c", "d"));
 }
 
-class OldAgentsTest : public RestoreTest {
- protected:
-  void SetUp() override {
-    RestoreTest::SetUp();
-    for (const char* name : {"a", "b", "c"}) {
-      host(name).old = true;
-      host(name).on_lost();
-    }
-    wait(1s);
-  }
-};
-
-TEST_F(OldAgentsTest, OneThatCanSyncIsAWitnessOnlyOnceItHas) {
+TEST_F(RestoreTest, AVoterIsAWitnessOnlyOnceItHasSynced) {
   for (const char* name : {"a", "b"}) {
-    host(name).old = host(name).syncs = false;
-    host(name).unannounced = true;
+    host(name).syncs = false;
     host(name).on_lost();
   }
   wait(1s);
@@ -448,39 +435,6 @@ TEST_F(OldAgentsTest, OneThatCanSyncIsAWitnessOnlyOnceItHas) {
   host("a").on_lost();
   wait(2s);
   EXPECT_NE(record("new").epoch_run(), 0);
-}
-
-TEST_F(OldAgentsTest, TheyWitnessANewVmAMigrationAndAFence) {
-  ASSERT_TRUE(call(&Api::create_vm, "name: 'new' host: 'c' spec { memory_bytes: 4096 }").ok());
-  migrate("vm", "destination: 'b'");
-  arm("vm");
-  wait(1s);
-  EXPECT_NE(record("new").epoch_run(), 0);
-  ASSERT_EQ(host("a").views["vm"].record().attempt().state(), cluster::Attempt::ARMED);
-  EXPECT_FALSE(host("a").views["vm"].pause_held());
-
-  host("c").go_silent();
-  fence("c");
-  wait(1s);
-  EXPECT_NE(record("new").owner(), "c");
-  EXPECT_NE(record("new").epoch_run(), 0);
-}
-
-TEST_F(OldAgentsTest, OneThatWasSentAPositionButDidNotHearItIsNoWitness) {
-  for (const char* name : {"b", "c"}) host(name).go_silent();
-  ASSERT_TRUE(call(&Api::create_vm, "name: 'new' host: 'a' spec { memory_bytes: 4096 }").ok());
-  wait(1s);
-  EXPECT_EQ(record("new").epoch_run(), 0);
-}
-
-TEST_F(OldAgentsTest, OneThatIsDrainedStaysSafeToRebootWhileItVotes) {
-  start_drain("selector { hosts: 'b' }");
-  wait(2s);
-  ASSERT_TRUE(call(&Api::create_vm, "name: 'new' spec { memory_bytes: 4096 }").ok());
-  for (int i = 0; i < 20; ++i) {
-    wait(50ms);
-    EXPECT_TRUE(call(&Api::get_host, named("b"))->safe_to_reboot());
-  }
 }
 
 TEST_F(RestoreTest, AVoterWhoseDiskHasFailedIsReplacedBeforeItsVoteIsNeededAndVotesAgainOnceRepaired) {

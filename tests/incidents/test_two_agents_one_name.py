@@ -231,14 +231,12 @@ def test_an_agent_that_is_given_another_hosts_run_directory_does_not_take_its_vm
     assert cluster.vm_processes() == processes
 
 
-def test_an_agent_that_brings_no_evidence_can_read_a_record_and_not_change_it(cluster):
+def test_an_agent_that_brings_no_evidence_is_refused(cluster):
     create_db(cluster)
     run = host(cluster)["run"]
-    with RogueHost(cluster, "host-0", answers_challenges=False) as old_agent:
-        before = old_agent.change("db")
-        assert before.owner == "host-0"
-        assert old_agent.change("db", kind="RECOVER", epoch=before.epoch) == before
-        refusal(cluster, "older version")
+    with RogueHost(cluster, "host-0", answers_challenges=False) as stranger:
+        assert not stranger.welcome
+        refusal(cluster, "cannot tell")
         cluster.run("vm", "write", "db", 2, 222)
         assert host(cluster)["run"] == run
 

@@ -37,7 +37,7 @@ class RogueHost(contextlib.AbstractContextManager):
         for work in (self._read, self._beat):
             threading.Thread(target=work, daemon=True).start()
         self.welcome = self.next("welcome")
-        assert self.welcome or seen, self.call.details()
+        assert self.welcome or seen or not answers_challenges, self.call.details()
 
     def __exit__(self, *_):
         self._outgoing.put(None)

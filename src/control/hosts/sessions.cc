@@ -32,9 +32,6 @@ constexpr Duration kRefusedAgentSilence = 10s;
 constexpr Duration kLongestSync = 3s;
 // In bytes. An honest agent's evidence and answer together take about half as much.
 constexpr size_t kLargestEvidence = 1024;
-// An agent of an older version cannot be asked to sync. But it writes each position to its disk as it comes, and at
-// once repeats the name of a new cordon. So the revision is added to that name, after this, which no name has.
-constexpr char kRevisionMark = '@';
 
 size_t most_writes(const Host& host) {
   return kOtherWrites + kWritesForEachVm * host.vms.size();
@@ -42,11 +39,6 @@ size_t most_writes(const Host& host) {
 
 size_t evidence_bytes(const cluster::Hello& hello) {
   return hello.machine().ByteSizeLong() + hello.answer().ByteSizeLong();
-}
-
-// Agents began to do so in the version that first counted its processes, which was before they began to say so.
-bool syncs_when_asked(const cluster::Hello& hello) {
-  return hello.syncs_position() || hello.has_processes();
 }
 
 }  // namespace
@@ -97,24 +89,14 @@ void Sessions::on_message(SessionId id, const cluster::HostMessage& message) {
   if (!from) return context_.network.hang_up(id);
   from->heard = context_.now();
   if (!from->host) return on_message_before_welcome(*from, message);
-  if (message.has_heartbeat()) return on_heartbeat(*from, message.heartbeat());
+  if (message.has_heartbeat()) return listener_.on_heartbeat(*from->host, message.heartbeat());
   if (message.has_unrecorded()) {
     from->lists_nothing = message.unrecorded().copies().empty();
     return unrecorded_.on_list(*from->host, message.unrecorded());
   }
   if (message.has_synced_revision()) return on_synced(*from, message.synced_revision());
   if (message.has_fence_question()) return answer_fence_question(*from, message.fence_question());
-  relay_write(*from, {HostName{from->host->name}, from->run}, message);
-}
-
-void Sessions::on_heartbeat(Session& session, const cluster::HostHeartbeat& heartbeat) {
-  const std::string& cordon = heartbeat.inventory().cordon();
-  const size_t mark = cordon.find(kRevisionMark);
-  if (mark == std::string::npos) return listener_.on_heartbeat(*session.host, heartbeat);
-  if (cordon.substr(mark + 1) == std::to_string(session.asked_to_sync)) on_synced(session, session.asked_to_sync);
-  cluster::HostHeartbeat plain = heartbeat;
-  mark == 0 ? plain.clear_inventory() : plain.mutable_inventory()->set_cordon(cordon.substr(0, mark));
-  listener_.on_heartbeat(*session.host, plain);
+  relay_write(*from, message);
 }
 
 void Sessions::on_synced(Session& session, uint64_t revision) {
@@ -126,21 +108,10 @@ void Sessions::on_synced(Session& session, uint64_t revision) {
 
 // Whatever is dropped here, a host sends again after its Welcome.
 void Sessions::on_message_before_welcome(Session& session, const cluster::HostMessage& message) {
-  if (message.has_hello() && std::exchange(session.challenged, false)) {
-    *session.hello.mutable_machine() = message.hello().machine();
-    *session.hello.mutable_answer() = message.hello().answer();
-    return admit_when_fresh(session.id, true);
-  }
-  if (!session.restricted) return;
-  const Host& host = *context_.fleet.host(session.hello.spec().name());
-  if (!session.run.is(host.record.run()) || host.record.fenced()) return close(session);
-  if (message.has_heartbeat()) {
-    return refuse(session, host, "it is of an older version, which cannot tell whether VMs are left; upgrade it");
-  }
-  // Every change to a record rests on knowing which processes exist. Only the epoch's own process makes an append.
-  cluster::HostMessage harmless = message;
-  if (harmless.has_change()) harmless.mutable_change()->clear_change();
-  relay_write(session, {HostName{host.name}, session.run}, harmless);
+  if (!message.has_hello() || !std::exchange(session.challenged, false)) return;
+  *session.hello.mutable_machine() = message.hello().machine();
+  *session.hello.mutable_answer() = message.hello().answer();
+  admit_when_fresh(session.id, true);
 }
 
 // The host may have heard of the fence's effect from a controller that was ahead of this one.
@@ -156,8 +127,9 @@ void Sessions::answer_fence_question(Session& session, const cluster::HostRun& r
   });
 }
 
-void Sessions::relay_write(Session& session, const HostWrites::Author& author, const cluster::HostMessage& message) {
-  if (session.writes_in_flight >= most_writes(*context_.fleet.host(author.host.value))) return;
+void Sessions::relay_write(Session& session, const cluster::HostMessage& message) {
+  if (session.writes_in_flight >= most_writes(*session.host)) return;
+  const HostWrites::Author author{HostName{session.host->name}, session.run};
   if (message.has_change() && is_valid_name(message.change().vm())) {
     writes_.change(author, message.change(), relay_to(session));
   } else if (message.has_append() && is_valid_name(message.append().vm())) {
@@ -263,7 +235,7 @@ void Sessions::admit(Session& session, bool may_register) {
 bool Sessions::may_replace(Session& session, const Host& host) {
   const cluster::Hello& hello = session.hello;
   const cluster::HostRecord& record = host.record;
-  // A run of an older version left nothing to check.
+  // A host of another make may describe no machine, and so leaves nothing to check.
   const bool nothing_to_ask = !record.has_machine() || (record.fenced() && !hello.has_machine());
   const bool answered = hello.answer().revision() == static_cast<uint64_t>(host.revision);
   // Since that fence, any machine may have had the name, and none can show that it was the last.
@@ -280,27 +252,23 @@ bool Sessions::may_replace(Session& session, const Host& host) {
            "If every other machine of this name is powered off, fence the host again");
   } else if (answered) {
     refuse(session, host, hello.answer().obstacle());
+  } else if (!hello.has_machine()) {
+    refuse(session, host, "it cannot tell whether VMs of the last run are left. If that run is powered off, fence it");
+    close(session);
+    return false;
   }
 
   cluster::ControllerMessage message;
-  if (hello.has_machine()) {
-    session.challenged = true;
-    cluster::Challenge& challenge = *message.mutable_challenge();
-    challenge.set_revision(host.revision);
-    challenge.set_run(record.run());
-    challenge.set_fenced(is_name_free(host));
-    challenge.set_may_lack_later_run(!host.accounted_for || session.outdated || !session.remembers);
-    if (record.has_machine()) *challenge.mutable_machine() = record.machine();
-    // The store may have lost a later run, whose VMs an agent with this scope cannot see.
-    const bool may_be_old = !host.accounted_for || context_.awaits_majority();
-    if (record.has_machine() && may_be_old) challenge.mutable_machine()->clear_process_scope();
-  } else {
-    session.restricted = true;
-    session.run = RunNumber{record.run()};
-    const Pulse pulse = Pulse::for_fleet(context_.fleet.hosts().size());
-    message.mutable_welcome()->set_heartbeat_ms(to_ms(pulse.heartbeat));
-    message.mutable_welcome()->set_silence_ms(to_ms(pulse.silence));
-  }
+  session.challenged = true;
+  cluster::Challenge& challenge = *message.mutable_challenge();
+  challenge.set_revision(host.revision);
+  challenge.set_run(record.run());
+  challenge.set_fenced(is_name_free(host));
+  challenge.set_may_lack_later_run(!host.accounted_for || session.outdated || !session.remembers);
+  if (record.has_machine()) *challenge.mutable_machine() = record.machine();
+  // The store may have lost a later run, whose VMs an agent with this scope cannot see.
+  const bool may_be_old = !host.accounted_for || context_.awaits_majority();
+  if (record.has_machine() && may_be_old) challenge.mutable_machine()->clear_process_scope();
   context_.network.send(session.id, std::move(message));
   session.heard = context_.now();
   session.alarm.ring_within(kRefusedAgentSilence);
@@ -455,7 +423,7 @@ bool Sessions::has_synced(const std::string& host, Revision revision) {
     session->asked_to_sync = present;
     cluster::ControllerMessage message;
     message.set_sync_position(true);
-    syncs_when_asked(session->hello) ? send(*session, std::move(message)) : send_heartbeat(*session);
+    send(*session, std::move(message));
   }
   return session->synced >= revision;
 }
@@ -599,9 +567,6 @@ void Sessions::send_heartbeat(Session& session) {
   cluster::ControllerMessage message;
   cluster::ControllerHeartbeat& heartbeat = *message.mutable_heartbeat();
   heartbeat.set_cordon(session.cordon);
-  if (session.owes_sync() && !syncs_when_asked(session.hello)) {
-    heartbeat.set_cordon(fmt::format("{}{}{}", session.cordon, kRevisionMark, session.asked_to_sync));
-  }
   *heartbeat.mutable_time() = context_.clock.now();
   listener_.add_bandwidth(*session.host, heartbeat);
   heartbeat.set_heartbeat_ms(to_ms(session.pulse.heartbeat));

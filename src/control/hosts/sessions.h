@@ -78,8 +78,6 @@ class Sessions : public Fleet::Listener {
     const Host* host = nullptr;
     // It has been sent a Challenge, and has not answered.
     bool challenged = false;
-    // Its agent is too old to answer one, and so has no run of its own.
-    bool restricted = false;
     // What its host has seen of the store is not of this generation.
     bool outdated = false;
     // Its host has lost no position since a rollback was last ruled out.
@@ -111,7 +109,6 @@ class Sessions : public Fleet::Listener {
   void on_quorum() override;
   void send_soon(const std::string& host, const std::string& vm, const cluster::VmRecord* record, Revision revision);
 
-  void on_heartbeat(Session& session, const cluster::HostHeartbeat& heartbeat);
   void on_synced(Session& session, uint64_t revision);
   void on_hello(SessionId id, const cluster::Hello& hello);
   // Carries on with the session once the mirror is fresh.
@@ -123,7 +120,7 @@ class Sessions : public Fleet::Listener {
   void refuse(const Session& session, const Host& host, std::string_view why);
   void on_message_before_welcome(Session& session, const cluster::HostMessage& message);
   void answer_fence_question(Session& session, const cluster::HostRun& run);
-  void relay_write(Session& session, const HostWrites::Author& author, const cluster::HostMessage& message);
+  void relay_write(Session& session, const cluster::HostMessage& message);
   // Whether the host's fence lets any machine have its name.
   bool is_name_free(const Host& host) const;
   void welcome(Session& session, const Host& host);

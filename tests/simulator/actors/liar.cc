@@ -93,7 +93,6 @@ void Liar::dial(Call& call) {
   hello.mutable_spec()->set_protocol(v1::PROTOCOL_REUSABLE);
   for (const std::string& model : scenario_.fleet.device_models) hello.mutable_spec()->add_device_models(model);
   hello.set_instance(instance_);
-  hello.set_syncs_position(true);
   hello.set_run(run_ == 0 ? 0 : near(run_));
   if (random_.chance(0.9)) hello.mutable_machine()->set_boot_id(std::to_string(random_.chance(0.1)));
   call.votes = must_vote();
