@@ -36,7 +36,8 @@ def marks_by_source(build: Path) -> dict[str, Path]:
     for entry in json.loads((build / "compile_commands.json").read_text()):
         if any(Path(entry["file"]).is_relative_to(folder) for folder in FOLDERS):
             (output,) = re.findall(r" -o (\S+)", entry["command"])
-            digests = [digest(build / name) for name in inputs[output]]
+            # What the default build leaves out has no known headers, and so is checked every time.
+            digests = [digest(build / name) for name in inputs.get(output, [])] or [os.urandom(16).hex()]
             facts.setdefault(entry["file"], []).extend([entry["command"].replace(str(ROOT), ""), *digests])
     return {source: PASSED / hashlib.sha256(repr(settings + facts[source]).encode()).hexdigest() for source in facts}
 
