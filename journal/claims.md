@@ -49,3 +49,9 @@ that day). The runbook's renaming of a host with VMs would have left them unable
 With claims, the four forbidden shortcuts of the handover no longer run a VM twice. So a host tells the storage of each step before it tells the store, which
 makes every refusal a sign of lost records or a false fence, and the checkers count any other as a violation. In seeds that lose records, the simulator still
 counts a refusal while another copy of that VM runs, so the mutants of the voters are caught as before.
+
+## What they cost
+
+A migration that succeeds creates two files and reads three times. The destination's first read overlaps the launch of its process, and the claim for
+both overlaps the voters' sync. After the pause, one read and one create come before the store hears of the new owner, so the guest's writes and the report wait
+for those. The source reads once more before it releases the record. A start takes one read and one create. [storage-folder](storage-folder.md) is about the calls themselves.
