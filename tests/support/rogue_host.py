@@ -22,14 +22,16 @@ def monotonic_ms():
 
 
 class RogueHost(contextlib.AbstractContextManager):
-    def __init__(self, cluster, name, answers_challenges=True, seen=None):
+    def __init__(self, cluster, name, answers_challenges=True, seen=None, version="0.2.0"):
         """With `seen`, a position of the store to show, it need not be welcomed."""
         self._outgoing, self._incoming = queue.Queue(), queue.Queue()
         self._channel = channel(cluster, cluster.dir / f"certs/host-{name}")
         attach = self._channel.stream_stream(ATTACH, HostMessage.SerializeToString, ControllerMessage.FromString)
         self.call = attach(iter(self._outgoing.get, None))
         spec = {"name": name, "rack": "rack-0", "peer_address": "127.0.0.1:1", "vm_slots": 64, "protocol": 2}
+        spec["version"] = version
         self._clock = {}
+        self.refusal = ""
         self._hello = {"spec": spec, "instance": random.getrandbits(64), "seen": seen}
         if answers_challenges:
             self._hello["machine"] = {"boot_id": "rogue"}
@@ -77,6 +79,7 @@ class RogueHost(contextlib.AbstractContextManager):
                     self.send(hello=self._hello | {"machine": asked.machine, "answer": {"revision": asked.revision}})
                 if message.heartbeat.HasField("time"):
                     self._clock |= {"heard": message.heartbeat.time, "heard_at_ms": monotonic_ms()}
+                self.refusal = message.refused or self.refusal
                 self._incoming.put(message)
         self._incoming.put(None)
 

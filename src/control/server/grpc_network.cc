@@ -5,6 +5,8 @@
 #include <fmt/format.h>
 
 #include "base/log.h"
+#include "base/version.h"
+#include "control/requests/agent_version.h"
 #include "control/requests/bounds.h"
 #include "control/requests/validation.h"
 #include "control/server/outbox.h"
@@ -117,6 +119,8 @@ class GrpcNetwork::HostStream final : public Outbox<HostReactor, cluster::Contro
     const Duration debt = account_->charge(size + (status.ok() ? cost_of(message) : kHelloCost), core_.now());
     if (!status.ok()) {
       log::warning("refused a host's message", {{"host", host_}, {"why", std::string{status.message()}}});
+      // An agent of any version logs this message, but not the status with which a call ends.
+      if (absl::IsFailedPrecondition(status)) explain_refusal(status);
       if (!greeted_ || message.has_hello()) return end(to_grpc(status));
       if (!absl::IsInvalidArgument(status) || !drop_bad_reports(message)) message.Clear();
     }
@@ -136,7 +140,8 @@ class GrpcNetwork::HostStream final : public Outbox<HostReactor, cluster::Contro
     if (!host_.empty() && message.hello().spec().name() != host_) {
       return absl::PermissionDeniedError("this certificate is host " + host_ + "'s, and no other's");
     }
-    return validate(message.hello().spec());
+    const absl::Status valid = validate(message.hello().spec());
+    return valid.ok() ? check_agent_version(message.hello(), version()) : valid;
   }
 
   // The stream goes on, since it carries the writes of the host's other VMs.

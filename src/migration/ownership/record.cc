@@ -192,9 +192,8 @@ bool recovered(const VmRecord& record, const HostName& host, RunNumber run, cons
          run.is(record.epoch_run()) && record.attempt().state() == Attempt::OPEN;
 }
 
-// An agent of an older version names no epoch.
 bool asks_to_remove(const VmRecord& record, const Change& change) {
-  return change.kind() == Change::REMOVE && (change.epoch() == 0 || change.epoch() == record.epoch());
+  return change.kind() == Change::REMOVE && change.epoch() == record.epoch();
 }
 
 bool may_remove(const VmRecord& record, const HostName& host) {

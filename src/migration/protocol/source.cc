@@ -35,7 +35,6 @@ Source::Source(const HostFacts& host, const cluster::VmRecord& record, Time queu
       migration_(record.attempt().migration()),
       destination_(record.attempt().destination()),
       state_size_(hypervisor::state_size(record.spec())),
-      usual_time_to_reach_(hypervisor::time_to_reach_devices(record.spec())),
       queue_left_at_(queue_left_at),
       undone_earlier_(record.attempt().earlier().pauses_undone()),
       only_destination_(record.attempt().only_destination()),
@@ -196,8 +195,7 @@ void Source::on_vm_event(Time now, const vm::Event& event, Actions& actions) {
       stage_ = Stage::kPrecopy;
       demand_.round = 1;
       lost_by_process_ = from_us(event.guest_lost_us());
-      devices_.set_time_to_reach(event.has_time_to_reach_us() ? from_us(event.time_to_reach_us())
-                                                              : usual_time_to_reach_);
+      devices_.set_time_to_reach(from_us(event.time_to_reach_us()));
       actions.add(action::Entered{v1::PHASE_PRECOPY});
       return on_devices(now, event.precopying(), actions);
     case vm::Event::kDevices:

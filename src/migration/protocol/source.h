@@ -156,8 +156,6 @@ class Source {
   std::string migration_;
   HostName destination_;
   Bytes state_size_;
-  // For a process that does not say how long its devices take to reach.
-  Duration usual_time_to_reach_;
   Time queue_left_at_;
   uint32_t undone_earlier_;
   // What the guest lost in earlier attempts. The record lacks what an agent did not live to report, or reported late.
