@@ -18,9 +18,11 @@ class Stores(Site):
         return f"{self.dir}/{member}/data"
 
     def etcd_pid(self, member):
+        """Not the `etcd --version` that a member runs first."""
         pid = self.program(member)["pid"]
         with contextlib.suppress(OSError, IndexError):
-            return int(open(f"/proc/{pid}/task/{pid}/children").read().split()[0])
+            child = int(open(f"/proc/{pid}/task/{pid}/children").read().split()[0])
+            return child if b"--listen-peer-urls" in open(f"/proc/{child}/cmdline", "rb").read() else None
 
     def cut_power(self, *names):
         pids = [pid for name in names for pid in (self.program(name)["pid"], self.etcd_pid(name)) if self.owns(pid)]
