@@ -28,8 +28,10 @@ def main():
         c.run("revocation", "lift", NAME, *c.via(second))
         assert wait(lambda: not refuses("host-0") and not refuses("host-1"), 30)
         time.sleep(5)
-        for name in ["host-0", "controller-0", "controller-1"] + ([] if away else ["host-1"]):
+        for name in ["host-0"] + ([] if away else ["host-1"]):
             c.stop(name)
+        for name in ("controller-0", "controller-1"):
+            c.lose_controller(name)
 
         c.lose_store_and_restore(backup)
         c.start("controller-0", "host-0", "host-1")

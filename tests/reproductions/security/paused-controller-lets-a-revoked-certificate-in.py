@@ -16,7 +16,7 @@ def main():
         c.backup("backup")
         c.run("revoke", "operator:thief")
         assert wait(lambda: b"operator:thief" in c.kept_by("host-0"), 30)
-        c.stop("controller-0")
+        c.lose_controller("controller-0")
         c.lose_store_and_restore(c.top + "/backup")
         with contextlib.ExitStack() as pause:
             with c.frozen(c.program("host-0")["pid"]):
