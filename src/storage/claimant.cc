@@ -86,6 +86,10 @@ bool Claimant::settled() const {
   return need_ == Need::kNothing || holds_alone() || obstacle_.has_claimed_by();
 }
 
+bool Claimant::is_cut_off(Time now) const {
+  return now >= slow_at_ && !obstacle_.why().empty() && !obstacle_.has_claimed_by() && !has_calls_left();
+}
+
 bool Claimant::is_met() const {
   if (!process_ || need_ == Need::kNothing) return true;
   if (need_ == Need::kReceive) return announced_;
@@ -117,7 +121,8 @@ Time Claimant::advance(Time now, Need need, const Holder& successor) {
     announced_ = true;
   }
   const bool idle = is_met() && !has_calls_left();
-  if (idle && !awaits_registry()) {
+  // Until the agent has a run, it waits for a controller and not for the storage.
+  if (!registry_.has_begun() || (idle && registered() && !awaits_registry())) {
     slow_at_ = kNever;
     obstacle_.Clear();
     return kNever;
@@ -128,7 +133,7 @@ Time Claimant::advance(Time now, Need need, const Holder& successor) {
   if (now >= slow_at_ && obstacle_.why().empty()) {
     obstacle_ = storage_obstacle(fmt::format("it does not answer host {}", registry_.host().value));
   }
-  const Time look_again = obstacle_.why().empty() ? slow_at_ : kNever;
+  const Time look_again = now < slow_at_ ? slow_at_ : kNever;
   if (idle || calling_ || !registry_.registered()) return look_again;
   if (const Time due = retry_.due(now); now < due) return std::min(due, look_again);
   take_step();
@@ -149,6 +154,7 @@ void Claimant::read_newest() {
 
 void Claimant::on_newest(const Result& result) {
   if (result.status == Status::kFailed) return on_obstacle(storage_obstacle(result.error));
+  slow_at_ = kNever;
   claims::Claim claim;
   if (result.status == Status::kOk && !from_text(result.content, claim)) {
     return on_obstacle(storage_obstacle(numbered(claims_folder(vm_), result.number) + " is damaged"));

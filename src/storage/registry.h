@@ -41,6 +41,7 @@ class Registry {
   void begin(const ClusterId& cluster, claims::Runs::Run run);
   // Call at the time that it returns.
   Time advance(Time now);
+  bool has_begun() const { return run_.run() != 0; }
   bool registered() const { return registered_; }
   // An adopted process has ended that a claim may name by an earlier run's token.
   void drop_adopted(const VmName& vm);

@@ -43,6 +43,7 @@ class Storage {
   virtual void read(std::string path, Done done) = 0;
   // The folder's files are named 1, 2, 3 and so on, with no gap; other names do not count. Reads the last. File `known`
   // exists, unless that is 0, so a search may begin there. A folder that is missing or has no such file gives kAbsent.
+  // If `known` is 0 it also fails where this host could not create a file, since a host takes a VM on after that read.
   virtual void read_newest(std::string folder, uint64_t known, Done done) = 0;
 };
 

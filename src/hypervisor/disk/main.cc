@@ -36,6 +36,7 @@ storage::Result use_storage(const DiskCall& call, std::string_view given) try {
 
   uint64_t number = 0;
   if (call.kind == DiskCall::kStorageReadNewest) {
+    if (call.number == 0) folder.require_writable();
     number = folder.newest(path, call.number);
     if (number == 0) return {kAbsent};
     path /= std::to_string(number);

@@ -142,6 +142,8 @@ class Custody {
   std::optional<uint64_t> recovering_;
   // The store has given that epoch, and the process waits for its claim.
   std::optional<vm::Start> next_start_;
+  // No process has begun here since the VM was placed, so another host could start it without a word from this one.
+  bool start_is_new_here_ = false;
   uint64_t newest_epoch_started_ = 0;
   Time no_start_before_{};
   uint32_t failed_starts_ = 0;

@@ -47,7 +47,13 @@ Custody::Wish Custody::without_process(Time now, Actions& actions) {
   if (next_start_) {
     const bool stands = record().epoch() == next_start_->epoch() && host_.name.is(record().owner()) &&
                         record().lineage() == next_start_->identity().lineage() && !record().deleting();
-    if (stands) return start_once_claimed(actions);
+    const bool gives_back = stands && start_is_new_here_ && claim_.is_cut_off(now);
+    if (stands && !gives_back) return start_once_claimed(actions);
+    if (gives_back) {
+      trouble_ = claim_.obstacle().why();
+      failed_epoch_ = record().epoch();
+      failed_starts_ = kStartsBeforeReport;
+    }
     abandon_start();
   }
   if (!recovering_) {
@@ -60,7 +66,10 @@ Custody::Wish Custody::without_process(Time now, Actions& actions) {
     if (Wish report = report_failed_start()) return report;
     if (now < no_start_before_) return std::nullopt;
     if (view_.start_held()) return change(Change::STOPPED, 0);
+    // A controller may answer by giving the VM to another host, which would need proof that the last process has ended.
+    if (!claim_.settled()) return claim_.obstacle().why().empty() ? std::nullopt : Wish{change(Change::STOPPED, 0)};
     recovering_ = record().epoch();
+    start_is_new_here_ = record().epoch_run() == 0;
   }
   Change recover = change(Change::RECOVER, 0);
   recover.set_epoch(*recovering_);

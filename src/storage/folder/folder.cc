@@ -94,6 +94,12 @@ void Folder::require(const ClusterId& cluster) const {
                            cluster.value + "'; each cluster needs a folder of its own");
 }
 
+// A mount's flags do not show a server that refuses writes, as GlusterFS does without its quorum.
+void Folder::require_writable() const {
+  const Draft draft(root_.get(), mode_ & 0644);
+  if (!draft.file() || !draft.write("\n")) fail("write to", "");
+}
+
 std::optional<std::string> Folder::read(const fs::path& name) const {
   const Descriptor parent = open_parent(name, /*make=*/false);
   if (!parent) return std::nullopt;

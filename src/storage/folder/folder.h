@@ -24,6 +24,8 @@ class Folder {
   void assign_to(const ClusterId& cluster) const;
   // An empty mount point looks like storage on which no VM was ever claimed, so call this first.
   void require(const ClusterId& cluster) const;
+  // Throws if the storage is read-only or full, or this user may not write to it. It syncs nothing.
+  void require_writable() const;
 
   // Empty only if the storage says that there is no such file.
   std::optional<std::string> read(const std::filesystem::path& name) const;

@@ -4,10 +4,12 @@ import json
 import shutil
 import signal
 import subprocess
+import time
 
 import pytest
 
 from support.cluster import PATIENCE_S, PROGRAMS, SMALL, baton, eventually
+from support.store import mounted
 
 
 def test_a_folder_is_given_to_one_cluster(tmp_path):
@@ -71,3 +73,35 @@ def test_the_wrong_folder_starts_nothing_until_the_right_one_is_back(cluster, fo
         shutil.rmtree(storage)
         away.rename(storage)
         cluster.await_state("vm", "db", "RUNNING")
+
+
+def test_an_agent_that_waits_for_a_controller_does_not_blame_the_storage(cluster):
+    cluster.run("vm", "create", "db", "--on", "host-0", *SMALL)
+    cluster.kill("controller-0")
+    cluster.kill("host-0")
+    cluster.start_only("host-0")
+    log = cluster.dir / "host-0/log"
+    eventually(lambda: "adopted" in log.read_text(), "the agent to adopt db")
+    time.sleep(6)  # The storage is called silent after 5 s.
+    assert "shared storage" not in log.read_text()
+
+
+def test_a_full_storage_stops_no_guest_and_all_goes_on_once_it_has_room(cluster, tmp_path):
+    cluster.run("vm", "create", "db", "--on", "host-0", *SMALL)
+    storage = cluster.dir / "storage"
+    eventually(lambda: len(list(storage.glob("hosts/*/1"))) == 3 and not list(storage.rglob(".draft-*")), "every host")
+    shutil.copytree(storage, tmp_path / "files")
+    with mounted(storage, "-t", "tmpfs", "-o", "size=1m", "small"):
+        shutil.copytree(tmp_path / "files", storage, dirs_exist_ok=True)
+        with pytest.raises(OSError):
+            (storage / "filler").write_bytes(bytes(1 << 20))
+        migration = cluster.json("migrate", "db", "--no-wait")["name"]
+        cluster.run("vm", "create", "new", *SMALL, "--no-wait")
+        assert "No space left" in cluster.await_state("vm", "new", "FAILED")["waiting_for"]
+        assert "No space left" in cluster.run("migration", "explain", "db").stdout
+        assert cluster.ask_guest("host-0", "db", "write 1 111") == "ok"
+
+        (storage / "filler").unlink()
+        cluster.await_state("vm", "new", "RUNNING")
+        assert cluster.await_state("migration", migration, "COMPLETED", "FAILED")["state"] == "COMPLETED"
+        assert cluster.read("db", 1) == 111
