@@ -1,6 +1,6 @@
 """The backup has a host as removed. It has joined again since, and a VM has moved there. After the restore its run
-directory is gone, so its agent is refused, and goes on calling. `vm recover` is refused for that reason. The controller
-is paused for 6 s, and then accepts the same command before the agent has called again. The VM runs twice. With --store,
+directory is gone, so its agent is refused, and goes on calling. The controller is paused for 6 s, and then accepts
+`vm recover` before the agent has called again. The VM runs twice, unless its claim is refused. With --store,
 the store is paused instead. With --control, nothing is."""
 
 import contextlib
@@ -44,7 +44,9 @@ def main():
             if recovery.returncode == 0:
                 break
             time.sleep(2)
-        return wait(lambda: runs_in("host-0/run"), 5) and runs_in("host-3/old")
+        assert wait(lambda: runs_in("host-0/run") or c.log("host-0", "claim_refused"), 30), "no recovery was tried"
+        assert runs_in("host-3/old")
+        return wait(lambda: runs_in("host-0/run"), 5)
 
 
 finish(main)

@@ -1,6 +1,6 @@
 """The backup has a host as removed. It has joined again since, and a VM has moved there. After the restore its run
-directory is gone, so its agent is refused, and goes on calling. `vm recover` is refused for that reason. The controller
-restarts, and accepts the same command before the agent has called again. The VM runs twice. With --control, the
+directory is gone, so its agent is refused, and goes on calling. The controller restarts, and accepts
+`vm recover` before the agent has called again. The VM runs twice, unless its claim is refused. With --control, the
 controller is left alone."""
 
 import os
@@ -36,7 +36,9 @@ def main():
             if wait(lambda: c.ask("vm", "recover", "db"), 2):
                 print("accepted at try", restarts)
                 break
-        return wait(lambda: runs_in("host-0/run"), 5) and runs_in("host-3/old")
+        assert wait(lambda: runs_in("host-0/run") or c.log("host-0", "claim_refused"), 30), "no recovery was tried"
+        assert runs_in("host-3/old")
+        return wait(lambda: runs_in("host-0/run"), 5)
 
 
 finish(main)

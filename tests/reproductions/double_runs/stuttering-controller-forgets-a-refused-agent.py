@@ -1,6 +1,6 @@
 """As paused-controller-forgets-a-refused-agent, but the controller is paused many times, for little over a second each. It hangs up on every
-agent for a moment after each pause, yet counts all of that time as time in which hosts could call. So it forgets the refused agent, which calls
-throughout, and accepts `vm recover`. The VM runs twice. With --control, it is not paused."""
+agent for a moment after each pause, and accepts `vm recover` though the refused agent calls throughout.
+The VM runs twice, unless its claim is refused. With --control, it is not paused."""
 
 import contextlib
 import os
@@ -39,7 +39,9 @@ def main():
                 time.sleep(1.15)
             time.sleep(0.12)
         print("exit statuses:", [recovery.wait(60) for recovery in recoveries])
-        return wait(lambda: runs_in("host-0/run"), 5) and runs_in("host-3/old")
+        assert wait(lambda: runs_in("host-0/run") or c.log("host-0", "claim_refused"), 30), "no recovery was tried"
+        assert runs_in("host-3/old")
+        return wait(lambda: runs_in("host-0/run"), 5)
 
 
 finish(main)
