@@ -11,6 +11,8 @@ using Status = Result::Status;
 
 // A healthy network filesystem takes some tens of milliseconds for a claim.
 constexpr Duration kSlowAfter = 5s;
+// For kArrive. A small VM, which a second read would slow, has moved by then.
+constexpr Duration kReadAgainAfter = 1s;
 
 bool is_same_copy(const Holder& one, const Holder& other) {
   return one.host() == other.host() && one.vm_id() == other.vm_id() && one.lineage() == other.lineage() &&
@@ -86,6 +88,10 @@ bool Claimant::settled() const {
   return need_ == Need::kNothing || holds_alone() || obstacle_.has_claimed_by();
 }
 
+bool Claimant::has_heard_lately(Time now) const {
+  return read_at_ > now - 2 * kReadAgainAfter;
+}
+
 bool Claimant::is_cut_off(Time now) const {
   return now >= slow_at_ && !obstacle_.why().empty() && !obstacle_.has_claimed_by() && !has_calls_left();
 }
@@ -93,6 +99,7 @@ bool Claimant::is_cut_off(Time now) const {
 bool Claimant::is_met() const {
   if (!process_ || need_ == Need::kNothing) return true;
   if (need_ == Need::kReceive) return announced_;
+  if (need_ == Need::kArrive) return current_;
   return need_ == Need::kShare ? shares_with(successor_) : holds_alone() || stale_;
 }
 
@@ -115,6 +122,9 @@ Time Claimant::advance(Time now, Need need, const Holder& successor) {
     successor_ = successor;
     start_over();
   }
+  read_at_ = std::min(read_at_, now);
+  const Time read_again = need_ == Need::kArrive ? read_at_ + kReadAgainAfter : kNever;
+  if (need_ == Need::kArrive) current_ = now < read_again;
   if (current_) list_own_ends();
   if (current_ && process_ && need_ == Need::kReceive) {
     registry_.sign(*process_);
@@ -125,7 +135,7 @@ Time Claimant::advance(Time now, Need need, const Holder& successor) {
   if (!registry_.has_begun() || (idle && registered() && !awaits_registry())) {
     slow_at_ = kNever;
     obstacle_.Clear();
-    return kNever;
+    return read_again;
   }
 
   slow_at_ = std::min(slow_at_, now + kSlowAfter);
@@ -147,7 +157,9 @@ void Claimant::take_step() {
 }
 
 void Claimant::read_newest() {
-  registry_.storage().read_newest(claims_folder(vm_), number_, then([this, asked = question_](const Result& result) {
+  // Only a search from 0 shows that this host can write.
+  const uint64_t known = need_ == Need::kArrive ? 0 : number_;
+  registry_.storage().read_newest(claims_folder(vm_), known, then([this, asked = question_](const Result& result) {
                                     if (asked == question_) on_newest(result);
                                   }));
 }
@@ -162,6 +174,7 @@ void Claimant::on_newest(const Result& result) {
   if (std::exchange(number_, result.number) != result.number) ended_.clear();
   newest_ = std::move(claim);
   current_ = true;
+  read_at_ = kNever;
 }
 
 // A source whose destination has claimed alone finds nothing to write.

@@ -21,6 +21,8 @@ class Claimant {
     kNothing,
     // To have seen that the storage answers, before it tells a source to name this process.
     kReceive,
+    // To keep seeing that, once the source has asked to pause. Precopy may have taken minutes.
+    kArrive,
     // To be named alone: before the process starts; while it runs and can give the VM to nobody; before it resumes.
     kStart,
     kRun,
@@ -48,6 +50,8 @@ class Claimant {
   bool shares_with(const claims::Holder& destination) const;
   // Null until kReceive is met.
   const claims::Holder* receiver() const { return announced_ ? &*process_ : nullptr; }
+  Need need() const { return need_; }
+  bool has_heard_lately(Time now) const;
   // kResume cannot be met: the successor has run the VM and ended, so this copy's state is out of date.
   bool is_stale() const { return stale_; }
   // No later start will have to wait for this host because of a process or an attempt that is over.
@@ -96,6 +100,8 @@ class Claimant {
   claims::Claim newest_;
   // That claim is recent enough to act on.
   bool current_ = false;
+  // When it was read; kNever until the next `advance`.
+  Time read_at_{};
   // The next claim, while it is unknown whether that was created. It is never abandoned, since it could appear later.
   std::optional<claims::Claim> unconfirmed_;
   // The tokens in `newest_` for which there is proof.

@@ -197,6 +197,7 @@ Time Custody::advance_attempt(Time now, const Flow& flow, Actions& actions) {
     }
     if (open) destination_->on_record(record().attempt(), actions);
     destination_->on_claim(claim_.receiver(), claim_.obstacle().why(), actions);
+    if (withholds_turn(now) && claim_.is_cut_off(now)) destination_->drop_for_storage(claim_.obstacle().why(), actions);
     due = destination_->advance(now, actions);
     if (destination_->ending()) kill({}, actions);
     if (destination_->ending() || (!open && process_ == Process::kHeld)) end_attempt(actions);

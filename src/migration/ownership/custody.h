@@ -62,6 +62,8 @@ class Custody {
   uint64_t process_epoch() const { return standing_.epoch(); }
   const std::string& trouble() const { return trouble_; }
   const cluster::ClaimObstacle& claim_obstacle() const { return claim_.obstacle(); }
+  // The source has asked for a turn to pause, and must get none until the storage has answered this host.
+  bool withholds_turn(Time now) const;
 
  private:
   enum class Process {

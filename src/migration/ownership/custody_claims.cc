@@ -23,11 +23,20 @@ Time Custody::advance_claim(Time now, Actions& actions) {
 
 Need Custody::claim_needed() const {
   if (next_start_) return Need::kStart;
-  if (process_ == Process::kIncoming) return Need::kReceive;
+  if (process_ == Process::kIncoming) {
+    const bool asked_to_pause = claim_.need() == Need::kArrive || (destination_ && destination_->turn_wish());
+    return asked_to_pause && claim_.receiver() ? Need::kArrive : Need::kReceive;
+  }
   if (process_ != Process::kHeld || !claim_.knows_process()) return Need::kNothing;
   if (given_up()) return wants_to_resume_ ? Need::kResume : Need::kNothing;
   // Until the source is over, the process may have given up without the agent having heard.
   return source_ && source_->wants_claim() ? Need::kShare : Need::kRun;
+}
+
+// A VM that arrived while this host's mount had failed could confirm no write.
+bool Custody::withholds_turn(Time now) const {
+  return destination_ && destination_->turn_wish() && !destination_->in_pause() && !destination_->awaits_quiet() &&
+         !claim_.has_heard_lately(now);
 }
 
 claims::Holder Custody::holder(uint64_t epoch, uint64_t arrived_by) const {

@@ -47,10 +47,14 @@ void Destination::on_claim(const claims::Holder* receiver, const std::string& ob
     accept_.emplace().set_claim_token(receiver->token());
     accept_->set_registration(receiver->registration());
   } else if (!obstacle.empty()) {
-    drop(failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp, fmt::format("{} was {}", host_.name.value, obstacle),
-                       "check that host's --storage-dir"),
-         actions);
+    drop_for_storage(obstacle, actions);
   }
+}
+
+void Destination::drop_for_storage(const std::string& obstacle, Actions& actions) {
+  drop(failed_ending(v1::REASON_PEER_LOST, Retry::kMayHelp, fmt::format("{} was {}", host_.name.value, obstacle),
+                     "check that host's --storage-dir"),
+       actions);
 }
 
 void Destination::on_link_up(uint32_t version) {

@@ -47,6 +47,7 @@ class Destination {
   void on_record(const cluster::Attempt& attempt, Actions& actions);
   // `receiver`: how the source's claim is to name this copy; null until the storage has answered.
   void on_claim(const claims::Holder* receiver, const std::string& obstacle, Actions& actions);
+  void drop_for_storage(const std::string& obstacle, Actions& actions);
   void on_vm_event(const vm::Event& event, Actions& actions);
   // `queue`: see peer::Turn. If there can be one, a turn that needs quiet is held back until `on_quiet`.
   void on_turn(Time now, Duration queue, Actions& actions);

@@ -68,8 +68,8 @@ def fail_mount(cluster, tmp_path):
 any_fault = pytest.mark.parametrize("fault", ["unmounted", "read-only", "hung"])
 
 
-def create(cluster, vm, host):
-    cluster.run("vm", "create", vm, "--on", host, *SMALL)
+def create(cluster, vm, host, *flags):
+    cluster.run("vm", "create", vm, "--on", host, *SMALL, *flags)
     cluster.run("vm", "write", vm, 1, 111)
 
 
@@ -97,6 +97,17 @@ def test_a_drain_goes_around_that_host(cluster, fail_mount, fault):
         assert_db_works_on(cluster, "host-2")
         cluster.run("host", "safe-to-reboot", "host-0", "--wait", "1m")
         assert "shared storage" in cluster.run("host", "show", "host-1").stdout
+
+
+@any_fault
+def test_a_vm_does_not_switch_over_to_a_host_whose_mount_failed_during_precopy(cluster, fail_mount, fault):
+    create(cluster, "db", "host-0", "--devices", "1", "--load", "4s")
+    create(cluster, "other", "host-2", "--devices", "1")
+    cluster.run("drain", "host-0", "--no-wait")
+    eventually(lambda: '"phase":"precopy"' in (cluster.dir / "host-1/log").read_text(), "precopy to host-1")
+    with fail_mount(fault):
+        assert_db_works_on(cluster, "host-2")
+        cluster.run("host", "safe-to-reboot", "host-0", "--wait", "1m")
 
 
 @any_fault
