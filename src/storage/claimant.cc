@@ -92,8 +92,9 @@ bool Claimant::has_heard_lately(Time now) const {
   return read_at_ > now - 2 * kReadAgainAfter;
 }
 
-bool Claimant::is_cut_off(Time now) const {
-  return now >= slow_at_ && !obstacle_.why().empty() && !obstacle_.has_claimed_by() && !has_calls_left();
+bool Claimant::is_cut_off(Time now, Duration at_least) const {
+  return now - at_least >= slow_at_ - kSlowAfter && !obstacle_.why().empty() && !obstacle_.has_claimed_by() &&
+         !has_calls_left();
 }
 
 bool Claimant::is_met() const {
@@ -143,7 +144,8 @@ Time Claimant::advance(Time now, Need need, const Holder& successor) {
   if (now >= slow_at_ && obstacle_.why().empty()) {
     obstacle_ = storage_obstacle(fmt::format("it does not answer host {}", registry_.host().value));
   }
-  const Time look_again = now < slow_at_ ? slow_at_ : kNever;
+  // No event marks the time at which is_cut_off becomes true.
+  const Time look_again = now < slow_at_ ? slow_at_ : now + 1s;
   if (idle || calling_ || !registry_.registered()) return look_again;
   if (const Time due = retry_.due(now); now < due) return std::min(due, look_again);
   take_step();

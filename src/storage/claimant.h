@@ -56,8 +56,8 @@ class Claimant {
   bool is_stale() const { return stale_; }
   // No later start will have to wait for this host because of a process or an attempt that is over.
   bool settled() const;
-  // The storage has served no read for a while, and no claim of this host's can yet appear.
-  bool is_cut_off(Time now) const;
+  // The storage has served no read for that long, and no claim of this host's can yet appear.
+  bool is_cut_off(Time now, Duration at_least) const;
   // Its `why` is empty unless the need has been refused, or the storage has failed or is slow.
   const cluster::ClaimObstacle& obstacle() const { return obstacle_; }
 

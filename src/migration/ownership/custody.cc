@@ -14,6 +14,9 @@ constexpr Duration kRequestAgain = 700ms;
 // After a failed start is recorded, a controller has this long to give the VM to another host before this one retries.
 constexpr Duration kTimeToReassign = 2s;
 
+// The migration's deadline runs meanwhile, and must leave time for another destination.
+constexpr Duration kTurnWaitsForStorage = 5s;
+
 bool same_request(const cluster::Change& one, const cluster::Change& other) {
   return one.kind() == other.kind() && one.attempt() == other.attempt() && one.epoch() == other.epoch();
 }
@@ -197,7 +200,8 @@ Time Custody::advance_attempt(Time now, const Flow& flow, Actions& actions) {
     }
     if (open) destination_->on_record(record().attempt(), actions);
     destination_->on_claim(claim_.receiver(), claim_.obstacle().why(), actions);
-    if (withholds_turn(now) && claim_.is_cut_off(now)) destination_->drop_for_storage(claim_.obstacle().why(), actions);
+    if (withholds_turn(now) && claim_.is_cut_off(now, kTurnWaitsForStorage))
+      destination_->drop_for_storage(claim_.obstacle().why(), actions);
     due = destination_->advance(now, actions);
     if (destination_->ending()) kill({}, actions);
     if (destination_->ending() || (!open && process_ == Process::kHeld)) end_attempt(actions);

@@ -13,6 +13,8 @@ namespace {
 
 // They take under a second together, so a passing shortage does not move a VM, and a broken host does not keep it long.
 constexpr uint32_t kStartsBeforeReport = 3;
+// Outlasts a restart of the storage's server, and leaves time to run a VM elsewhere within 30 s of a fence.
+constexpr Duration kStartWaitsForStorage = 20s;
 
 std::optional<cluster::Ending> reason_to_refuse(const HostFacts& host, const v1::VmSpec& spec) {
   if (const std::string backend = hypervisor::backend_of(spec); !hypervisor::has_backend(host.spec, backend)) {
@@ -47,7 +49,7 @@ Custody::Wish Custody::without_process(Time now, Actions& actions) {
   if (next_start_) {
     const bool stands = record().epoch() == next_start_->epoch() && host_.name.is(record().owner()) &&
                         record().lineage() == next_start_->identity().lineage() && !record().deleting();
-    const bool gives_back = stands && start_is_new_here_ && claim_.is_cut_off(now);
+    const bool gives_back = stands && start_is_new_here_ && claim_.is_cut_off(now, kStartWaitsForStorage);
     if (stands && !gives_back) return start_once_claimed(actions);
     if (gives_back) {
       trouble_ = claim_.obstacle().why();

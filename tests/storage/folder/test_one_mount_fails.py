@@ -10,7 +10,7 @@ import pytest
 from support.cluster import SMALL, eventually
 from support.store import mounted
 
-# Well over the 5 s for which a host waits for its storage.
+# Well over the 20 s for which a host waits for its storage.
 SOON_S = 40
 
 
