@@ -48,7 +48,7 @@ Commit 00dfcc2 keeps an unfinished third transport, in history only; its bug fix
 **Finding out**
 
 - [bugs](bugs.md): each one, and what found it; and [suspicions](suspicions.md)
-- [simulator](simulator.md), [spin-models](spin-models.md), [fault-workloads](fault-workloads.md), [audit](audit.md)
+- [simulator](simulator.md), [spin-models](spin-models.md), [fault-workloads](fault-workloads.md), [audit](audit.md), [promise-checks](promise-checks.md)
 - [emulating-a-network](emulating-a-network.md): delay, loss and tenants without netem, checked with plain TCP
 - [thread-sanitizer-and-grpc](thread-sanitizer-and-grpc.md)
 
