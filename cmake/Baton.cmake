@@ -93,6 +93,8 @@ function(baton_test name)
   add_executable(${name} ${ARG_SOURCES})
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR})
   target_link_libraries(${name} PRIVATE ${ARG_USES} GTest::gmock GTest::gtest_main)
+  # Linux may share processors out by session, and all of CTest's cases would then get the share of one cluster test.
+  set_target_properties(${name} PROPERTIES CROSSCOMPILING_EMULATOR "setsid;--wait")
   gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
                        PROPERTIES TIMEOUT 600 PROCESSORS ${ARG_CORES} LABELS ${speed})
 endfunction()
