@@ -109,6 +109,19 @@ TEST_F(OldValuesTest, ARewriteUndoesNoWriteOrErasureBesideItAndOutlastsAPowerCut
   }
 }
 
+// The record of a drain or a cordon names each of its hosts.
+TEST_F(OldValuesTest, ManyLargeValuesDoNotKeepTheStoreFromOpening) {
+  for (size_t first = 1000; first < 2000; first += 20) {
+    Transaction many;
+    for (size_t i = first; i < first + 20; ++i) {
+      many.puts.push_back({keys::kDrain + std::to_string(i), std::string((70_KiB).count(), 'h')});
+    }
+    write_raw(Keyspace{""}.to_etcd(many));
+  }
+  cluster_.signal_supervisors(SIGCONT);
+  EXPECT_TRUE(client_.run_until([&] { return has_checksum(kChecksumsKey); }, 100ms));
+}
+
 TEST_F(OldValuesTest, RecordsThatSaySomethingByTheirRevisionStillSayIt) {
   cluster::DrainRecord drain;
   drain.mutable_created()->set_cluster_ms(5);

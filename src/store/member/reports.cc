@@ -88,7 +88,7 @@ grpc::Status Reports::GetReport(grpc::ServerContext* context, const GetReportReq
 }
 
 void Reports::connect(Peer& peer) {
-  peer.channel = eager_channel(peer.address, security::kStoreName, credentials_);
+  peer.channel = eager_channel(peer.address, security::kStoreName, credentials_, static_cast<int>((64_MiB).count()));
   peer.stub = Member::NewStub(peer.channel);
   peer.dialled_at = std::chrono::steady_clock::now();
 }
