@@ -269,5 +269,16 @@ TEST(Checksums, AWipedSectorNeverPassesForAValueThatIsToBeGivenOne) {
   }
 }
 
+TEST(Checksums, AConditionOnAValueHoldsForThatValueAlone) {
+  Cluster cluster{1};
+  Client client{cluster.options()};
+  client.commit({.puts = {{kKey, "12"}}});
+  for (const std::string value : {"", "1", "11", "119", "12", "120", "12 ", "13", "2"}) {
+    const Outcome outcome = client.commit({.conditions = {{kKey, value}}, .reads = {{kKey}}});
+    EXPECT_EQ(outcome.kind == Outcome::Kind::kCommitted, value == "12") << value;
+    EXPECT_EQ(outcome.entries.at(0).value, "12");
+  }
+}
+
 }  // namespace
 }  // namespace baton::store
