@@ -203,6 +203,13 @@ def test_a_change_with_too_many_operations_is_refused_with_the_limit(etcd, start
             check=True,
             capture_output=True,
         )
+
+    # In a shared etcd Baton counts only its own writes, so until its next one these look like the store's future.
+    def newest_key():
+        keys = json.loads(etcd.ctl("get", PREFIX, "--prefix", "--keys-only", "-w", "json"))["kvs"]
+        return max(keys, key=lambda key: key["mod_revision"])
+
+    eventually(lambda: newest_key()["version"] > 1, "a controller to write")
     cluster.run("host", "set", *names[:124], "--cap", "1Gbit/s")
     refusal = cluster.run("host", "set", *names, "--cap", "2Gbit/s", status=2).stderr
     assert "128 operations" in refusal and "124 hosts" in refusal
