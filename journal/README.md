@@ -30,6 +30,7 @@ Commit 00dfcc2 keeps an unfinished third transport, in history only; its bug fix
 - [bounds-and-revocation](bounds-and-revocation.md): one walk over the schema, an account for each caller, and closing gRPC's sockets
 - [claims](claims.md): numbered files on shared storage, against a lock and against waiting for hosts
 - [storage-folder](storage-folder.md): who calls a mount that may hang, what a claim costs, and how two hosts check their mounts
+- [backends](backends.md): typed settings against opaque ones, the test hook, and the journal
 - [one-handover](one-handover.md): real and byte-free VMs run one state machine, and how their two copies differed
 - [handover](handover.md): the direct grant, against a commit in etcd
 - [hung-devices](hung-devices.md): a hung device against a slow one, and redialling a VM
