@@ -7,6 +7,7 @@
 #include <absl/strings/strip.h>
 
 #include <charconv>
+#include <set>
 
 #include "base/address.h"
 #include "base/ids.h"
@@ -56,6 +57,41 @@ CLI::Option* add_quantity(CLI::App& command, const std::string& name, Quantity (
   return command.add_option_function<std::string>(name, take, help);
 }
 
+constexpr char kSeparators[] = ", \t\r";
+
+absl::string_view without_separators(absl::string_view text) {
+  text.remove_prefix(std::min(text.find_first_not_of(kSeparators), text.size()));
+  return text.substr(0, text.find_last_not_of(kSeparators) + 1);
+}
+
+// How much of `rest`, which follows a label's '=', comes before the next label's key.
+size_t length_of_value(absl::string_view rest) {
+  for (size_t equals = rest.find('='); equals != absl::string_view::npos; equals = rest.find('=', equals + 1)) {
+    const size_t gap = absl::StripTrailingAsciiWhitespace(rest.substr(0, equals)).find_last_of(kSeparators);
+    if (gap != absl::string_view::npos) return gap;
+  }
+  return rest.size();
+}
+
+std::vector<std::pair<std::string, std::string>> split_labels(const std::string& flag, const std::string& text) {
+  const auto refuse = [&] { throw CLI::ValidationError(flag, "'" + absl::CHexEscape(text) + "' is not KEY=VALUE"); };
+  std::vector<std::pair<std::string, std::string>> labels;
+  for (const absl::string_view line : absl::StrSplit(without_byte_order_mark(text), '\n')) {
+    absl::string_view rest = without_separators(line);
+    while (!rest.empty() && rest.front() != '#') {
+      const size_t equals = rest.find('=');
+      const absl::string_view key = without_separators(rest.substr(0, equals));
+      if (equals == absl::string_view::npos || key.empty() || key.find(',') != absl::string_view::npos) refuse();
+      rest.remove_prefix(equals + 1);
+      const size_t length = length_of_value(rest);
+      labels.emplace_back(key, without_separators(rest.substr(0, length)));
+      rest = without_separators(rest.substr(length));
+    }
+  }
+  if (labels.empty()) refuse();
+  return labels;
+}
+
 }  // namespace
 
 void add_standard_flags(CLI::App& app) {
@@ -90,9 +126,11 @@ CLI::Validator default_unit(const std::string& unit) {
 std::vector<std::string> split_list(std::string_view text) {
   std::vector<std::string> items;
   for (const absl::string_view line : absl::StrSplit(without_byte_order_mark({text.data(), text.size()}), '\n')) {
-    for (const absl::string_view item : absl::StrSplit(line, absl::ByAnyChar(", \t\r"), absl::SkipEmpty())) {
+    bool is_first = true;
+    for (const absl::string_view item : absl::StrSplit(line, absl::ByAnyChar(kSeparators), absl::SkipEmpty())) {
       if (item.front() == '#') break;
-      items.emplace_back(item);
+      if (std::exchange(is_first, false) || (item.front() != '=' && items.back().back() != '=')) items.emplace_back();
+      items.back().append(item.data(), item.size());
     }
   }
   return items;
@@ -118,6 +156,20 @@ CLI::Option* add_list(CLI::App& command, const std::string& name, std::vector<st
                       const std::string& help, const Check& problem_with) {
   const auto append = [&items](const std::string& item) { items.push_back(item); };
   return add_each(command, name, append, help, problem_with);
+}
+
+CLI::Option* add_labels(CLI::App& command, const std::string& name, const TakeLabel& take, const std::string& help) {
+  const auto take_all = [name, take](const std::vector<std::string>& lists) {
+    std::set<std::string> keys;
+    for (const std::string& list : lists) {
+      for (const auto& [key, value] : split_labels(name, list)) {
+        if (!keys.insert(key).second)
+          throw CLI::ValidationError(name, "a host has one value for '" + key + "', and it is given twice");
+        take(key, value);
+      }
+    }
+  };
+  return command.add_option_function<std::vector<std::string>>(name, take_all, help)->type_name("KEY=VALUE");
 }
 
 std::string problem_with_name(const std::string& text) {

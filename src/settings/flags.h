@@ -24,6 +24,7 @@ CLI::Option* add_rate(CLI::App& command, const std::string& name, const std::fun
 CLI::Validator default_unit(const std::string& unit);
 
 // The items of a list as it is typed or saved in a file: apart by commas, spaces or lines, with comments after a '#'.
+// Spaces around a '=' do not part items.
 std::vector<std::string> split_list(std::string_view text);
 
 // A flag that may be repeated, or given such a list. `problem_with` says what is wrong with an item, or nothing.
@@ -32,6 +33,11 @@ CLI::Option* add_each(CLI::App& command, const std::string& name, const std::fun
                       const std::string& help, const Check& problem_with);
 CLI::Option* add_list(CLI::App& command, const std::string& name, std::vector<std::string>& items,
                       const std::string& help, const Check& problem_with);
+
+// A flag that may be repeated, or given a list of KEY=VALUE. A value runs to the end of its line, or up to the next
+// KEY=.
+using TakeLabel = std::function<void(const std::string& key, const std::string& value)>;
+CLI::Option* add_labels(CLI::App& command, const std::string& name, const TakeLabel& take, const std::string& help);
 
 // For the name of a host, a rack, a VM and the like.
 std::string problem_with_name(const std::string& text);

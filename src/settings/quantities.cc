@@ -37,6 +37,8 @@ double size_scale(std::string_view unit) {
 }
 
 double rate_scale(std::string_view unit) {
+  // Whoever writes "mb" for a size may mean bytes by these, and whoever writes "Mb" means bits.
+  if (unit == "mb/s" || unit == "gb/s" || unit == "tb/s") return 0;
   const bool per_second = unit.ends_with("/s") || unit.ends_with("ps");
   if (per_second) unit.remove_suffix(2);
   if (unit == "B") return per_second ? 1 : 0;

@@ -88,3 +88,14 @@ def test_every_host_is_cordoned_only_by_force(cluster):
         cluster.run(*command, "--force")
         assert len(cluster.json("host", "list", "--cordoned")) == len(every)
         cluster.run("host", "uncordon", *every)
+
+
+def test_labels_are_set_selected_and_removed_in_one_spelling(cluster):
+    for labels in ("a=1,b=2", "a = 1, b = 2", "a=1 b=2", "a=1\r\nb=2\r\n"):
+        cluster.run("host", "label", "host-0", "--set", labels)
+        [host] = cluster.json("host", "list", "--label", labels)
+        assert host["spec"]["labels"] == {"a": "1", "b": "2"}
+        cluster.run("host", "label", "host-0", "--remove", "a b")
+        assert not cluster.json("host", "show", "host-0")["spec"]["labels"]
+    # As from "$A,$B". It must not swallow the flag that narrows the selection.
+    cluster.run("host", "label", "--rack", "rack-0", "--set", "c=3", "--remove", ",", "--label=a=1", status=2)

@@ -46,6 +46,10 @@ TEST(Quantities, HaveTheirUsualSpellings) {
   }
 }
 
+TEST(Quantities, ARateThatCouldBeBitsOrBytesIsRefused) {
+  for (const auto* rate : {"100mb/s", "1gb/s"}) EXPECT_THROW(parse_rate(rate), Error) << rate;
+}
+
 TEST(Quantities, ANumberWithoutAUnitIsRefused) {
   EXPECT_THROW(parse_size("64"), Error);
   EXPECT_THROW(parse_duration("300"), Error);

@@ -61,27 +61,14 @@ void add_settings(CLI::App& command, v1::Settings& settings) {
 void add_selector(CLI::App& command, v1::HostSelector& selector) {
   const auto add_host = [&](const std::string& host) { selector.add_hosts(host); };
   const auto add_rack = [&](const std::string& rack) { selector.add_racks(rack); };
-  const auto add_label = [&](const std::string& label) {
-    const size_t equals = label.find('=');
-    if (equals == std::string::npos) throw CLI::ValidationError("--label", "'" + label + "' is not KEY=VALUE");
-    const std::string key = label.substr(0, equals);
-    if (selector.labels().contains(key)) {
-      throw CLI::ValidationError("--label", "a host has one value for '" + key + "'; give a command for each value");
-    }
-    (*selector.mutable_labels())[key] = label.substr(equals + 1);
+  const auto add_label = [&](const std::string& key, const std::string& value) {
+    (*selector.mutable_labels())[key] = value;
   };
   add_each(command, "HOST", add_host, "These hosts")->type_name("");
   add_each(command, "--host", add_host, "The same, for a host whose name is also a command")->type_name("NAME");
   add_each(command, "--rack", add_rack, "The hosts of these racks")->type_name("NAME");
-  // A label's value may hold spaces.
-  const auto add_labels = [add_label](const std::vector<std::string>& all) { std::ranges::for_each(all, add_label); };
-  command
-      .add_option_function<std::vector<std::string>>(
-          "--label", add_labels,
-          "Only hosts that have all of these labels: among those given, or else in the whole fleet")
-      ->type_name("KEY=VALUE")
-      ->delimiter(',')
-      ->transform(settings::trimmed())
+  settings::add_labels(command, "--label", add_label,
+                       "Only hosts that have all of these labels: among those given, or else in the whole fleet")
       ->allow_extra_args(false);
 }
 

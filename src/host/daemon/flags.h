@@ -3,8 +3,8 @@
 
 #include <CLI/App.hpp>
 #include <filesystem>
+#include <map>
 #include <string>
-#include <vector>
 
 #include "host/options.h"
 #include "hypervisor/client/process_hypervisor.h"
@@ -44,7 +44,7 @@ class Flags {
   security::Flags security_;
   std::string rack_;
   std::string site_;
-  std::vector<std::string> labels_;
+  std::map<std::string, std::string> labels_;
   std::string advertise_;
   Rate link_rate_;
   v1::HostSpec resources_;

@@ -1,7 +1,6 @@
 // Slots, memory and devices.
 #include "host/daemon/resource_flags.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <fmt/core.h>
 #include <unistd.h>
@@ -19,7 +18,7 @@ uint64_t machine_memory_bytes() {
 void add_model(v1::HostSpec& spec, const std::string& text) {
   const size_t equals = text.find('=');
   const bool has_count = equals != std::string::npos;
-  const std::string model{absl::StripAsciiWhitespace(text.substr(0, equals))};
+  const std::string model = text.substr(0, equals);
   uint32_t count = 0;
   if (has_count && (model.empty() || !absl::SimpleAtoi(text.substr(equals + 1), &count))) {
     throw CLI::ValidationError("--models", fmt::format("'{}' is not a model and a count, such as a1=8", text));
@@ -28,7 +27,7 @@ void add_model(v1::HostSpec& spec, const std::string& text) {
   if (repeated && (has_count || spec.device_counts().contains(model))) {
     throw CLI::ValidationError("--models", fmt::format("{} is given twice; give one count for each model", model));
   }
-  if (!model.empty() && !repeated) spec.add_device_models(model);
+  if (!repeated) spec.add_device_models(model);
   if (has_count) (*spec.mutable_device_counts())[model] = count;
 }
 
@@ -43,12 +42,13 @@ void add_resource_flags(CLI::App& app, v1::HostSpec& spec) {
   settings::add_size(app, "--memory", set_memory,
                      "The memory of all its VMs together; 0 is no limit. Default: the machine's");
 
-  const auto set_models = [&spec](const std::vector<std::string>& models) {
-    for (const std::string& model : models) add_model(spec, model);
+  const auto set_models = [&spec](const std::vector<std::string>& lists) {
+    for (const std::string& list : lists) {
+      for (const std::string& model : settings::split_list(list)) add_model(spec, model);
+    }
   };
   app.add_option_function<std::vector<std::string>>(
          "--models", set_models, "The device models that it has, and how many of each; without a count, no limit")
-      ->delimiter(',')
       ->type_name("MODEL[=COUNT]");
 
   const auto set_device_slots = [&spec](uint32_t count) { spec.set_device_slots(count); };

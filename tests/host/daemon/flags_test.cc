@@ -36,6 +36,23 @@ TEST(HostFlags, DescribeTheHost) {
   EXPECT_THAT(settings.peers.versions, ElementsAre(1));
 }
 
+TEST(HostFlags, ReadListsAsPeopleWriteThem) {
+  using ::testing::Pair;
+  using ::testing::UnorderedElementsAre;
+  for (const std::string list : {"a1=8,b2=4", "a1=8 b2=4", "a1 = 8, b2 = 4,", "# ours\r\na1=8\r\nb2=4\r\n"}) {
+    const std::string quoted = "'" + list + "'";
+    EXPECT_THAT(parse("--insecure --models " + quoted).agent.spec.device_counts(),
+                UnorderedElementsAre(Pair("a1", 8), Pair("b2", 4)));
+    EXPECT_THAT(parse("--insecure --label " + quoted).agent.spec.labels(),
+                UnorderedElementsAre(Pair("a1", "8"), Pair("b2", "4")));
+  }
+  EXPECT_THAT(parse("--insecure --models 'a1 b2'").agent.spec.device_models(), ElementsAre("a1", "b2"));
+  EXPECT_THAT(parse("--insecure --congestion-control 'reno cubic'").peers.congestion_control,
+              ElementsAre("reno", "cubic"));
+  EXPECT_EQ(parse("--insecure --label 'room=hall #2, east'").agent.spec.labels().at("room"), "hall #2, east");
+  expect_refusal("--insecure --label pool=a --label pool=b", "one value for 'pool'");
+}
+
 TEST(HostFlags, TakeUnitsAndAConfigurationFile) {
   const testing::Scratch scratch;
   std::ofstream{scratch.path() / "host.toml"}
