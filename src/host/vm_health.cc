@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "migration/convergence/device_watch.h"
+#include "migration/warnings.h"
 
 namespace baton::host {
 namespace {
@@ -28,7 +29,7 @@ void VmHealth::on_exit(Time now, bool crashed) {
 std::string VmHealth::warning(Time now) const {
   std::vector<std::string> parts;
   if (!hung_devices_.empty())
-    parts.push_back(migration::name_devices(hung_devices_) + " hung, so the VM cannot migrate");
+    parts.push_back(migration::name_devices(hung_devices_) + " hung, so " + migration::kCannotMigrate);
   if (const auto crashes = crashes_.end() - std::ranges::upper_bound(crashes_, now - kRecent); crashes > 1)
     parts.push_back(fmt::format("it has crashed {} times in the last hour", crashes));
   return fmt::format("{}", fmt::join(parts, "; "));

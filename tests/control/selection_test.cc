@@ -114,6 +114,44 @@ TEST_F(SelectionTest, AHostThatHasJoinedKeepsTheCordonWhenItsLabelChanges) {
   EXPECT_THAT(cordoned(), ElementsAre("c", "d"));
 }
 
+TEST_F(SelectionTest, ALabelDoesNotExtendACordonToEveryHost) {
+  add_labelled("c", "new");
+  const std::string name = drain_to_its_end("selector { " + kOldKernel + "}");
+  const std::string change = "set { key: 'kernel' value: 'old' }";
+  EXPECT_THAT(call(&Api::set_host_labels, kOld + change), Fails(StatusCode::kFailedPrecondition));
+  EXPECT_THAT(cordoned(), ElementsAre("c"));
+  call(&Api::set_host_labels, kHostA + change).value();
+  EXPECT_THAT(cordoned(), ElementsAre("a", "c"));
+
+  call(&Api::undrain_hosts, "cordon: '" + name + "'").value();
+  call(&Api::set_host_labels, kOld + change).value();
+  drain_to_its_end("selector { " + kOldKernel + "} force: true");
+  EXPECT_TRUE(call(&Api::set_host_labels, kOld + "set { key: 'ticket' value: '7' }").ok());
+}
+
+TEST_F(SelectionTest, AFinishedDrainSaysThatItDidNotEmptyAHostThatJoinedLater) {
+  add_labelled("c", "new");
+  add_vm("vm", "a");
+  const std::string name = drain_to_its_end("selector { " + kOldKernel + "}");
+  EXPECT_EQ(drain(name).waiting_for(), "");
+  call(&Api::set_host_labels, kHostA + "set { key: 'kernel' value: 'old' }").value();
+  EXPECT_THAT(drain(name).waiting_for(), testing::HasSubstr("`baton drain a`"));
+  wait(3s);
+  EXPECT_THAT(drain(name).waiting_for(), testing::HasSubstr("`baton drain a`"));
+}
+
+TEST_F(SelectionTest, AVmIsTurnedBackFromAHostThatChangesPool) {
+  add_vm("vm", "a");
+  start_drain(kHostA);
+  wait(1s);
+  ASSERT_EQ(record("vm").attempt().destination(), "b");
+  add_destinations(1, 1);
+  call(&Api::set_host_labels, "selector { hosts: 'b' } set { key: 'pool' value: 'batch' }").value();
+  wait(2s);
+  complete_all();
+  EXPECT_EQ(record("vm").owner(), "n0");
+}
+
 TEST_F(SelectionTest, ACordonThatWasLiftedFromAHostCoversNoMore) {
   add_destinations(1, 1);
   const std::string name = drain_to_its_end(kOld);
@@ -156,6 +194,7 @@ TEST_F(SelectionTest, DeletingAVmCancelsItsDrainsMigration) {
   wait(2s);
   EXPECT_FALSE(store.entries().contains(keys::kVm + "vm"));
   EXPECT_EQ(drain(name).state(), v1::Drain::FINISHED);
+  EXPECT_EQ(call(&Api::list_migrations, "")->migrations(0).failure().detail(), "an operator deleted its VM");
 }
 
 TEST_F(SelectionTest, AVmThatIsDeletedDuringItsHandoverIsDeletedWhereItLands) {

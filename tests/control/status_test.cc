@@ -66,6 +66,70 @@ TEST_F(StatusTest, AVmThatIsStartingCountsAsDownOnlyIfItTakesLongAndIsStillWante
   EXPECT_THAT(down(), IsEmpty());
 }
 
+TEST_F(StatusTest, AVmCountsAsDownWhileItsSourceCannotClaimItBack) {
+  add_vm("vm", "a");
+  report_running("vm");
+  wait(1s);
+  migrate("vm");
+  arm("vm");
+  host("a").releases = false;
+  host("b").change("vm", cluster::Change::REFUSE);
+  wait(15s);
+  EXPECT_THAT(down(), IsEmpty());
+  host("a").reports.push_back(parse<cluster::HostHeartbeat::VmReport>("vm: 'vm' claim_obstacle { why: 'no mount' }"));
+  wait(11s);
+  EXPECT_THAT(down(), ElementsAre("in_doubt"));
+  host("a").release_leftovers();
+  wait(1s);
+  EXPECT_THAT(down(), IsEmpty());
+}
+
+TEST_F(StatusTest, ADryRunFailsForAVmThatIsKnownToBeStuck) {
+  add_destinations(1, 1);
+  add_vm("vm", "a");
+  const auto obstacle_after = [&](const std::string& report) {
+    host("a").reports.push_back(parse<cluster::HostHeartbeat::VmReport>("vm: 'vm' " + report));
+    wait(1s);
+    return obstacle();
+  };
+  EXPECT_THAT(obstacle_after("warning: 'device 0 hung, so the VM cannot migrate'"), HasSubstr("device 0 hung"));
+  EXPECT_THAT(obstacle_after("claim_obstacle { why: 'no mount' }"), HasSubstr("no mount"));
+  EXPECT_EQ(obstacle_after("warning: 'it has crashed 2 times in the last hour'"), "");
+
+  migrate("vm", "destination: 'n0'");
+  arm("vm");
+  host("n0").go_silent();
+  host("a").change("vm", cluster::Change::ASK);
+  wait(1s);
+  EXPECT_THAT(obstacle(), HasSubstr("host n0 has yet to say"));
+}
+
+TEST_F(StatusTest, ADryRunNamesACordonedHostThatHasRoom) {
+  add_destinations(1, 1);
+  add_vm("vm", "a");
+  call(&Api::cordon_hosts, "selector { hosts: 'b' } reason: 'x'").value();
+  EXPECT_THAT(obstacle(), testing::Not(HasSubstr("would do")));
+  call(&Api::cordon_hosts, "selector { hosts: 'n0' } reason: 'x'").value();
+  EXPECT_THAT(obstacle(), HasSubstr("host n0 would do, but is cordoned"));
+}
+
+TEST_F(StatusTest, ARetrySaysHowFarItIsUntilItHasCaughtUp) {
+  add_vm("vm", "a");
+  wait(1s);
+  const std::string name = migrate("vm");
+  report_progress("vm", "total_bytes: 100 left_bytes: 25");
+  wait(1s);
+  fail("vm", v1::REASON_PEER_LOST, /*retry=*/true);
+  wait(3s);
+  report_progress("vm", "total_bytes: 100 left_bytes: 75 waiting_for: 'copying'");
+  wait(1s);
+  EXPECT_EQ(migration(name).percent_done(), 75);
+  EXPECT_EQ(migration(name).waiting_for(), "it began again, and attempt 2 is 25% done: copying");
+  report_progress("vm", "total_bytes: 100 left_bytes: 10 waiting_for: 'copying'");
+  wait(1s);
+  EXPECT_EQ(migration(name).waiting_for(), "copying");
+}
+
 TEST_F(StatusTest, AWarningLastsOnlyWhileItsOwnerRepeatsIt) {
   add_vm("vm", "a");
   const auto report = parse<cluster::HostHeartbeat::VmReport>("vm: 'vm' warning: 'device 0 hung'");

@@ -15,6 +15,16 @@ namespace {
 // Every answer about a drain repeats its selector.
 constexpr size_t kLargestSelector = 1 << 20;
 
+// A host that comes to match a finished drain gets its cordon, but keeps its VMs.
+std::string advice_on_latecomers(const Cordon& cordon, const Fleet& fleet) {
+  for (const std::string& name : cordon.hosts) {
+    if (fleet.hosts().at(name).owned == 0) continue;
+    return fmt::format("host {0} has VMs that were not the drain's when it finished; to move them, `baton drain {0}`",
+                       name);
+  }
+  return "";
+}
+
 absl::StatusOr<v1::Drain> drain_named(const Parts& parts, const std::string& name) {
   const Drain* drain = parts.context.fleet.drain(name);
   if (!drain) return not_found("drain", name);
@@ -22,6 +32,7 @@ absl::StatusOr<v1::Drain> drain_named(const Parts& parts, const std::string& nam
   const Fleet& fleet = parts.context.fleet;
   const Cordon* cordon = fleet.cordon(name);
   if (cordon && !cordon->joined.empty()) view.set_hosts(with_joined_hosts(*drain, *cordon).hosts.size());
+  if (cordon && view.state() == v1::Drain::FINISHED) view.set_waiting_for(advice_on_latecomers(*cordon, fleet));
   if (cordon && fleet.removed_hosts() > 0) {
     for (const std::string& each : cordon->hosts) {
       const Host& host = fleet.hosts().at(each);

@@ -59,6 +59,36 @@ cluster::HostRecord relabelled(cluster::HostRecord record, const v1::SetHostLabe
   return record;
 }
 
+// By name, hosts as they would be after the change. Only their records are filled in.
+using Relabelled = std::map<std::string, Host>;
+
+bool would_cover(const Cordon& cordon, const std::string& name, const Relabelled& changed) {
+  if (cordon.hosts.contains(name)) return true;
+  const v1::HostSelector& selector = cordon.record.selector();
+  const Host* host = find(changed, name);
+  if (!host || selector.labels().empty() || !carries_labels(*host, selector)) return false;
+  return selector.racks().empty() || std::ranges::count(selector.racks(), host->spec().rack()) > 0;
+}
+
+// A cordon by label covers each host that comes to match. Only force may make it cover them all.
+absl::Status check_a_host_is_left(const Relabelled& changed, const Fleet& fleet) {
+  std::set<const Cordon*, ByName> cordons;
+  for (const auto& [name, host] : fleet.hosts()) cordons.insert(host.cordons.begin(), host.cordons.end());
+  for (const Cordon* cordon : cordons) {
+    const auto covers_all = [&](const Relabelled& hosts) {
+      return std::ranges::all_of(fleet.hosts(), [&](const auto& each) {
+        return !each.second.in_service() || would_cover(*cordon, each.first, hosts);
+      });
+    };
+    if (!covers_all(changed) || covers_all({})) continue;
+    return refused(
+        "cordon {0} ({1}) would then cover every host in service, so no VM could move or be recovered; label fewer, or "
+        "first lift it with `baton host uncordon --cordon {0}`",
+        cordon->name, cordon->stored().reason());
+  }
+  return absl::OkStatus();
+}
+
 absl::StatusOr<Calls::Write> plan_labels(const Context& context, const v1::SetHostLabelsRequest& request) {
   const absl::StatusOr<Names> hosts = select_hosts(request.selector(), context.fleet);
   if (!hosts.ok()) return hosts.status();
@@ -67,6 +97,7 @@ absl::StatusOr<Calls::Write> plan_labels(const Context& context, const v1::SetHo
                                                   kMostHostsInACall, hosts->size()));
   }
   Calls::Write write{.names = {hosts->begin(), hosts->end()}, .detail = audit_text(request)};
+  Relabelled changed;
   for (const std::string& name : *hosts) {
     const Host& host = *context.fleet.host(name);
     const cluster::HostRecord record = relabelled(host.record, request);
@@ -74,7 +105,9 @@ absl::StatusOr<Calls::Write> plan_labels(const Context& context, const v1::SetHo
       return refused("operators may set {} labels of a host at most; remove some from {}", kMostChangesOfAHost, name);
     }
     swap_in(write.transaction, keys::kHost + name, host.revision, record);
+    changed[name].record = record;
   }
+  if (absl::Status status = check_a_host_is_left(changed, context.fleet); !status.ok()) return status;
   const Calls::Subjects subjects{"labels", *hosts};
   write.decides = {subjects};
   return unless_overtaken(std::move(write), subjects, revision_seen(request.etag(), context), context.fleet);

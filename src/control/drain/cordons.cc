@@ -30,7 +30,10 @@ absl::StatusOr<Cordons> cordons_to_merge(const std::string& owner, const Names& 
     }
     if (held < kMostCordonsOfOneOwner) continue;
     if (of_past_drains.empty()) {
-      return refused("you already have {0} cordons on host {1}; lift some with `baton host uncordon {1}`", held, host);
+      return refused(
+          "you already have {0} cordons on host {1}, plain or of unfinished drains; wait for a drain, or lift one that "
+          "`baton host show {1}` lists with `baton host uncordon --cordon NAME`",
+          held, host);
     }
     // The oldest may be from before a script began to repeat itself, and the newest are the likeliest to be in use.
     chosen.insert(of_past_drains[of_past_drains.size() / 2]);

@@ -55,6 +55,7 @@ class Steering {
     if (fleet_.is_dropped_by_its_drain(migration())) record().set_cancel(true);
     if (vm_.has_attempt()) withdraw_if_hopeless();
     if (vm_.has_attempt()) withdraw_if_cordoned();
+    if (vm_.has_attempt()) withdraw_if_pools_differ();
     if (vm_.has_attempt() && course_.redirect) redirect();
     if (vm_.has_attempt()) return brief_attempt(record(), vm_);
     if (record().attempt() != 0 && !record().judged()) judge_ending();
@@ -306,6 +307,16 @@ class Steering {
     if (!migration::withdraw_attempt(vm_, std::move(ending))) vm_.mutable_attempt()->set_unwanted(true);
   }
 
+  void withdraw_if_pools_differ() {
+    const Host* source = fleet_.host(vm_.owner());
+    const Host* destination = fleet_.host(vm_.attempt().destination());
+    if (!source || !destination || pool_label(source->spec()) == pool_label(destination->spec())) return;
+    const std::string why = fmt::format("hosts {} and {} are no longer in one pool", source->name, destination->name);
+    cluster::Ending ending = failed_ending(v1::REASON_NO_CAPACITY, Retry::kMayHelp, why);
+    ending.set_blameless(true);
+    if (migration::withdraw_attempt(vm_, std::move(ending))) course_.notes.emplace_back("attempt_withdrawn", why);
+  }
+
   void withdraw_if_hopeless() {
     const cluster::Attempt& attempt = vm_.attempt();
     if (attempt.state() != cluster::Attempt::OPEN) return;
@@ -354,6 +365,9 @@ class Steering {
     const v1::Reason reason = ending.failure().reason();
     if (reason == v1::REASON_PAUSE_BUDGET && has_legacy_peer_spent_the_allowance()) {
       migration().mutable_failure()->mutable_detail()->append("; the tries have cost the guest all that it may lose");
+    } else if (reason == v1::REASON_CANCELLED && record().deletes_vm()) {
+      // Hosts are not told why.
+      *migration().mutable_failure() = reason_to_stop().value_or(ending.failure());
     } else if (!ending.never_connected() || migration().failure().reason() != v1::REASON_PEER_LOST) {
       // A dial that the deadline cut short says less than an earlier one that failed.
       *migration().mutable_failure() = ending.failure();

@@ -7,14 +7,11 @@
 #include "hypervisor/backends.h"
 
 namespace baton::control {
-namespace {
 
 std::string pool_label(const v1::HostSpec& host) {
   const auto label = host.labels().find("pool");
   return label == host.labels().end() ? "" : label->second;
 }
-
-}  // namespace
 
 Offer Offer::of(const v1::HostSpec& host) {
   return {.models = {host.device_models().begin(), host.device_models().end()},

@@ -8,6 +8,9 @@
 
 namespace baton::control {
 
+// Empty for the default pool.
+std::string pool_label(const v1::HostSpec& host);
+
 // What a host offers however full it is.
 struct Offer {
   Names models;

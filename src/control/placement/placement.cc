@@ -230,10 +230,7 @@ v1::Failure Placement::explain(const Wish& wish) const {
   }
   if (why_nowhere(wish) == v1::REASON_INCOMPATIBLE) failure.set_reason(v1::REASON_INCOMPATIBLE);
   failure = fits_nowhere(failure.reason(), wish.need, [&](const Need& need) { return open_.find(need, excluded); });
-  if (const Room* room = cordoned_.find(wish.need, excluded)) {
-    failure.mutable_detail()->append(fmt::format(" (host {} would do, but is cordoned)", room->host->name));
-  }
-  return failure;
+  return with_hint_at(cordoned_.find(wish.need, excluded), failure);
 }
 
 v1::Failure Placement::explain(const Host& host, const Need& need) const {

@@ -168,8 +168,10 @@ Placement::Unplaced Placement::rehearse(const Names& hosts, const Names& landing
     const Need need = Need::to_migrate(*vm);
     const auto would_do = [&](const auto& rest) { return is_left(rest) && need.requirements.met_by(*rest.first); };
     const bool incompatible = std::ranges::any_of(rests, is_left) && std::ranges::none_of(rests, would_do);
-    unplaced.emplace_back(vm, fits_nowhere(incompatible ? v1::REASON_INCOMPATIBLE : v1::REASON_NO_CAPACITY, need,
-                                           [&](const Need& less) { return draft.find({.need = less}); }));
+    const v1::Failure failure = fits_nowhere(incompatible ? v1::REASON_INCOMPATIBLE : v1::REASON_NO_CAPACITY, need,
+                                             [&](const Need& less) { return draft.find({.need = less}); });
+    const Room* cordoned = cordoned_.find(need, [&](const Host& host) { return hosts.contains(host.name); });
+    unplaced.emplace_back(vm, with_hint_at(cordoned, failure));
   }
   return unplaced;
 }

@@ -71,6 +71,11 @@ v1::Failure fits_nowhere(v1::Reason reason, const Need& need, FindRoom find_room
                  "add or uncordon a host, or delete a VM");
 }
 
+v1::Failure with_hint_at(const Room* cordoned, v1::Failure failure) {
+  if (cordoned) *failure.mutable_detail() += fmt::format(" (host {} would do, but is cordoned)", cordoned->host->name);
+  return failure;
+}
+
 v1::Failure does_not_fit(const Room& room, const Need& need) {
   const std::string& host = room.host->name;
   const std::optional<std::string>& pool = need.requirements.pool;

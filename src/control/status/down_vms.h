@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 
+#include "control/hosts/reports.h"
 #include "control/state/context.h"
 
 namespace baton::control {
@@ -15,7 +16,7 @@ class DownVms : private Fleet::Listener {
   static constexpr std::array<const char*, kCauses> kNames{"host_unreachable", "host_fenced", "start_failed",
                                                            "not_found",        "in_doubt",    "not_started"};
 
-  explicit DownVms(Context& context);
+  DownVms(Context& context, const Reports& reports);
 
   const std::map<std::string, Cause>& all() const { return down_; }
   const std::array<size_t, kCauses>& counts() const { return counts_; }
@@ -25,10 +26,13 @@ class DownVms : private Fleet::Listener {
   void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
 
   std::optional<Cause> cause_for(const Vm& vm) const;
-  void update(const std::string& name, std::optional<Cause> cause);
+  // `vm` is null once it is gone.
+  void update(const std::string& name, const Vm* vm);
+  void forget_due(const std::string& name);
   void count_overdue();
 
   Context& context_;
+  const Reports& reports_;
   std::map<std::string, Cause> down_;
   std::array<size_t, kCauses> counts_{};
   // Those that are starting or changing hands, and when each will count as down; and the same in order of time.

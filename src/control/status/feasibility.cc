@@ -9,8 +9,27 @@
 #include "migration/allowance.h"
 #include "migration/convergence/situation.h"
 #include "migration/ending.h"
+#include "migration/warnings.h"
 
 namespace baton::control {
+namespace {
+
+// Each of these may pass, but nothing says when.
+std::optional<v1::Failure> why_stuck(const Vm& vm, const Reports& reports) {
+  const auto failure = [&](v1::Reason reason, const std::string& why) {
+    return migration::failed_ending(reason, migration::Retry::kMayHelp, why, "see `baton vm show " + vm.name + "`")
+        .failure();
+  };
+  if (const auto* obstacle = reports.claim_obstacle(vm)) return failure(v1::REASON_PEER_LOST, obstacle->why());
+  if (const std::string warning = reports.warning_on(vm); warning.find(migration::kCannotMigrate) != std::string::npos)
+    return failure(v1::REASON_DEVICE, warning);
+  const cluster::Attempt& attempt = vm.record.attempt();
+  if (attempt.state() != cluster::Attempt::ASKED) return std::nullopt;
+  return failure(v1::REASON_PEER_LOST,
+                 fmt::format("host {} has yet to say whether it runs the VM", attempt.destination()));
+}
+
+}  // namespace
 
 Feasibility::Feasibility(const v1::Drain& drain, const Names& hosts, const Fleet& fleet, const Reports& reports)
     : fleet_(fleet),
@@ -53,6 +72,7 @@ Feasibility::Limit Feasibility::slowest_limit(const Host& source) const {
 // Pages of zeros are not sent, but only the source knows how many there are. So the whole VM counts.
 std::optional<v1::Failure> Feasibility::obstacle_to(const Vm& vm, const Host& source) const {
   using migration::failed_ending;
+  if (auto stuck = why_stuck(vm, reports_)) return stuck;
   const Duration budget = std::min(from_ms(settings_.pause_budget_ms()), migration::guest_allowance(settings_));
   const Duration pause = hypervisor::stop_time(vm.record.spec()) + hypervisor::resume_time(vm.record.spec());
   if (!migration::fits_budget(pause, budget)) {

@@ -24,6 +24,15 @@ std::string wait_to_recover(const Vm& vm, const Placement& placement) {
                      placement.choose(wish).host ? "" : ": " + placement.explain(wish).detail());
 }
 
+// A migration's percentage never falls, so after a lost attempt it is ahead of the work.
+std::string describe_attempt(const v1::Progress& progress, uint32_t attempts, double percent_shown) {
+  if (attempts < 2 || progress.total_bytes() == 0) return progress.waiting_for();
+  const double percent =
+      std::max(0.0, 100 * (1 - Bytes{progress.left_bytes()}.real() / Bytes{progress.total_bytes()}.real()));
+  if (percent + 1 > percent_shown) return progress.waiting_for();
+  return fmt::format("it began again, and attempt {} is {:.0f}% done: {}", attempts, percent, progress.waiting_for());
+}
+
 }  // namespace
 
 v1::Host Views::of(const Host& host) const {
@@ -192,8 +201,8 @@ std::string Views::wait_of(const Migration& migration, const Vm& vm) const {
   }
   if (vm.record.has_attempt()) {
     const v1::Progress& progress = reports_.of_migration(migration.name).progress;
-    return progress.attempt() == vm.record.attempt().number() ? progress.waiting_for()
-                                                              : "waiting for its hosts to begin";
+    if (progress.attempt() != vm.record.attempt().number()) return "waiting for its hosts to begin";
+    return describe_attempt(progress, migration.stored().attempts(), fleet_.percent_done(migration.name));
   }
   if (std::string wait = wait_to_start_adopted(vm.record, context_); !wait.empty()) return wait;
   if (vm.record.epoch_run() == 0 || migration.record.restarts()) return "waiting for the VM to boot";
