@@ -1,5 +1,6 @@
 // Which hosts a selector means, now and later; and that drains keep nobody from draining again or deleting a VM.
 #include "control/state/keys.h"
+#include "migration/ending.h"
 #include "tests/control/drain_rig.h"
 
 namespace baton::control {
@@ -150,6 +151,33 @@ TEST_F(SelectionTest, AVmIsTurnedBackFromAHostThatChangesPool) {
   wait(2s);
   complete_all();
   EXPECT_EQ(record("vm").owner(), "n0");
+}
+
+TEST_F(SelectionTest, SoIsOneWhoseAttemptIsArmed) {
+  add_vm("vm", "a");
+  const std::string name = migrate("vm");
+  wait(1s);
+  arm("vm");
+  add_destinations(1, 1);
+  call(&Api::set_host_labels, "selector { hosts: 'b' } set { key: 'pool' value: 'batch' }").value();
+  wait(1s);
+  ASSERT_TRUE(record("vm").attempt().unwanted());
+  host("a").change("vm", cluster::Change::CLOSE, migration::destination_cordoned("b"));
+  wait(1s);
+  EXPECT_EQ(migration(name).failure().detail(), "hosts a and b are no longer in one pool");
+}
+
+TEST_F(SelectionTest, ALabelThatBringsACordonAndAnUncordonDoNotUndoEachOtherLate) {
+  add_labelled("c", "new");
+  call(&Api::cordon_hosts, "selector { " + kOldKernel + "} reason: 'x'").value();
+  const std::string label = kHostA + "set { key: 'kernel' value: 'old' }";
+  std::string early = etag_of_cluster();
+  call(&Api::uncordon_hosts, kHostA).value();
+  EXPECT_THAT(call(&Api::set_host_labels, label + early), Fails(StatusCode::kFailedPrecondition));
+  early = etag_of_cluster();
+  call(&Api::set_host_labels, label).value();
+  EXPECT_THAT(call(&Api::uncordon_hosts, kHostA + early), Fails(StatusCode::kFailedPrecondition));
+  EXPECT_TRUE(call(&Api::uncordon_hosts, kHostA).ok());
 }
 
 TEST_F(SelectionTest, ACordonThatWasLiftedFromAHostCoversNoMore) {

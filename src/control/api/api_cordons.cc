@@ -88,8 +88,10 @@ absl::StatusOr<Calls::Write> plan_lift(const Parts& parts, const Lift& lift, con
     const Host& host = parts.context.fleet.hosts().at(name);
     for (const Cordon* cordon : host.cordons) {
       if (!lift.applies_to(cordon->stored())) continue;
-      // A cordon's record also changes when it is lifted from other hosts.
-      if (std::min(cordon->revision, host.cordoned_at) > *seen) return has_changed("the cordons of host", name);
+      // A cordon's record also changes when it is lifted from other hosts, and lacks a host that has just joined.
+      const Revision since =
+          cordon->joined.contains(name) ? host.cordoned_at : std::min(cordon->revision, host.cordoned_at);
+      if (since > *seen) return has_changed("the cordons of host", name);
       lifted.insert(cordon);
     }
   }

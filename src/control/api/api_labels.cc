@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "control/drain/cordons.h"
 #include "control/hosts/labels.h"
 #include "control/parts.h"
 #include "control/requests/etags.h"
@@ -62,25 +63,31 @@ cluster::HostRecord relabelled(cluster::HostRecord record, const v1::SetHostLabe
 // By name, hosts as they would be after the change. Only their records are filled in.
 using Relabelled = std::map<std::string, Host>;
 
-bool would_cover(const Cordon& cordon, const std::string& name, const Relabelled& changed) {
-  if (cordon.hosts.contains(name)) return true;
+bool would_join(const Host& host, const std::string& name, const Cordon& cordon) {
   const v1::HostSelector& selector = cordon.record.selector();
-  const Host* host = find(changed, name);
-  if (!host || selector.labels().empty() || !carries_labels(*host, selector)) return false;
-  return selector.racks().empty() || std::ranges::count(selector.racks(), host->spec().rack()) > 0;
+  if (cordon.hosts.contains(name) || !carries_labels(host, selector)) return false;
+  return selector.racks().empty() || std::ranges::count(selector.racks(), host.spec().rack()) > 0;
 }
 
-// A cordon by label covers each host that comes to match. Only force may make it cover them all.
-absl::Status check_a_host_is_left(const Relabelled& changed, const Fleet& fleet) {
+// A cordon by label covers each host that comes to match. So the change must pass the checks of a new cordon.
+absl::Status check_cordons(Calls::Write& write, const Relabelled& changed, const absl::StatusOr<Revision>& seen,
+                           const Fleet& fleet) {
   std::set<const Cordon*, ByName> cordons;
   for (const auto& [name, host] : fleet.hosts()) cordons.insert(host.cordons.begin(), host.cordons.end());
   for (const Cordon* cordon : cordons) {
-    const auto covers_all = [&](const Relabelled& hosts) {
-      return std::ranges::all_of(fleet.hosts(), [&](const auto& each) {
-        return !each.second.in_service() || would_cover(*cordon, each.first, hosts);
-      });
+    if (cordon->record.selector().labels().empty()) continue;
+    Names joining;
+    for (const auto& [name, host] : changed) {
+      if (would_join(host, name, *cordon)) joining.insert(name);
+    }
+    if (joining.empty()) continue;
+    if (absl::Status status = yield_to_later_calls(write, cordons_of(cordon->stored().owner(), joining), seen, fleet);
+        !status.ok())
+      return status;
+    const auto is_left = [&](const auto& each) {
+      return each.second.in_service() && !cordon->hosts.contains(each.first) && !joining.contains(each.first);
     };
-    if (!covers_all(changed) || covers_all({})) continue;
+    if (std::ranges::any_of(fleet.hosts(), is_left)) continue;
     return refused(
         "cordon {0} ({1}) would then cover every host in service, so no VM could move or be recovered; label fewer, or "
         "first lift it with `baton host uncordon --cordon {0}`",
@@ -107,10 +114,11 @@ absl::StatusOr<Calls::Write> plan_labels(const Context& context, const v1::SetHo
     swap_in(write.transaction, keys::kHost + name, host.revision, record);
     changed[name].record = record;
   }
-  if (absl::Status status = check_a_host_is_left(changed, context.fleet); !status.ok()) return status;
+  const absl::StatusOr<Revision> seen = revision_seen(request.etag(), context);
+  if (absl::Status status = check_cordons(write, changed, seen, context.fleet); !status.ok()) return status;
   const Calls::Subjects subjects{"labels", *hosts};
   write.decides = {subjects};
-  return unless_overtaken(std::move(write), subjects, revision_seen(request.etag(), context), context.fleet);
+  return unless_overtaken(std::move(write), subjects, seen, context.fleet);
 }
 
 }  // namespace

@@ -53,6 +53,7 @@ class Steering {
   void steer_migration(bool may_start) {
     if (record().restarts()) return await_restart();
     if (fleet_.is_dropped_by_its_drain(migration())) record().set_cancel(true);
+    cancel_if_room_is_not_needed();
     if (vm_.has_attempt()) withdraw_if_hopeless();
     if (vm_.has_attempt()) withdraw_if_cordoned();
     if (vm_.has_attempt()) withdraw_if_pools_differ();
@@ -302,19 +303,44 @@ class Steering {
     const Host* host = fleet_.host(destination);
     if (!host || !host->cordoned() || vm_.attempt().unwanted()) return;
     if (!can_start_again()) return revisit_in(kJustHeard);
-    cluster::Ending ending = migration::destination_cordoned(destination);
+    turn_back(migration::destination_cordoned(destination));
+  }
+
+  // A label may change under an attempt.
+  std::optional<cluster::Ending> change_of_pool(const std::string& to) {
+    const Host* source = fleet_.host(vm_.owner());
+    const Host* destination = fleet_.host(to);
+    if (!source || !destination || pool_label(source->spec()) == pool_label(destination->spec())) return std::nullopt;
+    const std::string why = fmt::format("hosts {} and {} are no longer in one pool", source->name, to);
+    cluster::Ending ending = failed_ending(v1::REASON_NO_CAPACITY, Retry::kMayHelp, why);
+    ending.set_blameless(true);
+    return ending;
+  }
+
+  void withdraw_if_pools_differ() {
+    if (vm_.attempt().unwanted()) return;
+    if (auto ending = change_of_pool(vm_.attempt().destination())) turn_back(*std::move(ending));
+  }
+
+  void turn_back(cluster::Ending ending) {
     course_.notes.emplace_back("attempt_withdrawn", ending.failure().detail());
     if (!migration::withdraw_attempt(vm_, std::move(ending))) vm_.mutable_attempt()->set_unwanted(true);
   }
 
-  void withdraw_if_pools_differ() {
-    const Host* source = fleet_.host(vm_.owner());
-    const Host* destination = fleet_.host(vm_.attempt().destination());
-    if (!source || !destination || pool_label(source->spec()) == pool_label(destination->spec())) return;
-    const std::string why = fmt::format("hosts {} and {} are no longer in one pool", source->name, destination->name);
-    cluster::Ending ending = failed_ending(v1::REASON_NO_CAPACITY, Retry::kMayHelp, why);
-    ending.set_blameless(true);
-    if (migration::withdraw_attempt(vm_, std::move(ending))) course_.notes.emplace_back("attempt_withdrawn", why);
+  void cancel_if_room_is_not_needed() {
+    if (migration().makes_room_for().empty() || record().cancel() || migration().state() == v1::Migration::CLEANING_UP)
+      return;
+    const Vm* waiting = fleet_.vm(migration().makes_room_for());
+    if (waiting && seeks_a_host(*waiting, fleet_, /*if_paused=*/true)) return revisit_in(kLookForRoomEvery);
+    record().set_cancel(true);
+    *migration().mutable_failure() = failed_ending(v1::REASON_CANCELLED, Retry::kUseless, kRoomNotNeeded).failure();
+  }
+
+  // Hosts are not told why.
+  v1::Failure why_cancelled() {
+    if (migration().failure().reason() == v1::REASON_CANCELLED) return migration().failure();
+    const char* why = record().deletes_vm() ? "an operator deleted its VM" : "an operator cancelled it";
+    return failed_ending(v1::REASON_CANCELLED, Retry::kUseless, why).failure();
   }
 
   void withdraw_if_hopeless() {
@@ -365,9 +391,11 @@ class Steering {
     const v1::Reason reason = ending.failure().reason();
     if (reason == v1::REASON_PAUSE_BUDGET && has_legacy_peer_spent_the_allowance()) {
       migration().mutable_failure()->mutable_detail()->append("; the tries have cost the guest all that it may lose");
-    } else if (reason == v1::REASON_CANCELLED && record().deletes_vm()) {
-      // Hosts are not told why.
-      *migration().mutable_failure() = reason_to_stop().value_or(ending.failure());
+    } else if (reason == v1::REASON_CANCELLED && record().cancel()) {
+      *migration().mutable_failure() = why_cancelled();
+    } else if (const auto change = change_of_pool(ending.destination()); change && ending.blameless()) {
+      // A source takes any unwanted attempt for the work of a cordon.
+      *migration().mutable_failure() = change->failure();
     } else if (!ending.never_connected() || migration().failure().reason() != v1::REASON_PEER_LOST) {
       // A dial that the deadline cut short says less than an earlier one that failed.
       *migration().mutable_failure() = ending.failure();
@@ -409,10 +437,7 @@ class Steering {
 
   // Whether the migration must end before another attempt.
   std::optional<v1::Failure> reason_to_stop() {
-    if (record().deletes_vm())
-      return failed_ending(v1::REASON_CANCELLED, Retry::kUseless, "an operator deleted its VM").failure();
-    if (record().cancel())
-      return failed_ending(v1::REASON_CANCELLED, Retry::kUseless, "an operator cancelled it").failure();
+    if (record().cancel() || record().deletes_vm()) return why_cancelled();
     const bool lost_destination = record().pinned() && is_fenced(migration().destination());
     if (lost_destination || is_fenced(vm_.owner()) || vm_.owner() != migration().source()) {
       const std::string& host = lost_destination ? migration().destination() : migration().source();
@@ -627,6 +652,15 @@ void advance(Course& course, Context& context, const Reports& reports, const Pla
 
 void finish_if_clean(Course& course, Context& context, const Reports& reports, const Placement& placement) {
   Steering(course, context, reports, placement).finish_released_migration();
+}
+
+bool seeks_a_host(const Vm& vm, const Fleet& fleet, bool if_paused) {
+  if (vm.record.deleting()) return false;
+  if (!vm.record.migration().empty() || vm.owner->record.fenced()) return true;
+  return std::ranges::any_of(vm.owner->cordons, [&](const Cordon* cordon) {
+    const Drain* drain = fleet.drain(cordon->stored().drain());
+    return drain && (if_paused ? !is_over(drain->stored()) : drain->stored().state() == v1::Drain::RUNNING);
+  });
 }
 
 cluster::MigrationRecord new_migration(Context& context, const Vm& vm, const v1::Settings& settings) {

@@ -42,6 +42,9 @@ void advance(Course& course, Context& context, const Reports& reports, const Pla
 // For a migration that has released its VM. It changes nothing in the VM's record, which is empty if the VM is gone.
 void finish_if_clean(Course& course, Context& context, const Reports& reports, const Placement& placement);
 
+// Whether a migration, a fence or a drain would move it. `if_paused` is the answer for a drain that is paused.
+bool seeks_a_host(const Vm& vm, const Fleet& fleet, bool if_paused);
+
 cluster::MigrationRecord new_migration(Context& context, const Vm& vm, const v1::Settings& settings);
 // Passes a migration's cancellation and settings on to its open attempt.
 void brief_attempt(const cluster::MigrationRecord& migration, cluster::VmRecord& vm);

@@ -80,7 +80,7 @@ bool RoomMaker::is_needed(const std::string& name, const Job& job) const {
   const Vm* vm = context_.fleet.vm(name);
   if (!membership_.planning() || context_.now() >= job.give_up) return false;
   if (!vm || vm->owner != job.source || vm->record.has_attempt()) return false;
-  if (vm->record.migration().empty() && !job.source->cordoned() && !job.source->record.fenced()) return false;
+  if (!seeks_a_host(*vm, context_.fleet, /*if_paused=*/false)) return false;
   const auto has_stayed = [&](const std::string& other) {
     return context_.fleet.vm(other) && context_.fleet.vm(other)->owner == job.host;
   };

@@ -5,6 +5,9 @@
 
 namespace baton::control {
 
+// Why a move aside was called off. That is not held against its VM.
+inline constexpr char kRoomNotNeeded[] = "the room that it was to make is no longer needed";
+
 struct Clearing {
   struct Move {
     const Vm* vm = nullptr;

@@ -221,6 +221,12 @@ std::string Views::wait_of(const Drain& drain, const Census& census) const {
     if (std::string wait = wait_for_rival_copies(census.queued->record, context_); !wait.empty()) return wait;
     if (std::string wait = wait_for_room(*census.queued); !wait.empty()) return wait;
   }
+  for (const std::string& name : fleet_.unfinished_migrations()) {
+    const v1::Migration& aside = fleet_.migration(name)->stored();
+    const Vm* vm = fleet_.vm(aside.makes_room_for());
+    if (!vm || !drain.hosts.contains(vm->record.owner())) continue;
+    return fmt::format("waiting for {} to leave host {}, to make room for {}", aside.vm(), aside.source(), vm->name);
+  }
   return "waiting for a destination with room, or to try a failed VM again";
 }
 

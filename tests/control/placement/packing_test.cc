@@ -98,6 +98,35 @@ TEST_F(PackingTest, ADrainMovesOthersAsideAsItsDryRunForesaw) {
   EXPECT_EQ(moves_for("from-vm0")[0].settings().pause_budget_ms(), 300);
 }
 
+TEST_F(PackingTest, ACancelledDrainMovesNoVmAsideAndTheNextOneDoes) {
+  scatter_the_room();
+  const std::string name = start_drain(kFrom);
+  wait(2s);
+  EXPECT_THAT(drain(name).waiting_for(), testing::HasSubstr("to make room for from-vm0"));
+  call(&Api::cancel_drain, named(name)).value();
+  wait(1s);
+  ASSERT_EQ(open_attempts().size(), 2);
+  for (const cluster::VmRecord& open : open_attempts()) {
+    ASSERT_TRUE(open.attempt().cancel());
+    fail(open.name(), v1::REASON_CANCELLED, /*retry=*/false);
+  }
+  wait(1s);
+  EXPECT_THAT(moves_for("from-vm0")[0].failure().detail(), testing::HasSubstr("no longer needed"));
+  start_drain(kFrom);
+  run_everything();
+  EXPECT_EQ(record("from-vm0").owner(), "x");
+}
+
+TEST_F(PackingTest, NoRoomIsKeptForADrainThatHasStopped) {
+  scatter_the_room();
+  const std::string name = start_drain(kFrom);
+  wait(1s);
+  call(&Api::pause_drain, named(name)).value();
+  run_everything();
+  ASSERT_EQ(call(&Api::get_host, named("x"))->vms(), 0);
+  add_vm("new", "x", with_devices(8));
+}
+
 TEST_F(PackingTest, RoomIsMadeForAFencedHostsVm) {
   scatter_the_room();
   fence("from");

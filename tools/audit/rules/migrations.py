@@ -89,7 +89,9 @@ def reasons_are_true(record):
         possible = {
             "REASON_NONE": False,
             # An undrain cancels too.
-            "REASON_CANCELLED": migration["drain"] or record.first_sent("CancelMigration", name=name) < report.t,
+            "REASON_CANCELLED": migration["drain"]
+            or migration.get("makes_room_for")
+            or record.first_sent("CancelMigration", name=name) < report.t,
             "REASON_PEER_LOST": struck,
             "REASON_CHECKSUM": any(fault.kind == "corrupt" for fault in struck),
             "REASON_DEVICE": struck,
