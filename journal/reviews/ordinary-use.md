@@ -20,7 +20,8 @@ Only plain use and single faults were tried. Each fix below has a test that fail
 | A dry run when the only room was cordoned | "no host has a free slot" | It names the host, as a drain does |
 | A second attempt | 65% done, with 62 of 64 MiB left | The note gives the attempt's own figure. The percentage is promised never to fall, so it stays |
 | `vm delete` during a drain | "an operator cancelled it" | "an operator deleted its VM" |
-| A handover fails, and the source cannot claim the VM back (read, then shown with scripted hosts) | Paused, and not counted as down | Counted as `in_doubt`. No record says whether it had paused, so one that runs may be counted too |
+| An agent restarted without its mount of the storage | Its guests hung at their next write, and were not counted as down. Nor would one be that waits to resume after a failed handover | A VM counts as `unclaimed` once its owner has been unable to claim it for 10 s. One that runs while its migration waits for the storage counts too |
+| The same, on a host that was being cleared | Its move could not clean up, and its room was expected for ever. An unrelated drain hung beside five hosts that could be cleared | Once that move has failed, another host is cleared |
 
 A wrong guess: the first fix for pools withdrew only unarmed attempts. Its test passed, and a real VM still crossed, since real sources arm early.
 

@@ -66,20 +66,21 @@ TEST_F(StatusTest, AVmThatIsStartingCountsAsDownOnlyIfItTakesLongAndIsStillWante
   EXPECT_THAT(down(), IsEmpty());
 }
 
-TEST_F(StatusTest, AVmCountsAsDownWhileItsSourceCannotClaimItBack) {
+TEST_F(StatusTest, AVmCountsAsDownWhileItsHostCannotClaimIt) {
   add_vm("vm", "a");
   report_running("vm");
-  wait(1s);
   migrate("vm");
-  arm("vm");
-  host("a").releases = false;
-  host("b").change("vm", cluster::Change::REFUSE);
+  const auto report = parse<cluster::HostHeartbeat::VmReport>("vm: 'vm' claim_obstacle { why: 'no mount' }");
+  host("b").reports.push_back(report);
   wait(15s);
   EXPECT_THAT(down(), IsEmpty());
-  host("a").reports.push_back(parse<cluster::HostHeartbeat::VmReport>("vm: 'vm' claim_obstacle { why: 'no mount' }"));
-  wait(11s);
-  EXPECT_THAT(down(), ElementsAre("in_doubt"));
-  host("a").release_leftovers();
+  host("a").reports.push_back(report);
+  wait(5s);
+  EXPECT_THAT(down(), IsEmpty());
+  host("b").reports.push_back(report);
+  wait(7s);
+  EXPECT_THAT(down(), ElementsAre("unclaimed"));
+  host("a").reports.emplace_back().set_vm("vm");
   wait(1s);
   EXPECT_THAT(down(), IsEmpty());
 }

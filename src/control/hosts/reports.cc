@@ -43,7 +43,7 @@ bool Reports::on_heartbeat(const Host& host, const cluster::HostHeartbeat& heart
     if (!vm || !may_report_on(host, *vm)) continue;
     if (!report.started_from().empty()) vms_[vm->name] = {report.started_from(), report.epoch()};
     if (!report.trouble().empty()) vms_[vm->name].trouble = report.trouble();
-    on_claim_report(host, report);
+    on_claim_report(host, *vm, report);
     if (vm->owner == &host) {
       warnings_.erase(vm->name);
       if (!report.warning().empty()) warnings_[vm->name] = {report.warning(), context_.now()};
@@ -70,12 +70,20 @@ bool Reports::on_heartbeat(const Host& host, const cluster::HostHeartbeat& heart
   return changed;
 }
 
-void Reports::on_claim_report(const Host& host, const cluster::HostHeartbeat::VmReport& report) {
+void Reports::on_claim_report(const Host& host, const Vm& vm, const cluster::HostHeartbeat::VmReport& report) {
+  // The owner's obstacle matters more than the destination's.
+  if (vm.owner != &host && is_unclaimed_by_its_owner(vm)) return;
   if (report.has_claim_obstacle()) {
-    claims_[report.vm()] = {&host, host.record.run(), report.claim_obstacle()};
-  } else if (const ClaimReport* last = find(claims_, report.vm()); last && last->host == &host) {
-    claims_.erase(report.vm());
+    claims_[vm.name] = {&host, host.record.run(), report.claim_obstacle()};
+    on_claim_news(vm);
+  } else if (const ClaimReport* last = find(claims_, vm.name); last && last->host == &host) {
+    claims_.erase(vm.name);
+    on_claim_news(vm);
   }
+}
+
+bool Reports::is_unclaimed_by_its_owner(const Vm& vm) const {
+  return claim_obstacle(vm) && claims_.at(vm.name).host == vm.owner;
 }
 
 const cluster::ClaimObstacle* Reports::claim_obstacle(const Vm& vm) const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 
 #include "control/hosts/host_clock.h"
@@ -54,6 +55,9 @@ class Reports : public Fleet::Listener {
 
   // Null unless the VM's owner or destination is up, and says that it cannot claim the VM.
   const cluster::ClaimObstacle* claim_obstacle(const Vm& vm) const;
+  bool is_unclaimed_by_its_owner(const Vm& vm) const;
+  // Called when a report may have changed those two.
+  std::function<void(const Vm&)> on_claim_news = [](const Vm&) {};
   // Whether some VM's claim is refused because of that run.
   bool blocks_a_claim(const std::string& host, uint64_t run) const;
 
@@ -90,7 +94,7 @@ class Reports : public Fleet::Listener {
     cluster::ClaimObstacle obstacle;
   };
 
-  void on_claim_report(const Host& host, const cluster::HostHeartbeat::VmReport& report);
+  void on_claim_report(const Host& host, const Vm& vm, const cluster::HostHeartbeat::VmReport& report);
   void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
   void on_migration_expired(const std::string& name) override { migrations_.erase(name); }
   void on_load_time(const Vm& vm, Duration time);

@@ -63,7 +63,10 @@ bool RoomMaker::is_at_work_for(const std::string& vm) const {
   const Job* job = find(jobs_, vm);
   const auto is_leaving = [&](const std::string& name) {
     const Vm* other = context_.fleet.vm(name);
-    return other && job->host->vms.contains(other) && (other->owner != job->host || !other->record.migration().empty());
+    if (!other || !job->host->vms.contains(other)) return false;
+    const Migration* migration = context_.fleet.migration(other->record.migration());
+    const bool has_failed = migration && migration->stored().state() == v1::Migration::CLEANING_UP;
+    return other->owner != job->host || (!other->record.migration().empty() && !has_failed);
   };
   return job && (writing_.contains(vm) || std::ranges::any_of(job->leaving, is_leaving));
 }

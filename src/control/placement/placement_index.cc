@@ -33,7 +33,8 @@ Resources queued_aside(const Host& host, const Fleet& fleet) {
   for (const Vm* vm : host.vms) {
     if (vm->record.migration().empty() || vm->owner != &host || vm->record.has_attempt()) continue;
     const Migration* migration = fleet.migration(vm->record.migration());
-    if (migration && !migration->stored().makes_room_for().empty()) sum += vm->resources;
+    if (!migration || migration->stored().state() == v1::Migration::CLEANING_UP) continue;
+    if (!migration->stored().makes_room_for().empty()) sum += vm->resources;
   }
   return sum;
 }

@@ -12,11 +12,11 @@ namespace baton::control {
 
 class DownVms : private Fleet::Listener {
  public:
-  enum Cause { kHostUnreachable, kHostFenced, kStartFailed, kNotFound, kInDoubt, kNotStarted, kCauses };
-  static constexpr std::array<const char*, kCauses> kNames{"host_unreachable", "host_fenced", "start_failed",
-                                                           "not_found",        "in_doubt",    "not_started"};
+  enum Cause { kHostUnreachable, kHostFenced, kStartFailed, kNotFound, kInDoubt, kNotStarted, kUnclaimed, kCauses };
+  static constexpr std::array<const char*, kCauses> kNames{
+      "host_unreachable", "host_fenced", "start_failed", "not_found", "in_doubt", "not_started", "unclaimed"};
 
-  DownVms(Context& context, const Reports& reports);
+  DownVms(Context& context, Reports& reports);
 
   const std::map<std::string, Cause>& all() const { return down_; }
   const std::array<size_t, kCauses>& counts() const { return counts_; }
@@ -26,9 +26,7 @@ class DownVms : private Fleet::Listener {
   void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
 
   std::optional<Cause> cause_for(const Vm& vm) const;
-  // `vm` is null once it is gone.
-  void update(const std::string& name, const Vm* vm);
-  void forget_due(const std::string& name);
+  void update(const std::string& name, std::optional<Cause> cause);
   void count_overdue();
 
   Context& context_;

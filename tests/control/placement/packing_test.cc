@@ -127,6 +127,19 @@ TEST_F(PackingTest, NoRoomIsKeptForADrainThatHasStopped) {
   add_vm("new", "x", with_devices(8));
 }
 
+TEST_F(PackingTest, AHostThatCannotCleanUpAfterAMoveAsideGivesWayToAnother) {
+  add_host_with("from", {8});
+  add_host_with("x", {1});
+  for (const char* name : {"y", "z", "w"}) add_host_with(name, {2});
+  host("x").releases = false;
+  const std::string name = start_drain(kFrom);
+  wait(1s);
+  fail("x-vm0", v1::REASON_STALLED, /*retry=*/false);
+  wait(2s);
+  run_everything();
+  EXPECT_EQ(drain(name).state(), v1::Drain::FINISHED);
+}
+
 TEST_F(PackingTest, RoomIsMadeForAFencedHostsVm) {
   scatter_the_room();
   fence("from");
