@@ -39,8 +39,8 @@ std::string what_is_short(const Need& need, FindRoom find_room) {
   const auto is_free = [&](const Resources& less) { return find_room({need.requirements, less}) != nullptr; };
   const Resources memory{.memory_bytes = wanted.memory_bytes};
   const Resources devices{.devices = wanted.devices, .of_model = wanted.of_model};
-  const std::string free_memory = memory_of(wanted) + " of free memory";
-  const std::string free_devices = fmt::format("enough free devices ({})", devices_of(wanted));
+  std::string free_memory = memory_of(wanted) + " of free memory";
+  std::string free_devices = fmt::format("enough free devices ({})", devices_of(wanted));
   if (!is_free({.slots = 1})) return "a free slot";
   if (!is_free(memory)) return free_memory;
   if (!is_free(devices)) return free_devices;
