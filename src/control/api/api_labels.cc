@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "control/drain/cordons.h"
 #include "control/hosts/labels.h"
 #include "control/parts.h"
 #include "control/requests/etags.h"
@@ -59,6 +60,42 @@ cluster::HostRecord relabelled(cluster::HostRecord record, const v1::SetHostLabe
   return record;
 }
 
+// By name, hosts as they would be after the change. Only their records are filled in.
+using Relabelled = std::map<std::string, Host>;
+
+bool would_join(const Host& host, const std::string& name, const Cordon& cordon) {
+  const v1::HostSelector& selector = cordon.record.selector();
+  if (cordon.hosts.contains(name) || !carries_labels(host, selector)) return false;
+  return selector.racks().empty() || std::ranges::count(selector.racks(), host.spec().rack()) > 0;
+}
+
+// A cordon by label covers each host that comes to match. So the change must pass the checks of a new cordon.
+absl::Status check_cordons(Calls::Write& write, const Relabelled& changed, const absl::StatusOr<Revision>& seen,
+                           const Fleet& fleet) {
+  std::set<const Cordon*, ByName> cordons;
+  for (const auto& [name, host] : fleet.hosts()) cordons.insert(host.cordons.begin(), host.cordons.end());
+  for (const Cordon* cordon : cordons) {
+    if (cordon->record.selector().labels().empty()) continue;
+    Names joining;
+    for (const auto& [name, host] : changed) {
+      if (would_join(host, name, *cordon)) joining.insert(name);
+    }
+    if (joining.empty()) continue;
+    if (absl::Status status = yield_to_later_calls(write, cordons_of(cordon->stored().owner(), joining), seen, fleet);
+        !status.ok())
+      return status;
+    const auto is_left = [&](const auto& each) {
+      return each.second.in_service() && !cordon->hosts.contains(each.first) && !joining.contains(each.first);
+    };
+    if (std::ranges::any_of(fleet.hosts(), is_left)) continue;
+    return refused(
+        "cordon {0} ({1}) would then cover every host in service, so no VM could move or be recovered; label fewer, or "
+        "first lift it with `baton host uncordon --cordon {0}`",
+        cordon->name, cordon->stored().reason());
+  }
+  return absl::OkStatus();
+}
+
 absl::StatusOr<Calls::Write> plan_labels(const Context& context, const v1::SetHostLabelsRequest& request) {
   const absl::StatusOr<Names> hosts = select_hosts(request.selector(), context.fleet);
   if (!hosts.ok()) return hosts.status();
@@ -67,6 +104,7 @@ absl::StatusOr<Calls::Write> plan_labels(const Context& context, const v1::SetHo
                                                   kMostHostsInACall, hosts->size()));
   }
   Calls::Write write{.names = {hosts->begin(), hosts->end()}, .detail = audit_text(request)};
+  Relabelled changed;
   for (const std::string& name : *hosts) {
     const Host& host = *context.fleet.host(name);
     const cluster::HostRecord record = relabelled(host.record, request);
@@ -74,10 +112,13 @@ absl::StatusOr<Calls::Write> plan_labels(const Context& context, const v1::SetHo
       return refused("operators may set {} labels of a host at most; remove some from {}", kMostChangesOfAHost, name);
     }
     swap_in(write.transaction, keys::kHost + name, host.revision, record);
+    changed[name].record = record;
   }
+  const absl::StatusOr<Revision> seen = revision_seen(request.etag(), context);
+  if (absl::Status status = check_cordons(write, changed, seen, context.fleet); !status.ok()) return status;
   const Calls::Subjects subjects{"labels", *hosts};
   write.decides = {subjects};
-  return unless_overtaken(std::move(write), subjects, revision_seen(request.etag(), context), context.fleet);
+  return unless_overtaken(std::move(write), subjects, seen, context.fleet);
 }
 
 }  // namespace

@@ -9,8 +9,10 @@ constexpr Duration kTimeToStart = 10s;
 
 }  // namespace
 
-DownVms::DownVms(Context& context) : context_(context), alarm_(context.timers, [this] { count_overdue(); }) {
+DownVms::DownVms(Context& context, Reports& reports)
+    : context_(context), reports_(reports), alarm_(context.timers, [this] { count_overdue(); }) {
   context.fleet.add_listener(*this);
+  reports.on_claim_news = [this](const Vm& vm) { update(vm.name, cause_for(vm)); };
 }
 
 void DownVms::on_host(const Host& host) {
@@ -31,13 +33,15 @@ std::optional<DownVms::Cause> DownVms::cause_for(const Vm& vm) const {
   if (!vm.record.start_failures().empty()) return kStartFailed;
   if (vm.record.attempt().state() == cluster::Attempt::ASKED) return kInDoubt;
   if (vm.record.running_run() != vm.owner->record.run()) return kNotStarted;
+  // Without its claim it cannot resume after a failed handover, nor confirm a write.
+  if (reports_.is_unclaimed_by_its_owner(vm)) return kUnclaimed;
   return std::nullopt;
 }
 
 void DownVms::update(const std::string& name, std::optional<Cause> cause) {
   const auto was_down = down_.extract(name);
   if (was_down) --counts_[was_down.mapped()];
-  if (!was_down && (cause == kInDoubt || cause == kNotStarted)) {
+  if (!was_down && (cause == kInDoubt || cause == kNotStarted || cause == kUnclaimed)) {
     const Time due = due_.try_emplace(name, context_.now() + kTimeToStart).first->second;
     if (context_.now() < due) {
       by_due_.emplace(due, name);
