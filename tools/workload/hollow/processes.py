@@ -41,12 +41,13 @@ def describe(plan, hosts):
 
 
 def _spec(host):
+    limits = {"memory_bytes": packing.memory_bytes_of(host.group), "device_slots": host.group.device_slots}
     return {
         "name": host.name,
         "rack": host.rack,
         "vm_slots": host.group.vm_slots,
-        "memory_bytes": packing.memory_bytes_of(host.group),
-        "device_slots": host.group.device_slots,
+        # Older commits' programs know of no limits.
+        **{name: limit for name, limit in limits.items() if limit},
         "device_models": list(host.group.device_models),
         "protocol": f"PROTOCOL_{host.group.protocol.upper()}",
     }
