@@ -13,6 +13,7 @@ Commit 00dfcc2 keeps an unfinished third transport, in history only; its bug fix
 - [real-networks](real-networks.md): the present transport, a limit on the added queue, against paced rates
 - [sharing-a-link](sharing-a-link.md): the first transport, now replaced, against BBR and Cubic
 - [short-of-cores](short-of-cores.md): the cliff in `drain-2000`, and six steps back from it
+- [what-claims-cost](what-claims-cost.md): under 1% of a drain; the 30% that they were blamed for was a bug in the mirror
 - [sending-less](sending-less.md): one device scouts for its group, and the rest go late
 - [taking-turns](taking-turns.md): hosts signalled through a bottleneck's queue, before controllers granted reservations
 - [starving-an-easy-vm](starving-an-easy-vm.md): who goes first after a long wait, and what tenants and caps did to small VMs
