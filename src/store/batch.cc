@@ -17,10 +17,6 @@ Range keys_of(const Condition& condition) {
   return {condition.key, condition.end};
 }
 
-bool requires_value_of(const Entry* put, const Condition& condition) {
-  return put && condition.end.empty() && condition.key == put->key && condition.value == put->value;
-}
-
 void encode(const Condition& condition, etcdserverpb::TxnRequest& request) {
   using etcdserverpb::Compare;
   const auto add = [&](Compare::CompareTarget target, Compare::CompareResult result) -> Compare& {
@@ -49,48 +45,28 @@ void Footprint::Keys::add(const Range& range) {
   ranges_ += interval_of(range);
 }
 
-bool Footprint::Keys::overlaps(const std::string& key) const {
+bool Footprint::Keys::touches(const std::string& key) const {
   return single_.contains(key) || (!ranges_.empty() && boost::icl::contains(ranges_, key));
 }
 
-bool Footprint::Keys::overlaps(const Range& range) const {
-  if (range.end.empty()) return overlaps(range.key);
+bool Footprint::Keys::touches(const Range& range) const {
+  if (range.end.empty()) return touches(range.key);
   const auto first = single_.lower_bound(range.key);
   return (first != single_.end() && *first < range.end) || boost::icl::intersects(ranges_, interval_of(range));
 }
 
-const Entry* touch_in(const Transaction& transaction) {
-  for (const Condition& condition : transaction.conditions) {
-    if (!condition.value) continue;
-    for (const Entry& put : transaction.puts) {
-      if (requires_value_of(&put, condition)) return &put;
-    }
-  }
-  return nullptr;
-}
-
 void Footprint::add(const Transaction& transaction) {
-  const Entry* touch = touch_in(transaction);
-  for (const Condition& condition : transaction.conditions) {
-    if (!requires_value_of(touch, condition)) read_.add(keys_of(condition));
-  }
+  for (const Condition& condition : transaction.conditions) read_.add(keys_of(condition));
   for (const Range& read : transaction.reads) read_.add(read);
-  for (const Entry& put : transaction.puts) (&put == touch ? touched_ : written_).add(put.key);
+  for (const Entry& put : transaction.puts) written_.add(put.key);
   for (const Range& erase : transaction.erases) written_.add(erase);
 }
 
 bool Footprint::conflicts_with(const Transaction& transaction) const {
-  const Entry* touch = touch_in(transaction);
-  const auto written = [this](const auto& keys) { return written_.overlaps(keys) || touched_.overlaps(keys); };
-  const auto used = [&](const auto& keys) { return written(keys) || read_.overlaps(keys); };
-  const auto put_conflicts = [&](const Entry& put) {
-    return &put == touch ? written_.overlaps(put.key) || read_.overlaps(put.key) : used(put.key);
-  };
-  const auto condition_conflicts = [&](const Condition& condition) {
-    return !requires_value_of(touch, condition) && written(keys_of(condition));
-  };
-  return std::ranges::any_of(transaction.puts, put_conflicts) || std::ranges::any_of(transaction.erases, used) ||
-         std::ranges::any_of(transaction.conditions, condition_conflicts) ||
+  const auto written = [this](const auto& keys) { return written_.touches(keys); };
+  const auto used = [this](const auto& keys) { return written_.touches(keys) || read_.touches(keys); };
+  return std::ranges::any_of(transaction.puts, used, &Entry::key) || std::ranges::any_of(transaction.erases, used) ||
+         std::ranges::any_of(transaction.conditions, written, keys_of) ||
          std::ranges::any_of(transaction.reads, written);
 }
 
@@ -115,21 +91,6 @@ void add_to_batch(const Transaction& transaction, etcdserverpb::TxnRequest& batc
   for (const Range& read : transaction.reads) {
     encode(read, *nested.add_success()->mutable_request_range());
     encode(read, *nested.add_failure()->mutable_request_range());
-  }
-}
-
-void merge_touches(const std::string& key, std::span<const int> positions, etcdserverpb::TxnRequest& batch) {
-  if (positions.size() < 2) return;
-  etcdserverpb::TxnRequest* branch = nullptr;
-  for (const int position : positions) {
-    etcdserverpb::TxnRequest& nested = *batch.mutable_success(position)->mutable_request_txn();
-    branch = (branch ? branch->add_failure() : batch.add_success())->mutable_request_txn();
-    *branch->mutable_compare() = nested.compare();
-    auto& writes = *nested.mutable_success();
-    const auto put =
-        std::find_if(writes.begin(), writes.end(), [&](auto& op) { return op.request_put().key() == key; });
-    *branch->add_success() = std::move(*put);
-    writes.erase(put);
   }
 }
 

@@ -4,7 +4,6 @@
 #include <absl/container/btree_set.h>
 
 #include <boost/icl/interval_set.hpp>
-#include <span>
 #include <string>
 
 #include "base/units.h"
@@ -12,10 +11,6 @@
 #include "store/keyspace.h"
 
 namespace baton::store {
-
-// Its first put that a condition shows to change only the key's revision, if any. Such *touches* of one key have the
-// same outcomes in any order, so they need not wait for each other.
-const Entry* touch_in(const Transaction& transaction);
 
 // The keys that some transactions read and write.
 class Footprint {
@@ -32,8 +27,8 @@ class Footprint {
    public:
     void add(const std::string& key) { single_.insert(key); }
     void add(const Range& range);
-    bool overlaps(const std::string& key) const;
-    bool overlaps(const Range& range) const;
+    bool touches(const std::string& key) const;
+    bool touches(const Range& range) const;
 
    private:
     absl::btree_set<std::string> single_;
@@ -42,7 +37,6 @@ class Footprint {
 
   Keys read_;
   Keys written_;
-  Keys touched_;
 };
 
 // Roughly what it adds to a request.
@@ -51,9 +45,6 @@ Bytes size_of(const Transaction& transaction);
 // etcd takes any request with a nested transaction for a write, so a batch always goes through Raft. It raises the
 // revision only if it changes a key.
 void add_to_batch(const Transaction& transaction, etcdserverpb::TxnRequest& batch);
-// etcd refuses a batch that may put a key twice. So this moves those puts to one more operation at its end, which makes
-// the first whose transaction's conditions hold. `positions` are those of the transactions that touch the key.
-void merge_touches(const std::string& key, std::span<const int> positions, etcdserverpb::TxnRequest& batch);
 
 // The most operations that it has in any one of its lists.
 size_t operations_in(const Transaction& transaction);

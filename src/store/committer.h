@@ -4,7 +4,6 @@
 
 #include <boost/asio/steady_timer.hpp>
 #include <list>
-#include <map>
 
 #include "base/lifetime.h"
 #include "store/batch.h"
@@ -40,8 +39,6 @@ class Committer {
   struct Batch {
     std::list<Pending> transactions;
     Footprint footprint;
-    // By key: the positions of the transactions that touch it.
-    std::map<std::string, std::vector<int>> touches;
     Bytes size;
     // Of its largest transaction.
     size_t operations = 0;
@@ -53,7 +50,6 @@ class Committer {
 
   Batch take_batch();
   bool fits(const Transaction& transaction, const Batch& batch) const;
-  bool is_one_touch_too_many(const Transaction& transaction, const Batch& batch) const;
   bool is_over_quota(const Transaction& transaction) const;
   void send(Batch batch);
   void rest_after(const Batch& batch);

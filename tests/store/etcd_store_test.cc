@@ -19,11 +19,6 @@ Transaction put(const std::string& key, const std::string& value = "v") {
   return {.puts = {{key, value}}};
 }
 
-// Touches `key`, and creates `created` unless that exists.
-Transaction touch(const std::string& key, const std::string& created) {
-  return {.conditions = {{created}, {key, "v"}}, .puts = {{created, "v"}, {key, "v"}}};
-}
-
 class EtcdStoreTest : public ::testing::Test {
  protected:
   EtcdStoreTest() { client_.await_store(); }
@@ -77,41 +72,6 @@ TEST_F(EtcdStoreTest, ConflictingTransactionsKeepTheirOrder) {
     chain.push_back({.conditions = {{"a", std::to_string(i)}}, .puts = {{"a", std::to_string(i + 1)}}});
   }
   EXPECT_THAT(client_.commit_all(chain), ::testing::Each(Field(&Outcome::kind, kCommitted)));
-}
-
-TEST_F(EtcdStoreTest, TouchesOfOneKeyShareARevisionAndOnlyOneThatCommitsRaisesIt) {
-  const Revision before = client_.commit({.puts = {{"a", "v"}, {"b", "v"}, {"x1"}, {"x2"}, {"x3"}}}).revision;
-  const auto outcomes =
-      client_.commit_all({touch("a", "x1"), touch("b", "x2"), touch("a", "x3"), touch("b", "y1"), touch("b", "y2")});
-  const auto conflict = Field(&Outcome::kind, kConflict);
-  const auto committed = Field(&Outcome::kind, kCommitted);
-  EXPECT_THAT(outcomes, ElementsAre(conflict, conflict, conflict, committed, committed));
-  const auto shared = Field(&Entry::revision, outcomes[3].revision);
-  EXPECT_THAT(client_.commit({.reads = {{"a"}, {"b"}, {"y1"}, {"y2"}}}).entries,
-              ElementsAre(Field(&Entry::revision, before), shared, shared, shared));
-}
-
-TEST_F(EtcdStoreTest, ATouchKeepsItsOrderWithEveryOtherUseOfTheKey) {
-  const Revision before = client_.commit(put("a")).revision;
-  const auto outcomes = client_.commit_all({touch("a", "x"),
-                                            {.conditions = {{.key = "a", .revision = before}}, .reads = {{"a"}}},
-                                            touch("a", "y"),
-                                            put("a", "other"),
-                                            touch("a", "z")});
-  const auto conflict = Field(&Outcome::kind, kConflict);
-  const auto committed = Field(&Outcome::kind, kCommitted);
-  EXPECT_THAT(outcomes, ElementsAre(committed, conflict, committed, committed, conflict));
-  EXPECT_THAT(outcomes[1].entries, ElementsAre(Field(&Entry::revision, outcomes[0].revision)));
-}
-
-TEST_F(EtcdStoreTest, ATouchCommitsBehindAnyNumberThatFail) {
-  client_.commit(put("a"));
-  std::vector<Transaction> touches(200, {.conditions = {{"a", "other"}}, .puts = {{"a", "other"}}});
-  touches.push_back(touch("a", "x"));
-  const auto outcomes = client_.commit_all(touches);
-  EXPECT_EQ(std::ranges::count(outcomes, kConflict, &Outcome::kind), 200);
-  EXPECT_THAT(client_.commit({.conditions = {{"a", "v"}, {.key = "a", .revision = outcomes.back().revision}}}),
-              Field(&Outcome::kind, kCommitted));
 }
 
 TEST_F(EtcdStoreTest, AMalformedTransactionDoesNotFailItsBatch) {
