@@ -41,4 +41,4 @@ onto 108 hosts, real etcd, six alternating pairs on a busy machine:
 
 Links are busy from the first attempts on, and the drain was longer with the limit in only one pair. Why it was shorter in the others
 was not looked into. A faster path would need a margin kept free and a creation in two steps for VMs above it; it was not built.
-On a busy machine the delay was seconds, so bookings [now share a batch](what-claims-cost.md#attempts-opened-later).
+[Another way](what-claims-cost.md#attempts-opened-later) was tried later.

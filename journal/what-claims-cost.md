@@ -56,10 +56,10 @@ More pauses were undone than in 0.1.0 on two seeds of three. The ranges overlap,
 
 ## Attempts opened later
 
-Every placement on a host with a memory limit writes its booking ([placement-by-resources.md](placement-by-resources.md)),
-and the runner had begun to give each host a limit, as an agent does by default. Writes of one key went one after
-another, so a batch held one placement for each host. The first attempts then took the cores, and the rest waited for
-a slow store. The drain was no longer, since the first attempts fill the uplinks.
+Half of them were open after 5 to 7 s, against 2 to 4 s. The drain was no longer, since the first attempts fill the
+uplinks. We suspect the bookings. Every placement on a host with a memory limit writes one
+([placement-by-resources.md](placement-by-resources.md)), and by b9f3e97 the runner gave each host a limit, as an agent
+does by default. Writes of one key go one after another, so a batch holds one placement for each host.
 
 A booking is a *touch*: it puts the value that its condition requires, to raise the key's revision. Touches commute.
 
@@ -67,10 +67,12 @@ A booking is a *touch*: it puts the value that its condition requires, to raise 
 | --- | --- |
 | Keep a margin free, and create larger VMs in two steps | Not built. It is a second way to book |
 | Put the booking once for each batch, whatever becomes of its placements | Not built. A batch that failed would raise the revision, which can hide a rollback |
-| **Put it once, by a chain of `else` branches that repeat each placement's conditions** | Kept. The key is written exactly when one of them commits |
+| Put it once, by a chain of `else` branches that repeat each placement's conditions | Built in da8a14f, and taken out. The key is written exactly when one of them commits |
 
-etcd refuses two puts of a key in one request, but not in two branches of which only one runs. A shared etcd's limit on
-operations leaves no room for the chain, so there a batch still holds one touch of a key.
+etcd refuses two puts of a key in one request, but not in two branches of which only one runs. With 2,000 hollow VMs,
+a store in memory and a busy machine, half were open in 0.27, 0.35 and 0.33 s without the chain, and in 0.32, 0.36 and
+0.23 s with it. All were open in 0.46, 1.06 and 1.00 s, against 0.62, 0.54 and 0.44 s. That is too little for a change
+to how every write is batched.
 
 ## Wrong guesses
 
