@@ -17,6 +17,7 @@ Commit 00dfcc2 keeps an unfinished third transport, in history only; its bug fix
 - [taking-turns](taking-turns.md): hosts signalled through a bottleneck's queue, before controllers granted reservations
 - [starving-an-easy-vm](starving-an-easy-vm.md): who goes first after a long wait, and what tenants and caps did to small VMs
 - [drain-scheduling](drain-scheduling.md): what a drain opens, when, and towards which host
+- [rollouts](rollouts.md): maintaining a fleet with a record for each host, and leases for workers
 - [staying-in-the-rack](staying-in-the-rack.md): a neighbour is worth a slightly busier host
 - [time-left](time-left.md): what a drain's forecast rests on, and how far off it was
 - [predicting-the-pause](predicting-the-pause.md): declared times, measured load rates, and how far off the result is

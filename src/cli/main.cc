@@ -103,6 +103,7 @@ Exit run(int argc, char** argv) {
   add_rack_commands(app, context);
   add_vm_commands(app, context, behaviours);
   add_drain_commands(app, context);
+  add_rollout_commands(app, context);
   add_migration_commands(app, context);
   add_revocation_commands(app, context);
   add_storage_commands(app, context);

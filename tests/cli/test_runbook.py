@@ -39,6 +39,15 @@ def test_rebooting_a_host(cluster):
     assert remembers(cluster)
 
 
+def test_maintaining_many_hosts(cluster, tmp_path):
+    note_host = f'echo "$BATON_HOST" >> {tmp_path}/log'
+    maintain, look = steps(cluster, "Maintaining many hosts", NAME="kernel", COMMAND=note_host)
+    create_remembering_vm(cluster)
+    maintain()
+    assert sorted((tmp_path / "log").read_text().split()) == ["host-0", "host-1", "host-2"]
+    assert "3 of 3 hosts done" in look() and remembers(cluster)
+
+
 def test_a_stuck_drain(cluster):
     cluster.run("vm", "create", "web", "--on", "host-0", *SLOW)
     drain = cluster.json("drain", "host-0", "--no-wait")["name"]

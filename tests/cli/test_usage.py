@@ -25,7 +25,7 @@ def test_every_command_has_examples_that_it_accepts(tmp_path):
     for command, page in pages.items():
         assert "Examples:" in page, command
         # The others would really start a cluster, or write certificates.
-        for example in re.findall(r"^  baton ((?:host|rack|vm|drain|migrat|audit).*?)(?:  |$)", page, re.M):
+        for example in re.findall(r"^  baton ((?:host|rack|vm|drain|rollout|migrat|audit).*?)(?:  |$)", page, re.M):
             done = baton(*NOBODY, "--dir", tmp_path, *shlex.split(example), status=None, cwd=PROGRAMS.parents[1])
             assert "--help" not in done.stderr and done.returncode in (3, 5), (example, done.stderr)
 

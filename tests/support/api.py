@@ -43,7 +43,7 @@ class Api:
         return lambda **fields: method(self._dated(name, request(**fields), "etag" in fields), timeout=PATIENCE_S)
 
     def _dated(self, name, request, has_etag):
-        if has_etag or name in READS or name in _NOT_DATED:
+        if has_etag or name in READS or name in _NOT_DATED or name == "RenewRolloutLease":
             return request
         # If the read is refused, the change should be too, and that is the answer that a test wants.
         with contextlib.suppress(grpc.RpcError):

@@ -35,6 +35,7 @@ void add_guest_commands(CLI::App& vm, Context& context);
 // migrate and migration.
 void add_migration_commands(CLI::App& app, Context& context);
 void add_drain_commands(CLI::App& app, Context& context);
+void add_rollout_commands(CLI::App& app, Context& context);
 // revoke and revocation.
 void add_revocation_commands(CLI::App& app, Context& context);
 // storage create and check.

@@ -15,6 +15,8 @@ struct Offer {
   bool legacy = false;
   // The value of its label "pool".
   std::string pool;
+  // As in Host. No VM requires either value, but it keeps the hosts that a rollout has done apart in every index.
+  bool awaits_maintenance = false;
 
   static Offer of(const v1::HostSpec& host);
   auto operator<=>(const Offer&) const = default;

@@ -125,6 +125,7 @@ class Placement : public Fleet::Listener {
     HostFailures::Doubts doubts;
     bool kept_for_others = false;
     double loss_to_waiting = 0;
+    bool awaits_maintenance = false;
     bool legacy = false;
     // These three only for a VM that has no bytes to send. It takes the host whose free devices it fits best.
     bool wastes_a_rare_host = false;
@@ -230,7 +231,7 @@ class Placement : public Fleet::Listener {
   Bytes bytes_on_their_way(const Host& host) const;
   void count(const Seat& seat, bool present);
   void index_room(const Seat& seat);
-  Kind& kind_of(const v1::HostSpec& spec);
+  Kind& kind_of(const Host& host);
 
   Candidate best_of_kind(const Kind& kind, const Search& wish) const;
   Candidate best_in_rack(const std::set<HostRank>& hosts, const Search& wish, int& patience) const;

@@ -86,6 +86,18 @@ class Api {
   void resume_drain(const Caller& caller, v1::ChangeRequest request, Reply<v1::Drain> reply);
   void cancel_drain(const Caller& caller, v1::ChangeRequest request, Reply<v1::Drain> reply);
 
+  void start_rollout(const Caller& caller, v1::StartRolloutRequest request, Reply<v1::Rollout> reply);
+  void get_rollout(v1::GetRequest request, Reply<v1::Rollout> reply);
+  void list_rollouts(v1::Page page, Reply<v1::ListRolloutsResponse> reply);
+  void list_rollout_hosts(v1::ListRolloutHostsRequest request, Reply<v1::ListRolloutHostsResponse> reply);
+  void pause_rollout(const Caller& caller, v1::ChangeRequest request, Reply<v1::Rollout> reply);
+  void resume_rollout(const Caller& caller, v1::ChangeRequest request, Reply<v1::Rollout> reply);
+  void cancel_rollout(const Caller& caller, v1::ChangeRequest request, Reply<v1::Rollout> reply);
+  void take_rollout_host(const Caller& caller, v1::TakeRolloutHostRequest request,
+                         Reply<v1::TakeRolloutHostResponse> reply);
+  void renew_rollout_lease(const Caller& caller, v1::RenewRolloutLeaseRequest request, Reply<v1::RolloutHost> reply);
+  void report_rollout_host(const Caller& caller, v1::ReportRolloutHostRequest request, Reply<v1::RolloutHost> reply);
+
   // `in_use` has the revocations that would cover the caller's certificate or this controller's.
   void revoke_certificate(const Caller& caller, const std::set<std::string>& in_use,
                           v1::RevokeCertificateRequest request, Reply<v1::Revocation> reply);

@@ -148,7 +148,8 @@ void Fleet::absorb(const store::Entry& entry, Revision as_of) {
   // Once the watch is past `as_of`, it may have erased the key.
   if (as_of < caught_up_) return;
   const auto erasable = [this] {
-    return vms_.size() + migrations_.size() + drains_.size() + cordons_.size() + receipts_.size() + revocations_.size();
+    return vms_.size() + migrations_.size() + drains_.size() + cordons_.size() + receipts_.size() +
+           revocations_.size() + rollout_records_;
   };
   const size_t before = erasable();
   put(entry);
@@ -158,6 +159,11 @@ void Fleet::absorb(const store::Entry& entry, Revision as_of) {
 const Host* Fleet::host(const std::string& name) const {
   const Host* host = find(hosts_, name);
   return host && host->registered() ? host : nullptr;
+}
+
+const Rollout* Fleet::rollout(const std::string& name) const {
+  const Rollout* rollout = find(rollouts_, name);
+  return rollout && rollout->revision != 0 ? rollout : nullptr;
 }
 
 store::Condition Fleet::no_new_cordons() const {
@@ -202,6 +208,8 @@ void Fleet::apply(const std::string& key, const std::string* value, Revision rev
   if (prefix == keys::kMigration) return apply_migration(name, value, revision);
   if (prefix == keys::kHost) return apply_host(name, value, revision);
   if (prefix == keys::kDrain) return apply_drain(name, value, revision);
+  if (prefix == keys::kRollout) return apply_rollout(name, value, revision);
+  if (prefix == keys::kRolloutStep) return apply_rollout_step(name, value, revision);
   if (prefix == keys::kRevocation) return apply_revocation(name, value, revision);
   if (prefix == keys::kLink) return apply_bandwidth(links_, name, value, revision);
   if (prefix == keys::kUplink) return apply_bandwidth(uplinks_, name, value, revision);
@@ -305,6 +313,7 @@ void Fleet::apply_host(const std::string& name, const std::string* value, Revisi
   set_member(fenced_, name, host.record.fenced() && !host.retired());
   set_member(unreachable_, name, host.record.unreachable() && !host.record.fenced() && !removed);
   match_cordons(host);
+  match_rollouts(host);
   for (Listener* listener : listeners_) listener->on_host(host);
 }
 
@@ -456,6 +465,53 @@ void Fleet::set_cordon(Host& host, const Cordon& cordon, Revision revision) {
   set_member(host.cordons, &cordon, has_it);
   set_member(cordoned_, &host, host.cordoned());
   if (has_it) host.cordoned_at = std::max(host.cordoned_at, revision);
+}
+
+void Fleet::apply_rollout(const std::string& name, const std::string* value, Revision revision) {
+  if (!is_news(rollouts_, name, value, revision)) return;
+  Rollout& rollout = rollouts_[name];
+  const bool was_unfinished = rollout.revision != 0 && !rollout.is_over();
+  rollout_records_ -= rollout.revision != 0;
+  fill(rollouts_, name, value ? *value : "", value ? revision : 0);
+  rollout_records_ += rollout.revision != 0;
+  // As with a drain, the records that were lost may have ended it.
+  if (rollout.record.generation() != generation_ && !rollout.is_over()) {
+    rollout.record.mutable_rollout()->set_state(v1::Rollout::PAUSED);
+  }
+  const v1::HostSelector& selector = rollout.stored().selector();
+  rollout.named_hosts = {selector.hosts().begin(), selector.hosts().end()};
+  rollout.named_racks = {selector.racks().begin(), selector.racks().end()};
+  const bool is_unfinished = value && !rollout.is_over();
+  if (!value && rollout.steps.empty()) rollouts_.erase(name);
+  for (Listener* listener : listeners_) listener->on_rollout();
+  if (!was_unfinished && !is_unfinished) return;
+  for (auto& [host_name, host] : hosts_) {
+    if (!match_rollouts(host)) continue;
+    for (Listener* listener : listeners_) listener->on_host_load(host);
+  }
+}
+
+void Fleet::apply_rollout_step(const std::string& path, const std::string* value, Revision revision) {
+  const size_t slash = path.find('/');
+  const std::string name = path.substr(0, slash);
+  Host& host = host_entry(path.substr(slash + 1));
+  Rollout& rollout = rollouts_[name];
+  if (revision <= rollout.step(host.name).revision) return;
+  rollout_records_ -= rollout.steps.size();
+  rollout.set_step(host.name, value, revision);
+  rollout_records_ += rollout.steps.size();
+  if (rollout.revision == 0 && rollout.steps.empty()) rollouts_.erase(name);
+  if (!match_rollouts(host)) return;
+  for (Listener* listener : listeners_) listener->on_host_load(host);
+}
+
+bool Fleet::match_rollouts(Host& host) {
+  bool awaits = false;
+  for (auto& [name, rollout] : rollouts_) {
+    rollout.index(host);
+    awaits |= rollout.has_yet_to_begin(host.name);
+  }
+  return std::exchange(host.awaits_maintenance, awaits) != awaits;
 }
 
 void Fleet::apply_bandwidth(BandwidthTable& table, const std::string& name, const std::string* value,

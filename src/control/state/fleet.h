@@ -12,6 +12,7 @@
 #include "base/units.h"
 #include "baton/control.pb.h"
 #include "control/state/resources.h"
+#include "control/state/rollouts.h"
 #include "store/store.h"
 
 namespace baton::control {
@@ -72,6 +73,8 @@ struct Host {
   uint64_t attempts_ended = 0;
   // It has reported its copies in this generation, or was fenced in it. Otherwise it may hold any VM, and is not up.
   bool accounted_for = false;
+  // A rollout has yet to begin it, so a VM that is put there will have to move again.
+  bool awaits_maintenance = false;
 
   const v1::HostSpec& spec() const { return record.spec(); }
   bool registered() const { return revision != 0; }
@@ -166,13 +169,14 @@ class Fleet : public store::Store::Follower {
     virtual ~Listener() = default;
     // Its record changed, or it gained or lost a cordon.
     virtual void on_host(const Host& /*host*/) {}
-    // What it holds changed.
+    // What it holds changed, or whether it awaits maintenance.
     virtual void on_host_load(const Host& /*host*/) {}
     // `before` is empty for a new VM, and `vm` is null for one that is gone.
     virtual void on_vm(const cluster::VmRecord& /*before*/, const Vm* /*vm*/, Revision /*revision*/) {}
     virtual void on_migration(const Migration& /*migration*/) {}
     virtual void on_migration_expired(const std::string& /*name*/) {}
     virtual void on_drain(const Drain& /*drain*/) {}
+    virtual void on_rollout() {}
     // An operator changed a link's or an uplink's capacity or cap. A drain's cap comes with on_drain.
     virtual void on_bandwidth() {}
     virtual void on_member(const Member& /*member*/) {}
@@ -213,6 +217,7 @@ class Fleet : public store::Store::Follower {
   const Migration* migration(const std::string& name) const { return find(migrations_, name); }
   const Drain* drain(const std::string& name) const { return find(drains_, name); }
   const Cordon* cordon(const std::string& name) const { return find(cordons_, name); }
+  const Rollout* rollout(const std::string& name) const;
 
   // The stored ProgressBoard. A migration or a drain that is not on it has 0.
   const std::map<std::string, double>& progress() const { return progress_; }
@@ -223,6 +228,7 @@ class Fleet : public store::Store::Follower {
   const std::map<std::string, Vm>& vms() const { return vms_; }
   const std::map<std::string, Migration>& migrations() const { return migrations_; }
   const std::map<std::string, Drain>& drains() const { return drains_; }
+  const std::map<std::string, Rollout>& rollouts() const { return rollouts_; }
   const std::map<std::string, Receipt>& receipts() const { return receipts_; }
   const std::map<std::string, Revocation>& revocations() const { return revocations_; }
   // The revision of each key under keys::kLifted.
@@ -304,6 +310,10 @@ class Fleet : public store::Store::Follower {
   void index(const Cordon& cordon, bool present);
   void match_cordons(Host& host);
   void set_cordon(Host& host, const Cordon& cordon, Revision revision);
+  void apply_rollout(const std::string& name, const std::string* value, Revision revision);
+  void apply_rollout_step(const std::string& path, const std::string* value, Revision revision);
+  // Returns whether `awaits_maintenance` has changed.
+  bool match_rollouts(Host& host);
   void apply_receipt(const std::string& name, const std::string* value, Revision revision);
   void apply_revocation(const std::string& name, const std::string* value, Revision revision);
   void apply_member(const std::string& name, const std::string* value, Revision revision);
@@ -336,6 +346,9 @@ class Fleet : public store::Store::Follower {
   std::map<std::string, Vm> vms_;
   std::map<std::string, Migration> migrations_;
   std::map<std::string, Drain> drains_;
+  std::map<std::string, Rollout> rollouts_;
+  // Of rollouts and their steps.
+  size_t rollout_records_ = 0;
   BandwidthTable links_;
   BandwidthTable uplinks_;
   std::map<std::string, Cordon> cordons_;

@@ -20,6 +20,9 @@ inline const std::string kDrain = kMirrored + "drain/";          // DrainRecord
 inline const std::string kCordon = kMirrored + "cordon/";        // CordonRecord
 inline const std::string kReceipt = kMirrored + "receipt/";      // Receipt, by idempotency key
 inline const std::string kMember = kMirrored + "member/";        // MemberRecord
+// RolloutRecord by name, and RolloutStepRecord by ROLLOUT/HOST.
+inline const std::string kRollout = kMirrored + "rollout/";
+inline const std::string kRolloutStep = kMirrored + "rollout-step/";
 // v1.Revocation, by its name.
 inline const std::string kRevocation = kMirrored + "revocation/";
 // By a revocation's line in control/revocations/revocation_list.h: an operator has lifted it, so no host's list brings

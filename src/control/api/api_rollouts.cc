@@ -1,0 +1,420 @@
+// The API's calls on rollouts: those of operators, then those of workers.
+#include <google/protobuf/util/message_differencer.h>
+
+#include "control/drain/cordons.h"
+#include "control/parts.h"
+#include "control/requests/checks.h"
+#include "control/requests/etags.h"
+#include "control/requests/paging.h"
+#include "control/requests/selectors.h"
+#include "control/rollout/rehearsal.h"
+#include "control/rollout/steps.h"
+#include "control/rollout/views.h"
+#include "control/state/keys.h"
+#include "control/status/reboot_safety.h"
+
+namespace baton::control {
+namespace {
+
+using v1::RolloutHost;
+
+constexpr size_t kLargestSelector = 1 << 20;
+constexpr uint32_t kLargestWindow = 10'000;
+constexpr size_t kLongestWorker = 200;
+constexpr Duration kShortestLease = 1s;
+constexpr Duration kDefaultLease = 1h;
+constexpr Duration kLongestLease = 7 * 24h;
+
+// Only one rollout may be unfinished, so every start, pause, resumption and cancellation decides this.
+Calls::Subjects state_of_rollouts() {
+  return {"rollouts"};
+}
+
+Calls::Subjects step_of(const Rollout& rollout, const std::string& host) {
+  return {"rollout " + rollout.name + " on " + host};
+}
+
+RolloutViews views_of(Parts& parts) {
+  return {parts.context, parts.reports, parts.spare_room};
+}
+
+const Rollout* unfinished_rollout(const Fleet& fleet) {
+  for (const auto& [name, rollout] : fleet.rollouts()) {
+    if (rollout.revision != 0 && !rollout.is_over()) return &rollout;
+  }
+  return nullptr;
+}
+
+// A receipt may outlive the rollout that it names.
+v1::Rollout rollout_of_receipt(Parts& parts, const std::string& name) {
+  if (const Rollout* rollout = parts.context.fleet.rollout(name)) return views_of(parts).summary(*rollout);
+  v1::Rollout expired;
+  expired.set_name(name);
+  expired.set_state(v1::Rollout::EXPIRED);
+  return expired;
+}
+
+absl::Status validate_start(const v1::StartRolloutRequest& request) {
+  const v1::RolloutLimits& limits = request.limits();
+  Checks checks;
+  checks.name("rollout", request.name());
+  checks.that(!request.all_hosts() || request.selector().ByteSizeLong() == 0, "give all_hosts or a selector, not both");
+  if (!request.all_hosts()) checks.also(validate(request.selector()));
+  checks.that(request.selector().ByteSizeLong() <= kLargestSelector,
+              "the selector takes more than 1 MiB; select by rack or by label");
+  checks.also(validate(request.settings()));
+  checks.within("max_hosts", limits.max_hosts(), 1, kLargestWindow);
+  checks.that(limits.max_per_rack() <= limits.max_hosts(),
+              "the limit for one rack is above that for the fleet; lower max_per_rack, or raise max_hosts");
+  checks.within("reserve_percent", limits.reserve_percent(), 0, 99);
+  return checks.status();
+}
+
+v1::Rollout describe_rollout(const v1::StartRolloutRequest& request) {
+  v1::Rollout rollout;
+  rollout.set_name(request.name());
+  *rollout.mutable_selector() = request.selector();
+  *rollout.mutable_limits() = request.limits();
+  rollout.mutable_limits()->set_max_failures(std::max(request.limits().max_failures(), 1u));
+  *rollout.mutable_settings() = with_defaults(request.settings());
+  return rollout;
+}
+
+bool ask_the_same(const v1::Rollout& left, const v1::Rollout& right) {
+  using google::protobuf::util::MessageDifferencer;
+  return MessageDifferencer::Equals(left.selector(), right.selector()) &&
+         MessageDifferencer::Equals(left.limits(), right.limits()) &&
+         MessageDifferencer::Equals(left.settings(), right.settings());
+}
+
+absl::StatusOr<Names> hosts_to_maintain(Parts& parts, const v1::StartRolloutRequest& request) {
+  const Fleet& fleet = parts.context.fleet;
+  absl::StatusOr<Names> hosts = request.all_hosts() ? Names{} : select_hosts(request.selector(), fleet);
+  if (!hosts.ok()) return hosts;
+  if (request.all_hosts()) {
+    for (const auto& [name, host] : fleet.hosts()) {
+      if (host.registered()) hosts->insert(hosts->end(), name);
+    }
+  }
+  std::erase_if(*hosts, [&](const std::string& name) { return fleet.host(name)->record.removed(); });
+  if (hosts->empty()) return absl::NotFoundError("there is no host to maintain; see `baton host list`");
+  if (absl::Status status = check_reserve(request.limits(), *hosts, parts.spare_room); !status.ok()) return status;
+  return hosts;
+}
+
+absl::StatusOr<Calls::Write> plan_start(Parts& parts, const v1::StartRolloutRequest& request) {
+  const Context& context = parts.context;
+  cluster::RolloutRecord record;
+  *record.mutable_rollout() = describe_rollout(request);
+  if (const Rollout* earlier = context.fleet.rollout(request.name())) {
+    if (ask_the_same(earlier->stored(), record.rollout())) {
+      return Calls::Write{
+          .transaction = {.conditions = {unchanged(*earlier)}}, .names = {earlier->name}, .detail = "started before"};
+    }
+    return absl::AlreadyExistsError(fmt::format(
+        "rollout {0} has other hosts, limits or settings; see `baton rollout show {0}`, or choose another name",
+        earlier->name));
+  }
+  for (const auto& [name, other] : context.fleet.rollouts()) {
+    if (!other.is_over()) return refused("rollout {} is not over; wait for it, or cancel it", name);
+    if (other.hosts_out() > 0)
+      return refused("rollout {0} still has hosts out; see `baton rollout show {0}`, and report any that stay ready",
+                     name);
+  }
+  const absl::StatusOr<Names> hosts = hosts_to_maintain(parts, request);
+  if (!hosts.ok()) return hosts.status();
+  record.mutable_rollout()->set_created_at(context.wall_ms());
+  record.set_generation(context.store.position().generation());
+  Calls::Write write{
+      .names = {request.name()}, .about = {hosts->begin(), hosts->end()}, .decides = {state_of_rollouts()}};
+  swap_in(write.transaction, keys::kRollout + request.name(), 0, record);
+  return unless_overtaken(std::move(write), state_of_rollouts(), revision_seen(request.etag(), context), context.fleet);
+}
+
+absl::StatusOr<Calls::Write> plan_state(const Context& context, const v1::ChangeRequest& request,
+                                        v1::Rollout::State state) {
+  const Rollout* rollout = context.fleet.rollout(request.name());
+  if (!rollout) return not_found("rollout", request.name());
+  Calls::Write write{.names = {rollout->name}};
+  if (state == v1::Rollout::CANCELLED && rollout->state() == state) return write;
+  if (rollout->is_over()) return refused("rollout {} is already over; start another", rollout->name);
+  cluster::RolloutRecord record =
+      state == v1::Rollout::CANCELLED ? last_record(*rollout, state, context) : rollout->record;
+  record.mutable_rollout()->set_state(state);
+  if (state == v1::Rollout::RUNNING) {
+    record.set_round(record.round() + 1);
+    record.set_generation(context.store.position().generation());
+  }
+  write.decides = {state_of_rollouts()};
+  swap_in(write.transaction, keys::kRollout + rollout->name, rollout->revision, record);
+  return unless_overtaken(std::move(write), state_of_rollouts(), revision_seen(request.etag(), context), context.fleet);
+}
+
+void set_state(Parts& parts, Calls::Request call, const v1::ChangeRequest& request, v1::Rollout::State state,
+               Reply<v1::Rollout> reply) {
+  parts.calls.change(
+      std::move(call), std::move(reply), [&parts, request, state] { return plan_state(parts.context, request, state); },
+      [&parts](const auto& names) { return rollout_of_receipt(parts, names[0]); });
+}
+
+// READY is what the planner last saw, so safety is checked again here.
+const Host* host_to_take(const Parts& parts, const Rollout& rollout) {
+  if (rollout.state() != v1::Rollout::RUNNING) return nullptr;
+  for (const std::string& name : rollout.hosts_in[RolloutHost::READY]) {
+    const RolloutStep& step = rollout.step(name);
+    if (lease_left(step, parts.context.clock) > 0s) continue;
+    const Host& host = parts.context.fleet.hosts().at(name);
+    if (!has_cordon(host, step.record.drain())) continue;
+    if (reboot_hazard(host, parts.context, parts.reports) == RebootHazard::kNone) return &host;
+  }
+  return nullptr;
+}
+
+absl::Status clock_is_unset() {
+  return ask_again("this controller has just started, and cannot time a lease yet; repeat the call");
+}
+
+// The receipt's names are the host and the lease, or none if another worker was quicker.
+absl::StatusOr<Calls::Write> plan_take(Parts& parts, const Caller& caller, const v1::TakeRolloutHostRequest& request) {
+  Context& context = parts.context;
+  const Rollout* rollout = context.fleet.rollout(request.rollout());
+  if (!rollout) return not_found("rollout", request.rollout());
+  if (const auto seen = revision_seen(request.etag(), context); !seen.ok()) return seen.status();
+  if (!context.clock.is_set()) return clock_is_unset();
+  const Host* host = host_to_take(parts, *rollout);
+  if (!host) return Calls::Write{.about = {rollout->name}, .detail = "no host was ready"};
+
+  cluster::RolloutStepRecord step = rollout->step(host->name).record;
+  const uint64_t lease = context.new_id();
+  step.set_worker(request.worker().empty() ? caller.value : request.worker());
+  step.set_lease(fmt::format("{:016x}", lease));
+  step.set_lease_ms(request.lease_ms() == 0 ? to_ms(kDefaultLease) : request.lease_ms());
+  step.set_renewed_at(context.clock.now_ms());
+  const store::Condition cordoned{.key = keys::kCordon + step.drain(),
+                                  .revision = context.fleet.cordon(step.drain())->revision};
+  Calls::Write write{.transaction = {.conditions = {unchanged(*rollout), cordoned}},
+                     .names = {host->name + "/" + step.lease()},
+                     .about = {rollout->name},
+                     .detail = step.worker(),
+                     .decides = {step_of(*rollout, host->name)}};
+  put_step(write.transaction, *rollout, host->name, step);
+  return write;
+}
+
+// A repeat must not send its worker to a host that has since passed to another, or gone back into service.
+v1::TakeRolloutHostResponse answer_take(Parts& parts, const std::string& name, const std::string& taken) {
+  v1::TakeRolloutHostResponse response;
+  *response.mutable_rollout() = rollout_of_receipt(parts, name);
+  const Rollout* rollout = parts.context.fleet.rollout(name);
+  if (!rollout || taken.empty()) return response;
+  const std::string host = taken.substr(0, taken.find('/'));
+  const RolloutStep& step = rollout->step(host);
+  const bool is_held = taken == host + "/" + step.record.lease() && lease_left(step, parts.context.clock) > 0s;
+  if (!is_held || !parts.context.fleet.cordon(step.record.drain())) return response;
+  response.set_host(host);
+  response.set_lease(step.record.lease());
+  return response;
+}
+
+absl::StatusOr<const Rollout*> rollout_with_host(const std::string& name, const std::string& host, const Fleet& fleet) {
+  const Rollout* rollout = fleet.rollout(name);
+  if (!rollout) return not_found("rollout", name);
+  if (!fleet.host(host)) return not_found("host", host);
+  if (rollout->members.contains(host)) return rollout;
+  return absl::NotFoundError(fmt::format("host {0} is not in rollout {1}; see `baton rollout hosts {1}`", host, name));
+}
+
+absl::StatusOr<RolloutHost> host_view(Parts& parts, const std::string& name, const std::string& host) {
+  const absl::StatusOr<const Rollout*> rollout = rollout_with_host(name, host, parts.context.fleet);
+  if (!rollout.ok()) return rollout.status();
+  return views_of(parts).host(**rollout, host);
+}
+
+// One that has run out still counts until another worker takes the host.
+absl::Status check_lease(const RolloutStep& step, const std::string& host, const std::string& lease) {
+  if (step.record.state() == RolloutHost::READY && !lease.empty() && step.record.lease() == lease)
+    return absl::OkStatus();
+  return refused("that lease does not hold host {}; stop any work on it", host);
+}
+
+absl::StatusOr<store::Transaction> plan_renewal(const Context& context, const v1::RenewRolloutLeaseRequest& request) {
+  const absl::StatusOr<const Rollout*> rollout = rollout_with_host(request.rollout(), request.host(), context.fleet);
+  if (!rollout.ok()) return rollout.status();
+  RolloutStep step = (*rollout)->step(request.host());
+  if (absl::Status status = check_lease(step, request.host(), request.lease()); !status.ok()) return status;
+  if (!context.clock.is_set()) return clock_is_unset();
+  step.record.set_renewed_at(std::max(step.record.renewed_at(), context.clock.now_ms()));
+  store::Transaction transaction;
+  put_step(transaction, **rollout, request.host(), step.record);
+  return transaction;
+}
+
+absl::Status check_report(const RolloutStep& step, const v1::ReportRolloutHostRequest& request,
+                          const ClusterClock& clock) {
+  if (!request.lease().empty()) return check_lease(step, request.host(), request.lease());
+  if (const Duration left = lease_left(step, clock); left > 0s) {
+    return refused("{} holds host {}; give its lease, or wait for that to end in {}", step.record.worker(),
+                   request.host(), to_string(left));
+  }
+  const RolloutHost::State state = step.record.state();
+  if (state == RolloutHost::DONE) return refused("host {} is already done", request.host());
+  if (request.state() == RolloutHost::DONE && state != RolloutHost::READY && state != RolloutHost::FAILED)
+    return refused("host {} has not been emptied; to leave it out, report it as failed", request.host());
+  return absl::OkStatus();
+}
+
+absl::StatusOr<Calls::Write> plan_report(const Parts& parts, const v1::ReportRolloutHostRequest& request) {
+  const Context& context = parts.context;
+  const absl::StatusOr<const Rollout*> named = rollout_with_host(request.rollout(), request.host(), context.fleet);
+  if (!named.ok()) return named.status();
+  const Rollout& rollout = **named;
+  const RolloutStep& step = rollout.step(request.host());
+  if (absl::Status status = check_report(step, request, context.clock); !status.ok()) return status;
+
+  const bool done = request.state() == RolloutHost::DONE;
+  const Calls::Subjects subjects = step_of(rollout, request.host());
+  Calls::Write write{.transaction = {.conditions = {unchanged(rollout)}},
+                     .names = {request.host()},
+                     .about = {rollout.name},
+                     .detail = done ? "done" : "failed",
+                     .decides = {subjects}};
+  cluster::RolloutStepRecord next;
+  next.set_state(request.state());
+  next.set_worker(step.record.worker());
+  if (done) {
+    return_to_service(write.transaction, step, context.fleet, parts.views);
+  } else {
+    next.set_reason(request.reason());
+    next.set_drain(step.record.drain());
+    next.set_round(rollout.record.round());
+  }
+  put_step(write.transaction, rollout, request.host(), next);
+  return unless_overtaken(std::move(write), subjects, revision_seen(request.etag(), context), context.fleet);
+}
+
+}  // namespace
+
+void Api::start_rollout(const Caller& caller, v1::StartRolloutRequest request, Reply<v1::Rollout> reply) {
+  if (absl::Status status = validate_start(request); !status.ok()) return reply(status);
+  if (request.dry_run()) {
+    return parts_.calls.read(std::move(reply), [this, request]() -> absl::StatusOr<v1::Rollout> {
+      const absl::StatusOr<Names> hosts = hosts_to_maintain(parts_, request);
+      if (!hosts.ok()) return hosts.status();
+      v1::Rollout rollout = describe_rollout(request);
+      rollout.set_spare_percent(parts_.spare_room.percent_without({}));
+      return rehearse_rollout(std::move(rollout), *hosts, parts_.context.fleet, parts_.placement);
+    });
+  }
+  parts_.calls.change(
+      {caller, "StartRollout", request}, std::move(reply), [this, request] { return plan_start(parts_, request); },
+      [this](const auto& names) { return rollout_of_receipt(parts_, names[0]); });
+}
+
+void Api::get_rollout(v1::GetRequest request, Reply<v1::Rollout> reply) {
+  parts_.calls.read(std::move(reply), [this, request]() -> absl::StatusOr<v1::Rollout> {
+    const Rollout* rollout = parts_.context.fleet.rollout(request.name());
+    if (!rollout) return not_found("rollout", request.name());
+    return views_of(parts_).details(*rollout);
+  });
+}
+
+void Api::list_rollouts(v1::Page page, Reply<v1::ListRolloutsResponse> reply) {
+  parts_.calls.read(std::move(reply), [this, page] {
+    const Fleet& fleet = parts_.context.fleet;
+    v1::ListRolloutsResponse response;
+    const auto add = [&](const std::string& name) {
+      const Rollout* rollout = fleet.rollout(name);
+      if (rollout) *response.add_rollouts() = views_of(parts_).summary(*rollout);
+      return rollout != nullptr;
+    };
+    response.set_next_page_token(fill_page(fleet.rollouts(), page, add));
+    return response;
+  });
+}
+
+void Api::list_rollout_hosts(v1::ListRolloutHostsRequest request, Reply<v1::ListRolloutHostsResponse> reply) {
+  parts_.calls.read(std::move(reply), [this, request]() -> absl::StatusOr<v1::ListRolloutHostsResponse> {
+    const Fleet& fleet = parts_.context.fleet;
+    const Rollout* rollout = request.rollout().empty() ? unfinished_rollout(fleet) : fleet.rollout(request.rollout());
+    if (!rollout && request.rollout().empty()) return v1::ListRolloutHostsResponse{};
+    if (!rollout) return not_found("rollout", request.rollout());
+    if (!request.rack().empty() && !rollout->counts_by_rack.contains(request.rack())) {
+      return absl::NotFoundError(fmt::format("rollout {} has no host in rack {}", rollout->name, request.rack()));
+    }
+    v1::ListRolloutHostsResponse response;
+    PageBytes bytes;
+    const auto add = [&](const std::string& name) {
+      const Rollout::Member& member = rollout->members.at(name);
+      if (!request.states().empty() && std::ranges::count(request.states(), member.state) == 0) return false;
+      if (!request.rack().empty() && request.rack() != member.rack) return false;
+      bytes.count(*response.add_hosts() = views_of(parts_).host(*rollout, name));
+      return true;
+    };
+    response.set_next_page_token(fill_page(rollout->members, request.page(), add, bytes));
+    return response;
+  });
+}
+
+void Api::pause_rollout(const Caller& caller, v1::ChangeRequest request, Reply<v1::Rollout> reply) {
+  set_state(parts_, {caller, "PauseRollout", request}, request, v1::Rollout::PAUSED, std::move(reply));
+}
+
+void Api::resume_rollout(const Caller& caller, v1::ChangeRequest request, Reply<v1::Rollout> reply) {
+  set_state(parts_, {caller, "ResumeRollout", request}, request, v1::Rollout::RUNNING, std::move(reply));
+}
+
+void Api::cancel_rollout(const Caller& caller, v1::ChangeRequest request, Reply<v1::Rollout> reply) {
+  set_state(parts_, {caller, "CancelRollout", request}, request, v1::Rollout::CANCELLED, std::move(reply));
+}
+
+void Api::take_rollout_host(const Caller& caller, v1::TakeRolloutHostRequest request,
+                            Reply<v1::TakeRolloutHostResponse> reply) {
+  Checks checks;
+  checks.that(request.worker().size() <= kLongestWorker, "the worker's name may be 200 bytes at most; shorten it");
+  const uint64_t lease_ms = request.lease_ms();
+  checks.that(lease_ms == 0 || (lease_ms >= to_ms(kShortestLease) && lease_ms <= to_ms(kLongestLease)),
+              "a lease must be from 1 s to 7 days");
+  if (!checks.status().ok()) return reply(checks.status());
+  parts_.calls.when_fresh([this, caller, request, reply = std::move(reply)](const absl::Status& status) {
+    if (!status.ok()) return reply(status);
+    // Idle workers ask often, so a call that finds nothing leaves no receipt.
+    const Fleet& fleet = parts_.context.fleet;
+    const Rollout* rollout = fleet.rollout(request.rollout());
+    if (rollout && !fleet.receipts().contains(request.idempotency_key()) && !host_to_take(parts_, *rollout))
+      return reply(answer_take(parts_, rollout->name, ""));
+    parts_.calls.change(
+        {caller, "TakeRolloutHost", request}, reply,
+        [this, caller, request] { return plan_take(parts_, caller, request); },
+        [this, name = request.rollout()](const auto& names) {
+          return answer_take(parts_, name, names.empty() ? "" : names[0]);
+        });
+  });
+}
+
+// A renewal is harmless to repeat. It has no receipt, since those of a wide window would push the audit trail out.
+void Api::renew_rollout_lease(const Caller& /*caller*/, v1::RenewRolloutLeaseRequest request,
+                              Reply<RolloutHost> reply) {
+  parts_.calls.when_fresh([this, request, reply = std::move(reply)](const absl::Status& status) {
+    if (!status.ok()) return reply(status);
+    absl::StatusOr<store::Transaction> renewal = plan_renewal(parts_.context, request);
+    if (!renewal.ok()) return reply(renewal.status());
+    parts_.context.commit(*std::move(renewal), [this, request, reply](const store::Outcome& outcome) {
+      if (!committed(outcome)) return reply(ask_again("the store did not confirm the renewal; repeat the call"));
+      reply(host_view(parts_, request.rollout(), request.host()));
+    });
+  });
+}
+
+void Api::report_rollout_host(const Caller& caller, v1::ReportRolloutHostRequest request, Reply<RolloutHost> reply) {
+  Checks checks;
+  checks.that(request.state() == RolloutHost::DONE || request.state() == RolloutHost::FAILED,
+              "the state must be DONE or FAILED");
+  checks.also(validate_reason(request.reason()));
+  if (!checks.status().ok()) return reply(checks.status());
+  parts_.calls.change(
+      {caller, "ReportRolloutHost", request}, std::move(reply),
+      [this, request] { return plan_report(parts_, request); },
+      [this, request](const auto& /*names*/) { return host_view(parts_, request.rollout(), request.host()); });
+}
+
+}  // namespace baton::control

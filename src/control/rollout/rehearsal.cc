@@ -1,0 +1,56 @@
+// Tries the reserve and the fullest hosts, and changes nothing.
+#include "control/rollout/rehearsal.h"
+
+#include "control/requests/calls.h"
+
+namespace baton::control {
+namespace {
+
+// A dry run holds up the controller's one thread.
+constexpr size_t kMostRehearsed = 1000;
+
+}  // namespace
+
+absl::Status check_reserve(const v1::RolloutLimits& limits, const Names& hosts, SpareRoom& spare_room) {
+  double most = 0;
+  for (const std::string& host : hosts) {
+    most = std::max(most, spare_room.percent_without({host}));
+    if (most >= limits.reserve_percent()) return absl::OkStatus();
+  }
+  return refused(
+      "a reserve of {}% cannot be kept: with one host out, {}% of the fleet is free at most; lower the "
+      "reserve, or add hosts",
+      limits.reserve_percent(), static_cast<int>(most));
+}
+
+v1::Rollout rehearse_rollout(v1::Rollout rollout, const Names& hosts, const Fleet& fleet, const Placement& placement) {
+  std::vector<const Host*> fullest;
+  for (const std::string& name : hosts) {
+    fullest.push_back(fleet.host(name));
+    rollout.set_vms_to_move(rollout.vms_to_move() + fullest.back()->owned);
+  }
+  std::ranges::stable_sort(fullest, std::greater{}, &Host::taken);
+  fullest.resize(std::min(fullest.size(), kMostRehearsed));
+  for (const Host* host : fullest) {
+    const Placement::Unplaced unplaced = placement.rehearse({host->name}, {});
+    if (host->up() && unplaced.empty()) continue;
+    v1::RolloutHost& blocked = *rollout.add_hosts();
+    blocked.set_name(host->name);
+    blocked.set_rack(host->spec().rack());
+    blocked.set_state(v1::RolloutHost::BLOCKED);
+    blocked.set_reason(host->up() ? why_blocked(unplaced[0].first->name, unplaced[0].second, unplaced.size())
+                                  : "it is not up");
+  }
+  rollout.set_state(v1::Rollout::DRY_RUN);
+  rollout.set_hosts_rehearsed(fullest.size());
+  rollout.mutable_counts()->set_blocked(rollout.hosts_size());
+  rollout.mutable_counts()->set_pending(hosts.size() - rollout.hosts_size());
+  return rollout;
+}
+
+std::string why_blocked(const std::string& vm, const v1::Failure& failure, size_t count) {
+  return fmt::format("VM {}{} cannot move: {}{}{}", vm, count > 1 ? fmt::format(" (and {} more)", count - 1) : "",
+                     failure.detail(), failure.advice().empty() ? "" : "; ", failure.advice());
+}
+
+}  // namespace baton::control

@@ -1,0 +1,20 @@
+// What can be said of a rollout before it starts.
+#pragma once
+
+#include <absl/status/status.h>
+
+#include "control/placement/placement.h"
+#include "control/rollout/spare_room.h"
+
+namespace baton::control {
+
+// Refuses a reserve under which none of the hosts could be begun.
+absl::Status check_reserve(const v1::RolloutLimits& limits, const Names& hosts, SpareRoom& spare_room);
+
+// The answer to a dry run. It tries each host by itself, in the fleet as it is now.
+v1::Rollout rehearse_rollout(v1::Rollout rollout, const Names& hosts, const Fleet& fleet, const Placement& placement);
+
+// "VM web-0 (and 2 more) cannot move: ...", where `count` includes that VM.
+std::string why_blocked(const std::string& vm, const v1::Failure& failure, size_t count);
+
+}  // namespace baton::control

@@ -1,0 +1,95 @@
+// Reads the counts from the mirror's indexes, and words the waits.
+#include "control/rollout/views.h"
+
+#include <fmt/core.h>
+
+#include "control/rollout/steps.h"
+#include "control/status/reboot_safety.h"
+
+namespace baton::control {
+namespace {
+
+using v1::RolloutHost;
+
+constexpr size_t kMostHostsOfOneState = 250;
+
+v1::Rollout::Counts counts_by(auto count) {
+  v1::Rollout::Counts counts;
+  counts.set_pending(count(RolloutHost::PENDING));
+  counts.set_emptying(count(RolloutHost::EMPTYING));
+  counts.set_ready(count(RolloutHost::READY));
+  counts.set_done(count(RolloutHost::DONE));
+  counts.set_failed(count(RolloutHost::FAILED));
+  counts.set_blocked(count(RolloutHost::BLOCKED));
+  return counts;
+}
+
+std::string wait_of(const Rollout& rollout, const v1::Rollout& view, const Context& context) {
+  if (rollout.is_over()) return "";
+  if (rollout.record.generation() != context.store.position().generation())
+    return "an operator to check which hosts are being maintained, and resume it: the store was restored";
+  if (view.state() == v1::Rollout::HALTED) return "an operator to look at the failed hosts, and resume it";
+  if (view.state() == v1::Rollout::PAUSED) return "an operator to resume it";
+  const v1::Rollout::Counts& counts = view.counts();
+  if (counts.emptying() > 0) return "";
+  if (counts.ready() > 0) return "workers to maintain the ready hosts";
+  if (counts.pending() == 0) return counts.blocked() > 0 ? "its blocked hosts" : "";
+  if (view.limits().reserve_percent() == 0) return "";
+  return fmt::format("room: {}% must stay free with another host out, and {:.1f}% is free now",
+                     view.limits().reserve_percent(), view.spare_percent());
+}
+
+}  // namespace
+
+v1::Rollout RolloutViews::summary(const Rollout& rollout) const {
+  const v1::Rollout& stored = rollout.stored();
+  v1::Rollout view;
+  view.set_name(rollout.name);
+  view.set_state(rollout.state());
+  *view.mutable_limits() = stored.limits();
+  *view.mutable_settings() = stored.settings();
+  view.set_created_at(stored.created_at());
+  view.set_finished_at(stored.finished_at());
+  *view.mutable_counts() = counts_by([&](RolloutHost::State state) { return rollout.hosts_in[state].size(); });
+  view.mutable_counts()->set_pending(view.counts().pending() + stored.counts().pending());
+  view.set_spare_percent(spare_room.percent_without(rollout.hosts_in[RolloutHost::EMPTYING]));
+  view.set_waiting_for(wait_of(rollout, view, context));
+  return view;
+}
+
+v1::Rollout RolloutViews::details(const Rollout& rollout) const {
+  v1::Rollout view = summary(rollout);
+  *view.mutable_selector() = rollout.stored().selector();
+  for (const auto& entry : rollout.counts_by_rack) {
+    v1::Rollout::Rack& rack = *view.add_racks();
+    rack.set_name(entry.first);
+    *rack.mutable_counts() = counts_by([&](RolloutHost::State state) { return entry.second[state]; });
+  }
+  for (const auto state : {RolloutHost::FAILED, RolloutHost::BLOCKED, RolloutHost::READY, RolloutHost::EMPTYING}) {
+    size_t shown = 0;
+    for (const std::string& name : rollout.hosts_in[state]) {
+      if (++shown > kMostHostsOfOneState) break;
+      *view.add_hosts() = host(rollout, name);
+    }
+  }
+  return view;
+}
+
+RolloutHost RolloutViews::host(const Rollout& rollout, const std::string& name) const {
+  const Host& host = context.fleet.hosts().at(name);
+  const RolloutStep& step = rollout.step(name);
+  RolloutHost view;
+  view.set_name(name);
+  view.set_rack(host.spec().rack());
+  view.set_state(step.record.state());
+  view.set_reason(step.record.reason());
+  view.set_drain(step.record.drain());
+  view.set_worker(step.record.worker());
+  if (view.state() != RolloutHost::EMPTYING && view.state() != RolloutHost::READY) return view;
+  const Duration left = lease_left(step, context.clock);
+  view.set_reason(left > 0s ? "its worker's lease ends in " + to_string(left) + ", unless renewed"
+                            : why_not_safe_to_reboot(host, context, reports));
+  return view;
+}
+
+}  // namespace baton::control

@@ -1,0 +1,63 @@
+// The mirror's rollouts. Each host that a rollout has begun has a small record of its own, its step, so neither a write
+// nor an update of these indexes grows with the fleet. A host that matches the selector and has no step is pending.
+#pragma once
+
+#include <array>
+#include <map>
+#include <set>
+#include <string>
+
+#include "baton/control.pb.h"
+#include "store/store.h"
+
+namespace baton::control {
+
+struct Host;
+
+struct RolloutStep {
+  cluster::RolloutStepRecord record;
+  store::Revision revision = 0;
+};
+
+struct Rollout {
+  using HostState = v1::RolloutHost::State;
+  static constexpr size_t kHostStates = v1::RolloutHost::State_ARRAYSIZE;
+  struct Member {
+    std::string rack;
+    HostState state = v1::RolloutHost::PENDING;
+  };
+
+  std::string name;
+  cluster::RolloutRecord record;
+  // 0 while the mirror has only steps of it.
+  store::Revision revision = 0;
+  // These two are by host.
+  std::map<std::string, RolloutStep> steps;
+  std::map<std::string, Member> members;
+  std::array<std::set<std::string>, kHostStates> hosts_in;
+  std::map<std::string, std::array<uint32_t, kHostStates>> counts_by_rack;
+  // Pending and blocked hosts. No rack's set is empty.
+  std::map<std::string, std::set<std::string>> waiting_by_rack;
+  std::map<uint32_t, uint32_t> failures_by_round;
+  // What its selector names.
+  std::set<std::string> named_hosts;
+  std::set<std::string> named_racks;
+
+  const v1::Rollout& stored() const { return record.rollout(); }
+  // HALTED is never stored. It follows from the steps, so it holds from the very write that fails a host.
+  v1::Rollout::State state() const;
+  bool is_over() const { return stored().state() >= v1::Rollout::FINISHED; }
+  // An empty one, of revision 0, if the host has none.
+  const RolloutStep& step(const std::string& host) const;
+  // The hosts in the window: those that are emptying or ready.
+  size_t hosts_out() const;
+  size_t hosts_out(const std::string& rack) const;
+
+  // A null `value` erases.
+  void set_step(const std::string& host, const std::string* value, store::Revision at);
+  // After a change to the host, its step or the rollout's record.
+  void index(const Host& host);
+  bool has_yet_to_begin(const std::string& host) const;
+};
+
+}  // namespace baton::control

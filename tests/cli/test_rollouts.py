@@ -1,0 +1,86 @@
+"""`baton rollout`, against a real cluster."""
+
+import collections
+import signal
+from pathlib import Path
+
+from support.cluster import PROGRAMS, SMALL, eventually
+
+# Notes each host that is safe to reboot and holds no VM. While $HANG exists it hangs instead, in a child of the shell.
+PATCH = """
+set -e
+test "$1" = "$BATON_HOST"
+"$BATON" host safe-to-reboot "$BATON_HOST"
+test "$("$BATON" --json vm list --host "$BATON_HOST")" = "[]"
+if test -e "$HANG" && test "$(wc -l < "$LOG")" -ge "$(cat "$HANG")"; then
+    sleep 600 &
+    echo $! >> "$HUNG"
+    wait
+fi
+echo "$BATON_HOST" >> "$LOG"
+"""
+
+
+def patch_settings(cluster, folder, hang_after):
+    files = {name: folder / name for name in ("LOG", "HANG", "HUNG")}
+    for file in files.values():
+        file.touch()
+    files["HANG"].write_text(str(hang_after))
+    settings = files | {"BATON": PROGRAMS / "baton", "BATON_DIR": cluster.dir}
+    return {name: str(value) for name, value in settings.items()}
+
+
+def runs(pid):
+    try:
+        return Path(f"/proc/{pid}/cmdline").read_bytes().startswith(b"sleep")
+    except OSError:
+        return False
+
+
+def test_a_nearly_full_fleet_is_maintained_though_the_command_is_killed_half_way(start_cluster, tmp_path):
+    cluster = start_cluster("--hosts", 8, "--slots", 6)
+    hosts = [f"host-{number}" for number in range(8)]
+    for host in hosts:
+        cluster.run("vm", "create", f"of-{host}", "--count", 5, "--on", host, *SMALL)
+    settings = patch_settings(cluster, tmp_path, hang_after=4)
+    command = ("rollout", "start", "kernel", "--all", "--max-hosts", "2", "--pause-budget", "10s")
+    assert "8 hosts with 40 VMs" in cluster.run(*command, "--dry-run").stdout
+    command += ("--lease-time", "10s", "--exec", PATCH)
+
+    with cluster.background(*command, **settings):
+        [hung] = eventually(lambda: (tmp_path / "HUNG").read_text().split(), "the fifth host's command to hang")
+    eventually(lambda: not runs(hung), "the killed worker's command to end")
+    assert "4 of 8 hosts done, 1 ready" in cluster.run("rollout", "show", "kernel").stdout
+    (tmp_path / "HANG").unlink()
+    assert cluster.run(*command, env=settings).stdout.endswith("is finished: 8 of 8 hosts done.\n")
+
+    assert sorted((tmp_path / "LOG").read_text().split()) == hosts
+    assert not any(host["cordoned"] for host in cluster.json("host", "list"))
+    assert [state for state, _ in cluster.listing().values()] == ["RUNNING"] * 40
+    moves = collections.Counter(each["vm"] for each in cluster.json("migration", "list", "--state", "completed"))
+    # Only the first host's VMs have no maintained host to go to.
+    assert collections.Counter(moves.values()) == {1: 35, 2: 5}
+
+
+def test_the_command_of_a_frozen_worker_has_ended_when_another_gets_its_host(cluster, tmp_path):
+    command = ("rollout", "start", "kernel", "host-0", "--lease-time", "10s", "--exec", PATCH)
+    with cluster.background(*command, **patch_settings(cluster, tmp_path, hang_after=0)) as worker:
+        [hung] = eventually(lambda: (tmp_path / "HUNG").read_text().split(), "the command to hang")
+        worker.send_signal(signal.SIGSTOP)
+        host, lease = eventually(lambda: cluster.run("rollout", "next", "kernel", status=None).stdout.split(), "a host")
+        assert not runs(hung)
+        worker.send_signal(signal.SIGCONT)
+        cluster.run("rollout", "done", "kernel", host, "--lease", lease)
+        assert worker.wait() == 0
+    cluster.run("rollout", "next", "kernel", status=4)
+
+
+def test_a_command_that_fails_halts_the_rollout(cluster):
+    said = cluster.run("rollout", "start", "kernel", "--all", "--exec", "exit 3", status=1).stdout
+    assert "is halted" in said and "host-0 has failed: the command exited with status 3." in said
+    assert [host["name"] for host in cluster.json("rollout", "hosts", "kernel", "--state", "failed")] == ["host-0"]
+    cluster.run("rollout", "resume", "kernel")
+    cluster.run("rollout", "done", "kernel", "host-0")
+    assert cluster.json("rollout", "work", "kernel", "--exec", "echo patched")["state"] == "FINISHED"
+    assert [each["name"] for each in cluster.json("rollout", "list")] == ["kernel"]
+    assert "cannot be kept" in cluster.run("rollout", "start", "bios", "--all", "--reserve", "90%", status=4).stderr

@@ -1,0 +1,338 @@
+// A rollout's limits, what blocks its hosts, its workers' leases, and what it survives.
+#include <fmt/core.h>
+
+#include "control/state/fleet.h"
+#include "control/state/keys.h"
+#include "control/state/timelines.h"
+#include "tests/control/rig.h"
+
+namespace baton::control {
+namespace {
+
+using absl::StatusCode;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+using v1::RolloutHost;
+using Taken = v1::TakeRolloutHostResponse;
+
+const std::string kAll = "name: 'r' all_hosts: true ";
+
+class RolloutTest : public Rig {
+ protected:
+  void SetUp() override { start_controllers(2); }
+
+  // Host i is "hi", in rack i modulo `racks`. Each has four slots.
+  void add_fleet(int count, int racks, int vms_each) {
+    for (int i = 0; i < count; ++i)
+      add_host(fmt::format("h{}", i), {.rack = fmt::format("r{}", i % racks), .slots = 4});
+    for (int i = 0; i < count; ++i) add_vms(vms_each, fmt::format("h{}", i));
+    wait(1s);
+  }
+  void start(const std::string& limits) {
+    const auto started = call(&Api::start_rollout, kAll + "limits { " + limits + " }");
+    ASSERT_TRUE(started.ok()) << started.status();
+    wait(2s);
+  }
+  v1::Rollout shown() { return call(&Api::get_rollout, named("r")).value(); }
+  std::vector<RolloutHost> hosts_in(const std::string& states) {
+    const auto listed = call(&Api::list_rollout_hosts, "rollout: 'r' states: [" + states + "]").value();
+    return {listed.hosts().begin(), listed.hosts().end()};
+  }
+  Taken take(const std::string& more = "") { return call(&Api::take_rollout_host, "rollout: 'r' " + more).value(); }
+  static std::string lease_of(const Taken& taken) {
+    return fmt::format("rollout: 'r' host: '{}' lease: '{}' ", taken.host(), taken.lease());
+  }
+  absl::StatusOr<RolloutHost> report(const Taken& taken, const std::string& state = "DONE") {
+    return call(&Api::report_rollout_host, lease_of(taken) + "state: " + state);
+  }
+  size_t stored_under(const std::string& prefix) const {
+    return std::ranges::count_if(store.entries(), [&](const auto& entry) { return entry.first.starts_with(prefix); });
+  }
+
+  // By the store's cordons, and not by what the rollout says of itself.
+  void note_hosts_out() {
+    std::map<std::string, size_t> by_rack;
+    for (const auto& [key, entry] : store.entries()) {
+      cluster::CordonRecord cordon;
+      if (!key.starts_with(keys::kCordon) || !cordon.ParseFromString(entry.value)) continue;
+      most_out_of_a_rack = std::max(most_out_of_a_rack, ++by_rack[host(cordon.hosts(0)).spec.rack()]);
+    }
+    most_out = std::max(most_out, stored_under(keys::kCordon));
+  }
+  // Completes migrations and maintains hosts, for so many rounds or until the rollout stops running.
+  void work(int rounds = 200) {
+    for (int round = 0; round < rounds && shown().state() == v1::Rollout::RUNNING; ++round) {
+      wait(300ms);
+      note_hosts_out();
+      for (const cluster::VmRecord& vm : open_attempts()) {
+        complete(vm.name());
+        moves[vm.name()] += record(vm.name()).owner() != vm.owner();
+      }
+      const Taken taken = take();
+      if (taken.host().empty()) continue;
+      EXPECT_TRUE(call(&Api::get_host, named(taken.host()))->safe_to_reboot());
+      EXPECT_TRUE(maintained.insert(taken.host()).second);
+      report(taken).value();
+    }
+  }
+
+  size_t most_out = 0;
+  size_t most_out_of_a_rack = 0;
+  std::map<std::string, int> moves;
+  Names maintained;
+};
+
+TEST_F(RolloutTest, ItMaintainsEveryHostWithinItsWindowAndLeavesNothingBehind) {
+  add_fleet(12, 2, 3);
+  start("max_hosts: 2");
+  work();
+  EXPECT_EQ(shown().state(), v1::Rollout::FINISHED);
+  EXPECT_THAT(maintained, SizeIs(12));
+  EXPECT_EQ(most_out, 2);
+  EXPECT_EQ(stored_under(keys::kCordon) + stored_under(keys::kDrain), 0);
+  // Only the VMs of the first two hosts have no maintained host to go to.
+  int all_moves = 0;
+  for (const auto& [vm, count] : moves) all_moves += count;
+  EXPECT_EQ(all_moves, 36 + 6);
+}
+
+TEST_F(RolloutTest, ItKeepsToItsLimitForARack) {
+  add_fleet(9, 3, 1);
+  start("max_hosts: 5 max_per_rack: 1");
+  work();
+  EXPECT_THAT(maintained, SizeIs(9));
+  EXPECT_EQ(most_out, 3);
+  EXPECT_EQ(most_out_of_a_rack, 1);
+}
+
+TEST_F(RolloutTest, ItKeepsItsReserve) {
+  add_fleet(10, 1, 2);
+  start("max_hosts: 10 reserve_percent: 25");
+  EXPECT_EQ(shown().spare_percent(), 30);
+  work();
+  EXPECT_THAT(maintained, SizeIs(10));
+  EXPECT_EQ(most_out, 2);
+}
+
+TEST_F(RolloutTest, ItBeginsOnlyHostsWhoseVmsAllHaveAPlace) {
+  add_fleet(8, 2, 3);
+  start("max_hosts: 8");
+  work();
+  EXPECT_THAT(maintained, SizeIs(8));
+  EXPECT_EQ(most_out, 2);
+  EXPECT_THAT(call(&Api::list_migrations, "filter { states: FAILED }")->migrations(), IsEmpty());
+}
+
+TEST_F(RolloutTest, ANewVmGoesToAHostThatIsDone) {
+  add_fleet(4, 1, 0);
+  start("max_hosts: 1");
+  const Taken taken = take();
+  report(taken).value();
+  for (const char* vm : {"x", "y", "z"}) {
+    add_vm(vm, "");
+    EXPECT_EQ(record(vm).owner(), taken.host());
+  }
+}
+
+TEST_F(RolloutTest, ItHaltsAtItsNumberOfFailuresUntilItIsResumed) {
+  add_fleet(8, 1, 0);
+  start("max_hosts: 3 max_failures: 2");
+  const Taken broken = take();
+  report(broken, "FAILED").value();
+  EXPECT_EQ(shown().state(), v1::Rollout::RUNNING);
+  report(take(), "FAILED").value();
+  EXPECT_EQ(shown().state(), v1::Rollout::HALTED);
+  const uint32_t pending = shown().counts().pending();
+  wait(3s);
+  EXPECT_EQ(take().host(), "");
+  EXPECT_EQ(shown().counts().pending(), pending);
+
+  call(&Api::resume_rollout, named("r")).value();
+  work();
+  EXPECT_EQ(shown().state(), v1::Rollout::INCOMPLETE);
+  EXPECT_TRUE(call(&Api::get_host, named(broken.host()))->cordoned());
+  call(&Api::report_rollout_host, "rollout: 'r' state: DONE host: '" + broken.host() + "'").value();
+  EXPECT_FALSE(call(&Api::get_host, named(broken.host()))->cordoned());
+}
+
+TEST_F(RolloutTest, ImpossibleLimitsChangeNothing) {
+  add_fleet(4, 1, 2);
+  for (const char* limits : {"", "max_hosts: 1 max_per_rack: 2", "max_hosts: 1 reserve_percent: 100"}) {
+    EXPECT_THAT(call(&Api::start_rollout, kAll + "limits {" + limits + "}"), Fails(StatusCode::kInvalidArgument));
+  }
+  const auto refused = call(&Api::start_rollout, kAll + "limits { max_hosts: 1 reserve_percent: 26 }");
+  EXPECT_THAT(std::string(refused.status().message()), HasSubstr("25% of the fleet is free at most"));
+  wait(1s);
+  EXPECT_EQ(stored_under(keys::kRollout) + stored_under(keys::kCordon), 0);
+}
+
+TEST_F(RolloutTest, StartingItAgainCarriesOnAndAnotherMustWait) {
+  add_fleet(3, 1, 0);
+  start("max_hosts: 1");
+  report(take()).value();
+  EXPECT_EQ(call(&Api::start_rollout, kAll + "limits { max_hosts: 1 }")->counts().done(), 1);
+  EXPECT_THAT(call(&Api::start_rollout, kAll + "limits { max_hosts: 2 }"), Fails(StatusCode::kAlreadyExists));
+  EXPECT_THAT(call(&Api::start_rollout, "name: 'other' all_hosts: true limits { max_hosts: 1 }"),
+              Fails(StatusCode::kFailedPrecondition));
+}
+
+TEST_F(RolloutTest, AVmThatFitsNowhereBlocksItsHostUntilThereIsAPlace) {
+  add_host("a", {.models = {"a1", "b2"}});
+  add_fleet(2, 1, 0);
+  add_vm("rare", "a", vm_spec(1_MiB, "b2"));
+  const v1::Rollout rehearsed = call(&Api::start_rollout, kAll + "limits { max_hosts: 1 } dry_run: true").value();
+  ASSERT_THAT(rehearsed.hosts(), SizeIs(1));
+  EXPECT_EQ(stored_under(keys::kRollout), 0);
+
+  start("max_hosts: 1");
+  work(30);
+  EXPECT_EQ(maintained, (Names{"h0", "h1"}));
+  ASSERT_THAT(hosts_in("BLOCKED"), SizeIs(1));
+  EXPECT_THAT(hosts_in("BLOCKED")[0].reason(), HasSubstr("VM rare cannot move"));
+  add_host("b", {.models = {"a1", "b2"}});
+  work();
+  EXPECT_THAT(maintained, SizeIs(4));
+}
+
+TEST_F(RolloutTest, AHostWhoseVmFailsToMoveGivesUpItsPlaceUntilItIsResumed) {
+  add_fleet(3, 1, 0);
+  add_vm("stuck", "h0");
+  start("max_hosts: 1");
+  fail("stuck", v1::REASON_STALLED, /*retry=*/false);
+  work(40);
+  EXPECT_EQ(maintained, (Names{"h1", "h2"}));
+  ASSERT_THAT(hosts_in("BLOCKED"), SizeIs(1));
+  EXPECT_THAT(hosts_in("BLOCKED")[0].reason(), HasSubstr("VM stuck cannot move"));
+  EXPECT_EQ(stored_under(keys::kCordon), 0);
+  call(&Api::resume_rollout, named("r")).value();
+  work();
+  EXPECT_EQ(shown().state(), v1::Rollout::FINISHED);
+}
+
+TEST_F(RolloutTest, AHostIsNotReadyWhileItsAgentHoldsAVm) {
+  add_fleet(2, 1, 0);
+  start("max_hosts: 1");
+  ASSERT_EQ(shown().counts().ready(), 1);
+  host("h0").stray_vms = 1;
+  wait(2s);
+  EXPECT_EQ(shown().counts().ready(), 0);
+  EXPECT_EQ(take().host(), "");
+}
+
+TEST_F(RolloutTest, ADeadWorkersHostGoesToAnotherOnceItsLeaseEndsAndItIsSafe) {
+  add_fleet(3, 1, 0);
+  start("max_hosts: 1");
+  const std::string request = "lease_ms: 5000 idempotency_key: 'k'";
+  const Taken first = take(request);
+  EXPECT_EQ(take(request).lease(), first.lease());
+  wait(4s);
+  call(&Api::renew_rollout_lease, lease_of(first)).value();
+  wait(4s);
+  EXPECT_EQ(take().host(), "");
+  EXPECT_THAT(call(&Api::report_rollout_host, "rollout: 'r' host: 'h0' state: DONE"),
+              Fails(StatusCode::kFailedPrecondition));
+  host("h0").stray_vms = 1;
+  wait(2s);
+  EXPECT_EQ(take().host(), "");
+  host("h0").stray_vms = 0;
+  wait(2s);
+  const Taken second = take();
+  EXPECT_EQ(second.host(), "h0");
+  EXPECT_EQ(take(request).host(), "");
+  EXPECT_THAT(call(&Api::renew_rollout_lease, lease_of(first)), Fails(StatusCode::kFailedPrecondition));
+  EXPECT_THAT(report(first), Fails(StatusCode::kFailedPrecondition));
+  EXPECT_TRUE(report(second).ok());
+}
+
+TEST_F(RolloutTest, APauseHoldsAndALateResumeDoesNotUndoIt) {
+  add_fleet(4, 1, 0);
+  start("max_hosts: 2");
+  const Taken taken = take();
+  const std::string before = etag_of_cluster();
+  call(&Api::pause_rollout, named("r")).value();
+  report(taken).value();
+  EXPECT_THAT(call(&Api::resume_rollout, named("r") + before), Fails(StatusCode::kFailedPrecondition));
+  wait(2s);
+  EXPECT_EQ(take().host(), "");
+  EXPECT_EQ(shown().counts().pending(), 2);
+}
+
+TEST_F(RolloutTest, CancellingReturnsEveryHostButThoseThatAWorkerHasHad) {
+  add_fleet(5, 1, 0);
+  add_vm("vm", "h2");
+  start("max_hosts: 3");
+  const Taken taken = take();
+  call(&Api::cancel_rollout, named("r")).value();
+  wait(2s);
+  EXPECT_EQ(stored_under(keys::kCordon), 1);
+  EXPECT_EQ(shown().counts().pending(), 4);
+  EXPECT_THAT(call(&Api::list_drains, "states: RUNNING")->drains(), IsEmpty());
+  report(taken).value();
+  EXPECT_EQ(stored_under(keys::kCordon), 0);
+}
+
+TEST_F(RolloutTest, ItSurvivesItsPlanners) {
+  add_fleet(12, 3, 2);
+  start("max_hosts: 3 max_per_rack: 1");
+  for (int death = 0; death < 2; ++death) {
+    work(5);
+    ASSERT_EQ(shown().state(), v1::Rollout::RUNNING);
+    planner().kill();
+    asked = &start_controller();
+    wait(15s);
+  }
+  work();
+  EXPECT_THAT(maintained, SizeIs(12));
+  EXPECT_EQ(most_out, 3);
+  EXPECT_EQ(most_out_of_a_rack, 1);
+}
+
+TEST_F(RolloutTest, WritesOfUnknownOutcomeDoNotWidenTheWindow) {
+  add_fleet(24, 4, 0);
+  start("max_hosts: 2");
+  for (int round = 0; round < 10; ++round) {
+    report(take()).value();
+    store.weather = {.lost_replies = 0.5, .lagging = 0.5};
+    wait(3s);
+    store.weather = {};
+    wait(10s);
+    note_hosts_out();
+  }
+  EXPECT_EQ(most_out, 2);
+}
+
+TEST_F(RolloutTest, AfterARestoreItWaitsToBeResumed) {
+  add_fleet(3, 1, 0);
+  start("max_hosts: 1");
+  const store::Entry entry = store.entries().at(keys::kCluster);
+  store.write(begin_timeline(without_generation(parse_cluster_record(entry)), entry.revision, entry.revision));
+  for (Node& node : nodes) node.kill();
+  asked = &start_controller();
+  wait(8s);
+  // It stops once it has begun a generation.
+  asked->kill();
+  asked = &start_controller();
+  wait(20s);
+  EXPECT_EQ(shown().state(), v1::Rollout::PAUSED);
+  EXPECT_EQ(take().host(), "");
+  call(&Api::resume_rollout, named("r")).value();
+  work();
+  EXPECT_THAT(maintained, SizeIs(3));
+}
+
+TEST_F(Rig, AnOldRolloutIsForgottenWithItsSteps) {
+  start_controller({.keep_receipts = 20s});
+  for (const char* name : {"a", "b"}) add_host(name);
+  call(&Api::start_rollout, "name: 'r' selector { hosts: 'a' } limits { max_hosts: 2 }").value();
+  wait(3s);
+  call(&Api::report_rollout_host, "rollout: 'r' host: 'a' state: DONE").value();
+  wait(10s);
+  EXPECT_EQ(call(&Api::get_rollout, named("r"))->state(), v1::Rollout::FINISHED);
+  wait(15s);
+  EXPECT_THAT(call(&Api::list_rollouts, "")->rollouts(), IsEmpty());
+  EXPECT_FALSE(store.entries().contains(keys::kRolloutStep + "r/a"));
+}
+
+}  // namespace
+}  // namespace baton::control
