@@ -80,7 +80,7 @@ void add_limits(CLI::App& command, v1::RolloutLimits& limits) {
   command
       .add_option_function<std::string>("--reserve", set_reserve,
                                         "Keep this share of the fleet's slots, memory and devices free, such as 5%")
-      ->type_name("PERCENT");
+      ->type_name("SHARE");
 }
 
 void add_start(CLI::App& rollout, Context& context) {

@@ -16,6 +16,8 @@ namespace {
 constexpr int kCounterBits = 20;
 // For a selector that names no rack. No rack can have this name.
 constexpr char kAnyRack[] = "*";
+// Placement takes about 10 ms to count so many hosts again.
+constexpr size_t kAnnouncedAtOnce = 500;
 
 template <typename Set>
 void set_member(Set& set, const typename Set::value_type& member, bool present) {
@@ -141,6 +143,9 @@ void Fleet::on_caught_up(Revision revision) {
   }
   std::erase_if(unwatched_, passed);
   std::erase_if(erased_, passed);
+  for (size_t told = 0; told < kAnnouncedAtOnce && !unannounced_.empty(); ++told, unannounced_.pop_back()) {
+    for (Listener* listener : listeners_) listener->on_host_load(*unannounced_.back());
+  }
   for (Listener* listener : listeners_) listener->on_caught_up();
 }
 
@@ -486,8 +491,7 @@ void Fleet::apply_rollout(const std::string& name, const std::string* value, Rev
   for (Listener* listener : listeners_) listener->on_rollout();
   if (!was_unfinished && !is_unfinished) return;
   for (auto& [host_name, host] : hosts_) {
-    if (!match_rollouts(host)) continue;
-    for (Listener* listener : listeners_) listener->on_host_load(host);
+    if (match_rollouts(host)) unannounced_.push_back(&host);
   }
 }
 

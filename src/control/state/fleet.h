@@ -349,6 +349,9 @@ class Fleet : public store::Store::Follower {
   std::map<std::string, Rollout> rollouts_;
   // Of rollouts and their steps.
   size_t rollout_records_ = 0;
+  // The start or the end of a rollout may change `awaits_maintenance` for the whole fleet. That is only a preference,
+  // so listeners hear of a few of these hosts at a time.
+  std::vector<const Host*> unannounced_;
   BandwidthTable links_;
   BandwidthTable uplinks_;
   std::map<std::string, Cordon> cordons_;

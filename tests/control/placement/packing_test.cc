@@ -208,6 +208,28 @@ TEST_P(DrawnFleetTest, EveryHostCanBeEmptiedInTurnAndEachDryRunSaysSo) {
   RecordProperty("busiest_destinations", static_cast<int>(busiest_destinations));
 }
 
+TEST_P(DrawnFleetTest, ARolloutMaintainsEveryHost) {
+  fill();
+  v1::Rollout rollout = call(&Api::start_rollout, "name: 'r' all_hosts: true limits { max_hosts: 4 }").value();
+  for (int round = 0; round < 400 && rollout.state() == v1::Rollout::RUNNING; ++round) {
+    wait(300ms);
+    for (const cluster::VmRecord& open : open_attempts()) {
+      ++(migration(open.migration()).makes_room_for().empty() ? moves_ : moves_aside_);
+      complete(open.name());
+    }
+    const auto taken = call(&Api::take_rollout_host, "rollout: 'r'").value();
+    rollout = taken.rollout();
+    if (taken.host().empty()) continue;
+    EXPECT_EQ(call(&Api::get_host, named(taken.host()))->vms(), 0);
+    const std::string report =
+        fmt::format("rollout: 'r' state: DONE host: '{}' lease: '{}'", taken.host(), taken.lease());
+    call(&Api::report_rollout_host, report).value();
+  }
+  EXPECT_EQ(rollout.state(), v1::Rollout::FINISHED) << call(&Api::get_rollout, named("r"))->DebugString();
+  RecordProperty("moves", moves_);
+  RecordProperty("moves_aside", moves_aside_);
+}
+
 INSTANTIATE_TEST_SUITE_P(, DrawnFleetTest,
                          testing::Combine(testing::Values(85, 90), testing::Bool(), testing::Range(1, 6)));
 
