@@ -23,14 +23,31 @@ The options that were not chosen were reasoned about, and not built.
 
 ## Measured
 
-RESULTS
+| Fleet | Moves a VM |
+| --- | --- |
+| 8 real hosts, 83% of their slots full, the command killed half way | 1.125: the first host's five VMs twice, the others once |
+| 20 drawn fleets of 48 puppet hosts, 85% or 90% full by devices, a window of 4 | 1.08 to 1.15, of which the first window accounts for about 0.08 |
+
+CPU time of the controller's thread, in the fleet of `tests/control/bench.cc` with a window of 400. Each is one run on a busy machine.
+No migration ends there, so this covers a rollout's beginning, and not its steady state.
+
+| Longest turn | 40,000 hosts | 100,000 hosts |
+| --- | --- | --- |
+| Start, as first written | 931 ms | 2,400 ms |
+| Start, with placement told of 500 hosts at a time | 67 ms | 187 ms |
+| Dry run | 138 to 237 ms | 439 to 591 ms |
+| While the window fills | 27 to 32 ms | 62 ms |
+| `GetRollout` | 2 ms | 3 ms |
+
+The wrong guess was that one pass over the fleet for each rollout could not matter. Every host changed its place in placement's indexes
+in one turn, on every controller at once, and a controller takes a turn of a second to mean that it was stopped.
 
 ## What remains
 
 - **Rollouts at scale are unmeasured**: time over the floor, moves a VM, the API's p99 and memory, on `rollout.toml` and
   `rollout-fleet.toml`, and the comparison with a script that drains in waves. Placements still share one newest-cordon key.
 - Only one order of hosts is built: racks in turn, and names in turn within each. A second, such as the emptiest first, is to be compared.
-- Nothing tests drawn fleets that are 90% full by devices, with VMs that need a whole host; nor how evenly a fleet ends loaded.
+- Nothing measures how evenly a fleet ends loaded.
 - The simulator has no rollouts or dying workers. The runner has no `rollout` or `spread`, and checks no rollout's limits.
 - Nobody else has yet tried it from the runbook on 40 hosts.
 - A VM's own policy: `baton vm set`, its pause budget and allowed loss, groups that stay apart, priority, and audited overrides.
