@@ -22,7 +22,6 @@ void Agent::complete_hello(cluster::Hello& hello) {
   hello.set_cluster_id(facts_.cluster.value);
   *hello.mutable_seen() = options_.position;
   hello.set_processes(facts_.processes);
-  hello.set_syncs_position(true);
 }
 
 // Returns false, having hung up, if the controller is another cluster's.
@@ -53,6 +52,25 @@ void Agent::on_welcome(const cluster::Welcome& welcome) {
     vm.custody.forget_record();
     touch(vm);
   }
+}
+
+void Agent::register_on_storage() {
+  claims::Runs::Run run;
+  run.set_run(facts_.run.value);
+  *run.add_machines() = session_.restart_check().machine();
+  for (const VmName& name : std::exchange(adopted_, {})) run.add_adopted(name.value);
+  registry_.begin(facts_.cluster, std::move(run));
+}
+
+bool Agent::has_taken_over(RunNumber run, const cluster::Machine& machine) {
+  return !superseded_ && session_.restart_check().has_taken_over(run, machine);
+}
+
+void Agent::ask_if_fenced(const cluster::HostRun& run) {
+  if (superseded_) return;
+  cluster::HostMessage message;
+  *message.mutable_fence_question() = run;
+  session_.send(std::move(message));
 }
 
 void Agent::note_position(const cluster::StorePosition& position, bool provisional) {

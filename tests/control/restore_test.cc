@@ -422,22 +422,9 @@ TEST_F(RestoreTest, AnOddNumberOfHostsVoteAndACordonedOneIsTheFirstToBeLeftOut) 
   EXPECT_THAT(quorum().voters(), testing::ElementsAre("a", "c", "d"));
 }
 
-class OldAgentsTest : public RestoreTest {
- protected:
-  void SetUp() override {
-    RestoreTest::SetUp();
-    for (const char* name : {"a", "b", "c"}) {
-      host(name).old = true;
-      host(name).on_lost();
-    }
-    wait(1s);
-  }
-};
-
-TEST_F(OldAgentsTest, OneThatCanSyncIsAWitnessOnlyOnceItHas) {
+TEST_F(RestoreTest, AVoterIsAWitnessOnlyOnceItHasSynced) {
   for (const char* name : {"a", "b"}) {
-    host(name).old = host(name).syncs = false;
-    host(name).unannounced = true;
+    host(name).syncs = false;
     host(name).on_lost();
   }
   wait(1s);
@@ -448,39 +435,6 @@ TEST_F(OldAgentsTest, OneThatCanSyncIsAWitnessOnlyOnceItHas) {
   host("a").on_lost();
   wait(2s);
   EXPECT_NE(record("new").epoch_run(), 0);
-}
-
-TEST_F(OldAgentsTest, TheyWitnessANewVmAMigrationAndAFence) {
-  ASSERT_TRUE(call(&Api::create_vm, "name: 'new' host: 'c' spec { memory_bytes: 4096 }").ok());
-  migrate("vm", "destination: 'b'");
-  arm("vm");
-  wait(1s);
-  EXPECT_NE(record("new").epoch_run(), 0);
-  ASSERT_EQ(host("a").views["vm"].record().attempt().state(), cluster::Attempt::ARMED);
-  EXPECT_FALSE(host("a").views["vm"].pause_held());
-
-  host("c").go_silent();
-  fence("c");
-  wait(1s);
-  EXPECT_NE(record("new").owner(), "c");
-  EXPECT_NE(record("new").epoch_run(), 0);
-}
-
-TEST_F(OldAgentsTest, OneThatWasSentAPositionButDidNotHearItIsNoWitness) {
-  for (const char* name : {"b", "c"}) host(name).go_silent();
-  ASSERT_TRUE(call(&Api::create_vm, "name: 'new' host: 'a' spec { memory_bytes: 4096 }").ok());
-  wait(1s);
-  EXPECT_EQ(record("new").epoch_run(), 0);
-}
-
-TEST_F(OldAgentsTest, OneThatIsDrainedStaysSafeToRebootWhileItVotes) {
-  start_drain("selector { hosts: 'b' }");
-  wait(2s);
-  ASSERT_TRUE(call(&Api::create_vm, "name: 'new' spec { memory_bytes: 4096 }").ok());
-  for (int i = 0; i < 20; ++i) {
-    wait(50ms);
-    EXPECT_TRUE(call(&Api::get_host, named("b"))->safe_to_reboot());
-  }
 }
 
 TEST_F(RestoreTest, AVoterWhoseDiskHasFailedIsReplacedBeforeItsVoteIsNeededAndVotesAgainOnceRepaired) {
@@ -1355,36 +1309,6 @@ TEST_F(RestoreTest, AnOperatorChoosesBetweenUnrelatedPausedCopiesWithoutEndingEi
   list_copy("b", "given_up: true");
   EXPECT_THAT(vm().waiting_for(), AllOf(HasSubstr("nothing shows"), Not(HasSubstr("vm end"))));
   EXPECT_TRUE(adopt("b").ok());
-}
-
-TEST_F(RestoreTest, AHostThatTheBackupLacksIsNotSentToAControllerThatHasJustBeenPaused) {
-  restore();
-  Node& other = start_controller();
-  wait(2s);
-  other.pause();
-  for (int rack = 0; rack < 8; ++rack) {
-    PuppetHost& newcomer = add_host(fmt::format("new{}", rack), {.rack = fmt::format("r{}", rack)});
-    newcomer.on_lost();
-    newcomer.call(*asked);
-    wait(20ms);
-    EXPECT_TRUE(store.entries().contains(keys::kHost + newcomer.spec.name())) << rack;
-  }
-}
-
-// Its agent loses time on two silent controllers, and is slow to start again.
-TEST_F(RestoreTest, NoNameIsGivenOutBeforeASlowHostHasHadTimeToRegister) {
-  restore();
-  asked->kill();
-  asked = &start_controller();
-  wait(1s);
-  const auto request = parse<v1::CreateVmRequest>("name: 'new' spec { memory_bytes: 4096 }" + etag_of_cluster());
-  absl::Status status = absl::UnknownError("no answer");
-  wait(2s);
-  asked->controller.api().create_vm(caller, request, [&](const auto& answer) { status = answer.status(); });
-  wait(4500ms);
-  EXPECT_EQ(status.message(), "no answer");
-  wait(2s);
-  EXPECT_TRUE(status.ok()) << status;
 }
 
 TEST_F(RestoreTest, OnlyAnEmptyHostThatIsNotUpIsRemovedAndItCanJoinAgain) {

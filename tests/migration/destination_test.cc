@@ -32,6 +32,11 @@ class DestinationTest : public testing::Test {
   Script host{"b"};
 };
 
+TEST_F(DestinationTest, TurnsAwayAVmWhoseBackendItLacks) {
+  host.facts().spec.add_backends("other");
+  EXPECT_THAT(host.attempt_is("OPEN"), ElementsAre("store REFUSE"));
+}
+
 TEST_F(DestinationTest, AnswersWhenTheDeviceHasLoadedAndNotWhenBytesArrive) {
   reach_receiving();
   host.peer("chunk { device: 0 bytes: 100 }");
@@ -269,8 +274,7 @@ TEST(RestartedDestination, NeverRefusesAnArmedAttemptWithTheNumberThatAnUnrecord
   cluster::ChangeReply reply;
   *reply.mutable_view()->mutable_record() = host.custody().record();
   reply.mutable_view()->set_revision(100);
-  Actions actions;
-  host.custody().on_reply({}, reply, actions);
+  host.custody().on_reply({}, reply);
   EXPECT_THAT(host.wait(1s), ElementsAre("vm describe"));
 }
 

@@ -127,6 +127,18 @@ TEST_F(EtcdStoreTest, AListingOfManyPagesIsWholeWhileWritesGoOn) {
   EXPECT_EQ(replica.values.size(), kKeys + 10);
 }
 
+TEST_F(EtcdStoreTest, AnErasureIsNotTakenForAValueThatLacksItsChecksum) {
+  Replica replica;
+  size_t breaks = 0;
+  client_.store.on_break([&] { ++breaks; });
+  client_.store.follow("", replica);
+  catch_up(replica, client_.commit(put("state/vm/db", "1")).revision);
+  breaks = 0;
+  catch_up(replica, client_.commit({.erases = {{"state/vm/db"}}}).revision);
+  EXPECT_TRUE(replica.values.empty());
+  EXPECT_EQ(breaks, 0);
+}
+
 TEST_F(EtcdStoreTest, AFollowerWhoseHistoryWasCompactedGetsOnlyTheDifference) {
   Replica replica;
   client_.store.follow("", replica);
@@ -135,10 +147,9 @@ TEST_F(EtcdStoreTest, AFollowerWhoseHistoryWasCompactedGetsOnlyTheDifference) {
 
   // The follower's client does not run meanwhile, so it cannot renew the watch that the restart breaks.
   cluster_.kill_all();
+  cluster_.set_history(100ms);
   cluster_.start_all();
-  EtcdStore::Options forgetful = cluster_.options();
-  forgetful.history = 0s;
-  Client other{forgetful};
+  Client other{cluster_.options()};
   other.commit({.puts = {{"changed", "2"}}, .erases = {{"erased"}}});
   const Revision last = other.commit(put("changed", "3")).revision;
   ASSERT_TRUE(other.run_until([&] { return cluster_.has_compacted(last - 1); }));

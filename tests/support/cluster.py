@@ -154,6 +154,12 @@ class Cluster:
         command[command.index(flag) + 1] = value
         (self.dir / "cluster.json").write_text(json.dumps(state))
 
+    def rename(self, cluster_id):
+        """Gives a stopped cluster another id."""
+        before = self._state()["id"]
+        for file in (self.dir / "cluster.json", self.dir / "storage/cluster-id"):
+            file.write_text(file.read_text().replace(before, cluster_id))
+
     def restart(self, name, *more_flags, environment=None):
         """Stops one program as systemd would, and starts it again. It keeps `environment` from then on."""
         self.kill(name, signal.SIGTERM)

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "control/hosts/fenced_runs.h"
 #include "control/requests/validation.h"
 
 namespace baton::control {
@@ -31,22 +32,13 @@ constexpr Duration kRefusedAgentSilence = 10s;
 constexpr Duration kLongestSync = 3s;
 // In bytes. An honest agent's evidence and answer together take about half as much.
 constexpr size_t kLargestEvidence = 1024;
-// An agent of an older version cannot be asked to sync. But it writes each position to its disk as it comes, and at
-// once repeats the name of a new cordon. So the revision is added to that name, after this, which no name has.
-constexpr char kRevisionMark = '@';
 
-// A run that was fenced while it lived must stop its VMs, even if another machine has taken its name since.
-bool was_fenced(const Host& host, uint64_t run) {
-  return host.record.fenced() || (run != 0 && run <= host.record.fenced_run());
+size_t most_writes(const Host& host) {
+  return kOtherWrites + kWritesForEachVm * host.vms.size();
 }
 
 size_t evidence_bytes(const cluster::Hello& hello) {
   return hello.machine().ByteSizeLong() + hello.answer().ByteSizeLong();
-}
-
-// Agents began to do so in the version that first counted its processes, which was before they began to say so.
-bool syncs_when_asked(const cluster::Hello& hello) {
-  return hello.syncs_position() || hello.has_processes();
 }
 
 }  // namespace
@@ -74,7 +66,7 @@ Sessions::Sessions(Context& context, const Membership& membership, Barrier& barr
       membership_(membership),
       barrier_(barrier),
       listener_(listener),
-      writes_(context),
+      writes_(context, [&listener](const Vm& vm) { return listener.can_start_elsewhere(vm); }),
       unrecorded_(context),
       flush_(context.timers, [this] { send_records(); }),
       rebalance_(context.timers, [this] { send_guests_home(); }) {
@@ -97,23 +89,14 @@ void Sessions::on_message(SessionId id, const cluster::HostMessage& message) {
   if (!from) return context_.network.hang_up(id);
   from->heard = context_.now();
   if (!from->host) return on_message_before_welcome(*from, message);
-  if (message.has_heartbeat()) return on_heartbeat(*from, message.heartbeat());
+  if (message.has_heartbeat()) return listener_.on_heartbeat(*from->host, message.heartbeat());
   if (message.has_unrecorded()) {
     from->lists_nothing = message.unrecorded().copies().empty();
     return unrecorded_.on_list(*from->host, message.unrecorded());
   }
   if (message.has_synced_revision()) return on_synced(*from, message.synced_revision());
-  relay_write(*from, {HostName{from->host->name}, from->run}, message);
-}
-
-void Sessions::on_heartbeat(Session& session, const cluster::HostHeartbeat& heartbeat) {
-  const std::string& cordon = heartbeat.inventory().cordon();
-  const size_t mark = cordon.find(kRevisionMark);
-  if (mark == std::string::npos) return listener_.on_heartbeat(*session.host, heartbeat);
-  if (cordon.substr(mark + 1) == std::to_string(session.asked_to_sync)) on_synced(session, session.asked_to_sync);
-  cluster::HostHeartbeat plain = heartbeat;
-  mark == 0 ? plain.clear_inventory() : plain.mutable_inventory()->set_cordon(cordon.substr(0, mark));
-  listener_.on_heartbeat(*session.host, plain);
+  if (message.has_fence_question()) return answer_fence_question(*from, message.fence_question());
+  relay_write(*from, message);
 }
 
 void Sessions::on_synced(Session& session, uint64_t revision) {
@@ -125,26 +108,28 @@ void Sessions::on_synced(Session& session, uint64_t revision) {
 
 // Whatever is dropped here, a host sends again after its Welcome.
 void Sessions::on_message_before_welcome(Session& session, const cluster::HostMessage& message) {
-  if (message.has_hello() && std::exchange(session.challenged, false)) {
-    *session.hello.mutable_machine() = message.hello().machine();
-    *session.hello.mutable_answer() = message.hello().answer();
-    return admit_when_fresh(session.id, true);
-  }
-  if (!session.restricted) return;
-  const Host& host = *context_.fleet.host(session.hello.spec().name());
-  if (!session.run.is(host.record.run()) || host.record.fenced()) return close(session);
-  if (message.has_heartbeat()) {
-    return refuse(session, host, "it is of an older version, which cannot tell whether VMs are left; upgrade it");
-  }
-  // Every change to a record rests on knowing which processes exist. Only the epoch's own process makes an append.
-  cluster::HostMessage harmless = message;
-  if (harmless.has_change()) harmless.mutable_change()->clear_change();
-  relay_write(session, {HostName{host.name}, session.run}, harmless);
+  if (!message.has_hello() || !std::exchange(session.challenged, false)) return;
+  *session.hello.mutable_machine() = message.hello().machine();
+  *session.hello.mutable_answer() = message.hello().answer();
+  admit_when_fresh(session.id, true);
 }
 
-void Sessions::relay_write(Session& session, const HostWrites::Author& author, const cluster::HostMessage& message) {
-  const size_t vms = context_.fleet.host(author.host.value)->vms.size();
-  if (session.writes_in_flight >= kOtherWrites + kWritesForEachVm * vms) return;
+// The host may have heard of the fence's effect from a controller that was ahead of this one.
+void Sessions::answer_fence_question(Session& session, const cluster::HostRun& run) {
+  if (session.writes_in_flight >= most_writes(*session.host)) return;
+  barrier_.await([this, run, reply = relay_to(session)](bool fresh) {
+    if (!fresh) return reply(std::nullopt);
+    const Host* host = context_.fleet.host(run.host());
+    cluster::ControllerMessage message;
+    *message.mutable_fence_answer()->mutable_run() = run;
+    message.mutable_fence_answer()->set_fenced(host && is_covered_by_a_fence(*host, run.run()));
+    reply(std::move(message));
+  });
+}
+
+void Sessions::relay_write(Session& session, const cluster::HostMessage& message) {
+  if (session.writes_in_flight >= most_writes(*session.host)) return;
+  const HostWrites::Author author{HostName{session.host->name}, session.run};
   if (message.has_change() && is_valid_name(message.change().vm())) {
     writes_.change(author, message.change(), relay_to(session));
   } else if (message.has_append() && is_valid_name(message.append().vm())) {
@@ -250,7 +235,7 @@ void Sessions::admit(Session& session, bool may_register) {
 bool Sessions::may_replace(Session& session, const Host& host) {
   const cluster::Hello& hello = session.hello;
   const cluster::HostRecord& record = host.record;
-  // A run of an older version left nothing to check.
+  // A host of another make may describe no machine, and so leaves nothing to check.
   const bool nothing_to_ask = !record.has_machine() || (record.fenced() && !hello.has_machine());
   const bool answered = hello.answer().revision() == static_cast<uint64_t>(host.revision);
   // Since that fence, any machine may have had the name, and none can show that it was the last.
@@ -267,27 +252,23 @@ bool Sessions::may_replace(Session& session, const Host& host) {
            "If every other machine of this name is powered off, fence the host again");
   } else if (answered) {
     refuse(session, host, hello.answer().obstacle());
+  } else if (!hello.has_machine()) {
+    refuse(session, host, "it cannot tell whether VMs of the last run are left. If that run is powered off, fence it");
+    close(session);
+    return false;
   }
 
   cluster::ControllerMessage message;
-  if (hello.has_machine()) {
-    session.challenged = true;
-    cluster::Challenge& challenge = *message.mutable_challenge();
-    challenge.set_revision(host.revision);
-    challenge.set_run(record.run());
-    challenge.set_fenced(is_name_free(host));
-    challenge.set_may_lack_later_run(!host.accounted_for || session.outdated || !session.remembers);
-    if (record.has_machine()) *challenge.mutable_machine() = record.machine();
-    // The store may have lost a later run, whose VMs an agent with this scope cannot see.
-    const bool may_be_old = !host.accounted_for || context_.awaits_majority();
-    if (record.has_machine() && may_be_old) challenge.mutable_machine()->clear_process_scope();
-  } else {
-    session.restricted = true;
-    session.run = RunNumber{record.run()};
-    const Pulse pulse = Pulse::for_fleet(context_.fleet.hosts().size());
-    message.mutable_welcome()->set_heartbeat_ms(to_ms(pulse.heartbeat));
-    message.mutable_welcome()->set_silence_ms(to_ms(pulse.silence));
-  }
+  session.challenged = true;
+  cluster::Challenge& challenge = *message.mutable_challenge();
+  challenge.set_revision(host.revision);
+  challenge.set_run(record.run());
+  challenge.set_fenced(is_name_free(host));
+  challenge.set_may_lack_later_run(!host.accounted_for || session.outdated || !session.remembers);
+  if (record.has_machine()) *challenge.mutable_machine() = record.machine();
+  // The store may have lost a later run, whose VMs an agent with this scope cannot see.
+  const bool may_be_old = !host.accounted_for || context_.awaits_majority();
+  if (record.has_machine() && may_be_old) challenge.mutable_machine()->clear_process_scope();
   context_.network.send(session.id, std::move(message));
   session.heard = context_.now();
   session.alarm.ring_within(kRefusedAgentSilence);
@@ -356,10 +337,6 @@ bool Sessions::redirect(Session& session, bool anywhere) {
   if (!home) return false;
   // Its handshake is paid for, and at home it would join the crowd for another.
   if (!anywhere && session.hello.run() != 0 && context_.now() < takeover_until_) return false;
-  // Names are given out if a host that the backup lacks is long in coming, and its home may be about to fall silent.
-  const Host* host = context_.fleet.host(spec.name());
-  const bool is_unknown = !host || host->record.fenced() || host->record.removed();
-  if (!anywhere && is_unknown && context_.store.record().restored_at() != 0) return false;
   const auto [last, first] = redirected_.try_emplace(spec.name(), context_.now());
   if (!first && !anywhere && context_.now() < last->second + kRedirectAgainAfter) return false;
   last->second = context_.now();
@@ -414,7 +391,6 @@ void Sessions::on_shards_changed() {
 
 void Sessions::send_guests_home() {
   rebalance_.ring_within(kRebalanceEvery);
-  if (!has_restored_own_list_ && context_.fleet.ready()) has_restored_own_list_ = !lost_revocations_.restore_kept();
   if (context_.healthy()) last_healthy_ = context_.now();
   const bool leaving = has_lost_store(kGiveUpHostsAfter);
   if (!leaving && (!context_.healthy() || guests_.empty())) return;
@@ -447,7 +423,7 @@ bool Sessions::has_synced(const std::string& host, Revision revision) {
     session->asked_to_sync = present;
     cluster::ControllerMessage message;
     message.set_sync_position(true);
-    syncs_when_asked(session->hello) ? send(*session, std::move(message)) : send_heartbeat(*session);
+    send(*session, std::move(message));
   }
   return session->synced >= revision;
 }
@@ -591,9 +567,6 @@ void Sessions::send_heartbeat(Session& session) {
   cluster::ControllerMessage message;
   cluster::ControllerHeartbeat& heartbeat = *message.mutable_heartbeat();
   heartbeat.set_cordon(session.cordon);
-  if (session.owes_sync() && !syncs_when_asked(session.hello)) {
-    heartbeat.set_cordon(fmt::format("{}{}{}", session.cordon, kRevisionMark, session.asked_to_sync));
-  }
   *heartbeat.mutable_time() = context_.clock.now();
   listener_.add_bandwidth(*session.host, heartbeat);
   heartbeat.set_heartbeat_ms(to_ms(session.pulse.heartbeat));

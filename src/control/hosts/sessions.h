@@ -8,8 +8,8 @@
 
 #include "control/cluster/barrier.h"
 #include "control/hosts/host_writes.h"
-#include "control/hosts/revocation_list.h"
 #include "control/hosts/unrecorded.h"
+#include "control/revocations/revocation_list.h"
 
 namespace baton::control {
 
@@ -39,6 +39,7 @@ class Sessions : public Fleet::Listener {
     // A host has synced its position.
     virtual void on_synced() = 0;
     virtual void on_agent_refused(const cluster::RefusedAgent& agent) = 0;
+    virtual bool can_start_elsewhere(const Vm& vm) const = 0;
     // Adds what the host should know about sharing the network.
     virtual void add_bandwidth(const Host& host, cluster::ControllerHeartbeat& heartbeat) = 0;
   };
@@ -54,8 +55,6 @@ class Sessions : public Fleet::Listener {
   void send_heartbeat(const std::string& host);
 
   bool attached(const std::string& host) const { return by_host_.contains(host); }
-  // See Options::kept_revocations.
-  bool has_restored_own_list() const { return has_restored_own_list_; }
   // It is attached, and would have shown any rollback of what it had synced.
   bool remembers(const std::string& host) const;
   // It is attached, and has said that the records account for all its copies.
@@ -79,8 +78,6 @@ class Sessions : public Fleet::Listener {
     const Host* host = nullptr;
     // It has been sent a Challenge, and has not answered.
     bool challenged = false;
-    // Its agent is too old to answer one, and so has no run of its own.
-    bool restricted = false;
     // What its host has seen of the store is not of this generation.
     bool outdated = false;
     // Its host has lost no position since a rollback was last ruled out.
@@ -112,7 +109,6 @@ class Sessions : public Fleet::Listener {
   void on_quorum() override;
   void send_soon(const std::string& host, const std::string& vm, const cluster::VmRecord* record, Revision revision);
 
-  void on_heartbeat(Session& session, const cluster::HostHeartbeat& heartbeat);
   void on_synced(Session& session, uint64_t revision);
   void on_hello(SessionId id, const cluster::Hello& hello);
   // Carries on with the session once the mirror is fresh.
@@ -123,7 +119,8 @@ class Sessions : public Fleet::Listener {
   bool may_replace(Session& session, const Host& host);
   void refuse(const Session& session, const Host& host, std::string_view why);
   void on_message_before_welcome(Session& session, const cluster::HostMessage& message);
-  void relay_write(Session& session, const HostWrites::Author& author, const cluster::HostMessage& message);
+  void answer_fence_question(Session& session, const cluster::HostRun& run);
+  void relay_write(Session& session, const cluster::HostMessage& message);
   // Whether the host's fence lets any machine have its name.
   bool is_name_free(const Host& host) const;
   void welcome(Session& session, const Host& host);
@@ -150,7 +147,6 @@ class Sessions : public Fleet::Listener {
   HostWrites writes_;
   UnrecordedLists unrecorded_;
   LostRevocations lost_revocations_{context_};
-  bool has_restored_own_list_ = false;
   std::map<SessionId, Session> sessions_;
   std::map<std::string, Session*> by_host_;
   Names guests_;

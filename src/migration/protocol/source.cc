@@ -35,13 +35,19 @@ Source::Source(const HostFacts& host, const cluster::VmRecord& record, Time queu
       migration_(record.attempt().migration()),
       destination_(record.attempt().destination()),
       state_size_(hypervisor::state_size(record.spec())),
-      usual_time_to_reach_(hypervisor::time_to_reach_devices(record.spec())),
       queue_left_at_(queue_left_at),
       undone_earlier_(record.attempt().earlier().pauses_undone()),
       only_destination_(record.attempt().only_destination()),
       limits_(limits_of(record.attempt().settings())),
       devices_(record.spec()),
-      convergence_(attempt_, host.seed + std::hash<std::string>{}(migration_)) {}
+      convergence_(attempt_, host.seed + std::hash<std::string>{}(migration_)) {
+  receiver_.set_host(destination_.value);
+  receiver_.set_run(record.attempt().destination_run());
+  receiver_.set_vm_id(record.id());
+  receiver_.set_lineage(lineage_);
+  receiver_.set_epoch(record.epoch() + 1);
+  receiver_.set_arrived_by(attempt_.value);
+}
 
 Situation Source::situation(Time now) const {
   // A legacy peer is asked only when all else is ready, so until then what it has loaded stands in for its answer.
@@ -150,6 +156,8 @@ void Source::on_frame(Time now, const peer::Frame& frame, Actions& actions) {
 void Source::on_accept(const peer::Accept& accept, Actions& actions) {
   if (stage_ != Stage::kOffering || !readiness_) return;
   resumable_ = accept.resumable() && readiness_->dialect() == Dialect::kReusable;
+  receiver_.set_token(accept.claim_token());
+  receiver_.set_registration(accept.registration());
   stage_ = Stage::kStarting;
   vm::BeginPrecopy& begin = *actions.to_vm(attempt_).mutable_begin_precopy();
   begin.set_migration(migration_);
@@ -187,8 +195,7 @@ void Source::on_vm_event(Time now, const vm::Event& event, Actions& actions) {
       stage_ = Stage::kPrecopy;
       demand_.round = 1;
       lost_by_process_ = from_us(event.guest_lost_us());
-      devices_.set_time_to_reach(event.has_time_to_reach_us() ? from_us(event.time_to_reach_us())
-                                                              : usual_time_to_reach_);
+      devices_.set_time_to_reach(from_us(event.time_to_reach_us()));
       actions.add(action::Entered{v1::PHASE_PRECOPY});
       return on_devices(now, event.precopying(), actions);
     case vm::Event::kDevices:
@@ -319,8 +326,14 @@ void Source::on_record(const cluster::Attempt& attempt, bool pause_held, Actions
   // A later write to the record, such as of new settings, takes nothing back.
   awaits_voters_ = attempt.state() == cluster::Attempt::ARMED && pause_held && !armed_;
   armed_ = attempt.state() == cluster::Attempt::ARMED && !awaits_voters_;
+  wants_claim_ |= attempt.state() == cluster::Attempt::ARMED && stage_ == Stage::kPrecopy;
   if (attempt.cancel()) end(failed_ending(v1::REASON_CANCELLED, Retry::kUseless, "an operator cancelled it"), actions);
   if (attempt.unwanted() && stage_ < Stage::kPausing) end(destination_cordoned(attempt.destination()), actions);
+}
+
+void Source::on_claim(bool shared, const std::string& obstacle) {
+  claimed_ = shared;
+  claim_obstacle_ = obstacle;
 }
 
 // The destination's word or the record's, whichever comes first, ends the pause as the source sees it.
@@ -400,7 +413,8 @@ v1::Progress Source::report(Time now) {
                                                  : v1::PHASE_CLEANUP);
   progress.set_waiting_for(waiting_for(situation));
   progress.set_total_bytes(state_size_.count());
-  progress.set_left_bytes((stage_ < Stage::kPrecopy ? state_size_ : situation.left()).count());
+  // Nothing has been counted until the first round, and an attempt may end without one.
+  progress.set_left_bytes((flow_.round == 0 ? state_size_ : situation.left()).count());
   progress.set_memory_bytes_left(flow_.memory_left.count());
   progress.set_bytes_per_s(flow_.pause_rate.in(1s).count());
   progress.set_predicted_pause_us(streaming() ? to_us(situation.predicted_pause()) : 0);
@@ -420,6 +434,8 @@ v1::Progress Source::report(Time now) {
 }
 
 std::string Source::waiting_for(const Situation& situation) const {
+  if (stage_ == Stage::kOffering && !readiness_)
+    return fmt::format("waiting for {} to answer on its migration port", destination_.value);
   if (stage_ < Stage::kPrecopy) return fmt::format("waiting for {} to make room for the VM", destination_.value);
   if (stage_ > Stage::kGranted) return "cleaning up on the source";
   if (granted()) return fmt::format("waiting for {} to record whether it runs the VM", destination_.value);
@@ -428,10 +444,12 @@ std::string Source::waiting_for(const Situation& situation) const {
     return fmt::format("waiting for a new link to {}, to resume the transfer: {}", destination_.value,
                        interruption_->why);
   }
+  if (!claim_obstacle_.empty()) return claim_obstacle_;
   if (convergence_.awaits_arming()) return "waiting for the store to record the attempt before the guest is throttled";
   if (std::string obstacle = convergence_.obstacle(situation); !obstacle.empty()) return obstacle;
   if (awaits_voters_) return "waiting for most of the store's voters to hear of the attempt; see `baton cluster show`";
   if (!armed_) return "waiting for the store to record the attempt before the first pause";
+  if (!claimed_) return "waiting for the shared storage to record the claim before the first pause";
   if (!situation.has_time_to_stop()) return "too little of its deadline is left for its devices to stop";
   if (postponed_at_ && situation.now < no_pause_before_) return "a host is short of CPU, so the pause is postponed";
   return "waiting for its turn to pause";

@@ -4,7 +4,7 @@ Each rule is a generator of violations, in words. `timeline` first joins the eve
 and faults.
 """
 
-from . import clients, expectations, figures, gate, hollow, outcomes, ownership
+from . import clients, expectations, figures, gate, hollow, limits, outcomes, ownership
 from .timeline import Timeline
 
 _RULES = (
@@ -15,6 +15,7 @@ _RULES = (
     ("promise 1", gate.only_latest_answers_accepted),
     ("promise 2", ownership.one_runner_at_a_time),
     ("promise 2", ownership.runs_have_a_cause),
+    ("promise 2", ownership.no_claim_refused),
     ("promise 2", ownership.epochs_rise),
     ("promise 2", ownership.runs_go_on_from_identical_state),
     ("promise 2", ownership.audits_match_the_reference),
@@ -33,6 +34,7 @@ _RULES = (
     ("expect", expectations.drains_move_all_that_can_move),
     ("expect", expectations.final_reasons_are_not_retried),
     ("expect", expectations.cordoned_hosts_receive_nothing),
+    ("limits", limits.hosts_keep_to_their_limits),
     ("guest lost", expectations.guests_lose_little),
 )
 
