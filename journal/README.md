@@ -31,6 +31,7 @@ Commit 00dfcc2 keeps an unfinished third transport, in history only; its bug fix
 - [claims](claims.md): numbered files on shared storage, against a lock and against waiting for hosts
 - [storage-folder](storage-folder.md): who calls a mount that may hang, what a claim costs, and how two hosts check their mounts
 - [one-handover](one-handover.md): real and byte-free VMs run one state machine, and how their two copies differed
+- [qemu-process](qemu-process.md): how far `baton-qemu` has got, and two races in undoing a pause
 - [handover](handover.md): the direct grant, against a commit in etcd
 - [hung-devices](hung-devices.md): a hung device against a slow one, and redialling a VM
 - [clocks](clocks.md): the planner's monotonic clock and the store's revision, in place of wall clocks
