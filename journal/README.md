@@ -18,6 +18,8 @@ Commit 00dfcc2 keeps an unfinished third transport, in history only; its bug fix
 - [taking-turns](taking-turns.md): hosts signalled through a bottleneck's queue, before controllers granted reservations
 - [starving-an-easy-vm](starving-an-easy-vm.md): who goes first after a long wait, and what tenants and caps did to small VMs
 - [drain-scheduling](drain-scheduling.md): what a drain opens, when, and towards which host
+- [placement-by-resources](placement-by-resources.md) and [packing-devices](packing-devices.md): finding room in a full fleet, and making it
+- [avoiding-hosts](avoiding-hosts.md): what one VM learns of a host serves the others
 - [rollouts](rollouts.md): maintaining a fleet with a record for each host, and leases for workers
 - [staying-in-the-rack](staying-in-the-rack.md): a neighbour is worth a slightly busier host
 - [time-left](time-left.md): what a drain's forecast rests on, and how far off it was
@@ -53,11 +55,13 @@ Commit 00dfcc2 keeps an unfinished third transport, in history only; its bug fix
 - [bugs](bugs.md): each one, and what found it; and [suspicions](suspicions.md)
 - [simulator](simulator.md), [spin-models](spin-models.md), [fault-workloads](fault-workloads.md), [audit](audit.md)
 - [emulating-a-network](emulating-a-network.md): delay, loss and tenants without netem, checked with plain TCP
+- [test-time](test-time.md): each stage of `scripts/test`, before and after they overlapped
 - [thread-sanitizer-and-grpc](thread-sanitizer-and-grpc.md)
 
 **The fleet, and its operators**
 
 - [selections](selections.md): labels narrow, a cordon follows its rack, and repeated drains
+- [reading-settings](reading-settings.md): one reader for every program, and what systemd needs
 - [true-reports](true-reports.md): VMs that are down, dry runs, and controllers that cannot hear each other
 - [spreading-the-voters](spreading-the-voters.md): equal sections of the racks, against a hash
 - [saying-no](saying-no.md): a bound on when a command was given, and what a dry run counts

@@ -39,7 +39,7 @@ So we ran the fixed code (b9f3e97) in turn with 0.1.0, and then once with only t
 | CPU s of etcd | 79, 68, 73 | 62, 65, 65 | 97 | 69 |
 | Idle CPU s | 271, 239, 248 | 235, 277, 256 | 490 | 328 |
 | The disk's flushes, thousands | 38, 33, 36 | 46, 52, 49 | 62 | 36 |
-| `vcpu_wait_s` | 22, 9, 9 | 8, 4, 6 | 4 | **71** |
+| Cores waiting for the host, s | 22, 9, 9 | 8, 4, 6 | 4 | **71** |
 
 With the fix out, the controllers listed the store 743 times, and the whole loss came back. That is one run, on the third
 seed, but it matches the three of d4dc228. The first run on a fresh machine is slow for any commit: 107 CPU s went to

@@ -88,21 +88,32 @@ TEST(SlowDevices, WithNoBulkStateToMeasureOnePauseFindsOutAndLeavesTimeToResume)
   EXPECT_EQ(migration.tally().pauses_undone(), 1);
 }
 
-TEST(SlowDevices, AGuestThatRewritesThemFasterThanTheyLoadIsThrottled) {
+Alone rewritten_faster_than_loaded() {
   Alone alone = with_slow_devices(10, 10ms, 10);
   alone.spec.mutable_devices(0)->mutable_behaviour()->set_dirty_bytes_per_s(3 * kLoadRate.bytes_per_s);
-  const v1::Migration spared = migrate(alone);
+  return alone;
+}
+
+TEST(SlowDevices, AGuestThatRewritesThemFasterThanTheyLoadLosesOnlyItsAllowance) {
+  const v1::Migration spared = migrate(rewritten_faster_than_loaded());
   EXPECT_EQ(spared.failure().reason(), v1::REASON_STALLED);
   EXPECT_THAT(spared.failure().advice(), testing::HasSubstr("--max-guest-loss"));
   EXPECT_LE(from_us(spared.tally().guest_lost_us()), 1s);
+}
 
+TEST(SlowDevices, AGuestThatRewritesThemFasterThanTheyLoadIsThrottled) {
+  Alone alone = rewritten_faster_than_loaded();
   alone.settings.set_max_guest_loss_ms(60'000);
   const v1::Migration throttled = migrate(alone);
   EXPECT_EQ(throttled.state(), v1::Migration::COMPLETED);
   EXPECT_EQ(throttled.tally().pauses_undone(), 0);
   // A round takes 2 s at most, and none waits for a reservation of a link that is mostly idle.
   EXPECT_LT(time_taken(throttled), 11s);
+}
 
+TEST(SlowDevices, AGuestThatRewritesThemFasterThanTheyLoadIsRefusedIfItMayNotBeThrottled) {
+  Alone alone = rewritten_faster_than_loaded();
+  alone.settings.set_max_guest_loss_ms(60'000);
   alone.settings.set_max_throttle_percent(0);
   const v1::Migration refused = migrate(alone);
   EXPECT_EQ(refused.failure().reason(), v1::REASON_STALLED);
