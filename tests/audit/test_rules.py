@@ -96,6 +96,11 @@ DOCTORED = [
     ("repeats_get_the_same_answer", "a refusal", {"repeat.status": "FAILED_PRECONDITION"}),
     ("repeats_get_the_same_answer", "an early refusal", {"repeat.status": "NOT_FOUND", "repeat.t_call": 0}),
     ("changes_are_made_once", "twice", {"last migrations.answer.migrations.0.drain": ""}),
+    (
+        "changes_are_made_once",
+        "twice, as if to make room",
+        {"last migrations.answer.migrations.0.drain": "", "last migrations.answer.migrations.0.makes_room_for": "idle"},
+    ),
     ("changes_are_made_once", "not in the trail", {"trail.answer.entries": []}),
     ("nothing_accepted_is_lost", "for good", {"last drains.answer.drains": []}),
     ("nothing_accepted_is_lost", "for a moment", {"x": call(6.05, "GetMigration", None, "NOT_FOUND", name="m2")}),
