@@ -63,7 +63,10 @@ bool RoomMaker::is_at_work_for(const std::string& vm) const {
   const Job* job = find(jobs_, vm);
   const auto is_leaving = [&](const std::string& name) {
     const Vm* other = context_.fleet.vm(name);
-    return other && job->host->vms.contains(other) && (other->owner != job->host || !other->record.migration().empty());
+    if (!other || !job->host->vms.contains(other)) return false;
+    const Migration* migration = context_.fleet.migration(other->record.migration());
+    const bool has_failed = migration && migration->stored().state() == v1::Migration::CLEANING_UP;
+    return other->owner != job->host || (!other->record.migration().empty() && !has_failed);
   };
   return job && (writing_.contains(vm) || std::ranges::any_of(job->leaving, is_leaving));
 }
@@ -80,7 +83,7 @@ bool RoomMaker::is_needed(const std::string& name, const Job& job) const {
   const Vm* vm = context_.fleet.vm(name);
   if (!membership_.planning() || context_.now() >= job.give_up) return false;
   if (!vm || vm->owner != job.source || vm->record.has_attempt()) return false;
-  if (vm->record.migration().empty() && !job.source->cordoned() && !job.source->record.fenced()) return false;
+  if (!seeks_a_host(*vm, context_.fleet, /*if_paused=*/false)) return false;
   const auto has_stayed = [&](const std::string& other) {
     return context_.fleet.vm(other) && context_.fleet.vm(other)->owner == job.host;
   };

@@ -114,6 +114,7 @@ Placement::Candidate Placement::best_of_kind(const Kind& kind, const Search& wis
     });
   }
   best.cost.kept_for_others = best.host && kept_for_others(kind, wish.need);
+  best.cost.awaits_maintenance = kind.offer->awaits_maintenance;
   best.cost.legacy = wish.source && kind.offer->legacy;
   best.cost.wastes_a_rare_host = !wish.source && has_a_rare_model(kind, wish.need.requirements.models);
   return best;
@@ -230,10 +231,7 @@ v1::Failure Placement::explain(const Wish& wish) const {
   }
   if (why_nowhere(wish) == v1::REASON_INCOMPATIBLE) failure.set_reason(v1::REASON_INCOMPATIBLE);
   failure = fits_nowhere(failure.reason(), wish.need, [&](const Need& need) { return open_.find(need, excluded); });
-  if (const Room* room = cordoned_.find(wish.need, excluded)) {
-    failure.mutable_detail()->append(fmt::format(" (host {} would do, but is cordoned)", room->host->name));
-  }
-  return failure;
+  return with_hint_at(cordoned_.find(wish.need, excluded), failure);
 }
 
 v1::Failure Placement::explain(const Host& host, const Need& need) const {

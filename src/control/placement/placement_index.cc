@@ -33,7 +33,8 @@ Resources queued_aside(const Host& host, const Fleet& fleet) {
   for (const Vm* vm : host.vms) {
     if (vm->record.migration().empty() || vm->owner != &host || vm->record.has_attempt()) continue;
     const Migration* migration = fleet.migration(vm->record.migration());
-    if (migration && !migration->stored().makes_room_for().empty()) sum += vm->resources;
+    if (!migration || migration->stored().state() == v1::Migration::CLEANING_UP) continue;
+    if (!migration->stored().makes_room_for().empty()) sum += vm->resources;
   }
   return sum;
 }
@@ -188,8 +189,10 @@ void Placement::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision /*
   }
 }
 
-Placement::Kind& Placement::kind_of(const v1::HostSpec& spec) {
-  const auto [kind, added] = kinds_.try_emplace(Offer::of(spec));
+Placement::Kind& Placement::kind_of(const Host& host) {
+  Offer offer = Offer::of(host.spec());
+  offer.awaits_maintenance = host.awaits_maintenance;
+  const auto [kind, added] = kinds_.try_emplace(std::move(offer));
   if (added) kind->second.offer = &kind->first;
   return kind->second;
 }
@@ -201,8 +204,9 @@ void Placement::recount(const Host& host) {
   const std::string earlier_rack = seat.rack;
   const Resources used = fleet_.used_on(host) + seat.held;
   const bool in_service = host.registered() && !host.record.fenced() && !host.record.removed();
-  if (std::exchange(seat.revision, host.revision) != host.revision) {
-    seat.kind = in_service ? &kind_of(host.spec()) : nullptr;
+  const bool changes_kind = seat.kind && seat.kind->offer->awaits_maintenance != host.awaits_maintenance;
+  if (std::exchange(seat.revision, host.revision) != host.revision || changes_kind) {
+    seat.kind = in_service ? &kind_of(host) : nullptr;
     seat.limits = Resources::of(host.spec());
   }
   Resources free = seat.limits - used;

@@ -5,17 +5,18 @@
 #include <map>
 #include <optional>
 
+#include "control/hosts/reports.h"
 #include "control/state/context.h"
 
 namespace baton::control {
 
 class DownVms : private Fleet::Listener {
  public:
-  enum Cause { kHostUnreachable, kHostFenced, kStartFailed, kNotFound, kInDoubt, kNotStarted, kCauses };
-  static constexpr std::array<const char*, kCauses> kNames{"host_unreachable", "host_fenced", "start_failed",
-                                                           "not_found",        "in_doubt",    "not_started"};
+  enum Cause { kHostUnreachable, kHostFenced, kStartFailed, kNotFound, kInDoubt, kNotStarted, kUnclaimed, kCauses };
+  static constexpr std::array<const char*, kCauses> kNames{
+      "host_unreachable", "host_fenced", "start_failed", "not_found", "in_doubt", "not_started", "unclaimed"};
 
-  explicit DownVms(Context& context);
+  DownVms(Context& context, Reports& reports);
 
   const std::map<std::string, Cause>& all() const { return down_; }
   const std::array<size_t, kCauses>& counts() const { return counts_; }
@@ -29,6 +30,7 @@ class DownVms : private Fleet::Listener {
   void count_overdue();
 
   Context& context_;
+  const Reports& reports_;
   std::map<std::string, Cause> down_;
   std::array<size_t, kCauses> counts_{};
   // Those that are starting or changing hands, and when each will count as down; and the same in order of time.

@@ -98,6 +98,48 @@ TEST_F(PackingTest, ADrainMovesOthersAsideAsItsDryRunForesaw) {
   EXPECT_EQ(moves_for("from-vm0")[0].settings().pause_budget_ms(), 300);
 }
 
+TEST_F(PackingTest, ACancelledDrainMovesNoVmAsideAndTheNextOneDoes) {
+  scatter_the_room();
+  const std::string name = start_drain(kFrom);
+  wait(2s);
+  EXPECT_THAT(drain(name).waiting_for(), testing::HasSubstr("to make room for from-vm0"));
+  call(&Api::cancel_drain, named(name)).value();
+  wait(1s);
+  ASSERT_EQ(open_attempts().size(), 2);
+  for (const cluster::VmRecord& open : open_attempts()) {
+    ASSERT_TRUE(open.attempt().cancel());
+    fail(open.name(), v1::REASON_CANCELLED, /*retry=*/false);
+  }
+  wait(1s);
+  EXPECT_THAT(moves_for("from-vm0")[0].failure().detail(), testing::HasSubstr("no longer needed"));
+  start_drain(kFrom);
+  run_everything();
+  EXPECT_EQ(record("from-vm0").owner(), "x");
+}
+
+TEST_F(PackingTest, NoRoomIsKeptForADrainThatHasStopped) {
+  scatter_the_room();
+  const std::string name = start_drain(kFrom);
+  wait(1s);
+  call(&Api::pause_drain, named(name)).value();
+  run_everything();
+  ASSERT_EQ(call(&Api::get_host, named("x"))->vms(), 0);
+  add_vm("new", "x", with_devices(8));
+}
+
+TEST_F(PackingTest, AHostThatCannotCleanUpAfterAMoveAsideGivesWayToAnother) {
+  add_host_with("from", {8});
+  add_host_with("x", {1});
+  for (const char* name : {"y", "z", "w"}) add_host_with(name, {2});
+  host("x").releases = false;
+  const std::string name = start_drain(kFrom);
+  wait(1s);
+  fail("x-vm0", v1::REASON_STALLED, /*retry=*/false);
+  wait(2s);
+  run_everything();
+  EXPECT_EQ(drain(name).state(), v1::Drain::FINISHED);
+}
+
 TEST_F(PackingTest, RoomIsMadeForAFencedHostsVm) {
   scatter_the_room();
   fence("from");
@@ -206,6 +248,28 @@ TEST_P(DrawnFleetTest, EveryHostCanBeEmptiedInTurnAndEachDryRunSaysSo) {
   RecordProperty("moves", moves_);
   RecordProperty("moves_aside", moves_aside_);
   RecordProperty("busiest_destinations", static_cast<int>(busiest_destinations));
+}
+
+TEST_P(DrawnFleetTest, ARolloutMaintainsEveryHost) {
+  fill();
+  v1::Rollout rollout = call(&Api::start_rollout, "name: 'r' all_hosts: true limits { max_hosts: 4 }").value();
+  for (int round = 0; round < 400 && rollout.state() == v1::Rollout::RUNNING; ++round) {
+    wait(300ms);
+    for (const cluster::VmRecord& open : open_attempts()) {
+      ++(migration(open.migration()).makes_room_for().empty() ? moves_ : moves_aside_);
+      complete(open.name());
+    }
+    const auto taken = call(&Api::take_rollout_host, "rollout: 'r'").value();
+    rollout = taken.rollout();
+    if (taken.host().empty()) continue;
+    EXPECT_EQ(call(&Api::get_host, named(taken.host()))->vms(), 0);
+    const std::string report =
+        fmt::format("rollout: 'r' state: DONE host: '{}' lease: '{}'", taken.host(), taken.lease());
+    call(&Api::report_rollout_host, report).value();
+  }
+  EXPECT_EQ(rollout.state(), v1::Rollout::FINISHED) << call(&Api::get_rollout, named("r"))->DebugString();
+  RecordProperty("moves", moves_);
+  RecordProperty("moves_aside", moves_aside_);
 }
 
 INSTANTIATE_TEST_SUITE_P(, DrawnFleetTest,
