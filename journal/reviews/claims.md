@@ -45,11 +45,17 @@ Renaming, and agents' restarts in each phase, were only read and left to the exi
 
 ## The promises
 
-Every seed was new and ran once, at a load of 40 to 160 on 32 cores.
+Every seed was new and ran once, the first two rows at a load of 40 to 160 on 32 cores.
 
 | Code | `check-promises` | Audit: plain, `--restores`, `--contested` | `faults.toml` |
 | --- | --- | --- | --- |
 | With the first fixes | 1080100, 1080200 | **1080101 failed**, 1080102, 1080103; 1080201 to 1080203 | 1080110 |
+| With all of them | 1080300 | 1080301 to 1080303 | 1080310, 1080311 |
+| 32b02c45, which has rollouts and none of these fixes; at a load of 260 | **1080400 failed** | 1080401 to 1080403 | 1080410 |
+
+**Seed 1080400 broke P23.** Four guests answered 5.4 to 7.4 s after the last heal, where 3 s are promised. Every member of the store had just
+restarted. The store had no leader for a while as its second member joined, and no controller served until 5.3 s. Recoveries began within 0.1 s of
+their hosts' attaching, so claims were not the delay. This is taken for the open `whole-store-and-host-restart-slowly`, made worse by the load; that is not proven.
 
 **Audit seed 1080101 failed** `changes_are_made_once`: 270 calls had made 279 migrations. The other nine had `makes_room_for`, which the
 audit did not know of. The rule now counts those apart, and demands that each name another VM that had to move, unless a host was destroyed.
