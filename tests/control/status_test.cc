@@ -207,6 +207,23 @@ TEST_F(StatusTest, ADialThatTheDeadlineCutsShortDoesNotHideWhyTheLastFailed) {
   EXPECT_EQ(migration(name).failure().reason(), v1::REASON_PEER_LOST);
 }
 
+TEST_F(StatusTest, OnlyAnOfferThatHadTimeForAnAnswerHidesWhyTheLastWasRefused) {
+  for (const auto& [waited, reason] : {std::pair{1s, v1::REASON_NO_CAPACITY}, {10s, v1::REASON_DEADLINE}}) {
+    const std::string vm = fmt::format("vm{}", waited.count());
+    add_vm(vm, "a");
+    wait(1s);
+    const std::string name = migrate(vm);
+    fail(vm, v1::REASON_NO_CAPACITY, /*retry=*/true);
+    wait(waited);
+    ASSERT_TRUE(record(vm).has_attempt());
+    host("a").change(vm, cluster::Change::CLOSE,
+                     migration::failed_ending(v1::REASON_DEADLINE, migration::Retry::kUseless, "time ran out"));
+    wait(1s);
+    EXPECT_EQ(migration(name).state(), v1::Migration::FAILED);
+    EXPECT_EQ(migration(name).failure().reason(), reason);
+  }
+}
+
 TEST_F(Rig, TwoControllersThatAdvertiseOneAddressSaySoAndAccuseOnlyADeadHost) {
   Node& first = start_controller();
   for (int i = 0; i < 8; ++i) add_host(fmt::format("h{}", i), {.rack = fmt::format("r{}", i)});

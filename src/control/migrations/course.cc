@@ -23,6 +23,7 @@ constexpr uint32_t kFewUndonePauses = 6;
 constexpr int kMostEarlierHosts = 32;
 // The source enforces the deadline. This is for one that is alive and does not, or that is never heard.
 constexpr Duration kWellPastDeadline = 15s;
+constexpr Duration kTimeToAnswerAnOffer = 3s;
 constexpr Duration kFirstBackoff = 50ms;
 constexpr Duration kLookForRoomEvery = 250ms;
 constexpr Duration kLookForHostsEvery = 500ms;
@@ -383,6 +384,15 @@ class Steering {
            left < from_ms(migration().settings().pause_budget_ms());
   }
 
+  // The deadline cut a dial or an offer short, before it could fail as the one before it did.
+  bool says_less_than_the_last(const cluster::Ending& ending) {
+    const v1::Reason last = migration().failure().reason();
+    if (ending.never_connected() && last == v1::REASON_PEER_LOST) return true;
+    return ending.failure().reason() == v1::REASON_DEADLINE && ending.tally().sent_bytes() == 0 &&
+           (last == v1::REASON_PEER_LOST || last == v1::REASON_NO_CAPACITY) &&
+           context_.clock.since(record().retry_at()) < kTimeToAnswerAnOffer;
+  }
+
   void judge_ending() {
     const cluster::Ending& ending = vm_.ending();
     record().set_judged(true);
@@ -396,8 +406,7 @@ class Steering {
     } else if (const auto change = change_of_pool(ending.destination()); change && ending.blameless()) {
       // A source takes any unwanted attempt for the work of a cordon.
       *migration().mutable_failure() = change->failure();
-    } else if (!ending.never_connected() || migration().failure().reason() != v1::REASON_PEER_LOST) {
-      // A dial that the deadline cut short says less than an earlier one that failed.
+    } else if (!says_less_than_the_last(ending)) {
       *migration().mutable_failure() = ending.failure();
     }
     course_.notes.emplace_back("attempt_failed", ending.failure().detail());

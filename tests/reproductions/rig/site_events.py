@@ -107,7 +107,8 @@ class Site(Cluster):
         return json.loads(done.stdout) if done.returncode == 0 else {}
 
     def await_host(self, name, state):
-        assert wait(lambda: self.ask("host", "show", name).get("state") == state, 30), f"{name} is not {state}"
+        reached = wait(lambda: self.ask("host", "show", name).get("state") == state, 30)
+        assert reached, f"{name} is not {state}: {self.log(name, '')[-3:]}"
 
     def runners(self, vm):
         """The hosts on which a guest of that name says that it runs."""

@@ -1,0 +1,39 @@
+# The time that the tests take
+
+**Problem.** `scripts/test` took 58 minutes on 32 cores, and 71 in CI. Most of that was waiting: one stage after another, and few
+cluster tests at once.
+
+| Minutes | Before | After | Runs beside |
+| --- | --- | --- | --- |
+| Build and lint, with warm caches | 2 | 0.2 | |
+| Reproductions, Spin, mutants and other Python tests | 27 | 6.2 | The next two rows |
+| C++ tests | 2 | 5.2 | |
+| clang-tidy, fuzzers and the sanitizers' builds | 2, and part of the next row | 7 to 20 after a change to a `.proto` | |
+| The sanitizers' tests | 12 | 10 | Each other |
+| Timed tests | 14 | 4.1 | Nothing |
+
+The later figures are from a machine that had other work. No check was deleted, and no limit changed.
+
+**What helped**
+
+- One pool of 48 workers for all untimed Python tests, longest first. Each worker has its own loopback, mounts and process ids.
+- Four lanes of eight cores for the timed tests. Three reproductions that hold real time to a limit moved there:
+  `large-store-cannot-be-backed-up`, `longer-deadline-is-ignored` and `deleted-vm-blocks-a-drain`.
+- clang-tidy skips a file that has passed with the same flags and headers, which Ninja's dependency log names.
+
+**What overlapping broke**
+
+- A store's `syncfs` waited behind 8 GB of the compilers' output, for up to half a minute. The pool now keeps its files in memory.
+- Linux shares processors out by session. Every local cluster has sessions of its own, so all of CTest's cases together got the share of
+  one agent, and a store's test timed out. Each case and each worker now has a session.
+
+**What lost.** Precompiled headers took two files from 11.9 and 13.4 s to 9.2 and 10.5 s. That is too little for what they ask of the
+compiler's cache.
+
+**The bottleneck** is the compiler. A change to a `.proto` rebuilds nearly everything three times, and has clang-tidy read it again.
+
+**Seen once, at a load of about 200, and not explained**
+
+- `test_an_idle_vm_begins_a_new_journal…` failed. We guess that a checkpoint added an input.
+- In `silent-controller-holds-a-restarted-new-host`, a new host was not up within 30 s. We guess that another socket took the port
+  which the script had picked for it. The script now prints that host's log.
