@@ -4,6 +4,7 @@ import collections
 import signal
 from pathlib import Path
 
+import pytest
 from support.cluster import PROGRAMS, SMALL, eventually
 
 # Notes each host that is safe to reboot and holds no VM. While $HANG exists it hangs instead, in a child of the shell.
@@ -84,3 +85,40 @@ def test_a_command_that_fails_halts_the_rollout(cluster):
     assert cluster.json("rollout", "work", "kernel", "--exec", "echo patched")["state"] == "FINISHED"
     assert [each["name"] for each in cluster.json("rollout", "list")] == ["kernel"]
     assert "cannot be kept" in cluster.run("rollout", "start", "bios", "--all", "--reserve", "90%", status=4).stderr
+
+
+def test_only_a_report_lifts_the_cordon_of_a_host_that_a_worker_has_had(cluster):
+    cluster.run("rollout", "start", "kernel", "host-0", "host-1", "--max-hosts", 2)
+    host, lease = eventually(lambda: cluster.run("rollout", "next", "kernel", status=None).stdout.split(), "a host")
+    for verb in ("uncordon", "undrain"):
+        refusal = cluster.run("host", verb, host, "--owner", "rollout:kernel", status=4).stderr
+        assert f"baton rollout done kernel {host}" in refusal
+    cluster.run("vm", "create", "early", "--on", host, *SMALL, status=4)
+
+    [untaken] = {"host-0", "host-1"} - {host}
+    cluster.run("host", "uncordon", untaken, "--owner", "rollout:kernel")
+    assert not cluster.json("host", "show", untaken)["cordoned"]
+    cluster.run("rollout", "done", "kernel", host, "--lease", lease)
+    cluster.run("vm", "create", "late", "--on", host, *SMALL)
+
+
+@pytest.mark.parametrize("limits", [("--max-hosts", 1), ("--max-hosts", 2, "--max-per-rack", 1)])
+def test_a_host_that_is_reported_done_but_is_not_back_still_counts_as_out(cluster, limits):
+    cluster.run("rollout", "start", "kernel", "--all", *limits)
+    host, lease = eventually(lambda: cluster.run("rollout", "next", "kernel", status=None).stdout.split(), "a host")
+    cluster.crash(host)
+    cluster.await_state("host", host, "UNREACHABLE")
+    cluster.run("rollout", "done", "kernel", host, "--lease", lease)
+
+    said = cluster.run("rollout", "work", "kernel", "--exec", "true", status=1).stdout
+    assert "2 pending" in said and f"It waits for {host}" in said
+    cluster.start(host)
+    cluster.run("rollout", "work", "kernel", "--exec", "true")
+
+
+def test_it_says_that_it_waits_for_room_only_if_its_reserve_is_in_the_way(cluster):
+    assert "waits for room" not in cluster.run("rollout", "start", "kernel", "--all", "--reserve", "50%").stdout
+    host, lease = eventually(lambda: cluster.run("rollout", "next", "kernel", status=None).stdout.split(), "a host")
+    cluster.run("host", "cordon", host, "--reason", "a bad fan")
+    cluster.run("rollout", "done", "kernel", host, "--lease", lease)
+    assert "room: 50% must stay free" in cluster.run("rollout", "show", "kernel").stdout

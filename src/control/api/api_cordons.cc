@@ -4,6 +4,7 @@
 #include "control/requests/etags.h"
 #include "control/requests/selectors.h"
 #include "control/requests/validation.h"
+#include "control/rollout/steps.h"
 #include "control/state/keys.h"
 
 namespace baton::control {
@@ -80,6 +81,23 @@ void lift_from(store::Transaction& transaction, const Cordon& cordon, const Name
   swap_in(transaction, keys::kDrain + drain.name, drain.revision, drain.record);
 }
 
+// A worker may reboot its host at any moment, so only a report lifts that cordon. The condition on the step stops a
+// lift that reaches the store after a worker has taken the host.
+absl::Status yield_to_workers(store::Transaction& transaction, const Cordon& cordon, const Fleet& fleet) {
+  if (cordon.hosts.size() != 1) return absl::OkStatus();
+  const std::string& host = *cordon.hosts.begin();
+  for (const auto& [name, rollout] : fleet.rollouts()) {
+    const RolloutStep& step = rollout.step(host);
+    if (step.record.drain() != cordon.name) continue;
+    if (!step.record.lease().empty()) {
+      return refused("{0} may be maintaining host {1}; once that is over, return it with `baton rollout done {2} {1}`",
+                     step.record.worker(), host, name);
+    }
+    transaction.conditions.push_back({.key = step_key(rollout, host), .revision = step.revision});
+  }
+  return absl::OkStatus();
+}
+
 absl::StatusOr<Calls::Write> plan_lift(const Parts& parts, const Lift& lift, const Names& hosts) {
   const absl::StatusOr<Revision> seen = revision_seen(lift.request.etag(), parts.context);
   if (!seen.ok()) return seen.status();
@@ -101,6 +119,8 @@ absl::StatusOr<Calls::Write> plan_lift(const Parts& parts, const Lift& lift, con
   if (lift.owner() != lift.caller.value) write.detail = "owned by " + lift.owner();
   Names halted;
   for (const Cordon* cordon : lifted) {
+    if (absl::Status status = yield_to_workers(write.transaction, *cordon, parts.context.fleet); !status.ok())
+      return status;
     lift_from(write.transaction, *cordon, hosts, parts);
     write.names.push_back(cordon->name);
     if (cordon->stored().drain().empty()) continue;

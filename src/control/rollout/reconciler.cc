@@ -101,8 +101,9 @@ void RolloutReconciler::review(const Rollout& rollout, const Host& host) {
 }
 
 void RolloutReconciler::begin_hosts(const Rollout& rollout) {
+  const size_t out = rollout.hosts_out() + hosts_not_back(rollout, context_.fleet).size();
   const size_t most =
-      std::min({left_of(rollout.stored().limits().max_hosts(), rollout.hosts_out()),
+      std::min({left_of(rollout.stored().limits().max_hosts(), out),
                 left_of(kMostEmptying, rollout.hosts_in[RolloutHost::EMPTYING].size()), kMostBegunAtOnce});
   std::vector<const Host*> hosts = next_candidates(rollout, most);
   while (!hosts.empty() && !has_room_for(rollout, hosts)) hosts.resize(hosts.size() / 2);
@@ -113,18 +114,19 @@ std::vector<const Host*> RolloutReconciler::next_candidates(const Rollout& rollo
   const uint32_t per_rack = rollout.stored().limits().max_per_rack();
   std::vector<const Host*> hosts;
   std::set<const Host*> looked_at;
-  std::map<std::string, size_t> chosen_in_rack;
+  std::map<std::string, size_t> also_out_in_rack;
+  for (const Host* host : hosts_not_back(rollout, context_.fleet)) ++also_out_in_rack[host->spec().rack()];
   for (size_t looks = 0; looks < kMostLookedAt && hosts.size() < most && !rollout.waiting_by_rack.empty(); ++looks) {
     if (looked_at.size() - hosts.size() == kMostTriedInVain) break;
     const auto& [rack, waiting] = *next_in_turn(rollout.waiting_by_rack, last_rack_);
     last_rack_ = rack;
-    if (per_rack != 0 && rollout.hosts_out(rack) + chosen_in_rack[rack] >= per_rack) continue;
+    if (per_rack != 0 && rollout.hosts_out(rack) + also_out_in_rack[rack] >= per_rack) continue;
     std::string& name = last_host_by_rack_[rack];
     name = *next_in_turn(waiting, name);
     const Host& host = context_.fleet.hosts().at(name);
     if (!looked_at.insert(&host).second || !can_be_tried(rollout, host)) continue;
     hosts.push_back(&host);
-    ++chosen_in_rack[rack];
+    ++also_out_in_rack[rack];
   }
   return hosts;
 }
@@ -218,6 +220,7 @@ void RolloutReconciler::release(const Rollout& rollout, const Host& host,
 
 void RolloutReconciler::finish_if_done(const Rollout& rollout) {
   if (rollout.hosts_out() > 0 || !rollout.waiting_by_rack.empty()) return;
+  if (!hosts_not_back(rollout, context_.fleet).empty()) return;
   const bool all_done = rollout.hosts_in[RolloutHost::FAILED].empty();
   const cluster::RolloutRecord record =
       last_record(rollout, all_done ? v1::Rollout::FINISHED : v1::Rollout::INCOMPLETE, context_);

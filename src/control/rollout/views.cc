@@ -24,17 +24,25 @@ v1::Rollout::Counts counts_by(auto count) {
   return counts;
 }
 
-std::string wait_of(const Rollout& rollout, const v1::Rollout& view, const Context& context) {
+std::string wait_of(const Rollout& rollout, const v1::Rollout& view, const Context& context, SpareRoom& spare_room) {
   if (rollout.is_over()) return "";
   if (rollout.record.generation() != context.store.position().generation())
     return "an operator to check which hosts are being maintained, and resume it: the store was restored";
   if (view.state() == v1::Rollout::HALTED) return "an operator to look at the failed hosts, and resume it";
   if (view.state() == v1::Rollout::PAUSED) return "an operator to resume it";
+  if (const auto away = hosts_not_back(rollout, context.fleet); !away.empty()) {
+    return fmt::format("{}{} to return or be fenced: done, but unreachable", away.front()->name,
+                       away.size() > 1 ? fmt::format(" and {} more", away.size() - 1) : "");
+  }
   const v1::Rollout::Counts& counts = view.counts();
   if (counts.emptying() > 0) return "";
   if (counts.ready() > 0) return "workers to maintain the ready hosts";
   if (counts.pending() == 0) return counts.blocked() > 0 ? "its blocked hosts" : "";
-  if (view.limits().reserve_percent() == 0) return "";
+  size_t tried = 0;
+  for (const std::string& host : rollout.hosts_in[RolloutHost::PENDING]) {
+    if (spare_room.percent_without({host}) >= view.limits().reserve_percent()) return "";
+    if (++tried == kMostHostsOfOneState) break;
+  }
   return fmt::format("room: {}% must stay free with another host out, and {:.1f}% is free now",
                      view.limits().reserve_percent(), view.spare_percent());
 }
@@ -53,7 +61,7 @@ v1::Rollout RolloutViews::summary(const Rollout& rollout) const {
   *view.mutable_counts() = counts_by([&](RolloutHost::State state) { return rollout.hosts_in[state].size(); });
   view.mutable_counts()->set_pending(view.counts().pending() + stored.counts().pending());
   view.set_spare_percent(spare_room.percent_without(rollout.hosts_in[RolloutHost::EMPTYING]));
-  view.set_waiting_for(wait_of(rollout, view, context));
+  view.set_waiting_for(wait_of(rollout, view, context, spare_room));
   return view;
 }
 
