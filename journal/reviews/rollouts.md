@@ -1,0 +1,44 @@
+# Review of rollouts
+
+An independent check of [rollouts](../../docs/rollouts.md), by reading and on real clusters on one busy machine.
+
+## From the runbook
+
+40 hosts in 4 racks held 200 VMs in 240 slots, with `--max-hosts 2 --max-per-rack 1 --reserve 5%` and leases of 15 s. The command was
+killed at the 20th host, and then run twice at once, while each of three controllers was killed in turn. The maintenance took a lock on
+its host, and asked for its VMs and whether it was safe to reboot. Another client counted cordons a few times a second.
+
+| Run | Hosts done | Most cordoned; in a rack | A VM, or two workers, on a host | Answers other than safe | Moves a VM | Cordons left |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before the fixes | 40 | 2; 1 | 0 | 0 | 1.05 | 0 |
+| After | 40 | 2; 1 | 0 | 1 | 1.05 | 0 |
+| After, asking three times as often | 40 | 2; 1 | 0 | 0 | 1.05 | 0 |
+
+That one answer's reason was not kept, and the third run, which was to catch it, had none. It came just after a controller's restart,
+and the host listed no VM and was safe at the next look. Probably that controller had yet to hear the agent, but this was not shown.
+
+On six hosts, these held too: a host that crashes under a lease goes to nobody until it is back; the old lease is then refused; a fence,
+a pause and a cancellation leave a worker's host cordoned; and a worker outlasts the only controller's death.
+
+## Fixed
+
+| Fault | Fix |
+| --- | --- |
+| `host uncordon --owner rollout:NAME`, or `undrain`, opened a host to VMs while a worker held it | The lift is refused until the host is reported. It compares the step, so it cannot pass a take |
+| A host reported done whose agent never returned freed its place. The rollout went on, and finished with status 0 | While it is unreachable it counts toward both windows, and the rollout does not finish |
+| Every start with a reserve printed "It waits for room", even on an empty fleet | That is said only if the reserve stops the pending hosts, of which 250 are tried |
+
+Each has a test in `tests/cli/test_rollouts.py` that failed before; the race of a lift with a take has none. To refuse the report of an
+unreachable host would have missed a host that is found unreachable just after it.
+
+## What remains
+
+All but the last are from reading.
+
+- Hosts that are begun before a broken one is found unreachable still go to workers. So a quick command that breaks agents and exits
+  with 0 can take down more than a window. A fix needs the agent to be heard after the report.
+- Nobody can end a lease without its token. One that was lost holds its host for its full time: an hour by default for `rollout next`.
+- `--exec` waits in silence, and with no limit, if the window is full of unreachable hosts. `rollout show` says why.
+- A failed host keeps its rollout's cordon even once a later rollout calls it done. An incomplete rollout stays so after its repairs.
+- A halt follows from the mirror, so a take or a beginning that races with the failure can pass it.
+- Not tried: partitions, faults or a restore of the store, devices, and guests' writes. The reserve was not watched throughout.
