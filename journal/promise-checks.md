@@ -1,7 +1,7 @@
-# The checks of the promises, up to 0.1.0
+# The checks of the promises
 
-Every run of `scripts/check-promises` and `scripts/audit` up to that release, and how each promise stood then. "Open" and "Now" mean at that time.
-[promises.md](../docs/promises.md) has today's state.
+Every run of `scripts/check-promises` and `scripts/audit` up to 0.1.0, and how each promise stood then. "Open" and "Now" mean at that time.
+[promises.md](../docs/promises.md) has today's state. [One later round](#a-later-round-on-8fa667c) is at the end.
 
 ## The runs
 
@@ -150,3 +150,25 @@ the runs on 2f89c8d. A name with hyphens is a script in `tests/reproductions`, w
 | P74 | Each caller is bounded | None | `revoked-viewer-passes-no-doorkeeper`, `host-grows-every-controller`, `tests/security/test_hostile_requests.py` | broken | Held. Not under load |
 | P75 | Other accounts on a host | None | `local-user-keeps-the-agent-out` | broken | **Broken**: `local-user-keeps-the-first-changed-agent-out`, `long-list-of-locks-delays-an-agent`. Reading and driving a VM: not checked |
 | P76 | Metrics and alerts are true | None | `full-store-is-called-healthy`, `stuck-drain-raises-no-alert`, `tests/monitoring` | broken | Held. A pause in which both agents restart has no figure. Not checked under faults |
+
+## A later round, on 8fa667c
+
+Each seed was new and ran once, on 32 cores, beside a full run of the tests. No rule was broken. The audit's other shapes were not run.
+
+| Run | Seed | Load, at its start and end | What it covered |
+| --- | --- | --- | --- |
+| `check-promises` | 1081200 | 97, 222 | No case of P23 |
+| `check-promises` | 1081201 | 97, 222 | 37 cases of P23, and none of `outcomes_outlive_a_restore` |
+| The audit | 1081202 | 97, 236 | 92 faults, 239 moves |
+| `--restores` | 1081203 | 236, 349 | 82 faults, only 16 moves |
+| `--contested` | 1081204 | 222, 358 | 104 faults, 63 moves |
+| `faults.toml` | 1081205 | 222, 354 | 48 faults, 482 moves |
+| `drain.toml` | 1081206 | 349, 344 | 200 moves, and no pause over 95 ms |
+
+A second reading of the changes since dec5fe2 found these, all open on that commit:
+
+- The audit excuses a move that makes room for any other VM once a host is destroyed in the run, which the ordinary shape always plans.
+  It also excuses every cancel of such a move, without asking whether the room was still needed.
+- `scripts/test` counts verdicts in files. On a full disk, with a build that failed, it printed "0 passed, 0 failed" and exited with 0.
+- `says_less_than_the_last` keeps a refusal by another host than the last one tried. With one host short of memory, another whose migration
+  port was silent, and a deadline of 2 s, a drain ended after 8 migrations with `no_capacity`, and named only the first.
