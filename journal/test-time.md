@@ -28,7 +28,8 @@ The later figures are from a machine that had other work. No check was deleted, 
   one agent, and a store's test timed out. Each case and each worker now has a session.
 
 **What lost.** Precompiled headers took two files from 11.9 and 13.4 s to 9.2 and 10.5 s. That is too little for what they ask of the
-compiler's cache.
+compiler's cache. Twice as many sanitized cases at once saved two minutes, but starved the store's longest test and one of the link's.
+The fuzzers got almost no inputs at the lowest priority, so they run by themselves.
 
 **The bottleneck** is the compiler. A change to a `.proto` rebuilds nearly everything three times, and has clang-tidy read it again.
 

@@ -390,7 +390,7 @@ class Steering {
     if (ending.never_connected() && last == v1::REASON_PEER_LOST) return true;
     return ending.failure().reason() == v1::REASON_DEADLINE && ending.tally().sent_bytes() == 0 &&
            (last == v1::REASON_PEER_LOST || last == v1::REASON_NO_CAPACITY) &&
-           context_.clock.since(record().retry_at()) < kTimeToAnswerAnOffer;
+           context_.clock.since(record().retry_at()) < std::min(kTimeToAnswerAnOffer, deadline() / 4);
   }
 
   void judge_ending() {
