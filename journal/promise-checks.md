@@ -172,3 +172,5 @@ A second reading of the changes since dec5fe2 found these, all open on that comm
 - `scripts/test` counts verdicts in files. On a full disk, with a build that failed, it printed "0 passed, 0 failed" and exited with 0.
 - `says_less_than_the_last` keeps a refusal by another host than the last one tried. With one host short of memory, another whose migration
   port was silent, and a deadline of 2 s, a drain ended after 8 migrations with `no_capacity`, and named only the first.
+
+Since then such a run of `scripts/test` fails, and an offer that had over a quarter of the deadline keeps its own reason.
