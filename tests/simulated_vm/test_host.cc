@@ -17,10 +17,10 @@ void World::run_one() {
   io.run_one_for(1ms);
 }
 
-TestHost::TestHost(World& world, const std::string& name)
+TestHost::TestHost(World& world, const std::string& name, Programs programs)
     : DrivenHost(world),
       world_(world),
-      options_{.programs = {{"simulated", BATON_VM_PROGRAM}},
+      options_{.programs = std::move(programs),
                .host = HostName{name},
                .run_dir = world.folder / name / "run",
                .data_dir = world.folder / name / "data",
@@ -41,7 +41,7 @@ void TestHost::on_agent_lost() {
 
 TestHost::Facts TestHost::facts() {
   const nlohmann::json answer = stat();
-  return {answer["state"] == "running", answer["tracking"], answer["throttle_percent"]};
+  return {answer["state"] == "running", answer["tracking"].get<bool>(), answer["throttle_percent"]};
 }
 
 size_t TestHost::count_events(const std::string& kind) const {

@@ -44,7 +44,7 @@ int main(int argc, char** argv) {
   using namespace baton::sim;
   // Closing the channel is not enough, since a device that is stopped or busy would not notice.
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
-  Arguments arguments = parse_arguments(argc, argv);
+  Arguments arguments = baton::hypervisor::parse_vm_arguments(argc, argv);
   try {
     serve(Identity(std::move(arguments)));
     return 0;

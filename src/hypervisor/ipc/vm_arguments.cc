@@ -1,20 +1,20 @@
 // Parses the command line, and sets up signals.
-#include "simulation/vm/base/process.h"
+#include "hypervisor/ipc/vm_arguments.h"
 
 #include <getopt.h>
 
 #include <array>
 #include <csignal>
 
-namespace baton::sim {
+namespace baton::hypervisor {
 
-Arguments parse_arguments(int argc, char** argv) {
+VmArguments parse_vm_arguments(int argc, char** argv) {
   static constexpr std::array<option, 6> kOptions{{{"vm", required_argument, nullptr, 'v'},
                                                    {"host", required_argument, nullptr, 'o'},
                                                    {"run-dir", required_argument, nullptr, 'r'},
                                                    {"data-dir", required_argument, nullptr, 'd'},
                                                    {"history", required_argument, nullptr, 'h'}}};
-  Arguments arguments;
+  VmArguments arguments;
   int letter = 0;
   while ((letter = ::getopt_long(argc, argv, "", kOptions.data(), nullptr)) != -1 && letter != '?') {
     if (letter == 'v') arguments.vm.value = optarg;
@@ -24,7 +24,7 @@ Arguments parse_arguments(int argc, char** argv) {
     if (letter == 'h') arguments.history = optarg;
   }
   if (letter == '?' || !is_valid_name(arguments.vm.value)) {
-    std::fprintf(stderr, "%s is a part of a simulated VM, which baton-host starts. See `baton vm --help`.\n", argv[0]);
+    std::fprintf(stderr, "%s is a part of a VM, which baton-host starts. See `baton vm --help`.\n", argv[0]);
     std::exit(2);
   }
   return arguments;
@@ -34,4 +34,4 @@ void ignore_harmless_signals() {
   for (const int signal : {SIGHUP, SIGPIPE, SIGXFSZ}) std::signal(signal, SIG_IGN);
 }
 
-}  // namespace baton::sim
+}  // namespace baton::hypervisor

@@ -1,0 +1,73 @@
+// How a QEMU guest leaves its host.
+//
+// QEMU waits in precopy for a switchover acknowledgment that it is never given. A guest that has been stopped needs
+// none, so the switchover begins only on Baton's own `stop`. While nobody reads its stream QEMU is parked: it can
+// neither send nor switch over, and a pause can still be undone.
+#pragma once
+
+#include <optional>
+
+#include "hypervisor/handover/backend.h"
+#include "qemu/machine.h"
+#include "qemu/stream.h"
+
+namespace baton::qemu {
+
+class Sender final : public handover::Sender {
+ public:
+  explicit Sender(Machine& machine) : machine_(machine) {}
+
+  void watch(hypervisor::Poller& poller) const;
+  void on_wake();
+  const hypervisor::SharedLayout& shared() const { return stream_->shared(); }
+
+  bool busy() const override {
+    return !machine_.monitor().idle() || mode_ == Mode::kParking || mode_ == Mode::kClosing;
+  }
+  std::vector<uint32_t> hung() const override { return {}; }
+  std::string trouble() const override;
+  vm::Devices take_statuses() override { return std::exchange(statuses_, {}); }
+  Duration time_to_reach() const override { return {}; }
+  // Cancelling a migration and saying `cont` took up to this long in a prototype.
+  Duration time_to_resume() const override { return 7ms; }
+
+  void open(uint64_t /*attempt*/, const vm::BeginPrecopy& /*begin*/) override {}
+  void close() override;
+  void start_streams() override;
+  void query() override;
+  Time stop() override;
+  void read(const vm::Read& read) override;
+  void throttle(uint32_t percent) override { asked_to_throttle_ = percent > 0; }
+  void resume() override { machine_.run(); }
+  void save() override;
+  std::optional<vm::Stopped> saved() override;
+  void prepare_to_stop() override;
+
+ private:
+  enum class Mode { kIdle, kPrecopy, kParking, kSaving, kClosing };
+
+  bool is_parked() const;
+  size_t receive(std::span<std::byte> into);
+  void receive_unasked();
+  size_t take_saved(std::span<std::byte> into);
+  void continue_switchover();
+  vm::DeviceStatus& report();
+
+  Machine& machine_;
+  std::optional<Stream> stream_;
+  Mode mode_ = Mode::kIdle;
+  // This is closed once the stream has ended.
+  Descriptor socket_;
+  // QEMU's end, kept in precopy to see whether it is full.
+  Descriptor far_end_;
+  bool continued_ = false;
+  bool asked_to_throttle_ = false;
+  // Stop-copy is taken as fast as it comes, since QEMU's monitor is blocked meanwhile, and the watchdog needs that.
+  std::vector<std::byte> saved_;
+  size_t saved_taken_ = 0;
+  // QEMU's estimate, which is stale while it is parked.
+  uint64_t remaining_ = 0;
+  vm::Devices statuses_;
+};
+
+}  // namespace baton::qemu
