@@ -14,6 +14,7 @@ struct Qemu {
   using World = sim::testing::World;
   using Host = qemu::QemuHost;
   static constexpr bool kThrottles = false;
+  static constexpr Duration kTimeToResume = 7ms;
   static std::string obstacle() { return qemu::has_qemu_10() ? "" : "this needs QEMU 10"; }
   static v1::VmSpec spec() {
     return parse<v1::VmSpec>("memory_bytes: 33554432 backend: 'qemu' qemu { kernel: 'guest' }");

@@ -61,8 +61,9 @@ TYPED_TEST_P(Contract, TheWatchdogResumesAVmWhoseAgentSaysNothing) {
 TYPED_TEST_P(Contract, TheWatchdogKeepsBackATenthOfTheBudgetAndMore) {
   this->begin().load_initial_state();
   // Of 600 s, 60.015 s are kept back. With less, the VM would stay paused for longer than the test waits.
-  this->source.send(1, "pause { budget_us: 600000000 early_us: 539955000 }");
+  const uint64_t early_us = to_us(539'955ms - TypeParam::kTimeToResume);
   const Time asked_at = this->world.now();
+  this->source.send(1, "pause { budget_us: 600000000 early_us: " + std::to_string(early_us) + " }");
   this->source.await(Event::kResumed);
   EXPECT_GE(this->world.now() - asked_at, 30ms);
 }

@@ -9,6 +9,7 @@ namespace baton::contract {
 
 struct Simulated {
   static constexpr bool kThrottles = true;
+  static constexpr Duration kTimeToResume{};
   static std::string obstacle() { return ""; }
 };
 

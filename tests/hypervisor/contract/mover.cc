@@ -39,6 +39,7 @@ void Mover::note(const vm::Devices& devices) {
 }
 
 void Mover::take_news() {
+  if (const auto event = from_.take(Event::kFailed)) throw std::runtime_error("the source failed: " + event->failed());
   while (const auto event = from_.take(Event::kDevices)) {
     if (event->attempt() == attempt_) note(event->devices());
   }
