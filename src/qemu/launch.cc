@@ -38,7 +38,7 @@ std::vector<std::string> command_line(const v1::VmSpec& spec, const hypervisor::
   return words;
 }
 
-Descriptor launch(std::vector<std::string> command) {
+Launched launch(std::vector<std::string> command) {
   auto [ours, theirs] = hypervisor::socket_pair();
   command.insert(command.end(),
                  {"-chardev", "socket,id=qmp,fd=" + std::to_string(theirs.get()), "-mon", "qmp,mode=control"});
@@ -48,7 +48,7 @@ Descriptor launch(std::vector<std::string> command) {
   const pid_t parent = ::getpid();
   const pid_t child = ::fork();
   if (child < 0) throw_system_error("cannot start QEMU");
-  if (child > 0) return std::move(ours);
+  if (child > 0) return {child, std::move(ours)};
 
   // A guest must never run without its watchdog.
   if (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != parent) ::_exit(1);

@@ -14,7 +14,12 @@ namespace baton::qemu {
 // DATA_DIR/VM.console. Throws if the spec names any other file, or one that is missing.
 std::vector<std::string> command_line(const v1::VmSpec& spec, const hypervisor::VmArguments& arguments, bool incoming);
 
-// Returns its monitor's socket. QEMU dies with this process, and holds the VM's locks until then.
-Descriptor launch(std::vector<std::string> command);
+struct Launched {
+  pid_t pid;
+  Descriptor monitor;
+};
+
+// QEMU dies with this process, and holds the VM's locks until then.
+Launched launch(std::vector<std::string> command);
 
 }  // namespace baton::qemu

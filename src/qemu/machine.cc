@@ -1,6 +1,10 @@
 // Sets QEMU up to be held in precopy, and follows its events.
 #include "qemu/machine.h"
 
+#include <sys/syscall.h>
+
+#include <fstream>
+
 namespace baton::qemu {
 namespace {
 
@@ -23,7 +27,8 @@ Machine::Machine(const hypervisor::VmArguments& arguments, v1::VmSpec spec, bool
     : arguments_(arguments),
       spec_(std::move(spec)),
       history_(arguments.history),
-      monitor_(launch(command_line(spec_, arguments, incoming)), std::bind_front(&Machine::on_event, this)) {
+      process_(launch(command_line(spec_, arguments, incoming))),
+      monitor_(std::move(process_.monitor), std::bind_front(&Machine::on_event, this)) {
   monitor_.post({.name = "migrate-set-capabilities", .arguments = capabilities()});
   monitor_.post({.name = "migrate-set-parameters", .arguments = {{"max-bandwidth", kUnlimitedBytesPerS}}});
 }
@@ -63,6 +68,19 @@ void Machine::migrate(const std::string& command, const Descriptor& socket) {
   migration_ = "none";
   monitor_.post({.name = "getfd", .arguments = {{"fdname", "stream"}}, .descriptor = socket.get()});
   monitor_.post({.name = command, .arguments = {{"uri", "fd:stream"}}});
+}
+
+bool Machine::is_parked() const {
+  bool readable = false;
+  std::error_code error;
+  for (const auto& thread :
+       std::filesystem::directory_iterator("/proc/" + std::to_string(process_.pid) + "/task", error)) {
+    std::string call;
+    std::ifstream(thread.path() / "syscall") >> call;
+    if (call == std::to_string(SYS_sendmsg)) return true;
+    readable |= !call.empty();
+  }
+  return !readable;
 }
 
 void Machine::on_event(const std::string& name, const nlohmann::json& data) {

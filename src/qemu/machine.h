@@ -22,13 +22,17 @@ class Machine {
   void run();
   void stop();
   bool should_run() const { return should_run_; }
-  // It is known to run, with no command on its way that would stop it.
-  bool running() const { return running_ && !stopping_; }
+  // It is known to run, with no command on its way that would stop it. QEMU says RESUME a moment before its
+  // migration sees the guest as running, so `cont` must have been answered too.
+  bool running() const { return running_ && !stopping_ && !continuing_; }
 
   // `command` is migrate or migrate-incoming, and QEMU gets a copy of the socket for it.
   void migrate(const std::string& command, const Descriptor& socket);
   // QEMU's MigrationStatus, since then.
   const std::string& migration() const { return migration_; }
+  // Whether one of its threads is blocked in writing to a socket, as only the migration's ever is. Also true if the
+  // kernel will not say.
+  bool is_parked() const;
 
   void record(std::string_view event) const;
 
@@ -39,6 +43,7 @@ class Machine {
   const hypervisor::VmArguments& arguments_;
   const v1::VmSpec spec_;
   const History history_;
+  Launched process_;
   Monitor monitor_;
 
   bool should_run_ = false;

@@ -1,8 +1,6 @@
 // Takes QEMU's stream from a socket, as far as the agent asks.
 #include "qemu/sender.h"
 
-#include <linux/sockios.h>
-#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include "hypervisor/ipc/channel.h"
@@ -29,7 +27,7 @@ void Sender::watch(hypervisor::Poller& poller) const {
 }
 
 void Sender::on_wake() {
-  if (mode_ == Mode::kParking && is_parked()) mode_ = Mode::kPrecopy;
+  if (mode_ == Mode::kParking && machine_.is_parked()) mode_ = Mode::kPrecopy;
   if (mode_ == Mode::kSaving) {
     continue_switchover();
     receive_unasked();
@@ -45,25 +43,25 @@ std::string Sender::trouble() const {
   if (mode_ == Mode::kIdle || mode_ == Mode::kClosing) return "";
   if (asked_to_throttle_) return "the backend qemu cannot throttle a guest; migrate with --max-throttle 0";
   if (machine_.migration() == "failed") return "QEMU's migration failed; the agent's log has what it said";
-  // It had decided so just before it was parked.
+  // It was read during the pause, or the kernel would not say that it was not parked.
   const bool went_ahead = machine_.migration() == "pre-switchover" && machine_.should_run();
   return went_ahead ? "QEMU had begun its switchover, so the pause could be undone only by starting again" : "";
 }
 
 void Sender::start_streams() {
   stream_.emplace();
-  std::tie(socket_, far_end_) = hypervisor::socket_pair();
+  Descriptor far_end;
+  std::tie(socket_, far_end) = hypervisor::socket_pair();
   mode_ = Mode::kPrecopy;
   continued_ = false;
   remaining_ = machine_.spec().memory_bytes();
-  machine_.migrate("migrate", far_end_);
+  machine_.migrate("migrate", far_end);
   report();
 }
 
 void Sender::close() {
   if (mode_ != Mode::kIdle && mode_ != Mode::kClosing) {
     mode_ = Mode::kClosing;
-    far_end_ = {};
     stream_.reset();
     machine_.monitor().post({.name = "migrate_cancel"});
   }
@@ -79,17 +77,7 @@ void Sender::query() {
 }
 
 void Sender::prepare_to_stop() {
-  if (!is_parked()) mode_ = Mode::kParking;
-}
-
-// The kernel blocks the next write to a Unix socket once its queue has reached the size of its buffer.
-bool Sender::is_parked() const {
-  int queued = 0;
-  int room = 0;
-  socklen_t size = sizeof room;
-  ::ioctl(far_end_.get(), SIOCOUTQ, &queued);
-  ::getsockopt(far_end_.get(), SOL_SOCKET, SO_SNDBUF, &room, &size);
-  return queued >= room;
+  if (!machine_.is_parked()) mode_ = Mode::kParking;
 }
 
 Time Sender::stop() {
@@ -137,7 +125,6 @@ size_t Sender::take_saved(std::span<std::byte> into) {
 void Sender::save() {
   machine_.record("switchover");
   mode_ = Mode::kSaving;
-  far_end_ = {};
   on_wake();
 }
 

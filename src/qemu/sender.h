@@ -46,7 +46,6 @@ class Sender final : public handover::Sender {
  private:
   enum class Mode { kIdle, kPrecopy, kParking, kSaving, kClosing };
 
-  bool is_parked() const;
   size_t receive(std::span<std::byte> into);
   void receive_unasked();
   size_t take_saved(std::span<std::byte> into);
@@ -58,8 +57,6 @@ class Sender final : public handover::Sender {
   Mode mode_ = Mode::kIdle;
   // This is closed once the stream has ended.
   Descriptor socket_;
-  // QEMU's end, kept in precopy to see whether it is full.
-  Descriptor far_end_;
   bool continued_ = false;
   bool asked_to_throttle_ = false;
   // Stop-copy is taken as fast as it comes, since QEMU's monitor is blocked meanwhile, and the watchdog needs that.
