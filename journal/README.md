@@ -105,4 +105,4 @@ open an `at_once` drain's later attempts more slowly. On fast links it is the ke
   state is a function of its inputs.
 - **Admission keeps nothing for the zero pages of VMs that run**, nor for what another agent in the same cgroup has
   promised. It has not been run under a real cgroup's limit ([memory-allocation.md](memory-allocation.md#in-a-container)).
-- [promises.md](../docs/promises.md) ends with what nothing checks.
+- [The checks' page](../tools/promise_check/README.md) ends with what nothing checks.
