@@ -319,6 +319,16 @@ def test_tenants_kept_compares_the_drain_with_the_time_just_before_it():
     assert Story().summary()["tenants_kept"] is None
 
 
+@pytest.mark.parametrize("received_bytes, counts", [(2600, False), (2690, True)])
+def test_a_run_counts_only_if_tenants_keep_their_share(received_bytes, counts):
+    story = with_tenants(Story())
+    for t, so_far in ((-5, 0), (-1, 0), (1, 2000), (2.5, received_bytes)):
+        story.add(f"tenants {t}", t, received_bytes=so_far)
+    assert story.summary()["violations"] == (
+        [] if counts else ["tenants: tenants kept 0.400 of their goodput, under 0.45"]
+    )
+
+
 @pytest.mark.parametrize(
     "asked, drain_s, floor_s",
     [(1.2, 4, 1.2), (2, 4, 2), (3, 2, 1)],

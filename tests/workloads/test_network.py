@@ -1,4 +1,4 @@
-"""Drains on a network with delay: beside tenants, under caps, with wrong declarations, and with DSCP marks."""
+"""Drains on a network with delay: beside tenants, under caps, and with wrong declarations, DSCP marks or a stock kernel."""
 
 import os
 import subprocess
@@ -60,3 +60,15 @@ def test_control_frames_and_the_state_of_running_and_paused_vms_each_carry_their
     [marks] = only("marks", steer(tmp_path, "capture", *settings, BATON_HOST_FLAGS=flags))
     assert set(marks["out"]) == {"48", "34", "8"} and set(marks["in"]) == {"48"}
     assert marks["out"]["8"] > 10 * marks["out"]["34"] and marks["out"]["34"] > 128 << 10
+
+
+def test_on_a_stock_kernel_agents_have_only_cubic_and_tenants_keep_bbr(tmp_path):
+    settings = [
+        f"vms.0.count={FEW_VMS}",
+        "network.stock_kernel=true",
+        "network.tenant_flows=1",
+        "network.tenant_cc=bbr",
+    ]
+    connections = only("connection", steer(tmp_path, "congestion-control", *settings))
+    assert {each["algorithm"] for each in connections if each["program"] == "baton-host"} == {"cubic"}
+    assert "bbr" in {each["algorithm"] for each in connections if each["program"] != "baton-host"}

@@ -14,6 +14,8 @@ TITLES = {
     "outage_after_heal_s.p99": "Outage after healing p99, s",
     "faults": "Faults",
     "tenants_kept": "Tenants kept",
+    "attempts_lost": "Attempts lost",
+    "api_ms.p99": "API p99, ms",
     "peak_at_once": "At once",
     "sent_over_state": "Sent over state",
     "cpu_s_per_gib": "CPU, s a GiB",

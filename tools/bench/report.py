@@ -35,6 +35,8 @@ def write(results, folder):
     paragraphs = [_INTRODUCTION, f"Cores: {', '.join(map(str, results.core_counts()))}. " + _broken_promises(results)]
     for title, measured, section in (
         ("On real networks", cases.NETWORK, _networks),
+        ("With capacities declared", cases.DECLARED, partial(_worst_runs, cases.DECLARED)),
+        ("Every public drain", cases.PUBLIC, partial(_worst_runs, cases.PUBLIC)),
         ("Drains", cases.TARGETS, _drains),
         ("One VM, against QEMU", [cases.ONE_VM], _one_vm),
         ("2,000 migrations under faults", [cases.WITH_FAULTS], _under_faults),
@@ -51,17 +53,22 @@ def write(results, folder):
     (folder / "results.md").write_text("\n\n".join(paragraphs) + "\n")
 
 
-def _networks(results, _folder):
+def _networks(results, folder):
     yield (
         "The worst run, and in brackets the target. `scripts/bench network --list` says what each case runs.\n"
+        "Cubic and BBR are [plain TCP](runner.md#plain-tcp), which only copies the same bytes.\n"
         "[The journal](../journal/real-networks.md#the-table) says on which machines, and how busy they were."
     )
-    yield _markdown(verdicts.target_rows(results, cases.NETWORK))
+    yield from _worst_runs(cases.NETWORK, results, folder)
+
+
+def _worst_runs(measured, results, _folder):
+    yield _markdown(verdicts.target_rows(results, measured))
 
 
 def _draws(results):
     for sentence, worst in verdicts.draw_summaries(results):
-        yield f"{sentence} The worst:"
+        yield f"{sentence} The worst, which `scripts/bench CASE --no-save` runs again:"
         yield _markdown(worst)
 
 

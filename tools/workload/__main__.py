@@ -7,7 +7,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from . import REPOSITORY, CannotRun
+from . import REPOSITORY, CannotRun, plain_tcp
 from .load import load
 from .plan import Plan
 from .split import share
@@ -29,6 +29,11 @@ def _arguments():
         default=[],
         metavar="KEY=VALUE",
         help="changes a key, such as network.queue_ms=50, vms.0.count=20 or hosts.old.link_mbit=100",
+    )
+    parser.add_argument(
+        "--plain-tcp",
+        choices=plain_tcp.ALGORITHMS,
+        help="instead of running Baton, only copy the drain's bytes, with this congestion control",
     )
     split = parser.add_argument_group("on several machines (docs/runner.md)")
     step = split.add_mutually_exclusive_group()
@@ -75,6 +80,8 @@ def main():
         return share.launch(plan, _programs(), arguments)
     _clear(arguments.out)
     programs = _programs()
+    if arguments.plain_tcp:
+        return plain_tcp.launch(plan, arguments.plain_tcp, programs, arguments.out.resolve())
     # Only now: importing these needs protoc, which the build installs.
     from .launch import launch
     from .split.merge import merge

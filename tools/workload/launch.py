@@ -5,7 +5,8 @@ import os
 
 from . import CannotRun, history, reference, results, schema
 from .fleet import Fleet, Paths
-from .machine import delay, linux, sandbox, tenant_flows, tenants, wall_clock
+from .machine import delay, emulators, linux, sandbox, wall_clock
+from .machine.cores import Cores, confined_to
 from .machine.network import Fabric, Loopback
 from .run import Run
 
@@ -55,28 +56,14 @@ def _check_machine(plan, programs):
         )
 
 
-def start_emulators(fabric, plan, paths):
-    """The processes that delay the network's packets and send the tenants'."""
-    return [
-        *delay.start(fabric, plan, paths.programs),
-        *tenants.start(fabric, plan.workload.network.tenant_share),
-        *tenant_flows.start(fabric, plan, paths.history),
-    ]
-
-
-def stop_emulators(processes):
-    if any(process.poll() is not None for process in processes):
-        raise CannotRun("the network's delay or tenants stopped before the run's end, so the run would not count")
-    for process in processes:
-        process.kill()
-
-
 def _run(plan, paths, isolated, out, alongside):
     network = Fabric(plan) if isolated else Loopback()
-    fleet = Fleet(plan, paths, network)
+    cores = Cores(len(plan.real_hosts))
+    fleet = Fleet(plan, paths, network, host_histories=history.make_files_for_hosts(paths.history), cores=cores)
     fleet.make_certificates()
     fleet.add(plan.nodes)
-    emulators = start_emulators(network, plan, paths) if isolated else []
+    with confined_to(cores.for_hosts):
+        emulating = emulators.start(network, plan, paths.programs, paths.history) if isolated else []
 
     async def execute():
         async with asyncio.TaskGroup() as tasks:
@@ -87,8 +74,9 @@ def _run(plan, paths, isolated, out, alongside):
         for node in fleet.nodes.values():
             await node.all_gone()  # The reference VMs need the memory.
 
-    asyncio.run(execute())
-    stop_emulators(emulators)
+    with confined_to(cores.for_control_plane):
+        asyncio.run(execute())
+    emulators.stop(emulating)
     events = history.read(paths.history)
     reference.add_expected(plan, events, paths.programs)
     return results.conclude(plan, events, out)

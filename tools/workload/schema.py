@@ -23,6 +23,8 @@ CONTROL_TARGETS = ("controller", "store", "store_all")
 # Tenants' goodput before a drain is measured over this long, after they have had a second to reach their rate.
 TENANT_BASELINE_S = 2
 TENANT_WARM_UP_S = TENANT_BASELINE_S + 1
+# The floor gives them half of what they share with a drain, and one that beats it by taking more has gained nothing.
+LEAST_TENANTS_KEPT = 0.45
 FINAL_REASONS = ("stalled", "pause_budget", "legacy_regrowth", "incompatible")
 REASONS = (*FINAL_REASONS, "deadline", "peer_lost", "checksum", "no_capacity", "device", "cancelled")
 _NOT_SUPPORTED = "this version of Baton and its runner does not support it yet; remove it from the workload"
@@ -61,6 +63,7 @@ class Network:
     # Off by default, so that a run shows what Baton finds out by itself. Turn it on to play an operator who sets
     # capacities: 1.07 times the floor against 1.10, in the simulator (journal/drain-scheduling.md).
     declared: bool = False
+    stock_kernel: bool = False
 
 
 @table

@@ -36,6 +36,7 @@ _RULES = (
     ("expect", expectations.cordoned_hosts_receive_nothing),
     ("limits", limits.hosts_keep_to_their_limits),
     ("guest lost", expectations.guests_lose_little),
+    ("tenants", expectations.tenants_keep_their_share),
 )
 
 

@@ -3,6 +3,7 @@
 import collections
 
 from .. import schema
+from . import floor, tenants
 from .figures import percentile
 
 _MOST_GUEST_LOST_MS = 1000
@@ -99,3 +100,9 @@ def guests_lose_little(timeline):
     lost_ms = percentile([migration.guest_lost_ms for migration in timeline.counted_for_guest_loss()], 99)
     if lost_ms is not None and lost_ms > _MOST_GUEST_LOST_MS:
         yield f"guests lost {lost_ms:.0f} ms (p99) a migration to pauses and throttling, over {_MOST_GUEST_LOST_MS}"
+
+
+def tenants_keep_their_share(timeline):
+    kept = tenants.goodput_kept(timeline.events["tenants"], floor.scored_drains(timeline))
+    if kept is not None and kept < schema.LEAST_TENANTS_KEPT:
+        yield f"tenants kept {kept:.3f} of their goodput, under {schema.LEAST_TENANTS_KEPT}"

@@ -29,7 +29,7 @@ def compute(timeline):
         "time_left_error": _rounded(forecasts.worst_error(timeline)),
         "time_left_given": _rounded(forecasts.share_given(timeline)),
         "bottleneck": forecasts.usual_bottleneck(timeline),
-        "tenants_kept": _rounded(tenants.goodput_kept(timeline, drains)),
+        "tenants_kept": _rounded(tenants.goodput_kept(timeline.events["tenants"], drains)),
         "attempts_lost": _attempts_lost(timeline),
         # These four belong to rollouts and real guests, which the runner does not support yet.
         "rollout_s": None,

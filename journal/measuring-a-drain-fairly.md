@@ -1,0 +1,1 @@
+# Measuring a drain fairly
