@@ -4,8 +4,7 @@ import contextlib
 import os
 from collections.abc import Iterator
 
-# Controllers, the store and the runner's clients need 3 cores beside 500 migrations, and 5 beside 2,000
-# (journal/measuring-a-drain-fairly.md).
+# Controllers and the store use nearly 2 cores beside 500 migrations (journal/measuring-a-drain-fairly.md).
 _FEWEST_SET_ASIDE = 3
 _ONE_CORE_IN = 6
 # With fewer, the hosts would be left too little.
