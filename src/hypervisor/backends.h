@@ -10,6 +10,7 @@
 namespace baton::hypervisor {
 
 inline constexpr const char* kSimulatedBackend = "simulated";
+inline constexpr const char* kQemuBackend = "qemu";
 
 inline std::string backend_of(const v1::VmSpec& spec) {
   return spec.backend().empty() ? kSimulatedBackend : spec.backend();
@@ -22,6 +23,11 @@ inline std::set<std::string> backends_of(const v1::HostSpec& host) {
 
 inline bool has_backend(const v1::HostSpec& host, const std::string& backend) {
   return host.backends().empty() ? backend == kSimulatedBackend : std::ranges::count(host.backends(), backend) > 0;
+}
+
+// It has effects outside itself, on its disks and its network, that nothing can replay or take back.
+inline bool is_real_guest(const v1::VmSpec& spec) {
+  return spec.backend() == kQemuBackend;
 }
 
 // Whether the store keeps the guest's inputs, in place of a disk (proto/baton/journal.proto).

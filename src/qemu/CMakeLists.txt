@@ -1,7 +1,15 @@
-baton_library(baton_qemu
-  SOURCES launch.cc machine.cc monitor.cc receiver.cc sender.cc vm_loop.cc
-  USES baton_handover baton_vm_link nlohmann_json::nlohmann_json xxhash protobuf::libprotobuf)
+# Controllers and the command line use this one too.
+baton_library(baton_qemu_settings SOURCES settings/settings.cc USES baton_base baton_vm_messages fmt::fmt xxhash)
 
-# It is not installed, and no host offers it: agents cannot carry QEMU's stream yet (journal/qemu-process.md).
-add_executable(baton-qemu main.cc)
-target_link_libraries(baton-qemu PRIVATE baton_qemu)
+# An agent asks QEMU what it can do.
+baton_library(baton_qemu_probe
+  SOURCES machine/launch.cc machine/monitor.cc machine/probe.cc
+  USES baton_qemu_settings baton_vm_link nlohmann_json::nlohmann_json)
+
+baton_library(baton_qemu
+  SOURCES dirty_estimate.cc memory_digest.cc receiver.cc sender.cc vm_loop.cc
+          machine/command_line.cc machine/console.cc machine/images.cc machine/machine.cc machine/throttle.cc
+          network/nic.cc
+  USES baton_handover baton_qemu_probe xxhash protobuf::libprotobuf)
+
+baton_program(baton-qemu SOURCES main.cc USES baton_qemu)

@@ -1,11 +1,29 @@
 // baton-qemu: one real guest. Its agent starts it empty, and proto/baton/vm.proto says what it can be told.
+#include "base/version.h"
 #include "hypervisor/handover/failure.h"
 #include "hypervisor/ipc/run_folder.h"
 #include "hypervisor/ipc/spawn.h"
+#include "qemu/machine/probe.h"
 #include "qemu/vm_loop.h"
+
+namespace {
+
+// For people and scripts: whether this machine can run real guests, and how.
+int check() try {
+  const baton::qemu::Abilities abilities = baton::qemu::probe(baton::qemu::Accelerator::kBest);
+  std::puts(baton::qemu::describe(abilities).c_str());
+  return 0;
+} catch (const std::exception& error) {
+  std::puts(error.what());
+  return 1;
+}
+
+}  // namespace
 
 int main(int argc, char** argv) {
   using namespace baton;
+  answer_version_flag("baton-qemu", argc, argv);
+  if (argc == 2 && std::string_view(argv[1]) == "--check") return check();
   hypervisor::VmArguments arguments = hypervisor::parse_vm_arguments(argc, argv);
   hypervisor::ignore_harmless_signals();
   hypervisor::AgentLink agent;

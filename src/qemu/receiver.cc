@@ -16,12 +16,16 @@ Receiver::Receiver(Machine& machine) : machine_(machine) {
 
 void Receiver::watch(hypervisor::Poller& poller) const {
   if (socket_) poller.watch(socket_.get(), stream_.offset() < landed_ ? POLLIN | POLLOUT : POLLIN);
+  if (memory_digest_.under_way()) poller.wake_by(Time::clock::now());
 }
 
 std::optional<vm::Loading> Receiver::on_wake() {
   std::array<std::byte, 256> return_path{};
   if (socket_ && ::recv(socket_.get(), return_path.data(), return_path.size(), MSG_DONTWAIT) == 0) socket_ = {};
-  if (!socket_ && stream_.offset() < landed_) throw handover::CorruptState("QEMU did not take all of the VM's state");
+  // After a failure QEMU exits, and says why.
+  if (!socket_ && stream_.offset() < landed_ && machine_.migration() == "completed") {
+    throw handover::CorruptState("QEMU did not take all of the VM's state");
+  }
 
   const uint64_t before = stream_.offset();
   while (stream_.offset() < landed_) {
@@ -44,6 +48,10 @@ void Receiver::load(const vm::Load& load) {
 }
 
 void Receiver::finish(const peer::Finish& finish) {
+  // Placement goes by what the source offers now, which need not be what the guest was started with.
+  if (finish.machine_state() != machine_.accelerator()) {
+    throw std::runtime_error("the guest was not started with this host's " + std::string(machine_.accelerator()));
+  }
   for (uint32_t device = 0; const uint64_t end : finish.stream_ends()) note_landed(device++, end);
 }
 
@@ -54,7 +62,8 @@ void Receiver::note_landed(uint32_t device, uint64_t offset) {
 
 std::optional<peer::Seal> Receiver::digest() {
   if (stream_.offset() < landed_ || machine_.migration() != "completed") return std::nullopt;
-  return stream_.seal();
+  const std::optional<uint64_t> memory = memory_digest_.advance(machine_.memory());
+  return memory ? std::optional(stream_.seal(*memory)) : std::nullopt;
 }
 
 }  // namespace baton::qemu

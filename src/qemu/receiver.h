@@ -2,7 +2,8 @@
 #pragma once
 
 #include "hypervisor/handover/backend.h"
-#include "qemu/machine.h"
+#include "qemu/machine/machine.h"
+#include "qemu/memory_digest.h"
 #include "qemu/stream.h"
 
 namespace baton::qemu {
@@ -28,6 +29,7 @@ class Receiver final : public handover::Receiver {
   // This is closed once QEMU has closed its end.
   Descriptor socket_;
   uint64_t landed_ = 0;
+  MemoryDigest memory_digest_;
 };
 
 }  // namespace baton::qemu

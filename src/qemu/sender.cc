@@ -4,13 +4,21 @@
 #include <sys/socket.h>
 
 #include "hypervisor/ipc/channel.h"
+#include "hypervisor/shape.h"
 
 namespace baton::qemu {
 namespace {
 
 constexpr Duration kLookWhileParking = 200us;
-// The watchdog gets its turn between two of these.
+// The watchdog gets its turn between two of these, and the agent sends one while the next is read.
 constexpr size_t kLargestRead = 1 << 20;
+// Pages of zeros fill a read slowly.
+constexpr Duration kLongestRead = 3ms;
+constexpr Duration kCountEvery = 100ms;
+// About what the vCPUs and the emulated devices come to.
+constexpr Bytes kMachineState = 384_KiB;
+// Flushing its disks may take QEMU a while, but an attempt should not wait for one that hangs.
+constexpr Duration kLongestSilence = 20s;
 // QEMU's message MIG_RP_MSG_SHUT, by which a destination says that it has loaded everything. Baton checks that by the
 // digest instead, so QEMU is told here, and no return path crosses the network.
 constexpr std::array<uint8_t, 8> kLoaded{0, 1, 0, 4, 0, 0, 0, 0};
@@ -22,15 +30,26 @@ bool is_over(const std::string& status) {
 }  // namespace
 
 void Sender::watch(hypervisor::Poller& poller) const {
-  if (mode_ == Mode::kParking) poller.wake_by(Time::clock::now() + kLookWhileParking);
-  if ((mode_ == Mode::kSaving || mode_ == Mode::kClosing) && socket_) poller.watch(socket_.get());
+  const Time now = Time::clock::now();
+  if (mode_ == Mode::kParking) poller.wake_by(now + kLookWhileParking);
+  const bool takes_all = mode_ == Mode::kSaving || mode_ == Mode::kClosing;
+  if ((takes_all && socket_) || (read_ && may_receive())) poller.watch(socket_.get());
+  if (read_ && stream_->offset() > read_->began_at) poller.wake_by(read_->answer_by);
+  if (mode_ == Mode::kSaving && memory_digest_.under_way()) poller.wake_by(now);
+  if (const Time silent = machine_.monitor().silent_since(); stream_ && silent != kNever) {
+    poller.wake_by(silent + kLongestSilence);
+  }
 }
 
 void Sender::on_wake() {
-  if (mode_ == Mode::kParking && machine_.is_parked()) mode_ = Mode::kPrecopy;
+  if (mode_ == Mode::kParking && (machine_.is_parked() || !machine_.running())) mode_ = Mode::kPrecopy;
   if (mode_ == Mode::kSaving) {
     continue_switchover();
     receive_unasked();
+  }
+  if (read_) serve_read();
+  if (mode_ == Mode::kIdle && machine_.running()) {
+    for (Nic& nic : machine_.nics()) nic.close_recorder();
   }
   if (mode_ != Mode::kClosing) return;
   receive_unasked();
@@ -41,8 +60,11 @@ void Sender::on_wake() {
 
 std::string Sender::trouble() const {
   if (mode_ == Mode::kIdle || mode_ == Mode::kClosing) return "";
-  if (asked_to_throttle_) return "the backend qemu cannot throttle a guest; migrate with --max-throttle 0";
-  if (machine_.migration() == "failed") return "QEMU's migration failed; the agent's log has what it said";
+  if (!machine_.throttle().trouble().empty()) return machine_.throttle().trouble();
+  if (machine_.migration() == "failed") return "QEMU's migration failed: " + machine_.last_error();
+  if (machine_.monitor().silent_since() <= Time::clock::now() - kLongestSilence) {
+    return "QEMU has not answered for " + baton::to_string(kLongestSilence);
+  }
   // It was read during the pause, or the kernel would not say that it was not parked.
   const bool went_ahead = machine_.migration() == "pre-switchover" && machine_.should_run();
   return went_ahead ? "QEMU had begun its switchover, so the pause could be undone only by starting again" : "";
@@ -54,12 +76,16 @@ void Sender::start_streams() {
   std::tie(socket_, far_end) = hypervisor::socket_pair();
   mode_ = Mode::kPrecopy;
   continued_ = false;
-  remaining_ = machine_.spec().memory_bytes();
+  round_ends_at_.reset();
+  memory_digest_ = {};
+  // The firmware and each page's header come on top.
+  dirty_ = DirtyEstimate(Bytes{machine_.spec().memory_bytes()} * 101 / 100 + 1_MiB);
   machine_.migrate("migrate", far_end);
   report();
 }
 
 void Sender::close() {
+  read_.reset();
   if (mode_ != Mode::kIdle && mode_ != Mode::kClosing) {
     mode_ = Mode::kClosing;
     stream_.reset();
@@ -69,14 +95,34 @@ void Sender::close() {
 }
 
 void Sender::query() {
-  const auto on_return = [this](const nlohmann::json& info) {
-    if (info.contains("ram")) remaining_ = info["ram"].at("remaining");
-    if (stream_) report();
+  if (!read_) round_ends_at_.reset();
+  count([this] { report(); });
+}
+
+void Sender::count(std::function<void()> then) {
+  counted_at_ = Time::clock::now();
+  const auto on_return = [this, then = std::move(then)](const nlohmann::json& info) {
+    if (!stream_) return;
+    if (info.contains("ram") && machine_.passes() > 0) {
+      const nlohmann::json& ram = info["ram"];
+      const uint64_t pages = ram.at("normal").get<uint64_t>() + ram.at("duplicate").get<uint64_t>();
+      dirty_.on_counters(
+          {hypervisor::kPage * pages, Bytes{ram.at("remaining").get<uint64_t>()}, machine_.pass_began()});
+    }
+    if (then) then();
   };
   machine_.monitor().post({.name = "query-migrate", .on_return = on_return});
 }
 
+void Sender::throttle(uint32_t percent) {
+  if (percent == machine_.throttle().percent()) return;
+  machine_.throttle().set(percent);
+  machine_.record_throttle(percent);
+}
+
 void Sender::prepare_to_stop() {
+  if (read_) answer_read();
+  for (Nic& nic : machine_.nics()) nic.open_recorder();
   if (!machine_.is_parked()) mode_ = Mode::kParking;
 }
 
@@ -90,15 +136,40 @@ Time Sender::stop() {
 void Sender::read(const vm::Read& read) {
   for (const vm::Read::Device& request : read.devices()) {
     if (request.device() != 0) continue;
-    // None of the stream is initial state.
-    for (bool more = !request.initial_only(); more;) {
-      const std::span<std::byte> room = stream_->next(request.limit());
-      const size_t length = mode_ == Mode::kSaving ? take_saved(room) : receive(room);
-      stream_->advance(length);
-      more = length > 0;
-    }
-    report().set_read(true);
+    if (read_) answer_read();
+    read_ = {.limit = request.limit(), .began_at = stream_->offset(), .answer_by = Time::clock::now() + kLongestRead};
+    // None of the stream is initial state. And until stop-copy, a guest that is stopped must stay parked.
+    if (request.initial_only() || (mode_ != Mode::kSaving && !machine_.should_run())) return answer_read();
+    // QEMU first ends the pass in which it was parked. Only the next has what the guest has written since.
+    if (!round_ends_at_) round_ends_at_ = machine_.passes() + 2;
+    serve_read();
   }
+}
+
+void Sender::serve_read() {
+  const uint64_t limit = std::min(read_->limit, read_->began_at + kLargestRead);
+  for (size_t length = 1; length > 0 && (mode_ == Mode::kSaving || may_receive()); stream_->advance(length)) {
+    const std::span<std::byte> room = stream_->next(limit);
+    length = mode_ == Mode::kSaving ? take_saved(room) : receive(room);
+  }
+  const Time now = Time::clock::now();
+  const bool has_some = stream_->offset() > read_->began_at;
+  const bool is_full = stream_->offset() >= limit;
+  if (mode_ == Mode::kSaving) return has_some || is_full || !socket_ ? answer_read() : void();
+
+  if (now >= counted_at_ + kCountEvery && machine_.monitor().idle()) count();
+  const bool round_is_over = machine_.passes() >= round_ends_at_.value_or(0);
+  if (!round_is_over && !is_full && !(has_some && now >= read_->answer_by)) return;
+  answer_read();
+  if (!round_is_over) return;
+  // This ends the agent's round. It asks what is really left before it decides anything.
+  statuses_.mutable_devices()->rbegin()->set_dirty_bytes(0);
+  round_ends_at_.reset();
+}
+
+void Sender::answer_read() {
+  read_.reset();
+  report().set_read(true);
 }
 
 size_t Sender::receive(std::span<std::byte> into) {
@@ -107,6 +178,7 @@ size_t Sender::receive(std::span<std::byte> into) {
   if (length == 0 || (length < 0 && errno != EAGAIN)) socket_ = {};
   if (length <= 0) return 0;
   if (stream_) stream_->hash(into.first(length));
+  dirty_.on_read(Bytes{static_cast<uint64_t>(length)});
   return length;
 }
 
@@ -119,6 +191,10 @@ size_t Sender::take_saved(std::span<std::byte> into) {
   const size_t length = std::min(into.size(), saved_.size() - saved_taken_);
   std::copy_n(saved_.data() + saved_taken_, length, into.data());
   saved_taken_ += length;
+  if (saved_taken_ == saved_.size()) {
+    saved_.clear();
+    saved_taken_ = 0;
+  }
   return length;
 }
 
@@ -130,23 +206,32 @@ void Sender::save() {
 
 void Sender::continue_switchover() {
   if (machine_.migration() != "pre-switchover" || std::exchange(continued_, true)) return;
-  machine_.monitor().post({.name = "migrate-continue", .arguments = {{"state", "pre-switchover"}}});
+  // It is refused only if the migration has failed meanwhile.
+  machine_.monitor().post(
+      {.name = "migrate-continue", .arguments = {{"state", "pre-switchover"}}, .on_error = [](const std::string&) {}});
   ::send(socket_.get(), kLoaded.data(), kLoaded.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
 }
 
 std::optional<vm::Stopped> Sender::saved() {
   if (socket_ || machine_.migration() != "completed") return std::nullopt;
+  const std::optional<uint64_t> memory = memory_digest_.advance(machine_.memory());
+  if (!memory) return std::nullopt;
   vm::Stopped stopped;
-  *stopped.mutable_seal() = stream_->seal();
+  *stopped.mutable_seal() = stream_->seal(*memory);
+  stopped.set_machine_state(machine_.accelerator());
   return stopped;
 }
 
 vm::DeviceStatus& Sender::report() {
   vm::DeviceStatus& status = *statuses_.add_devices();
-  const size_t unread = saved_.size() - saved_taken_;
   status.set_offset(stream_->offset());
-  status.set_dirty_bytes(mode_ == Mode::kSaving ? unread : remaining_);
-  status.set_ended(mode_ == Mode::kSaving && !socket_ && unread == 0);
+  if (mode_ == Mode::kSaving) {
+    status.set_dirty_bytes(saved_.size() - saved_taken_);
+    status.set_ended(!socket_ && saved_.empty());
+  } else {
+    status.set_dirty_bytes(std::max<uint64_t>(dirty_.at(Time::clock::now(), machine_.pass_began()).count(), 1));
+    status.set_stop_copy_bytes(kMachineState.count());
+  }
   return status;
 }
 

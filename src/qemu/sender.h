@@ -8,7 +8,9 @@
 #include <optional>
 
 #include "hypervisor/handover/backend.h"
-#include "qemu/machine.h"
+#include "qemu/dirty_estimate.h"
+#include "qemu/machine/machine.h"
+#include "qemu/memory_digest.h"
 #include "qemu/stream.h"
 
 namespace baton::qemu {
@@ -37,7 +39,7 @@ class Sender final : public handover::Sender {
   void query() override;
   Time stop() override;
   void read(const vm::Read& read) override;
-  void throttle(uint32_t percent) override { asked_to_throttle_ = percent > 0; }
+  void throttle(uint32_t percent) override;
   void resume() override { machine_.run(); }
   void save() override;
   std::optional<vm::Stopped> saved() override;
@@ -46,6 +48,17 @@ class Sender final : public handover::Sender {
  private:
   enum class Mode { kIdle, kPrecopy, kParking, kSaving, kClosing };
 
+  // A Read that has yet to be answered.
+  struct PendingRead {
+    uint64_t limit = 0;
+    uint64_t began_at = 0;
+    Time answer_by;
+  };
+
+  bool may_receive() const { return mode_ == Mode::kPrecopy && machine_.running() && socket_; }
+  void serve_read();
+  void answer_read();
+  void count(std::function<void()> then = {});
   size_t receive(std::span<std::byte> into);
   void receive_unasked();
   size_t take_saved(std::span<std::byte> into);
@@ -57,13 +70,17 @@ class Sender final : public handover::Sender {
   Mode mode_ = Mode::kIdle;
   // This is closed once the stream has ended.
   Descriptor socket_;
+  std::optional<PendingRead> read_;
+  // QEMU's stream has no end in precopy. A round is over once Machine::passes() is this.
+  std::optional<uint64_t> round_ends_at_;
+  DirtyEstimate dirty_;
+  Time counted_at_{};
   bool continued_ = false;
-  bool asked_to_throttle_ = false;
   // Stop-copy is taken as fast as it comes, since QEMU's monitor is blocked meanwhile, and the watchdog needs that.
+  // It has each page twice at most.
   std::vector<std::byte> saved_;
   size_t saved_taken_ = 0;
-  // QEMU's estimate, which is stale while it is parked.
-  uint64_t remaining_ = 0;
+  MemoryDigest memory_digest_;
   vm::Devices statuses_;
 };
 

@@ -5,6 +5,7 @@
 #include <xxhash.h>
 
 #include "hypervisor/ipc/shared_layout.h"
+#include "hypervisor/shape.h"
 
 namespace baton::qemu {
 
@@ -29,10 +30,10 @@ class Stream {
     XXH3_64bits_update(&hash_, bytes.data(), bytes.size());
     hashed_ += bytes.size();
   }
-  peer::Seal seal() const {
+  peer::Seal seal(uint64_t memory_digest) const {
     peer::Seal seal;
     seal.set_step(hashed_);
-    seal.set_digest(XXH3_64bits_digest(&hash_));
+    seal.set_digest(XXH3_64bits_digest(&hash_) ^ memory_digest);
     return seal;
   }
 
@@ -40,7 +41,7 @@ class Stream {
   // The agent maps none of the guest's memory.
   static vm::Sharing sharing() {
     vm::Sharing sharing;
-    sharing.add_window_sizes((8_MiB).count());
+    sharing.add_window_sizes(hypervisor::window_size(hypervisor::machine_stream()).count());
     return sharing;
   }
 

@@ -5,7 +5,7 @@
 
 namespace baton::qemu {
 
-void VmLoop::run() {
+void VmLoop::run() try {
   for (;;) {
     sleep();
     if (machine_) machine_->on_wake(poller_);
@@ -17,6 +17,24 @@ void VmLoop::run() {
       handover_.tell(attempt(), std::move(event));
     }
     handover_.on_time();
+  }
+} catch (const PoweredOff&) {
+  tell_powered_off();
+}
+
+// If the process just exited, the next agent would take that for a crash, and boot the guest again.
+void VmLoop::tell_powered_off() {
+  vm::Event event;
+  *event.mutable_powered_off() = handover_.standing();
+  for (agent_.tell(event);; poller_.wait()) {
+    agent_.on_wake(poller_);
+    if (agent_.take_successor()) agent_.tell(event);
+    for (vm::Command command; agent_.take(command);) {
+      if (command.has_die()) return;
+    }
+    agent_.take_loss();
+    agent_.flush();
+    agent_.watch(poller_);
   }
 }
 
@@ -50,8 +68,9 @@ void VmLoop::tell_agent(vm::Event event) {
 
 std::string VmLoop::boot(const vm::Start& start, Bytes /*promised*/) {
   machine_ = std::make_unique<Machine>(arguments_, start.spec(), /*incoming=*/false);
-  run_guest();
-  return "boot";
+  machine_->run();
+  sender_ = std::make_unique<Sender>(*machine_);
+  return start.first_boot() ? "boot" : "restart";
 }
 
 Receiver& VmLoop::receive(uint64_t /*attempt*/, const vm::Receive& receive, Bytes /*promised*/) {
@@ -61,13 +80,9 @@ Receiver& VmLoop::receive(uint64_t /*attempt*/, const vm::Receive& receive, Byte
 }
 
 void VmLoop::arrive(uint64_t /*attempt*/) {
-  run_guest();
-  receiver_.reset();
-}
-
-void VmLoop::run_guest() {
-  machine_->run();
+  machine_->run_after_migration();
   sender_ = std::make_unique<Sender>(*machine_);
+  receiver_.reset();
 }
 
 bool VmLoop::starting() const {

@@ -28,10 +28,11 @@ class VmLoop final : private handover::Backend {
   bool starting() const override;
   Sender& sender() override { return *sender_; }
   const v1::VmSpec& spec() const override { return machine_->spec(); }
+  void on_shut_down() override { machine_->shut_down(); }
 
   void sleep();
   bool serve_agent();
-  void run_guest();
+  void tell_powered_off();
 
   const hypervisor::VmArguments arguments_;
   hypervisor::AgentLink& agent_;

@@ -3,7 +3,7 @@
 
 #include "hypervisor/ipc/channel.h"
 #include "hypervisor/ipc/run_folder.h"
-#include "qemu/monitor.h"
+#include "qemu/machine/monitor.h"
 #include "tests/hypervisor/contract/contract.h"
 #include "tests/qemu/qemu_host.h"
 #include "tests/support/text_format.h"
@@ -13,7 +13,7 @@ namespace baton::contract {
 struct Qemu {
   using World = sim::testing::World;
   using Host = qemu::QemuHost;
-  static constexpr bool kThrottles = false;
+  static constexpr bool kThrottles = true;
   static constexpr Duration kTimeToResume = 7ms;
   static std::string obstacle() { return qemu::has_qemu_10() ? "" : "this needs QEMU 10"; }
   static v1::VmSpec spec() {
@@ -71,10 +71,50 @@ TEST_F(RealGuest, QemuDiesWithItsWatchdogEvenWithNoAgent) {
 }
 
 TEST_F(RealGuest, ASpecCanNameOnlyAnImageOfTheHosts) {
-  for (const char* kernel : {"missing", "../images/guest", BATON_TEST_GUEST}) {
+  std::filesystem::create_symlink(BATON_TEST_GUEST, world.folder / "images/link");
+  const std::pair<const char*, const char*> refusals[] = {{"missing", "there is no image"},
+                                                          {"../images/guest", "cannot name an image"},
+                                                          {BATON_TEST_GUEST, "cannot name an image"},
+                                                          {"guest,guest", "cannot name an image"},
+                                                          {"link", "leads out of"}};
+  for (const auto& [kernel, why] : refusals) {
     spec.mutable_qemu()->set_kernel(kernel);
-    EXPECT_THAT([&] { source.start(spec); }, ThrowsMessage<std::runtime_error>(HasSubstr("there is no image")));
+    EXPECT_THAT([&] { source.start(spec); }, ThrowsMessage<std::runtime_error>(HasSubstr(why)));
   }
+}
+
+TEST_F(RealGuest, AThrottledGuestsVcpuIsHeldAndLetGo) {
+  Mover mover = begin();
+  const auto is_held = [&] { return source.vcpu_state() == 't'; };
+  source.send(1, "throttle: 99");
+  world.run_until(is_held);
+  // The pause needs the vCPU's thread.
+  mover.pause();
+  source.send(1, "resume {}");
+  source.await(Event::kResumed);
+  world.run_until(is_held);
+  source.lose_agent();
+  world.run_until(std::not_fn(is_held));
+  EXPECT_TRUE(source.matches_reference(spec));
+}
+
+TEST_F(RealGuest, TheFullComparisonFindsAPageThatTrackingMissed) {
+  spec.mutable_qemu()->set_compare_memory(true);
+  source.start(spec);
+  ASSERT_TRUE(source.matches_reference(spec));
+  retry(1).complete();
+
+  Mover mover(world, destination, source, spec, 2);
+  // To the end of the first round.
+  do {
+    mover.copy_devices();
+  } while (mover.status(0).dirty_bytes() > 0);
+  destination.write_behind_qemus_back(20_MiB);
+  mover.pause();
+  const vm::Stopped stopped = mover.stop_copy();
+  const peer::Seal verified = mover.finish(stopped);
+  EXPECT_EQ(verified.step(), stopped.seal().step());
+  EXPECT_NE(verified.digest(), stopped.seal().digest());
 }
 
 class MonitorTest : public ::testing::Test {

@@ -17,14 +17,15 @@ void World::run_one() {
   io.run_one_for(1ms);
 }
 
-TestHost::TestHost(World& world, const std::string& name, Programs programs)
+TestHost::TestHost(World& world, const std::string& name, Programs programs, Flags flags)
     : DrivenHost(world),
       world_(world),
       options_{.programs = std::move(programs),
                .host = HostName{name},
                .run_dir = world.folder / name / "run",
                .data_dir = world.folder / name / "data",
-               .history = world.history} {
+               .history = world.history,
+               .flags = std::move(flags)} {
   start_agent();
 }
 

@@ -29,8 +29,10 @@ class World final : public contract::World {
 class TestHost : public contract::DrivenHost {
  public:
   using Programs = decltype(hypervisor::ProcessOptions::programs);
+  using Flags = decltype(hypervisor::ProcessOptions::flags);
 
-  TestHost(World& world, const std::string& name, Programs programs = {{"simulated", BATON_VM_PROGRAM}});
+  TestHost(World& world, const std::string& name, Programs programs = {{"simulated", BATON_VM_PROGRAM}},
+           Flags flags = {});
   ~TestHost() override;
 
   hypervisor::ProcessHypervisor& hypervisor() override { return *hypervisor_; }

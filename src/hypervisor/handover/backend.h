@@ -96,6 +96,8 @@ class Backend {
   virtual std::optional<journal::Entry> journal_snapshot() { return std::nullopt; }
   virtual void on_appended(const journal::Appended& /*appended*/) {}
   virtual void on_checkpoint(Bytes /*allowance*/) {}
+  // For a real guest.
+  virtual void on_shut_down() {}
 };
 
 }  // namespace baton::handover

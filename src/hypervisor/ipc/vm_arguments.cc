@@ -9,11 +9,13 @@
 namespace baton::hypervisor {
 
 VmArguments parse_vm_arguments(int argc, char** argv) {
-  static constexpr std::array<option, 6> kOptions{{{"vm", required_argument, nullptr, 'v'},
+  static constexpr std::array<option, 8> kOptions{{{"vm", required_argument, nullptr, 'v'},
                                                    {"host", required_argument, nullptr, 'o'},
                                                    {"run-dir", required_argument, nullptr, 'r'},
                                                    {"data-dir", required_argument, nullptr, 'd'},
-                                                   {"history", required_argument, nullptr, 'h'}}};
+                                                   {"history", required_argument, nullptr, 'h'},
+                                                   {"image-dir", required_argument, nullptr, 'i'},
+                                                   {"feature", required_argument, nullptr, 'f'}}};
   VmArguments arguments;
   int letter = 0;
   while ((letter = ::getopt_long(argc, argv, "", kOptions.data(), nullptr)) != -1 && letter != '?') {
@@ -22,6 +24,8 @@ VmArguments parse_vm_arguments(int argc, char** argv) {
     if (letter == 'r') arguments.run_dir = optarg;
     if (letter == 'd') arguments.data_dir = optarg;
     if (letter == 'h') arguments.history = optarg;
+    if (letter == 'i') arguments.image_dir = optarg;
+    if (letter == 'f') arguments.features.insert(optarg);
   }
   if (letter == '?' || !is_valid_name(arguments.vm.value)) {
     std::fprintf(stderr, "%s is a part of a VM, which baton-host starts. See `baton vm --help`.\n", argv[0]);

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
+#include <string>
 
 #include "base/ids.h"
 
@@ -13,6 +15,9 @@ struct VmArguments {
   std::filesystem::path run_dir;
   std::filesystem::path data_dir;
   std::filesystem::path history;
+  // For real guests: the one folder whose files a spec may name, and the host's v1.HostSpec.features.
+  std::filesystem::path image_dir;
+  std::set<std::string> features;
 };
 
 // Exits with a message if they are wrong, which means that a person ran the program.

@@ -1,5 +1,5 @@
 // Writes commands, and reads one JSON message from each line.
-#include "qemu/monitor.h"
+#include "qemu/machine/monitor.h"
 
 #include <sys/socket.h>
 
@@ -14,14 +14,11 @@ namespace {
 // Earlier ones either cannot be held in precopy, or have not been tried.
 constexpr int kOldestMajorVersion = 10;
 
-[[noreturn]] void throw_gone() {
-  throw std::runtime_error("QEMU has exited; the agent's log has what it said");
-}
-
-void check_version(const nlohmann::json& version) {
-  if (version.at("major") >= kOldestMajorVersion) return;
-  throw std::runtime_error("this host has QEMU " + version.at("major").dump() + "." + version.at("minor").dump() +
-                           "; install version " + std::to_string(kOldestMajorVersion) + " or later");
+std::string checked_version(const nlohmann::json& version) {
+  const std::string release = version.at("major").dump() + "." + version.at("minor").dump();
+  if (version.at("major") >= kOldestMajorVersion) return release;
+  throw std::runtime_error("this host has QEMU " + release + "; install version " +
+                           std::to_string(kOldestMajorVersion) + " or later");
 }
 
 }  // namespace
@@ -45,10 +42,12 @@ void Monitor::post(Command command) {
     header->cmsg_type = SCM_RIGHTS;
     std::memcpy(CMSG_DATA(header), &command.descriptor, sizeof(int));
   }
-  if (::sendmsg(fd(), &message, MSG_DONTWAIT | MSG_NOSIGNAL) != std::ssize(line)) {
-    if (errno == EPIPE) throw_gone();
+  // If QEMU has gone, its last messages are still to be read.
+  if (::sendmsg(fd(), &message, MSG_DONTWAIT | MSG_NOSIGNAL) != std::ssize(line) && errno != EPIPE &&
+      errno != ECONNRESET) {
     throw_system_error("cannot write to QEMU's monitor");
   }
+  if (idle()) heard_at_ = Time::clock::now();
   unanswered_.push_back(std::move(command));
 }
 
@@ -56,7 +55,8 @@ void Monitor::on_readable() {
   std::array<char, 16 << 10> bytes{};
   const ssize_t length = ::recv(fd(), bytes.data(), bytes.size(), MSG_DONTWAIT);
   if (length < 0 && errno == EAGAIN) return;
-  if (length <= 0) throw_gone();
+  if (length <= 0) throw Closed{};
+  heard_at_ = Time::clock::now();
   received_.append(bytes.data(), length);
   for (size_t end = received_.find('\n'); end != std::string::npos; end = received_.find('\n')) {
     const auto message = nlohmann::json::parse(received_.substr(0, end));
@@ -66,7 +66,10 @@ void Monitor::on_readable() {
 }
 
 void Monitor::on_message(const nlohmann::json& message) {
-  if (message.contains("QMP")) return check_version(message["QMP"].at("version").at("qemu"));
+  if (message.contains("QMP")) {
+    version_ = checked_version(message["QMP"].at("version").at("qemu"));
+    return;
+  }
   if (message.contains("event")) return on_event_(message["event"], message.value("data", nlohmann::json::object()));
   if (unanswered_.empty()) throw std::runtime_error("QEMU answered a command that was never given");
   const Command command = std::move(unanswered_.front());
