@@ -162,7 +162,7 @@ bool Planner::may_start() const {
 // A source serves its attempts in the order of their deadlines, so those that are due later are not in the way.
 bool Planner::source_has_time_for(const Vm& vm, const v1::Migration& migration) const {
   // One with no process has no state to send.
-  if (migration::is_down_after_failed_start(vm.record)) return true;
+  if (migration::is_down_after_failed_start(vm.record) || migration::is_powered_off(vm.record)) return true;
   const Host& source = *vm.owner;
   const uint64_t due_ms = context_.clock.now_ms() + migration.settings().deadline_ms();
   Bytes ahead;

@@ -15,6 +15,7 @@ std::string pool_label(const v1::HostSpec& host);
 struct Offer {
   Names models;
   Names backends;
+  Names features;
   bool legacy = false;
   // The value of its label "pool".
   std::string pool;
@@ -29,6 +30,7 @@ struct Offer {
 struct Requirements {
   Names models;
   std::string backend;
+  Names features;
   // Two legacy hosts cannot move a device that can regrow.
   bool reusable = false;
   // A VM stays in its pool. A new one may go anywhere.

@@ -17,6 +17,7 @@ std::string in_words(const Requirements& wanted) {
   std::vector<std::string> parts;
   if (!wanted.models.empty()) parts.push_back(fmt::format("device models [{}]", fmt::join(wanted.models, ", ")));
   if (parts.empty() || wanted.backend != hypervisor::kSimulatedBackend) parts.push_back("backend " + wanted.backend);
+  if (!wanted.features.empty()) parts.push_back(fmt::format("features [{}]", fmt::join(wanted.features, ", ")));
   return fmt::format("{}{}", fmt::join(parts, " and "), wanted.reusable ? " with the reusable protocol" : "");
 }
 

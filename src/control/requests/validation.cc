@@ -7,6 +7,7 @@
 #include "base/ids.h"
 #include "base/units.h"
 #include "control/requests/checks.h"
+#include "qemu/settings/settings.h"
 
 namespace baton::control {
 namespace {
@@ -77,6 +78,8 @@ absl::Status validate(const v1::VmSpec& spec, const Options& options) {
   checks.within("the number of devices", devices, 0, kMostDevices);
   if (!spec.backend().empty()) checks.name("backend", spec.backend());
   checks.also(options.check_backend_settings(spec));
+  const std::string problem = qemu::problem_with(spec);
+  checks.that(problem.empty(), problem);
   return checks.status();
 }
 

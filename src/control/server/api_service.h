@@ -79,6 +79,8 @@ class ApiService final : public v1::Baton::Service {
     BATON_SERVE(GetVm, get_vm, GetRequest, Vm)
     BATON_SERVE(ListVms, list_vms, ListVmsRequest, ListVmsResponse)
     BATON_SERVE(DeleteVm, delete_vm, ChangeRequest, Vm)
+    BATON_SERVE(StopVm, stop_vm, PowerRequest, Vm)
+    BATON_SERVE(StartVm, start_vm, PowerRequest, Vm)
     BATON_SERVE(AdoptVm, adopt_vm, UnrecordedVmRequest, Vm)
     BATON_SERVE(EndUnrecordedVm, end_unrecorded_vm, UnrecordedVmRequest, Vm)
     BATON_SERVE(RecoverVms, recover_vms, RecoverVmsRequest, ListVmsResponse)

@@ -1,6 +1,8 @@
 // Judges a VM again whenever its record or its owner's changes.
 #include "control/status/down_vms.h"
 
+#include "migration/ownership/record.h"
+
 namespace baton::control {
 namespace {
 
@@ -26,7 +28,7 @@ void DownVms::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision /*re
 }
 
 std::optional<DownVms::Cause> DownVms::cause_for(const Vm& vm) const {
-  if (vm.record.deleting()) return std::nullopt;
+  if (vm.record.deleting() || migration::is_powered_off(vm.record)) return std::nullopt;
   if (!context_.is_current(vm.record)) return kNotFound;
   if (vm.owner->record.fenced()) return kHostFenced;
   if (!vm.owner->up()) return kHostUnreachable;

@@ -119,6 +119,7 @@ v1::Vm::State Views::state_of(const Vm& vm) const {
   const Migration* moving = fleet_.migration(vm.record.migration());
   if (vm.record.deleting() || (moving && moving->record.deletes_vm())) return v1::Vm::DELETING;
   if (!context_.is_current(vm.record)) return is_missing(vm) ? v1::Vm::MISSING : v1::Vm::UNKNOWN;
+  if (migration::is_powered_off(vm.record)) return v1::Vm::STOPPED;
   if (in_doubt(vm)) return v1::Vm::IN_DOUBT;
   if (is_held(vm)) return v1::Vm::UNKNOWN;
   if (!vm.owner->up()) return v1::Vm::UNKNOWN;
@@ -164,6 +165,8 @@ v1::Vm Views::of(const Vm& vm) const {
     view.set_waiting_for(waiting_for_host(vm.owner->name, "return"));
   } else if (std::string wait = wait_to_start_adopted(vm.record, context_); !wait.empty()) {
     view.set_waiting_for(std::move(wait));
+  } else if (vm.record.power() == cluster::VmRecord::SHUT_DOWN && view.state() != v1::Vm::STOPPED) {
+    view.set_waiting_for("waiting for its guest to shut down; `baton vm stop --force` cuts its power");
   } else if (!vm.record.start_failures().empty()) {
     view.set_waiting_for(migration::describe(*vm.record.start_failures().rbegin()));
   } else {
