@@ -12,6 +12,7 @@
 
 #include "base/bit_rate.h"
 #include "base/units.h"
+#include "cli/output/real_guest_views.h"
 #include "cli/output/table.h"
 #include "hypervisor/backends.h"
 
@@ -374,6 +375,7 @@ std::string details(const v1::Host& host) {
       {"Cap", link_rate(host.link().cap_bytes_per_s())},
       {"Protocol", word(spec.protocol())},
       {"Backends", joined(hypervisor::backends_of(spec))},
+      {"Features", fmt::format("{}", fmt::join(spec.features(), " "))},
       {"Slots", fmt::format("{} in use and {} reserved, of {}", host.vms(), host.reserved_slots(), spec.vm_slots())},
       {"Memory", usage(host.used_memory_bytes(), limit_of(spec.memory_bytes()), size)},
       {"Devices", devices_in_full(host)},
@@ -394,6 +396,10 @@ std::string details(const v1::Vm& vm) {
       {"Etag", vm.etag()},
       {"Migration", vm.migration()},
       {"Memory", size(vm.spec().memory_bytes())},
+      {"Machine", machine_of(vm.spec())},
+      {"Kernel", vm.spec().qemu().kernel()},
+      {"Disks", disks_of(vm.spec().qemu())},
+      {"NICs", nics_of(vm)},
   });
   if (vm.spec().devices().empty()) return text;
   Table devices({"DEVICES", "MODEL", "INITIAL", "BULK", "FINAL", "REGROWS"});
