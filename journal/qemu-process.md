@@ -1,20 +1,21 @@
 # A VM process for QEMU
 
-## Where it stands
+`baton-qemu` runs the shared handover over an unmodified QEMU 10.0.2. Everything here ran under emulation, on one machine.
+[docs/real-guests.md](../docs/real-guests.md) says what it does.
 
-`baton-qemu` runs the shared handover over an unmodified QEMU 10.0.2, under emulation. With a test in place of both agents, it boots a guest,
-moves it, undoes pauses, gives up, is reinstated, and outlives its agent. It passes 14 of the contract's 16 tests; the other two need
-throttling. The guest is a small Multiboot kernel that checks its own pages. No Linux guest has been run, RAM has not been compared in full,
-and no pause has been measured. `tests/qemu` skips those tests unless `qemu-system-x86_64` on the path is version 10 or later.
+## QEMU's stream is one more device
 
-No host offers the backend, and it is not installed. Before one can:
+Agents count streams from `devices_of(spec)`, which adds one for a real guest. So the scheduler, the windows, resuming and the gate needed no
+change. The alternative, a second kind of memory in `Outflow`, would have gained a window that is sized by the path, and was not built.
 
-- Agents must carry its stream. `Outflow`, `Arrivals`, `DeviceWatch` and `Readiness` count streams from the spec's devices, and this VM has one
-  stream and no device. Its dirty log is empty, and its only estimate is QEMU's, which is stale while QEMU is parked.
-- It cannot throttle, and ends an attempt that asks it to. It takes no real-time priority, and does not check the host's memory.
-- It has no KVM, vCPUs, disk, NIC or devices, and its machine type is not pinned. A controller does not check `QemuSettings`.
-- Stop-copy is buffered without a bound. A QEMU that hangs is not noticed, and a `cont` that is always refused is repeated for ever.
-- The set-up scripts do not install QEMU 10.
+A device's stream has an end in each round, and QEMU's has none: held in precopy, it sends dirty pages for ever. Three things make rounds of it.
+
+- `avail-switchover-bandwidth` and `downtime-limit` are set so that QEMU reads the dirty log only once 64 KiB are left. Each `MIGRATION_PASS` is then the end of a pass.
+- A round ends at the second such event. The first only ends the pass in which QEMU was parked, whose figures are old.
+- QEMU's `remaining` is as old as its pass. The estimate adds the guest's rate of writing, measured between passes, times the time since. With a floor
+  of 2 MiB/s, even an idle guest that was parked for long gets a fresh round before its pause.
+
+Reads are answered when they have something. Answered at once, as a simulated device's are, an empty one would end the round.
 
 ## No return path
 
@@ -39,3 +40,33 @@ QEMU sends RESUME before it changes its run state, so that a read just after the
 again with that fix. It has another fault, though: after a partial read, the thread may stay blocked while the queue is no longer full.
 
 The handover gained one method, `Sender::trouble`, for an attempt that fails while its guest is well.
+
+## Keeping a disk whole
+
+**When may a source that gave up resume?** The claims drop its copy only if the destination had claimed alone. That is enough for a simulated guest,
+which confirms nothing before then. A real one writes to its disk as soon as it runs.
+
+| Option | Why not |
+| --- | --- |
+| The destination claims before it runs | It puts a synced write to the shared storage in every pause |
+| It runs with its disks held until it has claimed | QEMU has no such state, and the guest would still talk to its clients |
+| The source looks at the image's times | They are cached by NFS, and a write to a raw image need not change them |
+| **The source resumes only on a refusal that says that no grant arrived** | Chosen. It costs no time. A destination that dies in the round trip before the grant costs the guest a restart that it did not need |
+
+**Two VMs, one image.** QEMU's locks lapse while a VM is stopped and between its two hosts. A check in the controller would need an index, and would
+not survive a restore. A link beside the image, made once, gives the image to a name, and the claims already give that name to one process.
+
+**One folder, on the claims' storage.** A list of allowed folders would let two hosts each have a local file of the same name, and a guest would
+arrive on a stale disk. The claims' storage is the only place that Baton knows to be shared.
+
+## Throttling
+
+`auto-converge` froze a parked guest in the prototype, and `stop` opens the gate. `SIGSTOP` would stop the migration's thread too. A cgroup's
+quota needs a delegated threaded cgroup. So the vCPU threads are held with `ptrace`, which needs no privilege for a child and ends with the tracer.
+A thread may be held with QEMU's big lock, which delays the migration's next pass by up to 10 ms.
+
+## KVM
+
+On the development machine `/dev/kvm` opens, and no guest runs. So the probe has the firmware run until it resets the machine. There it fails
+earlier, on `-cpu qemu64,enforce`; the path on which KVM works has never run. Hosts offer real guests only with `--qemu`: it is a choice about
+who may run code there, and the probe costs each agent's start 0.15 s.
