@@ -283,12 +283,13 @@ bool is_over(const v1::Drain& drain) {
 
 std::string table(std::span<const v1::Host> hosts) {
   Table table({"NAME", "STATE", "RACK", "VMS", "SLOTS", "REBOOT", "PROTOCOL", "MEMORY", "DEVICES", "LABELS", "CORDONS",
-               "VERSION"});
+               "VERSION", "LACKS"});
   for (const v1::Host& host : hosts) {
     const v1::HostSpec& spec = host.spec();
     table.add({spec.name(), state_of(host), spec.rack(), to_string(host.vms()), to_string(spec.vm_slots()),
                host.safe_to_reboot() ? "safe" : "unsafe", word(spec.protocol()), memory_in_brief(host),
-               devices_in_brief(host), joined(pairs(spec.labels())), cordons_in_brief(host), version_of(spec)});
+               devices_in_brief(host), joined(pairs(spec.labels())), cordons_in_brief(host), version_of(spec),
+               joined(spec.lacks())});
   }
   return table.text();
 }
@@ -374,6 +375,7 @@ std::string details(const v1::Host& host) {
       {"Cap", link_rate(host.link().cap_bytes_per_s())},
       {"Protocol", word(spec.protocol())},
       {"Backends", joined(hypervisor::backends_of(spec))},
+      {"Lacks", joined(spec.lacks())},
       {"Slots", fmt::format("{} in use and {} reserved, of {}", host.vms(), host.reserved_slots(), spec.vm_slots())},
       {"Memory", usage(host.used_memory_bytes(), limit_of(spec.memory_bytes()), size)},
       {"Devices", devices_in_full(host)},
