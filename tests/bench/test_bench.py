@@ -85,7 +85,7 @@ def test_a_figure_is_placed_against_the_whole_range_of_the_baseline(tmp_path, ra
 
 
 def test_cases_are_chosen_by_part_name_or_pattern():
-    assert len(cases.named("network")) == 24
+    assert len(cases.named("network")) == 22
     assert [case.name for case in cases.named("bbr-4-*")] == ["bbr-4-stock", "bbr-4-declared"]
     network = workload_of(*cases.named("cubic-4-declared")).network
     assert (network.tenant_flows, network.tenant_cc, network.declared, network.rtt_ms) == (4, "cubic", True, 2)
@@ -103,9 +103,9 @@ def test_a_row_misses_if_tenants_kept_too_little_or_were_not_measured(kept, verd
 
 def test_plain_tcp_runs_every_row_without_faults_but_has_no_bbr_on_a_stock_kernel():
     def left_out(contender):
-        return {case.name for case in cases.NETWORK if not contender.can_run(case)}
+        return {case.name for case in cases.NETWORK + cases.STOCK if not contender.can_run(case)}
 
-    assert left_out(CUBIC) == {"drain-2000-faults", "flaky-links"}
+    assert left_out(CUBIC) == {"drain-2000-kills", "drain-2000-faults", "flaky-links"}
     assert left_out(BBR) - left_out(CUBIC) == {case.name for case in cases.named("*-stock")}
 
 

@@ -79,3 +79,14 @@ def test_after_a_restore_vms_are_created_and_drained_without_the_hosts_that_are_
     [restored] = [event["t"] for event in events if event["ev"] == "restore"]
     returned = {event["host"] for event in events if event["ev"] == "attached" and event["t"] > restored}
     assert {host.split("-")[0] for host in returned} == {"rest", "due"}
+
+
+@pytest.mark.timed
+def test_whole_racks_and_every_controller_are_struck_while_each_host_has_a_drain_of_its_own(tmp_path):
+    finish(start_workload(Path(__file__).with_name("small-storm.toml"), tmp_path))
+    events = events_in(tmp_path)
+    struck = {event["target"]: set(event["hosts"]) for event in events if event["ev"] == "fault"}
+    assert struck["rest"] == {f"rest-{number}" for number in range(40) if number % 10 < 2}
+    assert struck["rest"] == {event["host"] for event in events if event["ev"] == "fenced"}
+    assert (len(struck["planner"]), len(struck["controller_all"])) == (1, 2)
+    assert len({event["drain"] for event in events if event["ev"] == "report"}) == 4

@@ -366,3 +366,26 @@ def test_the_reference_forgets_inputs_that_a_recovery_lost():
     audit = {"ev": "audit", **VM, "sequence": 2}
     events = [taken(1, "kept"), taken(2, "lost"), taken(3, "lost too"), recovery, taken(2, "new"), audit]
     assert list(reference.questions(events)) == [(recovery, ["kept"]), (audit, ["kept", "new"])]
+
+
+@pytest.mark.parametrize(
+    "node, kind, struck, healed, is_explained",
+    [
+        ("controller0", "kill", "store0", 25, True),
+        ("controller0", "kill", "store0", 15, False),
+        ("controller0", "clock_step", "store0", 25, False),
+        ("controller0", "kill", "new-1", 25, False),
+        ("new-1", "kill", "new-1", 25, True),
+        ("new-1", "kill", "store0", 25, False),
+    ],
+)
+def test_a_logged_error_needs_a_recent_fault_of_its_node_or_of_its_store(node, kind, struck, healed, is_explained):
+    summary = Story().fault(kind, [struck], 10, healed).add("logged_error", 30, node=node, message="oh").summary()
+    assert (summary["errors_logged"], summary["ok"]) == (1, is_explained)
+
+
+def test_a_host_that_is_called_unreachable_counts_as_sound_unless_a_fault_hit_that_host():
+    story = Story().fault("cut_off", ["new-1", "controller0"], 10, 25)
+    for host in ("new-0", "new-1"):
+        story.add(f"called_unreachable {host}", 20, host=host)
+    assert story.summary()["sound_hosts_called_unreachable"] == 1

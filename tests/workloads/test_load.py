@@ -156,3 +156,11 @@ def test_the_seed_alone_decides_the_plan_and_every_guest_has_its_own():
 
     assert specs(1) == specs(1)
     assert len({spec.behaviour.seed for spec in specs(1) + specs(2)}) == 10
+
+
+@pytest.mark.parametrize(
+    "fault", ["kind='crash', racks=1", "kind='cut_peer', target='old', racks=1", "kind='crash', target='old', racks=2"]
+)
+def test_a_fault_by_racks_needs_whole_hosts_of_a_group_that_has_so_many_racks(fault):
+    with pytest.raises(CannotRun, match="faults.0.racks"):
+        smoke(f"faults=[{{{fault}}}]")

@@ -17,6 +17,7 @@ from . import draws
 QEMU_CHANNELS = (4, 8, 16)
 DRAW_PREFIX = "random-"
 DRAW_OVER_FLOOR = 2
+_KILLED_AT_S = {"source": 5, "destination": 6, "planner": 7}
 
 
 @dataclass(frozen=True)
@@ -83,6 +84,13 @@ def _with_faults():
     faults = [fault | {"target": "new"} if fault["target"] == "b" else fault for fault in _read("faults")["faults"]]
     at_most = {"drain_over_floor": 1.35, "pause_without_fault_ms.max": 300}
     return Case("drain-2000-faults", "drain-2000", {"faults": faults}, at_most)
+
+
+def _with_kills(case):
+    """A source, a destination and the planner are each killed while every migration is still under way."""
+    faults = [{"kind": "kill", "target": target, "at_s": at_s} for target, at_s in _KILLED_AT_S.items()]
+    at_most = {"drain_over_floor": 1.25, "pause_without_fault_ms.p99": 60}
+    return case.varied("drain-2000-kills", {"faults": faults}, at_most=at_most, at_least={"faults": len(faults)})
 
 
 def with_migrations(count):
@@ -152,6 +160,9 @@ TARGETS = [
     _target("giant", {"drain_over_floor": 1.5, "pause_ms.max": 100, "peak_rss_mib.agent": 512}),
 ]
 
+_MAIN_NUMBER = Case(
+    "drain-2000-2ms", "drain-2000", _network(rtt_ms=2, jitter_ms=0.5), _at_most(1.12, 40) | {"api_ms.p99": 200}
+)
 _SHORT_QUEUES = _target("short-queues", _at_most(1.1, 120, attempts_lost=0))
 _FEW_SPARES = _target("few-spares", _at_most(1.15, 120, attempts_lost=0))
 _BESIDE_TENANTS = [
@@ -165,15 +176,15 @@ _BESIDE_TENANTS = [
 _ALL_AT_ONCE = {"actions.0.parallel": _read("few-spares")["vms"][0]["count"], "actions.0.at_once": True}
 # In order of importance.
 NETWORK = [
-    Case("drain-2000-2ms", "drain-2000", _network(rtt_ms=2, jitter_ms=0.5), _at_most(1.12, 40) | {"api_ms.p99": 200}),
+    _MAIN_NUMBER,
     Case("drain-500-5-cores", "drain-500", at_most=_at_most(1.25, 50), cores=5),
     _SHORT_QUEUES,
     _FEW_SPARES,
     *(_on_stock_kernel(case, at_most={"attempts_lost": 0}) for case in (_SHORT_QUEUES, _FEW_SPARES)),
     *_BESIDE_TENANTS,
-    *(_on_stock_kernel(case, at_most={}, at_least={}) for case in _BESIDE_TENANTS),
     _target("real-network", _at_most(1.08, 30)),
     Case("rtt-20", "real-network", _network(rtt_ms=20, jitter_ms=2), _at_most(1.15, 100)),
+    _with_kills(_MAIN_NUMBER),
     _DEEP_QUEUES,
     WITH_FAULTS,
     _target("slow-devices", _at_most(1.5)),
@@ -186,6 +197,7 @@ NETWORK = [
     _target("fast-rack", _at_most(1.25, cpu_s_per_gib=1.8)),
     Case("giant-100g", "giant", {"hosts.old.link_mbit": 100_000, "hosts.new.link_mbit": 100_000}, _at_most(1.35)),
 ]
+STOCK = [_on_stock_kernel(case, at_most={}) for case in (_MAIN_NUMBER, *_BESIDE_TENANTS)]
 DECLARED = [case.varied(f"{case.name}-declared", _network(declared=True)) for case in _BESIDE_TENANTS]
 _NAMED = {case.name: case for case in (*TARGETS, *NETWORK, ONE_VM)}
 PUBLIC = [_NAMED.get(name) or Case(name, name) for name in _public_drains()]
@@ -196,6 +208,7 @@ BY_DEVICES = {count: with_devices(count) for count in (1, 2, 4, 8, 16)}
 
 PARTS = {
     "network": NETWORK,
+    "stock": STOCK,
     "declared": DECLARED,
     "public": PUBLIC,
     "migrations": list(_FEWER_MIGRATIONS.values()),

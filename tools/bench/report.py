@@ -35,6 +35,7 @@ def write(results, folder):
     paragraphs = [_INTRODUCTION, f"Cores: {', '.join(map(str, results.core_counts()))}. " + _broken_promises(results)]
     for title, measured, section in (
         ("On real networks", cases.NETWORK, _networks),
+        ("On a stock kernel", cases.STOCK, partial(_worst_runs, cases.STOCK)),
         ("With capacities declared", cases.DECLARED, partial(_worst_runs, cases.DECLARED)),
         ("Every public drain", cases.PUBLIC, partial(_worst_runs, cases.PUBLIC)),
         ("Drains", cases.TARGETS, _drains),

@@ -117,6 +117,8 @@ def _check_faults(workload, hosts):
     for i, fault in enumerate(workload.faults):
         path = f"faults.{i}.target"
         _check_group(fault.target, targets, path)
+        if fault.racks:
+            _check_racks(fault, hosts.get(fault.target), f"faults.{i}.racks")
         if (fault.kind, fault.target) == ("destroy", "store"):
             # Without `times`, only the run can tell whether it repeats at all.
             destroyed += fault.times if fault.every_s and fault.times else 1
@@ -126,6 +128,15 @@ def _check_faults(workload, hosts):
             raise Invalid(f"faults.{i}.kind", "hang_device needs a VM with devices that is neither packed nor hollow")
 
 
+def _check_racks(fault, group, path):
+    if not group:
+        raise Invalid(path, f"needs a group of hosts as the target, not {fault.target!r}")
+    if fault.kind in (*schema.PAIR_FAULTS, "hang_device"):
+        raise Invalid(path, f"the kind {fault.kind!r} strikes one migration, not whole hosts")
+    if fault.racks > (racks := min(group.racks, group.count)):
+        raise Invalid(path, f"must be at most the {racks} racks of {group.group!r}")
+
+
 def _has_device_processes(group, hosts):
     return any(devices.count for devices in group.devices) and not (group.packed or hosts[group.on].hollow)
 
@@ -133,9 +144,7 @@ def _has_device_processes(group, hosts):
 def _control_problem(workload, fault, destroyed):
     """Why no service could pass with this fault of its controllers or its store, if that is so."""
     members = workload.store_members
-    disks_lost = {"controller": 0, "store": destroyed if fault.kind == "destroy" else 1, "store_all": members}[
-        fault.target
-    ]
+    disks_lost = {"store": destroyed if fault.kind == "destroy" else 1, "store_all": members}.get(fault.target, 0)
     if fault.kind in ("corrupt", "hang_device"):
         return "strikes a migration, so it needs a host"
     if fault.kind in schema.DISK_LOSSES and 2 * disks_lost > members:

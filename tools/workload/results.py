@@ -39,6 +39,9 @@ def _lines(summary):
     yield "cost", _say(summary, sent_over_state="sent {:.2f} times the state", cpu_s_per_gib="{:.2f} CPU s a GiB")
     yield "memory", _say(summary["peak_rss_mib"], agent="agent {:.0f} MiB", controller="controller {:.0f} MiB")
     yield "faults", _say(summary, faults="{} struck", faults_missed="{} found nothing to strike")
+    yield "logs", _say(
+        summary, errors_logged="{} errors", sound_hosts_called_unreachable="{} sound hosts called unreachable"
+    )
     yield "outage", _spread(summary["outage_after_heal_s"], "s after the heal")
     if control := summary.get("control_plane"):
         yield "controller", _spread(control["controller_cores"], "cores", "peak")

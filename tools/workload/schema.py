@@ -19,7 +19,9 @@ PAIR_FAULTS = ("cut_peer", "cut_replies", "corrupt")
 NETWORK_FAULTS = ("cut_off", "cut_peer", "cut_replies", "slow_link")
 DISK_LOSSES = ("old_disk", "empty_disk", "destroy")
 HOST_TARGETS = ("any", *ROLES)
-CONTROL_TARGETS = ("controller", "store", "store_all")
+CONTROLLER_TARGETS = ("controller", "planner", "controller_all")
+STORE_TARGETS = ("store", "store_all")
+CONTROL_TARGETS = (*CONTROLLER_TARGETS, *STORE_TARGETS)
 # Tenants' goodput before a drain is measured over this long, after they have had a second to reach their rate.
 TENANT_BASELINE_S = 2
 TENANT_WARM_UP_S = TENANT_BASELINE_S + 1
@@ -158,6 +160,7 @@ class Drain(Action):
     parallel: int = 0
     # Off by default, as `at_once` in api.proto is, which says why.
     at_once: bool = False
+    each_host: bool = False
 
 
 @table
@@ -197,6 +200,7 @@ VERBS = {"drain": Drain, "undrain": Undrain, "migrate": Migrate, "cancel": Cance
 class Fault:
     kind: str = key(one_of=("cut_off", "slow_link", "hang_device", "clock_step", *PAIR_FAULTS, *STOPPAGES))
     target: str = "any"
+    racks: int = 0
     phase: str = key("any", one_of=("any", *PHASES))
     at_s: float = 0
     every_s: float = 0

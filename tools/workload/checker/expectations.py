@@ -70,7 +70,7 @@ def _drains_that_ran_their_course(timeline):
 def _tries_by_vm(timeline, drain):
     tries = collections.defaultdict(list)
     for migration in sorted(timeline.reported, key=lambda migration: migration.ended):
-        if migration.report["drain"] == drain.name:
+        if timeline.drain_of(migration) is drain:
             tries[migration.vm.name].append(migration)
     return tries
 
@@ -91,8 +91,8 @@ def _why_it_should_have_moved(drain, vm, tries):
 def cordoned_hosts_receive_nothing(timeline):
     for drain in timeline.drains.values():
         for attempt in timeline.attempts.values():
-            cordoned = attempt.destination in drain.hosts and drain.asked < attempt.began < drain.undrained
-            if cordoned and timeline.unexcused_s(drain.asked, attempt.began) > _CORDONING_S:
+            cordoned = attempt.destination in drain.hosts and drain.last_asked < attempt.began < drain.undrained
+            if cordoned and timeline.unexcused_s(drain.last_asked, attempt.began) > _CORDONING_S:
                 yield f"{attempt.label} began towards {attempt.destination}, which {drain.name} had cordoned"
 
 

@@ -4,7 +4,7 @@ import collections
 import itertools
 import math
 
-from . import control_plane, floor, forecasts, tenants
+from . import complaints, control_plane, floor, forecasts, tenants
 
 
 def percentile(values, rank):
@@ -50,6 +50,8 @@ def compute(timeline):
         "stale_acks": sum(not ack["accepted"] for ack in timeline.events["ack"]) + hollow_stale_acks,
         "faults": len(timeline.faults),
         "faults_missed": len(timeline.events["missed"]),
+        "errors_logged": len(timeline.events["logged_error"]),
+        "sound_hosts_called_unreachable": complaints.sound_hosts_called_unreachable(timeline),
         **_cost(timeline, completed),
         "peak_rss_mib": {"agent": _peak_rss(timeline, "host"), "controller": _peak_rss(timeline, "controller")},
         "control_plane": control_plane.compute(timeline),

@@ -1,6 +1,6 @@
 """A runner that is root gives each program only what the package's systemd unit gives it.
 
-The programs keep user 0, so that they can reach their files wherever the checkout is, but lose its capabilities.
+The programs keep user 0 but lose its capabilities, except the one that lets them into a checkout in a user's home.
 """
 
 import configparser
@@ -30,7 +30,8 @@ def launcher(role: str) -> tuple[str, ...]:
     unit = configparser.ConfigParser(strict=False, interpolation=None)
     unit.read_string((_PACKAGING / f"baton-{role}.service").read_text())
     service = unit["Service"]
-    kept = [name.removeprefix("CAP_").lower() for name in service.get("AmbientCapabilities", "").split()]
+    kept = ["dac_override"]
+    kept += [name.removeprefix("CAP_").lower() for name in service.get("AmbientCapabilities", "").split()]
     if any(limit in service for limit in _PRIORITY_LIMITS):
         kept.append("sys_nice")
     return "setpriv", "--no-new-privs", "--inh-caps=-all", "--bounding-set=" + ",+".join(["-all", *kept])
