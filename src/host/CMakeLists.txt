@@ -1,4 +1,5 @@
 add_subdirectory(daemon)
+add_subdirectory(kernel)
 
 baton_library(baton_agent
   SOURCES ack_provoker.cc

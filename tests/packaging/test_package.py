@@ -51,8 +51,7 @@ def test_restarting_the_agent_spares_its_vms_and_their_sockets(root):
     assert f'run-dir = "/run/{service["RuntimeDirectory"]}"' in (root / "etc/baton/host.toml").read_text()
 
 
-def test_the_units_grant_what_the_programs_ask_for(root):
-    assert [settings_of(root, service)["LimitNICE"] for service in ("controller", "store")] == ["-5", "-5"]
+def test_the_agents_unit_lets_it_read_its_interfaces_counters(root):
     # The agent calls getifaddrs, and reads /proc/self/net/dev.
     agent = settings_of(root, "host")
     assert "AF_NETLINK" in agent.get("RestrictAddressFamilies", "AF_NETLINK") and "ProcSubset" not in agent

@@ -11,8 +11,6 @@ import subprocess
 from .. import REPOSITORY
 
 _PACKAGING = REPOSITORY / "packaging"
-# In a container even root may not raise these limits, so the capability that overrides them stands in for them.
-_PRIORITY_LIMITS = ("LimitRTPRIO", "LimitNICE")
 
 
 def prepare_machine() -> None:
@@ -32,6 +30,7 @@ def launcher(role: str) -> tuple[str, ...]:
     service = unit["Service"]
     kept = ["dac_override"]
     kept += [name.removeprefix("CAP_").lower() for name in service.get("AmbientCapabilities", "").split()]
-    if any(limit in service for limit in _PRIORITY_LIMITS):
+    # In a container even root may not raise this limit, so the capability that overrides it stands in for it.
+    if "LimitRTPRIO" in service:
         kept.append("sys_nice")
     return "setpriv", "--no-new-privs", "--inh-caps=-all", "--bounding-set=" + ",+".join(["-all", *kept])

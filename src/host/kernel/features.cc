@@ -1,5 +1,5 @@
 // Tries each feature on a socket or a thread that is made for the purpose.
-#include "host/daemon/kernel_features.h"
+#include "host/kernel/features.h"
 
 #include <fmt/format.h>
 #include <netinet/in.h>
