@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 
 #include "control/state/keys.h"
 #include "hypervisor/shape.h"
@@ -531,14 +532,26 @@ void Fleet::apply_bandwidth(BandwidthTable& table, const std::string& name, cons
 
 void Fleet::apply_receipt(const std::string& name, const std::string* value, Revision revision) {
   if (!is_news(receipts_, name, value, revision)) return;
-  const auto by_age = [this](const Receipt& receipt) {
-    return receipt.record.refusal_code() == 0 ? &receipts_by_age_ : &refusals_by_age_;
-  };
-  if (const Receipt* before = find(receipts_, name)) by_age(*before)->erase({before->record.created().order(), name});
+  if (const Receipt* before = find(receipts_, name)) index(*before, false);
   if (!value) return void(receipts_.erase(name));
-  const cluster::Moment& created = fill(receipts_, name, *value, revision).record.created();
-  stay_after(created, revision);
-  by_age(receipts_.at(name))->emplace(created.order(), name);
+  const Receipt& receipt = fill(receipts_, name, *value, revision);
+  stay_after(receipt.record.created(), revision);
+  index(receipt, true);
+}
+
+void Fleet::index(const Receipt& receipt, bool present) {
+  const uint64_t order = receipt.record.created().order();
+  set_member(receipt.record.refusal_code() == 0 ? receipts_by_age_ : refusals_by_age_, {order, receipt.name}, present);
+  for (const uint64_t subject : receipt.record.decided()) {
+    set_member(decisions_, {subject, receipt.revision, receipt.name}, present);
+  }
+}
+
+const Receipt* Fleet::last_decision_on(uint64_t subject) const {
+  const auto after = decisions_.lower_bound({subject, std::numeric_limits<Revision>::max(), ""});
+  if (after == decisions_.begin()) return nullptr;
+  const auto& [its_subject, revision, name] = *std::prev(after);
+  return its_subject == subject ? find(receipts_, name) : nullptr;
 }
 
 void Fleet::apply_revocation(const std::string& name, const std::string* value, Revision revision) {

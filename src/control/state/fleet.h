@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "base/ids.h"
@@ -289,6 +290,8 @@ class Fleet : public store::Store::Follower {
   // Those of calls that took effect, and those of the others.
   const Timeline& receipts_by_age() const { return receipts_by_age_; }
   const Timeline& refusals_by_age() const { return refusals_by_age_; }
+  // That of the latest call to decide the subject with this hash, or null. See Calls::Subjects.
+  const Receipt* last_decision_on(uint64_t subject) const;
 
  private:
   using Counts = std::map<uint64_t, size_t>;
@@ -326,6 +329,7 @@ class Fleet : public store::Store::Follower {
   static void apply_booking(Host& host, store::Entry booking);
   void index(const Vm& vm, bool present);
   void index(const Migration& migration, bool present);
+  void index(const Receipt& receipt, bool present);
   Host& host_entry(const std::string& name);
 
   std::vector<Listener*> listeners_;
@@ -391,6 +395,8 @@ class Fleet : public store::Store::Follower {
   Timeline finished_;
   Timeline receipts_by_age_;
   Timeline refusals_by_age_;
+  // A subject's hash, and the revision and name of a receipt that decided it.
+  std::set<std::tuple<uint64_t, Revision, std::string>> decisions_;
 };
 
 bool carries_labels(const Host& host, const v1::HostSelector& selector);
