@@ -14,8 +14,14 @@ constexpr Bytes kLargestBatch = 1_MiB;
 
 }  // namespace
 
-Gossiper::Gossiper(Context& context, Membership& membership, const Sessions& sessions)
-    : context_(context), membership_(membership), sessions_(sessions), alarm_(context.timers, [this] { send(); }) {}
+void drop_progress(cluster::Gossip& gossip) {
+  for (auto& report : *gossip.mutable_reports()) {
+    for (auto& vm : *report.mutable_heartbeat()->mutable_vms()) vm.clear_progress();
+  }
+}
+
+Gossiper::Gossiper(Context& context, Membership& membership, const Barrier& barrier, const Sessions& sessions)
+    : context_(context), membership_(membership), barrier_(barrier), sessions_(sessions), alarm_(context.timers, [this] { send(); }) {}
 
 void Gossiper::pass_on(const Host& host, const cluster::HostHeartbeat& heartbeat, bool urgent) {
   if (membership_.colleagues().empty()) return;
@@ -56,7 +62,7 @@ void Gossiper::send() {
   unsent_bytes_ = {};
   gossip.set_from(context_.options.name);
   const bool has_room = sessions_.size() < context_.options.most_hosts;
-  gossip.set_healthy(has_room && context_.fleet.ready() && context_.healthy_for() >= kSteadyAfter);
+  gossip.set_healthy(has_room && barrier_.prompt_for() > 0s && context_.healthy_for() >= kSteadyAfter);
   gossip.set_stamp(membership_.stamp());
   if (membership_.planning()) gossip.set_next_probe_us(to_us(context_.probes.next(sent_) - sent_));
   if (sent_ >= guests_due_) {

@@ -5,9 +5,12 @@
 
 namespace baton::control {
 
+// Migrations' progress is most of what gossip costs, and no decision but the planner's rests on it.
+void drop_progress(cluster::Gossip& gossip);
+
 class Gossiper {
  public:
-  Gossiper(Context& context, Membership& membership, const Sessions& sessions);
+  Gossiper(Context& context, Membership& membership, const Barrier& barrier, const Sessions& sessions);
 
   void start() { alarm_.ring_soon(); }
   // A drain may be waiting for an `urgent` one.
@@ -23,6 +26,7 @@ class Gossiper {
 
   Context& context_;
   Membership& membership_;
+  const Barrier& barrier_;
   const Sessions& sessions_;
   cluster::Gossip unsent_;
   Bytes unsent_bytes_;

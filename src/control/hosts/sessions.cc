@@ -532,9 +532,9 @@ void Sessions::send_heartbeat(const std::string& host) {
 void Sessions::on_pulse(Session& session) {
   if (!session.host) {
     const Time given_up = session.heard + kRefusedAgentSilence;
-    return context_.now() >= given_up ? close(session) : session.alarm.ring_by(given_up);
+    return context_.timers.due() >= given_up ? close(session) : session.alarm.ring_by(given_up);
   }
-  if (context_.now() > session.heard + session.pulse.patience) return close(session);
+  if (context_.timers.due() > session.heard + session.pulse.patience) return close(session);
   // Another controller may have the store, even if this one knows of none. In a large fleet it may only be busy.
   if (barrier_.out_of_touch(2 * session.pulse.spread)) return close(session);
   const bool busy = std::ranges::any_of(session.host->vms, [](const Vm* vm) { return vm->record.has_attempt(); });

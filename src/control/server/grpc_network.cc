@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "base/version.h"
+#include "control/hosts/gossiper.h"
 #include "control/requests/agent_version.h"
 #include "control/requests/bounds.h"
 #include "control/requests/validation.h"
@@ -341,7 +342,9 @@ void ColleagueService::on_gossip(UnaryCall& call, const grpc::ByteBuffer& bytes)
   if (!grpc::SerializationTraits<cluster::Gossip>::Deserialize(&copy, &gossip).ok()) {
     return call.fail(absl::InternalError("the bytes that came are not gossip"));
   }
-  if (!core_.overloaded()) core_.run([this, gossip = std::move(gossip)] { controller_.on_gossip(gossip); });
+  // The rest includes the only sign of life of the hosts that its sender serves for us.
+  if (core_.overloaded()) drop_progress(gossip);
+  if (!core_.full()) core_.run([this, gossip = std::move(gossip)] { controller_.on_gossip(gossip); });
   call.respond(cluster::Told{});
 }
 
