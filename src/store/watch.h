@@ -1,8 +1,8 @@
 // One watch on etcd, read ahead of whoever takes its responses.
 //
 // etcd sends a response for each revision, hundreds a second. If each read waited for a turn of the io_context, a few
-// milliseconds of queueing there would put the reader ever further behind. So gRPC's thread reads on, and one turn takes
-// all that has come.
+// milliseconds of queueing there would put the reader ever further behind. So gRPC's thread reads on, and one turn
+// takes all that has come.
 #pragma once
 
 #include <span>

@@ -54,7 +54,7 @@ class OverloadTest : public Rig {
 
 TEST_F(OverloadTest, NoHostIsCalledUnreachableByAControllerWhoseMirrorIsTooLateToLetItIn) {
   store.weather.lagging = 1;
-  store.weather.lag = 20s;
+  store.weather.lag = 200s;
   for (int second = 0; second < 40; ++second) {
     wait(1s);
     ASSERT_EQ(unreachable(), 0) << "after " << second << " s";
@@ -63,22 +63,22 @@ TEST_F(OverloadTest, NoHostIsCalledUnreachableByAControllerWhoseMirrorIsTooLateT
 
   store.weather.lagging = 0;
   host("d").go_silent();
-  wait(40s);
+  wait(240s);
   EXPECT_EQ(unreachable(), 1);
 }
 
 TEST_F(OverloadTest, ACordonOfOneHostStopsOnlyThePlacementsToThatHost) {
   const store::Transaction to_b = held_placement("b");
-  call(&Api::cordon_hosts, "selector { hosts: 'c' }").value();
+  call(&Api::cordon_hosts, "selector { hosts: 'c' } reason: 'test'").value();
   start_drain("selector { hosts: 'd' }");
   EXPECT_TRUE(would_commit(to_b));
-  call(&Api::cordon_hosts, "selector { hosts: 'b' }").value();
+  call(&Api::cordon_hosts, "selector { hosts: 'b' } reason: 'test'").value();
   EXPECT_FALSE(would_commit(to_b));
 }
 
 TEST_F(OverloadTest, ACordonOfARackStopsPlacementsToHostsThatItsWriterDidNotKnowToBeThere) {
   const store::Transaction to_b = held_placement("b");
-  call(&Api::cordon_hosts, "selector { racks: 'c' }").value();
+  call(&Api::cordon_hosts, "selector { racks: 'c' } reason: 'test'").value();
   EXPECT_FALSE(would_commit(to_b));
 }
 

@@ -172,7 +172,10 @@ void Api::list_drains(v1::ListDrainsRequest request, Reply<v1::ListDrainsRespons
       bytes.count(*response.add_drains() = parts_.views.of(drain));
       return true;
     };
-    response.set_next_page_token(fill_page(fleet.drains(), request.page(), add, bytes));
+    const auto is_unfinished = [](int state) { return state == v1::Drain::RUNNING || state == v1::Drain::PAUSED; };
+    response.set_next_page_token(!request.states().empty() && std::ranges::all_of(request.states(), is_unfinished)
+                                     ? fill_page(fleet.unfinished_drains(), request.page(), add, bytes)
+                                     : fill_page(fleet.drains(), request.page(), add, bytes));
     return response;
   });
 }

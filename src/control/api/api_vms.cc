@@ -264,8 +264,11 @@ void Api::list_vms(v1::ListVmsRequest request, Reply<v1::ListVmsResponse> reply)
       return response;
     }
     if (request.host().empty()) {
-      response.set_next_page_token(request.only_down() ? fill_page(parts_.down_vms.all(), request.page(), add, bytes)
-                                                       : fill_page(fleet.vms(), request.page(), add, bytes));
+      const bool wants_running = request.states().empty() || std::ranges::count(request.states(), v1::Vm::RUNNING) > 0;
+      const auto fill_from = [&](const auto& candidates) { return fill_page(candidates, request.page(), add, bytes); };
+      response.set_next_page_token(request.only_down() ? fill_from(parts_.down_vms.all())
+                                   : wants_running     ? fill_from(fleet.vms())
+                                                       : fill_from(parts_.down_vms.not_at_rest()));
       add_unrecorded(parts_.context, request, meanwhile, response);
       return response;
     }

@@ -23,12 +23,11 @@ constexpr Duration kGossipLostAfter = 1s;
 // In one member record. Heartbeats that do not fit are dropped, and their hosts send more.
 constexpr size_t kMostReportBytes = 64 << 10;
 
-// Rendezvous hashing: a rack goes to the controller that ranks highest for it, so a change moves few racks.
-uint64_t rank(const std::string& controller, const std::string& rack) {
+}  // namespace
+
+uint64_t Membership::rank(const std::string& controller, const std::string& rack) {
   return XXH3_64bits_withSeed(rack.data(), rack.size(), XXH3_64bits(controller.data(), controller.size()));
 }
-
-}  // namespace
 
 Membership::Membership(Context& context, std::function<void()> on_change)
     : context_(context),

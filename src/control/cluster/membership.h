@@ -31,6 +31,9 @@ class Membership : public Fleet::Listener {
   // Called from an alarm, after the live controllers or the planner have changed.
   Membership(Context& context, std::function<void()> on_change);
 
+  // Rendezvous hashing: a rack goes to the controller that ranks highest for it, so a change moves few racks.
+  static uint64_t rank(const std::string& controller, const std::string& rack);
+
   void on_gossip(const cluster::Gossip& gossip);
   // Puts the heartbeat in our next member record, if some live colleague does not hear our gossip.
   void pass_on(const Host& host, const cluster::HostHeartbeat& heartbeat);

@@ -85,7 +85,7 @@ Drainer::Drainer(Context& context, Helpers helpers)
 }
 
 void Drainer::on_planner_changed() {
-  for (const auto& [name, drain] : context_.fleet.drains()) on_drain(drain);
+  for (const auto& name : context_.fleet.unfinished_drains()) on_drain(*context_.fleet.drain(name));
 }
 
 void Drainer::end_job(const std::string& name) {

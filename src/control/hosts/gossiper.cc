@@ -21,7 +21,11 @@ void drop_progress(cluster::Gossip& gossip) {
 }
 
 Gossiper::Gossiper(Context& context, Membership& membership, const Barrier& barrier, const Sessions& sessions)
-    : context_(context), membership_(membership), barrier_(barrier), sessions_(sessions), alarm_(context.timers, [this] { send(); }) {}
+    : context_(context),
+      membership_(membership),
+      barrier_(barrier),
+      sessions_(sessions),
+      alarm_(context.timers, [this] { send(); }) {}
 
 void Gossiper::pass_on(const Host& host, const cluster::HostHeartbeat& heartbeat, bool urgent) {
   if (membership_.colleagues().empty()) return;

@@ -46,14 +46,18 @@ void ask_to_sync(cluster::QuorumRecord& record, uint64_t revision) {
 }  // namespace
 
 Quorum::Quorum(Context& context, const Membership& membership, Sessions& sessions)
-    : context_(context), membership_(membership), sessions_(sessions), alarm_(context.timers, [this] { review(); }), survey_(context.timers, [this] { choose_again(); }) {
+    : context_(context),
+      membership_(membership),
+      sessions_(sessions),
+      alarm_(context.timers, [this] { review(); }),
+      survey_(context.timers, [this] { choose_again(); }) {
   context.fleet.add_listener(*this);
   context.store.on_timeline([this] { review_soon(); });
 }
 
 void Quorum::on_host(const Host& host) {
-  const bool can_wait = context_.fleet.hosts().size() > kLargeFleet && !wanted_.empty() &&
-                        std::ranges::count(wanted_, host.name) == 0;
+  const bool can_wait =
+      context_.fleet.hosts().size() > kLargeFleet && !wanted_.empty() && std::ranges::count(wanted_, host.name) == 0;
   can_wait ? survey_.ring_within(kSurveyEvery) : choose_again();
 }
 

@@ -14,8 +14,13 @@ constexpr size_t kMostWritesInFlight = 500;
 
 }  // namespace
 
-Reachability::Reachability(Context& context, const Membership& membership, const Barrier& barrier, const Sessions& sessions)
-    : context_(context), membership_(membership), barrier_(barrier), sessions_(sessions), alarm_(context.timers, [this] { review(); }) {
+Reachability::Reachability(Context& context, const Membership& membership, const Barrier& barrier,
+                           const Sessions& sessions)
+    : context_(context),
+      membership_(membership),
+      barrier_(barrier),
+      sessions_(sessions),
+      alarm_(context.timers, [this] { review(); }) {
   context.fleet.add_listener(*this);
 }
 

@@ -315,6 +315,7 @@ void Fleet::apply_host(const std::string& name, const std::string* value, Revisi
   const bool removed = host.record.removed();
   set_member(unaccounted_, name, !host.accounted_for && !removed);
   set_member(removed_, name, removed);
+  set_member(not_up_, name, !host.up() || removed);
   hosts_by_rack_.set(host.spec().rack(), name, !removed);
   set_member(fenced_, name, host.record.fenced() && !host.retired());
   set_member(unreachable_, name, host.record.unreachable() && !host.record.fenced() && !removed);
@@ -407,6 +408,7 @@ void Fleet::index(const Migration& migration, bool present) {
 void Fleet::apply_drain(const std::string& name, const std::string* value, Revision revision) {
   if (!is_news(drains_, name, value, revision)) return;
   unfinished_drains_.erase(name);
+  incomplete_drains_.erase(name);
   if (!value) return void(drains_.erase(name));
   Drain& drain = fill(drains_, name, *value, revision);
   supply_generation(drain);
@@ -415,6 +417,7 @@ void Fleet::apply_drain(const std::string& name, const std::string* value, Revis
     drain.record.mutable_drain()->set_state(v1::Drain::PAUSED);
   }
   if (!is_over(drain.stored())) unfinished_drains_.insert(name);
+  if (drain.stored().state() == v1::Drain::INCOMPLETE) incomplete_drains_.insert(name);
   stay_after(drain.record.created(), revision);
   drain.hosts = {drain.record.hosts().begin(), drain.record.hosts().end()};
   for (const auto& host : drain.hosts) host_entry(host);

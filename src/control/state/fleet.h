@@ -22,7 +22,10 @@ using store::Revision;
 using Names = std::set<std::string>;
 
 struct ByName {
+  using is_transparent = void;  // NOLINT(readability-identifier-naming)
   bool operator()(const auto* left, const auto* right) const { return left->name < right->name; }
+  bool operator()(const auto* left, const std::string& right) const { return left->name < right; }
+  bool operator()(const std::string& left, const auto* right) const { return left < right->name; }
 };
 
 struct Host;
@@ -236,9 +239,9 @@ class Fleet : public store::Store::Follower {
   const std::map<std::string, Revision>& lifted() const { return lifted_; }
   const std::map<std::string, Member>& members() const { return members_; }
   const store::Entry& planner() const { return planner_; }
-  // Makes a transaction fail if the mirror lacks a cordon of racks, of labels or of many hosts. Other cordons write their
-  // hosts' bookings. Each transaction that gives a host a VM needs both this and a booking (placement/booking.h), or the
-  // VM could land on a host that has been called safe to reboot.
+  // Makes a transaction fail if the mirror lacks a cordon of racks, of labels or of many hosts. Other cordons write
+  // their hosts' bookings. Each transaction that gives a host a VM needs both this and a booking (placement/booking.h),
+  // or the VM could land on a host that has been called safe to reboot.
   store::Condition no_new_cordons() const;
   // The same for the receipts of calls that wrote this key, which is one of keys::kTopic.
   store::Condition no_new_decisions(const std::string& key) const;
@@ -255,6 +258,8 @@ class Fleet : public store::Store::Follower {
   // The hosts of each, by its name.
   const std::map<std::string, Names>& racks() const { return hosts_by_rack_.groups(); }
   const Names& hosts_in_rack(const std::string& rack) const { return hosts_by_rack_[rack]; }
+  // Unreachable, fenced or removed.
+  const Names& hosts_not_up() const { return not_up_; }
   const Names& unreachable_hosts() const { return unreachable_; }
   const std::set<const Host*, ByName>& cordoned_hosts() const { return cordoned_; }
   const Names& cordons_with_joined_hosts() const { return with_joined_hosts_; }
@@ -284,6 +289,7 @@ class Fleet : public store::Store::Follower {
   const Names& migrations_of_host(const std::string& host) const { return migrations_by_host_[host]; }
   const Names& migrations_of_drain(const std::string& drain) const { return migrations_by_drain_[drain]; }
   const Names& unfinished_drains() const { return unfinished_drains_; }
+  const Names& incomplete_drains() const { return incomplete_drains_; }
   const Names& unfinished_migrations() const { return unfinished_; }
   size_t running_migrations() const { return running_; }
   bool is_dropped_by_its_drain(const v1::Migration& migration) const {
@@ -377,6 +383,7 @@ class Fleet : public store::Store::Follower {
   Revision quorum_revision_ = 0;
 
   Index hosts_by_rack_;
+  Names not_up_;
   Names unreachable_;
   Names fenced_;
   std::set<const Host*, ByName> cordoned_;
@@ -396,6 +403,7 @@ class Fleet : public store::Store::Follower {
   Index migrations_by_host_;
   Index migrations_by_drain_;
   Names unfinished_drains_;
+  Names incomplete_drains_;
   Names unfinished_;
   size_t running_ = 0;
   Timeline finished_;

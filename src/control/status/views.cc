@@ -35,12 +35,16 @@ std::string describe_attempt(const v1::Progress& progress, uint32_t attempts, do
 
 }  // namespace
 
+v1::Host::State Views::state_of(const Host& host) {
+  if (host.retired()) return v1::Host::REMOVED;
+  return host.record.fenced() ? v1::Host::FENCED : host.up() ? v1::Host::UP : v1::Host::UNREACHABLE;
+}
+
 v1::Host Views::of(const Host& host) const {
   v1::Host view;
   *view.mutable_spec() = host.spec();
   *view.mutable_link() = bandwidth_of(fleet_.link_capacity(host), fleet_.host_cap(host));
-  view.set_state(host.record.fenced() ? v1::Host::FENCED : host.up() ? v1::Host::UP : v1::Host::UNREACHABLE);
-  if (host.retired()) view.set_state(v1::Host::REMOVED);
+  view.set_state(state_of(host));
   view.set_fence_is_from_backup(view.state() == v1::Host::FENCED && !host.accounted_for);
   view.set_run(host.record.run());
   view.set_etag(etag_of(host, context_));
