@@ -18,7 +18,6 @@ class ControllerLine final : public host::Controllers, private host::Controllers
 
   void connect(const std::string& address, host::Controllers::Listener& listener) override {
     disconnect();
-    address_ = address;
     listener_ = &listener;
     lifetime_.emplace();
     severed_ = false;
@@ -34,9 +33,6 @@ class ControllerLine final : public host::Controllers, private host::Controllers
   void send(cluster::HostMessage message) override {
     if (carries()) stream_->send(std::move(message));
   }
-
-  // Of the controller that was called last.
-  const std::string& address() const { return address_; }
 
  private:
   // A stream never skips a message, so one that has lost any carries no more.
@@ -57,7 +53,6 @@ class ControllerLine final : public host::Controllers, private host::Controllers
   Timeline::Lane& lane_;
   const int& cut_off_;
   host::Controllers::Listener* listener_ = nullptr;
-  std::string address_;
   bool severed_ = false;
   // Of the present stream.
   std::optional<Lifetime> lifetime_;

@@ -24,6 +24,7 @@ struct Stats {
   // Those of them that its gossip does not reach.
   size_t unreached_controllers = 0;
   size_t sessions = 0;
+  size_t standby_streams = 0;
   // How far its wall clock is ahead of the planner's.
   Duration wall_skew{};
 
@@ -64,7 +65,8 @@ class Controller {
   void start();
   void on_wake();
 
-  // A session begins with its first message, a Hello. The caller has checked that the host is who it says.
+  // A session begins with a Hello, which is its first message unless it has stood by. The caller has checked that the
+  // host is who it says.
   void on_host_message(SessionId session, const cluster::HostMessage& message);
   void on_host_lost(SessionId session);
   void on_gossip(const cluster::Gossip& gossip);

@@ -109,6 +109,8 @@ struct Ports {
   Observer& observer;
   Machine& machine;
   storage::Storage& storage;
+  // For a standby stream: see streams.h.
+  Controllers* more_controllers = nullptr;
 };
 
 }  // namespace baton::host

@@ -44,6 +44,8 @@ void Metrics::update(const control::Stats& stats) {
   set("baton_controller_planner", "1 at the controller that opens attempts and runs drains.",
       stats.planner && !stats.out_of_touch);
   set("baton_controller_sessions", "Hosts that are attached to this controller.", stats.sessions);
+  set("baton_controller_standby_streams", "Hosts of other controllers that this one is ready to take over.",
+      stats.standby_streams);
   set("baton_store_healthy", "1 while this controller can write to the store.", stats.store_healthy);
   set("baton_store_wrong", "1 while its store is empty, or another cluster's.", stats.wrong_store);
   // It knows only a part of the fleet, or only its past.

@@ -42,6 +42,7 @@ void Membership::on_gossip(const cluster::Gossip& gossip) {
   if (colleague == colleagues_.end()) return;
   colleague->second.heard = context_.now();
   colleague->second.healthy = gossip.healthy();
+  colleague->second.takes_standbys = gossip.takes_standbys();
   colleague->second.stamp = gossip.stamp();
   const uint64_t age_ns = stamp() - gossip.echo();
   if (gossip.has_echo() && age_ns < static_cast<uint64_t>(kOldestEcho.count())) {
@@ -79,6 +80,12 @@ const Membership::Colleague* Membership::ranking_above(uint64_t best_rank, const
     best_rank = rank(name, rack);
   }
   return best;
+}
+
+const Membership::Colleague* Membership::standby_for(const std::string& rack) const {
+  const auto rank_if_live = [&](const auto& entry) { return entry.second.live ? rank(entry.first, rack) : 0; };
+  const auto best = std::ranges::max_element(colleagues_, {}, rank_if_live);
+  return best != colleagues_.end() && best->second.takes_standbys && is_well(best->second) ? &best->second : nullptr;
 }
 
 bool Membership::hears(const std::string& name) const {

@@ -23,6 +23,7 @@ class Membership : public Fleet::Listener {
     // From its latest gossip.
     Time heard = Time::min();
     bool healthy = false;
+    bool takes_standbys = false;
     std::optional<uint64_t> stamp;
     // When we sent the latest gossip that it is known to have heard.
     Time heard_us = Time::min();
@@ -54,6 +55,9 @@ class Membership : public Fleet::Listener {
   const Colleague* better_home(const std::string& rack) const;
   // Where it would be best off without us. Null if nobody else is known to be well now.
   const Colleague* best_colleague(const std::string& rack) const { return ranking_above(0, rack); }
+  // The one that would serve the rack without us, if it takes standby streams. Unlike the two above, it does not change
+  // with each late gossip, since every change costs the rack's hosts a handshake.
+  const Colleague* standby_for(const std::string& rack) const;
   // For our gossip. An echo of it tells us when it was sent; one from an earlier process of ours is out of range.
   uint64_t stamp() const;
 

@@ -67,6 +67,7 @@ void Gossiper::send() {
   gossip.set_from(context_.options.name);
   const bool has_room = sessions_.size() < context_.options.most_hosts;
   gossip.set_healthy(has_room && barrier_.prompt_for() > 0s && context_.healthy_for() >= kSteadyAfter);
+  gossip.set_takes_standbys(sessions_.takes_standbys());
   gossip.set_stamp(membership_.stamp());
   if (membership_.planning()) gossip.set_next_probe_us(to_us(context_.probes.next(sent_) - sent_));
   if (sent_ >= guests_due_) {

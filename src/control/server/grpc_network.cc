@@ -125,7 +125,7 @@ class GrpcNetwork::HostStream final : public Outbox<HostReactor, cluster::Contro
       if (!greeted_ || message.has_hello()) return end(to_grpc(status));
       if (!absl::IsInvalidArgument(status) || !drop_bad_reports(message)) message.Clear();
     }
-    greeted_ = true;
+    greeted_ |= message.has_hello();
     const bool hold = ++unheard_ >= kMostUnheard || debt > Duration::zero();
     core_.run([self = self(), message = std::move(message), status, hold, debt] {
       if (!status.ok()) self->explain_refusal(status);
@@ -137,10 +137,14 @@ class GrpcNetwork::HostStream final : public Outbox<HostReactor, cluster::Contro
 
   // The core would only hang up, and the host would not learn why.
   absl::Status check(const cluster::HostMessage& message) const {
-    if (!message.has_hello()) return greeted_ ? absl::OkStatus() : absl::InvalidArgumentError("begin with a Hello");
-    if (!host_.empty() && message.hello().spec().name() != host_) {
+    if (!message.has_hello() && !message.has_standby()) {
+      return greeted_ ? absl::OkStatus() : absl::InvalidArgumentError("begin with a Hello");
+    }
+    const std::string& name = message.has_hello() ? message.hello().spec().name() : message.standby().host();
+    if (!host_.empty() && name != host_) {
       return absl::PermissionDeniedError("this certificate is host " + host_ + "'s, and no other's");
     }
+    if (message.has_standby()) return absl::OkStatus();
     const absl::Status valid = validate(message.hello().spec());
     return valid.ok() ? check_agent_version(message.hello(), version()) : valid;
   }
