@@ -67,6 +67,25 @@ TEST_F(OverloadTest, NoHostIsCalledUnreachableByAControllerWhoseMirrorIsTooLateT
   EXPECT_EQ(unreachable(), 1);
 }
 
+TEST_F(OverloadTest, AControllerThatStaysLateLeavesItsRacksAndThePlanningToAnother) {
+  Node& late = planner();
+  for (int i = 0; i < 8; ++i) add_host(fmt::format("h{}", i), {.rack = fmt::format("r{}", i)});
+  wait(1s);
+  const auto lost = std::ranges::find(hosts, &late, [](const auto& entry) { return entry.second.node; });
+  ASSERT_NE(lost, hosts.end());
+  late.store->set_lag(2500ms);
+  wait(3s);
+  lost->second.go_silent();
+  wait(25s);
+  EXPECT_EQ(unreachable(), 1);
+  EXPECT_NE(&planner(), &late);
+
+  late.store->set_lag(0s);
+  wait(20s);
+  EXPECT_EQ(planner().controller.stats().live_controllers, 2);
+  EXPECT_GT(late.controller.stats().sessions, 0);
+}
+
 TEST_F(OverloadTest, ACordonOfOneHostStopsOnlyThePlacementsToThatHost) {
   const store::Transaction to_b = held_placement("b");
   call(&Api::cordon_hosts, "selector { hosts: 'c' } reason: 'test'").value();

@@ -152,7 +152,7 @@ void Membership::on_caught_up() {
 
 void Membership::beat() {
   beat_.ring_within(kBeat);
-  if (context_.now() < beat_overdue_) return;
+  if (context_.now() < beat_overdue_ || (standing_aside_ && best_colleague(""))) return;
   beat_overdue_ = context_.now() + 3 * kBeat;
   cluster::MemberRecord record;
   if (started_ == 0) started_ = context_.fleet.caught_up();

@@ -40,6 +40,8 @@ class Membership : public Fleet::Listener {
   void pass_on(const Host& host, const cluster::HostHeartbeat& heartbeat);
   // The same for the hosts of Gossip.guests, so that nobody takes them for unreachable. They may take several records.
   void vouch_for(std::vector<std::string> guests);
+  // While set, it stops beating if some colleague is well, so that the others take over its racks and any planning.
+  void stand_aside(bool on) { standing_aside_ = on; }
   // Whether that controller's gossip is arriving.
   bool hears(const std::string& name) const;
   // Whether our gossip is known to reach every live colleague.
@@ -87,6 +89,7 @@ class Membership : public Fleet::Listener {
   // The next beat waits for the last one's answer until then.
   Time beat_overdue_ = Time::min();
   bool announced_ = false;
+  bool standing_aside_ = false;
   // By host, for the next beat.
   std::map<std::string, cluster::HostHeartbeat> unsent_;
   std::vector<std::string> unsent_guests_;

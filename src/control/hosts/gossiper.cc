@@ -9,6 +9,8 @@ constexpr Duration kAtMostEvery = 5ms;
 constexpr Duration kGuestsEvery = 1s;
 // After an outage of the whole store, whoever notices its return first should not be sent every host.
 constexpr Duration kSteadyAfter = 1s;
+// A controller that is late calls no host unreachable, so one that stays late must leave its racks to another.
+constexpr Duration kLongestLateness = 10s;
 // With one more heartbeat of the largest size, it still fits a message. So one host cannot get the others' news lost.
 constexpr Bytes kLargestBatch = 1_MiB;
 
@@ -65,6 +67,8 @@ void Gossiper::send() {
   gossip.Swap(&unsent_);
   unsent_bytes_ = {};
   gossip.set_from(context_.options.name);
+  if (barrier_.prompt_for() > 0s || !context_.fleet.ready()) prompt_at_ = sent_;
+  membership_.stand_aside(sent_ > prompt_at_ + kLongestLateness);
   const bool has_room = sessions_.size() < context_.options.most_hosts;
   gossip.set_healthy(has_room && barrier_.prompt_for() > 0s && context_.healthy_for() >= kSteadyAfter);
   gossip.set_takes_standbys(sessions_.takes_standbys());

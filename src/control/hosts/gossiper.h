@@ -31,6 +31,7 @@ class Gossiper {
   cluster::Gossip unsent_;
   Bytes unsent_bytes_;
   Time sent_;
+  Time prompt_at_;
   Time guests_due_;
   Alarm alarm_;
 };
