@@ -73,6 +73,8 @@ class Controller {
 
   Api& api() { return api_; }
   bool ready() const;
+  // It is not ready, and is taking in the records of a fleet so large that they take seconds.
+  bool is_reading_large_fleet() const;
   // The store has confirmed its mirror within the last few seconds.
   bool in_touch() const;
   // Takes time in proportion to the unfinished migrations and the cordoned hosts.
