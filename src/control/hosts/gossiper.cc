@@ -1,6 +1,8 @@
 // Batches gossip.
 #include "control/hosts/gossiper.h"
 
+#include "control/hosts/reports.h"
+
 namespace baton::control {
 namespace {
 
@@ -13,6 +15,13 @@ constexpr Duration kSteadyAfter = 1s;
 constexpr Duration kLongestLateness = 10s;
 // With one more heartbeat of the largest size, it still fits a message. So one host cannot get the others' news lost.
 constexpr Bytes kLargestBatch = 1_MiB;
+
+// Events come only once.
+void drop_routine_progress(cluster::HostHeartbeat& heartbeat) {
+  for (auto& vm : *heartbeat.mutable_vms()) {
+    if (vm.progress().events().empty()) vm.clear_progress();
+  }
+}
 
 }  // namespace
 
@@ -80,11 +89,23 @@ void Gossiper::send() {
     gossip.mutable_guests()->Add(guests.begin(), guests.end());
     if (context_.healthy()) membership_.vouch_for(std::move(guests));
   }
-  // One that looks dead may only have lost the store, and needs to hear where to send its hosts.
-  for (const auto& [name, colleague] : membership_.colleagues()) {
+  const auto tell = [&](const Membership::Colleague& colleague) {
     gossip.clear_echo();
     if (colleague.stamp) gossip.set_echo(*colleague.stamp);
     context_.network.gossip(colleague.address, gossip);
+  };
+  const Membership::Colleague* planner = find(membership_.colleagues(), context_.fleet.planner().value);
+  if (planner) tell(*planner);
+  // The others need progress only to show it.
+  for (auto& report : *gossip.mutable_reports()) {
+    const auto has_progress = [](const auto& vm) { return vm.has_progress(); };
+    if (std::ranges::none_of(report.heartbeat().vms(), has_progress)) continue;
+    const bool has_turn = ++progress_reports_[report.host()] % reports_for_each_heeded(context_.fleet) == 0;
+    if (!has_turn) drop_routine_progress(*report.mutable_heartbeat());
+  }
+  // One that looks dead may only have lost the store, and needs to hear where to send its hosts.
+  for (const auto& [name, colleague] : membership_.colleagues()) {
+    if (&colleague != planner) tell(colleague);
   }
 }
 

@@ -1,6 +1,8 @@
 // Tells the other controllers what is too fleeting for the store, ten times a second and at once when it matters.
 #pragma once
 
+#include <unordered_map>
+
 #include "control/hosts/sessions.h"
 
 namespace baton::control {
@@ -30,6 +32,8 @@ class Gossiper {
   const Sessions& sessions_;
   cluster::Gossip unsent_;
   Bytes unsent_bytes_;
+  // How many each host has made.
+  std::unordered_map<std::string, size_t> progress_reports_;
   Time sent_;
   Time prompt_at_;
   Time guests_due_;

@@ -14,10 +14,10 @@ constexpr Duration kRefusalLasts = 5s;
 constexpr Duration kWarningLasts = 15s;
 
 template <typename Report>
-const Report& or_empty(const std::map<std::string, Report>& reports, const std::string& name) {
+const Report& or_empty(const std::unordered_map<std::string, Report>& reports, const std::string& name) {
   static const Report kEmpty{};
-  const Report* report = find(reports, name);
-  return report ? *report : kEmpty;
+  const auto report = reports.find(name);
+  return report == reports.end() ? kEmpty : report->second;
 }
 
 // Drops every other sample, so that a long migration keeps its whole shape.

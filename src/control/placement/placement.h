@@ -179,6 +179,7 @@ class Placement : public Fleet::Listener {
     Resources held;
     Bytes held_bytes;
     uint64_t chosen = 0;
+    size_t reports_passed_over = 0;
     // As a source: see set_unsent.
     Bytes unsent;
     // Where its latest VMs were sent, newest last.
@@ -225,6 +226,7 @@ class Placement : public Fleet::Listener {
   void on_caught_up() override;
   void on_bandwidth() override { widths_are_stale_ = true; }
   void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
+  void on_report_about(const Host& host);
   void note_slow_paths(const Host& source, const cluster::HostHeartbeat& heartbeat);
   void remember_destination(const Host& source, const Host& host);
   void recount(const Host& host);

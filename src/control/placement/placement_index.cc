@@ -58,7 +58,8 @@ void Placement::give_up_on_absent_hosts(const ClusterClock& clock) {
 void Placement::on_heartbeat(const Host& host, const cluster::HostHeartbeat& heartbeat) {
   for (const auto& report : heartbeat.vms()) {
     const Vm* vm = report.has_progress() ? fleet_.vm(report.vm()) : nullptr;
-    if (const Host* destination = vm ? fleet_.host(vm->record.attempt().destination()) : nullptr) recount(*destination);
+    if (const Host* destination = vm ? fleet_.host(vm->record.attempt().destination()) : nullptr)
+      on_report_about(*destination);
   }
   note_slow_paths(host, heartbeat);
   if (heartbeat.has_traffic()) {
@@ -68,7 +69,15 @@ void Placement::on_heartbeat(const Host& host, const cluster::HostHeartbeat& hea
   if (!heartbeat.has_received_bytes_per_s()) return;
   const std::string& rack = host.spec().rack();
   const Rate rate = Rate::of(Bytes{heartbeat.received_bytes_per_s()}, 1s);
-  if (intakes_.on_report(host.name, rack, racks_[rack].hosts, rate)) recount(host);
+  if (intakes_.on_report(host.name, rack, racks_[rack].hosts, rate)) on_report_about(host);
+}
+
+// Reports only move a host a little within the indexes, so among thousands of migrations most are passed over.
+void Placement::on_report_about(const Host& host) {
+  size_t& reports = seats_[host.name].reports_passed_over;
+  if (++reports < reports_for_each_heeded(fleet_)) return;
+  reports = 0;
+  recount(host);
 }
 
 void Placement::note_slow_paths(const Host& source, const cluster::HostHeartbeat& heartbeat) {

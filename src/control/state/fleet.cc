@@ -163,7 +163,7 @@ void Fleet::absorb(const store::Entry& entry, Revision as_of) {
 }
 
 const Host* Fleet::host(const std::string& name) const {
-  const Host* host = find(hosts_, name);
+  const Host* host = find_in(hashed_hosts_, name);
   return host && host->registered() ? host : nullptr;
 }
 
@@ -301,9 +301,10 @@ void Fleet::apply_booking(Host& host, store::Entry booking) {
 }
 
 Host& Fleet::host_entry(const std::string& name) {
-  const auto [entry, added] = hosts_.try_emplace(name);
-  if (added) entry->second.name = name;
-  return entry->second;
+  if (Host* known = find_in(hashed_hosts_, name)) return *known;
+  auto& [key, host] = *hosts_.try_emplace(hosts_.end(), name);
+  host.name = name;
+  return *(hashed_hosts_[key] = &host);
 }
 
 void Fleet::apply_host(const std::string& name, const std::string* value, Revision revision) {
@@ -325,13 +326,20 @@ void Fleet::apply_host(const std::string& name, const std::string* value, Revisi
 }
 
 void Fleet::apply_vm(const std::string& name, const std::string* value, Revision revision) {
-  if (!is_news(vms_, name, value, revision)) return;
-  Vm* vm = &vms_[name];
+  Vm* vm = find_in(hashed_vms_, name);
+  if (vm ? vm->revision >= revision : !value) return;
+  if (!vm) {
+    // A listing is in order of name.
+    auto& [key, added] = *vms_.try_emplace(vms_.end(), name);
+    vm = hashed_vms_[key] = &added;
+    vm->name = name;
+  }
   index(*vm, false);
   cluster::VmRecord before;
   before.Swap(&vm->record);
   if (value) {
-    fill(vms_, name, *value, revision);
+    vm->record.ParseFromString(*value);
+    vm->revision = revision;
     vm->size = hypervisor::state_size(vm->record.spec());
     vm->resources = Resources::of(vm->record.spec());
     vm->likeness = likeness_of(vm->record.spec());
@@ -339,6 +347,7 @@ void Fleet::apply_vm(const std::string& name, const std::string* value, Revision
     vm->owner = vm->record.owner().empty() ? &kNoHost : &host_entry(vm->record.owner());
     index(*vm, true);
   } else {
+    hashed_vms_.erase(name);
     vms_.erase(name);
     vm = nullptr;
   }

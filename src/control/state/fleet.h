@@ -7,6 +7,7 @@
 #include <set>
 #include <string>
 #include <tuple>
+#include <unordered_map>
 #include <vector>
 
 #include "base/ids.h"
@@ -217,7 +218,7 @@ class Fleet : public store::Store::Follower {
 
   // Null if there is none.
   const Host* host(const std::string& name) const;
-  const Vm* vm(const std::string& name) const { return find(vms_, name); }
+  const Vm* vm(const std::string& name) const { return find_in(hashed_vms_, name); }
   const Migration* migration(const std::string& name) const { return find(migrations_, name); }
   const Drain* drain(const std::string& name) const { return find(drains_, name); }
   const Cordon* cordon(const std::string& name) const { return find(cordons_, name); }
@@ -306,6 +307,15 @@ class Fleet : public store::Store::Follower {
  private:
   using Counts = std::map<uint64_t, size_t>;
 
+  // In a large fleet a search of a std::map misses the cache at nearly every level. The keys are the map's own.
+  template <typename Row>
+  using Hashed = std::unordered_map<std::string_view, Row*>;
+
+  template <typename Row>
+  static Row* find_in(const Hashed<Row>& rows, const std::string& name) {
+    const auto found = rows.find(name);
+    return found == rows.end() ? nullptr : found->second;
+  }
   static size_t count_in(const Counts& counts, uint64_t key) { return counts.contains(key) ? counts.at(key) : 0; }
   void put(const store::Entry& entry);
   // A null `value` erases.
@@ -358,6 +368,8 @@ class Fleet : public store::Store::Follower {
 
   std::map<std::string, Host> hosts_;
   std::map<std::string, Vm> vms_;
+  Hashed<Host> hashed_hosts_;
+  Hashed<Vm> hashed_vms_;
   std::map<std::string, Migration> migrations_;
   std::map<std::string, Drain> drains_;
   std::map<std::string, Rollout> rollouts_;
