@@ -52,5 +52,6 @@ host's routes and firewall. A file in `sysctl.d` would replace the operator's ow
 ## Errors in the logs
 
 A run with 743 errors in its controllers' logs had been called ok ([what claims cost](what-claims-cost.md)). The runner now
-follows the logs, and fails a run for an error that no fault explains. It starts at time 0, since every controller logs
+follows the logs, and reports each error that no fault explains. The tests and the benchmarks show those; the exit status
+stays with the promises, as the workload format defines it. It starts at time 0, since every controller logs
 `wrong_store` before the cluster is created. It times a line when it sees it, since `clock_step` falsifies the line's own time.

@@ -29,6 +29,7 @@ def _errors_of(runner):
     errors = runner.communicate()[1]
     if runner.returncode == 2 and _BEYOND_THIS_MACHINE.search(errors):
         pytest.skip(errors)
+    assert runner.returncode != 0 or "No fault explains an error" not in errors, errors
     return errors
 
 
@@ -43,6 +44,7 @@ def finish_whatever_tenants_kept(runner, out):
     assert (out / "summary.json").exists(), errors
     violations = summary_in(out)["violations"]
     assert [each for each in violations if not each.startswith("tenants: ")] == []
+    assert not summary_in(out)["unexplained_errors"]
     assert runner.returncode == (1 if violations else 0), errors
 
 

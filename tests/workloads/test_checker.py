@@ -381,7 +381,8 @@ def test_the_reference_forgets_inputs_that_a_recovery_lost():
 )
 def test_a_logged_error_needs_a_recent_fault_of_its_node_or_of_its_store(node, kind, struck, healed, is_explained):
     summary = Story().fault(kind, [struck], 10, healed).add("logged_error", 30, node=node, message="oh").summary()
-    assert (summary["errors_logged"], summary["ok"]) == (1, is_explained)
+    assert (summary["errors_logged"], len(summary["unexplained_errors"])) == (1, not is_explained)
+    assert summary["ok"]
 
 
 def test_a_host_that_is_called_unreachable_counts_as_sound_unless_a_fault_hit_that_host():

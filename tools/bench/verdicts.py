@@ -32,6 +32,8 @@ def describe(run):
     """One run, in a line."""
     figures = {name: figure_of(run, figure) for figure, name in (_COLUMNS | {"drain_s": "s"}).items()}
     words = [f"{name}={show(value)}" for name, value in figures.items() if value is not None]
+    if errors := run.get("unexplained_errors"):
+        words.append(f"LOGGED {errors[0][:120]};")
     return " ".join([*words, "counts" if run["ok"] else f"DOES NOT COUNT: {run['violations'][0][:120]}"])
 
 

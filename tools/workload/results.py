@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import sys
 
 from . import history
 from .checker import summarize
@@ -19,6 +20,8 @@ def conclude(plan, events, out):
         for label, text in _lines(summary):
             if text:
                 print(f"  {label:<12}{text}")
+        for error in summary["unexplained_errors"][:_VIOLATIONS_SHOWN]:
+            print(f"No fault explains an error that was logged {error}", file=sys.stderr)
     return 0 if summary["ok"] else 1
 
 

@@ -4,12 +4,11 @@ Each rule is a generator of violations, in words. `timeline` first joins the eve
 and faults.
 """
 
-from . import clients, complaints, expectations, figures, gate, hollow, limits, outcomes, ownership
+from . import clients, expectations, figures, gate, hollow, limits, outcomes, ownership
 from .timeline import Timeline
 
 _RULES = (
     ("run", expectations.ran_to_its_end),
-    ("log", complaints.errors_have_a_cause),
     ("promise 1", gate.arrivals_follow_a_switchover),
     ("promise 1", gate.declared_state_loaded),
     ("promise 1", gate.latest_requests_answered),

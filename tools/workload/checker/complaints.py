@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from .timeline import Timeline
 
 
-def errors_have_a_cause(timeline: Timeline) -> Iterator[str]:
+def unexplained_errors(timeline: Timeline) -> Iterator[str]:
     """A fault of its own node explains an error. So does one of the store, or a restore, except in a host's log."""
     plan = timeline.plan
     unexplained = collections.defaultdict(list)
@@ -19,7 +19,7 @@ def errors_have_a_cause(timeline: Timeline) -> Iterator[str]:
             unexplained[error["message"]].append(error)
     for message, errors in unexplained.items():
         first = f"first by {errors[0]['node']} {timeline.at(errors[0]['t'])}"
-        yield f"no fault explains {len(errors)} logged errors, {first}: {message}"
+        yield f"{len(errors)} times, {first}: {message}"
 
 
 def sound_hosts_called_unreachable(timeline: Timeline) -> int:

@@ -51,6 +51,7 @@ def compute(timeline):
         "faults": len(timeline.faults),
         "faults_missed": len(timeline.events["missed"]),
         "errors_logged": len(timeline.events["logged_error"]),
+        "unexplained_errors": list(complaints.unexplained_errors(timeline)),
         "sound_hosts_called_unreachable": complaints.sound_hosts_called_unreachable(timeline),
         **_cost(timeline, completed),
         "peak_rss_mib": {"agent": _peak_rss(timeline, "host"), "controller": _peak_rss(timeline, "controller")},
