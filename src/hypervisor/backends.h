@@ -5,7 +5,7 @@
 #include <set>
 #include <string>
 
-#include "baton/v1/api.pb.h"
+#include "baton/v1/spec.pb.h"
 
 namespace baton::hypervisor {
 
@@ -16,12 +16,13 @@ inline std::string backend_of(const v1::VmSpec& spec) {
   return spec.backend().empty() ? kSimulatedBackend : spec.backend();
 }
 
-inline std::set<std::string> backends_of(const v1::HostSpec& host) {
+// `host` is a v1::HostSpec. VM processes include this file, and are built without the API's messages.
+std::set<std::string> backends_of(const auto& host) {
   if (host.backends().empty()) return {kSimulatedBackend};
   return {host.backends().begin(), host.backends().end()};
 }
 
-inline bool has_backend(const v1::HostSpec& host, const std::string& backend) {
+bool has_backend(const auto& host, const std::string& backend) {
   return host.backends().empty() ? backend == kSimulatedBackend : std::ranges::count(host.backends(), backend) > 0;
 }
 
