@@ -8,6 +8,10 @@ baton_library(baton_sim
           state/checkpoint.cc state/device_shape.cc state/device_state.cc state/fold.cc state/guest_clock.cc
           state/guest_memory.cc state/journal.cc state/schedule.cc state/vm_state.cc
   USES baton_handover baton_sim_messages baton_vm_link)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
+  target_sources(baton_sim PRIVATE base/hash_avx2.cc)
+  set_source_files_properties(base/hash_avx2.cc PROPERTIES COMPILE_OPTIONS -mavx2)
+endif()
 
 # A host starts thousands of these, so they load no shared library. Sanitizers need theirs.
 find_library(PROTOBUF_ARCHIVE libprotobuf.a REQUIRED)
