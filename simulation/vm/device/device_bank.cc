@@ -46,7 +46,7 @@ DeviceBank::DeviceBank(const Identity& identity, const v1::VmSpec& spec, VmState
     DeviceState& device = state.devices()[number];
     port.write_rate = device.write_rate();
     if (spec.behaviour().packed()) {
-      port.packed = std::make_unique<Device>(identity, number, *group, device, Window(state.shared().window(number)));
+      port.packed = std::make_unique<Device>(identity, number, *group, device, state.shared());
     } else {
       setup.set_device(number);
       *setup.mutable_group() = *group;

@@ -32,7 +32,7 @@ void serve(const Identity& identity) {
 
   DeviceState state(DeviceShape(setup.group(), setup.seed(), setup.device()), Descriptor{kDeviceStateFd});
   const hypervisor::SharedLayout shared(setup.sharing(), Descriptor{kSharedFileFd});
-  Device device(identity, setup.device(), setup.group(), state, Window(shared.window(setup.device())));
+  Device device(identity, setup.device(), setup.group(), state, shared);
   for (wire::DeviceRequest request; await(channel, poller, request);) channel.queue(device.on_request(request));
 }
 

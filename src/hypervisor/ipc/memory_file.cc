@@ -15,7 +15,7 @@ namespace baton::hypervisor {
 namespace {
 
 constexpr uint64_t kSmallPage = (4_KiB).count();
-constexpr uint64_t kHugePage = (2_MiB).count();
+constexpr uint64_t kHuge = MemoryFile::kHugePage.count();
 // MADV_COLLAPSE, which Linux has had since 6.1 and Debian 12's C library does not name.
 constexpr int kCollapse = 25;
 
@@ -68,13 +68,13 @@ uint64_t MemoryFile::file_size() const {
 
 // A huge page can be mapped only at an address that is aligned as its place in the file is.
 void MemoryFile::map() {
-  const uint64_t slack = size_.count() >= kHugePage ? kHugePage : 0;
+  const uint64_t slack = size_.count() >= kHuge ? kHuge : 0;
   void* const room = ::mmap(nullptr, file_size() + slack, PROT_READ | PROT_WRITE, MAP_SHARED, fd(), 0);
   if (room == MAP_FAILED) throw_system_error("cannot map " + to_string(size_) + " of memory");
   base_ = static_cast<std::byte*>(room);
   if (slack == 0) return;
 
-  const uint64_t before = -reinterpret_cast<uintptr_t>(room) % kHugePage;
+  const uint64_t before = -reinterpret_cast<uintptr_t>(room) % kHuge;
   if (::mmap(base_ + before, file_size(), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, fd(), 0) == MAP_FAILED) {
     const int code = errno;
     ::munmap(room, file_size() + slack);
@@ -118,7 +118,7 @@ bool MemoryFile::try_allocate_unit(uint64_t unit) const {
   const uint64_t offset = unit * kUnit.count();
   const uint64_t length = std::min(kUnit.count(), claims_offset() - offset);
   allocate_huge_pages(offset, length);
-  allocate_pages(offset + length - length % kHugePage, length % kHugePage);
+  allocate_pages(offset + length - length % kHuge, length % kHuge);
   claim = Claim::kReady;
   return true;
 }
@@ -127,11 +127,11 @@ bool MemoryFile::try_allocate_unit(uint64_t unit) const {
 // A failure here is harmless: the pages are then allocated one by one.
 void MemoryFile::allocate_huge_pages(uint64_t offset, uint64_t length) const {
   BATON_CHECK(offset + length <= file_size());
-  const uint64_t begin = round_up(offset, kHugePage);
-  const uint64_t end = (offset + length) / kHugePage * kHugePage;
+  const uint64_t begin = round_up(offset, kHuge);
+  const uint64_t end = (offset + length) / kHuge * kHuge;
   if (begin >= end) return;
   // An empty range cannot be collapsed.
-  for (uint64_t at = begin; at < end; at += kHugePage) ::madvise(base_ + at, kSmallPage, MADV_POPULATE_WRITE);
+  for (uint64_t at = begin; at < end; at += kHuge) ::madvise(base_ + at, kSmallPage, MADV_POPULATE_WRITE);
   if (::madvise(base_ + begin, end - begin, kCollapse) != 0) ::madvise(base_ + begin, end - begin, MADV_POPULATE_WRITE);
 }
 

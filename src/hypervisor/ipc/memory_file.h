@@ -14,6 +14,7 @@ class MemoryFile {
  public:
   // A large file is allocated in units of this size, each by whichever thread of whichever process needs it first.
   static constexpr Bytes kUnit = 8_MiB;
+  static constexpr Bytes kHugePage = 2_MiB;
 
   // Both throw std::system_error.
   MemoryFile(const char* name, Bytes size);
