@@ -1,4 +1,5 @@
-// XXH3 again, compiled for AVX2. Include nothing else here: the linker might keep this file's copy of an inline function.
+// XXH3 again, compiled for AVX2. Include nothing else here: the linker might keep this file's copy of an inline
+// function.
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 

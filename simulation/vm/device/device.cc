@@ -18,7 +18,8 @@ Duration transition_time(const v1::DeviceGroup& group, wire::Mode from, wire::Mo
 
 }  // namespace
 
-Device::Device(const Identity& identity, uint32_t number, v1::DeviceGroup group, DeviceState& state, const hypervisor::SharedLayout& shared)
+Device::Device(const Identity& identity, uint32_t number, v1::DeviceGroup group, DeviceState& state,
+               const hypervisor::SharedLayout& shared)
     : identity_(identity), number_(number), group_(std::move(group)), state_(state), shared_(shared) {}
 
 wire::DeviceReply Device::on_request(const wire::DeviceRequest& request) {
@@ -75,16 +76,17 @@ void Device::enter(const wire::DeviceRequest& request) {
 
 void Device::begin_resuming(uint64_t attempt) {
   BATON_CHECK(!has_run_);
-  reader_.emplace(state_, open_window(), group_.behaviour(), [this, label = identity_.label(attempt)](uint64_t generation) {
-    identity_.history.record(now(), "loaded",
-                             {identity_.vm(),
-                              identity_.host(),
-                              {"attempt", label},
-                              {"device", uint64_t{number_}},
-                              {"generation", generation}});
-  });
+  reader_.emplace(state_, open_window(), group_.behaviour(),
+                  [this, label = identity_.label(attempt)](uint64_t generation) {
+                    identity_.history.record(now(), "loaded",
+                                             {identity_.vm(),
+                                              identity_.host(),
+                                              {"attempt", label},
+                                              {"device", uint64_t{number_}},
+                                              {"generation", generation}});
+                  });
   // The file begins with room for initial state, most of which only a regrowth would use.
-  preallocator_.emplace(state_.file(), state_.file().size(), 1, Bytes{state_.region(kInitial).shape().size()});
+  preallocator_.emplace(state_.file(), bulk_offset(), state_.file().size(), 1);
   // This part lands during the pause.
   state_.region(kFinal).allocate(state_.region(kFinal).all());
 }
@@ -110,6 +112,9 @@ vm::DeviceStatus Device::report(const wire::DeviceRequest& request) {
 }
 
 void Device::load(uint64_t landed, wire::DeviceReply& reply) {
+  // The first round goes through bulk state in order, after the initial state.
+  preallocator_->on_landed(bulk_offset() +
+                           (Bytes{std::min(landed, state_.file().size().count())} - Bytes{group_.initial_bytes()}));
   reader_->read(landed, now);
   *reply.mutable_loading() = reader_->progress();
   reply.mutable_loading()->set_device(number_);

@@ -15,7 +15,7 @@ namespace baton::sim {
 class Device {
  public:
   Device(const Identity& identity, uint32_t number, v1::DeviceGroup group, DeviceState& state,
- const hypervisor::SharedLayout& shared);
+         const hypervisor::SharedLayout& shared);
 
   wire::DeviceReply on_request(const wire::DeviceRequest& request);
 
@@ -24,6 +24,7 @@ class Device {
   void enter(const wire::DeviceRequest& request);
   void begin_resuming(uint64_t attempt);
   Window open_window() const;
+  Bytes bulk_offset() const { return Bytes{state_.region(kInitial).shape().size()}; }
   void declare(uint64_t generation);
   vm::DeviceStatus report(const wire::DeviceRequest& request);
   void load(uint64_t landed, wire::DeviceReply& reply);

@@ -43,6 +43,7 @@ class Machine {
   void finish_stop();
   // Applies to this process and to those of its devices.
   void hurry(Haste haste);
+  bool hurried() const { return haste_ != Haste::kShortTurns; }
 
   // What every request to a device starts as.
   wire::DeviceRequest request() const;
