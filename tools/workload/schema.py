@@ -135,6 +135,8 @@ class VmGroup:
     dirty_mib_s: float = 0.0
     hot_fraction: float = key(0.1, most=1)
     page_skew: float = 0.0
+    period_s: float = key(0.0, most=1e6)
+    busy_share: float = key(1.0, above=0, most=1)
     client_writes_s: float = 0.0
     # This and `needs_throttle` are off by default. `packed` in simulated.proto and `max_guest_loss_ms` in
     # progress.proto say why.
