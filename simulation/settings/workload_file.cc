@@ -140,6 +140,8 @@ VmGroup read_group(Keys& keys, uint64_t seed) {
   behaviour.set_dirty_bytes_per_s(keys.number("dirty_mib_s", 0) * kMiB);
   behaviour.set_hot_fraction(keys.number("hot_fraction", 0.1));
   behaviour.set_page_skew(keys.number("page_skew", 0));
+  behaviour.set_period_ms(keys.number("period_s", 0) * 1000);
+  if (const double share = keys.number("busy_share", 1); behaviour.period_ms() > 0) behaviour.set_busy_share(share);
   behaviour.set_packed(keys.value("packed", false, "true or false"));
   keys.each_table("devices", [&](Keys& table) { read_devices(table, *group.spec.add_devices()); });
   // These are for the workload runner's clients and checker.

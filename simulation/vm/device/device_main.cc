@@ -30,7 +30,7 @@ void serve(const Identity& identity) {
   wire::DeviceSetup setup;
   if (!await(channel, poller, setup)) return;
 
-  DeviceState state(DeviceShape(setup.group(), setup.seed(), setup.device()), Descriptor{kDeviceStateFd});
+  DeviceState state(DeviceShape(setup.group(), setup.guest(), setup.device()), Descriptor{kDeviceStateFd});
   const hypervisor::SharedLayout shared(setup.sharing(), Descriptor{kSharedFileFd});
   Device device(identity, setup.device(), setup.group(), state, shared);
   for (wire::DeviceRequest request; await(channel, poller, request);) channel.queue(device.on_request(request));

@@ -42,7 +42,8 @@ GuestMemory::GuestMemory(const v1::VmSpec& spec, const hypervisor::SharedLayout*
       ledger_(shape_of(spec).ledger_words()),
       region_(shape_of(spec), ledger_.span(), shared ? &shared->file() : nullptr, 0),
       boot_pages_(boot_pages_of(spec)),
-      writes_(region_.shape(), hot_set_of(spec), spec.behaviour().dirty_bytes_per_s(), spec.behaviour().page_skew()) {}
+      writes_(region_.shape(), hot_set_of(spec), spec.behaviour().dirty_bytes_per_s(), spec.behaviour().page_skew(),
+              model::Rhythm(spec.behaviour())) {}
 
 void GuestMemory::boot() {
   region_.generate({1, boot_pages_ - 1}, 0);
