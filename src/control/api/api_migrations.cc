@@ -191,6 +191,7 @@ void Api::update_migration(const Caller& caller, v1::UpdateMigrationRequest requ
     if (is_failing(migration, vm.record)) {
       return refused("migration {} is cleaning up; once it has failed, start another", request.name());
     }
+    if (request.settings().has_deadline_ms()) migration.clear_sent_at_default_deadline();
     v1::Settings& settings = *migration.mutable_migration()->mutable_settings();
     if (vm.record.has_attempt() && loosens(request.settings(), settings))
       migration.set_loosened_in(migration.attempt());

@@ -10,6 +10,7 @@
 #include "control/bandwidth/allocator.h"
 #include "control/drain/redirection.h"
 #include "control/hosts/unrecorded.h"
+#include "control/migrations/default_deadline.h"
 #include "control/state/keys.h"
 #include "control/status/drain_rules.h"
 
@@ -306,7 +307,7 @@ void Drainer::start_migrations(Job& job, const Drain& drain) {
     turns.pop();
     size_t& in_rack = running_in_rack[source.host->spec().rack()];
     if (!below(source.running, limits.per_host()) || !below(in_rack, limits.per_rack())) continue;
-    const Duration deadline = from_ms(drain.stored().settings().deadline_ms());
+    const Duration deadline = first_deadline(drain.stored().settings(), *source.queue.back(), context_.fleet);
     if (!limits.at_once() && !source.pipeline.has_room_for(source.queue.back()->size, deadline)) continue;
     ++tried;
     if (start_next(source, drain)) {

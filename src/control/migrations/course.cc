@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "control/hosts/unrecorded.h"
+#include "control/migrations/default_deadline.h"
 #include "migration/allowance.h"
 #include "migration/ending.h"
 #include "migration/interruption.h"
@@ -344,9 +345,16 @@ class Steering {
     return failed_ending(v1::REASON_CANCELLED, Retry::kUseless, why).failure();
   }
 
+  void follow_first_copy() {
+    const v1::Progress& progress = reports_.of_migration(migration().name()).progress;
+    if (const auto again = extend_default_deadline(record(), *fleet_.vm(vm_.name()), progress, age()))
+      revisit_in(*again);
+  }
+
   void withdraw_if_hopeless() {
     const cluster::Attempt& attempt = vm_.attempt();
     if (attempt.state() != cluster::Attempt::OPEN) return;
+    follow_first_copy();
     const Host* source = fleet_.host(vm_.owner());
     const Host* destination = fleet_.host(attempt.destination());
     std::optional<cluster::Ending> ending = lost(source, attempt.source_run(), destination);
@@ -679,6 +687,7 @@ cluster::MigrationRecord new_migration(Context& context, const Vm& vm, const v1:
   migration.set_vm(vm.name);
   migration.set_source(vm.record.owner());
   *migration.mutable_settings() = settings;
+  set_default_deadline(record, vm, context.fleet);
   migration.set_created_at(context.wall_ms());
   *record.mutable_created() = context.moment();
   record.set_generation(context.store.position().generation());

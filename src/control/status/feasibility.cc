@@ -5,6 +5,7 @@
 
 #include "base/bit_rate.h"
 #include "control/bandwidth/allocator.h"
+#include "control/migrations/default_deadline.h"
 #include "hypervisor/shape.h"
 #include "migration/allowance.h"
 #include "migration/convergence/situation.h"
@@ -84,7 +85,8 @@ std::optional<v1::Failure> Feasibility::obstacle_to(const Vm& vm, const Host& so
         .failure();
   }
   const Limit limit = slowest_limit(source);
-  const Duration deadline = from_ms(settings_.deadline_ms());
+  const Duration deadline =
+      settings_.has_deadline_ms() ? from_ms(settings_.deadline_ms()) : longest_default_deadline(vm);
   if (!limit.rate.known() || limit.rate.time_for(vm.size) < deadline) return std::nullopt;
   return failed_ending(v1::REASON_DEADLINE, migration::Retry::kUseless,
                        fmt::format("its {} take {} at the {} that {} allows, and the deadline is {}",
