@@ -187,7 +187,15 @@ NETWORK = [
     Case("giant-100g", "giant", {"hosts.old.link_mbit": 100_000, "hosts.new.link_mbit": 100_000}, _at_most(1.35)),
 ]
 DECLARED = [case.varied(f"{case.name}-declared", _network(declared=True)) for case in _BESIDE_TENANTS]
-_NAMED = {case.name: case for case in (*TARGETS, *NETWORK, ONE_VM)}
+# The targets are for a current OpenSSL and warm memory. Where they are rates, these are the times that they come to.
+FAST_HOSTS = [
+    _target("fast-host", _at_most(1.35, cpu_s_per_gib=2.2) | {"pause_ms.max": 15}),
+    _target("big-devices", _at_most(100 / 70)),
+    _target("big-memory", {"drain_s": 0.5, "cpu_s_per_gib": 1.2}),
+    _target("idle-pause", {"pause_ms.p50": 3.5}),
+    _target("phases", {"guest_lost_ms.max": 300}),
+]
+_NAMED = {case.name: case for case in (*TARGETS, *NETWORK, *FAST_HOSTS, ONE_VM)}
 PUBLIC = [_NAMED.get(name) or Case(name, name) for name in _public_drains()]
 
 _FEWER_MIGRATIONS = {count: with_migrations(count) for count in (20, 200)}
@@ -197,6 +205,7 @@ BY_DEVICES = {count: with_devices(count) for count in (1, 2, 4, 8, 16)}
 PARTS = {
     "network": NETWORK,
     "declared": DECLARED,
+    "fast-hosts": [*FAST_HOSTS, ONE_VM],
     "public": PUBLIC,
     "migrations": list(_FEWER_MIGRATIONS.values()),
     "devices": list(BY_DEVICES.values()),

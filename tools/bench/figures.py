@@ -9,6 +9,7 @@ TITLES = {
     "pause_ms.max": "Longest pause, ms",
     "pause_without_fault_ms.p99": "Pause p99 with no fault, ms",
     "pause_without_fault_ms.max": "Longest pause with no fault, ms",
+    "guest_lost_ms.max": "Most that a guest lost, ms",
     "migration_s.p99": "Migration p99, s",
     "migration_s.max": "Longest migration, s",
     "outage_after_heal_s.p99": "Outage after healing p99, s",

@@ -38,6 +38,7 @@ def write(results, folder):
         ("With capacities declared", cases.DECLARED, partial(_worst_runs, cases.DECLARED)),
         ("Every public drain", cases.PUBLIC, partial(_worst_runs, cases.PUBLIC)),
         ("Drains", cases.TARGETS, _drains),
+        ("Fast hosts", cases.FAST_HOSTS, _fast_hosts),
         ("One VM, against QEMU", [cases.ONE_VM], _one_vm),
         ("2,000 migrations under faults", [cases.WITH_FAULTS], _under_faults),
         (
@@ -80,6 +81,13 @@ def _markdown(rows):
 def _drains(results, folder):
     yield _picture(folder, "targets", plots.targets(results))
     yield from (_against_target(results, case) for case in cases.TARGETS if results.contenders(case))
+
+
+def _fast_hosts(results, _folder):
+    yield "The roofline is `baton-roofline`, which moves and hashes the same bytes over TLS, on loopback and with no protocol."
+    yield _table(results, cases.FAST_HOSTS, (*_DRAIN, "guest_lost_ms.max"))
+    for case in cases.FAST_HOSTS:
+        yield "\n".join([f"{case.name}:", "", *_verdicts(results, case)])
 
 
 def _one_vm(results, folder):
