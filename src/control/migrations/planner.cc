@@ -89,9 +89,7 @@ void Planner::on_planner_changed() {
   for (const auto& name : fleet.unstartable_vms()) review_soon(name);
   for (const auto& name : fleet.fenced_hosts()) on_host(*fleet.host(name));
   // No host will tidy a record that has no owner, or that is from before a restore.
-  for (const auto& [name, vm] : fleet.vms()) {
-    if (vm.record.deleting() || !vm.record.leftovers().empty()) review_soon(name);
-  }
+  for (const auto& name : fleet.untidy_vms()) review_soon(name);
   if (!takes_over) return;
   for (const auto& [order, name] : fleet.finished_migrations()) {
     const Migration& migration = *fleet.migration(name);
@@ -162,7 +160,7 @@ bool Planner::may_start() const {
 // A source serves its attempts in the order of their deadlines, so those that are due later are not in the way.
 bool Planner::source_has_time_for(const Vm& vm, const v1::Migration& migration) const {
   // One with no process has no state to send.
-  if (migration::is_down_after_failed_start(vm.record)) return true;
+  if (migration::is_down_after_failed_start(vm.record) || migration::is_powered_off(vm.record)) return true;
   const Host& source = *vm.owner;
   const uint64_t due_ms = context_.clock.now_ms() + migration.settings().deadline_ms();
   Bytes ahead;

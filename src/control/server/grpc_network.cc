@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "base/version.h"
+#include "control/hosts/gossiper.h"
 #include "control/requests/agent_version.h"
 #include "control/requests/bounds.h"
 #include "control/requests/validation.h"
@@ -124,7 +125,7 @@ class GrpcNetwork::HostStream final : public Outbox<HostReactor, cluster::Contro
       if (!greeted_ || message.has_hello()) return end(to_grpc(status));
       if (!absl::IsInvalidArgument(status) || !drop_bad_reports(message)) message.Clear();
     }
-    greeted_ = true;
+    greeted_ |= message.has_hello();
     const bool hold = ++unheard_ >= kMostUnheard || debt > Duration::zero();
     core_.run([self = self(), message = std::move(message), status, hold, debt] {
       if (!status.ok()) self->explain_refusal(status);
@@ -136,10 +137,14 @@ class GrpcNetwork::HostStream final : public Outbox<HostReactor, cluster::Contro
 
   // The core would only hang up, and the host would not learn why.
   absl::Status check(const cluster::HostMessage& message) const {
-    if (!message.has_hello()) return greeted_ ? absl::OkStatus() : absl::InvalidArgumentError("begin with a Hello");
-    if (!host_.empty() && message.hello().spec().name() != host_) {
+    if (!message.has_hello() && !message.has_standby()) {
+      return greeted_ ? absl::OkStatus() : absl::InvalidArgumentError("begin with a Hello");
+    }
+    const std::string& name = message.has_hello() ? message.hello().spec().name() : message.standby().host();
+    if (!host_.empty() && name != host_) {
       return absl::PermissionDeniedError("this certificate is host " + host_ + "'s, and no other's");
     }
+    if (message.has_standby()) return absl::OkStatus();
     const absl::Status valid = validate(message.hello().spec());
     return valid.ok() ? check_agent_version(message.hello(), version()) : valid;
   }
@@ -341,7 +346,9 @@ void ColleagueService::on_gossip(UnaryCall& call, const grpc::ByteBuffer& bytes)
   if (!grpc::SerializationTraits<cluster::Gossip>::Deserialize(&copy, &gossip).ok()) {
     return call.fail(absl::InternalError("the bytes that came are not gossip"));
   }
-  if (!core_.overloaded()) core_.run([this, gossip = std::move(gossip)] { controller_.on_gossip(gossip); });
+  // The rest includes the only sign of life of the hosts that its sender serves for us.
+  if (core_.overloaded()) drop_progress(gossip);
+  if (!core_.full()) core_.run([this, gossip = std::move(gossip)] { controller_.on_gossip(gossip); });
   call.respond(cluster::Told{});
 }
 
