@@ -70,6 +70,14 @@ TEST(MemoryFile, AllocatingTheLastUnitKeepsWhatWasWrittenAndStaysSealed) {
   EXPECT_NE(::ftruncate(file.fd(), 0), 0);
 }
 
+TEST(MemoryFile, AUnitThatIsBeingFilledWithSmallPagesIsLeftToThem) {
+  const MemoryFile file("test", 64_MiB);
+  file.allocate_pages(0, (1_MiB).count());
+  const Bytes before = file.allocated();
+  EXPECT_TRUE(file.try_allocate_unit(0));
+  EXPECT_LE(file.allocated(), before + 4_KiB);
+}
+
 TEST(SharedLayout, OnlyALargeWindowIsAllocatedBeforeItsUseAndAllOfItIsGivenBack) {
   vm::Sharing sharing;
   sharing.set_pages(200);

@@ -5,6 +5,8 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+#include <array>
 #include <atomic>
 #include <thread>
 
@@ -24,6 +26,15 @@ enum class Claim : uint8_t { kFree, kTaken, kReady };
 
 constexpr uint64_t round_up(uint64_t value, uint64_t multiple) {
   return (value + multiple - 1) / multiple * multiple;
+}
+
+// Collapsing pages that are in use copies each, and interrupts every processor that may have it mapped. That is slower
+// than landing them, so a destination whose allocation once fell behind would never catch up.
+bool is_in_use(std::byte* unit, uint64_t length) {
+  constexpr int kFewPages = 64;
+  std::array<unsigned char, MemoryFile::kUnit.count() / kSmallPage> pages{};
+  ::mincore(unit, length, pages.data());
+  return std::ranges::count_if(pages, [](unsigned char page) { return (page & 1) != 0; }) > kFewPages;
 }
 
 }  // namespace
@@ -117,8 +128,10 @@ bool MemoryFile::try_allocate_unit(uint64_t unit) const {
   if (seen != Claim::kFree || !claim.compare_exchange_strong(seen, Claim::kTaken)) return seen == Claim::kReady;
   const uint64_t offset = unit * kUnit.count();
   const uint64_t length = std::min(kUnit.count(), claims_offset() - offset);
-  allocate_huge_pages(offset, length);
-  allocate_pages(offset + length - length % kHuge, length % kHuge);
+  if (!is_in_use(base_ + offset, length)) {
+    allocate_huge_pages(offset, length);
+    allocate_pages(offset + length - length % kHuge, length % kHuge);
+  }
   claim = Claim::kReady;
   return true;
 }

@@ -35,7 +35,8 @@ class MemoryFile {
   void allocate(uint64_t offset, uint64_t length) const;
   // The same, but no more than the range itself, and without waiting for any other thread.
   void allocate_pages(uint64_t offset, uint64_t length) const;
-  // Allocates one unit of a large file, unless another thread has begun to. Returns whether it is now ready.
+  // Allocates one unit of a large file, unless another thread has begun to, or it is already being filled with small
+  // pages. Returns whether it is now ready.
   bool try_allocate_unit(uint64_t unit) const;
   // Allocates the huge pages that lie wholly within a range, in a file of any size. It may wait for other processors.
   void allocate_huge_pages(uint64_t offset, uint64_t length) const;
