@@ -8,7 +8,6 @@
 #include <queue>
 
 #include "control/bandwidth/allocator.h"
-#include "control/drain/redirection.h"
 #include "control/hosts/unrecorded.h"
 #include "control/state/keys.h"
 #include "control/status/drain_rules.h"
@@ -24,6 +23,8 @@ constexpr Duration kRestForEachHost = 5us;
 constexpr double kLeastWeight = 0.05;
 // Scales the weights of a drain while one with a higher priority runs.
 constexpr double kOutranked = 0.25;
+// A source that has this much more than a whole number of mean shares left gets another attempt.
+constexpr double kPartOfAShare = 0.3;
 
 // A limit of 0 is none.
 bool below(size_t count, uint32_t limit) {
@@ -79,6 +80,7 @@ std::vector<Bytes> sizes_newest_first(std::vector<OpenAttempt> open) {
 Drainer::Drainer(Context& context, Helpers helpers)
     : context_(context),
       helpers_(std::move(helpers)),
+      redirector_(context, helpers_.reports, helpers_.placement),
       plan_(context.timers, [this] { plan(); }),
       tick_(context.timers, [this] { tick(); }) {
   context.fleet.add_listener(*this);
@@ -135,7 +137,7 @@ void Drainer::redirect_attempts() {
       if (source.running > 0) sources.push_back(source.host);
     }
   }
-  for (const Vm* vm : worth_redirecting(sources, context_.fleet, helpers_.reports, helpers_.placement)) {
+  for (const Vm* vm : redirector_.choose(sources)) {
     if (helpers_.planner.may_start()) helpers_.planner.redirect(*vm);
   }
 }
@@ -292,22 +294,26 @@ void Drainer::start_migrations(Job& job, const Drain& drain) {
   std::priority_queue<Source*, std::vector<Source*>, decltype(goes_later)> turns(goes_later);
   size_t running = 0;
   std::map<std::string, size_t> running_in_rack;
+  Bytes all_left;
+  size_t senders = 0;
   for (auto& [name, source] : job.sources) {
     running += source.running;
+    all_left += source.bytes_left();
+    senders += !source.bytes_left().none();
     if (limits.per_rack() > 0) running_in_rack[source.host->spec().rack()] += source.running;
     // A stale source was changed by a drain with a higher priority, just now.
     if (source.queue.empty() || !source.host->up() || source.stale) continue;
     if (!helpers_.reports.awaits_clock_of(*source.host)) turns.push(&source);
   }
 
+  const Bytes mean_left = all_left / std::max<size_t>(senders, 1);
   for (size_t tried = 0; !turns.empty() && below(running, limits.parallel()) && helpers_.planner.may_start();) {
     if (tried == kStartsInOneTurn) return plan_soon();
     Source& source = *turns.top();
     turns.pop();
     size_t& in_rack = running_in_rack[source.host->spec().rack()];
     if (!below(source.running, limits.per_host()) || !below(in_rack, limits.per_rack())) continue;
-    const Duration deadline = from_ms(drain.stored().settings().deadline_ms());
-    if (!limits.at_once() && !source.pipeline.has_room_for(source.queue.back()->size, deadline)) continue;
+    if (!limits.at_once() && !is_called_for(source, drain, mean_left)) continue;
     ++tried;
     if (start_next(source, drain)) {
       ++running;
@@ -315,6 +321,19 @@ void Drainer::start_migrations(Job& job, const Drain& drain) {
     }
     if (!source.queue.empty()) turns.push(&source);
   }
+}
+
+// A destination that is chosen later is chosen better, so an attempt is opened only when one of its two ends is about
+// to need it. Where destinations are the bottleneck every attempt gets a like share, so a busy source needs several.
+bool Drainer::is_called_for(const Source& source, const Drain& drain, Bytes mean_left) const {
+  const Vm& vm = *source.queue.back();
+  const Pipeline& pipeline = source.pipeline;
+  if (!pipeline.has_room_for(vm.size, from_ms(drain.stored().settings().deadline_ms()))) return false;
+  const double shares = source.bytes_left().real() / std::max(mean_left.real(), 1.0);
+  if (pipeline.is_running_dry() || shares > static_cast<double>(pipeline.unsent_attempts()) + kPartOfAShare)
+    return true;
+  const Host* host = helpers_.placement.choose(Wish::to_migrate(vm, context_.fleet)).host;
+  return !host || helpers_.placement.is_running_dry(*host, pipeline.lead());
 }
 
 bool Drainer::start_next(Source& source, const Drain& drain) {

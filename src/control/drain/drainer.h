@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 
+#include "control/drain/redirection.h"
 #include "control/migrations/pacing.h"
 #include "control/migrations/planner.h"
 #include "control/status/views.h"
@@ -72,11 +73,13 @@ class Drainer : public Fleet::Listener {
   void publish_weights(const std::vector<const Drain*>& drains);
   void add_weights(const Drain& drain, double scale, Weights& weights) const;
   void start_migrations(Job& job, const Drain& drain);
+  bool is_called_for(const Source& source, const Drain& drain, Bytes mean_left) const;
   bool start_next(Source& source, const Drain& drain);
   void finish_if_done(Job& job, const Drain& drain);
 
   Context& context_;
   Helpers helpers_;
+  Redirector redirector_;
   // By drain, for those that are not over.
   std::map<std::string, Job> jobs_;
   bool weights_due_ = false;

@@ -26,6 +26,10 @@ class Pipeline {
   Pipeline(const cluster::Backlog& backlog, const std::vector<Bytes>& open, uint64_t ended);
 
   bool has_room_for(Bytes size, Duration deadline) const;
+  // How far ahead of its turn an attempt should be opened; and whether the link will be idle well before then.
+  Duration lead() const;
+  bool is_running_dry() const;
+  size_t unsent_attempts() const { return unsent_attempts_; }
   void add(Bytes size);
   Bytes unsent_bytes() const { return unsent_bytes_; }
 

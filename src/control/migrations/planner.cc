@@ -251,6 +251,7 @@ bool Planner::start(const Vm& vm, const Drain& drain) {
   advance(course, context_, reports_, placement_, true);
   if (course.clearing) room_maker_.begin(vm, course);
   if (migration.state() == v1::Migration::QUEUED) return false;
+  if (course.vm.has_attempt()) course.vm.mutable_attempt()->set_rank(starting_from(*vm.owner).size());
 
   store::Transaction transaction{.conditions = {{.key = keys::kDrain + drain.name, .revision = drain.revision}}};
   swap_in(transaction, keys::kMigration + migration.name(), 0, *course.migration);

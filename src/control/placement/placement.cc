@@ -83,7 +83,7 @@ const Host* Placement::acquaintance_as_good_as(const Candidate& best, const Sear
 
   for (const Host* host : std::span(source->acquaintances).first(kLinksEnough - kDestinationsRemembered)) {
     const Seat& seat = seats_.at(host->name);
-    if (seat.kind != rival.kind || seat.free_slots == 0 || seat.incoming.none() || seat.slow) continue;
+    if (seat.kind != rival.kind || seat.free_slots == 0 || seat.incoming.none()) continue;
     if (!assess(seat, wish).is_as_harmless_as(best)) continue;
     const Rack& rack = racks_.at(seat.rack);
     if (seat.rank.load > rival.rank.load + leeway / seat.width) continue;
@@ -267,6 +267,13 @@ Duration Placement::time_to_send(const Host& source, Bytes bytes) const {
 Duration Placement::time_to_receive(const Host& host, Bytes more) const {
   const Seat& seat = seats_.at(host.name);
   return time_for(seat.incoming + more, seat.width);
+}
+
+bool Placement::is_running_dry(const Host& host, Duration lead) const {
+  // A second VM fills the link while the first waits for its devices, or for its source.
+  constexpr size_t kFewestArriving = 2;
+  if ((host.unsettled + seats_.at(host.name).held).slots < kFewestArriving) return true;
+  return intakes_.unit().known() && time_to_receive(host, {}) < lead;
 }
 
 Duration Placement::time_to_send(const Host& source) const {

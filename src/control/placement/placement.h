@@ -63,9 +63,11 @@ class Placement : public Fleet::Listener {
   // Whatever their sizes.
   bool has_room_for_two_vms(const Host& host) const;
   const HostFailures& failures() const { return failures_; }
-  // It is known to receive far more slowly than the best host.
-  bool is_slow(const Host& host) const { return seats_.at(host.name).slow; }
+  Intakes::Ingress ingress(const Host& host) const { return intakes_.ingress(host.name); }
+  Bytes incoming(const Host& host) const { return seats_.at(host.name).incoming; }
   double width(const Host& host) const { return seats_.at(host.name).width; }
+  // It has hardly any VMs on their way to it, or will have them all within `lead`.
+  bool is_running_dry(const Host& host, Duration lead) const;
 
   // Each of these times is zero until some link has been declared or measured.
   // For what is on its way to the host, and `more`.
@@ -172,7 +174,6 @@ class Placement : public Fleet::Listener {
     bool long_absent = false;
     Bytes incoming;
     double width = 1;
-    bool slow = false;
     HostRank rank;
     // Of its VMs that are to make room for another, and have no attempt yet.
     Resources queued_aside;
@@ -225,7 +226,6 @@ class Placement : public Fleet::Listener {
   void on_caught_up() override;
   void on_bandwidth() override { widths_are_stale_ = true; }
   void on_vm(const cluster::VmRecord& before, const Vm* vm, Revision revision) override;
-  void note_slow_paths(const Host& source, const cluster::HostHeartbeat& heartbeat);
   void remember_destination(const Host& source, const Host& host);
   void recount(const Host& host);
   Bytes bytes_on_their_way(const Host& host) const;
