@@ -20,7 +20,7 @@ transport::Tuning coarse_tuning(Rate link) {
   const Bytes grain = std::max(rate.in(20ms), 8_KiB);
   return {.slack = 25ms,
           .smallest_chunk = grain,
-          .worthwhile_chunk = grain * 2,
+          .worthwhile_chunk = grain,
           .largest_chunk = grain,
           .largest_device_window = kLargestDeviceWindow,
           .channels = 1,

@@ -3,5 +3,5 @@ add_subdirectory(daemon)
 baton_library(baton_agent
   SOURCES ack_provoker.cc
           agent.cc agent_actions.cc agent_chores.cc agent_identity.cc links.cc restart_check.cc session.cc
-          vm_health.cc
+          switchovers.cc vm_health.cc
   USES baton_migration baton_scheduler)

@@ -19,7 +19,8 @@ target_link_libraries(baton-simulate PRIVATE baton_simulator baton_allocator CLI
 baton_test(simulator_test SLOW
   SOURCES scenarios/allowance_test.cc scenarios/alone_test.cc scenarios/cap_usage_test.cc scenarios/crowded_link_test.cc
           scenarios/deadline_test.cc scenarios/journal_checker_test.cc scenarios/late_attempt_test.cc
-          scenarios/migration_checker_test.cc scenarios/pause_budget_test.cc scenarios/restore_test.cc
+          scenarios/lossy_pause_test.cc scenarios/migration_checker_test.cc scenarios/pause_budget_test.cc
+          scenarios/restore_test.cc
           scenarios/resume_test.cc scenarios/returning_hosts_test.cc scenarios/rollback_test.cc
           scenarios/shared_network_test.cc scenarios/simulator_test.cc scenarios/slow_devices_test.cc scenarios/stage.cc
           scenarios/starvation_test.cc scenarios/starved_control_plane_test.cc scenarios/uneven_destinations_test.cc

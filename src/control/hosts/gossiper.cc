@@ -58,7 +58,6 @@ void Gossiper::send() {
   const bool has_room = sessions_.size() < context_.options.most_hosts;
   gossip.set_healthy(has_room && context_.fleet.ready() && context_.healthy_for() >= kSteadyAfter);
   gossip.set_stamp(membership_.stamp());
-  if (membership_.planning()) gossip.set_next_probe_us(to_us(context_.probes.next(sent_) - sent_));
   if (sent_ >= guests_due_) {
     guests_due_ = sent_ + kGuestsEvery;
     std::vector<std::string> guests = sessions_.hosts_to_vouch_for();

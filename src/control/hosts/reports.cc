@@ -100,7 +100,8 @@ bool Reports::blocks_a_claim(const std::string& host, uint64_t run) const {
 }
 
 bool Reports::awaits_clock_of(const Host& host) const {
-  return host.record.machine().echoes_clock() && !of_host(host.name).clock.read(host, context_.clock);
+  // A legacy peer of another make names no boot, and echoes no clock.
+  return !host.record.machine().boot_id().empty() && !of_host(host.name).clock.read(host, context_.clock);
 }
 
 void Reports::on_agent_refused(const cluster::RefusedAgent& agent) {

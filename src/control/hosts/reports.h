@@ -112,7 +112,7 @@ class Reports : public Fleet::Listener {
   // Migrations that are over and still have their whole report, oldest first.
   std::deque<std::string> past_;
   Rate last_rate_;
-  // The first spans several probes and handovers. The second spans the swings of a contest with tenants' TCP.
+  // The first spans several handovers. The second spans the swings of a contest with tenants' TCP.
   SendRates present_rates_{3s};
   SendRates usual_rates_{15s};
   std::map<Likeness, Duration> load_times_;

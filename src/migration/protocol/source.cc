@@ -86,6 +86,7 @@ void Source::interrupt(Time now, const std::string& why, Actions& actions) {
   interruption_ = Interruption{now, now + time_worth_waiting(costs), why};
   // The destination forgets the turn too.
   turn_.reset();
+  demand_.clear_path_until = {};
   actions.note("transfer_interrupted", why);
 }
 
@@ -184,7 +185,7 @@ void Source::on_prepared(Time now, const peer::Seal& seal, Actions& actions) {
   const Duration growth = (met - flow_.distance) / 2;
   const Duration trip = known + growth + Situation::kWakeUps;
   // No watchdog covers what follows, and on a starved host each wake on the grant's way may be late.
-  const Duration starved = std::min(3 * lateness(), limits_.pause_budget / 2);
+  const Duration starved = std::min(3 * stall(), limits_.pause_budget / 2);
   give_up.set_reserve_us(to_us(std::max(limits_.pause_budget / 5, trip + starved) + devices_.resume_time()));
 }
 

@@ -252,6 +252,12 @@ TEST(Starvation, AVmDoesNotWaitWhileItsHostMakesUpForALargePause) {
   EXPECT_LT(move_easy_vm(with_large_pauses(1), 3s, cap_the_source).took, 1s);
 }
 
+TEST(Starvation, AReservationIsMeasuredAlthoughACapKeepsAnyQueueFromForming) {
+  Scenario scenario = with_vms({R"(memory_bytes: 1000000 devices { count: 1 model: "a1" final_bytes: 6000000 })"});
+  scenario.fleet.hosts.assign(2, {.link = Rate{30e6}});
+  EXPECT_LT(move_easy_vm(scenario, 0s, cap_the_source).took, 5s);
+}
+
 TEST(Starvation, LargePausesStillKeepToACap) {
   Stage stage(with_large_pauses(4), /*seed=*/1);
   cap_the_source(stage);

@@ -173,6 +173,10 @@ void Host::reset_links() {
   if (run_) run_->peers->reset();
 }
 
+void Host::stall_channel(transport::Channel channel, Duration time) {
+  if (run_) run_->peers->stall(channel, time);
+}
+
 void Host::corrupt_next_chunk(std::function<void()> when_done) {
   if (run_) run_->peers->on_corrupting = std::move(when_done);
 }
