@@ -144,30 +144,6 @@ TEST_F(DestinationTest, TakesNoOfferFromAnotherLineage) {
   EXPECT_FALSE(host.custody().destination()->accepts(offer));
 }
 
-TEST_F(DestinationTest, IsInAPauseForNoLongerThanItsTurnEvenIfItHearsNothingMore) {
-  reach_receiving();
-  host.attempt_is("ARMED");
-  host.peer("turn_request { number: 1 budget_us: 300000 needs_quiet: true }");
-  host.vm("caught_up {}");
-  const Destination& destination = *host.custody().destination();
-  EXPECT_FALSE(destination.quiet_until());
-  host.grant_turn();
-  EXPECT_TRUE(destination.quiet_until());
-  host.peer(kFinish);
-  host.peer("chunk { device: 0 bytes: 100 }");
-  ASSERT_THAT(host.vm("verified { step: 9 digest: 42 }"), ElementsAre("peer prepared"));
-  host.wait(299ms);
-  EXPECT_TRUE(destination.in_pause());
-  host.wait(1ms);
-  EXPECT_FALSE(destination.in_pause());
-  EXPECT_THAT(host.peer(kGrant), ElementsAre("vm run"));
-}
-
-TEST_F(DestinationTest, KeepsItsCopyWhenPaddingTrailsTheLastState) {
-  reach_prepared();
-  EXPECT_THAT(host.peer("chunk { bytes: 100 number: 1 }"), IsEmpty());
-}
-
 TEST_F(DestinationTest, IgnoresAGrantForAnotherState) {
   reach_prepared();
   EXPECT_THAT(host.peer("grant { step: 9 digest: 43 }"), IsEmpty());
@@ -226,6 +202,7 @@ TEST_F(DestinationTest, IsInAPauseForNoLongerThanItsTurnEvenIfItHearsNothingMore
 TEST_F(DestinationTest, KeepsItsCopyWhenPaddingTrailsTheLastState) {
   reach_prepared();
   EXPECT_THAT(host.peer("chunk { bytes: 100 }"), IsEmpty());
+  EXPECT_THAT(host.peer("chunk { bytes: 100 number: 1 }"), IsEmpty());
 }
 
 TEST_F(DestinationTest, DropsACopyWhoseProcessDoesNotAnswerForASixthOfTheDeadline) {

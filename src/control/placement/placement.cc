@@ -271,7 +271,7 @@ Duration Placement::time_to_receive(const Host& host, Bytes more) const {
 
 bool Placement::is_running_dry(const Host& host, Duration lead) const {
   // A second VM fills the link while the first waits for its devices, or for its source.
-  constexpr size_t kFewestArriving = 2;
+  constexpr int kFewestArriving = 2;
   if ((host.unsettled + seats_.at(host.name).held).slots < kFewestArriving) return true;
   return intakes_.unit().known() && time_to_receive(host, {}) < lead;
 }

@@ -43,6 +43,8 @@ struct Situation {
   bool answered = false;
   // Of whichever host is worse, as far as is known. See HostFacts::lateness.
   Duration lateness{};
+  // In the whole migration so far.
+  Duration guest_lost{};
 
   // What another round would send, and all that a pause begun now would.
   Bytes copyable() const { return flow.memory_left + devices.copyable(); }

@@ -124,8 +124,7 @@ TEST(Starvation, AVmOnALongPathIsNotStarvedWhileAnotherHostHoldsReservations) {
   };
   EXPECT_LT(move_beside(0), 1s);
   const Duration beside_writers = move_beside(7);
-  // Expected to fail: the bug is open, and among the README's known issues.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(beside_writers, 6s), "beside_writers");
+  EXPECT_LT(beside_writers, 6s);
 }
 
 TEST(Starvation, APauseThatQueuesWouldSpoilWaitsForThemToEmpty) {
@@ -338,8 +337,7 @@ Duration longest_move_of_a_busy_guest(bool queue_on_the_way_back) {
 TEST(Starvation, ABusyGuestMovesBesideATenantsQueueThoughItHasLostAPause) {
   EXPECT_LT(longest_move_of_a_busy_guest(/*queue_on_the_way_back=*/false), 1s);
   const Duration beside_a_queue = longest_move_of_a_busy_guest(/*queue_on_the_way_back=*/true);
-  // Expected to fail: the bug is open, and among the README's known issues.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(beside_a_queue, 6s), "beside_a_queue");
+  EXPECT_LT(beside_a_queue, 6s);
 }
 
 // Their pauses fit only just after the tenant has backed off.
