@@ -5,12 +5,13 @@ a 32-core machine that was busy with other work, and say so. Those from a quiet 
 
 [bugs/](bugs/) has a file for each bug that was found once Baton was feature-complete: how it showed, its cause, its fix, its test, and
 what the fix cost. [what-the-fixes-cost](what-the-fixes-cost.md) sums that up, and [reviews/](reviews/) has the attempts to break the fixes.
-Commit 00dfcc2 keeps an unfinished third transport, in history only; its bug fixes were taken over one by one.
 
 **The drain**
 
 - [baseline](baseline.md): the commit that later ones are measured against
-- [real-networks](real-networks.md): the present transport, a limit on the added queue, against paced rates
+- [leaving-congestion-to-the-kernel](leaving-congestion-to-the-kernel.md): the present transport, one window of rate times round trip, against four others
+- [repeated-chunks](repeated-chunks.md): which copy of a stalled chunk counts
+- [real-networks](real-networks.md): the second transport, now replaced, a limit on the added queue, against paced rates
 - [sharing-a-link](sharing-a-link.md): the first transport, now replaced, against BBR and Cubic
 - [short-of-cores](short-of-cores.md): the cliff in `drain-2000`, and six steps back from it
 - [what-claims-cost](what-claims-cost.md): under 1% of a drain; the 30% that they were blamed for was a bug in the mirror

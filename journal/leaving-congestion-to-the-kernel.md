@@ -7,20 +7,21 @@ delay. The second ([real-networks](real-networks.md)) cost too much processor ti
 switches have. With queues of 1 to 3 ms it lost packets inside pauses, and a drain took 1.2 to 3 times its floor where plain
 TCP took 1.1.
 
-Figures below are drain time over the floor / pause p99 in ms / attempts lost. Unless it says otherwise, each is one run on a
-32-core virtual machine that was busy with other work. [The results](../docs/results.md) have the table.
+Figures below are drain time over the floor / pause p99 in ms / attempts lost. The design was made in commit 00dfcc2, and ported
+later. All figures before ["The port"](#the-port) are from that commit or its drafts, and each is one run on a busy 32-core virtual machine
+unless it says otherwise.
 
 ## The options
 
-The merge 4a0b553 holds the four that were tried first. None of their code is in the tree after it.
+Commit 6f09a853 holds the code of the four that lost, in `journal/transports-that-lost/`.
 
-| Design | Commit | What happened |
+| Design | File | What happened |
 | --- | --- | --- |
-| The prototype: Cubic, a bound on what is in flight, a pace for each host, and a hold on the rack during a pause | 79000c2 | Won most rows. But no VM moved on `busy-links`, `faults` took 4.8, and `few-spares` all at once took 2.3 |
-| Rates just under the rack's measured capacity | 625c5fe | 1.34 to 1.36 on `short-queues`, with 8 to 11 attempts lost |
-| Turns, for just enough hosts to fill the uplink | 5127883 | 1.20 on five cores, but receivers stand idle |
-| The prototype, paced in bursts | b7ed1bd | Gained 0.03 to 0.05 on five cores |
-| **One window, of rate times round trip** | df2dc74 | Chosen |
+| The prototype: Cubic, a bound on what is in flight, a pace for each host, and a hold on the rack during a pause | The ten patches | Won most rows. But no VM moved on `busy-links`, `faults` took 4.8, and `few-spares` all at once took 2.3 |
+| Rates just under the rack's measured capacity | `rates-under-capacity.diff` | 1.34 to 1.36 on `short-queues`, with 8 to 11 attempts lost |
+| Turns, for just enough hosts to fill the uplink | `turns.diff` | 1.20 on five cores, but receivers stand idle |
+| The prototype, paced in bursts | `bursts.diff` | Gained 0.03 to 0.05 on five cores |
+| **One window, of rate times round trip** | | Chosen |
 
 The prototype has three controls: a bound, a pace and a hold. We noticed that one window does the work of all three. A FIFO
 queue serves senders in proportion to what they have in flight. If each host's window is its share of the rate, times the round
@@ -46,8 +47,6 @@ once that was mended.
 
 ## What happens without each part
 
-The switches for these runs are in eef69e0.
-
 | Without | Case | Without it | With it |
 | --- | --- | --- | --- |
 | The window | `deep-queues` | 1.23 / 256 / 10 | 1.09 / 51 / 0 |
@@ -55,19 +54,19 @@ The switches for these runs are in eef69e0.
 | `TCP_TX_DELAY` | `busy-links`, with BBR and Cubic tenants | 7.4 and 2.2 | 1.1 to 1.5 |
 | BBR on long paths | `real-network` at 20 ms | 2.67 | 1.13 to 1.36 |
 | Spare channels | `short-queues` at 0.7 ms, stock kernel | 1.20 / 255 / 3 | 1.12 / 169 / 0 |
-| The destination's hold | `few-spares` at 0.7 ms | p99 118 | p99 96 |
+| A hold on the destination's other sources | `few-spares` at 0.7 ms | p99 118 | p99 96 |
 | A second destination | `drain`; `few-spares` | 1.25; 1.33 | 1.13; 1.17 |
-@ABLATIONS@
+
 Padding that took an idle path through slow start before a pause gained nothing (p99 43 with it and 41 without), and is gone.
 
-## The main number
+## The main number in 00dfcc2
 
 `drain-2000` at 2 ms, on a quiet 32-core machine, in turn. That machine is short of processors for this workload.
 
 | | Three seeds | Waited for a real core, s |
 | --- | --- | --- |
 | The prototype | 1.44 / 136 / 34; 1.27 / 90 / 6; 1.30 / 126 / 33 | 64, 2, 3 |
-| 777d7fb, two destinations at a time | 1.32 / 81 / 5; 1.22 / 84 / 0; 1.32 / 90 / 1 | 142, 15, 77 for these three rows together |
+| Two destinations at a time | 1.32 / 81 / 5; 1.22 / 84 / 0; 1.32 / 90 / 1 | 142, 15, 77 for these three rows together |
 | One at a time | 1.17 / 55 / 0; 1.21 / 54 / 0; 1.18 / 57 / 0 | |
 | One, with a queue of 8 ms and chunks of 64 KiB | 1.18 / 54 / 0; 1.22 / 72 / 0; 1.15 / 55 / 0 | |
 
@@ -100,3 +99,33 @@ Every one was an easy VM that took over 6 s.
   in slow start.
 - That a rack's share could apply from the first report. A host's first second says little, and the shares then held everyone at it.
 - That a ping's round trip is the network's. A stopped host answers late, and the window grew by seconds.
+
+## The port
+
+By then main had its own fixes for several of the same problems. Where the two collided:
+
+| Problem | 00dfcc2 | Main | Kept |
+| --- | --- | --- | --- |
+| Clearing a destination's link for a pause | Withhold other sources' `Received` for up to 100 ms | `Quiet`, answered by `Quieted` before the guest stops | Main's, now also asked for on a lossy path. Only it can tell when the link is clear, which `grant-waits-behind-an-earlier-window` needs, and a window that waits for `Received` looks like a stalled channel. `host/switchovers.h` has all of it |
+| Dialling | One at a time, 312 ms each | Every address of a name, at once | One at a time, but for 100 ms, and none waits over 1 s. Redials of a dead peer come every 250 ms, and would have filled 00dfcc2's queue |
+| Emptying the source's path before a pause | From the request for a turn until the last state | | For a tick or two at each step. A long line of turns would have stopped the other VMs on that path |
+| Telling peers apart | Flags in `Ping` | Flags in `Ping` | The protocol version, now 3 |
+| A lower bound on a drain's time left | Deleted | Mended | Main's |
+
+Three things went wrong in the port:
+
+- **A cap let a whole small VM through.** It is charged after each chunk, and on a fast path the window now allows a chunk of 1 MiB at once.
+  A chunk is now at most 50 ms of the cap. `slow-link-is-taken-for-a-lost-host` found it, since its VM had gone before the link became slow.
+- **A guest ran out of throttle** on rounds that only shortened a pause which already fitted, and then outwrote its link again. Such a round now
+  needs three times its length left in the allowance.
+- **Dials to a busy destination timed out** after 2 s, two or three in some runs of `drain-2000`. One whose TCP has connected now gets 5 s.
+
+On a quiet 32-core machine, `drain-2000` at 2 ms, seeds 8101 to 8103, with five cores set aside for the control plane. The last two rows ran in turn, and the first 15 minutes before them.
+
+| | Three seeds | API p99, ms | The store's CPU, s |
+| --- | --- | --- | --- |
+| Before the port | 1.58 / 106 / 56; 1.55 / 107 / 56; 1.59 / 118 / 61 | 348, 334, 285 | |
+| The port | 1.52 / 95 / 3; 1.30 / 83 / 3; 1.28 / 80 / 5 | 664, 347, 401 | 102, 87, 85 |
+| With store batches that fill for 40 ms and not 10, and the control plane at nice -5 | 1.35 / 82 / 2; 1.27 / 69 / 0; 1.31 / 86 / 0 | 264, 230, 283 | 65, 63, 61 |
+
+The longer batches are kept, but only once a batch has several transactions. The priority is not: it helps only where hosts and controllers share cores.

@@ -1,7 +1,7 @@
-# Repeated chunks, and the hold
+# Repeated chunks
 
 **The problem.** On short switch queues a pause loses packets, and TCP's timeout is most of its budget. So a stalled chunk
-goes again on a spare channel, and the destination holds its other sources back ([protocol](../docs/protocol.md#lost-packets-in-a-pause)).
+goes again on a spare channel ([protocol](../docs/protocol.md#repeated-chunks)).
 Until then each byte was written once. Now two threads may write the same bytes, and one may be late.
 
 **Which copy counts.**
@@ -22,7 +22,6 @@ Checking only at the header, or writing outside the lock, lets a loser write wha
   `Resumed` counts chunks by channel, and a copy that had won on a spare would have been taken for another chunk. The digest would
   have caught it, and blamed the hardware. Such an attempt now ends with its link, which is simpler than counting by number.
 - `TCP_USER_TIMEOUT` also limits a dial, so a channel had 3 s to connect instead of 5. It is now set at the Welcome.
-- The hold's 100 ms ran from the agent's last event before the pause. A link whose VM was being verified was held like any other.
 
 **Suspected, and sound.** `SO_RCVLOWAT` never waits for too much, since it leaves out the part of a TLS record that OpenSSL
 already holds; a test fails without that. A hostile source's numbers cost 128 KiB an attempt, and its vectors' spare room.

@@ -44,7 +44,8 @@ std::optional<Path::Room> Path::room(Time now, bool paused) const {
   // One chunk crosses while the answer to the last comes back; and a chunk is a burst, which must fit the short queue.
   const Bytes window = this->window();
   const Bytes burst = Rate::of(window, planned_trip()).in(short_queue() * 2 / 3);
-  const Bytes wanted = std::max(std::min(window / (2 * service_.channels), burst), least_chunk());
+  Bytes wanted = std::max(std::min(window / (2 * service_.channels), burst), least_chunk());
+  if (service_.cap.known()) wanted = std::min(wanted, std::max(service_.cap.in(tuning_.tick), tuning_.smallest_chunk));
   const Bytes chunk = std::min(whole_pages(wanted), tuning_.largest_chunk);
   // It rounds to the nearest chunk; but up for the smallest, or a window of one chunk could never grow.
   if (!paused && in_flight_ + chunk / (chunk > tuning_.smallest_chunk ? 2 : 8) > window) return std::nullopt;

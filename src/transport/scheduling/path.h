@@ -52,6 +52,8 @@ class Path {
   struct Service {
     // Unknown until the host has measured something.
     Rate due;
+    // An operator's, if there is one. It is charged after each chunk, so it limits their size.
+    Rate cap;
     // How many channels carry state. Any others are spares.
     Channel channels = 1;
     // Added to the least window.

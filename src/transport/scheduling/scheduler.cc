@@ -543,7 +543,8 @@ void Scheduler::prepare(Time now, const Claim& claim, size_t routes) {
   const auto channels = static_cast<Channel>(std::min<size_t>((connections + routes - 1) / routes, tuning_.channels));
   // A connection that is to win a share from tenants must always have chunks waiting.
   const Bytes extra = tuning_.worthwhile_chunk * 4 * ((contention_.connections() - 1) / routes);
-  path.serve({.due = due(now, claim, routes), .channels = channels, .extra = extra});
+  path.serve(
+      {.due = due(now, claim, routes), .cap = paused ? Rate{} : cap_.rate(), .channels = channels, .extra = extra});
   const Duration met = std::chrono::floor<std::chrono::milliseconds>(path.round_trip());
   peers_.set_options(entry.link, {.paused = paused,
                                   .bold = uses_reservation(entry) || contention_.bold() ||
