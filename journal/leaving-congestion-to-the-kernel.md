@@ -115,7 +115,7 @@ By then main had its own fixes for several of the same problems. Where the two c
 Three things went wrong in the port:
 
 - **A cap let a whole small VM through.** It is charged after each chunk, and on a fast path the window now allows a chunk of 1 MiB at once.
-  A chunk is now at most 50 ms of the cap. `slow-link-is-taken-for-a-lost-host` found it, since its VM had gone before the link became slow.
+  A chunk is now at most 250 ms of the cap; with 50 ms, the link looked too slow for a large pause. `slow-link-is-taken-for-a-lost-host` found it, since its VM had gone before the link became slow.
 - **A guest ran out of throttle** on rounds that only shortened a pause which already fitted, and then outwrote its link again. Such a round now
   needs three times its length left in the allowance.
 - **Dials to a busy destination timed out** after 2 s, two or three in some runs of `drain-2000`. One whose TCP has connected now gets 5 s.

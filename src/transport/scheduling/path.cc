@@ -9,6 +9,8 @@ namespace baton::transport {
 namespace {
 
 constexpr size_t kPongsKept = 3;
+// Under a cap, only a chunk's own crossing shows how fast a pause would go, so chunks must not be much smaller.
+constexpr Duration kMostAheadOfACap = 250ms;
 
 Bytes whole_pages(Bytes bytes) {
   return hypervisor::kPage * (bytes.count() / hypervisor::kPage.count());
@@ -45,7 +47,8 @@ std::optional<Path::Room> Path::room(Time now, bool paused) const {
   const Bytes window = this->window();
   const Bytes burst = Rate::of(window, planned_trip()).in(short_queue() * 2 / 3);
   Bytes wanted = std::max(std::min(window / (2 * service_.channels), burst), least_chunk());
-  if (service_.cap.known()) wanted = std::min(wanted, std::max(service_.cap.in(tuning_.tick), tuning_.smallest_chunk));
+  if (service_.cap.known())
+    wanted = std::min(wanted, std::max(service_.cap.in(kMostAheadOfACap), tuning_.smallest_chunk));
   const Bytes chunk = std::min(whole_pages(wanted), tuning_.largest_chunk);
   // It rounds to the nearest chunk; but up for the smallest, or a window of one chunk could never grow.
   if (!paused && in_flight_ + chunk / (chunk > tuning_.smallest_chunk ? 2 : 8) > window) return std::nullopt;
