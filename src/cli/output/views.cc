@@ -12,6 +12,7 @@
 
 #include "base/bit_rate.h"
 #include "base/units.h"
+#include "cli/output/real_guest_views.h"
 #include "cli/output/table.h"
 #include "hypervisor/backends.h"
 
@@ -283,12 +284,13 @@ bool is_over(const v1::Drain& drain) {
 
 std::string table(std::span<const v1::Host> hosts) {
   Table table({"NAME", "STATE", "RACK", "VMS", "SLOTS", "REBOOT", "PROTOCOL", "MEMORY", "DEVICES", "LABELS", "CORDONS",
-               "VERSION"});
+               "VERSION", "LACKS"});
   for (const v1::Host& host : hosts) {
     const v1::HostSpec& spec = host.spec();
     table.add({spec.name(), state_of(host), spec.rack(), to_string(host.vms()), to_string(spec.vm_slots()),
                host.safe_to_reboot() ? "safe" : "unsafe", word(spec.protocol()), memory_in_brief(host),
-               devices_in_brief(host), joined(pairs(spec.labels())), cordons_in_brief(host), version_of(spec)});
+               devices_in_brief(host), joined(pairs(spec.labels())), cordons_in_brief(host), version_of(spec),
+               joined(spec.lacks())});
   }
   return table.text();
 }
@@ -374,6 +376,8 @@ std::string details(const v1::Host& host) {
       {"Cap", link_rate(host.link().cap_bytes_per_s())},
       {"Protocol", word(spec.protocol())},
       {"Backends", joined(hypervisor::backends_of(spec))},
+      {"Features", fmt::format("{}", fmt::join(spec.features(), " "))},
+      {"Lacks", joined(spec.lacks())},
       {"Slots", fmt::format("{} in use and {} reserved, of {}", host.vms(), host.reserved_slots(), spec.vm_slots())},
       {"Memory", usage(host.used_memory_bytes(), limit_of(spec.memory_bytes()), size)},
       {"Devices", devices_in_full(host)},
@@ -394,6 +398,10 @@ std::string details(const v1::Vm& vm) {
       {"Etag", vm.etag()},
       {"Migration", vm.migration()},
       {"Memory", size(vm.spec().memory_bytes())},
+      {"Machine", machine_of(vm.spec())},
+      {"Kernel", vm.spec().qemu().kernel()},
+      {"Disks", disks_of(vm.spec().qemu())},
+      {"NICs", nics_of(vm)},
   });
   if (vm.spec().devices().empty()) return text;
   Table devices({"DEVICES", "MODEL", "INITIAL", "BULK", "FINAL", "REGROWS"});
