@@ -58,7 +58,8 @@ void Placement::on_heartbeat(const Host& host, const cluster::HostHeartbeat& hea
   for (const auto& report : heartbeat.vms()) {
     const Vm* vm = report.has_progress() ? fleet_.vm(report.vm()) : nullptr;
     const Host* destination = vm ? fleet_.host(vm->record.attempt().destination()) : nullptr;
-    if (destination && std::ranges::count(counted, destination) == 0) recount(*counted.emplace_back(destination));
+    if (destination && std::ranges::count(counted, destination) == 0) 
+      on_report_about(*counted.emplace_back(destination));
   }
   if (heartbeat.has_traffic()) {
     const Rate sent = Rate::of(Bytes{heartbeat.traffic().bytes_per_s()}, 1s);
@@ -68,7 +69,15 @@ void Placement::on_heartbeat(const Host& host, const cluster::HostHeartbeat& hea
   const std::string& rack = host.spec().rack();
   const Rate rate = Rate::of(Bytes{heartbeat.received_bytes_per_s()}, 1s);
   if (intakes_.on_report(reports_.of_host(host.name).heard_at, host.name, rack, racks_[rack].hosts, rate))
-    recount(host);
+    on_report_about(host);
+}
+
+// Reports only move a host a little within the indexes, so among thousands of migrations most are passed over.
+void Placement::on_report_about(const Host& host) {
+  size_t& reports = seats_[host.name].reports_passed_over;
+  if (++reports < reports_for_each_heeded(fleet_)) return;
+  reports = 0;
+  recount(host);
 }
 
 // The drains last as long as their busiest source sends, or as all destinations together take to receive.
