@@ -58,7 +58,7 @@ void Placement::on_heartbeat(const Host& host, const cluster::HostHeartbeat& hea
   for (const auto& report : heartbeat.vms()) {
     const Vm* vm = report.has_progress() ? fleet_.vm(report.vm()) : nullptr;
     const Host* destination = vm ? fleet_.host(vm->record.attempt().destination()) : nullptr;
-    if (destination && std::ranges::count(counted, destination) == 0) 
+    if (destination && std::ranges::count(counted, destination) == 0)
       on_report_about(*counted.emplace_back(destination));
   }
   if (heartbeat.has_traffic()) {
