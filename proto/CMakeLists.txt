@@ -4,7 +4,8 @@ baton_proto(baton_vm_messages
         baton/vm.proto)
 
 baton_proto(baton_messages
-  FILES baton/v1/api.proto baton/record.proto baton/cluster.proto baton/control.proto baton/claims.proto
+  FILES baton/v1/api.proto baton/v1/policy.proto baton/record.proto baton/cluster.proto baton/control.proto
+        baton/claims.proto
   USES baton_vm_messages protobuf::libprotobuf)
 
 baton_proto(baton_services
