@@ -51,6 +51,8 @@ struct Stats {
   Duration longest_drain_standstill{};
   // Those that ended INCOMPLETE, and whose cordon is still on a host that has VMs.
   size_t incomplete_drains = 0;
+  // The one that is unfinished, if any.
+  std::optional<v1::Rollout> rollout;
   // Over all open attempts, as their sources last reported.
   Bytes work_left;
 };

@@ -2,6 +2,7 @@
 #include "control/bandwidth/bandwidth.h"
 #include "control/drain/cordons.h"
 #include "control/drain/start.h"
+#include "control/migrations/vm_policy.h"
 #include "control/parts.h"
 #include "control/requests/etags.h"
 #include "control/requests/paging.h"
@@ -14,6 +15,7 @@ namespace {
 
 // Every answer about a drain repeats its selector.
 constexpr size_t kLargestSelector = 1 << 20;
+constexpr Duration kLongestTimeLimit = 365 * 24h;
 
 // A host that comes to match a finished drain gets its cordon, but keeps its VMs.
 std::string advice_on_latecomers(const Cordon& cordon, const Fleet& fleet) {
@@ -75,7 +77,8 @@ absl::StatusOr<Calls::Write> plan_start(Context& context, const Caller& caller, 
   if (!drain.ok()) return drain.status();
   const Names& hosts = drain->hosts;
   Calls::Write write{
-      .transaction = std::move(drain->transaction), .names = {drain->name}, .about = {hosts.begin(), hosts.end()}};
+      .transaction = std::move(drain->transaction), .names = {drain->name}, .about = {hosts.begin(), hosts.end()},
+      .detail = describe(request.overrides())};
   const absl::StatusOr<Revision> seen = revision_seen(request.etag(), context);
   if (absl::Status status = yield_to_later_calls(write, halt_of(hosts), seen, context.fleet); !status.ok())
     return status;
@@ -140,6 +143,9 @@ void Api::start_drain(const Caller& caller, v1::StartDrainRequest request, Reply
   status.Update(validate_reason(request.reason()));
   if (request.selector().ByteSizeLong() > kLargestSelector) {
     status.Update(absl::InvalidArgumentError("the selector takes more than 1 MiB; select by rack or by label"));
+  }
+  if (request.limits().time_limit_ms() > to_ms(kLongestTimeLimit)) {
+    status.Update(absl::InvalidArgumentError("the time limit may be a year at most"));
   }
   if (!status.ok()) return reply(status);
   if (request.dry_run()) {

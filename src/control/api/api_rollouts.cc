@@ -2,6 +2,7 @@
 #include <google/protobuf/util/message_differencer.h>
 
 #include "control/drain/cordons.h"
+#include "control/migrations/vm_policy.h"
 #include "control/parts.h"
 #include "control/requests/checks.h"
 #include "control/requests/etags.h"
@@ -77,6 +78,7 @@ v1::Rollout describe_rollout(const v1::StartRolloutRequest& request) {
   *rollout.mutable_limits() = request.limits();
   rollout.mutable_limits()->set_max_failures(std::max(request.limits().max_failures(), 1u));
   *rollout.mutable_settings() = with_defaults(request.settings());
+  if (request.has_overrides()) *rollout.mutable_overrides() = request.overrides();
   return rollout;
 }
 
@@ -84,7 +86,8 @@ bool ask_the_same(const v1::Rollout& left, const v1::Rollout& right) {
   using google::protobuf::util::MessageDifferencer;
   return MessageDifferencer::Equals(left.selector(), right.selector()) &&
          MessageDifferencer::Equals(left.limits(), right.limits()) &&
-         MessageDifferencer::Equals(left.settings(), right.settings());
+         MessageDifferencer::Equals(left.settings(), right.settings()) &&
+         MessageDifferencer::Equals(left.overrides(), right.overrides());
 }
 
 absl::StatusOr<Names> hosts_to_maintain(Parts& parts, const v1::StartRolloutRequest& request) {
@@ -125,8 +128,10 @@ absl::StatusOr<Calls::Write> plan_start(Parts& parts, const v1::StartRolloutRequ
   if (!hosts.ok()) return hosts.status();
   record.mutable_rollout()->set_created_at(context.wall_ms());
   record.set_generation(context.store.position().generation());
+  record.set_started_at(context.clock.now_ms());
+  record.set_resumed_at(record.started_at());
   Calls::Write write{
-      .names = {request.name()}, .about = {hosts->begin(), hosts->end()}, .decides = {state_of_rollouts()}};
+      .names = {request.name()}, .about = {hosts->begin(), hosts->end()}, .detail = describe(request.overrides()), .decides = {state_of_rollouts()}};
   swap_in(write.transaction, keys::kRollout + request.name(), 0, record);
   return unless_overtaken(std::move(write), state_of_rollouts(), revision_seen(request.etag(), context), context.fleet);
 }
@@ -143,6 +148,7 @@ absl::StatusOr<Calls::Write> plan_state(const Context& context, const v1::Change
   record.mutable_rollout()->set_state(state);
   if (state == v1::Rollout::RUNNING) {
     record.set_round(record.round() + 1);
+    record.set_resumed_at(context.clock.now_ms());
     record.set_generation(context.store.position().generation());
   }
   write.decides = {state_of_rollouts()};
@@ -281,6 +287,8 @@ absl::StatusOr<Calls::Write> plan_report(const Parts& parts, const v1::ReportRol
   cluster::RolloutStepRecord next;
   next.set_state(request.state());
   next.set_worker(step.record.worker());
+  next.set_reported_at(context.clock.now_ms());
+  next.set_awaits_agent(done);
   if (done) {
     return_to_service(write.transaction, step, context.fleet, parts.views);
   } else {

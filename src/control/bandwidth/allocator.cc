@@ -5,6 +5,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "control/bandwidth/drains_served.h"
 #include "control/hosts/sessions.h"
 
 namespace baton::control {
@@ -230,9 +231,7 @@ std::vector<Rate> BandwidthAllocator::grant_reservations(const std::vector<Sende
 BandwidthAllocator::DrainPart BandwidthAllocator::drain_part(const Host& host) const {
   const DrainPart* given = find(drain_parts_, host.name);
   DrainPart part = given ? *given : DrainPart{};
-  for (const Cordon* cordon : host.cordons) {
-    const Drain* drain = context_.fleet.drain(cordon->stored().drain());
-    if (!drain || drain->hosts.empty() || is_over(drain->stored())) continue;
+  for (const Drain* drain : drains_served_by(host, context_.fleet)) {
     // The planner goes back to equal parts once it has not been heard for a second.
     const bool is_recent = given && given->lapses_at - kWeightLasts > context_.now() - kPartIsTrustedFor;
     if (is_recent && given->as_of >= drain->revision) continue;

@@ -46,6 +46,8 @@ class Drainer : public Fleet::Listener {
     // It has a migration with state to send, whoever started that.
     bool sending = false;
     Pipeline pipeline;
+    // The hosts that VMs are leaving to make room for this one's.
+    Names clearing;
 
     Bytes bytes_left() const { return queued_bytes + pipeline.unsent_bytes(); }
     bool goes_after(const Source& other) const;
@@ -53,6 +55,8 @@ class Drainer : public Fleet::Listener {
   using Weights = std::map<std::string, cluster::Gossip::Weight>;
   struct Job {
     std::map<std::string, Source> sources;
+    // See host_order.h. Absent until it has been worked out.
+    std::optional<Names> first;
     bool finishing = false;
   };
 
@@ -71,8 +75,10 @@ class Drainer : public Fleet::Listener {
   void publish_bytes_left();
   void publish_weights(const std::vector<const Drain*>& drains);
   void add_weights(const Drain& drain, double scale, Weights& weights) const;
+  const Names& hosts_that_go_first(Job& job);
   void start_migrations(Job& job, const Drain& drain);
   bool start_next(Source& source, const Drain& drain);
+  void end_if_out_of_time(Job& job, const Drain& drain);
   void finish_if_done(Job& job, const Drain& drain);
 
   Context& context_;

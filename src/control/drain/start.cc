@@ -19,11 +19,13 @@ v1::Drain describe_drain(const v1::StartDrainRequest& request, const Names& host
   *drain.mutable_limits() = request.limits();
   *drain.mutable_settings() = with_defaults(request.settings());
   drain.set_priority(request.priority());
+  if (request.has_overrides()) *drain.mutable_overrides() = request.overrides();
   drain.set_hosts(hosts.size());
   return drain;
 }
 
-absl::StatusOr<NewDrain> plan_drain(const v1::StartDrainRequest& request, const Caller& owner, const Context& context) {
+absl::StatusOr<NewDrain> plan_drain(const v1::StartDrainRequest& request, const Caller& owner, const Context& context,
+                                    std::optional<uint64_t> noticed_at) {
   absl::StatusOr<Names> hosts = select_hosts_to_cordon(request.selector(), request.force(), context.fleet);
   if (!hosts.ok()) return hosts.status();
   size_t unfinished = 0;
@@ -36,6 +38,7 @@ absl::StatusOr<NewDrain> plan_drain(const v1::StartDrainRequest& request, const 
   drain.set_created_at(context.wall_ms());
   *record.mutable_created() = context.moment();
   record.set_generation(context.store.position().generation());
+  if (noticed_at) record.set_noticed_at(*noticed_at);
   record.mutable_hosts()->Add(hosts->begin(), hosts->end());
   store::Transaction transaction;
   swap_in(transaction, keys::kDrain + drain.name(), 0, record);

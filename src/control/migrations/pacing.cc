@@ -43,7 +43,9 @@ void order_departures(std::vector<const Vm*>& queue, std::set<Likeness> scouted,
     const bool scout = !load && scouted.insert(vm->likeness).second;
     haste[vm] = scout ? INT_MAX : std::bit_width(static_cast<uint64_t>(load.value_or(0s) / kSlowLoad));
   }
-  std::ranges::stable_sort(queue, std::greater{}, [&](const Vm* vm) { return haste.at(vm); });
+  std::ranges::stable_sort(queue, std::greater{}, [&](const Vm* vm) {
+    return std::pair{vm->record.policy().priority(), haste.at(vm)};
+  });
   std::ranges::reverse(queue);
 }
 

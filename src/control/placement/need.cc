@@ -49,8 +49,11 @@ bool Room::counts_only_slots() const {
   return spec.memory_bytes() == 0 && spec.device_slots() == 0 && spec.device_counts().empty();
 }
 
-Wish Wish::to_recover(const Vm& vm) {
-  Wish wish{.need = Need::to_recover(vm), .vm = vm.name, .excluded = hosts_named(vm.record)};
+Wish Wish::to_recover(const Vm& vm, const Fleet& fleet) {
+  Wish wish{.need = Need::to_recover(vm),
+            .vm = vm.name,
+            .excluded = hosts_named(vm.record),
+            .rivals = {vm.name, vm.record.policy(), fleet}};
   // Its record does not say since when.
   if (!vm.record.start_failures().empty()) wish.failing_since_ms = 0;
   return wish;
@@ -61,7 +64,8 @@ Wish Wish::to_migrate(const Vm& vm, const Fleet& fleet) {
             .vm = vm.name,
             .size = vm.size,
             .source = vm.owner,
-            .excluded = hosts_named(vm.record)};
+            .excluded = hosts_named(vm.record),
+            .rivals = {vm.name, vm.record.policy(), fleet}};
   for (const std::string& name : fleet.migrations_of_vm(vm.name) | std::views::reverse) {
     const Migration& migration = *fleet.migration(name);
     if (migration.stored().state() == v1::Migration::COMPLETED) break;

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 
+#include "control/placement/groups.h"
 #include "control/state/fleet.h"
 
 namespace baton::control {
@@ -83,11 +84,14 @@ struct Wish {
   std::optional<uint64_t> failing_since_ms;
   // Its source opens all its attempts together, and most will wait.
   bool at_once = false;
+  Rivals rivals;
 
-  static Wish to_recover(const Vm& vm);
+  static Wish to_recover(const Vm& vm, const Fleet& fleet);
   static Wish to_migrate(const Vm& vm, const Fleet& fleet);
   // Whatever room the host has. Every search for a host asks this.
-  bool excludes(const Host& host) const { return std::ranges::count(excluded, host.name) > 0; }
+  bool excludes(const Host& host) const { return std::ranges::count(excluded, host.name) > 0 || rivals.near(host); }
+  // Waiting would not change that.
+  bool always_excludes(const Host& host) const { return &host == source || rivals.stay_near(host); }
 };
 
 }  // namespace baton::control

@@ -141,7 +141,8 @@ const Placement::Hold* Placement::kept_for(const Wish& wish) const {
 std::optional<Clearing> Placement::clearing_for(const Wish& wish) const {
   const Hold* kept = kept_for(wish);
   if (kept && consider(*kept->host, wish.need).reason == v1::REASON_NONE) return std::nullopt;
-  if (expected_.find(wish.need, [&](const Host& host) { return &host == wish.source; })) return std::nullopt;
+  if (expected_.find(wish.need, [&](const Host& host) { return wish.always_excludes(host); })) return std::nullopt;
+  if (awaits_a_rival(wish)) return std::nullopt;
   Draft draft(open_);
   return clearings_.run(wish, draft, fleet_);
 }
@@ -203,8 +204,15 @@ const std::vector<const Host*>& Placement::recent_destinations(const Wish& wish)
   return seat ? seat->sent_to : kNone;
 }
 
+// There is room beside a VM of its group that is leaving.
+bool Placement::awaits_a_rival(const Wish& wish) const {
+  const auto is_no_use = [&](const Host& host) { return !wish.rivals.near(host) || wish.always_excludes(host); };
+  return !wish.rivals.empty() && open_.find(wish.need, is_no_use);
+}
+
 v1::Reason Placement::why_nowhere(const Wish& wish) const {
-  if (awaited_.find(wish.need, [&](const Host& host) { return &host == wish.source; })) return v1::REASON_NONE;
+  if (awaited_.find(wish.need, [&](const Host& host) { return wish.always_excludes(host); })) return v1::REASON_NONE;
+  if (awaits_a_rival(wish)) return v1::REASON_NONE;
   const Seat* own = wish.source ? find(seats_, wish.source->name) : nullptr;
   size_t eligible = 0;
   for (const auto& [offer, kind] : kinds_) {
@@ -229,6 +237,9 @@ v1::Failure Placement::explain(const Wish& wish) const {
     failure.set_advice("bring that host back, or add one");
     return failure;
   }
+  const auto has_no_rival = [&](const Host& host) { return &host == wish.source || !wish.rivals.near(host); };
+  if (const Room* room = wish.rivals.empty() ? nullptr : open_.find(wish.need, has_no_rival))
+    return only_room_is_beside(wish.rivals, *room->host);
   if (why_nowhere(wish) == v1::REASON_INCOMPATIBLE) failure.set_reason(v1::REASON_INCOMPATIBLE);
   failure = fits_nowhere(failure.reason(), wish.need, [&](const Need& need) { return open_.find(need, excluded); });
   return with_hint_at(cordoned_.find(wish.need, excluded), failure);
@@ -286,7 +297,7 @@ const Host* Placement::absent_host_for(const Wish& wish) const {
   if (fleet_.unreachable_hosts().empty() || choose(wish).host) return nullptr;
   for (const std::string& name : fleet_.unreachable_hosts()) {
     const Host* host = fleet_.host(name);
-    if (host != wish.source && consider(*host, wish.need).reason == v1::REASON_NONE) return host;
+    if (!wish.always_excludes(*host) && consider(*host, wish.need).reason == v1::REASON_NONE) return host;
   }
   return nullptr;
 }

@@ -245,6 +245,7 @@ class Placement : public Fleet::Listener {
   const Hold* kept_for(const Wish& wish) const;
   bool has_a_rare_model(const Kind& kind, const Names& besides) const;
   bool kept_for_others(const Kind& kind, const Need& need) const;
+  bool awaits_a_rival(const Wish& wish) const;
   v1::Reason why_nowhere(const Wish& wish) const;
   const std::vector<const Host*>& recent_destinations(const Wish& wish) const;
 

@@ -76,6 +76,16 @@ v1::Failure with_hint_at(const Room* cordoned, v1::Failure failure) {
   return failure;
 }
 
+v1::Failure only_room_is_beside(const Rivals& rivals, const Host& host) {
+  return failure(v1::REASON_NO_CAPACITY, "the only room is beside its own group: " + rivals.describe(host),
+                 "add or uncordon a host, or change the group with `baton vm set`");
+}
+
+v1::Failure is_beside(const Rivals& rivals, const Host& host) {
+  return failure(v1::REASON_NO_CAPACITY, "a group's VMs must stay apart, and " + rivals.describe(host),
+                 "choose another host, or move that VM first");
+}
+
 v1::Failure does_not_fit(const Room& room, const Need& need) {
   const std::string& host = room.host->name;
   const std::optional<std::string>& pool = need.requirements.pool;

@@ -3,6 +3,7 @@
 
 #include <fmt/core.h>
 
+#include "control/migrations/schedule.h"
 #include "control/rollout/steps.h"
 #include "control/status/reboot_safety.h"
 
@@ -12,6 +13,10 @@ namespace {
 using v1::RolloutHost;
 
 constexpr size_t kMostHostsOfOneState = 250;
+// Hosts finish in waves, so the pace is taken over this many windows' worth.
+constexpr size_t kWindowsOfPace = 4;
+// A sound agent has answered by then.
+constexpr Duration kTimeToAnswer = 2s;
 
 v1::Rollout::Counts counts_by(auto count) {
   v1::Rollout::Counts counts;
@@ -30,21 +35,53 @@ std::string wait_of(const Rollout& rollout, const v1::Rollout& view, const Conte
     return "an operator to check which hosts are being maintained, and resume it: the store was restored";
   if (view.state() == v1::Rollout::HALTED) return "an operator to look at the failed hosts, and resume it";
   if (view.state() == v1::Rollout::PAUSED) return "an operator to resume it";
-  if (const auto away = hosts_not_back(rollout, context.fleet); !away.empty()) {
-    return fmt::format("{}{} to return or be fenced: done, but unreachable", away.front()->name,
-                       away.size() > 1 ? fmt::format(" and {} more", away.size() - 1) : "");
+  std::vector<const Host*> away = hosts_not_back(rollout, context.fleet);
+  std::erase_if(away, [&](const Host* host) {
+    return host->up() && context.clock.since(rollout.step(host->name).record.reported_at()) < kTimeToAnswer;
+  });
+  if (!away.empty()) {
+    return fmt::format("{}{} to return or be fenced: done, but {}", away.front()->name,
+                       away.size() > 1 ? fmt::format(" and {} more", away.size() - 1) : "",
+                       away.front()->up() ? "its agent has not answered since" : "unreachable");
   }
   const v1::Rollout::Counts& counts = view.counts();
   if (counts.emptying() > 0) return "";
   if (counts.ready() > 0) return "workers to maintain the ready hosts";
   if (counts.pending() == 0) return counts.blocked() > 0 ? "its blocked hosts" : "";
   size_t tried = 0;
+  const Vm* not_due = nullptr;
   for (const std::string& host : rollout.hosts_in[RolloutHost::PENDING]) {
-    if (spare_room.percent_without({host}) >= view.limits().reserve_percent()) return "";
+    if (spare_room.percent_without({host}) >= view.limits().reserve_percent()) {
+      not_due = vm_not_yet_due(context.fleet.hosts().at(host), rollout, context);
+      if (!not_due) return "";
+    }
     if (++tried == kMostHostsOfOneState) break;
   }
+  if (not_due) return "tenants: " + describe_wait(*not_due, wait_for_schedule(*not_due, rollout, context), context);
   return fmt::format("room: {}% must stay free with another host out, and {:.1f}% is free now",
                      view.limits().reserve_percent(), view.spare_percent());
+}
+
+uint64_t last_progress(const Rollout& rollout) {
+  return std::max(rollout.record.resumed_at(), rollout.report_times.empty() ? 0 : *rollout.report_times.rbegin());
+}
+
+// Nothing until about a window's worth of hosts have been reported since it was last resumed.
+std::optional<Duration> time_left(const Rollout& rollout, const ClusterClock& clock) {
+  const size_t out = rollout.hosts_out();
+  const size_t to_do = out + rollout.hosts_in[RolloutHost::PENDING].size();
+  size_t reports = 0;
+  uint64_t from = rollout.record.resumed_at();
+  for (auto time = rollout.report_times.rbegin(); time != rollout.report_times.rend() && *time > from; ++time) {
+    reports == kWindowsOfPace * rollout.stored().limits().max_hosts() ? void(from = *time) : void(++reports);
+  }
+  if (rollout.state() != v1::Rollout::RUNNING || to_do == 0 || reports == 0 || reports < out) return std::nullopt;
+  const Duration each = from_ms(last_progress(rollout) - from) / static_cast<int64_t>(reports);
+  const Duration wave = each * static_cast<int64_t>(std::max<size_t>(out, 1));
+  const Duration since = clock.since(last_progress(rollout));
+  // That pace no longer holds.
+  if (since > static_cast<int64_t>(kWindowsOfPace) * wave) return std::nullopt;
+  return each * static_cast<int64_t>(to_do) - std::min(since, wave / 2);
 }
 
 }  // namespace
@@ -56,6 +93,10 @@ v1::Rollout RolloutViews::summary(const Rollout& rollout) const {
   view.set_state(rollout.state());
   *view.mutable_limits() = stored.limits();
   *view.mutable_settings() = stored.settings();
+  if (stored.has_overrides()) *view.mutable_overrides() = stored.overrides();
+  view.set_hosts_not_back(hosts_not_back(rollout, context.fleet).size());
+  if (const auto left = time_left(rollout, context.clock)) view.set_seconds_left(to_seconds(*left));
+  if (!rollout.is_over()) view.set_seconds_since_progress(to_seconds(context.clock.since(last_progress(rollout))));
   view.set_created_at(stored.created_at());
   view.set_finished_at(stored.finished_at());
   *view.mutable_counts() = counts_by([&](RolloutHost::State state) { return rollout.hosts_in[state].size(); });
@@ -93,6 +134,7 @@ RolloutHost RolloutViews::host(const Rollout& rollout, const std::string& name) 
   view.set_reason(step.record.reason());
   view.set_drain(step.record.drain());
   view.set_worker(step.record.worker());
+  if (step.record.awaits_agent() && host.in_service()) view.set_reason("its agent has yet to answer");
   if (view.state() != RolloutHost::EMPTYING && view.state() != RolloutHost::READY) return view;
   const Duration left = lease_left(step, context.clock);
   view.set_reason(left > 0s ? "its worker's lease ends in " + to_string(left) + ", unless renewed"

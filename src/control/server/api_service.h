@@ -78,6 +78,7 @@ class ApiService final : public v1::Baton::Service {
     BATON_SERVE(CreateVms, create_vms, CreateVmsRequest, CreateVmsResponse)
     BATON_SERVE(GetVm, get_vm, GetRequest, Vm)
     BATON_SERVE(ListVms, list_vms, ListVmsRequest, ListVmsResponse)
+    BATON_SERVE(SetVmPolicy, set_vm_policy, SetVmPolicyRequest, Vm)
     BATON_SERVE(DeleteVm, delete_vm, ChangeRequest, Vm)
     BATON_SERVE(AdoptVm, adopt_vm, UnrecordedVmRequest, Vm)
     BATON_SERVE(EndUnrecordedVm, end_unrecorded_vm, UnrecordedVmRequest, Vm)

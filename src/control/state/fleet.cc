@@ -356,6 +356,7 @@ void Fleet::index(const Vm& vm, bool present) {
   const int step = present ? 1 : -1;
   if (vm.revision == 0) return;
   vms_by_generation_[vm.record.generation()] += step;
+  vms_by_group_.set(vm.record.policy().group(), vm.name, present);
   if (!vm.record.deleting()) vms_by_missing_in_[vm.record.missing_in()] += step;
   if (!vm.record.start_failures().empty()) set_member(unstartable_, vm.name, present);
   if (vm.record.newly_placed() || vm.record.attempt().state() == cluster::Attempt::ARMED) {
@@ -505,6 +506,7 @@ void Fleet::apply_rollout_step(const std::string& path, const std::string* value
   rollout.set_step(host.name, value, revision);
   rollout_records_ += rollout.steps.size();
   if (rollout.revision == 0 && rollout.steps.empty()) rollouts_.erase(name);
+  for (Listener* listener : listeners_) listener->on_rollout();
   if (!match_rollouts(host)) return;
   for (Listener* listener : listeners_) listener->on_host_load(host);
 }

@@ -176,6 +176,7 @@ class Fleet : public store::Store::Follower {
     virtual void on_migration(const Migration& /*migration*/) {}
     virtual void on_migration_expired(const std::string& /*name*/) {}
     virtual void on_drain(const Drain& /*drain*/) {}
+    // Its record or one of its steps changed.
     virtual void on_rollout() {}
     // An operator changed a link's or an uplink's capacity or cap. A drain's cap comes with on_drain.
     virtual void on_bandwidth() {}
@@ -276,6 +277,7 @@ class Fleet : public store::Store::Follower {
   size_t vms_missing_in(uint64_t generation) const { return count_in(vms_by_missing_in_, generation); }
   // For each name, the hosts whose lists of unrecorded copies have it. See unrecorded.h.
   const Index& hosts_by_unrecorded_vm() const { return hosts_by_unrecorded_vm_; }
+  const Names& vms_in_group(const std::string& group) const { return vms_by_group_[group]; }
   const Names& migrations_of_vm(const std::string& vm) const { return migrations_by_vm_[vm]; }
   const Names& migrations_of_host(const std::string& host) const { return migrations_by_host_[host]; }
   const Names& migrations_of_drain(const std::string& drain) const { return migrations_by_drain_[drain]; }
@@ -283,6 +285,7 @@ class Fleet : public store::Store::Follower {
   size_t running_migrations() const { return running_; }
   bool is_dropped_by_its_drain(const v1::Migration& migration) const {
     const Drain* its = drain(migration.drain());
+    if (its && its->record.out_of_time()) return true;
     return its && (its->stored().state() == v1::Drain::CANCELLED || !its->hosts.contains(migration.source()));
   }
   const Timeline& finished_migrations() const { return finished_; }
@@ -383,6 +386,7 @@ class Fleet : public store::Store::Follower {
   Counts vms_by_generation_;
   Counts vms_by_missing_in_;
   Index hosts_by_unrecorded_vm_;
+  Index vms_by_group_;
   Index migrations_by_vm_;
   Index migrations_by_host_;
   Index migrations_by_drain_;
