@@ -95,14 +95,23 @@ void Drainer::on_planner_changed() {
   for (const auto& [name, drain] : context_.fleet.drains()) on_drain(drain);
 }
 
+void Drainer::end_job(const std::string& name) {
+  const auto job = jobs_.extract(name);
+  if (!job) return;
+  for (const auto& [host, source] : job.mapped().sources) jobs_by_host_.set(host, name, false);
+}
+
 void Drainer::on_drain(const Drain& drain) {
-  jobs_.erase(drain.name);
+  end_job(drain.name);
   if (!helpers_.membership.planning()) return;
   plan_soon();
   // A paused drain's cap still has to be divided among the migrations that are under way.
   if (is_over(drain.stored())) return;
   Job& job = jobs_[drain.name];
-  for (const auto& host : drain.hosts) job.sources[host].host = &context_.fleet.hosts().at(host);
+  for (const auto& host : drain.hosts) {
+    job.sources[host].host = &context_.fleet.hosts().at(host);
+    jobs_by_host_.set(host, drain.name, true);
+  }
   weights_due_ = true;
   tick_.ring_within(kTick);
 }
@@ -112,10 +121,8 @@ void Drainer::on_migration(const Migration& migration) {
 }
 
 void Drainer::reconsider(const Host& host) {
-  for (auto& [name, job] : jobs_) {
-    const auto source = job.sources.find(host.name);
-    if (source == job.sources.end()) continue;
-    source->second.stale = true;
+  for (const auto& name : jobs_by_host_[host.name]) {
+    jobs_.at(name).sources.at(host.name).stale = true;
     plan_soon();
   }
 }
@@ -148,7 +155,9 @@ void Drainer::redirect_attempts() {
 }
 
 void Drainer::plan() {
-  std::erase_if(jobs_, [&](const auto& job) { return !context_.fleet.drain(job.first); });
+  for (auto next = jobs_.begin(); next != jobs_.end();) {
+    if (const std::string& name = next++->first; !context_.fleet.drain(name)) end_job(name);
+  }
   std::vector<const Drain*> drains;
   next_plan_ = context_.now();
   for (auto& [name, job] : jobs_) {
@@ -377,9 +386,8 @@ bool Drainer::start_next(Source& source, const Drain& drain) {
   const Need need = Need::to_migrate(vm);
   source.demand.remove(need);
   helpers_.placement.waiting().remove(need);
-  for (auto& [name, job] : jobs_) {
-    const auto shared = job.sources.find(source.host->name);
-    if (name != drain.name && shared != job.sources.end()) shared->second.stale = true;
+  for (const auto& name : jobs_by_host_[source.host->name]) {
+    if (name != drain.name) jobs_.at(name).sources.at(source.host->name).stale = true;
   }
   return true;
 }

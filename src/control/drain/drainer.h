@@ -65,6 +65,7 @@ class Drainer : public Fleet::Listener {
   void on_migration(const Migration& migration) override;
   void on_drain(const Drain& drain) override;
 
+  void end_job(const std::string& name);
   void plan_soon();
   void plan();
   void tick();
@@ -85,6 +86,7 @@ class Drainer : public Fleet::Listener {
   Helpers helpers_;
   // By drain, for those that are not over.
   std::map<std::string, Job> jobs_;
+  Index jobs_by_host_;
   bool weights_due_ = false;
   Time next_plan_;
   Alarm plan_;

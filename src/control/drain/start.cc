@@ -28,9 +28,7 @@ absl::StatusOr<NewDrain> plan_drain(const v1::StartDrainRequest& request, const 
                                     std::optional<uint64_t> noticed_at) {
   absl::StatusOr<Names> hosts = select_hosts_to_cordon(request.selector(), request.force(), context.fleet);
   if (!hosts.ok()) return hosts.status();
-  size_t unfinished = 0;
-  for (const auto& [name, drain] : context.fleet.drains()) unfinished += !is_over(drain.stored());
-  if (unfinished >= kMostUnfinished) return overloaded("unfinished drains");
+  if (context.fleet.unfinished_drains().size() >= kMostUnfinished) return overloaded("unfinished drains");
 
   cluster::DrainRecord record;
   v1::Drain& drain = *record.mutable_drain() = describe_drain(request, *hosts);

@@ -94,9 +94,7 @@ void Planner::on_planner_changed() {
   for (const auto& name : fleet.unstartable_vms()) review_soon(name);
   for (const auto& name : fleet.fenced_hosts()) on_host(*fleet.host(name));
   // No host will tidy a record that has no owner, or that is from before a restore.
-  for (const auto& [name, vm] : fleet.vms()) {
-    if (vm.record.deleting() || !vm.record.leftovers().empty()) review_soon(name);
-  }
+  for (const auto& name : fleet.untidy_vms()) review_soon(name);
   if (!takes_over) return;
   for (const auto& [order, name] : fleet.finished_migrations()) {
     const Migration& migration = *fleet.migration(name);

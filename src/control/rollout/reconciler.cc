@@ -17,8 +17,8 @@ using v1::RolloutHost;
 constexpr Duration kShortestRest = 10ms;
 constexpr Duration kRestForEachHost = 250us;
 constexpr Duration kLongestRest = 250ms;
-// At three records a host, that is within the 128 operations that a stock etcd allows.
-constexpr size_t kMostBegunAtOnce = 32;
+// At four keys a host, that is within the 128 operations that a stock etcd allows.
+constexpr size_t kMostBegunAtOnce = 24;
 constexpr size_t kMostErasedAtOnce = 100;
 constexpr size_t kMostLookedAt = 256;
 // A host that turns out to have no room costs the most, since a search for moves that would make some comes first.
@@ -187,9 +187,10 @@ bool RolloutReconciler::has_room_for(const Rollout& rollout, const std::vector<c
 }
 
 void RolloutReconciler::start_drains(const Rollout& rollout, const std::vector<const Host*>& hosts) {
-  // Every write that begins a host makes a cordon. So this one fails unless the mirror had all of those when the
+  // Every write that begins a host puts this key. So this one fails unless the mirror had all of those when the
   // limits were checked, whichever planner sent them and however late they arrived.
-  store::Transaction transaction{.conditions = {context_.fleet.no_new_cordons()}};
+  const std::string window = keys::kTopic + "rollout-window";
+  store::Transaction transaction{.conditions = {context_.fleet.no_new_decisions(window)}, .puts = {{window, "begun"}}};
   for (const Host* host : hosts) {
     v1::StartDrainRequest request;
     request.mutable_selector()->add_hosts(host->name);
@@ -199,7 +200,6 @@ void RolloutReconciler::start_drains(const Rollout& rollout, const std::vector<c
     absl::StatusOr<NewDrain> drain = plan_drain(request, Caller{"rollout:" + rollout.name}, context_, rollout.record.started_at());
     // There are too many drains for now.
     if (!drain.ok()) return;
-    std::erase_if(transaction.puts, [](const store::Entry& put) { return put.key == keys::kNewestCordon; });
     std::ranges::move(drain->transaction.conditions, std::back_inserter(transaction.conditions));
     std::ranges::move(drain->transaction.puts, std::back_inserter(transaction.puts));
     cluster::RolloutStepRecord step;

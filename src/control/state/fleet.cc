@@ -359,6 +359,7 @@ void Fleet::index(const Vm& vm, bool present) {
   vms_by_group_.set(vm.record.policy().group(), vm.name, present);
   if (!vm.record.deleting()) vms_by_missing_in_[vm.record.missing_in()] += step;
   if (!vm.record.start_failures().empty()) set_member(unstartable_, vm.name, present);
+  if (vm.record.deleting() || !vm.record.leftovers().empty()) set_member(untidy_, vm.name, present);
   if (vm.record.newly_placed() || vm.record.attempt().state() == cluster::Attempt::ARMED) {
     set_member(to_witness_, {vm.revision, vm.name}, present && vm.record.generation() == generation_);
   }
@@ -405,6 +406,7 @@ void Fleet::index(const Migration& migration, bool present) {
 
 void Fleet::apply_drain(const std::string& name, const std::string* value, Revision revision) {
   if (!is_news(drains_, name, value, revision)) return;
+  unfinished_drains_.erase(name);
   if (!value) return void(drains_.erase(name));
   Drain& drain = fill(drains_, name, *value, revision);
   supply_generation(drain);
@@ -412,6 +414,7 @@ void Fleet::apply_drain(const std::string& name, const std::string* value, Revis
   if (drain.record.generation() != generation_ && drain.stored().state() == v1::Drain::RUNNING) {
     drain.record.mutable_drain()->set_state(v1::Drain::PAUSED);
   }
+  if (!is_over(drain.stored())) unfinished_drains_.insert(name);
   stay_after(drain.record.created(), revision);
   drain.hosts = {drain.record.hosts().begin(), drain.record.hosts().end()};
   for (const auto& host : drain.hosts) host_entry(host);

@@ -236,8 +236,9 @@ class Fleet : public store::Store::Follower {
   const std::map<std::string, Revision>& lifted() const { return lifted_; }
   const std::map<std::string, Member>& members() const { return members_; }
   const store::Entry& planner() const { return planner_; }
-  // Makes a transaction fail if a cordon has been made that the mirror lacks. Each that gives a host a VM needs this,
-  // or the VM could land on a host that has been called safe to reboot.
+  // Makes a transaction fail if the mirror lacks a cordon of racks, of labels or of many hosts. Other cordons write their
+  // hosts' bookings. Each transaction that gives a host a VM needs both this and a booking (placement/booking.h), or the
+  // VM could land on a host that has been called safe to reboot.
   store::Condition no_new_cordons() const;
   // The same for the receipts of calls that wrote this key, which is one of keys::kTopic.
   store::Condition no_new_decisions(const std::string& key) const;
@@ -260,6 +261,8 @@ class Fleet : public store::Store::Follower {
   const Names& fenced_hosts() const { return fenced_; }
   // Those that have failed to start, and have not run since.
   const Names& unstartable_vms() const { return unstartable_; }
+  // Those that are being deleted, or have leftovers.
+  const Names& untidy_vms() const { return untidy_; }
   // By the VMs whose records name the host, and by the other copies that it lists.
   Resources used_on(const Host& host) const;
   size_t removed_hosts() const { return removed_.size(); }
@@ -281,6 +284,7 @@ class Fleet : public store::Store::Follower {
   const Names& migrations_of_vm(const std::string& vm) const { return migrations_by_vm_[vm]; }
   const Names& migrations_of_host(const std::string& host) const { return migrations_by_host_[host]; }
   const Names& migrations_of_drain(const std::string& drain) const { return migrations_by_drain_[drain]; }
+  const Names& unfinished_drains() const { return unfinished_drains_; }
   const Names& unfinished_migrations() const { return unfinished_; }
   size_t running_migrations() const { return running_; }
   bool is_dropped_by_its_drain(const v1::Migration& migration) const {
@@ -383,6 +387,7 @@ class Fleet : public store::Store::Follower {
   Names unaccounted_;
   std::set<std::pair<Revision, std::string>> to_witness_;
   Names unstartable_;
+  Names untidy_;
   Counts vms_by_generation_;
   Counts vms_by_missing_in_;
   Index hosts_by_unrecorded_vm_;
@@ -390,6 +395,7 @@ class Fleet : public store::Store::Follower {
   Index migrations_by_vm_;
   Index migrations_by_host_;
   Index migrations_by_drain_;
+  Names unfinished_drains_;
   Names unfinished_;
   size_t running_ = 0;
   Timeline finished_;
