@@ -134,6 +134,7 @@ VmGroup read_group(Keys& keys, uint64_t seed) {
                 .vary = variety(keys.number("size_spread", 1, 1))};
   if (group.name.empty()) keys.refuse("group", "is missing");
   if (group.count > kMostVmsInGroup) keys.refuse("count", fmt::format("must be at most {}", kMostVmsInGroup));
+  if (keys.value("spread", false, "true or false")) group.policy.set_group(group.name);
   group.spec.set_memory_bytes(keys.bytes("memory_mib", 64, kMiB));
   v1::GuestBehaviour& behaviour = *group.spec.mutable_behaviour();
   behaviour.set_zero_fraction(keys.number("zero_fraction", 0));

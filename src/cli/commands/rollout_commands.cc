@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include "cli/commands/commands.h"
+#include "cli/commands/policy_flags.h"
 #include "cli/commands/rollout_worker.h"
 #include "cli/output/rollout_views.h"
 
@@ -99,6 +100,7 @@ void add_start(CLI::App& rollout, Context& context) {
   add_limits(command, *request.mutable_limits());
   add_worker_flags(command, arguments.worker);
   add_settings(command, *request.mutable_settings());
+  add_overrides(command, [&request] { return request.mutable_overrides(); });
 }
 
 void add_work(CLI::App& rollout, Context& context) {

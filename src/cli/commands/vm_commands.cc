@@ -7,6 +7,7 @@
 
 #include "cli/commands/backend_flags.h"
 #include "cli/commands/commands.h"
+#include "cli/commands/policy_flags.h"
 
 namespace baton::cli {
 namespace {
@@ -180,6 +181,7 @@ void add_create(CLI::App& vm, Context& context, BackendFlags& backend) {
       ->check(CLI::Range(1U, kMostVmsInGroup).description(""));
   add_guest_flags(command, arguments.group.spec);
   backend.add_to(command, add_device_flags(command, arguments.devices));
+  add_policy_flags(command, arguments.group.policy);
   CLI::Option* file =
       command.add_option("-f,--file", arguments.file, "Instead of all those: a workload's [[vms]] tables")
           ->type_name("FILE");
@@ -309,6 +311,7 @@ void add_vm_commands(CLI::App& app, Context& context, BackendFlags& backend) {
                              {"baton vm create web --count 4", "baton vm list"});
   vm.require_subcommand(1);
   add_create(vm, context, backend);
+  add_vm_set_command(vm, context);
   for (const auto add : {add_list, add_show, add_delete, add_unrecorded_commands, add_guest_commands}) add(vm, context);
 }
 

@@ -297,6 +297,9 @@ absl::StatusOr<Calls::Write> plan_report(const Parts& parts, const v1::ReportRol
     next.set_round(rollout.record.round());
   }
   put_step(write.transaction, rollout, request.host(), next);
+  // It may halt the rollout. So no host is begun or taken by a controller that has not seen it.
+  if (!done && !rollout.is_over())
+    write.transaction.puts.push_back({keys::kRollout + rollout.name, rollout.record.SerializeAsString()});
   return unless_overtaken(std::move(write), subjects, revision_seen(request.etag(), context), context.fleet);
 }
 

@@ -29,7 +29,8 @@ v1::Rollout::Counts counts_by(auto count) {
   return counts;
 }
 
-std::string wait_of(const Rollout& rollout, const v1::Rollout& view, const Context& context, SpareRoom& spare_room) {
+// It also sets `awaits_tenants`.
+std::string wait_of(const Rollout& rollout, v1::Rollout& view, const Context& context, SpareRoom& spare_room) {
   if (rollout.is_over()) return "";
   if (rollout.record.generation() != context.store.position().generation())
     return "an operator to check which hosts are being maintained, and resume it: the store was restored";
@@ -57,6 +58,7 @@ std::string wait_of(const Rollout& rollout, const v1::Rollout& view, const Conte
     }
     if (++tried == kMostHostsOfOneState) break;
   }
+  view.set_awaits_tenants(not_due != nullptr);
   if (not_due) return "tenants: " + describe_wait(*not_due, wait_for_schedule(*not_due, rollout, context), context);
   return fmt::format("room: {}% must stay free with another host out, and {:.1f}% is free now",
                      view.limits().reserve_percent(), view.spare_percent());

@@ -493,7 +493,7 @@ void Fleet::apply_rollout(const std::string& name, const std::string* value, Rev
   const bool is_unfinished = value && !rollout.is_over();
   if (!value && rollout.steps.empty()) rollouts_.erase(name);
   for (Listener* listener : listeners_) listener->on_rollout();
-  if (!was_unfinished && !is_unfinished) return;
+  if (was_unfinished == is_unfinished) return;
   for (auto& [host_name, host] : hosts_) {
     if (match_rollouts(host)) unannounced_.push_back(&host);
   }

@@ -43,7 +43,6 @@ bool is_for_lack_of_a_host(const v1::Failure& failure) {
 }
 
 bool awaits_room(const Drain& drain, const v1::Failure& failure) {
-  // A peer's refusal of the VM itself is INCOMPATIBLE too, and no new host would end that wait.
   return drain.stored().limits().wait_for_room() && !drain.record.out_of_time() &&
          failure.reason() == v1::REASON_NO_CAPACITY;
 }
