@@ -3,9 +3,10 @@ target_include_directories(baton_memory_store PUBLIC ${PROJECT_SOURCE_DIR})
 baton_test(memory_store_test SOURCES scenarios/memory_store_test.cc USES baton_memory_store)
 
 baton_library(baton_simulator
-  SOURCES alone.cc campaign.cc scenario.cc store_mistake_trial.cc trial.cc
+  SOURCES alone.cc campaign.cc rollout_trial.cc scenario.cc store_mistake_trial.cc trial.cc
           actors/absences.cc actors/faults.cc actors/liar.cc actors/lost_quorum.cc actors/operator.cc actors/runbook.cc
-          actors/store_mistakes.cc actors/storm.cc
+          actors/rollout_workers.cc actors/store_mistakes.cc actors/storm.cc actors/tenants.cc
+          checkers/policy_checker.cc checkers/rollout_checker.cc
           checkers/cap_usage.cc checkers/claim_checker.cc checkers/clock_checker.cc checkers/copy_checker.cc
           checkers/drain_checker.cc checkers/gate_checker.cc checkers/generation_checker.cc checkers/journal_checker.cc
           checkers/migration_checker.cc checkers/reboot_checker.cc checkers/survival_checker.cc
@@ -21,6 +22,7 @@ baton_test(simulator_test SLOW
           scenarios/deadline_test.cc scenarios/journal_checker_test.cc scenarios/late_attempt_test.cc
           scenarios/migration_checker_test.cc scenarios/pause_budget_test.cc scenarios/restore_test.cc
           scenarios/resume_test.cc scenarios/returning_hosts_test.cc scenarios/rollback_test.cc
+          scenarios/rollout_test.cc
           scenarios/shared_network_test.cc scenarios/simulator_test.cc scenarios/slow_devices_test.cc scenarios/stage.cc
           scenarios/starvation_test.cc scenarios/starved_control_plane_test.cc scenarios/uneven_destinations_test.cc
   USES baton_simulator)

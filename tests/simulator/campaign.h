@@ -13,6 +13,7 @@ struct Campaign {
   uint64_t store_mistakes = 0;
   size_t most_failures = 10;
   unsigned threads = 1;
+  TrialResult (*trial)(uint64_t seed, Tracing tracing) = run_trial;
 };
 
 // It covers an unbroken range of seeds, and is the same however many threads there were.

@@ -12,6 +12,7 @@ struct Scenario {
   struct Vm {
     VmName name;
     v1::VmSpec spec;
+    v1::VmPolicy policy;
     // Empty: the service chooses.
     std::string first_host;
     // It can move between any two hosts, with time to spare.
