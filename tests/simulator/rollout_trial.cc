@@ -95,13 +95,14 @@ class RolloutTrial {
   }
 
   void meddle_until(Time end) {
-    world_.repeat([this] { return world_.random.up_to(8s); },
-                  [this, end] {
-                    const double draw = world_.random.share();
-                    if (world_.now() >= end) return false;
-                    change(draw < 0.01 ? &Api::cancel_rollout : draw < 0.15 ? &Api::pause_rollout : &Api::resume_rollout);
-                    return true;
-                  });
+    world_.repeat(
+        [this] { return world_.random.up_to(8s); },
+        [this, end] {
+          const double draw = world_.random.share();
+          if (world_.now() >= end) return false;
+          change(draw < 0.01 ? &Api::cancel_rollout : draw < 0.15 ? &Api::pause_rollout : &Api::resume_rollout);
+          return true;
+        });
   }
 
   void settle() {
@@ -127,7 +128,8 @@ class RolloutTrial {
     client_.get(&Api::get_rollout, kRollout, [this](const absl::StatusOr<v1::Rollout>& shown) {
       if (!shown.ok() || shown->state() >= v1::Rollout::FINISHED) return;
       waiting_for_ = shown->waiting_for();
-      const bool only_blocked = shown->counts().emptying() + shown->counts().ready() == 0 && shown->counts().blocked() > 0;
+      const bool only_blocked =
+          shown->counts().emptying() + shown->counts().ready() == 0 && shown->counts().blocked() > 0;
       if (shown->state() != v1::Rollout::RUNNING || only_blocked) change(&Api::resume_rollout);
       for (const RolloutHost& host : shown->hosts()) {
         const bool is_stuck = host.state() == RolloutHost::BLOCKED && only_blocked;
@@ -166,7 +168,8 @@ class RolloutTrial {
   }
   bool is_over() const { return world_.records.rollout->rollout().state() >= v1::Rollout::FINISHED; }
   size_t running_vms() const {
-    return std::ranges::count_if(scenario_.vms, [this](const auto& vm) { return checkers_.copies.running_on(vm.name).has_value(); });
+    return std::ranges::count_if(scenario_.vms,
+                                 [this](const auto& vm) { return checkers_.copies.running_on(vm.name).has_value(); });
   }
   void demand(Duration limit, std::string_view otherwise, const std::function<bool()>& holds) {
     if (world_.run_until(holds, limit) || world_.log.violation()) return;

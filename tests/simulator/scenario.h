@@ -12,13 +12,13 @@ struct Scenario {
   struct Vm {
     VmName name;
     v1::VmSpec spec;
-    v1::VmPolicy policy;
     // Empty: the service chooses.
     std::string first_host;
     // It can move between any two hosts, with time to spare.
     bool easy = false;
     // The mean gap between its client's writes; absent if it has no client.
     std::optional<Duration> write_every;
+    v1::VmPolicy policy;
   };
 
   // An idle one, with no devices.

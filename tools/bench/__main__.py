@@ -12,13 +12,13 @@ from pathlib import Path
 from workload import REPOSITORY, CannotRun
 
 from . import cases, schedule, verdicts
-from .contenders import PLAIN_TCP, THIS_TREE, Baton, PlainTcp, Qemu, cores_for
+from .contenders import PLAIN_TCP, THIS_TREE, Baton, PlainTcp, Qemu, Waves, cores_for
 from .results import Results
 
 # A virtual machine may hand free memory back to its host after a few seconds, and then touches it ten times slower.
 # Without a rest, a contender would be fast or slow according to how much the last one had just freed.
 REST_S = 10
-_CONTENDERS = ("baton", "baseline", *PLAIN_TCP, "qemu")
+_CONTENDERS = ("baton", "baseline", *PLAIN_TCP, "waves", "qemu")
 _EXAMPLES = """examples:
   scripts/bench network --against d65fec1                 real networks, in turn with an older commit and plain TCP
   scripts/bench rtt-20 '*-stock' --runs 1 --no-save       some of those rows, once each, only printed
@@ -75,6 +75,7 @@ def chosen_contenders(arguments):
         contenders.append(Baton.at_commit(arguments.against))
         this_tree.share_instruments(contenders[-1])
     contenders += [PlainTcp(algorithm, this_tree) for algorithm in PLAIN_TCP if algorithm in arguments.only]
+    contenders += [Waves(this_tree)] if "waves" in arguments.only else []
     return contenders + [Qemu(channels) for channels in cases.QEMU_CHANNELS if "qemu" in arguments.only]
 
 

@@ -194,10 +194,19 @@ _FEWER_MIGRATIONS = {count: with_migrations(count) for count in (20, 200)}
 BY_MIGRATIONS = _FEWER_MIGRATIONS | {2000: DRAIN_2000}
 BY_DEVICES = {count: with_devices(count) for count in (1, 2, 4, 8, 16)}
 
+ROLLOUTS = [
+    _target("rollout", {"rollout_over_floor": 1.3, "moves_per_vm": 1.15}),
+    _target(
+        "rollout-fleet",
+        {"rollout_over_floor": 1.3, "moves_per_vm": 1.1, "api_ms.p99": 100, "peak_rss_mib.controller": 4096},
+    ),
+]
+
 PARTS = {
     "network": NETWORK,
     "declared": DECLARED,
     "public": PUBLIC,
     "migrations": list(_FEWER_MIGRATIONS.values()),
     "devices": list(BY_DEVICES.values()),
+    "rollouts": ROLLOUTS,
 }

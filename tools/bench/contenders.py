@@ -11,12 +11,13 @@ from pathlib import Path
 from workload import REPOSITORY, plain_tcp
 from workload.machine import instruments
 
-from .cases import ONE_VM
+from .cases import ONE_VM, ROLLOUTS
 
 WORK = REPOSITORY / "build" / "bench"
 THIS_TREE = "Baton"
 OTHER_COMMIT = "Baseline"
 QEMU = "QEMU"
+WAVES = "Script of waves"
 PLAIN_TCP = {"cubic": "Cubic", "bbr": "BBR"}
 
 
@@ -123,6 +124,22 @@ class PlainTcp:
 
     def run(self, case, seed, overrides):
         return _run_workload(case, self, seed, overrides, self._this_tree.programs, "--plain-tcp", self._algorithm)
+
+
+class Waves:
+    """A script that drains as many hosts at a time as the rollout's window holds, with this tree's programs."""
+
+    name = WAVES
+
+    def __init__(self, this_tree):
+        self.version = this_tree.version
+        self._this_tree = this_tree
+
+    def can_run(self, case):
+        return case is ROLLOUTS[0]
+
+    def run(self, case, seed, overrides):
+        return _run_workload(case, self, seed, [*overrides, "actions.0.waves=true"], self._this_tree.programs)
 
 
 class Qemu:

@@ -46,6 +46,7 @@ def write(results, folder):
             partial(_growth, "migrations", cases.BY_MIGRATIONS),
         ),
         ("From 1 to 16 devices", cases.BY_DEVICES.values(), partial(_growth, "devices", cases.BY_DEVICES)),
+        ("Rollouts", cases.ROLLOUTS, _rollouts),
     ):
         is_measured = any(results.contenders(case) for case in measured)
         paragraphs += [f"## {title}", *(section(results, folder) if is_measured else ["Not measured."])]
@@ -80,6 +81,12 @@ def _markdown(rows):
 def _drains(results, folder):
     yield _picture(folder, "targets", plots.targets(results))
     yield from (_against_target(results, case) for case in cases.TARGETS if results.contenders(case))
+
+
+def _rollouts(results, _folder):
+    for case in filter(results.contenders, cases.ROLLOUTS):
+        yield _table(results, [case], dict.fromkeys(("rollout_s", *case.at_most, "pause_ms.p99")))
+        yield "\n".join(_verdicts(results, case))
 
 
 def _one_vm(results, folder):

@@ -17,6 +17,7 @@ _COLUMNS = {
     "tenants_kept": "kept",
     "cpu_s_per_gib": "cpu",
 }
+_ROLLOUT_COLUMNS = {"rollout_over_floor": "rollout", "moves_per_vm": "moves"}
 _DRAW_COLUMNS = ("pause_ms.p99", "tenants_kept")
 _WORST_DRAWS_SHOWN = 5
 # A drain this close to plain TCP's time may have been held back by the machine.
@@ -30,7 +31,9 @@ LEGEND = (
 
 def describe(run):
     """One run, in a line."""
-    figures = {name: figure_of(run, figure) for figure, name in (_COLUMNS | {"drain_s": "s"}).items()}
+    figures = {
+        name: figure_of(run, figure) for figure, name in (_ROLLOUT_COLUMNS | _COLUMNS | {"drain_s": "s"}).items()
+    }
     words = [f"{name}={show(value)}" for name, value in figures.items() if value is not None]
     return " ".join([*words, "counts" if run["ok"] else f"DOES NOT COUNT: {run['violations'][0][:120]}"])
 
@@ -38,9 +41,10 @@ def describe(run):
 def short_rows(results, measured):
     """A heading, and one row for each case, as LEGEND explains. Columns that would be empty are left out."""
     others = {OTHER_COMMIT: "base", **{name: algorithm for algorithm, name in PLAIN_TCP.items()}}
-    rows = [["case", *_COLUMNS.values(), *others.values(), "met"]]
+    columns = _ROLLOUT_COLUMNS | _COLUMNS
+    rows = [["case", *columns.values(), *others.values(), "met"]]
     for case in measured:
-        ours = [_short_cell(results, case, THIS_TREE, figure) for figure in _COLUMNS]
+        ours = [_short_cell(results, case, THIS_TREE, figure) for figure in columns]
         theirs = [_short_cell(results, case, contender, "drain_over_floor") for contender in others]
         met = "no" if _missed(results, case, THIS_TREE) else "yes"
         rows.append([case.name, *ours, *theirs, met if results.runs(case, THIS_TREE) else ""])

@@ -28,7 +28,13 @@ def from_document(document):
     vms = _by_name(workload.vms, "vms")
     _check_vms(workload.vms, hosts)
     for i, action in enumerate(workload.actions):
-        for verb, groups in (("drain", hosts), ("undrain", hosts), ("migrate", vms), ("restore", hosts)):
+        for verb, groups in (
+            ("drain", hosts),
+            ("undrain", hosts),
+            ("rollout", hosts),
+            ("migrate", vms),
+            ("restore", hosts),
+        ):
             if hasattr(action, verb):
                 _check_group(getattr(action, verb), groups, f"actions.{i}.{verb}")
         if isinstance(action, schema.Restore):
@@ -107,8 +113,8 @@ def _check_restore(workload, number):
     if any(fault.kind != "kill" or fault.target not in staying for fault in workload.faults):
         raise Invalid(path, "allows no faults but a kill whose target is another group of hosts")
     for i, other in enumerate(workload.actions):
-        if (other.at_s, i) < (at_s, number) and isinstance(other, schema.Drain | schema.Restore):
-            raise Invalid(path, f"may not follow a drain or another restore, such as actions.{i}")
+        if (other.at_s, i) < (at_s, number) and isinstance(other, schema.Drain | schema.Rollout | schema.Restore):
+            raise Invalid(path, f"may not follow a drain, a rollout or another restore, such as actions.{i}")
 
 
 def _check_faults(workload, hosts):

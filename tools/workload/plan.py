@@ -49,7 +49,8 @@ class Vm:
 
     @property
     def amounts(self) -> packing.Amounts:
-        return packing.Amounts(self.device_count, self.memory_bytes, vms=1)
+        apart = self.group.group if self.group.spread else ""
+        return packing.Amounts(self.device_count, self.memory_bytes, vms=1, apart=apart)
 
     @property
     def nonzero_bytes(self):
@@ -156,10 +157,13 @@ def _spread(group, hosts, slots_used):
     queue = sorted(map(claim, range(len(hosts))))
     homes = []
     while len(homes) < group.count:
+        if not queue:
+            raise schema.Invalid(f"vms.{group.group}.spread", f"only {len(homes)} hosts have a slot for one of its VMs")
         _, used, i = heapq.heappop(queue)
         if used < hosts[i].group.vm_slots:
             homes.append(hosts[i])
             given[i] += 1
             slots_used[hosts[i].name] += 1
-            heapq.heappush(queue, claim(i))
+            if not group.spread:
+                heapq.heappush(queue, claim(i))
     return homes

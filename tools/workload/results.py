@@ -26,6 +26,8 @@ def _lines(summary):
     failed = ", ".join(f"{count} {reason}" for reason, count in summary["failed"].items() if count) or "none"
     yield "migrations", f"{summary['completed']} completed, {summary['peak_at_once']} at once; failed: {failed}"
     yield "drain", _say(summary, drain_s="{:.2f} s", floor_s="floor {:.2f} s", drain_over_floor="{:.3f} times that")
+    forms = {"rollout_floor_s": "floor {:.2f} s", "rollout_over_floor": "{:.3f} times that"}
+    yield "rollout", _say(summary, rollout_s="{:.2f} s", **forms, moves_per_vm="{:.3f} moves a VM")
     yield "time left", _say(summary, time_left_given="given {:.0%} of the time", time_left_error="off by up to {:.0%}")
     yield "bottleneck", _say(summary, bottleneck="{}")
     yield "tenants", _say(summary, tenants_kept="kept {:.2f} of their goodput")

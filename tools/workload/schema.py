@@ -127,7 +127,7 @@ class VmGroup:
     count: int = 1
     on: str = key()
     backend: str = not_supported("simulated")
-    spread: bool = not_supported(False)
+    spread: bool = False
     host_skew: float = 0.0
     memory_mib: float = key(64, above=0)
     size_spread: float = key(1.0, least=1)
@@ -167,6 +167,17 @@ class Undrain(Action):
 
 
 @table
+class Rollout(Action):
+    rollout: str = key()
+    max_out: int = key(1, least=1)
+    maintain_s: float = 2
+    fail_share: float = key(0.0, most=1)
+    # Plays a script that drains `max_out` hosts at a time. It is slower and moves more VMs (journal/rollouts.md), and
+    # so is off by default. Turn it on to compare.
+    waves: bool = False
+
+
+@table
 class Migrate(Action):
     migrate: str = key()
     per_hour: float = 6000
@@ -190,7 +201,15 @@ class Restore(Action):
     restore: str = key()
 
 
-VERBS = {"drain": Drain, "undrain": Undrain, "migrate": Migrate, "cancel": Cancel, "retune": Retune, "restore": Restore}
+VERBS = {
+    "drain": Drain,
+    "undrain": Undrain,
+    "rollout": Rollout,
+    "migrate": Migrate,
+    "cancel": Cancel,
+    "retune": Retune,
+    "restore": Restore,
+}
 
 
 @table
@@ -249,8 +268,6 @@ def _parse_table(kind, value, path):
         raise Invalid(path, f"must be a table, not {value!r}")
     prefix = f"{path}." if path else ""
     if kind is Action:
-        if "rollout" in value:
-            raise Invalid(prefix + "rollout", _NOT_SUPPORTED)
         verbs = [verb for verb in VERBS if verb in value]
         if len(verbs) != 1:
             raise Invalid(path, f"needs exactly one of {', '.join(VERBS)}, but its keys are: {', '.join(value)}")

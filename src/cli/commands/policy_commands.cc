@@ -35,11 +35,14 @@ uint32_t minute_of_week(const std::string& text) {
 // The API takes 0 for none.
 uint64_t whole_ms(const std::string& flag, Duration time, Duration most) {
   if (time >= 1ms && time <= most) return to_ms(time);
-  throw CLI::ValidationError(flag, "it must be from 1 ms to " + to_string(most) + "; `baton vm set --clear` removes it");
+  throw CLI::ValidationError(flag,
+                             "it must be from 1 ms to " + to_string(most) + "; `baton vm set --clear` removes it");
 }
 
 void add_window_flags(CLI::App& command, v1::VmPolicy& policy) {
-  const auto set_start = [&](const std::string& text) { policy.mutable_window()->set_start_minute(minute_of_week(text)); };
+  const auto set_start = [&](const std::string& text) {
+    policy.mutable_window()->set_start_minute(minute_of_week(text));
+  };
   const auto set_length = [&](Duration length) {
     if (length < 1min || length > 7 * 24h || length % 1min != 0s)
       throw CLI::ValidationError("--window-length", "it must be whole minutes, and a week at most");
@@ -85,9 +88,9 @@ void set_policies(Context& context, const CLI::App& command, const SetArguments&
       vms.push_back(context.client().call(&Stub::SetVmPolicy, request));
     } catch (const Error& error) {
       if (vms.empty()) throw;
-      throw Error(error.exit() == Exit::kUnreachable ? Exit::kUnreachable : Exit::kFailed,
-                  fmt::format("changed {}, but stopped at {}: {}", counted(vms.size(), "VM"), request.name(),
-                              error.what()));
+      throw Error(
+          error.exit() == Exit::kUnreachable ? Exit::kUnreachable : Exit::kFailed,
+          fmt::format("changed {}, but stopped at {}: {}", counted(vms.size(), "VM"), request.name(), error.what()));
     }
   }
   std::string text;
@@ -137,7 +140,8 @@ void add_vm_set_command(CLI::App& vm, Context& context) {
                                   {"baton vm set db-0 db-1 db-2 --group db --spread racks --pause-budget 50ms",
                                    "baton vm set web-0 --notice 24h --window 'Sat 02:00' --window-length 4h",
                                    "baton vm set web-0 --clear notice,window"});
-  auto& arguments = on_run<SetArguments>(command, [&](const SetArguments& given) { set_policies(context, command, given); });
+  auto& arguments =
+      on_run<SetArguments>(command, [&](const SetArguments& given) { set_policies(context, command, given); });
   settings::add_list(command, "VM", arguments.names, "Their names", settings::problem_with_name)
       ->type_name("")
       ->required();

@@ -77,7 +77,8 @@ class Worker {
     const v1::TakeRolloutHostResponse taken = client_.call(&Stub::TakeRolloutHost, request);
     rollout_ = taken.rollout();
     const bool has_hosts_out = rollout_.counts().emptying() + rollout_.counts().ready() > 0;
-    if (has_hosts_out || rollout_.awaits_tenants() || rollout_.state() != v1::Rollout::RUNNING) moving_at_ = Time::clock::now();
+    if (has_hosts_out || rollout_.awaits_tenants() || rollout_.state() != v1::Rollout::RUNNING)
+      moving_at_ = Time::clock::now();
     if (taken.host().empty() || Time::clock::now() >= deadline_after(sent)) return false;
     context_.say(fmt::format("{} is safe to reboot; running the command.\n", taken.host()));
     auto hook = std::make_unique<Hook>(Hook::Job{flags_.command, rollout_.name(), taken.host()}, deadline_after(sent));

@@ -61,7 +61,8 @@ std::string summary(const v1::RolloutLimits& limits) {
 
 std::string time_left(const v1::Rollout& rollout) {
   if (rollout.state() != v1::Rollout::RUNNING) return "";
-  return rollout.has_seconds_left() ? "about " + to_string(from_seconds(std::ceil(rollout.seconds_left()))) : "not known";
+  return rollout.has_seconds_left() ? "about " + to_string(from_seconds(std::ceil(rollout.seconds_left())))
+                                    : "not known";
 }
 
 }  // namespace

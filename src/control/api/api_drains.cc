@@ -76,9 +76,10 @@ absl::StatusOr<Calls::Write> plan_start(Context& context, const Caller& caller, 
   absl::StatusOr<NewDrain> drain = plan_drain(request, caller, context);
   if (!drain.ok()) return drain.status();
   const Names& hosts = drain->hosts;
-  Calls::Write write{
-      .transaction = std::move(drain->transaction), .names = {drain->name}, .about = {hosts.begin(), hosts.end()},
-      .detail = describe(request.overrides())};
+  Calls::Write write{.transaction = std::move(drain->transaction),
+                     .names = {drain->name},
+                     .about = {hosts.begin(), hosts.end()},
+                     .detail = describe(request.overrides())};
   const absl::StatusOr<Revision> seen = revision_seen(request.etag(), context);
   if (absl::Status status = yield_to_later_calls(write, halt_of(hosts), seen, context.fleet); !status.ok())
     return status;

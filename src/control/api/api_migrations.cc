@@ -40,7 +40,8 @@ absl::StatusOr<Calls::Write> plan_start(Parts& parts, const v1::StartMigrationRe
   if (fleet.unfinished_migrations().size() >= size_t{10} * parts.context.options.fleet_limit + 1000) {
     return overloaded("migrations in its queue");
   }
-  cluster::MigrationRecord migration = new_migration(parts.context, *vm, with_defaults(request.settings()), request.overrides());
+  cluster::MigrationRecord migration =
+      new_migration(parts.context, *vm, with_defaults(request.settings()), request.overrides());
   migration.set_asked_priority(request.priority());
   apply_policy(migration, vm->record.policy());
   if (!request.destination().empty()) {

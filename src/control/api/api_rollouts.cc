@@ -130,8 +130,10 @@ absl::StatusOr<Calls::Write> plan_start(Parts& parts, const v1::StartRolloutRequ
   record.set_generation(context.store.position().generation());
   record.set_started_at(context.clock.now_ms());
   record.set_resumed_at(record.started_at());
-  Calls::Write write{
-      .names = {request.name()}, .about = {hosts->begin(), hosts->end()}, .detail = describe(request.overrides()), .decides = {state_of_rollouts()}};
+  Calls::Write write{.names = {request.name()},
+                     .about = {hosts->begin(), hosts->end()},
+                     .detail = describe(request.overrides()),
+                     .decides = {state_of_rollouts()}};
   swap_in(write.transaction, keys::kRollout + request.name(), 0, record);
   return unless_overtaken(std::move(write), state_of_rollouts(), revision_seen(request.etag(), context), context.fleet);
 }

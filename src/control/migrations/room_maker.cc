@@ -15,7 +15,8 @@ constexpr Duration kReviewEvery = 100ms;
 // What an operator has allowed for one VM costs no other guest more than the defaults do. Retuning a migration says
 // nothing about any other VM, and nor does its VM's policy.
 v1::Settings for_a_bystander(const cluster::MigrationRecord& cause) {
-  const v1::Settings asked = with_defaults(cause.has_first_settings() ? cause.first_settings() : cause.migration().settings());
+  const v1::Settings asked =
+      with_defaults(cause.has_first_settings() ? cause.first_settings() : cause.migration().settings());
   const v1::Settings usual = with_defaults({});
   v1::Settings settings;
   // A source serves the earliest deadline first, and this move is as urgent as the one that waits for it.

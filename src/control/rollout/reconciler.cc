@@ -197,7 +197,8 @@ void RolloutReconciler::start_drains(const Rollout& rollout, const std::vector<c
     *request.mutable_settings() = rollout.stored().settings();
     if (rollout.stored().has_overrides()) *request.mutable_overrides() = rollout.stored().overrides();
     request.set_reason("rollout " + rollout.name);
-    absl::StatusOr<NewDrain> drain = plan_drain(request, Caller{"rollout:" + rollout.name}, context_, rollout.record.started_at());
+    absl::StatusOr<NewDrain> drain =
+        plan_drain(request, Caller{"rollout:" + rollout.name}, context_, rollout.record.started_at());
     // There are too many drains for now.
     if (!drain.ok()) return;
     std::ranges::move(drain->transaction.conditions, std::back_inserter(transaction.conditions));

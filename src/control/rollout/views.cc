@@ -75,7 +75,7 @@ std::optional<Duration> time_left(const Rollout& rollout, const ClusterClock& cl
   size_t reports = 0;
   uint64_t from = rollout.record.resumed_at();
   for (auto time = rollout.report_times.rbegin(); time != rollout.report_times.rend() && *time > from; ++time) {
-    reports == kWindowsOfPace * rollout.stored().limits().max_hosts() ? void(from = *time) : void(++reports);
+    reports == kWindowsOfPace* rollout.stored().limits().max_hosts() ? void(from = *time) : void(++reports);
   }
   if (rollout.state() != v1::Rollout::RUNNING || to_do == 0 || reports == 0 || reports < out) return std::nullopt;
   const Duration each = from_ms(last_progress(rollout) - from) / static_cast<int64_t>(reports);

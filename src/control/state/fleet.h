@@ -236,9 +236,9 @@ class Fleet : public store::Store::Follower {
   const std::map<std::string, Revision>& lifted() const { return lifted_; }
   const std::map<std::string, Member>& members() const { return members_; }
   const store::Entry& planner() const { return planner_; }
-  // Makes a transaction fail if the mirror lacks a cordon of racks, of labels or of many hosts. Other cordons write their
-  // hosts' bookings. Each transaction that gives a host a VM needs both this and a booking (placement/booking.h), or the
-  // VM could land on a host that has been called safe to reboot.
+  // Makes a transaction fail if the mirror lacks a cordon of racks, of labels or of many hosts. Other cordons write
+  // their hosts' bookings. Each transaction that gives a host a VM needs both this and a booking (placement/booking.h),
+  // or the VM could land on a host that has been called safe to reboot.
   store::Condition no_new_cordons() const;
   // The same for the receipts of calls that wrote this key, which is one of keys::kTopic.
   store::Condition no_new_decisions(const std::string& key) const;

@@ -10,10 +10,22 @@ namespace baton::simulator {
 namespace {
 
 constexpr std::array kRareBranches = {
-    "operator/left a host out", "policy/budget overridden", "policy/hosts apart",  "policy/notice given",
-    "policy/notice overridden", "policy/own budget",        "policy/racks apart",  "rollout/FINISHED",
-    "rollout/INCOMPLETE",       "rollout/PAUSED",           "rollout/done, but down", "rollout/lease passed on",
-    "step/BLOCKED",             "step/FAILED",              "tenant/was refused",  "worker/died",
+    "operator/left a host out",
+    "policy/budget overridden",
+    "policy/hosts apart",
+    "policy/notice given",
+    "policy/notice overridden",
+    "policy/own budget",
+    "policy/racks apart",
+    "rollout/FINISHED",
+    "rollout/INCOMPLETE",
+    "rollout/PAUSED",
+    "rollout/done, but down",
+    "rollout/lease passed on",
+    "step/BLOCKED",
+    "step/FAILED",
+    "tenant/was refused",
+    "worker/died",
     "worker/renewed a lease",
 };
 

@@ -127,7 +127,8 @@ void Records::on_write(std::string_view key, const store::Entry* entry) {
   } else if (entry && key.starts_with(control::keys::kRollout)) {
     rollout = decode<cluster::RolloutRecord>(*entry);
     log_.reach("rollout", v1::Rollout::State_Name(rollout->rollout().state()));
-    log_.trace("store", "rollout {} in round {}", v1::Rollout::State_Name(rollout->rollout().state()), rollout->round());
+    log_.trace("store", "rollout {} in round {}", v1::Rollout::State_Name(rollout->rollout().state()),
+               rollout->round());
   } else if (key.starts_with(control::keys::kRolloutStep)) {
     on_step(name, entry ? decode<cluster::RolloutStepRecord>(*entry) : cluster::RolloutStepRecord{});
   } else if (entry && key.starts_with(control::keys::kJournal)) {

@@ -4,7 +4,7 @@ Each rule is a generator of violations, in words. `timeline` first joins the eve
 and faults.
 """
 
-from . import clients, expectations, figures, gate, hollow, limits, outcomes, ownership
+from . import clients, expectations, figures, gate, hollow, limits, outcomes, ownership, rollouts
 from .timeline import Timeline
 
 _RULES = (
@@ -35,6 +35,9 @@ _RULES = (
     ("expect", expectations.final_reasons_are_not_retried),
     ("expect", expectations.cordoned_hosts_receive_nothing),
     ("limits", limits.hosts_keep_to_their_limits),
+    ("rollout", rollouts.ready_hosts_are_empty),
+    ("rollout", rollouts.windows_are_kept),
+    ("rollout", rollouts.every_host_is_maintained_once),
     ("guest lost", expectations.guests_lose_little),
     ("tenants", expectations.tenants_keep_their_share),
 )

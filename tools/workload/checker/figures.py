@@ -4,7 +4,7 @@ import collections
 import itertools
 import math
 
-from . import control_plane, floor, forecasts, tenants
+from . import control_plane, floor, forecasts, rollouts, tenants
 
 
 def percentile(values, rank):
@@ -31,10 +31,8 @@ def compute(timeline):
         "bottleneck": forecasts.usual_bottleneck(timeline),
         "tenants_kept": _rounded(tenants.goodput_kept(timeline.events["tenants"], drains)),
         "attempts_lost": _attempts_lost(timeline),
-        # These four belong to rollouts and real guests, which the runner does not support yet.
-        "rollout_s": None,
-        "rollout_over_floor": None,
-        "moves_per_vm": None,
+        **rollouts.figures(timeline),
+        # This belongs to real guests, which the runner does not support yet.
         "blackout_ms": _spread([]),
         "pause_ms": _spread(pause.ms for pause in pauses),
         "pause_without_fault_ms": _spread(pause.ms for pause in pauses if not pause.own_faults),

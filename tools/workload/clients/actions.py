@@ -24,13 +24,14 @@ def _budget(ms):
 
 
 class Operator:
-    def __init__(self, plan, api, reports, history, inspector, restore):
+    def __init__(self, plan, api, reports, history, inspector, restore, rollouts):
         self._plan = plan
         self._api = api
         self._reports = reports
         self._history = history
         self._inspector = inspector
         self._restore = restore
+        self._rollouts = rollouts
         self._settings = progress_pb.Settings(
             pause_budget_ms=_budget(plan.workload.pause_budget_ms),
             deadline_ms=math.ceil(min(plan.workload.deadline_s, _LONGEST_DEADLINE_S) * 1000),
@@ -60,6 +61,8 @@ class Operator:
                         await self._drain(action)
                     case schema.Undrain():
                         await self._undrain(action)
+                    case schema.Rollout():
+                        self._tasks.create_task(await self._rollouts.start(action, number, self._settings))
                     case schema.Migrate():
                         self._tasks.create_task(self._migrate(action, draws, clock))
                     case schema.Cancel():
