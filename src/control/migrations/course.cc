@@ -60,7 +60,7 @@ class Steering {
     if (record().restarts()) return await_restart();
     if (fleet_.is_dropped_by_its_drain(migration())) record().set_cancel(true);
     cancel_if_room_is_not_needed();
-    apply_policy(record(), vm_.policy());
+    if (migration().state() != v1::Migration::CLEANING_UP) apply_policy(record(), vm_.policy());
     if (vm_.has_attempt()) withdraw_if_hopeless();
     if (vm_.has_attempt()) withdraw_if_cordoned();
     if (vm_.has_attempt()) withdraw_if_pools_differ();
