@@ -1,6 +1,7 @@
 // A VM's own policy: its budget, its group, its priority, its notice and its window.
 #include <fmt/core.h>
 
+#include "control/state/keys.h"
 #include "tests/control/rig.h"
 
 namespace baton::control {
@@ -104,6 +105,17 @@ TEST_F(PolicyTest, AnImpossiblePolicyChangesNothing) {
   EXPECT_THAT(set("vm", "'colour'", ""), Fails(StatusCode::kInvalidArgument));
   EXPECT_THAT(set("vm", "", "priority: 1"), Fails(StatusCode::kInvalidArgument));
   EXPECT_FALSE(shown("vm").has_policy());
+}
+
+TEST_F(PolicyTest, ItIsRefusedWhileAControllerOfAnEarlierVersionRuns) {
+  add_hosts(1);
+  cluster::MemberRecord old;
+  old.set_address("old");
+  for (int beat = 0; beat < 3; ++beat, wait(300ms))
+    store.write({.puts = {{keys::kMember + "old", old.SerializeAsString()}}});
+  EXPECT_THAT(std::string(create("vm", "priority: 1").message()), HasSubstr("controller old is of an earlier version"));
+  wait(10s);
+  EXPECT_TRUE(create("vm", "priority: 1").ok());
 }
 
 TEST_F(PolicyTest, ALateChangeDoesNotUndoALaterOne) {
@@ -237,7 +249,8 @@ TEST_F(PolicyTest, AnUrgentMoveIsNotQueuedBehindItsHostsOthers) {
 
 TEST_F(PolicyTest, APlannedMoveIsShownAndWaitsForItsNotice) {
   add_hosts(2);
-  for (const char* vm : {"drained", "single"}) ASSERT_TRUE(create(vm, "notice_ms: 20000", vm[0] == 'd' ? "h0" : "h1").ok());
+  for (const char* vm : {"drained", "single"})
+    ASSERT_TRUE(create(vm, "notice_ms: 20000", vm[0] == 'd' ? "h0" : "h1").ok());
   add_host("spare");
   wait(30s);
   EXPECT_FALSE(shown("drained").has_planned_move());

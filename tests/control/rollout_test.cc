@@ -173,6 +173,20 @@ TEST_F(RolloutTest, AQuickCommandThatBreaksAgentsTakesDownNoMoreThanTheWindow) {
   EXPECT_EQ(shown().state(), v1::Rollout::FINISHED);
 }
 
+TEST_F(RolloutTest, AVmGoesToAHostThatIsBackRatherThanToOneThatIsOnlyReportedDone) {
+  add_fleet(2, 1, 0);
+  start("max_hosts: 2");
+  const Taken broken = take();
+  const Taken back = take();
+  host(broken.host()).go_silent();
+  for (const Taken& taken : {broken, back}) report(taken).value();
+  wait(100ms);
+  for (const char* vm : {"x", "y"}) {
+    add_vm(vm, "");
+    EXPECT_EQ(record(vm).owner(), back.host());
+  }
+}
+
 TEST_F(RolloutTest, ItSaysHowLongItHasLeftOnlyWhileItKeepsItsPace) {
   add_fleet(20, 1, 0);
   start("max_hosts: 2");

@@ -118,9 +118,9 @@ class Plan:
 
     def _expand_vms(self):
         slots_used = collections.Counter()
-        for group in self.workload.vms:
+        for number, group in enumerate(self.workload.vms):
             draws = self.random("vms", group.group)
-            homes = _spread(group, self.hosts_of(group.on), slots_used)
+            homes = _spread(group, self.hosts_of(group.on), slots_used, f"vms.{number}")
             draws.shuffle(homes)
             for i, host in enumerate(homes):
                 yield Vm(f"{group.group}-{i}", group, host, group.size_spread ** draws.uniform(-1, 1))
@@ -143,7 +143,7 @@ def zipf_weights(count, exponent):
     return [rank**-exponent for rank in range(1, count + 1)]
 
 
-def _spread(group, hosts, slots_used):
+def _spread(group, hosts, slots_used, path):
     """A host for each VM, in proportion to the hosts' weights as far as their slots allow (Webster's method).
 
     Each VM goes to the host with the lowest (VMs given + 1/2) / weight, and of equals to the emptiest.
@@ -158,7 +158,7 @@ def _spread(group, hosts, slots_used):
     homes = []
     while len(homes) < group.count:
         if not queue:
-            raise schema.Invalid(f"vms.{group.group}.spread", f"only {len(homes)} hosts have a slot for one of its VMs")
+            raise schema.Invalid(f"{path}.spread", f"only {len(homes)} hosts have a slot for one of its VMs")
         _, used, i = heapq.heappop(queue)
         if used < hosts[i].group.vm_slots:
             homes.append(hosts[i])

@@ -79,7 +79,7 @@ absl::StatusOr<Calls::Write> plan_create(Parts& parts, const v1::CreateVmRequest
   cluster::VmRecord record;
   record.set_name(request.name());
   *record.mutable_spec() = request.spec();
-  if (absl::Status status = set_policy(record, request.policy(), parts.context); !status.ok()) return status;
+  if (absl::Status status = set_policy(record, request.policy(), parts); !status.ok()) return status;
   record.set_id(parts.context.new_id());
   migration::make_current(record, parts.context.store.position(), parts.context.new_id());
   record.set_owner(host.name);

@@ -4,7 +4,6 @@
 #include "control/hosts/unrecorded.h"
 #include "control/migrations/schedule.h"
 #include "control/migrations/vm_policy.h"
-#include "control/parts.h"
 #include "control/requests/checks.h"
 #include "control/requests/etags.h"
 
@@ -27,7 +26,8 @@ v1::VmPolicy changed(v1::VmPolicy policy, const v1::SetVmPolicyRequest& request)
   return policy;
 }
 
-absl::StatusOr<Calls::Write> plan_policy(const Context& context, const v1::SetVmPolicyRequest& request) {
+absl::StatusOr<Calls::Write> plan_policy(const Parts& parts, const v1::SetVmPolicyRequest& request) {
+  const Context& context = parts.context;
   const Fleet& fleet = context.fleet;
   const Vm* vm = fleet.vm(request.name());
   if (!vm) return no_such_vm(request.name(), context);
@@ -38,7 +38,7 @@ absl::StatusOr<Calls::Write> plan_policy(const Context& context, const v1::SetVm
   const v1::VmPolicy policy = changed(before, request);
   if (absl::Status status = validate(policy); !status.ok()) return status;
   cluster::VmRecord record = vm->record;
-  if (absl::Status status = set_policy(record, policy, context); !status.ok()) return status;
+  if (absl::Status status = set_policy(record, policy, parts); !status.ok()) return status;
 
   const Calls::Subjects subjects{"policy of " + vm->name, {request.fields().begin(), request.fields().end()}};
   Calls::Write write{.names = {vm->name},
@@ -78,7 +78,13 @@ absl::Status validate(const v1::VmPolicy& policy) {
   return checks.status();
 }
 
-absl::Status set_policy(cluster::VmRecord& record, const v1::VmPolicy& policy, const Context& context) {
+absl::Status set_policy(cluster::VmRecord& record, const v1::VmPolicy& policy, const Parts& parts) {
+  const Context& context = parts.context;
+  for (const auto& [name, colleague] : parts.membership.colleagues()) {
+    const Member* member = colleague.live && policy.ByteSizeLong() > 0 ? find(context.fleet.members(), name) : nullptr;
+    if (member && !member->record.keeps_policies())
+      return refused("controller {} is of an earlier version, and would ignore the policy; upgrade it first", name);
+  }
   const Names& group = context.fleet.vms_in_group(policy.group());
   if (group.size() >= kLargestGroup && !group.contains(record.name()))
     return refused("group {} has {} VMs, which is the most; use another group", policy.group(), group.size());
@@ -99,8 +105,7 @@ void Api::set_vm_policy(const Caller& caller, v1::SetVmPolicyRequest request, Re
   }
   if (!checks.status().ok()) return reply(checks.status());
   parts_.calls.change(
-      {caller, "SetVmPolicy", request}, std::move(reply),
-      [this, request] { return plan_policy(parts_.context, request); },
+      {caller, "SetVmPolicy", request}, std::move(reply), [this, request] { return plan_policy(parts_, request); },
       [this](const auto& names, const cluster::Receipt& receipt) {
         if (const Vm* vm = vm_of(receipt, 0, parts_.context.fleet)) return parts_.views.of(*vm);
         v1::Vm deleted;

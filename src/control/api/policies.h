@@ -3,12 +3,12 @@
 
 #include <absl/status/status.h>
 
-#include "control/state/context.h"
+#include "control/parts.h"
 
 namespace baton::control {
 
 absl::Status validate(const v1::VmPolicy& policy);
-// Gives the record that policy. Refused if it would join a group that is full.
-absl::Status set_policy(cluster::VmRecord& record, const v1::VmPolicy& policy, const Context& context);
+// Gives the record that policy. Refused if it would join a group that is full, or a controller would ignore it.
+absl::Status set_policy(cluster::VmRecord& record, const v1::VmPolicy& policy, const Parts& parts);
 
 }  // namespace baton::control

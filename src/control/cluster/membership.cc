@@ -153,6 +153,7 @@ void Membership::beat() {
   record.set_address(context_.options.address);
   record.set_started(started_);
   record.set_instance(context_.options.instance);
+  record.set_keeps_policies(true);
   size_t bytes = 0;
   for (auto& [host, heartbeat] : std::exchange(unsent_, {})) {
     const size_t size = host.size() + heartbeat.ByteSizeLong();

@@ -518,7 +518,7 @@ bool Fleet::match_rollouts(Host& host) {
   bool awaits = false;
   for (auto& [name, rollout] : rollouts_) {
     rollout.index(host);
-    awaits |= rollout.has_yet_to_begin(host.name);
+    awaits |= rollout.has_yet_to_begin(host.name) || rollout.awaiting_agents.contains(host.name);
   }
   return std::exchange(host.awaits_maintenance, awaits) != awaits;
 }

@@ -73,7 +73,8 @@ struct Host {
   uint64_t attempts_ended = 0;
   // It has reported its copies in this generation, or was fenced in it. Otherwise it may hold any VM, and is not up.
   bool accounted_for = false;
-  // A rollout has yet to begin it, so a VM that is put there will have to move again.
+  // A rollout has yet to begin it, so a VM that is put there will have to move again; or its agent has not answered
+  // since it was maintained.
   bool awaits_maintenance = false;
 
   const v1::HostSpec& spec() const { return record.spec(); }
