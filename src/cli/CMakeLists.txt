@@ -11,5 +11,5 @@ baton_program(baton
           commands/cordon_commands.cc commands/drain_commands.cc commands/flags.cc commands/guest_commands.cc
           commands/host_commands.cc commands/migration_commands.cc commands/reboot_check.cc commands/record_commands.cc
           commands/label_command.cc commands/revocation_commands.cc commands/storage_commands.cc commands/vm_commands.cc
-          commands/policy_commands.cc commands/rollout_commands.cc commands/rollout_worker.cc
+          commands/policy_commands.cc rollouts/commands.cc rollouts/worker.cc
   USES baton_behaviour_flags baton_cli baton_settings)

@@ -1,5 +1,5 @@
 // One loop renews leases, reports the commands that have ended, and takes more hosts.
-#include "cli/commands/rollout_worker.h"
+#include "cli/rollouts/worker.h"
 
 #include <fmt/core.h>
 #include <unistd.h>

@@ -1,12 +1,13 @@
 // baton rollout: start, list, show, hosts, pause, resume and cancel; and for workers, work, next, done and fail.
+#include "cli/commands/commands.h"
+
 #include <absl/strings/numbers.h>
 #include <absl/strings/strip.h>
 #include <fmt/core.h>
 
-#include "cli/commands/commands.h"
 #include "cli/commands/policy_flags.h"
-#include "cli/commands/rollout_worker.h"
 #include "cli/output/rollout_views.h"
+#include "cli/rollouts/worker.h"
 
 namespace baton::cli {
 namespace {
