@@ -19,8 +19,8 @@ struct Offer {
   bool legacy = false;
   // The value of its label "pool".
   std::string pool;
-  // As in Host. No VM requires either value, but it keeps the hosts that a rollout has done apart in every index.
-  bool awaits_maintenance = false;
+  // As in Host. No VM requires any value, but it keeps the hosts that a rollout has done apart in every index.
+  Maintenance maintenance = Maintenance::kNone;
 
   static Offer of(const v1::HostSpec& host);
   auto operator<=>(const Offer&) const = default;

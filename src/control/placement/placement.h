@@ -125,7 +125,7 @@ class Placement : public Fleet::Listener {
     HostFailures::Doubts doubts;
     bool kept_for_others = false;
     double loss_to_waiting = 0;
-    bool awaits_maintenance = false;
+    Maintenance maintenance = Maintenance::kNone;
     bool legacy = false;
     // These three only for a VM that has no bytes to send. It takes the host whose free devices it fits best.
     bool wastes_a_rare_host = false;

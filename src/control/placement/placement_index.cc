@@ -191,7 +191,7 @@ void Placement::on_vm(const cluster::VmRecord& before, const Vm* vm, Revision /*
 
 Placement::Kind& Placement::kind_of(const Host& host) {
   Offer offer = Offer::of(host.spec());
-  offer.awaits_maintenance = host.awaits_maintenance;
+  offer.maintenance = host.maintenance;
   const auto [kind, added] = kinds_.try_emplace(std::move(offer));
   if (added) kind->second.offer = &kind->first;
   return kind->second;
@@ -204,7 +204,7 @@ void Placement::recount(const Host& host) {
   const std::string earlier_rack = seat.rack;
   const Resources used = fleet_.used_on(host) + seat.held;
   const bool in_service = host.registered() && !host.record.fenced() && !host.record.removed();
-  const bool changes_kind = seat.kind && seat.kind->offer->awaits_maintenance != host.awaits_maintenance;
+  const bool changes_kind = seat.kind && seat.kind->offer->maintenance != host.maintenance;
   if (std::exchange(seat.revision, host.revision) != host.revision || changes_kind) {
     seat.kind = in_service ? &kind_of(host) : nullptr;
     seat.limits = Resources::of(host.spec());

@@ -515,12 +515,13 @@ void Fleet::apply_rollout_step(const std::string& path, const std::string* value
 }
 
 bool Fleet::match_rollouts(Host& host) {
-  bool awaits = false;
+  Maintenance left = Maintenance::kNone;
   for (auto& [name, rollout] : rollouts_) {
     rollout.index(host);
-    awaits |= rollout.has_yet_to_begin(host.name) || rollout.awaiting_agents.contains(host.name);
+    if (rollout.has_yet_to_begin(host.name)) left = Maintenance::kAwaited;
+    if (rollout.awaiting_agents.contains(host.name)) left = std::max(left, Maintenance::kUnconfirmed);
   }
-  return std::exchange(host.awaits_maintenance, awaits) != awaits;
+  return std::exchange(host.maintenance, left) != left;
 }
 
 void Fleet::apply_bandwidth(BandwidthTable& table, const std::string& name, const std::string* value,

@@ -51,6 +51,15 @@ struct Cordon {
   const v1::Cordon& stored() const { return record.cordon(); }
 };
 
+// What a rollout has yet to do with a host. The lowest is the best to put a VM on.
+enum class Maintenance : uint8_t {
+  kNone,
+  // It was reported done, but its agent has not answered since.
+  kUnconfirmed,
+  // It has yet to be begun, so a VM that is put there will have to move again.
+  kAwaited,
+};
+
 // It stays in the mirror even once it is removed. It may be known from a VM's record before its own arrives.
 struct Host {
   std::string name;
@@ -73,9 +82,7 @@ struct Host {
   uint64_t attempts_ended = 0;
   // It has reported its copies in this generation, or was fenced in it. Otherwise it may hold any VM, and is not up.
   bool accounted_for = false;
-  // A rollout has yet to begin it, so a VM that is put there will have to move again; or its agent has not answered
-  // since it was maintained.
-  bool awaits_maintenance = false;
+  Maintenance maintenance = Maintenance::kNone;
 
   const v1::HostSpec& spec() const { return record.spec(); }
   bool registered() const { return revision != 0; }
@@ -320,7 +327,7 @@ class Fleet : public store::Store::Follower {
   void set_cordon(Host& host, const Cordon& cordon, Revision revision);
   void apply_rollout(const std::string& name, const std::string* value, Revision revision);
   void apply_rollout_step(const std::string& path, const std::string* value, Revision revision);
-  // Returns whether `awaits_maintenance` has changed.
+  // Returns whether `maintenance` has changed.
   bool match_rollouts(Host& host);
   void apply_receipt(const std::string& name, const std::string* value, Revision revision);
   void apply_revocation(const std::string& name, const std::string* value, Revision revision);
@@ -357,7 +364,7 @@ class Fleet : public store::Store::Follower {
   std::map<std::string, Rollout> rollouts_;
   // Of rollouts and their steps.
   size_t rollout_records_ = 0;
-  // The start or the end of a rollout may change `awaits_maintenance` for the whole fleet. That is only a preference,
+  // The start or the end of a rollout may change `maintenance` for the whole fleet. That is only a preference,
   // so listeners hear of a few of these hosts at a time.
   std::vector<const Host*> unannounced_;
   BandwidthTable links_;

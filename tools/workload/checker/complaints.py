@@ -24,6 +24,9 @@ def errors_have_a_cause(timeline: Timeline) -> Iterator[str]:
 
 def sound_hosts_called_unreachable(timeline: Timeline) -> int:
     calls = [call for call in timeline.events["called_unreachable"] if call["t"] < _store_lost(timeline)]
+    # A rollout crashes a host with no fault.
+    crashed_at = {each["host"]: each["t"] for each in timeline.events["maintain"]}
+    calls = [call for call in calls if call["t"] < crashed_at.get(call["host"], math.inf)]
     return len({call["host"] for call in calls if not timeline.lately_struck([call["host"]], call["t"])})
 
 
