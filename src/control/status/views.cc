@@ -36,12 +36,16 @@ std::string describe_attempt(const v1::Progress& progress, uint32_t attempts, do
 
 }  // namespace
 
+v1::Host::State Views::state_of(const Host& host) {
+  if (host.retired()) return v1::Host::REMOVED;
+  return host.record.fenced() ? v1::Host::FENCED : host.up() ? v1::Host::UP : v1::Host::UNREACHABLE;
+}
+
 v1::Host Views::of(const Host& host) const {
   v1::Host view;
   *view.mutable_spec() = host.spec();
   *view.mutable_link() = bandwidth_of(fleet_.link_capacity(host), fleet_.host_cap(host));
-  view.set_state(host.record.fenced() ? v1::Host::FENCED : host.up() ? v1::Host::UP : v1::Host::UNREACHABLE);
-  if (host.retired()) view.set_state(v1::Host::REMOVED);
+  view.set_state(state_of(host));
   view.set_fence_is_from_backup(view.state() == v1::Host::FENCED && !host.accounted_for);
   view.set_run(host.record.run());
   view.set_etag(etag_of(host, context_));
@@ -120,6 +124,7 @@ v1::Vm::State Views::state_of(const Vm& vm) const {
   const Migration* moving = fleet_.migration(vm.record.migration());
   if (vm.record.deleting() || (moving && moving->record.deletes_vm())) return v1::Vm::DELETING;
   if (!context_.is_current(vm.record)) return is_missing(vm) ? v1::Vm::MISSING : v1::Vm::UNKNOWN;
+  if (migration::is_powered_off(vm.record)) return v1::Vm::STOPPED;
   if (in_doubt(vm)) return v1::Vm::IN_DOUBT;
   if (is_held(vm)) return v1::Vm::UNKNOWN;
   if (!vm.owner->up()) return v1::Vm::UNKNOWN;
@@ -167,6 +172,8 @@ v1::Vm Views::of(const Vm& vm) const {
     view.set_waiting_for(waiting_for_host(vm.owner->name, "return"));
   } else if (std::string wait = wait_to_start_adopted(vm.record, context_); !wait.empty()) {
     view.set_waiting_for(std::move(wait));
+  } else if (vm.record.power() == cluster::VmRecord::SHUT_DOWN && view.state() != v1::Vm::STOPPED) {
+    view.set_waiting_for("waiting for its guest to shut down; `baton vm stop --force` cuts its power");
   } else if (!vm.record.start_failures().empty()) {
     view.set_waiting_for(migration::describe(*vm.record.start_failures().rbegin()));
   } else {
